@@ -1,0 +1,1 @@
+tidepool_module(analysis tp_store)

@@ -1,0 +1,54 @@
+// Analyses of a whole field: features, pictures and plug-ins. They see decoded values. The assembler splits a
+// field's blocks into shares, helpers map the shares, and the assembler merges what they return.
+// The result does not depend on how the blocks were shared out. These calls block.
+#pragma once
+
+#include "format/manifest.hpp"
+#include "store/store.hpp"
+
+namespace tp {
+
+struct AnalysisOptions {
+  std::string plugin_dir;  // Empty: no plug-in is installed.
+  uint32_t plugin_seconds = 10;
+  uint64_t plugin_memory_bytes = uint64_t{1} << 30;
+};
+
+inline bool wants_analysis(const FieldSpec& field) {
+  return field.features_above || field.pictures || !field.plugins.empty();
+}
+
+struct AnalysisShare {
+  FieldSpec field;
+  Stats stats;                    // Of the whole field.
+  std::vector<std::string> keys;  // Store keys, which StoredBlock::file indexes.
+  std::vector<StoredBlock> blocks;
+  MSGPACK_DEFINE(field, stats, keys, blocks)
+};
+
+// No share's partial result is larger.
+constexpr size_t kMaxPartialBytes = size_t{64} << 20;
+
+// Holds a few chunks in memory at a time. Fails only if the store does: an analysis that fails is recorded
+// as failed in the partial result.
+Result<std::string> map_share(Store& store, const AnalysisShare& share, const AnalysisOptions& options);
+
+struct FieldAnalysis {
+  std::string json;                                         // For FieldResult::analysis_json.
+  std::vector<std::pair<std::string, Buffer>> attachments;  // Name and contents.
+};
+
+// Takes the partial results one at a time, in any order, so that they need not all be in memory.
+class AnalysisMerger {
+ public:
+  AnalysisMerger(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options);
+  ~AnalysisMerger();
+  void add(const std::string& partial);
+  FieldAnalysis finish();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tp

@@ -1,0 +1,1 @@
+tidepool_module(async tp_env)

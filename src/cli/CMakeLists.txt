@@ -1,0 +1,6 @@
+find_package(CLI11 REQUIRED)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(tidepool ${sources})
+target_link_libraries(tidepool PRIVATE CLI11::CLI11
+  tp_base
+)

@@ -1,0 +1,50 @@
+#include <algorithm>
+#include <string_view>
+
+#include "cli/command.hpp"
+
+namespace tp::cli {
+namespace {
+
+std::vector<const Command*>& commands() {
+  static std::vector<const Command*> all;
+  return all;
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("Tidepool assembles, compresses, analyses and stores the output of running simulations.");
+  app.require_subcommand(1);
+  std::ranges::sort(commands(), {}, [](const Command* command) { return std::string_view(command->name); });
+  std::vector<std::pair<const CLI::App*, Action>> actions;
+  for (const Command* command : commands()) {
+    CLI::App* options = app.add_subcommand(command->name, command->summary);
+    actions.emplace_back(options, command->define(*options));
+  }
+  CLI11_PARSE(app, argc, argv);
+  for (const auto& [options, action] : actions) {
+    if (!options->parsed()) continue;
+    if (const Result<> done = action(); !done) {
+      fmt::print(stderr, "tidepool {}: {}\n", options->get_name(), done.error().message);
+      return 1;
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+Command::Command(const char* name, const char* summary, Action (*define)(CLI::App&)) noexcept
+    : name(name), summary(summary), define(define) {
+  commands().push_back(this);
+}
+
+}  // namespace tp::cli
+
+int main(int argc, char** argv) {
+  try {
+    return tp::cli::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "tidepool: %s\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,1 @@
+tidepool_module(client tp_protocol)

@@ -1,0 +1,1 @@
+tidepool_module(codec tp_base)

@@ -1,0 +1,37 @@
+// The error-bounded codec. It works on one chunk (format/chunks.hpp) at a time, small enough to stay in
+// cache. All functions are thread-safe and deterministic, and need no alignment.
+#pragma once
+
+#include "codec/stats.hpp"
+
+namespace tp {
+
+constexpr size_t kMaxChunkBytes = size_t{1} << 20;
+
+enum class CodecMode : uint8_t { kFast = 0, kSmall = 1 };
+
+struct CodecSettings {
+  Dtype dtype = Dtype::kFloat32;
+  CodecMode mode = CodecMode::kFast;
+  // |decoded - v| <= error for every valid cell, exactly; times |v| if `pointwise`. Zero is lossless.
+  double error = 0;
+  bool pointwise = false;
+  std::optional<double> fill_value;  // Compared after rounding to dtype.
+};
+
+struct EncodedChunk {
+  Buffer bytes;  // Self-describing given dtype and extent. Holds no more memory than it uses.
+  Stats stats;
+};
+
+// `values` is a C-order array of `extent`: at least one cell, at most kMaxChunkBytes.
+// NaN, Inf and the fill value come back bit for bit.
+EncodedChunk encode_chunk(const CodecSettings& settings, const Extent& extent, ByteSpan values);
+
+// No encoding of `raw_bytes` is longer than this.
+constexpr size_t max_encoded_size(size_t raw_bytes) { return raw_bytes + 64; }
+
+// Fills `values`, which has the size of the array. Safe on any bytes: returns kCorrupt if it cannot decode.
+Result<> decode_chunk(Dtype dtype, const Extent& extent, ByteSpan encoded, std::span<std::byte> values);
+
+}  // namespace tp

@@ -1,0 +1,46 @@
+// Statistics of raw values that merge across blocks. NaN, Inf and the fill value are counted apart;
+// the other cells are "valid".
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/box.hpp"
+
+namespace tp {
+
+// Bin i counts the values v with floor(v / 2^exponent) == first_bin + i. Bins are powers of two wide and
+// aligned at zero, so two histograms merge exactly, by widening the finer one.
+struct Histogram {
+  int32_t exponent = 0;
+  int64_t first_bin = 0;
+  std::vector<uint64_t> counts;
+  MSGPACK_DEFINE(exponent, first_bin, counts)
+};
+
+struct Stats {
+  uint64_t count = 0;  // Valid cells. With none, the figures below mean nothing.
+  double min = 0;
+  double max = 0;
+  double mean = 0;
+  double squared_deviations = 0;  // Sum over valid cells of (v - mean)^2.
+  uint64_t nan_count = 0;
+  uint64_t inf_count = 0;
+  uint64_t fill_count = 0;
+  Histogram histogram;
+
+  void merge(const Stats& other);
+  // False if statistics that came from a peer could not be those of `cells` cells, or are unsafe to merge.
+  [[nodiscard]] bool plausible(uint64_t cells) const;
+  MSGPACK_DEFINE(count, min, max, mean, squared_deviations, nan_count, inf_count, fill_count, histogram)
+};
+
+struct ValueRange {
+  double min = 0;
+  double max = 0;
+};
+
+// The range of the valid cells, if there are any.
+std::optional<ValueRange> value_range(Dtype dtype, ByteSpan values, std::optional<double> fill_value);
+
+}  // namespace tp

@@ -1,0 +1,1 @@
+tidepool_module(disk tp_env)

@@ -1,0 +1,1 @@
+tidepool_module(env tp_base)

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+
+#include "base/buffer.hpp"
+#include "base/result.hpp"
+
+namespace tp {
+
+// A bag of checksummed entries on a helper's own disk. No call blocks.
+class Journal {
+ public:
+  using EntryId = uint64_t;
+  virtual ~Journal() = default;
+
+  // What the disk held at start, less torn and corrupt entries. Entries that were released, or whose append
+  // failed, may be among them.
+  virtual std::vector<EntryId> recovered() = 0;
+  // Succeeds only once the entry is synced. Appends complete in order.
+  virtual void append(Buffers entry, std::function<void(Result<EntryId>)> done) = 0;
+  // kCorrupt if the entry is damaged; kUnavailable if the disk failed this time.
+  virtual void read(EntryId entry, std::function<void(Result<Buffer>)> done) = 0;
+  // Lets the entry's space be reused. A read that was started before still completes.
+  virtual void release(EntryId entry) = 0;
+};
+
+}  // namespace tp

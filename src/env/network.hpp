@@ -1,0 +1,56 @@
+#pragma once
+
+#include <string>
+
+#include "base/buffer.hpp"
+#include "base/result.hpp"
+
+namespace tp {
+
+using Address = std::string;  // "host:port"
+using LinkId = uint64_t;      // Never 0, and never reused.
+
+// Whose key opened a link. The pool's key makes a helper or operator; a token makes one user.
+struct Principal {
+  std::string user;  // Empty for the pool's key.
+  [[nodiscard]] bool is_pool() const { return user.empty(); }
+};
+
+// Limits on what a link accepts. A larger frame closes it.
+constexpr size_t kMaxUserFrameBytes = size_t{2} << 20;  // From the holder of a token.
+constexpr size_t kMaxPoolFrameBytes = size_t{160} << 20;
+
+struct Frame {
+  uint8_t kind = 0;
+  uint16_t type = 0;
+  uint64_t call = 0;
+  Buffer head;      // Checksummed by the transport, with the fields above.
+  Buffers payload;  // Carries its own checksums. Sent without a copy; arrives as at most one piece.
+};
+
+// Authenticated links that carry frames both ways. A real link keeps their order; protocol code must stay
+// correct if frames are lost, repeated or reordered.
+class Network {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual void on_frame(LinkId link, const Principal& peer, Frame frame) = 0;
+    // The link failed or the peer closed it: kUnavailable, or kDenied for a wrong key or wire version.
+    virtual void on_closed(LinkId link, const Error& why) = 0;
+  };
+
+  virtual ~Network() = default;
+  // Null stops deliveries.
+  virtual void set_handler(Handler* handler) = 0;
+  // Returns at once. Frames may be sent before the link is up.
+  virtual LinkId connect(const Address& address) = 0;
+  // Never blocks. Does nothing on a closed link.
+  virtual void send(LinkId link, Frame frame) = 0;
+  // Bytes that send() has taken and that have not left this node.
+  virtual size_t backlog(LinkId link) = 0;
+  // Drops unsent frames: their bytes are never read again. No callback follows for this link.
+  virtual void close(LinkId link) = 0;
+};
+
+}  // namespace tp

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+namespace tp {
+
+// Each lane has its own threads, so slow work in one never holds up another.
+enum class Lane : uint8_t {
+  kControl,   // Small reads and writes of the store.
+  kBulk,      // Packs.
+  kAnalysis,  // Whole-step analyses, at low priority.
+};
+
+// Runs blocking work away from the loop.
+class Workers {
+ public:
+  virtual ~Workers() = default;
+  // `work` runs on another thread, and then `done` on the loop.
+  virtual void run(Lane lane, std::function<void()> work, std::function<void()> done) = 0;
+};
+
+}  // namespace tp

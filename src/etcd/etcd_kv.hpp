@@ -1,0 +1,22 @@
+// The real Kv, over etcd's v3 JSON gateway.
+#pragma once
+
+#include <memory>
+
+#include "env/kv.hpp"
+#include "env/loop.hpp"
+
+namespace tp {
+
+struct EtcdConfig {
+  std::vector<std::string> endpoints;  // URLs.
+  std::string prefix = "/tidepool/";
+  std::string ca_file;  // PEM files, for https endpoints.
+  std::string cert_file;
+  std::string key_file;
+};
+
+// Returns at once, and connects in the background. `loop.post()` must be thread-safe.
+std::unique_ptr<Kv> open_etcd(Loop& loop, EtcdConfig config);
+
+}  // namespace tp

@@ -1,0 +1,1 @@
+tidepool_module(format tp_base tp_codec)

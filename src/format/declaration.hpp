@@ -1,0 +1,104 @@
+// What a simulation says about itself before it sends, and the checks that follow from it.
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "codec/codec.hpp"
+
+namespace tp {
+
+constexpr size_t kMaxNameBytes = 80;
+constexpr size_t kMaxFields = 256;
+constexpr uint32_t kMaxBlocksPerStep = 1U << 19;  // Over all fields.
+constexpr uint64_t kMaxBlockBytes = uint64_t{128} << 20;
+
+struct RunId {
+  std::string name;
+  std::string run;
+  auto operator<=>(const RunId&) const = default;
+  MSGPACK_DEFINE(name, run)
+};
+
+// "name/run", for messages.
+std::string to_string(const RunId& id);
+
+enum class BoundKind : uint8_t { kLossless = 0, kAbsolute = 1, kRangeRelative = 2, kPointwise = 3 };
+
+struct FieldSpec {
+  std::string name;
+  uint8_t dimensions = 3;  // 1 to 3. The unused leading entries of `shape` are 1.
+  Extent shape{};
+  Dtype dtype = Dtype::kFloat32;
+  uint32_t blocks = 1;
+  uint32_t every = 1;  // The field is in the steps whose index is a multiple of this.
+  BoundKind bound = BoundKind::kLossless;
+  double error = 0;
+  CodecMode codec = CodecMode::kFast;
+  std::optional<double> fill_value;
+  bool holes = false;  // Cells that no block covers are allowed, and read as the fill value or NaN.
+  std::string units;
+  std::array<double, 3> origin{0, 0, 0};
+  std::array<double, 3> spacing{1, 1, 1};
+  std::optional<double> features_above;
+  bool pictures = false;
+  std::vector<std::string> plugins;
+  MSGPACK_DEFINE(name, dimensions, shape, dtype, blocks, every, bound, error, codec, fill_value, holes, units,
+                 origin, spacing, features_above, pictures, plugins)
+};
+
+// Users name a step by its number: first_step, first_step + step_stride, ... The pool and the store name it
+// by its index: 0, 1, ...
+using StepIndex = uint64_t;
+// A block's place in a step: the blocks of the first field, then those of the second, and so on.
+using Slot = uint32_t;
+
+struct FieldBlock {
+  uint32_t field = 0;  // Position in Declaration::fields.
+  uint32_t block = 0;
+};
+
+struct Declaration {
+  RunId id;
+  int64_t first_step = 0;
+  int64_t step_stride = 1;
+  std::vector<FieldSpec> fields;  // Sorted by name: see normalize().
+  MSGPACK_DEFINE(id, first_step, step_stride, fields)
+
+  // kInvalid, naming the cause, for a step, field or block that was not declared.
+  [[nodiscard]] Result<StepIndex> index_of(int64_t step) const;
+  [[nodiscard]] Result<uint32_t> field_named(std::string_view name) const;
+  [[nodiscard]] Result<Slot> slot_of(StepIndex index, uint32_t field, int64_t block) const;
+
+  [[nodiscard]] int64_t step_number(StepIndex index) const;
+  [[nodiscard]] bool has_field(StepIndex index, uint32_t field) const {
+    return index % fields[field].every == 0;
+  }
+  [[nodiscard]] Slot slot_count() const;               // Over all fields.
+  [[nodiscard]] FieldBlock block_at(Slot slot) const;  // Requires slot < slot_count().
+  // The step's full declared set, ascending. Empty if no field is due in it.
+  [[nodiscard]] std::vector<Slot> slots_in(StepIndex index) const;
+  // Raw size of all fields.
+  [[nodiscard]] double step_bytes() const;
+  // kInvalid unless the step has this slot, and the box lies in the domain and within kMaxBlockBytes.
+  [[nodiscard]] Result<> check_block(StepIndex index, Slot slot, const Box& box) const;
+};
+
+// Checks every name, limit and enum of an untrusted declaration, and sorts its fields. kInvalid names the
+// cause.
+Result<Declaration> normalize(Declaration declaration);
+
+// Empty if two normalized declarations agree. Otherwise says what differs, with both values.
+std::string describe_difference(const Declaration& existing, const Declaration& offered);
+
+// The store's `declaration` file. Whoever creates it first has declared the run.
+struct RunInfo {
+  Declaration declaration;
+  std::string owner;      // The user whose key declared it; empty for the pool's own key.
+  uint64_t sequence = 0;  // Greater than that of every run of this name that existed then.
+  MSGPACK_DEFINE(declaration, owner, sequence)
+};
+
+}  // namespace tp

@@ -1,0 +1,38 @@
+// Where things lie in a store. Users' names are percent-encoded, so none can leave its folder.
+//
+//   NAME/.owner
+//   NAME/RUN/declaration
+//   NAME/RUN/closed                 (empty; present once the run is closed)
+//   NAME/RUN/manifests/INDEX        (12 digits)
+//   NAME/RUN/steps/INDEX/FILE       (packs and attachments)
+//   NAME/RUN/ledgers/GENERATION     (12 digits)
+#pragma once
+
+#include "format/declaration.hpp"
+
+namespace tp::layout {
+
+// A file name for any text. It never starts with a dot, and letters, digits, '-' and '_' stay as they are.
+std::string escape(std::string_view name);
+// The inverse. Empty for a file name that escape() cannot have made.
+std::optional<std::string> unescape(std::string_view file_name);
+
+std::string name_folder(std::string_view name);
+std::string owner(std::string_view name);
+std::string run_folder(const RunId& run);
+std::string declaration(const RunId& run);
+std::string closed(const RunId& run);
+std::string manifest_folder(const RunId& run);
+std::string manifest(const RunId& run, StepIndex step);
+std::string steps_folder(const RunId& run);
+std::string step_folder(const RunId& run, StepIndex step);
+std::string step_file(const RunId& run, StepIndex step, std::string_view file);
+std::string ledger_folder(const RunId& run);
+std::string ledger(const RunId& run, uint64_t generation);
+
+// The number in the name of a manifest, step folder or ledger snapshot. Empty for any other name.
+std::optional<uint64_t> number_in(std::string_view file_name);
+
+constexpr std::string_view kPackSuffix = ".pack";
+
+}  // namespace tp::layout

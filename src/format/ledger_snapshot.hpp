@@ -1,0 +1,23 @@
+// What a run's ledger held when it was put away in the store, by `close` or by stopping the pool.
+#pragma once
+
+#include "base/digest.hpp"
+#include "format/declaration.hpp"
+
+namespace tp {
+
+struct SavedBlock {
+  StepIndex step = 0;
+  Slot slot = 0;
+  Digest digest;
+  MSGPACK_DEFINE(step, slot, digest)
+};
+
+// Stored as FileKind::kLedgerSnapshot. Of a run's snapshots, the one with the highest generation counts.
+struct LedgerSnapshot {
+  StepIndex published = 0;         // The steps before this index are published; later ones may be too.
+  std::vector<SavedBlock> blocks;  // Of the later steps, ordered by step and slot.
+  MSGPACK_DEFINE(published, blocks)
+};
+
+}  // namespace tp

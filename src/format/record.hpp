@@ -1,0 +1,51 @@
+// A record is one encoded block: what helpers sync, copy to each other and gather into packs.
+#pragma once
+
+#include "base/digest.hpp"
+#include "format/declaration.hpp"
+
+namespace tp {
+
+// The solver's own names for a step. They are not part of a block's identity.
+struct StepLabel {
+  std::optional<int64_t> cycle;
+  std::optional<double> time;
+  MSGPACK_DEFINE(cycle, time)
+};
+
+struct StoredChunk {
+  uint32_t size = 0;      // Encoded bytes.
+  uint64_t checksum = 0;  // checksum() of them.
+  MSGPACK_DEFINE(size, checksum)
+};
+
+struct RecordHeader {
+  StepIndex step = 0;
+  Slot slot = 0;
+  Digest digest;
+  Box box;
+  StepLabel label;
+  double error = 0;  // The CodecSettings::error that it was encoded with.
+  Stats stats;
+  std::vector<StoredChunk> chunks;  // One for each of chunks_of(box).
+  MSGPACK_DEFINE(step, slot, digest, box, label, error, stats, chunks)
+
+  [[nodiscard]] uint64_t body_size() const {
+    uint64_t total = 0;
+    for (const StoredChunk& chunk : chunks) total += chunk.size;
+    return total;
+  }
+};
+
+struct Record {
+  RunId run;
+  RecordHeader header;
+  Buffers body;  // The encoded chunks, end to end.
+};
+
+// A record as a helper's journal holds it. The body is not copied.
+Buffers encode_record(const Record& record);
+// Checks the header and every chunk's checksum. kCorrupt otherwise. The body is a slice of `bytes`.
+Result<Record> decode_record(const Buffer& bytes);
+
+}  // namespace tp

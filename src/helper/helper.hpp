@@ -1,0 +1,55 @@
+// One helper: all of its decisions and none of its I/O.
+#pragma once
+
+#include <memory>
+
+#include "analysis/analysis.hpp"
+#include "env/journal.hpp"
+#include "env/kv.hpp"
+#include "env/workers.hpp"
+#include "protocol/admin.hpp"
+#include "store/store.hpp"
+
+namespace tp {
+
+struct HelperConfig {
+  HelperId id;
+  Address address;     // Where others reach it. Its Network must already listen there.
+  std::string domain;  // Failure domain.
+  int64_t pid = 0;     // These two are only shown to operators.
+  std::string dir;
+  uint64_t staging_bytes = uint64_t{4} << 30;  // Most that it keeps on its disk before it answers busy.
+  uint64_t cache_bytes = uint64_t{96} << 20;   // Most of that which it also keeps in memory.
+  AnalysisOptions analysis;
+};
+
+// All of it must outlive the Helper. Once the Helper is destroyed, the loop must run nothing more of its.
+struct HelperEnv {
+  Loop& loop;
+  Network& network;
+  Kv& kv;
+  Workers& workers;
+  Store& store;      // Called only through `workers`.
+  Journal& records;  // Two journals, so that a vote never waits behind block data.
+  Journal& votes;
+};
+
+class Helper {
+ public:
+  // Recovers what its journals hold, joins the pool under a new incarnation, and serves.
+  Helper(HelperConfig config, const HelperEnv& env);
+  ~Helper();
+
+  // True once it has joined and takes blocks.
+  [[nodiscard]] bool serving() const;
+  // Refuses new work, passes on its records and ledgers and leaves the pool. After `done`, the process may
+  // exit and its folder may be deleted.
+  void drain(std::function<void()> done);
+  [[nodiscard]] HelperReport report() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tp

@@ -1,0 +1,1 @@
+tidepool_module(net tp_env PkgConfig::sodium)

@@ -1,0 +1,24 @@
+// Keys. A user's key is derived from the pool's, so helpers keep no list of users.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "base/result.hpp"
+
+namespace tp {
+
+using Key = std::array<unsigned char, 32>;
+
+struct Credentials {
+  std::string user;  // Empty for the pool's own key.
+  Key key{};
+};
+
+Key random_key();
+Credentials derive_user_credentials(const Key& pool_key, const std::string& user);
+
+std::string key_to_hex(const Key& key);
+Result<Key> key_from_hex(std::string_view hex);
+
+}  // namespace tp

@@ -1,0 +1,1 @@
+tidepool_module(pool tp_net)

@@ -1,0 +1,1 @@
+tidepool_module(protocol tp_async tp_format)

@@ -1,0 +1,121 @@
+// What operators ask of any helper. All of it needs the pool's key. Types 64 to 95.
+#pragma once
+
+#include <map>
+
+#include "async/rpc.hpp"
+#include "format/declaration.hpp"
+
+namespace tp {
+
+using HelperId = std::string;  // Chosen by the operator, and kept over restarts.
+
+enum class HelperState : uint8_t {
+  kActive = 0,
+  kDraining = 1,
+  kSilent = 2,  // Its lease has expired: dead, paused or cut off from etcd.
+  kLost = 3,    // Forgotten by the operator.
+};
+
+struct HelperStatus {
+  HelperId id;
+  Address address;
+  std::string domain;
+  HelperState state = HelperState::kActive;
+  int64_t pid = 0;
+  std::string dir;
+  MSGPACK_DEFINE(id, address, domain, state, pid, dir)
+};
+
+struct RunSummary {
+  RunId id;
+  std::string owner;
+  std::vector<HelperId> ledger;  // Empty while the ledger lies in the store.
+  bool closed = false;
+  MSGPACK_DEFINE(id, owner, ledger, closed)
+};
+
+struct PoolStatus {
+  int64_t view = 0;
+  std::vector<HelperStatus> helpers;  // A helper that has finished draining is not listed.
+  std::vector<RunSummary> runs;
+  MSGPACK_DEFINE(view, helpers, runs)
+};
+
+// Answered from the helper's own copy of etcd.
+struct GetPoolStatus {
+  static constexpr uint16_t kType = 64;
+  using Reply = PoolStatus;
+  MSGPACK_DEFINE()
+};
+
+// A step that has saved blocks and is not published.
+struct OpenStep {
+  StepIndex step = 0;
+  uint32_t saved = 0;
+  std::vector<Slot> missing;
+  std::string problem;  // Why a complete step does not publish: overlapping boxes, a hole, a lost block.
+  std::vector<Slot> at_fault;
+  MSGPACK_DEFINE(step, saved, missing, problem, at_fault)
+};
+
+struct RunStatus {
+  Declaration declaration;
+  StepIndex published = 0;  // How many steps are.
+  uint64_t open_step_count = 0;
+  std::vector<OpenStep> open_steps;  // The oldest few. The first is step `published`, even if it is empty.
+  MSGPACK_DEFINE(declaration, published, open_step_count, open_steps)
+};
+
+// Answers within 3 s.
+struct GetRunStatus {
+  static constexpr uint16_t kType = 65;
+  using Reply = RunStatus;
+  RunId run;
+  MSGPACK_DEFINE(run)
+};
+
+// Totals since the helper started.
+struct RunTraffic {
+  RunId run;
+  uint64_t blocks = 0;  // Staged here.
+  uint64_t raw_bytes = 0;
+  uint64_t encoded_bytes = 0;
+  uint64_t recent_wait_ms = 0;  // The longest that a block of the newest step here waited to be staged.
+  uint64_t recent_lag_ms = 0;   // From complete to visible, for the last step that this helper published.
+  uint64_t steps_published = 0;
+  MSGPACK_DEFINE(run, blocks, raw_bytes, encoded_bytes, recent_wait_ms, recent_lag_ms, steps_published)
+};
+
+struct HelperReport {
+  std::map<std::string, uint64_t> counters;  // Events since the helper started.
+  std::map<std::string, double> gauges;      // Queue and memory now.
+  std::vector<RunTraffic> runs;
+  MSGPACK_DEFINE(counters, gauges, runs)
+};
+
+// About the helper that is asked.
+struct GetHelperReport {
+  static constexpr uint16_t kType = 66;
+  using Reply = HelperReport;
+  MSGPACK_DEFINE()
+};
+
+// Ends a run: it takes no more blocks, its complete steps are published, and its ledger goes to the store,
+// where `salvage` finds it. Reports progress while it works, and is safe to repeat.
+struct CloseRun {
+  static constexpr uint16_t kType = 67;
+  using Reply = NoReply;
+  RunId run;
+  MSGPACK_DEFINE(run)
+};
+
+// Declares a silent helper's disk lost, so that ledgers stop waiting for it. kInvalid if it is alive.
+struct ForgetHelper {
+  static constexpr uint16_t kType = 68;
+  using Reply = NoReply;
+  HelperId helper;
+  MSGPACK_DEFINE(helper)
+};
+
+}  // namespace tp

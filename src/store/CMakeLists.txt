@@ -1,0 +1,1 @@
+tidepool_module(store tp_base tp_format)

@@ -1,0 +1,34 @@
+// Typed reads of a store, shared by helpers and readers. Every call blocks. kNotFound if a file is absent.
+#pragma once
+
+#include "format/ledger_snapshot.hpp"
+#include "format/manifest.hpp"
+#include "store/store.hpp"
+
+namespace tp {
+
+Result<RunInfo> read_run_info(Store& store, const RunId& run);
+// The declared runs of a simulation, oldest first.
+Result<std::vector<RunInfo>> list_runs(Store& store, const std::string& name);
+
+// One entry for each published step, from index 0 with no gap: true if it is there, false if it was deleted.
+Result<std::vector<bool>> list_published(Store& store, const RunId& run);
+// Empty if the step was published and then deleted. kNotFound if it is not published.
+Result<std::optional<Manifest>> read_manifest(Store& store, const Declaration& declaration, StepIndex step);
+
+Result<std::vector<PackEntry>> read_pack_index(Store& store, const std::string& key);
+
+struct StoredSnapshot {
+  uint64_t generation = 0;
+  LedgerSnapshot snapshot;
+};
+// The newest one, or an empty one of generation 0.
+Result<StoredSnapshot> read_newest_snapshot(Store& store, const RunId& run);
+
+// Decodes the cells of `block` that lie in `target` into `values`, a C-order array of target.extent, and
+// leaves its other cells alone. Reads only the chunks it needs, and checks their checksums (kCorrupt).
+// `key` is the file that holds the block.
+Result<> read_block(Store& store, const std::string& key, const StoredBlock& block, Dtype dtype,
+                    const Box& target, std::span<std::byte> values);
+
+}  // namespace tp

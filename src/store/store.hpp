@@ -1,0 +1,41 @@
+// The result store: immutable files under '/'-separated keys.
+#pragma once
+
+#include <memory>
+
+#include "base/buffer.hpp"
+#include "base/result.hpp"
+
+namespace tp {
+
+struct StoreEntry {
+  std::string name;  // Relative to the listed folder.
+  uint64_t size = 0;
+  bool is_folder = false;
+};
+
+// Every call blocks, for a bounded time where the medium allows, and is thread-safe. A write that fails
+// with kUnavailable or kTimeout may still have taken effect. A file is never visible half written.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // Writes a file, durably, replacing any other. Makes the folders it needs, durably too.
+  virtual Result<> put(const std::string& key, const Buffers& contents) = 0;
+  // Writes a file unless the key exists. On success, whichever file has the key is durable. False means that
+  // one was there already, which may be this caller's own from a retry: read it back to find out.
+  virtual Result<bool> create(const std::string& key, const Buffers& contents) = 0;
+  // Up to `size` bytes from `offset`; fewer only at the end of the file. kNotFound if absent.
+  virtual Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) = 0;
+  // Sorted by name; empty if the folder is absent. "" is the root. Unfinished writes may show, under names
+  // that start with a dot; removing one makes that write fail.
+  virtual Result<std::vector<StoreEntry>> list(const std::string& folder) = 0;
+  // Succeeds if the file is absent.
+  virtual Result<> remove(const std::string& key) = 0;
+  // Makes durable every file that list() or read() has shown in this folder, even if its writer has died.
+  virtual Result<> sync(const std::string& folder) = 0;
+
+  Result<Buffer> read_all(const std::string& key) { return read(key, 0, UINT64_MAX); }
+};
+
+}  // namespace tp
