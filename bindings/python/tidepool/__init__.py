@@ -1,0 +1,10 @@
+"""Send blocks of simulation fields to a Tidepool pool, and read the results that it publishes."""
+
+from ._library import VERSION as __version__
+from .errors import (Closed, Conflict, Corrupt, Denied, Error, Invalid, InvalidBlock, NotFound, Timeout,
+                     Unavailable)
+
+__all__ = [
+    "Closed", "Conflict", "Corrupt", "Denied", "Error", "Invalid", "InvalidBlock", "NotFound", "Timeout",
+    "Unavailable", "__version__",
+]
