@@ -24,4 +24,20 @@ struct PoolFile {
 // `path` is a pool file, or a folder with a pool.toml. kInvalid or kNotFound names the file and the cause.
 Result<PoolFile> read_pool_file(const std::filesystem::path& path);
 
+// Atomic and durable, with mode 0600. Paths are written as they are: a relative one will be read as relative
+// to the file.
+Result<> write_pool_file(const std::filesystem::path& file, const PoolFile& pool);
+
+// Rewrites the file with other seeds, and keeps its other settings. `path` is as for read_pool_file().
+Result<> replace_seeds(const std::filesystem::path& path, const std::vector<Address>& seeds);
+
+// The file that read_pool_file(path) reads.
+std::filesystem::path pool_file_path(const std::filesystem::path& path);
+
+// A store's location with a relative folder resolved against `base`. A URL stays as it is.
+std::string absolute_store(const std::string& location, const std::filesystem::path& base);
+
+// kInvalid unless `address` is "host:port", or "[v6 address]:port", with a port from 1 to 65535.
+Result<> check_address(const Address& address);
+
 }  // namespace tp

@@ -1,0 +1,178 @@
+#include "pool/pool_file.hpp"
+
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <charconv>
+#include <sstream>
+
+#include "pool/private_file.hpp"
+
+namespace tp {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Reads the settings of one table, and keeps the first problem that it meets.
+class Settings {
+ public:
+  Settings(const toml::table& table, std::string& problem) : table_(table), problem_(problem) {}
+
+  void allow_only(std::initializer_list<std::string_view> names) {
+    for (const auto& [name, node] : table_) {
+      if (std::ranges::find(names, name.str()) == names.end())
+        complain(node, fmt::format("unknown setting \"{}\"", name.str()));
+    }
+  }
+
+  std::string text(std::string_view name) {
+    const toml::node* node = table_.get(name);
+    if (node == nullptr) return {};
+    if (!node->is_string()) complain(*node, fmt::format("\"{}\" must be text in quotes", name));
+    return node->value_or(std::string());
+  }
+
+  std::vector<std::string> list(std::string_view name) {
+    std::vector<std::string> items;
+    const toml::node* node = table_.get(name);
+    if (node == nullptr) return items;
+    const toml::array* array = node->as_array();
+    if (array == nullptr || (!array->empty() && !array->is_homogeneous(toml::node_type::string))) {
+      complain(*node, fmt::format(R"("{}" must be a list of texts, such as ["a", "b"])", name));
+      return items;
+    }
+    for (const toml::node& item : *array) items.push_back(item.value_or(std::string()));
+    return items;
+  }
+
+ private:
+  void complain(const toml::node& node, std::string_view what) {
+    if (problem_.empty()) problem_ = fmt::format("line {}: {}", node.source().begin.line, what);
+  }
+  const toml::table& table_;
+  std::string& problem_;
+};
+
+std::string resolve(const std::string& path, const fs::path& base) {
+  return path.empty() ? path : fs::absolute(base / path).string();
+}
+
+void read_etcd(Settings etcd, const fs::path& base, PoolFile& pool) {
+  etcd.allow_only({"endpoints", "prefix", "ca_file", "cert_file", "key_file"});
+  pool.etcd_endpoints = etcd.list("endpoints");
+  pool.etcd_prefix = etcd.text("prefix");
+  if (pool.etcd_prefix.empty()) pool.etcd_prefix = "/tidepool/";
+  pool.etcd_ca_file = resolve(etcd.text("ca_file"), base);
+  pool.etcd_cert_file = resolve(etcd.text("cert_file"), base);
+  pool.etcd_key_file = resolve(etcd.text("key_file"), base);
+}
+
+Result<PoolFile> interpret(const toml::table& table, const fs::path& base) {
+  std::string problem;
+  Settings top(table, problem);
+  top.allow_only({"seeds", "store", "user", "key", "etcd"});
+  PoolFile pool;
+  pool.seeds = top.list("seeds");
+  pool.store = absolute_store(top.text("store"), base);
+  pool.credentials.user = top.text("user");
+  const Result<Key> key = key_from_hex(top.text("key"));
+  if (const toml::table* etcd = table["etcd"].as_table()) {
+    read_etcd(Settings(*etcd, problem), base, pool);
+  } else if (table.contains("etcd")) {
+    return fail(Code::kInvalid, "\"etcd\" must be a table, under the heading [etcd]");
+  }
+  if (!problem.empty()) return fail(Code::kInvalid, "{}", problem);
+  if (!key) return fail(Code::kInvalid, "\"key\" must be 64 hexadecimal digits");
+  pool.credentials.key = *key;
+  if (pool.store.empty()) return fail(Code::kInvalid, "\"store\" is missing");
+  if (pool.seeds.empty()) return fail(Code::kInvalid, "\"seeds\" must list at least one helper's address");
+  for (const Address& seed : pool.seeds) {
+    if (const Result<> valid = check_address(seed); !valid) return fail(valid.error());
+  }
+  return pool;
+}
+
+Result<toml::table> parse(const fs::path& file) {
+  const Result<std::string> text = read_small_file(file);
+  if (!text) return fail(text.error());
+  try {
+    return toml::parse(*text);
+  } catch (const toml::parse_error& error) {
+    return fail(Code::kInvalid, "{}: line {}: {}", file.string(), error.source().begin.line,
+                error.description());
+  }
+}
+
+toml::array to_array(const std::vector<std::string>& items) {
+  toml::array array;
+  for (const std::string& item : items) array.push_back(item);
+  return array;
+}
+
+void set_unless_empty(toml::table& table, std::string_view name, const std::string& value) {
+  if (!value.empty()) table.insert(name, value);
+}
+
+Result<> write_table(const fs::path& file, const toml::table& table) {
+  std::ostringstream text;
+  text << "# A Tidepool pool file. It holds a key: keep it private.\n"
+       << toml::toml_formatter(
+              table, toml::format_flags::allow_unicode_strings | toml::format_flags::indent_array_elements)
+       << '\n';
+  return write_private_file(file, text.str());
+}
+
+}  // namespace
+
+fs::path pool_file_path(const fs::path& path) {
+  std::error_code ignored;
+  return fs::is_directory(path, ignored) ? path / "pool.toml" : path;
+}
+
+std::string absolute_store(const std::string& location, const fs::path& base) {
+  return location.find("://") == std::string::npos ? resolve(location, base) : location;
+}
+
+Result<> check_address(const Address& address) {
+  const size_t colon = address.rfind(':');
+  if (colon != std::string::npos && colon > 0 && address.find_first_of(" \t/,") == std::string::npos) {
+    uint16_t port = 0;
+    const char* end = address.data() + address.size();
+    if (std::from_chars(address.data() + colon + 1, end, port).ptr == end && port != 0) return {};
+  }
+  return fail(Code::kInvalid, "\"{}\" is not an address of the form host:port", address);
+}
+
+Result<PoolFile> read_pool_file(const fs::path& path) {
+  const fs::path file = pool_file_path(path);
+  const Result<toml::table> table = parse(file);
+  if (!table) return fail(table.error());
+  Result<PoolFile> pool = interpret(*table, file.parent_path());
+  if (!pool) return fail(Code::kInvalid, "{}: {}", file.string(), pool.error().message);
+  return pool;
+}
+
+Result<> write_pool_file(const fs::path& file, const PoolFile& pool) {
+  toml::table table{
+      {"seeds", to_array(pool.seeds)}, {"store", pool.store}, {"key", key_to_hex(pool.credentials.key)}};
+  set_unless_empty(table, "user", pool.credentials.user);
+  if (!pool.etcd_endpoints.empty()) {
+    toml::table etcd{{"endpoints", to_array(pool.etcd_endpoints)}};
+    set_unless_empty(etcd, "prefix", pool.etcd_prefix);
+    set_unless_empty(etcd, "ca_file", pool.etcd_ca_file);
+    set_unless_empty(etcd, "cert_file", pool.etcd_cert_file);
+    set_unless_empty(etcd, "key_file", pool.etcd_key_file);
+    table.insert("etcd", std::move(etcd));
+  }
+  return write_table(file, table);
+}
+
+Result<> replace_seeds(const fs::path& path, const std::vector<Address>& seeds) {
+  const fs::path file = pool_file_path(path);
+  Result<toml::table> table = parse(file);
+  if (!table) return fail(table.error());
+  table->insert_or_assign("seeds", to_array(seeds));
+  return write_table(file, *table);
+}
+
+}  // namespace tp

@@ -1,0 +1,54 @@
+"""Fixtures for all Python tests. `import tidepool` finds the package of the build under test."""
+
+import os
+import shutil
+import sys
+
+import pytest
+
+from support.build import BUILD
+from support.local_pool import LocalPool
+
+sys.path.insert(0, str(BUILD / "python"))
+os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [sys.path[0], os.environ.get("PYTHONPATH")]))
+
+
+def _pools(tmp_path_factory):
+    pools = []
+
+    def make(helpers=3, *args):
+        pools.append(LocalPool(tmp_path_factory.mktemp("pool") / "pool"))
+        return pools[-1].up(helpers, *args) if helpers else pools[-1]
+
+    yield make
+    for pool in pools:
+        pool.kill()
+        print(pool.log_tails())  # pytest shows this only for a test that failed.
+        shutil.rmtree(pool.dir, ignore_errors=True)
+
+
+@pytest.fixture
+def make_pool(tmp_path_factory):
+    """make_pool(helpers=3, *options of `up`) starts a LocalPool; make_pool(0) gives one that is not started.
+
+    Its processes and files are gone after the test, whatever state they were left in.
+    """
+    yield from _pools(tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def make_module_pool(tmp_path_factory):
+    """The same, for pools that last for a whole test file."""
+    yield from _pools(tmp_path_factory)
+
+
+@pytest.fixture
+def pool(make_pool):
+    """A running pool of four helpers."""
+    return make_pool(4)
+
+
+@pytest.fixture(scope="module")
+def shared_pool(make_module_pool):
+    """A running pool of three helpers, for the tests of one file that do it no harm."""
+    return make_module_pool(3)

@@ -1,0 +1,49 @@
+"""Finding, awaiting and ending the processes that a test started."""
+
+import contextlib
+import os
+import signal
+import socket
+import time
+from pathlib import Path
+
+
+def wait_until(condition, timeout=30, what="the condition"):
+    """Returns the first true value of condition()."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"waited {timeout} s for {what}"
+        time.sleep(0.05)
+    return value
+
+
+def is_running(pid):
+    """False once every thread has ended, even if nothing has reaped the process."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return False
+    return "State:\tZ" not in status or "Threads:\t1\n" not in status
+
+
+def pids_working_in(folder):
+    """The processes whose working directory is under the folder, as those of a local pool are."""
+    pids = []
+    for link in Path("/proc").glob("[0-9]*/cwd"):
+        with contextlib.suppress(OSError):
+            if link.readlink().is_relative_to(folder):
+                pids.append(int(link.parent.name))
+    return [pid for pid in pids if pid != os.getpid()]
+
+
+def kill_and_wait(pids):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not any(map(is_running, pids)), what="killed processes to end")
+
+
+def free_port():
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
