@@ -1,0 +1,1 @@
+tidepool_module(reader tp_store nlohmann_json::nlohmann_json)

@@ -1,0 +1,78 @@
+#include "reader/reader.hpp"
+
+#include <filesystem>
+
+#include "format/layout.hpp"
+#include "store/open.hpp"
+
+namespace tp {
+
+Result<Reader> Reader::open(const std::string& location) {
+  std::error_code ignored;
+  if (!location.starts_with("s3://") && !std::filesystem::is_directory(location, ignored)) {
+    return fail(Code::kNotFound, "there is no store at '{}': no such folder", location);
+  }
+  return open_store(location).map([](std::unique_ptr<Store> store) { return Reader(std::move(store)); });
+}
+
+Result<std::vector<std::string>> Reader::simulations() const {
+  const Result<std::vector<StoreEntry>> entries = store_->list("");
+  if (!entries) return fail(entries.error());
+  std::vector<std::string> names;
+  for (const StoreEntry& entry : *entries) {
+    const std::optional<std::string> name = layout::unescape(entry.name);
+    if (!entry.is_folder || !name) continue;
+    // A name that cannot be read is listed: it reports its own error, and does not hide the others.
+    const Result<std::vector<Run>> found = runs(*name);
+    if (found || found.error().code != Code::kNotFound) names.push_back(*name);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+Result<std::vector<Run>> Reader::runs(const std::string& name) const {
+  Result<std::vector<RunInfo>> declared = list_runs(*store_, name);
+  if (!declared) return fail(declared.error());
+  std::vector<Run> kept;
+  for (RunInfo& info : *declared) {
+    Run run(store_, std::move(info));
+    const Result<bool> deleted = run.deleted();
+    if (!deleted) return fail(deleted.error());
+    if (!*deleted) kept.push_back(std::move(run));
+  }
+  if (kept.empty()) return fail(Code::kNotFound, "the store has no simulation '{}'", name);
+  return kept;
+}
+
+Result<Run> Reader::run(const std::string& name, const std::optional<std::string>& run) const {
+  if (!run) return runs(name).map([](const std::vector<Run>& all) { return all.back(); });
+  Result<RunInfo> info = read_run_info(*store_, {name, *run});
+  if (!info && info.error().code == Code::kNotFound) {
+    return fail(Code::kNotFound, "the store has no run '{}' of simulation '{}'", *run, name);
+  }
+  if (!info) return fail(info.error());
+  Run found(store_, std::move(*info));
+  const Result<bool> deleted = found.deleted();
+  if (!deleted) return fail(deleted.error());
+  if (*deleted) return fail(Code::kNotFound, "{} has been deleted", to_string(found.id()));
+  return found;
+}
+
+Result<std::vector<TimelinePart>> Reader::timeline(const std::string& name) const {
+  const Result<std::vector<Run>> all = runs(name);
+  if (!all) return fail(all.error());
+  std::vector<TimelinePart> parts;
+  for (const Run& run : *all) {
+    const Result<std::vector<bool>> present = list_published(*store_, run.id());
+    if (!present) return fail(present.error());
+    if (present->empty()) continue;
+    // Deleted steps count as published: deleting them must not bring an abandoned run's steps back.
+    const int64_t first = run.declaration().first_step;
+    for (TimelinePart& older : parts) std::erase_if(older.steps, [&](int64_t step) { return step >= first; });
+    parts.push_back({run, step_numbers(run.declaration(), *present)});
+  }
+  std::erase_if(parts, [](const TimelinePart& part) { return part.steps.empty(); });
+  return parts;
+}
+
+}  // namespace tp

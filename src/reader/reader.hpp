@@ -1,0 +1,40 @@
+// The way in to published results. It needs the store alone, is cheap to copy and is thread-safe. Every call
+// reads the store afresh, and blocks.
+//
+//   Reader::open(location) -> run("jet") -> step(50) -> field("rho") -> read(field, box, values)
+#pragma once
+
+#include "reader/run.hpp"
+
+namespace tp {
+
+// The steps that one run gives to a timeline, ascending.
+struct TimelinePart {
+  Run run;
+  std::vector<int64_t> steps;
+};
+
+class Reader {
+ public:
+  explicit Reader(std::shared_ptr<Store> store) : store_(std::move(store)) {}
+  // `location` is as for open_store(), but a folder must exist (kNotFound).
+  static Result<Reader> open(const std::string& location);
+
+  [[nodiscard]] Store& store() const { return *store_; }
+
+  // The names that have a run, sorted.
+  [[nodiscard]] Result<std::vector<std::string>> simulations() const;
+  // Oldest first, without deleted runs. kNotFound if there is none.
+  [[nodiscard]] Result<std::vector<Run>> runs(const std::string& name) const;
+  // The newest run, or the one named. kNotFound if there is no such run.
+  [[nodiscard]] Result<Run> run(const std::string& name, const std::optional<std::string>& run = {}) const;
+
+  // One ascending sequence of steps across the runs of a job that restarted from checkpoints. Once a run
+  // has published, it replaces every older run from its first step on. No part is empty.
+  [[nodiscard]] Result<std::vector<TimelinePart>> timeline(const std::string& name) const;
+
+ private:
+  std::shared_ptr<Store> store_;
+};
+
+}  // namespace tp

@@ -1,0 +1,96 @@
+#include "reader/run.hpp"
+
+#include <thread>
+
+#include "format/layout.hpp"
+
+namespace tp {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{50};
+
+// The index of the first declared step whose number is at least `from`.
+StepIndex index_from(const Declaration& declaration, int64_t from) {
+  if (from <= declaration.first_step) return 0;
+  const uint64_t distance = static_cast<uint64_t>(from) - static_cast<uint64_t>(declaration.first_step);
+  return (distance - 1) / static_cast<uint64_t>(declaration.step_stride) + 1;
+}
+
+}  // namespace
+
+std::string deleted_marker(const RunId& run) { return layout::run_folder(run) + "/deleted"; }
+
+std::vector<int64_t> step_numbers(const Declaration& declaration, const std::vector<bool>& present) {
+  std::vector<int64_t> numbers;
+  for (StepIndex index = 0; index < present.size(); ++index) {
+    if (present[index]) numbers.push_back(declaration.step_number(index));
+  }
+  return numbers;
+}
+
+Run::Run(std::shared_ptr<Store> store, RunInfo info)
+    : store_(std::move(store)), info_(std::make_shared<const RunInfo>(std::move(info))) {}
+
+Result<std::vector<int64_t>> Run::steps() const {
+  return list_published(*store_, id()).map([this](const std::vector<bool>& present) {
+    return step_numbers(declaration(), present);
+  });
+}
+
+Result<Step> Run::step(int64_t number) const {
+  const Result<StepIndex> index = declaration().index_of(number);
+  if (!index) return fail(Code::kNotFound, "{}", index.error().message);
+  Result<std::optional<Manifest>> manifest = read_manifest(*store_, declaration(), *index);
+  if (!manifest) {
+    if (manifest.error().code != Code::kNotFound) return fail(manifest.error());
+    return fail(Code::kNotFound, "step {} of {} is not published", number, to_string(id()));
+  }
+  std::optional<Manifest>& present = *manifest;
+  if (!present) return fail(Code::kNotFound, "step {} of {} has been deleted", number, to_string(id()));
+  return Step(store_, info_, std::move(*present));
+}
+
+Result<bool> Run::closed() const { return exists(layout::closed(id())); }
+
+Result<bool> Run::deleted() const { return exists(deleted_marker(id())); }
+
+Result<int64_t> Run::wait(int64_t from, std::chrono::milliseconds timeout) const {
+  using std::chrono::milliseconds;
+  const auto started = std::chrono::steady_clock::now();
+  for (;;) {
+    // In this order, so that a step published just before the close is not missed.
+    const Result<bool> ended = closed();
+    if (!ended) return fail(ended.error());
+    const Result<std::optional<int64_t>> found = first_published(from);
+    if (!found) return fail(found.error());
+    if (const std::optional<int64_t>& number = *found) return *number;
+    if (*ended) return fail(Code::kClosed, "{} is closed, and has no further step", to_string(id()));
+
+    const auto left = timeout - duration_cast<milliseconds>(std::chrono::steady_clock::now() - started);
+    if (left <= milliseconds::zero()) {
+      return fail(Code::kTimeout, "{} published no further step in time", to_string(id()));
+    }
+    std::this_thread::sleep_for(std::min(left, kPollInterval));
+  }
+}
+
+Result<bool> Run::exists(const std::string& key) const {
+  const Result<Buffer> file = store_->read_all(key);
+  if (!file && file.error().code != Code::kNotFound) return fail(file.error());
+  return file.has_value();
+}
+
+// Polling looks at one manifest's first byte, however long the run is. Only a tombstone calls for a listing.
+Result<std::optional<int64_t>> Run::first_published(int64_t from) const {
+  const StepIndex index = index_from(declaration(), from);
+  const Result<Buffer> head = store_->read(layout::manifest(id(), index), 0, 1);
+  if (!head && head.error().code == Code::kNotFound) return std::nullopt;
+  if (!head) return fail(head.error());
+  if (!head->empty()) return declaration().step_number(index);
+  return steps().map([from](const std::vector<int64_t>& numbers) {
+    const auto found = std::ranges::lower_bound(numbers, from);
+    return found == numbers.end() ? std::nullopt : std::optional(*found);
+  });
+}
+
+}  // namespace tp

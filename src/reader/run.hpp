@@ -1,0 +1,48 @@
+// One run of a simulation. It is cheap to copy and thread-safe. Calls that return a Result read the store
+// afresh, and block. Steps are named by their numbers, not their indexes.
+#pragma once
+
+#include <chrono>
+
+#include "reader/step.hpp"
+
+namespace tp {
+
+class Run {
+ public:
+  Run(std::shared_ptr<Store> store, RunInfo info);
+
+  [[nodiscard]] const RunInfo& info() const { return *info_; }
+  [[nodiscard]] const Declaration& declaration() const { return info_->declaration; }
+  [[nodiscard]] const RunId& id() const { return declaration().id; }
+  [[nodiscard]] Store& store() const { return *store_; }
+
+  // The published steps that were not deleted, ascending.
+  [[nodiscard]] Result<std::vector<int64_t>> steps() const;
+  // kNotFound says whether the step is not declared, not published yet, or deleted.
+  [[nodiscard]] Result<Step> step(int64_t number) const;
+
+  // True once the run takes no more blocks.
+  [[nodiscard]] Result<bool> closed() const;
+  // True once the deletion of the whole run has begun.
+  [[nodiscard]] Result<bool> deleted() const;
+
+  // Waits for the first published step whose number is at least `from`. kClosed if the run has ended
+  // without one, and kTimeout if there is none in time. A timeout of zero looks once.
+  [[nodiscard]] Result<int64_t> wait(int64_t from, std::chrono::milliseconds timeout) const;
+
+ private:
+  [[nodiscard]] Result<bool> exists(const std::string& key) const;
+  [[nodiscard]] Result<std::optional<int64_t>> first_published(int64_t from) const;
+
+  std::shared_ptr<Store> store_;
+  std::shared_ptr<const RunInfo> info_;
+};
+
+// The numbers of the steps that list_published() shows as present.
+std::vector<int64_t> step_numbers(const Declaration& declaration, const std::vector<bool>& present);
+
+// The empty file that marks a run as deleted.
+std::string deleted_marker(const RunId& run);
+
+}  // namespace tp
