@@ -17,6 +17,10 @@ struct Chunk {
 // In memory order. An empty box has no chunks.
 std::vector<Chunk> chunks_of(const Box& box, Dtype dtype);
 
+// False for an untrusted box that no field of this type can have as a block: its coordinates would
+// overflow, or it is larger than kMaxBlockBytes. chunks_of() needs a box that passes.
+bool is_block_sized(const Box& box, Dtype dtype);
+
 // Identifies a block's values and box, given digest_of() each chunk's raw bytes.
 Digest block_digest(const Box& box, std::span<const Digest> chunk_digests);
 

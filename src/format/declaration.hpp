@@ -14,6 +14,13 @@ constexpr size_t kMaxNameBytes = 80;
 constexpr size_t kMaxFields = 256;
 constexpr uint32_t kMaxBlocksPerStep = 1U << 19;  // Over all fields.
 constexpr uint64_t kMaxBlockBytes = uint64_t{128} << 20;
+constexpr uint64_t kMaxFieldCells = uint64_t{1} << 56;
+constexpr uint64_t kMaxSteps = 1'000'000'000'000;
+constexpr size_t kMaxPlugins = 16;  // For each field.
+
+// kInvalid unless `name` is 1 to kMaxNameBytes of UTF-8 without control characters. `what` starts the
+// message, as in "the simulation's name".
+Result<> check_name(std::string_view what, std::string_view name);
 
 struct RunId {
   std::string name;

@@ -33,6 +33,9 @@ std::string ledger(const RunId& run, uint64_t generation);
 // The number in the name of a manifest, step folder or ledger snapshot. Empty for any other name.
 std::optional<uint64_t> number_in(std::string_view file_name);
 
+// True if `name` names a file directly inside a folder, and nothing outside it.
+bool is_file_name(std::string_view name);
+
 constexpr std::string_view kPackSuffix = ".pack";
 
 }  // namespace tp::layout

@@ -43,6 +43,12 @@ struct Record {
   Buffers body;  // The encoded chunks, end to end.
 };
 
+// True if an untrusted box can be a block, and `chunks` can be its encoded chunks.
+bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks);
+// kCorrupt unless the box, the chunk sizes and the statistics of an untrusted header are safe to compute
+// with.
+Result<> check_header(const RecordHeader& header);
+
 // A record as a helper's journal holds it. The body is not copied.
 Buffers encode_record(const Record& record);
 // Checks the header and every chunk's checksum. kCorrupt otherwise. The body is a slice of `bytes`.

@@ -1,0 +1,129 @@
+// Steps, slots and blocks of a normalized declaration.
+#include "format/declaration.hpp"
+
+#include "format/chunks.hpp"
+#include "format/text.hpp"
+
+namespace tp {
+namespace {
+
+// to - from, which always fits when to >= from.
+uint64_t distance(int64_t from, int64_t to) {
+  return static_cast<uint64_t>(to) - static_cast<uint64_t>(from);
+}
+
+Result<> check_due(const Declaration& declaration, StepIndex index, uint32_t field) {
+  const auto stride = static_cast<uint64_t>(declaration.step_stride);
+  if (index >= kMaxSteps || index > distance(declaration.first_step, INT64_MAX) / stride) {
+    return fail(Code::kInvalid, "step index {} is past the last step that a run can have", index);
+  }
+  if (declaration.has_field(index, field)) return {};
+  const FieldSpec& spec = declaration.fields[field];
+  return fail(Code::kInvalid,
+              "field '{}' is not due in step {}: it is declared for one step in {}, from step {}", spec.name,
+              declaration.step_number(index), spec.every, declaration.first_step);
+}
+
+Result<> check_box(const FieldSpec& field, uint32_t block, const Box& box) {
+  for (size_t axis = 0; axis < 3; ++axis) {
+    if (box.start[axis] <= field.shape[axis] && box.extent[axis] <= field.shape[axis] - box.start[axis]) {
+      continue;
+    }
+    if (axis + field.dimensions < 3) {
+      return fail(Code::kInvalid, "block {} has more dimensions than field '{}', which has {}", block,
+                  field.name, field.dimensions);
+    }
+    return fail(Code::kInvalid, "block {} of field '{}' ({}) lies outside the domain, whose shape is {}",
+                block, field.name, box_text(field, box), axes_text(field, field.shape));
+  }
+  if (is_block_sized(box, field.dtype)) return {};
+  return fail(Code::kInvalid, "block {} of field '{}' has {} bytes, and the limit is {} MiB: use more blocks",
+              block, field.name, box.cells() * size_of(field.dtype), kMaxBlockBytes >> 20);
+}
+
+}  // namespace
+
+std::string to_string(const RunId& id) { return id.name + '/' + id.run; }
+
+Result<StepIndex> Declaration::index_of(int64_t step) const {
+  const auto stride = static_cast<uint64_t>(step_stride);
+  if (step < first_step || distance(first_step, step) % stride != 0) {
+    return fail(Code::kInvalid, "step {} is not declared: steps start at {} and have a stride of {}", step,
+                first_step, step_stride);
+  }
+  const StepIndex index = distance(first_step, step) / stride;
+  if (index >= kMaxSteps) {
+    return fail(Code::kInvalid, "step {} is past the limit of {} steps in a run", step, kMaxSteps);
+  }
+  return index;
+}
+
+Result<uint32_t> Declaration::field_named(std::string_view name) const {
+  const auto found = std::ranges::find(fields, name, &FieldSpec::name);
+  if (found != fields.end()) return static_cast<uint32_t>(found - fields.begin());
+  std::vector<std::string_view> names(fields.size());
+  std::ranges::transform(fields, names.begin(), &FieldSpec::name);
+  return fail(Code::kInvalid, "field {} is not declared: the fields are '{}'", quoted_text(name),
+              fmt::join(names, "', '"));
+}
+
+Result<Slot> Declaration::slot_of(StepIndex index, uint32_t field, int64_t block) const {
+  if (field >= fields.size()) {
+    return fail(Code::kInvalid, "field number {} is not declared: there are {} fields", field, fields.size());
+  }
+  if (auto due = check_due(*this, index, field); !due) return fail(due.error());
+  if (block < 0 || block >= fields[field].blocks) {
+    return fail(Code::kInvalid, "block {} is not declared: field '{}' has blocks 0 to {}", block,
+                fields[field].name, fields[field].blocks - 1);
+  }
+  auto slot = static_cast<Slot>(block);
+  for (uint32_t earlier = 0; earlier < field; ++earlier) slot += fields[earlier].blocks;
+  return slot;
+}
+
+int64_t Declaration::step_number(StepIndex index) const {
+  return static_cast<int64_t>(static_cast<uint64_t>(first_step) + index * static_cast<uint64_t>(step_stride));
+}
+
+Slot Declaration::slot_count() const {
+  Slot count = 0;
+  for (const FieldSpec& field : fields) count += field.blocks;
+  return count;
+}
+
+FieldBlock Declaration::block_at(Slot slot) const {
+  for (uint32_t field = 0; field < fields.size(); ++field) {
+    if (slot < fields[field].blocks) return {field, slot};
+    slot -= fields[field].blocks;
+  }
+  broken_invariant("the slot is declared");
+}
+
+std::vector<Slot> Declaration::slots_in(StepIndex index) const {
+  std::vector<Slot> slots;
+  Slot first = 0;
+  for (uint32_t field = 0; field < fields.size(); first += fields[field++].blocks) {
+    if (!has_field(index, field)) continue;
+    for (uint32_t block = 0; block < fields[field].blocks; ++block) slots.push_back(first + block);
+  }
+  return slots;
+}
+
+double Declaration::step_bytes() const {
+  double bytes = 0;
+  for (const FieldSpec& field : fields) {
+    bytes += static_cast<double>(cells_in(field.shape) * size_of(field.dtype));
+  }
+  return bytes;
+}
+
+Result<> Declaration::check_block(StepIndex index, Slot slot, const Box& box) const {
+  if (slot >= slot_count()) {
+    return fail(Code::kInvalid, "block slot {} is not declared: a step has {} blocks", slot, slot_count());
+  }
+  const FieldBlock place = block_at(slot);
+  if (auto due = check_due(*this, index, place.field); !due) return due;
+  return check_box(fields[place.field], place.block, box);
+}
+
+}  // namespace tp

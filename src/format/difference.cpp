@@ -1,0 +1,91 @@
+// Two declarations agree when every property reads the same. Numbers print exactly, and every NaN alike.
+#include <cmath>
+
+#include "format/text.hpp"
+
+namespace tp {
+namespace {
+
+using Properties = std::vector<std::pair<std::string_view, std::string>>;
+
+std::string number_text(std::optional<double> number) {
+  if (!number) return "none";
+  return std::isnan(*number) ? "nan" : fmt::to_string(*number + 0.0);  // Adding zero turns -0 into 0.
+}
+
+std::string bound_text(const FieldSpec& field) {
+  constexpr std::array kKinds{"lossless", "absolute", "range-relative", "pointwise"};
+  const char* kind = kKinds.at(static_cast<size_t>(field.bound));
+  return field.bound == BoundKind::kLossless ? kind : fmt::format("{} {}", kind, field.error);
+}
+
+std::string point_text(const FieldSpec& field, std::array<double, 3> point) {
+  for (double& coordinate : point) coordinate += 0.0;
+  return axes_text(field, point);
+}
+
+Properties properties_of(const FieldSpec& field) {
+  return {{"shape", axes_text(field, field.shape)},
+          {"dtype", name_of(field.dtype)},
+          {"blocks", fmt::to_string(field.blocks)},
+          {"every", fmt::to_string(field.every)},
+          {"error bound", bound_text(field)},
+          {"codec", field.codec == CodecMode::kFast ? "fast" : "small"},
+          {"fill_value", number_text(field.fill_value)},
+          {"holes", fmt::to_string(field.holes)},
+          {"units", quoted_text(field.units)},
+          {"origin", point_text(field, field.origin)},
+          {"spacing", point_text(field, field.spacing)},
+          {"features_above", number_text(field.features_above)},
+          {"pictures", fmt::to_string(field.pictures)},
+          {"plugins", fmt::format("[{:?}]", fmt::join(field.plugins, ", "))}};
+}
+
+Properties properties_of(const Declaration& declaration) {
+  return {{"name", quoted_text(declaration.id.name)},
+          {"run", quoted_text(declaration.id.run)},
+          {"first_step", fmt::to_string(declaration.first_step)},
+          {"step_stride", fmt::to_string(declaration.step_stride)}};
+}
+
+void compare(std::string_view subject, const Properties& existing, const Properties& offered,
+             std::vector<std::string>& differences) {
+  for (size_t at = 0; at < existing.size(); ++at) {
+    if (existing[at] == offered[at]) continue;
+    differences.push_back(fmt::format("{}{} is declared as {}, not {}", subject, existing[at].first,
+                                      existing[at].second, offered[at].second));
+  }
+}
+
+const FieldSpec* find_field(const Declaration& declaration, const std::string& name) {
+  const auto found = std::ranges::find(declaration.fields, name, &FieldSpec::name);
+  return found == declaration.fields.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+std::string describe_difference(const Declaration& existing, const Declaration& offered) {
+  if (serialize(existing) == serialize(offered)) return {};  // The usual case, once for every rank.
+  std::vector<std::string> differences;
+  compare("", properties_of(existing), properties_of(offered), differences);
+  for (const FieldSpec& field : existing.fields) {
+    if (const FieldSpec* other = find_field(offered, field.name)) {
+      compare(fmt::format("field '{}': ", field.name), properties_of(field), properties_of(*other),
+              differences);
+    } else {
+      differences.push_back(fmt::format("field '{}' is declared, but missing here", field.name));
+    }
+  }
+  for (const FieldSpec& field : offered.fields) {
+    if (find_field(existing, field.name) != nullptr) continue;
+    differences.push_back(fmt::format("field '{}' is given here, but not declared", field.name));
+  }
+  constexpr size_t kMostShown = 12;
+  if (const size_t count = differences.size(); count > kMostShown) {
+    differences.resize(kMostShown);
+    differences.push_back(fmt::format("and {} more", count - kMostShown));
+  }
+  return fmt::to_string(fmt::join(differences, "; "));
+}
+
+}  // namespace tp

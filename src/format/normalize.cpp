@@ -1,0 +1,157 @@
+// Checks of untrusted names and declarations.
+#include <bit>
+#include <cmath>
+
+#include "format/text.hpp"
+
+namespace tp {
+namespace {
+
+// Takes one character off `text`. Empty if it does not start with well-formed UTF-8.
+std::optional<char32_t> take_character(std::string_view& text) {
+  const auto lead = static_cast<uint8_t>(text.front());
+  const auto ones = static_cast<size_t>(std::countl_one(lead));
+  const size_t length = std::max<size_t>(ones, 1);
+  if (ones == 1 || length > 4 || length > text.size()) return std::nullopt;
+  char32_t code = lead & (0x7FU >> ones);
+  for (const char c : text.substr(1, length - 1)) {
+    const auto byte = static_cast<uint8_t>(c);
+    if ((byte & 0xC0U) != 0x80U) return std::nullopt;
+    code = code << 6U | (byte & 0x3FU);
+  }
+  text.remove_prefix(length);
+  constexpr std::array<char32_t, 4> kLeast{0, 0x80, 0x800, 0x10000};
+  if (code < kLeast[length - 1] || code > 0x10FFFF || (code >= 0xD800 && code < 0xE000)) return std::nullopt;
+  return code;
+}
+
+Result<> check_shape(const FieldSpec& field) {
+  if (field.dimensions < 1 || field.dimensions > 3) {
+    return fail(Code::kInvalid, "it has {} dimensions, and must have 1 to 3", field.dimensions);
+  }
+  const std::string shape = axes_text(field, field.shape);
+  uint64_t cells = 1;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const uint64_t length = field.shape[axis];
+    if (axis + field.dimensions < 3 && length != 1) {
+      return fail(Code::kInvalid, "its shape has more than its {} dimensions", field.dimensions);
+    }
+    if (length == 0) return fail(Code::kInvalid, "its shape {} has no cells", shape);
+    if (length > kMaxFieldCells / cells) {
+      return fail(Code::kInvalid, "its shape {} is past the limit of {} cells", shape, kMaxFieldCells);
+    }
+    cells *= length;
+  }
+  return {};
+}
+
+Result<> check_blocks(const FieldSpec& field) {
+  if (field.dtype > Dtype::kFloat64) return fail(Code::kInvalid, "its type must be float32 or float64");
+  if (field.blocks == 0) return fail(Code::kInvalid, "blocks must be at least 1");
+  if (field.every == 0) return fail(Code::kInvalid, "every must be at least 1");
+  if (!field.holes && cells_in(field.shape) * size_of(field.dtype) > field.blocks * kMaxBlockBytes) {
+    return fail(Code::kInvalid, "{} blocks cannot cover shape {}, since the limit for a block is {} MiB",
+                field.blocks, axes_text(field, field.shape), kMaxBlockBytes >> 20);
+  }
+  return {};
+}
+
+Result<> check_encoding(const FieldSpec& field) {
+  if (field.bound > BoundKind::kPointwise) return fail(Code::kInvalid, "its kind of error bound is unknown");
+  if (field.codec > CodecMode::kSmall) return fail(Code::kInvalid, "its codec must be fast or small");
+  if (!std::isfinite(field.error) || field.error < 0) {
+    return fail(Code::kInvalid, "its error bound must be finite and not negative, but is {}", field.error);
+  }
+  if (field.bound > BoundKind::kAbsolute && field.error >= 1) {
+    return fail(Code::kInvalid, "a relative error bound must be below 1, but is {}", field.error);
+  }
+  // Halfway from the largest float32 to the next power of two: 3.4028235e38, as people type it, is below.
+  constexpr double kRoundsToInfinity = 0x1.ffffffp127;
+  const double fill = field.fill_value.value_or(0);
+  if (field.dtype == Dtype::kFloat32 && std::isfinite(fill) && std::abs(fill) >= kRoundsToInfinity) {
+    return fail(Code::kInvalid, "its fill value {} does not fit in float32", fill);
+  }
+  return {};
+}
+
+Result<> check_description(const FieldSpec& field) {
+  for (size_t axis = 0; axis < 3; ++axis) {
+    if (!std::isfinite(field.origin[axis])) return fail(Code::kInvalid, "its origin must be finite");
+    if (!std::isnormal(field.spacing[axis])) {
+      return fail(Code::kInvalid, "its spacing must be finite and not zero");
+    }
+  }
+  if (field.features_above && std::isnan(*field.features_above)) {
+    return fail(Code::kInvalid, "features_above must be a number, not NaN");
+  }
+  if (field.plugins.size() > kMaxPlugins) {
+    return fail(Code::kInvalid, "it has {} plugins, and the limit is {}", field.plugins.size(), kMaxPlugins);
+  }
+  for (const std::string& plugin : field.plugins) {
+    if (auto named = check_name("a plugin's name", plugin); !named) return named;
+  }
+  return field.units.empty() ? Result<>() : check_name("the text of its units", field.units);
+}
+
+Result<> normalize_field(FieldSpec& field) {
+  if (auto named = check_name("a field's name", field.name); !named) return named;
+  for (const auto check : {check_shape, check_blocks, check_encoding, check_description}) {
+    if (auto checked = check(field); !checked) {
+      return fail(Code::kInvalid, "field '{}': {}", field.name, checked.error().message);
+    }
+  }
+  if (field.bound == BoundKind::kLossless || field.error == 0) {
+    field.bound = BoundKind::kLossless;
+    field.error = 0;
+  }
+  if (field.fill_value == 0.0) field.fill_value = 0.0;  // Serializing drops the sign of a zero.
+  return {};
+}
+
+}  // namespace
+
+Result<> check_name(std::string_view what, std::string_view name) {
+  if (name.empty()) return fail(Code::kInvalid, "{} is empty", what);
+  if (name.size() > kMaxNameBytes) {
+    return fail(Code::kInvalid, "{} is too long: {} has {} bytes, and the limit is {}", what,
+                quoted_text(name), name.size(), kMaxNameBytes);
+  }
+  for (std::string_view rest = name; !rest.empty();) {
+    const auto code = take_character(rest);
+    if (!code) return fail(Code::kInvalid, "{} is not valid UTF-8: {}", what, quoted_text(name));
+    if (*code < 0x20 || (*code >= 0x7F && *code < 0xA0)) {
+      return fail(Code::kInvalid, "{} has a control character: {}", what, quoted_text(name));
+    }
+  }
+  return {};
+}
+
+Result<Declaration> normalize(Declaration declaration) {
+  if (auto named = check_name("the simulation's name", declaration.id.name); !named)
+    return fail(named.error());
+  if (auto named = check_name("the run's name", declaration.id.run); !named) return fail(named.error());
+  if (declaration.step_stride < 1) {
+    return fail(Code::kInvalid, "step_stride must be at least 1, but is {}", declaration.step_stride);
+  }
+  std::vector<FieldSpec>& fields = declaration.fields;
+  if (fields.empty() || fields.size() > kMaxFields) {
+    return fail(Code::kInvalid, "a simulation must have 1 to {} fields, but has {}", kMaxFields,
+                fields.size());
+  }
+  uint64_t blocks = 0;
+  for (FieldSpec& field : fields) {
+    if (auto checked = normalize_field(field); !checked) return fail(checked.error());
+    blocks += field.blocks;
+  }
+  if (blocks > kMaxBlocksPerStep) {
+    return fail(Code::kInvalid, "the fields have {} blocks in all, and the limit for a step is {}", blocks,
+                kMaxBlocksPerStep);
+  }
+  std::ranges::sort(fields, {}, &FieldSpec::name);
+  if (const auto twin = std::ranges::adjacent_find(fields, {}, &FieldSpec::name); twin != fields.end()) {
+    return fail(Code::kInvalid, "field '{}' is declared twice", twin->name);
+  }
+  return declaration;
+}
+
+}  // namespace tp

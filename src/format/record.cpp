@@ -1,0 +1,64 @@
+#include "format/record.hpp"
+
+#include <cmath>
+
+#include "format/chunks.hpp"
+#include "format/envelope.hpp"
+
+namespace tp {
+namespace {
+
+struct Head {
+  RunId run;
+  RecordHeader header;
+  MSGPACK_DEFINE(run, header)
+};
+
+}  // namespace
+
+bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks) {
+  const auto fits = [](const StoredChunk& stored, const Chunk& raw) {
+    return stored.size <= max_encoded_size(raw.size);
+  };
+  return is_block_sized(box, dtype) && std::ranges::equal(chunks, chunks_of(box, dtype), fits);
+}
+
+Result<> check_header(const RecordHeader& header) {
+  // A record does not say its type: the declaration does.
+  if (!chunks_fit(header.box, Dtype::kFloat32, header.chunks) &&
+      !chunks_fit(header.box, Dtype::kFloat64, header.chunks)) {
+    return fail(Code::kCorrupt, "a record's chunks do not fit its box");
+  }
+  if (!std::isfinite(header.error) || header.error < 0 || !header.stats.plausible(header.box.cells())) {
+    return fail(Code::kCorrupt, "a record's statistics are impossible");
+  }
+  return {};
+}
+
+Buffers encode_record(const Record& record) {
+  Buffers pieces{wrap(FileKind::kRecord, Head{record.run, record.header})};
+  pieces.insert(pieces.end(), record.body.begin(), record.body.end());
+  return pieces;
+}
+
+Result<Record> decode_record(const Buffer& bytes) {
+  auto head = unwrap<Head>(FileKind::kRecord, bytes.span());
+  if (!head) return fail(head.error());
+  if (auto checked = check_header(head->header); !checked) return fail(checked.error());
+  const size_t head_size = *envelope_size(FileKind::kRecord, bytes.span());
+  const Buffer body = bytes.slice(head_size, bytes.size() - head_size);
+  if (body.size() != head->header.body_size()) {
+    return fail(Code::kCorrupt, "a record's body has {} bytes instead of {}", body.size(),
+                head->header.body_size());
+  }
+  size_t offset = 0;
+  for (const StoredChunk& chunk : head->header.chunks) {
+    if (checksum(body.span().subspan(offset, chunk.size)) != chunk.checksum) {
+      return fail(Code::kCorrupt, "a record is damaged: a chunk's checksum is wrong");
+    }
+    offset += chunk.size;
+  }
+  return Record{std::move(head->run), std::move(head->header), {body}};
+}
+
+}  // namespace tp

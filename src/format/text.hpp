@@ -1,0 +1,26 @@
+// Declarations and boxes in the user's terms, for messages.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "format/declaration.hpp"
+
+namespace tp {
+
+// "(4, 8)" for a 2D field: only the field's own axes.
+template <class T>
+std::string axes_text(const FieldSpec& field, const std::array<T, 3>& values) {
+  return fmt::format("({})", fmt::join(values.end() - field.dimensions, values.end(), ", "));
+}
+
+// "start (0, 8), shape (4, 8)".
+inline std::string box_text(const FieldSpec& field, const Box& box) {
+  return fmt::format("start {}, shape {}", axes_text(field, box.start), axes_text(field, box.extent));
+}
+
+// Any bytes, in quotes, shortened, and with nothing that a terminal would interpret.
+inline std::string quoted_text(std::string_view text) {
+  return fmt::format("{:?}{}", text.substr(0, kMaxNameBytes), text.size() > kMaxNameBytes ? "..." : "");
+}
+
+}  // namespace tp

@@ -1,0 +1,166 @@
+#include "store/posix_store.hpp"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "store/durable_folders.hpp"
+#include "store/keys.hpp"
+
+namespace tp {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A write starts again when its folder, or its temporary file, is cleared away under it.
+constexpr int kMaxWriteAttempts = 16;
+
+enum class IfPresent : uint8_t { kReplace, kKeep };
+
+// True if `name` is now the temporary file.
+SystemResult<bool> link_exclusively(int folder, const std::string& temporary, const std::string& name) {
+  if (::linkat(folder, temporary.c_str(), folder, name.c_str(), 0) == 0) return true;
+  if (errno != EEXIST) return last_error();
+  // NFS repeats a request whose reply was lost, so the winner too can get EEXIST.
+  struct stat status {};
+  return ::fstatat(folder, temporary.c_str(), &status, 0) == 0 && status.st_nlink > 1;
+}
+
+SystemResult<> write_temporary(int folder, const std::string& name, const Buffers& contents) {
+  const auto file = Descriptor::open(folder, name, O_WRONLY | O_CREAT | O_EXCL);
+  if (!file) return tl::unexpected(file.error());
+  return write_durably(*file, contents);
+}
+
+// A file gets its name only once its bytes are synced, so syncing a folder makes all that it shows durable.
+SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
+                              IfPresent if_present) {
+  const int at = folder.number();
+  const std::string temporary = ".tmp-" + random_name();
+  const auto named = write_temporary(at, temporary, contents).and_then([&] {
+    if (if_present == IfPresent::kKeep) return link_exclusively(at, temporary, name);
+    return outcome_of(::renameat(at, temporary.c_str(), at, name.c_str())).map([] { return true; });
+  });
+  if (!named || if_present == IfPresent::kKeep) ::unlinkat(at, temporary.c_str(), 0);
+  return named.and_then([&](bool ours) { return sync_folder(folder).map([&] { return ours; }); });
+}
+
+SystemResult<std::vector<StoreEntry>> read_folder(const fs::path& path) {
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder(::opendir(path.c_str()), ::closedir);
+  if (!folder) return last_error();
+  std::vector<StoreEntry> entries;
+  while (true) {
+    errno = 0;
+    const dirent* entry =
+        ::readdir(folder.get());  // NOLINT(concurrency-mt-unsafe): the stream is ours alone.
+    if (entry == nullptr && errno != 0) return last_error();
+    if (entry == nullptr) return entries;
+    const std::string name = entry->d_name;
+    if (name == "." || name == "..") continue;
+    struct stat status {};
+    const auto found = outcome_of(::fstatat(::dirfd(folder.get()), name.c_str(), &status, 0));
+    if (!found && !is_absent(found.error())) return tl::unexpected(found.error());
+    const bool is_folder = S_ISDIR(status.st_mode);
+    if (found) entries.push_back({name, is_folder ? 0 : static_cast<uint64_t>(status.st_size), is_folder});
+  }
+}
+
+tl::unexpected<Error> failure(std::string_view action, const fs::path& path, std::error_code error) {
+  return fail(Code::kUnavailable, "cannot {} {}: {}", action, path.string(), error.message());
+}
+
+class PosixStore final : public Store {
+ public:
+  explicit PosixStore(fs::path root) : root_(std::move(root)) {}
+
+  Result<> put(const std::string& key, const Buffers& contents) override {
+    return write(key, contents, IfPresent::kReplace).map([](bool) {});
+  }
+
+  Result<bool> create(const std::string& key, const Buffers& contents) override {
+    return write(key, contents, IfPresent::kKeep);
+  }
+
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
+    if (auto valid = check_key(key); !valid) return fail(valid.error());
+    const fs::path path = path_of(key);
+    const auto file = Descriptor::open(AT_FDCWD, path, O_RDONLY);
+    auto bytes = file ? read_range(*file, offset, size) : tl::unexpected(file.error());
+    if (bytes) return std::move(*bytes);
+    // A stale NFS handle may be that of a file that was replaced, so it does not prove absence.
+    if (is_absent(bytes.error()) && bytes.error().value() != ESTALE) {
+      return fail(Code::kNotFound, "{} does not exist", path.string());
+    }
+    return failure("read", path, bytes.error());
+  }
+
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override {
+    if (auto valid = check_folder(folder); !valid) return fail(valid.error());
+    auto entries = read_folder(path_of(folder));
+    if (!entries && is_absent(entries.error())) return std::vector<StoreEntry>();
+    if (!entries) return failure("list", path_of(folder), entries.error());
+    std::ranges::sort(*entries, {}, &StoreEntry::name);
+    return std::move(*entries);
+  }
+
+  Result<> remove(const std::string& key) override {
+    if (auto valid = check_key(key); !valid) return valid;
+    const auto removed = outcome_of(::remove(path_of(key).c_str()));
+    if (!removed && !is_absent(removed.error()) && removed.error() != std::errc::directory_not_empty) {
+      return failure("remove", path_of(key), removed.error());
+    }
+    // As in an object store, a folder lasts only as long as it has files.
+    std::string folder = folder_of(key);
+    while (!folder.empty() && ::rmdir(path_of(folder).c_str()) == 0) folder = folder_of(folder);
+    return {};
+  }
+
+  Result<> sync(const std::string& folder) override {
+    if (auto valid = check_folder(folder); !valid) return valid;
+    const fs::path path = path_of(folder);
+    const auto synced = outcome_of(::access(path.c_str(), F_OK))
+                            .and_then([&] { return folders_.open(path); })
+                            .and_then([](const auto& opened) { return sync_folder(*opened); });
+    if (!synced && !is_absent(synced.error())) return failure("sync", path, synced.error());
+    return {};
+  }
+
+ private:
+  [[nodiscard]] fs::path path_of(const std::string& key) const { return key.empty() ? root_ : root_ / key; }
+
+  Result<bool> write(const std::string& key, const Buffers& contents, IfPresent if_present) {
+    if (auto valid = check_key(key); !valid) return fail(valid.error());
+    const fs::path path = path_of(key);
+    for (int attempt = 1;; ++attempt) {
+      const auto written = folders_.open(path.parent_path()).and_then([&](const auto& folder) {
+        return write_file(*folder, path.filename(), contents, if_present);
+      });
+      if (written) return *written;
+      if (!is_absent(written.error()) || attempt == kMaxWriteAttempts) {
+        return failure("write", path, written.error());
+      }
+      folders_.forget(path.parent_path());
+    }
+  }
+
+  fs::path root_;
+  DurableFolders folders_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> open_posix_store(const std::string& folder) {
+  std::error_code error;
+  fs::path root = fs::absolute(folder, error);
+  if (!error) root = fs::weakly_canonical(root, error);
+  if (error) return fail(Code::kInvalid, "cannot use '{}' as a store: {}", folder, error.message());
+  if (!root.has_filename()) root = root.parent_path();
+  if (fs::exists(root, error) && !fs::is_directory(root, error)) {
+    return fail(Code::kInvalid, "cannot use '{}' as a store: it is not a folder", folder);
+  }
+  return std::make_unique<PosixStore>(std::move(root));
+}
+
+}  // namespace tp

@@ -1,0 +1,116 @@
+// The reader's hot path: from a block's encoded chunks to the caller's array.
+#include <cstring>
+
+#include "format/chunks.hpp"
+#include "store/results.hpp"
+
+namespace tp {
+namespace {
+
+constexpr uint64_t kMaxReadBytes = uint64_t{8} << 20;
+constexpr uint64_t kMaxSkippedBytes = uint64_t{256} << 10;  // Cheaper to read through than to ask twice.
+
+struct WantedChunk {
+  Box box;
+  uint64_t offset = 0;  // In the file.
+  StoredChunk stored;
+  [[nodiscard]] uint64_t end() const { return offset + stored.size; }
+};
+
+std::vector<WantedChunk> chunks_meeting(const StoredBlock& block, Dtype dtype, const Box& target) {
+  std::vector<WantedChunk> wanted;
+  uint64_t offset = block.offset;
+  auto stored = block.chunks.begin();
+  for (const Chunk& chunk : chunks_of(block.box, dtype)) {
+    if (intersect(chunk.box, target).cells() > 0) wanted.push_back({chunk.box, offset, *stored});
+    offset += (stored++)->size;
+  }
+  return wanted;
+}
+
+// The leading chunks that one read should fetch.
+std::span<const WantedChunk> first_read(std::span<const WantedChunk> chunks) {
+  size_t count = 1;
+  while (count < chunks.size() && chunks[count].end() - chunks.front().offset <= kMaxReadBytes &&
+         chunks[count].offset - chunks[count - 1].end() <= kMaxSkippedBytes) {
+    ++count;
+  }
+  return chunks.first(count);
+}
+
+// A cell's position in the C-order array of a box.
+uint64_t position(const Box& array, const Extent& cell) {
+  return ((cell[0] - array.start[0]) * array.extent[1] + cell[1] - array.start[1]) * array.extent[2] +
+         cell[2] - array.start[2];
+}
+
+bool is_contiguous_in(const Box& array, const Box& part) {
+  const Extent last{part.end(0) - 1, part.end(1) - 1, part.end(2) - 1};
+  return intersect(array, part) == part && position(array, last) - position(array, part.start) < part.cells();
+}
+
+class TargetArray {
+ public:
+  TargetArray(Dtype dtype, const Box& box, std::span<std::byte> values)
+      : dtype_(dtype), box_(box), values_(values) {}
+
+  Result<> place(const WantedChunk& chunk, ByteSpan encoded) {
+    if (checksum(encoded) != chunk.stored.checksum)
+      return fail(Code::kCorrupt, "a chunk's checksum is wrong");
+    const size_t size = chunk.box.cells() * size_of(dtype_);
+    if (is_contiguous_in(box_, chunk.box)) {
+      const size_t offset = position(box_, chunk.box.start) * size_of(dtype_);
+      return decode_chunk(dtype_, chunk.box.extent, encoded, values_.subspan(offset, size));
+    }
+    if (!scratch_ || scratch_->bytes.size() < size) scratch_.emplace(size);
+    const auto decoded = scratch_->bytes.first(size);
+    return decode_chunk(dtype_, chunk.box.extent, encoded, decoded).map([&] {
+      copy_rows(chunk.box, decoded);
+    });
+  }
+
+ private:
+  void copy_rows(const Box& source, ByteSpan decoded) {
+    const Box both = intersect(source, box_);
+    const size_t cell_bytes = size_of(dtype_);
+    for (Extent row = both.start; row[0] < both.end(0); ++row[0]) {
+      for (row[1] = both.start[1]; row[1] < both.end(1); ++row[1]) {
+        std::memcpy(&values_[position(box_, row) * cell_bytes], &decoded[position(source, row) * cell_bytes],
+                    both.extent[2] * cell_bytes);
+      }
+    }
+  }
+
+  Dtype dtype_;
+  Box box_;
+  std::span<std::byte> values_;
+  std::optional<FreshBuffer> scratch_;
+};
+
+}  // namespace
+
+Result<> read_block(Store& store, const std::string& key, const StoredBlock& block, Dtype dtype,
+                    const Box& target, std::span<std::byte> values) {
+  invariant(values.size() >= target.cells() * size_of(dtype), "the array holds the target box");
+  const auto damaged = [&](std::string_view cause) {
+    return fail(Code::kCorrupt, "{}: block {} is damaged: {}", key, block.block, cause);
+  };
+  if (!chunks_fit(block.box, dtype, block.chunks)) return damaged("its chunks do not fit its box");
+  TargetArray array(dtype, target, values);
+  const std::vector<WantedChunk> wanted = chunks_meeting(block, dtype, target);
+  for (std::span<const WantedChunk> rest = wanted; !rest.empty();) {
+    const auto batch = first_read(rest);
+    rest = rest.subspan(batch.size());
+    const uint64_t start = batch.front().offset;
+    const auto bytes = store.read(key, start, batch.back().end() - start);
+    if (!bytes) return fail(bytes.error());
+    if (bytes->size() != batch.back().end() - start) return damaged("the file is cut short");
+    for (const WantedChunk& chunk : batch) {
+      const auto placed = array.place(chunk, bytes->span().subspan(chunk.offset - start, chunk.stored.size));
+      if (!placed) return damaged(placed.error().message);
+    }
+  }
+  return {};
+}
+
+}  // namespace tp

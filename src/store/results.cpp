@@ -1,0 +1,123 @@
+#include "store/results.hpp"
+
+#include "format/envelope.hpp"
+#include "format/layout.hpp"
+
+namespace tp {
+namespace {
+
+// Holds the index of a pack of several hundred records.
+constexpr uint64_t kPackIndexGuessBytes = uint64_t{256} << 10;
+
+tl::unexpected<Error> damaged(const std::string& key, std::string_view cause) {
+  return fail(Code::kCorrupt, "{}: {}", key, cause);
+}
+
+template <class T>
+Result<T> read_wrapped(Store& store, const std::string& key, FileKind kind) {
+  const auto bytes = store.read_all(key);
+  if (!bytes) return fail(bytes.error());
+  auto value = unwrap<T>(kind, bytes->span());
+  if (!value) return damaged(key, value.error().message);
+  return value;
+}
+
+// The sizes of a folder's numbered files.
+Result<std::map<uint64_t, uint64_t>> list_numbered(Store& store, const std::string& folder) {
+  const auto entries = store.list(folder);
+  if (!entries) return fail(entries.error());
+  std::map<uint64_t, uint64_t> sizes;
+  for (const StoreEntry& entry : *entries) {
+    const auto number = layout::number_in(entry.name);
+    if (number && !entry.is_folder) sizes.emplace_hint(sizes.end(), *number, entry.size);
+  }
+  return sizes;
+}
+
+}  // namespace
+
+Result<RunInfo> read_run_info(Store& store, const RunId& run) {
+  const std::string key = layout::declaration(run);
+  auto info = read_wrapped<RunInfo>(store, key, FileKind::kRunInfo);
+  if (!info) return info;
+  auto declaration = normalize(std::move(info->declaration));
+  if (!declaration) return damaged(key, declaration.error().message);
+  info->declaration = std::move(*declaration);
+  info->declaration.id = run;  // The folder names the run, so that it can be copied or renamed.
+  return info;
+}
+
+Result<std::vector<RunInfo>> list_runs(Store& store, const std::string& name) {
+  std::vector<RunInfo> runs;
+  if (!check_name("a name", name)) return runs;
+  const auto entries = store.list(layout::name_folder(name));
+  if (!entries) return fail(entries.error());
+  for (const StoreEntry& entry : *entries) {
+    const auto run = layout::unescape(entry.name);
+    if (!entry.is_folder || !run) continue;
+    auto info = read_run_info(store, {name, *run});
+    if (info) {
+      runs.push_back(std::move(*info));
+    } else if (info.error().code != Code::kNotFound) {
+      return fail(info.error());
+    }
+  }
+  std::ranges::stable_sort(runs, {}, &RunInfo::sequence);
+  return runs;
+}
+
+Result<std::vector<bool>> list_published(Store& store, const RunId& run) {
+  const auto sizes = list_numbered(store, layout::manifest_folder(run));
+  if (!sizes) return fail(sizes.error());
+  std::vector<bool> present;
+  for (const auto& [index, size] : *sizes) {
+    // A listing can miss a file that is created or replaced while it runs, and yet show a later one.
+    while (present.size() < index) {
+      const auto start = store.read(layout::manifest(run, present.size()), 0, 1);
+      if (!start && start.error().code == Code::kNotFound) return present;
+      if (!start) return fail(start.error());
+      present.push_back(!start->empty());
+    }
+    present.push_back(size > 0);
+  }
+  return present;
+}
+
+Result<std::optional<Manifest>> read_manifest(Store& store, const Declaration& declaration, StepIndex step) {
+  const std::string key = layout::manifest(declaration.id, step);
+  const auto bytes = store.read_all(key);
+  if (!bytes) return fail(bytes.error());
+  if (bytes->empty()) return std::optional<Manifest>();
+  auto manifest = decode_manifest(declaration, bytes->span());
+  if (!manifest) return damaged(key, manifest.error().message);
+  if (manifest->step != step) return damaged(key, "it is the manifest of another step");
+  return std::optional(std::move(*manifest));
+}
+
+Result<std::vector<PackEntry>> read_pack_index(Store& store, const std::string& key) {
+  auto bytes = store.read(key, 0, kPackIndexGuessBytes);
+  if (!bytes) return fail(bytes.error());
+  const size_t size = envelope_size(FileKind::kPackIndex, bytes->span()).value_or(0);
+  if (size > bytes->size()) bytes = store.read(key, 0, size);
+  if (!bytes) return fail(bytes.error());
+  auto entries = decode_pack_index(bytes->span());
+  if (!entries) return damaged(key, entries.error().message);
+  return entries;
+}
+
+Result<StoredSnapshot> read_newest_snapshot(Store& store, const RunId& run) {
+  std::optional<uint64_t> vanished;
+  while (true) {
+    const auto sizes = list_numbered(store, layout::ledger_folder(run));
+    if (!sizes) return fail(sizes.error());
+    if (sizes->empty()) return StoredSnapshot{};
+    const uint64_t newest = sizes->rbegin()->first;
+    auto snapshot =
+        read_wrapped<LedgerSnapshot>(store, layout::ledger(run, newest), FileKind::kLedgerSnapshot);
+    if (snapshot) return StoredSnapshot{newest, std::move(*snapshot)};
+    if (snapshot.error().code != Code::kNotFound || vanished >= newest) return fail(snapshot.error());
+    vanished = newest;  // A newer one has taken its place since the listing.
+  }
+}
+
+}  // namespace tp
