@@ -1,0 +1,197 @@
+#include "analysis/analysis.hpp"
+
+#include <functional>
+#include <set>
+
+#include "analysis/features/features.hpp"
+#include "analysis/partial.hpp"
+#include "analysis/pictures/pictures.hpp"
+#include "analysis/plugins/plugins.hpp"
+#include "format/chunks.hpp"
+#include "store/results.hpp"
+
+namespace tp {
+namespace analysis {
+namespace {
+
+// One of the analyses that a field asks for.
+struct Wanted {
+  std::vector<std::string> place;  // The keys that lead to it in the result.
+  std::function<std::unique_ptr<Mapper>()> mapper;
+  std::function<std::unique_ptr<Reducer>()> reducer;
+};
+
+std::vector<Wanted> wanted_by(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options) {
+  std::vector<Wanted> wanted;
+  if (field.features_above) {
+    wanted.push_back(
+        {{"features"}, [=] { return feature_mapper(field); }, [=] { return feature_reducer(field); }});
+  }
+  if (field.pictures) {
+    wanted.push_back({{"pictures"},
+                      [=] { return picture_mapper(field, stats); },
+                      [=] { return picture_reducer(field, stats); }});
+  }
+  for (const std::string& name : std::set(field.plugins.begin(), field.plugins.end())) {
+    const PluginJob job{name, field, stats, options};
+    wanted.push_back(
+        {{"plugins", name}, [=] { return plugin_mapper(job); }, [=] { return plugin_reducer(job); }});
+  }
+  return wanted;
+}
+
+// A stage until its first failure, and from then on the cause.
+template <class Stage>
+class Attempt {
+ public:
+  explicit Attempt(std::unique_ptr<Stage> stage) : stage_(std::move(stage)) {}
+
+  template <class Input>
+  void add(const Input& input) {
+    if (!stage_) return;
+    if (const Result<> added = stage_->add(input); !added) give_up(added.error().message);
+  }
+
+  // Of several causes the same one is kept, whichever comes first.
+  void give_up(const std::string& cause) {
+    if (stage_ || cause < cause_) cause_ = cause;
+    stage_.reset();
+  }
+
+  template <class... Args>
+  auto finish(Args&... args) -> decltype(std::declval<Stage>().finish(args...)) {
+    if (!stage_) return fail(Code::kInvalid, "{}", cause_);
+    return std::exchange(stage_, nullptr)->finish(args...);
+  }
+
+ private:
+  std::unique_ptr<Stage> stage_;
+  std::string cause_;
+};
+
+// A share comes from a peer.
+Result<> check_share(const AnalysisShare& share) {
+  const Result<Declaration> declaration = normalize({{"share", "0"}, 0, 1, {share.field}});
+  if (!declaration) return fail(declaration.error());
+  for (const StoredBlock& block : share.blocks) {
+    if (block.file >= share.keys.size()) return fail(Code::kInvalid, "block {} has no file", block.block);
+    if (Result<> inside = declaration->check_block(0, 0, block.box); !inside) return inside;
+  }
+  return {};
+}
+
+Result<> map_blocks(Store& store, const AnalysisShare& share, std::vector<Attempt<Mapper>>& mappers) {
+  // In the field's order, a block's neighbours follow soon, and few faces are open at a time.
+  std::vector<std::reference_wrapper<const StoredBlock>> blocks(share.blocks.begin(), share.blocks.end());
+  std::ranges::sort(blocks, {}, [](const StoredBlock& block) { return block.box.start; });
+  const Dtype dtype = share.field.dtype;
+  const FreshBuffer memory(kMaxChunkBytes);
+  for (const StoredBlock& block : blocks) {
+    for (const Chunk& chunk : chunks_of(block.box, dtype)) {
+      const std::span<std::byte> values = memory.bytes.first(chunk.size);
+      Result<> read = read_block(store, share.keys[block.file], block, dtype, chunk.box, values);
+      if (!read) return read;
+      for (Attempt<Mapper>& mapper : mappers) mapper.add(Cells{chunk.box, values});
+    }
+  }
+  return {};
+}
+
+Partial finish_mapping(const AnalysisShare& share, std::vector<Attempt<Mapper>>& mappers) {
+  Partial partial{kPartialVersion};
+  for (const StoredBlock& block : share.blocks) partial.cells += block.box.cells();
+  size_t room = kMaxPartialBytes - (size_t{2} << 20);  // The rest is for framing and causes of failure.
+  for (Attempt<Mapper>& mapper : mappers) {
+    Result<std::string> bytes = mapper.finish();
+    if (bytes && bytes->size() > room) {
+      bytes = fail(Code::kInvalid, "a share's analyses together made over {} MiB", kMaxPartialBytes >> 20);
+    }
+    room -= bytes ? bytes->size() : 0;
+    partial.parts.push_back(bytes ? Part{{}, std::move(*bytes)} : Part{bytes.error().message});
+  }
+  return partial;
+}
+
+}  // namespace
+}  // namespace analysis
+
+using analysis::Attempt;
+using analysis::Json;
+
+Result<std::string> map_share(Store& store, const AnalysisShare& share, const AnalysisOptions& options) {
+  if (const Result<> valid = analysis::check_share(share); !valid) return fail(valid.error());
+  std::vector<Attempt<analysis::Mapper>> mappers;
+  for (const auto& wanted : analysis::wanted_by(share.field, share.stats, options)) {
+    mappers.emplace_back(wanted.mapper());
+  }
+  return analysis::map_blocks(store, share, mappers).map([&] {
+    return serialize(analysis::finish_mapping(share, mappers));
+  });
+}
+
+class AnalysisMerger::State {
+ public:
+  State(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options)
+      : step_cells_(stats.count + stats.nan_count + stats.inf_count + stats.fill_count) {
+    for (const auto& wanted : analysis::wanted_by(field, stats, options)) {
+      places_.push_back(wanted.place);
+      reducers_.emplace_back(wanted.reducer());
+    }
+  }
+
+  void add(const std::string& bytes) {
+    constexpr size_t kMaxCauseBytes = 2000;
+    const auto partial = deserialize<analysis::Partial>(bytes_of(bytes));
+    if (!partial || partial->version != analysis::kPartialVersion ||
+        partial->parts.size() != reducers_.size()) {
+      unreadable_ = true;
+      return;
+    }
+    merged_cells_ += partial->cells;
+    for (size_t i = 0; i < reducers_.size(); ++i) {
+      const analysis::Part& part = partial->parts[i];
+      if (part.failure) reducers_[i].give_up(part.failure->substr(0, kMaxCauseBytes));
+      reducers_[i].add(part.bytes);
+    }
+  }
+
+  FieldAnalysis finish() {
+    FieldAnalysis result;
+    Json json = Json::object();
+    for (size_t i = 0; i < reducers_.size(); ++i) {
+      const Result<Json> report =
+          check_complete().and_then([&] { return reducers_[i].finish(result.attachments); });
+      Json* entry = &json;
+      for (const std::string& key : places_[i]) entry = &(*entry)[key];
+      *entry = {{"status", report ? "ok" : "failed"}};
+      entry->update(report ? *report : Json{{"error", report.error().message}});
+    }
+    // A plug-in's message may hold any bytes.
+    result.json = json.dump(-1, ' ', false, Json::error_handler_t::replace);
+    return result;
+  }
+
+ private:
+  [[nodiscard]] Result<> check_complete() const {
+    if (unreadable_) return fail(Code::kCorrupt, "a share's result was malformed, or of another version");
+    if (merged_cells_ == step_cells_) return {};
+    return fail(Code::kCorrupt, "the shares held {} cells, but the step has {}", merged_cells_, step_cells_);
+  }
+
+  std::vector<std::vector<std::string>> places_;
+  std::vector<Attempt<analysis::Reducer>> reducers_;
+  uint64_t step_cells_;
+  uint64_t merged_cells_ = 0;
+  bool unreadable_ = false;
+};
+
+AnalysisMerger::AnalysisMerger(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options)
+    : state_(std::make_unique<State>(field, stats, options)) {}
+
+AnalysisMerger::~AnalysisMerger() = default;
+
+void AnalysisMerger::add(const std::string& partial) { state_->add(partial); }
+
+FieldAnalysis AnalysisMerger::finish() { return state_->finish(); }
+
+}  // namespace tp

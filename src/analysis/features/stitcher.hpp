@@ -1,0 +1,54 @@
+// Joins patches, in any order, where their faces meet. A face is dropped once all of it has been met, and a
+// region goes into the census once no face leads to it, so only the border of what has been seen is held.
+// The same class joins the chunks of a share, and then the shares of a field.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "analysis/features/census.hpp"
+
+namespace tp::analysis {
+
+class Stitcher {
+ public:
+  // Patches must not overlap, and each must be well_formed().
+  void add(const Patch& patch);
+  // Joins the regions that have been found to touch, and moves the whole ones to the census.
+  void settle();
+  // Takes every region as whole: what is still open borders on holes.
+  void close();
+
+  [[nodiscard]] Census& census() { return census_; }
+  [[nodiscard]] size_t held_bytes() const;
+  // Requires settle().
+  [[nodiscard]] Patch open_patch() const;
+
+ private:
+  struct Face {
+    FaceShape shape;
+    std::vector<FaceRun> runs;
+  };
+  // The open faces on one side of one plane, by their first row.
+  struct Sheet {
+    std::multimap<uint32_t, Face> faces;
+    uint32_t most_rows = 0;
+  };
+  using SheetKey = std::array<uint32_t, 3>;  // Axis, plane and side.
+
+  void meet_opposite_faces(Face& face);
+  void join_runs(const Face& a, const Face& b);
+  void keep(Face face);
+
+  std::map<SheetKey, Sheet> sheets_;
+  std::deque<Region> regions_;  // A deque grows without needing twice its memory.
+  DisjointSets sets_;           // Of regions.
+  size_t face_bytes_ = 0;
+  size_t settled_regions_ = 0;
+  Census census_;
+};
+
+// False if a patch from a peer is unsafe to add.
+bool well_formed(const Patch& patch);
+
+}  // namespace tp::analysis

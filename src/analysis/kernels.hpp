@@ -1,0 +1,40 @@
+// The loops that touch every cell, in SIMD. A cell is valid if it is finite and differs from `fill`, which is
+// NaN for a field with none. No result depends on the vector width, so helpers may differ in theirs.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <span>
+
+#include "format/declaration.hpp"
+
+namespace tp::analysis {
+
+template <class T>
+T fill_of(const FieldSpec& field) {
+  return static_cast<T>(field.fill_value.value_or(std::numeric_limits<double>::quiet_NaN()));
+}
+
+// Sets bit i of `words` if cell i is valid and above the threshold. Writes cells.size() / 64 + 1 words.
+void mark_above(std::span<const float> cells, float threshold, float fill, uint64_t* words);
+void mark_above(std::span<const double> cells, double threshold, double fill, uint64_t* words);
+
+// For each valid cell i, adds its value times `scale` to sums[i], and one to counts[i].
+void add_valid(std::span<const float> cells, float fill, double scale, double* sums, double* counts);
+void add_valid(std::span<const double> cells, double fill, double scale, double* sums, double* counts);
+
+// In a fixed order, with four chains so that the additions overlap.
+template <class T>
+double sum_of(const T* values, size_t size) {
+  std::array<double, 4> chains{};
+  size_t i = 0;
+  for (; i + 4 <= size; i += 4) {
+    for (size_t chain = 0; chain < 4; ++chain) chains[chain] += values[i + chain];
+  }
+  double sum = (chains[0] + chains[2]) + (chains[1] + chains[3]);
+  for (; i < size; ++i) sum += values[i];
+  return sum;
+}
+
+}  // namespace tp::analysis

@@ -1,0 +1,143 @@
+#include "analysis/pictures/pictures.hpp"
+
+#include "analysis/pictures/files.hpp"
+#include "analysis/pictures/mean_grid.hpp"
+
+namespace tp::analysis {
+namespace {
+
+constexpr std::array<const char*, 3> kAxisNames{"z", "y", "x"};
+
+enum class Kind : uint8_t { kSlice, kProjection, kPreview };
+
+struct View {
+  Kind kind;
+  size_t axis;  // The one that a picture looks along.
+  GridShape shape;
+  MeanGrid grid;
+};
+
+GridShape shape_of(const FieldSpec& field, Kind kind, size_t axis) {
+  const uint64_t side = kind == Kind::kPreview ? kMaxPreviewSide : kMaxPictureSide;
+  GridShape shape{{{}, field.shape}, {}};
+  for (size_t each = 0; each < 3; ++each) shape.bin_size[each] = (field.shape[each] - 1) / side + 1;
+  if (kind == Kind::kSlice) {
+    shape.window.start[axis] = field.shape[axis] / 2;
+    shape.window.extent[axis] = 1;
+  }
+  if (kind != Kind::kPreview) shape.bin_size[axis] = shape.window.extent[axis];
+  return shape;
+}
+
+// A field of fewer than three dimensions is its own only slice.
+std::vector<View> views_of(const FieldSpec& field, const Stats& stats) {
+  std::vector<View> views;
+  const auto add = [&](Kind kind, size_t axis) {
+    const GridShape shape = shape_of(field, kind, axis);
+    views.push_back({kind, axis, shape, MeanGrid(field, stats, shape)});
+  };
+  add(Kind::kSlice, 0);
+  if (field.dimensions == 3) {
+    for (size_t axis = 1; axis < 3; ++axis) add(Kind::kSlice, axis);
+    for (size_t axis = 0; axis < 3; ++axis) add(Kind::kProjection, axis);
+  }
+  add(Kind::kPreview, 0);
+  return views;
+}
+
+Result<Json> attach_picture(const View& view, Attachments& attachments) {
+  const size_t up = view.axis == 0 ? 1 : 0;
+  const size_t right = view.axis == 2 ? 1 : 2;
+  const Extent bins = view.shape.bins();
+  const std::vector<double> means = view.grid.means();
+  const auto range = value_range(Dtype::kFloat64, std::as_bytes(std::span(means)), std::nullopt);
+  Result<Buffer> png = encode_png(means, bins[right], range.value_or(ValueRange{}));
+  if (!png) return fail(png.error());
+
+  const char* kind = view.kind == Kind::kSlice ? "slice" : "projection";
+  const std::string name = fmt::format("{}-{}.png", kind, kAxisNames[view.axis]);
+  attachments.emplace_back(name, std::move(*png));
+  Json json{{"name", name}, {"kind", kind}, {"axis", kAxisNames[view.axis]}};
+  if (view.kind == Kind::kSlice) json["index"] = view.shape.window.start[view.axis];
+  json["width"] = bins[right];
+  json["height"] = bins[up];
+  json["cells_per_pixel"] = {view.shape.bin_size[up], view.shape.bin_size[right]};
+  json["range"] = range ? Json{range->min, range->max} : Json();
+  return json;
+}
+
+Json attach_preview(const FieldSpec& field, const View& view, Attachments& attachments) {
+  const char* name = "preview.npy";
+  const Extent bins = view.shape.bins();
+  attachments.emplace_back(
+      name, encode_npy(view.grid.means(), std::span(bins).last(field.dimensions), field.dtype));
+  return {{"name", name},
+          {"shape", json_axes(field, bins)},
+          {"cells_per_voxel", json_axes(field, view.shape.bin_size)}};
+}
+
+class PictureMapper final : public Mapper {
+ public:
+  PictureMapper(const FieldSpec& field, const Stats& stats) : views_(views_of(field, stats)) {}
+
+  Result<> add(const Cells& cells) override {
+    for (View& view : views_) view.grid.add(cells);
+    return {};
+  }
+
+  Result<std::string> finish() override {
+    std::vector<std::string> grids;
+    grids.reserve(views_.size());
+    for (const View& view : views_) grids.push_back(view.grid.pack());
+    return serialize(grids);
+  }
+
+ private:
+  std::vector<View> views_;
+};
+
+class PictureReducer final : public Reducer {
+ public:
+  PictureReducer(const FieldSpec& field, const Stats& stats)
+      : field_(field), views_(views_of(field, stats)) {}
+
+  Result<> add(std::string_view part) override {
+    const auto grids = deserialize<std::vector<std::string>>(bytes_of(part));
+    if (!grids) return fail(grids.error());
+    if (grids->size() != views_.size()) return fail(Code::kCorrupt, "malformed data: other pictures");
+    for (size_t i = 0; i < views_.size(); ++i) {
+      if (Result<> merged = views_[i].grid.merge((*grids)[i]); !merged) return merged;
+    }
+    return {};
+  }
+
+  Result<Json> finish(Attachments& attachments) override {
+    Json json;
+    for (const View& view : views_) {
+      if (view.kind == Kind::kPreview) {
+        json["preview"] = attach_preview(field_, view, attachments);
+        continue;
+      }
+      Result<Json> picture = attach_picture(view, attachments);
+      if (!picture) return picture;
+      json["images"].push_back(std::move(*picture));
+    }
+    return json;
+  }
+
+ private:
+  FieldSpec field_;
+  std::vector<View> views_;
+};
+
+}  // namespace
+
+std::unique_ptr<Mapper> picture_mapper(const FieldSpec& field, const Stats& stats) {
+  return std::make_unique<PictureMapper>(field, stats);
+}
+
+std::unique_ptr<Reducer> picture_reducer(const FieldSpec& field, const Stats& stats) {
+  return std::make_unique<PictureReducer>(field, stats);
+}
+
+}  // namespace tp::analysis
