@@ -1,0 +1,43 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace tp {
+
+// Threads that take jobs in order. One is started whenever a job would otherwise wait, up to a limit. They
+// take no signals: those belong to the program.
+class Crew {
+ public:
+  // `name` has at most 15 characters.
+  Crew(const char* name, size_t max_threads, int niceness = 0)
+      : name_(name), max_threads_(max_threads), niceness_(niceness) {}
+  Crew(const Crew&) = delete;
+  Crew& operator=(const Crew&) = delete;
+  // Waits for the jobs that are running, and drops the rest.
+  ~Crew();
+
+  // From any thread.
+  void add(std::function<void()> job);
+
+ private:
+  void start_thread();
+  void serve();
+
+  const char* name_;
+  size_t max_threads_;
+  int niceness_;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<std::thread> threads_;
+  std::deque<std::function<void()>> jobs_;
+  size_t busy_ = 0;
+  bool stopping_ = false;
+};
+
+}  // namespace tp

@@ -1,0 +1,107 @@
+#include "net/handshake.hpp"
+
+#include "net/crypto.hpp"
+
+namespace tp::net {
+namespace {
+
+// They differ, so that a socket which TCP connected to itself does not look like a wrong key.
+constexpr std::string_view kConnectorMagic = "TIDEPL?";
+constexpr std::string_view kAcceptorMagic = "TIDEPL!";
+
+std::string preamble(std::string_view magic) { return std::string(magic) + static_cast<char>(kWireVersion); }
+
+std::string text_of(const Key& key) { return {key.begin(), key.end()}; }
+
+}  // namespace
+
+Handshake::Handshake(bool accepts, const Key& key, const Key& nonce)
+    : accepts_(accepts), key_(key), nonce_(nonce), wanted_(kConnectorMagic.size() + 1) {}
+
+Handshake Handshake::connecting(const Credentials& credentials, const Key& nonce) {
+  invariant(credentials.user.size() <= kMaxUserNameBytes, "the user's name fits in a handshake");
+  Handshake handshake(false, credentials.key, nonce);
+  handshake.user_ = credentials.user;
+  handshake.transcript_ = preamble(kConnectorMagic) + text_of(nonce) +
+                          static_cast<char>(credentials.user.size()) + credentials.user;
+  handshake.output_ = handshake.transcript_;
+  return handshake;
+}
+
+Handshake Handshake::accepting(const Key& pool_key, const Key& nonce) { return {true, pool_key, nonce}; }
+
+Result<> Handshake::receive(ByteSpan& input) {
+  while (!done()) {
+    const size_t size = std::min(wanted_ - part_.size(), input.size());
+    part_ += Buffer::borrow(input.first(size)).text();
+    input = input.subspan(size);
+    if (part_.size() < wanted_) break;
+    if (Result<> handled = handle(std::exchange(part_, {})); !handled) return handled;
+  }
+  return {};
+}
+
+void Handshake::expect(Step step, size_t size) {
+  step_ = step;
+  wanted_ = size;
+}
+
+Result<> Handshake::handle(std::string_view part) {
+  switch (step_) {
+    case Step::kPreamble:
+      return check_preamble(part);
+    case Step::kChallenge:
+      return answer(part);
+    case Step::kHello:
+      transcript_ += part;
+      expect(Step::kUser, static_cast<uint8_t>(part.back()));
+      break;
+    case Step::kUser:
+      transcript_ += part;
+      user_ = part;
+      challenge();
+      break;
+    case Step::kProof:
+      if (!matches(authenticate(key_, Purpose::kConnectorProof, transcript_), part)) {
+        return fail(Code::kDenied, "the peer does not hold a key of this pool");
+      }
+      step_ = Step::kDone;
+      break;
+    case Step::kDone:
+      break;
+  }
+  return {};
+}
+
+Result<> Handshake::check_preamble(std::string_view part) {
+  if (!part.starts_with(accepts_ ? kConnectorMagic : kAcceptorMagic)) {
+    return fail(Code::kUnavailable, "the peer does not speak Tidepool's protocol");
+  }
+  if (accepts_) output_ = preamble(kAcceptorMagic);
+  if (const auto version = static_cast<uint8_t>(part.back()); version != kWireVersion) {
+    return fail(Code::kDenied, "the peer speaks wire version {} and this program version {}", version,
+                kWireVersion);
+  }
+  transcript_ += part;
+  accepts_ ? expect(Step::kHello, sizeof(Key) + 1) : expect(Step::kChallenge, 2 * sizeof(Key));
+  return {};
+}
+
+void Handshake::challenge() {
+  if (!user_.empty()) key_ = derive_user_credentials(key_, user_).key;
+  transcript_ += preamble(kAcceptorMagic) + text_of(nonce_);
+  output_ += text_of(nonce_) + text_of(authenticate(key_, Purpose::kAcceptorProof, transcript_));
+  expect(Step::kProof, sizeof(Key));
+}
+
+Result<> Handshake::answer(std::string_view part) {
+  transcript_ += part.substr(0, sizeof(Key));
+  if (!matches(authenticate(key_, Purpose::kAcceptorProof, transcript_), part.substr(sizeof(Key)))) {
+    return fail(Code::kDenied, "wrong key: the pool file does not belong to this helper's pool");
+  }
+  output_ += text_of(authenticate(key_, Purpose::kConnectorProof, transcript_));
+  step_ = Step::kDone;
+  return {};
+}
+
+}  // namespace tp::net

@@ -1,0 +1,50 @@
+// How the two ends of a link prove that they hold the same key. No I/O; docs/transport.md has the format.
+#pragma once
+
+#include "base/buffer.hpp"
+#include "env/network.hpp"
+#include "net/credentials.hpp"
+
+namespace tp::net {
+
+constexpr uint8_t kWireVersion = 1;
+constexpr size_t kMaxUserNameBytes = 255;
+
+class Handshake {
+ public:
+  // `nonce` must be random and never used again.
+  static Handshake connecting(const Credentials& credentials, const Key& nonce);
+  static Handshake accepting(const Key& pool_key, const Key& nonce);
+
+  // Consumes the handshake's part of `input`, and buffers under 300 bytes of it. kDenied for another key or
+  // wire version; kUnavailable if the peer is not Tidepool.
+  Result<> receive(ByteSpan& input);
+  // What to send now, even after an error.
+  std::string take_output() { return std::exchange(output_, {}); }
+
+  [[nodiscard]] bool done() const { return step_ == Step::kDone; }
+  // Whose key it was. Only once done.
+  [[nodiscard]] Principal principal() const { return {user_}; }
+
+ private:
+  enum class Step : uint8_t { kPreamble, kHello, kUser, kProof, kChallenge, kDone };
+
+  Handshake(bool accepts, const Key& key, const Key& nonce);
+  void expect(Step step, size_t size);
+  Result<> handle(std::string_view part);
+  Result<> check_preamble(std::string_view part);
+  void challenge();
+  Result<> answer(std::string_view part);
+
+  bool accepts_;
+  Key key_;
+  Key nonce_;
+  Step step_ = Step::kPreamble;
+  size_t wanted_;
+  std::string user_;
+  std::string part_;
+  std::string transcript_;
+  std::string output_;
+};
+
+}  // namespace tp::net

@@ -1,0 +1,192 @@
+#include "net/link.hpp"
+
+namespace tp::net {
+namespace {
+
+// What one link may read, and write, before the others get their turn.
+constexpr size_t kTurnBytes = size_t{1} << 20;
+// From this size on, the rest of a head or payload is awaited whole and read straight into its buffer.
+constexpr size_t kDirectBytes = size_t{16} << 10;
+// Read along with it: enough for the next frame's header and head, and little of its payload.
+constexpr size_t kLookaheadBytes = 512;
+// What close() still hands to the kernel, so that a last answer gets out.
+constexpr size_t kFarewellBytes = size_t{64} << 10;
+
+}  // namespace
+
+// A callback that runs `method`, unless the link has ended by then.
+template <class... Args>
+auto Link::step(void (Link::*method)(Args...)) {
+  return [weak = weak_from_this(), method](Args... args) {
+    if (const auto self = weak.lock(); self && self->live_) (*self.*method)(std::move(args)...);
+  };
+}
+
+void Link::connect(const Address& address, const Credentials& credentials) {
+  address_ = address;
+  if (credentials.user.size() > kMaxUserNameBytes) {
+    return abandon({Code::kDenied, fmt::format("a user's name has at most {} bytes", kMaxUserNameBytes)});
+  }
+  begin(Handshake::connecting(credentials, random_key()));
+  reactor_.resolver().resolve(address, step(&Link::resolved));
+}
+
+void Link::accept(Socket socket, const Key& pool_key, bool admits_users) {
+  begin(Handshake::accepting(pool_key, random_key()));
+  opening_->admits_users = admits_users;
+  socket_.emplace(std::move(socket));
+  await_input();
+}
+
+void Link::begin(Handshake handshake) {
+  opening_ = std::make_unique<Opening>(Opening{std::move(handshake)});
+  opening_->deadline = reactor_.at(reactor_.now() + kHandshakeLimit, step(&Link::timed_out));
+}
+
+void Link::timed_out() {
+  abandon({Code::kUnavailable, fmt::format("no answer to connecting within {} ms", to_ms(kHandshakeLimit))});
+}
+
+void Link::resolved(Result<Endpoints> endpoints) {
+  if (!endpoints) return abandon({Code::kUnavailable, endpoints.error().message});
+  opening_->untried.assign(endpoints->rbegin(), endpoints->rend());
+  try_next_endpoint({});
+}
+
+void Link::try_next_endpoint(Error why) {
+  while (!opening_->untried.empty()) {
+    Result<Socket> socket = Socket::connect(reactor_, opening_->untried.back());
+    opening_->untried.pop_back();
+    if (socket) return socket_.emplace(std::move(*socket)).when_writable(step(&Link::connected));
+    why = socket.error();
+  }
+  abandon(std::move(why));
+}
+
+void Link::connected() {
+  if (const Result<> outcome = socket_->connect_outcome(); !outcome)
+    return try_next_endpoint(outcome.error());
+  outbox_.push(Buffer(opening_->handshake.take_output()));
+  request_flush();
+  await_input();
+}
+
+Result<> Link::shake_hands(ByteSpan& input) {
+  Result<> outcome = opening_->handshake.receive(input);
+  outbox_.push(Buffer(opening_->handshake.take_output()));
+  if (!outcome) {
+    // A peer of another version learns ours, and can tell its user.
+    if (outbox_.bytes() > 0) (void)outbox_.send_some(*socket_, kFarewellBytes);
+    return outcome;
+  }
+  if (opening_->handshake.done()) {
+    peer_ = opening_->handshake.principal();
+    if (faces_user() && !opening_->admits_users) return fail(Code::kUnavailable, "too many connections");
+    decoder_ = FrameDecoder(faces_user() ? kMaxUserFrameBytes : kMaxPoolFrameBytes);
+    outbox_.append(std::move(opening_->held));
+    reactor_.cancel(opening_->deadline);
+    opening_.reset();
+  }
+  request_flush();
+  return {};
+}
+
+void Link::await_input() {
+  const size_t missing = decoder_.section().missing();
+  // Rounded down, so that a row of like frames sets it once.
+  socket_->wake_at(missing < kDirectBytes ? 1 : std::min(missing, kTurnBytes) / 1024 * 1024);
+  socket_->when_readable(step(&Link::read));
+}
+
+void Link::read() {
+  for (size_t total = 0; total < kTurnBytes;) {
+    Section& section = decoder_.section();
+    std::span<std::byte> direct;
+    std::span<std::byte> scratch = reactor_.scratch();
+    if (section.missing() >= kDirectBytes) {
+      direct = section.space().first(std::min(section.missing(), 2 * kTurnBytes));
+      scratch = scratch.first(direct.size() == section.missing() ? kLookaheadBytes : 0);
+    }
+    std::array<iovec, 2> into{{{direct.data(), direct.size()}, {scratch.data(), scratch.size()}}};
+    const Result<size_t> received = socket_->receive(into);
+    if (!received) return abandon(received.error());
+    const size_t placed = std::min(*received, direct.size());
+    section.advance(placed);
+    consume(scratch.first(*received - placed));
+    if (!live_) return;
+    total += *received;
+    const bool drained = *received < direct.size() + scratch.size();
+    if (drained || decoder_.section().missing() >= kTurnBytes / 2) break;
+  }
+  await_input();
+}
+
+void Link::consume(ByteSpan input) {
+  if (opening_) {
+    if (const Result<> outcome = shake_hands(input); !outcome) return abandon(outcome.error());
+  }
+  while (live_ && !opening_) {
+    Result<std::optional<Frame>> frame = decoder_.next(input);
+    if (!frame) return abandon(frame.error());
+    if (!*frame) return;
+    owner_->on_frame(id_, peer_, std::move(**frame));
+  }
+}
+
+void Link::send(Frame frame) {
+  if (!live_) return;
+  Outbox& outbox = opening_ ? opening_->held : outbox_;
+  if (const size_t size = frame.head.size() + total_size(frame.payload); size > kMaxPoolFrameBytes) {
+    return abandon({Code::kUnavailable, fmt::format("a frame of {} bytes is too large to send", size)});
+  }
+  if (outbox.bytes() > (faces_user() ? kMaxBacklogToUserBytes : kMaxBacklogToPoolBytes)) {
+    return abandon({Code::kUnavailable, fmt::format("the peer has left {} bytes unread", outbox.bytes())});
+  }
+  outbox.push(encode_header(frame));
+  outbox.push(std::move(frame.head));
+  for (Buffer& piece : frame.payload) outbox.push(std::move(piece));
+  request_flush();
+}
+
+size_t Link::backlog() {
+  if (opening_) return opening_->held.bytes();
+  return live_ ? outbox_.bytes() + socket_->unsent_bytes() : 0;
+}
+
+void Link::request_flush() {
+  if (outbox_.bytes() > 0 && !std::exchange(flush_pending_, true)) reactor_.when_flushing(step(&Link::flush));
+}
+
+void Link::flush() {
+  const Result<bool> took_all = outbox_.send_some(*socket_, kTurnBytes);
+  if (!took_all) return abandon(took_all.error());
+  if (!*took_all) return socket_->when_writable(step(&Link::flush));
+  flush_pending_ = outbox_.bytes() > 0;
+  if (flush_pending_) reactor_.when_polled(step(&Link::flush));
+}
+
+void Link::close() {
+  owner_ = nullptr;
+  if (outbox_.bytes() > 0 && outbox_.bytes() <= kFarewellBytes)
+    (void)outbox_.send_some(*socket_, kFarewellBytes);
+  shut();
+}
+
+void Link::abandon(Error why) {
+  if (!address_.empty()) why.message = fmt::format("{}: {}", address_, why.message);
+  shut();
+  reactor_.post([self = shared_from_this(), why = std::move(why)] {
+    if (self->owner_ != nullptr) std::exchange(self->owner_, nullptr)->on_closed(self->id_, why);
+  });
+}
+
+void Link::shut() {
+  live_ = false;
+  if (opening_) reactor_.cancel(opening_->deadline);
+  if (outbox_.bytes() > 0) socket_->discard_on_close();
+  socket_.reset();
+  opening_.reset();
+  outbox_ = {};
+}
+
+}  // namespace tp::net

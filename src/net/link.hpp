@@ -1,0 +1,73 @@
+// One TCP connection: it connects, shakes hands, and then carries frames.
+#pragma once
+
+#include "net/framing.hpp"
+#include "net/handshake.hpp"
+#include "net/outbox.hpp"
+
+namespace tp::net {
+
+constexpr Duration kHandshakeLimit = 5s;  // Looking up and connecting included.
+// A link whose peer leaves more than this unread fails.
+constexpr size_t kMaxBacklogToUserBytes = size_t{8} << 20;
+constexpr size_t kMaxBacklogToPoolBytes = size_t{512} << 20;
+
+// Work in progress keeps it alive, so any of its methods may be called from inside a callback.
+class Link : public std::enable_shared_from_this<Link> {
+ public:
+  Link(Reactor& reactor, Network::Handler& owner)
+      : reactor_(reactor), owner_(&owner), id_(reactor.new_link_id()) {}
+
+  // Call one of these two, once.
+  void connect(const Address& address, const Credentials& credentials);
+  void accept(Socket socket, const Key& pool_key, bool admits_users);
+
+  [[nodiscard]] LinkId id() const { return id_; }
+  void send(Frame frame);
+  size_t backlog();
+  // The owner hears nothing more.
+  void close();
+
+ private:
+  // What only a link that is not up yet needs.
+  struct Opening {
+    Handshake handshake;
+    Loop::TimerId deadline = 0;
+    bool admits_users = true;
+    Endpoints untried;
+    Outbox held;  // Frames wait until the peer has proved itself.
+  };
+
+  template <class... Args>
+  auto step(void (Link::*method)(Args...));
+  void begin(Handshake handshake);
+  void resolved(Result<Endpoints> endpoints);
+  void try_next_endpoint(Error why);
+  void connected();
+  Result<> shake_hands(ByteSpan& input);
+
+  void await_input();
+  void read();
+  void consume(ByteSpan input);
+  void request_flush();
+  void flush();
+
+  void timed_out();
+  void abandon(Error why);
+  void shut();
+  [[nodiscard]] bool faces_user() const { return address_.empty() && !peer_.is_pool(); }
+
+  Reactor& reactor_;
+  Network::Handler* owner_;  // Null once closed.
+  LinkId id_;
+  Address address_;  // Empty if it was accepted.
+  Principal peer_;
+  std::optional<Socket> socket_;
+  std::unique_ptr<Opening> opening_;
+  FrameDecoder decoder_{0};
+  Outbox outbox_;
+  bool flush_pending_ = false;
+  bool live_ = true;
+};
+
+}  // namespace tp::net

@@ -1,0 +1,130 @@
+#include "net/reactor.hpp"
+
+#include <asio/post.hpp>
+
+#include "net/resolver.hpp"
+#include "net/tcp_network.hpp"
+#include "net/thread_workers.hpp"
+
+namespace tp {
+
+std::unique_ptr<EventLoop> EventLoop::create() { return std::make_unique<net::Reactor>(); }
+
+namespace net {
+namespace {
+
+// How long one kind of work may go on before the others get a turn.
+constexpr Duration kSlice = 250us;
+
+std::mt19937_64 seeded_generator() {
+  const Key entropy = random_key();
+  std::seed_seq seed(entropy.begin(), entropy.end());
+  return std::mt19937_64(seed);
+}
+
+}  // namespace
+
+Reactor::Reactor() : resolver_(std::make_unique<Resolver>(*this)), random_(seeded_generator()) {}
+
+// Destroying abandoned work may post more, or cancel timers.
+Reactor::~Reactor() {
+  while (!posted_.empty() || !timers_.empty()) {
+    std::exchange(posted_, {});
+    if (!timers_.empty()) timers_.remove_first();
+  }
+}
+
+int64_t Reactor::unix_ms() { return to_ms(std::chrono::system_clock::now().time_since_epoch()); }
+
+void Reactor::post(Work work) {
+  const std::lock_guard lock(mutex_);
+  posted_.push_back(std::move(work));
+  wake_locked();
+}
+
+void Reactor::stop() {
+  const std::lock_guard lock(mutex_);
+  stopping_ = true;
+  wake_locked();
+}
+
+void Reactor::wake_locked() {
+  if (std::exchange(asleep_, false)) asio::post(io_, [] {});
+}
+
+// A timer in the past waits for the next poll, like any other.
+Loop::TimerId Reactor::at(Instant when, Work work) {
+  return timers_.add(std::max(when, polled_at_ + 1ns), std::move(work));
+}
+
+void Reactor::run() {
+  while (true) {
+    wait();
+    turn();
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(stopping_, false)) return;
+  }
+}
+
+void Reactor::wait() {
+  if (!ready_.empty() || !flushes_.empty()) return;
+  std::unique_lock lock(mutex_);
+  if (!posted_.empty() || stopping_) return;
+  asleep_ = true;
+  lock.unlock();
+  timers_.empty() ? io_.run_one() : io_.run_one_until(timers_.first_due());
+  lock.lock();
+  asleep_ = false;
+}
+
+void Reactor::turn() {
+  // The clock is read first. However long this process is stopped, and wherever, a timer then fires only
+  // after a poll that began when it was already due.
+  polled_at_ = now();
+  io_.poll();
+  Instant flushed_at = polled_at_;
+  for (const Work& work : std::exchange(ready_, {})) {
+    work();
+    if (now() - flushed_at < kSlice) continue;
+    run_posted();  // Answers do not wait for a long row of large frames.
+    flush();
+    flushed_at = now();
+  }
+  run_posted();
+  if (timers_.first_due() <= polled_at_) {
+    while (timers_.first_due() <= polled_at_) timers_.remove_first()();
+    run_posted();
+  }
+  flush();
+}
+
+void Reactor::run_posted() {
+  const Instant until = now() + kSlice;
+  do {
+    std::unique_lock lock(mutex_);
+    if (posted_.empty()) return;
+    std::vector<Work> batch = std::exchange(posted_, {});
+    lock.unlock();
+    for (Work& work : batch) std::exchange(work, nullptr)();
+  } while (now() < until);
+}
+
+void Reactor::flush() {
+  for (const Work& work : std::exchange(flushes_, {})) work();
+}
+
+std::unique_ptr<Network> Reactor::client_network(const Credentials& credentials) {
+  return std::make_unique<TcpNetwork>(*this, credentials);
+}
+
+Result<EventLoop::Listening> Reactor::listen(const Address& address, const Key& pool_key) {
+  auto network = std::make_unique<TcpNetwork>(*this, Credentials{"", pool_key});
+  const Result<uint16_t> port = network->listen(address);
+  if (!port) return fail(port.error());
+  return Listening{std::move(network), *port};
+}
+
+std::unique_ptr<Workers> Reactor::workers() { return make_thread_workers(*this); }
+
+}  // namespace net
+}  // namespace tp

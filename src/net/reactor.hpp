@@ -1,0 +1,77 @@
+// The order of work in one turn of the loop: ready sockets, posted work, due timers, and then sends.
+#pragma once
+
+#include <array>
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <mutex>
+#include <random>
+#include <vector>
+
+#include "base/buffer.hpp"
+#include "net/event_loop.hpp"
+#include "net/timer_queue.hpp"
+
+namespace tp::net {
+
+class Resolver;
+
+// Asio only reports readiness: its handlers queue work here and do none, so one poll lists every ready socket
+// and always ends.
+class Reactor final : public EventLoop {
+ public:
+  using Work = std::function<void()>;
+
+  Reactor();
+  Reactor(const Reactor&) = delete;
+  Reactor& operator=(const Reactor&) = delete;
+  ~Reactor() override;
+
+  Instant now() override { return std::chrono::steady_clock::now(); }
+  int64_t unix_ms() override;
+  uint64_t random() override { return random_(); }
+  void post(Work work) override;
+  TimerId at(Instant when, Work work) override;
+  void cancel(TimerId timer) override { timers_.remove(timer); }
+
+  void run() override;
+  void stop() override;
+  std::unique_ptr<Network> client_network(const Credentials& credentials) override;
+  Result<Listening> listen(const Address& address, const Key& pool_key) override;
+  std::unique_ptr<Workers> workers() override;
+
+  asio::io_context& io() { return io_; }
+  Resolver& resolver() { return *resolver_; }
+  // Runs `work` among the next turn's ready sockets.
+  void when_polled(Work work) { ready_.push_back(std::move(work)); }
+  // Runs `work` once the work at hand has queued its frames.
+  void when_flushing(Work work) { flushes_.push_back(std::move(work)); }
+  // Shared by all links, for the length of one read.
+  std::span<std::byte> scratch() { return scratch_; }
+  LinkId new_link_id() { return ++last_link_; }
+
+ private:
+  void wait();
+  void turn();
+  void run_posted();
+  void flush();
+  void wake_locked();
+
+  asio::io_context io_{ASIO_CONCURRENCY_HINT_UNSAFE_IO};
+  asio::executor_work_guard<asio::io_context::executor_type> keep_running_{io_.get_executor()};
+  std::unique_ptr<Resolver> resolver_;
+  TimerQueue timers_;
+  std::vector<Work> ready_;
+  std::vector<Work> flushes_;
+  Instant polled_at_;
+  std::mt19937_64 random_;
+  LinkId last_link_ = 0;
+  std::array<std::byte, size_t{32} << 10> scratch_{};
+
+  std::mutex mutex_;
+  std::vector<Work> posted_;
+  bool asleep_ = false;
+  bool stopping_ = false;
+};
+
+}  // namespace tp::net

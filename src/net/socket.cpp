@@ -1,0 +1,130 @@
+#include "net/socket.hpp"
+
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+namespace tp::net {
+namespace {
+
+constexpr int kListenBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
+constexpr int kProbeAfterIdleS = 45;   // Over the usual time between steps, so a link in use is never probed.
+constexpr int kProbeIntervalS = 5;
+// Without it, a link that outlasts a partition stays stuck for as long again in TCP's back-off.
+constexpr int kUnacknowledgedLimitMs = 20'000;
+
+tl::unexpected<Error> system_failure(int number = errno) {
+  return fail(Error{Code::kUnavailable, std::system_category().message(number)});
+}
+
+Result<size_t> bytes_moved(ssize_t returned) {
+  if (returned >= 0) return static_cast<size_t>(returned);
+  if (errno == EAGAIN || errno == EINTR) return 0;
+  return system_failure();
+}
+
+}  // namespace
+
+Result<Socket> Socket::adopt(Reactor& reactor, int number) {
+  if (number < 0) return system_failure();
+  Socket socket(reactor);
+  asio::error_code error;
+  if (socket.descriptor_.assign(number, error)) {
+    ::close(number);
+    return system_failure(error.value());
+  }
+  return socket;
+}
+
+// Accepted sockets inherit these options from the listening one.
+Result<Socket> Socket::open(Reactor& reactor, const Endpoint& endpoint) {
+  Result<Socket> socket =
+      adopt(reactor, ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) return socket;
+  // On connecting sockets too: else one that was given a helper's port by chance keeps it from restarting.
+  socket->set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  socket->set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  socket->set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  socket->set_option(IPPROTO_TCP, TCP_KEEPIDLE, kProbeAfterIdleS);
+  socket->set_option(IPPROTO_TCP, TCP_KEEPINTVL, kProbeIntervalS);
+  socket->set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
+  return socket;
+}
+
+Result<Socket> Socket::connect(Reactor& reactor, const Endpoint& endpoint) {
+  Result<Socket> socket = open(reactor, endpoint);
+  if (socket && ::connect(socket->number(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
+    return system_failure();
+  }
+  return socket;
+}
+
+Result<Socket> Socket::listen(Reactor& reactor, const Endpoint& endpoint) {
+  Result<Socket> socket = open(reactor, endpoint);
+  if (socket && (::bind(socket->number(), endpoint.data(), endpoint.size()) != 0 ||
+                 ::listen(socket->number(), kListenBacklog) != 0)) {
+    return system_failure();
+  }
+  return socket;
+}
+
+Result<std::optional<Socket>> Socket::accept() {
+  const int accepted = ::accept4(number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+  if (accepted < 0 && (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED)) return std::nullopt;
+  return adopt(*reactor_, accepted);
+}
+
+void Socket::when(Descriptor::wait_type event, Reactor::Work work) {
+  descriptor_.async_wait(event, [reactor = reactor_, work = std::move(work)](asio::error_code error) mutable {
+    if (error != asio::error::operation_aborted) reactor->when_polled(std::move(work));
+  });
+}
+
+Result<size_t> Socket::receive(std::span<iovec> into) {
+  msghdr message{.msg_iov = into.data(), .msg_iovlen = into.size()};
+  const ssize_t received = ::recvmsg(number(), &message, 0);
+  if (received == 0) return fail(Code::kUnavailable, "the peer closed the connection");
+  return bytes_moved(received);
+}
+
+Result<size_t> Socket::send(std::span<iovec> from) {
+  const msghdr message{.msg_iov = from.data(), .msg_iovlen = from.size()};
+  return bytes_moved(::sendmsg(number(), &message, MSG_NOSIGNAL));
+}
+
+void Socket::set_option(int level, int name, int value) {
+  ::setsockopt(number(), level, name, &value, sizeof value);
+}
+
+void Socket::wake_at(size_t bytes) {
+  if (std::exchange(wake_at_, bytes) != bytes) set_option(SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(bytes));
+}
+
+void Socket::discard_on_close() {
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(number(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
+
+Result<> Socket::connect_outcome() {
+  int error = 0;
+  socklen_t size = sizeof error;
+  if (::getsockopt(number(), SOL_SOCKET, SO_ERROR, &error, &size) != 0) return system_failure();
+  if (error != 0) return system_failure(error);
+  return {};
+}
+
+size_t Socket::unsent_bytes() {
+  int bytes = 0;
+  ::ioctl(number(), SIOCOUTQNSD, &bytes);
+  return static_cast<size_t>(bytes);
+}
+
+uint16_t Socket::local_port() {
+  Endpoint endpoint;
+  auto size = static_cast<socklen_t>(endpoint.capacity());
+  ::getsockname(number(), endpoint.data(), &size);
+  return endpoint.port();
+}
+
+}  // namespace tp::net

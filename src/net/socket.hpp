@@ -1,0 +1,53 @@
+// A non-blocking TCP socket that is closed on exec and raises no SIGPIPE.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <optional>
+
+#include "net/resolver.hpp"
+
+namespace tp::net {
+
+// Asio opens and accepts sockets without close-on-exec, so those calls are made here. Errors are
+// kUnavailable.
+class Socket {
+ public:
+  // The connection is made, or has failed, once the socket is writable.
+  static Result<Socket> connect(Reactor& reactor, const Endpoint& endpoint);
+  static Result<Socket> listen(Reactor& reactor, const Endpoint& endpoint);
+  // Nothing if no connection waits.
+  Result<std::optional<Socket>> accept();
+
+  // Each calls `work` once, on the reactor. That may be after the socket is destroyed.
+  void when_readable(Reactor::Work work) { when(Descriptor::wait_read, std::move(work)); }
+  void when_writable(Reactor::Work work) { when(Descriptor::wait_write, std::move(work)); }
+
+  // They return the bytes moved, 0 if they would block. The end of the stream is an error.
+  Result<size_t> receive(std::span<iovec> into);
+  Result<size_t> send(std::span<iovec> from);
+
+  // The socket counts as readable only once this many bytes are there, or it has failed.
+  void wake_at(size_t bytes);
+  // Makes closing it discard what the kernel has not sent.
+  void discard_on_close();
+  Result<> connect_outcome();
+  size_t unsent_bytes();
+  uint16_t local_port();
+  int number() { return descriptor_.native_handle(); }
+
+ private:
+  using Descriptor = asio::posix::stream_descriptor;
+  explicit Socket(Reactor& reactor) : reactor_(&reactor), descriptor_(reactor.io()) {}
+  static Result<Socket> adopt(Reactor& reactor, int number);
+  static Result<Socket> open(Reactor& reactor, const Endpoint& endpoint);
+  void set_option(int level, int name, int value);
+  void when(Descriptor::wait_type event, Reactor::Work work);
+
+  Reactor* reactor_;
+  Descriptor descriptor_;
+  size_t wake_at_ = 1;
+};
+
+}  // namespace tp::net

@@ -1,0 +1,51 @@
+#include "net/tcp_network.hpp"
+
+namespace tp::net {
+
+TcpNetwork::~TcpNetwork() {
+  for (const auto& [id, link] : std::exchange(links_, {})) link->close();
+}
+
+Result<uint16_t> TcpNetwork::listen(const Address& address) {
+  auto listener = Listener::open(reactor_, address, [this](Socket socket, bool admits_users) {
+    add_link().accept(std::move(socket), credentials_.key, admits_users);
+  });
+  if (!listener) return fail(listener.error());
+  listener_ = std::move(*listener);
+  return listener_->port();
+}
+
+Link& TcpNetwork::add_link() {
+  const auto link = std::make_shared<Link>(reactor_, static_cast<Network::Handler&>(*this));
+  return *(links_[link->id()] = link);
+}
+
+LinkId TcpNetwork::connect(const Address& address) {
+  Link& link = add_link();
+  link.connect(address, credentials_);
+  return link.id();
+}
+
+void TcpNetwork::send(LinkId link, Frame frame) {
+  if (const auto found = links_.find(link); found != links_.end()) found->second->send(std::move(frame));
+}
+
+size_t TcpNetwork::backlog(LinkId link) {
+  const auto found = links_.find(link);
+  return found == links_.end() ? 0 : found->second->backlog();
+}
+
+void TcpNetwork::close(LinkId link) {
+  if (const auto node = links_.extract(link)) node.mapped()->close();
+}
+
+void TcpNetwork::on_frame(LinkId link, const Principal& peer, Frame frame) {
+  if (handler_ != nullptr) handler_->on_frame(link, peer, std::move(frame));
+}
+
+void TcpNetwork::on_closed(LinkId link, const Error& why) {
+  links_.erase(link);
+  if (handler_ != nullptr) handler_->on_closed(link, why);
+}
+
+}  // namespace tp::net

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "net/link.hpp"
+#include "net/listener.hpp"
+
+namespace tp::net {
+
+// The links that share one key and one handler. It may be destroyed from inside a callback.
+class TcpNetwork final : public Network, private Network::Handler {
+ public:
+  TcpNetwork(Reactor& reactor, Credentials credentials)
+      : reactor_(reactor), credentials_(std::move(credentials)) {}
+  TcpNetwork(const TcpNetwork&) = delete;
+  TcpNetwork& operator=(const TcpNetwork&) = delete;
+  ~TcpNetwork() override;
+
+  // Returns the port. The credentials must be the pool's.
+  Result<uint16_t> listen(const Address& address);
+
+  void set_handler(Network::Handler* handler) override { handler_ = handler; }
+  LinkId connect(const Address& address) override;
+  void send(LinkId link, Frame frame) override;
+  size_t backlog(LinkId link) override;
+  void close(LinkId link) override;
+
+ private:
+  Link& add_link();
+  void on_frame(LinkId link, const Principal& peer, Frame frame) override;
+  void on_closed(LinkId link, const Error& why) override;
+
+  Reactor& reactor_;
+  Credentials credentials_;
+  Network::Handler* handler_ = nullptr;
+  std::unordered_map<LinkId, std::shared_ptr<Link>> links_;
+  std::shared_ptr<Listener> listener_;
+};
+
+}  // namespace tp::net

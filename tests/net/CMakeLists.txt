@@ -1,0 +1,1 @@
+tidepool_test(net tp_net)

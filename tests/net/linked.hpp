@@ -1,0 +1,50 @@
+// A listening network and a user's network on loopback.
+#pragma once
+
+#include "net/real_loop.hpp"
+
+namespace tp {
+
+struct Recorder : Network::Handler {
+  struct Received {
+    LinkId link;
+    Principal peer;
+    Frame frame;
+  };
+  void on_frame(LinkId link, const Principal& peer, Frame frame) override {
+    frames.push_back({link, peer, std::move(frame)});
+    if (react) react(frames.back());
+  }
+  void on_closed(LinkId /*link*/, const Error& why) override { closed.push_back(why); }
+
+  std::vector<Received> frames;
+  std::vector<Error> closed;
+  std::function<void(const Received&)> react;
+};
+
+class LinkedTest : public RealLoopTest {
+ protected:
+  LinkedTest() {
+    EventLoop::Listening listening = loop->listen("127.0.0.1:0", pool_key).value();
+    server = std::move(listening.network);
+    server->set_handler(&at_server);
+    port = listening.port;
+    address = fmt::format("127.0.0.1:{}", port);
+    use(derive_user_credentials(pool_key, "ada"));
+  }
+
+  void use(const Credentials& credentials) {
+    client = loop->client_network(credentials);
+    client->set_handler(&at_client);
+  }
+
+  Key pool_key = random_key();
+  Recorder at_server;
+  Recorder at_client;
+  std::unique_ptr<Network> server;
+  std::unique_ptr<Network> client;
+  uint16_t port = 0;
+  Address address;
+};
+
+}  // namespace tp

@@ -1,0 +1,60 @@
+// A fixture for tests that run on the real loop.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <random>
+
+#include "net/event_loop.hpp"
+
+namespace tp {
+
+class RealLoopTest : public testing::Test {
+ protected:
+  void run_for(Duration time) {
+    loop->at(loop->now() + time, [this] { loop->stop(); });
+    loop->run();
+  }
+
+  // False if `condition` never held. The limit only keeps a broken test from hanging.
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition) {
+    const Instant deadline = loop->now() + 60s;
+    while (!condition()) {
+      if (loop->now() > deadline) return false;
+      run_for(1ms);
+    }
+    return true;
+  }
+
+  // Runs the loop until the callback that `start` is given has been called.
+  template <class T, class Start>
+  T await(Start start) {
+    const auto result = std::make_shared<std::optional<T>>();
+    start([result](T value) { result->emplace(std::move(value)); });
+    invariant(run_until([&] { return result->has_value(); }), "the callback is called");
+    return std::move(**result);
+  }
+
+  std::unique_ptr<EventLoop> loop = EventLoop::create();
+};
+
+inline std::string noise(size_t size, uint64_t seed = 1) {
+  std::mt19937_64 random(seed);
+  std::string bytes(size, '\0');
+  for (char& byte : bytes) byte = static_cast<char>(random());
+  return bytes;
+}
+
+struct ScratchFolder {
+  explicit ScratchFolder(const std::filesystem::path& parent = std::filesystem::temp_directory_path())
+      : path(parent / ("tidepool-test-" + key_to_hex(random_key()).substr(0, 12))) {
+    std::filesystem::create_directory(path);
+  }
+  ScratchFolder(const ScratchFolder&) = delete;
+  ScratchFolder& operator=(const ScratchFolder&) = delete;
+  ~ScratchFolder() { std::filesystem::remove_all(path); }
+  std::filesystem::path path;
+};
+
+}  // namespace tp
