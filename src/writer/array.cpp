@@ -1,0 +1,89 @@
+#include "writer/array.hpp"
+
+#include <cstdlib>
+#include <cstring>
+
+#include "writer/transpose.hpp"
+
+namespace tp {
+namespace {
+
+// The same cells in the same order, with the longest rows possible: axes of one cell are dropped, and an axis
+// that continues the next one is joined to it.
+ArrayView with_long_rows(const ArrayView& array) {
+  const auto cell = static_cast<int64_t>(size_of(array.dtype));
+  ArrayView joined{array.data, array.dtype, {1, 1, 1}, {0, 0, cell}};
+  size_t last = 2;
+  for (const size_t axis : {2, 1, 0}) {
+    if (array.extent[axis] == 1) continue;
+    const auto length = static_cast<int64_t>(joined.extent[last]);
+    if (length > 1 && array.strides[axis] != length * joined.strides[last]) --last;
+    if (joined.extent[last] == 1) joined.strides[last] = array.strides[axis];
+    joined.extent[last] *= array.extent[axis];
+  }
+  return joined;
+}
+
+template <int64_t kCellBytes>
+void copy_rows(const ArrayView& source, std::byte* target) {
+  const auto [planes, rows, cells] = source.extent;
+  const auto [plane_stride, row_stride, cell_stride] = source.strides;
+  for (int64_t plane = 0; plane < static_cast<int64_t>(planes); ++plane) {
+    for (int64_t row = 0; row < static_cast<int64_t>(rows); ++row, target += cells * kCellBytes) {
+      const std::byte* first = source.data + plane * plane_stride + row * row_stride;
+      if (cell_stride == kCellBytes) {
+        std::memcpy(target, first, cells * kCellBytes);
+        continue;
+      }
+#pragma GCC unroll 4
+      for (int64_t cell = 0; cell < static_cast<int64_t>(cells); ++cell) {
+        std::memcpy(target + cell * kCellBytes, first + cell * cell_stride, kCellBytes);
+      }
+    }
+  }
+}
+
+void copy_cells(const ArrayView& source, std::byte* target) {
+  const auto cell = static_cast<int64_t>(size_of(source.dtype));
+  for (const size_t axis : {1, 0}) {
+    if (source.strides[2] != cell && source.strides[axis] == cell) return transpose(source, axis, target);
+  }
+  return source.dtype == Dtype::kFloat32 ? copy_rows<4>(source, target) : copy_rows<8>(source, target);
+}
+
+}  // namespace
+
+bool ArrayView::in_c_order() const {
+  const Strides expected = c_order_strides(extent, dtype);
+  for (size_t axis = 0; axis < 3; ++axis) {
+    if (extent[axis] > 1 && strides[axis] != expected[axis]) return size_bytes() == 0;
+  }
+  return true;
+}
+
+Strides c_order_strides(const Extent& extent, Dtype dtype) {
+  const size_t cell = size_of(dtype);
+  return {static_cast<int64_t>(extent[1] * extent[2] * cell), static_cast<int64_t>(extent[2] * cell),
+          static_cast<int64_t>(cell)};
+}
+
+ArrayView copy_in_c_order(const ArrayView& source, std::byte* target) {
+  if (source.size_bytes() > 0) copy_cells(with_long_rows(source), target);
+  return {target, source.dtype, source.extent, c_order_strides(source.extent, source.dtype)};
+}
+
+ArrayView copy_in_own_order(const ArrayView& source, std::byte* target) {
+  std::array<size_t, 3> order{0, 1, 2};
+  std::ranges::sort(order, {}, [&](size_t axis) { return std::pair(-std::abs(source.strides[axis]), axis); });
+  ArrayView sorted = source;
+  for (size_t place = 0; place < 3; ++place) {
+    sorted.extent[place] = source.extent[order[place]];
+    sorted.strides[place] = source.strides[order[place]];
+  }
+  const Strides packed = copy_in_c_order(sorted, target).strides;
+  ArrayView copy{target, source.dtype, source.extent};
+  for (size_t place = 0; place < 3; ++place) copy.strides[order[place]] = packed[place];
+  return copy;
+}
+
+}  // namespace tp

@@ -1,0 +1,30 @@
+// Arrays as solvers hold them, and copies of them in the pool's C order.
+#pragma once
+
+#include <cstddef>
+
+#include "base/box.hpp"
+
+namespace tp {
+
+// Bytes from a cell to the next along each axis. Any value will do, negative and zero too.
+using Strides = std::array<int64_t, 3>;
+
+struct ArrayView {
+  const std::byte* data = nullptr;  // Cell (0, 0, 0). It need not be aligned.
+  Dtype dtype = Dtype::kFloat32;
+  Extent extent{};
+  Strides strides{};
+
+  [[nodiscard]] size_t size_bytes() const { return cells_in(extent) * size_of(dtype); }
+  [[nodiscard]] bool in_c_order() const;
+};
+
+Strides c_order_strides(const Extent& extent, Dtype dtype);
+
+// Both fill size_bytes() bytes at `target`, and return a view of the copy.
+ArrayView copy_in_c_order(const ArrayView& source, std::byte* target);
+// Closes the gaps but keeps the order that the axes have in memory, so it never has to transpose.
+ArrayView copy_in_own_order(const ArrayView& source, std::byte* target);
+
+}  // namespace tp

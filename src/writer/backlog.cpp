@@ -1,0 +1,115 @@
+#include "writer/backlog.hpp"
+
+#include <fmt/format.h>
+
+#include "writer/slabs.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kMaxNames = 8;
+
+std::string list_blocks(const std::vector<std::string>& first_names, size_t count) {
+  std::string text = fmt::format("{}", fmt::join(first_names, "; "));
+  if (count > first_names.size()) text += fmt::format("; and {} more", count - first_names.size());
+  return text;
+}
+
+}  // namespace
+
+Backlog::Ticket Backlog::add(const Placement& placement) {
+  entries_.emplace(next_ticket_, Entry{placement});
+  held_bytes_ += SlabCache::capacity_for(placement.values.size_bytes());
+  return next_ticket_++;
+}
+
+void Backlog::prepared(Ticket ticket, Result<OutgoingBlock> block) {
+  if (!block) return give_up(ticket, block.error());
+  ready_.emplace(block->step, ticket);
+  entries_.at(ticket).block = std::move(*block);
+}
+
+std::vector<Backlog::Attempt> Backlog::start_attempts() {
+  std::vector<Attempt> started;
+  while (!ready_.empty()) {
+    const Ticket ticket = ready_.begin()->second;
+    const Entry& entry = entries_.at(ticket);
+    if (must_wait(entry)) break;
+    started.push_back({ticket, entry.block});
+    attempts_.insert(ticket);
+    ready_.erase(ready_.begin());
+  }
+  return started;
+}
+
+bool Backlog::must_wait(const Entry& entry) const {
+  size_t bytes = 0;
+  for (const Ticket ticket : attempts_) {
+    const Entry& other = entries_.at(ticket);
+    // Of two puts under one identifier, the earlier must be the one that is saved.
+    if (other.block.step == entry.block.step && other.block.slot == entry.block.slot) return true;
+    bytes += other.placement.values.size_bytes();
+  }
+  return attempts_.size() >= kMaxAttempts || bytes >= kMaxAttemptBytes;
+}
+
+void Backlog::answered(Ticket ticket, const Result<SendReport>& answer) {
+  attempts_.erase(ticket);
+  if (!answer) return give_up(ticket, answer.error());
+  if (answer->outcome == Outcome::kSaved) {
+    last_refusal_.clear();
+    return remove(ticket);
+  }
+  last_refusal_ = answer->reason;
+  ready_.emplace(entries_.at(ticket).block.step, ticket);
+}
+
+bool Backlog::settled_before(Ticket ticket) const {
+  return entries_.empty() || entries_.begin()->first >= ticket;
+}
+
+std::string Backlog::describe_unsaved() const {
+  if (entries_.empty()) return {};
+  std::vector<std::string> names;
+  for (auto entry = entries_.begin(); entry != entries_.end() && names.size() < kMaxNames; ++entry) {
+    names.push_back(describe(declaration_, entry->second.placement));
+  }
+  return fmt::format("{} block(s) of {} not known to be saved ({}): {}", entries_.size(),
+                     to_string(declaration_.id), last_refusal_.empty() ? "no answer yet" : last_refusal_,
+                     list_blocks(names, entries_.size()));
+}
+
+Result<> Backlog::take_warning() {
+  if (!std::exchange(warning_due_, false)) return {};
+  return fail(failure());
+}
+
+Result<> Backlog::take_failure() {
+  if (failed_ == 0) return {};
+  Error error = failure();
+  failed_ = 0;
+  failed_names_.clear();
+  warning_due_ = false;
+  return fail(std::move(error));
+}
+
+void Backlog::remove(Ticket ticket) {
+  held_bytes_ -= SlabCache::capacity_for(entries_.extract(ticket).mapped().placement.values.size_bytes());
+}
+
+void Backlog::give_up(Ticket ticket, const Error& why) {
+  if (failed_++ == 0) first_failure_ = why;
+  if (failed_names_.size() < kMaxNames) {
+    failed_names_.push_back(describe(declaration_, entries_.at(ticket).placement));
+  }
+  warning_due_ = true;
+  remove(ticket);
+}
+
+Error Backlog::failure() const {
+  return {first_failure_.code,
+          fmt::format("{} put(s) to {} failed ({}): {}", failed_, to_string(declaration_.id),
+                      list_blocks(failed_names_, failed_), first_failure_.message)};
+}
+
+}  // namespace tp

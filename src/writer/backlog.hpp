@@ -1,0 +1,69 @@
+// The puts of one run that are not yet saved: which to send next, and what to tell the user. No threads or
+// I/O.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "client/session.hpp"
+#include "writer/placement.hpp"
+
+namespace tp {
+
+class Backlog {
+ public:
+  using Ticket = uint64_t;  // Counts a run's puts.
+  struct Attempt {
+    Ticket ticket = 0;
+    OutgoingBlock block;
+  };
+
+  // Enough to hide the round trips of small blocks, and few enough that large ones do not slow each other.
+  static constexpr size_t kMaxAttempts = 16;
+  static constexpr size_t kMaxAttemptBytes = size_t{32} << 20;
+
+  explicit Backlog(const Declaration& declaration) : declaration_(declaration) {}
+
+  Ticket add(const Placement& placement);
+  void prepared(Ticket ticket, Result<OutgoingBlock> block);
+  // The attempts to start now. The lowest step goes first, since the pool may refuse later ones until it has
+  // it.
+  std::vector<Attempt> start_attempts();
+  void answered(Ticket ticket, const Result<SendReport>& answer);
+
+  [[nodiscard]] Ticket next_ticket() const { return next_ticket_; }
+  [[nodiscard]] bool settled_before(Ticket ticket) const;
+  [[nodiscard]] size_t held_bytes() const { return held_bytes_; }
+  // Names the blocks that are waiting, and why. Empty if there are none.
+  [[nodiscard]] std::string describe_unsaved() const;
+
+  // Puts that failed for good. Each is an error of one take_warning(), and of one take_failure() as well.
+  Result<> take_warning();
+  Result<> take_failure();
+
+ private:
+  struct Entry {
+    Placement placement;
+    OutgoingBlock block;
+  };
+
+  void remove(Ticket ticket);
+  void give_up(Ticket ticket, const Error& why);
+  [[nodiscard]] Error failure() const;
+  [[nodiscard]] bool must_wait(const Entry& entry) const;
+
+  const Declaration& declaration_;
+  Ticket next_ticket_ = 0;
+  std::map<Ticket, Entry> entries_;
+  std::set<std::pair<StepIndex, Ticket>> ready_;
+  std::set<Ticket> attempts_;
+  size_t held_bytes_ = 0;
+  std::string last_refusal_;
+
+  Error first_failure_;
+  std::vector<std::string> failed_names_;  // The first few.
+  size_t failed_ = 0;
+  bool warning_due_ = false;
+};
+
+}  // namespace tp

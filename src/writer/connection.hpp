@@ -1,0 +1,49 @@
+// A Session on a loop thread of its own, for use from any thread.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "client/session.hpp"
+#include "net/event_loop.hpp"
+#include "pool/pool_file.hpp"
+
+namespace tp {
+
+class Connection {
+ public:
+  template <class T>
+  using Done = std::function<void(Result<T>)>;
+
+  Connection(const PoolFile& pool, Encode encode);
+  ~Connection() { stop(); }
+
+  // As in Session, but `done` is always called, once: on the loop's thread, or with kClosed on the caller's
+  // if the connection has stopped.
+  void open(Declaration declaration, Duration timeout, Done<Session::RunHandle> done);
+  void send(Session::RunHandle run, OutgoingBlock block, Instant called, Done<SendReport> done);
+
+  // Hangs up, ends the calls in progress with kClosed, and waits for the thread. Not for use in a callback.
+  void stop();
+
+ private:
+  template <class T>
+  void call(std::function<void(Done<T>)> start, Done<T> done);
+  void serve();
+
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<Session> session_;
+
+  std::mutex mutex_;
+  uint64_t calls_made_ = 0;
+  std::map<uint64_t, std::function<void(const Error&)>> unanswered_;
+  std::optional<Error> stopped_;
+
+  std::once_flag joined_;
+  std::thread thread_;
+};
+
+}  // namespace tp

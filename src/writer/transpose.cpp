@@ -1,0 +1,147 @@
+// Rows of a block are often a power of two apart, so they fall into the same few cache sets. Each tile is
+// therefore transposed into a small padded scratch, and leaves it in long runs.
+#include "writer/transpose.hpp"
+
+#include <cstring>
+#include <vector>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "writer/transpose.cpp"
+#include <hwy/foreach_target.h>  // Must come before highway.h.
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace tp::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+// A matrix whose rows are `stride` bytes apart.
+template <class Byte>
+struct Rows {
+  Byte* data;
+  int64_t stride;
+  template <class T>
+  [[nodiscard]] Rows from(int64_t row, int64_t column) const {
+    return {data + row * stride + column * static_cast<int64_t>(sizeof(T)), stride};
+  }
+};
+using Source = Rows<const std::byte>;
+using Target = Rows<std::byte>;
+
+template <class T>
+void transpose_cells(Source source, Target target, int64_t rows, int64_t columns) {
+  for (int64_t row = 0; row < rows; ++row) {
+    for (int64_t column = 0; column < columns; ++column) {
+      std::memcpy(target.from<T>(column, row).data, source.from<T>(row, column).data, sizeof(T));
+    }
+  }
+}
+
+// A patch is as wide as 16 bytes, the unit within which vectors interleave, and as tall as a vector.
+template <class T>
+constexpr int64_t kPatchColumns = 16 / sizeof(T);
+constexpr size_t kVectorBytes = HWY_MAX_BYTES >= 32 && !HWY_HAVE_SCALABLE ? 32 : 16;
+template <class T>
+constexpr int64_t kPatchRows = kVectorBytes / sizeof(T);
+
+#if HWY_TARGET == HWY_SCALAR
+template <class T>
+void transpose_patch(Source source, Target target) {
+  transpose_cells<T>(source, target, kPatchRows<T>, kPatchColumns<T>);
+}
+#else
+template <class T>
+HWY_INLINE void transpose_patch(Source source, Target target) {
+  const hn::FixedTag<uint8_t, kVectorBytes> bytes;
+  const hn::Repartition<T, decltype(bytes)> cells;
+  const auto piece = [&](int64_t row) {
+    return hn::LoadU(hn::FixedTag<uint8_t, 16>(),
+                     reinterpret_cast<const uint8_t*>(source.from<T>(row, 0).data));
+  };
+  const auto load = [&](int64_t row) {
+#if HWY_MAX_BYTES >= 32 && !HWY_HAVE_SCALABLE
+    return hn::BitCast(cells, hn::Combine(bytes, piece(row + kPatchColumns<T>), piece(row)));
+#else
+    return hn::BitCast(cells, piece(row));
+#endif
+  };
+  const auto store_pair = [&](int64_t row, auto a, auto b) {
+    auto* first = reinterpret_cast<uint8_t*>(target.from<T>(row, 0).data);
+    hn::StoreU(hn::BitCast(bytes, hn::InterleaveLower(cells, a, b)), bytes, first);
+    hn::StoreU(hn::BitCast(bytes, hn::InterleaveUpper(cells, a, b)), bytes, first + target.stride);
+  };
+  if constexpr (sizeof(T) == 8) {
+    store_pair(0, load(0), load(1));
+  } else {
+    const auto a = load(0), b = load(1), c = load(2), d = load(3);  // NOLINT(readability-isolate-declaration)
+    store_pair(0, hn::InterleaveLower(cells, a, c), hn::InterleaveLower(cells, b, d));
+    store_pair(2, hn::InterleaveUpper(cells, a, c), hn::InterleaveUpper(cells, b, d));
+  }
+}
+#endif
+
+template <class T>
+void transpose_matrix(Source source, Target target, int64_t rows, int64_t columns) {
+  const int64_t whole_rows = rows - rows % kPatchRows<T>;
+  const int64_t whole_columns = columns - columns % kPatchColumns<T>;
+  for (int64_t row = 0; row < whole_rows; row += kPatchRows<T>) {
+    for (int64_t column = 0; column < whole_columns; column += kPatchColumns<T>) {
+      transpose_patch<T>(source.from<T>(row, column), target.from<T>(column, row));
+    }
+  }
+  transpose_cells<T>(source.from<T>(0, whole_columns), target.from<T>(whole_columns, 0), whole_rows,
+                     columns - whole_columns);
+  transpose_cells<T>(source.from<T>(whole_rows, 0), target.from<T>(0, whole_rows), rows - whole_rows,
+                     columns);
+}
+
+template <class T>
+void transpose_tiles(const ArrayView& array, size_t adjacent_axis, std::byte* target) {
+  constexpr int64_t kTileBytes = 1024;
+  constexpr int64_t kTile = kTileBytes / sizeof(T);
+  constexpr int64_t kPaddedBytes = kTileBytes + 64;
+  thread_local std::vector<std::byte> scratch(kTile * kPaddedBytes);
+  const Target tile{scratch.data(), kPaddedBytes};
+
+  const size_t outer_axis = 1 - adjacent_axis;
+  const Strides packed = c_order_strides(array.extent, array.dtype);
+  const auto rows = static_cast<int64_t>(array.extent[2]);
+  const auto columns = static_cast<int64_t>(array.extent[adjacent_axis]);
+  for (int64_t outer = 0; outer < static_cast<int64_t>(array.extent[outer_axis]); ++outer) {
+    const Source from{array.data + outer * array.strides[outer_axis], array.strides[2]};
+    const Target to{target + outer * packed[outer_axis], packed[adjacent_axis]};
+    for (int64_t column = 0; column < columns; column += kTile) {
+      for (int64_t row = 0; row < rows; row += kTile) {
+        const int64_t height = std::min(kTile, rows - row);
+        const int64_t width = std::min(kTile, columns - column);
+        transpose_matrix<T>(from.from<T>(row, column), tile, height, width);
+        for (int64_t line = 0; line < width; ++line) {
+          std::memcpy(to.from<T>(column + line, row).data, tile.from<T>(line, 0).data, height * sizeof(T));
+        }
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void transpose_array(const ArrayView& array, size_t adjacent_axis, std::byte* target) {
+  return array.dtype == Dtype::kFloat32 ? transpose_tiles<uint32_t>(array, adjacent_axis, target)
+                                        : transpose_tiles<uint64_t>(array, adjacent_axis, target);
+}
+
+}  // namespace tp::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace tp {
+
+HWY_EXPORT(transpose_array);
+
+void transpose(const ArrayView& source, size_t adjacent_axis, std::byte* target) {
+  HWY_DYNAMIC_DISPATCH(transpose_array)(source, adjacent_axis, target);
+}
+
+}  // namespace tp
+#endif
