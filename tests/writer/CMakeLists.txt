@@ -1,1 +1,0 @@
-tidepool_test(writer tp_writer)
