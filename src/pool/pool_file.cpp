@@ -122,6 +122,17 @@ Result<> write_table(const fs::path& file, const toml::table& table) {
   return write_private_file(file, text.str());
 }
 
+Result<> replace_list(const fs::path& path, std::string_view setting, const std::vector<std::string>& items) {
+  const fs::path file = pool_file_path(path);
+  Result<toml::table> table = parse(file);
+  if (!table) return fail(table.error());
+  toml::array* list = table->at_path(setting).as_array();
+  if (list == nullptr) return fail(Code::kInvalid, "{} has no list \"{}\"", file.string(), setting);
+  if (*list == to_array(items)) return {};
+  *list = to_array(items);
+  return write_table(file, *table);
+}
+
 }  // namespace
 
 fs::path pool_file_path(const fs::path& path) {
@@ -168,11 +179,11 @@ Result<> write_pool_file(const fs::path& file, const PoolFile& pool) {
 }
 
 Result<> replace_seeds(const fs::path& path, const std::vector<Address>& seeds) {
-  const fs::path file = pool_file_path(path);
-  Result<toml::table> table = parse(file);
-  if (!table) return fail(table.error());
-  table->insert_or_assign("seeds", to_array(seeds));
-  return write_table(file, *table);
+  return replace_list(path, "seeds", seeds);
+}
+
+Result<> replace_etcd_endpoints(const fs::path& path, const std::vector<std::string>& endpoints) {
+  return replace_list(path, "etcd.endpoints", endpoints);
 }
 
 }  // namespace tp

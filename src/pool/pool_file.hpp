@@ -28,8 +28,10 @@ Result<PoolFile> read_pool_file(const std::filesystem::path& path);
 // to the file.
 Result<> write_pool_file(const std::filesystem::path& file, const PoolFile& pool);
 
-// Rewrites the file with other seeds, and keeps its other settings. `path` is as for read_pool_file().
+// These rewrite the file with one list changed, and keep its other settings. `path` is as for
+// read_pool_file().
 Result<> replace_seeds(const std::filesystem::path& path, const std::vector<Address>& seeds);
+Result<> replace_etcd_endpoints(const std::filesystem::path& path, const std::vector<std::string>& endpoints);
 
 // The file that read_pool_file(path) reads.
 std::filesystem::path pool_file_path(const std::filesystem::path& path);

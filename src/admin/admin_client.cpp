@@ -1,0 +1,160 @@
+#include "admin/admin_client.hpp"
+
+#include <algorithm>
+
+namespace tp {
+namespace {
+
+constexpr size_t kRequestsAtOnce = 64;
+
+// A refusal that every helper would repeat. kDenied is not one: another pool may now have a seed's port.
+bool is_final(const Error& error) {
+  return error.code == Code::kNotFound || (error.permanent() && error.code != Code::kDenied);
+}
+
+// Takes requests from a list that it shares with other tasks, until none is left.
+template <class Reply, class Ask>
+Task<> work_through(std::vector<Result<Reply>>& replies, size_t& next, size_t& unanswered, EventLoop& loop,
+                    const Ask& ask) {
+  while (next < replies.size()) {
+    const size_t index = next++;
+    replies[index] = co_await ask(index);
+    if (--unanswered == 0) loop.post([&loop] { loop.stop(); });
+  }
+}
+
+}  // namespace
+
+AdminClient::AdminClient(const PoolFile& pool)
+    : loop_(EventLoop::create()),
+      network_(loop_->client_network(pool.credentials)),
+      rpc_(*loop_, *network_),
+      seeds_(pool.seeds),
+      candidates_(pool.seeds) {}
+
+LinkId AdminClient::link_to(const Address& address) {
+  LinkId& link = links_[address];
+  if (!rpc_.is_open(link)) link = rpc_.open(address);
+  return link;
+}
+
+// Links do not outlast a call: nothing would notice their loss while the loop stands still.
+void AdminClient::run(const std::function<void(Scope&)>& spawn_tasks) {
+  Scope scope;
+  spawn_tasks(scope);
+  loop_->run();
+  for (const auto& [address, link] : std::exchange(links_, {})) rpc_.close(link);
+}
+
+template <class Request>
+Task<Result<typename Request::Reply>> AdminClient::ask_any(Request request, Pace pace) {
+  using Reply = Result<typename Request::Reply>;
+  struct Event {
+    Address from;
+    std::optional<Reply> reply;  // Empty for a report of progress.
+  };
+  const Inbox<Event> events(*loop_);
+  const auto ask = [&](const Address& to) {
+    CallOptions options{.patience = pace.patience};
+    options.on_progress = [events, to](uint64_t) { events.push({to, std::nullopt}); };
+    rpc_.call(link_to(to), request, std::move(options), [events, to](Reply reply) {
+      events.push({to, std::move(reply)});
+    });
+  };
+
+  const std::vector<Address> order = candidates_;
+  Error why{Code::kTimeout, fmt::format("no helper answered within {} ms", to_ms(pace.patience))};
+  Instant deadline = loop_->now() + pace.patience;
+  Instant ask_next = loop_->now();
+  for (size_t asked = 0, failed = 0; failed < order.size() && loop_->now() < deadline;) {
+    if (asked < order.size() && loop_->now() >= ask_next) {
+      ask(order[asked++]);
+      ask_next = loop_->now() + pace.hedge;
+    }
+    const Instant wake = asked < order.size() ? std::min(ask_next, deadline) : deadline;
+    std::optional<Event> event = co_await events.until(wake);
+    if (!event) continue;
+    if (!event->reply) {
+      deadline = loop_->now() + pace.patience;
+      ask_next = loop_->now() + pace.hedge;
+      if (pace.on_progress) pace.on_progress();
+    } else if (*event->reply || is_final(event->reply->error())) {
+      std::iter_swap(candidates_.begin(), std::ranges::find(candidates_, event->from));
+      co_return std::move(*event->reply);
+    } else {
+      const Error& error = event->reply->error();
+      if (why.code != Code::kDenied)
+        why = {error.code, fmt::format("no helper gave an answer ({}: {})", event->from, error.message)};
+      ++failed;
+      ask_next = loop_->now();
+    }
+  }
+  co_return fail(why);
+}
+
+template <class Request>
+std::vector<Result<typename Request::Reply>> AdminClient::ask_all(const std::vector<Request>& requests,
+                                                                  Pace pace) {
+  std::vector<Result<typename Request::Reply>> replies(requests.size());
+  if (requests.empty()) return replies;
+  size_t next = 0;
+  size_t unanswered = requests.size();
+  const auto ask = [&](size_t index) { return ask_any(requests[index], pace); };
+  run([&](Scope& scope) {
+    for (size_t i = 0; i < kRequestsAtOnce; ++i)
+      scope.spawn(work_through(replies, next, unanswered, *loop_, ask));
+  });
+  return replies;
+}
+
+void AdminClient::learn(const PoolStatus& status) {
+  candidates_.resize(1);
+  std::set<Address> known{candidates_.front()};
+  const auto add = [&](const Address& address) {
+    if (known.insert(address).second) candidates_.push_back(address);
+  };
+  for (const HelperStatus& helper : status.helpers) {
+    if (helper.state == HelperState::kActive) add(helper.address);
+  }
+  std::ranges::for_each(seeds_, add);
+}
+
+Result<PoolStatus> AdminClient::pool_status() {
+  Result<PoolStatus> status = std::move(ask_all<GetPoolStatus>({GetPoolStatus{}}, {200ms, 3s}).front());
+  if (status) learn(*status);
+  return status;
+}
+
+std::vector<Result<RunStatus>> AdminClient::run_statuses(const std::vector<RunId>& runs) {
+  std::vector<GetRunStatus> requests;
+  requests.reserve(runs.size());
+  for (const RunId& run : runs) requests.push_back({run});
+  return ask_all(requests, {1500ms, 5s});
+}
+
+std::vector<Result<HelperReport>> AdminClient::helper_reports(const std::vector<Address>& helpers,
+                                                              Duration patience) {
+  std::vector<Result<HelperReport>> reports(helpers.size());
+  if (helpers.empty()) return reports;
+  size_t unanswered = helpers.size();
+  run([&](Scope&) {
+    for (size_t i = 0; i < helpers.size(); ++i) {
+      rpc_.call(link_to(helpers[i]), GetHelperReport{}, {.patience = patience},
+                [&, i](Result<HelperReport> report) {
+                  reports[i] = std::move(report);
+                  if (--unanswered == 0) loop_->stop();
+                });
+    }
+  });
+  return reports;
+}
+
+Result<> AdminClient::close_run(const RunId& run, const std::function<void()>& on_progress) {
+  return ask_all<CloseRun>({CloseRun{run}}, {3s, 20s, on_progress}).front().map([](NoReply) {});
+}
+
+Result<> AdminClient::forget_helper(const HelperId& helper) {
+  return ask_all<ForgetHelper>({ForgetHelper{helper}}, {1s, 8s}).front().map([](NoReply) {});
+}
+
+}  // namespace tp

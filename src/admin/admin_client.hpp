@@ -1,0 +1,52 @@
+// An operator's questions and orders to a running pool.
+#pragma once
+
+#include "async/task.hpp"
+#include "net/event_loop.hpp"
+#include "pool/pool_file.hpp"
+#include "protocol/admin.hpp"
+
+namespace tp {
+
+// Every call blocks, for a bounded time. A helper that is dead, or silent for a moment, is passed over for
+// another. Keep one client for repeated calls: it learns who is in the pool, and who answers. Not
+// thread-safe.
+class AdminClient {
+ public:
+  explicit AdminClient(const PoolFile& pool);
+
+  Result<PoolStatus> pool_status();
+  // One answer for each run, in order. They are asked side by side.
+  std::vector<Result<RunStatus>> run_statuses(const std::vector<RunId>& runs);
+  // One answer from each of these helpers, in order. A silent one costs `patience`, and gives kTimeout.
+  std::vector<Result<HelperReport>> helper_reports(const std::vector<Address>& helpers,
+                                                   Duration patience = 1s);
+
+  // `on_progress` is called whenever a helper says that it is still at work.
+  Result<> close_run(const RunId& run, const std::function<void()>& on_progress = {});
+  Result<> forget_helper(const HelperId& helper);
+
+ private:
+  struct Pace {
+    Duration hedge;     // Silence after which another helper is asked too.
+    Duration patience;  // Silence after which the request fails.
+    std::function<void()> on_progress;
+  };
+
+  template <class Request>
+  Task<Result<typename Request::Reply>> ask_any(Request request, Pace pace);
+  template <class Request>
+  std::vector<Result<typename Request::Reply>> ask_all(const std::vector<Request>& requests, Pace pace);
+  void run(const std::function<void(Scope&)>& spawn_tasks);
+  LinkId link_to(const Address& address);
+  void learn(const PoolStatus& status);
+
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<Network> network_;
+  Rpc rpc_;
+  std::vector<Address> seeds_;
+  std::vector<Address> candidates_;  // The last to answer comes first.
+  std::map<Address, LinkId> links_;
+};
+
+}  // namespace tp

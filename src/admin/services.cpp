@@ -1,0 +1,41 @@
+#include "admin/services.hpp"
+
+#include "net/event_loop.hpp"
+#include "store/open.hpp"
+
+namespace tp {
+
+Result<PoolFile> read_operator_file(const std::filesystem::path& path) {
+  Result<PoolFile> pool = read_pool_file(path);
+  if (pool && !pool->credentials.user.empty()) {
+    return fail(Code::kDenied, "{} is the token of user \"{}\"; this needs the pool's key",
+                pool_file_path(path).string(), pool->credentials.user);
+  }
+  return pool;
+}
+
+EtcdConfig etcd_config(const PoolFile& pool) {
+  return {pool.etcd_endpoints, pool.etcd_prefix, pool.etcd_ca_file, pool.etcd_cert_file, pool.etcd_key_file};
+}
+
+Result<> check_etcd(const PoolFile& pool) {
+  const std::unique_ptr<EventLoop> loop = EventLoop::create();
+  const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
+  Result<> answered;
+  kv->transact({.deletes = {"probe"}}, [&](const Result<KvOutcome>& outcome) {
+    if (!outcome) answered = fail(outcome.error().code, "etcd does not answer: {}", outcome.error().message);
+    loop->stop();
+  });
+  loop->run();
+  return answered;
+}
+
+Result<> check_store(const PoolFile& pool) {
+  return open_store(pool.store)
+      .and_then([](const std::unique_ptr<Store>& store) { return check_exclusive_create(*store); })
+      .map_error([&](const Error& error) {
+        return Error{error.code, fmt::format("cannot use the store {}: {}", pool.store, error.message)};
+      });
+}
+
+}  // namespace tp

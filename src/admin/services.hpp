@@ -1,0 +1,20 @@
+// The two services that a pool stands on.
+#pragma once
+
+#include "etcd/etcd_kv.hpp"
+#include "pool/pool_file.hpp"
+
+namespace tp {
+
+// Like read_pool_file(), but kDenied for a user's token.
+Result<PoolFile> read_operator_file(const std::filesystem::path& path);
+
+EtcdConfig etcd_config(const PoolFile& pool);
+
+// Succeeds if etcd has a quorum and accepts the pool's certificate. Blocks for about two seconds at most.
+Result<> check_etcd(const PoolFile& pool);
+
+// Succeeds if the store can be written, and creates files exclusively. Blocks.
+Result<> check_store(const PoolFile& pool);
+
+}  // namespace tp

@@ -1,0 +1,175 @@
+#include "admin/status_report.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace tp {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using BlocksByField = std::map<std::string, std::vector<uint32_t>>;
+
+BlocksByField by_field(const Declaration& declaration, const std::vector<Slot>& slots) {
+  BlocksByField blocks;
+  const Slot slot_count = declaration.slot_count();
+  for (const Slot slot : slots) {
+    if (slot >= slot_count) continue;
+    const FieldBlock place = declaration.block_at(slot);
+    blocks[declaration.fields[place.field].name].push_back(place.block);
+  }
+  for (auto& [field, numbers] : blocks) std::ranges::sort(numbers);
+  return blocks;
+}
+
+// The step after the last published one is worth showing only if it has begun, or holds up later ones.
+std::span<const OpenStep> begun_steps(const RunStatus& run) {
+  const std::vector<OpenStep>& steps = run.open_steps;
+  if (steps.size() == 1 && steps[0].saved == 0 && steps[0].problem.empty()) return {};
+  return steps;
+}
+
+void add_progress(Json& simulation, const RunStatus& run) {
+  const Declaration& declaration = run.declaration;
+  simulation["published"] = run.published;
+  simulation["next_step"] = declaration.step_number(run.published);
+  simulation["unpublished_count"] = run.open_step_count;
+  simulation["unpublished"] = Json::array();
+  for (const OpenStep& step : begun_steps(run)) {
+    simulation["unpublished"].push_back({{"step", declaration.step_number(step.step)},
+                                         {"saved", step.saved},
+                                         {"missing", by_field(declaration, step.missing)},
+                                         {"problem", step.problem.empty() ? Json() : Json(step.problem)},
+                                         {"at_fault", by_field(declaration, step.at_fault)}});
+  }
+}
+
+// Users choose names, which must not reach the operator's terminal as control codes.
+std::string printable(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char c) { return c < ' ' || c == 0x7f; }, '?');
+  return text;
+}
+
+// "rho 0-3, 7; u 2"
+std::string describe(const BlocksByField& blocks) {
+  constexpr size_t kMaxRanges = 24;
+  std::vector<std::string> fields;
+  for (const auto& [field, numbers] : blocks) {
+    std::vector<std::string> ranges;
+    size_t first = 0;
+    while (first < numbers.size() && ranges.size() < kMaxRanges) {
+      size_t last = first;
+      while (last + 1 < numbers.size() && numbers[last + 1] == numbers[last] + 1) ++last;
+      ranges.push_back(first == last ? fmt::format("{}", numbers[first])
+                                     : fmt::format("{}-{}", numbers[first], numbers[last]));
+      first = last + 1;
+    }
+    if (first < numbers.size()) ranges.push_back(fmt::format("and {} more", numbers.size() - first));
+    fields.push_back(fmt::format("{} {}", field, fmt::join(ranges, ", ")));
+  }
+  return fmt::format("{}", fmt::join(fields, "; "));
+}
+
+void add_progress(std::vector<std::string>& lines, const RunStatus& run) {
+  const Declaration& declaration = run.declaration;
+  lines.push_back(run.published == 0 ? "  no step is published"
+                                     : fmt::format("  {} published, up to step {}", run.published,
+                                                   declaration.step_number(run.published - 1)));
+  for (const OpenStep& step : begun_steps(run)) {
+    std::string line = fmt::format("  step {}: {} of {} blocks saved", declaration.step_number(step.step),
+                                   step.saved, step.saved + step.missing.size());
+    if (!step.missing.empty()) line += "; missing " + describe(by_field(declaration, step.missing));
+    lines.push_back(std::move(line));
+    if (!step.problem.empty()) lines.push_back("    problem: " + step.problem);
+    if (!step.at_fault.empty())
+      lines.push_back("    at fault: " + describe(by_field(declaration, step.at_fault)));
+  }
+  if (run.open_step_count > run.open_steps.size())
+    lines.push_back(fmt::format("  ... {} unpublished steps in all", run.open_step_count));
+}
+
+void add_helpers(std::vector<std::string>& lines, const PoolStatus& pool) {
+  std::map<HelperState, size_t> counts{{HelperState::kActive, 0}};
+  size_t id_width = 0;
+  for (const HelperStatus& helper : pool.helpers) {
+    ++counts[helper.state];
+    id_width = std::max(id_width, helper.id.size());
+  }
+  std::vector<std::string> totals;
+  totals.reserve(counts.size());
+  for (const auto& [state, count] : counts) totals.push_back(fmt::format("{} {}", count, state_name(state)));
+  lines.push_back(fmt::format("View {}. Helpers: {}", pool.view, fmt::join(totals, ", ")));
+  for (const HelperStatus& helper : pool.helpers) {
+    lines.push_back(fmt::format("  {:<{}}  {:<8}  {:<21}  pid {:<7}  domain {}", helper.id, id_width,
+                                state_name(helper.state), helper.address, helper.pid, helper.domain));
+  }
+}
+
+std::string headline(const RunSummary& run) {
+  std::string line = fmt::format("Simulation {}, run {}", run.id.name, run.id.run);
+  if (!run.owner.empty()) line += ", of user " + run.owner;
+  if (run.closed) return line + ", closed";
+  return line + (run.ledger.empty() ? ", ledger in the store"
+                                    : fmt::format(", ledger on {}", fmt::join(run.ledger, " ")));
+}
+
+}  // namespace
+
+std::string_view state_name(HelperState state) {
+  constexpr std::array<std::string_view, 4> kNames = {"active", "draining", "silent", "lost"};
+  const auto index = static_cast<size_t>(state);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+Json status_json(const StatusReport& report) {
+  Json helpers = Json::array();
+  for (const HelperStatus& helper : report.pool.helpers) {
+    helpers.push_back({{"id", helper.id},
+                       {"pid", helper.pid},
+                       {"state", state_name(helper.state)},
+                       {"dir", helper.dir},
+                       {"address", helper.address},
+                       {"domain", helper.domain}});
+  }
+  Json simulations = Json::array();
+  for (size_t i = 0; i < report.pool.runs.size(); ++i) {
+    const RunSummary& run = report.pool.runs[i];
+    Json& simulation = simulations.emplace_back(Json{{"name", run.id.name},
+                                                     {"run", run.id.run},
+                                                     {"owner", run.owner},
+                                                     {"closed", run.closed},
+                                                     {"ledger", run.ledger}});
+    if (report.runs.empty()) continue;
+    if (report.runs[i]) {
+      add_progress(simulation, *report.runs[i]);
+    } else {
+      simulation["error"] = report.runs[i].error().message;
+    }
+  }
+  return {{"view", report.pool.view},
+          {"etcd_pids", report.etcd_pids},
+          {"helpers", std::move(helpers)},
+          {"simulations", std::move(simulations)}};
+}
+
+std::string status_text(const StatusReport& report) {
+  std::vector<std::string> lines;
+  add_helpers(lines, report.pool);
+  if (report.pool.runs.empty()) lines.emplace_back("No simulations.");
+  for (size_t i = 0; i < report.pool.runs.size(); ++i) {
+    lines.push_back(headline(report.pool.runs[i]));
+    if (report.runs.empty()) continue;
+    if (report.runs[i]) {
+      add_progress(lines, *report.runs[i]);
+    } else {
+      lines.push_back("  its steps are unknown: " + report.runs[i].error().message);
+    }
+  }
+  std::string text;
+  for (const std::string& line : lines) text += printable(line) + '\n';
+  return text;
+}
+
+}  // namespace tp

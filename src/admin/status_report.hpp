@@ -1,0 +1,22 @@
+// A pool's status as people and scripts read it.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "protocol/admin.hpp"
+
+namespace tp {
+
+struct StatusReport {
+  PoolStatus pool;
+  std::vector<int64_t> etcd_pids;       // Known only for a local pool.
+  std::vector<Result<RunStatus>> runs;  // One for each of pool.runs, or none if they were not asked for.
+};
+
+// "active", "draining", "silent" or "lost".
+std::string_view state_name(HelperState state);
+
+nlohmann::ordered_json status_json(const StatusReport& report);
+std::string status_text(const StatusReport& report);
+
+}  // namespace tp
