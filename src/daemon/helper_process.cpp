@@ -1,0 +1,148 @@
+#include "daemon/helper_process.hpp"
+
+#include <malloc.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "admin/services.hpp"
+#include "async/task.hpp"
+#include "daemon/addresses.hpp"
+#include "daemon/stop_signals.hpp"
+#include "disk/segment_journal.hpp"
+#include "local/helper_folder.hpp"
+#include "net/event_loop.hpp"
+#include "store/open.hpp"
+
+namespace tp {
+namespace {
+
+namespace fs = std::filesystem;
+using local::Phase;
+
+constexpr uint64_t kRecordSegmentBytes = uint64_t{16} << 20;
+constexpr uint64_t kVoteSegmentBytes = uint64_t{1} << 20;
+
+void tune_process() {
+  rlimit descriptors{};
+  if (getrlimit(RLIMIT_NOFILE, &descriptors) == 0) {
+    descriptors.rlim_cur = descriptors.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &descriptors);
+  }
+  // A closed log pipe or a file past its limit is an error to handle, not a reason to die.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  // The first touch of fresh memory is slower than the codec. So block-sized buffers come from one heap that
+  // all threads share, and only what is free at its top beyond a few of them goes back to the kernel.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  mallopt(M_ARENA_MAX, 1);
+}
+
+std::string host_name() {
+  std::array<char, 256> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+// Makes the folder this process's own, and fills in all of the configuration but the address.
+Result<> take_identity(HelperConfig& config) {
+  config.dir = fs::weakly_canonical(fs::absolute(config.dir));
+  config.pid = getpid();
+  if (config.domain.empty()) config.domain = host_name();
+  const HelperId fresh = host_name() + "-" + key_to_hex(random_key()).substr(0, 10);
+  return local::claim_helper_folder(config.dir, config.id, fresh).map([&](const HelperId& id) {
+    config.id = id;
+  });
+}
+
+// A store that is merely down is waited for. One that is unfit is refused.
+Result<std::unique_ptr<Store>> await_store(const PoolFile& pool) {
+  for (Duration pause = 250ms;; pause = std::min<Duration>(2 * pause, 5s)) {
+    const Result<> usable = check_store(pool);
+    if (usable) return open_store(pool.store);
+    if (usable.error().permanent()) return fail(usable.error());
+    spdlog::warn("{}; trying again", usable.error().message);
+    if (StopSignals::arrives_within(pause))
+      return fail(Code::kUnavailable, "stopped while waiting for the store; its folder is not drained");
+  }
+}
+
+// Sets `advertised` to the whole address that others are to use.
+Result<std::unique_ptr<Network>> listen(EventLoop& loop, const PoolFile& pool, const Address& wanted,
+                                        Address& advertised) {
+  const Result<AddressPlan> plan = plan_addresses(wanted, advertised, pool.seeds, host_name());
+  if (!plan) return fail(plan.error());
+  Result<EventLoop::Listening> listening;
+  for (const uint16_t port : plan->listen_ports) {
+    listening = loop.listen(fmt::format("{}:{}", plan->listen_host, port), pool.credentials.key);
+    if (listening) break;
+  }
+  if (!listening) return fail(listening.error());
+  const uint16_t port = plan->advertised_port != 0 ? plan->advertised_port : listening->port;
+  advertised = fmt::format("{}:{}", plan->advertised_host, port);
+  return std::move(listening->network);
+}
+
+Task<> announce_when_serving(Loop& loop, const Helper& helper, const HelperConfig& config,
+                             const bool& leaving) {
+  Instant remind = loop.now() + 5s;
+  while (!helper.serving()) {
+    co_await sleep(loop, 20ms);
+    if (leaving) co_return;
+    if (loop.now() < remind) continue;
+    spdlog::warn("not yet in the pool; is etcd reachable?");
+    remind = loop.now() + 30s;
+  }
+  local::announce_phase(config.dir, Phase::kServing);
+  spdlog::info("serving as {} at {}, in domain {}", config.id, config.address, config.domain);
+}
+
+void serve(EventLoop& loop, const HelperConfig& config, const HelperEnv& env) {
+  Helper helper(config, env);
+  bool leaving = false;
+  const StopSignals signals(loop, [&] {
+    leaving = true;
+    spdlog::info("draining");
+    local::announce_phase(config.dir, Phase::kDraining);
+    helper.drain([&] { loop.stop(); });
+  });
+  Scope scope;
+  scope.spawn(announce_when_serving(loop, helper, config, leaving));
+  loop.run();
+  local::announce_phase(config.dir, Phase::kDrained);
+  spdlog::info("drained; {} may be deleted", config.dir);
+}
+
+}  // namespace
+
+Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) {
+  StopSignals::block();
+  tune_process();
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("helper"));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
+  spdlog::cfg::load_env_levels();
+  if (pool.etcd_endpoints.empty()) return fail(Code::kInvalid, "the pool file lists no etcd endpoints");
+  HelperConfig& config = options.config;
+  if (Result<> taken = take_identity(config); !taken) return taken;
+
+  const Result<std::unique_ptr<Store>> store = await_store(pool);
+  if (!store) return fail(store.error());
+  const std::unique_ptr<EventLoop> loop = EventLoop::create();
+  const auto records = open_segment_journal(*loop, fs::path(config.dir) / "records", kRecordSegmentBytes);
+  if (!records) return fail(records.error());
+  const auto votes = open_segment_journal(*loop, fs::path(config.dir) / "votes", kVoteSegmentBytes);
+  if (!votes) return fail(votes.error());
+  const Result<std::unique_ptr<Network>> network = listen(*loop, pool, options.listen, config.address);
+  if (!network) return fail(network.error());
+  const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
+  const std::unique_ptr<Workers> workers = loop->workers();
+  serve(*loop, config, {*loop, **network, *kv, *workers, **store, **records, **votes});
+  return {};
+}
+
+}  // namespace tp

@@ -1,0 +1,19 @@
+// One helper as a process: the real network, disk, etcd and store, wired into a Helper.
+#pragma once
+
+#include "helper/helper.hpp"
+#include "pool/pool_file.hpp"
+
+namespace tp {
+
+// What is left empty gets a default.
+struct HelperProcessOptions {
+  HelperConfig config;  // `dir` is needed. `address` is the one to advertise, and may be just a host.
+  Address listen;       // "host:port", "host" or ":port".
+};
+
+// Serves until SIGTERM or SIGINT, drains, and returns. It takes over the process's signals, log and allocator
+// settings, so call it before any thread is started.
+Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options);
+
+}  // namespace tp

@@ -1,0 +1,38 @@
+// A helper's folder.
+//
+//   lock                held by the helper while it runs
+//   id                  whose journals these are
+//   phase               "PID PHASE", for whoever manages the process
+//   records/, votes/    the journals
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+
+#include "protocol/admin.hpp"
+
+namespace tp::local {
+
+enum class Phase : uint8_t { kStarting, kServing, kDraining, kDrained };
+
+// For the helper itself: makes and locks the folder, and returns the id to run under. That is the one which
+// the folder remembers, else `wanted`, else `fresh`. kConflict if it is in use, or belongs to another id.
+Result<HelperId> claim_helper_folder(const std::filesystem::path& folder, const HelperId& wanted,
+                                     const HelperId& fresh);
+
+// Not synced: losing kDrained only makes the folder be started and drained once more.
+void announce_phase(const std::filesystem::path& folder, Phase phase);
+
+struct FolderState {
+  std::optional<pid_t> pid;  // Of the helper that runs in it.
+  Phase phase = Phase::kStarting;
+
+  // Nothing in the folder is needed any more.
+  [[nodiscard]] bool disposable() const { return !pid && phase == Phase::kDrained; }
+};
+
+FolderState inspect_helper_folder(const std::filesystem::path& folder);
+
+}  // namespace tp::local

@@ -1,0 +1,112 @@
+#include "local/local_etcd.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <sstream>
+
+#include "admin/services.hpp"
+#include "local/process.hpp"
+
+namespace tp::local {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMaxStarts = 3;  // Another process may take a port between the look and the start.
+constexpr Duration kStartLimit = 60s;
+
+Result<std::string> find_etcd() {
+  const char* path = std::getenv("PATH");
+  std::istringstream folders(path != nullptr ? path : "/usr/bin");
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const fs::path program = fs::absolute(fs::path(folder) / "etcd");
+    if (fs::is_regular_file(program) && access(program.c_str(), X_OK) == 0) return program.string();
+  }
+  return fail(Code::kNotFound, "there is no etcd on the PATH; Debian's package is etcd-server");
+}
+
+// Members reach each other through sockets in their private folder. etcd records these addresses for good,
+// and unlike a port they can never be taken.
+std::string peer_url(const std::string& name) { return fmt::format("unix://{}:1", name); }
+
+Launch launch_of(const PoolFolder& folder, const std::string& program, const std::string& name) {
+  std::vector<std::string> members;
+  for (const fs::path& member : folder.etcd_folders())
+    members.push_back(member.filename().string() + "=" + peer_url(member.filename()));
+  const std::string url = "https://" + folder.address(name);
+  const fs::path home = folder.etcd_root() / name;
+  return {
+      .command = {program, "--name=" + name, "--data-dir=" + (home / "data").string(),
+                  "--listen-client-urls=" + url, "--advertise-client-urls=" + url,
+                  "--listen-peer-urls=" + peer_url(name), "--initial-advertise-peer-urls=" + peer_url(name),
+                  fmt::format("--initial-cluster={}", fmt::join(members, ",")), "--client-cert-auth",
+                  "--trusted-ca-file=" + (folder.tls() / "ca.pem").string(),
+                  "--cert-file=" + (folder.tls() / "server.pem").string(),
+                  "--key-file=" + (folder.tls() / "server.key").string(), "--pre-vote",
+                  "--auto-compaction-mode=periodic", "--auto-compaction-retention=10m",
+                  "--snapshot-count=10000", "--logger=zap", "--log-level=warn"},
+      .folder = home,
+      .working_folder = folder.etcd_root(),
+      .log = folder.log(name)};
+}
+
+Result<> follow_ports(const PoolFolder& folder, PoolFile& pool, const Progress& progress) {
+  if (pool.etcd_endpoints == etcd_endpoints(folder)) return {};
+  progress("etcd's port is taken: moving it to another, and restarting the helpers");
+  kill_holders(folder.helper_folders());
+  pool.etcd_endpoints = etcd_endpoints(folder);
+  return replace_etcd_endpoints(folder.pool_file(), pool.etcd_endpoints);
+}
+
+// Starts the members that are not running, and counts how often it has.
+Result<> launch_stopped(PoolFolder& folder, std::map<std::string, int>& starts) {
+  for (const fs::path& home : folder.etcd_folders()) {
+    if (folder_holder(home)) continue;
+    const std::string name = home.filename();
+    if (++starts[name] > kMaxStarts)
+      return fail(Code::kUnavailable, "{} does not start: {}", name, last_line(folder.log(name)));
+    fs::create_directories(home);
+    Result<> launched = folder.assign_ports({name}).and_then(find_etcd).and_then(
+        [&](const std::string& program) { return launch_detached(launch_of(folder, program, name)); });
+    if (!launched) return launched;
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<std::string> etcd_endpoints(const PoolFolder& folder) {
+  std::vector<std::string> urls;
+  for (const fs::path& home : folder.etcd_folders())
+    urls.push_back("https://" + folder.address(home.filename()));
+  return urls;
+}
+
+Result<> start_etcd(PoolFolder& folder, const Progress& progress) {
+  Result<PoolFile> pool = read_pool_file(folder.pool_file());
+  if (!pool) return fail(pool.error());
+  const Progress now_and_then = throttled(progress);
+  std::map<std::string, int> starts;
+  Result<> outcome;
+  poll_until(kStartLimit, [&] {
+    outcome = launch_stopped(folder, starts).and_then([&] { return follow_ports(folder, *pool, progress); });
+    if (!outcome) return true;
+    now_and_then("waiting for etcd");
+    outcome = check_etcd(*pool);
+    return outcome.has_value();
+  });
+  return outcome;
+}
+
+void stop_etcd(const PoolFolder& folder) {
+  const std::vector<fs::path> members = folder.etcd_folders();
+  for (const fs::path& member : members) signal_holder(member, SIGTERM);
+  // A leader spends seconds looking for a successor among members that are leaving too. Its log is synced.
+  poll_until(1s, [&] { return std::ranges::none_of(members, [](auto& m) { return !!folder_holder(m); }); });
+  kill_holders(members);
+}
+
+}  // namespace tp::local

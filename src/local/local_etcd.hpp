@@ -1,0 +1,18 @@
+// A local pool's etcd members.
+#pragma once
+
+#include "local/pool_folder.hpp"
+#include "local/waiting.hpp"
+
+namespace tp::local {
+
+// The members' URLs. Each must have a port.
+std::vector<std::string> etcd_endpoints(const PoolFolder& folder);
+
+// Starts the members that are not running, and returns once etcd answers. If one has to move to another port,
+// the pool file is rewritten and running helpers are killed, to be started again with it.
+Result<> start_etcd(PoolFolder& folder, const Progress& progress);
+
+void stop_etcd(const PoolFolder& folder);
+
+}  // namespace tp::local

@@ -1,0 +1,127 @@
+#include "local/local_helpers.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "local/helper_folder.hpp"
+#include "local/process.hpp"
+
+namespace tp::local {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMaxStarts = 3;  // Another process may take a port between the look and the start.
+
+enum class Standing : uint8_t { kArrived, kOnItsWay, kStopped };
+
+struct Goal {
+  const char* doing;
+  const char* verb;
+  // Looks at one helper, and nudges it if it needs that.
+  Standing (*advance)(const fs::path& home);
+};
+
+Standing advance_to_serving(const fs::path& home) {
+  const FolderState state = inspect_helper_folder(home);
+  if (!state.pid) return Standing::kStopped;
+  return state.phase != Phase::kStarting || is_paused(*state.pid) ? Standing::kArrived : Standing::kOnItsWay;
+}
+
+Standing advance_to_gone(const fs::path& home) {
+  const FolderState state = inspect_helper_folder(home);
+  if (state.disposable() || !fs::exists(home)) {
+    fs::remove_all(home);
+    return Standing::kArrived;
+  }
+  if (!state.pid) return Standing::kStopped;
+  if (state.phase == Phase::kServing) signal_holder(home, SIGTERM);
+  if (is_paused(*state.pid)) signal_holder(home, SIGCONT);
+  return Standing::kOnItsWay;
+}
+
+std::vector<std::string> names_of(const std::vector<int>& numbers) {
+  std::vector<std::string> names;
+  names.reserve(numbers.size());
+  for (const int number : numbers) names.push_back(helper_name(number));
+  return names;
+}
+
+Result<> launch(PoolFolder& folder, const std::vector<int>& numbers, const Progress& progress) {
+  if (numbers.empty()) return {};
+  if (Result<> assigned = folder.assign_ports(names_of(numbers)); !assigned) return assigned;
+  const std::string program = fs::read_symlink("/proc/self/exe");
+  size_t count = 0;
+  for (const int number : numbers) {
+    const std::string name = helper_name(number);
+    const fs::path home = folder.helper(number);
+    Launch helper{{program, "helper", folder.pool_file(), "--dir", home, "--id", name, "--domain", name,
+                   "--listen", folder.address(name)},
+                  home,
+                  folder.root(),
+                  folder.log(name)};
+    for (const auto& [option, value] : folder.settings.helper_options)
+      helper.command.insert(helper.command.end(), {option, value});
+    fs::create_directories(home);
+    if (Result<> launched = launch_detached(helper); !launched) return launched;
+    progress(fmt::format("launching helpers: {} of {}", ++count, numbers.size()));
+  }
+  return {};
+}
+
+Error blame(const PoolFolder& folder, const std::vector<int>& numbers, const std::string& what) {
+  constexpr size_t kShown = 8;
+  std::vector<std::string> names = names_of(numbers);
+  if (names.size() > kShown) {
+    names.resize(kShown);
+    names.push_back(fmt::format("{} more", numbers.size() - kShown));
+  }
+  return {Code::kUnavailable, fmt::format("{} {}. The last that {} said: {}", fmt::join(names, ", "), what,
+                                          names.front(), last_line(folder.log(names.front())))};
+}
+
+// A helper that keeps dying is given up on, but the others are still seen through.
+Result<> pursue(const Goal& goal, PoolFolder& folder, std::vector<int> pending, Duration patience,
+                const Progress& progress) {
+  const size_t total = pending.size();
+  std::map<int, int> starts;
+  std::vector<int> hopeless;
+  Result<> launched;
+  while (!pending.empty() && launched) {
+    const bool advanced = poll_until(patience, [&] {
+      std::vector<int> stopped;
+      const size_t settled = std::erase_if(pending, [&](int number) {
+        const Standing standing = goal.advance(folder.helper(number));
+        if (standing != Standing::kStopped) return standing == Standing::kArrived;
+        const bool give_up = ++starts[number] > kMaxStarts;
+        (give_up ? hopeless : stopped).push_back(number);
+        return give_up;
+      });
+      launched = launch(folder, stopped, progress);
+      progress(fmt::format("{} helpers: {} of {} done", goal.doing, total - pending.size(), total));
+      return settled > 0 || !launched;
+    });
+    if (!advanced) {
+      const std::string what = fmt::format("did not {} within {:g} s", goal.verb, to_seconds(patience));
+      return fail(blame(folder, pending, what));
+    }
+  }
+  if (!launched || hopeless.empty()) return launched;
+  return fail(blame(folder, hopeless, fmt::format("could not {}", goal.verb)));
+}
+
+}  // namespace
+
+Result<> start_helpers(PoolFolder& folder, const std::vector<int>& numbers, Duration patience,
+                       const Progress& progress) {
+  return pursue({"starting", "start", advance_to_serving}, folder, numbers, patience, throttled(progress));
+}
+
+Result<> drain_helpers(PoolFolder& folder, const std::vector<int>& numbers, Duration patience,
+                       const Progress& progress) {
+  return pursue({"draining", "drain", advance_to_gone}, folder, {numbers.rbegin(), numbers.rend()}, patience,
+                throttled(progress));
+}
+
+}  // namespace tp::local

@@ -1,0 +1,21 @@
+// Starting and draining a local pool's helpers, all at once.
+#pragma once
+
+#include "local/pool_folder.hpp"
+#include "local/waiting.hpp"
+
+namespace tp::local {
+
+// Both give up when no further helper has got there for `patience`, and name those that have not.
+
+// Starts those that are not running, each in its old folder if it has one, and returns when they serve. One
+// that is paused or draining is not waited for.
+Result<> start_helpers(PoolFolder& folder, const std::vector<int>& numbers, Duration patience,
+                       const Progress& progress);
+
+// Drains them, and deletes the folder of each that finishes. One that is paused is resumed, and one that dies
+// is started again.
+Result<> drain_helpers(PoolFolder& folder, const std::vector<int>& numbers, Duration patience,
+                       const Progress& progress);
+
+}  // namespace tp::local

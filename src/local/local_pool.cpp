@@ -1,0 +1,245 @@
+#include "local/local_pool.hpp"
+
+#include <sys/file.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "admin/admin_client.hpp"
+#include "admin/seeds.hpp"
+#include "admin/services.hpp"
+#include "local/certificates.hpp"
+#include "local/helper_folder.hpp"
+#include "local/local_etcd.hpp"
+#include "local/local_helpers.hpp"
+#include "local/process.hpp"
+#include "local/resize_plan.hpp"
+
+namespace tp::local {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Runs `command` while no other runs on this folder.
+Result<> exclusively(const PoolFolder& folder, const Waiting& waiting,
+                     const std::function<Result<>()>& command) {
+  const fs::path file = folder.root() / "command.lock";
+  const std::unique_ptr<FILE, int (*)(FILE*)> lock(std::fopen(file.c_str(), "ae"), std::fclose);
+  if (!lock)
+    return fail(Code::kInvalid, "cannot open {}: {}", file.string(), std::generic_category().message(errno));
+  const Progress now_and_then = throttled(waiting.progress);
+  const bool locked = poll_until(5 * waiting.patience, [&] {
+    now_and_then("waiting for another tidepool command on this pool to finish");
+    return flock(fileno(lock.get()), LOCK_EX | LOCK_NB) == 0;
+  });
+  if (!locked) return fail(Code::kTimeout, "another tidepool command still holds {}", file.string());
+  try {
+    return command();
+  } catch (const fs::filesystem_error& error) {
+    return fail(Code::kUnavailable, "{}", error.what());
+  }
+}
+
+Result<> check_size(int helpers) {
+  if (helpers >= kMinHelpers && helpers <= kMaxHelpers) return {};
+  return fail(Code::kInvalid, "a local pool has {} to {} helpers, not {}", kMinHelpers, kMaxHelpers, helpers);
+}
+
+std::set<fs::path> running_in(const PoolFolder& folder) {
+  std::set<fs::path> running;
+  for (const fs::path& home : folder.process_folders()) {
+    if (folder_holder(home)) running.insert(home);
+  }
+  return running;
+}
+
+// Writes the keys, and last the pool file: a folder without one is still new.
+Result<> create(PoolFolder& folder, const std::string& store) {
+  if (!running_in(folder).empty())
+    return fail(Code::kNotFound, "{} is gone while the pool runs; put it back", folder.pool_file().string());
+  std::vector<std::string> names{helper_name(1)};
+  for (const fs::path& member : folder.etcd_folders()) names.push_back(member.filename());
+  return folder.assign_ports(names).and_then([&] { return write_certificates(folder.tls()); }).and_then([&] {
+    return write_pool_file(folder.pool_file(), {.seeds = {folder.address(helper_name(1))},
+                                                .credentials = {.key = random_key()},
+                                                .store = store.empty() ? "store" : store,
+                                                .etcd_endpoints = etcd_endpoints(folder),
+                                                .etcd_ca_file = "tls/ca.pem",
+                                                .etcd_cert_file = "tls/client.pem",
+                                                .etcd_key_file = "tls/client.key"});
+  });
+}
+
+// Makes the folder's settings and pool file agree with `options`, or refuses.
+Result<> configure(PoolFolder& folder, const UpOptions& options) {
+  const bool used = fs::exists(folder.pool_file());
+  if (Result<> loaded = folder.load_settings(); !loaded && (used || loaded.error().code != Code::kNotFound))
+    return loaded;
+  Settings& settings = folder.settings;
+  const int members = options.etcd_members.value_or(settings.etcd_members);
+  if (used && members != settings.etcd_members)
+    return fail(Code::kConflict, "this pool was made with --etcd-members {}", settings.etcd_members);
+  settings.etcd_members = members;
+  for (const auto& [option, value] : options.helper_options) settings.helper_options[option] = value;
+
+  Result<PoolFile> pool =
+      PoolFile{.store = options.store.empty() ? (folder.root() / "store").string() : options.store};
+  if (used) pool = read_pool_file(folder.pool_file());
+  if (!pool) return fail(pool.error());
+  if (!options.store.empty() &&
+      fs::weakly_canonical(options.store + "/.") != fs::weakly_canonical(pool->store + "/."))
+    return fail(Code::kConflict, "this pool's store is {}, and cannot be changed", pool->store);
+  if (Result<> usable = check_store(*pool); !usable) return usable;
+  folder.make_subfolders();
+  return used ? Result<>() : create(folder, options.store);
+}
+
+// Deletes the folders of helpers that have finished draining, and plans for the rest.
+ResizePlan plan_for(const PoolFolder& folder, int helpers) {
+  std::set<int> present;
+  std::set<int> leaving;
+  for (const int number : folder.helper_numbers()) {
+    const FolderState state = inspect_helper_folder(folder.helper(number));
+    if (state.disposable()) {
+      fs::remove_all(folder.helper(number));
+      continue;
+    }
+    present.insert(number);
+    if (state.pid && state.phase >= Phase::kDraining) leaving.insert(number);
+  }
+  return plan_resize(present, leaving, helpers);
+}
+
+Result<> write_seeds(const PoolFolder& folder, const std::vector<int>& helpers) {
+  std::vector<Address> seeds;
+  for (size_t i = 0; i < std::min(helpers.size(), kSeedCount); ++i)
+    seeds.push_back(folder.address(helper_name(helpers[i])));
+  return replace_seeds(folder.pool_file(), seeds);
+}
+
+// Succeeds if the pool's view is what the plan asked for.
+Result<> compare_view(const PoolFolder& folder, const ResizePlan& plan) {
+  const Result<PoolStatus> status = read_pool_file(folder.pool_file()).and_then([](const PoolFile& pool) {
+    return AdminClient(pool).pool_status();
+  });
+  if (!status) return fail(status.error());
+  std::map<HelperId, int64_t> active;
+  for (const HelperStatus& helper : status->helpers) {
+    if (helper.state == HelperState::kActive) active[helper.id] = helper.pid;
+  }
+  for (const int number : plan.keep) {
+    const std::optional<pid_t> pid = folder_holder(folder.helper(number));
+    if (!pid || (active[helper_name(number)] != *pid && !is_paused(*pid)))
+      return fail(Code::kUnavailable, "{} is not active in the pool's view", helper_name(number));
+  }
+  for (const int number : plan.drain) {
+    if (std::ranges::count(status->helpers, helper_name(number), &HelperStatus::id) != 0)
+      return fail(Code::kUnavailable, "{} is still in the pool's view", helper_name(number));
+  }
+  return {};
+}
+
+std::vector<int> dead_among(const PoolFolder& folder, std::vector<int> numbers) {
+  std::erase_if(numbers, [&](int number) {
+    const FolderState state = inspect_helper_folder(folder.helper(number));
+    return state.pid || state.disposable();
+  });
+  return numbers;
+}
+
+// Every folder is started before any helper drains: after a crash, a ledger may need all of its members.
+Result<> carry_out(PoolFolder& folder, const ResizePlan& plan, const Waiting& waiting) {
+  const auto start = [&] {
+    std::vector<int> numbers = dead_among(folder, plan.drain);
+    numbers.insert(numbers.begin(), plan.keep.begin(), plan.keep.end());
+    return start_helpers(folder, numbers, waiting.patience, waiting.progress);
+  };
+  return start_etcd(folder, waiting.progress)
+      .and_then(start)
+      .and_then([&] { return write_seeds(folder, plan.keep); })
+      .and_then([&] { return drain_helpers(folder, plan.drain, waiting.patience, waiting.progress); });
+}
+
+// Plans afresh until the view agrees, since a helper may die, or be told to drain, at any moment.
+Result<> resize(PoolFolder& folder, int helpers, const Waiting& waiting) {
+  constexpr int kRounds = 10;
+  folder.settings.helpers = helpers;
+  Result<> outcome = folder.save_settings();
+  if (!outcome) return outcome;
+  const Progress now_and_then = throttled(waiting.progress);
+  for (int round = 0; round < kRounds; ++round) {
+    const ResizePlan plan = plan_for(folder, helpers);
+    if (outcome = carry_out(folder, plan, waiting); !outcome) return outcome;
+    poll_until(waiting.patience / kRounds, [&] {
+      outcome = compare_view(folder, plan);
+      if (outcome) return true;
+      now_and_then("waiting: " + outcome.error().message);
+      return !dead_among(folder, plan.keep).empty();
+    });
+    if (outcome) break;
+  }
+  return outcome;
+}
+
+Result<> drain_all(PoolFolder& folder, const Waiting& waiting) {
+  const ResizePlan plan = plan_for(folder, 0);
+  if (plan.drain.empty()) return {};
+  for (const fs::path& home : folder.process_folders()) signal_holder(home, SIGCONT);
+  if (Result<> started = start_etcd(folder, waiting.progress); !started) return started;
+  // One that does not start must not keep the others from draining, and is reported with those that cannot.
+  const std::vector<int> dead = dead_among(folder, plan.drain);
+  if (const Result<> started = start_helpers(folder, dead, waiting.patience, waiting.progress); !started)
+    waiting.progress(started.error().message);
+  return drain_helpers(folder, plan.drain, waiting.patience, waiting.progress);
+}
+
+}  // namespace
+
+Result<int> up(const fs::path& dir, const UpOptions& options, const Waiting& waiting) {
+  if (Result<> valid = check_size(options.helpers.value_or(kMinHelpers)); !valid) return fail(valid.error());
+  PoolFolder folder(dir);
+  std::error_code error;
+  fs::create_directories(folder.root(), error);
+  if (error) return fail(Code::kInvalid, "cannot make {}: {}", folder.root().string(), error.message());
+  const auto command = [&]() -> Result<> {
+    if (Result<> configured = configure(folder, options); !configured) return configured;
+    const std::set<fs::path> before = running_in(folder);
+    Result<> resized = resize(folder, options.helpers.value_or(folder.settings.helpers), waiting);
+    if (resized) return {};
+    std::vector<fs::path> started;
+    std::ranges::set_difference(running_in(folder), before, std::back_inserter(started));
+    kill_holders(started);
+    return resized;
+  };
+  return exclusively(folder, waiting, command).map([&] { return folder.settings.helpers; });
+}
+
+Result<> scale(const fs::path& dir, int helpers, const Waiting& waiting) {
+  PoolFolder folder(dir);
+  const auto command = [&]() -> Result<> {
+    if (Result<> loaded = folder.load_settings(); !loaded) return loaded;
+    if (running_in(folder).empty())
+      return fail(Code::kUnavailable, "the pool in {} is not running; `tidepool up` starts it", dir.string());
+    return resize(folder, helpers, waiting);
+  };
+  return check_size(helpers).and_then([&] { return folder.load_settings(); }).and_then([&] {
+    return exclusively(folder, waiting, command);
+  });
+}
+
+Result<> down(const fs::path& dir, const Waiting& waiting) {
+  PoolFolder folder(dir);
+  const auto command = [&]() -> Result<> {
+    const Result<> drained = folder.load_settings().and_then([&] { return drain_all(folder, waiting); });
+    kill_holders(folder.helper_folders());
+    stop_etcd(folder);
+    if (drained) return {};
+    return fail(drained.error().code,
+                "{}\nThe pool is stopped. Keep the folders in {}: they may hold acknowledged blocks, which "
+                "the next `tidepool up` or `tidepool down` saves.",
+                drained.error().message, (folder.root() / "helpers").string());
+  };
+  return folder.load_settings().and_then([&] { return exclusively(folder, waiting, command); });
+}
+
+}  // namespace tp::local

@@ -1,0 +1,44 @@
+// A pool of processes on this machine. These calls block, and those on one folder take turns, also across
+// processes. They start helpers by running this program's own `helper` command.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+
+#include "local/waiting.hpp"
+#include "protocol/admin.hpp"
+
+namespace tp::local {
+
+constexpr int kMinHelpers = 3;
+constexpr int kMaxHelpers = 4096;
+
+struct Waiting {
+  Duration patience = 120s;  // How long to wait when no helper gets any further.
+  Progress progress = [](const std::string&) {};
+};
+
+// What is left empty stays as it was the last time.
+struct UpOptions {
+  std::optional<int> helpers;
+  std::optional<int> etcd_members;
+  std::string store;                                  // Absolute, or a URL. DIR/store by default.
+  std::map<std::string, std::string> helper_options;  // Passed to each helper that starts from now on.
+};
+
+// Creates or resumes the pool, and returns its size. On failure, nothing that this call started still runs.
+Result<int> up(const std::filesystem::path& dir, const UpOptions& options, const Waiting& waiting = {});
+
+// Starts and drains helpers until there are `helpers`. Dead ones are started again first, so that what they
+// hold reaches the store. A paused one counts, and is resumed only if it has to leave.
+Result<> scale(const std::filesystem::path& dir, int helpers, const Waiting& waiting = {});
+
+// Afterwards nothing runs, even on failure: a helper that cannot drain is killed, and its folder is kept.
+Result<> down(const std::filesystem::path& dir, const Waiting& waiting = {});
+
+// Corrects `status` by what this machine knows sooner than the pool does: a helper whose process is gone or
+// paused is silent. Returns the pids of the running etcd members. Does nothing unless `dir` is a local pool.
+std::vector<int64_t> observe(const std::filesystem::path& dir, PoolStatus& status);
+
+}  // namespace tp::local

@@ -1,0 +1,36 @@
+// Waiting for other processes, with a limit and with progress shown.
+#pragma once
+
+#include <string>
+#include <thread>
+
+#include "env/loop.hpp"
+
+namespace tp::local {
+
+// Takes one line for the operator.
+using Progress = std::function<void(const std::string&)>;
+
+constexpr Duration kPollPeriod = 20ms;
+
+// False if `done` was not true within `limit`.
+template <class Condition>
+bool poll_until(Duration limit, Condition done) {
+  const Instant deadline = Instant::clock::now() + limit;
+  while (!done()) {
+    if (Instant::clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(kPollPeriod);
+  }
+  return true;
+}
+
+// Passes on at most one line a second, and none in the first.
+inline Progress throttled(Progress progress) {
+  return [progress = std::move(progress), last = Instant::clock::now()](const std::string& line) mutable {
+    if (Instant::clock::now() - last < 1s) return;
+    last = Instant::clock::now();
+    progress(line);
+  };
+}
+
+}  // namespace tp::local
