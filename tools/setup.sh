@@ -1,0 +1,68 @@
+# shellcheck shell=bash
+# Installing and building, for ./run and the checks in .ci/. Source it from the repository's root.
+
+BUILD=${TIDEPOOL_BUILD:-build}
+PYTHON=/usr/bin/python3
+export PYTHON
+
+say() { printf '==> %s\n' "$*" >&2; }
+
+as_root() {
+  if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi
+}
+
+# install_packages KIND...: whatever packaging/KIND-packages.txt lists and this machine lacks.
+install_packages() {
+  local kind package installed missing=()
+  if ! command -v dpkg-query >/dev/null; then
+    say "Not a Debian system: install the equivalents of packaging/*-packages.txt yourself."
+    return
+  fi
+  installed=$(dpkg-query -W -f '${db:Status-Status} ${Package}\n')
+  for kind in "$@"; do
+    [ -f "packaging/$kind-packages.txt" ] || continue
+    while read -r package _ || [ -n "$package" ]; do
+      case $package in '' | '#'*) continue ;; esac
+      grep -qxF "installed $package" <<<"$installed" || missing+=("$package")
+    done <"packaging/$kind-packages.txt"
+  done
+  [ ${#missing[@]} -gt 0 ] || return 0
+  say "Installing ${missing[*]}"
+  as_root apt-get -qq update
+  as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 install -y \
+    --no-install-recommends "${missing[@]}" </dev/null
+  if [[ " ${missing[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
+    say "Debian's etcd-server starts a system service, open to every local user. Tidepool starts its own etcd,"
+    say "so the service is now switched off. To have it after all: systemctl enable --now etcd"
+    as_root systemctl disable --now etcd.service
+  fi
+}
+
+# One job for each core, as far as there is 1.25 GiB of free memory for each.
+job_count() {
+  local bytes limit jobs cores
+  bytes=$(($(awk '/^MemAvailable:/ {print $2}' /proc/meminfo) * 1024))
+  limit=$(cat /sys/fs/cgroup/memory.max 2>/dev/null || true)
+  if [[ $limit =~ ^[0-9]+$ ]] && ((limit < bytes)); then bytes=$limit; fi
+  jobs=$((bytes / (1280 << 20)))
+  cores=$(nproc)
+  echo "${TIDEPOOL_JOBS:-$((jobs < 1 ? 1 : jobs < cores ? jobs : cores))}"
+}
+
+# configure FOLDER [CMAKE_OPTION...]
+configure() {
+  cmake -S . -B "$1" -G Ninja --log-level=WARNING "${@:2}" >/dev/null
+}
+
+# build FOLDER [CMAKE_OPTION...]
+build() {
+  say "Building in $1"
+  configure "$@"
+  ninja -C "$1" -j "$(job_count)" >&2
+}
+
+# The product alone, unless the folder is already set up for tests too.
+build_product() {
+  install_packages build
+  if [ -f "$BUILD/CMakeCache.txt" ]; then build "$BUILD"; else build "$BUILD" -DTIDEPOOL_TESTS=OFF; fi
+}
