@@ -1,1 +1,6 @@
+find_package(hwy REQUIRED)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 tidepool_module(codec tp_base)
+target_link_libraries(tp_codec PRIVATE hwy::hwy PkgConfig::zstd)
+# Also build for CPUs with a vector population count, which the histogram leans on.
+target_compile_definitions(tp_codec PRIVATE HWY_WANT_AVX3_DL)

@@ -9,8 +9,11 @@
 
 namespace tp {
 
+constexpr size_t kMaxHistogramBins = 64;
+
 // Bin i counts the values v with floor(v / 2^exponent) == first_bin + i. Bins are powers of two wide and
-// aligned at zero, so two histograms merge exactly, by widening the finer one.
+// aligned at zero, so two histograms merge exactly, by widening the finer one. The first bin holds the
+// minimum and the last the maximum. The result is the same however the cells were cut up and merged.
 struct Histogram {
   int32_t exponent = 0;
   int64_t first_bin = 0;
@@ -23,10 +26,10 @@ struct Stats {
   double min = 0;
   double max = 0;
   double mean = 0;
-  double squared_deviations = 0;  // Sum over valid cells of (v - mean)^2.
+  double squared_deviations = 0;  // Sum over valid cells of (v - mean)^2. Inf if that overflows.
   uint64_t nan_count = 0;
   uint64_t inf_count = 0;
-  uint64_t fill_count = 0;
+  uint64_t fill_count = 0;  // A fill value that is NaN or Inf is counted as that.
   Histogram histogram;
 
   void merge(const Stats& other);

@@ -1,0 +1,58 @@
+// What the encoder and the decoder share: the chunk header (docs/codec.md) and the working memory.
+#pragma once
+
+#include <bit>
+
+#include "codec/lorenzo.hpp"
+#include "codec/quantiser.hpp"
+#include "codec/scratch.hpp"
+
+namespace tp::codec {
+
+static_assert(std::endian::native == std::endian::little, "the format is little-endian");
+
+constexpr uint8_t kFormatVersion = 1;
+constexpr size_t kMaxChunkCells = kMaxChunkBytes / sizeof(float);
+
+// A raw chunk has only the version and the method.
+constexpr size_t kRawHeaderBytes = 2;
+
+struct ChunkHeader {
+  uint8_t version = kFormatVersion;
+  Method method = Method::kRaw;
+  CodecMode mode = CodecMode::kFast;
+  uint8_t shift = 0;
+  uint32_t runs = 0;
+  uint64_t step_bits = 0;
+  uint64_t base = 0;
+  uint32_t escapes = 0;
+  uint32_t cells = 0;
+};
+static_assert(std::has_unique_object_representations_v<ChunkHeader> && sizeof(ChunkHeader) == 32);
+
+// Runs alternate in kind, so the likeliest guess at one is two back.
+constexpr Strides kRunStrides{{2}, 1};
+constexpr Strides kPatternStrides{{1}, 1};
+
+struct Workspace {
+  Scratch codes{kMaxChunkBytes, kMaxChunkBytes};  // The strides add up to less than the chunk.
+  Scratch bitmap{kMaxChunkCells / 8};
+  Scratch runs{(kMaxChunkCells + 1) * sizeof(uint32_t)};
+  Scratch patterns{kMaxChunkBytes};
+  // Codes, runs and patterns can each come to a little over a chunk, before the raw form wins.
+  Scratch output{4 * kMaxChunkBytes};
+
+  static Workspace& of_this_thread() {
+    thread_local Workspace workspace;
+    return workspace;
+  }
+};
+
+// Safe from overflow.
+inline bool is_chunk(Dtype dtype, const Extent& extent, size_t bytes) {
+  return std::ranges::all_of(extent,
+                             [](uint64_t length) { return length >= 1 && length <= kMaxChunkCells; }) &&
+         bytes <= kMaxChunkBytes && cells_in(extent) * size_of(dtype) == bytes;
+}
+
+}  // namespace tp::codec

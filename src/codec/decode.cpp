@@ -1,0 +1,81 @@
+#include "codec/bit_planes.hpp"
+#include "codec/chunk_format.hpp"
+#include "codec/escapes.hpp"
+#include "codec/integers.hpp"
+#include "codec/quantise.hpp"
+
+namespace tp {
+namespace codec {
+namespace {
+
+template <class T, class Code>
+bool decode_as(const ChunkHeader& header, const Extent& extent, PlaneReader& reader,
+               std::span<std::byte> values) {
+  if (header.shift > kMantissaBits<T>) return false;
+  const Quantiser<T> quantiser{.method = header.method,
+                               .shift = header.shift,
+                               .step = std::bit_cast<T>(static_cast<Bits<T>>(header.step_bits)),
+                               .base = static_cast<Bits<T>>(header.base)};
+  const Workspace& space = Workspace::of_this_thread();
+  const std::span codes(space.codes.as<Code>(), header.cells);
+  const Escapes<Bits<T>> escapes{{space.runs.as<uint32_t>(), header.runs},
+                                 {space.patterns.as<Bits<T>>(), header.escapes}};
+  const auto to_values = [&](size_t first, size_t count) {
+    dequantise(quantiser, &codes[first], values.subspan(first * sizeof(T), count * sizeof(T)));
+  };
+  const auto leave = [](size_t /*first*/, size_t /*count*/) {};
+  return read_integers(reader, Strides::of(extent), codes, to_values) &&
+         read_integers(reader, kRunStrides, escapes.runs, leave) &&
+         read_integers(reader, kPatternStrides, escapes.patterns, leave) && reader.at_end() &&
+         restore_escapes(escapes, values);
+}
+
+template <class T>
+bool decode_with(const ChunkHeader& header, const Extent& extent, PlaneReader& reader,
+                 std::span<std::byte> values) {
+  return header.method == Method::kNarrowGrid ? decode_as<T, uint16_t>(header, extent, reader, values)
+                                              : decode_as<T, Bits<T>>(header, extent, reader, values);
+}
+
+bool decode(Dtype dtype, const Extent& extent, std::span<const uint8_t> encoded,
+            std::span<std::byte> values) {
+  if (Method{encoded[1]} == Method::kRaw) {
+    if (encoded.size() != kRawHeaderBytes + values.size()) return false;
+    std::memcpy(values.data(), &encoded[kRawHeaderBytes], values.size());
+    return true;
+  }
+  if (encoded.size() < sizeof(ChunkHeader)) return false;
+  const auto header = load<ChunkHeader>(encoded.data());
+  if (header.method > Method::kMantissa || header.cells != cells_in(extent) ||
+      header.escapes > header.cells || header.runs > header.cells + 1) {
+    return false;
+  }
+  const auto read = [&](PlaneReader&& reader) {
+    return dtype == Dtype::kFloat32 ? decode_with<float>(header, extent, reader, values)
+                                    : decode_with<double>(header, extent, reader, values);
+  };
+  const auto body = encoded.subspan(sizeof header);
+  return read(BitPlaneReader(body));
+}
+
+}  // namespace
+}  // namespace codec
+
+Result<> decode_chunk(Dtype dtype, const Extent& extent, ByteSpan encoded, std::span<std::byte> values) {
+  if (!codec::is_chunk(dtype, extent, values.size())) {
+    return fail(Code::kCorrupt, "{}x{}x{} {} cells are not a chunk of {} bytes", extent[0], extent[1],
+                extent[2], name_of(dtype), values.size());
+  }
+  const std::span bytes(codec::cells_of<uint8_t>(encoded), encoded.size());
+  if (bytes.size() < codec::kRawHeaderBytes) return fail(Code::kCorrupt, "an encoded chunk is cut short");
+  if (bytes[0] != codec::kFormatVersion) {
+    return fail(Code::kCorrupt, "a chunk has codec format {}, and this build reads format {}", bytes[0],
+                codec::kFormatVersion);
+  }
+  const codec::DefaultFloatMode float_mode;
+  if (!codec::decode(dtype, extent, bytes, values))
+    return fail(Code::kCorrupt, "an encoded chunk is damaged");
+  return {};
+}
+
+}  // namespace tp

@@ -1,0 +1,92 @@
+#include "codec/bit_planes.hpp"
+#include "codec/chunk_format.hpp"
+#include "codec/escapes.hpp"
+#include "codec/integers.hpp"
+#include "codec/quantise.hpp"
+
+namespace tp {
+namespace codec {
+namespace {
+
+constexpr Search kFastSearch{.section_cells = 16 * kTileCells, .sample_one_in = 64};
+
+struct Attempt {
+  ByteSpan bytes;  // In the thread's workspace.
+  size_t escapes = 0;
+};
+
+template <class T, class Code>
+Attempt encode_as(const Quantiser<T>& quantiser, CodecMode mode, const Extent& extent, ByteSpan values) {
+  const Workspace& space = Workspace::of_this_thread();
+  const std::span codes(space.codes.as<Code>(), cells_in(extent));
+  quantise(quantiser, values, codes.data(), space.bitmap.as<uint64_t>());
+  const auto runs = find_runs(space.bitmap.as<uint64_t>(), codes.size(), space.runs.as<uint32_t>());
+  const auto patterns = take_escapes(runs, values, codes.data(), space.patterns.as<Bits<T>>());
+
+  auto* output = space.output.as<uint8_t>();
+  store(output, ChunkHeader{.method = quantiser.method,
+                            .mode = mode,
+                            .shift = quantiser.shift,
+                            .runs = static_cast<uint32_t>(runs.size()),
+                            .step_bits = std::bit_cast<Bits<T>>(quantiser.step),
+                            .base = quantiser.base,
+                            .escapes = static_cast<uint32_t>(patterns.size()),
+                            .cells = static_cast<uint32_t>(codes.size())});
+  const auto write = [&](PlaneWriter&& writer, Search search) {
+    write_integers<Code>(codes, Strides::of(extent), search, writer);
+    write_integers<uint32_t>(runs, kRunStrides, search, writer);
+    write_integers<Bits<T>>(patterns, kPatternStrides, search, writer);
+    return writer.finish();
+  };
+  uint8_t* body = output + sizeof(ChunkHeader);
+  uint8_t* end = write(BitPlaneWriter(body), kFastSearch);
+  return {std::as_bytes(std::span(output, end)), patterns.size()};
+}
+
+template <class T>
+Attempt encode_with(const Quantiser<T>& quantiser, CodecMode mode, const Extent& extent, ByteSpan values) {
+  return quantiser.method == Method::kNarrowGrid ? encode_as<T, uint16_t>(quantiser, mode, extent, values)
+                                                 : encode_as<T, Bits<T>>(quantiser, mode, extent, values);
+}
+
+// Copies out the encoding, or the raw values if they are no longer.
+Buffer keep(ByteSpan encoded, ByteSpan values) {
+  if (encoded.size() < kRawHeaderBytes + values.size()) return Buffer::copy_of(encoded);
+  const FreshBuffer raw(kRawHeaderBytes + values.size());
+  const ChunkHeader header;
+  std::memcpy(raw.bytes.data(), &header, kRawHeaderBytes);
+  std::memcpy(&raw.bytes[kRawHeaderBytes], values.data(), values.size());
+  return raw.buffer;
+}
+
+// Not inlined, so that no arithmetic moves out from under the caller's DefaultFloatMode.
+template <class T>
+[[gnu::noinline]] EncodedChunk encode(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
+  const T fill = fill_as<T>(settings.fill_value);
+  const Survey<T> found = survey(values, fill);
+  EncodedChunk chunk{.stats = measure(values, fill, found)};
+  const Attempt first = encode_with(choose_quantiser(settings, fill, found), settings.mode, extent, values);
+  chunk.bytes = keep(first.bytes, values);
+
+  // A bound near the spacing of the floats sends many valid cells to the escapes; lossless may then do
+  // better.
+  const size_t valid_escapes = first.escapes - (cells_in(extent) - found.valid);
+  if (valid_escapes > found.valid / 8) {
+    const Attempt exact = encode_with(lossless_quantiser(fill, found), settings.mode, extent, values);
+    if (exact.bytes.size() < chunk.bytes.size()) chunk.bytes = keep(exact.bytes, values);
+  }
+  return chunk;
+}
+
+}  // namespace
+}  // namespace codec
+
+EncodedChunk encode_chunk(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
+  invariant(codec::is_chunk(settings.dtype, extent, values.size()),
+            "the values are not a chunk of that extent");
+  const codec::DefaultFloatMode float_mode;
+  return settings.dtype == Dtype::kFloat32 ? codec::encode<float>(settings, extent, values)
+                                           : codec::encode<double>(settings, extent, values);
+}
+
+}  // namespace tp

@@ -1,0 +1,64 @@
+// Vector helpers. Highway includes this once for each target, so it has a toggling guard.
+#if defined(TIDEPOOL_CODEC_LANES_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef TIDEPOOL_CODEC_LANES_INL
+#undef TIDEPOOL_CODEC_LANES_INL
+#else
+#define TIDEPOOL_CODEC_LANES_INL
+#endif
+
+#include <hwy/highway.h>
+
+#include "codec/cells.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace tp::codec::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
+
+template <class Lane>
+using Tag = hn::CappedTag<Lane, kVectorBytes / sizeof(Lane)>;
+
+// Stores the low bytes of unsigned lanes.
+template <class Narrow, class V>
+HWY_INLINE void store_narrowed(V wide, Narrow* to) {
+  using D = hn::DFromV<V>;
+  const hn::Rebind<Narrow, D> d;
+  if constexpr (sizeof(Narrow) == sizeof(hn::TFromV<V>)) {
+    hn::Store(wide, d, to);
+  } else if constexpr (HWY_TARGET == HWY_AVX3_DL && sizeof(Narrow) == 1 && sizeof(hn::TFromV<V>) == 4) {
+    // Highway 1.0.3's TruncateTo picks the wrong bytes in this one case.
+    hn::Store(hn::U8FromU32(hn::And(wide, hn::Set(D(), 0xFF))), d, to);
+  } else {
+    hn::Store(hn::TruncateTo(d, wide), d, to);
+  }
+}
+
+template <class Wide, class Narrow>
+HWY_INLINE hn::Vec<Tag<Wide>> load_widened(const Narrow* from) {
+  const auto narrow = hn::Load(hn::Rebind<Narrow, Tag<Wide>>(), from);
+  if constexpr (sizeof(Narrow) == sizeof(Wide)) {
+    return narrow;
+  } else if constexpr (sizeof(Wide) == 8) {
+    return hn::PromoteTo(Tag<Wide>(), hn::PromoteTo(hn::Rebind<uint32_t, Tag<Wide>>(), narrow));
+  } else {
+    return hn::PromoteTo(Tag<Wide>(), narrow);
+  }
+}
+
+template <class V>
+HWY_INLINE auto lanes_of(V v) {
+  std::array<hn::TFromV<V>, hn::MaxLanes(hn::DFromV<V>())> lanes;
+  hn::StoreU(v, hn::DFromV<V>(), lanes.data());
+  return lanes;
+}
+
+template <class V>
+HWY_INLINE hn::TFromV<V> or_of_lanes(V v) {
+  hn::TFromV<V> all = 0;
+  for (const auto lane : lanes_of(v)) all |= lane;
+  return all;
+}
+
+}  // namespace tp::codec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

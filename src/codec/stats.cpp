@@ -1,0 +1,94 @@
+#include "codec/stats.hpp"
+
+#include "codec/bins.hpp"
+#include "codec/floats.hpp"
+#include "codec/measure.hpp"
+
+namespace tp {
+namespace {
+
+void add_counts(const Histogram& fine, Histogram& coarse) {
+  const int shift = std::min(coarse.exponent - fine.exponent, 63);
+  for (size_t i = 0; i < fine.counts.size(); ++i) {
+    const int64_t bin = (fine.first_bin + static_cast<int64_t>(i)) >> shift;
+    coarse.counts.at(bin - coarse.first_bin) += fine.counts[i];
+  }
+}
+
+// Both have valid cells.
+void merge_valid(Stats& into, const Stats& other) {
+  into.min = std::min(into.min, other.min);
+  into.max = std::max(into.max, other.max);
+
+  // Chan's update, in a type whose range holds the difference of any two doubles.
+  const long double share = static_cast<long double>(other.count) / (into.count + other.count);
+  const long double gap = static_cast<long double>(other.mean) - into.mean;
+  into.squared_deviations += other.squared_deviations + static_cast<double>(gap * gap * share * into.count);
+  into.mean = std::clamp(static_cast<double>(into.mean + gap * share), into.min, into.max);
+  into.count += other.count;
+
+  Histogram both = codec::histogram_over({into.min, into.max},
+                                         std::max(into.histogram.exponent, other.histogram.exponent));
+  add_counts(into.histogram, both);
+  add_counts(other.histogram, both);
+  into.histogram = std::move(both);
+}
+
+bool add_up_to(std::span<const uint64_t> parts, uint64_t total) {
+  for (const uint64_t part : parts) {
+    if (part > total) return false;
+    total -= part;
+  }
+  return total == 0;
+}
+
+bool spans(const Histogram& histogram, ValueRange range) {
+  using Limits = std::numeric_limits<double>;
+  const int exponent = histogram.exponent;
+  if (exponent < Limits::min_exponent - Limits::digits || exponent > Limits::max_exponent) return false;
+  if (histogram.counts.size() > kMaxHistogramBins) return false;
+  // Also false if either end is not finite.
+  if (!(std::ldexp(std::max(-range.min, range.max), -exponent) < 0x1p60)) return false;
+  return histogram.first_bin == codec::bin_of(range.min, exponent) &&
+         histogram.first_bin + std::ssize(histogram.counts) - 1 == codec::bin_of(range.max, exponent);
+}
+
+template <class T>
+std::optional<ValueRange> range_as(ByteSpan values, std::optional<double> fill_value) {
+  const codec::Survey<T> found = codec::survey(values, codec::fill_as<T>(fill_value));
+  if (found.valid == 0) return std::nullopt;
+  return ValueRange{found.min, found.max};
+}
+
+}  // namespace
+
+void Stats::merge(const Stats& other) {
+  const codec::DefaultFloatMode float_mode;
+  nan_count += other.nan_count;
+  inf_count += other.inf_count;
+  fill_count += other.fill_count;
+  if (other.count == 0) return;
+  if (count > 0) return merge_valid(*this, other);
+  count = other.count;
+  min = other.min;
+  max = other.max;
+  mean = other.mean;
+  squared_deviations = other.squared_deviations;
+  histogram = other.histogram;
+}
+
+bool Stats::plausible(uint64_t cells) const {
+  const codec::DefaultFloatMode float_mode;
+  if (!add_up_to(std::array{count, nan_count, inf_count, fill_count}, cells)) return false;
+  if (count == 0) return histogram.counts.empty();
+  return min <= mean && mean <= max && squared_deviations >= 0 && spans(histogram, {min, max}) &&
+         add_up_to(histogram.counts, count);
+}
+
+std::optional<ValueRange> value_range(Dtype dtype, ByteSpan values, std::optional<double> fill_value) {
+  const codec::DefaultFloatMode float_mode;
+  return dtype == Dtype::kFloat32 ? range_as<float>(values, fill_value)
+                                  : range_as<double>(values, fill_value);
+}
+
+}  // namespace tp

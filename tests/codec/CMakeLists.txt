@@ -1,0 +1,2 @@
+find_package(hwy REQUIRED)
+tidepool_test(codec tp_codec hwy::hwy)

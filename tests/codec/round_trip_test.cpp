@@ -1,0 +1,192 @@
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <cfenv>
+
+#include "codec/samples.hpp"
+
+#ifdef __x86_64__
+#include <xmmintrin.h>
+#endif
+
+namespace tp::test {
+namespace {
+
+// |a - b| <= bound exactly: Knuth's two-sum recovers what the subtraction rounded off.
+bool within(long double a, long double b, long double bound) {
+  const long double difference = a - b;
+  const long double b_part = difference - a;
+  const long double lost = (a - (difference - b_part)) + (-b - b_part);
+  return std::abs(difference) < bound || (std::abs(difference) == bound && lost * difference <= 0);
+}
+
+template <class T>
+std::vector<T> decoded(const Sample<T>& sample, const Buffer& bytes) {
+  std::vector<T> values(sample.values.size());
+  EXPECT_TRUE(decode_chunk(sample.settings.dtype, sample.extent, bytes.span(),
+                           std::as_writable_bytes(std::span(values))));
+  return values;
+}
+
+template <class T>
+testing::AssertionResult keeps_promises(const Sample<T>& sample, const Buffer& bytes) {
+  if (bytes.size() > max_encoded_size(sample.bytes().size()))
+    return testing::AssertionFailure() << "too long";
+  const std::vector<T> back = decoded(sample, bytes);
+  for (size_t i = 0; i < back.size(); ++i) {
+    const T value = sample.values[i];
+    const long double scale = sample.settings.pointwise ? std::abs(value) : 1;
+    const bool kept = !sample.valid(value) || sample.settings.error == 0
+                          ? std::bit_cast<codec::Bits<T>>(value) == std::bit_cast<codec::Bits<T>>(back[i])
+                          : sample.valid(back[i]) && within(value, back[i], sample.settings.error * scale);
+    if (!kept) return testing::AssertionFailure() << "cell " << i << ": " << value << " became " << back[i];
+  }
+  return testing::AssertionSuccess();
+}
+
+template <class T>
+double checked_ratio(const Sample<T>& sample) {
+  const Buffer bytes = sample.encode().bytes;
+  EXPECT_TRUE(keeps_promises(sample, bytes));
+  return static_cast<double>(sample.bytes().size()) / static_cast<double>(bytes.size());
+}
+
+// Everything that the codec says of a sample, as bytes.
+template <class T>
+std::string all_output(const Sample<T>& sample) {
+  const EncodedChunk chunk = sample.encode();
+  const std::vector<T> back = decoded(sample, chunk.bytes);
+  const codec::DefaultFloatMode float_mode;  // msgpack compares the doubles that it packs.
+  msgpack::sbuffer stats;
+  msgpack::pack(stats, chunk.stats);
+  return std::string(chunk.bytes.text()) + std::string(stats.data(), stats.size()) +
+         std::string(Buffer::borrow(std::as_bytes(std::span(back))).text());
+}
+
+template <class T>
+class Codec : public testing::Test {};
+using FloatTypes = testing::Types<float, double>;
+TYPED_TEST_SUITE(Codec, FloatTypes);
+
+TYPED_TEST(Codec, KeepsItsPromisesOnRandomChunks) {
+  for (uint64_t seed = 0; seed < 5000; ++seed) {
+    const auto sample = SampleMaker<TypeParam>(seed).make();
+    ASSERT_TRUE(keeps_promises(sample, sample.encode().bytes)) << "seed " << seed;
+  }
+}
+
+TYPED_TEST(Codec, GivesTheSameOutputOnEverySimdTarget) {
+  const int64_t supported = hwy::SupportedTargets();
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    const auto sample = SampleMaker<TypeParam>(seed).make();
+    const std::string expected = all_output(sample);
+    for (int64_t rest = supported; rest != 0; rest &= rest - 1) {
+      const int64_t target = rest & -rest;
+      hwy::SetSupportedTargetsForTest(target);
+      EXPECT_TRUE(all_output(sample) == expected) << "seed " << seed << " on " << hwy::TargetName(target);
+    }
+    hwy::SetSupportedTargetsForTest(0);
+  }
+}
+
+TYPED_TEST(Codec, IgnoresAndRestoresTheCallersFloatMode) {
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    const auto sample = SampleMaker<TypeParam>(seed).make();
+    const std::string expected = all_output(sample);
+    const codec::DefaultFloatMode restore;
+    std::fesetround(FE_UPWARD);
+    feenableexcept(FE_INVALID | FE_OVERFLOW | FE_DIVBYZERO);
+#ifdef __x86_64__
+    constexpr unsigned kFlushDenormals = 0x8040;
+    _mm_setcsr(_mm_getcsr() | kFlushDenormals);
+#endif
+    ASSERT_TRUE(all_output(sample) == expected) << "seed " << seed;
+    ASSERT_EQ(std::fegetround(), FE_UPWARD);
+  }
+}
+
+TYPED_TEST(Codec, NeedsNoAlignment) {
+  const auto sample = smooth_sample<TypeParam>({5, 31, 33}, 1e-3);
+  std::vector<std::byte> storage(sample.bytes().size() + 1);
+  const auto shifted = std::span(storage).subspan(1);
+  std::ranges::copy(sample.bytes(), shifted.begin());
+  const Buffer bytes = encode_chunk(sample.settings, sample.extent, shifted).bytes;
+  EXPECT_EQ(bytes.text(), sample.encode().bytes.text());
+  ASSERT_TRUE(decode_chunk(sample.settings.dtype, sample.extent, bytes.span(), shifted));
+  EXPECT_EQ(std::memcmp(shifted.data(), decoded(sample, bytes).data(), shifted.size()), 0);
+}
+
+TYPED_TEST(Codec, CompressesFullChunksOfAnyShape) {
+  constexpr uint64_t kCells = kMaxChunkBytes / sizeof(TypeParam);
+  for (const Extent& extent : {Extent{kCells, 1, 1}, Extent{1, kCells, 1}, Extent{1, kCells / 3, 3},
+                               Extent{2, 2, kCells / 4}, Extent{kCells / 16384, 128, 128}}) {
+    auto sample = smooth_sample<TypeParam>(extent, 2e-3);
+    const double fast = checked_ratio(sample);
+    EXPECT_GT(fast, 1.5 * sizeof(TypeParam));
+    sample.settings.mode = CodecMode::kSmall;
+    EXPECT_GE(checked_ratio(sample), fast);
+  }
+}
+
+TYPED_TEST(Codec, CompressesLosslessAndPointwise) {
+  auto sample = smooth_sample<TypeParam>({8, 64, 64}, 0);
+  EXPECT_GT(checked_ratio(sample), 1.15);
+  for (TypeParam& value : sample.values) value = static_cast<float>(value);
+  EXPECT_GT(checked_ratio(sample), 0.35 * sizeof(TypeParam));
+  sample.settings.error = 1e-3;
+  sample.settings.pointwise = true;
+  EXPECT_GT(checked_ratio(sample), sizeof(TypeParam));
+}
+
+TYPED_TEST(Codec, ConstantAndFillChunksAreTiny) {
+  auto sample = smooth_sample<TypeParam>({8, 128, 128}, 1e-3);
+  sample.settings.fill_value = 1e20;
+  for (const double value : {0.0, -273.15, 1e20, double{NAN}}) {
+    std::ranges::fill(sample.values, value);
+    EXPECT_GT(checked_ratio(sample), 500) << value;
+  }
+}
+
+TYPED_TEST(Codec, AnUndeclaredFillValueDoesNotSpoilTheRatio) {
+  auto sample = smooth_sample<TypeParam>({8, 64, 64}, 1e-3);
+  const double plain = checked_ratio(sample);
+  std::fill_n(sample.values.begin() + 1000, 9000, 1e30);
+  EXPECT_GT(checked_ratio(sample), plain / 2);
+}
+
+TYPED_TEST(Codec, SurvivesTheWorstCaseForSize) {
+  auto sample = smooth_sample<TypeParam>({1, 1, kMaxChunkBytes / sizeof(TypeParam)}, 0);
+  std::mt19937_64 random(1);
+  for (TypeParam& value : sample.values)
+    value = std::bit_cast<TypeParam>(static_cast<codec::Bits<TypeParam>>(random()));
+  for (const CodecMode mode : {CodecMode::kFast, CodecMode::kSmall}) {
+    for (const double error : {0.0, 1e-3}) {
+      sample.settings.mode = mode;
+      sample.settings.error = error;
+      EXPECT_GT(checked_ratio(sample), 0.999);
+    }
+  }
+}
+
+TYPED_TEST(Codec, RefusesCutChunksAndSurvivesDamagedOnes) {
+  std::mt19937_64 random(1);
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    auto sample = SampleMaker<TypeParam>(seed).make();
+    const std::string good(sample.encode().bytes.text());
+    const auto decode = [&](const std::string& bytes) {
+      return decode_chunk(sample.settings.dtype, sample.extent, bytes_of(bytes),
+                          std::as_writable_bytes(std::span(sample.values)));
+    };
+    ASSERT_FALSE(decode(good.substr(0, random() % good.size())));
+    ASSERT_FALSE(decode(good + '\0'));
+    for (const size_t reach : {size_t{40}, size_t{100}, good.size()}) {
+      std::string damaged = good;
+      damaged[random() % std::min(reach, good.size())] = static_cast<char>(random());
+      const Result<> result = decode(damaged);
+      ASSERT_TRUE(result || result.error().code == Code::kCorrupt);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tp::test
