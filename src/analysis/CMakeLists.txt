@@ -17,3 +17,5 @@ add_executable(tidepool-plugin-host host/main.cpp)
 target_include_directories(tidepool-plugin-host PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(tidepool-plugin-host PRIVATE tp_plugin_api ${CMAKE_DL_LIBS})
 add_dependencies(tp_analysis tidepool-plugin-host)
+
+add_subdirectory(${PROJECT_SOURCE_DIR}/examples/plugin example_plugin)

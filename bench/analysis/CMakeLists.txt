@@ -1,0 +1,5 @@
+add_executable(analysis_bench analysis_bench.cpp)
+target_include_directories(analysis_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(analysis_bench PRIVATE tp_analysis)
+target_compile_definitions(analysis_bench PRIVATE EXAMPLE_DIR="${PROJECT_BINARY_DIR}/plugins")
+add_dependencies(analysis_bench profile_plugin)

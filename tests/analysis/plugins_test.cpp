@@ -1,0 +1,127 @@
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <fstream>
+#include <thread>
+
+#include "analysis/stored_field.hpp"
+
+namespace tp::test {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+// Larger than a socket's buffer, so that a plug-in that stops reading is felt.
+constexpr Extent kShape{6, 200, 200};
+
+struct PluginField : StoredField {
+  PluginField(const std::string& name, const std::vector<std::string>& plugins)
+      : StoredField(field_of(kShape), std::vector<double>(cells_in(kShape), 1), {{{}, kShape}}) {
+    whole.field.name = name;
+    whole.field.features_above = 0;
+    whole.field.plugins = plugins;
+    options = {.plugin_dir = PLUGIN_DIR, .plugin_memory_bytes = 256 << 20};
+  }
+};
+
+void expect_failure(const PluginField& field, const std::string& cause) {
+  const json result = field.analyse(1);
+  const json& plugin = result["plugins"][field.whole.field.plugins[0]];
+  ASSERT_EQ(plugin["status"], "failed") << field.whole.field.name;
+  EXPECT_THAT(plugin["error"], HasSubstr(cause)) << field.whole.field.name;
+  EXPECT_EQ(result["features"]["count"], 1);
+  EXPECT_EQ(waitpid(-1, nullptr, WNOHANG), -1) << "a child process is left";
+}
+
+TEST(Plugins, TheExampleGivesLayerMeansForAnySharing) {
+  std::mt19937_64 random(1);
+  FieldSpec field = field_of({12, 30, 40});
+  field.fill_value = kFill;
+  field.plugins = {"profile", "absent", "profile"};
+  std::vector<double> values = speckled(field.shape, random);
+  std::fill_n(values.begin(), 1200, kFill);
+  StoredField stored(field, values, uneven_boxes(field.shape, 20, random));
+  stored.options.plugin_dir = EXAMPLE_DIR;
+  const json result = stored.analyse(1);
+  const json& means = result["plugins"]["profile"]["result"]["mean"];
+  ASSERT_EQ(means.size(), 12) << result;
+  EXPECT_TRUE(means[0].is_null());
+  for (size_t z = 1; z < 12; ++z) {
+    std::vector<double> layer;
+    std::ranges::copy_if(std::span(values).subspan(z * 1200, 1200), std::back_inserter(layer), is_valid);
+    EXPECT_NEAR(means[z], std::reduce(layer.begin(), layer.end()) / layer.size(), 1e-12);
+  }
+  EXPECT_EQ(stored.analyse(6), result);
+}
+
+TEST(Plugins, AFaultInAnyFunctionIsRecordedWithItsCause) {
+  for (const std::string function : {"create", "map", "save", "merge", "report"}) {
+    expect_failure({"crash in " + function, {"faulty"}}, "crashed with signal 11");
+    expect_failure({"exit in " + function, {"faulty"}}, "exited with status 7");
+    expect_failure({"throw in " + function, {"faulty"}}, "thrown by the plug-in");
+    expect_failure({"refuse in " + function, {"faulty"}}, "no, thanks");
+    expect_failure({"hoard in " + function, {"faulty"}}, "ran out of memory");
+  }
+}
+
+TEST(Plugins, BadOutputIsRecordedWithItsCause) {
+  expect_failure({"flood in save", {"faulty"}}, "wrote more than 1048576 bytes");
+  expect_failure({"flood in report", {"faulty"}}, "wrote more than 65536 bytes");
+  expect_failure({"scribble in report", {"faulty"}}, "a descriptor that is not its own");
+  expect_failure({"garble in report", {"faulty"}}, "bad JSON");
+  expect_failure({"says nothing", {"faulty"}}, "bad JSON");
+  expect_failure({"nest in report", {"faulty"}}, "levels deep");
+}
+
+TEST(Plugins, OneThatNeverEndsIsStopped) {
+  for (const std::string fault : {"hang in create", "print in map", "hang in report"}) {
+    PluginField field(fault, {"faulty"});
+    field.options.plugin_seconds = 1;
+    expect_failure(field, "time limit of 1 s");
+  }
+}
+
+TEST(Plugins, OnlyInstalledOnesRun) {
+  expect_failure({"healthy", {"absent"}}, "the plug-in folder has no absent.so");
+  expect_failure({"healthy", {"../plugins/profile"}}, "name has only letters");
+  expect_failure({"healthy", {EXAMPLE_DIR "/profile"}}, "name has only letters");
+  PluginField field("healthy", {"text"});
+  field.options.plugin_dir = "";
+  expect_failure(field, "the pool has no plug-in folder");
+  field.options.plugin_dir = field.folder;
+  std::ofstream(field.folder + "/text.so") << "not a shared object";
+  expect_failure(field, "cannot be loaded");
+}
+
+TEST(Plugins, InheritNoDescriptorsOrSecrets) {
+  const int inheritable = fcntl(STDERR_FILENO, F_DUPFD, 100);
+  setenv("TEST_SECRET", "hush", 1);
+  EXPECT_EQ(PluginField("healthy", {"faulty"}).analyse()["plugins"]["faulty"],
+            json::parse(R"({"status": "ok", "result": {"descriptors": 4, "sees_secret": false}})"));
+  close(inheritable);
+}
+
+TEST(Plugins, DieWithTheirHelper) {
+  PluginField field("", {"faulty"});
+  const std::string pid_file = field.whole.field.name = field.folder + "/pid";
+  field.options.plugin_seconds = 300;
+  ASSERT_EQ(prctl(PR_SET_CHILD_SUBREAPER, 1), 0);
+  const pid_t helper = fork();
+  if (helper == 0) _exit(field.map(1).empty() ? 1 : 0);
+  pid_t host = 0;
+  while (!(std::ifstream(pid_file) >> host)) {
+    ASSERT_EQ(waitpid(helper, nullptr, WNOHANG), 0);
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  kill(helper, SIGKILL);
+  int status = 0;
+  ASSERT_EQ(waitpid(helper, &status, 0), helper);
+  ASSERT_EQ(waitpid(host, &status, 0), host);
+  EXPECT_EQ(WTERMSIG(status), SIGKILL);
+}
+
+}  // namespace
+}  // namespace tp::test
