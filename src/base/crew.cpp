@@ -8,13 +8,13 @@
 
 namespace tp {
 
-Crew::~Crew() {
+void Crew::stop() {
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
   changed_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
+  for (std::thread& thread : std::exchange(threads_, {})) thread.join();
 }
 
 void Crew::add(std::function<void()> job) {

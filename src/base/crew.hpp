@@ -18,11 +18,12 @@ class Crew {
       : name_(name), max_threads_(max_threads), niceness_(niceness) {}
   Crew(const Crew&) = delete;
   Crew& operator=(const Crew&) = delete;
-  // Waits for the jobs that are running, and drops the rest.
-  ~Crew();
+  ~Crew() { stop(); }
 
   // From any thread.
   void add(std::function<void()> job);
+  // Waits for the jobs that are running. No other will run.
+  void stop();
 
  private:
   void start_thread();

@@ -16,6 +16,8 @@ struct Digest {
 
 Digest digest_of(ByteSpan bytes);
 uint64_t checksum(ByteSpan bytes, uint64_t seed = 0);
+// Equal to checksum(join(pieces)), without the copy.
+uint64_t checksum_of_pieces(const Buffers& pieces);
 
 // Scrambles a number, for orders and choices that every node must derive alike.
 uint64_t mix(uint64_t value, uint64_t seed);

@@ -1,1 +1,1 @@
-tidepool_module(disk tp_env)
+tidepool_module(disk tp_env tp_store)

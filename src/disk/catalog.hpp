@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+#include <unordered_map>
+
+#include "disk/segment_format.hpp"
+#include "env/journal.hpp"
+
+namespace tp::disk {
+
+struct Place : FoundEntry {
+  Salt segment = 0;
+};
+
+// Where each entry is, and which segments are still needed. No I/O; thread-safe.
+//
+// A segment is kept by holds: one for each of its entries, each read in progress, and its writer.
+class Catalog {
+ public:
+  static constexpr size_t kMaxSpares = 4;
+
+  // `discard` gets each segment whose file should be deleted.
+  explicit Catalog(std::function<void(Salt)> discard) : discard_(std::move(discard)) {}
+
+  void hold(Salt segment);
+  void let_go(Salt segment);
+  // The segment is deleted once it is free, and not recycled.
+  void condemn(Salt segment);
+  [[nodiscard]] bool has_one_hold(Salt segment) const;
+  std::optional<Salt> take_spare();
+  [[nodiscard]] std::set<Salt> segments_with_entries() const;
+
+  Journal::EntryId add(const Place& place);
+  // Also holds the entry's segment.
+  std::optional<Place> begin_read(Journal::EntryId entry);
+  void release(Journal::EntryId entry);
+
+ private:
+  struct Segment {
+    size_t holds = 0;
+    bool condemned = false;
+  };
+  void let_go_locked(Salt segment);
+
+  std::function<void(Salt)> discard_;
+  mutable std::mutex mutex_;
+  std::map<Salt, Segment> segments_;
+  std::vector<Salt> spares_;
+  std::unordered_map<Journal::EntryId, Place> entries_;
+  Journal::EntryId last_entry_ = 0;
+};
+
+}  // namespace tp::disk

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+
+#include "disk/catalog.hpp"
+#include "store/durable_folders.hpp"
+
+namespace tp::disk {
+
+// The files of one journal, locked against other processes. Every call blocks; any thread may make it.
+class SegmentFolder {
+ public:
+  static Result<SegmentFolder> open(const std::filesystem::path& path);
+
+  // Refuses a folder with a segment of another format version.
+  [[nodiscard]] Result<std::vector<Salt>> list() const;
+  // Also syncs the file: its writer may have died before it did.
+  [[nodiscard]] Result<std::vector<FoundEntry>> recover(Salt segment) const;
+  [[nodiscard]] Result<Buffer> read(const Place& place) const;
+  void remove(Salt segment) const;
+
+  [[nodiscard]] const Descriptor& descriptor() const { return *folder_; }
+  [[nodiscard]] tl::unexpected<Error> failure(std::string_view action, Salt segment,
+                                              std::error_code error) const;
+
+ private:
+  SegmentFolder(std::filesystem::path path, DurableFolders::Folder folder)
+      : path_(std::move(path)), folder_(std::move(folder)) {}
+
+  std::filesystem::path path_;
+  DurableFolders::Folder folder_;
+};
+
+}  // namespace tp::disk

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <filesystem>
+
+#include "disk/segment_format.hpp"
+#include "store/posix_file.hpp"
+
+namespace tp::disk {
+
+// Fills one segment file from its start, a group of entries at a time. Every group begins a new page, so a
+// torn write cannot harm an earlier group. After an error it must not be used again.
+class SegmentWriter {
+ public:
+  // Page-aligned memory for direct writes, shared by one writer after another.
+  class Stage {
+   public:
+    Stage();
+    std::span<std::byte> bytes;
+
+   private:
+    FreshBuffer memory_;
+  };
+
+  // Creates the file if need be, and makes its name durable.
+  static SystemResult<SegmentWriter> open(const Descriptor& folder, Salt salt, Generation generation,
+                                          Stage& stage);
+
+  // Where the next entry goes.
+  [[nodiscard]] uint64_t offset() const { return written_ + staged_; }
+  SystemResult<> add(const Buffers& entry);
+  // Ends the group, and syncs it.
+  SystemResult<> commit();
+  // Goes back to the start. Only between groups.
+  void rewind(Generation generation);
+
+ private:
+  SegmentWriter(Descriptor file, Salt salt, Generation generation, uint64_t file_size, Stage& stage)
+      : file_(std::move(file)),
+        salt_(salt),
+        generation_(generation),
+        file_size_(file_size),
+        stage_(stage.bytes) {}
+  SystemResult<> put(ByteSpan bytes);
+  void pad_to(size_t unit);
+  SystemResult<> write_stage(size_t size);
+
+  Descriptor file_;
+  Salt salt_;
+  Generation generation_;
+  uint64_t file_size_;
+  std::span<std::byte> stage_;
+  uint64_t written_ = 0;
+  size_t staged_ = 0;
+};
+
+}  // namespace tp::disk

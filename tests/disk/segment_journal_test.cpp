@@ -1,0 +1,259 @@
+#include "disk/segment_journal.hpp"
+
+#include <atomic>
+#include <fstream>
+#include <sstream>
+
+#include "disk/catalog.hpp"
+#include "net/real_loop.hpp"
+
+namespace {
+std::atomic<int> sync_error = 0;
+std::atomic<int> write_error = 0;
+std::atomic<int> syncs = 0;
+}  // namespace
+
+extern "C" {
+int __real_fdatasync(int file);
+ssize_t __real_pwrite(int file, const void* bytes, size_t size, off_t offset);
+
+int __wrap_fdatasync(int file) {
+  ++syncs;
+  errno = sync_error;
+  return errno != 0 ? -1 : __real_fdatasync(file);
+}
+
+// A failing disk takes one page of a write, and then no more.
+ssize_t __wrap_pwrite(int file, const void* bytes, size_t size, off_t offset) {
+  if (write_error == 0) return __real_pwrite(file, bytes, size, offset);
+  __real_pwrite(file, bytes, 4096, offset);
+  errno = write_error;
+  return -1;
+}
+}
+
+namespace tp {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Id = Journal::EntryId;
+
+constexpr uint64_t kSegmentBytes = 1 << 20;
+
+class SegmentJournalTest : public RealLoopTest {
+ protected:
+  void reopen() {
+    journal.reset();
+    journal = open_segment_journal(*loop, folder, kSegmentBytes).value();
+  }
+
+  // Starts again from the files as they are now, with no clean stop.
+  void crash() {
+    const fs::path image = folder.string() + "+";
+    fs::create_directory(image);
+    std::error_code deleted_meanwhile;
+    for (const fs::path& file : files()) fs::copy(file, image, deleted_meanwhile);
+    folder = image;
+    reopen();
+  }
+
+  Result<Id> append(const std::string& text) {
+    const Buffer bytes(text);
+    const Buffers pieces{bytes.slice(0, text.size() / 3),
+                         bytes.slice(text.size() / 3, text.size() - text.size() / 3)};
+    return await<Result<Id>>([&](auto done) { journal->append(pieces, done); });
+  }
+
+  Result<Buffer> read(Id entry) {
+    return await<Result<Buffer>>([&](auto done) { journal->read(entry, done); });
+  }
+
+  std::vector<std::string> recovered() {
+    std::vector<std::string> texts;
+    for (const Id entry : journal->recovered()) texts.emplace_back(read(entry).value().text());
+    return texts;
+  }
+
+  std::vector<fs::path> files() { return {fs::directory_iterator(folder), fs::directory_iterator()}; }
+
+  std::string contents() { return (std::stringstream() << std::ifstream(files().at(0)).rdbuf()).str(); }
+  void overwrite(const std::string& bytes) { std::ofstream(files().at(0)) << bytes; }
+
+  void SetUp() override { reopen(); }
+
+  ScratchFolder scratch;
+  fs::path folder = scratch.path / "deep" / "journal";
+  std::unique_ptr<Journal> journal;
+};
+
+TEST_F(SegmentJournalTest, KeepsEntriesOfEverySizeInOrder) {
+  std::vector<std::string> texts;
+  for (const size_t size : {0, 1, 100, 4064, 4065, 700'000, 700'000, (2 << 20) - 32, 5 << 20, 100}) {
+    texts.push_back(noise(size, texts.size()));
+    EXPECT_TRUE(read(append(texts.back()).value()).value().text() == texts.back()) << size;
+  }
+  crash();
+  EXPECT_TRUE(recovered() == texts);
+  texts.emplace_back("after the crash");
+  ASSERT_TRUE(append(texts.back()));
+  reopen();
+  EXPECT_TRUE(recovered() == texts);
+}
+
+TEST_F(SegmentJournalTest, WorksInMemoryFileSystems) {
+  const ScratchFolder memory("/dev/shm");
+  folder = memory.path;
+  reopen();
+  ASSERT_TRUE(append("vote"));
+  reopen();
+  EXPECT_THAT(recovered(), ElementsAre("vote"));
+}
+
+TEST_F(SegmentJournalTest, AppendsShareSyncsAndCompleteInOrder) {
+  std::vector<int> order;
+  const int before = syncs;
+  for (int i = 0; i < 5000; ++i) {
+    journal->append({Buffer(std::to_string(i))},
+                    [&, i](const Result<Id>& id) { order.push_back(id ? i : -1); });
+  }
+  ASSERT_TRUE(run_until([&] { return order.size() == 5000; }));
+  for (int i = 0; i < 5000; ++i) ASSERT_EQ(order[i], i);
+  EXPECT_LT(syncs - before, 5000);
+}
+
+TEST_F(SegmentJournalTest, DamageToAnyByteCostsAtMostThatEntry) {
+  for (const char* text : {"first", "second", "third"}) ASSERT_TRUE(append(text));
+  journal.reset();
+  const std::string sound = contents();
+  const size_t second = sound.find("second");
+  for (size_t at = second - disk::kEntryHeaderBytes; at < second + 6; ++at) {
+    std::string damaged = sound;
+    damaged[at] ^= 0x10;
+    overwrite(damaged);
+    reopen();
+    EXPECT_THAT(recovered(), ElementsAre("first", "third")) << at;
+  }
+}
+
+TEST_F(SegmentJournalTest, SurvivesATornTail) {
+  ASSERT_TRUE(append("whole"));
+  ASSERT_TRUE(append(noise(10'000)));
+  journal.reset();
+  for (const size_t size : {14'000, 8192, 4096 + 32, 4096 + 7}) {
+    fs::resize_file(files().at(0), size);
+    reopen();
+    EXPECT_THAT(recovered(), ElementsAre("whole"));
+  }
+}
+
+TEST_F(SegmentJournalTest, AnEntryInsideADamagedEntryIsNotRecovered) {
+  ASSERT_TRUE(append("inner"));
+  ASSERT_TRUE(append(contents().substr(0, 64) + "outer"));
+  journal.reset();
+  std::string bytes = contents();
+  bytes[bytes.find("outer")] = 'X';
+  overwrite(bytes);
+  reopen();
+  EXPECT_THAT(recovered(), ElementsAre("inner"));
+}
+
+TEST_F(SegmentJournalTest, ReadReportsDamage) {
+  const Id entry = append("fragile").value();
+  std::string bytes = contents();
+  bytes[bytes.find("fragile")] = 'X';
+  overwrite(bytes);
+  EXPECT_EQ(read(entry).error().code, Code::kCorrupt);
+}
+
+TEST_F(SegmentJournalTest, RecyclingKeepsLiveEntriesAndManglesNone) {
+  std::mt19937_64 random(7);
+  std::map<Id, std::string> live;
+  std::set<std::string> ever;
+  for (uint64_t i = 0; i < 300; ++i) {
+    const std::string text = noise(8 + random() % 200'000, i);
+    ever.insert(live[append(text).value()] = text);
+    while (live.size() > random() % 12) {
+      journal->release(live.extract(std::next(live.begin(), random() % live.size())).key());
+    }
+  }
+  EXPECT_TRUE(run_until([&] { return files().size() <= live.size() + 1 + disk::Catalog::kMaxSpares; }));
+  crash();
+  const std::vector<std::string> found = recovered();
+  for (const std::string& text : found) EXPECT_TRUE(ever.contains(text));
+  for (const auto& [entry, text] : live) EXPECT_EQ(std::ranges::count(found, text), 1);
+}
+
+TEST_F(SegmentJournalTest, StaysSmallWhileEntriesAreReleasedAndLeavesNothing) {
+  for (int i = 0; i < 30; ++i) journal->release(append(noise(100'000)).value());
+  ASSERT_EQ(files().size(), 1);
+  EXPECT_LT(fs::file_size(files()[0]), 200'000);
+  journal.reset();
+  EXPECT_THAT(files(), IsEmpty());
+}
+
+TEST_F(SegmentJournalTest, AReadOutlastsItsEntrysRelease) {
+  for (uint64_t i = 0; i < 20; ++i) {
+    const std::string text = noise(50'000, i);
+    const Id entry = append(text).value();
+    const auto bytes = await<Result<Buffer>>([&](auto done) {
+      journal->read(entry, done);
+      journal->release(entry);
+      journal->append({Buffer("over it")}, [&](const Result<Id>& next) { journal->release(next.value()); });
+    });
+    EXPECT_TRUE(bytes.value().text() == text);
+    EXPECT_EQ(read(entry).error().code, Code::kNotFound);
+  }
+}
+
+TEST_F(SegmentJournalTest, FailsWhileTheDiskDoesAndWorksAfterwards) {
+  std::vector<std::string> saved;
+  for (auto [fault, number] : {std::pair(&sync_error, EIO), std::pair(&write_error, ENOSPC)}) {
+    ASSERT_TRUE(append(saved.emplace_back(fmt::format("before {}", number))));
+    *fault = number;
+    for (int i = 0; i < 5; ++i) {
+      const Result<Id> refused = append(noise(9000));
+      ASSERT_FALSE(refused);
+      EXPECT_EQ(refused.error().code, Code::kUnavailable);
+      EXPECT_THAT(refused.error().message, HasSubstr(std::generic_category().message(number)));
+    }
+    *fault = 0;
+    ASSERT_TRUE(append(saved.emplace_back(fmt::format("after {}", number))));
+  }
+  EXPECT_TRUE(run_until([&] { return files().size() == 3; }));
+  crash();
+  EXPECT_THAT(recovered(), testing::IsSupersetOf(saved));
+}
+
+TEST_F(SegmentJournalTest, RefusesANewerVersionAndTouchesNothing) {
+  ASSERT_TRUE(append("kept"));
+  journal.reset();
+  std::ofstream(folder / "0123456789abcdef.v2.seg") << "from the future";
+  const auto refused = open_segment_journal(*loop, folder, kSegmentBytes);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, Code::kCorrupt);
+  EXPECT_THAT(refused.error().message, HasSubstr(".v2.seg"));
+  EXPECT_EQ(files().size(), 2);
+}
+
+TEST_F(SegmentJournalTest, RefusesAFolderInUse) {
+  EXPECT_EQ(open_segment_journal(*loop, folder, kSegmentBytes).error().code, Code::kConflict);
+}
+
+TEST_F(SegmentJournalTest, NoCallbackFollowsDestruction) {
+  int calls = 0;
+  for (int i = 0; i < 100; ++i) {
+    journal->append({Buffer("entry")}, [&](const Result<Id>& /*entry*/) {
+      ++calls;
+      journal.reset();
+    });
+  }
+  ASSERT_TRUE(run_until([&] { return calls > 0; }));
+  run_for(10ms);
+  EXPECT_EQ(calls, 1);
+}
+
+}  // namespace
+}  // namespace tp
