@@ -1,1 +1,1 @@
-tidepool_module(etcd tp_env PkgConfig::curl nlohmann_json::nlohmann_json spdlog::spdlog)
+tidepool_module(etcd tp_async PkgConfig::curl PkgConfig::sodium nlohmann_json::nlohmann_json spdlog::spdlog)

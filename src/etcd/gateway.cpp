@@ -1,0 +1,83 @@
+#include "etcd/gateway.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tp::etcd {
+namespace {
+
+constexpr Duration kShortestAttempt = 100ms;
+
+}  // namespace
+
+Gateway::Gateway(Loop& loop, const EtcdConfig& config)
+    : loop_(loop),
+      endpoints_(config.endpoints),
+      messages_(config.prefix),
+      http_(loop, config),
+      epoch_(static_cast<uint32_t>(loop.random())) {
+  if (endpoints_.empty()) endpoints_.emplace_back();  // Every call then fails, and says so.
+  for (std::string& url : endpoints_) {
+    while (url.ends_with('/')) url.pop_back();
+  }
+}
+
+HttpRequest Gateway::addressed(const Request& request, Duration timeout) const {
+  return {endpoint().empty() ? "" : endpoint() + request.path, request.body, timeout, request.at_most_once};
+}
+
+Task<Result<Reply>> Gateway::call(Request request, Duration timeout) {
+  const Instant deadline = loop_.now() + timeout;
+  for (size_t attempt = 1;; ++attempt) {
+    const uint64_t epoch = epoch_;
+    const std::string url = endpoint();
+    const Inbox<HttpReply> answer(loop_);
+    HttpRequest post = addressed(request, std::max(deadline - loop_.now(), kShortestAttempt));
+    post.done = answer.sink();
+    http_.start(std::move(post));
+    const HttpReply http = co_await answer;
+
+    Result<Reply> reply = http.failure ? fail(*http.failure) : messages_.parse(http.body);
+    if (reply) {
+      if (std::exchange(failing_, false)) spdlog::info("etcd at {} answers", url);
+      if (observer_) observer_(reply->revision);
+      co_return reply;
+    }
+    const bool permanent = reply.error().permanent();
+    if (!permanent) blame(epoch, reply.error());
+    if (permanent || (http.sent && request.at_most_once) || attempt >= endpoints_.size() ||
+        loop_.now() + kShortestAttempt > deadline) {
+      co_return fail(reply.error().code, "etcd at {}: {}", url, reply.error().message);
+    }
+  }
+}
+
+void Gateway::call_and_wait(const Request& request, Duration timeout) {
+  const Instant deadline = loop_.now() + timeout;
+  for (size_t attempt = 0; attempt < endpoints_.size() && loop_.now() < deadline; ++attempt, ++epoch_) {
+    if (!http_.perform(addressed(request, std::max<Duration>(deadline - loop_.now(), 1ms))).failure) return;
+  }
+}
+
+Http::Id Gateway::stream(const Request& request, const std::function<void(Result<Reply>)>& on_reply) {
+  HttpRequest post = addressed(request, 0s);
+  post.on_lines = [this, on_reply](const std::string& text) {
+    for (size_t start = 0; start < text.size();) {
+      const size_t end = text.find('\n', start);
+      on_reply(messages_.parse(std::string_view(text).substr(start, end - start)));
+      start = end + 1;
+    }
+  };
+  post.done = [this, on_reply](const HttpReply& http) {
+    if (!http.failure && !http.body.empty()) on_reply(messages_.parse(http.body));
+    on_reply(fail(http.failure.value_or(Error{Code::kUnavailable, "the watch was ended"})));
+  };
+  return http_.start(std::move(post));
+}
+
+void Gateway::blame(uint64_t epoch, const Error& why) {
+  if (epoch != epoch_) return;
+  if (!std::exchange(failing_, true)) spdlog::warn("etcd at {}: {}", endpoint(), why.message);
+  ++epoch_;
+}
+
+}  // namespace tp::etcd

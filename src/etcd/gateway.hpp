@@ -1,0 +1,62 @@
+// Calls to whichever member of etcd answers.
+#pragma once
+
+#include "async/inbox.hpp"
+#include "async/task.hpp"
+#include "etcd/http.hpp"
+#include "etcd/messages.hpp"
+
+namespace tp::etcd {
+
+// Stays with one endpoint, picked at random to spread the helpers, and moves to the next when that one fails.
+class Gateway {
+ public:
+  Gateway(Loop& loop, const EtcdConfig& config);
+
+  // Goes on to other endpoints while there is time, unless that could apply the request twice.
+  Task<Result<Reply>> call(Request request, Duration timeout);
+  // Blocks, and ignores the outcome.
+  void call_and_wait(const Request& request, Duration timeout);
+
+  // `on_reply` gets each reply of a stream, and an error when the stream ends.
+  Http::Id stream(const Request& request, const std::function<void(Result<Reply>)>& on_reply);
+  void cancel(Http::Id stream) { http_.cancel(stream); }
+
+  // Changes with each move to another endpoint.
+  [[nodiscard]] uint64_t epoch() const { return epoch_; }
+  // Leaves the endpoint of `epoch`, unless it has been left already.
+  void blame(uint64_t epoch, const Error& why);
+
+  // `observer` gets the revision in each answer to a call.
+  void on_revision(std::function<void(Revision)> observer) { observer_ = std::move(observer); }
+  [[nodiscard]] const Messages& messages() const { return messages_; }
+
+ private:
+  [[nodiscard]] const std::string& endpoint() const { return endpoints_[epoch_ % endpoints_.size()]; }
+  [[nodiscard]] HttpRequest addressed(const Request& request, Duration timeout) const;
+
+  Loop& loop_;
+  std::vector<std::string> endpoints_;
+  Messages messages_;
+  Http http_;
+  uint64_t epoch_;
+  bool failing_ = false;
+  std::function<void(Revision)> observer_;
+};
+
+// Waits that grow after each failure, with jitter, so that a thousand helpers do not swamp a recovering etcd.
+class Backoff {
+ public:
+  Backoff(Loop& loop, Duration first, Duration most)
+      : loop_(loop), first_(first), most_(most), next_(first) {}
+  Duration next() { return jittered(loop_, std::exchange(next_, std::min(2 * next_, most_))); }
+  void reset() { next_ = first_; }
+
+ private:
+  Loop& loop_;
+  Duration first_;
+  Duration most_;
+  Duration next_;
+};
+
+}  // namespace tp::etcd

@@ -1,0 +1,160 @@
+#include "etcd/watcher.hpp"
+
+namespace tp::etcd {
+namespace {
+
+constexpr Duration kBatchWindow = 10ms;  // The least time between two updates.
+constexpr Duration kCallLimit = 1500ms;
+constexpr Duration kLongestListing = 16s;
+constexpr Duration kHeartbeat = 2s;  // A helper's lease renewals stand in for it.
+// How long the stream may say nothing of a revision that is known to exist.
+constexpr Duration kGraceWhenExpected = 250ms;
+constexpr Duration kGrace = 1500ms;
+// The check reads every key, so it is kept rare where others also write to this etcd.
+constexpr Duration kRestAfterFalseAlarm = 15s;
+
+}  // namespace
+
+Watcher::Watcher(Loop& loop, Gateway& gateway, std::string prefix, std::function<void(KvUpdate)> on_update)
+    : loop_(loop),
+      gateway_(gateway),
+      prefix_(std::move(prefix)),
+      on_update_(std::move(on_update)),
+      updated_(loop),
+      behind_(loop) {
+  gateway_.on_revision([this](Revision revision) {
+    last_answer_ = loop_.now();
+    newest_seen_ = std::max(newest_seen_, revision);
+    if (stream_epoch_ != gateway_.epoch()) interrupt({Code::kUnavailable, "another endpoint is in use"});
+    if (revision > revision_) behind_.ring();
+  });
+  scope_.spawn(deliver());
+  scope_.spawn(follow());
+  scope_.spawn(audit());
+}
+
+void Watcher::expect(Revision revision) {
+  expected_ = std::max(expected_, revision);
+  behind_.ring();
+}
+
+Task<> Watcher::deliver() {
+  while (true) {
+    co_await updated_;
+    if (undelivered_) on_update_(*std::exchange(undelivered_, std::nullopt));
+    co_await sleep(loop_, kBatchWindow);
+  }
+}
+
+void Watcher::advance(Revision revision) {
+  if (!undelivered_) undelivered_.emplace();
+  undelivered_->revision = revision_ = revision;
+  updated_.ring();
+}
+
+// etcd never splits the events of one revision over two replies.
+void Watcher::apply(const std::vector<StoredKey>& events) {
+  const Revision known = revision_;
+  for (const StoredKey& event : events) {
+    if (event.modified <= known) continue;
+    advance(event.modified);
+    undelivered_->changes.push_back(event);
+    if (!event.value) --key_count_;
+    if (event.value && event.created == event.modified) ++key_count_;
+  }
+}
+
+Task<> Watcher::follow() {
+  Backoff backoff(loop_, 50ms, 1s);
+  while (true) {
+    // A resumed stream repeats the last revision: etcd 3.4 omits deletions from a watch that starts exactly
+    // at a compaction, without an error.
+    Revision from = revision_;
+    if (!listed_) {
+      co_await list();
+      from = revision_ + 1;
+    }
+    const Instant began = loop_.now();
+    co_await stream(from);
+    if (loop_.now() - began > 1s) backoff.reset();
+    co_await sleep(loop_, backoff.next());
+  }
+}
+
+Task<> Watcher::list() {
+  Backoff backoff(loop_, 50ms, 1s);
+  for (Duration limit = kCallLimit; true; limit = std::min(2 * limit, kLongestListing)) {
+    Task call = gateway_.call(gateway_.messages().list(prefix_), limit);
+    const Result<Reply> listing = co_await call;
+    if (listing && listing->revision >= revision_) {
+      undelivered_ = KvUpdate{.reset = true, .changes = {listing->keys.begin(), listing->keys.end()}};
+      key_count_ = std::ssize(listing->keys);
+      advance(listing->revision);
+      listed_ = true;
+      co_return;
+    }
+    if (listing || listing.error().code != Code::kTimeout) limit = kCallLimit / 2;
+    co_await sleep(loop_, backoff.next());
+  }
+}
+
+Task<> Watcher::stream(Revision from) {
+  const Inbox<Result<Reply>> replies = replies_.emplace(loop_);
+  stream_epoch_ = gateway_.epoch();
+  const Http::Id id = gateway_.stream(gateway_.messages().watch(prefix_, from), replies.sink());
+  // The first reply only confirms the watch.
+  std::optional<Result<Reply>> reply = co_await replies.within(2 * kCallLimit);
+  while (reply && *reply && !(*reply)->canceled) {
+    apply((*reply)->keys);
+    reply = co_await replies;
+  }
+  if (!reply) {
+    gateway_.blame(stream_epoch_, {Code::kTimeout, "no answer to a watch"});
+  } else if (!*reply) {
+    gateway_.blame(stream_epoch_, reply->error());
+  } else if ((*reply)->compacted != 0) {
+    listed_ = false;
+  }
+  gateway_.cancel(id);
+  replies_.reset();
+}
+
+void Watcher::interrupt(const Error& why) {
+  if (replies_) replies_->push(fail(why));
+}
+
+Task<> Watcher::audit() {
+  while (true) {
+    if (!listed_ || newest_seen_ <= revision_) {
+      co_await behind_.within(kHeartbeat);
+      if (!listed_ || loop_.now() - last_answer_ < kHeartbeat) continue;
+      Task heartbeat = gateway_.call(gateway_.messages().get(prefix_ + '\0'), kCallLimit);
+      co_await heartbeat;
+      continue;
+    }
+    const Revision stuck_at = revision_;
+    Instant verify_at = std::max(loop_.now() + kGrace, verify_after_);
+    while (revision_ == stuck_at && loop_.now() < verify_at) {
+      if (expected_ > revision_) verify_at = std::min(verify_at, loop_.now() + kGraceWhenExpected);
+      co_await behind_.until(verify_at);
+    }
+    if (listed_ && revision_ == stuck_at) co_await verify();
+  }
+}
+
+Task<> Watcher::verify() {
+  const Revision stuck_at = revision_;
+  Task call = gateway_.call(gateway_.messages().any_newer(prefix_, stuck_at), kCallLimit);
+  const Result<Reply> now = co_await call;
+  if (!now || revision_ != stuck_at) co_return;
+  // With no newer key there is no new one either, so an equal count shows that none was deleted.
+  if (now->keys.empty() && now->count == key_count_) {
+    if (now->revision > revision_) advance(now->revision);
+    verify_after_ = loop_.now() + jittered(loop_, kRestAfterFalseAlarm);
+    co_return;
+  }
+  co_await sleep(loop_, kGrace);  // A busy etcd is only slow, and a new stream would add to its load.
+  if (revision_ == stuck_at) interrupt({Code::kUnavailable, "the watch has gone silent"});
+}
+
+}  // namespace tp::etcd

@@ -1,0 +1,1 @@
+tidepool_test(etcd tp_etcd tp_net)

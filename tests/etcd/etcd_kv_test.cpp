@@ -1,0 +1,141 @@
+#include "etcd/etcd_cluster.hpp"
+
+namespace tp {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Pair;
+
+TEST_F(EtcdTest, TransactionsCompareAndWatchesFollow) {
+  start_cluster(1);
+  const std::unique_ptr<Kv> kv = open_etcd(*loop, config);
+  const std::string binary = noise(1000);
+  const KvOutcome created =
+      transact(*kv, {.unchanged = {{"a", 0}}, .puts = {{"a", binary}, {"b", ""}}}).value();
+  EXPECT_TRUE(created.won);
+  EXPECT_FALSE(transact(*kv, {.unchanged = {{"a", 0}}, .puts = {{"a", "late"}}}).value().won);
+
+  Follower follower(*loop, config);
+  ASSERT_TRUE(run_until([&] { return follower.resets() == 1; }));
+  EXPECT_THAT(follower.keys, ElementsAre(Pair("a", binary), Pair("b", "")));
+
+  const KvOutcome changed =
+      transact(*kv, {.unchanged = {{"a", created.revision}}, .puts = {{"a", "new"}}, .deletes = {"b"}})
+          .value();
+  EXPECT_TRUE(changed.won);
+  ASSERT_TRUE(run_until([&] { return follower.revision >= changed.revision; }));
+  EXPECT_THAT(follower.keys, ElementsAre(Pair("a", "new")));
+  const KvChange& change = follower.updates.back().changes.at(0);
+  EXPECT_EQ(std::pair(change.created, change.modified), std::pair(created.revision, changed.revision));
+}
+
+TEST_F(EtcdTest, RefusesATransactionThatEtcdCannotTake) {
+  start_cluster(1);
+  const Result<KvOutcome> outcome = transact(*open_etcd(*loop, config), {.puts = {{"a", "1"}, {"a", "2"}}});
+  EXPECT_EQ(outcome.error().code, Code::kInvalid);
+  EXPECT_THAT(outcome.error().message, HasSubstr("duplicate key"));
+}
+
+TEST_F(EtcdTest, TheWatchReachesATransactionsRevisionWhenOthersShareEtcd) {
+  start_cluster(1);
+  Follower follower(*loop, config);
+  put(*follower.kv, "ours", "1");
+  put(*follower.kv, "gone", "1");
+  ASSERT_TRUE(transact(*follower.kv, {.deletes = {"gone"}}));
+  EtcdConfig other = config;
+  other.prefix = "/tidepool0/";
+  const Revision foreign = put(*open_etcd(*loop, other), "theirs", "1");
+  EXPECT_EQ(transact(*follower.kv, {.unchanged = {{"ours", 0}}}).value().revision, foreign);
+  ASSERT_TRUE(run_until([&] { return follower.revision == foreign; }));
+  EXPECT_THAT(follower.keys, ElementsAre(Pair("ours", "1")));
+}
+
+TEST_F(EtcdTest, BatchesEventsAndLosesNone) {
+  start_cluster(1);
+  Follower follower(*loop, config);
+  ASSERT_TRUE(run_until([&] { return follower.resets() == 1; }));
+  for (int round = 0; round < 10; ++round) {
+    int done = 0;
+    for (int i = 0; i < 30; ++i) {
+      follower.kv->transact({.puts = {{fmt::format("{}/{}", round, i), noise(3000)}}},
+                            [&](const Result<KvOutcome>& outcome) { done += outcome ? 1 : 0; });
+    }
+    ASSERT_TRUE(run_until([&] { return done == 30; }));
+  }
+  ASSERT_TRUE(run_until([&] { return follower.keys.size() == 300; }));
+  EXPECT_LT(follower.updates.size(), 300);
+  EXPECT_EQ(follower.resets(), 1);
+}
+
+TEST_F(EtcdTest, AHeldKeyLastsAsLongAsItsKv) {
+  start_cluster(1);
+  Follower follower(*loop, config);
+  std::unique_ptr<Kv> kv = open_etcd(*loop, config);
+  kv->hold("me", "active");
+  ASSERT_TRUE(run_until([&] { return follower.keys.contains("me"); }));
+  kv->hold("me", "draining");
+  ASSERT_TRUE(run_until([&] { return follower.keys.at("me") == "draining"; }));
+  const Revision settled = follower.revision;
+  run_for(7s);
+  EXPECT_EQ(follower.revision, settled);
+  kv.reset();
+  EXPECT_TRUE(transact(*follower.kv, {.unchanged = {{"me", 0}}}).value().won);
+}
+
+TEST_F(EtcdTest, AnOldLeaseLeavesItsSuccessorsKeyAlone) {
+  start_cluster(1);
+  Follower follower(*loop, config);
+  std::unique_ptr<Kv> old = open_etcd(*loop, config);
+  old->hold("me", "old");
+  ASSERT_TRUE(run_until([&] { return follower.keys.contains("me"); }));
+  const std::string old_lease = post(0, "/v3/lease/leases", "{}")["leases"][0].dump();
+  follower.kv->hold("me", "new");
+  ASSERT_TRUE(run_until([&] { return follower.keys.at("me") == "new"; }));
+  const Revision settled = follower.revision;
+
+  ASSERT_FALSE(post(0, "/v3/lease/revoke", old_lease).empty());
+  ASSERT_TRUE(run_until([&] { return post(0, "/v3/lease/leases", "{}")["leases"].size() == 2; }));
+  run_for(200ms);
+  old.reset();
+  EXPECT_TRUE(transact(*follower.kv, {.unchanged = {{"me", settled}}}).value().won);
+}
+
+TEST_F(EtcdTest, PutsTheKeyBackAfterAPauseLongerThanItsLease) {
+  start_cluster(1);
+  Follower follower(*loop, config);
+  follower.kv->hold("me", "here");
+  ASSERT_TRUE(run_until([&] { return follower.keys.contains("me"); }));
+  const Revision first = follower.revision;
+  // The loop does not run meanwhile.
+  while (post(0, "/v3/lease/leases", "{}").contains("leases")) std::this_thread::sleep_for(200ms);
+  EXPECT_TRUE(run_until([&] { return follower.revision > first && follower.keys.contains("me"); }));
+}
+
+TEST_F(EtcdTest, NeedsAClientCertificateOverTls) {
+  const std::string cert = scratch.path / "cert.pem";
+  const std::string key = scratch.path / "key.pem";
+  // One certificate serves as authority, server and client: the gateway shows the server's to etcd itself.
+  Process openssl(
+      {"openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj",
+       "/O=Tidepool", "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", key, "-out", cert},
+      scratch.path / "openssl.log");
+  ASSERT_EQ(openssl.wait(), 0);
+  flags = {"--cert-file=" + cert, "--key-file=" + key, "--trusted-ca-file=" + cert, "--client-cert-auth"};
+  config = {.ca_file = cert, .cert_file = cert, .key_file = key};
+  start_cluster(1, "https");
+  Follower follower(*loop, config);
+  follower.kv->hold("me", "here");
+  put(*follower.kv, "a", "1");
+  EXPECT_TRUE(run_until([&] { return follower.keys.size() == 2; }));
+
+  EXPECT_FALSE(
+      transact(*open_etcd(*loop, {.endpoints = config.endpoints, .ca_file = cert}), {.deletes = {"a"}}));
+  EXPECT_FALSE(
+      transact(*open_etcd(*loop, {.endpoints = config.endpoints, .cert_file = cert, .key_file = key}), {}));
+}
+
+TEST_F(EtcdTest, FailsWithNoEndpoint) { EXPECT_FALSE(transact(*open_etcd(*loop, {}), {})); }
+
+}  // namespace
+}  // namespace tp
