@@ -10,3 +10,4 @@ target_include_directories(tidepool_library PUBLIC $<BUILD_INTERFACE:${PROJECT_S
 target_compile_definitions(tidepool_library PRIVATE TIDEPOOL_VERSION="${PROJECT_VERSION}")
 target_link_options(tidepool_library PRIVATE LINKER:--version-script=${exports} LINKER:--no-undefined)
 target_link_libraries(tidepool_library PRIVATE tp_store)
+target_link_libraries(tidepool_library PRIVATE tp_reader)

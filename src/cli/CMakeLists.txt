@@ -3,4 +3,5 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(tidepool ${sources})
 target_link_libraries(tidepool PRIVATE CLI11::CLI11
   tp_base
+  tp_export
 )

@@ -1,1 +1,1 @@
-tidepool_module(reader tp_store nlohmann_json::nlohmann_json)
+tidepool_module(reader tp_store tp_pool nlohmann_json::nlohmann_json)

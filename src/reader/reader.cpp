@@ -3,16 +3,33 @@
 #include <filesystem>
 
 #include "format/layout.hpp"
+#include "pool/pool_file.hpp"
 #include "store/open.hpp"
 
 namespace tp {
 
+namespace {
+
+Result<std::string> store_location(const std::string& location) {
+  namespace fs = std::filesystem;
+  if (location.starts_with("s3://")) return location;
+  std::error_code error;
+  const fs::path path = fs::canonical(location, error);
+  if (error) return fail(Code::kNotFound, "there is no store at '{}': {}", location, error.message());
+  if (fs::is_directory(path, error) && !fs::is_regular_file(path / "pool.toml", error)) return path.string();
+  return read_pool_file(location).and_then([&](const PoolFile& pool) -> Result<std::string> {
+    if (pool.store.empty()) return fail(Code::kInvalid, "the pool file '{}' names no store", location);
+    return pool.store;
+  });
+}
+
+}  // namespace
+
 Result<Reader> Reader::open(const std::string& location) {
-  std::error_code ignored;
-  if (!location.starts_with("s3://") && !std::filesystem::is_directory(location, ignored)) {
-    return fail(Code::kNotFound, "there is no store at '{}': no such folder", location);
-  }
-  return open_store(location).map([](std::unique_ptr<Store> store) { return Reader(std::move(store)); });
+  const Result<std::string> resolved = store_location(location);
+  if (!resolved) return fail(resolved.error());
+  return open_store(*resolved).map(
+      [&](std::unique_ptr<Store> store) { return Reader(std::move(store), *resolved); });
 }
 
 Result<std::vector<std::string>> Reader::simulations() const {
@@ -73,6 +90,21 @@ Result<std::vector<TimelinePart>> Reader::timeline(const std::string& name) cons
   }
   std::erase_if(parts, [](const TimelinePart& part) { return part.steps.empty(); });
   return parts;
+}
+
+Result<std::vector<TimelinePart>> Reader::series(const std::string& name,
+                                                 const std::optional<std::string>& id,
+                                                 bool across_runs) const {
+  if (across_runs && id) return fail(Code::kInvalid, "ask for one run or for the timeline, not for both");
+  if (across_runs) {
+    Result<std::vector<TimelinePart>> found = timeline(name);
+    if (!found || !found->empty()) return found;
+  }
+  return run(name, id).and_then([](const Run& only) {
+    return only.steps().map([&](const std::vector<int64_t>& steps) {
+      return std::vector<TimelinePart>{{only, steps}};
+    });
+  });
 }
 
 }  // namespace tp

@@ -16,11 +16,14 @@ struct TimelinePart {
 
 class Reader {
  public:
-  explicit Reader(std::shared_ptr<Store> store) : store_(std::move(store)) {}
-  // `location` is as for open_store(), but a folder must exist (kNotFound).
+  explicit Reader(std::shared_ptr<Store> store, std::string location = {})
+      : store_(std::move(store)), location_(std::move(location)) {}
+  // `location` is a store as for open_store(), a pool file, or a pool's folder. kNotFound if it is absent.
   static Result<Reader> open(const std::string& location);
 
   [[nodiscard]] Store& store() const { return *store_; }
+  // The store's own location, which does not depend on the working folder.
+  [[nodiscard]] const std::string& location() const { return location_; }
 
   // The names that have a run, sorted.
   [[nodiscard]] Result<std::vector<std::string>> simulations() const;
@@ -32,9 +35,14 @@ class Reader {
   // One ascending sequence of steps across the runs of a job that restarted from checkpoints. Once a run
   // has published, it replaces every older run from its first step on. No part is empty.
   [[nodiscard]] Result<std::vector<TimelinePart>> timeline(const std::string& name) const;
+  // The timeline if `across_runs`, or else the steps of run(name, id). Has at least one part, even if empty.
+  [[nodiscard]] Result<std::vector<TimelinePart>> series(const std::string& name,
+                                                         const std::optional<std::string>& id,
+                                                         bool across_runs) const;
 
  private:
   std::shared_ptr<Store> store_;
+  std::string location_;
 };
 
 }  // namespace tp

@@ -24,7 +24,7 @@ class Run {
 
   // True once the run takes no more blocks.
   [[nodiscard]] Result<bool> closed() const;
-  // True once the deletion of the whole run has begun.
+  // True once the whole run has been deleted.
   [[nodiscard]] Result<bool> deleted() const;
 
   // Waits for the first published step whose number is at least `from`. kClosed if the run has ended

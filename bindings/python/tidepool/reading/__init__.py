@@ -1,0 +1,9 @@
+"""Reading published results. It needs the store alone, not a running pool."""
+
+from .field import FieldArray, FieldInfo
+from .run import Run
+from .step import Step
+from .store import Results, results
+from .timeline import Timeline
+
+__all__ = ["FieldArray", "FieldInfo", "Results", "Run", "Step", "Timeline", "results"]

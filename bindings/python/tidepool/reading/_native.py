@@ -1,0 +1,158 @@
+"""<tidepool/results.h>, with Python's types. Each handle is freed with its object, and pickles by name."""
+
+import ctypes
+import json
+import weakref
+from collections.abc import Sequence
+from ctypes import byref, c_char_p, c_double, c_int, c_int64, c_size_t, c_uint, c_uint32, c_uint64, c_void_p
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .. import errors
+from .._library import Status, c_string, check, function, last_error
+
+
+class Missing(errors.NotFound, KeyError):
+    """An unknown name, or a step that is not published."""
+
+    __str__ = Exception.__str__  # KeyError's would put the message in quotes.
+
+
+def _bind(name: str, *argtypes: Any) -> Any:
+    raw = function("tidepool_results_" + name, *argtypes)
+
+    def call(*args: Any) -> None:
+        status = raw(*(c_string(arg) if isinstance(arg, str) else arg for arg in args))
+        if status == Status.NOT_FOUND:
+            raise Missing(last_error())
+        check(status)
+
+    return call
+
+
+_P = c_void_p
+_free = function("tidepool_results_free", _P, returns=None)
+_close = function("tidepool_results_close", _P, returns=None)
+_run_close = function("tidepool_results_run_close", _P, returns=None)
+_step_close = function("tidepool_results_step_close", _P, returns=None)
+_location = function("tidepool_results_location", _P, returns=c_char_p)
+_open = _bind("open", c_char_p, _P)
+_simulations = _bind("simulations", _P, _P, _P)
+_runs = _bind("runs", _P, c_char_p, _P, _P)
+_timeline = _bind("timeline", _P, c_char_p, _P, _P, _P)
+_dataset_json = _bind("dataset_json", _P, c_char_p, c_char_p, c_int, _P)
+_run_open = _bind("run_open", _P, c_char_p, c_char_p, _P)
+_run_json = _bind("run_json", _P, _P)
+_run_steps = _bind("run_steps", _P, _P, _P)
+_run_ended = _bind("run_ended", _P, _P)
+_run_wait = _bind("run_wait", _P, c_int64, c_uint32, _P)
+_step_open = _bind("step_open", _P, c_int64, _P)
+_step_json = _bind("step_json", _P, _P)
+_step_read = _bind("step_read", _P, c_char_p, _P, _P, _P, _P, c_size_t, c_uint)
+_step_quantile = _bind("step_quantile", _P, c_char_p, c_double, _P)
+_step_attachment = _bind("step_attachment", _P, c_char_p, c_char_p, _P, _P)
+
+STEP_NUMBERS = range(-2**63, 2**63)
+
+
+def _out(kind: Any, call: Any, *args: Any) -> Any:
+    """The value that `call` leaves in its last argument."""
+    value = kind()
+    call(*args, byref(value))
+    return value.value
+
+
+def _handle(owner: object, close: Any, call: Any, *args: Any) -> int:
+    pointer: int = _out(c_void_p, call, *args)
+    # Not at exit, when a daemon thread may still be reading through it.
+    weakref.finalize(owner, close, pointer).atexit = False
+    return pointer
+
+
+def _arrays(kinds: Sequence[Any], call: Any, *args: Any) -> list[Any]:
+    """Copies and frees the arrays that `call` hands out before their common length."""
+    pointers, count = [ctypes.POINTER(kind)() for kind in kinds], c_size_t()
+    try:
+        call(*args, *map(byref, pointers), byref(count))
+        return [pointer[:count.value] for pointer in pointers]
+    finally:
+        for pointer in pointers:
+            _free(pointer)
+
+
+def _json(call: Any, *args: Any) -> Any:
+    text = _out(c_void_p, call, *args)
+    try:
+        return json.loads(ctypes.string_at(text))
+    finally:
+        _free(text)
+
+
+class StoreHandle:
+    def __init__(self, location: str):
+        self.pointer = _handle(self, _close, _open, location)
+        self.location: str = _location(self.pointer).decode(errors="surrogateescape")
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return StoreHandle, (self.location,)
+
+    def simulations(self) -> list[str]:
+        return [name.decode(errors="replace") for name in _arrays([c_char_p], _simulations, self.pointer)[0]]
+
+    def runs(self, name: str) -> list[str]:
+        return [run.decode() for run in _arrays([c_char_p], _runs, self.pointer, name)[0]]
+
+    def timeline(self, name: str) -> dict[int, str]:
+        runs, steps = _arrays([c_char_p, c_int64], _timeline, self.pointer, name)
+        return {step: run.decode() for step, run in zip(steps, runs)}
+
+    def dataset(self, name: str, run: str | None, timeline: bool) -> Any:
+        return _json(_dataset_json, self.pointer, name, run, timeline)
+
+
+class RunHandle:
+    def __init__(self, store: StoreHandle, name: str, run: str | None):
+        self.store = store
+        self.pointer = _handle(self, _run_close, _run_open, store.pointer, name, run)
+        self.declared = _json(_run_json, self.pointer)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return RunHandle, (self.store, self.declared["name"], self.declared["run"])
+
+    def steps(self) -> list[int]:
+        return list(_arrays([c_int64], _run_steps, self.pointer)[0])
+
+    def ended(self) -> bool:
+        return bool(_out(c_int, _run_ended, self.pointer))
+
+    def wait(self, first: int, timeout_ms: int) -> int:
+        return int(_out(c_int64, _run_wait, self.pointer, first, timeout_ms))
+
+
+class StepHandle:
+    def __init__(self, run: RunHandle, number: int):
+        if number not in STEP_NUMBERS:
+            raise Missing(f"step {number} is not published")
+        self.run = run
+        self.number = number
+        self.pointer = _handle(self, _step_close, _step_open, run.pointer, number)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return StepHandle, (self.run, self.number)
+
+    def describe(self) -> Any:
+        return _json(_step_json, self.pointer)
+
+    def read(self, field: str, cells: Sequence[range], values: NDArray[np.floating[Any]], threads: int) -> None:
+        """`cells` has an ascending range for each dimension, and `values` is a C-order array of their sizes."""
+        extent = c_uint64 * len(cells)
+        start, count, stride = (extent(*axes) for axes in zip(*((r.start, len(r), r.step) for r in cells)))
+        _step_read(self.pointer, field, start, count, stride, values.ctypes.data, values.nbytes, threads)
+
+    def quantile(self, field: str, probability: float) -> float:
+        return float(_out(c_double, _step_quantile, self.pointer, field, probability))
+
+    def attachment(self, field: str, name: str) -> bytes:
+        return bytes(_arrays([ctypes.c_char], _step_attachment, self.pointer, field, name)[0])

@@ -1,0 +1,58 @@
+"""What a run and a timeline share."""
+
+import abc
+import math
+import time
+from collections.abc import Iterator
+
+from .. import errors
+from .step import Step
+
+POLL_SECONDS = 0.1
+
+
+def polls(timeout: float | None, what: str) -> Iterator[float]:
+    """Yields how long each of a series of short waits may last, and raises Timeout when the time is up.
+
+    Waits are short so that signals such as Ctrl-C get through.
+    """
+    deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+    while True:
+        left = deadline - time.monotonic()
+        yield min(max(left, 0), POLL_SECONDS)
+        if left <= 0:
+            raise errors.Timeout(f"waited {timeout} s for {what}")
+
+
+class Series(abc.ABC):
+    """Published steps by number. Every call reads the store afresh. Iterating gives the numbers."""
+
+    @abc.abstractmethod
+    def steps(self) -> list[int]:
+        """The numbers of the published steps, in order."""
+
+    @abc.abstractmethod
+    def __getitem__(self, number: int) -> Step:
+        """KeyError unless the step with this number is published."""
+
+    def latest(self) -> Step:
+        """The published step with the highest number. LookupError if there is none."""
+        steps = self.steps()
+        if not steps:
+            raise errors.NotFound(f"{self!r} has no published step")
+        return self[steps[-1]]
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self.steps())
+
+    def __reversed__(self) -> Iterator[int]:
+        return reversed(self.steps())
+
+    def __contains__(self, number: object) -> bool:
+        return number in self.steps()
+
+    def __len__(self) -> int:
+        return len(self.steps())
+
+    def __bool__(self) -> bool:
+        return True

@@ -1,0 +1,67 @@
+"""One run of a simulation."""
+
+import contextlib
+import math
+from collections.abc import Iterator
+
+from .. import errors
+from ._indexing import step_number
+from ._native import STEP_NUMBERS, Missing, RunHandle, StepHandle
+from ._series import Series, polls
+from .field import FieldInfo
+from .step import Step
+
+
+class Run(Series):
+    """`run[number]` is a published step, and `run.fields` what the run declared."""
+
+    def __init__(self, handle: RunHandle):
+        self._handle = handle
+        declared = handle.declared
+        self.name: str = declared["name"]
+        self.run: str = declared["run"]
+        self.first_step: int = declared["first_step"]
+        self.step_stride: int = declared["step_stride"]
+        self.fields = {name: FieldInfo.from_json(field) for name, field in declared["fields"].items()}
+
+    def steps(self) -> list[int]:
+        return self._handle.steps()
+
+    def closed(self) -> bool:
+        """Whether the run has been closed, and so takes no more blocks."""
+        return self._handle.ended()
+
+    def __getitem__(self, number: int) -> Step:
+        return Step(StepHandle(self._handle, step_number(number)))
+
+    def wait(self, step: int | None = None, timeout: float | None = None) -> Step:
+        """Waits for the first published step whose number is at least `step`; by default, for a new one.
+
+        Raises Closed if the run ends without one, and Timeout after `timeout` seconds.
+        """
+        if step is None:
+            step = max(self.steps(), default=self.first_step - 1) + 1
+        first = min(max(step_number(step), STEP_NUMBERS[0]), STEP_NUMBERS[-1])
+        waits = polls(timeout, f"step {first} of {self.name!r}")
+        while True:
+            seconds = next(waits)
+            # Missing: the step was deleted between being seen and being opened.
+            with contextlib.suppress(errors.Timeout, Missing):
+                return self[self._handle.wait(first, math.ceil(seconds * 1000))]
+
+    def follow(self, start: int | None = None, timeout: float | None = None) -> Iterator[Step]:
+        """Yields each step from `start` on as it is published, and ends when the run is closed.
+
+        Raises Timeout if no step comes for `timeout` seconds.
+        """
+        first = self.first_step if start is None else start
+        while True:
+            try:
+                step = self.wait(first, timeout)
+            except errors.Closed:
+                return
+            yield step
+            first = step.number + 1
+
+    def __repr__(self) -> str:
+        return f"<tidepool simulation {self.name!r}, run {self.run!r}: {', '.join(self.fields)}>"

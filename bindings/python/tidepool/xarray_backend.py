@@ -1,0 +1,143 @@
+"""`xarray.open_dataset("STORE/NAME", engine="tidepool")`. Values are read only when they are asked for."""
+
+import functools
+import math
+import os
+import urllib.parse
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import numpy as np
+import xarray
+from numpy.typing import NDArray
+from xarray.backends import BackendArray, BackendEntrypoint
+from xarray.core import indexing
+
+from .reading import FieldInfo
+from .reading._indexing import split_index
+from .reading._native import Missing, RunHandle, StepHandle, StoreHandle
+
+
+class _Steps:
+    """The steps that a dataset had when it was opened, by position. Pickles without its open handles."""
+
+    def __init__(self, store: StoreHandle, name: str, sources: list[tuple[str, int]]):
+        self._state = (store, name, sources)
+        run = functools.cache(functools.partial(RunHandle, store, name))
+        self.count = len(sources)
+        self.open = functools.lru_cache(16)(lambda at: StepHandle(run(sources[at][0]), sources[at][1]))
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Steps, self._state
+
+
+def _is_due(field: str, step: StepHandle) -> bool:
+    declared = step.run.declared
+    index = (step.number - declared["first_step"]) // declared["step_stride"]
+    return field in declared["fields"] and index % declared["fields"][field]["every"] == 0
+
+
+class _FieldOverSteps(BackendArray):
+    """A step in which the field is not due reads as a hole does."""
+
+    def __init__(self, steps: _Steps, name: str, info: FieldInfo):
+        self._steps = steps
+        self._name = name
+        self._hole = math.nan if info.fill_value is None else info.fill_value
+        self.shape = (steps.count, *info.shape)
+        self.dtype = info.dtype
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER, self._read)
+
+    def _read(self, key: tuple[Any, ...]) -> NDArray[Any]:
+        """Each entry of `key` indexes its own axis, whatever the others are."""
+        positions = np.arange(self.shape[0])[key[0]]
+        axes = [split_index(item, (size,)) for item, size in zip(key[1:], self.shape[1:])]
+        cells = [spans[0] for spans, _ in axes]
+        values = np.empty((positions.size, *map(len, cells)), self.dtype)
+        for row, position in zip(values, positions.flat):
+            step = self._steps.open(position)
+            if _is_due(self._name, step):
+                step.read(self._name, cells, row, 0)
+            else:
+                row.fill(self._hole)
+        for axis, (_, rest) in reversed(list(enumerate(axes, start=1))):
+            values = values[(slice(None),) * axis + rest]
+        return values.reshape(positions.shape + values.shape[1:])
+
+
+def _split(path: str) -> tuple[str, str]:
+    """A location's parent, and the name that its last part stands for in a store."""
+    if not path.startswith("s3://"):
+        parent, last = os.path.split(os.path.abspath(os.path.expanduser(path)))
+        return parent, urllib.parse.unquote(last)
+    place, mark, query = path.partition("?")
+    parent, _, last = place.rstrip("/").rpartition("/")
+    return parent + mark + query, urllib.parse.unquote(last)
+
+
+def _find(path: str) -> tuple[StoreHandle, str, str | None]:
+    """The store, simulation and run that STORE/NAME or STORE/NAME/RUN stands for."""
+    parent, last = _split(path)
+    try:
+        store = StoreHandle(parent)
+        store.runs(last)
+        return store, last, None
+    except Missing as not_a_simulation:
+        location, name = _split(parent)
+        try:
+            store = StoreHandle(location)
+            store.runs(name)
+        except (Missing, ValueError):
+            raise not_a_simulation from None
+        return store, name, last
+
+
+def _coordinates(layout: Mapping[str, Any]) -> dict[str, Any]:
+    names = layout["names"]
+    coordinates = {name: (name, axis["origin"] + axis["spacing"] * np.arange(axis["size"], dtype=float))
+                   for name, axis in layout["axes"].items()}
+    for label in ("step", "cycle", "time"):
+        if names[label]:
+            values = [step[label] for step in layout["steps"]]
+            whole = label != "time" and None not in values
+            coordinates[names[label]] = (names["step"], np.array(values, np.int64 if whole else float))
+    return coordinates
+
+
+def _variable(steps: _Steps, name: str, described: Mapping[str, Any], step_axis: str) -> xarray.Variable:
+    info = FieldInfo.from_json(described)
+    axes = (step_axis, *described["axes"])
+    attributes: dict[str, Any] = {"units": info.units} if info.units else {}
+    if info.fill_value is not None:
+        attributes["_FillValue"] = info.dtype.type(info.fill_value)
+    values = indexing.LazilyIndexedArray(_FieldOverSteps(steps, name, info))
+    return xarray.Variable(axes, values, attributes, {"preferred_chunks": dict(zip(axes, (1, *described["tile"])))})
+
+
+class TidepoolBackend(BackendEntrypoint):
+    """Opens the newest run, the one that `run` or STORE/NAME/RUN names, or the `timeline` across runs.
+
+    As elsewhere in xarray, fill values read as NaN unless `mask_and_scale` is False.
+    """
+
+    description = "Open the results of a simulation in a Tidepool store"
+    open_dataset_parameters = ("filename_or_obj", "drop_variables", "mask_and_scale", "run", "timeline")
+
+    def open_dataset(  # type: ignore[override]
+        self, filename_or_obj: str | os.PathLike[str], *, drop_variables: str | Iterable[str] | None = None,
+        mask_and_scale: bool = True, run: str | int | None = None, timeline: bool = False,
+    ) -> xarray.Dataset:
+        store, name, run_in_path = _find(os.fspath(filename_or_obj))
+        if run is not None and run_in_path not in (None, str(run)):
+            raise ValueError(f"the path names run {run_in_path!r}, but `run` is {run!r}")
+        layout = store.dataset(name, run_in_path if run is None else str(run), timeline)
+        steps = _Steps(store, name, [(step["run"], step["step"]) for step in layout["steps"]])
+        variables = {field: _variable(steps, field, described, layout["names"]["step"])
+                     for field, described in layout["variables"].items()}
+        dataset = xarray.Dataset(variables, _coordinates(layout), {"simulation": name})
+        labels = list(dataset.coords)
+        decoded = xarray.decode_cf(dataset, mask_and_scale=mask_and_scale, drop_variables=drop_variables,
+                                   decode_times=False, decode_timedelta=False)
+        return decoded.set_coords([label for label in labels if label in decoded.variables])

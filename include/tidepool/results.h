@@ -1,0 +1,101 @@
+/* Tidepool's C interface for reading results. It needs the store alone, not a running pool.
+ *
+ * Every handle is thread-safe, and stays valid after the handle it came from is freed. Calls that return a
+ * status may block on the store. Arrays and text that a call hands out are one allocation each, which the
+ * caller gives to tidepool_results_free(). Steps are named by their numbers. */
+#ifndef TIDEPOOL_RESULTS_H
+#define TIDEPOOL_RESULTS_H
+
+#include <tidepool/tidepool.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct tidepool_results tidepool_results;
+typedef struct tidepool_results_run tidepool_results_run;
+typedef struct tidepool_results_step tidepool_results_step;
+
+/* Accepts null, as the calls that close a handle do. */
+TIDEPOOL_API void tidepool_results_free(void* memory);
+
+/* `location` is a store's folder, "s3://BUCKET/PREFIX?endpoint=URL", a pool's folder or a pool file. */
+TIDEPOOL_API tidepool_status tidepool_results_open(const char* location, tidepool_results** results);
+TIDEPOOL_API void tidepool_results_close(tidepool_results* results);
+/* The store's own location, which does not depend on the working folder. Owned by the handle. */
+TIDEPOOL_API const char* tidepool_results_location(const tidepool_results* results);
+
+/* Sorted by name. */
+TIDEPOOL_API tidepool_status tidepool_results_simulations(const tidepool_results* results,
+                                                          const char*** names, size_t* count);
+/* Oldest first. TIDEPOOL_NOT_FOUND for an unknown simulation. */
+TIDEPOOL_API tidepool_status tidepool_results_runs(const tidepool_results* results, const char* simulation,
+                                                   const char*** runs, size_t* count);
+/* One ascending sequence of steps across a simulation's runs: steps[i] is to be read from runs[i]. Once a run
+ * has published, it replaces every older run from its first step on. */
+TIDEPOOL_API tidepool_status tidepool_results_timeline(const tidepool_results* results,
+                                                       const char* simulation, const char*** runs,
+                                                       int64_t** steps, size_t* count);
+/* JSON that lays out a run (null: the newest), or the timeline, as labelled arrays over shared axes. */
+TIDEPOOL_API tidepool_status tidepool_results_dataset_json(const tidepool_results* results,
+                                                           const char* simulation, const char* run,
+                                                           int timeline, char** json);
+
+/* A null `run` opens the newest. */
+TIDEPOOL_API tidepool_status tidepool_results_run_open(const tidepool_results* results,
+                                                       const char* simulation, const char* run,
+                                                       tidepool_results_run** opened);
+TIDEPOOL_API void tidepool_results_run_close(tidepool_results_run* run);
+/* The declaration. */
+TIDEPOOL_API tidepool_status tidepool_results_run_json(const tidepool_results_run* run, char** json);
+/* The published steps, ascending, read afresh. */
+TIDEPOOL_API tidepool_status tidepool_results_run_steps(const tidepool_results_run* run, int64_t** steps,
+                                                        size_t* count);
+/* Whether the simulation has been closed, and so takes no more blocks. */
+TIDEPOOL_API tidepool_status tidepool_results_run_ended(const tidepool_results_run* run, int* ended);
+/* Waits for the first published step whose number is at least `from`. TIDEPOOL_CLOSED if the run has ended
+ * without one, and TIDEPOOL_TIMEOUT if there is none in time. */
+TIDEPOOL_API tidepool_status tidepool_results_run_wait(const tidepool_results_run* run, int64_t from,
+                                                       uint32_t timeout_ms, int64_t* step);
+
+/* TIDEPOOL_NOT_FOUND if the step is not declared, not published yet, or deleted. */
+TIDEPOOL_API tidepool_status tidepool_results_step_open(const tidepool_results_run* run, int64_t step,
+                                                        tidepool_results_step** opened);
+TIDEPOOL_API void tidepool_results_step_close(tidepool_results_step* step);
+/* The labels, and each field's analysis and attachment names. */
+TIDEPOOL_API tidepool_status tidepool_results_step_json(const tidepool_results_step* step, char** json);
+
+typedef struct tidepool_results_field {
+  int dimensions;    /* 1 to 3. */
+  uint64_t shape[3]; /* In C order. The entries from `dimensions` on are 1. */
+  tidepool_dtype dtype;
+  uint64_t count; /* Cells that are not NaN, Inf or the fill value. With none, the figures below are NaN. */
+  double min;
+  double max;
+  double mean;
+  double variance;
+} tidepool_results_field;
+
+/* TIDEPOOL_NOT_FOUND, here and below, if the field is not declared, or not due in this step. */
+TIDEPOOL_API tidepool_status tidepool_results_step_field(const tidepool_results_step* step, const char* field,
+                                                         tidepool_results_field* info);
+/* Fills `values`, a C-order array of `count` in the field's type, which must have exactly `size_bytes`.
+ * `start`, `count` and `stride` have one entry for each dimension; null means from 0, to the end and every
+ * cell. Reads only the chunks it needs, on up to `threads` threads (0: as many as are useful). */
+TIDEPOOL_API tidepool_status tidepool_results_step_read(const tidepool_results_step* step, const char* field,
+                                                        const uint64_t* start, const uint64_t* count,
+                                                        const uint64_t* stride, void* values,
+                                                        size_t size_bytes, unsigned threads);
+/* An estimate from the histogram, within one bin's width. `probability` is from 0 to 1. */
+TIDEPOOL_API tidepool_status tidepool_results_step_quantile(const tidepool_results_step* step,
+                                                            const char* field, double probability,
+                                                            double* value);
+TIDEPOOL_API tidepool_status tidepool_results_step_attachment(const tidepool_results_step* step,
+                                                              const char* field, const char* name,
+                                                              void** bytes, size_t* size);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

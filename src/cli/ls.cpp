@@ -1,0 +1,79 @@
+#include <fmt/format.h>
+
+#include "cli/results_options.hpp"
+#include "reader/describe.hpp"
+
+namespace tp::cli {
+namespace {
+
+using Row = std::array<std::string, 5>;
+
+struct Listing {
+  Json json = Json::array();
+  std::vector<Row> rows{{"SIMULATION", "RUN", "STATE", "STEPS", "FIELDS"}};
+};
+
+Result<> list_simulation(const Reader& reader, const std::string& name, Listing& listing) {
+  const Result<std::vector<Run>> runs = reader.runs(name);
+  if (!runs) return fail(runs.error());
+  for (const Run& run : *runs) {
+    const Result<bool> closed = run.closed();
+    if (!closed) return fail(closed.error());
+    const Result<std::vector<int64_t>> steps = run.steps();
+    if (!steps) return fail(steps.error());
+    std::vector<std::string> fields;
+    for (const FieldSpec& field : run.declaration().fields) fields.push_back(field.name);
+    listing.json.push_back(
+        {{"name", name}, {"run", run.id().run}, {"closed", *closed}, {"steps", *steps}, {"fields", fields}});
+    listing.rows.push_back({name, run.id().run, *closed ? "closed" : "open", steps_text(*steps),
+                            fmt::format("{}", fmt::join(fields, ", "))});
+  }
+  return {};
+}
+
+void print_table(const std::vector<Row>& rows) {
+  std::array<size_t, 4> widths{};
+  for (const Row& row : rows) {
+    for (size_t i = 0; i < widths.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  for (const Row& row : rows) {
+    for (size_t i = 0; i < widths.size(); ++i) fmt::print("{:{}}  ", row[i], widths[i]);
+    fmt::print("{}\n", row.back());
+  }
+}
+
+Result<> list(const RunOptions& options, bool as_json) {
+  const Result<Reader> reader = Reader::open(options.store);
+  if (!reader) return fail(reader.error());
+  const Result<std::vector<std::string>> names =
+      options.name.empty() ? reader->simulations() : std::vector{options.name};
+  if (!names) return fail(names.error());
+
+  // One simulation that cannot be read does not hide the others.
+  Listing listing;
+  std::vector<std::string> errors;
+  for (const std::string& name : *names) {
+    if (const Result<> done = list_simulation(*reader, name, listing); !done)
+      errors.push_back(done.error().message);
+  }
+  if (as_json) {
+    fmt::print("{}\n", json_text(listing.json));
+  } else if (errors.empty() || !listing.json.empty()) {
+    print_table(listing.rows);
+  }
+  if (!errors.empty()) return fail(Code::kUnavailable, "{}", fmt::join(errors, "\n"));
+  return {};
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<RunOptions>();
+  options->add_store_to(app);
+  app.add_option("NAME", options->name, "Only this simulation");
+  const CLI::Option* json = app.add_flag("--json")->description("Print JSON, with every step's number");
+  return [=] { return list(*options, json->count() > 0); };
+}
+
+const Command kCommand("ls", "List the simulations in a store, with their runs and published steps", define);
+
+}  // namespace
+}  // namespace tp::cli

@@ -1,0 +1,28 @@
+// What the commands that work on a store of results share.
+#pragma once
+
+#include "cli/command.hpp"
+#include "reader/reader.hpp"
+
+namespace tp::cli {
+
+// STORE NAME [--run RUN]
+struct RunOptions {
+  std::string store;
+  std::string name;
+  std::optional<std::string> run;
+
+  void add_store_to(CLI::App& app);
+  void add_to(CLI::App& app, const char* run_help = "Which run; the newest by default");
+  [[nodiscard]] Result<Run> open() const;
+};
+
+// Such as "1.5 GB".
+std::string size_text(uint64_t bytes);
+// Such as "0 to 100 (3)", or "none".
+std::string steps_text(const std::vector<int64_t>& steps);
+
+// Shows how many steps are done on standard error, once a second at most.
+std::function<void(size_t done, size_t total)> step_progress();
+
+}  // namespace tp::cli

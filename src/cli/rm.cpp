@@ -1,0 +1,47 @@
+#include "cli/results_options.hpp"
+#include "reader/removal.hpp"
+
+namespace tp::cli {
+namespace {
+
+struct Options : RunOptions {
+  std::optional<int64_t> before;
+  bool all = false;
+};
+
+// A deletion never guesses which run is meant.
+Result<Run> choose_run(const Options& options) {
+  if (options.run) return options.open();
+  const auto runs =
+      Reader::open(options.store).and_then([&](const Reader& r) { return r.runs(options.name); });
+  if (!runs) return fail(runs.error());
+  if (runs->size() > 1) {
+    return fail(Code::kInvalid, "'{}' has {} runs: name one with --run", options.name, runs->size());
+  }
+  return runs->front();
+}
+
+Result<> remove(const Options& options) {
+  if (options.all == options.before.has_value())
+    return fail(Code::kInvalid, "give one of --before STEP and --all");
+  const Result<Run> run = choose_run(options);
+  if (!run) return fail(run.error());
+  return (options.before ? remove_steps(*run, *options.before) : remove_run(*run))
+      .map([&](const Removed& removed) {
+        fmt::print("Deleted {} steps of {}, and freed {}\n", removed.steps, to_string(run->id()),
+                   size_text(removed.bytes));
+      });
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  options->add_to(app, "Which run; needed if there are several");
+  app.add_option("--before", options->before, "Delete the published steps with lower numbers than this");
+  app.add_flag("--all", options->all, "Delete the whole run, which must be closed");
+  return [options] { return remove(*options); };
+}
+
+const Command kCommand("rm", "Delete a run, or its old steps", define);
+
+}  // namespace
+}  // namespace tp::cli

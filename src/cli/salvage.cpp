@@ -1,0 +1,64 @@
+#include "export/salvage.hpp"
+
+#include "cli/results_options.hpp"
+
+namespace tp::cli {
+namespace {
+
+struct Options : RunOptions {
+  std::string folder;
+};
+
+void print_step(const SalvagedStep& step, bool closed) {
+  fmt::print("step {}: {} blocks written, {} missing\n", step.number, step.written, step.missing);
+  if (!closed && step.unconfirmed > 0) {
+    fmt::print(
+        "  {} of the missing blocks have records, which were refused or else saved after the snapshot\n",
+        step.unconfirmed);
+  }
+  if (!step.tiling_fault.empty()) fmt::print("  {}\n", step.tiling_fault);
+  for (const std::string& lost : step.lost) fmt::print("  saved but not readable: {}\n", lost);
+}
+
+Result<> salvage_run(const Options& options) {
+  const Result<Run> run = options.open();
+  if (!run) return fail(run.error());
+  const Result<SalvageReport> report = salvage(*run, options.folder, step_progress());
+  if (!report) return fail(report.error());
+
+  size_t lost = 0;
+  for (const SalvagedStep& step : report->steps) {
+    print_step(step, report->closed);
+    lost += step.lost.size();
+  }
+  if (report->steps.empty())
+    fmt::print("No unpublished step of {} has a saved block\n", to_string(run->id()));
+  fmt::print("Wrote {}\n", (std::filesystem::path(options.folder) / "index.json").string());
+  if (!report->closed) {
+    fmt::print(
+        stderr,
+        "{} is not closed, so this snapshot of its ledger may be out of date: it is from when the pool last "
+        "stopped. If the pool has run since, close the run with `tidepool close` and salvage again.\n",
+        to_string(run->id()));
+  }
+  if (lost > 0) {
+    return fail(
+        Code::kCorrupt,
+        "{} saved blocks could not be read from the store. Helpers may still hold them: start the pool, let "
+        "it flush, and salvage again",
+        lost);
+  }
+  return {};
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  options->add_to(app);
+  app.add_option("FOLDER", options->folder, "A new folder, for the .npy files and index.json")->required();
+  return [options] { return salvage_run(*options); };
+}
+
+const Command kCommand("salvage", "Write out the saved blocks of steps that were never published", define);
+
+}  // namespace
+}  // namespace tp::cli

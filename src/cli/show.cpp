@@ -1,0 +1,127 @@
+#include <fmt/format.h>
+
+#include "cli/results_options.hpp"
+#include "export/output.hpp"
+#include "reader/describe.hpp"
+#include "reader/figures.hpp"
+
+namespace tp::cli {
+namespace {
+
+struct Options : RunOptions {
+  std::optional<int64_t> step;
+  bool json = false;
+  std::string attachments;
+};
+
+void print_declared(const FieldSpec& field) {
+  fmt::print("{}: {} {} in {} blocks, {}", field.name, fmt::join(own_axes(field, field.shape), "x"),
+             name_of(field.dtype), field.blocks, describe(field)["bound"].get<std::string>());
+  if (field.bound != BoundKind::kLossless) fmt::print(" error {}", field.error);
+  if (!field.units.empty()) fmt::print(", in {}", field.units);
+  if (field.fill_value) fmt::print(", fill value {}", *field.fill_value);
+  if (field.every > 1) fmt::print(", in one step out of {}", field.every);
+  fmt::print("\n");
+}
+
+void print_published(const FieldResult& field, const Json& described) {
+  const Stats& stats = field.stats;
+  const auto raw = described["raw_bytes"].get<uint64_t>();
+  const auto stored = described["stored_bytes"].get<uint64_t>();
+  fmt::print("  stored     {} for {} of values\n", size_text(stored), size_text(raw));
+  fmt::print("  cells      {} valid, {} NaN, {} Inf, {} fill\n", stats.count, stats.nan_count,
+             stats.inf_count, stats.fill_count);
+  if (stats.count > 0) {
+    fmt::print("  values     min {:g}, max {:g}, mean {:g}, variance {:g}\n", stats.min, stats.max,
+               stats.mean, variance(stats));
+    fmt::print("  quartiles  {:g}, {:g}, {:g} (each within {:g})\n", quantile(stats, 0.25),
+               quantile(stats, 0.5), quantile(stats, 0.75), quantile_error(stats));
+  }
+  constexpr size_t kLongestLine = 200;
+  const Json analyses = whole_field_analyses(field);
+  for (const auto& [name, value] : analyses.items()) {
+    std::string text = value.dump(-1, ' ', /*ensure_ascii=*/true);
+    if (text.size() > kLongestLine) text = text.substr(0, kLongestLine) + "... (--json shows it all)";
+    fmt::print("  {:<9}  {}\n", name, text);
+  }
+  for (const Attachment& attachment : field.attachments) {
+    fmt::print("  attached   {} ({})\n", attachment.name, size_text(attachment.size));
+  }
+}
+
+void print_text(const Run& run, const Json& json, const std::optional<Step>& step) {
+  fmt::print("{}, run {}: {}\npublished steps: {}\n", run.id().name, run.id().run,
+             json["closed"].get<bool>() ? "closed" : "open", steps_text(json["steps"]));
+  if (step) {
+    const StepLabel& label = step->manifest().label;
+    fmt::print("step {}{}{}\n", step->number(), label.cycle ? fmt::format(", cycle {}", *label.cycle) : "",
+               label.time ? fmt::format(", time {}", *label.time) : "");
+  }
+  for (const FieldSpec& field : run.declaration().fields) {
+    fmt::print("\n");
+    print_declared(field);
+    if (!step) continue;
+    if (const Result<const FieldResult*> result = step->field(field.name)) {
+      print_published(**result, json["step"]["fields"][field.name]);
+    } else {
+      fmt::print("  not in this step\n");
+    }
+  }
+}
+
+Result<> write_attachments(const Step& step, const std::filesystem::path& folder) {
+  return fill_new_folder(folder, [&]() -> Result<> {
+    for (const FieldResult& field : step.manifest().fields) {
+      for (const Attachment& attachment : field.attachments) {
+        const auto path = folder / file_name_for(step.spec(field).name) / file_name_for(attachment.name);
+        Result<> done = step.attachment(field, attachment.name).and_then([&](const Buffer& bytes) {
+          return write_new_file(path, {bytes.span()});
+        });
+        if (!done) return done;
+        fmt::print(stderr, "wrote {}\n", path.string());
+      }
+    }
+    return {};
+  });
+}
+
+Result<> show(const Options& options) {
+  const Result<Run> run = options.open();
+  if (!run) return fail(run.error());
+  const Result<bool> closed = run->closed();
+  if (!closed) return fail(closed.error());
+  const Result<std::vector<int64_t>> steps = run->steps();
+  if (!steps) return fail(steps.error());
+
+  std::optional<Step> step;
+  if (options.step || !steps->empty()) {
+    const Result<Step> found = run->step(options.step ? *options.step : steps->back());
+    if (!found) return fail(found.error());
+    step = *found;
+  }
+  Json json = describe(run->info());
+  json.update({{"closed", *closed}, {"steps", *steps}, {"step", step ? describe(*step) : Json()}});
+  if (options.json) {
+    fmt::print("{}\n", json_text(json));
+  } else {
+    print_text(*run, json, step);
+  }
+  if (options.attachments.empty()) return {};
+  if (!step) return fail(Code::kNotFound, "no step is published, so there are no attachments");
+  return write_attachments(*step, options.attachments);
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  options->add_to(app);
+  app.add_option("--step", options->step, "Which step; the latest by default");
+  app.add_flag("--json", options->json, "Print JSON, with histograms and whole analyses");
+  app.add_option("--attachments", options->attachments,
+                 "Write the step's pictures and other files to this new folder");
+  return [options] { return show(*options); };
+}
+
+const Command kCommand("show", "Show a run's fields, and the analysis of one step", define);
+
+}  // namespace
+}  // namespace tp::cli

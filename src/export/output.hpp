@@ -1,0 +1,43 @@
+// Where exports write: a folder of new files. Nothing that exists is ever replaced.
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <functional>
+
+#include "base/buffer.hpp"
+#include "base/result.hpp"
+
+namespace tp {
+
+// Told after each step of an export.
+using Progress = std::function<void(size_t done, size_t total)>;
+
+// A file name for a user's text: the text itself, but for '%', separators, control characters and a
+// leading dot, which are percent-encoded.
+std::string file_name_for(std::string_view text);
+
+// Makes `folder`, which must be absent or empty (kInvalid), and calls `fill`. If that fails, a folder that
+// was made here is removed again.
+Result<> fill_new_folder(const std::filesystem::path& folder, const std::function<Result<>()>& fill);
+
+class OutputFile {
+ public:
+  // Makes the folders above it too. Fails if the file exists.
+  static Result<OutputFile> create(const std::filesystem::path& path);
+
+  Result<> append(ByteSpan bytes);
+  // The file is complete only if this succeeds.
+  Result<> close();
+
+ private:
+  OutputFile(std::filesystem::path path, std::FILE* file)
+      : path_(std::move(path)), file_(file, std::fclose) {}
+
+  std::filesystem::path path_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
+};
+
+Result<> write_new_file(const std::filesystem::path& path, std::initializer_list<ByteSpan> pieces);
+
+}  // namespace tp

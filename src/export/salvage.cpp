@@ -1,0 +1,117 @@
+#include "export/salvage.hpp"
+
+#include <fmt/format.h>
+
+#include "export/arrays.hpp"
+#include "reader/describe.hpp"
+#include "reader/unpublished.hpp"
+
+namespace tp {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Version 1.0 of NumPy's format: magic, a 16-bit length, and a dictionary padded to a multiple of 64 bytes.
+std::string npy_header(Dtype dtype, const std::vector<uint64_t>& shape) {
+  constexpr std::string_view kMagic("\x93NUMPY\x01\x00", 8);
+  std::string text = fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({},)}}",
+                                 numpy_type(dtype), fmt::join(shape, ", "));
+  text.append(63 - (kMagic.size() + 2 + text.size()) % 64, ' ').push_back('\n');
+  return std::string(kMagic) + static_cast<char>(text.size() % 256) + static_cast<char>(text.size() / 256) +
+         text;
+}
+
+Json name_block(const Declaration& declaration, Slot slot) {
+  const FieldBlock place = declaration.block_at(slot);
+  return {{"field", declaration.fields[place.field].name}, {"block", place.block}};
+}
+
+Json name_blocks(const Declaration& declaration, const std::vector<Slot>& slots) {
+  Json names = Json::array();
+  for (const Slot slot : slots) names.push_back(name_block(declaration, slot));
+  return names;
+}
+
+// Adds each block to entry["blocks"] or to entry["lost"].
+Result<> write_blocks(const Run& run, const UnpublishedStep& step, const fs::path& folder, Json& entry,
+                      SalvagedStep& summary) {
+  for (const SalvageableBlock& block : step.saved) {
+    const FieldBlock place = run.declaration().block_at(block.slot);
+    const FieldSpec& field = run.declaration().fields[place.field];
+    Json line = name_block(run.declaration(), block.slot);
+    const Result<Buffer> values = read_salvaged(run, step.index, block);
+    if (!values && values.error().code != Code::kCorrupt) return fail(values.error());
+    if (!values) {
+      line["cause"] = values.error().message;
+      entry["lost"].push_back(line);
+      summary.lost.push_back(
+          fmt::format("block {} of '{}': {}", place.block, field.name, values.error().message));
+      continue;
+    }
+    const Box& box = block.copies.front().entry.header.box;
+    // An empty box may be empty along an axis that the field does not have.
+    const std::vector<uint64_t> shape = own_axes(field, box.cells() == 0 ? Extent{} : box.extent);
+    const std::string file =
+        fmt::format("step-{}/{}/block-{}.npy", summary.number, file_name_for(field.name), place.block);
+    Result<> done = write_new_file(folder / file, {bytes_of(npy_header(field.dtype, shape)), values->span()});
+    if (!done) return done;
+    line.update({{"start", own_axes(field, box.start)}, {"shape", shape}, {"file", file}});
+    entry["blocks"].push_back(line);
+    ++summary.written;
+  }
+  return {};
+}
+
+Result<SalvagedStep> write_step(const Run& run, const UnpublishedStep& step, const fs::path& folder,
+                                Json& entry) {
+  const Declaration& declaration = run.declaration();
+  SalvagedStep summary{declaration.step_number(step.index), 0, step.missing.size(), step.unconfirmed.size()};
+  entry["step"] = summary.number;
+  entry.update(describe(step.label));
+  entry.update({{"blocks", Json::array()},
+                {"missing", name_blocks(declaration, step.missing)},
+                {"lost", Json::array()},
+                {"damaged_packs", step.damaged_packs},
+                {"tiling_fault", nullptr}});
+  if (const std::optional<TilingFault>& fault = step.tiling_fault) {
+    summary.tiling_fault = fault->message;
+    entry["tiling_fault"] = {{"message", fault->message}, {"blocks", name_blocks(declaration, fault->slots)}};
+  }
+  return write_blocks(run, step, folder, entry, summary).map([&] { return summary; });
+}
+
+}  // namespace
+
+Result<SalvageReport> salvage(const Run& run, const fs::path& folder, const Progress& progress) {
+  // In this order: a snapshot read after the mark of a closed run is its last.
+  const Result<bool> closed = run.closed();
+  if (!closed) return fail(closed.error());
+  const Result<StoredSnapshot> stored = read_newest_snapshot(run.store(), run.id());
+  if (!stored) return fail(stored.error());
+  if (!*closed && stored->generation == 0) {
+    return fail(Code::kInvalid,
+                "{} is still open, and only the pool knows which of its blocks are saved: close it with "
+                "`tidepool close` first",
+                to_string(run.id()));
+  }
+  const auto steps = unpublished_blocks(run, stored->snapshot);
+  if (!steps) return fail(steps.error());
+
+  SalvageReport report{*closed};
+  const auto write_all = [&]() -> Result<> {
+    Json index = describe(run.info());
+    index.update({{"closed", *closed}, {"steps", Json::array()}});
+    for (const auto& [step_index, saved] : *steps) {
+      Result<SalvagedStep> summary = examine_step(run, step_index, saved).and_then([&](const auto& step) {
+        return write_step(run, step, folder, index["steps"].emplace_back());
+      });
+      if (!summary) return fail(summary.error());
+      report.steps.push_back(std::move(*summary));
+      progress(report.steps.size(), steps->size());
+    }
+    return write_new_file(folder / "index.json", {bytes_of(json_text(index))});
+  };
+  return fill_new_folder(folder, write_all).map([&] { return report; });
+}
+
+}  // namespace tp

@@ -1,0 +1,27 @@
+// Writes the saved blocks of a run's unpublished steps as .npy files, with an index.json that places them.
+#pragma once
+
+#include "export/output.hpp"
+#include "reader/run.hpp"
+
+namespace tp {
+
+struct SalvagedStep {
+  int64_t number = 0;
+  size_t written = 0;
+  size_t missing = 0;
+  size_t unconfirmed = 0;         // Missing blocks that have a record the snapshot does not vouch for.
+  std::vector<std::string> lost;  // Names each saved block that could not be read, and why.
+  std::string tiling_fault;
+};
+
+struct SalvageReport {
+  bool closed = false;  // If not, the pool may have saved blocks since the snapshot.
+  std::vector<SalvagedStep> steps;
+};
+
+// `folder` must be absent or empty. kInvalid if the run is open and its ledger was never put in the store.
+// Lost blocks are reported, and do not stop the others from being written.
+Result<SalvageReport> salvage(const Run& run, const std::filesystem::path& folder, const Progress& progress);
+
+}  // namespace tp

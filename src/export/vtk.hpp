@@ -1,0 +1,14 @@
+// A dataset as ParaView time series: one .vti image for each step, and a .pvd file that lists them.
+// An array's last axis is VTK's x, so the values keep their order. They are point data.
+#pragma once
+
+#include "export/output.hpp"
+#include "reader/dataset.hpp"
+
+namespace tp {
+
+// `folder` must be absent or empty. The fields on the most used grid make NAME.pvd, and those on each other
+// grid NAME-FIELD.pvd. The .pvd files are written last.
+Result<> export_vtk(const Dataset& dataset, const std::filesystem::path& folder, const Progress& progress);
+
+}  // namespace tp

@@ -1,0 +1,194 @@
+#include "export/zarr.hpp"
+
+#include <fmt/format.h>
+#include <zstd.h>
+
+#include <cmath>
+#include <limits>
+
+#include "export/arrays.hpp"
+#include "reader/describe.hpp"
+#include "reader/parallel.hpp"
+
+namespace tp {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kZstdLevel = 1;
+constexpr unsigned kMaxThreads = 4;  // Each holds up to three tiles.
+constexpr uint64_t kCoordinateChunk = uint64_t{1} << 20;
+constexpr double kNaN = std::numeric_limits<double>::quiet_NaN();
+
+struct ArrayLayout {
+  std::vector<std::string> axes;
+  std::vector<uint64_t> shape;
+  std::vector<uint64_t> chunk;
+  const char* type;
+  Json fill_value;
+};
+
+template <class T>
+std::vector<T> prepend(T first, std::vector<T> rest) {
+  rest.insert(rest.begin(), std::move(first));
+  return rest;
+}
+
+class ZarrWriter {
+ public:
+  ZarrWriter(const Dataset& dataset, fs::path folder) : dataset_(dataset), folder_(std::move(folder)) {}
+
+  Result<> write(const Progress& progress) {
+    for (size_t position = 0; position < dataset_.steps.size(); ++position) {
+      if (Result<> done = write_step(position); !done) return done;
+      progress(position + 1, dataset_.steps.size());
+    }
+    for (const Axis& axis : dataset_.axes) {
+      const auto at = [&](uint64_t cell) { return axis.origin + axis.spacing * static_cast<double>(cell); };
+      if (Result<> done = write_coordinate(axis.name, axis.name, axis.size, at); !done) return done;
+    }
+    for (const Variable& variable : dataset_.variables) declare_variable(variable);
+    return write_labels().and_then([this] { return write_metadata(); });
+  }
+
+ private:
+  // A field that is not due in a step has no chunks there, which Zarr reads as the fill value.
+  Result<> write_step(size_t position) {
+    const DatasetStep& entry = dataset_.steps[position];
+    const Result<Step> step = entry.run.step(entry.number);
+    if (!step) return fail(step.error());
+    for (const Variable& variable : dataset_.variables) {
+      if (!entry.has(variable.field)) continue;
+      const Result<const FieldResult*> field = step->field(variable.field.name);
+      if (!field) return fail(field.error());
+      const Tiles tiles(variable.field.shape, variable.tile);
+      const auto write_tile = [&](size_t tile) {
+        const auto index = prepend<uint64_t>(position, own_axes(variable.field, tiles.position(tile)));
+        return read_padded(*step, **field, tiles.box(tile), variable.tile)
+            .and_then(
+                [&](const Buffer& values) { return write_chunk(variable.field.name, index, values.span()); });
+      };
+      Result<> done = for_each_in_parallel(tiles.size(), std::min(usable_cores(), kMaxThreads), write_tile);
+      if (!done) return done;
+    }
+    return {};
+  }
+
+  // Zarr's chunks have their full size at the array's edges too.
+  static Result<Buffer> read_padded(const Step& step, const FieldResult& field, const Box& box,
+                                    const Extent& tile) {
+    const Dtype dtype = step.spec(field).dtype;
+    const FreshBuffer values(box.cells() * size_of(dtype));
+    return step.read(field, box, values.bytes, 1).map([&] {
+      if (box.extent == tile) return values.buffer;
+      const FreshBuffer padded(cells_in(tile) * size_of(dtype));
+      fill_cells(dtype, 0, padded.bytes);
+      Selection{box.start, tile}.gather(dtype, box, values.bytes, padded.bytes);
+      return padded.buffer;
+    });
+  }
+
+  Result<> write_chunk(const std::string& array, const std::vector<uint64_t>& index, ByteSpan values) const {
+    const FreshBuffer packed(ZSTD_compressBound(values.size()));
+    const size_t size =
+        ZSTD_compress(packed.bytes.data(), packed.bytes.size(), values.data(), values.size(), kZstdLevel);
+    if (ZSTD_isError(size) != 0) return fail(Code::kUnavailable, "zstd: {}", ZSTD_getErrorName(size));
+    return write_new_file(folder_ / file_name_for(array) / fmt::format("{}", fmt::join(index, ".")),
+                          {packed.bytes.first(size)});
+  }
+
+  // `value_at` returns double or int64_t.
+  template <class ValueAt>
+  Result<> write_coordinate(const std::string& name, const std::string& axis, uint64_t size,
+                            ValueAt value_at) {
+    using Value = decltype(value_at(0));
+    std::vector<Value> chunk(std::clamp<uint64_t>(size, 1, kCoordinateChunk));
+    for (uint64_t first = 0; first < size; first += chunk.size()) {
+      for (uint64_t i = 0; i < chunk.size() && first + i < size; ++i) chunk[i] = value_at(first + i);
+      if (Result<> done = write_chunk(name, {first / chunk.size()}, std::as_bytes(std::span(chunk))); !done) {
+        return done;
+      }
+    }
+    declare(name, {{axis}, {size}, {chunk.size()}, std::is_integral_v<Value> ? "<i8" : "<f8", nullptr}, {});
+    return {};
+  }
+
+  Result<> write_labels() {
+    const std::vector<DatasetStep>& steps = dataset_.steps;
+    const auto write = [&](const std::string& name, auto value_of) -> Result<> {
+      if (name.empty()) return {};
+      return write_coordinate(name, dataset_.step_name, steps.size(),
+                              [&](uint64_t position) { return value_of(steps[position]); });
+    };
+    const auto has_cycle = [](const DatasetStep& step) { return step.label.cycle.has_value(); };
+    const auto cycle = [](const DatasetStep& step) { return step.label.cycle.value_or(0); };
+    const auto cycle_or_nan = [&](const DatasetStep& step) {
+      return has_cycle(step) ? static_cast<double>(cycle(step)) : kNaN;
+    };
+    return write(dataset_.step_name, [](const DatasetStep& step) { return step.number; })
+        .and_then([&] {
+          return write(dataset_.time_name,
+                       [](const DatasetStep& step) { return step.label.time.value_or(kNaN); });
+        })
+        .and_then([&] {
+          return std::ranges::all_of(steps, has_cycle) ? write(dataset_.cycle_name, cycle)
+                                                       : write(dataset_.cycle_name, cycle_or_nan);
+        });
+  }
+
+  void declare_variable(const Variable& variable) {
+    const FieldSpec& field = variable.field;
+    Json attributes = Json::object();
+    if (!field.units.empty()) attributes["units"] = field.units;
+    if (file_name_for(field.name) != field.name) attributes["long_name"] = field.name;
+    std::vector<std::string> labels{dataset_.time_name, dataset_.cycle_name};
+    std::erase(labels, "");
+    if (!labels.empty()) attributes["coordinates"] = fmt::format("{}", fmt::join(labels, " "));
+    declare(field.name,
+            {prepend(dataset_.step_name, variable.axes),
+             prepend<uint64_t>(dataset_.steps.size(), own_axes(field, field.shape)),
+             prepend<uint64_t>(1, own_axes(field, variable.tile)), numpy_type(field.dtype),
+             json_number(hole_value(field))},
+            attributes);
+  }
+
+  void declare(const std::string& name, ArrayLayout layout, Json attributes) {
+    const std::string folder = file_name_for(name);
+    metadata_[folder + "/.zarray"] = {{"zarr_format", 2},
+                                      {"shape", layout.shape},
+                                      {"chunks", layout.chunk},
+                                      {"dtype", layout.type},
+                                      {"order", "C"},
+                                      {"fill_value", layout.fill_value},
+                                      {"compressor", {{"id", "zstd"}, {"level", kZstdLevel}}},
+                                      {"filters", nullptr}};
+    for (std::string& axis : layout.axes) axis = file_name_for(axis);
+    attributes["_ARRAY_DIMENSIONS"] = layout.axes;
+    metadata_[folder + "/.zattrs"] = attributes;
+  }
+
+  Result<> write_metadata() {
+    metadata_[".zattrs"] = {{"simulation", dataset_.name}};
+    metadata_[".zgroup"] = {{"zarr_format", 2}};
+    Json files = metadata_;
+    files[".zmetadata"] = {{"zarr_consolidated_format", 1}, {"metadata", metadata_}};
+    for (const auto& [name, contents] : files.items()) {
+      // Zarr's Python reader takes its metadata for ASCII.
+      const std::string text = contents.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
+      if (Result<> done = write_new_file(folder_ / name, {bytes_of(text)}); !done) return done;
+    }
+    return {};
+  }
+
+  const Dataset& dataset_;
+  fs::path folder_;
+  Json metadata_;
+};
+
+}  // namespace
+
+Result<> export_zarr(const Dataset& dataset, const fs::path& folder, const Progress& progress) {
+  return fill_new_folder(folder, [&] { return ZarrWriter(dataset, folder).write(progress); });
+}
+
+}  // namespace tp

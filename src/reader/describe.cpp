@@ -1,0 +1,139 @@
+#include "reader/describe.hpp"
+
+#include <cmath>
+
+#include "reader/figures.hpp"
+
+namespace tp {
+namespace {
+
+constexpr std::array kProbabilities{0.01, 0.05, 0.25, 0.5, 0.75, 0.95, 0.99};
+constexpr std::array kBoundNames{"lossless", "absolute", "range-relative", "pointwise"};
+
+Json describe_histogram(const Stats& stats) {
+  const std::vector<uint64_t>& counts = stats.histogram.counts;
+  Json edges = Json::array();
+  for (size_t bin = 0; !counts.empty() && bin <= counts.size(); ++bin) {
+    edges.push_back(json_number(bin_edge(stats.histogram, bin)));
+  }
+  return {{"edges", edges}, {"counts", counts}};
+}
+
+Json describe_analysis(const FieldResult& field) {
+  const Stats& stats = field.stats;
+  const auto figure = [&](double value) { return stats.count > 0 ? json_number(value) : Json(); };
+  Json quantiles;
+  for (const double probability : kProbabilities) {
+    quantiles[fmt::format("{}", probability)] = figure(quantile(stats, probability));
+  }
+  Json analysis{{"count", stats.count},
+                {"min", figure(stats.min)},
+                {"max", figure(stats.max)},
+                {"mean", figure(stats.mean)},
+                {"variance", figure(variance(stats))},
+                {"nan_count", stats.nan_count},
+                {"inf_count", stats.inf_count},
+                {"fill_count", stats.fill_count},
+                {"quantiles", quantiles},
+                {"quantile_error", figure(quantile_error(stats))},
+                {"histogram", describe_histogram(stats)}};
+  const Json more = whole_field_analyses(field);
+  for (const auto& [name, value] : more.items()) analysis.emplace(name, Json(value));
+  return analysis;
+}
+
+Json describe_result(const FieldSpec& spec, const FieldResult& field) {
+  uint64_t raw_bytes = 0;
+  uint64_t stored_bytes = 0;
+  for (const StoredBlock& block : field.blocks) {
+    raw_bytes += block.box.cells() * size_of(spec.dtype);
+    for (const StoredChunk& chunk : block.chunks) stored_bytes += chunk.size;
+  }
+  Json attachments = Json::array();
+  for (const Attachment& attachment : field.attachments) attachments.push_back(attachment.name);
+  return {{"raw_bytes", raw_bytes},
+          {"stored_bytes", stored_bytes},
+          {"max_error", field.error},
+          {"analysis", describe_analysis(field)},
+          {"attachments", attachments}};
+}
+
+}  // namespace
+
+Json json_number(double value) {
+  if (std::isnan(value)) return "NaN";
+  if (std::isinf(value)) return value > 0 ? "Infinity" : "-Infinity";
+  return value;
+}
+
+std::string json_text(const Json& value) { return value.dump(2, ' ', false, Json::error_handler_t::replace); }
+
+Json whole_field_analyses(const FieldResult& field) {
+  return field.analysis_json.empty() ? Json::object() : Json::parse(field.analysis_json);
+}
+
+Json describe(const FieldSpec& field) {
+  return {{"shape", own_axes(field, field.shape)},
+          {"dtype", name_of(field.dtype)},
+          {"blocks", field.blocks},
+          {"every", field.every},
+          {"bound", kBoundNames.at(static_cast<size_t>(field.bound))},
+          {"error", field.error},
+          {"fill_value", field.fill_value ? json_number(*field.fill_value) : Json()},
+          {"holes", field.holes},
+          {"units", field.units},
+          {"origin", own_axes(field, field.origin)},
+          {"spacing", own_axes(field, field.spacing)}};
+}
+
+Json describe(const RunInfo& run) {
+  const Declaration& declaration = run.declaration;
+  Json fields = Json::object();
+  for (const FieldSpec& field : declaration.fields) fields[field.name] = describe(field);
+  return {{"name", declaration.id.name},
+          {"run", declaration.id.run},
+          {"owner", run.owner},
+          {"first_step", declaration.first_step},
+          {"step_stride", declaration.step_stride},
+          {"fields", fields}};
+}
+
+Json describe(const StepLabel& label) {
+  return {{"cycle", label.cycle ? Json(*label.cycle) : Json()},
+          {"time", label.time ? json_number(*label.time) : Json()}};
+}
+
+Json describe(const Step& step) {
+  const RunId& id = step.declaration().id;
+  Json json{{"name", id.name}, {"run", id.run}, {"step", step.number()}};
+  json.update(describe(step.manifest().label));
+  json["published_unix_ms"] = step.manifest().published_unix_ms;
+  Json& fields = json["fields"] = Json::object();
+  for (const FieldResult& field : step.manifest().fields) {
+    fields[step.spec(field).name] = describe_result(step.spec(field), field);
+  }
+  return json;
+}
+
+Json describe(const Dataset& dataset) {
+  Json steps = Json::array();
+  for (const DatasetStep& step : dataset.steps) {
+    steps.push_back({{"run", step.run.id().run}, {"step", step.number}});
+    steps.back().update(describe(step.label));
+  }
+  Json axes = Json::object();
+  for (const Axis& axis : dataset.axes) {
+    axes[axis.name] = {{"size", axis.size}, {"origin", axis.origin}, {"spacing", axis.spacing}};
+  }
+  Json variables = Json::object();
+  for (const Variable& variable : dataset.variables) {
+    Json& json = variables[variable.field.name] = describe(variable.field);
+    json["axes"] = variable.axes;
+    json["tile"] = own_axes(variable.field, variable.tile);
+  }
+  const Json names{{"step", dataset.step_name}, {"time", dataset.time_name}, {"cycle", dataset.cycle_name}};
+  return {
+      {"name", dataset.name}, {"names", names}, {"steps", steps}, {"axes", axes}, {"variables", variables}};
+}
+
+}  // namespace tp

@@ -1,0 +1,22 @@
+// Deletes results. Either call may be interrupted at any point, and finishes its work when it is made again.
+// A step's manifest becomes a tombstone before any of its files goes, so no reader sees half a step and no
+// helper publishes it again.
+#pragma once
+
+#include "reader/run.hpp"
+
+namespace tp {
+
+struct Removed {
+  uint64_t steps = 0;
+  uint64_t bytes = 0;
+};
+
+// Deletes the published steps whose numbers are below `before`. Safe while the run goes on.
+Result<Removed> remove_steps(const Run& run, int64_t before);
+
+// Deletes every step, published or not, and hides the run. Its declaration, tombstones and marks stay, so
+// that its name is never used again. kInvalid unless the run is closed.
+Result<Removed> remove_run(const Run& run);
+
+}  // namespace tp

@@ -1,0 +1,36 @@
+// The saved blocks of steps that were never published, as the store alone shows them.
+#pragma once
+
+#include "reader/run.hpp"
+
+namespace tp {
+
+struct SalvageableBlock {
+  Slot slot = 0;
+  // The records with the digest that the ledger decided. They are equivalent; with none, the block is lost.
+  std::vector<PackedRecord> copies;
+};
+
+struct UnpublishedStep {
+  StepIndex index = 0;
+  std::vector<SalvageableBlock> saved;  // In slot order.
+  std::vector<Slot> missing;            // Declared, and not saved according to the snapshot.
+  // Of the missing blocks, those that have a record: refused ones, or ones saved after the snapshot.
+  std::vector<Slot> unconfirmed;
+  std::vector<std::string> damaged_packs;
+  StepLabel label;
+  // Overlapping boxes; holes too, in a field whose blocks are all there.
+  std::optional<TilingFault> tiling_fault;
+};
+
+// The snapshot's blocks, grouped by step, without the steps that have been published since.
+Result<std::map<StepIndex, std::vector<SavedBlock>>> unpublished_blocks(const Run& run,
+                                                                        const LedgerSnapshot& snapshot);
+
+// Matches one step's saved blocks with the records in its packs. Fails only if the store does.
+Result<UnpublishedStep> examine_step(const Run& run, StepIndex index, std::span<const SavedBlock> saved);
+
+// The values of the first copy that is intact. kCorrupt if there is none.
+Result<Buffer> read_salvaged(const Run& run, StepIndex index, const SalvageableBlock& block);
+
+}  // namespace tp

@@ -1,0 +1,5 @@
+tidepool_test(reader tp_export Tidepool::tidepool)
+
+# Writes the store that the Python tests of this folder read.
+add_executable(sample_store sample_store.cpp)
+target_link_libraries(sample_store PRIVATE tp_reader)

@@ -1,0 +1,93 @@
+#include "export/salvage.hpp"
+
+#include <fstream>
+
+#include "fixture.hpp"
+#include "reader/describe.hpp"
+
+namespace tp::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class Salvage : public WithStore {
+ protected:
+  Result<SalvageReport> salvage_run() {
+    return salvage(*reader.run("sim"), folder / ".out", [](size_t, size_t) {});
+  }
+
+  std::string contents(const std::string& file) {
+    std::ifstream stream(folder / ".out" / file);
+    return {std::istreambuf_iterator<char>(stream), {}};
+  }
+
+  bool holds(const std::string& file, const Record& record, int64_t seed) {
+    const Box& box = record.header.box;
+    return contents(file).ends_with(values_of<float>(seed, {box.start, box.extent}).text());
+  }
+
+  void damage_last_byte(const std::string& file) {
+    const std::string key = layout::step_file(writer.id(), 1, file);
+    std::string bytes(store->read_all(key)->text());
+    bytes.back() ^= 1;
+    writer.put(key, {Buffer(bytes)});
+  }
+
+  RunWriter writer = small_run("0", 0, 1);
+};
+
+TEST_F(Salvage, RefusesAnOpenRunWithNoSnapshot) {
+  writer.pack("a.pack", {writer.record(1, 0, 1)});
+  EXPECT_THAT(salvage_run().error().message, HasSubstr("tidepool close"));
+  EXPECT_FALSE(std::filesystem::exists(folder / ".out"));
+}
+
+TEST_F(Salvage, WritesOnlyWhatTheNewestSnapshotDecided) {
+  const Record saved = writer.record(1, 0, 1);
+  writer.pack("a.pack", {writer.record(1, 0, 66), writer.record(1, 1, 66)});
+  writer.pack("b.pack", {saved});
+  writer.pack("c.pack", {saved, writer.record(1, 0, 67)});
+  writer.snapshot(1, 0, {});
+  // Step 0 was published after the snapshot.
+  writer.snapshot(2, 0, {writer.record(0, 0, 0), saved});
+  const SalvageReport report = salvage_run().value();
+  EXPECT_FALSE(report.closed);
+  ASSERT_EQ(report.steps.size(), 1);
+  EXPECT_EQ(report.steps[0].written, 1);
+  EXPECT_EQ(report.steps[0].missing, 3);
+  EXPECT_EQ(report.steps[0].unconfirmed, 1);
+  EXPECT_THAT(report.steps[0].tiling_fault, IsEmpty());
+  EXPECT_TRUE(holds("step-10/f/block-0.npy", saved, 1));
+  EXPECT_FALSE(std::filesystem::exists(folder / ".out/step-10/f/block-1.npy"));
+}
+
+TEST_F(Salvage, UsesAnIntactCopyAndNamesBlocksThatHaveNone) {
+  const std::vector<Record> saved{writer.record(1, 0, 1), writer.record(1, 1, 1), writer.record(1, 2, 1)};
+  writer.pack("a.pack", {saved[0]});
+  writer.pack("b.pack", {saved[0]});
+  writer.pack("c.pack", {saved[1]});
+  damage_last_byte("a.pack");
+  damage_last_byte("c.pack");
+  writer.put(layout::step_file(writer.id(), 1, "d.pack"), {Buffer(std::string(100, 'x'))});
+  writer.snapshot(1, 1, saved);
+  writer.close();
+  const SalvageReport report = salvage_run().value();
+  EXPECT_TRUE(report.closed);
+  EXPECT_THAT(report.steps.at(0).lost, ElementsAre(HasSubstr("block 1 of 'f'"), HasSubstr("block 2 of 'f'")));
+  EXPECT_TRUE(holds("step-10/f/block-0.npy", saved[0], 1));
+  EXPECT_EQ(Json::parse(contents("index.json"))["steps"][0]["damaged_packs"].size(), 1);
+}
+
+TEST_F(Salvage, KeepsOverlappingBlocksAndNamesThem) {
+  const std::vector<Record> saved{writer.record(1, 0, 1), writer.record(1, 2, 2, Box{{}, {1, 1, 1}})};
+  writer.pack("a.pack", saved);
+  writer.snapshot(1, 1, saved);
+  EXPECT_EQ(salvage_run().value().steps.at(0).written, 2);
+  EXPECT_EQ(Json::parse(contents("index.json"))["steps"][0]["tiling_fault"]["blocks"],
+            Json::parse(R"([{"field": "f", "block": 0}, {"field": "f", "block": 2}])"));
+}
+
+}  // namespace
+}  // namespace tp::testing

@@ -1,0 +1,76 @@
+import pickle
+
+import numpy as np
+import pytest
+import xarray
+from numpy.testing import assert_array_equal
+
+import tidepool
+from reader import sample
+
+
+def open_jet(store, **options):
+    return xarray.open_dataset(store / "jet", engine="tidepool", **options)
+
+
+def test_dimensions_and_coordinates(store):
+    jet = open_jet(store)
+    assert {name: field.dims for name, field in jet.items()} == {
+        "line": ("step", "x_line"), "rho": ("step", "z", "y", "x"), "sea": ("step", "y", "x"),
+        "slow": ("step", "z", "y", "x"), "u": ("step", "z", "y", "x_u")}
+    assert_array_equal(jet["step"], [100, 150, 200])
+    assert_array_equal(jet["rho"]["cycle"], [300, 450, 600])
+    assert_array_equal(jet["rho"]["time"], [12.5, 18.75, 25])
+    assert_array_equal(jet["z"], 1 + 0.5 * np.arange(12))
+    assert_array_equal(jet["x_u"], 2 + 2 * np.arange(21))
+    assert jet["rho"].attrs == {"units": "kg m-3"} and jet["rho"].dtype == np.float32
+
+
+@pytest.mark.parametrize("name", sample.SHAPES)
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_timeline_values(store, name, chunks):
+    assert_array_equal(open_jet(store, timeline=True, chunks=chunks)[name], sample.jet_timeline(name))
+
+
+def test_fill_values_can_be_kept(store):
+    assert_array_equal(open_jet(store, timeline=True, mask_and_scale=False)["sea"], sample.jet_timeline("sea", 1e20))
+
+
+def test_a_particular_run(store):
+    for first in (open_jet(store, run="first"), xarray.open_dataset(f"{store}/jet/first/", engine="tidepool")):
+        assert_array_equal(first["rho"].sel(step=150), sample.jet("rho", 150, "first"))
+    for path, cause in [("nope", "no simulation 'nope'"), ("jet/nope", "no run 'nope'")]:
+        with pytest.raises(KeyError, match=cause):
+            xarray.open_dataset(store / path, engine="tidepool")
+
+
+@pytest.mark.parametrize("selection", [
+    {"step": -1, "z": 3, "y": 2, "x": 1}, {"step": [4, 0], "z": [7, 1, 1], "x": [0, 19]},
+    {"step": slice(None, None, -2), "y": slice(1, None, 5), "z": 0}, {"step": slice(0, 0)}, {"z": []},
+    {"z": xarray.DataArray([1, 5], dims="point"), "x": xarray.DataArray([9, 2], dims="point")},
+])
+def test_lazy_selections(store, selection):
+    expected = xarray.DataArray(sample.jet_timeline("rho"), dims=("step", "z", "y", "x")).isel(selection)
+    assert_array_equal(open_jet(store, timeline=True)["rho"].isel(selection), expected)
+
+
+def test_reads_nothing_until_asked_and_then_only_that_step(own_store):
+    (own_store / "jet/again/steps/000000000000/all.pack").unlink()
+    rho = open_jet(own_store, drop_variables="u")["rho"]
+    assert_array_equal(rho.sel(step=150), sample.jet("rho", 150))
+    with pytest.raises(tidepool.Corrupt):
+        rho.sel(step=100).load()
+
+
+def test_dask_in_other_processes(store):
+    wide = xarray.open_dataset(store / "wide", engine="tidepool", chunks={})["w"]
+    assert wide.data.npartitions > 1
+    highest = pickle.loads(pickle.dumps(wide)).max("z").compute(scheduler="processes", num_workers=2)
+    assert_array_equal(highest[0], sample.cells(0, sample.WIDE).max(0))
+
+
+def test_fields_keep_names_that_axes_would_take(store):
+    folder, = (path for path in store.iterdir() if "41" in path.name)
+    awkward = xarray.open_dataset(folder, engine="tidepool")
+    assert sorted(awkward.data_vars) == sorted(sample.AWKWARD_FIELDS)
+    assert awkward["x"].dims == ("step_", "z", "y", "x_")
