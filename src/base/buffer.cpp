@@ -14,7 +14,7 @@ Buffer::Buffer(std::string bytes) {
 
 Buffer Buffer::copy_of(ByteSpan bytes) {
   const FreshBuffer fresh(bytes.size());
-  std::ranges::copy(bytes, fresh.bytes.data());
+  std::copy_n(bytes.data(), bytes.size(), fresh.bytes.data());  // ranges::copy would go byte by byte.
   return fresh.buffer;
 }
 
