@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from support import s3
 from support.build import BUILD
 from support.local_pool import LocalPool
 
@@ -52,3 +53,14 @@ def pool(make_pool):
 def shared_pool(make_module_pool):
     """A running pool of three helpers, for the tests of one file that do it no harm."""
     return make_module_pool(3)
+
+
+@pytest.fixture
+def s3_server(tmp_path_factory, monkeypatch):
+    """A running S3 server with an empty bucket. This process and its children get its credentials."""
+    if not s3.MINIO:
+        pytest.skip(s3.NOT_INSTALLED)
+    with s3.S3Server(tmp_path_factory.mktemp("s3")) as server:
+        for name, value in server.variables.items():
+            monkeypatch.setenv(name, value)
+        yield server

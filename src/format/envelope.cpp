@@ -29,8 +29,8 @@ uint64_t checksum_under(Header header, ByteSpan contents) {
 
 const char* kind_name(uint16_t kind) {
   constexpr std::array kNames{
-      "file of an unknown kind", "declaration",      "record", "pack", "manifest", "ledger entry",
-      "ledger snapshot",         "note of ownership"};
+      "file of an unknown kind", "declaration",       "record",      "pack", "manifest", "ledger entry",
+      "ledger snapshot",         "note of ownership", "shard marker"};
   return kNames[kind < kNames.size() ? kind : 0];
 }
 

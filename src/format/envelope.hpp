@@ -14,6 +14,7 @@ enum class FileKind : uint8_t {
   kLedgerEntry = 5,
   kLedgerSnapshot = 6,
   kOwner = 7,
+  kShardMarker = 8,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

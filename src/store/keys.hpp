@@ -1,9 +1,10 @@
-// What every kind of store needs to know about keys.
+// Text that every kind of store handles: keys, listings, lists in locations, and unique names.
 #pragma once
 
 #include <string>
+#include <vector>
 
-#include "base/result.hpp"
+#include "store/store.hpp"
 
 namespace tp {
 
@@ -12,9 +13,16 @@ Result<> check_key(std::string_view key);
 // The same, but "" is the root.
 Result<> check_folder(std::string_view folder);
 
-// "a/b" and "c" for "a/b/c"; "" and "c" for "c".
+// "a/b" for "a/b/c"; "" for "c".
 std::string folder_of(std::string_view key);
-std::string file_of(std::string_view key);
+
+// There is at least one part.
+std::vector<std::string_view> split(std::string_view text, char separator);
+// For a list in a store's location: also drops the white space around each item.
+std::vector<std::string_view> split_list(std::string_view list, char separator);
+
+// Sorts by name, and drops repeats.
+void tidy_listing(std::vector<StoreEntry>& entries);
 
 // 16 random hexadecimal digits.
 std::string random_name();

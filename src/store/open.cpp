@@ -1,32 +1,93 @@
 #include "store/open.hpp"
 
+#include <algorithm>
+#include <future>
+#include <latch>
+
 #include "store/keys.hpp"
 #include "store/posix_store.hpp"
+#include "store/s3_store.hpp"
+#include "store/sharded_store.hpp"
 
 namespace tp {
+namespace {
 
-Result<std::unique_ptr<Store>> open_store(const std::string& location) {
-  if (location.find("://") != std::string::npos) {
-    return fail(Code::kInvalid, "'{}' is not a kind of store that Tidepool knows", location);
+constexpr std::string_view kShardsScheme = "shards://";
+constexpr size_t kMaxShards = 64;
+
+Result<std::unique_ptr<Store>> open_single(const std::string& location) {
+  if (location.starts_with(kS3Scheme)) {
+    return parse_s3_location(location, process_environment).map(make_s3_store);
+  }
+  const size_t scheme_end = location.find("://");
+  if (scheme_end < location.find('/')) {
+    return fail(Code::kInvalid, "a store is a folder, s3://... or shards://... of those, not {}://...",
+                location.substr(0, scheme_end));
   }
   return open_posix_store(location);
 }
 
-Result<> check_exclusive_create(Store& store) {
-  // A key of this caller's own, so that any number can check at once.
-  const std::string key = ".probe-" + random_name();
-  const auto first = store.create(key, {Buffer(std::string("first"))});
-  if (!first) return fail(first.error());
-  const auto second = store.create(key, {Buffer(std::string("second"))});
-  const auto kept = store.read_all(key);
-  auto removed = store.remove(key);
-  if (!second) return fail(second.error());
-  if (!kept) return fail(kept.error());
-  if (*second || kept->text() != "first") {
-    return fail(Code::kInvalid,
-                "the store does not create files exclusively: a second create replaced the first");
+Result<std::unique_ptr<Store>> open_shards(std::string_view list) {
+  const std::vector<std::string_view> locations = split_list(list, '|');
+  if (locations.size() < 2 || locations.size() > kMaxShards) {
+    return fail(Code::kInvalid, "shards:// needs 2 to {} stores with '|' between them, but has {}",
+                kMaxShards, locations.size());
   }
-  return removed;
+  std::vector<Shard> shards;
+  for (const std::string_view location : locations) {
+    if (std::ranges::count(locations, location) > 1) {
+      return fail(Code::kInvalid, "shard '{}' is listed twice", location);
+    }
+    auto store = open_single(std::string(location));
+    if (!store) return store;
+    shards.push_back({std::string(location), std::move(*store)});
+  }
+  return open_sharded_store(std::move(shards));
+}
+
+// The creates run at once, since some servers test the condition and write in two separate steps. With
+// several gateways they go to different ones. Each writer's file holds its number.
+Result<> race_two_creates(Store& store, const std::string& key) {
+  std::latch start(2);
+  const auto create = [&](const char* number) {
+    start.arrive_and_wait();
+    return store.create(key, {Buffer(std::string(number))});
+  };
+  auto racer = std::async(std::launch::async, create, "2");
+  const Result<bool> first = create("1");
+  const Result<bool> second = racer.get();
+  if (!first) return fail(first.error());
+  if (!second) return fail(second.error());
+  const auto kept = store.read_all(key);
+  if (!kept && kept.error().code != Code::kNotFound) return fail(kept.error());
+  // Both may seem to lose, if the winner's reply was lost and it tried again.
+  if (kept && !(*first && kept->text() != "1") && !(*second && kept->text() != "2")) return {};
+  return fail(
+      Code::kInvalid,
+      "the store does not create files exclusively, so a result could be published twice: an S3 server "
+      "must honour If-None-Match, and all its endpoints must serve the same bucket");
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> open_store(const std::string& location) {
+  if (location.starts_with(kShardsScheme))
+    return open_shards(std::string_view(location).substr(kShardsScheme.size()));
+  auto store = open_single(location);
+  if (!store) return store;
+  if (auto whole = check_not_a_shard(**store, location); !whole) return fail(whole.error());
+  return store;
+}
+
+Result<> check_exclusive_create(Store& store) {
+  for (Store* part : store.parts()) {
+    const std::string key = ".probe-" + random_name();
+    auto raced = race_two_creates(*part, key);
+    auto removed = part->remove(key);
+    if (!raced) return raced;
+    if (!removed) return removed;
+  }
+  return {};
 }
 
 }  // namespace tp

@@ -4,10 +4,13 @@
 
 namespace tp {
 
-// `location` is a folder, or "s3://BUCKET/PREFIX?endpoint=URL[,URL...]" with the usual AWS_* variables.
+// `location` is a folder, "s3://BUCKET/PREFIX?endpoint=URL[,URL...]" with the usual AWS_* variables, or
+// "shards://LOCATION|LOCATION..." (docs/stores.md). Reads from the store, to see that it answers and is not
+// sharded in another way (kInvalid). Writes nothing.
 Result<std::unique_ptr<Store>> open_store(const std::string& location);
 
-// For writers, at start-up: proves that create() is exclusive on this store. kInvalid if it is not.
+// For writers, at start-up: races two creates of one key on each part of the store. kInvalid if both win.
+// Any number of processes may check at once.
 Result<> check_exclusive_create(Store& store);
 
 }  // namespace tp

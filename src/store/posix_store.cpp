@@ -4,8 +4,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <algorithm>
-
 #include "store/durable_folders.hpp"
 #include "store/keys.hpp"
 
@@ -101,7 +99,7 @@ class PosixStore final : public Store {
     auto entries = read_folder(path_of(folder));
     if (!entries && is_absent(entries.error())) return std::vector<StoreEntry>();
     if (!entries) return failure("list", path_of(folder), entries.error());
-    std::ranges::sort(*entries, {}, &StoreEntry::name);
+    tidy_listing(*entries);
     return std::move(*entries);
   }
 
@@ -152,6 +150,7 @@ class PosixStore final : public Store {
 }  // namespace
 
 Result<std::unique_ptr<Store>> open_posix_store(const std::string& folder) {
+  if (folder.empty()) return fail(Code::kInvalid, "the location of the store is empty");
   std::error_code error;
   fs::path root = fs::absolute(folder, error);
   if (!error) root = fs::weakly_canonical(root, error);

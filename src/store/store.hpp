@@ -35,6 +35,9 @@ class Store {
   // Makes durable every file that list() or read() has shown in this folder, even if its writer has died.
   virtual Result<> sync(const std::string& folder) = 0;
 
+  // The independent stores that this one spreads its files over.
+  virtual std::vector<Store*> parts() { return {this}; }
+
   Result<Buffer> read_all(const std::string& key) { return read(key, 0, UINT64_MAX); }
 };
 

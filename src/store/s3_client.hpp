@@ -1,0 +1,41 @@
+// Sends S3 requests with bounded retries, failing over between a bucket's gateways.
+#pragma once
+
+#include <unistd.h>
+
+#include <mutex>
+#include <random>
+
+#include "store/gateways.hpp"
+#include "store/s3_connection.hpp"
+
+namespace tp {
+
+// The S3 error code in a response, such as "NoSuchKey", or "".
+std::string error_code_of(const S3Response& response);
+// "HTTP 403 AccessDenied: ...".
+std::string describe(const S3Response& response);
+
+// Thread-safe. Every request must be safe to repeat.
+class S3Client {
+ public:
+  explicit S3Client(S3Location location);
+
+  [[nodiscard]] const S3Location& location() const { return location_; }
+  // The first response that a retry could not change, or else the last failure.
+  Result<S3Response> send(const S3Request& request);
+
+ private:
+  Result<S3Response> attempt(const S3Request& request);
+  std::unique_ptr<S3Connection> take_connection();
+  void back_off(size_t round);
+
+  const S3Location location_;
+  std::mutex mutex_;
+  std::minstd_rand random_{std::random_device()()};
+  Gateways gateways_;
+  std::vector<std::unique_ptr<S3Connection>> idle_;
+  pid_t process_ = ::getpid();  // The one that opened the idle connections.
+};
+
+}  // namespace tp

@@ -1,0 +1,90 @@
+#include "store/sharded_store.hpp"
+
+#include <atomic>
+#include <algorithm>
+#include <future>
+
+#include "base/digest.hpp"
+#include "store/keys.hpp"
+
+namespace tp {
+namespace {
+
+class ShardedStore final : public Store {
+ public:
+  explicit ShardedStore(std::vector<Shard> shards) : shards_(std::move(shards)) {}
+
+  Result<> put(const std::string& key, const Buffers& contents) override {
+    return ready_to_write().and_then([&] { return home_of(key).put(key, contents); });
+  }
+
+  Result<bool> create(const std::string& key, const Buffers& contents) override {
+    return ready_to_write().and_then([&] { return home_of(key).create(key, contents); });
+  }
+
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
+    return ready_to_read().and_then([&] { return home_of(key).read(key, offset, size); });
+  }
+
+  Result<> remove(const std::string& key) override {
+    return ready_to_read().and_then([&] { return home_of(key).remove(key); });
+  }
+
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override {
+    if (auto ready = ready_to_read(); !ready) return fail(ready.error());
+    std::vector<std::future<Result<std::vector<StoreEntry>>>> listings;
+    listings.reserve(shards_.size());
+    for (Store* part : parts()) {
+      listings.push_back(std::async(std::launch::async, [part, &folder] { return part->list(folder); }));
+    }
+    std::vector<StoreEntry> merged;
+    for (auto& listing : listings) {
+      auto entries = listing.get();
+      if (!entries) return entries;  // A partial listing would pass for one with files missing.
+      std::ranges::move(*entries, std::back_inserter(merged));
+    }
+    tidy_listing(merged);
+    return merged;
+  }
+
+  Result<> sync(const std::string& folder) override {
+    for (Store* part : parts()) {
+      if (auto synced = part->sync(folder); !synced) return synced;
+    }
+    return {};
+  }
+
+  std::vector<Store*> parts() override {
+    std::vector<Store*> stores(shards_.size());
+    std::ranges::transform(shards_, stores.begin(), [](const Shard& shard) { return shard.store.get(); });
+    return stores;
+  }
+
+  // Until the set is marked, someone else may yet mark these shards in another order.
+  Result<> ready_to_read() {
+    if (marked_) return {};
+    return inspect_shards(shards_).map([&](bool marked) { marked_ = marked; });
+  }
+
+ private:
+  Result<> ready_to_write() {
+    if (auto ready = ready_to_read(); !ready || marked_) return ready;
+    return mark_shards(shards_).map([&] { marked_ = true; });
+  }
+
+  // Part of the stored format.
+  Store& home_of(const std::string& key) { return *shards_[checksum(bytes_of(key)) % shards_.size()].store; }
+
+  const std::vector<Shard> shards_;
+  std::atomic<bool> marked_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> open_sharded_store(std::vector<Shard> shards) {
+  auto store = std::make_unique<ShardedStore>(std::move(shards));
+  if (auto ready = store->ready_to_read(); !ready) return fail(ready.error());
+  return store;
+}
+
+}  // namespace tp

@@ -1,0 +1,72 @@
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "store/fixtures.hpp"
+
+namespace tp {
+namespace {
+
+namespace fs = std::filesystem;
+
+TEST(PosixStore, ReadingMakesNoFolder) {
+  const ScratchFolder scratch;
+  const auto store = must(open_store(scratch / "store"));
+  EXPECT_TRUE(must(store->list("")).empty());
+  must(store->sync("a"));
+  EXPECT_TRUE(fs::is_empty(scratch.path));
+}
+
+TEST(PosixStore, RefusesWhatIsNoFolder) {
+  const ScratchFolder scratch;
+  std::ofstream(scratch / "file") << "x";
+  EXPECT_TRUE(fails_with(open_store(scratch / "file"), Code::kInvalid, "not a folder"));
+  EXPECT_TRUE(fails_with(open_store(""), Code::kInvalid, "empty"));
+  EXPECT_TRUE(fails_with(open_store("gs://bucket"), Code::kInvalid, "not gs://"));
+}
+
+TEST(PosixStore, WritesByPathAfterAFolderIsMovedOrRemoved) {
+  const ScratchFolder scratch;
+  const auto store = must(open_store(scratch / "store/"));
+  must(store->put("jet/0/a", text("a")));
+  fs::rename(scratch / "store/jet", scratch / "archive");
+  must(store->put("jet/0/b", text("b")));
+  EXPECT_THAT(names_in(*store, "jet/0"), testing::ElementsAre("b"));
+  fs::remove_all(scratch / "store");
+  must(store->put("jet/0/c", text("c")));
+  EXPECT_THAT(names_in(*store, "jet/0"), testing::ElementsAre("c"));
+}
+
+TEST(PosixStore, AFailedWriteLeavesOnlyTheOldFile) {
+  const ScratchFolder scratch;
+  const auto store = must(open_store(scratch.path));
+  must(store->put("a/file", text("old")));
+  rlimit usual{};
+  ::getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit small{64 << 10, usual.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &small);
+  const auto replaced = store->put("a/file", text(std::string(100'000, 'x')));
+  const auto created = store->create("a/other", text(std::string(5'000'000, 'x')));
+  ::setrlimit(RLIMIT_FSIZE, &usual);
+  std::signal(SIGXFSZ, handler);
+
+  EXPECT_TRUE(fails_with(replaced, Code::kUnavailable, "File too large"));
+  EXPECT_TRUE(fails_with(created, Code::kUnavailable, "File too large"));
+  EXPECT_EQ(must(store->list("a")).size(), 1);
+  EXPECT_EQ(text_at(*store, "a/file"), "old");
+}
+
+TEST(PosixStore, WritesLargeFilesOnTmpfs) {
+  if (!fs::is_directory("/dev/shm")) GTEST_SKIP() << "no tmpfs";
+  const std::string folder = "/dev/shm/tidepool-" + random_name();
+  const auto store = must(open_store(folder));
+  const std::string bytes(3'000'001, 'x');
+  EXPECT_TRUE(store->put("pack", text(bytes)));
+  EXPECT_TRUE(store->read_all("pack").value_or(Buffer()).text() == bytes);
+  fs::remove_all(folder);
+}
+
+}  // namespace
+}  // namespace tp

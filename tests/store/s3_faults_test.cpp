@@ -1,0 +1,172 @@
+// The S3 store against servers that misbehave.
+#include <sys/wait.h>
+
+#include "store/fixtures.hpp"
+#include "store/gateways.hpp"
+#include "store/s3_store.hpp"
+#include "store/scripted_server.hpp"
+
+namespace tp {
+namespace {
+
+using namespace std::chrono_literals;
+using Replies = std::vector<HttpReply>;
+
+HttpReply s3_error(int status, std::string_view code) {
+  return {status, fmt::format("<Error><Code>{}</Code><Message>Scripted.</Message></Error>", code)};
+}
+
+S3Location location_of(std::vector<std::string> endpoints) {
+  ::setenv("no_proxy", "127.0.0.1", 1);
+  return {.bucket = "bucket",
+          .endpoints = std::move(endpoints),
+          .region = "here",
+          .access_key = "id",
+          .secret_key = "secret",
+          .session_token = "token"};
+}
+
+std::unique_ptr<Store> store_at(const ScriptedServer& server) {
+  return make_s3_store(location_of({server.endpoint()}));
+}
+
+// A bucket of one object.
+ScriptedServer::Script one_object(bool honours_condition) {
+  return [=, object = std::optional<std::string>()](const HttpRequest& request, size_t) mutable -> HttpReply {
+    if (request.head.starts_with("GET")) return object ? HttpReply{200, *object} : s3_error(404, "NoSuchKey");
+    if (request.head.starts_with("DELETE")) return {204};
+    if (object && honours_condition && request.has("If-None-Match: *"))
+      return s3_error(412, "PreconditionFailed");
+    object = request.body;
+    return {200};
+  };
+}
+
+TEST(S3Faults, RetriesPassingFailuresWithTheWholeBody) {
+  const ScriptedServer server(Replies{s3_error(503, "SlowDown"),
+                                      s3_error(409, "ConditionalRequestConflict"),
+                                      s3_error(400, "RequestTimeout"),
+                                      {HttpReply::kHangUp},
+                                      {200}});
+  EXPECT_TRUE(must(store_at(server)->create("key", {Buffer(std::string("bo")), Buffer(std::string("dy"))})));
+  ASSERT_EQ(server.requests().size(), 5);
+  for (const HttpRequest& request : server.requests()) {
+    EXPECT_EQ(request.body, "body");
+    EXPECT_TRUE(request.has("x-amz-security-token: token") && request.has("Credential=id/"));
+    EXPECT_FALSE(request.has("secret"));
+  }
+}
+
+TEST(S3Faults, GivesUpAfterFiveAttempts) {
+  const ScriptedServer server(Replies{s3_error(500, "InternalError")});
+  EXPECT_TRUE(fails_with(store_at(server)->put("key", {}), Code::kUnavailable, "InternalError"));
+  EXPECT_EQ(server.requests().size(), 5);
+}
+
+TEST(S3Faults, ACreateWhoseReplyIsLostFindsItsOwnFile) {
+  const ScriptedServer server([bucket = one_object(true)](const HttpRequest& request, size_t number) {
+    const HttpReply reply = bucket(request, number);
+    return number == 0 ? HttpReply{HttpReply::kHangUp} : reply;
+  });
+  const auto store = store_at(server);
+  EXPECT_FALSE(must(store->create("key", text("mine"))));
+  EXPECT_EQ(text_at(*store, "key"), "mine");
+}
+
+TEST(S3Faults, SilenceIsATimeout) {
+  const ScriptedServer server(Replies{{HttpReply::kSilence}});
+  S3Location location = location_of({server.endpoint()});
+  location.silence_limit = 100ms;
+  EXPECT_TRUE(fails_with(make_s3_store(location)->create("key", text("x")), Code::kTimeout));
+}
+
+TEST(S3Faults, ACutBodyIsFetchedAgain) {
+  const ScriptedServer server(Replies{{200, "wh", 3}, {200, "whole"}});
+  EXPECT_EQ(text_at(*store_at(server), "key"), "whole");
+}
+
+TEST(S3Faults, AnIgnoredRangeStillGivesTheRightBytes) {
+  const ScriptedServer server(Replies{{200, "0123456789"}});
+  EXPECT_EQ(must(store_at(server)->read("key", 2, 3)).text(), "234");
+}
+
+TEST(S3Faults, OnlyNoSuchKeyMeansAbsent) {
+  for (const HttpReply& reply : {s3_error(404, "NoSuchBucket"), s3_error(403, "AccessDenied"),
+                                 HttpReply{404, "<html>proxy</html>"}, s3_error(301, "PermanentRedirect")}) {
+    const ScriptedServer server(Replies{reply});
+    const auto store = store_at(server);
+    const std::string status = fmt::format("HTTP {}", reply.status);
+    EXPECT_TRUE(fails_with(store->read_all("key"), Code::kUnavailable, status));
+    EXPECT_TRUE(fails_with(store->list("folder"), Code::kUnavailable, status));
+    EXPECT_TRUE(fails_with(store->remove("key"), Code::kUnavailable, status));
+    EXPECT_EQ(server.requests().size(), 3);
+  }
+}
+
+TEST(S3Faults, ABadListingIsNeverTakenForAShortOne) {
+  for (const char* body : {"", "<html/>", "<ListBucketResult><Contents>",
+                           "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+                           "<ListBucketResult><IsTruncated>true</IsTruncated>"
+                           "<NextContinuationToken>same</NextContinuationToken></ListBucketResult>"}) {
+    const ScriptedServer server(Replies{{200, body}});
+    EXPECT_TRUE(fails_with(store_at(server)->list(""), Code::kUnavailable, "not a valid listing")) << body;
+  }
+}
+
+TEST(S3Faults, FailsOverAndThenAvoidsBadGateways) {
+  const ScriptedServer good(Replies{{200}});
+  const ScriptedServer also_good(Replies{{200}});
+  const ScriptedServer hangs_up(Replies{{HttpReply::kHangUp}});
+  const ScriptedServer failing(Replies{{502}});
+  const auto store = make_s3_store(
+      location_of({hangs_up.endpoint(), good.endpoint(), failing.endpoint(), also_good.endpoint()}));
+  for (int write = 0; write < 20; ++write) must(store->put("key", text("x")));
+  EXPECT_EQ(hangs_up.requests().size(), 1);
+  EXPECT_EQ(failing.requests().size(), 1);
+  EXPECT_EQ(good.requests().size(), 10);
+  EXPECT_EQ(good.connections(), 1);
+}
+
+TEST(S3Faults, AForkedChildOpensItsOwnConnection) {
+  const ScriptedServer server(Replies{{200}});
+  const auto store = store_at(server);
+  must(store->put("key", {}));
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(store->put("key", {}) ? 0 : 1);
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  must(store->put("key", {}));
+  EXPECT_EQ(server.connections(), 2);
+}
+
+TEST(S3Faults, RefusesAServerThatIgnoresTheCondition) {
+  const ScriptedServer honest(one_object(true));
+  const ScriptedServer careless(one_object(false));
+  EXPECT_TRUE(check_exclusive_create(*store_at(honest)));
+  EXPECT_TRUE(fails_with(check_exclusive_create(*store_at(careless)), Code::kInvalid, "If-None-Match"));
+  EXPECT_TRUE(careless.requests().back().head.starts_with("DELETE"));
+}
+
+TEST(S3Faults, RefusesGatewaysOfDifferentBuckets) {
+  const ScriptedServer one(one_object(true));
+  const ScriptedServer other(one_object(true));
+  const auto store = make_s3_store(location_of({one.endpoint(), other.endpoint()}));
+  EXPECT_TRUE(fails_with(check_exclusive_create(*store), Code::kInvalid, "same bucket"));
+}
+
+TEST(Gateways, OneRequestTriesARestedGateway) {
+  Gateways gateways(2, 0);
+  const Gateways::Time start{};
+  gateways.report(0, false, start);
+  EXPECT_EQ(gateways.choose(start + 1s), 1);
+  const Gateways::Time later = start + Gateways::kRest;
+  EXPECT_EQ(gateways.choose(later), 0);
+  EXPECT_EQ(gateways.choose(later), 1);
+  EXPECT_EQ(gateways.choose(later), 1);
+  gateways.report(0, true, later);
+  EXPECT_EQ(gateways.choose(later), 0);
+}
+
+}  // namespace
+}  // namespace tp

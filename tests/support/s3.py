@@ -1,0 +1,95 @@
+"""A real S3 server (MinIO) on loopback, for tests.
+
+pytest has it as the `s3_server` fixture. `python3 -m support.s3 COMMAND...` runs a command beside one, with
+its address in $TIDEPOOL_TEST_S3_ENDPOINT.
+"""
+
+import os
+import secrets
+import shutil
+import subprocess
+import sys
+import tempfile
+import urllib.request
+from pathlib import Path
+
+from support.build import ROOT
+from support.processes import free_port, wait_until
+
+BUCKET = "tidepool"
+MINIO = shutil.which("minio", path=ROOT / ".cache/s3-server/bin") or shutil.which("minio")
+NOT_INSTALLED = "no S3 server: run tests/support/install-s3-server"
+SKIPPED = 77  # The exit status that CTest is told to count as a skip.
+
+
+class S3Server:
+    """A context manager. Whoever uses the server needs `variables` in their environment."""
+
+    def __init__(self, folder):
+        self.dir = Path(folder)
+        self.address = f"127.0.0.1:{free_port()}"
+        self.endpoint = f"http://{self.address}"
+        self.variables = {
+            "AWS_ACCESS_KEY_ID": "tidepool",
+            "AWS_SECRET_ACCESS_KEY": secrets.token_hex(16),
+            "AWS_SESSION_TOKEN": "",
+            "AWS_REGION": "us-east-1",
+            "no_proxy": "127.0.0.1",
+        }
+        self.process = None
+
+    def location(self, prefix="store"):
+        return f"s3://{BUCKET}/{prefix}?endpoint={self.endpoint}"
+
+    def start(self):
+        """Also restarts a killed server, at the same address and with the same files."""
+        (self.dir / "data" / BUCKET).mkdir(parents=True, exist_ok=True)
+        environment = {
+            "HOME": str(self.dir),
+            "MINIO_ROOT_USER": self.variables["AWS_ACCESS_KEY_ID"],
+            "MINIO_ROOT_PASSWORD": self.variables["AWS_SECRET_ACCESS_KEY"],
+            "MINIO_BROWSER": "off",
+            "MINIO_UPDATE": "off",
+        }
+        command = [MINIO, "server", "--quiet", "--address", self.address, "data"]
+        with open(self.dir / "log", "ab") as log:
+            self.process = subprocess.Popen(command, cwd=self.dir, env=environment, stdout=log, stderr=log)
+        try:
+            wait_until(self._is_serving, what="the S3 server")
+        except BaseException:
+            self.kill()
+            raise
+        return self
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def _is_serving(self):
+        assert self.process.poll() is None, f"the S3 server exited:\n{(self.dir / 'log').read_text()}"
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            direct.open(f"{self.endpoint}/minio/health/cluster", timeout=5).close()
+        except OSError:
+            return False
+        return True
+
+    def __enter__(self):
+        return self.start()
+
+    def __exit__(self, *_):
+        self.kill()
+        shutil.rmtree(self.dir, ignore_errors=True)
+
+
+def main(command):
+    if not MINIO:
+        print(NOT_INSTALLED)
+        return SKIPPED
+    with S3Server(tempfile.mkdtemp(prefix="tidepool-s3-")) as server:
+        environment = {**os.environ, **server.variables, "TIDEPOOL_TEST_S3_ENDPOINT": server.endpoint}
+        return subprocess.run(command, env=environment).returncode
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))
