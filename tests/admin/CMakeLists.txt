@@ -1,0 +1,1 @@
+tidepool_test(admin tp_admin)

@@ -1,0 +1,1 @@
+tidepool_test(local tp_local tp_daemon)

@@ -1,0 +1,55 @@
+#include "local/process.hpp"
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "local/waiting.hpp"
+#include "net/real_loop.hpp"
+
+namespace tp::local {
+namespace {
+
+class ProcessTest : public testing::Test {
+ protected:
+  ~ProcessTest() override { kill_holders({folder.path}); }
+  Result<> launch(std::vector<std::string> command) {
+    return launch_detached({std::move(command), folder.path, folder.path, log});
+  }
+  ScratchFolder folder;
+  std::filesystem::path log = folder.path / "log";
+};
+
+TEST_F(ProcessTest, TheLockNamesTheProcessOnlyWhileItLives) {
+  ASSERT_TRUE(launch({"/bin/sleep", "600"}));
+  const pid_t pid = folder_holder(folder.path).value();
+  EXPECT_NE(getsid(pid), getsid(0));
+  EXPECT_FALSE(launch({"/bin/sleep", "600"}));
+  EXPECT_EQ(folder_holder(folder.path), pid);
+
+  EXPECT_FALSE(is_paused(pid));
+  signal_holder(folder.path, SIGSTOP);
+  EXPECT_TRUE(poll_until(30s, [&] { return is_paused(pid); }));
+  kill_holders({folder.path});
+  EXPECT_EQ(folder_holder(folder.path), std::nullopt);
+}
+
+TEST_F(ProcessTest, ItInheritsNoPipe) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  ASSERT_TRUE(launch({"/bin/sleep", "600"}));
+  close(ends[1]);
+  char byte = 0;
+  EXPECT_EQ(read(ends[0], &byte, 1), 0);
+  close(ends[0]);
+}
+
+TEST_F(ProcessTest, FailuresSayWhy) {
+  EXPECT_THAT(launch({"/no/such/program"}).error().message, testing::HasSubstr("No such file"));
+  ASSERT_TRUE(launch({"/bin/sh", "-c", "echo first; echo last words >&2"}));
+  ASSERT_TRUE(poll_until(30s, [&] { return !folder_holder(folder.path); }));
+  EXPECT_THAT(last_line(log), testing::StartsWith("last words"));
+}
+
+}  // namespace
+}  // namespace tp::local

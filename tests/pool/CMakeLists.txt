@@ -1,0 +1,1 @@
+tidepool_test(pool tp_pool)
