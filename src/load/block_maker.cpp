@@ -1,0 +1,57 @@
+#include "load/block_maker.hpp"
+
+namespace tp::load {
+namespace {
+
+ChunkSource computed_chunks(const FieldSource& field, const FieldKey& key) {
+  return [&field, key](const Chunk& chunk) {
+    const FreshBuffer fresh(chunk.size);
+    field.fill(key, chunk.box, fresh.bytes);
+    return fresh.buffer;
+  };
+}
+
+}  // namespace
+
+BlockMaker::BlockMaker(const Workload& workload, const FieldSource& field, Workers& workers, bool hold)
+    : workload_(workload), field_(field), workers_(workers), hold_(hold) {}
+
+void BlockMaker::make(const RankId& id, StepIndex step, const Inbox<MadeBlock>& made) {
+  std::optional<FreshBuffer> held;
+  if (hold_) {
+    if (spare_.empty()) spare_.emplace_back(workload_.block_bytes());
+    held = std::move(spare_.back());
+    spare_.pop_back();
+  }
+  offload(
+      workers_, Lane::kBulk,
+      [this, id, step, held] {
+        return build(id, {id.simulation, step, 0}, held);
+      },
+      made);
+}
+
+void BlockMaker::make_again(const RankId& id, StepIndex step, uint32_t variant,
+                            const Inbox<MadeBlock>& made) {
+  const FieldKey key{id.simulation, step, variant};
+  offload(
+      workers_, Lane::kControl, [this, id, key] { return build(id, key, std::nullopt); }, made);
+}
+
+void BlockMaker::recycle(MadeBlock& made) {
+  if (made.held) spare_.push_back(*std::exchange(made.held, std::nullopt));
+}
+
+MadeBlock BlockMaker::build(const RankId& id, const FieldKey& key, std::optional<FreshBuffer> held) const {
+  const Instant began = Instant::clock::now();
+  const Box box = workload_.box_of(id);
+  if (held) field_.fill(key, box, held->bytes);
+  Result<OutgoingBlock> block =
+      prepare_block(workload_.declaration_of(id.simulation), static_cast<int64_t>(key.step), 0, id.rank, box,
+                    {}, held ? chunks_from(held->buffer) : computed_chunks(field_, key));
+  invariant(block.has_value(), "a checked workload has only valid blocks");
+  const Instant ready = Instant::clock::now();
+  return {std::move(*block), std::move(held), ready, ready - began};
+}
+
+}  // namespace tp::load

@@ -1,0 +1,39 @@
+// Makes and digests the blocks of one process's ranks, on worker threads, so that sends never wait for it.
+#pragma once
+
+#include "async/inbox.hpp"
+#include "load/workload.hpp"
+
+namespace tp::load {
+
+struct MadeBlock {
+  OutgoingBlock block;
+  std::optional<FreshBuffer> held;  // Its values, if they are kept in memory.
+  Instant ready;
+  Duration took{0};
+};
+
+// Use it only on the loop's thread. The workload and the field must outlive the workers.
+class BlockMaker {
+ public:
+  // Unless it may `hold` values, each chunk is computed again whenever it is read.
+  BlockMaker(const Workload& workload, const FieldSource& field, Workers& workers, bool hold);
+
+  // A block in its first variant.
+  void make(const RankId& id, StepIndex step, const Inbox<MadeBlock>& made);
+  // A block that a rank needs now. It does not queue behind those of make().
+  void make_again(const RankId& id, StepIndex step, uint32_t variant, const Inbox<MadeBlock>& made);
+  // Takes back the memory of a block that nothing reads any more.
+  void recycle(MadeBlock& made);
+
+ private:
+  [[nodiscard]] MadeBlock build(const RankId& id, const FieldKey& key, std::optional<FreshBuffer> held) const;
+
+  const Workload& workload_;
+  const FieldSource& field_;
+  Workers& workers_;
+  bool hold_;
+  std::vector<FreshBuffer> spare_;  // The first touch of fresh memory costs more than filling it.
+};
+
+}  // namespace tp::load

@@ -1,0 +1,128 @@
+#include "load/rank.hpp"
+
+namespace tp::load {
+namespace {
+
+// A simulation that starts after the others opens this long before its first block is due.
+constexpr Duration kOpenLead = 2s;
+
+Answer answer_of(const Result<SendReport>& report) {
+  if (!report) return Answer::kError;
+  if (report->outcome == Outcome::kSaved) return Answer::kSaved;
+  return report->outcome == Outcome::kBusy ? Answer::kBusy : Answer::kInDoubt;
+}
+
+auto sleep_until(Loop& loop, Instant when) { return sleep(loop, when - loop.now()); }
+
+}  // namespace
+
+Rank::Rank(RankContext& context, RankId id, std::unique_ptr<Network> network, std::vector<Address> seeds)
+    : context_(context),
+      id_(id),
+      network_(std::move(network)),
+      session_(context.loop, *network_,
+               {std::move(seeds), context.workload.encode, context.workload.view_delay_of(id)}),
+      next_(context.loop) {}
+
+Task<Result<>> Rank::get_ready() {
+  context_.maker.make(id_, 0, next_);
+  MadeBlock first = co_await next_;
+  context_.making_time += first.took;
+  next_.push(std::move(first));
+  const Workload& workload = context_.workload;
+  if (workload.cold || from_seconds(workload.stagger_s * id_.simulation) > kOpenLead) co_return Result<>();
+  co_return co_await open();
+}
+
+Task<Result<>> Rank::open() {
+  const Inbox<Result<Session::RunHandle>> opened(context_.loop);
+  session_.open(*normalize(context_.workload.declaration_of(id_.simulation)), context_.timeout,
+                opened.sink());
+  const Result<Session::RunHandle> run = co_await opened;
+  if (!run) co_return fail(run.error().code, "cannot open: {}", run.error().message);
+  run_ = *run;
+  co_return Result<>();
+}
+
+Task<> Rank::make_at(Instant when, StepIndex step) {
+  co_await sleep_until(context_.loop, when);
+  context_.maker.make(id_, step, next_);
+}
+
+Task<Result<>> Rank::run(Instant start) {
+  const Workload& workload = context_.workload;
+  Loop& loop = context_.loop;
+  if (!run_) {
+    co_await sleep_until(loop, start + workload.due_after(id_, 0) - (workload.cold ? 0s : kOpenLead));
+    const Result<> opened = co_await open();
+    if (!opened) co_return opened;
+  }
+  // Blocks are made between bursts if there is time, so that the work does not compete with sending.
+  const Duration making_lead = std::max(from_seconds(workload.period_s / 2), 2 * context_.making_time);
+  for (StepIndex step = 0; step < workload.steps; ++step) {
+    const Instant free_since = loop.now();
+    MadeBlock made = co_await next_;
+    Instant due = start + workload.due_after(id_, step);
+    if (workload.period_s == 0 && step > 0) due = std::max({due, free_since, made.ready});
+    co_await sleep_until(loop, due);
+    if (step + 1 < workload.steps) {
+      scope_.spawn(make_at(start + workload.due_after(id_, step + 1) - making_lead, step + 1));
+    }
+    const Attempt first{.id = id_, .step = step, .due = context_.clock.micros(due)};
+    Result<> saved = co_await save(std::move(made.block), first);
+    context_.maker.recycle(made);
+    if (!saved) co_return saved;
+    ++context_.board.saved[id_.simulation];
+    if (const std::optional<StepIndex> old = workload.resends_after(id_, step))
+      saved = co_await send_again(*old);
+    if (!saved) co_return saved;
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> Rank::send_again(StepIndex step) {
+  const Attempt again{.id = id_,
+                      .step = step,
+                      .variant = changed_.contains(step) ? 1U : 0U,
+                      .resend = true,
+                      .due = context_.clock.now()};
+  const Inbox<MadeBlock> remade(context_.loop);
+  context_.maker.make_again(id_, step, again.variant, remade);
+  MadeBlock made = co_await remade;
+  co_return co_await save(std::move(made.block), again);
+}
+
+Task<Result<>> Rank::save(OutgoingBlock block, Attempt attempt) {
+  Loop& loop = context_.loop;
+  const Instant deadline = loop.now() + context_.timeout;
+  const Inbox<Result<SendReport>> reports(loop);
+  bool may_change = !attempt.resend && context_.workload.changes_refused(id_, attempt.step);
+  for (;;) {
+    const Instant called = loop.now();
+    session_.send(run_.value(), block, called, reports.sink());
+    const Result<SendReport> report = co_await reports;
+    attempt.start = context_.clock.micros(called);
+    attempt.end = context_.clock.now();
+    attempt.answer = answer_of(report);
+    attempt.digest = block.digest;
+    attempt.reason = report ? report->reason : report.error().message;
+    context_.lines += attempt_line(attempt);
+    if (attempt.answer == Answer::kSaved) co_return Result<>();
+    if (!report) co_return fail(report.error().code, "step {}: {}", attempt.step, attempt.reason);
+    if (loop.now() >= deadline) {
+      co_return fail(Code::kTimeout, "step {} was not saved within {} s: {}", attempt.step,
+                     to_seconds(context_.timeout), attempt.reason);
+    }
+    ++context_.board.retries;
+    // Bytes that are in doubt may be saved, so only a clean refusal allows others.
+    if (std::exchange(may_change, false) && attempt.answer == Answer::kBusy) {
+      const Inbox<MadeBlock> remade(loop);
+      changed_.insert(attempt.step);
+      context_.maker.make_again(id_, attempt.step, ++attempt.variant, remade);
+      MadeBlock made = co_await remade;
+      block = std::move(made.block);
+    }
+  }
+}
+
+}  // namespace tp::load

@@ -1,0 +1,27 @@
+// One of the generator's processes: many ranks on one loop.
+#pragma once
+
+#include "load/record_file.hpp"
+#include "load/scoreboard.hpp"
+#include "pool/pool_file.hpp"
+
+namespace tp::load {
+
+// What every process of one generator is given.
+struct Job {
+  const Workload& workload;
+  const FieldSource& field;
+  const PoolFile& pool;
+  const RecordFile& record;
+  Scoreboard& board;
+  RecordClock clock;
+  Duration timeout{0};
+  bool hold_blocks = false;
+};
+
+// Reports each rank ready on the scoreboard, waits for the start time there, and returns when every rank has
+// ended. A rank that gives up is reported on stderr and shows in the record. It fails only if a rank could
+// not get ready, or the record could not be written.
+Result<> run_ranks(const Job& job, std::span<const RankId> ids);
+
+}  // namespace tp::load

@@ -1,0 +1,87 @@
+// What synthetic simulations send, and when. Everything here follows from the Workload alone, so the
+// generator's parts and the verifier agree without talking to each other.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "client/session.hpp"
+#include "load/field/field.hpp"
+
+namespace tp::load {
+
+// One of several machines that share a job.
+struct Part {
+  uint32_t index = 0;
+  uint32_t count = 1;
+  [[nodiscard]] bool owns(uint64_t item) const { return item % count == index; }
+};
+
+struct RankId {
+  uint32_t simulation = 0;
+  uint32_t rank = 0;  // Also the number of its block.
+};
+
+struct Workload {
+  std::string prefix = "sim";
+  std::string run;
+  uint64_t seed = 1;
+  uint32_t simulations = 4;
+  uint32_t ranks = 8;
+  uint32_t busy_simulations = 0;  // The first so many have busy_factor times the ranks.
+  uint32_t busy_factor = 20;
+  uint32_t steps = 3;
+
+  Extent block{128, 128, 128};
+  Dtype dtype = Dtype::kFloat32;
+  FieldKind kind = FieldKind::kTurbulence;
+  std::string file;  // A raw field to send instead.
+  Extent file_shape{};
+  uint64_t file_checksum = 0;
+  std::optional<double> fill_value;
+  BoundKind bound = BoundKind::kAbsolute;
+  double error = 1e-3;
+  CodecMode codec = CodecMode::kFast;
+  Encode encode = Encode::kHelper;
+  std::optional<double> features_above;
+  bool pictures = false;
+
+  double period_s = 30;  // With 0, a block is due once the last one is saved and this one is made.
+  double spread_s = 0;
+  double stagger_s = 0;
+  uint32_t stragglers = 0;  // In each simulation.
+  double straggler_delay_s = 5;
+  double view_delay_s = 0;
+  bool cold = false;  // Ranks open only when their first block is due.
+  double change_refused = 0;
+  double resend = 0;
+
+  [[nodiscard]] uint32_t ranks_of(uint32_t simulation) const;
+  [[nodiscard]] std::vector<RankId> ranks_in(const Part& part) const;
+  [[nodiscard]] uint64_t block_bytes() const { return cells_in(block) * size_of(dtype); }
+  [[nodiscard]] RunId run_of(uint32_t simulation) const;
+  [[nodiscard]] Declaration declaration_of(uint32_t simulation) const;
+  [[nodiscard]] Box box_of(const RankId& id) const;
+
+  // Counted from the agreed start.
+  [[nodiscard]] Duration due_after(const RankId& id, StepIndex step) const;
+  [[nodiscard]] Duration view_delay_of(const RankId& id) const;
+  // Whether the rank sends other bytes once this block has been refused.
+  [[nodiscard]] bool changes_refused(const RankId& id, StepIndex step) const;
+  // The step, up to `saved`, whose block the rank sends again after saving that one.
+  [[nodiscard]] std::optional<StepIndex> resends_after(const RankId& id, StepIndex saved) const;
+};
+
+constexpr uint32_t kMaxSimulations = 4096;
+constexpr uint64_t kMaxBlocksInAll = 200'000'000;
+
+// kInvalid names what is wrong. The members above need a workload that has passed.
+Result<> check_workload(const Workload& workload);
+
+// Reads the workload's file, if it has one. Sets file_checksum if that is 0, and otherwise checks it.
+Result<std::unique_ptr<FieldSource>> open_field(Workload& workload);
+
+void to_json(nlohmann::json& json, const Workload& workload);
+// Throws on a missing or mistyped entry.
+void from_json(const nlohmann::json& json, Workload& workload);
+
+}  // namespace tp::load

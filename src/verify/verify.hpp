@@ -1,0 +1,20 @@
+// Checks a store against the record of a load test, promise by promise.
+#pragma once
+
+#include "store/store.hpp"
+#include "verify/history.hpp"
+
+namespace tp::verify {
+
+struct VerifyOptions {
+  Expectations expectations;
+  load::Part part;       // Parts take whole steps in turn. Part 0 also makes the checks that need no cells.
+  uint32_t threads = 0;  // 0: one for each core.
+  std::function<void(uint64_t compared_blocks, uint64_t of)>
+      progress;  // Called from any thread, one at a time.
+};
+
+// The record must have all of the generator's parts. An error means that the check could not be made.
+Result<Findings> verify(const load::LoadRecord& record, Store& store, const VerifyOptions& options);
+
+}  // namespace tp::verify

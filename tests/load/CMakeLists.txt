@@ -1,0 +1,1 @@
+tidepool_test(load tp_verify)
