@@ -36,7 +36,8 @@ HWY_INLINE void transpose(Plane& plane, size_t words) {
 // Returns the group's width.
 HWY_INLINE size_t pack_group(const uint8_t* group, uint8_t*& out) {
   const auto octets = load<std::array<uint64_t, kOctets>>(group);
-  const size_t width = divide_up(std::bit_width(octets[0] | octets[1] | octets[2] | octets[3]), 8);
+  const uint64_t used = octets[0] | octets[1] | octets[2] | octets[3];
+  const size_t width = (63U - std::countl_zero(used | 1)) / 8 + static_cast<size_t>(used != 0);
 #pragma GCC unroll 4
   for (size_t i = 0; i < kOctets; ++i) store(out + i * width, octets[i]);
   out += kOctets * width;
@@ -95,13 +96,11 @@ bool BitPlaneReader::get_plane(Plane& plane, size_t words) {
   if (rest_.size() < words) return false;
   const auto widths = rest_.first(words);
   rest_ = rest_.subspan(words);
+  if (!are_widths(widths)) return false;
   size_t size = 0;
-  int widest = 0;
-  for (const int both : widths) {
-    size += ((both & 15) + (both >> 4)) * kGroupCells / 8;
-    widest = std::max(widest, std::max(both & 15, both >> 4));
-  }
-  if (widest > 8 || rest_.size() < size) return false;
+  for (const size_t both : widths) size += (both & 15) + (both >> 4);
+  size *= kGroupCells / 8;
+  if (rest_.size() < size) return false;
 
   const uint8_t* packed = rest_.data();
   std::array<uint8_t, kTileCells + 8> padded;

@@ -3,7 +3,7 @@
 
 #include <bit>
 
-#include "codec/lorenzo.hpp"
+#include "codec/plane_stream.hpp"
 #include "codec/quantiser.hpp"
 #include "codec/scratch.hpp"
 
@@ -39,8 +39,7 @@ struct Workspace {
   Scratch bitmap{kMaxChunkCells / 8};
   Scratch runs{(kMaxChunkCells + 1) * sizeof(uint32_t)};
   Scratch patterns{kMaxChunkBytes};
-  // Codes, runs and patterns can each come to a little over a chunk, before the raw form wins.
-  Scratch output{4 * kMaxChunkBytes};
+  Scratch output{sizeof(ChunkHeader) + kMaxBodyBytes};
 
   static Workspace& of_this_thread() {
     thread_local Workspace workspace;

@@ -1,5 +1,6 @@
 #include "codec/bit_planes.hpp"
 #include "codec/chunk_format.hpp"
+#include "codec/entropy.hpp"
 #include "codec/escapes.hpp"
 #include "codec/integers.hpp"
 #include "codec/quantise.hpp"
@@ -18,16 +19,16 @@ bool decode_as(const ChunkHeader& header, const Extent& extent, PlaneReader& rea
                                .base = static_cast<Bits<T>>(header.base)};
   const Workspace& space = Workspace::of_this_thread();
   const std::span codes(space.codes.as<Code>(), header.cells);
-  const Escapes<Bits<T>> escapes{{space.runs.as<uint32_t>(), header.runs},
-                                 {space.patterns.as<Bits<T>>(), header.escapes}};
+  const std::span runs(space.runs.as<uint32_t>(), header.runs);
+  const std::span patterns(space.patterns.as<Bits<T>>(), header.escapes);
   const auto to_values = [&](size_t first, size_t count) {
     dequantise(quantiser, &codes[first], values.subspan(first * sizeof(T), count * sizeof(T)));
   };
   const auto leave = [](size_t /*first*/, size_t /*count*/) {};
   return read_integers(reader, Strides::of(extent), codes, to_values) &&
-         read_integers(reader, kRunStrides, escapes.runs, leave) &&
-         read_integers(reader, kPatternStrides, escapes.patterns, leave) && reader.at_end() &&
-         restore_escapes(escapes, values);
+         read_integers(reader, kRunStrides, runs, leave) &&
+         read_integers(reader, kPatternStrides, patterns, leave) && reader.at_end() &&
+         restore_escapes<Bits<T>>(runs, patterns, values);
 }
 
 template <class T>
@@ -46,8 +47,8 @@ bool decode(Dtype dtype, const Extent& extent, std::span<const uint8_t> encoded,
   }
   if (encoded.size() < sizeof(ChunkHeader)) return false;
   const auto header = load<ChunkHeader>(encoded.data());
-  if (header.method > Method::kMantissa || header.cells != cells_in(extent) ||
-      header.escapes > header.cells || header.runs > header.cells + 1) {
+  if (header.method > Method::kMantissa || header.mode > CodecMode::kSmall ||
+      header.cells != cells_in(extent) || header.escapes > header.cells || header.runs > header.cells + 1) {
     return false;
   }
   const auto read = [&](PlaneReader&& reader) {
@@ -55,7 +56,7 @@ bool decode(Dtype dtype, const Extent& extent, std::span<const uint8_t> encoded,
                                     : decode_with<double>(header, extent, reader, values);
   };
   const auto body = encoded.subspan(sizeof header);
-  return read(BitPlaneReader(body));
+  return header.mode == CodecMode::kSmall ? read(EntropyReader(body)) : read(BitPlaneReader(body));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "codec/bit_planes.hpp"
 #include "codec/chunk_format.hpp"
+#include "codec/entropy.hpp"
 #include "codec/escapes.hpp"
 #include "codec/integers.hpp"
 #include "codec/quantise.hpp"
@@ -9,6 +10,9 @@ namespace codec {
 namespace {
 
 constexpr Search kFastSearch{.section_cells = 16 * kTileCells, .sample_one_in = 64};
+constexpr Search kSmallSearch{.section_cells = 4 * kTileCells, .sample_one_in = 16};
+// Below this, zstd's frames and tables cost more than they save.
+constexpr size_t kLeastSmallCells = 2048;
 
 struct Attempt {
   ByteSpan bytes;  // In the thread's workspace.
@@ -21,7 +25,8 @@ Attempt encode_as(const Quantiser<T>& quantiser, CodecMode mode, const Extent& e
   const std::span codes(space.codes.as<Code>(), cells_in(extent));
   quantise(quantiser, values, codes.data(), space.bitmap.as<uint64_t>());
   const auto runs = find_runs(space.bitmap.as<uint64_t>(), codes.size(), space.runs.as<uint32_t>());
-  const auto patterns = take_escapes(runs, values, codes.data(), space.patterns.as<Bits<T>>());
+  auto* taken = space.patterns.as<Bits<T>>();
+  const std::span patterns(taken, take_escapes(runs, values, codes.data(), taken));
 
   auto* output = space.output.as<uint8_t>();
   store(output, ChunkHeader{.method = quantiser.method,
@@ -39,7 +44,8 @@ Attempt encode_as(const Quantiser<T>& quantiser, CodecMode mode, const Extent& e
     return writer.finish();
   };
   uint8_t* body = output + sizeof(ChunkHeader);
-  uint8_t* end = write(BitPlaneWriter(body), kFastSearch);
+  uint8_t* end = mode == CodecMode::kSmall ? write(EntropyWriter({body, kMaxBodyBytes}), kSmallSearch)
+                                           : write(BitPlaneWriter(body), kFastSearch);
   return {std::as_bytes(std::span(output, end)), patterns.size()};
 }
 
@@ -65,14 +71,15 @@ template <class T>
   const T fill = fill_as<T>(settings.fill_value);
   const Survey<T> found = survey(values, fill);
   EncodedChunk chunk{.stats = measure(values, fill, found)};
-  const Attempt first = encode_with(choose_quantiser(settings, fill, found), settings.mode, extent, values);
+  const CodecMode mode = cells_in(extent) < kLeastSmallCells ? CodecMode::kFast : settings.mode;
+  const Attempt first = encode_with(choose_quantiser(settings, fill, found), mode, extent, values);
   chunk.bytes = keep(first.bytes, values);
 
   // A bound near the spacing of the floats sends many valid cells to the escapes; lossless may then do
   // better.
   const size_t valid_escapes = first.escapes - (cells_in(extent) - found.valid);
   if (valid_escapes > found.valid / 8) {
-    const Attempt exact = encode_with(lossless_quantiser(fill, found), settings.mode, extent, values);
+    const Attempt exact = encode_with(lossless_quantiser(fill, found), mode, extent, values);
     if (exact.bytes.size() < chunk.bytes.size()) chunk.bytes = keep(exact.bytes, values);
   }
   return chunk;

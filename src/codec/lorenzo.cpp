@@ -167,15 +167,27 @@ void running_sum(Code start, size_t count, Code* codes) {
   }
 }
 
+// A load that straddles a recent vector store stalls, so on very short rows scalar code is faster.
+template <size_t kAxes, class Code>
+void add_predictions_singly(const Steps steps, size_t count, Code* codes) {
+  for (Code* at = codes; at < codes + count; ++at) {
+    Code predicted = *(at - steps[0]);
+    if constexpr (kAxes == 2) predicted += *(at - steps[1]) - *(at - steps[1] - steps[0]);
+    *at += predicted;
+  }
+}
+
 // A vector must not reach the codes that it depends on, so short rows take narrower ones.
 template <size_t kAxes, size_t kLanes, class Code>
 void add_predictions(const Steps steps, size_t count, Code* codes) {
-  if constexpr (kLanes > 1) {
+  if constexpr (kLanes < 4) {
+    add_predictions_singly<kAxes>(steps, count, codes);
+  } else {
     if (steps[0] < kLanes) return add_predictions<kAxes, kLanes / 2>(steps, count, codes);
-  }
-  const hn::CappedTag<Code, kLanes> d;
-  for (size_t i = 0; i < count; i += kLanes) {
-    hn::Store(hn::Add(hn::Load(d, codes + i), prediction<kAxes>(d, codes + i, steps)), d, codes + i);
+    const hn::CappedTag<Code, kLanes> d;
+    for (size_t i = 0; i < count; i += kLanes) {
+      hn::Store(hn::Add(hn::Load(d, codes + i), prediction<kAxes>(d, codes + i, steps)), d, codes + i);
+    }
   }
 }
 

@@ -20,14 +20,45 @@ HWY_INLINE auto is_valid(V cells, V fill) {
   return hn::AndNot(hn::Eq(cells, fill), hn::Lt(hn::Abs(cells), hn::Inf(hn::DFromV<V>())));
 }
 
+template <class T>
+HWY_INLINE Survey<T> survey_of(size_t valid, hn::Vec<Tag<T>> low, hn::Vec<Tag<T>> high,
+                               hn::Vec<Tag<T>> used) {
+  const Tag<T> d;
+  return {valid, hn::GetLane(hn::MinOfLanes(d, low)), hn::GetLane(hn::MaxOfLanes(d, high)),
+          or_of_lanes(hn::BitCast(Tag<Bits<T>>(), used))};
+}
+
+// Does nothing and returns false if there may be an invalid cell. `count` is whole words.
+template <class T>
+bool survey_if_valid(const T* cells, size_t count, T fill, Survey<T>& found) {
+  const Tag<T> d;
+  auto low = hn::Inf(d);
+  auto high = hn::Neg(low);
+  auto used = hn::Zero(d);
+  auto sum = hn::Zero(d);  // Not finite if any cell is not.
+  for (size_t i = 0; i < count; i += 4 * hn::Lanes(d)) {
+    const auto a = hn::LoadU(d, cells + i);
+    const auto b = hn::LoadU(d, cells + i + hn::Lanes(d));
+    const auto c = hn::LoadU(d, cells + i + 2 * hn::Lanes(d));
+    const auto e = hn::LoadU(d, cells + i + 3 * hn::Lanes(d));
+    low = hn::Min(low, hn::Min(hn::Min(a, b), hn::Min(c, e)));
+    high = hn::Max(high, hn::Max(hn::Max(a, b), hn::Max(c, e)));
+    used = hn::Or3(used, hn::Or3(a, b, c), e);
+    sum = hn::Add(sum, hn::Add(hn::Add(a, b), hn::Add(c, e)));
+  }
+  const Survey<T> part = survey_of<T>(count, low, high, used);
+  if (!hn::AllTrue(d, hn::IsFinite(sum)) || (part.min <= fill && fill <= part.max)) return false;
+  found.add(part);
+  return true;
+}
+
 // `count` is whole words.
 template <class T>
-void survey_words(const T* cells, size_t count, T fill, Survey<T>& found) {
+Survey<T> survey_words(const T* cells, size_t count, T fill) {
   const Tag<T> d;
-  const hn::RebindToUnsigned<Tag<T>> du;
   const auto fills = hn::Set(d, fill);
-  auto low = hn::Set(d, found.min);
-  auto high = hn::Set(d, found.max);
+  auto low = hn::Inf(d);
+  auto high = hn::Neg(low);
   auto used = hn::Zero(d);
   size_t valid_cells = 0;
   for (size_t i = 0; i < count; i += 2 * hn::Lanes(d)) {
@@ -42,18 +73,24 @@ void survey_words(const T* cells, size_t count, T fill, Survey<T>& found) {
     used = hn::Or3(used, hn::IfThenElseZero(a_valid, a), hn::IfThenElseZero(b_valid, b));
     valid_cells += hn::CountTrue(d, a_valid) + hn::CountTrue(d, b_valid);
   }
-  found.valid += valid_cells;
-  found.min = hn::GetLane(hn::MinOfLanes(d, low));
-  found.max = hn::GetLane(hn::MaxOfLanes(d, high));
-  found.used_bits |= or_of_lanes(hn::BitCast(du, used));
+  return survey_of<T>(valid_cells, low, high, used);
 }
 
 template <class T>
 Survey<T> survey(ByteSpan values, T fill) {
   using Limits = std::numeric_limits<T>;
   Survey<T> found{.min = Limits::infinity(), .max = -Limits::infinity()};
-  survey_words(cells_of<T>(values), values.size() / sizeof(T) / kWordCells * kWordCells, fill, found);
-  survey_words(last_word(values, Limits::quiet_NaN()).data(), kWordCells, fill, found);
+  const size_t whole = values.size() / sizeof(T) / kWordCells * kWordCells;
+  bool hopeful = true;  // A tile without invalid cells is usually followed by another.
+  for (size_t at = 0; at < whole; at += kTileCells) {
+    const T* cells = cells_of<T>(values) + at;
+    const size_t count = std::min(kTileCells, whole - at);
+    if (hopeful && survey_if_valid(cells, count, fill, found)) continue;
+    const Survey<T> part = survey_words(cells, count, fill);
+    hopeful = part.valid == count && !(part.min <= fill && fill <= part.max);
+    found.add(part);
+  }
+  found.add(survey_words(last_word(values, Limits::quiet_NaN()).data(), kWordCells, fill));
   if (found.valid == 0) return {};
   found.min += 0;  // Whether -0 or +0 won depends on the vector width; this makes it +0.
   found.max += 0;
@@ -87,7 +124,11 @@ class Tally {
       clean(cells, padded);
       cells = cleaned_.data();
     }
-    sum_and_bin(cells, padded);
+    if (bin_width_ > 1 && found_.min < 0) {
+      sum_and_bin<true>(cells, padded);
+    } else {
+      sum_and_bin<false>(cells, padded);
+    }
     count_bins(bins_.data(), padded, counts_);
     binned_ += padded;
   }
@@ -148,37 +189,48 @@ class Tally {
     }
   }
 
-  // Rounds to the nearest edge, then steps down if that lies above the cell. Exact even for denormals.
-  static HWY_INLINE void bin(const T* cells, T width, T per_bin, uint8_t* bins) {
+  // The bin number is in each lane's low byte.
+  template <bool kMayUnderflow>
+  static HWY_INLINE auto bin(const T* cells, T per_bin) {
     const Tag<T> d;
-    const hn::RebindToUnsigned<Tag<T>> du;
-
-    const auto rounder = hn::Set(d, kRounder<T>);
     const auto v = hn::LoadU(d, cells);
-    const auto nearest = hn::MulAdd(v, hn::Set(d, per_bin), rounder);  // The same whether fused or not.
-    const auto above = hn::Gt(hn::Mul(hn::Sub(nearest, rounder), hn::Set(d, width)), v);
-    const auto floor = hn::IfThenElse(above, hn::Sub(nearest, hn::Set(d, 1)), nearest);
-    store_narrowed(hn::BitCast(du, floor), bins);
+    auto scaled = hn::Mul(v, hn::Set(d, per_bin));
+    // Keeps a tiny negative cell below zero.
+    if constexpr (kMayUnderflow) scaled = hn::Min(scaled, hn::Max(v, hn::Set(d, -1)));
+    return hn::BitCast(Tag<Bits<T>>(), hn::Add(hn::Floor(scaled), hn::Set(d, kRounder<T>)));
   }
 
+  // Bins as many vectors as there are bytes in a lane. The order of the bin numbers does not matter.
+  template <bool kMayUnderflow>
+  static HWY_INLINE void bin_vectors(const T* cells, T per_bin, uint8_t* bins) {
+    const Tag<Bits<T>> d;
+    auto bytes = bin<kMayUnderflow>(cells, per_bin);
+#pragma GCC unroll 8
+    for (size_t k = 1; k < sizeof(T); ++k) {
+      bytes = hn::OrAnd(hn::ShiftLeft<8>(bytes), bin<kMayUnderflow>(cells + k * hn::Lanes(d), per_bin),
+                        hn::Set(d, 0xFF));
+    }
+    hn::Store(bytes, d, reinterpret_cast<Bits<T>*>(bins));
+  }
+
+  template <bool kMayUnderflow>
   void sum_and_bin(const T* cells, size_t count) {
     const Tag<double> d;
-    const T width = bin_width_;
-    const T per_bin = 1 / width;
+    const T per_bin = 1 / bin_width_;
     const double pivot = pivot_;
     std::array<hn::Vec<Tag<double>>, kSums / kSumLanes> sums;
     sums.fill(hn::Zero(d));
     auto squares = sums;
-    for (size_t i = 0; i < count; i += kSums) {
-#pragma GCC unroll 16
-      for (size_t k = 0; k < sums.size(); ++k) {
+    for (size_t i = 0; i < count; i += kWordCells) {
+#pragma GCC unroll 64
+      for (size_t k = 0; k < kWordCells / kSumLanes; ++k) {
         const auto v = distance(cells + i + k * kSumLanes, pivot, per_bin);
-        sums[k] = hn::Add(sums[k], v);
-        squares[k] = hn::Add(squares[k], hn::Mul(v, v));
+        sums[k % sums.size()] = hn::Add(sums[k % sums.size()], v);
+        squares[k % sums.size()] = hn::Add(squares[k % sums.size()], hn::Mul(v, v));
       }
-#pragma GCC unroll 16
-      for (size_t k = 0; k < kSums; k += hn::MaxLanes(Tag<T>()))
-        bin(cells + i + k, width, per_bin, &bins_[i + k]);
+      for (size_t k = i; k < i + kWordCells; k += sizeof(T) * hn::MaxLanes(Tag<T>())) {
+        bin_vectors<kMayUnderflow>(cells + k, per_bin, &bins_[k]);
+      }
     }
 #pragma GCC unroll 16
     for (size_t k = 0; k < sums.size(); ++k) {

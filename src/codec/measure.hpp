@@ -14,6 +14,10 @@ struct Survey {
   T max = 0;
   Bits<T> used_bits = 0;  // The OR of their bit patterns.
 
+  void add(const Survey& other) {
+    *this = {valid + other.valid, std::min(min, other.min), std::max(max, other.max),
+             used_bits | other.used_bits};
+  }
   [[nodiscard]] T largest_magnitude() const { return std::max(-min, max); }
   [[nodiscard]] T nearest_zero() const { return std::clamp(T{0}, min, max); }
 };

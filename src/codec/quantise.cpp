@@ -18,7 +18,7 @@ using Floats = hn::Vec<Tag<T>>;
 template <class T>
 using Codes = hn::Vec<Tag<Bits<T>>>;
 
-template <class T, bool kBenign>
+template <class T, Tests kTests>
 struct GridRule {
   explicit GridRule(const Quantiser<T>& quantiser) : q(quantiser), per_step(1 / quantiser.step) {}
 
@@ -34,9 +34,11 @@ struct GridRule {
   // NaN and Inf fail the comparison.
   [[nodiscard]] HWY_INLINE auto keeps(Floats<T> v, Floats<T> decoded) const {
     const auto close = hn::Lt(hn::Abs(hn::Sub(decoded, v)), hn::Set(d, q.tolerance));
-    if constexpr (kBenign) return close;
+    if constexpr (kTests == Tests::kTolerance) return close;
+    const auto in_range = hn::And(close, hn::Le(hn::Abs(v), hn::Set(d, q.limit)));
+    if constexpr (kTests == Tests::kLimit) return in_range;
     const auto fill = hn::Or(hn::Eq(v, hn::Set(d, q.fill)), hn::Eq(decoded, hn::Set(d, q.fill)));
-    return hn::AndNot(fill, hn::And(close, hn::Le(hn::Abs(v), hn::Set(d, q.limit))));
+    return hn::AndNot(fill, in_range);
   }
 
   Tag<T> d;
@@ -109,10 +111,12 @@ template <class T, class Code>
 void quantise(const Quantiser<T>& quantiser, ByteSpan values, Code* codes, uint64_t* escapes) {
   if (quantiser.method == Method::kMantissa) {
     quantise_by<T>(MantissaRule<T>(quantiser), values, codes, escapes);
-  } else if (quantiser.benign) {
-    quantise_by<T>(GridRule<T, true>(quantiser), values, codes, escapes);
+  } else if (quantiser.tests == Tests::kTolerance) {
+    quantise_by<T>(GridRule<T, Tests::kTolerance>(quantiser), values, codes, escapes);
+  } else if (quantiser.tests == Tests::kLimit) {
+    quantise_by<T>(GridRule<T, Tests::kLimit>(quantiser), values, codes, escapes);
   } else {
-    quantise_by<T>(GridRule<T, false>(quantiser), values, codes, escapes);
+    quantise_by<T>(GridRule<T, Tests::kAll>(quantiser), values, codes, escapes);
   }
 }
 
@@ -136,7 +140,7 @@ void dequantise(const Quantiser<T>& quantiser, const Code* codes, std::span<std:
   if (quantiser.method == Method::kMantissa) {
     dequantise_by<T>(MantissaRule<T>(quantiser), codes, values);
   } else {
-    dequantise_by<T>(GridRule<T, true>(quantiser), codes, values);
+    dequantise_by<T>(GridRule<T, Tests::kAll>(quantiser), codes, values);
   }
 }
 

@@ -47,7 +47,13 @@ Quantiser<T> grid_quantiser(T tolerance, T fill, const Survey<T>& found) {
   };
   grid.base = code_of(found.min);
   grid.method = code_of(found.max) - grid.base <= UINT16_MAX ? Method::kNarrowGrid : Method::kWideGrid;
-  grid.benign = magnitude <= grid.limit && std::isnan(fill);
+  if (magnitude <= grid.limit && std::isnan(fill)) {
+    grid.tests = Tests::kTolerance;
+  } else if (!(std::abs(fill) <= 2 * (magnitude + tolerance))) {
+    // No valid cell decodes to a fill value this far out, and the limit catches the fill value itself.
+    grid.limit = std::min(grid.limit, magnitude);
+    grid.tests = Tests::kLimit;
+  }
   return grid;
 }
 

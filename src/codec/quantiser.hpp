@@ -14,6 +14,9 @@ enum class Method : uint8_t {
   kMantissa = 3,    // The bit pattern, rounded to drop `shift` bits: pointwise bounds, and lossless.
 };
 
+// Which tests the cells on a grid need, given their survey. Each includes those before it.
+enum class Tests : uint8_t { kTolerance, kLimit, kAll };
+
 template <class T>
 struct Quantiser {
   Method method = Method::kMantissa;
@@ -22,11 +25,11 @@ struct Quantiser {
   Bits<T> base = 0;  // Subtracted from every code.
 
   // What only the encoder needs. A cell that fails one of these tests becomes an escape.
-  T fill = 0;           // Neither the cell nor its decoded value may equal it.
-  T tolerance = 0;      // On a grid the error is strictly below it.
-  T least = 0;          // With kMantissa, no magnitude but zero is below it.
-  T limit = 0;          // No magnitude is above it.
-  bool benign = false;  // The survey shows that no cell can fail any test but the tolerance.
+  T fill = 0;       // Neither the cell nor its decoded value may equal it.
+  T tolerance = 0;  // On a grid the error is strictly below it.
+  T least = 0;      // With kMantissa, no magnitude but zero is below it.
+  T limit = 0;      // No magnitude is above it.
+  Tests tests = Tests::kAll;
 };
 
 template <class T>
