@@ -1,0 +1,5 @@
+find_package(hwy REQUIRED)
+find_package(CLI11 REQUIRED)
+find_library(ZFP_LIBRARY zfp REQUIRED)
+add_executable(codec_bench main.cpp codecs.cpp fields.cpp)
+target_link_libraries(codec_bench PRIVATE tp_codec tp_format hwy::hwy CLI11::CLI11 nlohmann_json::nlohmann_json ${ZFP_LIBRARY})

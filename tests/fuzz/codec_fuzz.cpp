@@ -1,0 +1,38 @@
+// The first four bytes choose a type and an extent. The rest is decoded as a chunk. It is also encoded as
+// values, and that encoding is decoded whole and then damaged, which gets past the header's checks.
+#include <cstring>
+
+#include "codec/codec.hpp"
+
+namespace {
+
+void encode_and_damage(const tp::CodecSettings& settings, tp::ByteSpan input, size_t row, size_t damage_at) {
+  const size_t rows = std::min(input.size(), tp::kMaxChunkBytes) / tp::size_of(settings.dtype) / row;
+  if (rows == 0) return;
+  const tp::Extent extent{1, rows, row};
+  std::vector<std::byte> values(rows * row * tp::size_of(settings.dtype));
+  const tp::EncodedChunk chunk = tp::encode_chunk(settings, extent, input.first(values.size()));
+  tp::invariant(chunk.stats.plausible(rows * row), "the statistics are not plausible");
+  tp::invariant(tp::decode_chunk(settings.dtype, extent, chunk.bytes.span(), values).has_value(), "the encoder's output does not decode");
+  tp::invariant(settings.error > 0 || std::memcmp(values.data(), input.data(), values.size()) == 0, "lossless coding lost something");
+
+  std::vector<std::byte> damaged(chunk.bytes.span().begin(), chunk.bytes.span().end());
+  damaged[damage_at % damaged.size()] = input.back();
+  (void)tp::decode_chunk(settings.dtype, extent, damaged, values);
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  if (size < 4) return 0;
+  const tp::CodecSettings settings{.dtype = static_cast<tp::Dtype>(data[0] & 1),
+                                   .mode = static_cast<tp::CodecMode>(data[0] >> 1 & 1),
+                                   .error = (data[0] >> 3) * 1e-3,
+                                   .pointwise = (data[0] & 4) != 0};
+  const tp::Extent extent{data[1] % 4U + 1, data[2] % 64U + 1, data[3] + 1U};
+  const tp::ByteSpan input = std::as_bytes(std::span(data, size)).subspan(4);
+  std::vector<std::byte> values(tp::cells_in(extent) * tp::size_of(settings.dtype));
+  (void)tp::decode_chunk(settings.dtype, extent, input, values);
+  encode_and_damage(settings, input, extent[2], data[1] << 8 | data[2]);
+  return 0;
+}
