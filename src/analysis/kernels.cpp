@@ -37,6 +37,32 @@ void mark(std::span<const T> cells, T threshold, T fill, uint64_t* words) {
   words[i / 64] = mark_word(hn::CappedTag<T, 1>(), cells.data() + i, cells.size() - i, threshold, fill);
 }
 
+// Word `word` of the bits after they have been moved up by `distance`. Requires word >= distance / 64.
+HWY_INLINE uint64_t moved_up(const uint64_t* words, uint32_t word, uint32_t distance) {
+  const uint32_t from = word - distance / 64;
+  const uint64_t below = from > 0 ? words[from - 1] : 0;
+  return words[from] << distance % 64 | below >> 1 >> (63 - distance % 64);
+}
+
+HWY_INLINE uint32_t run_at(const MarkedRuns& runs, uint32_t cell) {
+  return runs.runs_before[cell / 64] + __builtin_popcountll(runs.starts[cell / 64] << (63 - cell % 64)) - 1;
+}
+
+// Two runs first overlap where one of them starts. This is here for the population count instruction.
+void contacts_of(const MarkedRuns& runs, uint32_t begin, uint32_t end, uint32_t distance,
+                 std::vector<RunPair>& contacts) {
+  for (uint32_t word = begin / 64; word * 64 < end; ++word) {
+    uint64_t firsts = runs.marks[word] & moved_up(runs.marks.data(), word, distance) &
+                      (runs.starts[word] | moved_up(runs.starts.data(), word, distance));
+    if (word == begin / 64) firsts &= ~uint64_t{0} << begin % 64;
+    if (word == end / 64) firsts &= ~(~uint64_t{0} << end % 64);
+    for (; firsts != 0; firsts &= firsts - 1) {
+      const uint32_t cell = word * 64 + __builtin_ctzll(firsts);
+      contacts.push_back({run_at(runs, cell), run_at(runs, cell - distance)});
+    }
+  }
+}
+
 template <class D>
 HWY_INLINE auto load_doubles(D tag, const double* cells) {
   return hn::LoadU(tag, cells);
@@ -90,6 +116,7 @@ namespace tp::analysis {
 
 HWY_EXPORT(mark_floats);
 HWY_EXPORT(mark_doubles);
+HWY_EXPORT(contacts_of);
 HWY_EXPORT(add_floats);
 HWY_EXPORT(add_doubles);
 
@@ -99,6 +126,11 @@ void mark_above(std::span<const float> cells, float threshold, float fill, uint6
 
 void mark_above(std::span<const double> cells, double threshold, double fill, uint64_t* words) {
   HWY_DYNAMIC_DISPATCH(mark_doubles)(cells, threshold, fill, words);
+}
+
+void find_contacts(const MarkedRuns& runs, uint32_t begin, uint32_t end, uint32_t distance,
+                   std::vector<RunPair>& contacts) {
+  HWY_DYNAMIC_DISPATCH(contacts_of)(runs, begin, end, distance, contacts);
 }
 
 void add_valid(std::span<const float> cells, float fill, double scale, double* sums, double* counts) {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <limits>
 #include <span>
+#include <vector>
 
 #include "format/declaration.hpp"
 
@@ -19,6 +20,20 @@ T fill_of(const FieldSpec& field) {
 // Sets bit i of `words` if cell i is valid and above the threshold. Writes cells.size() / 64 + 1 words.
 void mark_above(std::span<const float> cells, float threshold, float fill, uint64_t* words);
 void mark_above(std::span<const double> cells, double threshold, double fill, uint64_t* words);
+
+// Marked cells, cut into runs that are numbered in memory order.
+struct MarkedRuns {
+  std::vector<uint64_t> marks;
+  std::vector<uint64_t> starts;       // The first cell of each run.
+  std::vector<uint32_t> runs_before;  // For each word, the starts in earlier words.
+};
+
+using RunPair = std::array<uint32_t, 2>;
+
+// Lists each pair of runs of which one has a cell i, from `begin` up to `end`, and the other has the cell
+// i - distance. Requires distance <= begin, and that runs start afresh at `begin`.
+void find_contacts(const MarkedRuns& runs, uint32_t begin, uint32_t end, uint32_t distance,
+                   std::vector<RunPair>& contacts);
 
 // For each valid cell i, adds its value times `scale` to sums[i], and one to counts[i].
 void add_valid(std::span<const float> cells, float fill, double scale, double* sums, double* counts);

@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "analysis/kernels.hpp"
-
 namespace tp::analysis {
 
 const Patch& Labeller::label(const Cells& cells) {
@@ -28,15 +26,10 @@ template <class T>
 void Labeller::find_regions(const T* values) {
   // NumPy too rounds a Python float to the array's type before it compares.
   const auto threshold = static_cast<T>(field_.features_above.value_or(0));
-  marks_.resize(box_.cells() / 64 + 1);
-  mark_above({values, box_.cells()}, threshold, fill_of<T>(field_), marks_.data());
+  bits_.marks.resize(box_.cells() / 64 + 1);
+  mark_above({values, box_.cells()}, threshold, fill_of<T>(field_), bits_.marks.data());
   find_runs();
-  sets_.reset(runs_.size());
-  const uint32_t plane_rows = box_.extent[1];
-  for (uint32_t row = 0; row < rows_; ++row) {
-    if (row % plane_rows != 0) join_rows(row, row - 1);
-    if (row >= plane_rows) join_rows(row, row - plane_rows);
-  }
+  join_runs();
   measure(values);
 }
 
@@ -44,6 +37,8 @@ void Labeller::find_regions(const T* values) {
 void Labeller::find_runs() {
   const uint32_t columns = box_.extent[2];
   runs_.clear();
+  bits_.starts.assign(bits_.marks.size(), 0);
+  bits_.runs_before.assign(bits_.marks.size(), 0);
   row_starts_.assign(1, 0);
   uint32_t row_begin = 0;
   const auto add_stretch = [&](uint32_t begin, uint32_t end) {
@@ -51,13 +46,16 @@ void Labeller::find_runs() {
       for (; begin >= row_begin + columns; row_begin += columns) row_starts_.push_back(runs_.size());
       const uint32_t stop = std::min(end, row_begin + columns);
       runs_.push_back({begin - row_begin, stop - row_begin});
+      bits_.starts[begin / 64] |= uint64_t{1} << begin % 64;
+      ++bits_.runs_before[begin / 64];
       begin = stop;
     }
   };
   uint64_t inside = 0;
   uint32_t begin = 0;
-  for (uint32_t word = 0; word < marks_.size(); ++word) {
-    for (uint64_t edges = marks_[word] ^ (marks_[word] << 1 | inside); edges != 0; edges &= edges - 1) {
+  for (uint32_t word = 0; word < bits_.marks.size(); ++word) {
+    for (uint64_t edges = bits_.marks[word] ^ (bits_.marks[word] << 1 | inside); edges != 0;
+         edges &= edges - 1) {
       const uint32_t cell = word * 64 + std::countr_zero(edges);
       if (inside != 0) add_stretch(begin, cell);
       begin = cell;
@@ -65,19 +63,19 @@ void Labeller::find_runs() {
     }
   }
   row_starts_.resize(rows_ + 1, runs_.size());
+  std::vector<uint32_t>& counts = bits_.runs_before;
+  std::exclusive_scan(counts.begin(), counts.end(), counts.begin(), 0U);
 }
 
-void Labeller::join_rows(uint32_t row, uint32_t earlier_row) {
-  uint32_t a = row_starts_[row];
-  uint32_t b = row_starts_[earlier_row];
-  const uint32_t a_end = row_starts_[row + 1];
-  const uint32_t b_end = row_starts_[earlier_row + 1];
-  while (a < a_end && b < b_end) {
-    const Run here = runs_[a];
-    const Run there = runs_[b];
-    if (std::max(here.begin, there.begin) < std::min(here.end, there.end)) sets_.join(a, b);
-    a += static_cast<uint32_t>(here.end <= there.end);
-    b += static_cast<uint32_t>(there.end <= here.end);
+void Labeller::join_runs() {
+  const uint32_t row = box_.extent[2];
+  const uint32_t plane = box_.extent[1] * row;
+  sets_.reset(runs_.size());
+  for (uint32_t begin = 0; begin < box_.cells(); begin += plane) {
+    contacts_.clear();
+    if (begin > 0) find_contacts(bits_, begin, begin + plane, plane, contacts_);
+    find_contacts(bits_, begin + row, begin + plane, row, contacts_);
+    for (const auto [later, earlier] : contacts_) sets_.join(later, earlier);
   }
 }
 

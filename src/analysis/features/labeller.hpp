@@ -3,6 +3,7 @@
 #pragma once
 
 #include "analysis/features/region.hpp"
+#include "analysis/kernels.hpp"
 #include "analysis/stages.hpp"
 
 namespace tp::analysis {
@@ -24,7 +25,7 @@ class Labeller {
   template <class T>
   void find_regions(const T* values);
   void find_runs();
-  void join_rows(uint32_t row, uint32_t earlier_row);
+  void join_runs();
   template <class T>
   void measure(const T* values);
   void add_face(size_t axis, bool upper);
@@ -34,7 +35,8 @@ class Labeller {
   FieldSpec field_;
   Box box_;
   uint32_t rows_ = 0;  // Over all planes.
-  std::vector<uint64_t> marks_;
+  MarkedRuns bits_;
+  std::vector<RunPair> contacts_;
   std::vector<Run> runs_;
   std::vector<uint32_t> row_starts_;  // Row r has runs_[row_starts_[r]] up to runs_[row_starts_[r + 1]].
   DisjointSets sets_;                 // Of runs.
