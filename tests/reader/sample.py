@@ -25,7 +25,8 @@ def cells(seed, shape, dtype="float32"):
 
 
 def jet(field, step, run="again", hole=1e20):
-    values = cells(step + (1 if run == "first" else 2), SHAPES[field], "float64" if field == "u" else "float32")
+    seed = step + (1 if run == "first" else 2)
+    values = cells(seed, SHAPES[field], "float64" if field == "u" else "float32")
     if field == "sea":
         values[:6, :8] = hole
     if field == "slow" and step % 100:

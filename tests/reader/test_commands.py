@@ -24,7 +24,8 @@ def test_ls_lists_the_others_beside_a_damaged_simulation(own_store):
 
 def test_show(store, tmp_path):
     text = run_tidepool("show", store, "jet", "--attachments", tmp_path).stdout
-    assert "step 200, cycle 600, time 25" in text and "rho: 12x15x20 float32" in text and '{"count":3}' in text
+    assert "step 200, cycle 600, time 25" in text and "rho: 12x15x20 float32" in text
+    assert '{"count":3}' in text
     assert (tmp_path / "rho" / "slice-z.png").read_bytes() == b"\x89PNG\0picture"
     shown = json.loads(run_tidepool("show", store, "jet", "--run", "first", "--step", 50, "--json").stdout)
     assert shown["fields"]["sea"]["shape"] == [15, 20]

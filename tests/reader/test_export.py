@@ -32,7 +32,8 @@ def values_of(image, name):
 def test_zarr_equals_the_xarray_backend(store, tmp_path, consolidated):
     run_tidepool("export", store, "jet", "--timeline", "--zarr", tmp_path)
     exported = xarray.open_zarr(tmp_path, consolidated=consolidated)
-    xarray.testing.assert_identical(exported, xarray.open_dataset(store / "jet", engine="tidepool", timeline=True))
+    direct = xarray.open_dataset(store / "jet", engine="tidepool", timeline=True)
+    xarray.testing.assert_identical(exported, direct)
     for name in sample.SHAPES:
         assert_array_equal(zarr.open(str(tmp_path), "r")[name], sample.jet_timeline(name, 1e20))
 
@@ -62,7 +63,8 @@ def test_vtk_has_the_values_at_the_right_places(store, tmp_path):
 
 
 def test_a_choice_of_run_steps_and_fields(store, tmp_path):
-    run_tidepool("export", "--field", "u", store, "jet", "--run", "first", "--from", 1, "--to", 100, "--zarr", tmp_path)
+    run_tidepool("export", "--field", "u", store, "jet", "--run", "first", "--from", 1, "--to", 100,
+                 "--zarr", tmp_path)
     exported = xarray.open_zarr(tmp_path)
     assert list(exported.data_vars) == ["u"]
     assert_array_equal(exported["u"], [sample.jet("u", step, "first") for step in (50, 100)])
@@ -82,9 +84,12 @@ def test_names_stay_text(store, tmp_path):
 
 @pytest.mark.parametrize("kind", ["--zarr", "--vtk"])
 def test_nothing_is_overwritten_and_a_failure_leaves_nothing(own_store, tmp_path, kind):
+    def export_to(folder):
+        return run_tidepool("export", own_store, "jet", kind, folder, check=False)
+
     (tmp_path / "mine").write_text("kept")
-    assert "already holds files" in run_tidepool("export", own_store, "jet", kind, tmp_path, check=False).stderr
-    assert run_tidepool("export", own_store, "jet", kind, tmp_path / "mine", check=False).returncode == 1
+    assert "already holds files" in export_to(tmp_path).stderr
+    assert export_to(tmp_path / "mine").returncode == 1
     (own_store / "jet/again/steps/000000000002/all.pack").unlink()
-    assert "is missing" in run_tidepool("export", own_store, "jet", kind, tmp_path / "out", check=False).stderr
+    assert "is missing" in export_to(tmp_path / "out").stderr
     assert [path.read_text() for path in tmp_path.iterdir()] == ["kept"]

@@ -33,8 +33,9 @@ def test_fields_have_their_own_shape_and_type(jet, name):
 
 
 @pytest.mark.parametrize("key", [
-    (), -1, S[3, -2, 7], S[..., 4], S[1, ..., 2], S[1, 2, 3, ...], S[::-1], S[2:11:3, ::-4, -7:], S[5:2], S[:, 99:],
-    S[-99:99, None, 3], S[::10**30], S[7:1:-2, 14, 19::-19], S[[1, 7, -2]], S[[0, 3], :, [8, 2]], S[2, :, [4, 4, 9]],
+    (), -1, S[3, -2, 7], S[..., 4], S[1, ..., 2], S[1, 2, 3, ...], S[::-1], S[2:11:3, ::-4, -7:],
+    S[5:2], S[:, 99:], S[-99:99, None, 3], S[::10**30], S[7:1:-2, 14, 19::-19],
+    S[[1, 7, -2]], S[[0, 3], :, [8, 2]], S[2, :, [4, 4, 9]],
     S[:, np.arange(15) % 4 == 1], S[[]], S[np.uint8(3), np.array([[1, 2], [5, 9]])], S[-99::-1],
 ], ids=str)
 def test_indexes_as_numpy_does(jet, key):
@@ -43,8 +44,9 @@ def test_indexes_as_numpy_does(jet, key):
     assert_array_equal(values, expected)
 
 
-@pytest.mark.parametrize("key", [12, -13, 10**30, S[0, 0, 0, 0], S[..., ...], 1.0, "a", True, [True], [0, 12]],
-                         ids=str)
+@pytest.mark.parametrize("key", [
+    12, -13, 10**30, S[0, 0, 0, 0], S[..., ...], 1.0, "a", True, [True], [0, 12],
+], ids=str)
 def test_a_bad_index_raises_index_error(jet, key):
     with pytest.raises(IndexError):
         jet[100]["rho"][key]
@@ -66,7 +68,8 @@ def test_unknown_names_and_steps_raise_key_error(store, jet):
         (lambda: results["nope"], "no simulation 'nope'"), (lambda: results[".."], "no simulation"),
         (lambda: results["n" * 999], "no simulation"), (lambda: results.run("jet", "x"), "no run 'x'"),
         (lambda: results.run("jet", ""), "no run"), (lambda: results.timeline("nope"), "no simulation"),
-        (lambda: jet[250], "not published"), (lambda: jet[101], "101"), (lambda: jet[2**64 + 100], "not published"),
+        (lambda: jet[250], "not published"), (lambda: jet[101], "101"),
+        (lambda: jet[2**64 + 100], "not published"),
         (lambda: jet[100]["p"], "no field 'p'"), (lambda: jet[150]["slow"], "one step out of every 2"),
         (lambda: jet[100]["rho"].attachments["x.png"], "no attachment"),
     ]:

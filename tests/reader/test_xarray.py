@@ -33,11 +33,13 @@ def test_timeline_values(store, name, chunks):
 
 
 def test_fill_values_can_be_kept(store):
-    assert_array_equal(open_jet(store, timeline=True, mask_and_scale=False)["sea"], sample.jet_timeline("sea", 1e20))
+    sea = open_jet(store, timeline=True, mask_and_scale=False)["sea"]
+    assert_array_equal(sea, sample.jet_timeline("sea", 1e20))
 
 
 def test_a_particular_run(store):
-    for first in (open_jet(store, run="first"), xarray.open_dataset(f"{store}/jet/first/", engine="tidepool")):
+    by_path = xarray.open_dataset(f"{store}/jet/first/", engine="tidepool")
+    for first in (open_jet(store, run="first"), by_path):
         assert_array_equal(first["rho"].sel(step=150), sample.jet("rho", 150, "first"))
     for path, cause in [("nope", "no simulation 'nope'"), ("jet/nope", "no run 'nope'")]:
         with pytest.raises(KeyError, match=cause):

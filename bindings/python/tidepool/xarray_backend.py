@@ -113,7 +113,8 @@ def _variable(steps: _Steps, name: str, described: Mapping[str, Any], step_axis:
     if info.fill_value is not None:
         attributes["_FillValue"] = info.dtype.type(info.fill_value)
     values = indexing.LazilyIndexedArray(_FieldOverSteps(steps, name, info))
-    return xarray.Variable(axes, values, attributes, {"preferred_chunks": dict(zip(axes, (1, *described["tile"])))})
+    chunks = dict(zip(axes, (1, *described["tile"])))
+    return xarray.Variable(axes, values, attributes, {"preferred_chunks": chunks})
 
 
 class TidepoolBackend(BackendEntrypoint):

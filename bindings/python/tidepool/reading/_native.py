@@ -7,7 +7,6 @@ from collections.abc import Sequence
 from ctypes import byref, c_char_p, c_double, c_int, c_int64, c_size_t, c_uint, c_uint32, c_uint64, c_void_p
 from typing import Any
 
-import numpy as np
 from numpy.typing import NDArray
 
 from .. import errors
@@ -145,8 +144,8 @@ class StepHandle:
     def describe(self) -> Any:
         return _json(_step_json, self.pointer)
 
-    def read(self, field: str, cells: Sequence[range], values: NDArray[np.floating[Any]], threads: int) -> None:
-        """`cells` has an ascending range for each dimension, and `values` is a C-order array of their sizes."""
+    def read(self, field: str, cells: Sequence[range], values: NDArray[Any], threads: int) -> None:
+        """`cells` has an ascending range for each dimension, and `values` is a C-order array of them."""
         extent = c_uint64 * len(cells)
         start, count, stride = (extent(*axes) for axes in zip(*((r.start, len(r), r.step) for r in cells)))
         _step_read(self.pointer, field, start, count, stride, values.ctypes.data, values.nbytes, threads)

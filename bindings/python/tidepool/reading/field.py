@@ -48,7 +48,7 @@ def _analysis(described: Mapping[str, Any]) -> dict[str, Any]:
     return {
         **described,
         **{key: _number(described[key]) for key in ("min", "max", "mean", "variance", "quantile_error")},
-        "quantiles": {float(probability): _number(value) for probability, value in described["quantiles"].items()},
+        "quantiles": {float(share): _number(value) for share, value in described["quantiles"].items()},
         "histogram": {"edges": np.array([float(edge) for edge in histogram["edges"]]),
                       "counts": np.array(histogram["counts"], dtype=np.int64)},
     }
