@@ -27,6 +27,19 @@ Result<> read_strided(Store& store, const std::string& key, const StoredBlock& b
   return {};
 }
 
+// Orders blocks so that those which `threads` threads take at the same time lie far apart in the array.
+// Threads that first touch the same huge page together each have the kernel clear one.
+std::vector<const StoredBlock*> spread_out(std::vector<const StoredBlock*> blocks, size_t threads) {
+  if (threads <= 1) return blocks;
+  std::ranges::sort(blocks, {}, [](const StoredBlock* block) { return block->box.start; });
+  const size_t share = (blocks.size() + threads - 1) / threads;
+  std::vector<const StoredBlock*> spread;
+  for (size_t round = 0; round < share; ++round) {
+    for (size_t at = round; at < blocks.size(); at += share) spread.push_back(blocks[at]);
+  }
+  return spread;
+}
+
 Result<> check_request(const FieldSpec& field, const Selection& cells, size_t size_bytes) {
   if (!cells.fits(field.shape)) {
     return fail(Code::kInvalid, "{} cells from ({}) with strides ({}) do not lie in '{}', which has {}",
@@ -84,6 +97,7 @@ Result<> Step::read(const FieldResult& field, const Selection& cells, std::span<
   if (threads == 0) {
     threads = std::min<uint64_t>({usable_cores(), kMaxDefaultThreads, block_bytes / kBytesPerThread});
   }
+  blocks = spread_out(std::move(blocks), threads);
   const auto read_one = [&](size_t item) {
     const StoredBlock& block = *blocks[item];
     const std::string key = key_of(block.file);
