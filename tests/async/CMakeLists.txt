@@ -1,0 +1,1 @@
+tidepool_test(async tp_async tp_net)

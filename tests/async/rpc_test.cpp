@@ -1,0 +1,143 @@
+#include "async/rpc.hpp"
+
+#include "net/linked.hpp"
+
+namespace tp {
+namespace {
+
+struct Text {
+  std::string text;
+  MSGPACK_DEFINE(text)
+};
+
+template <uint16_t Type>
+struct Ask {
+  static constexpr uint16_t kType = Type;
+  using Reply = Text;
+  std::string text;
+  MSGPACK_DEFINE(text)
+};
+using Echo = Ask<1>;
+using Slow = Ask<2>;
+using Admin = Ask<3>;
+using Unknown = Ask<4>;
+
+struct MalformedEcho {
+  static constexpr uint16_t kType = Echo::kType;
+  using Reply = Text;
+  int number = 0;
+  MSGPACK_DEFINE(number)
+};
+
+class RpcTest : public LinkedTest {
+ protected:
+  RpcTest() {
+    service->serve<Echo>(Access::kAnyKey, [](const Echo& echo, const Caller& from, const Buffer& payload) {
+      from.reply(Text{from.principal().user + echo.text + std::string(payload.text())});
+    });
+    service->serve<Slow>(Access::kAnyKey,
+                         [this](const Slow& /*slow*/, const Caller& from) { kept.push_back(from); });
+    service->serve<Admin>(Access::kPoolKey,
+                          [](const Admin& /*admin*/, const Caller& from) { from.reply(Text{}); });
+  }
+
+  template <class Request>
+  Result<Text> call(const Request& request, const CallOptions& options = {.patience = 1min}) {
+    return await<Result<Text>>([&](auto done) { caller->call(link, request, options, done); });
+  }
+
+  void start_slow_call(const CallOptions& options = {.patience = 1min}) {
+    caller->call(link, Slow{}, options, [this](const Result<Text>& answer) { answers.push_back(answer); });
+    ASSERT_TRUE(run_until([&] { return !kept.empty(); }));
+  }
+
+  std::optional<Rpc> service{std::in_place, *loop, *server};
+  std::optional<Rpc> caller{std::in_place, *loop, *client};
+  LinkId link = caller->open(address);
+  std::vector<Caller> kept;
+  std::vector<Result<Text>> answers;
+};
+
+TEST_F(RpcTest, CarriesRequestPayloadAndPrincipal) {
+  EXPECT_EQ(call(Echo{" says "}, {1min, {Buffer("hel"), Buffer("lo")}}).value().text, "ada says hello");
+}
+
+TEST_F(RpcTest, RefusesBadRequestsAndKeepsTheLink) {
+  EXPECT_EQ(call(Admin{}).error().code, Code::kDenied);
+  EXPECT_EQ(call(Unknown{}).error().code, Code::kInvalid);
+  EXPECT_EQ(call(MalformedEcho{}).error().code, Code::kInvalid);
+  EXPECT_TRUE(call(Echo{}));
+}
+
+TEST_F(RpcTest, ThePoolsKeyMayCallAnything) {
+  const LinkId own = service->open(address);
+  EXPECT_TRUE(await<Result<Text>>([&](auto done) { service->call(own, Admin{}, {.patience = 1min}, done); }));
+}
+
+TEST_F(RpcTest, OnlyTheFirstAnswerCounts) {
+  start_slow_call();
+  kept[0].refuse({Code::kConflict, "first"});
+  kept[0].reply(Text{"second"});
+  ASSERT_TRUE(call(Echo{}));
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_EQ(answers[0].error().code, Code::kConflict);
+  EXPECT_EQ(answers[0].error().message, "first");
+}
+
+TEST_F(RpcTest, TimesOutAndIgnoresALateAnswer) {
+  start_slow_call({.patience = 5ms});
+  ASSERT_TRUE(run_until([&] { return !answers.empty(); }));
+  kept[0].reply(Text{"late"});
+  ASSERT_TRUE(call(Echo{}));
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_EQ(answers[0].error().code, Code::kTimeout);
+}
+
+TEST_F(RpcTest, ProgressRestartsThePatience) {
+  ASSERT_TRUE(call(Echo{}));
+  uint64_t progress = 0;
+  start_slow_call({.patience = 300ms, .on_progress = [&](uint64_t reported) { progress = reported; }});
+  for (const Instant until = loop->now() + 700ms; loop->now() < until; run_for(5ms))
+    kept[0].report_progress(9);
+  EXPECT_TRUE(answers.empty());
+  EXPECT_EQ(progress, 9);
+}
+
+TEST_F(RpcTest, ALostLinkFailsItsCallsAndIsReported) {
+  std::vector<LinkId> lost;
+  caller->on_link_lost([&](LinkId gone) { lost.push_back(gone); });
+  start_slow_call();
+  service->close(kept[0].link());
+  ASSERT_TRUE(run_until([&] { return !answers.empty(); }));
+  EXPECT_EQ(answers[0].error().code, Code::kUnavailable);
+  EXPECT_THAT(lost, testing::ElementsAre(link));
+  EXPECT_FALSE(caller->is_open(link));
+  EXPECT_EQ(call(Echo{}).error().code, Code::kUnavailable);
+}
+
+TEST_F(RpcTest, CloseFailsCallsOnALaterTurn) {
+  start_slow_call();
+  caller->close(link);
+  EXPECT_TRUE(answers.empty());
+  ASSERT_TRUE(run_until([&] { return !answers.empty(); }));
+  EXPECT_EQ(answers[0].error().code, Code::kUnavailable);
+}
+
+TEST_F(RpcTest, DestructionClosesLinksAndCallsNothingBack) {
+  bool lost = false;
+  service->on_link_lost([&](LinkId /*link*/) { lost = true; });
+  start_slow_call();
+  caller.reset();
+  ASSERT_TRUE(run_until([&] { return lost; }));
+  EXPECT_TRUE(answers.empty());
+}
+
+TEST_F(RpcTest, ATellIsDeliveredAndNeverAnswered) {
+  caller->tell(link, Slow{});
+  ASSERT_TRUE(run_until([&] { return !kept.empty(); }));
+  kept[0].reply(Text{});
+  EXPECT_EQ(server->backlog(kept[0].link()), 0);
+}
+
+}  // namespace
+}  // namespace tp
