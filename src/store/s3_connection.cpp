@@ -81,8 +81,10 @@ void attach(CURL* curl, Transfer& transfer) {
   curl_easy_setopt(curl, CURLOPT_XFERINFODATA, &transfer);
   curl_easy_setopt(curl, CURLOPT_NOPROGRESS, 0L);
   if (transfer.body == nullptr) return;
-  curl_easy_setopt(curl, CURLOPT_UPLOAD, 1L);
-  curl_easy_setopt(curl, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(total_size(*transfer.body)));
+  // A POST, sent under the name PUT. With CURLOPT_UPLOAD, libcurl 7.88 waits for "100 Continue" before even
+  // the smallest body, and switching that off breaks its signature. This way it waits only above 1 MiB.
+  curl_easy_setopt(curl, CURLOPT_POST, 1L);
+  curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(total_size(*transfer.body)));
   curl_easy_setopt(curl, CURLOPT_READFUNCTION, on_send);
   curl_easy_setopt(curl, CURLOPT_READDATA, &transfer);
   curl_easy_setopt(curl, CURLOPT_SEEKFUNCTION, on_rewind);
@@ -97,6 +99,7 @@ HeaderList headers_of(const S3Location& location, const S3Request& request) {
   if (!location.session_token.empty()) {
     list = curl_slist_append(list, ("x-amz-security-token: " + location.session_token).c_str());
   }
+  if (request.body != nullptr) list = curl_slist_append(list, "Content-Type: application/octet-stream");
   for (const std::string& header : request.headers) list = curl_slist_append(list, header.c_str());
   return {list, curl_slist_free_all};
 }
