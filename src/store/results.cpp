@@ -2,6 +2,7 @@
 
 #include "format/envelope.hpp"
 #include "format/layout.hpp"
+#include "store/keys.hpp"
 
 namespace tp {
 namespace {
@@ -38,6 +39,7 @@ Result<std::map<uint64_t, uint64_t>> list_numbered(Store& store, const std::stri
 
 Result<RunInfo> read_run_info(Store& store, const RunId& run) {
   const std::string key = layout::declaration(run);
+  if (!check_key(key)) return fail(Code::kNotFound, "no run has so long a name");
   auto info = read_wrapped<RunInfo>(store, key, FileKind::kRunInfo);
   if (!info) return info;
   auto declaration = normalize(std::move(info->declaration));

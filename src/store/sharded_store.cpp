@@ -1,7 +1,7 @@
 #include "store/sharded_store.hpp"
 
-#include <atomic>
 #include <algorithm>
+#include <atomic>
 #include <future>
 
 #include "base/digest.hpp"

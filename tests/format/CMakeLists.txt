@@ -1,0 +1,1 @@
+tidepool_test(format tp_format)
