@@ -1,4 +1,10 @@
-/* Tidepool's C interface: statuses, and writing blocks to a pool. Reading is in <tidepool/results.h>. */
+/* Tidepool's C interface: statuses, and writing blocks to a pool. Reading is in <tidepool/results.h>.
+ *
+ * Any thread may call any function, except that nothing may overlap or follow tidepool_free(). The library
+ * installs no signal handler, raises no SIGPIPE and does not exit. After fork() the child must connect anew.
+ *
+ * Set each struct's `struct_size` to its sizeof, and zero what you do not use: zero is always the default.
+ * Later versions only append members. No call keeps a pointer that it was given. */
 #ifndef TIDEPOOL_TIDEPOOL_H
 #define TIDEPOOL_TIDEPOOL_H
 
@@ -33,8 +39,133 @@ typedef enum tidepool_dtype { TIDEPOOL_FLOAT32 = 0, TIDEPOOL_FLOAT64 = 1 } tidep
 /* Why the calling thread's latest failed call failed. Never null; valid until that thread's next call. */
 TIDEPOOL_API const char* tidepool_last_error(void);
 
+/* For bindings that check arguments themselves: sets that text, and returns TIDEPOOL_INVALID. */
+TIDEPOOL_API tidepool_status tidepool_refuse(const char* message);
+
 /* Such as "0.1.0". */
 TIDEPOOL_API const char* tidepool_version(void);
+
+/* For any timeout in seconds. So is every other negative number. */
+#define TIDEPOOL_FOREVER (-1.0)
+
+/* One rank's connection, with two background threads. */
+typedef struct tidepool_pool tidepool_pool;
+/* An open run of a simulation. It belongs to its tidepool_pool. */
+typedef struct tidepool_sim tidepool_sim;
+
+/* Who compresses a block. Under TIDEPOOL_ENCODE_AUTO the rank does, once it has been told to wait. */
+typedef enum tidepool_encode {
+  TIDEPOOL_ENCODE_HELPER = 0,
+  TIDEPOOL_ENCODE_RANK = 1,
+  TIDEPOOL_ENCODE_AUTO = 2
+} tidepool_encode;
+
+typedef enum tidepool_codec { TIDEPOOL_CODEC_FAST = 0, TIDEPOOL_CODEC_SMALL = 1 } tidepool_codec;
+
+typedef struct tidepool_options {
+  size_t struct_size;
+  int64_t encode;        /* A tidepool_encode. */
+  uint64_t buffer_bytes; /* The most that unsaved puts may hold (256 MiB). One larger block is taken alone. */
+  double open_timeout;   /* Seconds that tidepool_open() keeps trying (30). */
+  double exit_timeout;   /* Seconds that a pool which was never closed waits for its puts (60). */
+} tidepool_options;
+
+/* Axes are in C order, the last varying fastest. Only the first `dimensions` entries of an array count. */
+typedef struct tidepool_field {
+  size_t struct_size;
+  const char* name;
+  int32_t dtype;      /* A tidepool_dtype. */
+  int32_t dimensions; /* 1 to 3. */
+  int64_t shape[3];
+  int64_t blocks; /* How many blocks make up one step of this field. */
+
+  /* Set exactly one of these four. */
+  double abs_error;       /* |stored - value| <= abs_error */
+  double rel_error;       /* |stored - value| <= rel_error * (max - min) of the step's valid cells */
+  double pointwise_error; /* |stored - value| <= pointwise_error * |value| */
+  int32_t lossless;
+
+  int32_t codec;            /* A tidepool_codec. */
+  int64_t every;            /* The field is in every n-th step, counting from the first (1). */
+  const double* fill_value; /* Marks cells with no data. They come back exactly, and are not analysed. */
+  int32_t holes;            /* Whether blocks may leave cells uncovered. */
+  int32_t pictures;         /* Whether to draw each step. */
+  const char* units;
+  double origin[3];
+  double spacing[3];            /* All zero stands for all one. */
+  const double* features_above; /* Find the connected regions above this value. */
+  const char* const* plugins;   /* Analyses to run, by name. Ends with a null. */
+} tidepool_field;
+
+/* Every rank of a run gives the same one. */
+typedef struct tidepool_declaration {
+  size_t struct_size;
+  const char* name;
+  const char* run; /* By default from the batch system's job, or else "0". */
+  int64_t first_step;
+  int64_t step_stride; /* (1) */
+  const tidepool_field* fields;
+  size_t field_count;
+} tidepool_declaration;
+
+/* A box of one field at one step. The same values in any layout are the same block. */
+typedef struct tidepool_block {
+  size_t struct_size;
+  int64_t step;
+  const char* field;
+  int64_t block; /* From 0 to the field's blocks - 1. */
+  int64_t dimensions;
+  int64_t start[3]; /* The box's first cell in the field, from 0. */
+  int64_t shape[3]; /* A zero makes the box empty. */
+
+  /* The box's first cell, in the member for the field's dtype. An empty box needs neither. */
+  const float* float32;
+  const double* float64;
+  /* Bytes from a cell to the next along each axis, of any sign. All zero stands for contiguous C order. */
+  int64_t strides[3];
+
+  /* The solver's own labels for the step. */
+  const int64_t* cycle;
+  const double* time;
+} tidepool_block;
+
+/* Reads a pool file, or the pool.toml in a folder. It does not wait for the pool. `options` may be null. */
+TIDEPOOL_API tidepool_status tidepool_connect(const char* path, const tidepool_options* options,
+                                              tidepool_pool** pool);
+
+/* Declares a run, or joins it. TIDEPOOL_CONFLICT shows how the run's declaration differs from this one. */
+TIDEPOOL_API tidepool_status tidepool_open(tidepool_pool* pool, const tidepool_declaration* declaration,
+                                           tidepool_sim** sim);
+
+/* The name of the run, whether given or derived. */
+TIDEPOOL_API const char* tidepool_run(const tidepool_sim* sim);
+
+/* One attempt to save a block, answered within 2 s. TIDEPOOL_OK means saved. Repeat the call after
+ * TIDEPOOL_BUSY or TIDEPOOL_IN_DOUBT. The values must not change during the call. */
+TIDEPOOL_API tidepool_status tidepool_send(tidepool_sim* sim, const tidepool_block* block);
+
+/* Copies a block, and sends it in the background until it is saved. Waits while the buffer is full.
+ * On any error this block was not taken. The error may be that of an earlier put to this run. */
+TIDEPOOL_API tidepool_status tidepool_put(tidepool_sim* sim, const tidepool_block* block);
+
+/* The same, but TIDEPOOL_TIMEOUT if the buffer is still full after `seconds`. */
+TIDEPOOL_API tidepool_status tidepool_put_within(tidepool_sim* sim, const tidepool_block* block,
+                                                 double seconds);
+
+/* Waits until every earlier put to this run is saved. Otherwise the error names the puts that have failed for
+ * good since the last flush, or with TIDEPOOL_TIMEOUT those that are still being retried. */
+TIDEPOOL_API tidepool_status tidepool_flush(tidepool_sim* sim, double seconds);
+
+/* Waits until no put to any run is still being tried, or TIDEPOOL_TIMEOUT. It reports no failed puts. */
+TIDEPOOL_API tidepool_status tidepool_wait(tidepool_pool* pool, double seconds);
+
+/* Flushes every run for up to `seconds`, and hangs up whatever the outcome. An error names the blocks that
+ * were not saved. Calls in progress, and later ones, end with TIDEPOOL_CLOSED. Closing again does nothing. */
+TIDEPOOL_API tidepool_status tidepool_close(tidepool_pool* pool, double seconds);
+
+/* Frees the pool and its runs. Null is allowed. If the pool is still open, here or when the process exits,
+ * its puts get `exit_timeout` to finish, and those not saved are named on standard error. */
+TIDEPOOL_API void tidepool_free(tidepool_pool* pool);
 
 #ifdef __cplusplus
 }

@@ -20,4 +20,8 @@ tidepool_status report(tidepool_status status, std::string_view message) noexcep
 
 const char* tidepool_last_error() { return tp::capi::last_error.data(); }
 
+tidepool_status tidepool_refuse(const char* message) {
+  return tp::capi::report(TIDEPOOL_INVALID, message == nullptr ? "" : message);
+}
+
 const char* tidepool_version() { return TIDEPOOL_VERSION; }

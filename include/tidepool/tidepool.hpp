@@ -1,0 +1,270 @@
+// Writing to a pool from C++20. It is header-only, over <tidepool/tidepool.h>, which states what each call
+// promises. Failures are thrown as tidepool::Error.
+#pragma once
+
+#include <tidepool/tidepool.h>
+
+#include <algorithm>
+#include <array>
+#include <concepts>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+namespace tidepool {
+
+class Error : public std::runtime_error {
+ public:
+  Error(tidepool_status status, const std::string& message) : std::runtime_error(message), status_(status) {}
+  [[nodiscard]] tidepool_status status() const { return status_; }
+
+ private:
+  tidepool_status status_;
+};
+
+inline void check(tidepool_status status) {
+  if (status != TIDEPOOL_OK) throw Error(status, tidepool_last_error());
+}
+
+// One integer for each of one to three axes, such as {nz, ny, nx}.
+class Axes {
+ public:
+  template <std::integral... Integers>
+  requires(sizeof...(Integers) >= 1 && sizeof...(Integers) <= 3) Axes(Integers... values)
+      : values_{static_cast<int64_t>(values)...}, size_(sizeof...(values)) {}
+
+  [[nodiscard]] int size() const { return size_; }
+  int64_t operator[](int axis) const { return values_[axis]; }
+  int64_t& operator[](int axis) { return values_[axis]; }
+
+  void require_size(int size, const char* what) const {
+    if (size != size_)
+      throw Error(TIDEPOOL_INVALID, std::string(what) + " has the wrong number of dimensions");
+  }
+
+ private:
+  std::array<int64_t, 3> values_;
+  int size_;
+};
+
+template <class T>
+concept Value = std::same_as<T, float> || std::same_as<T, double>;
+
+// A view of a solver's array.
+template <Value T>
+class Array {
+ public:
+  // Contiguous, with the last axis varying fastest.
+  Array(const T* data, Axes shape) : data_(data), shape_(shape), strides_(shape) {
+    strides_[shape.size() - 1] = 1;
+    for (int axis = shape.size() - 1; axis > 0; --axis) strides_[axis - 1] = strides_[axis] * shape[axis];
+  }
+  // `strides` count values, and may be negative.
+  Array(const T* data, Axes shape, Axes strides) : data_(data), shape_(shape), strides_(strides) {
+    strides.require_size(shape.size(), "strides");
+  }
+  // Contiguous, with the first axis varying fastest.
+  static Array fortran_order(const T* data, Axes shape) {
+    Axes strides = shape;
+    strides[0] = 1;
+    for (int axis = 1; axis < shape.size(); ++axis) strides[axis] = strides[axis - 1] * shape[axis - 1];
+    return {data, shape, strides};
+  }
+
+  // Without `ghosts` layers of cells on every side.
+  [[nodiscard]] Array interior(int64_t ghosts) const {
+    Array inner = *this;
+    for (int axis = 0; axis < shape_.size(); ++axis) {
+      if (ghosts < 0 || 2 * ghosts > shape_[axis])
+        throw Error(TIDEPOOL_INVALID, "the ghost layers do not fit");
+      inner.data_ += ghosts * strides_[axis];
+      inner.shape_[axis] -= 2 * ghosts;
+    }
+    return inner;
+  }
+
+  // Sets the members of `block` that describe its values.
+  void describe(tidepool_block& block) const {
+    block.dimensions = shape_.size();
+    for (int axis = 0; axis < shape_.size(); ++axis) {
+      block.shape[axis] = shape_[axis];
+      block.strides[axis] = strides_[axis] * static_cast<int64_t>(sizeof(T));
+    }
+    if constexpr (std::same_as<T, float>) {
+      block.float32 = data_;
+    } else {
+      block.float64 = data_;
+    }
+  }
+
+ private:
+  const T* data_;
+  Axes shape_;
+  Axes strides_;
+};
+
+// See tidepool_field. Set exactly one of the three errors, or `lossless`.
+struct Field {
+  std::string name;
+  Axes shape;
+  tidepool_dtype dtype = TIDEPOOL_FLOAT32;
+  int64_t blocks = 1;
+  double abs_error = 0;
+  double rel_error = 0;
+  double pointwise_error = 0;
+  bool lossless = false;
+  tidepool_codec codec = TIDEPOOL_CODEC_FAST;
+  int64_t every = 1;
+  std::optional<double> fill_value{};
+  bool holes = false;
+  std::string units{};
+  std::array<double, 3> origin{0, 0, 0};
+  std::array<double, 3> spacing{1, 1, 1};
+  std::optional<double> features_above{};
+  bool pictures = false;
+  std::vector<std::string> plugins{};
+};
+
+struct Declaration {
+  std::string name;
+  std::optional<std::string> run{};
+  int64_t first_step = 0;
+  int64_t step_stride = 1;
+  std::vector<Field> fields;
+};
+
+// The solver's own names for a step.
+struct Label {
+  std::optional<int64_t> cycle{};
+  std::optional<double> time{};
+};
+
+enum class Outcome { kSaved = TIDEPOOL_OK, kBusy = TIDEPOOL_BUSY, kInDoubt = TIDEPOOL_IN_DOUBT };
+
+namespace detail {
+
+template <class T>
+const T* address_of(const std::optional<T>& value) {
+  return value ? &*value : nullptr;
+}
+
+template <Value T>
+tidepool_block c_block(int64_t step, const std::string& field, int64_t number, Axes start,
+                       const Array<T>& data, const Label& label) {
+  tidepool_block block{};
+  block.struct_size = sizeof block;
+  block.step = step;
+  block.field = field.c_str();
+  block.block = number;
+  block.cycle = address_of(label.cycle);
+  block.time = address_of(label.time);
+  data.describe(block);
+  start.require_size(static_cast<int>(block.dimensions), "start");
+  for (int axis = 0; axis < start.size(); ++axis) block.start[axis] = start[axis];
+  return block;
+}
+
+// The result points into both arguments.
+inline tidepool_field c_field(const Field& given, std::vector<const char*>& plugins) {
+  for (const std::string& plugin : given.plugins) plugins.push_back(plugin.c_str());
+  plugins.push_back(nullptr);
+  return {.struct_size = sizeof(tidepool_field),
+          .name = given.name.c_str(),
+          .dtype = given.dtype,
+          .dimensions = given.shape.size(),
+          .shape = {given.shape[0], given.shape[1], given.shape[2]},
+          .blocks = given.blocks,
+          .abs_error = given.abs_error,
+          .rel_error = given.rel_error,
+          .pointwise_error = given.pointwise_error,
+          .lossless = given.lossless ? 1 : 0,
+          .codec = given.codec,
+          .every = given.every,
+          .fill_value = address_of(given.fill_value),
+          .holes = given.holes ? 1 : 0,
+          .pictures = given.pictures ? 1 : 0,
+          .units = given.units.c_str(),
+          .origin = {given.origin[0], given.origin[1], given.origin[2]},
+          .spacing = {given.spacing[0], given.spacing[1], given.spacing[2]},
+          .features_above = address_of(given.features_above),
+          .plugins = plugins.data()};
+}
+
+}  // namespace detail
+
+// An open run. Copies refer to the same run, and keep its connection alive.
+class Simulation {
+ public:
+  explicit Simulation(std::shared_ptr<tidepool_sim> handle) : handle_(std::move(handle)) {}
+
+  [[nodiscard]] std::string run() const { return tidepool_run(handle_.get()); }
+
+  // One attempt, answered within 2 s. Repeat it unless the block is saved.
+  template <Value T>
+  [[nodiscard]] Outcome send(int64_t step, const std::string& field, int64_t block, Axes start,
+                             const Array<T>& data, const Label& label = {}) const {
+    const tidepool_block described = detail::c_block(step, field, block, start, data, label);
+    const tidepool_status status = tidepool_send(handle_.get(), &described);
+    if (status != TIDEPOOL_BUSY && status != TIDEPOOL_IN_DOUBT) check(status);
+    return static_cast<Outcome>(status);
+  }
+
+  // Copies the block, and retries in the background. If it throws, this block was not taken.
+  template <Value T>
+  void put(int64_t step, const std::string& field, int64_t block, Axes start, const Array<T>& data,
+           const Label& label = {}, double seconds = TIDEPOOL_FOREVER) const {
+    const tidepool_block described = detail::c_block(step, field, block, start, data, label);
+    check(tidepool_put_within(handle_.get(), &described, seconds));
+  }
+
+  void flush(double seconds = TIDEPOOL_FOREVER) const { check(tidepool_flush(handle_.get(), seconds)); }
+
+ private:
+  std::shared_ptr<tidepool_sim> handle_;
+};
+
+// See tidepool_options. Zero is the default.
+struct Options {
+  tidepool_encode encode = TIDEPOOL_ENCODE_HELPER;
+  uint64_t buffer_bytes = 0;
+  double open_timeout = 0;
+  double exit_timeout = 0;
+};
+
+// One rank's connection. The last copy of it or of its simulations calls tidepool_free().
+class Pool {
+ public:
+  explicit Pool(const std::string& path, const Options& options = {}) {
+    const tidepool_options given{sizeof(tidepool_options), options.encode, options.buffer_bytes,
+                                 options.open_timeout, options.exit_timeout};
+    tidepool_pool* pool = nullptr;
+    check(tidepool_connect(path.c_str(), &given, &pool));
+    handle_.reset(pool, tidepool_free);
+  }
+
+  [[nodiscard]] Simulation open(const Declaration& given) const {
+    std::vector<std::vector<const char*>> plugins(given.fields.size());
+    std::vector<tidepool_field> fields(given.fields.size());
+    std::ranges::transform(given.fields, plugins, fields.begin(), detail::c_field);
+    const tidepool_declaration declaration{sizeof(tidepool_declaration),
+                                           given.name.c_str(),
+                                           given.run ? given.run->c_str() : nullptr,
+                                           given.first_step,
+                                           given.step_stride,
+                                           fields.data(),
+                                           fields.size()};
+    tidepool_sim* sim = nullptr;
+    check(tidepool_open(handle_.get(), &declaration, &sim));
+    return Simulation({handle_, sim});
+  }
+
+  // Flushes every run and hangs up. The error names the blocks that were not saved.
+  void close(double seconds = TIDEPOOL_FOREVER) const { check(tidepool_close(handle_.get(), seconds)); }
+
+ private:
+  std::shared_ptr<tidepool_pool> handle_;
+};
+
+}  // namespace tidepool
