@@ -92,7 +92,7 @@ TIDEPOOL_API tidepool_status tidepool_results_step_quantile(const tidepool_resul
                                                             double* value);
 TIDEPOOL_API tidepool_status tidepool_results_step_attachment(const tidepool_results_step* step,
                                                               const char* field, const char* name,
-                                                              void** bytes, size_t* size);
+                                                              char** bytes, size_t* size);
 
 #ifdef __cplusplus
 }

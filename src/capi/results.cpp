@@ -246,10 +246,10 @@ tidepool_status tidepool_results_step_quantile(const tidepool_results_step* step
 }
 
 tidepool_status tidepool_results_step_attachment(const tidepool_results_step* step, const char* field,
-                                                 const char* name, void** bytes, size_t* size) {
+                                                 const char* name, char** bytes, size_t* size) {
   return call_on_field(step, field, {name, bytes, size}, [&](const tp::FieldResult& result) {
     return step->step.attachment(result, name).map([&](const tp::Buffer& contents) {
-      *bytes = hand_out<std::byte>(contents.span());
+      *bytes = hand_out<char>(contents.text());
       *size = contents.size();
     });
   });

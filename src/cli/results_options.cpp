@@ -18,6 +18,17 @@ Result<Run> RunOptions::open() const {
   return Reader::open(store).and_then([this](const Reader& reader) { return reader.run(name, run); });
 }
 
+Result<Run> RunOptions::open_unambiguous() const {
+  if (run) return open();
+  const auto runs = Reader::open(store).and_then([this](const Reader& reader) { return reader.runs(name); });
+  if (!runs) return fail(runs.error());
+  if (runs->size() > 1) {
+    return fail(Code::kInvalid, "'{}' has {} runs, which `tidepool ls` lists: name one with --run", name,
+                runs->size());
+  }
+  return runs->front();
+}
+
 std::string size_text(uint64_t bytes) {
   if (bytes < 1000) return fmt::format("{} B", bytes);
   auto size = static_cast<double>(bytes) / 1000;

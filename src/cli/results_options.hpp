@@ -15,6 +15,8 @@ struct RunOptions {
   void add_store_to(CLI::App& app);
   void add_to(CLI::App& app, const char* run_help = "Which run; the newest by default");
   [[nodiscard]] Result<Run> open() const;
+  // For commands that must not guess: without --run, the simulation must have only one.
+  [[nodiscard]] Result<Run> open_unambiguous() const;
 };
 
 // Such as "1.5 GB".

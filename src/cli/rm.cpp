@@ -9,22 +9,10 @@ struct Options : RunOptions {
   bool all = false;
 };
 
-// A deletion never guesses which run is meant.
-Result<Run> choose_run(const Options& options) {
-  if (options.run) return options.open();
-  const auto runs =
-      Reader::open(options.store).and_then([&](const Reader& r) { return r.runs(options.name); });
-  if (!runs) return fail(runs.error());
-  if (runs->size() > 1) {
-    return fail(Code::kInvalid, "'{}' has {} runs: name one with --run", options.name, runs->size());
-  }
-  return runs->front();
-}
-
 Result<> remove(const Options& options) {
   if (options.all == options.before.has_value())
     return fail(Code::kInvalid, "give one of --before STEP and --all");
-  const Result<Run> run = choose_run(options);
+  const Result<Run> run = options.open_unambiguous();
   if (!run) return fail(run.error());
   return (options.before ? remove_steps(*run, *options.before) : remove_run(*run))
       .map([&](const Removed& removed) {

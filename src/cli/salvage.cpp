@@ -21,7 +21,7 @@ void print_step(const SalvagedStep& step, bool closed) {
 }
 
 Result<> salvage_run(const Options& options) {
-  const Result<Run> run = options.open();
+  const Result<Run> run = options.open_unambiguous();
   if (!run) return fail(run.error());
   const Result<SalvageReport> report = salvage(*run, options.folder, step_progress());
   if (!report) return fail(report.error());
@@ -53,7 +53,7 @@ Result<> salvage_run(const Options& options) {
 
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  options->add_to(app);
+  options->add_to(app, "Which run; needed if there are several");
   app.add_option("FOLDER", options->folder, "A new folder, for the .npy files and index.json")->required();
   return [options] { return salvage_run(*options); };
 }

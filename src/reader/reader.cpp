@@ -12,7 +12,7 @@ namespace {
 
 Result<std::string> store_location(const std::string& location) {
   namespace fs = std::filesystem;
-  if (location.starts_with("s3://")) return location;
+  if (location.find("://") < location.find('/')) return location;
   std::error_code error;
   const fs::path path = fs::canonical(location, error);
   if (error) return fail(Code::kNotFound, "there is no store at '{}': {}", location, error.message());

@@ -43,6 +43,7 @@ def test_show(store, tmp_path):
     (["rm", "jet", "--all"], "name one with --run"),
     (["rm", "jet", "--all", "--run", ""], "no run"),
     (["rm", "died", "--all"], "tidepool close"),
+    (["salvage", "jet", "out"], "name one with --run"),
     (["salvage", "wide", "out"], "tidepool close"),
 ])
 def test_errors_name_the_cause_and_change_nothing(store, tmp_path, args, cause):

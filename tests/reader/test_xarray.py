@@ -39,7 +39,8 @@ def test_fill_values_can_be_kept(store):
 
 def test_a_particular_run(store):
     by_path = xarray.open_dataset(f"{store}/jet/first/", engine="tidepool")
-    for first in (open_jet(store, run="first"), by_path):
+    by_name = xarray.open_dataset(store, engine="tidepool", simulation="jet", run="first")
+    for first in (open_jet(store, run="first"), by_path, by_name):
         assert_array_equal(first["rho"].sel(step=150), sample.jet("rho", 150, "first"))
     for path, cause in [("nope", "no simulation 'nope'"), ("jet/nope", "no run 'nope'")]:
         with pytest.raises(KeyError, match=cause):

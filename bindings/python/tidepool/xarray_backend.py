@@ -69,12 +69,13 @@ class _FieldOverSteps(BackendArray):
 
 def _split(path: str) -> tuple[str, str]:
     """A location's parent, and the name that its last part stands for in a store."""
-    if not path.startswith("s3://"):
+    if not path.startswith(("s3://", "shards://")):
         parent, last = os.path.split(os.path.abspath(os.path.expanduser(path)))
         return parent, urllib.parse.unquote(last)
+    other_shards, bar, path = path.rpartition("|")
     place, mark, query = path.partition("?")
     parent, _, last = place.rstrip("/").rpartition("/")
-    return parent + mark + query, urllib.parse.unquote(last)
+    return other_shards + bar + parent + mark + query, urllib.parse.unquote(last)
 
 
 def _find(path: str) -> tuple[StoreHandle, str, str | None]:
@@ -84,7 +85,7 @@ def _find(path: str) -> tuple[StoreHandle, str, str | None]:
         store = StoreHandle(parent)
         store.runs(last)
         return store, last, None
-    except Missing as not_a_simulation:
+    except (Missing, ValueError) as not_a_simulation:
         location, name = _split(parent)
         try:
             store = StoreHandle(location)
@@ -120,17 +121,21 @@ def _variable(steps: _Steps, name: str, described: Mapping[str, Any], step_axis:
 class TidepoolBackend(BackendEntrypoint):
     """Opens the newest run, the one that `run` or STORE/NAME/RUN names, or the `timeline` across runs.
 
+    With `simulation`, the path is the store's own.
     As elsewhere in xarray, fill values read as NaN unless `mask_and_scale` is False.
     """
 
     description = "Open the results of a simulation in a Tidepool store"
-    open_dataset_parameters = ("filename_or_obj", "drop_variables", "mask_and_scale", "run", "timeline")
+    open_dataset_parameters = ("filename_or_obj", "drop_variables", "mask_and_scale", "simulation", "run",
+                               "timeline")
 
     def open_dataset(  # type: ignore[override]
         self, filename_or_obj: str | os.PathLike[str], *, drop_variables: str | Iterable[str] | None = None,
-        mask_and_scale: bool = True, run: str | int | None = None, timeline: bool = False,
+        mask_and_scale: bool = True, simulation: str | None = None, run: str | int | None = None,
+        timeline: bool = False,
     ) -> xarray.Dataset:
-        store, name, run_in_path = _find(os.fspath(filename_or_obj))
+        path = os.fspath(filename_or_obj)
+        store, name, run_in_path = (StoreHandle(path), simulation, None) if simulation else _find(path)
         if run is not None and run_in_path not in (None, str(run)):
             raise ValueError(f"the path names run {run_in_path!r}, but `run` is {run!r}")
         layout = store.dataset(name, run_in_path if run is None else str(run), timeline)

@@ -1,0 +1,33 @@
+"""Every kind of store serves every kind of reader."""
+
+import numpy as np
+import pytest
+import xarray
+from numpy.testing import assert_array_equal
+
+import tidepool
+from reader import sample
+from support.build import run_tidepool
+
+
+@pytest.fixture(params=["s3", "shards"])
+def locate(request, tmp_path):
+    """locate() is an empty store's location, and locate("/jet") a path in it."""
+    if request.param == "s3":
+        server = request.getfixturevalue("s3_server")
+        return lambda path="": server.location("store" + path)
+    return lambda path="": f"shards://{tmp_path}/a|{tmp_path}/b{path}"
+
+
+def test_read_salvage_and_delete(locate, tmp_path):
+    store = sample.write_store(locate())
+    assert_array_equal(tidepool.results(store)["jet"][150]["u"][3:, ::2], sample.jet("u", 150)[3:, ::2])
+    for path, step, run in [("/jet", 200, "again"), ("/jet/first", 150, "first")]:
+        rho = xarray.open_dataset(locate(path), engine="tidepool", chunks={})["rho"]
+        assert_array_equal(rho[-1], sample.jet("rho", step, run))
+
+    run_tidepool("salvage", store, "died", tmp_path / "out")
+    assert_array_equal(np.load(tmp_path / "out/step-15/t/block-0.npy"), sample.cells(1, (4, 6)))
+    run_tidepool("rm", store, "jet", "--run", "first", "--before", 50)
+    run_tidepool("rm", store, "jet", "--run", "again", "--all")
+    assert [step.number for step in tidepool.results(store)["jet"].follow()] == [50, 100, 150]
