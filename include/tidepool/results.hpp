@@ -1,0 +1,190 @@
+// Reading results from C++20. It is header-only, over <tidepool/results.h>, which states what each call
+// promises. Objects are cheap to copy and thread-safe. Failures are thrown as tidepool::Error.
+#pragma once
+
+#include <tidepool/results.h>
+
+#include <chrono>
+#include <span>
+#include <tidepool/tidepool.hpp>
+
+namespace tidepool {
+namespace detail {
+
+// What a call of the C interface hands out.
+template <class T>
+struct HandedOut {
+  HandedOut() = default;
+  HandedOut(const HandedOut&) = delete;
+  HandedOut& operator=(const HandedOut&) = delete;
+  ~HandedOut() { tidepool_results_free(data); }
+
+  template <class Container>
+  [[nodiscard]] Container copy() const {
+    return Container(data, data + count);
+  }
+
+  T* data = nullptr;
+  size_t count = 0;
+};
+
+}  // namespace detail
+
+// Evenly spaced cells, with one entry for each dimension. Empty means from 0, to the end, and every cell.
+struct Cells {
+  std::vector<uint64_t> start;
+  std::vector<uint64_t> count;
+  std::vector<uint64_t> stride;
+};
+
+class Step {
+ public:
+  [[nodiscard]] int64_t number() const { return number_; }
+
+  [[nodiscard]] tidepool_results_field field(const std::string& name) const {
+    tidepool_results_field info;
+    check(tidepool_results_step_field(handle_.get(), name.c_str(), &info));
+    return info;
+  }
+
+  // Into a C-order array with exactly the selected number of cells. T must be the field's type.
+  template <Value T>
+  void read(const std::string& name, const Cells& cells, std::span<T> values, unsigned threads = 0) const {
+    const tidepool_results_field info = field(name);
+    if (info.dtype != (std::same_as<T, float> ? TIDEPOOL_FLOAT32 : TIDEPOOL_FLOAT64)) {
+      throw Error(TIDEPOOL_INVALID, "field '" + name + "' has another type");
+    }
+    const auto axes = [&](const std::vector<uint64_t>& given) {
+      if (!given.empty() && given.size() != static_cast<size_t>(info.dimensions)) {
+        throw Error(TIDEPOOL_INVALID, "field '" + name + "' has another number of dimensions");
+      }
+      return given.empty() ? nullptr : given.data();
+    };
+    check(tidepool_results_step_read(handle_.get(), name.c_str(), axes(cells.start), axes(cells.count),
+                                     axes(cells.stride), values.data(), values.size_bytes(), threads));
+  }
+
+  // The whole field.
+  template <Value T>
+  [[nodiscard]] std::vector<T> read(const std::string& name) const {
+    const tidepool_results_field info = field(name);
+    std::vector<T> values(info.shape[0] * info.shape[1] * info.shape[2]);
+    read<T>(name, {}, values);
+    return values;
+  }
+
+  [[nodiscard]] double quantile(const std::string& field, double probability) const {
+    double value = 0;
+    check(tidepool_results_step_quantile(handle_.get(), field.c_str(), probability, &value));
+    return value;
+  }
+
+  [[nodiscard]] std::string attachment(const std::string& field, const std::string& name) const {
+    detail::HandedOut<char> bytes;
+    check(tidepool_results_step_attachment(handle_.get(), field.c_str(), name.c_str(), &bytes.data,
+                                           &bytes.count));
+    return bytes.copy<std::string>();
+  }
+
+  [[nodiscard]] std::string json() const {
+    detail::HandedOut<char> text;
+    check(tidepool_results_step_json(handle_.get(), &text.data));
+    return text.data;
+  }
+
+ private:
+  friend class Run;
+  Step(tidepool_results_step* handle, int64_t number)
+      : handle_(handle, tidepool_results_step_close), number_(number) {}
+
+  std::shared_ptr<tidepool_results_step> handle_;
+  int64_t number_;
+};
+
+class Run {
+ public:
+  [[nodiscard]] std::vector<int64_t> steps() const {
+    detail::HandedOut<int64_t> steps;
+    check(tidepool_results_run_steps(handle_.get(), &steps.data, &steps.count));
+    return steps.copy<std::vector<int64_t>>();
+  }
+
+  [[nodiscard]] Step step(int64_t number) const {
+    tidepool_results_step* opened = nullptr;
+    check(tidepool_results_step_open(handle_.get(), number, &opened));
+    return {opened, number};
+  }
+
+  // The first published step whose number is at least `from`, or none if the run is closed without one.
+  // Throws TIDEPOOL_TIMEOUT.
+  [[nodiscard]] std::optional<Step> wait(int64_t from, std::chrono::milliseconds timeout) const {
+    int64_t number = 0;
+    const auto timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(timeout.count(), 0, UINT32_MAX));
+    const tidepool_status status = tidepool_results_run_wait(handle_.get(), from, timeout_ms, &number);
+    if (status == TIDEPOOL_CLOSED) return std::nullopt;
+    check(status);
+    return step(number);
+  }
+
+  [[nodiscard]] bool closed() const {
+    int ended = 0;
+    check(tidepool_results_run_ended(handle_.get(), &ended));
+    return ended != 0;
+  }
+
+  [[nodiscard]] std::string json() const {
+    detail::HandedOut<char> text;
+    check(tidepool_results_run_json(handle_.get(), &text.data));
+    return text.data;
+  }
+
+ private:
+  friend class Results;
+  explicit Run(tidepool_results_run* handle) : handle_(handle, tidepool_results_run_close) {}
+
+  std::shared_ptr<tidepool_results_run> handle_;
+};
+
+class Results {
+ public:
+  explicit Results(const std::string& location) {
+    tidepool_results* opened = nullptr;
+    check(tidepool_results_open(location.c_str(), &opened));
+    handle_.reset(opened, tidepool_results_close);
+  }
+
+  [[nodiscard]] std::vector<std::string> simulations() const {
+    detail::HandedOut<const char*> names;
+    check(tidepool_results_simulations(handle_.get(), &names.data, &names.count));
+    return names.copy<std::vector<std::string>>();
+  }
+
+  [[nodiscard]] std::vector<std::string> runs(const std::string& simulation) const {
+    detail::HandedOut<const char*> runs;
+    check(tidepool_results_runs(handle_.get(), simulation.c_str(), &runs.data, &runs.count));
+    return runs.copy<std::vector<std::string>>();
+  }
+
+  // The newest run, or the one named.
+  [[nodiscard]] Run run(const std::string& simulation, const std::optional<std::string>& id = {}) const {
+    tidepool_results_run* opened = nullptr;
+    check(tidepool_results_run_open(handle_.get(), simulation.c_str(), id ? id->c_str() : nullptr, &opened));
+    return Run(opened);
+  }
+
+  // Each step's number, with the run to read it from.
+  [[nodiscard]] std::vector<std::pair<int64_t, std::string>> timeline(const std::string& simulation) const {
+    detail::HandedOut<const char*> runs;
+    detail::HandedOut<int64_t> steps;
+    check(
+        tidepool_results_timeline(handle_.get(), simulation.c_str(), &runs.data, &steps.data, &steps.count));
+    std::vector<std::pair<int64_t, std::string>> sources(steps.count);
+    for (size_t i = 0; i < steps.count; ++i) sources[i] = {steps.data[i], runs.data[i]};
+    return sources;
+  }
+
+ private:
+  std::shared_ptr<tidepool_results> handle_;
+};
+
+}  // namespace tidepool
