@@ -8,8 +8,9 @@ files() { git ls-files -z --cached --others --exclude-standard -- "$@"; }
 
 clang_format() { files '*.[ch]' '*.[ch]pp' | xargs -0 clang-format --dry-run --Werror; }
 
+# Debian 12's default, version 14, cannot parse the standard library's ranges.
 clang_tidy() {
-  files '*.c' '*.cpp' | xargs -0 -n1 -P "$(job_count)" clang-tidy -p "$BUILD" --quiet 2>&1 |
+  files '*.c' '*.cpp' | xargs -0 -n1 -P "$(job_count)" clang-tidy-16 -p "$BUILD" --quiet 2>&1 |
     sed '/^[0-9]* warnings* generated\.$/d'
 }
 
