@@ -1,6 +1,7 @@
 """A real pool of processes, driven through the command line."""
 
 import json
+import tomllib
 from pathlib import Path
 
 from support.build import run_tidepool
@@ -16,6 +17,16 @@ class LocalPool:
     def run(self, command, *args, **options):
         """Runs `tidepool COMMAND DIR ARGS...`."""
         return run_tidepool(command, self.dir, *args, **options)
+
+    def refusal(self, command, *args, **options):
+        """Runs a command that must fail, and returns its message."""
+        done = self.run(command, *args, check=False, **options)
+        assert done.returncode > 0, done.stdout
+        return done.stderr
+
+    def settings(self):
+        """The contents of pool.toml."""
+        return tomllib.loads(self.file.read_text())
 
     def up(self, helpers=3, *args):
         self.run("up", "--helpers", helpers, *args)

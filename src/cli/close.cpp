@@ -1,0 +1,66 @@
+#include <fmt/format.h>
+
+#include "admin/admin_client.hpp"
+#include "admin/services.hpp"
+#include "cli/command.hpp"
+#include "cli/pool_options.hpp"
+
+namespace tp::cli {
+namespace {
+
+struct Options {
+  std::string pool;
+  std::string name;
+  std::string run;
+};
+
+// Never guesses between open runs: one of them is usually a restarted job that is still sending.
+Result<RunId> choose_run(const PoolStatus& status, const std::string& name) {
+  std::vector<std::string> open;
+  std::vector<std::string> closed;
+  for (const RunSummary& run : status.runs) {
+    if (run.id.name == name) (run.closed ? closed : open).push_back(run.id.run);
+  }
+  if (open.size() > 1) {
+    return fail(Code::kInvalid, "\"{}\" has several open runs ({}); choose one with --run", name,
+                fmt::join(open, ", "));
+  }
+  if (open.empty() && closed.empty()) return fail(Code::kNotFound, "the pool has no simulation \"{}\"", name);
+  return RunId{name, open.empty() ? closed.back() : open.front()};
+}
+
+Result<> close_run(const PoolFile& pool, const Options& options) {
+  AdminClient client(pool);
+  Result<RunId> run = RunId{options.name, options.run};
+  if (options.run.empty())
+    run = client.pool_status().and_then(
+        [&](const PoolStatus& status) { return choose_run(status, options.name); });
+  if (!run) return fail(run.error());
+  const local::Progress progress = local::throttled(show_progress);
+  Result<> closed = client.close_run(*run, [&] { progress("closing " + to_string(*run)); });
+  if (!closed) return closed;
+  fmt::print("Closed {}.\n", to_string(*run));
+  if (const Result<RunStatus> left = client.run_statuses({*run}).front(); left && left->open_step_count > 0) {
+    fmt::print(
+        "Unpublished steps: {}. `tidepool status` lists them, and `tidepool salvage` gets their blocks.\n",
+        left->open_step_count);
+  }
+  return {};
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  add_pool_argument(app, options->pool);
+  app.add_option("NAME", options->name, "The simulation")->required();
+  app.add_option("--run", options->run, "Needed if it has several open runs");
+  return [options] {
+    return read_operator_file(options->pool).and_then([&](const PoolFile& pool) {
+      return close_run(pool, *options);
+    });
+  };
+}
+
+const Command command("close", "End a run: publish its complete steps and take no more blocks", define);
+
+}  // namespace
+}  // namespace tp::cli

@@ -1,0 +1,24 @@
+#include "admin/admin_client.hpp"
+#include "admin/services.hpp"
+#include "cli/command.hpp"
+#include "cli/pool_options.hpp"
+
+namespace tp::cli {
+namespace {
+
+Action define(CLI::App& app) {
+  auto path = std::make_shared<std::string>();
+  auto helper = std::make_shared<HelperId>();
+  add_pool_argument(app, *path);
+  app.add_option("HELPER", *helper, "The id of a silent helper")->required();
+  return [path, helper] {
+    return read_operator_file(*path)
+        .and_then([&](const PoolFile& pool) { return AdminClient(pool).forget_helper(*helper); })
+        .map([&] { fmt::print("Helper {} is declared lost.\n", *helper); });
+  };
+}
+
+const Command command("forget", "Declare that a helper and its disk will not come back", define);
+
+}  // namespace
+}  // namespace tp::cli

@@ -1,0 +1,40 @@
+#include "admin/services.hpp"
+#include "cli/command.hpp"
+#include "cli/pool_options.hpp"
+#include "daemon/helper_process.hpp"
+
+namespace tp::cli {
+namespace {
+
+struct Options {
+  std::string pool;
+  HelperProcessOptions process;
+  HelperTuning tuning;
+};
+
+Result<> run(const Options& options) {
+  HelperProcessOptions process = options.process;
+  if (options.tuning.staging_bytes != 0) process.config.staging_bytes = options.tuning.staging_bytes;
+  process.config.analysis.plugin_dir = options.tuning.plugin_dir;
+  return read_operator_file(options.pool).and_then([&](const PoolFile& pool) {
+    return run_helper_process(pool, process);
+  });
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  HelperConfig& config = options->process.config;
+  add_pool_argument(app, options->pool);
+  app.add_option("--dir", config.dir, "This helper's own folder, on a local disk")->required();
+  app.add_option("--id", config.id, "Its name in the pool [the folder's, or a new one]");
+  app.add_option("--listen", options->process.listen, "host:port, host or :port [a free seed port, or any]");
+  app.add_option("--advertise", config.address, "host or host:port where others reach it [the host's name]");
+  app.add_option("--domain", config.domain, "Helpers that may fail together share one [the host's name]");
+  options->tuning.add_to(app);
+  return [options] { return run(*options); };
+}
+
+const Command command("helper", "Run one helper in the foreground; SIGTERM drains it", define);
+
+}  // namespace
+}  // namespace tp::cli

@@ -1,0 +1,22 @@
+#include "cli/command.hpp"
+#include "cli/pool_options.hpp"
+
+namespace tp::cli {
+namespace {
+
+Action define(CLI::App& app) {
+  auto pool = std::make_shared<LocalPoolOptions>();
+  auto helpers = std::make_shared<int>();
+  pool->add_to(app);
+  app.add_option("N", *helpers, "How many helpers, 3 or more")->required();
+  return [pool, helpers] {
+    return local::scale(pool->dir, *helpers, pool->waiting()).map([&] {
+      fmt::print("The pool has {} helpers.\n", *helpers);
+    });
+  };
+}
+
+const Command command("scale", "Start or drain a local pool's helpers", define);
+
+}  // namespace
+}  // namespace tp::cli

@@ -1,0 +1,62 @@
+#include <nlohmann/json.hpp>
+
+#include "admin/admin_client.hpp"
+#include "admin/services.hpp"
+#include "admin/status_report.hpp"
+#include "cli/command.hpp"
+#include "cli/pool_options.hpp"
+
+namespace tp::cli {
+namespace {
+
+struct Options {
+  std::string pool;
+  std::string simulation;
+  bool json = false;
+  bool brief = false;
+};
+
+Result<StatusReport> gather(const PoolFile& pool, const Options& options) {
+  AdminClient client(pool);
+  Result<PoolStatus> status = client.pool_status();
+  if (!status) {
+    if (status.error().code == Code::kDenied) return fail(status.error());
+    return fail(status.error().code, "{}. Is the pool running?", status.error().message);
+  }
+  StatusReport report{std::move(*status)};
+  if (!options.simulation.empty()) {
+    std::erase_if(report.pool.runs, [&](const RunSummary& run) { return run.id.name != options.simulation; });
+    if (report.pool.runs.empty())
+      return fail(Code::kNotFound, "the pool has no simulation \"{}\"", options.simulation);
+  }
+  if (!options.brief) {
+    std::vector<RunId> runs;
+    for (const RunSummary& run : report.pool.runs) runs.push_back(run.id);
+    report.runs = client.run_statuses(runs);
+  }
+  report.etcd_pids = local::observe(options.pool, report.pool);
+  return report;
+}
+
+void show(const StatusReport& report, bool json) {
+  constexpr auto kKeepGoing = nlohmann::ordered_json::error_handler_t::replace;
+  fmt::print("{}", json ? status_json(report).dump(-1, ' ', false, kKeepGoing) + '\n' : status_text(report));
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  add_pool_argument(app, options->pool);
+  app.add_flag("--json", options->json, "Print one JSON object");
+  app.add_option("--simulation", options->simulation, "Show only this simulation's runs");
+  app.add_flag("--brief", options->brief, "Leave out steps, which is quicker");
+  return [options] {
+    return read_operator_file(options->pool)
+        .and_then([&](const PoolFile& pool) { return gather(pool, *options); })
+        .map([&](const StatusReport& report) { show(report, options->json); });
+  };
+}
+
+const Command command("status", "Show helpers, simulations and missing blocks", define);
+
+}  // namespace
+}  // namespace tp::cli

@@ -1,0 +1,40 @@
+#include "cli/command.hpp"
+#include "cli/pool_options.hpp"
+#include "pool/pool_file.hpp"
+
+namespace tp::cli {
+namespace {
+
+struct Options {
+  LocalPoolOptions pool;
+  HelperTuning tuning;
+  local::UpOptions up;
+};
+
+Result<> run(const Options& options) {
+  local::UpOptions up = options.up;
+  up.store = absolute_store(up.store, std::filesystem::current_path());
+  const HelperTuning& tuning = options.tuning;
+  if (tuning.staging_bytes != 0) up.helper_options["--staging-limit"] = std::to_string(tuning.staging_bytes);
+  if (!tuning.plugin_dir.empty())
+    up.helper_options["--plugin-dir"] = std::filesystem::absolute(tuning.plugin_dir);
+  return local::up(options.pool.dir, up, options.pool.waiting()).map([&](int helpers) {
+    fmt::print("The pool is up with {} helpers: {}\n", helpers, pool_file_path(options.pool.dir).string());
+  });
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  options->pool.add_to(app);
+  app.add_option("--helpers", options->up.helpers, "How many, 3 or more [as last time, or 4]");
+  app.add_option("--etcd-members", options->up.etcd_members, "Of a new pool [1]")
+      ->check(CLI::IsMember({1, 3}));
+  app.add_option("--store", options->up.store, "Of a new pool: a folder or an s3:// location [DIR/store]");
+  options->tuning.add_to(app);
+  return [options] { return run(*options); };
+}
+
+const Command command("up", "Start or resume a pool on this machine", define);
+
+}  // namespace
+}  // namespace tp::cli

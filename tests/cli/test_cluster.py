@@ -1,0 +1,119 @@
+"""`init`, `helper` and `seeds`: a pool whose helpers a scheduler starts, on an etcd that exists."""
+
+import signal
+import stat
+import subprocess
+import tomllib
+
+import pytest
+
+from support.build import TIDEPOOL, run_tidepool
+from support.local_pool import LocalPool
+from support.processes import free_port, wait_until
+from support.small_run import assert_published, open_run, save
+
+
+@pytest.fixture(scope="module")
+def etcd_options(make_module_pool):
+    """Those of a local pool's three members, which here stand in for a site's etcd."""
+    host = make_module_pool(3, "--etcd-members", 3)
+    tls = host.dir / "tls"
+    return ["--etcd", ",".join(host.settings()["etcd"]["endpoints"]), "--etcd-ca", tls / "ca.pem",
+            "--etcd-cert", tls / "client.pem", "--etcd-key", tls / "client.key"]
+
+
+class Site(LocalPool):
+    def __init__(self, folder, etcd_options):
+        super().__init__(folder)
+        seeds = ",".join(f"127.0.0.1:{free_port()}" for _ in range(3))
+        self.init_options = [*etcd_options, "--store", self.store, "--seeds", seeds]
+        self.run("init", *self.init_options)
+
+    def spawn(self, name, *options):
+        with open(self.dir / f"{name}.log", "a") as log:
+            command = [TIDEPOOL, "helper", self.file, "--dir", name, *options]
+            return subprocess.Popen(command, cwd=self.dir, stderr=log)
+
+    def entry(self, process):
+        """The helper's entry in `status`, once it is active."""
+        def find():
+            answers = self.run("status", check=False).returncode == 0
+            return answers and next((h for h in self.helpers() if h["pid"] == process.pid), None)
+        return wait_until(find, what="the helper to join")
+
+    def start(self, *names):
+        processes = [self.spawn(name) for name in names]
+        for process in processes:
+            self.entry(process)
+        return processes
+
+
+@pytest.fixture
+def site(tmp_path, etcd_options):
+    site = Site(tmp_path / "site", etcd_options)
+    yield site
+    site.kill()
+
+
+def test_helpers_join_by_starting_and_drain_on_a_signal(site):
+    assert stat.S_IMODE(site.file.stat().st_mode) == 0o600
+    helpers = site.start("a", "b", "c", "d")
+    assert set(site.settings()["seeds"]) < {helper["address"] for helper in site.helpers()}
+    run = open_run(site.file)
+    save(run, 0, [0, 1])
+    helpers[0].send_signal(signal.SIGTERM)
+    assert helpers[0].wait(60) == 0
+    save(run, 0, [2, 3])
+    for helper in helpers[1:]:
+        helper.send_signal(signal.SIGINT)
+    assert [helper.wait(60) for helper in helpers] == [0] * 4
+    assert_published(site.store, [0])
+
+
+def test_a_folder_keeps_its_id_and_has_one_helper(site):
+    [first] = site.start("a")
+    identity = site.entry(first)["id"]
+    assert f"in use by process {first.pid}" in site.refusal("helper", "--dir", site.dir / "a")
+    first.kill()
+    first.wait()
+    assert f"belongs to helper {identity}" in site.refusal("helper", "--dir", site.dir / "a", "--id", "other")
+    assert site.entry(site.spawn("a"))["id"] == identity
+
+
+def test_a_helper_waits_for_a_store_that_is_down(site):
+    site.store.rename(site.dir / "aside")
+    site.store.write_text("not a folder")
+    helper = site.spawn("a")
+    wait_until(lambda: "trying again" in (site.dir / "a.log").read_text())
+    site.store.unlink()
+    assert site.entry(helper)["state"] == "active"
+
+
+def test_seeds_follow_the_pool(site, shared_pool):
+    old = site.start("a", "b", "c")
+    token = site.token("alice")
+    new = [site.entry(helper)["address"] for helper in site.start("d", "e", "f")]
+    for helper in old:
+        helper.terminate()
+    assert [helper.wait(60) for helper in old] == [0] * 3
+    assert "another pool" in site.refusal("seeds", shared_pool.token("alice"))
+    site.run("seeds", token, "--via", new[0])
+    assert sorted(site.settings()["seeds"]) == sorted(new)
+    assert tomllib.loads(token.read_text())["seeds"] == site.settings()["seeds"]
+
+
+def test_init_never_replaces_a_key_and_up_leaves_the_pool_alone(site):
+    before = site.file.read_text()
+    assert "exists" in site.refusal("init", *site.init_options)
+    assert "`tidepool up`" in site.refusal("up")
+    assert site.file.read_text() == before
+
+
+def test_init_checks_what_it_is_given(tmp_path, etcd_options):
+    def init(*options):
+        return run_tidepool("init", tmp_path / "site", "--store", tmp_path / "store", *options, check=False)
+
+    assert "host:port" in init(*etcd_options, "--seeds", "node1").stderr
+    assert "etcd URL" in init("--etcd", "node1:2379", "--seeds", "node1:1", "--offline").stderr
+    assert "etcd does not answer" in init(*etcd_options[:4], "--seeds", "127.0.0.1:1").stderr
+    assert not (tmp_path / "site").exists()
