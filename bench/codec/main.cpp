@@ -2,9 +2,9 @@
 #include <hwy/targets.h>
 
 #include <CLI/CLI.hpp>
-#include <chrono>
 #include <cmath>
 #include <cstring>
+#include <ctime>
 
 #include "codecs.hpp"
 
@@ -28,13 +28,20 @@ struct Score {
   size_t wrong_cells = 0;
 };
 
+// In CPU time, so that other processes' turns do not count. Short work is repeated to fill a sample.
 template <class Work>
 double median_seconds(size_t repeats, Work work) {
+  constexpr std::clock_t kLeastSample = CLOCKS_PER_SEC / 500;
   std::vector<double> seconds;
-  for (size_t i = 0; i < repeats; ++i) {
-    const auto start = std::chrono::steady_clock::now();
-    work();
-    seconds.push_back(std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
+  for (size_t calls = 1; seconds.size() < repeats;) {
+    const std::clock_t start = std::clock();
+    for (size_t i = 0; i < calls; ++i) work();
+    const std::clock_t ticks = std::clock() - start;
+    if (ticks < kLeastSample) {
+      calls *= 2;
+    } else {
+      seconds.push_back(static_cast<double>(ticks) / CLOCKS_PER_SEC / static_cast<double>(calls));
+    }
   }
   std::ranges::sort(seconds);
   return seconds[repeats / 2];
