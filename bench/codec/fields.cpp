@@ -72,6 +72,7 @@ std::vector<Field> awkward_fields() {
       waves<float>("rows of 3", {256, 341, 3}, same),
       waves<float>("4 KB", {4, 16, 16}, same),
       waves<float>("70% land", chunk, [](double value, double) { return value < 0.2 ? kFill : value; }),
+      waves<float>("all land", chunk, [](double, double) { return kFill; }),
       waves<float>("scattered NaN", chunk,
                    [](double value, double draw) { return draw < 0.1 ? NAN : value; }),
       waves<float>("noise", chunk, [](double, double draw) { return draw; }),

@@ -75,6 +75,24 @@ TYPED_TEST(Codec, KeepsItsPromisesOnRandomChunks) {
   }
 }
 
+TYPED_TEST(Codec, HoldsTheBoundOnEveryFloatAroundTheGridsEdges) {
+  // Consecutive floats cross every midpoint of the grid, with bounds from under one spacing to many.
+  for (const TypeParam start : {1e-30, 0.9999, -1.0001, 300.0, 16777000.0}) {
+    auto sample = smooth_sample<TypeParam>({1, 1, 20000}, 0);
+    TypeParam next = start;
+    for (TypeParam& value : sample.values)
+      value = std::exchange(next, std::nextafter(next, TypeParam{INFINITY}));
+    for (const double spacings : {0.3, 0.5, 1.0, 1.5, 2.0, 3.0, 4.0, 7.3, 64.0, 1000.1}) {
+      for (const bool pointwise : {false, true}) {
+        sample.settings.pointwise = pointwise;
+        sample.settings.error =
+            spacings * std::numeric_limits<TypeParam>::epsilon() * (pointwise ? 1 : std::abs(start));
+        EXPECT_GT(checked_ratio(sample), 2) << start << ", " << spacings;
+      }
+    }
+  }
+}
+
 TYPED_TEST(Codec, GivesTheSameOutputOnEverySimdTarget) {
   const int64_t supported = hwy::SupportedTargets();
   for (uint64_t seed = 0; seed < 400; ++seed) {
@@ -102,6 +120,9 @@ TYPED_TEST(Codec, IgnoresAndRestoresTheCallersFloatMode) {
 #endif
     ASSERT_TRUE(all_output(sample) == expected) << "seed " << seed;
     ASSERT_EQ(std::fegetround(), FE_UPWARD);
+#ifdef __x86_64__
+    ASSERT_EQ(_mm_getcsr() & kFlushDenormals, kFlushDenormals);
+#endif
   }
 }
 
