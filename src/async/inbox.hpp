@@ -104,6 +104,20 @@ class Bell {
   Inbox<std::monostate> rings_;
 };
 
+// Wakes every task that waits on it now.
+class Signal {
+ public:
+  explicit Signal(Loop& loop) : loop_(loop) {}
+  void notify() {
+    for (const Bell& bell : std::exchange(waiting_, {})) bell.ring();
+  }
+  [[nodiscard]] auto until(Instant deadline) { return waiting_.emplace_back(loop_).until(deadline); }
+
+ private:
+  Loop& loop_;
+  std::list<Bell> waiting_;
+};
+
 [[nodiscard]] inline auto sleep(Loop& loop, Duration time) { return Bell(loop).within(time); }
 
 // Between a half and one and a half times `time`, so that nodes which fail together do not retry together.

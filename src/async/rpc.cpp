@@ -48,10 +48,13 @@ void Rpc::start(LinkId link, uint16_t type, std::string head, CallOptions option
                        std::move(options.payload)});
 }
 
-void Rpc::arm(CallKey key, Pending& pending) {
+void Rpc::arm(CallKey key, Pending& pending, int extensions) {
   if (pending.timer != 0) loop_.cancel(pending.timer);
-  pending.timer = loop_.at(loop_.now() + pending.patience, [this, key, patience = pending.patience] {
-    finish(key, fail(Code::kTimeout, "no answer within {} ms", to_ms(patience)));
+  const Instant due = loop_.now() + pending.patience;
+  pending.timer = loop_.at(due, [this, key, due, extensions, &pending] {
+    // A loop that runs late may not even have sent the request yet, so the silence says little of the peer.
+    if (extensions > 0 && loop_.now() - due > pending.patience / 8) return arm(key, pending, extensions - 1);
+    finish(key, fail(Code::kTimeout, "no answer within {} ms", to_ms(pending.patience)));
   });
 }
 

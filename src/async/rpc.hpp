@@ -48,7 +48,8 @@ class Caller {
 };
 
 struct CallOptions {
-  // The call fails with kTimeout after this long with neither an answer nor a progress report.
+  // The call fails with kTimeout after this long with neither an answer nor a progress report; later if this
+  // node's own loop was held up.
   Duration patience = 1s;
   Buffers payload;
   std::function<void(uint64_t)> on_progress;
@@ -127,7 +128,7 @@ class Rpc final : private Network::Handler {
   using CallKey = std::pair<LinkId, uint64_t>;
 
   void start(LinkId link, uint16_t type, std::string head, CallOptions options, Done done);
-  void arm(CallKey key, Pending& pending);
+  void arm(CallKey key, Pending& pending, int extensions = 3);
   void finish(CallKey key, const Result<Buffer>& result);
   void fail_calls(LinkId link, const Error& why);
   void dispatch(LinkId link, const Principal& peer, const Frame& frame);

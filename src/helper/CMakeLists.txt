@@ -1,1 +1,1 @@
-tidepool_module(helper tp_protocol tp_store tp_analysis spdlog::spdlog)
+tidepool_module(helper tp_publish)

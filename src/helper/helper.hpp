@@ -19,7 +19,7 @@ struct HelperConfig {
   int64_t pid = 0;     // These two are only shown to operators.
   std::string dir;
   uint64_t staging_bytes = uint64_t{4} << 30;  // Most that it keeps on its disk before it answers busy.
-  uint64_t cache_bytes = uint64_t{96} << 20;   // Most of that which it also keeps in memory.
+  uint64_t cache_bytes = uint64_t{80} << 20;   // Most of that which it also keeps in memory.
   AnalysisOptions analysis;
 };
 

@@ -1,0 +1,31 @@
+#include "client/block.hpp"
+
+namespace tp {
+
+Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step, uint32_t field,
+                                    int64_t block, const Box& box, const StepLabel& label,
+                                    ChunkSource values) {
+  const Result<StepIndex> index = declaration.index_of(step);
+  if (!index) return fail(index.error());
+  const Result<Slot> slot = declaration.slot_of(*index, field, block);
+  if (!slot) return fail(slot.error());
+  if (const Result<> fits = declaration.check_block(*index, *slot, box); !fits) return fail(fits.error());
+
+  const FieldSpec& spec = declaration.fields[field];
+  std::vector<Digest> digests;
+  std::optional<ValueRange> range;
+  for (const Chunk& chunk : chunks_of(box, spec.dtype)) {
+    const Buffer bytes = values(chunk);
+    invariant(bytes.size() == chunk.size, "a chunk source gives whole chunks");
+    digests.push_back(digest_of(bytes.span()));
+    if (spec.bound != BoundKind::kRangeRelative) continue;
+    if (const std::optional<ValueRange> part = value_range(spec.dtype, bytes.span(), spec.fill_value)) {
+      range = range ? ValueRange{std::min(range->min, part->min), std::max(range->max, part->max)} : *part;
+    }
+  }
+  return OutgoingBlock{
+      *index,           *slot, box, label, block_digest(box, digests), range ? range->max - range->min : 0,
+      std::move(values)};
+}
+
+}  // namespace tp

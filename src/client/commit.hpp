@@ -1,0 +1,12 @@
+// The second half of a send.
+#pragma once
+
+#include "client/rank.hpp"
+
+namespace tp {
+
+// Sends COMMIT to `first` and, on silence or failure, to other helpers too, until one answers or the deadline
+// passes. An error that is not permanent leaves the block in doubt.
+Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, uint64_t group, Instant deadline);
+
+}  // namespace tp

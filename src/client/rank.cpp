@@ -1,0 +1,105 @@
+#include "client/rank.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kMostIdleLinks = 2;
+constexpr size_t kMostShunned = 16;
+constexpr Duration kShunTime = 3s;
+constexpr Duration kLeastPatience = 150ms;
+constexpr Duration kMostPatience = 600ms;
+constexpr Duration kDoubtPeriod = 1s;
+
+}  // namespace
+
+Rank::Lease::Lease(Rank& rank, Address address) : rank_(rank), address_(std::move(address)) {
+  auto& idle = rank_.idle_;
+  std::erase_if(idle, [&](const auto& entry) { return !rank_.rpc.is_open(entry.second); });
+  const auto found = std::ranges::find(idle, address_, &std::pair<Address, LinkId>::first);
+  link_ = found != idle.end() ? found->second : rank_.rpc.open(address_);
+  if (found != idle.end()) idle.erase(found);
+}
+
+Rank::Lease::~Lease() {
+  if (!kept_) {
+    rank_.rpc.close(link_);
+    return;
+  }
+  auto& idle = rank_.idle_;
+  idle.emplace_back(std::move(address_), link_);
+  if (idle.size() <= kMostIdleLinks) return;
+  rank_.rpc.close(idle.front().second);
+  idle.erase(idle.begin());
+}
+
+Rank::Rank(Loop& loop, Network& network, SessionConfig config)
+    : loop(loop),
+      network(network),
+      rpc(loop, network),
+      config(std::move(config)),
+      doubted_(loop.now() - kDoubtPeriod),
+      patience_(kLeastPatience) {}
+
+Address Rank::random_seed() { return config.seeds[loop.random() % config.seeds.size()]; }
+
+Address Rank::choose(uint64_t group, uint64_t& preference) {
+  if (view_.size() == 0) return random_seed();
+  std::erase_if(shunned_, [now = loop.now()](const auto& entry) { return entry.second <= now; });
+  for (uint64_t skipped = 0; skipped < view_.size(); ++skipped) {
+    Address helper = view_.choice(group, preference + skipped);
+    if (std::ranges::count(shunned_, helper, &std::pair<Address, Instant>::first) > 0) continue;
+    preference += skipped;
+    return helper;
+  }
+  return view_.choice(group, preference);
+}
+
+void Rank::shun(const Address& helper) {
+  if (shunned_.size() == kMostShunned) shunned_.erase(shunned_.begin());
+  shunned_.emplace_back(helper, loop.now() + kShunTime);
+}
+
+void Rank::adopt(View view) {
+  // When every lease has expired at once, the helpers are most likely still there.
+  if (view.version() > view_.version() && view.size() > 0) view_ = std::move(view);
+}
+
+void Rank::heard_of_view(int64_t version, const Address& from) {
+  if (version > view_.version() && !fetching_) scope_.spawn(fetch_view(from));
+}
+
+void Rank::doubt_view() {
+  if (fetching_ || loop.now() - doubted_ < kDoubtPeriod) return;
+  doubted_ = loop.now();
+  scope_.spawn(fetch_view(random_seed()));
+}
+
+Task<> Rank::fetch_view(Address from) {
+  fetching_ = true;
+  if (config.view_delay > 0ms) co_await sleep(loop, config.view_delay);
+  const GetView request;
+  for (int tries = 0; tries < 4; ++tries, from = random_seed()) {
+    const LinkId link = rpc.open(from);
+    Result<View> view = co_await rpc.ask(link, request, 2 * patience_);
+    rpc.close(link);
+    if (!view) continue;
+    adopt(std::move(*view));
+    break;
+  }
+  co_await sleep(loop, kDoubtPeriod / 2);  // A resize brings a new view every few milliseconds.
+  fetching_ = false;
+}
+
+void Rank::note_answer(Duration took) {
+  patience_ = std::clamp(std::max(3 * took, patience_ * 3 / 4), kLeastPatience, kMostPatience);
+}
+
+Duration pause_after(Rank& rank, uint32_t failures) {
+  constexpr size_t kFreeFailures = 48;
+  if (failures < std::clamp<size_t>(rank.pool_size(), 2, kFreeFailures)) return 0ms;
+  return jittered(rank.loop, 3ms * std::min(failures, 60U));
+}
+
+void Rank::note_silence() { patience_ = std::min(2 * patience_, kMostPatience); }
+
+}  // namespace tp

@@ -1,0 +1,78 @@
+// What one rank knows of the pool, and its few connections to it.
+#pragma once
+
+#include "async/task.hpp"
+#include "client/session.hpp"
+#include "protocol/send.hpp"
+
+namespace tp {
+
+class Rank {
+ public:
+  // A link that one call has to itself, so that no message waits behind another's block. It is closed, and
+  // its unsent bytes dropped, unless keep() is called.
+  class Lease {
+   public:
+    Lease(Rank& rank, Address address);
+    Lease(const Lease&) = delete;
+    Lease& operator=(const Lease&) = delete;
+    ~Lease();
+
+    void keep() { kept_ = true; }
+    [[nodiscard]] LinkId link() const { return link_; }
+    [[nodiscard]] const Address& address() const { return address_; }
+
+   private:
+    Rank& rank_;
+    Address address_;
+    LinkId link_;
+    bool kept_ = false;
+  };
+
+  Rank(Loop& loop, Network& network, SessionConfig config);
+
+  // The group's helper of that preference, or the next that is not shunned. Updates `preference` to match.
+  [[nodiscard]] Address choose(uint64_t group, uint64_t& preference);
+  [[nodiscard]] Address random_seed();
+  // Keeps new blocks away from a helper for a while.
+  void shun(const Address& helper);
+  [[nodiscard]] size_t pool_size() const { return view_.size(); }
+  [[nodiscard]] int64_t view_version() const { return view_.version(); }
+
+  void adopt(View view);
+  // Fetches the view in the background if `version` is newer.
+  void heard_of_view(int64_t version, const Address& from);
+  // For when helpers in the view do not answer.
+  void doubt_view();
+
+  // How long a helper may be silent before the rank turns to another. It grows when all are slow.
+  [[nodiscard]] Duration patience() const { return patience_; }
+  void note_answer(Duration took);
+  void note_silence();
+
+  Loop& loop;
+  Network& network;
+  Rpc rpc;
+  const SessionConfig config;
+  double usual_seconds_per_byte = 0;  // From grant to STAGED. 0 until a block has been through.
+
+ private:
+  Task<> fetch_view(Address from);
+
+  View view_;
+  bool fetching_ = false;
+  Instant doubted_;
+  Duration patience_;
+  std::vector<std::pair<Address, LinkId>> idle_;  // Oldest first.
+  std::vector<std::pair<Address, Instant>> shunned_;
+  Scope scope_;
+};
+
+// True if retrying cannot help. A denial may come from a stranger that has taken over a helper's address.
+inline bool is_final(const Error& error) { return error.permanent() && error.code != Code::kDenied; }
+
+// How long to wait before the next helper. After a shrink most of an old view refuses at once, so the first
+// failures cost no pause.
+Duration pause_after(Rank& rank, uint32_t failures);
+
+}  // namespace tp

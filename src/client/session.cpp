@@ -1,0 +1,159 @@
+#include "client/session.hpp"
+
+#include <deque>
+
+#include "client/commit.hpp"
+#include "client/staging.hpp"
+
+namespace tp {
+namespace {
+
+// From the start of the user's call. A rank without STAGED by the cut-off never commits in this attempt,
+// which leaves a commit the time to get past one faulty helper.
+constexpr Duration kLastOffer = 900ms;
+constexpr Duration kCutOff = 1150ms;
+constexpr Duration kAnswerBy = 1900ms;
+
+using BlockKey = std::pair<StepIndex, Slot>;
+
+struct RunState {
+  OpenRun run;
+  StepIndex published = 0;  // At least this many steps are. The rank forgets their blocks.
+  std::map<BlockKey, std::shared_ptr<Effort>> efforts;
+  // Every block that it has committed, with the digest once it is known to be saved.
+  std::map<BlockKey, std::optional<Digest>> committed;
+
+  void note_published(StepIndex steps) {
+    published = std::max(published, steps);
+    efforts.erase(efforts.begin(), efforts.lower_bound({published, 0}));
+    committed.erase(committed.begin(), committed.lower_bound({published, 0}));
+  }
+
+  // The answer to an attempt that got no verdict from the pool. BUSY promises that the block is not saved.
+  [[nodiscard]] Result<SendReport> without_verdict(const OutgoingBlock& block, std::string reason) const {
+    const auto earlier = committed.find({block.step, block.slot});
+    if (earlier == committed.end()) {
+      return SendReport{block.step < published ? Outcome::kInDoubt : Outcome::kBusy, std::move(reason)};
+    }
+    if (!earlier->second) return SendReport{Outcome::kInDoubt, std::move(reason)};
+    if (*earlier->second == block.digest) return SendReport{Outcome::kSaved, {}};
+    return fail(conflict_at(run.declaration, block.step, block.slot));
+  }
+};
+
+}  // namespace
+
+class Session::State {
+ public:
+  State(Loop& loop, Network& network, SessionConfig config) : rank_(loop, network, std::move(config)) {}
+
+  template <class T>
+  void start(Task<T> work, std::function<void(T)> done) {
+    scope_.spawn(finish(std::move(work), std::move(done)));
+  }
+
+  Task<Result<RunHandle>> open(Declaration declaration, Duration timeout) {
+    constexpr size_t kDenialsToBelieve = 3;  // One seed's address may now be a stranger's.
+    Loop& loop = rank_.loop;
+    if (rank_.config.seeds.empty()) co_return fail(Code::kInvalid, "the pool file lists no seeds");
+    const Instant deadline = loop.now() + timeout;
+    const Open request{std::move(declaration)};
+    Error cause{Code::kTimeout, "no answer"};
+    size_t denials = 0;
+    for (uint32_t failures = 0; loop.now() < deadline; ++failures) {
+      uint64_t preference = 0;
+      const bool from_view = failures % 2 == 1;
+      const Rank::Lease lease(
+          rank_, from_view ? rank_.choose(loop.random() >> 1U, preference) : rank_.random_seed());
+      const auto answer = rank_.rpc.ask(lease.link(), request, 300ms * (1 << std::min(failures, 3U)));
+      std::optional<Result<Opened>> opened = co_await answer.until(deadline);
+      if (!opened) break;
+      if (*opened) co_return add_run(request.declaration, std::move(**opened));
+      cause = opened->error();
+      if (is_final(cause) || (cause.code == Code::kDenied && ++denials == kDenialsToBelieve))
+        co_return fail(cause);
+      cause.message = fmt::format("{}: {}", lease.address(), cause.message);
+      co_await sleep(loop, std::min(pause_after(rank_, failures), deadline - loop.now()));
+    }
+    co_return fail(Code::kUnavailable, "cannot open {} within {:.3g} s; is the pool up? Last error: {}",
+                   to_string(request.declaration.id), to_seconds(timeout), cause.message);
+  }
+
+  Task<Result<SendReport>> send(RunHandle handle, OutgoingBlock block, Instant called) {
+    RunState& state = runs_.at(handle);
+    const BlockKey key{block.step, block.slot};
+    Commit commit{{state.run.declaration.id, block.step, block.slot}, block.digest, {}};
+    Address helper;
+    if (block.step >= state.published) {
+      const std::shared_ptr<Effort> effort = effort_for(state, block, called);
+      Staging staging(rank_, state.run, block, *effort);
+      Result<Staged> staged = co_await staging.run(called + kLastOffer, called + kCutOff);
+      if (!staged && is_final(staged.error())) co_return fail(staged.error());
+      if (!staged) co_return state.without_verdict(block, staged.error().message);
+      if (rank_.loop.now() > called + kCutOff) co_return state.without_verdict(block, "the rank was held up");
+      commit.staged = std::move(*staged);
+      helper = effort->helper;
+    }
+    if (commit.staged.binding) {
+      state.committed.try_emplace(key);
+    } else {
+      state.note_published(block.step + 1);
+    }
+    const Result<Saved> saved =
+        co_await commit_block(rank_, commit, helper, state.run.group_of(block.slot), called + kAnswerBy);
+    if (!saved && is_final(saved.error())) co_return fail(saved.error());
+    if (!saved) co_return state.without_verdict(block, saved.error().message);
+    state.committed[key] = block.digest;
+    state.efforts.erase(key);
+    state.note_published(saved->published);
+    co_return SendReport{Outcome::kSaved, {}};
+  }
+
+ private:
+  template <class T>
+  Task<> finish(Task<T> work, std::function<void(T)> done) {
+    T result = co_await work;
+    // From the loop, so that the callback may destroy the session.
+    rank_.loop.post([alive = std::weak_ptr(alive_), done = std::move(done), result = std::move(result)] {
+      if (!alive.expired()) done(result);
+    });
+  }
+
+  RunHandle add_run(const Declaration& declaration, Opened opened) {
+    rank_.adopt(std::move(opened.view));
+    const auto same = [&](const RunState& state) { return state.run.declaration.id == declaration.id; };
+    const auto handle = static_cast<RunHandle>(std::ranges::find_if(runs_, same) - runs_.begin());
+    if (handle == runs_.size()) runs_.push_back({{declaration, opened.first_group}});
+    return handle;
+  }
+
+  static std::shared_ptr<Effort> effort_for(RunState& state, const OutgoingBlock& block, Instant called) {
+    std::shared_ptr<Effort>& effort = state.efforts[{block.step, block.slot}];
+    if (effort.use_count() > 1)
+      return std::make_shared<Effort>(Effort{block.digest, called});  // Another thread's.
+    if (!effort || effort->digest != block.digest) {
+      effort = std::make_shared<Effort>(Effort{block.digest, effort ? effort->began : called});
+    }
+    return effort;
+  }
+
+  Rank rank_;
+  std::deque<RunState> runs_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  Scope scope_;
+};
+
+Session::Session(Loop& loop, Network& network, SessionConfig config)
+    : state_(std::make_unique<State>(loop, network, std::move(config))) {}
+Session::~Session() = default;
+
+void Session::open(Declaration declaration, Duration timeout, std::function<void(Result<RunHandle>)> done) {
+  state_->start(state_->open(std::move(declaration), timeout), std::move(done));
+}
+
+void Session::send(RunHandle run, OutgoingBlock block, Instant called,
+                   std::function<void(Result<SendReport>)> done) {
+  state_->start(state_->send(run, std::move(block), called), std::move(done));
+}
+
+}  // namespace tp

@@ -1,0 +1,214 @@
+#include "client/staging.hpp"
+
+#include "protocol/summarize.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kLeastHold = 50ms;
+constexpr Duration kWorthLooking = 100ms;  // A longer wait than this makes the rank ask another helper too.
+constexpr uint32_t kAlternatives = 2;
+constexpr Duration kLeastAllowance = 600ms;
+
+uint32_t as_ms(Duration time) {
+  return static_cast<uint32_t>(std::clamp<int64_t>(to_ms(time), 0, UINT32_MAX));
+}
+
+}  // namespace
+
+Staging::Staging(Rank& rank, const OpenRun& run, const OutgoingBlock& block, Effort& effort)
+    : rank_(rank),
+      run_(run),
+      block_(block),
+      effort_(effort),
+      field_(run.declaration.fields[run.declaration.block_at(block.slot).field]),
+      chunks_(chunks_of(block.box, field_.dtype)) {}
+
+Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off) {
+  cut_off_ = cut_off;
+  Loop& loop = rank_.loop;
+  Error reason{Code::kUnavailable, "the rank was held up"};
+  while (loop.now() < last_offer) {
+    choose_helper();
+    const Instant asked = loop.now();
+    const bool first_ask = rank_.config.encode == Encode::kAuto && !effort_.told_to_wait;
+    const Duration hold =
+        first_ask ? 0ms : std::min(std::max(effort_.expected_wait / 2, kLeastHold), last_offer - asked);
+    Result<Grant> grant = co_await offer(effort_.helper, hold);
+    if (grant && grant->reply.admission == Admission::kWait) {
+      reason.message = grant->reply.reason;
+      effort_.told_to_wait = true;
+      effort_.expected_wait = grant->reply.wait_ms * 1ms;
+      std::optional<Grant> other = co_await try_another();
+      if (!other) {
+        if (loop.now() < asked + hold / 2)
+          co_await sleep(loop, hold / 2);  // The helper did not hold the offer.
+        continue;
+      }
+      grant = std::move(*other);
+    }
+    Result<Staged> staged = fail(reason);
+    if (grant) {
+      staged = co_await transfer(std::move(*grant));
+    } else {
+      staged = fail(grant.error());
+    }
+    if (staged || is_final(staged.error())) co_return staged;
+    reason.message = fmt::format("{}: {}", effort_.helper, staged.error().message);
+    if (loop.now() >= cut_off_) break;  // The next attempt resumes here.
+    move_on();
+    if (++effort_.failures >= 2) rank_.doubt_view();
+    co_await sleep(loop, std::min(pause_after(rank_, effort_.failures), last_offer - loop.now()));
+  }
+  co_return fail(reason);
+}
+
+void Staging::choose_helper() {
+  // A block that waits follows a new view, and so finds new helpers. One that has sent chunks stays.
+  if (effort_.view != rank_.view_version() && effort_.transferring == 0ms) {
+    effort_.helper.clear();
+    effort_.preference = 0;
+  }
+  if (!effort_.helper.empty()) return;
+  effort_.helper = rank_.choose(run_.group_of(block_.slot), effort_.preference);
+  effort_.view = rank_.view_version();
+  effort_.expected_wait = effort_.transferring = 0ms;
+}
+
+void Staging::move_on() {
+  rank_.shun(std::exchange(effort_.helper, {}));
+  ++effort_.preference;
+}
+
+Task<Result<Staging::Grant>> Staging::offer(Address helper, Duration hold) {
+  const Instant asked = rank_.loop.now();
+  const Encode mode = rank_.config.encode;
+  const bool encode = mode == Encode::kRank || (mode == Encode::kAuto && effort_.told_to_wait);
+  const Offer request{{run_.declaration.id, block_.step, block_.slot},
+                      block_.digest,
+                      block_.box,
+                      block_.label,
+                      block_.value_range,
+                      encode,
+                      as_ms(asked - effort_.began),
+                      as_ms(hold)};
+  Rank::Lease lease(rank_, helper);
+  const auto answer = rank_.rpc.ask(lease.link(), request, hold + rank_.patience());
+  std::optional<Result<OfferReply>> reply = co_await answer.until(cut_off_);
+  if (!reply) co_return fail(Code::kTimeout, "no answer to the offer");
+  if (!*reply) {
+    if (reply->error().code == Code::kTimeout) rank_.note_silence();
+    co_return fail(reply->error());
+  }
+  lease.keep();
+  OfferReply& answered = **reply;
+  rank_.note_answer(rank_.loop.now() - asked - hold);
+  rank_.heard_of_view(answered.view, helper);
+  if (answered.admission == Admission::kGranted && answered.has_chunk.size() == chunks_.size()) {
+    co_return Grant{std::move(answered), encode};
+  }
+  if (answered.admission != Admission::kWait) co_return fail(Code::kUnavailable, "{}", answered.reason);
+  effort_.failures = 0;
+  co_return Grant{std::move(answered), encode};
+}
+
+// Takes an idle helper's grant, or moves to a much shorter queue. The whole group tries the same few helpers,
+// which keeps packs large.
+Task<std::optional<Staging::Grant>> Staging::try_another() {
+  const bool worth_it = effort_.expected_wait > kWorthLooking && effort_.transferring == 0ms;
+  if (!worth_it || rank_.pool_size() < 2) co_return std::nullopt;
+  uint64_t preference = effort_.preference + 1 + effort_.probes++ % kAlternatives;
+  const Address other = rank_.choose(run_.group_of(block_.slot), preference);
+  if (other == effort_.helper) co_return std::nullopt;
+  Result<Grant> grant = co_await offer(other, 0ms);
+  if (!grant) {
+    rank_.shun(other);
+    co_return std::nullopt;
+  }
+  const Duration wait = grant->reply.wait_ms * 1ms;
+  const bool granted = grant->reply.admission == Admission::kGranted;
+  if (granted || 2 * wait + kWorthLooking < effort_.expected_wait) {
+    effort_.helper = other;
+    effort_.preference = preference;
+    effort_.expected_wait = wait;
+  }
+  if (!granted) co_return std::nullopt;
+  co_return std::move(*grant);
+}
+
+Task<Result<Staged>> Staging::transfer(Grant grant) {
+  Loop& loop = rank_.loop;
+  Rank::Lease lease(rank_, effort_.helper);
+  // An item is a count of the chunks that have arrived, or the answer.
+  const Inbox<std::variant<uint64_t, Result<Staged>>> events(loop);
+  const AwaitStaged request{grant.reply.transfer};
+  rank_.rpc.call(lease.link(), request,
+                 {.patience = kHeartbeat + rank_.patience(), .on_progress = events.sink()}, events.sink());
+  Scope sending;
+  sending.spawn(send_chunks(lease.link(), std::move(grant)));
+
+  Instant counted = loop.now();
+  Instant last_chunk = counted;
+  uint64_t received = 0;
+  for (;;) {
+    std::optional<std::variant<uint64_t, Result<Staged>>> event = co_await events.until(cut_off_);
+    const Instant now = loop.now();
+    effort_.transferring += std::max<Duration>(now - counted, 1ns);
+    counted = now;
+    if (!event) co_return fail(Code::kTimeout, "the block is still on its way");
+    if (auto* staged = std::get_if<Result<Staged>>(&*event)) {
+      if (!*staged && staged->error().code == Code::kTimeout) rank_.note_silence();
+      // Chunks that are still queued point into the user's memory, and only closing the link drops them.
+      if (*staged && rank_.network.backlog(lease.link()) == 0) lease.keep();
+      if (*staged && (*staged)->binding) note_success();
+      co_return std::move(*staged);
+    }
+    if (std::get<uint64_t>(*event) > received) last_chunk = loop.now();
+    received = std::max(received, std::get<uint64_t>(*event));
+    if (too_slow(received, loop.now() - last_chunk)) {
+      ++effort_.slow_helpers;
+      co_return fail(Code::kUnavailable, "the helper is slow");
+    }
+  }
+}
+
+void Staging::note_success() {
+  const double sample =
+      to_seconds(effort_.transferring) / static_cast<double>(block_bytes() + kMaxChunkBytes);
+  double& usual = rank_.usual_seconds_per_byte;
+  usual = usual == 0 ? sample : (3 * usual + sample) / 4;
+}
+
+Task<> Staging::send_chunks(LinkId link, Grant grant) {
+  const CodecSettings settings = codec_settings(field_, block_.value_range);
+  bool first = true;
+  for (uint32_t i = 0; i < chunks_.size(); ++i) {
+    if (grant.reply.has_chunk[i]) continue;
+    // Lets the last chunk leave, and other ranks on this loop hear their answers.
+    if (!std::exchange(first, false)) co_await sleep(rank_.loop, 0ms);
+    ChunkData message{grant.reply.transfer, i, std::nullopt};
+    Buffer payload = block_.values(chunks_[i]);
+    if (grant.encode) {
+      SummarizedChunk encoded = summarize(settings, chunks_[i], payload.span());
+      message.summary = std::move(encoded.summary);
+      payload = std::move(encoded.encoded);
+    }
+    rank_.rpc.tell(link, message, {std::move(payload)});
+  }
+}
+
+// The rank cannot tell a slow helper from a slow link of its own, so it allows each next helper twice the
+// time.
+bool Staging::too_slow(size_t received, Duration since_last_chunk) const {
+  constexpr double kSlowSecondsPerByte = 1 / 40e6;
+  const auto bytes = static_cast<double>(block_bytes() + kMaxChunkBytes);
+  const Duration usual =
+      from_seconds(bytes * std::max(kSlowSecondsPerByte, 2 * rank_.usual_seconds_per_byte));
+  const Duration allowance = (kLeastAllowance + usual) * (1 << std::min(effort_.slow_helpers, 10U));
+  if (received >= chunks_.size()) return since_last_chunk > allowance * 3 / 4;
+  if (effort_.transferring < allowance / 2) return false;
+  const auto left = static_cast<int64_t>(chunks_.size() - received);
+  return effort_.transferring * left > allowance * static_cast<int64_t>(received);
+}
+
+}  // namespace tp

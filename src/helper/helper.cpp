@@ -1,0 +1,115 @@
+#include "helper/helper.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "helper/front_desk.hpp"
+#include "helper/membership.hpp"
+#include "helper/operator_desk.hpp"
+#include "stage/backups.hpp"
+
+namespace tp {
+
+class Helper::Parts {
+ public:
+  Parts(HelperConfig config, const HelperEnv& env)
+      : node_({config.id, Incarnation{env.loop.random()}, config.address, config.domain}, env.loop,
+              env.network, env.kv, env.workers, env.store),
+        members_(node_, env.votes),
+        proposer_(node_),
+        holdings_(node_, env.records, config.staging_bytes, config.cache_bytes),
+        copier_(node_, holdings_),
+        write_back_(node_, holdings_, copier_),
+        backups_(node_, holdings_, write_back_),
+        analyst_(node_, std::move(config.analysis)),
+        assembler_(node_, analyst_),
+        keeper_(node_, members_, proposer_, assembler_),
+        intake_(node_, holdings_, copier_, write_back_, proposer_,
+                [this](const RunId& run) { keeper_.wake(run); }),
+        front_desk_(node_, keeper_, proposer_, intake_),
+        operator_desk_(node_),
+        membership_(node_, env.kv, config.pid, std::move(config.dir)) {
+    node_.rpc.serve<GetHelperReport>(
+        Access::kPoolKey,
+        [this](GetHelperReport /*request*/, const Caller& caller) { caller.reply(report()); });
+  }
+
+  [[nodiscard]] bool serving() const {
+    return members_.recovered() && node_.directory.is_active(node_.self.incarnation) && !node_.draining;
+  }
+
+  void drain(std::function<void()> done) {
+    if (!std::exchange(node_.draining, true)) scope_.spawn(run_drain(std::move(done)));
+  }
+
+  [[nodiscard]] HelperReport report() const {
+    HelperReport report{.runs = node_.traffic.totals()};
+    for (const auto& [event, count] : node_.counters) report.counters.emplace(event, count);
+    const Window& window = intake_.gate().window();
+    report.gauges = {{"offers_waiting", intake_.gate().waiting()},
+                     {"grants", window.grants()},
+                     {"intake_bytes_per_second", window.bytes_per_second()},
+                     {"busy_seconds", to_seconds(window.busy_time())},
+                     {"staged_bytes", holdings_.held_bytes()},
+                     {"cached_bytes", holdings_.cached_bytes()},
+                     {"ledgers", members_.size()}};
+    return report;
+  }
+
+ private:
+  // What keeps a draining helper from leaving, if anything does.
+  [[nodiscard]] const char* drain_obstacle() const {
+    if (!holdings_.recovered() || !members_.recovered()) return "it is reading its disk";
+    if (intake_.busy() || front_desk_.busy()) return "ranks are in mid-send";
+    if (!holdings_.batches().empty()) return "neither the store nor other helpers have taken its records";
+    if (membership_.displaced()) return nullptr;
+    if (!membership_.in_effect()) return "etcd does not answer";
+    if (!keeper_.is_free()) return "it has ledgers to hand over";
+    return nullptr;
+  }
+
+  Task<> run_drain(std::function<void()> done) {
+    constexpr Duration kCheckPeriod = 20ms;
+    constexpr Duration kLogPeriod = 5s;
+    spdlog::info("draining");
+    membership_.update();
+    intake_.stop_granting();
+    write_back_.flush_everything();
+    Instant logged = node_.loop.now();
+    while (const char* obstacle = drain_obstacle()) {
+      if (node_.loop.now() - logged >= kLogPeriod) {
+        spdlog::warn("still draining: {}", obstacle);
+        logged = node_.loop.now();
+      }
+      co_await sleep(node_.loop, kCheckPeriod);
+    }
+    co_await membership_.leave();
+    node_.count("drained");
+    node_.loop.post(std::move(done));
+  }
+
+  Node node_;
+  Members members_;
+  Proposer proposer_;
+  Holdings holdings_;
+  Copier copier_;
+  WriteBack write_back_;
+  Backups backups_;
+  Analyst analyst_;
+  Assembler assembler_;
+  Keeper keeper_;
+  Intake intake_;
+  FrontDesk front_desk_;
+  OperatorDesk operator_desk_;
+  Membership membership_;
+  Scope scope_;
+};
+
+Helper::Helper(HelperConfig config, const HelperEnv& env)
+    : parts_(std::make_unique<Parts>(std::move(config), env)) {}
+Helper::~Helper() = default;
+
+bool Helper::serving() const { return parts_->serving(); }
+void Helper::drain(std::function<void()> done) { parts_->drain(std::move(done)); }
+HelperReport Helper::report() const { return parts_->report(); }
+
+}  // namespace tp

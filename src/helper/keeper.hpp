@@ -1,0 +1,55 @@
+// Follows etcd, and does what each run's ledger needs of this helper: a publisher where it is a member, and
+// in its turn a handover, or the settling of a parked ledger.
+#pragma once
+
+#include "ledger/members.hpp"
+#include "publish/publisher.hpp"
+
+namespace tp {
+
+class Keeper {
+ public:
+  Keeper(Node& node, Members& members, Proposer& proposer, Assembler& assembler);
+
+  // Asks for a parked ledger to be given members, since a rank wants it. Many helpers may be asked at once,
+  // so all but the `first` wait a little.
+  void wake(const RunId& run, bool first = false);
+  // True if no ledger depends on this helper.
+  [[nodiscard]] bool is_free() const;
+
+ private:
+  struct Duty {
+    bool settle = false;  // Otherwise a handover.
+    bool sealed = false;
+    Duration delay{0};  // Those that should act first get the time to.
+    bool operator==(const Duty&) const = default;
+  };
+  struct Wish {
+    Instant until;
+    Duration delay{0};
+  };
+  struct Tending {
+    explicit Tending(Loop& loop) : changed(loop) {}
+    Bell changed;
+    std::optional<Revision> settle_tried;
+  };
+
+  Task<> review_runs();
+  void update_publisher(const RunRef& run);
+  [[nodiscard]] std::optional<Duty> duty(const RunEntry& run) const;
+  [[nodiscard]] std::optional<Duty> parked_duty(const RunEntry& run) const;
+  [[nodiscard]] bool is_last_resort() const;
+  Task<> tend(RunId id, Tending& tending);
+
+  Node& node_;
+  Members& members_;
+  Proposer& proposer_;
+  Assembler& assembler_;
+  std::map<RunId, Wish> wished_;
+  std::map<RunId, Tending> tending_;
+  std::map<RunId, std::unique_ptr<Publisher>> publishers_;
+  Bell review_;
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,71 @@
+#include "helper/membership.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tp {
+namespace {
+
+constexpr Duration kRetryPause = 300ms;
+
+HelperState wanted_state(const Node& node) {
+  return node.draining ? HelperState::kDraining : HelperState::kActive;
+}
+
+}  // namespace
+
+Membership::Membership(Node& node, Kv& kv, int64_t pid, std::string dir)
+    : node_(node), pid_(pid), dir_(std::move(dir)), changed_(node.loop) {
+  node_.directory.observe([this] {
+    joined_ = joined_ || node_.directory.helper(node_.self.incarnation) != nullptr;
+    changed_.ring();
+  });
+  kv.watch(std::string(keys::kWatched), [this](const KvUpdate& update) { node_.directory.apply(update); });
+  kv.hold(keys::alive(node_.self.incarnation), node_.self.id);
+  scope_.spawn(maintain());
+}
+
+bool Membership::in_effect() const {
+  const HelperEntry* entry = node_.directory.helper(node_.self.incarnation);
+  return entry != nullptr && entry->state == wanted_state(node_);
+}
+
+// Every write is conditional, so one that an earlier incarnation left in flight cannot undo a later one.
+Task<> Membership::maintain() {
+  while (!leaving_) {
+    if (!node_.directory.loaded() || in_effect()) {
+      co_await changed_;
+      continue;
+    }
+    const HelperEntry* now = node_.directory.helper(node_.self.id);
+    if (joined_ && now != nullptr && now->identity.incarnation != node_.self.incarnation) {
+      spdlog::error("another helper, at {}, has joined as '{}'; this one takes no further part",
+                    now->identity.address, node_.self.id);
+      displaced_ = true;
+      co_return;
+    }
+    const HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified()};
+    const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
+    // The watch brings the outcome, or the entry that won instead.
+    const Instant retry = node_.loop.now() + (outcome ? 10 : 1) * jittered(node_.loop, kRetryPause);
+    while (node_.loop.now() < retry && modified() == entry.modified) co_await changed_.until(retry);
+  }
+}
+
+Revision Membership::modified() const {
+  const HelperEntry* entry = node_.directory.helper(node_.self.id);
+  return entry != nullptr ? entry->modified : 0;
+}
+
+Task<> Membership::leave() {
+  leaving_ = true;
+  const std::string key = keys::helper(node_.self.id);
+  const KvTransaction removal{{{key, modified()}}, {}, {key}};
+  // It holds nothing now, so if etcd stays away the entry is only clutter.
+  for (int tries = 0; tries < 3 && !displaced_; ++tries) {
+    const Result<KvOutcome> outcome = co_await node_.transact(removal);
+    if (outcome) break;
+    co_await sleep(node_.loop, kRetryPause);
+  }
+}
+
+}  // namespace tp

@@ -1,0 +1,34 @@
+// Keeps this helper's own entry in etcd true, from joining to leaving.
+#pragma once
+
+#include "node/node.hpp"
+
+namespace tp {
+
+class Membership {
+ public:
+  Membership(Node& node, Kv& kv, int64_t pid, std::string dir);
+
+  // True once etcd shows this incarnation in the state that node.draining calls for.
+  [[nodiscard]] bool in_effect() const;
+  // True if another process has joined under this helper's id. This one then stays out of the pool.
+  [[nodiscard]] bool displaced() const { return displaced_; }
+  // Call it when node.draining has been set.
+  void update() { changed_.ring(); }
+  Task<> leave();
+
+ private:
+  Task<> maintain();
+  [[nodiscard]] Revision modified() const;  // Of the entry under its id.
+
+  Node& node_;
+  int64_t pid_;
+  std::string dir_;
+  bool joined_ = false;
+  bool displaced_ = false;
+  bool leaving_ = false;
+  Bell changed_;
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,173 @@
+#include "helper/operator_desk.hpp"
+
+#include "async/heartbeat.hpp"
+#include "ledger/parked.hpp"
+#include "store/results.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kStepsShown = 8;
+constexpr Duration kPatience = 500ms;
+constexpr Duration kStoreTime = 2s;
+constexpr Duration kCloseTime = 60s;
+
+// A parked ledger as the answer of a single member.
+Result<MemberStates> read_as_member(Store& store, const RunRef& run) {
+  Result<ParkedLedger> parked = read_parked(store, run->declaration.id, run->ledger.generation);
+  if (!parked) return fail(parked.error());
+  const Result<std::vector<bool>> published = list_published(store, run->declaration.id);
+  if (!published) return fail(published.error());
+  LedgerState state{.published = std::max<StepIndex>(parked->ledger.published, published->size()),
+                    .votes = std::move(parked->ledger.votes),
+                    .problem = run->problem};
+  return MemberStates{std::move(state)};
+}
+
+OpenStep describe_step(const Declaration& declaration, const MergedLedger& ledger, StepIndex step) {
+  const std::span<const Vote> votes = votes_in_step(ledger, step);
+  OpenStep open{.step = step, .saved = static_cast<uint32_t>(votes.size())};
+  for (const Slot slot : declaration.slots_in(step)) {
+    if (!std::ranges::binary_search(votes, slot, {}, &Vote::slot)) open.missing.push_back(slot);
+  }
+  return open;
+}
+
+RunStatus describe_run(const Declaration& declaration, const MemberStates& states) {
+  const MergedLedger ledger = merge_states(states);
+  RunStatus status{declaration, ledger.published, 0, {}};
+  std::set<StepIndex> steps;
+  for (const Vote& vote : ledger.votes) steps.insert(vote.step);
+  status.open_step_count = steps.size();
+  if (steps.empty()) return status;
+  steps.insert(ledger.published);
+  for (const StepIndex step : steps) {
+    if (status.open_steps.size() < kStepsShown)
+      status.open_steps.push_back(describe_step(declaration, ledger, step));
+  }
+  for (const auto& state : states) {
+    if (!state || state->published != ledger.published) continue;
+    status.open_step_count = std::max(status.open_step_count, state->open_steps);
+    if (state->problem.message.empty()) continue;
+    status.open_steps.front().problem = state->problem.message;
+    status.open_steps.front().at_fault = state->problem.at_fault;
+  }
+  return status;
+}
+
+tl::unexpected<Error> unknown(const RunId& run) {
+  return fail(Code::kNotFound, "the pool has no run {}", to_string(run));
+}
+
+}  // namespace
+
+OperatorDesk::OperatorDesk(Node& node) : node_(node) {
+  serve(&OperatorDesk::pool_status);
+  serve(&OperatorDesk::run_status);
+  serve(&OperatorDesk::close);
+  serve(&OperatorDesk::forget);
+}
+
+template <class Request>
+void OperatorDesk::serve(Task<Result<typename Request::Reply>> (OperatorDesk::*method)(Request)) {
+  node_.rpc.serve<Request>(Access::kPoolKey, [this, method](Request request, const Caller& caller) {
+    if (!node_.directory.loaded())
+      return caller.refuse({Code::kUnavailable, "the helper has not reached etcd yet"});
+    scope_.spawn(answer((this->*method)(std::move(request)), caller));
+  });
+}
+
+template <class Reply>
+Task<> OperatorDesk::answer(Task<Result<Reply>> work, Caller caller) {
+  const Heartbeat heartbeat(node_.loop, caller, 100ms);
+  const Result<Reply> reply = co_await work;
+  caller.reply(reply);
+}
+
+Task<Result<PoolStatus>> OperatorDesk::pool_status(GetPoolStatus /*request*/) {
+  const Directory& directory = node_.directory;
+  PoolStatus status{.view = directory.view_version()};
+  for (const auto& [id, helper] : directory.helpers()) {
+    const Identity& identity = helper.identity;
+    status.helpers.push_back(
+        {id, identity.address, identity.domain, directory.state_of(helper), helper.pid, helper.dir});
+  }
+  for (const auto& [id, run] : directory.runs()) {
+    RunSummary& summary = status.runs.emplace_back(RunSummary{id, run->owner, {}, run->closed});
+    for (const Identity& member : run->ledger.members) summary.ledger.push_back(member.id);
+  }
+  co_return status;
+}
+
+Task<Result<RunStatus>> OperatorDesk::run_status(GetRunStatus request) {
+  const RunRef run = node_.directory.run(request.run);
+  if (!run) co_return unknown(request.run);
+  const Result<MemberStates> states = co_await read_members(run);
+  if (!states) co_return fail(states.error());
+  co_return describe_run(run->declaration, *states);
+}
+
+Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {
+  if (run->ledger.parked()) {
+    const auto reading = node_.in_store(Lane::kControl, read_as_member, run);
+    const std::optional<Result<MemberStates>> states = co_await reading.within(kStoreTime);
+    co_return states.value_or(fail(Code::kUnavailable, "the store does not answer"));
+  }
+  const Inbox<Answer<LedgerState>> answers(node_.loop);
+  for (const Identity& member : run->ledger.members) {
+    const ReadLedger request{.to = {run->declaration.id, run->ledger.id, member.id},
+                             .most_steps = kStepsShown + 1};
+    const HelperEntry* now = node_.directory.helper(member.id);
+    node_.ask(now != nullptr ? now->identity.address : member.address, request, kPatience, answers);
+  }
+  MemberStates states;
+  for (size_t awaited = run->ledger.members.size(); awaited > 0; --awaited) {
+    Answer<LedgerState> answer = co_await answers;
+    if (answer.result && answer.result->standing != Standing::kWiped)
+      states.emplace_back(std::move(*answer.result));
+  }
+  if (states.empty()) co_return fail(Code::kUnavailable, "no member of the run's ledger answers");
+  co_return states;
+}
+
+Task<Result<NoReply>> OperatorDesk::close(CloseRun request) {
+  const Instant deadline = node_.loop.now() + kCloseTime;
+  while (node_.loop.now() < deadline) {
+    const RunRef run = node_.directory.run(request.run);
+    if (!run) co_return unknown(request.run);
+    if (run->closed && run->ledger.parked() && run->settlers.empty()) co_return NoReply{};
+    if (!run->closed) {
+      RunEntry closed = *run;
+      closed.closed = true;
+      if (closed.ledger.parked()) closed.settlers = {node_.self.id};
+      const Result<KvOutcome> outcome = co_await node_.transact(replace(closed));
+      if (!outcome) co_return fail(outcome.error());
+    }
+    co_await sleep(node_.loop, 20ms);
+  }
+  co_return fail(Code::kTimeout,
+                 "the run is closed to ranks, but its ledger or last steps still wait for a helper or "
+                 "the store; see `tidepool status`");
+}
+
+Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request) {
+  const HelperEntry* known = node_.directory.helper(request.helper);
+  if (known == nullptr) co_return fail(Code::kNotFound, "the pool has no helper '{}'", request.helper);
+  if (known->state == HelperState::kLost) co_return NoReply{};
+  if (node_.directory.state_of(*known) != HelperState::kSilent) {
+    co_return fail(Code::kInvalid,
+                   "helper '{}' is alive, or was a few seconds ago; drain it with SIGTERM instead",
+                   request.helper);
+  }
+  HelperEntry lost = *known;
+  lost.state = HelperState::kLost;
+  KvTransaction change = replace(lost);
+  change.unchanged.emplace_back(keys::alive(lost.identity.incarnation), 0);
+  const Result<KvOutcome> outcome = co_await node_.transact(change);
+  if (!outcome) co_return fail(outcome.error());
+  if (!outcome->won)
+    co_return fail(Code::kUnavailable, "helper '{}' has just changed; try again", request.helper);
+  co_return NoReply{};
+}
+
+}  // namespace tp

@@ -1,0 +1,1 @@
+tidepool_module(ledger tp_node)

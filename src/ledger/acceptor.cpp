@@ -1,0 +1,116 @@
+#include "ledger/acceptor.hpp"
+
+namespace tp {
+
+uint64_t open_step_limit(const Declaration& declaration) {
+  constexpr uint64_t kMostRegisters = uint64_t{1} << 19;
+  constexpr uint64_t kMostSteps = 100'000;
+  return std::clamp<uint64_t>(kMostRegisters / declaration.slot_count(), 2, kMostSteps);
+}
+
+VoteReply Acceptor::screen(StepIndex step) const {
+  VoteReply reply{.verdict = Verdict::kYes, .published = published_};
+  if (step < published_) {
+    reply.verdict = Verdict::kPublished;
+  } else if (sealed_) {
+    reply.verdict = Verdict::kSealed;
+  } else if (step - published_ >= window_) {
+    reply.verdict = Verdict::kTooFarAhead;
+  }
+  return reply;
+}
+
+VoteReply Acceptor::prepare(StepIndex step, Slot slot, const Ballot& ballot) {
+  VoteReply reply = screen(step);
+  if (reply.verdict != Verdict::kYes) return reply;
+  Register& held = steps_[step].registers[slot];
+  if (ballot < held.promised) {
+    reply.verdict = Verdict::kOutbid;
+    reply.promised_round = held.promised.round;
+    return reply;
+  }
+  held.promised = ballot;
+  reply.vote = held.vote;
+  return reply;
+}
+
+VoteReply Acceptor::accept(const Vote& vote) {
+  VoteReply reply = screen(vote.step);
+  if (reply.verdict != Verdict::kYes) return reply;
+  Register& held = steps_[vote.step].registers[vote.slot];
+  const bool decided = held.vote && held.vote->ballot == kDecided;
+  if (decided ? held.vote->digest != vote.digest : vote.ballot < held.promised) {
+    reply.verdict = Verdict::kOutbid;
+    reply.promised_round = held.promised.round;
+  } else if (decided) {
+    held.vote->holders = vote.holders;
+  } else if (!held.vote || held.vote->ballot != vote.ballot) {
+    held.promised = vote.ballot;
+    record(vote);
+    held.vote->synced = false;
+  }
+  return reply;
+}
+
+void Acceptor::record(const Vote& vote) {
+  Step& step = steps_[vote.step];
+  std::optional<Vote>& held = step.registers[vote.slot].vote;
+  if (!held) ++step.votes;
+  if (!held || held->ballot < vote.ballot) held = vote;
+}
+
+void Acceptor::mark_synced(const Vote& vote) {
+  if (vote.step < published_) return;
+  std::optional<Vote>& held = steps_[vote.step].registers[vote.slot].vote;
+  if (held && held->ballot == vote.ballot) held->synced = true;
+}
+
+void Acceptor::load(const LedgerPart& part) {
+  advance(part.published);
+  for (const Vote& vote : part.votes) {
+    if (vote.step < published_) continue;
+    record(vote);
+    mark_synced(vote);
+  }
+}
+
+bool Acceptor::advance(StepIndex published) {
+  if (published <= published_) return false;
+  published_ = published;
+  steps_.erase(steps_.begin(), steps_.lower_bound(published));
+  return true;
+}
+
+size_t Acceptor::votes_in(StepIndex step) const {
+  const auto found = steps_.find(step);
+  return found == steps_.end() ? 0 : found->second.votes;
+}
+
+uint64_t Acceptor::open_steps() const {
+  return std::ranges::count_if(steps_, [](const auto& step) { return step.second.votes > 0; });
+}
+
+bool Acceptor::has_votes() const {
+  return std::ranges::any_of(steps_, [](const auto& step) { return step.second.votes > 0; });
+}
+
+std::vector<Vote> Acceptor::votes_of(StepIndex step) const {
+  std::vector<Vote> found;
+  if (votes_in(step) == 0) return found;
+  for (const auto& [slot, held] : steps_.at(step).registers) {
+    if (held.vote) found.push_back(*held.vote);
+  }
+  return found;
+}
+
+std::vector<Vote> Acceptor::votes(uint64_t most_steps) const {
+  std::vector<Vote> found;
+  for (const auto& [index, step] : steps_) {
+    if (step.votes == 0) continue;
+    if (most_steps-- == 0) break;
+    std::ranges::move(votes_of(index), std::back_inserter(found));
+  }
+  return found;
+}
+
+}  // namespace tp

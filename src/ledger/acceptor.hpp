@@ -1,0 +1,56 @@
+// One member's write-once registers: the acceptor of single-decree Paxos, once for each block. No I/O.
+#pragma once
+
+#include <map>
+
+#include "ledger/messages.hpp"
+
+namespace tp {
+
+// How many steps of a run may be open at once, counted from the oldest unpublished one.
+uint64_t open_step_limit(const Declaration& declaration);
+
+class Acceptor {
+ public:
+  explicit Acceptor(uint64_t window) : window_(window) {}
+
+  VoteReply prepare(StepIndex step, Slot slot, const Ballot& ballot);
+  // After kYes the caller must sync the vote, and call mark_synced(), before it replies.
+  VoteReply accept(const Vote& vote);
+  void mark_synced(const Vote& vote);
+  // Takes in votes that are on this member's disk.
+  void load(const LedgerPart& part);
+
+  void seal() { sealed_ = true; }
+  // Drops the registers of the steps before `published`. False if that is no news.
+  bool advance(StepIndex published);
+
+  [[nodiscard]] bool sealed() const { return sealed_; }
+  [[nodiscard]] StepIndex published() const { return published_; }
+  [[nodiscard]] size_t votes_in(StepIndex step) const;
+  [[nodiscard]] uint64_t open_steps() const;
+  [[nodiscard]] bool has_votes() const;
+  // Includes votes whose sync is in flight.
+  [[nodiscard]] std::vector<Vote> votes(uint64_t most_steps) const;
+  [[nodiscard]] std::vector<Vote> votes_of(StepIndex step) const;
+
+ private:
+  struct Register {
+    Ballot promised;
+    std::optional<Vote> vote;
+  };
+  struct Step {
+    std::map<Slot, Register> registers;
+    size_t votes = 0;
+  };
+
+  [[nodiscard]] VoteReply screen(StepIndex step) const;
+  void record(const Vote& vote);
+
+  uint64_t window_;
+  bool sealed_ = false;
+  StepIndex published_ = 0;
+  std::map<StepIndex, Step> steps_;
+};
+
+}  // namespace tp

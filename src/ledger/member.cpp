@@ -1,0 +1,76 @@
+#include "ledger/member.hpp"
+
+#include "format/envelope.hpp"
+
+namespace tp {
+
+Member::Member(Journal& journal, const LedgerPart& part, Standing standing)
+    : journal_(journal),
+      name_{part.run, part.config, part.base, part.window},
+      standing_(standing),
+      acceptor_(part.window) {
+  // Its promises were never synced, so it must not vote again.
+  if (standing == Standing::kRestarted) acceptor_.seal();
+}
+
+void Member::load(const LedgerPart& part, Journal::EntryId entry) {
+  acceptor_.load(part);
+  track(part, entry);
+}
+
+VoteReply Member::prepare(const Prepare& request) {
+  return acceptor_.prepare(request.step, request.slot, request.ballot);
+}
+
+void Member::accept(const Vote& vote, std::function<void(Result<VoteReply>)> done) {
+  VoteReply reply = acceptor_.accept(vote);
+  if (reply.verdict != Verdict::kYes) return done(std::move(reply));
+  write({vote}, [this, vote, reply, done = std::move(done)](const Result<>& written) {
+    if (!written) return done(fail(written.error()));
+    acceptor_.mark_synced(vote);
+    done(reply);
+    if (on_change) on_change(vote.step);
+  });
+}
+
+void Member::advance(StepIndex published) {
+  if (!acceptor_.advance(published)) return;
+  problem = {};
+  write({}, [](const Result<>& /*written*/) {});
+  if (on_change) on_change(published);
+}
+
+void Member::write(std::vector<Vote> votes, std::function<void(Result<>)> done) {
+  LedgerPart part = name_;
+  part.published = acceptor_.published();
+  part.votes = std::move(votes);
+  Buffers bytes{wrap(FileKind::kLedgerEntry, part)};
+  journal_.append(std::move(bytes), [self = shared_from_this(), part = std::move(part),
+                                     done = std::move(done)](const Result<Journal::EntryId>& entry) {
+    self->ailing_ = !entry;
+    if (entry) self->track(part, *entry);
+    done(entry.map([](Journal::EntryId /*entry*/) {}));
+  });
+}
+
+void Member::track(const LedgerPart& part, Journal::EntryId entry) {
+  StepIndex last = part.published;
+  for (const Vote& vote : part.votes) last = std::max(last, vote.step);
+  entries_.emplace(last + 1, entry);
+  synced_published_ = std::max(synced_published_, part.published);
+  const auto needed = discarded_ ? entries_.end() : entries_.upper_bound(synced_published_);
+  for (auto old = entries_.begin(); old != needed; old = entries_.erase(old)) journal_.release(old->second);
+}
+
+void Member::discard() {
+  discarded_ = true;
+  acceptor_.seal();
+  for (const auto& [step, entry] : std::exchange(entries_, {})) journal_.release(entry);
+}
+
+LedgerState Member::state(uint64_t most_steps) const {
+  return {standing_, acceptor_.published(), acceptor_.votes(most_steps), acceptor_.open_steps(), assembling,
+          problem};
+}
+
+}  // namespace tp

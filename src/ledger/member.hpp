@@ -1,0 +1,55 @@
+// A helper's copy of one ledger in one configuration: an Acceptor, kept on its disk.
+#pragma once
+
+#include "env/journal.hpp"
+#include "ledger/acceptor.hpp"
+
+namespace tp {
+
+class Member : public std::enable_shared_from_this<Member> {
+ public:
+  // Takes its name and limits from `part`, but none of the votes.
+  Member(Journal& journal, const LedgerPart& part, Standing standing);
+
+  // Takes in an entry that is in the journal.
+  void load(const LedgerPart& part, Journal::EntryId entry);
+  VoteReply prepare(const Prepare& request);
+  // `done` runs at once on a refusal, and otherwise once the vote is synced or the disk has failed.
+  void accept(const Vote& vote, std::function<void(Result<VoteReply>)> done);
+  void seal() { acceptor_.seal(); }
+  // Call it only when the manifests of the first `published` steps are durable.
+  void advance(StepIndex published);
+  // Frees its journal entries. Call it only when its configuration can never be current again.
+  void discard();
+
+  [[nodiscard]] LedgerState state(uint64_t most_steps) const;
+  [[nodiscard]] const Acceptor& acceptor() const { return acceptor_; }
+  [[nodiscard]] const RunId& run() const { return name_.run; }
+  [[nodiscard]] ConfigId config() const { return name_.config; }
+  [[nodiscard]] Revision base() const { return name_.base; }
+  [[nodiscard]] Standing standing() const { return standing_; }
+  // True if its last write failed.
+  [[nodiscard]] bool ailing() const { return ailing_; }
+
+  // The publisher's part. It hears of each synced vote, and of each advance, by the step concerned.
+  std::function<void(StepIndex)> on_change;
+  bool assembling = false;
+  StepProblem problem;
+
+ private:
+  void write(std::vector<Vote> votes, std::function<void(Result<>)> done);
+  void track(const LedgerPart& part, Journal::EntryId entry);
+
+  Journal& journal_;
+  LedgerPart name_;
+  Standing standing_;
+  Acceptor acceptor_;
+  bool ailing_ = false;
+  bool discarded_ = false;
+  // Each entry is needed until a later one is synced whose `published` is at least its key. So a member never
+  // forgets a vote without remembering that its step is published.
+  std::multimap<StepIndex, Journal::EntryId> entries_;
+  StepIndex synced_published_ = 0;
+};
+
+}  // namespace tp

@@ -1,0 +1,135 @@
+#include "ledger/members.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "format/envelope.hpp"
+#include "node/read_entry.hpp"
+
+namespace tp {
+
+Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) {
+  node_.rpc.serve<Prepare>(Access::kPoolKey, [this](const Prepare& request, const Caller& caller) {
+    const auto member = addressed(request.to);
+    caller.reply(with_successor(member ? member->prepare(request) : VoteReply{}, request.to));
+  });
+  node_.rpc.serve<Published>(Access::kPoolKey, [this](const Published& notice, const Caller& /*caller*/) {
+    if (const auto member = addressed(notice.to)) member->advance(notice.published);
+  });
+  node_.serve(this, &Members::on_accept);
+  node_.serve(this, &Members::on_read);
+  node_.serve(this, &Members::on_probe);
+  node_.serve(this, &Members::on_install);
+  node_.directory.observe([this] { drop_superseded(); });
+  scope_.spawn(recover());
+}
+
+Task<> Members::recover() {
+  const std::vector<Journal::EntryId> entries = journal_.recovered();
+  for (const Journal::EntryId entry : entries) {
+    const Result<Buffer> bytes = co_await read_entry(node_.loop, journal_, entry);
+    const Result<LedgerPart> part = bytes.and_then(
+        [](const Buffer& read) { return unwrap<LedgerPart>(FileKind::kLedgerEntry, read.span()); });
+    if (part) {
+      add(*part, Standing::kRestarted).load(*part, entry);
+    } else {  // A restarted copy is never trusted to be whole.
+      spdlog::warn("skipping a damaged ledger entry: {}", part.error().message);
+      node_.count("ledger_entry_damaged");
+      journal_.release(entry);
+    }
+  }
+  node_.count("ledgers_recovered", members_.size());
+  recovered_ = true;
+  drop_superseded();
+  notify();
+}
+
+Member& Members::add(const LedgerPart& part, Standing standing) {
+  std::shared_ptr<Member>& member = members_[{part.run, part.config}];
+  if (!member) member = std::make_shared<Member>(journal_, part, standing);
+  return *member;
+}
+
+std::shared_ptr<Member> Members::find(const RunId& run, ConfigId config) const {
+  const auto found = members_.find({run, config});
+  return found == members_.end() ? nullptr : found->second;
+}
+
+std::shared_ptr<Member> Members::addressed(const MemberRef& to) const {
+  return recovered_ && to.member == node_.self.id ? find(to.run, to.config) : nullptr;
+}
+
+VoteReply Members::with_successor(VoteReply reply, const MemberRef& to) const {
+  if (reply.verdict != Verdict::kSealed) return reply;
+  const RunRef run = node_.directory.run(to.run);
+  if (run && run->ledger.id != to.config) reply.newest = run->ledger;
+  return reply;
+}
+
+void Members::on_accept(const Accept& request, const Caller& caller) {
+  const auto member = addressed(request.to);
+  if (!member) return caller.reply(with_successor({}, request.to));
+  member->accept(request.vote, [this, to = request.to, caller](const Result<VoteReply>& reply) {
+    if (reply) return caller.reply(with_successor(*reply, to));
+    node_.count("vote_write_failed");
+    caller.refuse(reply.error());
+    notify();
+  });
+}
+
+void Members::on_read(const ReadLedger& request, const Caller& caller) {
+  if (!recovered_ || request.to.member != node_.self.id) {
+    return caller.refuse(
+        {Code::kUnavailable, fmt::format("helper {} is not serving here", request.to.member)});
+  }
+  const auto member = addressed(request.to);
+  if (!member) return caller.reply(LedgerState{.standing = Standing::kWiped});
+  if (request.seal) member->seal();
+  caller.reply(member->state(request.most_steps));
+  if (request.seal) notify();
+}
+
+Result<> Members::check_target(Incarnation to) const {
+  if (to != node_.self.incarnation) return fail(Code::kUnavailable, "the helper has restarted");
+  if (!recovered_ || node_.draining) return fail(Code::kUnavailable, "the helper is starting or draining");
+  return {};
+}
+
+void Members::on_probe(const Probe& request, const Caller& caller) {
+  if (const Result<> fit = check_target(request.to); !fit) return caller.refuse(fit.error());
+  journal_.append({wrap(FileKind::kLedgerEntry, LedgerPart{})},
+                  [this, caller](const Result<Journal::EntryId>& entry) {
+                    if (!entry) return caller.refuse(entry.error());
+                    journal_.release(*entry);
+                    caller.reply(NoReply{});
+                  });
+}
+
+void Members::on_install(const Install& request, const Caller& caller) {
+  if (const Result<> fit = check_target(request.to); !fit) return caller.refuse(fit.error());
+  journal_.append({wrap(FileKind::kLedgerEntry, request.ledger)},
+                  [this, part = request.ledger, caller](const Result<Journal::EntryId>& entry) {
+                    if (!entry) return caller.refuse(entry.error());
+                    add(part, Standing::kIntact).load(part, *entry);
+                    caller.reply(NoReply{});
+                    drop_superseded();
+                    notify();
+                  });
+}
+
+void Members::drop_superseded() {
+  if (!recovered_) return;
+  std::erase_if(members_, [this](const auto& item) {
+    Member& member = *item.second;
+    const RunRef run = node_.directory.run(member.run());
+    const bool probe = member.run().name.empty();
+    if (!probe && (!run || run->modified <= member.base() || run->ledger.id == member.config())) return false;
+    member.discard();
+    return true;
+  });
+}
+
+void Members::notify() const {
+  for (const auto& observer : observers_) observer();
+}
+
+}  // namespace tp

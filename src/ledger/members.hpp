@@ -1,0 +1,42 @@
+// The ledgers that this helper is a member of: it recovers them, answers for them and drops them.
+#pragma once
+
+#include "ledger/member.hpp"
+#include "node/node.hpp"
+
+namespace tp {
+
+class Members {
+ public:
+  Members(Node& node, Journal& journal);
+
+  // Until then it answers no seal, since it could not tell a restarted ledger from a wiped one.
+  [[nodiscard]] bool recovered() const { return recovered_; }
+  // Null if it has no copy in that configuration.
+  [[nodiscard]] std::shared_ptr<Member> find(const RunId& run, ConfigId config) const;
+  [[nodiscard]] size_t size() const { return members_.size(); }
+  // `observer` runs when a copy is installed, sealed or fails to write.
+  void observe(std::function<void()> observer) { observers_.push_back(std::move(observer)); }
+
+ private:
+  Task<> recover();
+  Member& add(const LedgerPart& part, Standing standing);
+  [[nodiscard]] std::shared_ptr<Member> addressed(const MemberRef& to) const;
+  [[nodiscard]] VoteReply with_successor(VoteReply reply, const MemberRef& to) const;
+  [[nodiscard]] Result<> check_target(Incarnation to) const;
+  void on_accept(const Accept& request, const Caller& caller);
+  void on_read(const ReadLedger& request, const Caller& caller);
+  void on_probe(const Probe& request, const Caller& caller);
+  void on_install(const Install& request, const Caller& caller);
+  void drop_superseded();
+  void notify() const;
+
+  Node& node_;
+  Journal& journal_;
+  bool recovered_ = false;
+  std::map<std::pair<RunId, ConfigId>, std::shared_ptr<Member>> members_;
+  std::vector<std::function<void()>> observers_;
+  Scope scope_;
+};
+
+}  // namespace tp

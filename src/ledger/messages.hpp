@@ -1,0 +1,131 @@
+// What proposers, members and the drivers of handovers say to each other. Types 32 to 47.
+#pragma once
+
+#include "node/entries.hpp"
+
+namespace tp {
+
+constexpr size_t kLedgerMembers = 3;
+constexpr size_t kQuorum = 2;
+
+// The ballot of a vote that a handover installed. No later ballot can replace it.
+constexpr Ballot kDecided{UINT64_MAX, {}, 0};
+
+struct Vote {
+  StepIndex step = 0;
+  Slot slot = 0;
+  Ballot ballot;
+  Digest digest;
+  Holders holders;
+  bool synced = false;
+  MSGPACK_DEFINE(step, slot, ballot, digest, holders, synced)
+};
+
+// One member's copy of a ledger. The id is checked, because another helper may have taken over its address.
+struct MemberRef {
+  RunId run;
+  ConfigId config{};
+  HelperId member;
+  MSGPACK_DEFINE(run, config, member)
+};
+
+enum class Verdict : uint8_t {
+  kYes = 0,
+  kOutbid = 1,       // It has promised a higher ballot.
+  kSealed = 2,       // It no longer votes in this configuration.
+  kPublished = 3,    // The register is gone: ask the manifest.
+  kTooFarAhead = 4,  // The run has too many open steps.
+};
+
+struct VoteReply {
+  Verdict verdict = Verdict::kSealed;
+  uint64_t promised_round = 0;  // kOutbid.
+  std::optional<Vote> vote;     // kYes to a Prepare: what it has accepted, synced or not.
+  StepIndex published = 0;
+  std::optional<LedgerConfig> newest;  // kSealed: for a proposer that etcd does not reach.
+  MSGPACK_DEFINE(verdict, promised_round, vote, published, newest)
+};
+
+struct Prepare {
+  static constexpr uint16_t kType = 32;
+  using Reply = VoteReply;
+  MemberRef to;
+  StepIndex step = 0;
+  Slot slot = 0;
+  Ballot ballot;
+  MSGPACK_DEFINE(to, step, slot, ballot)
+};
+
+// kYes comes only after the vote is synced.
+struct Accept {
+  static constexpr uint16_t kType = 33;
+  using Reply = VoteReply;
+  MemberRef to;
+  Vote vote;
+  MSGPACK_DEFINE(to, vote)
+};
+
+enum class Standing : uint8_t {
+  kIntact = 0,     // The incarnation that was installed.
+  kRestarted = 1,  // Read back from a disk, which may be old.
+  kWiped = 2,      // It knows nothing of this configuration.
+  kForgotten = 3,  // Not an answer: the operator has declared it lost.
+};
+
+struct LedgerState {
+  Standing standing = Standing::kWiped;
+  StepIndex published = 0;
+  std::vector<Vote> votes;  // By step and slot.
+  uint64_t open_steps = 0;
+  bool assembling = false;  // It is publishing step `published` now.
+  StepProblem problem;      // With step `published`.
+  MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem)
+};
+
+struct ReadLedger {
+  static constexpr uint16_t kType = 34;
+  using Reply = LedgerState;
+  MemberRef to;
+  bool seal = false;
+  uint64_t most_steps = UINT64_MAX;  // The oldest that have votes.
+  MSGPACK_DEFINE(to, seal, most_steps)
+};
+
+// Asks whether a helper could be a member: it answers after a synced write.
+struct Probe {
+  static constexpr uint16_t kType = 35;
+  using Reply = NoReply;
+  Incarnation to{};
+  MSGPACK_DEFINE(to)
+};
+
+// A ledger or a part of one: what a member is given at the start, and what it writes to its journal.
+struct LedgerPart {
+  RunId run;
+  ConfigId config{};
+  Revision base = 0;    // The configuration can win only while the run's etcd entry has this revision.
+  uint64_t window = 0;  // How many steps may be open.
+  StepIndex published = 0;
+  std::vector<Vote> votes;
+  MSGPACK_DEFINE(run, config, base, window, published, votes)
+};
+
+// Answered once synced. Nobody else learns the configuration's id unless its CAS wins, so until then it is
+// inert.
+struct Install {
+  static constexpr uint16_t kType = 36;
+  using Reply = NoReply;
+  Incarnation to{};
+  LedgerPart ledger;
+  MSGPACK_DEFINE(to, ledger)
+};
+
+// The manifests of the first `published` steps are durable.
+struct Published {
+  static constexpr uint16_t kType = 37;
+  MemberRef to;
+  StepIndex published = 0;
+  MSGPACK_DEFINE(to, published)
+};
+
+}  // namespace tp

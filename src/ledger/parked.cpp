@@ -1,0 +1,41 @@
+#include "ledger/parked.hpp"
+
+#include "format/envelope.hpp"
+#include "format/layout.hpp"
+#include "store/results.hpp"
+
+namespace tp {
+namespace {
+
+Result<ParkedLedger> read_inherited(Store& store, const RunId& run) {
+  const Result<StoredSnapshot> newest = read_newest_snapshot(store, run);
+  if (!newest) return fail(newest.error());
+  const Result<std::vector<bool>> published = list_published(store, run);
+  if (!published) return fail(published.error());
+  if (!published->empty()) {
+    if (const Result<> synced = store.sync(layout::manifest_folder(run)); !synced)
+      return fail(synced.error());
+  }
+  ParkedLedger parked{newest->generation, from_snapshot(newest->snapshot)};
+  parked.ledger.published = std::max<StepIndex>(parked.ledger.published, published->size());
+  return parked;
+}
+
+}  // namespace
+
+Result<> write_parked(Store& store, const RunId& run, uint64_t generation, const MergedLedger& ledger) {
+  return store.create(layout::ledger(run, generation), {wrap(FileKind::kLedgerSnapshot, to_snapshot(ledger))})
+      .map([](bool /*created*/) {});
+}
+
+Result<ParkedLedger> read_parked(Store& store, const RunId& run, uint64_t generation) {
+  if (generation == 0) return read_inherited(store, run);
+  return store.read_all(layout::ledger(run, generation))
+      .and_then(
+          [](const Buffer& bytes) { return unwrap<LedgerSnapshot>(FileKind::kLedgerSnapshot, bytes.span()); })
+      .map([&](const LedgerSnapshot& snapshot) {
+        return ParkedLedger{generation, from_snapshot(snapshot)};
+      });
+}
+
+}  // namespace tp

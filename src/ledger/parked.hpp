@@ -1,0 +1,20 @@
+// A ledger that lies in the store. These calls block.
+#pragma once
+
+#include "ledger/rules.hpp"
+#include "store/store.hpp"
+
+namespace tp {
+
+struct ParkedLedger {
+  uint64_t generation = 0;
+  MergedLedger ledger;
+};
+
+// Racing drivers may offer different snapshots for one generation. Each is a valid one, and the first counts.
+Result<> write_parked(Store& store, const RunId& run, uint64_t generation, const MergedLedger& ledger);
+
+// Generation 0 is a run that is new to etcd. The store may know it all the same, from an earlier pool.
+Result<ParkedLedger> read_parked(Store& store, const RunId& run, uint64_t generation);
+
+}  // namespace tp

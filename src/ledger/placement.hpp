@@ -1,0 +1,22 @@
+// When a ledger should move, and to whom. No I/O.
+#pragma once
+
+#include "node/directory.hpp"
+
+namespace tp {
+
+// Up to three active helpers in different failure domains, keeping the present members where it can.
+std::vector<Identity> choose_members(const Directory& directory, const RunEntry& run,
+                                     const std::set<Incarnation>& unfit);
+
+// True if the ledger cannot stay: the run is closed, or a member is draining, has restarted or is lost.
+bool must_move(const Directory& directory, const RunEntry& run);
+
+// True if the pool has more helpers or domains to offer than the ledger's active members cover.
+bool could_improve(const Directory& directory, const RunEntry& run);
+
+// True if `targets` bear more faults than those of the present members that are active and not `unfit`.
+bool improves(const Directory& directory, const RunEntry& run, const std::vector<Identity>& targets,
+              const std::set<Incarnation>& unfit);
+
+}  // namespace tp

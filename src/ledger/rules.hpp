@@ -1,0 +1,29 @@
+// What may be concluded from the members' answers. No I/O.
+#pragma once
+
+#include "format/ledger_snapshot.hpp"
+#include "ledger/messages.hpp"
+
+namespace tp {
+
+// One place for each member of a configuration; empty while it has not answered.
+using MemberStates = std::vector<std::optional<LedgerState>>;
+
+// True if these answers to a seal include every vote that was or can ever be chosen.
+bool may_hand_over(const MemberStates& states);
+
+struct MergedLedger {
+  StepIndex published = 0;
+  std::vector<Vote> votes;  // By step and slot.
+};
+
+// The highest ballot's vote for each block. Its `synced` says whether the answers prove it chosen.
+MergedLedger merge_states(const MemberStates& states);
+
+LedgerSnapshot to_snapshot(const MergedLedger& ledger);
+MergedLedger from_snapshot(const LedgerSnapshot& snapshot);
+
+// The votes of one step.
+std::span<const Vote> votes_in_step(const MergedLedger& ledger, StepIndex step);
+
+}  // namespace tp

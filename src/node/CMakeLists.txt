@@ -1,0 +1,1 @@
+tidepool_module(node tp_protocol tp_store spdlog::spdlog)

@@ -1,0 +1,164 @@
+#include "node/directory.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+namespace tp {
+namespace {
+
+std::pair<uint64_t, Incarnation> ring_place(const Identity& helper) {
+  return {checksum(bytes_of(helper.id)), helper.incarnation};
+}
+
+Incarnation incarnation_in(std::string_view key) {
+  uint64_t number = 0;
+  std::from_chars(key.data() + keys::kAlive.size(), key.data() + key.size(), number, 16);
+  return Incarnation{number};
+}
+
+template <class Entry>
+std::optional<Entry> parse(const KvChange& change) {
+  if (!change.value) return std::nullopt;
+  Result<Entry> entry = deserialize<Entry>(bytes_of(*change.value));
+  if (!entry) {
+    spdlog::error("ignoring etcd key {}: {}", change.key, entry.error().message);
+    return std::nullopt;
+  }
+  entry->modified = change.modified;
+  return std::move(*entry);
+}
+
+}  // namespace
+
+void Directory::apply(const KvUpdate& update) {
+  if (update.reset) {
+    helpers_.clear();
+    by_incarnation_.clear();
+    ring_order_.clear();
+    alive_.clear();
+    runs_.clear();
+  }
+  bool members_changed = update.reset;
+  for (const KvChange& change : update.changes) {
+    if (change.key.starts_with(keys::kRuns)) {
+      apply_run(change);
+      continue;
+    }
+    members_changed = true;
+    if (change.key.starts_with(keys::kHelpers)) {
+      apply_helper(change);
+    } else if (change.key.starts_with(keys::kAlive) && change.value) {
+      alive_.insert(incarnation_in(change.key));
+    } else if (change.key.starts_with(keys::kAlive)) {
+      alive_.erase(incarnation_in(change.key));
+    }
+  }
+  if (members_changed) {
+    view_version_ = update.revision;
+    ring_.reset();
+    domain_count_.reset();
+    view_.reset();
+  }
+  loaded_ = true;
+  for (const auto& observer : observers_) observer();
+}
+
+void Directory::apply_helper(const KvChange& change) {
+  const HelperId id = change.key.substr(keys::kHelpers.size());
+  if (const HelperEntry* old = helper(id)) {
+    by_incarnation_.erase(old->identity.incarnation);
+    ring_order_.erase(ring_place(old->identity));
+    helpers_.erase(id);
+  }
+  if (std::optional<HelperEntry> parsed = parse<HelperEntry>(change)) {
+    const HelperEntry& entry = helpers_[id] = std::move(*parsed);
+    by_incarnation_[entry.identity.incarnation] = &entry;
+    ring_order_.insert(ring_place(entry.identity));
+  }
+}
+
+void Directory::apply_run(const KvChange& change) {
+  if (std::optional<RunEntry> entry = parse<RunEntry>(change)) {
+    entry->created = change.created;
+    RunRef& known = runs_[entry->declaration.id];
+    known = std::make_shared<const RunEntry>(std::move(*entry));
+  }
+}
+
+const HelperEntry* Directory::helper(const HelperId& id) const {
+  const auto found = helpers_.find(id);
+  return found == helpers_.end() ? nullptr : &found->second;
+}
+
+const HelperEntry* Directory::helper(Incarnation incarnation) const {
+  const auto found = by_incarnation_.find(incarnation);
+  return found == by_incarnation_.end() ? nullptr : found->second;
+}
+
+HelperState Directory::state_of(const HelperEntry& entry) const {
+  if (entry.state == HelperState::kLost || alive_.contains(entry.identity.incarnation)) return entry.state;
+  return HelperState::kSilent;
+}
+
+bool Directory::is_active(Incarnation incarnation) const {
+  const HelperEntry* entry = helper(incarnation);
+  return entry != nullptr && state_of(*entry) == HelperState::kActive;
+}
+
+const std::vector<const HelperEntry*>& Directory::ring() const {
+  if (!ring_) {
+    ring_.emplace();
+    for (const auto& [hash, incarnation] : ring_order_) {
+      if (is_active(incarnation)) ring_->push_back(helper(incarnation));
+    }
+  }
+  return *ring_;
+}
+
+size_t Directory::ring_position(const Identity& helper) const {
+  const auto place = [](const HelperEntry* entry) { return ring_place(entry->identity); };
+  return std::ranges::lower_bound(ring(), ring_place(helper), {}, place) - ring().begin();
+}
+
+size_t Directory::domain_count() const {
+  if (!domain_count_) {
+    std::set<std::string_view> domains;
+    for (const HelperEntry* entry : ring()) domains.insert(entry->identity.domain);
+    domain_count_ = domains.size();
+  }
+  return *domain_count_;
+}
+
+const View& Directory::view() const {
+  if (!view_) {
+    std::vector<Address> addresses;
+    for (const HelperEntry* entry : ring()) addresses.push_back(entry->identity.address);
+    view_.emplace(view_version_, addresses);
+  }
+  return *view_;
+}
+
+RunRef Directory::run(const RunId& id) const {
+  const auto found = runs_.find(id);
+  return found == runs_.end() ? nullptr : found->second;
+}
+
+Result<RunRef> Directory::run_for(const RunId& id, const Principal& who) const {
+  RunRef entry = run(id);
+  if (!entry) return fail(Code::kUnavailable, "this helper has not heard of the run");
+  return check_owner(id.name, entry->owner, who).map([&] { return entry; });
+}
+
+Result<RunRef> Directory::writable_run(const RunId& id, const Principal& who) const {
+  Result<RunRef> entry = run_for(id, who);
+  if (entry && (*entry)->closed) return fail(closed_error(id));
+  return entry;
+}
+
+Result<> check_owner(const std::string& name, const std::string& owner, const Principal& who) {
+  if (who.is_pool() || who.user == owner) return {};
+  return fail(Code::kDenied, "simulation '{}' belongs to another user; choose another name", name);
+}
+
+}  // namespace tp

@@ -1,0 +1,65 @@
+// A helper's copy of etcd. It may lag, and it stays as it was while etcd is away.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "node/entries.hpp"
+#include "protocol/view.hpp"
+
+namespace tp {
+
+using RunRef = std::shared_ptr<const RunEntry>;
+
+// Pointers and references that it gives out are good until the next apply(), so never across a co_await.
+class Directory {
+ public:
+  void apply(const KvUpdate& update);
+  // `observer` runs after each update.
+  void observe(std::function<void()> observer) { observers_.push_back(std::move(observer)); }
+
+  [[nodiscard]] bool loaded() const { return loaded_; }
+
+  [[nodiscard]] const std::map<HelperId, HelperEntry>& helpers() const { return helpers_; }
+  [[nodiscard]] const HelperEntry* helper(const HelperId& id) const;
+  [[nodiscard]] const HelperEntry* helper(Incarnation incarnation) const;
+  [[nodiscard]] HelperState state_of(const HelperEntry& entry) const;
+  [[nodiscard]] bool is_active(Incarnation incarnation) const;
+  // The active helpers, in an order that mixes failure domains and that every node derives alike.
+  [[nodiscard]] const std::vector<const HelperEntry*>& ring() const;
+  // Where a helper stands in the ring, or would stand if it were active.
+  [[nodiscard]] size_t ring_position(const Identity& helper) const;
+  [[nodiscard]] size_t domain_count() const;  // Of the active helpers.
+  [[nodiscard]] int64_t view_version() const { return view_version_; }
+  [[nodiscard]] const View& view() const;
+
+  [[nodiscard]] const std::map<RunId, RunRef>& runs() const { return runs_; }
+  [[nodiscard]] RunRef run(const RunId& id) const;  // Null if unknown.
+  // The run, if `who` may write to it. kUnavailable if it is unknown, since this copy may lag.
+  [[nodiscard]] Result<RunRef> run_for(const RunId& id, const Principal& who) const;
+  // The same, and kClosed if it takes no more blocks.
+  [[nodiscard]] Result<RunRef> writable_run(const RunId& id, const Principal& who) const;
+
+ private:
+  void apply_helper(const KvChange& change);
+  void apply_run(const KvChange& change);
+
+  bool loaded_ = false;
+  int64_t view_version_ = 0;
+  std::map<HelperId, HelperEntry> helpers_;
+  std::map<Incarnation, const HelperEntry*> by_incarnation_;
+  std::set<std::pair<uint64_t, Incarnation>> ring_order_;
+  std::set<Incarnation> alive_;
+  std::map<RunId, RunRef> runs_;
+  std::vector<std::function<void()>> observers_;
+
+  // Made when asked for: a resize changes the pool hundreds of times.
+  mutable std::optional<std::vector<const HelperEntry*>> ring_;
+  mutable std::optional<size_t> domain_count_;
+  mutable std::optional<View> view_;
+};
+
+// kDenied unless `who` holds the pool's key or is the owner.
+Result<> check_owner(const std::string& name, const std::string& owner, const Principal& who);
+
+}  // namespace tp

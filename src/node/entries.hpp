@@ -1,0 +1,89 @@
+// What the pool keeps in etcd.
+//
+//   pool/helpers/ID            HelperEntry, from joining until drained
+//   pool/alive/INCARNATION     under the helper's lease
+//   pool/runs/NAME/RUN         RunEntry, never deleted
+//   intents/NAME/RUN           written before a handover seals anything; nobody watches it
+#pragma once
+
+#include "env/kv.hpp"
+#include "format/layout.hpp"
+#include "protocol/admin.hpp"
+#include "protocol/names.hpp"
+
+namespace tp {
+
+struct Identity {
+  HelperId id;
+  Incarnation incarnation{};
+  Address address;
+  std::string domain;
+  MSGPACK_DEFINE(id, incarnation, address, domain)
+};
+
+struct HelperEntry {
+  Identity identity;
+  HelperState state = HelperState::kActive;  // Never kSilent: that follows from the lease.
+  int64_t pid = 0;
+  std::string dir;
+  Revision modified = 0;  // Not stored: etcd's.
+  MSGPACK_DEFINE(identity, state, pid, dir)
+};
+
+struct LedgerConfig {
+  ConfigId id{};
+  uint64_t generation = 0;
+  // Two or three, or none while the ledger is "parked": it is then the store's snapshot of this generation.
+  std::vector<Identity> members;
+  [[nodiscard]] bool parked() const { return members.empty(); }
+  MSGPACK_DEFINE(id, generation, members)
+};
+
+// Why a complete step does not publish.
+struct StepProblem {
+  std::string message;
+  std::vector<Slot> at_fault;
+  MSGPACK_DEFINE(message, at_fault)
+};
+
+struct RunEntry {
+  Declaration declaration;
+  std::string owner;
+  LedgerConfig ledger;
+  bool closed = false;
+  // A parked ledger's last members, until they have published its complete steps.
+  std::vector<HelperId> settlers;
+  StepProblem problem;   // What stopped them.
+  Revision created = 0;  // These two are not stored: etcd's.
+  Revision modified = 0;
+  MSGPACK_DEFINE(declaration, owner, ledger, closed, settlers, problem)
+};
+
+namespace keys {
+
+constexpr std::string_view kWatched = "pool/";
+constexpr std::string_view kHelpers = "pool/helpers/";
+constexpr std::string_view kAlive = "pool/alive/";
+constexpr std::string_view kRuns = "pool/runs/";
+
+inline std::string helper(const HelperId& id) { return std::string(kHelpers) + id; }
+inline std::string alive(Incarnation incarnation) {
+  return fmt::format("{}{:016x}", kAlive, static_cast<uint64_t>(incarnation));
+}
+inline std::string run(const RunId& id) { return std::string(kRuns) + layout::run_folder(id); }
+inline std::string intent(const RunId& id) { return "intents/" + layout::run_folder(id); }
+
+}  // namespace keys
+
+// Writes an entry only if etcd still holds the one that it was made from.
+inline KvTransaction replace(const RunEntry& entry) {
+  const std::string key = keys::run(entry.declaration.id);
+  return {.unchanged = {{key, entry.modified}}, .puts = {{key, serialize(entry)}}};
+}
+
+inline KvTransaction replace(const HelperEntry& entry) {
+  const std::string key = keys::helper(entry.identity.id);
+  return {.unchanged = {{key, entry.modified}}, .puts = {{key, serialize(entry)}}};
+}
+
+}  // namespace tp

@@ -1,0 +1,111 @@
+// What a rank and a helper say to each other. Types 1 to 31. docs/protocol.md tells the order.
+#pragma once
+
+#include "async/rpc.hpp"
+#include "format/record.hpp"
+#include "protocol/names.hpp"
+#include "protocol/view.hpp"
+
+namespace tp {
+
+// How often a helper tells a waiting caller that it is still at work.
+constexpr Duration kHeartbeat = 50ms;
+
+struct GetView {
+  static constexpr uint16_t kType = 1;
+  using Reply = View;
+  MSGPACK_DEFINE()
+};
+
+struct Opened {
+  View view;
+  uint64_t first_group = 0;  // Follows the groups of earlier runs, so that runs share the pool evenly.
+  MSGPACK_DEFINE(view, first_group)
+};
+
+struct Open {
+  static constexpr uint16_t kType = 2;
+  using Reply = Opened;
+  Declaration declaration;
+  MSGPACK_DEFINE(declaration)
+};
+
+enum class Admission : uint8_t {
+  kGranted = 0,
+  kWait = 1,       // Others are ahead. Ask again.
+  kElsewhere = 2,  // This helper takes no such block now.
+};
+
+struct OfferReply {
+  int64_t view = 0;
+  Admission admission = Admission::kWait;
+  uint32_t wait_ms = 0;  // kWait: until its turn, roughly.
+  std::string reason;
+  uint64_t transfer = 0;
+  std::vector<bool> has_chunk;  // kGranted: from an earlier attempt.
+  MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk)
+};
+
+struct Offer {
+  static constexpr uint16_t kType = 3;
+  using Reply = OfferReply;
+  BlockName block;
+  Digest digest;
+  Box box;
+  StepLabel label;
+  double value_range = 0;
+  bool encoded = false;    // The rank will compress.
+  uint32_t waited_ms = 0;  // Since its first attempt.
+  uint32_t hold_ms = 0;    // How long the helper may queue the offer before it answers.
+  MSGPACK_DEFINE(block, digest, box, label, value_range, encoded, waited_ms, hold_ms)
+};
+
+struct Staged {
+  std::optional<Binding> binding;  // Empty if the step is published already.
+  Holders holders;
+  MSGPACK_DEFINE(binding, holders)
+};
+
+// Sent on a grant, ahead of the chunks. Progress reports count the chunks received.
+struct AwaitStaged {
+  static constexpr uint16_t kType = 4;
+  using Reply = Staged;
+  uint64_t transfer = 0;
+  MSGPACK_DEFINE(transfer)
+};
+
+// What the helper would have learned from the raw values of a chunk that the rank compressed.
+struct ChunkSummary {
+  Digest digest;
+  Stats stats;
+  uint64_t checksum = 0;  // Of the encoded bytes.
+  MSGPACK_DEFINE(digest, stats, checksum)
+};
+
+// The payload is the chunk: raw, or encoded if there is a summary.
+struct ChunkData {
+  static constexpr uint16_t kType = 5;
+  uint64_t transfer = 0;
+  uint32_t chunk = 0;
+  std::optional<ChunkSummary> summary;
+  MSGPACK_DEFINE(transfer, chunk, summary)
+};
+
+struct Saved {
+  int64_t view = 0;
+  StepIndex published = 0;  // At least this many steps are.
+  MSGPACK_DEFINE(view, published)
+};
+
+// The only message that can save a block. Any helper takes it, any number of times. With no binding it only
+// compares the digest with the published step's.
+struct Commit {
+  static constexpr uint16_t kType = 6;
+  using Reply = Saved;
+  BlockName block;
+  Digest digest;
+  Staged staged;
+  MSGPACK_DEFINE(block, digest, staged)
+};
+
+}  // namespace tp

@@ -1,0 +1,1 @@
+tidepool_module(publish tp_stage tp_analysis)

@@ -1,0 +1,96 @@
+#include "publish/assembler.hpp"
+
+#include <fmt/format.h>
+
+#include "publish/collector.hpp"
+#include "stage/tidy.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kSweepDelay = 30s;
+
+// True if this call created the manifest.
+Result<bool> create_manifest(Store& store, const StepName& step, const Manifest& manifest) {
+  if (!manifest.files.empty()) {  // A pack may be listed before its writer has synced the folder.
+    if (const Result<> synced = store.sync(layout::step_folder(step.run, step.step)); !synced)
+      return fail(synced.error());
+  }
+  Result<bool> created = store.create(layout::manifest(step.run, step.step), {encode_manifest(manifest)});
+  if (!created || !*created) return created;
+  return remove_all_but(store, step, manifest.files).map([] { return true; });
+}
+
+Publication without_records(const Declaration& declaration, StepIndex step, Collection collection) {
+  const std::string blocks = fmt::format(
+      "{}{}", describe_block(declaration, step, collection.missing.front()),
+      collection.missing.size() > 1 ? fmt::format(" and {} more", collection.missing.size() - 1) : "");
+  if (collection.unheard.empty()) {
+    return {Publication::Kind::kLostBlocks,
+            {fmt::format("lost: no copy is left of {}; sending again repairs this", blocks),
+             std::move(collection.missing)}};
+  }
+  return {Publication::Kind::kWaiting,
+          {fmt::format("waiting for {}: no copy is in the store, and these helpers cannot flush: {}", blocks,
+                       fmt::join(collection.unheard, ", ")),
+           std::move(collection.missing)}};
+}
+
+}  // namespace
+
+Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::vector<Vote> votes) {
+  const StepName name{run->declaration.id, step};
+  const Instant began = node_.loop.now();
+  Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, name);
+  if (!published) co_return fail(published.error());
+  if (!*published) {
+    Result<Publication> publication = co_await assemble(run, name, std::move(votes));
+    if (publication && publication->kind == Publication::Kind::kByThisHelper) {
+      node_.count("steps_published");
+      node_.traffic.published(name.run, node_.loop.now() - began);
+      scope_.spawn(sweep_later(name));
+      co_return publication;
+    }
+    // Whatever stopped this assembler may have been a rival's work.
+    published = co_await node_.in_store(Lane::kControl, tidy_if_published, name);
+    if (!published.value_or(false)) {
+      if (publication && publication->visible())
+        co_return fail(Code::kUnavailable, "cannot read the manifest back");
+      co_return publication;
+    }
+  }
+  node_.count("step_published_by_another");
+  co_return Publication{Publication::Kind::kByAnother, {}};
+}
+
+Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::vector<Vote> votes) {
+  const Declaration& declaration = run->declaration;
+  Collector collector(node_, step, votes);
+  Result<Collection> collection = co_await collector.collect();
+  if (!collection) co_return fail(collection.error());
+  if (!collection->missing.empty()) {
+    node_.count(collection->unheard.empty() ? "blocks_found_lost" : "step_waits_for_holder");
+    co_return without_records(declaration, step.step, std::move(*collection));
+  }
+  Manifest manifest = build_manifest(declaration, step.step, collection->records);
+  collection->records.clear();
+  if (std::optional<TilingFault> fault = check_tiling(declaration, manifest)) {
+    node_.count("step_badly_tiled");
+    co_return Publication{Publication::Kind::kBadTiling,
+                          {std::move(fault->message), std::move(fault->slots)}};
+  }
+  const Result<> analysed = co_await analyst_.analyse(declaration, manifest);
+  if (!analysed) co_return fail(analysed.error());
+  manifest.published_unix_ms = node_.loop.unix_ms();
+  const Result<bool> created = co_await node_.in_store(Lane::kControl, create_manifest, step, manifest);
+  if (!created) co_return fail(created.error());
+  co_return Publication{*created ? Publication::Kind::kByThisHelper : Publication::Kind::kByAnother, {}};
+}
+
+// Catches the file of a late writer that died before it could look for the manifest.
+Task<> Assembler::sweep_later(StepName step) {
+  co_await sleep(node_.loop, kSweepDelay);
+  co_await node_.in_store(Lane::kControl, tidy_if_published, step);
+}
+
+}  // namespace tp

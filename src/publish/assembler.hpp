@@ -1,0 +1,40 @@
+// Publishes one complete step. Assemblers may race: the exclusive create of the manifest picks one.
+#pragma once
+
+#include "ledger/messages.hpp"
+#include "publish/analyst.hpp"
+
+namespace tp {
+
+struct Publication {
+  enum class Kind : uint8_t {
+    kByThisHelper,
+    kByAnother,
+    kWaiting,     // For records that only silent helpers can have.
+    kLostBlocks,  // Until they are sent again.
+    kBadTiling,   // For good.
+  };
+  Kind kind = Kind::kWaiting;
+  StepProblem problem;
+  // If so, its manifest is durable and its folder is tidy.
+  [[nodiscard]] bool visible() const { return kind <= Kind::kByAnother; }
+};
+
+class Assembler {
+ public:
+  Assembler(Node& node, Analyst& analyst) : node_(node), analyst_(analyst) {}
+
+  // The step before must be visible. `votes` must be decided, in slot order, and the step's full declared
+  // set.
+  Task<Result<Publication>> publish(RunRef run, StepIndex step, std::vector<Vote> votes);
+
+ private:
+  Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes);
+  Task<> sweep_later(StepName step);
+
+  Node& node_;
+  Analyst& analyst_;
+  Scope scope_;
+};
+
+}  // namespace tp

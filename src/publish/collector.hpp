@@ -1,0 +1,39 @@
+// Finds in the store one record for each saved block of a step, asking holders to flush until it has them
+// all.
+#pragma once
+
+#include "format/manifest.hpp"
+#include "ledger/messages.hpp"
+#include "node/node.hpp"
+
+namespace tp {
+
+struct Collection {
+  std::vector<PackedRecord> records;  // In slot order. Whole only if nothing is missing.
+  std::vector<Slot> missing;
+  std::vector<HelperId> unheard;  // Helpers that may hold those. If there are none, the blocks are lost.
+};
+
+class Collector {
+ public:
+  // `votes` are the step's decided votes, in slot order.
+  Collector(Node& node, StepName step, std::span<const Vote> votes);
+
+  Task<Result<Collection>> collect();
+
+ private:
+  enum class Round : uint8_t { kPackers, kAllHolders, kEveryone };
+
+  [[nodiscard]] std::vector<Identity> to_ask(Round round) const;
+  Task<std::vector<HelperId>> flush(std::vector<Identity> helpers, std::vector<Slot> slots);
+  Task<Result<>> scan();
+
+  Node& node_;
+  StepName step_;
+  std::map<Slot, const Vote*> missing_;
+  std::map<Slot, PackedRecord> found_;
+  std::set<std::string> scanned_;
+  std::set<HelperId> failed_;
+};
+
+}  // namespace tp

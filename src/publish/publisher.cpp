@@ -1,0 +1,212 @@
+#include "publish/publisher.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "stage/messages.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kTurn = 250ms;  // How much longer each member waits than the one before it.
+constexpr Duration kLongestBackOff = 5s;
+constexpr Duration kPollPatience = 250ms;
+constexpr Duration kStragglerWait = 20ms;
+constexpr Duration kLongestDeference = 8s;
+constexpr int kPollsBeforeFinishing = 5;
+constexpr size_t kFinishers = 64;
+
+size_t blocks_in(const Declaration& declaration, StepIndex step) {
+  size_t blocks = 0;
+  for (uint32_t field = 0; field < declaration.fields.size(); ++field) {
+    if (declaration.has_field(step, field)) blocks += declaration.fields[field].blocks;
+  }
+  return blocks;
+}
+
+bool all_chosen(std::span<const Vote> votes) { return std::ranges::all_of(votes, &Vote::synced); }
+
+}  // namespace
+
+Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRef run,
+                     std::shared_ptr<Member> member)
+    : node_(node),
+      proposer_(proposer),
+      assembler_(assembler),
+      run_(std::move(run)),
+      member_(std::move(member)),
+      position_(std::ranges::find(run_->ledger.members, node.self.id, &Identity::id) -
+                run_->ledger.members.begin()),
+      leading_(position_ == 0),
+      oldest_(member_->acceptor().published()),
+      news_(node.loop.now()),
+      not_before_(news_),
+      changed_(node.loop) {
+  member_->on_change = [this](StepIndex step) { on_change(step); };
+  scope_.spawn(this->run());
+}
+
+Publisher::~Publisher() {
+  member_->on_change = nullptr;
+  member_->assembling = false;
+}
+
+bool Publisher::is_full(StepIndex step) const {
+  return member_->acceptor().votes_in(step) == blocks_in(run_->declaration, step);
+}
+
+void Publisher::on_change(StepIndex step) {
+  const StepIndex published = member_->acceptor().published();
+  if (std::exchange(oldest_, published) != published) {
+    stuck_ = false;
+    deferring_since_.reset();
+    leading_ = position_ == 0;
+  }
+  if (step == published) {
+    news_ = not_before_ = node_.loop.now();
+    back_off_ = 0ms;
+  } else if (leading_ && step > published && step != hinted_ && is_full(step)) {
+    hint_flush(step);
+  }
+  changed_.ring();
+}
+
+// Lets the packs of later steps be written while earlier ones are published.
+void Publisher::hint_flush(StepIndex step) {
+  hinted_ = step;
+  std::set<Incarnation> packers;
+  for (const Vote& vote : member_->acceptor().votes_of(step)) {
+    if (!vote.holders.empty()) packers.insert(vote.holders.front());
+  }
+  for (const Incarnation packer : packers) {
+    if (const HelperEntry* helper = node_.directory.helper(packer)) {
+      node_.rpc.tell(node_.peers.link(helper->identity.address), Flush{{member_->run(), step}, {}});
+    }
+  }
+}
+
+Instant Publisher::next_poll() const {
+  if (stuck_ || !member_->acceptor().has_votes()) return Instant::max();
+  const int64_t turns = (leading_ ? 0 : static_cast<int64_t>(position_)) + (is_full(oldest_) ? 0 : 1);
+  return std::max(news_ + turns * kTurn, not_before_);
+}
+
+Task<> Publisher::run() {
+  for (;;) {
+    if (const Instant due = next_poll(); node_.loop.now() < due) {
+      co_await changed_.until(due);
+      continue;
+    }
+    const Instant news = news_;
+    const StepIndex step = oldest_;
+    co_await try_step(step);
+    if (news_ != news || oldest_ != step) continue;
+    back_off_ = std::clamp(back_off_ * 2, kTurn, deferring_since_ ? 2 * kTurn : kLongestBackOff);
+    not_before_ = node_.loop.now() + back_off_;
+  }
+}
+
+Task<> Publisher::try_step(StepIndex step) {
+  std::optional<std::vector<Vote>> votes = co_await learn(step);
+  if (!votes || step != oldest_) co_return;
+  member_->assembling = true;
+  Result<Publication> publication = co_await assembler_.publish(run_, step, std::move(*votes));
+  member_->assembling = false;
+  if (publication && publication->visible()) {
+    announce(step + 1);
+    if (publication->kind != Publication::Kind::kByThisHelper) co_return;
+    if (position_ != 0) node_.count("step_published_by_backup");
+    leading_ = true;
+  } else if (step == oldest_) {
+    StepProblem problem =
+        publication ? std::move(publication->problem) : StepProblem{publication.error().message, {}};
+    if (problem.message != member_->problem.message) {
+      spdlog::warn("step {} of {} cannot be published: {}", run_->declaration.step_number(step),
+                   to_string(member_->run()), problem.message);
+    }
+    member_->problem = std::move(problem);
+    stuck_ = publication && publication->kind == Publication::Kind::kBadTiling;
+  }
+}
+
+void Publisher::announce(StepIndex published) {
+  for (const Identity& other : run_->ledger.members) {
+    if (other.id == node_.self.id) continue;
+    node_.rpc.tell(node_.peers.link(other.address),
+                   Published{{member_->run(), config(), other.id}, published});
+  }
+  member_->advance(published);
+}
+
+// Gives the step's full set of decided votes, if it has one and this member is the one to publish it.
+Task<std::optional<std::vector<Vote>>> Publisher::learn(StepIndex step) {
+  for (int polls = 1;; ++polls) {
+    const MemberStates states = co_await poll(step);
+    const MergedLedger merged = merge_states(states);
+    const auto lags = [&](const auto& state) { return state && state->published < merged.published; };
+    if (std::ranges::any_of(states, lags)) announce(merged.published);
+    if (merged.published > step) co_return std::nullopt;
+
+    if (std::ranges::any_of(states, [](const auto& state) { return state && state->assembling; })) {
+      if (!deferring_since_) deferring_since_ = node_.loop.now();
+      if (node_.loop.now() - *deferring_since_ < kLongestDeference) co_return std::nullopt;
+    }
+    const std::span<const Vote> seen = votes_in_step(merged, step);
+    if (seen.size() < blocks_in(run_->declaration, step)) co_return std::nullopt;
+    std::vector<Vote> votes(seen.begin(), seen.end());
+    if (all_chosen(votes)) co_return votes;
+    if (polls == kPollsBeforeFinishing) {
+      const bool finished = co_await finish_votes(votes);
+      if (!finished) co_return std::nullopt;
+      co_return votes;
+    }
+    co_await sleep(node_.loop, 1ms * (1 << polls));  // Most likely a sync is in flight.
+  }
+}
+
+Task<MemberStates> Publisher::poll(StepIndex step) {
+  const std::vector<Identity>& members = run_->ledger.members;
+  const Inbox<Answer<LedgerState>> answers(node_.loop);
+  for (size_t i = 0; i < members.size(); ++i) {
+    const ReadLedger request{.to = {member_->run(), config(), members[i].id}, .most_steps = 1};
+    if (i != position_) node_.ask(members[i].address, request, kPollPatience, answers, i);
+  }
+  MemberStates states(members.size());
+  Instant deadline = Instant::max();
+  for (size_t awaited = members.size() - 1; awaited > 0; --awaited) {
+    std::optional<Answer<LedgerState>> answer = co_await answers.until(deadline);
+    if (!answer) break;
+    if (!answer->result || answer->result->standing == Standing::kWiped) continue;
+    states[answer->from] = std::move(*answer->result);
+    if (leading_ && is_full(step)) deadline = node_.loop.now() + kStragglerWait;
+  }
+  states[position_] = member_->state(1);
+  co_return states;
+}
+
+// Decides the registers whose votes do not prove a value chosen. Some rank committed each of them.
+Task<bool> Publisher::finish_votes(std::vector<Vote>& votes) {
+  const Inbox<bool> done(node_.loop);
+  size_t next = 0;
+  Scope finishers;
+  for (size_t i = 0; i < kFinishers; ++i) finishers.spawn(finish_in_turn(votes, next, done));
+  for (size_t awaited = kFinishers; awaited > 0; --awaited) {
+    const bool finished = co_await done;
+    if (!finished) co_return false;
+  }
+  co_return true;
+}
+
+Task<> Publisher::finish_in_turn(std::vector<Vote>& votes, size_t& next, Inbox<bool> done) {
+  while (next < votes.size()) {
+    Vote& vote = votes[next++];
+    if (vote.synced) continue;
+    const BlockName block{member_->run(), vote.step, vote.slot};
+    const Result<Decision> decision = co_await proposer_.finish(block, node_.loop.now() + 2s);
+    if (!decision || decision->kind != Decision::Kind::kChosen) co_return done.push(false);
+    node_.count("half_accepted_register_finished");
+    vote.digest = decision->binding.digest;
+  }
+  done.push(true);
+}
+
+}  // namespace tp

@@ -1,0 +1,51 @@
+// A ledger member's watch on its run's oldest unpublished step. The first member publishes it at once, and
+// the others back it up. Each polls the rest, because it may hold only two thirds of a full ledger.
+#pragma once
+
+#include "ledger/member.hpp"
+#include "ledger/proposer.hpp"
+#include "ledger/rules.hpp"
+#include "publish/assembler.hpp"
+
+namespace tp {
+
+class Publisher {
+ public:
+  // `run` must have the configuration of `member`, which must be intact.
+  Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRef run, std::shared_ptr<Member> member);
+  ~Publisher();
+
+  [[nodiscard]] ConfigId config() const { return member_->config(); }
+
+ private:
+  void on_change(StepIndex step);
+  void hint_flush(StepIndex step);
+  [[nodiscard]] bool is_full(StepIndex step) const;
+  [[nodiscard]] Instant next_poll() const;
+  Task<> run();
+  Task<> try_step(StepIndex step);
+  Task<std::optional<std::vector<Vote>>> learn(StepIndex step);
+  Task<MemberStates> poll(StepIndex step);
+  Task<bool> finish_votes(std::vector<Vote>& votes);
+  Task<> finish_in_turn(std::vector<Vote>& votes, size_t& next, Inbox<bool> done);
+  void announce(StepIndex published);
+
+  Node& node_;
+  Proposer& proposer_;
+  Assembler& assembler_;
+  RunRef run_;
+  std::shared_ptr<Member> member_;
+  size_t position_ = 0;
+  bool leading_ = false;  // The first member, or whichever published the last step.
+  bool stuck_ = false;    // The oldest step can never publish.
+  StepIndex oldest_ = 0;
+  StepIndex hinted_ = 0;
+  Instant news_;  // The last about the oldest step.
+  Instant not_before_;
+  Duration back_off_{0};
+  std::optional<Instant> deferring_since_;
+  Bell changed_;
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,1 @@
+tidepool_module(stage tp_ledger)

@@ -1,0 +1,64 @@
+#include "stage/gate.hpp"
+
+namespace tp {
+
+void Gate::enter(Request request) {
+  received(0);
+  const uint64_t id = ++last_id_;
+  const Duration hold = request.hold;
+  const OfferQueue::Entry entry{request.step, loop_.now() - request.waited, id, request.bytes};
+  queue_.add(request.run, request.step_bytes, entry);
+  by_link_.emplace(request.link, id);
+  waiting_.emplace(id, Waiting{std::move(request), entry});
+  pump();
+  const auto still = waiting_.find(id);
+  if (still == waiting_.end()) return;
+  if (hold <= 0ms) return turn_away(id);
+  still->second.timer = loop_.at(loop_.now() + hold, [this, id] { turn_away(id); });
+}
+
+void Gate::received(uint64_t bytes) {
+  window_.measure(loop_.now(), window_.grants() > 0 || !waiting_.empty(), bytes);
+}
+
+void Gate::release(uint64_t bytes) {
+  received(0);
+  window_.close(bytes);
+  pump();
+}
+
+void Gate::pump() {
+  while (!queue_.empty() && window_.has_room(queue_.front().bytes) && !blocked_()) {
+    const uint64_t id = queue_.front().id;
+    const Request& next = waiting_.at(id).request;
+    queue_.charge(next.run, static_cast<double>(next.bytes * pool_size_()));
+    window_.open(next.bytes);
+    leave(id).grant();
+  }
+}
+
+Gate::Request Gate::leave(uint64_t id) {
+  Waiting waiting = std::move(waiting_.extract(id).mapped());
+  if (waiting.timer != 0) loop_.cancel(waiting.timer);
+  by_link_.erase({waiting.request.link, id});
+  queue_.remove(waiting.request.run, waiting.entry);
+  return std::move(waiting.request);
+}
+
+void Gate::turn_away(uint64_t id) {
+  received(0);
+  const Duration wait = window_.time_for(queue_.bytes_ahead(waiting_.at(id).request.run));
+  leave(id).turn_away(wait);
+  pump();
+}
+
+void Gate::forget_link(LinkId link) {
+  for (auto it = by_link_.lower_bound({link, 0}); it != by_link_.end() && it->first == link;)
+    leave((it++)->second);
+}
+
+void Gate::turn_all_away() {
+  while (!waiting_.empty()) leave(waiting_.begin()->first).turn_away(0ms);
+}
+
+}  // namespace tp

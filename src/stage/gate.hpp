@@ -1,0 +1,60 @@
+// Admission: offers wait here until the window has room for them or their rank wants an answer.
+#pragma once
+
+#include "env/network.hpp"
+#include "stage/offer_queue.hpp"
+#include "stage/window.hpp"
+
+namespace tp {
+
+class Gate {
+ public:
+  struct Request {
+    LinkId link = 0;
+    RunId run;
+    double step_bytes = 0;
+    StepIndex step = 0;
+    uint64_t bytes = 0;
+    Duration waited{0};
+    Duration hold{0};
+    // One of these runs, perhaps inside enter(). After a grant the caller owes a release() of `bytes`.
+    std::function<void()> grant;
+    std::function<void(Duration expected_wait)> turn_away;
+  };
+
+  // `blocked` says whether later stages are behind. Call pump() when that may have changed.
+  Gate(Loop& loop, std::function<bool()> blocked, std::function<size_t()> pool_size)
+      : loop_(loop), blocked_(std::move(blocked)), pool_size_(std::move(pool_size)) {}
+
+  void enter(Request request);
+  void received(uint64_t bytes);
+  void release(uint64_t bytes);
+  void pump();
+  void turn_all_away();
+  // Drops the offers of a rank that has gone, with no answer.
+  void forget_link(LinkId link);
+
+  [[nodiscard]] const Window& window() const { return window_; }
+  [[nodiscard]] size_t waiting() const { return waiting_.size(); }
+
+ private:
+  struct Waiting {
+    Request request;
+    OfferQueue::Entry entry;
+    Loop::TimerId timer = 0;
+  };
+
+  Request leave(uint64_t id);
+  void turn_away(uint64_t id);
+
+  Loop& loop_;
+  std::function<bool()> blocked_;
+  std::function<size_t()> pool_size_;
+  Window window_;
+  OfferQueue queue_;
+  std::map<uint64_t, Waiting> waiting_;
+  std::set<std::pair<LinkId, uint64_t>> by_link_;
+  uint64_t last_id_ = 0;
+};
+
+}  // namespace tp

@@ -1,0 +1,264 @@
+#include "stage/intake.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "async/heartbeat.hpp"
+
+namespace tp {
+namespace {
+
+constexpr uint64_t kMostSyncingBytes = uint64_t{24} << 20;
+constexpr Duration kLongestSync = 400ms;
+constexpr uint64_t kMostIdleBytes = uint64_t{32} << 20;  // In transfers that wait to be resumed.
+constexpr Duration kResumeTime = 20s;
+constexpr Duration kLongestHold = 1s;
+constexpr Duration kPrepareTime = 1s;
+constexpr Duration kExpiryPeriod = 100ms;
+constexpr Duration kLogPeriod = 5s;
+constexpr size_t kMostWaiting = 20'000;
+constexpr uint64_t kTypicalRatio = 4;
+
+}  // namespace
+
+Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_back, Proposer& proposer,
+               std::function<void(const RunId&)> wake_ledger)
+    : node_(node),
+      holdings_(holdings),
+      copier_(copier),
+      write_back_(write_back),
+      proposer_(proposer),
+      wake_ledger_(std::move(wake_ledger)),
+      gate_(
+          node.loop, [this] { return disks_are_behind(); }, [this] { return node_.directory.ring().size(); }),
+      logged_(node.loop.now() - kLogPeriod),
+      first_transfer_(node.loop) {
+  node_.serve(this, &Intake::on_offer, Access::kAnyKey);
+  node_.serve(this, &Intake::on_await, Access::kAnyKey);
+  node_.serve(this, &Intake::on_chunk, Access::kAnyKey);
+  node_.rpc.on_link_lost([this](LinkId link) { on_link_lost(link); });
+  scope_.spawn(expire_transfers());
+}
+
+bool Intake::disks_are_behind() const {
+  return syncing_bytes_ > kMostSyncingBytes ||
+         (!syncing_.empty() && node_.loop.now() - *syncing_.begin() > kLongestSync);
+}
+
+Result<RunRef> Intake::screen(const Offer& offer, const Principal& who) const {
+  Result<RunRef> run = node_.directory.writable_run(offer.block.run, who);
+  if (!run) return run;
+  const Result<> valid = (*run)->declaration.check_block(offer.block.step, offer.block.slot, offer.box);
+  if (!valid) return fail(valid.error());
+  if (!(offer.value_range >= 0)) return fail(Code::kInvalid, "the block's range is negative or NaN");
+  if (node_.draining) return fail(Code::kUnavailable, "the helper is draining");
+  if (holdings_.full())
+    return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
+  if (gate_.waiting() >= kMostWaiting) return fail(Code::kUnavailable, "too many offers are waiting");
+  return run;
+}
+
+void Intake::on_offer(const Offer& offer, const Caller& caller) {
+  const Result<RunRef> screened = screen(offer, caller.principal());
+  if (!screened && screened.error().permanent()) return caller.refuse(screened.error());
+  if (!screened) return turn_away(caller, Admission::kElsewhere, 0ms, screened.error().message);
+  const RunRef& run = *screened;
+  const Declaration& declaration = run->declaration;
+  if (run->ledger.parked()) {
+    wake_ledger_(declaration.id);
+    return turn_away(caller, Admission::kWait, 50ms, "the run's ledger is being set up");
+  }
+  uint64_t bytes =
+      offer.box.cells() * size_of(declaration.fields[declaration.block_at(offer.block.slot).field].dtype);
+  if (const TransferRef known = find(offer.block, offer.digest)) {
+    node_.count("transfer_resumed");
+    if (known->granted_bytes > 0 || known->builder.complete()) return grant(run, offer, caller, 0);
+    bytes = known->builder.missing_bytes();
+  }
+  bytes = bytes / (offer.encoded ? kTypicalRatio : 1) + kBlockOverheadBytes;
+  gate_.enter({caller.link(), declaration.id,
+               declaration.step_bytes() + 1.0 * kBlockOverheadBytes * declaration.slot_count(),
+               offer.block.step, bytes, offer.waited_ms * 1ms,
+               std::min<Duration>(offer.hold_ms * 1ms, kLongestHold),
+               [this, run, offer, caller, bytes] { grant(run, offer, caller, bytes); },
+               [this, caller](Duration wait) {
+                 turn_away(caller, node_.draining ? Admission::kElsewhere : Admission::kWait, wait,
+                           disks_are_behind() ? "the helper's disks are behind" : "other blocks are ahead");
+               }});
+}
+
+void Intake::turn_away(const Caller& caller, Admission admission, Duration wait, std::string reason) {
+  node_.count(admission == Admission::kWait ? "offers_told_to_wait" : "offers_sent_elsewhere");
+  if (node_.loop.now() - logged_ >= kLogPeriod && (admission != Admission::kWait || wait > kLongestHold)) {
+    logged_ = node_.loop.now();
+    spdlog::info("busy: {} ({} offers wait, {} ms of work at {:.0f} MB/s)", reason, gate_.waiting(),
+                 to_ms(wait), gate_.window().bytes_per_second() / 1e6);
+  }
+  caller.reply(OfferReply{node_.directory.view_version(), admission, static_cast<uint32_t>(to_ms(wait)),
+                          std::move(reason)});
+}
+
+void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller, uint64_t bytes) {
+  TransferRef& known = by_block_[{offer.block, offer.digest}];
+  const bool is_new = !known;
+  if (is_new) {
+    known = std::make_shared<Transfer>(node_.loop, ++last_id_, run, offer);
+    transfers_.emplace(known->id, known);
+    if (transfers_.size() == 1) first_transfer_.ring();
+  }
+  const TransferRef transfer = known;
+  const Window& window = gate_.window();
+  transfer->link = caller.link();
+  transfer->heard = node_.loop.now();
+  transfer->offer.waited_ms = offer.waited_ms;
+  transfer->longest_gap =
+      std::clamp<Duration>(4 * window.time_for(kMaxChunkBytes * window.grants()), 300ms, 1s);
+  const bool needs_window = bytes > 0 && transfer->granted_bytes == 0 && !transfer->builder.complete();
+  if (needs_window) transfer->granted_bytes = bytes;
+  if (!needs_window && bytes > 0) node_.loop.post([this, bytes] { gate_.release(bytes); });
+  caller.reply(OfferReply{.view = node_.directory.view_version(),
+                          .admission = Admission::kGranted,
+                          .transfer = transfer->id,
+                          .has_chunk = transfer->builder.has_chunk()});
+  if (is_new && transfer->builder.complete()) scope_.spawn(stage(transfer));  // An empty box.
+}
+
+Intake::TransferRef Intake::find(const BlockName& block, const Digest& digest) const {
+  const auto found = by_block_.find({block, digest});
+  return found == by_block_.end() ? nullptr : found->second;
+}
+
+Intake::TransferRef Intake::find_owned(uint64_t id, const Caller& caller) const {
+  const auto found = transfers_.find(id);
+  if (found == transfers_.end()) return nullptr;
+  const bool allowed =
+      check_owner(found->second->offer.block.run.name, found->second->run->owner, caller.principal())
+          .has_value();
+  return allowed ? found->second : nullptr;
+}
+
+void Intake::on_chunk(const ChunkData& message, const Caller& caller, const Buffer& payload) {
+  const TransferRef transfer = find_owned(message.transfer, caller);
+  if (!transfer || transfer->builder.complete()) return;
+  if (const Result<> added = transfer->builder.add(message, payload); !added)
+    return end(transfer, added.error());
+  transfer->heard = node_.loop.now();
+  gate_.received(payload.size() + (transfer->builder.complete() ? kBlockOverheadBytes : 0));
+  if (!transfer->builder.complete()) return;
+  scope_.spawn(stage(transfer));
+  release_grant(*transfer);
+}
+
+void Intake::release_grant(Transfer& transfer) {
+  if (transfer.granted_bytes > 0) gate_.release(std::exchange(transfer.granted_bytes, 0));
+}
+
+void Intake::end(const TransferRef& transfer, const Error& why) {
+  if (transfers_.erase(transfer->id) == 0) return;
+  by_block_.erase({transfer->offer.block, transfer->offer.digest});
+  if (!transfer->outcome) transfer->outcome = fail(why);
+  transfer->ended.notify();
+  release_grant(*transfer);
+}
+
+void Intake::forget(const BlockName& block, const Digest& digest) {
+  if (const TransferRef transfer = find(block, digest))
+    end(transfer, {Code::kUnavailable, "the block is saved"});
+}
+
+Task<> Intake::stage(TransferRef transfer) {
+  Result<Record> record = transfer->builder.finish();
+  if (!record) co_return end(transfer, record.error());
+  const Declaration& declaration = transfer->run->declaration;
+  const Dtype dtype = declaration.fields[declaration.block_at(record->header.slot).field].dtype;
+  node_.traffic.staged(declaration.id, record->header.step, record->header.box.cells() * size_of(dtype),
+                       record->header.body_size(), transfer->offer.waited_ms);
+
+  const HeldRef held = holdings_.add(std::move(*record), Held::Role::kStaging);
+  const uint64_t cost = held->size + kBlockOverheadBytes;
+  const auto place = syncing_.insert(node_.loop.now());
+  syncing_bytes_ += cost;
+  const Result<> copied = co_await copier_.stage(held);
+  syncing_.erase(place);
+  syncing_bytes_ -= cost;
+  write_back_.take(held);
+  if (copied) {
+    Holders holders{node_.self.incarnation};
+    for (const Incarnation partner : held->partners) {
+      if (holders.size() < kMaxHolders) holders.push_back(partner);
+    }
+    transfer->heard = node_.loop.now();
+    transfer->outcome = std::move(holders);
+    transfer->ended.notify();
+  } else {
+    node_.count("staging_failed");
+    end(transfer, copied.error());
+  }
+  gate_.pump();
+}
+
+void Intake::on_await(const AwaitStaged& request, const Caller& caller) {
+  const TransferRef transfer = find_owned(request.transfer, caller);
+  if (!transfer) return caller.refuse({Code::kUnavailable, "the grant has expired"});
+  scope_.spawn(answer_await(transfer, caller));
+}
+
+Task<> Intake::answer_await(TransferRef transfer, Caller caller) {
+  const Heartbeat heartbeat(node_.loop, caller, kHeartbeat, &transfer->builder.received());
+  ++awaiting_;
+  const Result<Staged> staged = co_await await_staged(transfer);
+  --awaiting_;
+  caller.reply(staged);
+}
+
+Task<Result<Staged>> Intake::await_staged(TransferRef transfer) {
+  constexpr Duration kLongestAwait = 2s;  // No attempt lasts longer.
+  const Instant began = node_.loop.now();
+  const Offer& offer = transfer->offer;
+  const Result<Decision> decision =
+      co_await proposer_.prepare(offer.block, offer.digest, began + kPrepareTime);
+  if (!decision) co_return fail(decision.error());
+  if (decision->kind == Decision::Kind::kPublished) {
+    end(transfer, {Code::kUnavailable, "the step is published"});
+    co_return Staged{};
+  }
+  if (decision->binding.digest != offer.digest) {
+    const Error conflict = conflict_at(transfer->run->declaration, offer.block.step, offer.block.slot);
+    end(transfer, conflict);
+    co_return fail(conflict);
+  }
+  if (!transfer->outcome) co_await transfer->ended.until(began + kLongestAwait);
+  if (!transfer->outcome) co_return fail(Code::kUnavailable, "the transfer is slow");
+  if (!*transfer->outcome) co_return fail(transfer->outcome->error());
+  co_return Staged{decision->binding, **transfer->outcome};
+}
+
+// A rank that pauses or dies in mid-send keeps neither the window nor, for long, the memory.
+Task<> Intake::expire_transfers() {
+  for (;;) {
+    if (transfers_.empty()) co_await first_transfer_;
+    co_await sleep(node_.loop, kExpiryPeriod);
+    std::vector<TransferRef> newest_first;
+    for (auto it = transfers_.rbegin(); it != transfers_.rend(); ++it) newest_first.push_back(it->second);
+    uint64_t idle_bytes = 0;
+    for (const TransferRef& transfer : newest_first) {
+      const Duration quiet = node_.loop.now() - transfer->heard;
+      if (quiet <= transfer->longest_gap) continue;
+      if (transfer->granted_bytes > 0) node_.count("grant_expired");
+      if (quiet > kResumeTime || idle_bytes > kMostIdleBytes)
+        end(transfer, {Code::kUnavailable, "the grant has expired"});
+      idle_bytes += transfer->builder.held_bytes();
+      release_grant(*transfer);
+    }
+  }
+}
+
+void Intake::on_link_lost(LinkId link) {
+  std::vector<TransferRef> orphans;
+  for (const auto& [id, transfer] : transfers_) {
+    if (transfer->link == link && transfer->granted_bytes > 0) orphans.push_back(transfer);
+  }
+  gate_.forget_link(link);
+  for (const TransferRef& transfer : orphans) release_grant(*transfer);
+}
+
+}  // namespace tp

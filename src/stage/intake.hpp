@@ -1,0 +1,80 @@
+// A block's way from OFFER to STAGED. Nothing here can save a block.
+#pragma once
+
+#include "ledger/proposer.hpp"
+#include "stage/gate.hpp"
+#include "stage/record_builder.hpp"
+#include "stage/write_back.hpp"
+
+namespace tp {
+
+class Intake {
+ public:
+  // `wake_ledger` is called for a run whose ledger is parked.
+  Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_back, Proposer& proposer,
+         std::function<void(const RunId&)> wake_ledger);
+
+  // Forgets a block that is saved, so that sending it again makes a new record.
+  void forget(const BlockName& block, const Digest& digest);
+  // Call it once node.draining is set.
+  void stop_granting() { gate_.turn_all_away(); }
+  // True while a rank is sending or waiting for STAGED.
+  [[nodiscard]] bool busy() const {
+    return gate_.window().grants() > 0 || !syncing_.empty() || awaiting_ > 0;
+  }
+  [[nodiscard]] const Gate& gate() const { return gate_; }
+
+ private:
+  // Outlives its grant and its link, so that a retry resumes it.
+  struct Transfer {
+    Transfer(Loop& loop, uint64_t id, RunRef run, const Offer& offer)
+        : id(id), run(std::move(run)), offer(offer), builder(this->run->declaration, offer), ended(loop) {}
+    uint64_t id;
+    RunRef run;
+    Offer offer;
+    RecordBuilder builder;
+    LinkId link = 0;
+    uint64_t granted_bytes = 0;  // Its share of the window; 0 if it has none.
+    Duration longest_gap{0};     // Between chunks, before it loses that share.
+    Instant heard;
+    std::optional<Result<Holders>> outcome;
+    Signal ended;
+  };
+  using TransferRef = std::shared_ptr<Transfer>;
+
+  void on_offer(const Offer& offer, const Caller& caller);
+  void on_await(const AwaitStaged& request, const Caller& caller);
+  void on_chunk(const ChunkData& message, const Caller& caller, const Buffer& payload);
+  [[nodiscard]] Result<RunRef> screen(const Offer& offer, const Principal& who) const;
+  void turn_away(const Caller& caller, Admission admission, Duration wait, std::string reason);
+  void grant(const RunRef& run, const Offer& offer, const Caller& caller, uint64_t bytes);
+  [[nodiscard]] TransferRef find(const BlockName& block, const Digest& digest) const;
+  [[nodiscard]] TransferRef find_owned(uint64_t id, const Caller& caller) const;
+  void release_grant(Transfer& transfer);
+  void end(const TransferRef& transfer, const Error& why);
+  Task<> stage(TransferRef transfer);
+  Task<Result<Staged>> await_staged(TransferRef transfer);
+  void on_link_lost(LinkId link);
+  Task<> answer_await(TransferRef transfer, Caller caller);
+  Task<> expire_transfers();
+  [[nodiscard]] bool disks_are_behind() const;
+
+  Node& node_;
+  Holdings& holdings_;
+  Copier& copier_;
+  WriteBack& write_back_;
+  Proposer& proposer_;
+  std::function<void(const RunId&)> wake_ledger_;
+  Gate gate_;
+  uint64_t last_id_ = 0;
+  std::map<uint64_t, TransferRef> transfers_;
+  std::map<std::pair<BlockName, Digest>, TransferRef> by_block_;
+  std::multiset<Instant> syncing_;  // When each record that is not yet on two disks was finished.
+  uint64_t syncing_bytes_ = 0;
+  size_t awaiting_ = 0;
+  Instant logged_;
+  Bell first_transfer_;
+  Scope scope_;
+};
+
+}  // namespace tp

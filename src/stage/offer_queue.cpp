@@ -1,0 +1,58 @@
+#include "stage/offer_queue.hpp"
+
+#include "base/digest.hpp"
+
+namespace tp {
+namespace {
+
+// Between 1 and 1.5. It sets runs of one size further apart than the jitter of their arrival does.
+double tie_breaker(const RunId& run) {
+  constexpr uint64_t kSteps = 1U << 20;
+  return 1 + 0.5 * static_cast<double>(checksum(bytes_of(to_string(run))) % kSteps) / kSteps;
+}
+
+}  // namespace
+
+void OfferQueue::add(const RunId& run, double step_bytes, const Entry& entry) {
+  Lane& lane = lanes_[run];
+  if (!lane.step) lane.step_cost = step_bytes * tie_breaker(run);
+  waiting_.erase({lane.finish, run});
+  lane.entries.insert(entry);
+  lane.bytes += entry.bytes;
+  schedule(run, lane);
+}
+
+void OfferQueue::remove(const RunId& run, const Entry& entry) {
+  Lane& lane = lanes_.at(run);
+  waiting_.erase({lane.finish, run});
+  lane.entries.erase(entry);
+  lane.bytes -= entry.bytes;
+  schedule(run, lane);
+}
+
+void OfferQueue::schedule(const RunId& run, Lane& lane) {
+  if (lane.entries.empty()) return;
+  const StepIndex step = lane.entries.begin()->step;
+  if (!lane.step || step > *lane.step) {
+    lane.step = step;
+    lane.start = std::max(virtual_time_, lane.finish);
+    lane.finish = lane.start + lane.step_cost;
+  }
+  waiting_.emplace(lane.finish, run);
+}
+
+void OfferQueue::charge(const RunId& run, double bytes) {
+  const auto sharing = static_cast<double>(std::max<size_t>(waiting_.size(), 1));
+  virtual_time_ = std::max(virtual_time_ + bytes / sharing, lanes_.at(run).start);
+}
+
+uint64_t OfferQueue::bytes_ahead(const RunId& run) const {
+  uint64_t bytes = 0;
+  for (const auto& [finish, other] : waiting_) {
+    bytes += lanes_.at(other).bytes;
+    if (other == run) break;
+  }
+  return bytes;
+}
+
+}  // namespace tp

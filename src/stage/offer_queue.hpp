@@ -1,0 +1,54 @@
+// The order in which waiting offers are served. No I/O.
+//
+// It is fair queueing in which the packet is a whole timestep. Runs get equal shares of bytes over time, so a
+// small run passes a large one. Runs that are alike are served one step after another, in an order that every
+// helper derives from their names, so the first steps of an aligned burst finish early.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "env/loop.hpp"
+#include "format/declaration.hpp"
+
+namespace tp {
+
+class OfferQueue {
+ public:
+  struct Entry {
+    StepIndex step = 0;
+    Instant since;  // The rank's first attempt.
+    uint64_t id = 0;
+    uint64_t bytes = 0;
+    auto operator<=>(const Entry&) const = default;
+  };
+
+  void add(const RunId& run, double step_bytes, const Entry& entry);
+  void remove(const RunId& run, const Entry& entry);
+  // Moves time on for a grant. `bytes` is scaled to the whole pool.
+  void charge(const RunId& run, double bytes);
+
+  [[nodiscard]] bool empty() const { return waiting_.empty(); }
+  // The next to be served. Requires a queue that is not empty.
+  [[nodiscard]] const Entry& front() const { return *lanes_.at(waiting_.begin()->second).entries.begin(); }
+  // What waits in this run and in the runs that go before it.
+  [[nodiscard]] uint64_t bytes_ahead(const RunId& run) const;
+
+ private:
+  struct Lane {
+    std::set<Entry> entries;
+    uint64_t bytes = 0;
+    double step_cost = 0;
+    std::optional<StepIndex> step;  // The newest that has had a turn.
+    double start = 0;               // That turn, in virtual time.
+    double finish = 0;
+  };
+
+  void schedule(const RunId& run, Lane& lane);
+
+  std::map<RunId, Lane> lanes_;
+  std::set<std::pair<double, RunId>> waiting_;  // Lanes with entries, by finish.
+  double virtual_time_ = 0;
+};
+
+}  // namespace tp

@@ -1,0 +1,16 @@
+// Clears a published step's folder of refused and duplicate packs. These calls block.
+#pragma once
+
+#include "protocol/names.hpp"
+#include "store/store.hpp"
+
+namespace tp {
+
+// False if the step is not published. Otherwise its manifest is durable, and the files that it does not name
+// are gone.
+Result<bool> tidy_if_published(Store& store, const StepName& step);
+
+// `kept` must be the files of the step's durable manifest.
+Result<> remove_all_but(Store& store, const StepName& step, const std::vector<std::string>& kept);
+
+}  // namespace tp

@@ -1,0 +1,46 @@
+// Moves held records to the store in packs. It waits for a large pack until the assembler asks for the step.
+#pragma once
+
+#include "stage/copier.hpp"
+
+namespace tp {
+
+class WriteBack {
+ public:
+  WriteBack(Node& node, Holdings& holdings, Copier& copier);
+
+  // Makes this helper the record's packer.
+  void take(const HeldRef& held);
+  // The same, and writes its step's pack now.
+  void take_now(const HeldRef& held);
+  // For a drain: writes all that it holds now, copies of others' records too.
+  void flush_everything();
+
+ private:
+  struct Pending {
+    Instant due = Instant::max();
+    size_t records = 0;
+    uint64_t bytes = 0;
+    bool writing = false;
+  };
+
+  void schedule(const StepName& step, Instant due);
+  Task<> run_writer();
+  Task<Result<>> write_pack(StepName step);
+  void release(const StepName& step, const std::vector<HeldRef>& records);
+  Task<> keep_safe(StepName step);
+  void on_flush(const Flush& request, const Caller& caller);
+  Task<> answer_flush(std::vector<HeldRef> awaited, Caller caller);
+
+  Node& node_;
+  Holdings& holdings_;
+  Copier& copier_;
+  std::map<StepName, Pending> pending_;
+  uint64_t last_pack_ = 0;
+  std::optional<Error> store_error_;  // Of the last write.
+  Signal work_;
+  Signal written_;
+  Scope scope_;
+};
+
+}  // namespace tp
