@@ -30,6 +30,30 @@ bool take_lock(const char* file) {
   return false;
 }
 
+std::optional<pid_t> lock_holder(const fs::path& file) {
+  const int descriptor = open(file.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return std::nullopt;
+  struct flock whole = {.l_type = F_WRLCK};
+  const bool held = fcntl(descriptor, F_GETLK, &whole) == 0 && whole.l_type != F_UNLCK;
+  close(descriptor);
+  return held ? std::optional(whole.l_pid) : std::nullopt;
+}
+
+// Empty if there is no such process.
+std::string status_field(pid_t pid, std::string_view name) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(name)) return line.substr(name.size());
+  }
+  return {};
+}
+
+// A killed process keeps its lock until the kernel has taken its memory apart.
+bool is_dying(pid_t pid) {
+  const uint64_t pending_signals = std::strtoull(status_field(pid, "ShdPnd:").c_str(), nullptr, 16);
+  return ((pending_signals >> (SIGKILL - 1)) & 1) != 0;
+}
+
 // Everything that the child needs is made before fork(), after which it may not allocate.
 struct Prepared {
   const Launch& launch;
@@ -110,12 +134,12 @@ Result<> lock_folder(const fs::path& folder) {
 }
 
 std::optional<pid_t> folder_holder(const fs::path& folder) {
-  const int descriptor = open((folder / kLockName).c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return std::nullopt;
-  struct flock whole = {.l_type = F_WRLCK};
-  const bool held = fcntl(descriptor, F_GETLK, &whole) == 0 && whole.l_type != F_UNLCK;
-  close(descriptor);
-  return held ? std::optional(whole.l_pid) : std::nullopt;
+  std::optional<pid_t> pid;
+  poll_until(2s, [&] {
+    pid = lock_holder(folder / kLockName);
+    return !pid || !is_dying(*pid);
+  });
+  return pid;
 }
 
 void signal_holder(const fs::path& folder, int signal) {
@@ -123,7 +147,7 @@ void signal_holder(const fs::path& folder, int signal) {
   if (!pid || *pid <= 0) return;  // A holder in another pid namespace has no number here.
   // The handle pins the process, so the pid cannot pass to another between the second look and the signal.
   const int handle = static_cast<int>(syscall(SYS_pidfd_open, *pid, 0));
-  if (folder_holder(folder) == pid) {
+  if (lock_holder(folder / kLockName) == pid) {
     handle >= 0 ? syscall(SYS_pidfd_send_signal, handle, signal, nullptr, 0) : kill(*pid, signal);
   }
   if (handle >= 0) close(handle);
@@ -135,11 +159,8 @@ void kill_holders(const std::vector<fs::path>& folders) {
 }
 
 bool is_paused(pid_t pid) {
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("State:")) return line.ends_with("(stopped)") || line.ends_with("(tracing stop)");
-  }
-  return false;
+  const std::string state = status_field(pid, "State:");
+  return state.ends_with("(stopped)") || state.ends_with("(tracing stop)");
 }
 
 Result<> launch_detached(const Launch& launch) {

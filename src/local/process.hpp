@@ -15,7 +15,8 @@ namespace tp::local {
 // Takes the folder's lock until this process ends. kConflict if another process has it.
 Result<> lock_folder(const std::filesystem::path& folder);
 
-// Empty if no process has the lock. The holder itself must not ask: that would release it.
+// Empty if no process has the lock. One that has been killed is waited for. The holder itself must not ask:
+// that would release it.
 std::optional<pid_t> folder_holder(const std::filesystem::path& folder);
 
 // Does nothing if no process has the lock.

@@ -34,6 +34,12 @@ TEST_F(ProcessTest, TheLockNamesTheProcessOnlyWhileItLives) {
   EXPECT_EQ(folder_holder(folder.path), std::nullopt);
 }
 
+TEST_F(ProcessTest, AKilledProcessIsGoneAtOnce) {
+  ASSERT_TRUE(launch({"/bin/sleep", "600"}));
+  ASSERT_EQ(kill(folder_holder(folder.path).value(), SIGKILL), 0);
+  EXPECT_EQ(folder_holder(folder.path), std::nullopt);
+}
+
 TEST_F(ProcessTest, ItInheritsNoPipe) {
   std::array<int, 2> ends{};
   ASSERT_EQ(pipe(ends.data()), 0);
