@@ -1,0 +1,57 @@
+# The load generator and the verifier
+
+All speeds are from one core of a shared 32-core AMD EPYC VM, and varied by up to 2x between passes.
+
+## Fields that need no memory
+
+80,000 ranks of 8 MiB are 670 GB a step, and the machines that play them have a few GB each. So a chunk must be
+computable alone, twice (for the digest and to send it), and much faster than a socket takes it. It must also have
+the same bits on the machine that verifies it.
+
+| Option | Verdict |
+|---|---|
+| A sum of Fourier modes for each cell | Not built: hundreds of operations a cell, and `sin` differs between C libraries |
+| One stored block, scaled for each step | Not built: every rank would send the same values, so a block put in the wrong place would pass |
+| Three periodic tiles, shifted and weighted for each step | Chosen: three loads a cell |
+
+The tiles have prime periods (61, 53, 47), so their sum does not repeat within a domain, and together they take
+4 MB. Each is white noise smoothed at four scales with Kolmogorov's amplitudes, using only IEEE arithmetic. Making
+them takes 40 ms. Filling 1 MiB chunks of float32 ran at 12.5 GB/s for turbulence, 9.9 for the fill-heavy kind and
+3.8 for noise.
+
+The finest scale's amplitude sets the ratio. The first guess, 0.36, gave 6.3 at a bound of 1e-3; 0.2 gave 7.1; 0.1
+gives 7.5, the middle of the 7 to 8 that the speed targets assume.
+
+| Fast codec, bound as a share of the range | 1e-2 | 1e-3 | 1e-4 |
+|---|---|---|---|
+| Synthetic, 128³ | 12.4 | 7.5 | 4.3 |
+| Real vorticity magnitude, 91³ (NCAR SPERR test data) | 10.9 | 5.7 | 3.6 |
+
+So the synthetic field responds to the bound as the real one does, and is somewhat smoother. It is also Gaussian,
+where real vorticity is intermittent: it is a fair load for the codec, but no model of real features.
+
+## What counts as stall
+
+- A step is due on schedule even if the rank has not saved the one before. Otherwise an overloaded pool would slow
+  its own load, and look well.
+- Digests are made ahead of time. One generator core plays hundreds of ranks, and digesting them in turn at the due
+  time would measure the generator. The work starts half a period early, and not straight after the last save,
+  where it would compete with the slowest ranks of the burst.
+- If the generator is late all the same, that counts as stall, and is reported apart as well.
+
+## Verifying
+
+Rounding is monotonic, so a rounded error strictly below the bound proves that the true one is. Only ties need
+exact arithmetic (two-sum and a fused multiply-add), which lets the common case run in SIMD.
+
+| Comparing cells and recounting their statistics, float32 | GB/s |
+|---|---|
+| One scalar loop | 1.1 |
+| The same without GCC's vectoriser, which was wrongly suspected of chaining the running sums | 1.2 |
+| SIMD for runs of plain cells, the scalar loop for the rest | 1.4 to 2.1 |
+
+Two thirds of what remains is the histogram. The verifier does not borrow the codec's faster one, since that is
+what it checks.
+
+Parts take whole steps, not blocks. Statistics and range-relative bounds need a whole step, so splitting by block
+would have moved those checks into the merge. The cost is that no more machines than steps can be used.
