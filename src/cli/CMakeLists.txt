@@ -9,4 +9,5 @@ target_link_libraries(tidepool PRIVATE CLI11::CLI11
   tp_export
   tp_local
   tp_daemon
+  tp_verify
 )
