@@ -1,0 +1,35 @@
+"""The demo, with small blocks and a short pause."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+from support.build import ROOT, TIDEPOOL
+from support.processes import pids_working_in
+
+
+@pytest.mark.alone
+def test_the_demo_keeps_every_promise_and_cleans_up(tmp_path):
+    figures, work = tmp_path / "figures.json", tmp_path / "work"
+    work.mkdir()
+    options = "--ranks 4 --block 64x64x64 --period 1 --pause 3 --largest 8".split()
+    command = [
+        sys.executable,
+        ROOT / "tools/demo.py",
+        "--tidepool",
+        TIDEPOOL,
+        "--dir",
+        work,
+        "--json",
+        figures,
+    ]
+    subprocess.run(command + options, check=True, timeout=300)
+    report = json.loads(figures.read_text())
+    assert report["ok"]
+    assert report["store"]["blocks"] == report["blocks"] == 16 * report["workload"]["steps"]
+    assert report["service_cpu_s"] > 0
+    assert report["stall_with_fault"]["count"] > 0 and report["stall_without_fault"]["count"] > 0
+    assert not pids_working_in(work)
+    assert not list(work.iterdir())
