@@ -1,0 +1,38 @@
+#include "reader/dataset.hpp"
+
+#include "fixture.hpp"
+
+namespace tp::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+class Layout : public WithStore {
+ protected:
+  Result<Dataset> timeline(const std::vector<std::string>& fields = {}) {
+    return make_dataset(reader.series("sim", {}, true).value(), fields);
+  }
+};
+
+TEST_F(Layout, RunsThatDisagreeOnAFieldDoNotJoinButTheirOtherFieldsDo) {
+  small_run("a", 0, 2);
+  RunWriter(*store,
+            {{"sim", "b"}, 10, 1, {{.name = "f", .shape = {3, 5, 11}}, {.name = "g", .shape = {2, 2, 2}}}}, 2)
+      .publish(0, 0);
+  EXPECT_THAT(timeline().error().message, HasSubstr("sim/b changes the shape of 'f'"));
+  const Dataset dataset = timeline({"g"}).value();
+  ASSERT_EQ(dataset.steps.size(), 2);
+  EXPECT_FALSE(dataset.steps[0].has(dataset.variables.at(0).field));
+  EXPECT_TRUE(dataset.steps[1].has(dataset.variables.at(0).field));
+}
+
+TEST_F(Layout, ARunWithNoStepHasItsFieldsAndTilesOfBoundedSize) {
+  RunWriter(*store, {{"sim", "0"}, 0, 1, {{.name = "f", .shape = {4096, 4096, 4096}, .blocks = 32768}}})
+      .close();
+  const Dataset dataset = timeline().value();
+  EXPECT_TRUE(dataset.steps.empty());
+  EXPECT_EQ(cells_in(dataset.variables.at(0).tile) * sizeof(float), 4 << 20);
+}
+
+}  // namespace
+}  // namespace tp::testing
