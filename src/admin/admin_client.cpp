@@ -64,7 +64,8 @@ Task<Result<typename Request::Reply>> AdminClient::ask_any(Request request, Pace
 
   const std::vector<Address> order = candidates_;
   Error why{Code::kTimeout, fmt::format("no helper answered within {} ms", to_ms(pace.patience))};
-  Instant deadline = loop_->now() + pace.patience;
+  const Instant last_chance = loop_->now() + pace.patience;
+  Instant deadline = last_chance;
   Instant ask_next = loop_->now();
   for (size_t asked = 0, failed = 0; failed < order.size() && loop_->now() < deadline;) {
     if (asked < order.size() && loop_->now() >= ask_next) {
@@ -85,6 +86,7 @@ Task<Result<typename Request::Reply>> AdminClient::ask_any(Request request, Pace
       const Error& error = event->reply->error();
       if (why.code != Code::kDenied)
         why = {error.code, fmt::format("no helper gave an answer ({}: {})", event->from, error.message)};
+      if (loop_->now() > last_chance) break;  // Or each helper in turn could work, and fail, for as long.
       ++failed;
       ask_next = loop_->now();
     }

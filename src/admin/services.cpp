@@ -1,9 +1,26 @@
 #include "admin/services.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "net/event_loop.hpp"
 #include "store/open.hpp"
 
 namespace tp {
+namespace {
+
+// Keeps warnings out of the log while it exists.
+class Hush {
+ public:
+  Hush() { spdlog::set_level(spdlog::level::err); }
+  Hush(const Hush&) = delete;
+  Hush& operator=(const Hush&) = delete;
+  ~Hush() { spdlog::set_level(before_); }
+
+ private:
+  spdlog::level::level_enum before_ = spdlog::get_level();
+};
+
+}  // namespace
 
 Result<PoolFile> read_operator_file(const std::filesystem::path& path) {
   Result<PoolFile> pool = read_pool_file(path);
@@ -19,6 +36,7 @@ EtcdConfig etcd_config(const PoolFile& pool) {
 }
 
 Result<> check_etcd(const PoolFile& pool) {
+  const Hush hush;  // Failing is expected while etcd starts, and the caller is told.
   const std::unique_ptr<EventLoop> loop = EventLoop::create();
   const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
   Result<> answered;

@@ -1,8 +1,5 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/helper/helper.cpp)
-  list(FILTER sources EXCLUDE REGEX "/helper\\.cpp$")
-endif()
 add_executable(tidepool ${sources})
 target_link_libraries(tidepool PRIVATE CLI11::CLI11
   tp_base

@@ -107,7 +107,6 @@ void serve(EventLoop& loop, const HelperConfig& config, const HelperEnv& env) {
   bool leaving = false;
   const StopSignals signals(loop, [&] {
     leaving = true;
-    spdlog::info("draining");
     local::announce_phase(config.dir, Phase::kDraining);
     helper.drain([&] { loop.stop(); });
   });
