@@ -17,9 +17,21 @@ constexpr size_t kLanes = hn::MaxLanes(D());
 constexpr size_t kDigits = 8;  // A bin number is two octal digits.
 static_assert(kDigits * kDigits == kMaxHistogramBins);
 
+// Counts are first summed in bytes, which this many vectors cannot overflow.
+constexpr size_t kBatchVectors = 16;
+constexpr size_t kVectorCells = 64 * kLanes;
+
+#if HWY_TARGET == HWY_SCALAR
+using Partial = V;
+HWY_INLINE V widen(Partial partial) { return partial; }
+#else
+using Partial = hn::Vec<hn::Repartition<uint8_t, D> >;
+HWY_INLINE V widen(Partial partial) { return hn::SumsOf8(partial); }
+#endif
+
 // For each value of a digit, the bitmap of the cells that have it.
 struct alignas(kVectorBytes) DigitBitmaps {
-  std::array<std::array<uint64_t, kDigits * kLanes>, kTileCells / 64 / kLanes> vectors;
+  std::array<std::array<uint64_t, kDigits * kLanes>, kBatchVectors> vectors;
 };
 
 template <int kDistance>
@@ -56,13 +68,13 @@ HWY_INLINE void slice(const uint8_t* bins, uint64_t* low, uint64_t* high) {
   store_digit(rows[3], rows[4], rows[5], high);
 }
 
-void count_bins(const uint8_t* bins, size_t cells, BinCounts& counts) {
+HWY_INLINE void count_batch(const uint8_t* bins, size_t vectors, BinCounts& counts) {
   const D d;
-  const size_t vectors = cells / 64 / kLanes;
+  const hn::DFromV<Partial> dp;
   DigitBitmaps low;
   DigitBitmaps high;
   for (size_t i = 0; i < vectors; ++i) {
-    slice(bins + i * 64 * kLanes, low.vectors[i].data(), high.vectors[i].data());
+    slice(bins + i * kVectorCells, low.vectors[i].data(), high.vectors[i].data());
   }
   for (size_t upper = 0; upper < kDigits; ++upper) {
     V present = hn::Zero(d);
@@ -71,19 +83,27 @@ void count_bins(const uint8_t* bins, size_t cells, BinCounts& counts) {
     if (hn::AllTrue(d, hn::Eq(present, hn::Zero(d)))) continue;  // Neighbouring cells use few of the bins.
 
     auto* rows = &counts.rows[upper * kDigits];
-    std::array<V, kDigits> sums;
+    std::array<Partial, kDigits> sums;
 #pragma GCC unroll 8
-    for (size_t lower = 0; lower < kDigits; ++lower) sums[lower] = hn::Load(d, rows[lower].data());
+    for (size_t lower = 0; lower < kDigits; ++lower) sums[lower] = hn::Zero(dp);
     for (size_t i = 0; i < vectors; ++i) {
       const V cells_above = hn::Load(d, &high.vectors[i][upper * kLanes]);
 #pragma GCC unroll 8
       for (size_t lower = 0; lower < kDigits; ++lower) {
         const V in_bin = hn::And(cells_above, hn::Load(d, &low.vectors[i][lower * kLanes]));
-        sums[lower] = hn::Add(sums[lower], hn::PopulationCount(in_bin));
+        sums[lower] = hn::Add(sums[lower], hn::PopulationCount(hn::BitCast(dp, in_bin)));
       }
     }
 #pragma GCC unroll 8
-    for (size_t lower = 0; lower < kDigits; ++lower) hn::Store(sums[lower], d, rows[lower].data());
+    for (size_t lower = 0; lower < kDigits; ++lower) {
+      hn::Store(hn::Add(hn::Load(d, rows[lower].data()), widen(sums[lower])), d, rows[lower].data());
+    }
+  }
+}
+
+void count_bins(const uint8_t* bins, size_t cells, BinCounts& counts) {
+  for (size_t at = 0; at < cells; at += kBatchVectors * kVectorCells) {
+    count_batch(bins + at, std::min(kBatchVectors, (cells - at) / kVectorCells), counts);
   }
 }
 

@@ -14,7 +14,7 @@ struct alignas(kVectorBytes) BinCounts {
   std::array<std::array<uint64_t, kVectorBytes / sizeof(uint64_t)>, kMaxHistogramBins> rows{};
 };
 
-// Counts each byte modulo kMaxHistogramBins. `bins` is aligned; `cells` is whole slices, at most a tile.
+// Counts each byte modulo kMaxHistogramBins. `bins` is aligned; `cells` is whole slices.
 void count_bins(const uint8_t* bins, size_t cells, BinCounts& counts);
 
 }  // namespace tp::codec

@@ -14,7 +14,7 @@ static_assert(std::endian::native == std::endian::little, "the format is little-
 constexpr uint8_t kFormatVersion = 1;
 constexpr size_t kMaxChunkCells = kMaxChunkBytes / sizeof(float);
 
-// A raw chunk has only the version and the method.
+// A raw or uniform chunk has only the version and the method.
 constexpr size_t kRawHeaderBytes = 2;
 
 struct ChunkHeader {

@@ -38,11 +38,20 @@ bool decode_with(const ChunkHeader& header, const Extent& extent, PlaneReader& r
                                               : decode_as<T, Bits<T>>(header, extent, reader, values);
 }
 
+// Fills `values` with copies of `bytes`.
+void repeat(std::span<const uint8_t> bytes, std::span<std::byte> values) {
+  std::memcpy(values.data(), bytes.data(), bytes.size());
+  for (size_t done = bytes.size(); done < values.size(); done *= 2) {
+    std::memcpy(&values[done], values.data(), std::min(done, values.size() - done));
+  }
+}
+
 bool decode(Dtype dtype, const Extent& extent, std::span<const uint8_t> encoded,
             std::span<std::byte> values) {
-  if (Method{encoded[1]} == Method::kRaw) {
-    if (encoded.size() != kRawHeaderBytes + values.size()) return false;
-    std::memcpy(values.data(), &encoded[kRawHeaderBytes], values.size());
+  const auto verbatim = encoded.subspan(kRawHeaderBytes);
+  if (const Method method{encoded[1]}; method == Method::kRaw || method == Method::kUniform) {
+    if (verbatim.size() != (method == Method::kRaw ? values.size() : size_of(dtype))) return false;
+    repeat(verbatim, values);
     return true;
   }
   if (encoded.size() < sizeof(ChunkHeader)) return false;

@@ -55,20 +55,37 @@ Attempt encode_with(const Quantiser<T>& quantiser, CodecMode mode, const Extent&
                                                  : encode_as<T, Bits<T>>(quantiser, mode, extent, values);
 }
 
+Buffer verbatim(Method method, ByteSpan bytes) {
+  const FreshBuffer chunk(kRawHeaderBytes + bytes.size());
+  const ChunkHeader header{.method = method};
+  std::memcpy(chunk.bytes.data(), &header, kRawHeaderBytes);
+  std::memcpy(&chunk.bytes[kRawHeaderBytes], bytes.data(), bytes.size());
+  return chunk.buffer;
+}
+
 // Copies out the encoding, or the raw values if they are no longer.
 Buffer keep(ByteSpan encoded, ByteSpan values) {
-  if (encoded.size() < kRawHeaderBytes + values.size()) return Buffer::copy_of(encoded);
-  const FreshBuffer raw(kRawHeaderBytes + values.size());
-  const ChunkHeader header;
-  std::memcpy(raw.bytes.data(), &header, kRawHeaderBytes);
-  std::memcpy(&raw.bytes[kRawHeaderBytes], values.data(), values.size());
-  return raw.buffer;
+  return encoded.size() < kRawHeaderBytes + values.size() ? Buffer::copy_of(encoded)
+                                                          : verbatim(Method::kRaw, values);
+}
+
+// Land, or fluid still at rest.
+template <class T>
+EncodedChunk encode_uniform(ByteSpan cell, size_t copies, T fill) {
+  Stats stats = measure(cell, fill, survey(cell, fill));
+  for (uint64_t* count : {&stats.count, &stats.nan_count, &stats.inf_count, &stats.fill_count})
+    *count *= copies;
+  for (uint64_t& count : stats.histogram.counts) count *= copies;
+  return {verbatim(Method::kUniform, cell), std::move(stats)};
 }
 
 // Not inlined, so that no arithmetic moves out from under the caller's DefaultFloatMode.
 template <class T>
 [[gnu::noinline]] EncodedChunk encode(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
   const T fill = fill_as<T>(settings.fill_value);
+  if (std::memcmp(values.data(), values.data() + sizeof(T), values.size() - sizeof(T)) == 0) {
+    return encode_uniform(values.first(sizeof(T)), cells_in(extent), fill);
+  }
   const Survey<T> found = survey(values, fill);
   EncodedChunk chunk{.stats = measure(values, fill, found)};
   const CodecMode mode = cells_in(extent) < kLeastSmallCells ? CodecMode::kFast : settings.mode;

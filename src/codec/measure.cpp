@@ -124,7 +124,6 @@ class Tally {
       clean(cells, padded);
       cells = cleaned_.data();
     }
-    if (found_.valid == 0) return;
     if (bin_width_ > 1 && found_.min < 0) {
       sum_and_bin<true>(cells, padded);
     } else {

@@ -12,6 +12,7 @@ enum class Method : uint8_t {
   kNarrowGrid = 1,  // The nearest multiple of `step`, in 16-bit codes.
   kWideGrid = 2,    // The same in codes as wide as the values.
   kMantissa = 3,    // The bit pattern, rounded to drop `shift` bits: pointwise bounds, and lossless.
+  kUniform = 4,     // No codes: the one bit pattern that every cell has.
 };
 
 // Which tests the cells on a grid need, given their survey. Each includes those before it.

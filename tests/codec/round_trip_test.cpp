@@ -164,7 +164,9 @@ TYPED_TEST(Codec, ConstantAndFillChunksAreTiny) {
   sample.settings.fill_value = 1e20;
   for (const double value : {0.0, -273.15, 1e20, double{NAN}}) {
     std::ranges::fill(sample.values, value);
-    EXPECT_GT(checked_ratio(sample), 500) << value;
+    EXPECT_GT(checked_ratio(sample), 50000) << value;
+    sample.values.back() = -0.0;
+    EXPECT_GT(checked_ratio(sample), 300) << value;
   }
 }
 
