@@ -70,7 +70,6 @@ class Helper::Parts {
   Task<> run_drain(std::function<void()> done) {
     constexpr Duration kCheckPeriod = 20ms;
     constexpr Duration kLogPeriod = 5s;
-    spdlog::info("draining");
     membership_.update();
     intake_.stop_granting();
     write_back_.flush_everything();
