@@ -1,0 +1,75 @@
+# Whole-field analyses
+
+The problem: a step is 16 GB, a helper has 256 MB, and the result must not depend on which helper saw which block,
+because a resize or a fault changes that. Figures are from `analysis_bench` (see `docs/analysis.md` for its input)
+on a shared 32-core AMD EPYC machine, where passes differed by up to 25%.
+
+## Decoded values, after the step is complete
+
+Labelling on arrival would have saved a read and a decode. It was not built, for two reasons that no measurement
+would change. It sits in front of the acknowledgement. And it sees raw values, so its count could not be checked
+against the published array: a cell within the error bound of the threshold can join or split two regions.
+Decoding turned out to be the cheap part, at 6 to 10 GB/s.
+
+## Labelling runs, not cells
+
+| GB/s on one core, threshold at percentile | 99 | 90 | 50 |
+|---|---|---|---|
+| `scipy.ndimage.label` on one block: no decoding, no sums | 0.52 | 0.41 | 0.25 |
+| Runs, joined by walking two rows side by side (`44d004a`), with decoding | 4.75 | 1.87 | 0.81 |
+| Runs, joined from the bit masks (`c78acf0`, kept), with decoding | 4.84 | 2.33 | 1.11 |
+
+The first guess was that thresholding would dominate, so that was what got SIMD. It took under a tenth of the time.
+The profile showed the walk along two rows instead, where no branch can be predicted. Two runs first overlap where
+one of them starts, so a few word operations on the masks list the contacts, and a population count names the runs.
+The last two rows ran at the same time, but unchanged code was also up to 25% faster in the second, so the table
+flatters the change. Against the unchanged summing loop in the same profile, joining fell from 1.28 to 0.86 of it.
+
+## One stitcher, which forgets
+
+A chunk is the unit: it has six faces, as runs. One class joins chunks into a share and shares into a field, so block
+borders are no special case, and nor are tilings whose faces do not line up. A face counts down the cells that
+have been met and is dropped at zero; a region that no face leads to is counted and dropped.
+
+| 2,028 blocks in shares of 8, merged in random order | percentile 99 | 90 | 50 |
+|---|---|---|---|
+| Regions | 375,310 | 2,332,429 | 2,110,732 |
+| Regions that leave their share | 94,018 | 394,584 | 249,144 |
+| All open regions and faces, MB: what a merger that never forgets would hold | 18 | 69 | 96 |
+| Most that the merger held, MB | 8 | 28 | 32 |
+
+That sets the merge's limit of 96 MiB at three times real turbulence in the worst order. White noise in the same
+layout gave 37 million regions at percentile 99 and was counted; at percentile 90 it passed the limit and was
+refused. The benchmark's partial results shrink 7 to 10 times under zstd, but its blocks repeat, so the third row
+is the honest upper figure for what travels.
+
+## Sums that ignore order
+
+Floating-point sums would differ in their last digits after a resize. Within a chunk the order is fixed, so plain
+doubles serve there. Across chunks there were three choices.
+
+- *Sort the terms:* needs them all at once, which the merger cannot hold.
+- *Fixed point, scaled to the field's largest value:* 8 bytes, but one undeclared 1e35 wipes out every other region's
+  mass. Kept for pictures, where 1.8 million bins must be small and such a value has spoilt the colours anyway.
+- *Digits at fixed binary places, keeping the top three:* 32 bytes, and relative to the region's own largest term.
+  Kept for mass.
+
+The SIMD loops only add lane by lane, and sums across a row use four fixed chains, so helpers with different vector
+widths agree too.
+
+## Pictures
+
+Slices, projections and the preview are one thing, a grid of means, with different windows and bins. That costs four
+passes over a chunk while it is in cache, where a fused loop would make one; at over 2 GB/s it was not worth a second
+piece of logic. A share sends only the 16-bin tiles that it touched. The colour map is a spiral in Oklab with linear
+lightness, so there is no table to license.
+
+## Plug-ins
+
+- The host is spawned, not forked: a fork of a threaded helper inherits its locks, sockets and keys.
+- Chunks go over a socket and not through shared memory. That costs two copies, but the plug-in cannot touch the
+  buffer that the other analyses read, and a socket can be written with no SIGPIPE.
+- A wall-clock deadline would be wrong. A helper paused for 10 s, or a slow store, would publish "timed out" for good.
+  Only time spent waiting on the plug-in counts, in slices of at most 100 ms.
+- The merge's process lives only inside `finish()`, because the parent-death signal follows the *thread* that spawned
+  it, and partial results are added from whichever worker is free.
