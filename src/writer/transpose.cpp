@@ -81,44 +81,69 @@ HWY_INLINE void transpose_patch(Source source, Target target) {
 }
 #endif
 
+// A strip is at most one patch tall.
 template <class T>
-void transpose_matrix(Source source, Target target, int64_t rows, int64_t columns) {
-  const int64_t whole_rows = rows - rows % kPatchRows<T>;
-  const int64_t whole_columns = columns - columns % kPatchColumns<T>;
-  for (int64_t row = 0; row < whole_rows; row += kPatchRows<T>) {
-    for (int64_t column = 0; column < whole_columns; column += kPatchColumns<T>) {
-      transpose_patch<T>(source.from<T>(row, column), target.from<T>(column, row));
+HWY_INLINE void transpose_strip(Source source, Target target, int64_t rows, int64_t columns) {
+  int64_t done = 0;
+  for (; rows == kPatchRows<T> && done + kPatchColumns<T> <= columns; done += kPatchColumns<T>) {
+    transpose_patch<T>(source.from<T>(0, done), target.from<T>(done, 0));
+  }
+  transpose_cells<T>(source.from<T>(0, done), target.from<T>(done, 0), rows, columns - done);
+}
+
+// A few matrices of the array, each cut to a size that suits the scratch.
+struct Tile {
+  Source source;
+  Target target;
+  int64_t rows;
+  int64_t columns;
+  int64_t matrices;
+  int64_t source_step;  // Bytes from one matrix to the next.
+  int64_t target_step;
+};
+
+constexpr int64_t kTileSideBytes = 1024;
+constexpr int64_t kTileBytes = 256 << 10;
+
+template <class T>
+void transpose_tile(const Tile& tile) {
+  constexpr int64_t kPaddingBytes = 64;
+  thread_local std::vector<std::byte> memory(kTileBytes + kTileSideBytes / sizeof(T) * kPaddingBytes);
+  const int64_t run_bytes = tile.rows * sizeof(T);
+  const Target scratch{memory.data(), tile.matrices * run_bytes + kPaddingBytes};
+  for (int64_t row = 0; row < tile.rows; row += kPatchRows<T>) {
+    for (int64_t matrix = 0; matrix < tile.matrices; ++matrix) {
+      const Source source{tile.source.data + matrix * tile.source_step, tile.source.stride};
+      transpose_strip<T>(source.from<T>(row, 0), scratch.from<T>(0, matrix * tile.rows + row),
+                         std::min(kPatchRows<T>, tile.rows - row), tile.columns);
     }
   }
-  transpose_cells<T>(source.from<T>(0, whole_columns), target.from<T>(whole_columns, 0), whole_rows,
-                     columns - whole_columns);
-  transpose_cells<T>(source.from<T>(whole_rows, 0), target.from<T>(0, whole_rows), rows - whole_rows,
-                     columns);
+  const int64_t joined = tile.target_step == run_bytes ? tile.matrices : 1;
+  for (int64_t line = 0; line < tile.columns; ++line) {
+    for (int64_t matrix = 0; matrix < tile.matrices; matrix += joined) {
+      std::memcpy(tile.target.from<T>(line, 0).data + matrix * tile.target_step,
+                  scratch.from<T>(line, matrix * tile.rows).data, joined * run_bytes);
+    }
+  }
 }
 
 template <class T>
 void transpose_tiles(const ArrayView& array, size_t adjacent_axis, std::byte* target) {
-  constexpr int64_t kTileBytes = 1024;
-  constexpr int64_t kTile = kTileBytes / sizeof(T);
-  constexpr int64_t kPaddedBytes = kTileBytes + 64;
-  thread_local std::vector<std::byte> scratch(kTile * kPaddedBytes);
-  const Target tile{scratch.data(), kPaddedBytes};
-
+  constexpr int64_t kSide = kTileSideBytes / sizeof(T);
   const size_t outer_axis = 1 - adjacent_axis;
   const Strides packed = c_order_strides(array.extent, array.dtype);
   const auto rows = static_cast<int64_t>(array.extent[2]);
   const auto columns = static_cast<int64_t>(array.extent[adjacent_axis]);
-  for (int64_t outer = 0; outer < static_cast<int64_t>(array.extent[outer_axis]); ++outer) {
-    const Source from{array.data + outer * array.strides[outer_axis], array.strides[2]};
-    const Target to{target + outer * packed[outer_axis], packed[adjacent_axis]};
-    for (int64_t column = 0; column < columns; column += kTile) {
-      for (int64_t row = 0; row < rows; row += kTile) {
-        const int64_t height = std::min(kTile, rows - row);
-        const int64_t width = std::min(kTile, columns - column);
-        transpose_matrix<T>(from.from<T>(row, column), tile, height, width);
-        for (int64_t line = 0; line < width; ++line) {
-          std::memcpy(to.from<T>(column + line, row).data, tile.from<T>(line, 0).data, height * sizeof(T));
-        }
+  const auto matrices = static_cast<int64_t>(array.extent[outer_axis]);
+  const int64_t batch = kTileBytes / sizeof(T) / std::min(kSide, rows) / std::min(kSide, columns);
+  for (int64_t matrix = 0; matrix < matrices; matrix += batch) {
+    const Source from{array.data + matrix * array.strides[outer_axis], array.strides[2]};
+    const Target to{target + matrix * packed[outer_axis], packed[adjacent_axis]};
+    for (int64_t column = 0; column < columns; column += kSide) {
+      for (int64_t row = 0; row < rows; row += kSide) {
+        transpose_tile<T>({from.from<T>(row, column), to.from<T>(column, row), std::min(kSide, rows - row),
+                           std::min(kSide, columns - column), std::min(batch, matrices - matrix),
+                           array.strides[outer_axis], packed[outer_axis]});
       }
     }
   }
