@@ -9,5 +9,6 @@ set_target_properties(tidepool_library PROPERTIES
 target_include_directories(tidepool_library PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_definitions(tidepool_library PRIVATE TIDEPOOL_VERSION="${PROJECT_VERSION}")
 target_link_options(tidepool_library PRIVATE LINKER:--version-script=${exports} LINKER:--no-undefined)
-target_link_libraries(tidepool_library PRIVATE tp_store)
-target_link_libraries(tidepool_library PRIVATE tp_reader)
+# Its threads and its exit handler would outlive a dlclose.
+target_link_options(tidepool_library PRIVATE LINKER:-z,nodelete)
+target_link_libraries(tidepool_library PRIVATE tp_reader tp_writer)

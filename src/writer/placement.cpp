@@ -7,11 +7,11 @@ namespace {
 
 Result<> check_type(const FieldSpec& field, const UserBlock& block) {
   if (block.dimensions != field.dimensions) {
-    return fail(Code::kInvalid, "field \"{}\" has {} dimensions, but the block has {}", field.name,
+    return fail(Code::kInvalid, "field '{}' has {} dimensions, but the block has {}", field.name,
                 field.dimensions, block.dimensions);
   }
   if (block.data != nullptr && block.dtype != field.dtype) {
-    return fail(Code::kInvalid, "field \"{}\" is {}, but the block is {}", field.name, name_of(field.dtype),
+    return fail(Code::kInvalid, "field '{}' is {}, but the block is {}", field.name, name_of(field.dtype),
                 name_of(block.dtype));
   }
   if (block.label.time && !std::isfinite(*block.label.time)) {
@@ -27,7 +27,7 @@ Result<> set_geometry(const UserBlock& block, Placement& placement) {
   for (int given = 0; given < block.dimensions; ++given) {
     if (block.start[given] < 0 || block.shape[given] < 0) {
       return fail(Code::kInvalid,
-                  "the box of field \"{}\" lies outside the domain: axis {} starts at {} and has {} cells",
+                  "the box of field '{}' lies outside the domain: axis {} starts at {} and has {} cells",
                   block.field, given, block.start[given], block.shape[given]);
     }
     const size_t axis = 3 - block.dimensions + given;
@@ -69,7 +69,7 @@ Result<Placement> place(const Declaration& declaration, const UserBlock& block) 
 }
 
 std::string describe(const Declaration& declaration, const Placement& placement) {
-  return fmt::format("step {}, field \"{}\", block {}", placement.step,
+  return fmt::format("step {}, field '{}', block {}", placement.step,
                      declaration.fields[placement.position.field].name, placement.position.block);
 }
 

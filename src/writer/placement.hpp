@@ -31,7 +31,7 @@ struct Placement {
 // kInvalid names the cause. It does not read the values.
 Result<Placement> place(const Declaration& declaration, const UserBlock& block);
 
-// Such as: step 50, field "rho", block 3.
+// Such as: step 50, field 'rho', block 3.
 std::string describe(const Declaration& declaration, const Placement& placement);
 
 }  // namespace tp

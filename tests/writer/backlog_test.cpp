@@ -35,7 +35,7 @@ TEST_F(BacklogTest, RetriesUntilSaved) {
     backlog.answered(ticket, SendReport{outcome, "disk full"});
     EXPECT_FALSE(backlog.settled_before(backlog.next_ticket()));
     EXPECT_THAT(backlog.describe_unsaved(),
-                AllOf(HasSubstr("step 5, field \"rho\", block 3"), HasSubstr("disk full")));
+                AllOf(HasSubstr("step 5, field 'rho', block 3"), HasSubstr("disk full")));
   }
   EXPECT_THAT(started(), ElementsAre(ticket));
   backlog.answered(ticket, SendReport{Outcome::kSaved});

@@ -1,0 +1,165 @@
+! Describes a Fortran array or section to the C interface, without copying it.
+module tidepool_blocks
+  use, intrinsic :: iso_c_binding
+  use, intrinsic :: iso_fortran_env, only: int32, int64, real32, real64
+  use tidepool_c
+  implicit none
+  private
+  public :: values32, values64, submit, widen
+
+contains
+
+  ! Inside `select rank`, gfortran 12 indexes an expression's value from 0. An assumed shape always starts at 1.
+  type(c_block) function values32(data) result(block)
+    real(real32), intent(in), target :: data(..)
+    type(c_ptr) :: cells(0:3)
+    cells = c_null_ptr
+    if (size(data, kind=int64) > 0) then
+      select rank (data)
+      rank (1)
+        call locate1(data)
+      rank (2)
+        call locate2(data)
+      rank (3)
+        call locate3(data)
+      end select
+    end if
+    block = layout(shape(data, int64), cells)
+    block%float32 = cells(0)
+  contains
+    subroutine locate1(a)
+      real(real32), intent(in), target :: a(:)
+      cells(:1) = [c_loc(a(1)), c_loc(a(second(a, 1)))]
+    end subroutine
+    subroutine locate2(a)
+      real(real32), intent(in), target :: a(:, :)
+      cells(:2) = [c_loc(a(1, 1)), c_loc(a(second(a, 1), 1)), c_loc(a(1, second(a, 2)))]
+    end subroutine
+    subroutine locate3(a)
+      real(real32), intent(in), target :: a(:, :, :)
+      cells = [c_loc(a(1, 1, 1)), c_loc(a(second(a, 1), 1, 1)), c_loc(a(1, second(a, 2), 1)), &
+               c_loc(a(1, 1, second(a, 3)))]
+    end subroutine
+  end function
+
+  type(c_block) function values64(data) result(block)
+    real(real64), intent(in), target :: data(..)
+    type(c_ptr) :: cells(0:3)
+    cells = c_null_ptr
+    if (size(data, kind=int64) > 0) then
+      select rank (data)
+      rank (1)
+        call locate1(data)
+      rank (2)
+        call locate2(data)
+      rank (3)
+        call locate3(data)
+      end select
+    end if
+    block = layout(shape(data, int64), cells)
+    block%float64 = cells(0)
+  contains
+    subroutine locate1(a)
+      real(real64), intent(in), target :: a(:)
+      cells(:1) = [c_loc(a(1)), c_loc(a(second(a, 1)))]
+    end subroutine
+    subroutine locate2(a)
+      real(real64), intent(in), target :: a(:, :)
+      cells(:2) = [c_loc(a(1, 1)), c_loc(a(second(a, 1), 1)), c_loc(a(1, second(a, 2)))]
+    end subroutine
+    subroutine locate3(a)
+      real(real64), intent(in), target :: a(:, :, :)
+      cells = [c_loc(a(1, 1, 1)), c_loc(a(second(a, 1), 1, 1)), c_loc(a(1, second(a, 2), 1)), &
+               c_loc(a(1, 1, second(a, 3)))]
+    end subroutine
+  end function
+
+  ! The index of an axis's second cell, or of its only one.
+  pure integer function second(array, axis)
+    type(*), intent(in) :: array(..)
+    integer, intent(in) :: axis
+    second = int(min(size(array, axis, int64), 2_int64))
+  end function
+
+  ! `cells` holds the addresses of the first cell and of its neighbour along each axis.
+  type(c_block) function layout(extent, cells) result(block)
+    integer(int64), intent(in) :: extent(:)
+    type(c_ptr), intent(in) :: cells(0:3)
+    integer(c_intptr_t) :: addresses(0:3)
+    integer :: axes
+    axes = size(extent)
+    block = c_block(struct_size=c_sizeof(block), dimensions=axes)
+    if (axes > 3) return  ! The library refuses it.
+    addresses = transfer(cells, addresses)
+    block%shape(axes:1:-1) = extent
+    block%strides(axes:1:-1) = addresses(1:axes) - addresses(0)
+  end function
+
+  ! Puts the block if `seconds` is present, and otherwise sends it.
+  integer function submit(sim, step, field, number, start, values, cycle, time, seconds) result(status)
+    type(c_ptr), intent(in) :: sim
+    class(*), intent(in) :: step, start(:)
+    character(*), intent(in) :: field
+    integer, intent(in) :: number
+    type(c_block), intent(in) :: values
+    class(*), intent(in), optional :: cycle
+    real(real64), intent(in), optional, target :: time
+    real(c_double), intent(in), optional :: seconds
+    character(text_length + 1, kind=c_char), target :: name
+    integer(c_int64_t), target :: wide_cycle
+    type(c_block) :: block
+
+    status = 0
+    block = values
+    block%field = stored(field, name)
+    block%block = number
+    call widen(step, block%step, status)
+    call set_start(start, block, status)
+    if (present(time)) block%time = c_loc(time)
+    if (present(cycle)) then
+      call widen(cycle, wide_cycle, status)
+      block%cycle = c_loc(wide_cycle)
+    end if
+    if (status /= 0) return
+    if (present(seconds)) then
+      status = c_put_within(sim, block, seconds)
+    else
+      status = c_send(sim, block)
+    end if
+  end function
+
+  subroutine set_start(start, block, status)
+    class(*), intent(in) :: start(:)
+    type(c_block), intent(inout) :: block
+    integer, intent(inout) :: status
+    if (size(start) /= block%dimensions .or. size(start) > 3) then
+      status = c_refuse(to_c("start needs one number for each of the data's 1 to 3 dimensions"))
+      return
+    end if
+    select type (start)
+    type is (integer(int32))
+      block%start(size(start):1:-1) = start - 1
+    type is (integer(int64))
+      block%start(size(start):1:-1) = start - 1
+    class default
+      status = c_refuse(to_c("start must hold integers of 32 or 64 bits"))
+    end select
+    if (any(block%start < 0)) status = c_refuse(to_c("start lies outside the domain: cells count from 1"))
+  end subroutine
+
+  ! Changes `status` only to an error.
+  subroutine widen(number, wide, status)
+    class(*), intent(in) :: number
+    integer(c_int64_t), intent(inout) :: wide
+    integer, intent(inout) :: status
+    select type (number)
+    type is (integer(int32))
+      wide = number
+    type is (integer(int64))
+      wide = number
+    class default
+      status = c_refuse(to_c("a step or cycle must be an integer of 32 or 64 bits"))
+    end select
+  end subroutine
+
+end module

@@ -1,0 +1,138 @@
+! The writing half of <tidepool/tidepool.h>. Programs use the module `tidepool` instead.
+module tidepool_c
+  use, intrinsic :: iso_c_binding
+  implicit none
+
+  integer, parameter :: text_length = 511  ! Above the library's limits, so that it refuses what is cut here.
+
+  type, bind(c) :: c_options
+    integer(c_size_t) :: struct_size = 0
+    integer(c_int64_t) :: encode = 0, buffer_bytes = 0
+    real(c_double) :: open_timeout = 0, exit_timeout = 0
+  end type
+
+  type, bind(c) :: c_field
+    integer(c_size_t) :: struct_size = 0
+    type(c_ptr) :: name = c_null_ptr
+    integer(c_int32_t) :: dtype = 0, dimensions = 0
+    integer(c_int64_t) :: shape(3) = 0, blocks = 0
+    real(c_double) :: abs_error = 0, rel_error = 0, pointwise_error = 0
+    integer(c_int32_t) :: lossless = 0, codec = 0
+    integer(c_int64_t) :: every = 0
+    type(c_ptr) :: fill_value = c_null_ptr
+    integer(c_int32_t) :: holes = 0, pictures = 0
+    type(c_ptr) :: units = c_null_ptr
+    real(c_double) :: origin(3) = 0, spacing(3) = 0
+    type(c_ptr) :: features_above = c_null_ptr, plugins = c_null_ptr
+  end type
+
+  type, bind(c) :: c_declaration
+    integer(c_size_t) :: struct_size = 0
+    type(c_ptr) :: name = c_null_ptr, run = c_null_ptr
+    integer(c_int64_t) :: first_step = 0, step_stride = 0
+    type(c_ptr) :: fields = c_null_ptr
+    integer(c_size_t) :: field_count = 0
+  end type
+
+  type, bind(c) :: c_block
+    integer(c_size_t) :: struct_size = 0
+    integer(c_int64_t) :: step = 0
+    type(c_ptr) :: field = c_null_ptr
+    integer(c_int64_t) :: block = 0, dimensions = 0, start(3) = 0, shape(3) = 0
+    type(c_ptr) :: float32 = c_null_ptr, float64 = c_null_ptr
+    integer(c_int64_t) :: strides(3) = 0
+    type(c_ptr) :: cycle = c_null_ptr, time = c_null_ptr
+  end type
+
+  interface
+    integer(c_int) function c_connect(path, options, pool) bind(c, name="tidepool_connect")
+      import
+      character(kind=c_char), intent(in) :: path(*)
+      type(c_options), intent(in) :: options
+      type(c_ptr), intent(out) :: pool
+    end function
+
+    integer(c_int) function c_open(pool, declaration, sim) bind(c, name="tidepool_open")
+      import
+      type(c_ptr), value :: pool
+      type(c_declaration), intent(in) :: declaration
+      type(c_ptr), intent(out) :: sim
+    end function
+
+    type(c_ptr) function c_run(sim) bind(c, name="tidepool_run")
+      import
+      type(c_ptr), value :: sim
+    end function
+
+    integer(c_int) function c_send(sim, block) bind(c, name="tidepool_send")
+      import
+      type(c_ptr), value :: sim
+      type(c_block), intent(in) :: block
+    end function
+
+    integer(c_int) function c_put_within(sim, block, seconds) bind(c, name="tidepool_put_within")
+      import
+      type(c_ptr), value :: sim
+      type(c_block), intent(in) :: block
+      real(c_double), value :: seconds
+    end function
+
+    integer(c_int) function c_flush(sim, seconds) bind(c, name="tidepool_flush")
+      import
+      type(c_ptr), value :: sim
+      real(c_double), value :: seconds
+    end function
+
+    integer(c_int) function c_close(pool, seconds) bind(c, name="tidepool_close")
+      import
+      type(c_ptr), value :: pool
+      real(c_double), value :: seconds
+    end function
+
+    subroutine c_free(pool) bind(c, name="tidepool_free")
+      import
+      type(c_ptr), value :: pool
+    end subroutine
+
+    integer(c_int) function c_refuse(message) bind(c, name="tidepool_refuse")
+      import
+      character(kind=c_char), intent(in) :: message(*)
+    end function
+
+    type(c_ptr) function c_last_error() bind(c, name="tidepool_last_error")
+      import
+    end function
+
+    integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
+      import
+      type(c_ptr), value :: text
+    end function
+  end interface
+
+contains
+
+  ! Without the blanks that Fortran pads a string with.
+  pure function to_c(text)
+    character(*), intent(in) :: text
+    character(len_trim(text) + 1, kind=c_char) :: to_c
+    to_c = trim(text)//c_null_char
+  end function
+
+  ! The address of `place`, which now holds `text` for C.
+  type(c_ptr) function stored(text, place)
+    character(*), intent(in) :: text
+    character(text_length + 1, kind=c_char), intent(out), target :: place
+    place = to_c(text(:min(len(text), text_length)))
+    stored = c_loc(place)
+  end function
+
+  function from_c(pointer) result(text)
+    type(c_ptr), intent(in) :: pointer
+    character(:), allocatable :: text
+    character(kind=c_char), pointer :: letters(:)
+    call c_f_pointer(pointer, letters, [c_strlen(pointer)])
+    allocate (character(size(letters)) :: text)
+    text = transfer(letters, text)
+  end function
+
+end module

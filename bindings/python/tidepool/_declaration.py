@@ -1,0 +1,121 @@
+"""What a simulation declares, and its translation for the C interface."""
+
+import ctypes
+import dataclasses
+import operator
+from collections.abc import Mapping, Sequence
+from typing import Any, Optional
+
+import numpy as np
+
+from . import _writing_abi as abi
+from ._library import c_string
+from .errors import Invalid
+
+DTYPES: dict[Any, int] = {np.dtype("float32"): 0, np.dtype("float64"): 1}
+
+
+@dataclasses.dataclass(frozen=True)
+class Field:
+    """One field of a simulation. Give exactly one of the three errors, or lossless=True.
+
+    shape            the whole field, with one to three axes
+    dtype            "float32" or "float64"
+    blocks           how many blocks make up one step
+    abs_error        |stored - value| <= abs_error
+    fill_value       marks cells with no data, which come back exactly and are not analysed
+    features_above   find the connected regions above this value
+    rel_error        the same bound, as a share of the range of the step's valid cells
+    pointwise_error  the same bound, as a share of each cell's own magnitude
+    codec            "fast" or "small"
+    every            the field is in every n-th step, counting from the first
+    holes            whether blocks may leave cells uncovered
+    origin, spacing  the grid, with one number for each axis
+    pictures         whether to draw each step
+    plugins          analyses to run, by name
+    """
+
+    shape: Sequence[int]
+    dtype: Any
+    blocks: int
+    abs_error: Optional[float] = None
+    fill_value: Optional[float] = None
+    features_above: Optional[float] = None
+    _: dataclasses.KW_ONLY
+    rel_error: Optional[float] = None
+    pointwise_error: Optional[float] = None
+    lossless: bool = False
+    codec: str = "fast"
+    every: int = 1
+    holes: bool = False
+    units: str = ""
+    origin: Optional[Sequence[float]] = None
+    spacing: Optional[Sequence[float]] = None
+    pictures: bool = False
+    plugins: Sequence[str] = ()
+
+
+def integer(what: str, value: int, lowest: int = -2**63) -> int:
+    """`value` for an int64_t. ctypes would wrap a larger one around, and C takes some zeros for defaults."""
+    if not hasattr(value, "__index__") or not lowest <= operator.index(value) < 2**63:
+        raise Invalid(f"{what} is {value!r}, but must be an integer from {lowest} to 2**63 - 1")
+    return operator.index(value)
+
+
+def choice(what: str, value: Any, choices: Mapping[Any, int]) -> int:
+    if value not in choices:
+        raise Invalid(f"{what} is {value}, but must be one of {', '.join(map(str, choices))}")
+    return choices[value]
+
+
+def _per_axis(what: str, values: Optional[Sequence[float]], field: Field, default: int) -> tuple[float, ...]:
+    if values is None:
+        return (default,) * len(field.shape)
+    if len(values) != len(field.shape):
+        raise Invalid(f"{what} has {len(values)} numbers, but the shape has {len(field.shape)} axes")
+    return tuple(values)
+
+
+def _optional(value: Optional[float]) -> Any:
+    return None if value is None else ctypes.pointer(ctypes.c_double(value))
+
+
+def _bound(field: Field) -> dict[str, float]:
+    """No members if the field states no bound, and several if it states several: the library refuses both."""
+    errors = {name: getattr(field, name) for name in ("abs_error", "rel_error", "pointwise_error")}
+    lossless = bool(field.lossless) or 0 in errors.values()
+    return {"lossless": lossless, **{name: error for name, error in errors.items() if error is not None}}
+
+
+def _c_field(name: str, field: Field) -> abi.Field:
+    if not 1 <= len(field.shape) <= 3:
+        raise Invalid(f"the shape has {len(field.shape)} dimensions, but must have 1 to 3")
+    if isinstance(field.plugins, str):
+        raise Invalid("plugins must be a list of names")
+    spacing = _per_axis("spacing", field.spacing, field, 1)
+    if not all(spacing):
+        raise Invalid("a spacing is zero")
+    return abi.Field(
+        struct_size=ctypes.sizeof(abi.Field), name=c_string(name),
+        dtype=choice("dtype", None if field.dtype is None else np.dtype(field.dtype), DTYPES),
+        dimensions=len(field.shape), shape=tuple(integer("an axis's size", size, 1) for size in field.shape),
+        blocks=integer("blocks", field.blocks, 1), every=integer("every", field.every, 1),
+        codec=choice("codec", field.codec, abi.CODECS), fill_value=_optional(field.fill_value),
+        holes=bool(field.holes), pictures=bool(field.pictures), units=c_string(field.units),
+        origin=_per_axis("origin", field.origin, field, 0), spacing=spacing,
+        features_above=_optional(field.features_above),
+        plugins=(ctypes.c_char_p * (len(field.plugins) + 1))(*map(c_string, field.plugins)), **_bound(field))
+
+
+def c_declaration(name: str, run: Optional[str], first_step: int, step_stride: int,
+                  fields: Mapping[str, Field]) -> abi.Declaration:
+    converted = (abi.Field * len(fields))()
+    for index, (field_name, field) in enumerate(fields.items()):
+        try:
+            converted[index] = _c_field(field_name, field)
+        except (Invalid, TypeError) as error:
+            raise Invalid(f'field "{field_name}": {error}') from None
+    return abi.Declaration(
+        struct_size=ctypes.sizeof(abi.Declaration), name=c_string(name),
+        run=None if run is None else c_string(str(run)), first_step=integer("first_step", first_step),
+        step_stride=integer("step_stride", step_stride, 1), fields=converted, field_count=len(fields))

@@ -1,0 +1,221 @@
+"""Sending blocks to a pool."""
+
+import concurrent.futures
+import ctypes
+import enum
+import math
+import multiprocessing.util
+import os
+import struct
+import sys
+import threading
+import time as clock
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, Optional, Union
+
+import numpy as np
+
+from . import _writing_abi as abi
+from ._declaration import DTYPES, Field, c_declaration, choice, integer
+from ._library import Status, c_string, check, last_error
+from .errors import Invalid, InvalidBlock
+
+# Python handles Ctrl-C only between calls into C, so long waits are cut into slices.
+_SLICE_SECONDS = 0.2
+_FLOAT32 = np.dtype("float32")
+
+
+class Outcome(enum.Enum):
+    """The answer to Simulation.send(). Only SAVED is true; after the others, send the block again."""
+
+    SAVED = Status.OK
+    BUSY = Status.BUSY
+    IN_DOUBT = Status.IN_DOUBT
+
+    def __bool__(self) -> bool:
+        return self is Outcome.SAVED
+
+
+def _in_slices(timeout: Optional[float], call: Callable[..., int], *arguments: Any) -> int:
+    """Repeats `call(*arguments, seconds)` while it times out. Returns its last status."""
+    left = math.inf if timeout is None else max(0, timeout)
+    deadline = clock.monotonic() + left
+    while True:
+        status = call(*arguments, min(left, _SLICE_SECONDS))
+        if status != Status.TIMEOUT or (left := deadline - clock.monotonic()) <= 0:
+            return status
+
+
+class _Handle(ctypes.c_void_p):
+    """A tidepool_pool. Every call holds a reference to it, so none overlaps its freeing."""
+
+    def __del__(self, free: Callable[..., None] = abi.free) -> None:
+        free(self)
+
+
+def _close_or_report(handle: _Handle, timeout: Optional[float]) -> None:
+    """Closes where no exception can be raised."""
+    try:
+        _in_slices(timeout, abi.wait, handle)
+    finally:
+        if abi.close(handle, 0) != Status.OK:
+            print("tidepool:", last_error(), file=sys.stderr)
+
+
+class Simulation:
+    """An open run. Any thread may use it. Get one from Pool.open()."""
+
+    def __init__(self, pool: "Pool", handle: ctypes.c_void_p, name: str, fields: Mapping[str, Field]):
+        self.name = name
+        self.run: str = abi.run(handle).decode()
+        self._pool = pool
+        self._handle = handle
+        self._fields = dict(fields)
+        self._c_names = {name: ctypes.create_string_buffer(c_string(name)) for name in fields}
+
+    def send(self, step: int, field: str, block: int, start: Sequence[int], data: Any, *,
+             cycle: Optional[int] = None, time: Optional[float] = None) -> Outcome:
+        """One attempt to save `data` as the box at `start`, answered within 2 s.
+
+        `data` may have any layout. Its masked cells become the field's fill value, or else NaN.
+        `cycle` and `time` are the solver's own labels for the step.
+        """
+        packed, _referents = self._pack(step, field, block, start, data, cycle, time)
+        status = abi.send(self._handle, packed)
+        if status not in (Status.BUSY, Status.IN_DOUBT):
+            check(status, InvalidBlock)
+        return Outcome(status)
+
+    def put(self, step: int, field: str, block: int, start: Sequence[int], data: Any, *,
+            cycle: Optional[int] = None, time: Optional[float] = None,
+            timeout: Optional[float] = None) -> None:
+        """Copies a block, and sends it in the background until it is saved. Waits while the buffer is full.
+
+        If it raises, this block was not taken. The error may be that of an earlier put.
+        """
+        packed, _referents = self._pack(step, field, block, start, data, cycle, time)
+        status = abi.put_within(self._handle, packed, 0)
+        if status:
+            if status == Status.TIMEOUT:
+                status = _in_slices(timeout, abi.put_within, self._handle, packed)
+            check(status, InvalidBlock)
+
+    def flush(self, timeout: Optional[float] = None) -> None:
+        """Waits until every put is saved, or raises the error of those that failed.
+
+        After Timeout, which names the unsaved blocks, they are still being retried.
+        """
+        check(_in_slices(timeout, abi.flush, self._handle), InvalidBlock)
+
+    def _pack(self, step: int, field: str, block: int, start: Sequence[int], data: Any, cycle: Optional[int],
+              time: Optional[float]) -> tuple[bytes, object]:
+        """A tidepool_block, and the objects that it points to."""
+        if field not in self._fields:
+            raise InvalidBlock(f"field {field!r} was not declared: {self.name} has {', '.join(self._fields)}")
+        array = self._array(field, data)
+        address = array.ctypes.data
+        values = (address, 0) if array.dtype == _FLOAT32 else (0, address)
+        unused = (0,) * (3 - array.ndim)
+        try:
+            if len(start) != array.ndim:
+                raise InvalidBlock(f"start has {len(start)} numbers, but the data has {array.ndim} axes")
+            c_cycle = None if cycle is None else ctypes.c_int64.from_buffer_copy(struct.pack("q", cycle))
+            c_time = None if time is None else ctypes.c_double(time)
+            return abi.BLOCK.pack(
+                abi.BLOCK.size, step, ctypes.addressof(self._c_names[field]), block, array.ndim,
+                *start, *unused, *array.shape, *unused, *values, *array.strides, *unused,
+                0 if c_cycle is None else ctypes.addressof(c_cycle),
+                0 if c_time is None else ctypes.addressof(c_time)), (array, c_cycle, c_time)
+        except (struct.error, TypeError) as error:
+            raise InvalidBlock(f"step {step!r}, block {block!r}, start {start!r} and cycle {cycle!r} must be "
+                               f"64-bit integers, and time {time!r} a number: {error}") from None
+
+    def _array(self, field: str, data: Any) -> Any:
+        declared = self._fields[field]
+        array = np.asanyarray(data)
+        if array.dtype not in DTYPES:
+            order = "" if array.dtype.isnative else " in a foreign byte order"
+            raise InvalidBlock(
+                f'field "{field}" is {np.dtype(declared.dtype)}, but the block is {array.dtype.name}{order}')
+        if array.ndim != len(declared.shape):
+            raise InvalidBlock(
+                f'field "{field}" has {len(declared.shape)} dimensions, but the block has {array.ndim}')
+        if isinstance(array, np.ma.MaskedArray):
+            array = np.ma.filled(array, math.nan if declared.fill_value is None else declared.fill_value)
+        if any(array.strides) or array.size == 0:
+            return array
+        # To the library, all strides being zero means C order. Repeating a whole row says what is meant.
+        row = np.full(array.shape[-1], array.flat[0], array.dtype)
+        return np.ndarray(array.shape, array.dtype, row, strides=(0,) * (array.ndim - 1) + row.strides)
+
+
+class Pool:
+    """One rank's connection. Any thread may use it. Get one from connect()."""
+
+    def __init__(self, handle: _Handle, exit_timeout: Optional[float]):
+        self._handle = handle
+        self._exit_timeout = exit_timeout
+        # Unlike atexit, this also runs when a worker of the multiprocessing module ends.
+        multiprocessing.util.Finalize(self, _close_or_report, (handle, exit_timeout), exitpriority=0)
+
+    def open(self, name: str, run: Optional[str] = None, first_step: int = 0, step_stride: int = 1, *,
+             fields: Mapping[str, Field]) -> Simulation:
+        """Declares a run, or joins it. Every rank gives the same arguments, or Conflict shows the difference.
+
+        The run's name defaults to one from the batch system's job, or else "0".
+        """
+        declaration = c_declaration(name, run, first_step, step_stride, fields)
+        opened: concurrent.futures.Future[Simulation] = concurrent.futures.Future()
+
+        def open_run() -> None:
+            try:
+                handle = ctypes.c_void_p()
+                check(abi.open_run(self._handle, declaration, handle))
+                opened.set_result(Simulation(self, handle, name, fields))
+            except Exception as error:
+                opened.set_exception(error)
+
+        # Opening cannot be cut into slices, so this thread waits in Python, where Ctrl-C reaches it.
+        thread = threading.Thread(target=open_run, name="tidepool-open", daemon=True)
+        thread.start()
+        thread.join()
+        return opened.result()
+
+    def close(self, timeout: Optional[float] = None) -> None:
+        """Flushes every run and hangs up. An exception names the blocks that were not saved."""
+        _in_slices(timeout, abi.wait, self._handle)
+        check(abi.close(self._handle, 0), InvalidBlock)
+
+    def __enter__(self) -> "Pool":
+        return self
+
+    def __exit__(self, failure: Optional[type[BaseException]], *_: object) -> None:
+        if failure is None:
+            self.close()
+        else:
+            _close_or_report(self._handle, self._exit_timeout)
+
+
+def _c_timeout(what: str, seconds: Optional[float]) -> float:
+    if seconds is not None and not seconds > 0:
+        raise Invalid(f"{what} is {seconds}, but must be above zero, or None for no limit")
+    return -1 if seconds is None else seconds
+
+
+def connect(path: Union[str, "os.PathLike[str]"], *, encode: str = "helper", buffer_bytes: int = 256 << 20,
+            open_timeout: Optional[float] = 30, exit_timeout: Optional[float] = 60) -> Pool:
+    """Reads a pool file, or the pool.toml in a folder. It does not wait for the pool.
+
+    encode        who compresses: "helper", "rank", or "auto" (the rank, once it has been told to wait)
+    buffer_bytes  the most that unsaved puts may hold
+    open_timeout  seconds that Pool.open() keeps trying
+    exit_timeout  seconds that a pool which was never closed waits for its puts, before it names the unsaved
+                  ones on standard error
+    """
+    options = abi.Options(
+        ctypes.sizeof(abi.Options), choice("encode", encode, abi.ENCODERS),
+        integer("buffer_bytes", buffer_bytes, 1), _c_timeout("open_timeout", open_timeout),
+        _c_timeout("exit_timeout", exit_timeout))
+    handle = _Handle()
+    check(abi.connect(c_string(os.fsdecode(path)), options, handle))
+    return Pool(handle, exit_timeout)

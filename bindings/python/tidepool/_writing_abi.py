@@ -1,0 +1,43 @@
+"""The writing half of <tidepool/tidepool.h>."""
+
+import struct
+from ctypes import (POINTER, Structure, c_char_p, c_double, c_int32, c_int64, c_size_t, c_uint64, c_void_p)
+
+from ._library import function
+
+ENCODERS = {"helper": 0, "rank": 1, "auto": 2}
+CODECS = {"fast": 0, "small": 1}
+
+
+class Options(Structure):
+    _fields_ = [("struct_size", c_size_t), ("encode", c_int64), ("buffer_bytes", c_uint64),
+                ("open_timeout", c_double), ("exit_timeout", c_double)]
+
+
+class Field(Structure):
+    _fields_ = [("struct_size", c_size_t), ("name", c_char_p), ("dtype", c_int32), ("dimensions", c_int32),
+                ("shape", c_int64 * 3), ("blocks", c_int64),
+                ("abs_error", c_double), ("rel_error", c_double), ("pointwise_error", c_double),
+                ("lossless", c_int32), ("codec", c_int32), ("every", c_int64),
+                ("fill_value", POINTER(c_double)), ("holes", c_int32), ("pictures", c_int32),
+                ("units", c_char_p), ("origin", c_double * 3), ("spacing", c_double * 3),
+                ("features_above", POINTER(c_double)), ("plugins", POINTER(c_char_p))]
+
+
+class Declaration(Structure):
+    _fields_ = [("struct_size", c_size_t), ("name", c_char_p), ("run", c_char_p), ("first_step", c_int64),
+                ("step_stride", c_int64), ("fields", POINTER(Field)), ("field_count", c_size_t)]
+
+
+# tidepool_block. Packing is faster than a Structure, and refuses integers that do not fit.
+BLOCK = struct.Struct("N q P q q 3q 3q P P 3q P P")
+
+connect = function("tidepool_connect", c_char_p, POINTER(Options), POINTER(c_void_p))
+open_run = function("tidepool_open", c_void_p, POINTER(Declaration), POINTER(c_void_p))
+run = function("tidepool_run", c_void_p, returns=c_char_p)
+send = function("tidepool_send", c_void_p, c_char_p)
+put_within = function("tidepool_put_within", c_void_p, c_char_p, c_double)
+flush = function("tidepool_flush", c_void_p, c_double)
+wait = function("tidepool_wait", c_void_p, c_double)
+close = function("tidepool_close", c_void_p, c_double)
+free = function("tidepool_free", c_void_p, returns=None)

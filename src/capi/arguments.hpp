@@ -1,0 +1,23 @@
+// Turns the structs of the writing interface into the library's own types.
+#pragma once
+
+#include <tidepool/tidepool.h>
+
+#include "writer/writer.hpp"
+
+namespace tp::capi {
+
+struct PoolOptions {
+  WriterOptions writer;
+  Duration exit_timeout = 60s;
+};
+
+Result<PoolOptions> convert(const tidepool_options* given);
+Result<Declaration> convert(const tidepool_declaration* given);
+// The result points into `given`'s field name and values.
+Result<UserBlock> convert(const tidepool_block* given);
+
+// A negative number or NaN is forever.
+Duration timeout_of(double seconds);
+
+}  // namespace tp::capi

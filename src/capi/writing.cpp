@@ -1,0 +1,175 @@
+#include <pthread.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <set>
+
+#include "capi/arguments.hpp"
+#include "capi/boundary.hpp"
+
+struct tidepool_sim {
+  tidepool_pool& pool;
+  tp::Writer::Run& run;
+};
+
+struct tidepool_pool {
+  tidepool_pool(const tp::PoolFile& file, const tp::capi::PoolOptions& options)
+      : exit_timeout(options.exit_timeout), writer(file, options.writer) {}
+
+  // A forked child has the memory, but not the threads.
+  [[nodiscard]] bool inherited() const { return getpid() != process; }
+
+  const pid_t process = getpid();
+  const tp::Duration exit_timeout;
+  tp::Writer writer;
+  std::mutex sims_mutex;
+  std::map<const tp::Writer::Run*, tidepool_sim> sims;
+};
+
+namespace tp::capi {
+namespace {
+
+// For when no caller is left to return an error to.
+template <class Body>
+void print_losses(Body body) noexcept {
+  if (guarded(body) != TIDEPOOL_OK) (void)std::fprintf(stderr, "tidepool: %s\n", tidepool_last_error());
+}
+
+// The pools that have not been freed, so that their puts are not lost to a forgotten close.
+class LivePools {
+ public:
+  static LivePools& instance() {
+    static auto& pools = *new LivePools;  // Never destroyed: a static pool may be freed at any stage of exit.
+    return pools;
+  }
+  void add(tidepool_pool* pool) {
+    const std::lock_guard lock(mutex_);
+    pools_.insert(pool);
+  }
+  void remove(tidepool_pool* pool) {
+    const std::lock_guard lock(mutex_);
+    pools_.erase(pool);
+  }
+
+ private:
+  LivePools() {
+    const auto unlock = [] { instance().mutex_.unlock(); };
+    if (pthread_atfork([] { instance().mutex_.lock(); }, unlock, unlock) != 0 ||
+        std::atexit([] { instance().flush(); }) != 0) {
+      throw std::bad_alloc();
+    }
+  }
+  void flush() {
+    const std::lock_guard lock(mutex_);
+    for (tidepool_pool* pool : pools_) {
+      if (!pool->inherited()) print_losses([&] { return pool->writer.flush_all(pool->exit_timeout); });
+    }
+  }
+
+  std::mutex mutex_;
+  std::set<tidepool_pool*> pools_;
+};
+
+template <class Body>
+tidepool_status with_writer(tidepool_pool* pool, Body body) {
+  return guarded([&] {
+    if (pool == nullptr) return report(TIDEPOOL_INVALID, "the pool or simulation is null");
+    if (pool->inherited()) {
+      return report(TIDEPOOL_CLOSED,
+                    "this connection belongs to the parent process: connect again after fork");
+    }
+    return status_of(body(pool->writer));
+  });
+}
+
+template <class Body>
+tidepool_status with_writer(tidepool_sim* sim, Body body) {
+  return with_writer(sim == nullptr ? nullptr : &sim->pool, body);
+}
+
+tidepool_status status_of_send(const Result<SendReport>& answer) {
+  if (!answer) return status_of(fail(answer.error()));
+  if (answer->outcome == Outcome::kSaved) return TIDEPOOL_OK;
+  return report(answer->outcome == Outcome::kBusy ? TIDEPOOL_BUSY : TIDEPOOL_IN_DOUBT, answer->reason);
+}
+
+}  // namespace
+}  // namespace tp::capi
+
+using tp::Result;
+using tp::Writer;
+using namespace tp::capi;  // NOLINT(google-build-using-namespace)
+
+tidepool_status tidepool_connect(const char* path, const tidepool_options* options, tidepool_pool** pool) {
+  return guarded([&]() -> Result<> {
+    if (pool == nullptr) return null_argument("pool");
+    *pool = nullptr;
+    if (path == nullptr) return null_argument("path");
+    const auto settings = convert(options);
+    if (!settings) return tp::fail(settings.error());
+    const auto file = tp::read_pool_file(path);
+    if (!file) return tp::fail(file.error());
+    auto made = std::make_unique<tidepool_pool>(*file, *settings);
+    LivePools::instance().add(made.get());
+    *pool = made.release();
+    return {};
+  });
+}
+
+tidepool_status tidepool_open(tidepool_pool* pool, const tidepool_declaration* declaration,
+                              tidepool_sim** sim) {
+  if (sim != nullptr) *sim = nullptr;
+  return with_writer(pool, [&](Writer& writer) -> Result<> {
+    if (sim == nullptr) return null_argument("sim");
+    return convert(declaration)
+        .and_then([&](tp::Declaration declared) { return writer.open(std::move(declared)); })
+        .map([&](Writer::Run* run) {
+          const std::lock_guard lock(pool->sims_mutex);
+          *sim = &pool->sims.emplace(run, tidepool_sim{*pool, *run}).first->second;
+        });
+  });
+}
+
+const char* tidepool_run(const tidepool_sim* sim) {
+  return sim == nullptr ? "" : sim->run.declaration.id.run.c_str();
+}
+
+tidepool_status tidepool_send(tidepool_sim* sim, const tidepool_block* block) {
+  return with_writer(sim, [&](Writer& writer) {
+    return status_of_send(
+        convert(block).and_then([&](const auto& given) { return writer.send(sim->run, given); }));
+  });
+}
+
+tidepool_status tidepool_put(tidepool_sim* sim, const tidepool_block* block) {
+  return tidepool_put_within(sim, block, TIDEPOOL_FOREVER);
+}
+
+tidepool_status tidepool_put_within(tidepool_sim* sim, const tidepool_block* block, double seconds) {
+  return with_writer(sim, [&](Writer& writer) {
+    return convert(block).and_then(
+        [&](const auto& given) { return writer.put(sim->run, given, timeout_of(seconds)); });
+  });
+}
+
+tidepool_status tidepool_flush(tidepool_sim* sim, double seconds) {
+  return with_writer(sim, [&](Writer& writer) { return writer.flush(sim->run, timeout_of(seconds)); });
+}
+
+tidepool_status tidepool_wait(tidepool_pool* pool, double seconds) {
+  if (pool != nullptr && pool->inherited()) return TIDEPOOL_OK;  // Its puts are the parent's.
+  return with_writer(pool, [&](Writer& writer) { return writer.wait(timeout_of(seconds)); });
+}
+
+tidepool_status tidepool_close(tidepool_pool* pool, double seconds) {
+  if (pool != nullptr && pool->inherited()) return TIDEPOOL_OK;
+  return with_writer(pool, [&](Writer& writer) { return writer.close(timeout_of(seconds)); });
+}
+
+void tidepool_free(tidepool_pool* pool) {
+  if (pool == nullptr || pool->inherited()) return;
+  const std::unique_ptr<tidepool_pool> owned(pool);
+  LivePools::instance().remove(pool);
+  print_losses([&] { return pool->writer.close(pool->exit_timeout); });
+}

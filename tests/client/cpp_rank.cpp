@@ -1,0 +1,99 @@
+// Checks of the C and C++ interfaces against the pool that the first argument names.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <tidepool/tidepool.hpp>
+
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+using tidepool::Array;
+
+const char* pool_file = nullptr;
+
+tidepool::Simulation open(const std::string& name) {
+  return tidepool::Pool(pool_file).open(
+      {.name = name,
+       .fields = {{.name = "u", .shape = {2, 3}, .lossless = true, .fill_value = 5, .units = "m"}}});
+}
+
+// First, so that it sees what the first use of the library does.
+TEST(C, SignalsAreLeftAlone) {
+  const auto handlers = [] {
+    std::vector<sighandler_t> found;
+    for (int number = 1; number < SIGRTMIN; ++number) {
+      struct sigaction action {};
+      sigaction(number, nullptr, &action);
+      found.push_back(action.sa_handler);
+    }
+    return found;
+  };
+  const auto before = handlers();
+  const tidepool::Simulation sim = open("cpp");
+  EXPECT_EQ(handlers(), before);
+}
+
+TEST(Cpp, EveryLayoutIsTheSameBlock) {
+  const tidepool::Simulation sim = open("cpp");
+  const std::array<float, 6> rows{0, 1, 2, 3, 4, 5};
+  const std::array<float, 6> columns{0, 3, 1, 4, 2, 5};
+  const std::array<float, 6> reversed{5, 4, 3, 2, 1, 0};
+  const std::array<float, 20> ghosted{9, 9, 9, 9, 9, 9, 0, 1, 2, 9, 9, 3, 4, 5, 9, 9, 9, 9, 9, 9};
+  for (const auto& array :
+       {Array(rows.data(), {2, 3}), Array<float>::fortran_order(columns.data(), {2, 3}),
+        Array(&reversed.back(), {2, 3}, {-3, -1}), Array(ghosted.data(), {4, 5}).interior(1)}) {
+    while (sim.send(0, "u", 0, {0, 0}, array, {.cycle = 7, .time = 0.5}) != tidepool::Outcome::kSaved) {
+    }
+  }
+  sim.put(0, "u", 0, {0, 0}, Array(columns.data(), {2, 3}));
+  EXPECT_THAT([&] { sim.flush(); }, ThrowsMessage<tidepool::Error>(HasSubstr("step 0, field 'u', block 0")));
+}
+
+TEST(Cpp, BadBlocksThrow) {
+  const tidepool::Simulation sim = open("cpp");
+  const auto refused = [&](tidepool::Axes start, auto array, const char* cause) {
+    EXPECT_THAT([&] { sim.put(1, "u", 0, start, array); }, ThrowsMessage<tidepool::Error>(HasSubstr(cause)));
+  };
+  const std::array<float, 6> floats{};
+  const std::array<double, 6> doubles{};
+  refused({0, 0}, Array(doubles.data(), {2, 3}), "float64");
+  refused({0}, Array(floats.data(), {6}), "has 2 dimensions");
+  refused({0, 0, 0}, Array(floats.data(), {2, 3}), "start");
+  refused({0, 0}, Array<float>(nullptr, {2, 3}), "no values");
+}
+
+TEST(C, NullArgumentsAreErrors) {
+  tidepool_pool* pool = nullptr;
+  tidepool_sim* sim = nullptr;
+  EXPECT_EQ(tidepool_connect(nullptr, nullptr, &pool), TIDEPOOL_INVALID);
+  EXPECT_EQ(tidepool_put(nullptr, nullptr), TIDEPOOL_INVALID);
+  EXPECT_EQ(tidepool_flush(nullptr, 0), TIDEPOOL_INVALID);
+  ASSERT_EQ(tidepool_connect(pool_file, nullptr, &pool), TIDEPOOL_OK);
+  EXPECT_EQ(tidepool_open(pool, nullptr, &sim), TIDEPOOL_INVALID);
+  tidepool_free(pool);
+  tidepool_free(nullptr);
+}
+
+TEST(C, ALongerStructIsAcceptedUnlessItUsesANewMember) {
+  struct {
+    tidepool_options known;
+    int64_t added;
+  } options{};
+  tidepool_pool* pool = nullptr;
+  EXPECT_EQ(tidepool_connect(pool_file, &options.known, &pool), TIDEPOOL_INVALID);
+  EXPECT_THAT(tidepool_last_error(), HasSubstr("sizeof(tidepool_options)"));
+  options.known.struct_size = sizeof options;
+  EXPECT_EQ(tidepool_connect(pool_file, &options.known, &pool), TIDEPOOL_OK);
+  tidepool_free(pool);
+  options.added = 1;
+  EXPECT_EQ(tidepool_connect(pool_file, &options.known, &pool), TIDEPOOL_INVALID);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  testing::InitGoogleMock(&argc, argv);
+  pool_file = argv[1];
+  return RUN_ALL_TESTS();
+}

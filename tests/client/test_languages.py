@@ -1,0 +1,32 @@
+"""What the compiled interfaces write reads back with the right values, axes and labels."""
+
+import json
+import sys
+
+import numpy as np
+
+from support.build import BUILD, ROOT, run_program
+from support.writing import published
+
+
+def test_c_and_cpp(shared_pool):
+    run_program(BUILD / "bin/cpp_rank", shared_pool.file)
+    step = published(shared_pool, "cpp", 0)
+    np.testing.assert_array_equal(step["u"][...], np.arange(6).reshape(2, 3))
+    assert (step.cycle, step.time, step["u"].units, step.analysis["u"]["count"]) == (7, 0.5, "m", 5)
+
+
+def test_fortran_reads_back_with_reversed_axes(shared_pool):
+    assert run_program(BUILD / "bin/fortran_rank", shared_pool.file).stderr == ""
+    step, values = published(shared_pool, "fortran", 10), np.arange(24).reshape(2, 3, 4)
+    np.testing.assert_array_equal(step["u"][...], values)
+    np.testing.assert_allclose(step["surface"][...], values[1], atol=1e-3)
+    np.testing.assert_array_equal(step["line"][-4:], [np.nan, 1, 5, 9])
+    assert (step["u"].units, step["u"].origin, step["u"].spacing) == ("m s-1", (3, 2, 1), (2, 0.25, 0.5))
+    assert (step.cycle, step.time, step.analysis["surface"]["count"]) == (7, 0.5, 11)
+
+
+def test_the_benchmark_covers_every_interface():
+    benchmark = ROOT / "bench/interfaces/run.py"
+    rows = run_program(sys.executable, benchmark, "--sizes=4KB", "--repeats=1", "--json").stdout.splitlines()
+    assert {json.loads(row)["language"] for row in rows} == {"c", "cpp", "fortran", "python"}

@@ -1,0 +1,1 @@
+tidepool_test(writer tp_writer)
