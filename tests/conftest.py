@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from support import s3
-from support.build import BUILD
+from support.build import BUILD, run_program
 from support.local_pool import LocalPool
 
 sys.path.insert(0, str(BUILD / "python"))
@@ -64,3 +64,12 @@ def s3_server(tmp_path_factory, monkeypatch):
         for name, value in server.variables.items():
             monkeypatch.setenv(name, value)
         yield server
+
+
+@pytest.fixture(scope="session")
+def prefix(tmp_path_factory):
+    """Where `cmake --install` put the build. It has been moved since, as packages are."""
+    folder = tmp_path_factory.mktemp("installed")
+    run_program("cmake", "--install", BUILD, "--prefix", folder / "staged")
+    yield (folder / "staged").rename(folder / "prefix")
+    shutil.rmtree(folder)

@@ -1,0 +1,28 @@
+#!/bin/bash
+# One helper as a Slurm job.
+#   Grow the pool by eight:  sbatch --array=1-8 helper.sh POOL_FILE LOCAL_DISK
+#   Drain one:               scancel --batch --signal=TERM JOB_ID
+# Plain scancel drains too, but kills after the cluster's KillWait. The pool survives that as it does a crash.
+# POOL_FILE's seeds should name helpers that stay. LOCAL_DISK is a folder on a disk of each node, not in memory.
+#
+#SBATCH --job-name=tidepool-helper
+#SBATCH --nodes=1 --ntasks=1 --cpus-per-task=1 --mem=1G --time=24:00:00
+# Drain five minutes before the time limit:
+#SBATCH --signal=B:TERM@300
+set -euo pipefail
+
+pool=${1:?usage: sbatch helper.sh POOL_FILE LOCAL_DISK}
+disk=${2:?usage: sbatch helper.sh POOL_FILE LOCAL_DISK}
+id=job-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
+folder=$disk/tidepool-$id
+
+tidepool helper "$pool" --dir "$folder" --id "$id" --domain "$SLURMD_NODENAME" &
+helper=$!
+
+# Slurm signals this shell. Each signal also ends a `wait`, so wait again until the helper has gone.
+trap 'kill -TERM "$helper" 2>/dev/null || true' TERM
+while kill -0 "$helper" 2>/dev/null; do wait "$helper" || true; done
+
+# A helper exits with 0 only once it holds nothing. Otherwise its folder stays, for a helper restarted on it.
+wait "$helper"
+rm -rf -- "$folder"

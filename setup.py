@@ -1,0 +1,45 @@
+"""Has CMake build the library and the programs for a wheel.
+
+TIDEPOOL_PREBUILT names a finished CMake build to package instead.
+"""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import setuptools
+from setuptools.command.build_py import build_py
+
+PROGRAMS = ["tidepool", "tidepool-plugin-host"]
+PREBUILT = os.environ.get("TIDEPOOL_PREBUILT")
+BUILD = Path(PREBUILT or "build-wheel")
+
+
+class BuildWithCMake(build_py):
+    def run(self) -> None:
+        if not PREBUILT:
+            jobs = os.environ.get("TIDEPOOL_JOBS", str(min(8, len(os.sched_getaffinity(0)))))
+            subprocess.run(["cmake", "-S", ".", "-B", BUILD, "-G", "Ninja", "-DTIDEPOOL_TESTS=OFF"],
+                           check=True)
+            subprocess.run(["cmake", "--build", BUILD, "-j", jobs, "--target", "tidepool_python", *PROGRAMS],
+                           check=True)
+        super().run()
+        self.copy_file(str(BUILD / "python/tidepool/libtidepool.so"), f"{self.build_lib}/tidepool")
+
+
+class NativeDistribution(setuptools.Distribution):
+    def has_ext_modules(self) -> bool:
+        return True
+
+
+setuptools.setup(
+    version=re.findall(r"project\(Tidepool VERSION (\S+)", Path("CMakeLists.txt").read_text())[0],
+    package_dir={"": "bindings/python"},
+    packages=setuptools.find_packages("bindings/python"),
+    package_data={"tidepool": ["py.typed"]},
+    data_files=[("bin", [str(BUILD / "bin" / program) for program in PROGRAMS])],
+    cmdclass={"build_py": BuildWithCMake},
+    distclass=NativeDistribution,
+    options={"build": {"build_base": "build-wheel/setuptools"}},
+)
