@@ -55,3 +55,11 @@ what it checks.
 
 Parts take whole steps, not blocks. Statistics and range-relative bounds need a whole step, so splitting by block
 would have moved those checks into the merge. The cost is that no more machines than steps can be used.
+
+## What the demo found
+
+The demo's small test pauses a helper 3 s after killing another. Its first run gave 7 IN_DOUBT answers and stalls of
+3.1 s: both helpers were in the same ledgers, and the dead one was replaced only when its lease ran out, 4.9 to 5.7 s
+after the kill. Ledger members now watch their links to each other (`src/helper/fellow_watch.cpp`), and replace a
+member whose process has ended within 0.4 to 1.0 s. Four runs of the same test then had no stall over 0.22 s. A paused
+or cut-off member still waits for its lease.

@@ -104,7 +104,9 @@ std::optional<Keeper::Duty> Keeper::duty(const RunEntry& run) const {
   if (node_.draining || member->ailing()) return Duty{.delay = *position * kTurn / 4};
   if (run.closed) return Duty{.delay = *position * kLongTurn};
   if (must_move(directory, run)) return Duty{.delay = kLongTurn + *position * kLongTurn};
-  if (could_improve(directory, run)) return Duty{.delay = kTurn + *position * kLongTurn / 2};
+  if (could_improve(directory, run) || fellows_.has_gone_member(run)) {
+    return Duty{.delay = kTurn + *position * kLongTurn / 2};
+  }
   return std::nullopt;
 }
 

@@ -2,6 +2,7 @@
 // in its turn a handover, or the settling of a parked ledger.
 #pragma once
 
+#include "helper/fellow_watch.hpp"
 #include "ledger/members.hpp"
 #include "publish/publisher.hpp"
 
@@ -49,6 +50,7 @@ class Keeper {
   std::map<RunId, Tending> tending_;
   std::map<RunId, std::unique_ptr<Publisher>> publishers_;
   Bell review_;
+  FellowWatch fellows_{node_, review_};
   Scope scope_;
 };
 

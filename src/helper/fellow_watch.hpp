@@ -1,0 +1,34 @@
+// Notices that a fellow ledger member's process has ended, seconds before its lease says so. Until that
+// member is replaced, one more fault stops the ledger. It sends nothing: a dead process closes its links and
+// refuses new ones. A paused or cut-off member does neither, and is left to its lease.
+#pragma once
+
+#include "node/node.hpp"
+
+namespace tp {
+
+class FellowWatch {
+ public:
+  // `changed` is rung when a member is found gone.
+  FellowWatch(Node& node, Bell changed);
+
+  // Only a hint: a handover probes the members itself.
+  [[nodiscard]] bool has_gone_member(const RunEntry& run) const;
+
+ private:
+  struct Fellow {
+    LinkId link = 0;
+    int closures = 0;  // Of links in a row.
+  };
+
+  Task<> watch();
+  void look();
+
+  Node& node_;
+  Bell changed_;
+  Bell directory_changed_;
+  std::map<Incarnation, Fellow> fellows_;
+  Scope scope_;
+};
+
+}  // namespace tp
