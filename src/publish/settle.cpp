@@ -1,8 +1,26 @@
 #include "publish/settle.hpp"
 
 #include "ledger/parked.hpp"
+#include "publish/collector.hpp"
 
 namespace tp {
+namespace {
+
+// Salvage reads the store alone, so holders must not keep a closed run's records waiting for fuller packs.
+// A record that nobody can flush does not hold up the close: salvage names it.
+Task<Result<>> flush_unpublished(Node& node, RunId run, std::span<const Vote> votes) {
+  while (!votes.empty()) {
+    const StepName step{run, votes.front().step};
+    const size_t count = std::ranges::upper_bound(votes, step.step, {}, &Vote::step) - votes.begin();
+    Collector collector(node, step, votes.first(count));
+    const Result<Collection> collection = co_await collector.collect();
+    if (!collection) co_return fail(collection.error());
+    votes = votes.subspan(count);
+  }
+  co_return Result<>();
+}
+
+}  // namespace
 
 Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
   const Declaration& declaration = run->declaration;
@@ -12,7 +30,8 @@ Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
   const MergedLedger& ledger = parked->ledger;
   RunEntry settled = *run;
   settled.settlers.clear();
-  for (StepIndex step = ledger.published; !ledger.votes.empty() && step <= ledger.votes.back().step; ++step) {
+  StepIndex step = ledger.published;
+  for (; !ledger.votes.empty() && step <= ledger.votes.back().step; ++step) {
     const std::span<const Vote> saved = votes_in_step(ledger, step);
     if (saved.size() < declaration.slots_in(step).size()) break;
     std::vector<Vote> votes(saved.begin(), saved.end());
@@ -27,6 +46,10 @@ Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
     node.count("step_published_from_parked_ledger");
   }
   if (run->closed) {
+    const std::span<const Vote> unpublished(std::ranges::lower_bound(ledger.votes, step, {}, &Vote::step),
+                                            ledger.votes.end());
+    const Result<> flushed = co_await flush_unpublished(node, declaration.id, unpublished);
+    if (!flushed) co_return flushed;
     const Buffers nothing;
     const Result<> marked =
         co_await node.in_store(Lane::kControl, &Store::put, layout::closed(declaration.id), nothing);
