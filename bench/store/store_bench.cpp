@@ -22,26 +22,22 @@ Cost cost_of(const std::function<void()>& work) {
           static_cast<double>(std::clock() - cpu_began) / CLOCKS_PER_SEC};
 }
 
-// Eight writers store 768 MiB, in pieces as large as encoded chunks.
-void write_packs(Store& store, size_t pack_kib) {
+// Eight writers store 384 MiB, in pieces as large as encoded chunks.
+void write_packs(Store& store, const std::string& folder, size_t pack_kib) {
   constexpr int kWriters = 8;
   constexpr size_t kPieceBytes = 128 * 1024 - 3;
-  const size_t packs = (size_t{96} << 10) / pack_kib;
-  const std::string folder = "bench-" + random_name();
-  const auto key = [&](int writer, size_t pack) { return fmt::format("{}/{}-{}", folder, writer, pack); };
+  const size_t packs = (size_t{48} << 10) / pack_kib;
   std::vector<Buffers> contents(kWriters);
   for (Buffers& pieces : contents) {
     while (pieces.size() < pack_kib / 128) pieces.emplace_back(std::string(kPieceBytes, 'x'));
   }
-  const auto on_each = [&](const std::function<void(const std::string&, const Buffers&)>& act) {
-    return cost_of([&] {
-      at_once(kWriters, [&](int writer) {
-        for (size_t pack = 0; pack < packs; ++pack) act(key(writer, pack), contents[writer]);
-      });
+  const Cost write = cost_of([&] {
+    at_once(kWriters, [&](int writer) {
+      for (size_t pack = 0; pack < packs; ++pack) {
+        must(store.put(fmt::format("{}/{}-{}-{}", folder, pack_kib, writer, pack), contents[writer]));
+      }
     });
-  };
-  const Cost write = on_each([&](const auto& name, const auto& pieces) { must(store.put(name, pieces)); });
-  on_each([&](const auto& name, const auto&) { must(store.remove(name)); });
+  });
   const double gigabytes = static_cast<double>(kWriters * packs * total_size(contents[0])) / 1e9;
   fmt::print("write {:6} KiB packs: {:5.2f} GB/s, {:.3f} CPU-s per GB\n", pack_kib, gigabytes / write.seconds,
              write.cpu_seconds / gigabytes);
@@ -102,8 +98,12 @@ int main(int count, char** arguments) {
     return 2;
   }
   const auto store = tp::must(tp::open_store(arguments[1]));
-  for (const size_t pack_kib : {256, 1 << 10, 8 << 10, 48 << 10}) tp::write_packs(*store, pack_kib);
+  const std::string folder = "bench-" + tp::random_name();
+  for (const size_t pack_kib : {256, 1 << 10, 8 << 10, 48 << 10}) tp::write_packs(*store, folder, pack_kib);
   for (const int helpers : {1, 1000}) tp::start_helpers(arguments[1], helpers);
   tp::read_blocks(*store);
   tp::check_tilings();
+  // Last, since ext4 without a journal is slow to make files just after others were deleted.
+  for (const std::string& name : tp::names_in(*store, folder))
+    tp::must(store->remove(fmt::format("{}/{}", folder, name)));
 }

@@ -1,14 +1,22 @@
 #include "store/posix_file.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <array>
 #include <climits>
+#include <cstring>
 
 namespace tp {
 namespace {
+
+constexpr size_t kMinDirectBytes = size_t{2} << 20;
+constexpr size_t kDirectAlignment = 4096;
+constexpr size_t kStageBytes = size_t{1} << 20;
 
 SystemResult<> write_all(const Descriptor& file, std::span<iovec> rest) {
   while (!rest.empty()) {
@@ -24,6 +32,52 @@ SystemResult<> write_all(const Descriptor& file, std::span<iovec> rest) {
   return {};
 }
 
+SystemResult<> write_buffered(const Descriptor& file, const Buffers& contents) {
+  std::vector<iovec> pieces;
+  pieces.reserve(contents.size());
+  for (const Buffer& piece : contents) pieces.push_back({const_cast<std::byte*>(piece.data()), piece.size()});
+  return write_all(file, pieces);
+}
+
+// On a local disk, filling the page cache is most of a large write's CPU time. Network file systems keep it,
+// since there it is what overlaps the round trips.
+bool bypass_page_cache(const Descriptor& file) {
+  struct statfs system {};
+  return ::fstatfs(file.number(), &system) == 0 &&
+         (system.f_type == EXT4_SUPER_MAGIC || system.f_type == XFS_SUPER_MAGIC) &&
+         static_cast<size_t>(system.f_bsize) <= kDirectAlignment &&
+         ::fcntl(file.number(), F_SETFL, O_DIRECT) == 0;
+}
+
+struct alignas(kDirectAlignment) Stage {
+  std::array<std::byte, kStageBytes> bytes;
+};
+
+// Copies through this thread's aligned buffer, which stays in cache. The last block is padded and then cut.
+SystemResult<> write_direct(const Descriptor& file, const Buffers& contents) {
+  thread_local const auto stage = std::make_unique_for_overwrite<Stage>();
+  size_t staged = 0;
+  const auto flush = [&] {
+    iovec piece{stage->bytes.data(), std::exchange(staged, 0)};
+    return write_all(file, {&piece, 1});
+  };
+  for (const Buffer& piece : contents) {
+    for (ByteSpan rest = piece.span(); !rest.empty();) {
+      const size_t size = std::min(rest.size(), kStageBytes - staged);
+      std::memcpy(&stage->bytes[staged], rest.data(), size);
+      rest = rest.subspan(size);
+      staged += size;
+      if (staged < kStageBytes) continue;
+      if (auto written = flush(); !written) return written;
+    }
+  }
+  const size_t padding = -staged % kDirectAlignment;
+  std::memset(&stage->bytes[staged], 0, padding);
+  staged += padding;
+  return flush().and_then(
+      [&] { return outcome_of(::ftruncate(file.number(), static_cast<off_t>(total_size(contents)))); });
+}
+
 }  // namespace
 
 SystemResult<Descriptor> Descriptor::open(int folder, const std::string& path, int flags) {
@@ -33,10 +87,9 @@ SystemResult<Descriptor> Descriptor::open(int folder, const std::string& path, i
 }
 
 SystemResult<> write_durably(const Descriptor& file, const Buffers& contents) {
-  std::vector<iovec> pieces;
-  pieces.reserve(contents.size());
-  for (const Buffer& piece : contents) pieces.push_back({const_cast<std::byte*>(piece.data()), piece.size()});
-  return write_all(file, pieces).and_then([&] { return outcome_of(::fdatasync(file.number())); });
+  const bool direct = total_size(contents) >= kMinDirectBytes && bypass_page_cache(file);
+  auto written = direct ? write_direct(file, contents) : write_buffered(file, contents);
+  return written.and_then([&] { return outcome_of(::fdatasync(file.number())); });
 }
 
 SystemResult<Buffer> read_range(const Descriptor& file, uint64_t offset, uint64_t size) {
