@@ -35,6 +35,15 @@ Result<> check_header(const RecordHeader& header) {
   return {};
 }
 
+Result<> check_declared(const Declaration& declaration, const RecordHeader& header) {
+  if (auto declared = declaration.check_block(header.step, header.slot, header.box); !declared)
+    return declared;
+  const FieldSpec& field = declaration.fields[declaration.block_at(header.slot).field];
+  if (chunks_fit(header.box, field.dtype, header.chunks)) return {};
+  return fail(Code::kInvalid, "a record of field '{}' does not hold {} values", field.name,
+              name_of(field.dtype));
+}
+
 Buffers encode_record(const Record& record) {
   Buffers pieces{wrap(FileKind::kRecord, Head{record.run, record.header})};
   pieces.insert(pieces.end(), record.body.begin(), record.body.end());

@@ -49,6 +49,10 @@ bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks
 // with.
 Result<> check_header(const RecordHeader& header);
 
+// Of a header that passed that: kInvalid unless its block is declared, with this box and type. Only such
+// records may go into a manifest.
+Result<> check_declared(const Declaration& declaration, const RecordHeader& header);
+
 // A record as a helper's journal holds it. The body is not copied.
 Buffers encode_record(const Record& record);
 // Checks the header and every chunk's checksum. kCorrupt otherwise. The body is a slice of `bytes`.

@@ -61,6 +61,14 @@ TEST(Record, RefusesAnImpossibleHeaderUnderARightChecksum) {
   }
 }
 
+TEST(Record, OfAnotherTypeIsNotDeclared) {
+  RecordHeader header = sample_records()[0].header;
+  EXPECT_TRUE(check_declared(sample_declaration(), header));
+  header.chunks[0].size = max_encoded_size(header.box.cells() * sizeof(double));
+  EXPECT_TRUE(check_header(header));
+  EXPECT_TRUE(fails_with(check_declared(sample_declaration(), header), Code::kInvalid, "float32"));
+}
+
 TEST(Pack, ItsIndexPointsAtEachBody) {
   const std::vector<Record> records = sample_records();
   const Buffers pieces = encode_pack(records);

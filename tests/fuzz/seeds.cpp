@@ -1,0 +1,33 @@
+// Writes valid inputs for the fuzzers to start from, into FOLDER/NAME_fuzz/.
+#include <filesystem>
+#include <fstream>
+
+#include "format/envelope.hpp"
+#include "format/samples.hpp"
+
+int main(int count, char** arguments) {
+  using namespace tp;
+  invariant(count == 2, "the only argument is a folder");
+  auto write = [&, number = 0](const std::string& fuzzer, std::string_view bytes) mutable {
+    const std::filesystem::path folder = std::filesystem::path(arguments[1]) / (fuzzer + "_fuzz");
+    std::filesystem::create_directories(folder);
+    std::ofstream(folder / fmt::format("seed-{}", number++)) << bytes;
+  };
+  const auto contents = [](const Buffer& envelope) {
+    return std::string(envelope.text().substr(kEnvelopeHeaderBytes));
+  };
+
+  write("declaration", serialize(sample_declaration()));
+  write("envelope", encode_manifest(sample_manifest()).text());
+  write("manifest", serialize(sample_manifest()));
+  write("pack", contents(encode_pack(sample_records()).front()));
+  for (const Record& record : sample_records()) {
+    const std::string head = contents(encode_record(record).front());
+    invariant(head.size() <= UINT8_MAX, "the head's length fits in a byte");
+    const std::string body(join(record.body).text());
+    write("record", fmt::format("{}{}{}", static_cast<char>(head.size()), head, body));
+    // For float32 chunks of this extent: see codec_fuzz.cpp.
+    const auto less_one = [&](size_t axis) { return static_cast<char>(record.header.box.extent[axis] - 1); };
+    write("codec", std::string{0, less_one(0), less_one(1), less_one(2)} + body);
+  }
+}
