@@ -21,10 +21,8 @@ inline tl::unexpected<std::error_code> last_error() {
 // Of a call that returns a negative number and sets errno.
 inline SystemResult<> outcome_of(ssize_t returned) { return returned < 0 ? last_error() : SystemResult<>(); }
 
-// True if the path, or a folder on it, is not there or no longer there.
-inline bool is_absent(std::error_code error) {
-  return error.value() == ENOENT || error.value() == ENOTDIR || error.value() == ESTALE;
-}
+// True if the path, or a folder on it, is not there. A stale NFS handle does not prove that.
+inline bool is_absent(std::error_code error) { return error.value() == ENOENT || error.value() == ENOTDIR; }
 
 class Descriptor {
  public:

@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <atomic>
+
 #include "store/durable_folders.hpp"
 #include "store/keys.hpp"
 
@@ -71,7 +73,8 @@ tl::unexpected<Error> failure(std::string_view action, const fs::path& path, std
 
 class PosixStore final : public Store {
  public:
-  explicit PosixStore(fs::path root) : root_(std::move(root)) {}
+  explicit PosixStore(fs::path root)
+      : root_(std::move(root)), root_seen_(::access(root_.c_str(), F_OK) == 0) {}
 
   Result<> put(const std::string& key, const Buffers& contents) override {
     return write(key, contents, IfPresent::kReplace).map([](bool) {});
@@ -87,17 +90,16 @@ class PosixStore final : public Store {
     const auto file = Descriptor::open(AT_FDCWD, path, O_RDONLY);
     auto bytes = file ? read_range(*file, offset, size) : tl::unexpected(file.error());
     if (bytes) return std::move(*bytes);
-    // A stale NFS handle may be that of a file that was replaced, so it does not prove absence.
-    if (is_absent(bytes.error()) && bytes.error().value() != ESTALE) {
-      return fail(Code::kNotFound, "{} does not exist", path.string());
-    }
-    return failure("read", path, bytes.error());
+    if (!is_absent(bytes.error())) return failure("read", path, bytes.error());
+    if (auto there = check_root(); !there) return fail(there.error());
+    return fail(Code::kNotFound, "{} does not exist", path.string());
   }
 
   Result<std::vector<StoreEntry>> list(const std::string& folder) override {
     if (auto valid = check_folder(folder); !valid) return fail(valid.error());
     auto entries = read_folder(path_of(folder));
-    if (!entries && is_absent(entries.error())) return std::vector<StoreEntry>();
+    if (!entries && is_absent(entries.error()))
+      return check_root().map([] { return std::vector<StoreEntry>(); });
     if (!entries) return failure("list", path_of(folder), entries.error());
     tidy_listing(*entries);
     return std::move(*entries);
@@ -112,7 +114,7 @@ class PosixStore final : public Store {
     // As in an object store, a folder lasts only as long as it has files.
     std::string folder = folder_of(key);
     while (!folder.empty() && ::rmdir(path_of(folder).c_str()) == 0) folder = folder_of(folder);
-    return {};
+    return removed ? Result<>() : check_root();
   }
 
   Result<> sync(const std::string& folder) override {
@@ -122,21 +124,36 @@ class PosixStore final : public Store {
                             .and_then([&] { return folders_.open(path); })
                             .and_then([](const auto& opened) { return sync_folder(*opened); });
     if (!synced && !is_absent(synced.error())) return failure("sync", path, synced.error());
-    return {};
+    return synced ? Result<>() : check_root();
   }
 
  private:
   [[nodiscard]] fs::path path_of(const std::string& key) const { return key.empty() ? root_ : root_ / key; }
 
+  // A root that was there and is gone has been moved or unmounted. That is an outage, not an empty store, and
+  // files written to a new folder in its place would be lost when it comes back.
+  Result<> check_root() {
+    const bool was_there = root_seen_;
+    const auto found = outcome_of(::access(root_.c_str(), F_OK));
+    if (found) root_seen_ = true;
+    if (!found && was_there) return failure("reach the store at", root_, found.error());
+    return {};
+  }
+
   Result<bool> write(const std::string& key, const Buffers& contents, IfPresent if_present) {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
     const fs::path path = path_of(key);
     for (int attempt = 1;; ++attempt) {
+      if (auto there = check_root(); !there) return fail(there.error());
       const auto written = folders_.open(path.parent_path()).and_then([&](const auto& folder) {
         return write_file(*folder, path.filename(), contents, if_present);
       });
-      if (written) return *written;
-      if (!is_absent(written.error()) || attempt == kMaxWriteAttempts) {
+      if (written) {
+        root_seen_ = true;
+        return *written;
+      }
+      const bool is_gone = is_absent(written.error()) || written.error().value() == ESTALE;
+      if (!is_gone || attempt == kMaxWriteAttempts) {
         return failure("write", path, written.error());
       }
       folders_.forget(path.parent_path());
@@ -144,6 +161,7 @@ class PosixStore final : public Store {
   }
 
   fs::path root_;
+  std::atomic<bool> root_seen_;
   DurableFolders folders_;
 };
 

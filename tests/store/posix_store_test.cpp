@@ -33,9 +33,23 @@ TEST(PosixStore, WritesByPathAfterAFolderIsMovedOrRemoved) {
   fs::rename(scratch / "store/jet", scratch / "archive");
   must(store->put("jet/0/b", text("b")));
   EXPECT_THAT(names_in(*store, "jet/0"), testing::ElementsAre("b"));
-  fs::remove_all(scratch / "store");
+  fs::remove_all(scratch / "store/jet");
   must(store->put("jet/0/c", text("c")));
   EXPECT_THAT(names_in(*store, "jet/0"), testing::ElementsAre("c"));
+}
+
+TEST(PosixStore, AVanishedRootIsAnOutageAndNotAnEmptyStore) {
+  const ScratchFolder scratch;
+  const auto store = must(open_store(scratch / "store"));
+  must(store->put("a/file", text("x")));
+  fs::rename(scratch / "store", scratch / "away");
+  EXPECT_TRUE(fails_with(store->create("a/file", {}), Code::kUnavailable, "cannot reach the store"));
+  EXPECT_TRUE(fails_with(store->read_all("a/file"), Code::kUnavailable));
+  EXPECT_TRUE(fails_with(store->list("a"), Code::kUnavailable));
+  EXPECT_TRUE(fails_with(store->remove("a/file"), Code::kUnavailable));
+  EXPECT_TRUE(fails_with(store->sync("a"), Code::kUnavailable));
+  fs::rename(scratch / "away", scratch / "store");
+  EXPECT_FALSE(must(store->create("a/file", {})));
 }
 
 TEST(PosixStore, AFailedWriteLeavesOnlyTheOldFile) {
