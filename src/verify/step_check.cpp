@@ -1,6 +1,7 @@
 #include "verify/step_check.hpp"
 
 #include <set>
+#include <thread>
 
 #include "format/chunks.hpp"
 #include "format/layout.hpp"
@@ -45,9 +46,9 @@ StepCheck::StepCheck(const load::Workload& workload, const load::FieldSource& fi
     by_rank_[block.front().id.rank] = block;
 }
 
-Result<> StepCheck::begin() {
+Result<> StepCheck::begin(Instant packs_due) {
   Result<std::optional<Manifest>> manifest = read_manifest(store_, declaration_, recorded_.step);
-  if (!manifest && manifest.error().code == Code::kNotFound) return check_unpublished();
+  if (!manifest && manifest.error().code == Code::kNotFound) return check_unpublished(packs_due);
   if (!manifest && manifest.error().code != Code::kCorrupt) return fail(manifest.error());
   if (!manifest) {
     breach(Promise::kRight, "its manifest is not valid: " + manifest.error().message);
@@ -62,20 +63,27 @@ Result<> StepCheck::begin() {
   return {};
 }
 
-Result<> StepCheck::check_unpublished() {
+Result<> StepCheck::check_unpublished(Instant packs_due) {
   if (recorded_.fingerprint) breach(Promise::kOrdered, "it was visible, and no longer is");
   if (recorded_.publishable) {
     lost("every block was acknowledged, but it is not published");
     return {};
   }
   ++findings_.totals.incomplete_steps;
-  const auto packed = packed_blocks(store_, declaration_.id, recorded_.step);
-  if (!packed) return fail(packed.error());
+  std::set<std::pair<Slot, Digest>> missing;
   for (const load::Attempts block : by_rank_) {
-    const Attempt* saved = load::acknowledgement(block);
-    if (saved == nullptr || packed->contains({saved->id.rank, saved->digest})) continue;
-    lost(fmt::format("block {} was acknowledged, but no pack holds it", saved->id.rank));
+    if (const Attempt* saved = load::acknowledgement(block)) missing.emplace(saved->id.rank, saved->digest);
   }
+  while (!missing.empty()) {
+    const bool last_look = Instant::clock::now() >= packs_due;
+    const auto packed = packed_blocks(store_, declaration_.id, recorded_.step);
+    if (!packed) return fail(packed.error());
+    std::erase_if(missing, [&](const auto& block) { return packed->contains(block); });
+    if (last_look || missing.empty()) break;
+    std::this_thread::sleep_for(500ms);
+  }
+  for (const auto& block : missing)
+    lost(fmt::format("block {} was acknowledged, but no pack holds it", block.first));
   return {};
 }
 

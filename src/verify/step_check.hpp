@@ -25,8 +25,8 @@ class StepCheck {
   StepCheck(const load::Workload& workload, const load::FieldSource& field, Store& store,
             const RecordedStep& recorded);
 
-  // Checks all that needs no cells.
-  Result<> begin();
+  // Checks all that needs no cells. Blocks of an incomplete step have until `packs_due` to reach the store.
+  Result<> begin(Instant packs_due);
   [[nodiscard]] size_t blocks() const { return comparable_.size(); }
   Result<> compare(size_t block);
   Findings finish();
@@ -38,7 +38,7 @@ class StepCheck {
   };
 
   Result<> check_published();
-  Result<> check_unpublished();
+  Result<> check_unpublished(Instant packs_due);
   void check_block(const StoredBlock* stored, uint32_t rank);
   void breach(Promise promise, std::string_view what);
   // The record does not say what the pool was doing, so a loss counts against both promises that forbid it.

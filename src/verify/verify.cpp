@@ -96,7 +96,8 @@ class StoreCheck {
 
  private:
   Result<> check(std::deque<StepCheck>& batch) {
-    if (auto begun = for_each_in_parallel(batch.size(), threads_, [&](size_t i) { return batch[i].begin(); });
+    if (auto begun = for_each_in_parallel(batch.size(), threads_,
+                                          [&](size_t i) { return batch[i].begin(packs_due_); });
         !begun) {
       return begun;
     }
@@ -117,6 +118,7 @@ class StoreCheck {
   Store& store_;
   const VerifyOptions& options_;
   uint32_t threads_;
+  Instant packs_due_ = Instant::clock::now() + options_.write_back_wait;
   uint64_t planned_ = 0;
   std::mutex mutex_;
   uint64_t compared_ = 0;

@@ -142,7 +142,7 @@ class ForgedRun : public testing::Test {
   load::LoadRecord record;
   load::Workload& workload = record.workload;
   std::unique_ptr<load::FieldSource> field;
-  VerifyOptions options{.threads = 2};
+  VerifyOptions options{.threads = 2, .write_back_wait = 0s};
 };
 
 }  // namespace tp::verify

@@ -222,5 +222,19 @@ TEST_F(Verify, AnIncompleteStepMustKeepItsAcknowledgedBlocks) {
   EXPECT_EQ(findings().of(Promise::kSaved).count, 3);
 }
 
+TEST_F(Verify, WaitsForTheWriteBackOfAnIncompleteStep) {
+  attempt(2, 3)->answer = Answer::kBusy;
+  unpublish(0, 2);
+  const std::string key = layout::step_file(workload.run_of(0), 2, "a.pack");
+  const Buffer pack = store->read_all(key).value();
+  ASSERT_TRUE(store->remove(key));
+  const std::jthread helper([&] {
+    std::this_thread::sleep_for(200ms);
+    EXPECT_TRUE(store->put(key, {pack}));
+  });
+  options.write_back_wait = 60s;
+  EXPECT_EQ(broken(), "");
+}
+
 }  // namespace
 }  // namespace tp::verify
