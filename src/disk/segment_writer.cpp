@@ -29,7 +29,6 @@ SystemResult<SegmentWriter> SegmentWriter::open(const Descriptor& folder, Salt s
                                                 Stage& stage) {
   SystemResult<Descriptor> file = Descriptor::open(folder.number(), segment_name(salt), O_WRONLY | O_CREAT);
   if (!file) return tl::unexpected(file.error());
-  ::fcntl(file->number(), F_SETFL, O_DIRECT);  // Where that is refused, the same writes go through the cache.
   struct stat status {};
   if (::fstat(file->number(), &status) < 0) return last_error();
   if (status.st_size == 0) {
