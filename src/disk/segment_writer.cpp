@@ -1,6 +1,7 @@
 #include "disk/segment_writer.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -20,15 +21,19 @@ constexpr size_t kWriteAheadBytes = size_t{256} << 10;
 
 }  // namespace
 
-SegmentWriter::Stage::Stage() : memory_(kStageBytes + kPageBytes) {
+SegmentWriter::Stage::Stage(uint64_t segment_bytes) : memory_(2 * kStageBytes) {
   const auto address = std::bit_cast<uintptr_t>(memory_.bytes.data());
-  bytes = memory_.bytes.subspan(round_up(address, kPageBytes) - address, kStageBytes);
+  bytes = memory_.bytes.subspan(round_up(address, kStageBytes) - address, kStageBytes);
+  // A direct write pins each page and describes it to the device, so one huge page is cheaper than 512 small
+  // ones.
+  if (segment_bytes > kStageBytes) ::madvise(bytes.data(), bytes.size(), MADV_HUGEPAGE);
 }
 
 SystemResult<SegmentWriter> SegmentWriter::open(const Descriptor& folder, Salt salt, Generation generation,
                                                 Stage& stage) {
   SystemResult<Descriptor> file = Descriptor::open(folder.number(), segment_name(salt), O_WRONLY | O_CREAT);
   if (!file) return tl::unexpected(file.error());
+  ::fcntl(file->number(), F_SETFL, O_DIRECT);  // Where that is refused, the same writes go through the cache.
   struct stat status {};
   if (::fstat(file->number(), &status) < 0) return last_error();
   if (status.st_size == 0) {
@@ -84,6 +89,10 @@ SystemResult<> SegmentWriter::write_stage(size_t size) {
   for (size_t done = 0; done < size;) {
     const ssize_t wrote = TEMP_FAILURE_RETRY(
         ::pwrite(file_.number(), &stage_[done], size - done, static_cast<off_t>(written_ + done)));
+    if (wrote < 0 && errno == EINVAL && std::exchange(direct_, false)) {
+      ::fcntl(file_.number(), F_SETFL, 0);  // This file system wants a coarser alignment.
+      continue;
+    }
     if (wrote < 0) return last_error();
     done += static_cast<size_t>(wrote);
   }

@@ -14,7 +14,7 @@ class SegmentWriter {
   // Page-aligned memory for direct writes, shared by one writer after another.
   class Stage {
    public:
-    Stage();
+    explicit Stage(uint64_t segment_bytes);
     std::span<std::byte> bytes;
 
    private:
@@ -51,6 +51,7 @@ class SegmentWriter {
   std::span<std::byte> stage_;
   uint64_t written_ = 0;
   size_t staged_ = 0;
+  bool direct_ = true;
 };
 
 }  // namespace tp::disk

@@ -1,5 +1,7 @@
 #include "disk/segment_journal.hpp"
 
+#include <fcntl.h>
+
 #include <atomic>
 #include <fstream>
 #include <sstream>
@@ -11,6 +13,7 @@ namespace {
 std::atomic<int> sync_error = 0;
 std::atomic<int> write_error = 0;
 std::atomic<int> syncs = 0;
+std::atomic<bool> refuse_direct_writes = false;
 }  // namespace
 
 extern "C" {
@@ -25,6 +28,8 @@ int __wrap_fdatasync(int file) {
 
 // A failing disk takes one page of a write, and then no more.
 ssize_t __wrap_pwrite(int file, const void* bytes, size_t size, off_t offset) {
+  errno = EINVAL;
+  if (refuse_direct_writes && (fcntl(file, F_GETFL) & O_DIRECT) != 0) return -1;
   if (write_error == 0) return __real_pwrite(file, bytes, size, offset);
   __real_pwrite(file, bytes, 4096, offset);
   errno = write_error;
@@ -108,6 +113,14 @@ TEST_F(SegmentJournalTest, WorksInMemoryFileSystems) {
   folder = memory.path;
   reopen();
   ASSERT_TRUE(append("vote"));
+  reopen();
+  EXPECT_THAT(recovered(), ElementsAre("vote"));
+}
+
+TEST_F(SegmentJournalTest, WorksWhereDirectWritesAreRefused) {
+  refuse_direct_writes = true;
+  EXPECT_TRUE(append("vote"));
+  refuse_direct_writes = false;
   reopen();
   EXPECT_THAT(recovered(), ElementsAre("vote"));
 }
