@@ -49,6 +49,12 @@ Result<Socket> Socket::open(Reactor& reactor, const Endpoint& endpoint) {
   socket->set_option(IPPROTO_TCP, TCP_KEEPIDLE, kProbeAfterIdleS);
   socket->set_option(IPPROTO_TCP, TCP_KEEPINTVL, kProbeIntervalS);
   socket->set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
+  // Loopback has no congestion to avoid, and where BBR is the default its pacing costs a timer for each
+  // packet.
+  constexpr std::string_view kUnpaced = "reno";
+  if (endpoint.address().is_loopback()) {
+    ::setsockopt(socket->number(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
+  }
   return socket;
 }
 
