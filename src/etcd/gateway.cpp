@@ -6,6 +6,10 @@ namespace tp::etcd {
 namespace {
 
 constexpr Duration kShortestAttempt = 100ms;
+constexpr Duration kShortPatience = 1s;
+constexpr Duration kPatienceWithNoAlternative = 4s;
+constexpr Duration kLongestPatience = 8s;
+constexpr Duration kRememberTimeouts = 15s;
 
 }  // namespace
 
@@ -22,7 +26,8 @@ Gateway::Gateway(Loop& loop, const EtcdConfig& config)
 }
 
 HttpRequest Gateway::addressed(const Request& request, Duration timeout) const {
-  return {endpoint().empty() ? "" : endpoint() + request.path, request.body, timeout, request.at_most_once};
+  return {endpoint().empty() ? "" : endpoint() + request.path, request.body, timeout, request.at_most_once,
+          patience() * 9 / 10};
 }
 
 Task<Result<Reply>> Gateway::call(Request request, Duration timeout) {
@@ -51,6 +56,11 @@ Task<Result<Reply>> Gateway::call(Request request, Duration timeout) {
   }
 }
 
+Duration Gateway::patience() const {
+  if (loop_.now() < wary_until_) return wary_patience_;
+  return endpoints_.size() == 1 ? kPatienceWithNoAlternative : kShortPatience;
+}
+
 void Gateway::call_and_wait(const Request& request, Duration timeout) {
   const Instant deadline = loop_.now() + timeout;
   for (size_t attempt = 0; attempt < endpoints_.size() && loop_.now() < deadline; ++attempt, ++epoch_) {
@@ -76,6 +86,10 @@ Http::Id Gateway::stream(const Request& request, const std::function<void(Result
 
 void Gateway::blame(uint64_t epoch, const Error& why) {
   if (epoch != epoch_) return;
+  if (why.code == Code::kTimeout) {
+    wary_patience_ = std::min(2 * patience(), kLongestPatience);
+    wary_until_ = loop_.now() + kRememberTimeouts;
+  }
   if (!std::exchange(failing_, true)) spdlog::warn("etcd at {}: {}", endpoint(), why.message);
   ++epoch_;
 }

@@ -15,6 +15,9 @@ class Gateway {
 
   // Goes on to other endpoints while there is time, unless that could apply the request twice.
   Task<Result<Reply>> call(Request request, Duration timeout);
+  // The timeout for a call that nobody waits on: short, so that a stuck member is left in time. It doubles
+  // with each timeout, since a new connection only adds to the load of a busy etcd.
+  [[nodiscard]] Duration patience() const;
   // Blocks, and ignores the outcome.
   void call_and_wait(const Request& request, Duration timeout);
 
@@ -24,6 +27,7 @@ class Gateway {
 
   // Changes with each move to another endpoint.
   [[nodiscard]] uint64_t epoch() const { return epoch_; }
+  [[nodiscard]] bool still_at(uint64_t epoch) const { return (epoch_ - epoch) % endpoints_.size() == 0; }
   // Leaves the endpoint of `epoch`, unless it has been left already.
   void blame(uint64_t epoch, const Error& why);
 
@@ -41,6 +45,8 @@ class Gateway {
   Http http_;
   uint64_t epoch_;
   bool failing_ = false;
+  Instant wary_until_;
+  Duration wary_patience_{};
   std::function<void(Revision)> observer_;
 };
 

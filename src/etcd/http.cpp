@@ -5,7 +5,6 @@
 namespace tp::etcd {
 namespace {
 
-constexpr long kConnectLimitMs = 900;
 constexpr long kMaxConnectionsToOneHost = 8;
 constexpr long kMaxKeptConnections = 4;
 constexpr size_t kMaxReplyBytes = size_t{256} << 20;
@@ -40,7 +39,7 @@ class Http::Transfer {
     set(CURLOPT_NOSIGNAL, 1L);
     set(CURLOPT_QUICK_EXIT, 1L);  // A timeout does not wait for a stuck name lookup.
     set(CURLOPT_TCP_KEEPALIVE, 1L);
-    set(CURLOPT_CONNECTTIMEOUT_MS, kConnectLimitMs);
+    set(CURLOPT_CONNECTTIMEOUT_MS, long{to_ms(request_.connect_timeout)});
     set(CURLOPT_TIMEOUT_MS, long{to_ms(request_.timeout)});
     set(CURLOPT_ERRORBUFFER, message_.data());
     set(CURLOPT_PREREQFUNCTION, &Transfer::about_to_send);

@@ -25,6 +25,7 @@ struct HttpRequest {
   Duration timeout{};  // Zero: none.
   // Otherwise it is sent again, once, if a connection that was kept open turns out to be dead.
   bool at_most_once = false;
+  Duration connect_timeout = 1s;
   // If set, it gets the body as it comes, whole lines at a time.
   std::function<void(std::string)> on_lines;
   std::function<void(HttpReply)> done;

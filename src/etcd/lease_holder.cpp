@@ -7,8 +7,7 @@ namespace {
 
 constexpr int64_t kTtlSeconds = 5;
 constexpr Duration kRenewEvery = 1500ms;
-constexpr Duration kCallLimit = 1s;  // Leaves time to renew through another member.
-constexpr Duration kCheckEvery = 6s;
+constexpr Duration kCheckEvery = 15s;  // In case the key was deleted or overwritten.
 constexpr Duration kRevokeLimit = 500ms;
 
 }  // namespace
@@ -47,13 +46,13 @@ Task<> LeaseHolder::run() {
 // lease that nobody renews.
 Task<bool> LeaseHolder::renew() {
   if (lease_ != 0) {
-    Task renewal = gateway_.call(Messages::keep_alive(lease_), kCallLimit);
+    Task renewal = gateway_.call(Messages::keep_alive(lease_), gateway_.patience());
     const Result<Reply> renewed = co_await renewal;
     if (!renewed || renewed->ttl_s > 0) co_return renewed.has_value();
     spdlog::warn("the lease in etcd has expired; taking a new one");
     lease_ = 0;
   }
-  Task grant = gateway_.call(Messages::grant(kTtlSeconds), 2 * kCallLimit);
+  Task grant = gateway_.call(Messages::grant(kTtlSeconds), gateway_.patience());
   const Result<Reply> granted = co_await grant;
   if (!granted) co_return false;
   lease_ = granted->lease;
@@ -62,7 +61,7 @@ Task<bool> LeaseHolder::renew() {
 }
 
 Task<bool> LeaseHolder::settle(std::string key, Held& held) {
-  Task get = gateway_.call(gateway_.messages().get(key), kCallLimit);
+  Task get = gateway_.call(gateway_.messages().get(key), gateway_.patience());
   const Result<Reply> found = co_await get;
   if (!found) co_return false;
   const StoredKey stored = found->keys.empty() ? StoredKey() : found->keys.front();
@@ -72,7 +71,7 @@ Task<bool> LeaseHolder::settle(std::string key, Held& held) {
   const std::string value = held.value;
   if (stored.lease != lease_ || stored.value != value) {
     const KvTransaction transaction{.unchanged = {{key, stored.modified}}, .puts = {{key, value}}};
-    Task put = gateway_.call(gateway_.messages().transact(transaction, lease_), 2 * kCallLimit);
+    Task put = gateway_.call(gateway_.messages().transact(transaction, lease_), gateway_.patience());
     const Result<Reply> outcome = co_await put;
     if (!outcome || !outcome->succeeded) co_return false;
     held.claimed = true;

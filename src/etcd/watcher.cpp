@@ -4,12 +4,12 @@ namespace tp::etcd {
 namespace {
 
 constexpr Duration kBatchWindow = 10ms;  // The least time between two updates.
-constexpr Duration kCallLimit = 1500ms;
+// A listing that is given up has still cost etcd its work, so these are patient.
+constexpr Duration kShortestListing = 4s;
 constexpr Duration kLongestListing = 16s;
 constexpr Duration kHeartbeat = 2s;  // A helper's lease renewals stand in for it.
-// How long the stream may say nothing of a revision that is known to exist.
+// How long the stream may say nothing of a revision that someone waits for.
 constexpr Duration kGraceWhenExpected = 250ms;
-constexpr Duration kGrace = 1500ms;
 // The check reads every key, so it is kept rare where others also write to this etcd.
 constexpr Duration kRestAfterFalseAlarm = 15s;
 
@@ -25,7 +25,7 @@ Watcher::Watcher(Loop& loop, Gateway& gateway, std::string prefix, std::function
   gateway_.on_revision([this](Revision revision) {
     last_answer_ = loop_.now();
     newest_seen_ = std::max(newest_seen_, revision);
-    if (stream_epoch_ != gateway_.epoch()) interrupt({Code::kUnavailable, "another endpoint is in use"});
+    if (!gateway_.still_at(stream_epoch_)) interrupt({Code::kUnavailable, "another endpoint is in use"});
     if (revision > revision_) behind_.ring();
   });
   scope_.spawn(deliver());
@@ -83,7 +83,7 @@ Task<> Watcher::follow() {
 
 Task<> Watcher::list() {
   Backoff backoff(loop_, 50ms, 1s);
-  for (Duration limit = kCallLimit; true; limit = std::min(2 * limit, kLongestListing)) {
+  for (Duration limit = kShortestListing; true;) {
     Task call = gateway_.call(gateway_.messages().list(prefix_), limit);
     const Result<Reply> listing = co_await call;
     if (listing && listing->revision >= revision_) {
@@ -93,7 +93,7 @@ Task<> Watcher::list() {
       listed_ = true;
       co_return;
     }
-    if (listing || listing.error().code != Code::kTimeout) limit = kCallLimit / 2;
+    if (!listing && listing.error().code == Code::kTimeout) limit = std::min(2 * limit, kLongestListing);
     co_await sleep(loop_, backoff.next());
   }
 }
@@ -103,7 +103,7 @@ Task<> Watcher::stream(Revision from) {
   stream_epoch_ = gateway_.epoch();
   const Http::Id id = gateway_.stream(gateway_.messages().watch(prefix_, from), replies.sink());
   // The first reply only confirms the watch.
-  std::optional<Result<Reply>> reply = co_await replies.within(2 * kCallLimit);
+  std::optional<Result<Reply>> reply = co_await replies.within(2 * gateway_.patience());
   while (reply && *reply && !(*reply)->canceled) {
     apply((*reply)->keys);
     reply = co_await replies;
@@ -128,12 +128,12 @@ Task<> Watcher::audit() {
     if (!listed_ || newest_seen_ <= revision_) {
       co_await behind_.within(kHeartbeat);
       if (!listed_ || loop_.now() - last_answer_ < kHeartbeat) continue;
-      Task heartbeat = gateway_.call(gateway_.messages().get(prefix_ + '\0'), kCallLimit);
+      Task heartbeat = gateway_.call(gateway_.messages().get(prefix_ + '\0'), gateway_.patience());
       co_await heartbeat;
       continue;
     }
     const Revision stuck_at = revision_;
-    Instant verify_at = std::max(loop_.now() + kGrace, verify_after_);
+    Instant verify_at = std::max(loop_.now() + gateway_.patience(), verify_after_);
     while (revision_ == stuck_at && loop_.now() < verify_at) {
       if (expected_ > revision_) verify_at = std::min(verify_at, loop_.now() + kGraceWhenExpected);
       co_await behind_.until(verify_at);
@@ -144,7 +144,7 @@ Task<> Watcher::audit() {
 
 Task<> Watcher::verify() {
   const Revision stuck_at = revision_;
-  Task call = gateway_.call(gateway_.messages().any_newer(prefix_, stuck_at), kCallLimit);
+  Task call = gateway_.call(gateway_.messages().any_newer(prefix_, stuck_at), gateway_.patience());
   const Result<Reply> now = co_await call;
   if (!now || revision_ != stuck_at) co_return;
   // With no newer key there is no new one either, so an equal count shows that none was deleted.
@@ -153,7 +153,8 @@ Task<> Watcher::verify() {
     verify_after_ = loop_.now() + jittered(loop_, kRestAfterFalseAlarm);
     co_return;
   }
-  co_await sleep(loop_, kGrace);  // A busy etcd is only slow, and a new stream would add to its load.
+  // A busy etcd is only slow, and a new stream would add to its load.
+  co_await sleep(loop_, 2 * gateway_.patience());
   if (revision_ == stuck_at) interrupt({Code::kUnavailable, "the watch has gone silent"});
 }
 
