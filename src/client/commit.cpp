@@ -29,7 +29,8 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, uint
       rank.rpc.call(link, request, {.patience = deadline - loop.now()}, [answers, link](Result<Saved> saved) {
         answers.push({link, std::move(saved)});
       });
-      next_call = loop.now() + std::min<Duration>(rank.patience(), 250ms);
+      next_call =
+          loop.now() + std::min<Duration>(rank.patience(), 250ms) * static_cast<int64_t>(calls.size());
     }
     const auto answer = co_await answers.until(std::min(next_call, deadline));
     if (!answer) continue;

@@ -7,7 +7,7 @@ constexpr size_t kMostIdleLinks = 2;
 constexpr size_t kMostShunned = 16;
 constexpr Duration kShunTime = 3s;
 constexpr Duration kLeastPatience = 150ms;
-constexpr Duration kMostPatience = 600ms;
+constexpr Duration kMostPatience = 5s;
 constexpr Duration kDoubtPeriod = 1s;
 
 }  // namespace
@@ -91,7 +91,7 @@ Task<> Rank::fetch_view(Address from) {
 }
 
 void Rank::note_answer(Duration took) {
-  patience_ = std::clamp(std::max(3 * took, patience_ * 3 / 4), kLeastPatience, kMostPatience);
+  patience_ = std::clamp(std::max(3 * took, patience_ / 4), kLeastPatience, kMostPatience);
 }
 
 Duration pause_after(Rank& rank, uint32_t failures) {
@@ -100,6 +100,6 @@ Duration pause_after(Rank& rank, uint32_t failures) {
   return jittered(rank.loop, 3ms * std::min(failures, 60U));
 }
 
-void Rank::note_silence() { patience_ = std::min(2 * patience_, kMostPatience); }
+void Rank::note_silence() { patience_ = std::min(4 * patience_, kMostPatience); }
 
 }  // namespace tp

@@ -45,7 +45,8 @@ class Rank {
   // For when helpers in the view do not answer.
   void doubt_view();
 
-  // How long a helper may be silent before the rank turns to another. It grows when all are slow.
+  // How long a helper may be silent before the rank turns to another. A second silence in a row is no
+  // single helper's fault, and hopping would add to the overload, so it grows fast.
   [[nodiscard]] Duration patience() const { return patience_; }
   void note_answer(Duration took);
   void note_silence();

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kLastOffer = 900ms;
 constexpr Duration kCutOff = 1150ms;
 constexpr Duration kAnswerBy = 1900ms;
+constexpr Duration kRetryGrace = 50ms;
 
 using BlockKey = std::pair<StepIndex, Slot>;
 
@@ -86,8 +87,10 @@ class Session::State {
     Address helper;
     if (block.step >= state.published) {
       const std::shared_ptr<Effort> effort = effort_for(state, block, called);
+      ++effort->attempts;
       Staging staging(rank_, state.run, block, *effort);
       Result<Staged> staged = co_await staging.run(called + kLastOffer, called + kCutOff);
+      if (effort->offer) scope_.spawn(withdraw_unless_retried(effort, effort->attempts));
       if (!staged && is_final(staged.error())) co_return fail(staged.error());
       if (!staged) co_return state.without_verdict(block, staged.error().message);
       if (rank_.loop.now() > called + kCutOff) co_return state.without_verdict(block, "the rank was held up");
@@ -117,6 +120,13 @@ class Session::State {
     rank_.loop.post([alive = std::weak_ptr(alive_), done = std::move(done), result = std::move(result)] {
       if (!alive.expired()) done(result);
     });
+  }
+
+  // A grant to a rank that is not there to use it would hold up others.
+  Task<> withdraw_unless_retried(std::weak_ptr<Effort> watched, uint64_t attempts) {
+    co_await sleep(rank_.loop, kRetryGrace);
+    const std::shared_ptr<Effort> effort = watched.lock();
+    if (effort && effort->attempts == attempts) effort->offer.reset();
   }
 
   RunHandle add_run(const Declaration& declaration, Opened opened) {

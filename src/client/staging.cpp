@@ -6,6 +6,8 @@ namespace tp {
 namespace {
 
 constexpr Duration kLeastHold = 50ms;
+constexpr Duration kLongestHold = 1500ms;
+constexpr Duration kProbeHorizon = 2s;     // Ranks with a longer wait look elsewhere less often.
 constexpr Duration kWorthLooking = 100ms;  // A longer wait than this makes the rank ask another helper too.
 constexpr uint32_t kAlternatives = 2;
 constexpr Duration kLeastAllowance = 600ms;
@@ -27,40 +29,50 @@ Staging::Staging(Rank& rank, const OpenRun& run, const OutgoingBlock& block, Eff
 Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off) {
   cut_off_ = cut_off;
   Loop& loop = rank_.loop;
-  Error reason{Code::kUnavailable, "the rank was held up"};
-  while (loop.now() < last_offer) {
-    choose_helper();
-    const Instant asked = loop.now();
-    const bool first_ask = rank_.config.encode == Encode::kAuto && !effort_.told_to_wait;
-    const Duration hold =
-        first_ask ? 0ms : std::min(std::max(effort_.expected_wait / 2, kLeastHold), last_offer - asked);
-    Result<Grant> grant = co_await offer(effort_.helper, hold);
-    if (grant && grant->reply.admission == Admission::kWait) {
-      reason.message = grant->reply.reason;
-      effort_.told_to_wait = true;
-      effort_.expected_wait = grant->reply.wait_ms * 1ms;
-      std::optional<Grant> other = co_await try_another();
-      if (!other) {
-        if (loop.now() < asked + hold / 2)
-          co_await sleep(loop, hold / 2);  // The helper did not hold the offer.
-        continue;
-      }
-      grant = std::move(*other);
-    }
-    Result<Staged> staged = fail(reason);
-    if (grant) {
-      staged = co_await transfer(std::move(*grant));
+  for (;;) {
+    std::optional<Result<Grant>> grant = co_await wait_for_grant(last_offer);
+    if (!grant) break;
+    Result<Staged> staged;
+    if (*grant) {
+      staged = co_await transfer(std::move(**grant));
     } else {
-      staged = fail(grant.error());
+      staged = fail(grant->error());
     }
     if (staged || is_final(staged.error())) co_return staged;
-    reason.message = fmt::format("{}: {}", effort_.helper, staged.error().message);
-    if (loop.now() >= cut_off_) break;  // The next attempt resumes here.
+    reason_ = fmt::format("{}: {}", effort_.helper, staged.error().message);
+    if (*grant && loop.now() >= cut_off_) break;  // The next attempt resumes here.
     move_on();
     if (++effort_.failures >= 2) rank_.doubt_view();
     co_await sleep(loop, std::min(pause_after(rank_, effort_.failures), last_offer - loop.now()));
   }
-  co_return fail(reason);
+  co_return fail(Code::kUnavailable, "{}", reason_);
+}
+
+// Gives a grant from effort.helper or its failure, or nothing once it is too late for either.
+Task<std::optional<Result<Staging::Grant>>> Staging::wait_for_grant(Instant last_offer) {
+  Loop& loop = rank_.loop;
+  while (loop.now() < last_offer) {
+    if (!effort_.offer) {
+      choose_helper();
+      const bool wants_quick_answer = rank_.config.encode == Encode::kAuto && !effort_.told_to_wait;
+      const Duration hold =
+          wants_quick_answer ? 0ms : std::clamp(effort_.expected_wait / 2, kLeastHold, kLongestHold);
+      effort_.offer = offer(effort_.helper, hold, rank_.patience());
+    }
+    std::optional<Result<OfferReply>> reply = co_await effort_.offer->answer.until(last_offer);
+    if (!reply) break;
+    const Instant held_until = effort_.offer->asked + effort_.offer->hold / 2;
+    Result<Grant> grant = read_answer(*effort_.offer, std::move(*reply));
+    effort_.offer.reset();
+    if (!grant || grant->reply.admission == Admission::kGranted) co_return grant;
+    reason_ = fmt::format("{}: {}", effort_.helper, grant->reply.reason);
+    effort_.expected_wait = grant->reply.wait_ms * 1ms;
+    if (!std::exchange(effort_.told_to_wait, true) && rank_.config.encode == Encode::kAuto) continue;
+    std::optional<Grant> other = co_await try_another(last_offer);
+    if (other) co_return std::move(*other);
+    if (loop.now() < held_until) co_await sleep(loop, kLeastHold / 2);  // The helper did not hold the offer.
+  }
+  co_return std::nullopt;
 }
 
 void Staging::choose_helper() {
@@ -80,57 +92,58 @@ void Staging::move_on() {
   ++effort_.preference;
 }
 
-Task<Result<Staging::Grant>> Staging::offer(Address helper, Duration hold) {
-  const Instant asked = rank_.loop.now();
+std::unique_ptr<PendingOffer> Staging::offer(Address helper, Duration hold, Duration patience) {
   const Encode mode = rank_.config.encode;
-  const bool encode = mode == Encode::kRank || (mode == Encode::kAuto && effort_.told_to_wait);
-  const Offer request{{run_.declaration.id, block_.step, block_.slot},
-                      block_.digest,
-                      block_.box,
-                      block_.label,
-                      block_.value_range,
-                      encode,
-                      as_ms(asked - effort_.began),
-                      as_ms(hold)};
-  Rank::Lease lease(rank_, helper);
-  const auto answer = rank_.rpc.ask(lease.link(), request, hold + rank_.patience());
-  std::optional<Result<OfferReply>> reply = co_await answer.until(cut_off_);
-  if (!reply) co_return fail(Code::kTimeout, "no answer to the offer");
-  if (!*reply) {
-    if (reply->error().code == Code::kTimeout) rank_.note_silence();
-    co_return fail(reply->error());
+  const Offer request{.block = {run_.declaration.id, block_.step, block_.slot},
+                      .digest = block_.digest,
+                      .box = block_.box,
+                      .label = block_.label,
+                      .value_range = block_.value_range,
+                      .encoded = mode == Encode::kRank || (mode == Encode::kAuto && effort_.told_to_wait),
+                      .waited_ms = as_ms(rank_.loop.now() - effort_.began),
+                      .hold_ms = as_ms(hold)};
+  return std::make_unique<PendingOffer>(rank_, std::move(helper), request, patience);
+}
+
+// Gives a grant or a wait. Any other answer is a failure.
+Result<Staging::Grant> Staging::read_answer(PendingOffer& offer, Result<OfferReply> reply) {
+  if (!reply) {
+    if (reply.error().code == Code::kTimeout) rank_.note_silence();
+    return fail(reply.error());
   }
-  lease.keep();
-  OfferReply& answered = **reply;
-  rank_.note_answer(rank_.loop.now() - asked - hold);
-  rank_.heard_of_view(answered.view, helper);
-  if (answered.admission == Admission::kGranted && answered.has_chunk.size() == chunks_.size()) {
-    co_return Grant{std::move(answered), encode};
-  }
-  if (answered.admission != Admission::kWait) co_return fail(Code::kUnavailable, "{}", answered.reason);
-  effort_.failures = 0;
-  co_return Grant{std::move(answered), encode};
+  offer.lease.keep();
+  rank_.note_answer(rank_.loop.now() - offer.asked - reply->held_ms * 1ms);
+  rank_.heard_of_view(reply->view, offer.lease.address());
+  const bool granted = reply->admission == Admission::kGranted && reply->has_chunk.size() == chunks_.size();
+  if (!granted && reply->admission != Admission::kWait) return fail(Code::kUnavailable, "{}", reply->reason);
+  if (!granted) effort_.failures = 0;
+  return Grant{std::move(*reply), offer.encode};
 }
 
 // Takes an idle helper's grant, or moves to a much shorter queue. The whole group tries the same few helpers,
 // which keeps packs large.
-Task<std::optional<Staging::Grant>> Staging::try_another() {
-  const bool worth_it = effort_.expected_wait > kWorthLooking && effort_.transferring == 0ms;
-  if (!worth_it || rank_.pool_size() < 2) co_return std::nullopt;
+Task<std::optional<Staging::Grant>> Staging::try_another(Instant last_offer) {
+  const Duration wait = effort_.expected_wait;
+  if (wait <= kWorthLooking || effort_.transferring > 0ms || rank_.pool_size() < 2) co_return std::nullopt;
+  if (Duration(rank_.loop.random() % wait.count()) > kProbeHorizon) co_return std::nullopt;
   uint64_t preference = effort_.preference + 1 + effort_.probes++ % kAlternatives;
   const Address other = rank_.choose(run_.group_of(block_.slot), preference);
   if (other == effort_.helper) co_return std::nullopt;
-  Result<Grant> grant = co_await offer(other, 0ms);
+  const std::unique_ptr<PendingOffer> probe = offer(other, 0ms, rank_.patience());
+  std::optional<Result<OfferReply>> reply =
+      co_await probe->answer.until(std::max(last_offer, rank_.loop.now() + kLeastHold));
+  if (!reply) co_return std::nullopt;
+  Result<Grant> grant = read_answer(*probe, std::move(*reply));
   if (!grant) {
     rank_.shun(other);
     co_return std::nullopt;
   }
-  const Duration wait = grant->reply.wait_ms * 1ms;
+  const Duration other_wait = grant->reply.wait_ms * 1ms;
   const bool granted = grant->reply.admission == Admission::kGranted;
-  if (granted || 2 * wait + kWorthLooking < effort_.expected_wait) {
+  if (granted || 2 * other_wait + kWorthLooking < wait) {
     effort_.helper = other;
     effort_.preference = preference;
-    effort_.expected_wait = wait;
+    effort_.expected_wait = other_wait;
   }
   if (!granted) co_return std::nullopt;
   co_return std::move(*grant);

@@ -11,11 +11,29 @@ struct OpenRun {
   [[nodiscard]] uint64_t group_of(Slot slot) const { return first_group + slot / group_size(declaration); }
 };
 
+// An offer that a helper has not answered yet.
+struct PendingOffer {
+  PendingOffer(Rank& rank, Address helper, const Offer& request, Duration patience)
+      : lease(rank, std::move(helper)),
+        asked(rank.loop.now()),
+        hold(request.hold_ms * 1ms),
+        encode(request.encoded),
+        answer(rank.rpc.ask(lease.link(), request, hold + patience)) {}
+  Rank::Lease lease;
+  Instant asked;
+  Duration hold;
+  bool encode;
+  Inbox<Result<OfferReply>> answer;
+};
+
 // What one attempt at a block leaves for the next.
 struct Effort {
   Digest digest;
   Instant began;
   Address helper;  // Where it waits or has chunks. Empty: choose one.
+  std::unique_ptr<PendingOffer>
+      offer;  // To `helper`. It keeps the block's place from one attempt to the next.
+  uint64_t attempts = 0;
   uint64_t preference = 0;
   int64_t view = 0;  // The one that `helper` was chosen by.
   Duration expected_wait{0};
@@ -44,8 +62,10 @@ class Staging {
   void move_on();
   void note_success();
   [[nodiscard]] uint64_t block_bytes() const { return block_.box.cells() * size_of(field_.dtype); }
-  Task<Result<Grant>> offer(Address helper, Duration hold);
-  Task<std::optional<Grant>> try_another();
+  [[nodiscard]] std::unique_ptr<PendingOffer> offer(Address helper, Duration hold, Duration patience);
+  Result<Grant> read_answer(PendingOffer& offer, Result<OfferReply> reply);
+  Task<std::optional<Result<Grant>>> wait_for_grant(Instant last_offer);
+  Task<std::optional<Grant>> try_another(Instant last_offer);
   Task<Result<Staged>> transfer(Grant grant);
   Task<> send_chunks(LinkId link, Grant grant);
   [[nodiscard]] bool too_slow(size_t received, Duration since_last_chunk) const;
@@ -57,6 +77,7 @@ class Staging {
   const FieldSpec& field_;
   std::vector<Chunk> chunks_;
   Instant cut_off_;
+  std::string reason_ = "no helper has granted the block yet";
 };
 
 }  // namespace tp

@@ -43,7 +43,8 @@ struct OfferReply {
   std::string reason;
   uint64_t transfer = 0;
   std::vector<bool> has_chunk;  // kGranted: from an earlier attempt.
-  MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk)
+  uint32_t held_ms = 0;         // How long the offer was queued.
+  MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms)
 };
 
 struct Offer {

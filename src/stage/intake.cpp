@@ -11,7 +11,7 @@ constexpr uint64_t kMostSyncingBytes = uint64_t{24} << 20;
 constexpr Duration kLongestSync = 400ms;
 constexpr uint64_t kMostIdleBytes = uint64_t{32} << 20;  // In transfers that wait to be resumed.
 constexpr Duration kResumeTime = 20s;
-constexpr Duration kLongestHold = 1s;
+constexpr Duration kLongestHold = 2s;
 constexpr Duration kPrepareTime = 1s;
 constexpr Duration kExpiryPeriod = 100ms;
 constexpr Duration kLogPeriod = 5s;
@@ -71,33 +71,42 @@ void Intake::on_offer(const Offer& offer, const Caller& caller) {
       offer.box.cells() * size_of(declaration.fields[declaration.block_at(offer.block.slot).field].dtype);
   if (const TransferRef known = find(offer.block, offer.digest)) {
     node_.count("transfer_resumed");
-    if (known->granted_bytes > 0 || known->builder.complete()) return grant(run, offer, caller, 0);
+    if (known->granted_bytes > 0 || known->builder.complete()) return grant(run, offer, caller, 0, 0ms);
     bytes = known->builder.missing_bytes();
   }
   bytes = bytes / (offer.encoded ? kTypicalRatio : 1) + kBlockOverheadBytes;
-  gate_.enter({caller.link(), declaration.id,
-               declaration.step_bytes() + 1.0 * kBlockOverheadBytes * declaration.slot_count(),
-               offer.block.step, bytes, offer.waited_ms * 1ms,
-               std::min<Duration>(offer.hold_ms * 1ms, kLongestHold),
-               [this, run, offer, caller, bytes] { grant(run, offer, caller, bytes); },
-               [this, caller](Duration wait) {
-                 turn_away(caller, node_.draining ? Admission::kElsewhere : Admission::kWait, wait,
-                           disks_are_behind() ? "the helper's disks are behind" : "other blocks are ahead");
-               }});
+  const Instant came = node_.loop.now();
+  gate_.enter(
+      {caller.link(), declaration.id,
+       declaration.step_bytes() + 1.0 * kBlockOverheadBytes * declaration.slot_count(), offer.block.step,
+       bytes, offer.waited_ms * 1ms, std::min<Duration>(offer.hold_ms * 1ms, kLongestHold),
+       [this, run, offer, caller, bytes, came] { grant(run, offer, caller, bytes, node_.loop.now() - came); },
+       [this, caller, came](Duration wait) {
+         turn_away(caller, node_.draining ? Admission::kElsewhere : Admission::kWait, wait,
+                   disks_are_behind() ? "the helper's disks are behind" : "other blocks are ahead",
+                   node_.loop.now() - came);
+       }});
 }
 
-void Intake::turn_away(const Caller& caller, Admission admission, Duration wait, std::string reason) {
+void Intake::turn_away(const Caller& caller, Admission admission, Duration wait, std::string reason,
+                       Duration held) {
   node_.count(admission == Admission::kWait ? "offers_told_to_wait" : "offers_sent_elsewhere");
-  if (node_.loop.now() - logged_ >= kLogPeriod && (admission != Admission::kWait || wait > kLongestHold)) {
+  if (node_.loop.now() - logged_ >= kLogPeriod && (admission != Admission::kWait || wait > 1s)) {
     logged_ = node_.loop.now();
     spdlog::info("busy: {} ({} offers wait, {} ms of work at {:.0f} MB/s)", reason, gate_.waiting(),
                  to_ms(wait), gate_.window().bytes_per_second() / 1e6);
   }
-  caller.reply(OfferReply{node_.directory.view_version(), admission, static_cast<uint32_t>(to_ms(wait)),
-                          std::move(reason)});
+  caller.reply(OfferReply{node_.directory.view_version(),
+                          admission,
+                          static_cast<uint32_t>(to_ms(wait)),
+                          std::move(reason),
+                          0,
+                          {},
+                          static_cast<uint32_t>(to_ms(held))});
 }
 
-void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller, uint64_t bytes) {
+void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller, uint64_t bytes,
+                   Duration held) {
   TransferRef& known = by_block_[{offer.block, offer.digest}];
   const bool is_new = !known;
   if (is_new) {
@@ -118,7 +127,8 @@ void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller, 
   caller.reply(OfferReply{.view = node_.directory.view_version(),
                           .admission = Admission::kGranted,
                           .transfer = transfer->id,
-                          .has_chunk = transfer->builder.has_chunk()});
+                          .has_chunk = transfer->builder.has_chunk(),
+                          .held_ms = static_cast<uint32_t>(to_ms(held))});
   if (is_new && transfer->builder.complete()) scope_.spawn(stage(transfer));  // An empty box.
 }
 

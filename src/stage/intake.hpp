@@ -46,8 +46,9 @@ class Intake {
   void on_await(const AwaitStaged& request, const Caller& caller);
   void on_chunk(const ChunkData& message, const Caller& caller, const Buffer& payload);
   [[nodiscard]] Result<RunRef> screen(const Offer& offer, const Principal& who) const;
-  void turn_away(const Caller& caller, Admission admission, Duration wait, std::string reason);
-  void grant(const RunRef& run, const Offer& offer, const Caller& caller, uint64_t bytes);
+  void turn_away(const Caller& caller, Admission admission, Duration wait, std::string reason,
+                 Duration held = 0ms);
+  void grant(const RunRef& run, const Offer& offer, const Caller& caller, uint64_t bytes, Duration held);
   [[nodiscard]] TransferRef find(const BlockName& block, const Digest& digest) const;
   [[nodiscard]] TransferRef find_owned(uint64_t id, const Caller& caller) const;
   void release_grant(Transfer& transfer);

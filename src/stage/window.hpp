@@ -16,7 +16,7 @@ class Window {
   [[nodiscard]] bool has_room(uint64_t bytes) const {
     if (grants_ == 0) return true;
     const uint64_t total = granted_bytes_ + bytes;
-    return total <= kMostBytes && (grants_ < kLeastGrants || time_for(total) <= kTransferTime);
+    return total <= kLeastBytes || (total <= kMostBytes && time_for(total) <= kTransferTime);
   }
   void open(uint64_t bytes) {
     ++grants_;
@@ -47,7 +47,8 @@ class Window {
 
  private:
   static constexpr uint64_t kMostBytes = uint64_t{33} << 20;
-  static constexpr size_t kLeastGrants = 2;  // One transfer fills the gap before the next.
+  // Ranks that are slow to use their grants lower the rate too, and a smaller window would not help them.
+  static constexpr uint64_t kLeastBytes = uint64_t{17} << 20;
   static constexpr Duration kTransferTime = 250ms;
   static constexpr Duration kMemory = 500ms;
 
