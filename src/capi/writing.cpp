@@ -14,8 +14,8 @@ struct tidepool_sim {
 };
 
 struct tidepool_pool {
-  tidepool_pool(const tp::PoolFile& file, const tp::capi::PoolOptions& options)
-      : exit_timeout(options.exit_timeout), writer(file, options.writer) {}
+  tidepool_pool(const char* path, const tp::PoolFile& file, const tp::capi::PoolOptions& options)
+      : exit_timeout(options.exit_timeout), writer(path, file, options.writer) {}
 
   // A forked child has the memory, but not the threads.
   [[nodiscard]] bool inherited() const { return getpid() != process; }
@@ -110,7 +110,7 @@ tidepool_status tidepool_connect(const char* path, const tidepool_options* optio
     if (!settings) return tp::fail(settings.error());
     const auto file = tp::read_pool_file(path);
     if (!file) return tp::fail(file.error());
-    auto made = std::make_unique<tidepool_pool>(*file, *settings);
+    auto made = std::make_unique<tidepool_pool>(path, *file, *settings);
     LivePools::instance().add(made.get());
     *pool = made.release();
     return {};

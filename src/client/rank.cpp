@@ -9,6 +9,7 @@ constexpr Duration kShunTime = 3s;
 constexpr Duration kLeastPatience = 150ms;
 constexpr Duration kMostPatience = 5s;
 constexpr Duration kDoubtPeriod = 1s;
+constexpr Duration kReloadPatience = 5s;
 
 }  // namespace
 
@@ -37,10 +38,11 @@ Rank::Rank(Loop& loop, Network& network, SessionConfig config)
       network(network),
       rpc(loop, network),
       config(std::move(config)),
+      seeds_(this->config.seeds),
       doubted_(loop.now() - kDoubtPeriod),
       patience_(kLeastPatience) {}
 
-Address Rank::random_seed() { return config.seeds[loop.random() % config.seeds.size()]; }
+Address Rank::random_seed() { return seeds_[loop.random() % seeds_.size()]; }
 
 Address Rank::choose(uint64_t group, uint64_t& preference) {
   if (view_.size() == 0) return random_seed();
@@ -78,13 +80,19 @@ Task<> Rank::fetch_view(Address from) {
   fetching_ = true;
   if (config.view_delay > 0ms) co_await sleep(loop, config.view_delay);
   const GetView request;
-  for (int tries = 0; tries < 4; ++tries, from = random_seed()) {
+  bool answered = false;
+  for (int tries = 0; tries < 4 && !answered; ++tries, from = random_seed()) {
     const LinkId link = rpc.open(from);
     Result<View> view = co_await rpc.ask(link, request, 2 * patience_);
     rpc.close(link);
-    if (!view) continue;
-    adopt(std::move(*view));
-    break;
+    answered = view.has_value();
+    if (answered) adopt(std::move(*view));
+  }
+  if (!answered && config.reload_seeds) {  // All the helpers that it knew may have left since its last step.
+    const Inbox<std::vector<Address>> reloaded(loop);
+    config.reload_seeds(reloaded.sink());
+    std::optional<std::vector<Address>> seeds = co_await reloaded.within(kReloadPatience);
+    if (seeds && !seeds->empty()) seeds_ = std::move(*seeds);
   }
   co_await sleep(loop, kDoubtPeriod / 2);  // A resize brings a new view every few milliseconds.
   fetching_ = false;

@@ -60,6 +60,7 @@ class Rank {
  private:
   Task<> fetch_view(Address from);
 
+  std::vector<Address> seeds_;
   View view_;
   bool fetching_ = false;
   Instant doubted_;

@@ -74,6 +74,7 @@ class Session::State {
       if (is_final(cause) || (cause.code == Code::kDenied && ++denials == kDenialsToBelieve))
         co_return fail(cause);
       cause.message = fmt::format("{}: {}", lease.address(), cause.message);
+      if (failures >= 2) rank_.doubt_view();
       co_await sleep(loop, std::min(pause_after(rank_, failures), deadline - loop.now()));
     }
     co_return fail(Code::kUnavailable, "cannot open {} within {:.3g} s; is the pool up? Last error: {}",

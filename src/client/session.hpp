@@ -18,6 +18,8 @@ struct SessionConfig {
   std::vector<Address> seeds;
   Encode encode = Encode::kHelper;
   Duration view_delay{0};  // How long it goes on with its view after hearing of a newer one. For load tests.
+  // Optional: asked for the seeds as they are now, when none answers. It replies on the loop, or not at all.
+  std::function<void(std::function<void(std::vector<Address>)>)> reload_seeds;
 };
 
 enum class Outcome : uint8_t { kSaved = 0, kBusy = 1, kInDoubt = 2 };

@@ -4,10 +4,16 @@
 
 namespace tp {
 
-Connection::Connection(const PoolFile& pool, Encode encode)
-    : loop_(EventLoop::create()),
+Connection::Connection(const std::filesystem::path& path, const PoolFile& pool, Encode encode)
+    : path_(std::filesystem::absolute(path)),
+      loop_(EventLoop::create()),
+      workers_(loop_->workers()),
       network_(loop_->client_network(pool.credentials)),
-      session_(std::make_unique<Session>(*loop_, *network_, SessionConfig{pool.seeds, encode})),
+      session_(std::make_unique<Session>(
+          *loop_, *network_,
+          SessionConfig{.seeds = pool.seeds,
+                        .encode = encode,
+                        .reload_seeds = std::bind_front(&Connection::reload_seeds, this)})),
       thread_(start_background_thread("tidepool-net", [this] { serve(); })) {}
 
 void Connection::open(Declaration declaration, Duration timeout, Done<Session::RunHandle> done) {
@@ -51,6 +57,13 @@ void Connection::call(std::function<void(Done<T>)> start, Done<T> done) {
   };
   lock.unlock();
   loop_->post([start = std::move(start), answer = std::move(answer)]() mutable { start(std::move(answer)); });
+}
+
+// Off the loop, since the file may be on a slow shared file system.
+void Connection::reload_seeds(std::function<void(std::vector<Address>)> done) {
+  const auto seeds = std::make_shared<std::vector<Address>>();
+  const auto read = [seeds, path = path_] { *seeds = read_pool_file(path).value_or(PoolFile{}).seeds; };
+  workers_->run(Lane::kControl, read, [seeds, done = std::move(done)] { done(*seeds); });
 }
 
 void Connection::serve() {

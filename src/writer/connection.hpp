@@ -17,7 +17,8 @@ class Connection {
   template <class T>
   using Done = std::function<void(Result<T>)>;
 
-  Connection(const PoolFile& pool, Encode encode);
+  // `pool` is what `path` held. If no seed answers, the file is read again.
+  Connection(const std::filesystem::path& path, const PoolFile& pool, Encode encode);
   ~Connection() { stop(); }
 
   // As in Session, but `done` is always called, once: on the loop's thread, or with kClosed on the caller's
@@ -32,8 +33,11 @@ class Connection {
   template <class T>
   void call(std::function<void(Done<T>)> start, Done<T> done);
   void serve();
+  void reload_seeds(std::function<void(std::vector<Address>)> done);
 
+  const std::filesystem::path path_;
   std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<Workers> workers_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Session> session_;
 

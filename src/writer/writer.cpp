@@ -20,10 +20,10 @@ Result<T> wait_for_answer(Start start) {
 
 }  // namespace
 
-Writer::Writer(const PoolFile& pool, const WriterOptions& options)
+Writer::Writer(const std::filesystem::path& path, const PoolFile& pool, const WriterOptions& options)
     : options_(options),
       slabs_(options.buffer_bytes),
-      connection_(pool, options.encode),
+      connection_(path, pool, options.encode),
       preparer_(start_background_thread("tidepool-put", [this] { prepare_copies(); })) {}
 
 Result<Writer::Run*> Writer::open(Declaration declaration) {

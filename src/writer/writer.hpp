@@ -27,7 +27,7 @@ class Writer {
     Backlog backlog{declaration};  // Guarded by the Writer's mutex.
   };
 
-  Writer(const PoolFile& pool, const WriterOptions& options);
+  Writer(const std::filesystem::path& path, const PoolFile& pool, const WriterOptions& options);
   ~Writer() { stop(); }
 
   Result<Run*> open(Declaration declaration);
