@@ -1,7 +1,4 @@
-"""Has CMake build the library and the programs for a wheel.
-
-TIDEPOOL_PREBUILT names a finished CMake build to package instead.
-"""
+"""Has CMake build the library and the programs for a wheel."""
 
 import os
 import re
@@ -12,18 +9,14 @@ import setuptools
 from setuptools.command.build_py import build_py
 
 PROGRAMS = ["tidepool", "tidepool-plugin-host"]
-PREBUILT = os.environ.get("TIDEPOOL_PREBUILT")
-BUILD = Path(PREBUILT or "build-wheel")
+BUILD = Path("build-wheel")
 
 
 class BuildWithCMake(build_py):
     def run(self) -> None:
-        if not PREBUILT:
-            jobs = os.environ.get("TIDEPOOL_JOBS", str(min(8, len(os.sched_getaffinity(0)))))
-            subprocess.run(["cmake", "-S", ".", "-B", BUILD, "-G", "Ninja", "-DTIDEPOOL_TESTS=OFF"],
-                           check=True)
-            subprocess.run(["cmake", "--build", BUILD, "-j", jobs, "--target", "tidepool_python", *PROGRAMS],
-                           check=True)
+        jobs = os.environ.get("TIDEPOOL_JOBS", str(min(8, len(os.sched_getaffinity(0)))))
+        subprocess.run(["cmake", "-S.", "-B", BUILD, "-GNinja", "-DTIDEPOOL_TESTS=OFF"], check=True)
+        subprocess.run(["ninja", "-C", BUILD, "-j", jobs, "tidepool_python", *PROGRAMS], check=True)
         super().run()
         self.copy_file(str(BUILD / "python/tidepool/libtidepool.so"), f"{self.build_lib}/tidepool")
 
