@@ -166,10 +166,10 @@ Result<> resize(PoolFolder& folder, int helpers, const Waiting& waiting) {
   folder.settings.helpers = helpers;
   Result<> outcome = folder.save_settings();
   if (!outcome) return outcome;
-  const Progress now_and_then = throttled(waiting.progress);
   for (int round = 0; round < kRounds; ++round) {
     const ResizePlan plan = plan_for(folder, helpers);
     if (outcome = carry_out(folder, plan, waiting); !outcome) return outcome;
+    const Progress now_and_then = throttled(waiting.progress);
     poll_until(waiting.patience / kRounds, [&] {
       outcome = compare_view(folder, plan);
       if (outcome) return true;
