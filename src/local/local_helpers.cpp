@@ -48,11 +48,10 @@ std::vector<std::string> names_of(const std::vector<int>& numbers) {
   return names;
 }
 
-Result<> launch(PoolFolder& folder, const std::vector<int>& numbers, const Progress& progress) {
+Result<> launch(PoolFolder& folder, const std::vector<int>& numbers) {
   if (numbers.empty()) return {};
   if (Result<> assigned = folder.assign_ports(names_of(numbers)); !assigned) return assigned;
   const std::string program = fs::read_symlink("/proc/self/exe");
-  size_t count = 0;
   for (const int number : numbers) {
     const std::string name = helper_name(number);
     const fs::path home = folder.helper(number);
@@ -65,7 +64,6 @@ Result<> launch(PoolFolder& folder, const std::vector<int>& numbers, const Progr
       helper.command.insert(helper.command.end(), {option, value});
     fs::create_directories(home);
     if (Result<> launched = launch_detached(helper); !launched) return launched;
-    progress(fmt::format("launching helpers: {} of {}", ++count, numbers.size()));
   }
   return {};
 }
@@ -81,24 +79,57 @@ Error blame(const PoolFolder& folder, const std::vector<int>& numbers, const std
                                           names.front(), last_line(folder.log(names.front())))};
 }
 
+// Limits how many helpers join or leave at one time. etcd tells every helper of each change, and if it falls
+// behind with that, leases expire, which makes more changes.
+class Turnstile {
+ public:
+  // Call it before each look at the helpers. One that takes long is waiting for something else, and no
+  // longer counts.
+  void recount(size_t pool_size) {
+    constexpr size_t kNoticesAtOnce = 16384;
+    const Instant recently = Instant::clock::now() - 1s;
+    std::erase_if(passing_, [&](int number) { return admitted_[number] < recently; });
+    width_ = std::max<size_t>(kNoticesAtOnce / std::max<size_t>(pool_size, 128), 1);
+  }
+
+  bool admit(int number) {
+    if (admitted_.contains(number)) return true;
+    if (passing_.size() >= width_) return false;
+    admitted_[number] = Instant::clock::now();
+    passing_.insert(number);
+    return true;
+  }
+
+  void release(int number) { passing_.erase(number); }
+
+ private:
+  size_t width_ = 0;
+  std::map<int, Instant> admitted_;
+  std::set<int> passing_;
+};
+
 // A helper that keeps dying is given up on, but the others are still seen through.
 Result<> pursue(const Goal& goal, PoolFolder& folder, std::vector<int> pending, Duration patience,
                 const Progress& progress) {
   const size_t total = pending.size();
   std::map<int, int> starts;
   std::vector<int> hopeless;
+  Turnstile turnstile;
   Result<> launched;
   while (!pending.empty() && launched) {
     const bool advanced = poll_until(patience, [&] {
+      turnstile.recount(folder.helper_numbers().size());
       std::vector<int> stopped;
       const size_t settled = std::erase_if(pending, [&](int number) {
+        if (!turnstile.admit(number)) return false;
         const Standing standing = goal.advance(folder.helper(number));
+        if (standing == Standing::kArrived) turnstile.release(number);
         if (standing != Standing::kStopped) return standing == Standing::kArrived;
         const bool give_up = ++starts[number] > kMaxStarts;
         (give_up ? hopeless : stopped).push_back(number);
         return give_up;
       });
-      launched = launch(folder, stopped, progress);
+      launched = launch(folder, stopped);
       progress(fmt::format("{} helpers: {} of {} done", goal.doing, total - pending.size(), total));
       return settled > 0 || !launched;
     });

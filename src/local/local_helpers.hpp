@@ -1,4 +1,4 @@
-// Starting and draining a local pool's helpers, all at once.
+// Starting and draining a local pool's helpers: up to 128 at once, and fewer in a larger pool.
 #pragma once
 
 #include "local/pool_folder.hpp"

@@ -24,11 +24,13 @@ bool poll_until(Duration limit, Condition done) {
   return true;
 }
 
-// Passes on at most one line a second, and none in the first.
+// Passes on at most one line a second, none in the first, and the same line again only after ten.
 inline Progress throttled(Progress progress) {
-  return [progress = std::move(progress), last = Instant::clock::now()](const std::string& line) mutable {
-    if (Instant::clock::now() - last < 1s) return;
+  return [progress = std::move(progress), last = Instant::clock::now(),
+          shown = std::string()](const std::string& line) mutable {
+    if (Instant::clock::now() - last < (line == shown ? 10s : 1s)) return;
     last = Instant::clock::now();
+    shown = line;
     progress(line);
   };
 }
