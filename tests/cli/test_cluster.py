@@ -1,6 +1,7 @@
 """`init`, `helper` and `seeds`: a pool whose helpers a scheduler starts, on an etcd that exists."""
 
 import signal
+import socket
 import stat
 import subprocess
 import tomllib
@@ -80,13 +81,24 @@ def test_a_folder_keeps_its_id_and_has_one_helper(site):
     assert site.entry(site.spawn("a"))["id"] == identity
 
 
-def test_a_helper_waits_for_a_store_that_is_down(site):
+def test_a_helper_refuses_an_unfit_store(site):
     site.store.rename(site.dir / "aside")
     site.store.write_text("not a folder")
-    helper = site.spawn("a")
-    wait_until(lambda: "trying again" in (site.dir / "a.log").read_text())
-    site.store.unlink()
-    assert site.entry(helper)["state"] == "active"
+    assert "cannot use the store" in site.refusal("helper", "--dir", site.dir / "a")
+
+
+def test_a_helper_waits_for_a_store_that_is_down_until_it_is_stopped(site, monkeypatch):
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "test")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "test")
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        store = f"s3://bucket/pool?endpoint=http://127.0.0.1:{deaf.getsockname()[1]}"
+        site.file.write_text(site.file.read_text().replace(str(site.store), store))
+        helper = site.spawn("a")
+        wait_until(lambda: "trying again" in (site.dir / "a.log").read_text(), 60)
+        helper.terminate()
+        assert helper.wait(60) == 1
+    assert "not drained" in (site.dir / "a.log").read_text()
 
 
 def test_seeds_follow_the_pool(site, shared_pool):
