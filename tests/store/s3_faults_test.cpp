@@ -104,10 +104,11 @@ TEST(S3Faults, OnlyNoSuchKeyMeansAbsent) {
 }
 
 TEST(S3Faults, ABadListingIsNeverTakenForAShortOne) {
-  for (const char* body : {"", "<html/>", "<ListBucketResult><Contents>",
-                           "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
-                           "<ListBucketResult><IsTruncated>true</IsTruncated>"
-                           "<NextContinuationToken>same</NextContinuationToken></ListBucketResult>"}) {
+  const char* no_token = "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>";
+  const char* endless =
+      "<ListBucketResult><IsTruncated>true</IsTruncated>"
+      "<NextContinuationToken>same</NextContinuationToken></ListBucketResult>";
+  for (const char* body : {"", "<html/>", "<ListBucketResult><Contents>", no_token, endless}) {
     const ScriptedServer server(Replies{{200, body}});
     EXPECT_TRUE(fails_with(store_at(server)->list(""), Code::kUnavailable, "not a valid listing")) << body;
   }
