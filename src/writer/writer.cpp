@@ -56,7 +56,7 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout) {
   Slab slab;
   try {
     slab = slabs_.take(bytes);
-    placement->values = copy_in_c_order(placement->values, slab.get());
+    placement->values = copy_in_own_order(placement->values, slab.get());
   } catch (...) {
     const Lock lock(mutex_);
     copying_bytes_ -= bytes;
