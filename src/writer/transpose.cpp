@@ -7,6 +7,7 @@
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "writer/transpose.cpp"
+#include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>  // Must come before highway.h.
 #include <hwy/highway.h>
 
@@ -91,6 +92,20 @@ HWY_INLINE void transpose_strip(Source source, Target target, int64_t rows, int6
   transpose_cells<T>(source.from<T>(0, done), target.from<T>(done, 0), rows, columns - done);
 }
 
+// A copy that bypasses the cache, which spares reading the target's old lines first.
+void stream(std::byte* target, const std::byte* source, size_t size) {
+  constexpr size_t kLineBytes = 64;
+  const hn::CappedTag<uint32_t, kLineBytes / 4> lanes;
+  const size_t head = std::min(size, -reinterpret_cast<uintptr_t>(target) % kLineBytes);
+  const size_t tail = size - (size - head) % kLineBytes;
+  std::memcpy(target, source, head);
+  for (size_t done = head; done < tail; done += 4 * hn::Lanes(lanes)) {
+    hn::Stream(hn::LoadU(lanes, reinterpret_cast<const uint32_t*>(source + done)), lanes,
+               reinterpret_cast<uint32_t*>(target + done));
+  }
+  std::memcpy(target + tail, source + tail, size - tail);
+}
+
 // A few matrices of the array, each cut to a size that suits the scratch.
 struct Tile {
   Source source;
@@ -100,10 +115,13 @@ struct Tile {
   int64_t matrices;
   int64_t source_step;  // Bytes from one matrix to the next.
   int64_t target_step;
+  bool streamed;
 };
 
 constexpr int64_t kTileSideBytes = 1024;
 constexpr int64_t kTileBytes = 256 << 10;
+// A smaller copy is still in the cache when the digest reads it.
+constexpr size_t kLeastStreamedBytes = size_t{6} << 20;
 
 template <class T>
 void transpose_tile(const Tile& tile) {
@@ -121,8 +139,13 @@ void transpose_tile(const Tile& tile) {
   const int64_t joined = tile.target_step == run_bytes ? tile.matrices : 1;
   for (int64_t line = 0; line < tile.columns; ++line) {
     for (int64_t matrix = 0; matrix < tile.matrices; matrix += joined) {
-      std::memcpy(tile.target.from<T>(line, 0).data + matrix * tile.target_step,
-                  scratch.from<T>(line, matrix * tile.rows).data, joined * run_bytes);
+      std::byte* to = tile.target.from<T>(line, 0).data + matrix * tile.target_step;
+      const std::byte* from = scratch.from<T>(line, matrix * tile.rows).data;
+      if (tile.streamed) {
+        stream(to, from, joined * run_bytes);
+      } else {
+        std::memcpy(to, from, joined * run_bytes);
+      }
     }
   }
 }
@@ -143,10 +166,12 @@ void transpose_tiles(const ArrayView& array, size_t adjacent_axis, std::byte* ta
       for (int64_t row = 0; row < rows; row += kSide) {
         transpose_tile<T>({from.from<T>(row, column), to.from<T>(column, row), std::min(kSide, rows - row),
                            std::min(kSide, columns - column), std::min(batch, matrices - matrix),
-                           array.strides[outer_axis], packed[outer_axis]});
+                           array.strides[outer_axis], packed[outer_axis],
+                           array.size_bytes() >= kLeastStreamedBytes});
       }
     }
   }
+  hwy::FlushStream();
 }
 
 }  // namespace

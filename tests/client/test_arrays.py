@@ -26,7 +26,7 @@ def layouts(values):
 
 @pytest.mark.parametrize("dtype", ["float32", "float64"])
 def test_the_same_values_in_any_layout_are_the_same_block(shared_pool, dtype):
-    values = noise((37, 70, 131), dtype)  # Several chunks.
+    values = noise((97, 70, 131), dtype)  # Several chunks; as float64, too large to stay in the cache.
     with tidepool.connect(shared_pool.file) as client:
         sim = client.open(dtype, fields={"u": Field(values.shape, dtype, 1, lossless=True)})
         for array in layouts(values):  # Any other values would be a conflict.
