@@ -38,6 +38,7 @@ Launch launch_of(const PoolFolder& folder, const std::string& program, const std
     members.push_back(member.filename().string() + "=" + peer_url(member.filename()));
   const std::string url = "https://" + folder.address(name);
   const fs::path home = folder.etcd_root() / name;
+  // Only errors are logged: etcd warns of every request that its gateway takes with a client certificate.
   return {
       .command = {program, "--name=" + name, "--data-dir=" + (home / "data").string(),
                   "--listen-client-urls=" + url, "--advertise-client-urls=" + url,
@@ -47,7 +48,7 @@ Launch launch_of(const PoolFolder& folder, const std::string& program, const std
                   "--cert-file=" + (folder.tls() / "server.pem").string(),
                   "--key-file=" + (folder.tls() / "server.key").string(), "--pre-vote",
                   "--auto-compaction-mode=periodic", "--auto-compaction-retention=10m",
-                  "--snapshot-count=10000", "--logger=zap", "--log-level=warn"},
+                  "--snapshot-count=10000", "--logger=zap", "--log-level=error"},
       .folder = home,
       .working_folder = folder.etcd_root(),
       .log = folder.log(name)};

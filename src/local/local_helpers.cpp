@@ -19,6 +19,7 @@ enum class Standing : uint8_t { kArrived, kOnItsWay, kStopped };
 struct Goal {
   const char* doing;
   const char* verb;
+  Duration slow;
   // Looks at one helper, and nudges it if it needs that.
   Standing (*advance)(const fs::path& home);
 };
@@ -83,11 +84,13 @@ Error blame(const PoolFolder& folder, const std::vector<int>& numbers, const std
 // behind with that, leases expire, which makes more changes.
 class Turnstile {
  public:
-  // Call it before each look at the helpers. One that takes long is waiting for something else, and no
-  // longer counts.
+  // A helper that takes longer than `slow` is waiting for something other than etcd, and no longer counts.
+  explicit Turnstile(Duration slow) : slow_(slow) {}
+
+  // Call it before each look at the helpers.
   void recount(size_t pool_size) {
     constexpr size_t kNoticesAtOnce = 16384;
-    const Instant recently = Instant::clock::now() - 1s;
+    const Instant recently = Instant::clock::now() - slow_;
     std::erase_if(passing_, [&](int number) { return admitted_[number] < recently; });
     width_ = std::max<size_t>(kNoticesAtOnce / std::max<size_t>(pool_size, 128), 1);
   }
@@ -103,6 +106,7 @@ class Turnstile {
   void release(int number) { passing_.erase(number); }
 
  private:
+  Duration slow_;
   size_t width_ = 0;
   std::map<int, Instant> admitted_;
   std::set<int> passing_;
@@ -114,7 +118,7 @@ Result<> pursue(const Goal& goal, PoolFolder& folder, std::vector<int> pending, 
   const size_t total = pending.size();
   std::map<int, int> starts;
   std::vector<int> hopeless;
-  Turnstile turnstile;
+  Turnstile turnstile(goal.slow);
   Result<> launched;
   while (!pending.empty() && launched) {
     const bool advanced = poll_until(patience, [&] {
@@ -146,13 +150,14 @@ Result<> pursue(const Goal& goal, PoolFolder& folder, std::vector<int> pending, 
 
 Result<> start_helpers(PoolFolder& folder, const std::vector<int>& numbers, Duration patience,
                        const Progress& progress) {
-  return pursue({"starting", "start", advance_to_serving}, folder, numbers, patience, throttled(progress));
+  return pursue({"starting", "start", 15s, advance_to_serving}, folder, numbers, patience,
+                throttled(progress));
 }
 
 Result<> drain_helpers(PoolFolder& folder, const std::vector<int>& numbers, Duration patience,
                        const Progress& progress) {
-  return pursue({"draining", "drain", advance_to_gone}, folder, {numbers.rbegin(), numbers.rend()}, patience,
-                throttled(progress));
+  return pursue({"draining", "drain", 3s, advance_to_gone}, folder, {numbers.rbegin(), numbers.rend()},
+                patience, throttled(progress));
 }
 
 }  // namespace tp::local
