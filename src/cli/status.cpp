@@ -31,6 +31,7 @@ Result<StatusReport> gather(const PoolFile& pool, const Options& options) {
   }
   if (!options.brief) {
     std::vector<RunId> runs;
+    runs.reserve(report.pool.runs.size());
     for (const RunSummary& run : report.pool.runs) runs.push_back(run.id);
     report.runs = client.run_statuses(runs);
   }
