@@ -142,9 +142,8 @@ void fill_in_defaults(const CLI::App& app, Arguments& arguments) {
 }
 
 Result<> run(const Arguments& arguments) {
-  const auto generated = read_pool_file(arguments.pool).and_then([&](const PoolFile& pool) {
-    return load::generate(arguments.workload, pool, arguments.record, arguments.options);
-  });
+  const auto generated =
+      load::generate(arguments.workload, arguments.pool, arguments.record, arguments.options);
   if (!generated) return fail(generated.error());
   const Result<load::LoadRecord> record = load::read_records({&arguments.record, 1});
   if (!record) return fail(record.error());

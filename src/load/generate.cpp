@@ -153,9 +153,11 @@ class Generator {
 
 }  // namespace
 
-Result<Generated> generate(Workload workload, const PoolFile& pool, const std::filesystem::path& record,
-                           const GenerateOptions& options) {
+Result<Generated> generate(Workload workload, const std::filesystem::path& pool_path,
+                           const std::filesystem::path& record, const GenerateOptions& options) {
   if (auto valid = check_workload(workload); !valid) return fail(valid.error());
+  const Result<PoolFile> pool = read_pool_file(pool_path);
+  if (!pool) return fail(pool.error());
   const auto field = open_field(workload);
   if (!field) return fail(field.error());
   const auto board = shared_scoreboard();
@@ -166,7 +168,8 @@ Result<Generated> generate(Workload workload, const PoolFile& pool, const std::f
   std::vector<RankId> ids = workload.ranks_in(options.part);
   const Job job{.workload = workload,
                 .field = **field,
-                .pool = pool,
+                .pool_path = pool_path,
+                .pool = *pool,
                 .record = **file,
                 .board = **board,
                 .timeout = from_seconds(options.timeout_s),

@@ -4,7 +4,6 @@
 #include <filesystem>
 
 #include "load/workload.hpp"
-#include "pool/pool_file.hpp"
 
 namespace tp::load {
 
@@ -26,7 +25,7 @@ struct Generated {
 
 // Writes the record, and shows progress on stderr. It forks, so call it before starting any thread. On
 // success the record is finished, even if blocks were not saved.
-Result<Generated> generate(Workload workload, const PoolFile& pool, const std::filesystem::path& record,
-                           const GenerateOptions& options);
+Result<Generated> generate(Workload workload, const std::filesystem::path& pool_path,
+                           const std::filesystem::path& record, const GenerateOptions& options);
 
 }  // namespace tp::load

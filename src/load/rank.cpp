@@ -16,12 +16,11 @@ auto sleep_until(Loop& loop, Instant when) { return sleep(loop, when - loop.now(
 
 }  // namespace
 
-Rank::Rank(RankContext& context, RankId id, std::unique_ptr<Network> network, std::vector<Address> seeds)
+Rank::Rank(RankContext& context, RankId id, std::unique_ptr<Network> network, SessionConfig config)
     : context_(context),
       id_(id),
       network_(std::move(network)),
-      session_(context.loop, *network_,
-               {std::move(seeds), context.workload.encode, context.workload.view_delay_of(id)}),
+      session_(context.loop, *network_, std::move(config)),
       next_(context.loop) {}
 
 Task<Result<>> Rank::get_ready() {

@@ -25,7 +25,7 @@ struct RankContext {
 
 class Rank {
  public:
-  Rank(RankContext& context, RankId id, std::unique_ptr<Network> network, std::vector<Address> seeds);
+  Rank(RankContext& context, RankId id, std::unique_ptr<Network> network, SessionConfig config);
 
   // Makes the first block, and opens the run unless the rank starts cold or late.
   Task<Result<>> get_ready();

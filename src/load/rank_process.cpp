@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kStartPoll = 10ms;
 constexpr Duration kWriteInterval = 100ms;
+constexpr Duration kSeedsLifetime = 500ms;
 
 class RankProcess {
  public:
@@ -19,8 +20,12 @@ class RankProcess {
         maker_(job.workload, job.field, *workers_, job.hold_blocks),
         context_{job.workload, job.clock, job.board, *loop_, maker_, job.timeout} {
     for (const RankId& id : ids) {
-      ranks_.push_back(
-          std::make_unique<Rank>(context_, id, loop_->client_network(job.pool.credentials), job.pool.seeds));
+      SessionConfig config{.seeds = seeds_,
+                           .encode = job.workload.encode,
+                           .view_delay = job.workload.view_delay_of(id),
+                           .reload_seeds = [this](const auto& done) { done(newest_seeds()); }};
+      ranks_.push_back(std::make_unique<Rank>(context_, id, loop_->client_network(job.pool.credentials),
+                                              std::move(config)));
     }
   }
   RankProcess(const RankProcess&) = delete;
@@ -69,6 +74,14 @@ class RankProcess {
                        error.message);
   }
 
+  // Thousands of ranks may ask at once, so one reading of the pool file serves them all.
+  std::vector<Address> newest_seeds() {
+    if (loop_->now() - seeds_read_ < kSeedsLifetime) return seeds_;
+    seeds_read_ = loop_->now();
+    if (const Result<PoolFile> pool = read_pool_file(job_.pool_path)) seeds_ = pool->seeds;
+    return seeds_;
+  }
+
   void stop(Error error) {
     if (result_) result_ = fail(std::move(error));
     loop_->stop();
@@ -81,6 +94,8 @@ class RankProcess {
   BlockMaker maker_;
   RankContext context_;
   std::vector<std::unique_ptr<Rank>> ranks_;
+  std::vector<Address> seeds_ = job_.pool.seeds;
+  Instant seeds_read_;
   size_t running_ = 0;
   bool complained_ = false;
   Result<> result_;

@@ -11,6 +11,7 @@ namespace tp::load {
 struct Job {
   const Workload& workload;
   const FieldSource& field;
+  const std::filesystem::path& pool_path;
   const PoolFile& pool;
   const RecordFile& record;
   Scoreboard& board;
