@@ -64,6 +64,9 @@ passes over a chunk while it is in cache, where a fused loop would make one; at 
 piece of logic. A share sends only the 16-bin tiles that it touched. The colour map is a spiral in Oklab with linear
 lightness, so there is no table to license.
 
+At first each side was scaled down to 512 pixels on its own. Every test passed, and a look at a 2560 x 1280 slice showed it
+squashed to 427 x 512. Both sides now share one factor.
+
 ## Plug-ins
 
 - The host is spawned, not forked: a fork of a threaded helper inherits its locks, sockets and keys.

@@ -118,6 +118,17 @@ TEST(Pictures, CopeWithEmptyConstantAndExtremeFields) {
   expect({-1.5e308, 1.5e308}, {-1.5e308, 1.5e308}, {analysis::colour_at(0), analysis::colour_at(1)});
 }
 
+TEST(Pictures, KeepTheirProportionsUnlessOnlyASliverWouldBeLeft) {
+  const auto cells_per_pixel = [](uint64_t rows, uint64_t columns) -> json {
+    FieldSpec field = field_of({1, rows, columns}, Dtype::kFloat32, 2);
+    field.pictures = true;
+    const StoredField stored(field, std::vector<double>(rows * columns), {{{}, field.shape}});
+    return stored.analyse(1)["pictures"]["images"][0]["cells_per_pixel"];
+  };
+  EXPECT_EQ(cells_per_pixel(400, 2000), json({4, 4}));
+  EXPECT_EQ(cells_per_pixel(20, 5120), json({1, 10}));
+}
+
 TEST(Pictures, ASharesPartialHoldsOnlyWhatItCovers) {
   FieldSpec field = field_of({1, 512, 512}, Dtype::kFloat32, 2);
   field.pictures = true;

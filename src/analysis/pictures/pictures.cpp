@@ -17,15 +17,27 @@ struct View {
   MeanGrid grid;
 };
 
-GridShape shape_of(const FieldSpec& field, Kind kind, size_t axis) {
-  const uint64_t side = kind == Kind::kPreview ? kMaxPreviewSide : kMaxPictureSide;
+GridShape preview_shape(const FieldSpec& field) {
   GridShape shape{{{}, field.shape}, {}};
-  for (size_t each = 0; each < 3; ++each) shape.bin_size[each] = (field.shape[each] - 1) / side + 1;
+  for (size_t axis = 0; axis < 3; ++axis)
+    shape.bin_size[axis] = (field.shape[axis] - 1) / kMaxPreviewSide + 1;
+  return shape;
+}
+
+// A pixel covers as many cells up as across, so that shapes are kept, unless that would leave only a sliver.
+GridShape picture_shape(const FieldSpec& field, Kind kind, size_t axis) {
+  constexpr uint64_t kSliverPixels = 64;
+  GridShape shape{{{}, field.shape}, {}};
+  const uint64_t longest = std::max(field.shape[(axis + 1) % 3], field.shape[(axis + 2) % 3]);
+  const uint64_t square = (longest - 1) / kMaxPictureSide + 1;
+  for (size_t each = 0; each < 3; ++each) {
+    shape.bin_size[each] = std::clamp<uint64_t>(field.shape[each] / kSliverPixels, 1, square);
+  }
   if (kind == Kind::kSlice) {
     shape.window.start[axis] = field.shape[axis] / 2;
     shape.window.extent[axis] = 1;
   }
-  if (kind != Kind::kPreview) shape.bin_size[axis] = shape.window.extent[axis];
+  shape.bin_size[axis] = shape.window.extent[axis];
   return shape;
 }
 
@@ -33,7 +45,7 @@ GridShape shape_of(const FieldSpec& field, Kind kind, size_t axis) {
 std::vector<View> views_of(const FieldSpec& field, const Stats& stats) {
   std::vector<View> views;
   const auto add = [&](Kind kind, size_t axis) {
-    const GridShape shape = shape_of(field, kind, axis);
+    const GridShape shape = kind == Kind::kPreview ? preview_shape(field) : picture_shape(field, kind, axis);
     views.push_back({kind, axis, shape, MeanGrid(field, stats, shape)});
   };
   add(Kind::kSlice, 0);
