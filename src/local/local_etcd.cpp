@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "admin/services.hpp"
+#include "local/launcher.hpp"
 #include "local/process.hpp"
 
 namespace tp::local {
@@ -71,7 +72,7 @@ Result<> launch_stopped(PoolFolder& folder, std::map<std::string, int>& starts) 
       return fail(Code::kUnavailable, "{} does not start: {}", name, last_line(folder.log(name)));
     fs::create_directories(home);
     Result<> launched = folder.assign_ports({name}).and_then(find_etcd).and_then(
-        [&](const std::string& program) { return launch_detached(launch_of(folder, program, name)); });
+        [&](const std::string& program) { return Launcher().launch(launch_of(folder, program, name)); });
     if (!launched) return launched;
   }
   return {};

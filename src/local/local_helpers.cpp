@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "local/helper_folder.hpp"
+#include "local/launcher.hpp"
 #include "local/process.hpp"
 
 namespace tp::local {
@@ -49,7 +50,7 @@ std::vector<std::string> names_of(const std::vector<int>& numbers) {
   return names;
 }
 
-Result<> launch(PoolFolder& folder, const std::vector<int>& numbers) {
+Result<> launch(Launcher& launcher, PoolFolder& folder, const std::vector<int>& numbers) {
   if (numbers.empty()) return {};
   if (Result<> assigned = folder.assign_ports(names_of(numbers)); !assigned) return assigned;
   const std::string program = fs::read_symlink("/proc/self/exe");
@@ -64,7 +65,7 @@ Result<> launch(PoolFolder& folder, const std::vector<int>& numbers) {
     for (const auto& [option, value] : folder.settings.helper_options)
       helper.command.insert(helper.command.end(), {option, value});
     fs::create_directories(home);
-    if (Result<> launched = launch_detached(helper); !launched) return launched;
+    if (Result<> launched = launcher.launch(helper); !launched) return launched;
   }
   return {};
 }
@@ -119,6 +120,7 @@ Result<> pursue(const Goal& goal, PoolFolder& folder, std::vector<int> pending, 
   std::map<int, int> starts;
   std::vector<int> hopeless;
   Turnstile turnstile(goal.slow);
+  Launcher launcher;
   Result<> launched;
   while (!pending.empty() && launched) {
     const bool advanced = poll_until(patience, [&] {
@@ -133,7 +135,7 @@ Result<> pursue(const Goal& goal, PoolFolder& folder, std::vector<int> pending, 
         (give_up ? hopeless : stopped).push_back(number);
         return give_up;
       });
-      launched = launch(folder, stopped);
+      launched = launch(launcher, folder, stopped);
       progress(fmt::format("{} helpers: {} of {} done", goal.doing, total - pending.size(), total));
       return settled > 0 || !launched;
     });

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/syscall.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,20 +14,6 @@ namespace tp::local {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr const char* kLockName = "lock";
-constexpr int kReportDescriptor = 3;
-
-// The descriptor stays open for good, also through exec: closing it would release the lock.
-bool take_lock(const char* file) {
-  const int descriptor = open(file, O_RDWR | O_CREAT, 0600);
-  struct flock whole = {.l_type = F_WRLCK};
-  if (descriptor < 0) return false;
-  if (fcntl(descriptor, F_SETLK, &whole) == 0) return true;
-  close(descriptor);
-  errno = EBUSY;
-  return false;
-}
 
 std::optional<pid_t> lock_holder(const fs::path& file) {
   const int descriptor = open(file.c_str(), O_RDONLY | O_CLOEXEC);
@@ -54,75 +39,18 @@ bool is_dying(pid_t pid) {
   return ((pending_signals >> (SIGKILL - 1)) & 1) != 0;
 }
 
-// Everything that the child needs is made before fork(), after which it may not allocate.
-struct Prepared {
-  const Launch& launch;
-  std::string lock;
-  std::vector<char*> arguments;
-  std::vector<char*> environment;
-};
-
-Prepared prepare(const Launch& launch) {
-  Prepared prepared{launch, launch.folder / kLockName};
-  for (const std::string& word : launch.command)
-    prepared.arguments.push_back(const_cast<char*>(word.c_str()));
-  prepared.arguments.push_back(nullptr);
-  for (char** variable = environ; *variable != nullptr; ++variable) {
-    // Settings meant for another etcd would override, or clash with, those of the pool's own.
-    if (!std::string_view(*variable).starts_with("ETCD_")) prepared.environment.push_back(*variable);
-  }
-  prepared.environment.push_back(nullptr);
-  return prepared;
-}
-
-bool redirect(int target, const char* file, int flags) {
-  const int descriptor = open(file, flags, 0600);
-  return descriptor >= 0 && dup2(descriptor, target) >= 0;
-}
-
-[[noreturn]] void report_failure(int report) {
-  const int error = errno;
-  _exit(write(report, &error, sizeof error) < 0 ? 126 : 127);
-}
-
-[[noreturn]] void become(const Prepared& prepared, int report) {
-  sigset_t none;
-  sigemptyset(&none);
-  sigprocmask(SIG_SETMASK, &none, nullptr);
-  if (dup2(report, kReportDescriptor) < 0) report_failure(report);
-  if (fcntl(kReportDescriptor, F_SETFD, FD_CLOEXEC) == 0 && redirect(STDIN_FILENO, "/dev/null", O_RDONLY) &&
-      redirect(STDOUT_FILENO, prepared.launch.log.c_str(), O_WRONLY | O_CREAT | O_APPEND) &&
-      dup2(STDOUT_FILENO, STDERR_FILENO) >= 0 && chdir(prepared.launch.working_folder.c_str()) == 0) {
-    closefrom(kReportDescriptor + 1);
-    if (take_lock(prepared.lock.c_str()))
-      execve(prepared.arguments[0], prepared.arguments.data(), prepared.environment.data());
-  }
-  report_failure(kReportDescriptor);
-}
-
-// Returns 0, or the errno of whichever step failed.
-int fork_twice(const Prepared& prepared) {
-  std::array<int, 2> report{};
-  if (pipe2(report.data(), O_CLOEXEC) != 0) return errno;
-  const pid_t middle = fork();
-  if (middle == 0) {
-    setsid();
-    const pid_t last = fork();
-    if (last == 0) become(prepared, report[1]);
-    if (last < 0) report_failure(report[1]);
-    _exit(0);
-  }
-  int error = middle < 0 ? errno : 0;
-  close(report[1]);
-  if (middle > 0) {
-    TEMP_FAILURE_RETRY(waitpid(middle, nullptr, 0));
-    if (TEMP_FAILURE_RETRY(read(report[0], &error, sizeof error)) < 0) error = errno;
-  }
-  close(report[0]);
-  return error;
-}
-
 }  // namespace
+
+// The descriptor stays open for good, also through exec: closing it would release the lock.
+bool take_lock(const char* file) {
+  const int descriptor = open(file, O_RDWR | O_CREAT, 0600);
+  struct flock whole = {.l_type = F_WRLCK};
+  if (descriptor < 0) return false;
+  if (fcntl(descriptor, F_SETLK, &whole) == 0) return true;
+  close(descriptor);
+  errno = EBUSY;
+  return false;
+}
 
 Result<> lock_folder(const fs::path& folder) {
   if (take_lock((folder / kLockName).c_str())) return {};
@@ -161,13 +89,6 @@ void kill_holders(const std::vector<fs::path>& folders) {
 bool is_paused(pid_t pid) {
   const std::string state = status_field(pid, "State:");
   return state.ends_with("(stopped)") || state.ends_with("(tracing stop)");
-}
-
-Result<> launch_detached(const Launch& launch) {
-  const int error = fork_twice(prepare(launch));
-  if (error == 0) return {};
-  return fail(Code::kUnavailable, "cannot start {} in {}: {}", launch.command.front(), launch.folder.string(),
-              std::generic_category().message(error));
 }
 
 std::string last_line(const fs::path& log) {

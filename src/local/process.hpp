@@ -1,4 +1,4 @@
-// Detached processes. Each is known by the lock that it holds on the file `lock` in its folder, and never by
+// Processes of a pool. Each is known by the lock that it holds on the file `lock` in its folder, and never by
 // a remembered pid: the kernel drops the lock when the process ends, and names the holder while it lives.
 #pragma once
 
@@ -11,6 +11,11 @@
 #include "base/result.hpp"
 
 namespace tp::local {
+
+constexpr const char* kLockName = "lock";
+
+// Locks that file until this process ends, or sets errno. Safe between fork and exec.
+bool take_lock(const char* file);
 
 // Takes the folder's lock until this process ends. kConflict if another process has it.
 Result<> lock_folder(const std::filesystem::path& folder);
@@ -27,16 +32,6 @@ void kill_holders(const std::vector<std::filesystem::path>& folders);
 
 // True if it is stopped by a signal or a debugger.
 bool is_paused(pid_t pid);
-
-struct Launch {
-  std::vector<std::string> command;  // The program's full path comes first.
-  std::filesystem::path folder;      // The process holds its lock before this call returns.
-  std::filesystem::path working_folder;
-  std::filesystem::path log;  // Output is appended here.
-};
-
-// Starts a process in its own session, which is not this one's child and inherits none of its descriptors.
-Result<> launch_detached(const Launch& launch);
 
 // The last line of a log, for saying why a process ended.
 std::string last_line(const std::filesystem::path& log);

@@ -26,6 +26,7 @@ def test_up_serves_and_down_leaves_nothing(pool):
     pids = status["etcd_pids"] + [helper["pid"] for helper in helpers]
     assert sorted(pids) == sorted(pool.pids())
     assert os.getsid(0) not in map(os.getsid, pids)
+    assert len({os.getsid(helper["pid"]) for helper in helpers}) == 1
 
     pool.down()
     assert not any(map(is_running, pids))

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "local/launcher.hpp"
 #include "local/waiting.hpp"
 #include "net/real_loop.hpp"
 
@@ -14,7 +15,7 @@ class ProcessTest : public testing::Test {
  protected:
   ~ProcessTest() override { kill_holders({folder.path}); }
   Result<> launch(std::vector<std::string> command) {
-    return launch_detached({std::move(command), folder.path, folder.path, log});
+    return Launcher().launch({std::move(command), folder.path, folder.path, log});
   }
   ScratchFolder folder;
   std::filesystem::path log = folder.path / "log";
