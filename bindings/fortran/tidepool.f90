@@ -5,12 +5,13 @@
 ! Each function returns a status, and tidepool_last_error() says why it was not TIDEPOOL_OK.
 module tidepool
   use, intrinsic :: iso_c_binding
-  use, intrinsic :: iso_fortran_env, only: int32, int64, real32, real64
+  use, intrinsic :: iso_fortran_env, only: int64, real32, real64
   use tidepool_c
   use tidepool_blocks
+  use tidepool_fields
   implicit none
   private
-  public :: tidepool_last_error
+  public :: tidepool_field, tidepool_last_error
 
   integer, parameter, public :: TIDEPOOL_OK = 0, TIDEPOOL_INVALID = 1, TIDEPOOL_CONFLICT = 2, &
     TIDEPOOL_DENIED = 3, TIDEPOOL_CLOSED = 4, TIDEPOOL_NOT_FOUND = 5, TIDEPOOL_CORRUPT = 6, &
@@ -19,25 +20,6 @@ module tidepool
   integer, parameter, public :: TIDEPOOL_FLOAT32 = 0, TIDEPOOL_FLOAT64 = 1
   integer, parameter, public :: TIDEPOOL_CODEC_FAST = 0, TIDEPOOL_CODEC_SMALL = 1
   integer, parameter, public :: TIDEPOOL_ENCODE_HELPER = 0, TIDEPOOL_ENCODE_RANK = 1, TIDEPOOL_ENCODE_AUTO = 2
-
-  ! Set exactly one of the three errors, or `lossless`.
-  type, public :: tidepool_field
-    character(text_length) :: name
-    integer(int64), allocatable :: shape(:)
-    integer :: dtype
-    integer :: blocks
-    real(real64) :: abs_error = 0, rel_error = 0, pointwise_error = 0
-    logical :: lossless = .false.
-    integer :: codec = TIDEPOOL_CODEC_FAST
-    integer :: every = 1
-    real(real64), allocatable :: fill_value
-    logical :: holes = .false.
-    character(text_length) :: units = ""
-    real(real64), allocatable :: origin(:), spacing(:)
-    real(real64), allocatable :: features_above
-    logical :: pictures = .false.
-    character(text_length) :: plugins = ""  ! Names, separated by blanks.
-  end type
 
   type, public :: tidepool_sim
     type(c_ptr), private :: handle = c_null_ptr
@@ -56,12 +38,6 @@ module tidepool
     procedure :: open => pool_open
     procedure :: close => pool_close
     procedure :: free => pool_free
-  end type
-
-  ! What a c_field points to.
-  type :: field_referents
-    character(text_length + 1, kind=c_char) :: name, units, plugin_names
-    type(c_ptr) :: plugins(text_length)
   end type
 
 contains
@@ -103,7 +79,7 @@ contains
     status = TIDEPOOL_OK
     allocate (referents(size(fields)), converted(size(fields)))
     do i = 1, size(fields)
-      call convert_field(fields(i), referents(i), converted(i), status)
+      call describe_field(fields(i), referents(i), converted(i), status)
     end do
     declaration%struct_size = c_sizeof(declaration)
     declaration%name = stored(name, c_name)
@@ -187,64 +163,6 @@ contains
     class(tidepool_sim), intent(in) :: sim
     real, intent(in), optional :: timeout
     status = c_flush(sim%handle, seconds(timeout))
-  end function
-
-  subroutine convert_field(field, referents, converted, status)
-    type(tidepool_field), intent(in), target :: field
-    type(field_referents), intent(out), target :: referents
-    type(c_field), intent(out) :: converted
-    integer, intent(inout) :: status
-    integer :: axes
-
-    axes = 0
-    if (allocated(field%shape)) axes = size(field%shape)
-    converted = c_field(struct_size=c_sizeof(converted), dtype=field%dtype, dimensions=axes, &
-      blocks=field%blocks, abs_error=field%abs_error, rel_error=field%rel_error, &
-      pointwise_error=field%pointwise_error, lossless=merge(1, 0, field%lossless), codec=field%codec, &
-      every=field%every, holes=merge(1, 0, field%holes), pictures=merge(1, 0, field%pictures))
-    converted%name = stored(field%name, referents%name)
-    converted%units = stored(field%units, referents%units)
-    converted%plugins = stored_plugins(field%plugins, referents)
-    if (allocated(field%fill_value)) converted%fill_value = c_loc(field%fill_value)
-    if (allocated(field%features_above)) converted%features_above = c_loc(field%features_above)
-    if (axes < 1 .or. axes > 3) return  ! The library refuses it.
-    converted%shape(axes:1:-1) = field%shape
-    if (allocated(field%origin)) call reverse(field%origin, converted%origin(:axes), "origin")
-    if (allocated(field%spacing)) call reverse(field%spacing, converted%spacing(:axes), "spacing")
-  contains
-    subroutine reverse(given, reversed, what)
-      real(real64), intent(in) :: given(:)
-      real(c_double), intent(inout) :: reversed(:)
-      character(*), intent(in) :: what
-      if (size(given) == size(reversed)) then
-        reversed = given(size(given):1:-1)
-      else
-        status = c_refuse(to_c('field "'//trim(field%name)//'": '//what//" needs one number for each axis"))
-      end if
-    end subroutine
-  end subroutine
-
-  type(c_ptr) function stored_plugins(names, referents)
-    character(text_length), intent(in) :: names
-    type(field_referents), intent(inout), target :: referents
-    integer :: i, found
-    logical :: in_name
-
-    referents%plugins = c_null_ptr
-    referents%plugin_names = repeat(c_null_char, text_length + 1)
-    found = 0
-    in_name = .false.
-    do i = 1, len_trim(names)
-      if (names(i:i) /= " ") then
-        referents%plugin_names(i:i) = names(i:i)
-        if (.not. in_name) then
-          found = found + 1
-          referents%plugins(found) = c_loc(referents%plugin_names(i:i))
-        end if
-      end if
-      in_name = names(i:i) /= " "
-    end do
-    stored_plugins = c_loc(referents%plugins)
   end function
 
   real(c_double) function seconds(timeout)

@@ -134,17 +134,13 @@ contains
     integer, intent(inout) :: status
     if (size(start) /= block%dimensions .or. size(start) > 3) then
       status = c_refuse(to_c("start needs one number for each of the data's 1 to 3 dimensions"))
-      return
-    end if
-    select type (start)
-    type is (integer(int32))
-      block%start(size(start):1:-1) = start - 1
-    type is (integer(int64))
-      block%start(size(start):1:-1) = start - 1
-    class default
+    else if (.not. reversed_integers(start, block%start)) then
       status = c_refuse(to_c("start must hold integers of 32 or 64 bits"))
-    end select
-    if (any(block%start < 0)) status = c_refuse(to_c("start lies outside the domain: cells count from 1"))
+    else if (any(block%start(:size(start)) < 1)) then
+      status = c_refuse(to_c("start lies outside the domain: cells count from 1"))
+    else
+      block%start = block%start - 1
+    end if
   end subroutine
 
   ! Changes `status` only to an error.

@@ -126,6 +126,21 @@ contains
     stored = c_loc(place)
   end function
 
+  ! Fills the start of `reversed`. False unless `given` holds integers of 32 or 64 bits.
+  logical function reversed_integers(given, reversed)
+    class(*), intent(in) :: given(:)
+    integer(c_int64_t), intent(inout) :: reversed(:)
+    reversed_integers = .true.
+    select type (given)
+    type is (integer(c_int32_t))
+      reversed(size(given):1:-1) = given
+    type is (integer(c_int64_t))
+      reversed(size(given):1:-1) = given
+    class default
+      reversed_integers = .false.
+    end select
+  end function
+
   function from_c(pointer) result(text)
     type(c_ptr), intent(in) :: pointer
     character(:), allocatable :: text

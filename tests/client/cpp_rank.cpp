@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <thread>
 #include <tidepool/tidepool.hpp>
 
 namespace {
@@ -61,6 +62,59 @@ TEST(Cpp, BadBlocksThrow) {
   refused({0}, Array(floats.data(), {6}), "has 2 dimensions");
   refused({0, 0, 0}, Array(floats.data(), {2, 3}), "start");
   refused({0, 0}, Array<float>(nullptr, {2, 3}), "no values");
+}
+
+TEST(Cpp, DeclaresEveryOption) {
+  const tidepool::Field field{.name = "u",
+                              .shape = {2, 3, 4},
+                              .dtype = TIDEPOOL_FLOAT64,
+                              .blocks = 5,
+                              .rel_error = 0.25,
+                              .codec = TIDEPOOL_CODEC_SMALL,
+                              .every = 6,
+                              .fill_value = -7,
+                              .holes = true,
+                              .units = "m/s",
+                              .origin = {3, 2, 1},
+                              .spacing = {6, 5, 4},
+                              .features_above = 8,
+                              .pictures = true,
+                              .plugins = {"one", "two"}};
+  EXPECT_EQ(tidepool::Pool(pool_file).open({"options", "cpp", -9, 10, {field}}).run(), "cpp");
+}
+
+TEST(Cpp, CloseRacesWithThreadsThatPutAndSend) {
+  const tidepool::Pool pool(pool_file, {.buffer_bytes = 3 << 12});
+  const tidepool::Simulation sim =
+      pool.open({.name = "race", .fields = {{.name = "u", .shape = {2, 3}, .lossless = true}}});
+  const std::array<float, 6> values{};
+  const auto array = Array<float>::fortran_order(values.data(), {2, 3});
+  std::atomic<int> steps = 0;
+  const auto write = [&](bool put) {
+    for (;; steps.notify_all())
+      put ? sim.put(steps++, "u", 0, {0, 0}, array) : (void)sim.send(steps++, "u", 0, {0, 0}, array);
+  };
+  std::vector<std::jthread> threads;
+  for (const bool put : {true, true, false, false}) {
+    threads.emplace_back(
+        [&, put] { EXPECT_THAT([&] { write(put); }, ThrowsMessage<tidepool::Error>(HasSubstr("closed"))); });
+  }
+  for (int seen = 0; seen < 100; seen = steps) steps.wait(seen);
+  try {
+    pool.close(0);
+  } catch (const tidepool::Error& error) {
+    EXPECT_THAT(error.what(), HasSubstr("not known to be saved"));
+  }
+}
+
+TEST(CDeathTest, ExitNamesThePutsThatFailed) {
+  const auto exit_after_a_conflict = [] {
+    const tidepool::Simulation sim = open("exit");
+    for (const float value : {1.0F, 2.0F}) sim.put(0, "u", 0, {0, 0}, Array(&value, {1, 1}), {}, 60);
+    std::exit(0);
+  };
+  EXPECT_EXIT(exit_after_a_conflict(), testing::ExitedWithCode(0),
+              "tidepool: 1 put.*step 0, field 'u', block 0");
 }
 
 TEST(C, NullArgumentsAreErrors) {

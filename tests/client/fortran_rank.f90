@@ -11,6 +11,7 @@ program fortran_rank
   real(real32), allocatable :: shifted(:, :, :)
   real(real64) :: surface(4, 3)
   integer :: i
+  integer(int64) :: sizes(3)
 
   u = reshape([(real(i), i=0, 23)], shape(u))
   ghosted = -1
@@ -29,6 +30,13 @@ program fortran_rank
   call expect(pool%connect("/nonexistent"), TIDEPOOL_NOT_FOUND, "nonexistent")
   call expect(pool%connect(path))
   call expect(pool%open(sim, "fortran", [tidepool_field("u", [4], TIDEPOOL_FLOAT32, 1)]), TIDEPOOL_INVALID, "exactly one")
+  call expect(pool%open(sim, "fortran", [tidepool_field("u", [4], TIDEPOOL_FLOAT32, 1, 0.1, origin=[0.0, 0.0])]), &
+              TIDEPOOL_INVALID, "origin")
+  sizes = [2, 3, 4]
+  call expect(pool%open(sim, "options", run="fortran", first_step=-9, step_stride=10, fields=[ &
+    tidepool_field("u", sizes(3:1:-1), TIDEPOOL_FLOAT64, 5, rel_error=0.25, codec=TIDEPOOL_CODEC_SMALL, every=6, &
+                   fill_value=-7.0, holes=.true., units="m/s", origin=u(2:4, 1, 1), spacing=u(1:3, 2, 1)*1d0, &
+                   features_above=8d0, pictures=.true., plugins=" one  two")]))
   call expect(pool%open(sim, "fortran", fields, run="first", first_step=10_int64, step_stride=5))
   if (sim%run() /= "first") error stop "the run has another name"
 

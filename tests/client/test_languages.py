@@ -5,11 +5,21 @@ import sys
 
 import numpy as np
 
+import tidepool
 from support.build import BUILD, ROOT, run_program
 from support.writing import published
 
 
+def declare_every_option(pool, run):
+    """The compiled ranks declare the same, or get a conflict."""
+    field = tidepool.Field((2, 3, 4), "float64", 5, rel_error=0.25, codec="small", every=6, fill_value=-7,
+                           holes=True, units="m/s", origin=(3, 2, 1), spacing=(6, 5, 4), features_above=8,
+                           pictures=True, plugins=["one", "two"])
+    tidepool.connect(pool.file).open("options", run, -9, 10, fields={"u": field})
+
+
 def test_c_and_cpp(shared_pool):
+    declare_every_option(shared_pool, "cpp")
     run_program(BUILD / "bin/cpp_rank", shared_pool.file)
     step = published(shared_pool, "cpp", 0)
     np.testing.assert_array_equal(step["u"][...], np.arange(6).reshape(2, 3))
@@ -17,6 +27,7 @@ def test_c_and_cpp(shared_pool):
 
 
 def test_fortran_reads_back_with_reversed_axes(shared_pool):
+    declare_every_option(shared_pool, "fortran")
     assert run_program(BUILD / "bin/fortran_rank", shared_pool.file).stderr == ""
     step, values = published(shared_pool, "fortran", 10), np.arange(24).reshape(2, 3, 4)
     np.testing.assert_array_equal(step["u"][...], values)
