@@ -94,8 +94,13 @@ TEST_F(LimitsTest, SleepsWhileOutOfDescriptorsAndThenAccepts) {
 TEST_F(LimitsTest, NoSocketSurvivesExec) {
   const int first = PlainSocket().number();
   ASSERT_TRUE(gets_through());
-  for (int number = first; number < PlainSocket().number(); ++number)
+  int sockets = 0;
+  for (int number = first; number < PlainSocket().number(); ++number) {
+    if (isfdtype(number, S_IFSOCK) != 1) continue;  // The test's runner may have left files open.
+    ++sockets;
     EXPECT_EQ(fcntl(number, F_GETFD), FD_CLOEXEC);
+  }
+  EXPECT_GT(sockets, 0);
 }
 
 }  // namespace
