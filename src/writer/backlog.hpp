@@ -18,8 +18,8 @@ class Backlog {
     OutgoingBlock block;
   };
 
-  // Enough to hide the round trips of small blocks, and few enough that large ones do not slow each other.
-  static constexpr size_t kMaxAttempts = 16;
+  // Each attempt takes a connection, and a helper has thousands of ranks to serve.
+  static constexpr size_t kMaxAttempts = 3;
   static constexpr size_t kMaxAttemptBytes = size_t{32} << 20;
 
   explicit Backlog(const Declaration& declaration) : declaration_(declaration) {}
