@@ -40,16 +40,17 @@ Rank::Rank(Loop& loop, Network& network, SessionConfig config)
       config(std::move(config)),
       seeds_(this->config.seeds),
       doubted_(loop.now() - kDoubtPeriod),
+      least_patience_(kLeastPatience),
       patience_(kLeastPatience) {}
 
 Address Rank::random_seed() { return seeds_[loop.random() % seeds_.size()]; }
 
 Address Rank::choose(uint64_t group, uint64_t& preference) {
   if (view_.size() == 0) return random_seed();
-  std::erase_if(shunned_, [now = loop.now()](const auto& entry) { return entry.second <= now; });
+
   for (uint64_t skipped = 0; skipped < view_.size(); ++skipped) {
     Address helper = view_.choice(group, preference + skipped);
-    if (std::ranges::count(shunned_, helper, &std::pair<Address, Instant>::first) > 0) continue;
+    if (shuns(helper)) continue;
     preference += skipped;
     return helper;
   }
@@ -59,6 +60,11 @@ Address Rank::choose(uint64_t group, uint64_t& preference) {
 void Rank::shun(const Address& helper) {
   if (shunned_.size() == kMostShunned) shunned_.erase(shunned_.begin());
   shunned_.emplace_back(helper, loop.now() + kShunTime);
+}
+
+bool Rank::shuns(const Address& helper) const {
+  return std::ranges::any_of(
+      shunned_, [&](const auto& entry) { return entry.first == helper && entry.second > loop.now(); });
 }
 
 void Rank::adopt(View view) {
@@ -98,8 +104,14 @@ Task<> Rank::fetch_view(Address from) {
   fetching_ = false;
 }
 
+void Rank::expect_crowd(uint64_t blocks_per_helper) {
+  least_patience_ = std::max<Duration>(1ms * std::min<int64_t>(static_cast<int64_t>(blocks_per_helper), 750),
+                                       kLeastPatience);
+  patience_ = std::max(patience_, least_patience_);
+}
+
 void Rank::note_answer(Duration took) {
-  patience_ = std::clamp(std::max(3 * took, patience_ / 4), kLeastPatience, kMostPatience);
+  patience_ = std::clamp(std::max(3 * took, patience_ / 4), least_patience_, kMostPatience);
 }
 
 Duration pause_after(Rank& rank, uint32_t failures) {

@@ -36,8 +36,8 @@ class Rank {
   [[nodiscard]] Address random_seed();
   // Keeps new blocks away from a helper for a while.
   void shun(const Address& helper);
+  [[nodiscard]] bool shuns(const Address& helper) const;
   [[nodiscard]] size_t pool_size() const { return view_.size(); }
-  [[nodiscard]] int64_t view_version() const { return view_.version(); }
 
   void adopt(View view);
   // Fetches the view in the background if `version` is newer.
@@ -48,6 +48,8 @@ class Rank {
   // How long a helper may be silent before the rank turns to another. A second silence in a row is no
   // single helper's fault, and hopping would add to the overload, so it grows fast.
   [[nodiscard]] Duration patience() const { return patience_; }
+  // Where thousands of ranks reach each helper at once, even a healthy one is slow to answer them all.
+  void expect_crowd(uint64_t blocks_per_helper);
   void note_answer(Duration took);
   void note_silence();
 
@@ -64,6 +66,7 @@ class Rank {
   View view_;
   bool fetching_ = false;
   Instant doubted_;
+  Duration least_patience_;
   Duration patience_;
   std::vector<std::pair<Address, LinkId>> idle_;  // Oldest first.
   std::vector<std::pair<Address, Instant>> shunned_;

@@ -132,6 +132,7 @@ class Session::State {
 
   RunHandle add_run(const Declaration& declaration, Opened opened) {
     rank_.adopt(std::move(opened.view));
+    rank_.expect_crowd(opened.crowd);
     const auto same = [&](const RunState& state) { return state.run.declaration.id == declaration.id; };
     const auto handle = static_cast<RunHandle>(std::ranges::find_if(runs_, same) - runs_.begin());
     if (handle == runs_.size()) runs_.push_back({{declaration, opened.first_group}});

@@ -7,9 +7,6 @@ namespace {
 
 constexpr Duration kLeastHold = 50ms;
 constexpr Duration kLongestHold = 1500ms;
-constexpr Duration kProbeHorizon = 2s;     // Ranks with a longer wait look elsewhere less often.
-constexpr Duration kWorthLooking = 100ms;  // A longer wait than this makes the rank ask another helper too.
-constexpr uint32_t kAlternatives = 2;
 constexpr Duration kLeastAllowance = 600ms;
 
 uint32_t as_ms(Duration time) {
@@ -52,39 +49,22 @@ Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off) {
 Task<std::optional<Result<Staging::Grant>>> Staging::wait_for_grant(Instant last_offer) {
   Loop& loop = rank_.loop;
   while (loop.now() < last_offer) {
-    if (!effort_.offer) {
-      choose_helper();
-      const bool wants_quick_answer = rank_.config.encode == Encode::kAuto && !effort_.told_to_wait;
-      const Duration hold =
-          wants_quick_answer ? 0ms : std::clamp(effort_.expected_wait / 2, kLeastHold, kLongestHold);
-      effort_.offer = offer(effort_.helper, hold, rank_.patience());
-    }
+    if (!effort_.offer) make_offer();
     std::optional<Result<OfferReply>> reply = co_await effort_.offer->answer.until(last_offer);
     if (!reply) break;
-    const Instant held_until = effort_.offer->asked + effort_.offer->hold / 2;
-    Result<Grant> grant = read_answer(*effort_.offer, std::move(*reply));
-    effort_.offer.reset();
+    const Duration hold = effort_.offer->hold;
+    Result<Grant> grant = read_answer(std::move(*reply));
     if (!grant || grant->reply.admission == Admission::kGranted) co_return grant;
     reason_ = fmt::format("{}: {}", effort_.helper, grant->reply.reason);
     effort_.expected_wait = grant->reply.wait_ms * 1ms;
-    if (!std::exchange(effort_.told_to_wait, true) && rank_.config.encode == Encode::kAuto) continue;
-    std::optional<Grant> other = co_await try_another(last_offer);
-    if (other) co_return std::move(*other);
-    if (loop.now() < held_until) co_await sleep(loop, kLeastHold / 2);  // The helper did not hold the offer.
+    effort_.told_to_wait = true;
+    if (grant->reply.admission == Admission::kMove) {
+      if (!rank_.shuns(grant->reply.move_to)) effort_.go_to(std::move(grant->reply.move_to));
+    } else if (grant->reply.held_ms * 1ms < hold / 2) {
+      co_await sleep(loop, kLeastHold / 2);  // The helper did not hold the offer.
+    }
   }
   co_return std::nullopt;
-}
-
-void Staging::choose_helper() {
-  // A block that waits follows a new view, and so finds new helpers. One that has sent chunks stays.
-  if (effort_.view != rank_.view_version() && effort_.transferring == 0ms) {
-    effort_.helper.clear();
-    effort_.preference = 0;
-  }
-  if (!effort_.helper.empty()) return;
-  effort_.helper = rank_.choose(run_.group_of(block_.slot), effort_.preference);
-  effort_.view = rank_.view_version();
-  effort_.expected_wait = effort_.transferring = 0ms;
 }
 
 void Staging::move_on() {
@@ -92,61 +72,38 @@ void Staging::move_on() {
   ++effort_.preference;
 }
 
-std::unique_ptr<PendingOffer> Staging::offer(Address helper, Duration hold, Duration patience) {
+void Staging::make_offer() {
+  if (effort_.helper.empty()) effort_.go_to(rank_.choose(run_.group_of(block_.slot), effort_.preference));
   const Encode mode = rank_.config.encode;
+  const Duration waited = rank_.loop.now() - effort_.began;
+  // Only an answer shows that the helper lives, so the rank asks for one well before its turn should come.
+  const Duration hold = std::clamp(effort_.expected_wait / 3, kLeastHold, kLongestHold + waited / 4);
   const Offer request{.block = {run_.declaration.id, block_.step, block_.slot},
                       .digest = block_.digest,
                       .box = block_.box,
                       .label = block_.label,
                       .value_range = block_.value_range,
                       .encoded = mode == Encode::kRank || (mode == Encode::kAuto && effort_.told_to_wait),
-                      .waited_ms = as_ms(rank_.loop.now() - effort_.began),
-                      .hold_ms = as_ms(hold)};
-  return std::make_unique<PendingOffer>(rank_, std::move(helper), request, patience);
+                      .waited_ms = as_ms(waited),
+                      .hold_ms = mode == Encode::kAuto && !effort_.told_to_wait ? 0 : as_ms(hold)};
+  effort_.offer = std::make_unique<PendingOffer>(rank_, effort_.helper, request, rank_.patience());
 }
 
-// Gives a grant or a wait. Any other answer is a failure.
-Result<Staging::Grant> Staging::read_answer(PendingOffer& offer, Result<OfferReply> reply) {
+// Gives a grant, a wait or a move. Any other answer is a failure.
+Result<Staging::Grant> Staging::read_answer(Result<OfferReply> reply) {
+  const std::unique_ptr<PendingOffer> offer = std::move(effort_.offer);
   if (!reply) {
     if (reply.error().code == Code::kTimeout) rank_.note_silence();
     return fail(reply.error());
   }
-  offer.lease.keep();
-  rank_.note_answer(rank_.loop.now() - offer.asked - reply->held_ms * 1ms);
-  rank_.heard_of_view(reply->view, offer.lease.address());
+  offer->lease.keep();
+  rank_.note_answer(rank_.loop.now() - offer->asked - reply->held_ms * 1ms);
+  rank_.heard_of_view(reply->view, effort_.helper);
   const bool granted = reply->admission == Admission::kGranted && reply->has_chunk.size() == chunks_.size();
-  if (!granted && reply->admission != Admission::kWait) return fail(Code::kUnavailable, "{}", reply->reason);
-  if (!granted) effort_.failures = 0;
-  return Grant{std::move(*reply), offer.encode};
-}
-
-// Takes an idle helper's grant, or moves to a much shorter queue. The whole group tries the same few helpers,
-// which keeps packs large.
-Task<std::optional<Staging::Grant>> Staging::try_another(Instant last_offer) {
-  const Duration wait = effort_.expected_wait;
-  if (wait <= kWorthLooking || effort_.transferring > 0ms || rank_.pool_size() < 2) co_return std::nullopt;
-  if (Duration(rank_.loop.random() % wait.count()) > kProbeHorizon) co_return std::nullopt;
-  uint64_t preference = effort_.preference + 1 + effort_.probes++ % kAlternatives;
-  const Address other = rank_.choose(run_.group_of(block_.slot), preference);
-  if (other == effort_.helper) co_return std::nullopt;
-  const std::unique_ptr<PendingOffer> probe = offer(other, 0ms, rank_.patience());
-  std::optional<Result<OfferReply>> reply =
-      co_await probe->answer.until(std::max(last_offer, rank_.loop.now() + kLeastHold));
-  if (!reply) co_return std::nullopt;
-  Result<Grant> grant = read_answer(*probe, std::move(*reply));
-  if (!grant) {
-    rank_.shun(other);
-    co_return std::nullopt;
-  }
-  const Duration other_wait = grant->reply.wait_ms * 1ms;
-  const bool granted = grant->reply.admission == Admission::kGranted;
-  if (granted || 2 * other_wait + kWorthLooking < wait) {
-    effort_.helper = other;
-    effort_.preference = preference;
-    effort_.expected_wait = other_wait;
-  }
-  if (!granted) co_return std::nullopt;
-  co_return std::move(*grant);
+  const bool waits = reply->admission == Admission::kWait || reply->admission == Admission::kMove;
+  if (!granted && !waits) return fail(Code::kUnavailable, "{}", reply->reason);
+  if (waits) effort_.failures = 0;
+  return Grant{std::move(*reply), offer->encode};
 }
 
 Task<Result<Staged>> Staging::transfer(Grant grant) {
@@ -154,9 +111,10 @@ Task<Result<Staged>> Staging::transfer(Grant grant) {
   Rank::Lease lease(rank_, effort_.helper);
   // An item is a count of the chunks that have arrived, or the answer.
   const Inbox<std::variant<uint64_t, Result<Staged>>> events(loop);
-  const AwaitStaged request{grant.reply.transfer};
+  const Duration heartbeat = std::min<Duration>(rank_.patience() / 2, 250ms);
+  const AwaitStaged request{grant.reply.transfer, as_ms(heartbeat)};
   rank_.rpc.call(lease.link(), request,
-                 {.patience = kHeartbeat + rank_.patience(), .on_progress = events.sink()}, events.sink());
+                 {.patience = heartbeat + rank_.patience(), .on_progress = events.sink()}, events.sink());
   Scope sending;
   sending.spawn(send_chunks(lease.link(), std::move(grant)));
 

@@ -35,13 +35,18 @@ struct Effort {
       offer;  // To `helper`. It keeps the block's place from one attempt to the next.
   uint64_t attempts = 0;
   uint64_t preference = 0;
-  int64_t view = 0;  // The one that `helper` was chosen by.
+
   Duration expected_wait{0};
   bool told_to_wait = false;
-  uint32_t probes = 0;
+
   uint32_t failures = 0;      // Since the last answer.
   Duration transferring{0};   // Time spent on `helper` since its first grant.
   uint32_t slow_helpers = 0;  // How many it has left for being slow.
+
+  void go_to(Address next) {
+    helper = std::move(next);
+    expected_wait = transferring = 0ms;
+  }
 };
 
 class Staging {
@@ -58,14 +63,13 @@ class Staging {
     bool encode = false;
   };
 
-  void choose_helper();
   void move_on();
   void note_success();
   [[nodiscard]] uint64_t block_bytes() const { return block_.box.cells() * size_of(field_.dtype); }
-  [[nodiscard]] std::unique_ptr<PendingOffer> offer(Address helper, Duration hold, Duration patience);
-  Result<Grant> read_answer(PendingOffer& offer, Result<OfferReply> reply);
+  void make_offer();
+  Result<Grant> read_answer(Result<OfferReply> reply);
   Task<std::optional<Result<Grant>>> wait_for_grant(Instant last_offer);
-  Task<std::optional<Grant>> try_another(Instant last_offer);
+
   Task<Result<Staged>> transfer(Grant grant);
   Task<> send_chunks(LinkId link, Grant grant);
   [[nodiscard]] bool too_slow(size_t received, Duration since_last_chunk) const;

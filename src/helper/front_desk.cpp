@@ -17,12 +17,14 @@ Result<> check_same(const Declaration& existing, const Declaration& offered) {
   return fail(Code::kConflict, "run {} is already declared otherwise: {}", to_string(offered.id), difference);
 }
 
-uint64_t first_group(const Directory& directory, const RunEntry& run) {
-  uint64_t groups = 0;
+Opened describe_pool(const Directory& directory, const RunEntry& run) {
+  Opened opened{.view = directory.view()};
   for (const auto& [id, other] : directory.runs()) {
-    if (other->created < run.created) groups += group_count(other->declaration);
+    if (other->created < run.created) opened.first_group += group_count(other->declaration);
+    if (!other->ledger.parked()) opened.crowd += other->declaration.slot_count();
   }
-  return groups;
+  opened.crowd /= std::max<size_t>(opened.view.size(), 1);
+  return opened;
 }
 
 Result<Digest> published_digest(Store& store, const RunRef& run, StepIndex step, Slot slot) {
@@ -76,7 +78,7 @@ Task<Result<Opened>> FrontDesk::open(Declaration declaration, Principal who) {
     if (run) {
       if (const Result<> same = check_same((*run)->declaration, declaration); !same)
         co_return fail(same.error());
-      if (!(*run)->ledger.parked() || late) co_return Opened{directory.view(), first_group(directory, **run)};
+      if (!(*run)->ledger.parked() || late) co_return describe_pool(directory, **run);
       keeper_.wake(id);
     } else if (run.error().permanent() || late) {
       co_return fail(run.error());
@@ -110,9 +112,9 @@ Task<Result<>> FrontDesk::declare(Declaration declaration, Principal who) {
 }
 
 Task<> FrontDesk::answer_commit(Commit request, Caller caller) {
-  ++commits_;
+  intake_.commit_began();
   const Result<Saved> saved = co_await commit(request, caller.principal());
-  --commits_;
+  intake_.commit_ended();
   if (saved) node_.count("commits_saved");
   if (saved) intake_.forget(request.block, request.digest);
   caller.reply(saved);

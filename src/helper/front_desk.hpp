@@ -10,8 +10,6 @@ class FrontDesk {
  public:
   FrontDesk(Node& node, Keeper& keeper, Proposer& proposer, Intake& intake);
 
-  [[nodiscard]] bool busy() const { return commits_ > 0; }
-
  private:
   Task<> answer_open(Declaration declaration, Caller caller);
   Task<Result<Opened>> open(Declaration declaration, Principal who);
@@ -24,7 +22,7 @@ class FrontDesk {
   Proposer& proposer_;
   Intake& intake_;
   std::set<RunId> declaring_;
-  size_t commits_ = 0;
+
   Signal runs_changed_;
   Scope scope_;
 };

@@ -59,7 +59,7 @@ class Helper::Parts {
   // What keeps a draining helper from leaving, if anything does.
   [[nodiscard]] const char* drain_obstacle() const {
     if (!holdings_.recovered() || !members_.recovered()) return "it is reading its disk";
-    if (intake_.busy() || front_desk_.busy()) return "ranks are in mid-send";
+    if (intake_.busy()) return "ranks are in mid-send";
     if (!holdings_.batches().empty()) return "neither the store nor other helpers have taken its records";
     if (membership_.displaced()) return nullptr;
     if (!membership_.in_effect()) return "etcd does not answer";

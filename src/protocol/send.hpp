@@ -20,7 +20,8 @@ struct GetView {
 struct Opened {
   View view;
   uint64_t first_group = 0;  // Follows the groups of earlier runs, so that runs share the pool evenly.
-  MSGPACK_DEFINE(view, first_group)
+  uint64_t crowd = 0;        // How many blocks of one step of every open run fall to each helper.
+  MSGPACK_DEFINE(view, first_group, crowd)
 };
 
 struct Open {
@@ -34,6 +35,7 @@ enum class Admission : uint8_t {
   kGranted = 0,
   kWait = 1,       // Others are ahead. Ask again.
   kElsewhere = 2,  // This helper takes no such block now.
+  kMove = 3,       // Another helper has a shorter queue.
 };
 
 struct OfferReply {
@@ -44,7 +46,8 @@ struct OfferReply {
   uint64_t transfer = 0;
   std::vector<bool> has_chunk;  // kGranted: from an earlier attempt.
   uint32_t held_ms = 0;         // How long the offer was queued.
-  MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms)
+  Address move_to;
+  MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms, move_to)
 };
 
 struct Offer {
@@ -72,7 +75,8 @@ struct AwaitStaged {
   static constexpr uint16_t kType = 4;
   using Reply = Staged;
   uint64_t transfer = 0;
-  MSGPACK_DEFINE(transfer)
+  uint32_t heartbeat_ms = 0;
+  MSGPACK_DEFINE(transfer, heartbeat_ms)
 };
 
 // What the helper would have learned from the raw values of a chunk that the rank compressed.

@@ -33,6 +33,7 @@ void Gate::pump() {
     const Request& next = waiting_.at(id).request;
     queue_.charge(next.run, static_cast<double>(next.bytes * pool_size_()));
     window_.open(next.bytes);
+    moved_ = loop_.now();
     leave(id).grant();
   }
 }
@@ -48,8 +49,22 @@ Gate::Request Gate::leave(uint64_t id) {
 void Gate::turn_away(uint64_t id) {
   received(0);
   const Duration wait = window_.time_for(queue_.bytes_ahead(waiting_.at(id).request.run));
-  leave(id).turn_away(wait);
+  leave(id).turn_away(wait, {});
   pump();
+}
+
+Duration Gate::backlog_time() const {
+  if (queue_.empty()) return 0ms;
+  return std::max(window_.time_for(queue_.bytes()), loop_.now() - moved_);
+}
+
+uint64_t Gate::send_tail_to(const Address& helper, uint64_t bytes) {
+  uint64_t sent = 0;
+  while (!queue_.empty() && sent + queue_.back().bytes / 2 <= bytes) {
+    sent += queue_.back().bytes;
+    leave(queue_.back().id).turn_away(0ms, helper);
+  }
+  return sent;
 }
 
 void Gate::forget_link(LinkId link) {
@@ -58,7 +73,7 @@ void Gate::forget_link(LinkId link) {
 }
 
 void Gate::turn_all_away() {
-  while (!waiting_.empty()) leave(waiting_.begin()->first).turn_away(0ms);
+  while (!waiting_.empty()) leave(waiting_.begin()->first).turn_away(0ms, {});
 }
 
 }  // namespace tp

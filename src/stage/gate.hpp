@@ -19,7 +19,7 @@ class Gate {
     Duration hold{0};
     // One of these runs, perhaps inside enter(). After a grant the caller owes a release() of `bytes`.
     std::function<void()> grant;
-    std::function<void(Duration expected_wait)> turn_away;
+    std::function<void(Duration expected_wait, const Address& move_to)> turn_away;
   };
 
   // `blocked` says whether later stages are behind. Call pump() when that may have changed.
@@ -31,11 +31,18 @@ class Gate {
   void release(uint64_t bytes);
   void pump();
   void turn_all_away();
+  // Sends the last offers in the queue, about `bytes` of them, to another helper. Returns how many bytes that
+  // was.
+  uint64_t send_tail_to(const Address& helper, uint64_t bytes);
   // Drops the offers of a rank that has gone, with no answer.
   void forget_link(LinkId link);
 
   [[nodiscard]] const Window& window() const { return window_; }
   [[nodiscard]] size_t waiting() const { return waiting_.size(); }
+
+  [[nodiscard]] uint64_t backlog_bytes() const { return queue_.bytes(); }
+  // How long the queue will take, or else how long it has stood still.
+  [[nodiscard]] Duration backlog_time() const;
 
  private:
   struct Waiting {
@@ -55,6 +62,7 @@ class Gate {
   std::map<uint64_t, Waiting> waiting_;
   std::set<std::pair<LinkId, uint64_t>> by_link_;
   uint64_t last_id_ = 0;
+  Instant moved_;  // The last grant.
 };
 
 }  // namespace tp

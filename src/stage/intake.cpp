@@ -11,11 +11,13 @@ constexpr uint64_t kMostSyncingBytes = uint64_t{24} << 20;
 constexpr Duration kLongestSync = 400ms;
 constexpr uint64_t kMostIdleBytes = uint64_t{32} << 20;  // In transfers that wait to be resumed.
 constexpr Duration kResumeTime = 20s;
-constexpr Duration kLongestHold = 2s;
+constexpr Duration kLongestHold = 10s;
 constexpr Duration kPrepareTime = 1s;
 constexpr Duration kExpiryPeriod = 100ms;
 constexpr Duration kLogPeriod = 5s;
 constexpr size_t kMostWaiting = 20'000;
+// Small blocks cost messages rather than bytes, and too many at once would delay every commit.
+constexpr size_t kMostInHand = 32;
 constexpr uint64_t kTypicalRatio = 4;
 
 }  // namespace
@@ -29,7 +31,9 @@ Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_
       proposer_(proposer),
       wake_ledger_(std::move(wake_ledger)),
       gate_(
-          node.loop, [this] { return disks_are_behind(); }, [this] { return node_.directory.ring().size(); }),
+          node.loop, [this] { return disks_are_behind() || blocks_in_hand() >= kMostInHand; },
+          [this] { return node_.directory.ring().size(); }),
+      balancer_(node, gate_, [this] { return !node_.draining && !holdings_.full() && !disks_are_behind(); }),
       logged_(node.loop.now() - kLogPeriod),
       first_transfer_(node.loop) {
   node_.serve(this, &Intake::on_offer, Access::kAnyKey);
@@ -37,6 +41,10 @@ Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_
   node_.serve(this, &Intake::on_chunk, Access::kAnyKey);
   node_.rpc.on_link_lost([this](LinkId link) { on_link_lost(link); });
   scope_.spawn(expire_transfers());
+}
+
+size_t Intake::blocks_in_hand() const {
+  return std::max(gate_.window().grants() + syncing_.size(), awaiting_) + commits_;
 }
 
 bool Intake::disks_are_behind() const {
@@ -60,12 +68,14 @@ Result<RunRef> Intake::screen(const Offer& offer, const Principal& who) const {
 void Intake::on_offer(const Offer& offer, const Caller& caller) {
   const Result<RunRef> screened = screen(offer, caller.principal());
   if (!screened && screened.error().permanent()) return caller.refuse(screened.error());
-  if (!screened) return turn_away(caller, Admission::kElsewhere, 0ms, screened.error().message);
+  if (!screened)
+    return turn_away(caller, {.admission = Admission::kElsewhere, .reason = screened.error().message});
   const RunRef& run = *screened;
   const Declaration& declaration = run->declaration;
   if (run->ledger.parked()) {
     wake_ledger_(declaration.id);
-    return turn_away(caller, Admission::kWait, 50ms, "the run's ledger is being set up");
+    return turn_away(
+        caller, {.admission = Admission::kWait, .wait_ms = 50, .reason = "the run's ledger is being set up"});
   }
   uint64_t bytes =
       offer.box.cells() * size_of(declaration.fields[declaration.block_at(offer.block.slot).field].dtype);
@@ -81,28 +91,35 @@ void Intake::on_offer(const Offer& offer, const Caller& caller) {
        declaration.step_bytes() + 1.0 * kBlockOverheadBytes * declaration.slot_count(), offer.block.step,
        bytes, offer.waited_ms * 1ms, std::min<Duration>(offer.hold_ms * 1ms, kLongestHold),
        [this, run, offer, caller, bytes, came] { grant(run, offer, caller, bytes, node_.loop.now() - came); },
-       [this, caller, came](Duration wait) {
-         turn_away(caller, node_.draining ? Admission::kElsewhere : Admission::kWait, wait,
-                   disks_are_behind() ? "the helper's disks are behind" : "other blocks are ahead",
-                   node_.loop.now() - came);
+       [this, caller, came](Duration wait, const Address& move_to) {
+         on_turned_away(caller, wait, move_to, node_.loop.now() - came);
        }});
+  if (gate_.waiting() > 0) balancer_.wake();
 }
 
-void Intake::turn_away(const Caller& caller, Admission admission, Duration wait, std::string reason,
-                       Duration held) {
-  node_.count(admission == Admission::kWait ? "offers_told_to_wait" : "offers_sent_elsewhere");
-  if (node_.loop.now() - logged_ >= kLogPeriod && (admission != Admission::kWait || wait > 1s)) {
-    logged_ = node_.loop.now();
-    spdlog::info("busy: {} ({} offers wait, {} ms of work at {:.0f} MB/s)", reason, gate_.waiting(),
-                 to_ms(wait), gate_.window().bytes_per_second() / 1e6);
+void Intake::on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held) {
+  OfferReply reply{.admission = move_to.empty() ? Admission::kWait : Admission::kMove,
+                   .wait_ms = static_cast<uint32_t>(to_ms(wait)),
+                   .reason = disks_are_behind() ? "the helper's disks are behind" : "other blocks are ahead",
+                   .held_ms = static_cast<uint32_t>(to_ms(held)),
+                   .move_to = move_to};
+  if (node_.draining) {
+    reply.admission = Admission::kElsewhere;
+    reply.reason = "the helper is draining";
   }
-  caller.reply(OfferReply{node_.directory.view_version(),
-                          admission,
-                          static_cast<uint32_t>(to_ms(wait)),
-                          std::move(reason),
-                          0,
-                          {},
-                          static_cast<uint32_t>(to_ms(held))});
+  turn_away(caller, std::move(reply));
+}
+
+void Intake::turn_away(const Caller& caller, OfferReply reply) {
+  const bool refused = reply.admission == Admission::kElsewhere;
+  node_.count(refused ? "offers_sent_elsewhere" : "offers_told_to_wait");
+  if (node_.loop.now() - logged_ >= kLogPeriod && (refused || reply.wait_ms * 1ms > 1s)) {
+    logged_ = node_.loop.now();
+    spdlog::info("busy: {} ({} offers wait, {} ms of work at {:.0f} MB/s)", reply.reason, gate_.waiting(),
+                 to_ms(gate_.backlog_time()), gate_.window().bytes_per_second() / 1e6);
+  }
+  reply.view = node_.directory.view_version();
+  caller.reply(reply);
 }
 
 void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller, uint64_t bytes,
@@ -209,15 +226,16 @@ Task<> Intake::stage(TransferRef transfer) {
 void Intake::on_await(const AwaitStaged& request, const Caller& caller) {
   const TransferRef transfer = find_owned(request.transfer, caller);
   if (!transfer) return caller.refuse({Code::kUnavailable, "the grant has expired"});
-  scope_.spawn(answer_await(transfer, caller));
+  scope_.spawn(answer_await(transfer, caller, std::max<Duration>(request.heartbeat_ms * 1ms, kHeartbeat)));
 }
 
-Task<> Intake::answer_await(TransferRef transfer, Caller caller) {
-  const Heartbeat heartbeat(node_.loop, caller, kHeartbeat, &transfer->builder.received());
+Task<> Intake::answer_await(TransferRef transfer, Caller caller, Duration heartbeat_period) {
+  const Heartbeat heartbeat(node_.loop, caller, heartbeat_period, &transfer->builder.received());
   ++awaiting_;
   const Result<Staged> staged = co_await await_staged(transfer);
   --awaiting_;
   caller.reply(staged);
+  gate_.pump();
 }
 
 Task<Result<Staged>> Intake::await_staged(TransferRef transfer) {

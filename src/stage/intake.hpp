@@ -2,7 +2,7 @@
 #pragma once
 
 #include "ledger/proposer.hpp"
-#include "stage/gate.hpp"
+#include "stage/balancer.hpp"
 #include "stage/record_builder.hpp"
 #include "stage/write_back.hpp"
 
@@ -18,10 +18,14 @@ class Intake {
   void forget(const BlockName& block, const Digest& digest);
   // Call it once node.draining is set.
   void stop_granting() { gate_.turn_all_away(); }
-  // True while a rank is sending or waiting for STAGED.
-  [[nodiscard]] bool busy() const {
-    return gate_.window().grants() > 0 || !syncing_.empty() || awaiting_ > 0;
+  // Commits count as work in hand, so that new grants never crowd them out.
+  void commit_began() { ++commits_; }
+  void commit_ended() {
+    --commits_;
+    gate_.pump();
   }
+  // True while a rank is sending or waiting for an answer.
+  [[nodiscard]] bool busy() const { return blocks_in_hand() > 0; }
   [[nodiscard]] const Gate& gate() const { return gate_; }
 
  private:
@@ -46,8 +50,8 @@ class Intake {
   void on_await(const AwaitStaged& request, const Caller& caller);
   void on_chunk(const ChunkData& message, const Caller& caller, const Buffer& payload);
   [[nodiscard]] Result<RunRef> screen(const Offer& offer, const Principal& who) const;
-  void turn_away(const Caller& caller, Admission admission, Duration wait, std::string reason,
-                 Duration held = 0ms);
+  void turn_away(const Caller& caller, OfferReply reply);
+  void on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held);
   void grant(const RunRef& run, const Offer& offer, const Caller& caller, uint64_t bytes, Duration held);
   [[nodiscard]] TransferRef find(const BlockName& block, const Digest& digest) const;
   [[nodiscard]] TransferRef find_owned(uint64_t id, const Caller& caller) const;
@@ -56,9 +60,10 @@ class Intake {
   Task<> stage(TransferRef transfer);
   Task<Result<Staged>> await_staged(TransferRef transfer);
   void on_link_lost(LinkId link);
-  Task<> answer_await(TransferRef transfer, Caller caller);
+  Task<> answer_await(TransferRef transfer, Caller caller, Duration heartbeat_period);
   Task<> expire_transfers();
   [[nodiscard]] bool disks_are_behind() const;
+  [[nodiscard]] size_t blocks_in_hand() const;
 
   Node& node_;
   Holdings& holdings_;
@@ -67,12 +72,14 @@ class Intake {
   Proposer& proposer_;
   std::function<void(const RunId&)> wake_ledger_;
   Gate gate_;
+  Balancer balancer_;
   uint64_t last_id_ = 0;
   std::map<uint64_t, TransferRef> transfers_;
   std::map<std::pair<BlockName, Digest>, TransferRef> by_block_;
   std::multiset<Instant> syncing_;  // When each record that is not yet on two disks was finished.
   uint64_t syncing_bytes_ = 0;
   size_t awaiting_ = 0;
+  size_t commits_ = 0;
   Instant logged_;
   Bell first_transfer_;
   Scope scope_;

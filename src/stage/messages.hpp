@@ -49,4 +49,13 @@ struct Flush {
   MSGPACK_DEFINE(step, slots)
 };
 
+// The asker has this much waiting. The reply is how many of those bytes the helper will take.
+struct AskForRoom {
+  static constexpr uint16_t kType = 52;
+  using Reply = uint64_t;
+  uint64_t bytes = 0;
+  uint32_t wait_ms = 0;
+  MSGPACK_DEFINE(bytes, wait_ms)
+};
+
 }  // namespace tp

@@ -19,6 +19,7 @@ void OfferQueue::add(const RunId& run, double step_bytes, const Entry& entry) {
   waiting_.erase({lane.finish, run});
   lane.entries.insert(entry);
   lane.bytes += entry.bytes;
+  bytes_ += entry.bytes;
   schedule(run, lane);
 }
 
@@ -27,6 +28,7 @@ void OfferQueue::remove(const RunId& run, const Entry& entry) {
   waiting_.erase({lane.finish, run});
   lane.entries.erase(entry);
   lane.bytes -= entry.bytes;
+  bytes_ -= entry.bytes;
   schedule(run, lane);
 }
 

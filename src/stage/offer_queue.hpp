@@ -31,6 +31,9 @@ class OfferQueue {
   [[nodiscard]] bool empty() const { return waiting_.empty(); }
   // The next to be served. Requires a queue that is not empty.
   [[nodiscard]] const Entry& front() const { return *lanes_.at(waiting_.begin()->second).entries.begin(); }
+  // The last to be served. Requires a queue that is not empty.
+  [[nodiscard]] const Entry& back() const { return *lanes_.at(waiting_.rbegin()->second).entries.rbegin(); }
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
   // What waits in this run and in the runs that go before it.
   [[nodiscard]] uint64_t bytes_ahead(const RunId& run) const;
 
@@ -49,6 +52,7 @@ class OfferQueue {
   std::map<RunId, Lane> lanes_;
   std::set<std::pair<double, RunId>> waiting_;  // Lanes with entries, by finish.
   double virtual_time_ = 0;
+  uint64_t bytes_ = 0;
 };
 
 }  // namespace tp

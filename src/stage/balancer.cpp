@@ -1,0 +1,77 @@
+#include "stage/balancer.hpp"
+
+#include <bit>
+
+namespace tp {
+namespace {
+
+constexpr Duration kLeastGain = 40ms;
+constexpr Duration kLeastPause = 15ms;
+constexpr Duration kLongestPause = 250ms;
+constexpr Duration kPatience = 500ms;
+constexpr Duration kTravelTime = 100ms;
+
+}  // namespace
+
+uint64_t fair_share(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second) {
+  const Duration wait = asker.wait_ms * 1ms;
+  if (asker.bytes == 0 || own_wait > wait * 2 / 3 - kLeastGain) return 0;
+  const double seconds_per_byte =
+      to_seconds(wait) / static_cast<double>(asker.bytes) + 1 / own_bytes_per_second;
+  return static_cast<uint64_t>(to_seconds(wait - own_wait) / seconds_per_byte);
+}
+
+Balancer::Balancer(Node& node, Gate& gate, std::function<bool()> open)
+    : node_(node), gate_(gate), open_(std::move(open)), queued_(node.loop) {
+  node_.serve(this, &Balancer::on_ask);
+  scope_.spawn(run());
+}
+
+void Balancer::on_ask(const AskForRoom& request, const Caller& caller) {
+  const Instant now = node_.loop.now();
+  promised_.erase(promised_.begin(), promised_.upper_bound(now));
+  uint64_t coming = gate_.window().granted_bytes() / 2;
+  for (const auto& [until, bytes] : promised_) coming += bytes;
+  const Duration wait = gate_.backlog_time() + gate_.window().time_for(coming);
+  const uint64_t share = open_() ? fair_share(request, wait, gate_.window().bytes_per_second()) : 0;
+  if (share > 0) promised_[now + kTravelTime] += share;
+  caller.reply(share);
+}
+
+Task<> Balancer::run() {
+  for (;;) {
+    co_await queued_;
+    const Instant began = node_.loop.now();
+    finger_ = 0;
+    while (gate_.waiting() > 0) {
+      // A long queue is in no hurry, and at the start of a burst the others' queues are still filling.
+      const Duration pause = std::clamp(gate_.backlog_time() / 16, kLeastPause, kLongestPause);
+      co_await sleep(node_.loop, pause);
+      if (node_.loop.now() - began > 2 * pause && gate_.backlog_time() > 2 * kLeastGain)
+        scope_.spawn(ask_next());
+    }
+  }
+}
+
+// It asks the helpers a half, a quarter, an eighth, ... of the way round the ring, so it needs few
+// connections.
+Task<> Balancer::ask_next() {
+  const std::vector<const HelperEntry*>& ring = node_.directory.ring();
+  if (ring.size() < 2) co_return;
+  const auto fingers = static_cast<uint32_t>(std::bit_width(ring.size() - 1));
+  const size_t distance = ((ring.size() - 1) >> (1 + finger_++ % fingers)) + 1;
+  const size_t place = node_.directory.ring_position(node_.self) + distance;
+  const Identity peer = ring[place % ring.size()]->identity;
+  if (peer.id == node_.self.id || asking_.contains(peer.incarnation)) co_return;
+  const AskForRoom request{gate_.backlog_bytes(), static_cast<uint32_t>(to_ms(gate_.backlog_time()))};
+  const uint64_t moved_before = moved_bytes_;
+  asking_.insert(peer.incarnation);
+  const Result<uint64_t> share = co_await node_.rpc.ask(node_.peers.link(peer.address), request, kPatience);
+  asking_.erase(peer.incarnation);
+  if (!share || *share == 0 || moved_bytes_ != moved_before) co_return;
+  const uint64_t moved = gate_.send_tail_to(peer.address, *share);
+  moved_bytes_ += moved;
+  if (moved > 0) node_.count("queue_shared");
+}
+
+}  // namespace tp
