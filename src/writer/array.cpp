@@ -3,7 +3,7 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "writer/transpose.hpp"
+#include "writer/simd_copy.hpp"
 
 namespace tp {
 namespace {
@@ -47,6 +47,12 @@ void copy_cells(const ArrayView& source, std::byte* target) {
   const auto cell = static_cast<int64_t>(size_of(source.dtype));
   for (const size_t axis : {1, 0}) {
     if (source.strides[2] != cell && source.strides[axis] == cell) return transpose(source, axis, target);
+  }
+  // Streaming pays only where it fills whole cache lines, or nearly.
+  const size_t row_bytes = source.extent[2] * cell;
+  const bool whole_lines = row_bytes % 64 == 0 || row_bytes >= 4096;
+  if (source.strides[2] == cell && whole_lines && source.size_bytes() >= kLeastStreamedBytes) {
+    return stream_rows(source, target);
   }
   return source.dtype == Dtype::kFloat32 ? copy_rows<4>(source, target) : copy_rows<8>(source, target);
 }

@@ -4,19 +4,19 @@
 #include <hwy/targets.h>
 
 #include <cstring>
+#include <numeric>
 #include <random>
 
 namespace tp {
 namespace {
 
 // A view with its axes in any order in memory, each perhaps padded, reversed or skipping cells.
-ArrayView random_view(std::mt19937& random, bool large, std::vector<std::byte>& memory) {
+ArrayView random_view(std::mt19937& random, std::vector<std::byte>& memory) {
   constexpr std::array<uint64_t, 9> kSizes{1, 2, 3, 7, 8, 16, 37, 130, 300};
   ArrayView view{.dtype = random() % 2 == 0 ? Dtype::kFloat32 : Dtype::kFloat64};
   do {
     for (uint64_t& size : view.extent) size = kSizes[random() % kSizes.size()];
   } while (cells_in(view.extent) > 200'000);
-  if (large) view.extent = {131, 99, 133};
   std::array<size_t, 3> order{0, 1, 2};
   std::ranges::shuffle(order, random);
   auto stride = static_cast<int64_t>(size_of(view.dtype) * (random() % 5 == 0 ? 3 : 1));
@@ -54,7 +54,7 @@ TEST(Array, AnyLayoutIsCopiedExactlyOnEveryInstructionSet) {
       SCOPED_TRACE(testing::Message() << hwy::TargetName(target) << ", seed " << seed);
       std::mt19937 random(seed);
       std::vector<std::byte> memory;
-      const ArrayView view = random_view(random, seed < 4, memory);
+      const ArrayView view = random_view(random, memory);
       const std::vector<std::byte> expected = cell_by_cell(view);
       std::vector<std::byte> copy(view.size_bytes());
       ASSERT_TRUE(copy_in_c_order(view, copy.data()).in_c_order());
@@ -63,6 +63,26 @@ TEST(Array, AnyLayoutIsCopiedExactlyOnEveryInstructionSet) {
     }
   }
   hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(Array, CopiesThatBypassTheCacheAreExact) {
+  constexpr int64_t kSide = 132;
+  std::vector<uint32_t> memory(kSide * kSide * kSide);
+  std::iota(memory.begin(), memory.end(), 0);
+  const std::byte* first = std::as_bytes(std::span(memory)).data() + 4;
+  const Strides rows{4 * kSide * kSide, 4 * kSide, 4};
+  for (const ArrayView& view : {ArrayView{first, Dtype::kFloat32, {131, kSide, kSide}, rows},
+                                ArrayView{first, Dtype::kFloat32, {130, 129, 128}, rows},
+                                ArrayView{first, Dtype::kFloat32, {131, 130, 129}, {4, rows[1], rows[0]}}}) {
+    const std::vector<std::byte> expected = cell_by_cell(view);
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      std::vector<std::byte> copy(view.size_bytes());
+      copy_in_c_order(view, copy.data());
+      EXPECT_TRUE(copy == expected) << hwy::TargetName(target);
+    }
+    hwy::SetSupportedTargetsForTest(0);
+  }
 }
 
 TEST(Array, StridesOfSingleCellAxesAndEmptyArraysDoNotMatter) {

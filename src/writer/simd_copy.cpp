@@ -1,12 +1,12 @@
 // Rows of a block are often a power of two apart, so they fall into the same few cache sets. Each tile is
 // therefore transposed into a small padded scratch, and leaves it in long runs.
-#include "writer/transpose.hpp"
+#include "writer/simd_copy.hpp"
 
 #include <cstring>
 #include <vector>
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "writer/transpose.cpp"
+#define HWY_TARGET_INCLUDE "writer/simd_copy.cpp"
 #include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>  // Must come before highway.h.
 #include <hwy/highway.h>
@@ -93,17 +93,19 @@ HWY_INLINE void transpose_strip(Source source, Target target, int64_t rows, int6
 }
 
 // A copy that bypasses the cache, which spares reading the target's old lines first.
-void stream(std::byte* target, const std::byte* source, size_t size) {
+HWY_INLINE void stream(std::byte* target, const std::byte* source, size_t size) {
   constexpr size_t kLineBytes = 64;
+  constexpr size_t kLookAheadBytes = 2048;  // Past the ghost cells, into the next rows.
   const hn::CappedTag<uint32_t, kLineBytes / 4> lanes;
   const size_t head = std::min(size, -reinterpret_cast<uintptr_t>(target) % kLineBytes);
   const size_t tail = size - (size - head) % kLineBytes;
-  std::memcpy(target, source, head);
+  if (head > 0) std::memcpy(target, source, head);
   for (size_t done = head; done < tail; done += 4 * hn::Lanes(lanes)) {
+    hwy::Prefetch(source + done + kLookAheadBytes);
     hn::Stream(hn::LoadU(lanes, reinterpret_cast<const uint32_t*>(source + done)), lanes,
                reinterpret_cast<uint32_t*>(target + done));
   }
-  std::memcpy(target + tail, source + tail, size - tail);
+  if (tail < size) std::memcpy(target + tail, source + tail, size - tail);
 }
 
 // A few matrices of the array, each cut to a size that suits the scratch.
@@ -120,8 +122,6 @@ struct Tile {
 
 constexpr int64_t kTileSideBytes = 1024;
 constexpr int64_t kTileBytes = 256 << 10;
-// A smaller copy is still in the cache when the digest reads it.
-constexpr size_t kLeastStreamedBytes = size_t{6} << 20;
 
 template <class T>
 void transpose_tile(const Tile& tile) {
@@ -176,6 +176,16 @@ void transpose_tiles(const ArrayView& array, size_t adjacent_axis, std::byte* ta
 
 }  // namespace
 
+void stream_array(const ArrayView& array, std::byte* target) {
+  const size_t row_bytes = array.extent[2] * size_of(array.dtype);
+  for (int64_t plane = 0; plane < static_cast<int64_t>(array.extent[0]); ++plane) {
+    for (int64_t row = 0; row < static_cast<int64_t>(array.extent[1]); ++row, target += row_bytes) {
+      stream(target, array.data + plane * array.strides[0] + row * array.strides[1], row_bytes);
+    }
+  }
+  hwy::FlushStream();
+}
+
 void transpose_array(const ArrayView& array, size_t adjacent_axis, std::byte* target) {
   return array.dtype == Dtype::kFloat32 ? transpose_tiles<uint32_t>(array, adjacent_axis, target)
                                         : transpose_tiles<uint64_t>(array, adjacent_axis, target);
@@ -187,7 +197,12 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace tp {
 
+HWY_EXPORT(stream_array);
 HWY_EXPORT(transpose_array);
+
+void stream_rows(const ArrayView& source, std::byte* target) {
+  HWY_DYNAMIC_DISPATCH(stream_array)(source, target);
+}
 
 void transpose(const ArrayView& source, size_t adjacent_axis, std::byte* target) {
   HWY_DYNAMIC_DISPATCH(transpose_array)(source, adjacent_axis, target);
