@@ -22,7 +22,6 @@ SHAPES = {"4KB": (8, 8, 16), "256KB": (32, 32, 64), "8MB": (128, 128, 128), "64M
 LAYOUTS = ["contiguous", "fortran-order", "ghosted"]
 LANGUAGES = ["c", "cpp", "fortran", "python"]
 WARM_UPS = 3
-PROGRAM = BUILD / "bin" / "tidepool"
 CALLS = ctypes.CDLL(str(BUILD / "lib" / "libinterfaces_bench.so"))
 CALLS.bench_memcpy.restype = ctypes.c_double
 Three = ctypes.c_int64 * 3
@@ -98,6 +97,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sizes", nargs="+", choices=SHAPES, default=SHAPES)
     parser.add_argument("--languages", nargs="+", choices=LANGUAGES, default=LANGUAGES)
+    parser.add_argument("--tidepool", default=BUILD / "bin" / "tidepool", help="runs the pool")
     parser.add_argument("--repeats", type=int, default=15)
     parser.add_argument("--json", action="store_true", help="print one object a row instead of a table")
     options = parser.parse_args()
@@ -106,7 +106,7 @@ def main() -> None:
         print("".join(f"{title:>14}" for title in
                       ("size", "language", "layout", "memcpy", "put", "put CPU", "send", "send CPU")))
     with tempfile.TemporaryDirectory(prefix="tidepool-interfaces-") as folder:
-        subprocess.run([PROGRAM, "up", folder, "--helpers", "3"], check=True, capture_output=True)
+        subprocess.run([options.tidepool, "up", folder, "--helpers", "3"], check=True, capture_output=True)
         try:
             for size in options.sizes:
                 for language in options.languages:
@@ -114,7 +114,7 @@ def main() -> None:
                         line = "".join(f"{cell:>14}" for cell in row.values())
                         print(json.dumps(row) if options.json else line, flush=True)
         finally:
-            subprocess.run([PROGRAM, "down", folder], check=True, capture_output=True)
+            subprocess.run([options.tidepool, "down", folder], check=True, capture_output=True)
 
 
 if __name__ == "__main__":

@@ -22,8 +22,18 @@ def drain(connection: socket.socket) -> None:
             pass
 
 
-def receive(port: int, seconds: float) -> None:
-    with socket.create_server(("", port), backlog=1024) as server:
+def tcp_socket(congestion: str | None) -> socket.socket:
+    made = socket.socket()
+    made.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    if congestion:
+        made.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, congestion.encode())
+    return made
+
+
+def receive(host: str, port: int, seconds: float, congestion: str | None) -> None:
+    with tcp_socket(congestion) as server:
+        server.bind((host, port))
+        server.listen(1024)
         server.settimeout(seconds)
         try:
             while True:
@@ -32,11 +42,12 @@ def receive(port: int, seconds: float) -> None:
             pass
 
 
-def stream(address: str, start_at: float, seconds: float) -> int:
+def stream(address: str, start_at: float, seconds: float, congestion: str | None) -> int:
     host, port = address.rsplit(":", 1)
     piece = bytes(PIECE_BYTES)
     sent = 0
-    with socket.create_connection((host, int(port))) as connection:
+    with tcp_socket(congestion) as connection:
+        connection.connect((host, int(port)))
         time.sleep(max(0.0, start_at - time.time()))
         while time.time() < start_at + seconds:
             connection.sendall(piece)
@@ -46,9 +57,9 @@ def stream(address: str, start_at: float, seconds: float) -> int:
     return sent
 
 
-def send(addresses: list[str], start_at: float, seconds: float) -> None:
+def send(addresses: list[str], start_at: float, seconds: float, congestion: str | None) -> None:
     with ThreadPoolExecutor(len(addresses)) as threads:
-        sent = sum(threads.map(lambda address: stream(address, start_at, seconds), addresses))
+        sent = sum(threads.map(lambda address: stream(address, start_at, seconds, congestion), addresses))
     print(f"{sent / (time.time() - start_at) / 1e9:.4f}")
 
 
@@ -56,14 +67,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("role", choices=["receive", "send"])
     parser.add_argument("addresses", nargs="*", help="one stream to each")
+    parser.add_argument("--congestion", help="a congestion control, such as reno")
+    parser.add_argument("--host", default="", help="to listen on [every address]")
     parser.add_argument("--port", type=int, default=7300)
     parser.add_argument("--seconds", type=float, default=10, help="to send for, or to wait for a sender")
     parser.add_argument("--start-at", type=float, default=time.time())
     options = parser.parse_intermixed_args()
     if options.role == "receive":
-        receive(options.port, options.seconds)
+        receive(options.host, options.port, options.seconds, options.congestion)
     else:
-        send(options.addresses, options.start_at, options.seconds)
+        send(options.addresses, options.start_at, options.seconds, options.congestion)
 
 
 if __name__ == "__main__":

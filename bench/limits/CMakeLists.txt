@@ -1,0 +1,2 @@
+add_library(slow_store MODULE slow_store.cpp)
+set_target_properties(slow_store PROPERTIES CXX_VISIBILITY_PRESET default)

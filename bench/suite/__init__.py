@@ -1,0 +1,1 @@
+"""The scenarios of bench/run.py, and what runs them."""

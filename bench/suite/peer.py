@@ -1,0 +1,39 @@
+"""Tuned ADIOS2, from conda-forge, on the same cores."""
+
+import json
+import shutil
+import sys
+
+from suite.setting import BUILD, ROOT, Figures, Setting, Unavailable, output_of
+
+PACKAGES = ["adios2=2.12.*=mpi_mpich*", "mpi4py", "numpy"]
+ENVIRONMENT = ROOT / ".cache" / "adios2"
+TUNING = {
+    "MPIR_CVAR_ENABLE_HEAVY_YIELD": "1",  # Or waiting ranks starve SST's own threads.
+    "MALLOC_MMAP_THRESHOLD_": str(4 << 30),  # These two keep a step's buffers for the next.
+    "MALLOC_TRIM_THRESHOLD_": str(16 << 30),
+    "FI_PROVIDER": "tcp",
+    "OMP_NUM_THREADS": "1",
+}
+
+
+def install() -> None:
+    if (ENVIRONMENT / "bin" / "mpiexec").exists():
+        return
+    if not shutil.which("micromamba"):
+        raise Unavailable("ADIOS2 is installed with micromamba, which is not on the PATH")
+    print(f"Installing ADIOS2 in {ENVIRONMENT}", file=sys.stderr)
+    output_of("micromamba", "create", "--yes", "--quiet", "--prefix", ENVIRONMENT, "--override-channels",
+              "--channel", "conda-forge", *PACKAGES)
+
+
+def run_adios2(setting: Setting, in_transit: bool, *options: str) -> Figures:
+    install()
+    cores = [*setting.rank_cores, *(setting.service_cores if in_transit else [])]
+    field_library = BUILD / "lib" / "libbench_field.so"
+    with setting.folder() as folder:
+        output = output_of(
+            ENVIRONMENT / "bin" / "mpiexec", "-n", len(cores), ENVIRONMENT / "bin" / "python", "-m", "mpi4py",
+            ROOT / "bench" / "adios2" / "peer.py", folder, "--field-library", field_library,
+            "--writers", len(setting.rank_cores), "--cores", *cores, *options, **TUNING)
+    return json.loads(output.splitlines()[-1])

@@ -1,0 +1,100 @@
+"""Every scenario by name. docs/performance.md says what each is for."""
+
+import statistics
+from collections.abc import Callable, Mapping
+from functools import partial
+
+from suite import limits, parts
+from suite.capped import capped_loopback
+from suite.peer import run_adios2
+from suite.pool import run_load
+from suite.setting import BUILD, Figures, Setting
+
+Workload = Mapping[str, object]
+
+PEAK: Workload = {"simulations": 2, "ranks": 64, "steps": 30, "period": 0}
+BURST: Workload = {"simulations": 8, "ranks": 64, "steps": 3, "period": 2}
+# One simulation has 5 times the ranks of the others, and blocks are due at scattered times.
+UNEVEN: Workload = {"simulations": 8, "ranks": 48, "busy_simulations": 1, "busy_factor": 5, "spread": 0.1,
+                    "stragglers": 1, "straggler_delay": 0.2, "steps": 3, "period": 2}
+# The same, stretched so that a step's records wait on the helpers for its last block.
+SPREAD: Workload = {**UNEVEN, "spread": 2, "period": 3, "steps": 2}
+CAPPED: Workload = {**UNEVEN, "ranks": 16, "steps": 2, "period": 3}
+ANALYSES: Workload = {"features_above": 0.2, "pictures": True}
+SLOW_STORE = ["env", f"LD_PRELOAD={BUILD / 'lib' / 'libslow_store.so'}"]
+
+
+def sustained(setting: Setting, **changes: object) -> Figures:
+    return run_load(setting, {**PEAK, **changes}).throughput()
+
+
+def bursts(workload: Workload, setting: Setting, slow_store: bool = False) -> Figures:
+    run = run_load(setting, workload, SLOW_STORE if slow_store else [])
+    totals = run.report["store"]
+    return {**run.waits(), "burst_gb": run.report["raw_gb"] / int(str(workload["steps"])),
+            "file_mb": totals["stored_bytes"] / totals["files"] / 1e6}
+
+
+def overload(setting: Setting) -> Figures:
+    """16.8 GB are due every 0.2 s. Each rank's block is computed as it is sent."""
+    run = run_load(setting, {"simulations": 8, "ranks": 250, "steps": 2, "period": 0.2, "memory_mb": 0})
+    return {**run.throughput(), "answer_max_s": run.report["slowest_answer_s"],
+            "stall_max_s": run.report["stall"]["max_s"]}
+
+
+def neighbour(setting: Setting) -> Figures:
+    small: Workload = {"ranks": 24, "steps": 3, "period": 1.5}
+    alone = run_load(setting, {**small, "simulations": 1})
+    beside = run_load(setting, {**small, "simulations": 2, "busy_simulations": 1, "busy_factor": 20})
+    return {"alone_s": statistics.median(alone.stalls(0)), "beside_s": statistics.median(beside.stalls(1)),
+            "beside_max_s": max(beside.stalls(1)), "busy_s": statistics.median(beside.stalls(0))}
+
+
+def capped(setting: Setting, encode: str) -> Figures:
+    with capped_loopback("8gbit"):
+        return bursts({**CAPPED, "encode": encode}, setting)
+
+
+Scenario = Callable[[Setting], Figures]
+GROUPS: dict[str, dict[str, Scenario]] = {
+    "main": {
+        "tcp": limits.tcp,
+        "disk": limits.disk,
+        "sst": lambda setting: run_adios2(setting, True),
+        "sst-paced": lambda setting: run_adios2(setting, True, "--pause=0.4", "--steps=8"),
+        "inline": lambda setting: run_adios2(setting, False),
+        "peak": sustained,
+        "burst": partial(bursts, BURST),
+    },
+    "targets": {
+        "short": partial(sustained, steps=3),
+        "overload": overload,
+        "neighbour": neighbour,
+        "analyses": partial(sustained, steps=10, **ANALYSES),
+        "wide": partial(bursts, {"simulations": 1, "ranks": 2000, "steps": 1, "memory_mb": 0, **ANALYSES}),
+        "reading": parts.reading,
+        "codec": parts.codec,
+    },
+    "shapes": {
+        "4kb": partial(sustained, block="8x8x16", ranks=256, steps=60),
+        "256kb": partial(sustained, block="32x32x64", ranks=256, steps=40),
+        "64mb": partial(sustained, block="256x256x256", ranks=16, steps=8),
+        "float64": partial(sustained, block="64x128x128", dtype="float64", steps=16),
+        "thin": partial(sustained, block="1024x1024x2", steps=10),
+        "fill": partial(sustained, kind="fill", steps=10),
+        "noise": partial(sustained, kind="noise", steps=3),
+    },
+    "calls": {f"calls-{size.lower()}": partial(parts.calls, size=size)
+              for size in ("4KB", "256KB", "8MB", "64MB")},
+    "choices": {
+        "uneven": partial(bursts, UNEVEN),
+        "spread": partial(bursts, SPREAD),
+        "slow-store": partial(bursts, UNEVEN, slow_store=True),
+        "small": partial(sustained, codec="small", steps=16),
+        "uneven-small": partial(bursts, {**UNEVEN, "codec": "small"}),
+        "rank": partial(sustained, encode="rank"),
+        **{f"uneven-{encode}": partial(bursts, {**UNEVEN, "encode": encode}) for encode in ("rank", "auto")},
+        **{f"capped-{encode}": partial(capped, encode=encode) for encode in ("helper", "rank", "auto")},
+    },
+}
+SCENARIOS = {name: scenario for group in GROUPS.values() for name, scenario in group.items()}
