@@ -1,7 +1,7 @@
 # The writing interface
 
 The goals: a rank spends at most 1.5 memcpys in `put`, and a Fortran-order or ghosted block costs it at most 1.5 times a
-contiguous one. Figures are medians from `bench/interfaces/run.py`, for C and 8 MB of float32 unless said otherwise.
+contiguous one. Figures are medians from `bench/interfaces/time_calls.py`, for C and 8 MB of float32 unless said otherwise.
 The VM was shared, at a load of 15 to 130 on 32 cores, so only figures from one run compare.
 
 ## Where to transpose

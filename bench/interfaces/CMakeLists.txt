@@ -1,4 +1,4 @@
-# run.py loads this library, which makes and times the calls in each compiled language.
+# time_calls.py loads this library, which makes and times the calls in each compiled language.
 if(NOT TARGET tidepool_fortran)
   return()
 endif()

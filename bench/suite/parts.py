@@ -10,9 +10,9 @@ from suite.setting import BUILD, ROOT, Figures, Setting, Unavailable, output_of
 
 def calls(setting: Setting, size: str) -> Figures:
     """Milliseconds that a rank spends on one contiguous block."""
-    output = output_of(sys.executable, ROOT / "bench" / "interfaces" / "run.py", "--json", "--sizes", size,
-                       "--languages", "c", "python", "--tidepool", setting.tidepool,
-                       TMPDIR=str(setting.scratch))
+    script = ROOT / "bench" / "interfaces" / "time_calls.py"
+    output = output_of(sys.executable, script, "--json", "--sizes", size, "--languages", "c", "python",
+                       "--tidepool", setting.tidepool, TMPDIR=str(setting.scratch))
     rows = [row for row in map(json.loads, output.splitlines()) if row["layout"] == "contiguous"]
     figures = {f"{row['language']}_{call}_ms": row[f"{call}_us"] / 1e3
                for row in rows for call in ("put", "send")}

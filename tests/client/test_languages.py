@@ -38,6 +38,6 @@ def test_fortran_reads_back_with_reversed_axes(shared_pool):
 
 
 def test_the_benchmark_covers_every_interface():
-    benchmark = ROOT / "bench/interfaces/run.py"
+    benchmark = ROOT / "bench/interfaces/time_calls.py"
     rows = run_program(sys.executable, benchmark, "--sizes=4KB", "--repeats=1", "--json").stdout.splitlines()
     assert {json.loads(row)["language"] for row in rows} == {"c", "cpp", "fortran", "python"}
