@@ -37,6 +37,7 @@ void Backups::on_copy(const Copy& request, const Caller& caller, const Buffer& p
     if (held->role == Held::Role::kGone) return;
     held->role = Held::Role::kBackup;
     if (node_.draining) return write_back_.take_now(held);
+    write_back_.take_if_alone(*held);
     if (watched_.emplace(held->step, held->id.origin).second)
       scope_.spawn(watch_origin(held->step, held->id.origin));
   });

@@ -29,7 +29,15 @@ Result<> put_pack(Store& store, const StepName& step, const std::string& name,
 }  // namespace
 
 WriteBack::WriteBack(Node& node, Holdings& holdings, Copier& copier)
-    : node_(node), holdings_(holdings), copier_(copier), work_(node.loop), written_(node.loop) {
+    : node_(node),
+      holdings_(holdings),
+      copier_(copier),
+      work_(node.loop),
+      written_(node.loop),
+      partners_(node, holdings, [this](const HeldRef& held) {
+        node_.count("record_packed_for_lost_partner");
+        take_now(held);
+      }) {
   node_.serve(this, &WriteBack::on_flush);
   node_.rpc.serve<StillPacking>(Access::kPoolKey, [this](const StillPacking& question, const Caller& caller) {
     caller.reply(question.to == node_.self.incarnation && pending_.contains(question.step) && !store_error_);
@@ -41,6 +49,7 @@ WriteBack::WriteBack(Node& node, Holdings& holdings, Copier& copier)
 
 void WriteBack::take(const HeldRef& held) {
   if (held->role == Held::Role::kGone || held->role == Held::Role::kPacker) return;
+  if (held->role == Held::Role::kStaging) take_if_alone(*held);
   held->role = Held::Role::kPacker;
   Pending& pending = pending_[held->step];
   ++pending.records;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "stage/copier.hpp"
+#include "stage/partner_watch.hpp"
 
 namespace tp {
 
@@ -13,6 +14,8 @@ class WriteBack {
   void take(const HeldRef& held);
   // The same, and writes its step's pack now.
   void take_now(const HeldRef& held);
+  // Does the same if another holder of the record goes.
+  void take_if_alone(const Held& held) { partners_.watch_partners_of(held); }
   // For a drain: writes all that it holds now, copies of others' records too.
   void flush_everything();
 
@@ -40,6 +43,7 @@ class WriteBack {
   std::optional<Error> store_error_;  // Of the last write.
   Signal work_;
   Signal written_;
+  PartnerWatch partners_;
   Scope scope_;
 };
 
