@@ -17,6 +17,8 @@ constexpr uint64_t kEnoughBytes = uint64_t{4} << 20;
 constexpr Duration kLongestWait = 10s;
 constexpr Duration kRetryPause = 500ms;
 constexpr Duration kFlushLimit = 5s;  // Then the assembler turns to the other holders.
+// Packs that an assembler waits for go ahead of the rest, and among themselves in the order of asking.
+constexpr Duration kHeadStart = 24h;
 
 // A pack that lands after its step was tidied is removed by its writer.
 Result<> put_pack(Store& store, const StepName& step, const std::string& name,
@@ -190,7 +192,7 @@ void WriteBack::on_flush(const Flush& request, const Caller& caller) {
     if (wanted) take(held);
     if (held->role == Held::Role::kPacker) awaited.push_back(held);
   }
-  if (!awaited.empty()) schedule(request.step, Instant::min());  // Ahead of the packs that nobody waits for.
+  if (!awaited.empty()) schedule(request.step, node_.loop.now() - kHeadStart);
   scope_.spawn(answer_flush(std::move(awaited), caller));
 }
 
