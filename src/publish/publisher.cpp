@@ -58,6 +58,7 @@ void Publisher::on_change(StepIndex step) {
   const StepIndex published = member_->acceptor().published();
   if (std::exchange(oldest_, published) != published) {
     stuck_ = false;
+    member_->assembling = false;  // It may hang in an older step, which must not make the others defer.
     deferring_since_.reset();
     leading_ = position_ == 0;
   }

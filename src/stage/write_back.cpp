@@ -94,7 +94,10 @@ Task<> WriteBack::run_writer() {
     const StepName step = next->first;
     Pending& pending = next->second;
     pending = {.writing = true};
+    if (writes_++ == 0) last_move_ = node_.loop.now();
     const Result<> written = co_await write_pack(step);
+    --writes_;
+    last_move_ = node_.loop.now();
     if (written) {
       store_error_.reset();
     } else {
@@ -198,7 +201,8 @@ void WriteBack::on_flush(const Flush& request, const Caller& caller) {
 
 Task<> WriteBack::answer_flush(std::vector<HeldRef> awaited, Caller caller) {
   const Heartbeat heartbeat(node_.loop, caller, kHeartbeat);
-  const Instant deadline = node_.loop.now() + kFlushLimit;
+  // Writes that hang must not cost each later step the whole limit again.
+  const Instant deadline = (writes_ > 0 ? last_move_ : node_.loop.now()) + kFlushLimit;
   const auto gone = [](const HeldRef& held) { return held->role == Held::Role::kGone; };
   while (!std::ranges::all_of(awaited, gone)) {
     const auto woken = co_await written_.until(deadline);

@@ -41,6 +41,8 @@ class WriteBack {
   std::map<StepName, Pending> pending_;
   uint64_t last_pack_ = 0;
   std::optional<Error> store_error_;  // Of the last write.
+  int writes_ = 0;                    // In progress.
+  Instant last_move_;                 // When a write last ended, or began with none in progress.
   Signal work_;
   Signal written_;
   PartnerWatch partners_;
