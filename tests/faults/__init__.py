@@ -1,0 +1,1 @@
+"""Real processes under load and faults, checked against the promises in docs/promises.md."""

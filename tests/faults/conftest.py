@@ -1,0 +1,43 @@
+import contextlib
+import shutil
+
+import pytest
+
+from faults.rig.drill import Drill
+from faults.rig.network import Loopback, Namespaces, namespaces_unavailable
+from faults.rig.site import Site
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "slow: takes over a minute, so it runs only with -m slow")
+
+
+def pytest_runtest_setup(item):
+    if item.get_closest_marker("slow") and "slow" not in item.config.option.markexpr:
+        pytest.skip("runs only with -m slow")
+
+
+@pytest.fixture
+def make_drill(tmp_path):
+    """make_drill(helpers=5, namespaces=False, **options of Site.boot) gives a pool with no load yet."""
+    with contextlib.ExitStack() as stack:
+        def make(helpers=5, namespaces=False, **options):
+            if namespaces and (reason := namespaces_unavailable()):
+                pytest.skip(reason)
+            network = stack.enter_context(contextlib.closing(Namespaces() if namespaces else Loopback()))
+            site = Site(tmp_path / "site", network)
+            drill = Drill(site, network.on(0))
+            stack.callback(shutil.rmtree, site.dir)
+            stack.callback(lambda: print(drill.describe(), site.log_tails(), sep="\n"))
+            stack.callback(site.kill)
+            stack.callback(drill.close)
+            site.boot(helpers, **options)
+            return drill
+
+        yield make
+
+
+@pytest.fixture
+def drill(make_drill):
+    """Five helpers under the usual load."""
+    return make_drill().start_usual_load()

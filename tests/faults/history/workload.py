@@ -1,0 +1,40 @@
+"""What the ranks send. Every block of every run, and each variant of it, has values of its own."""
+
+import zlib
+from dataclasses import dataclass
+
+import numpy as np
+
+FIELD = "u"
+BOUND = 1e-3
+
+
+@dataclass(frozen=True)
+class Load:
+    """One run. Rank n sends block n of each step, and the blocks are stacked along the first axis."""
+
+    name: str
+    ranks: int
+    block_shape: tuple
+    period_s: float
+    run: str = "first"
+    first_step: int = 0
+
+    @property
+    def shape(self):
+        return (self.ranks * self.block_shape[0], *self.block_shape[1:])
+
+    def planes(self, block):
+        return slice(block * self.block_shape[0], (block + 1) * self.block_shape[0])
+
+    def values(self, step, block, variant):
+        seed = [zlib.crc32(f"{self.name}/{self.run}".encode()), step, block, variant]
+        return np.random.default_rng(seed).random(self.block_shape, np.float32)
+
+
+# Blocks of two chunks, so that a fault can fall between them.
+WIDE = Load("wide", ranks=5, block_shape=(5, 232, 232), period_s=0.4)
+# Always has commits in flight, on every helper.
+BRISK = Load("brisk", ranks=8, block_shape=(2, 16, 16), period_s=0.1)
+# Its last rank sends nothing until the faults are over, so they always meet open steps and unpacked records.
+LAGGING = Load("lagging", ranks=7, block_shape=(2, 16, 16), period_s=0.25)

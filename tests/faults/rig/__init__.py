@@ -1,0 +1,1 @@
+"""A pool whose processes, disks, clocks and links a test can break."""

@@ -1,0 +1,94 @@
+"""Where a pool's processes live. Host 0 has etcd, the ranks and the operator, and each helper has another."""
+
+import os
+import random
+import subprocess
+
+from support.build import run_program
+
+# A child ends with the test's process, even if that is killed.
+TIED = ["setpriv", "--pdeathsig=KILL"]
+
+
+def namespaces_unavailable():
+    """Why this process cannot make network namespaces, or None."""
+    if os.geteuid() != 0:
+        return "cutting links needs root, to make network namespaces"
+    return run_program("unshare", "--net", "true", check=False).stderr or None
+
+
+class Loopback:
+    """Addresses of its own, so that fixed ports are free beside other tests."""
+
+    def __init__(self):
+        self.subnet = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(256)}"
+
+    def address(self, host):
+        return f"{self.subnet}.{host + 1}"
+
+    def on(self, host):
+        """What to put before a command, to run it on the host."""
+        return TIED
+
+    def close(self):
+        pass
+
+
+class Namespaces(Loopback):
+    """A namespace for each host, joined by a bridge in that of host 0, with no route to anything else.
+
+    They have no names, and go with the processes that hold them.
+    """
+
+    def __init__(self):
+        self.subnet = "10.77.0"
+        self._holders = {}
+        self._create(0)
+        self._ip(0, "link add name hub type bridge", *self._bring_up(0, "hub"))
+
+    def on(self, host):
+        if host not in self._holders:
+            self._create(host)
+            self._ip(0, f"link add name to{host} type veth peer name wire netns {self._holders[host].pid}",
+                     f"link set dev to{host} master hub up")
+            self._ip(host, *self._bring_up(host, "wire"))
+        return [*TIED, "nsenter", f"--net=/proc/{self._holders[host].pid}/ns/net"]
+
+    def cut(self, host, directions=("input", "output"), others=None):
+        """Drops the host's packets silently, or only those from and to these other hosts."""
+        peers = ", ".join(map(self.address, others)) if others else f"{self.subnet}.0/24"
+        matches = {"input": "iif wire ip saddr", "output": "oif wire ip daddr"}
+        chains = "\n".join(
+            f"chain {way} {{ type filter hook {way} priority 0; {matches[way]} {{ {peers} }} counter drop; }}"
+            for way in directions)
+        run_program(*self.on(host), "nft", "-f", "-", input=f"table ip cut {{\n{chains}\n}}\n")
+
+    def has_dropped(self, host):
+        rules = run_program(*self.on(host), "nft", "list", "ruleset").stdout
+        return rules.count("counter packets") > rules.count("counter packets 0 ")
+
+    def mend(self, host):
+        run_program(*self.on(host), "nft", "flush", "ruleset")
+
+    def throttle(self, host, rate):
+        """Caps the host's link in both directions. The rate is as for tc, such as "8mbit"."""
+        for side, device in (0, f"to{host}"), (host, "wire"):
+            run_program(*self.on(side), "tc", "qdisc", "replace", "dev", device, "root", "tbf", "rate", rate,
+                        "burst", "32k", "latency", "200ms")
+
+    def close(self):
+        for holder in self._holders.values():
+            holder.communicate()
+
+    def _create(self, host):
+        holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"],
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert holder.stdout.readline(), "cannot make a network namespace"
+        self._holders[host] = holder
+
+    def _bring_up(self, host, device):
+        return [f"address add {self.address(host)}/24 dev {device}", f"link set dev {device} up",
+                "link set dev lo up"]
+
+    def _ip(self, host, *commands):
+        run_program(*self.on(host), "ip", "-batch", "-", input="\n".join(commands) + "\n")

@@ -1,0 +1,118 @@
+"""Several helpers fail. That may cost time, BUSY and IN_DOUBT, but never a lost or wrong result."""
+
+import contextlib
+import errno
+import shutil
+import signal
+import time
+
+from faults.history.workload import BRISK
+from faults.rig.drill import Drill, assert_kept
+from faults.rig.network import TIED
+from faults.rig.shim import Call
+from support.processes import wait_until
+
+
+def unpublished(site):
+    return site.status()["simulations"][0].get("unpublished", [])
+
+
+def test_a_whole_failure_domain_is_lost(make_drill):
+    drill = make_drill(9, helpers_per_domain=3).start_usual_load()
+    machine = drill.site.running()[3:6]
+    drill.await_burst()
+    for helper in machine:
+        helper.signal(signal.SIGKILL)
+    drill.await_progress()
+    drill.finish(one_fault=False)
+
+
+def test_one_helper_after_another_restarts(drill):
+    for helper in drill.site.running():
+        drill.await_burst()
+        helper.restart()
+    drill.finish(one_fault=False)
+
+
+def test_one_ledger_member_after_another_is_lost(drill):
+    """The pool has replaced each before the next goes, so there is one fault at a time."""
+    for helper in drill.site.ledger_members("lagging"):
+        drill.site.grow(1)
+        drill.await_burst()
+        helper.destroy()
+        drill.site.await_replaced(helper)
+    drill.finish()
+
+
+def test_the_whole_pool_is_killed_and_resumed(pool):
+    with contextlib.closing(Drill(pool, TIED)) as drill:
+        drill.start_usual_load()
+        for helpers in 5, 3:
+            drill.await_burst()
+            pool.kill()
+            drill.await_refusals(1)
+            pool.up(helpers)
+            drill.await_progress()
+        drill.await_burst()
+        pool.down()
+        pool.up(4)
+        drill.finish(one_fault=False)
+
+
+def test_blocks_that_are_staged_too_late_stay_refused(drill):
+    """Their records reach the disks after the rank's cut-off, beside retries with other bytes."""
+    for helper in drill.site.running():
+        helper.shim.set(Call.SYNC, f"{helper.dir}/records/", delay_s=1.3)
+    drill.await_refusals(30)
+    drill.site.mend_files()
+    histories = drill.finish(one_fault=False)
+    assert any(attempt.variant and attempt.outcome == "SAVED" for attempt in histories[0].attempts)
+
+
+def test_two_ledger_members_pause_at_once(drill):
+    first, second, _ = drill.site.ledger_members("brisk")
+    drill.await_burst()
+    with first.paused(), second.paused():
+        time.sleep(3)
+    drill.finish(one_fault=False)
+
+
+def test_forget_frees_a_ledger_that_waits_for_a_lost_disk(drill):
+    lost, restarted, intact = drill.site.ledger_members("lagging")
+    drill.await_burst()
+    restarted.kill()
+    lost.destroy()
+    restarted.restart()
+    drill.site.await_state(lost, "silent")
+    assert lost in drill.site.ledger_members("lagging")
+    assert intact.id in drill.site.refusal("forget", intact.id)
+    drill.site.run("forget", lost.id)
+    drill.site.await_replaced(lost)
+    drill.finish(one_fault=False)
+
+
+def test_a_block_that_loses_both_copies_is_reported_and_a_resend_repairs_it(make_drill):
+    drill = make_drill(3)
+    site = drill.site
+    simulation = drill.simulation(BRISK)
+    simulation.spawn(last_step=0)
+    site.break_store(Call.NAME, "/brisk/first/steps/", error=errno.ENOSPC)
+    drill.start()
+    wait_until(lambda: [step["saved"] for step in unpublished(site)] == [BRISK.ranks])
+    victims = site.running()[:2]
+    with site.paused():
+        for helper in victims:
+            helper.kill()
+            shutil.rmtree(helper.dir / "records")
+    for helper in victims:
+        helper.restart()
+    site.mend_files()
+
+    def steps_reported():
+        return [step for step in unpublished(site) if str(step["problem"]).startswith("lost")]
+    [step] = wait_until(steps_reported, what="the loss to be reported")
+    lost = step["at_fault"]["u"]
+    assert 0 < len(lost) < BRISK.ranks and simulation.watcher.steps() == ()
+    simulation.join(lost, last_step=0)
+    drill.await_published(simulation, 0)
+    assert_kept(simulation.history(), one_fault=False)

@@ -1,0 +1,88 @@
+"""The pool grows and shrinks during bursts, and a helper fails meanwhile."""
+
+import errno
+import signal
+
+import pytest
+
+from faults.rig.shim import Call
+
+ETCD_WRITE = "/v3/kv/txn"
+BLOWS = pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+
+
+def test_every_helper_is_replaced(drill):
+    old = drill.site.running()
+    drill.await_burst()
+    drill.site.grow(3)
+    drill.await_burst()
+    drill.site.drain(old)
+    drill.await_progress()
+    drill.finish()
+
+
+@BLOWS
+def test_grow_and_shrink_with_a_member_out(drill, blow):
+    victim, leaver, _ = drill.site.ledger_members("lagging")
+    drill.await_burst()
+    victim.signal(blow)
+    added = drill.site.grow(3)
+    drill.await_progress()
+    drill.await_burst()
+    drill.site.drain([leaver, *added[1:]])
+    drill.await_progress()
+    drill.finish()
+
+
+@BLOWS
+@pytest.mark.parametrize("earlier_writes", [1, 2, 3])
+def test_drainer_struck_while_it_drives_handovers(make_drill, earlier_writes, blow):
+    """It marks itself in etcd, and then writes an intent and a swap for each ledger. In a pool that was of
+    three, it has every ledger. Before a swap, the old members are sealed and the new ones are not in use."""
+    drill = make_drill(3).start_usual_load()
+    drill.site.grow(1)
+    victim = drill.site.in_role("assembler", "wide")
+    victim.shim.set(Call.SEND, ETCD_WRITE, skipped=earlier_writes * 2 - 1, signal=blow)
+    drill.await_burst()
+    victim.signal(signal.SIGTERM)
+    victim.shim.await_strike()
+    drill.await_progress()
+    if blow == signal.SIGSTOP:
+        victim.signal(signal.SIGCONT)
+        victim.await_drained()
+    drill.finish()
+
+
+def test_drainer_killed_before_its_last_packs(drill):
+    victim = drill.site.in_role("assembler", "lagging")
+    victim.shim.set(Call.NAME, "/lagging/first/steps/", signal=signal.SIGKILL)
+    victim.signal(signal.SIGTERM)
+    victim.shim.await_strike()
+    victim.destroy()
+    drill.await_progress()
+    drill.finish()
+
+
+@BLOWS
+def test_new_member_struck_while_it_takes_a_ledger(make_drill, blow):
+    drill = make_drill(3).start_usual_load()
+    [victim] = drill.site.grow(1)
+    victim.shim.set(Call.WRITE, f"{victim.dir}/votes/", signal=blow)
+    drill.await_burst()
+    leaver = drill.site.in_role("member", "lagging")
+    leaver.signal(signal.SIGTERM)
+    victim.shim.await_strike()
+    leaver.await_drained()
+    drill.await_progress()
+    drill.finish()
+
+
+def test_drain_while_the_store_is_down(drill):
+    leavers = drill.site.ledger_members("lagging")[:2]
+    drill.site.break_store(Call.ANY_FILE, error=errno.EIO)
+    leavers[0].shim.await_strike()
+    drill.await_burst()
+    drill.site.drain(leavers)
+    drill.site.running()[0].destroy()
+    drill.site.mend_files()
+    drill.finish(one_fault=False)
