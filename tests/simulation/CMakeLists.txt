@@ -1,0 +1,9 @@
+find_package(CLI11 REQUIRED)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+add_executable(simulate ${sources})
+target_include_directories(simulate PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(simulate PRIVATE tp_helper tp_client CLI11::CLI11 Threads::Threads)
+
+add_test(NAME simulation.quick_share COMMAND simulate --seeds 300 --jobs 2)
+add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 30 --jobs 2 --twice)
+set_tests_properties(simulation.quick_share simulation.seeds_replay PROPERTIES LABELS unit TIMEOUT 600)

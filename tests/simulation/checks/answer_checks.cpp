@@ -1,0 +1,54 @@
+#include "checks/answer_checks.hpp"
+
+namespace tp::sim {
+
+void AnswerChecks::on_answer(const Process& rank, Version& version, Duration called,
+                             const Result<SendReport>& answer) {
+  const std::string block = to_text(version.block);
+  const bool was_paused = rank.paused_since(called);
+  const Duration took = scheduler_.now() - called;
+  scheduler_.require(was_paused || took <= 2s, "send_is_answered_in_two_seconds", "{} took {} ms", block,
+                     to_ms(took));
+  if (!answer) return error_is_true(version, answer.error());
+  const char* outcome = std::array{"saved", "busy", "in_doubt"}.at(static_cast<size_t>(answer->outcome));
+  scheduler_.trace("{} hears {} for {} {}", rank.site.name, outcome, block, answer->reason);
+  scheduler_.count(fmt::format("answer_{}", outcome));
+  const bool is_decided = history_.decision(version.block) == version.digest;
+  switch (answer->outcome) {
+    case Outcome::kSaved:
+      version.saved = true;
+      scheduler_.require(is_decided, "saved_block_has_a_quorum", "{} has none", block);
+      return data_.saved_block_is_durable(version);
+    case Outcome::kBusy:  // A rank cannot know of another's commit.
+      scheduler_.require(!is_decided || version.senders.size() > 1, "refused_block_is_not_saved",
+                         "{} is decided, and its rank hears BUSY", block);
+      return;
+    case Outcome::kInDoubt:
+      version.in_doubt = true;
+      scheduler_.require(!one_faulty_helper_ || was_paused, "one_fault_leaves_no_doubt", "{}: {}", block,
+                         answer->reason);
+  }
+}
+
+void AnswerChecks::error_is_true(const Version& version, const Error& error) {
+  scheduler_.trace("{} fails: {}", to_text(version.block), error.message);
+  if (error.code != Code::kConflict) return on_open_failed(version.block.run, error);
+  scheduler_.count("answer_conflict");
+  scheduler_.require(history_.decision(version.block).value_or(version.digest) != version.digest,
+                     "error_is_true", "{}: {}", to_text(version.block), error.message);
+}
+
+void AnswerChecks::on_open_failed(const RunId& run, const Error& error) {
+  scheduler_.count("answer_closed");
+  scheduler_.require(error.code == Code::kClosed && history_.runs.at(run).entry.closed, "error_is_true",
+                     "{}: {}", to_string(run), error.message);
+}
+
+void AnswerChecks::stall_is_under_two_seconds(const Process& rank, const BlockName& block, Duration due) {
+  const Duration stall = scheduler_.now() - due;
+  scheduler_.require(!one_faulty_helper_ || rank.paused_since(due) || stall <= 2s,
+                     "stall_is_under_two_seconds", "{} has waited {} ms with {}", rank.site.name,
+                     to_ms(stall), to_text(block));
+}
+
+}  // namespace tp::sim

@@ -1,0 +1,32 @@
+// Holds each answer that a rank gets against what has really happened.
+#pragma once
+
+#include "checks/data_checks.hpp"
+#include "client/session.hpp"
+
+namespace tp::sim {
+
+class AnswerChecks {
+ public:
+  // With `one_faulty_helper`, a rank that is not paused is also promised time, and no IN_DOUBT.
+  AnswerChecks(History& history, DataChecks& data, bool one_faulty_helper)
+      : history_(history),
+        scheduler_(history.scheduler),
+        data_(data),
+        one_faulty_helper_(one_faulty_helper) {}
+
+  // `called` and `due` are by the scheduler's clock.
+  void on_answer(const Process& rank, Version& version, Duration called, const Result<SendReport>& answer);
+  void on_open_failed(const RunId& run, const Error& error);
+  void stall_is_under_two_seconds(const Process& rank, const BlockName& block, Duration due);
+
+ private:
+  void error_is_true(const Version& version, const Error& error);
+
+  History& history_;
+  Scheduler& scheduler_;
+  DataChecks& data_;
+  bool one_faulty_helper_;
+};
+
+}  // namespace tp::sim

@@ -1,0 +1,146 @@
+#include "checks/data_checks.hpp"
+
+#include <cstring>
+
+#include "store/results.hpp"
+
+namespace tp::sim {
+
+DataChecks::DataChecks(History& history)
+    : history_(history), scheduler_(history.scheduler), files_(history.world.files) {
+  files_.observer = this;
+}
+
+void DataChecks::saved_block_is_durable(const Version& version) {
+  if (!version.saved || version.doomed || !version.packs.empty() || history_.is_published(version.block))
+    return;
+  const auto copies = std::ranges::count_if(
+      history_.cluster->hosts, [&](const Host& host) { return host.records.answers_for(version.label); });
+  scheduler_.require(copies >= 2, "saved_block_is_durable", "{} is on {} disks, and not in the store",
+                     to_text(version.block), copies);
+}
+
+void DataChecks::saved_blocks_are_durable() {
+  for (const Version& version : history_.versions) saved_block_is_durable(version);
+}
+
+Label DataChecks::on_write(const Site& /*site*/, const Buffer& entry) {
+  const Record record = decode_record(entry).value();
+  return history_.version({record.run, record.header.step, record.header.slot}, record.header.digest).label;
+}
+
+void DataChecks::on_released(const Site& /*site*/, Label label) {
+  saved_block_is_durable(history_.versions.at(label));
+}
+
+RunFacts* DataChecks::run_of(const std::string& key, std::string (*folder)(const RunId&)) {
+  if (key.find("/.") != std::string::npos) return nullptr;
+  for (auto& [id, run] : history_.runs) {
+    if (key.starts_with(folder(id) + '/')) return &run;
+  }
+  return nullptr;
+}
+
+void DataChecks::on_visible(const std::string& key, const Buffer& bytes) {
+  const RunFacts* run = run_of(key, layout::manifest_folder);
+  if (run == nullptr) return;
+  const RunId& id = run->declaration.id;
+  const Manifest manifest = decode_manifest(run->declaration, bytes.span()).value();
+  scheduler_.require(manifest.step >= run->durable_steps, "step_is_published_once", "{} is replaced", key);
+  scheduler_.require(manifest.step <= run->durable_steps, "steps_are_published_in_order",
+                     "{} appears while {} steps are durable", key, run->durable_steps);
+  result_is_the_decided_set(*run, manifest);
+  for (const std::string& name : manifest.files) {
+    const std::string file = layout::step_file(id, manifest.step, name);
+    scheduler_.require(files_.is_durable(file), "result_is_durable", "{} names {}, which is not", key, name);
+    named_[file] = key;
+  }
+  // A manifest that a power cut took before it was durable names nothing.
+  std::erase_if(named_, [&](const auto& item) {
+    return item.second == key &&
+           std::ranges::count(manifest.files, item.first.substr(item.first.rfind('/') + 1)) == 0;
+  });
+  manifests_[{id, manifest.step}] = manifest;
+}
+
+void DataChecks::result_is_the_decided_set(const RunFacts& run, const Manifest& manifest) {
+  const Declaration& declaration = run.declaration;
+  std::vector<Slot> slots;
+  for (const FieldResult& field : manifest.fields) {
+    for (const StoredBlock& stored : field.blocks) {
+      slots.push_back(declaration.slot_of(manifest.step, field.field, stored.block).value());
+      const BlockName block{declaration.id, manifest.step, slots.back()};
+      scheduler_.require(history_.decision(block) == stored.digest, "result_is_the_decided_set",
+                         "{} is published with bytes that are not decided", to_text(block));
+    }
+  }
+  scheduler_.require(slots == declaration.slots_in(manifest.step) && run.badly_tiled != manifest.step,
+                     "result_is_the_decided_set", "step {} of {} lacks blocks, or its boxes overlap",
+                     manifest.step, to_string(declaration.id));
+}
+
+void DataChecks::on_durable(const std::string& key, const Buffer& bytes) {
+  if (RunFacts* run = run_of(key, layout::manifest_folder)) ++run->durable_steps;
+  const RunFacts* run = run_of(key, layout::steps_folder);
+  if (run == nullptr || !key.ends_with(layout::kPackSuffix)) return;
+  const std::vector<PackEntry> entries = decode_pack_index(bytes.span()).value();
+  for (const PackEntry& entry : entries) {
+    history_.version({run->declaration.id, entry.header.step, entry.header.slot}, entry.header.digest)
+        .packs.insert(key);
+  }
+}
+
+void DataChecks::on_removed(const std::string& key) {
+  if (run_of(key, layout::steps_folder) == nullptr) return;
+  scheduler_.require(!named_.contains(key), "result_is_durable", "{} is removed from a published step", key);
+  for (Version& version : history_.versions) {
+    if (version.packs.erase(key) > 0) saved_block_is_durable(version);
+  }
+}
+
+void DataChecks::results_have_the_values_sent() {
+  for (const auto& [step, manifest] : manifests_) {
+    const Declaration& declaration = history_.runs.at(step.run).declaration;
+    for (const FieldResult& field : manifest.fields) {
+      const FieldSpec& spec = declaration.fields[field.field];
+      scheduler_.require(
+          field.stats.count == cells_in(spec.shape) && field.analysis_json.empty() != wants_analysis(spec),
+          "results_have_the_values_sent", "the analysis of {} step {} is wrong", to_string(step.run),
+          step.step);
+      for (const StoredBlock& stored : field.blocks) {
+        const BlockName block{step.run, step.step,
+                              declaration.slot_of(step.step, field.field, stored.block).value()};
+        block_has_the_values_sent(history_.version(block, stored.digest), spec,
+                                  layout::step_file(step.run, step.step, manifest.files[stored.file]),
+                                  stored);
+      }
+    }
+  }
+}
+
+void DataChecks::block_has_the_values_sent(const Version& version, const FieldSpec& field,
+                                           const std::string& key, const StoredBlock& stored) {
+  std::vector<float> decoded(version.box.cells());
+  bool right = stored.box == version.box && read_block(files_, key, stored, field.dtype, version.box,
+                                                       std::as_writable_bytes(std::span(decoded)));
+  for (size_t cell = 0; right && cell < decoded.size(); ++cell) {
+    float sent = 0;
+    std::memcpy(&sent, version.values.data() + cell * sizeof(float), sizeof(float));
+    right = std::abs(static_cast<double>(decoded[cell]) - sent) <= field.error;
+  }
+  scheduler_.require(right, "results_have_the_values_sent", "{} reads back otherwise",
+                     to_text(version.block));
+}
+
+std::optional<std::string> DataChecks::garbage_in_store() {
+  for (const auto& [step, manifest] : manifests_) {
+    const std::vector<StoreEntry> files = files_.list(layout::step_folder(step.run, step.step)).value();
+    for (const StoreEntry& file : files) {
+      const std::string key = layout::step_file(step.run, step.step, file.name);
+      if (!named_.contains(key)) return fmt::format("the store keeps {}", key);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tp::sim

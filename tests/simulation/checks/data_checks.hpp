@@ -1,0 +1,39 @@
+// Follows every record from journal to pack to manifest.
+#pragma once
+
+#include "checks/history.hpp"
+
+namespace tp::sim {
+
+class DataChecks final : public DiskObserver, public FileObserver {
+ public:
+  explicit DataChecks(History& history);
+
+  void saved_block_is_durable(const Version& version);
+  void saved_blocks_are_durable();
+  // Decodes every published step.
+  void results_have_the_values_sent();
+  // A file that a published step does not need.
+  [[nodiscard]] std::optional<std::string> garbage_in_store();
+
+ private:
+  Label on_write(const Site& site, const Buffer& entry) override;
+  void on_released(const Site& site, Label label) override;
+  void on_visible(const std::string& key, const Buffer& bytes) override;
+  void on_durable(const std::string& key, const Buffer& bytes) override;
+  void on_removed(const std::string& key) override;
+
+  // Null unless the key is that of a manifest, or of a file in a step's folder.
+  [[nodiscard]] RunFacts* run_of(const std::string& key, std::string (*folder)(const RunId&));
+  void result_is_the_decided_set(const RunFacts& run, const Manifest& manifest);
+  void block_has_the_values_sent(const Version& version, const FieldSpec& field, const std::string& key,
+                                 const StoredBlock& stored);
+
+  History& history_;
+  Scheduler& scheduler_;
+  Files& files_;
+  std::map<StepName, Manifest> manifests_;
+  std::map<std::string, std::string> named_;  // Files, and the manifest that names each.
+};
+
+}  // namespace tp::sim

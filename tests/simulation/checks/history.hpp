@@ -1,0 +1,66 @@
+// What has happened in a run of the simulation, as seen from outside the helpers. The checks share it.
+#pragma once
+
+#include "cluster.hpp"
+#include "format/manifest.hpp"
+#include "node/entries.hpp"
+
+namespace tp::sim {
+
+// Bytes that some rank has offered as a block.
+struct Version {
+  BlockName block;
+  Digest digest;
+  Box box;
+  Buffer values;
+  uint32_t variant = 0;
+  Label label = 0;
+  std::set<std::string> senders;
+  int sends_in_progress = 0;
+  bool in_doubt = false;  // A send ended IN_DOUBT, or its rank died.
+  bool saved = false;
+  bool doomed = false;          // A double fault may have destroyed every copy.
+  std::set<std::string> packs;  // Durable ones that hold it.
+};
+
+struct RunFacts {
+  Declaration declaration;
+  std::optional<StepIndex> badly_tiled;
+  RunEntry entry;  // As in etcd.
+  StepIndex durable_steps = 0;
+};
+
+class History {
+ public:
+  explicit History(World& world) : world(world), scheduler(world.scheduler) {}
+
+  Version& version(const BlockName& block, const Digest& digest) {
+    const auto [place, is_new] = labels_.try_emplace({block, digest}, versions.size());
+    if (is_new) versions.push_back({.block = block, .digest = digest, .label = place->second});
+    return versions[place->second];
+  }
+  [[nodiscard]] std::optional<Digest> decision(const BlockName& block) const {
+    const auto found = decided.find(block);
+    return found == decided.end() ? std::nullopt : std::optional(found->second);
+  }
+  [[nodiscard]] bool is_published(const BlockName& block) const {
+    return block.step < runs.at(block.run).durable_steps;
+  }
+
+  World& world;
+  Scheduler& scheduler;
+  Cluster* cluster = nullptr;
+  std::map<RunId, RunFacts> runs;
+  std::deque<Version> versions;  // By label.
+  // Synced by a quorum under one ballot, or carried into a configuration that has won.
+  std::map<BlockName, Digest> decided;
+
+ private:
+  std::map<std::pair<BlockName, Digest>, Label> labels_;
+};
+
+inline std::string to_text(const BlockName& block) {
+  return fmt::format("{} step {} slot {}", to_string(block.run), block.step, block.slot);
+}
+
+}  // namespace tp::sim

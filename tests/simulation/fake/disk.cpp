@@ -1,0 +1,100 @@
+#include "fake/disk.hpp"
+
+namespace tp::sim {
+
+using State = Disk::Entry::State;
+
+std::vector<Label> Disk::held() const {
+  std::vector<Label> labels;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.state == State::kSynced) labels.push_back(entry.label);
+  }
+  return labels;
+}
+
+bool Disk::answers_for(Label label) const {
+  return destroyed_.contains(label) || std::ranges::any_of(entries_, [label](const auto& item) {
+           return item.second.label == label && item.second.state == State::kSynced;
+         });
+}
+
+void Disk::replace_with(Image image) {
+  for (const Label label : held()) destroyed_.insert(label);
+  entries_ = std::move(image);
+}
+
+void Disk::corrupt(Random& random, double share) {
+  for (auto& [id, entry] : entries_) {
+    if (entry.state == State::kReleased || !random.chance(share)) continue;
+    entry.corrupt = true;
+    destroyed_.insert(entry.label);
+  }
+}
+
+FakeJournal::FakeJournal(Disk& disk, Process& process)
+    : disk_(disk), process_(process), random_(process.scheduler.random) {
+  const double revived = random_.chance(0.5) ? 0 : random_.fraction();
+  for (auto& [id, entry] : std::exchange(disk_.entries_, {})) {
+    if (entry.corrupt && random_.chance(0.5)) continue;
+    if (entry.state != State::kSynced && !random_.chance(revived)) continue;
+    if (entry.state == State::kReleased) process.scheduler.count("released_entry_came_back");
+    if (entry.state == State::kUnsynced) disk_.observer_.on_synced(process.site, entry.label);
+    entry.state = State::kSynced;
+    disk_.entries_.emplace(id, std::move(entry));
+    recovered_.push_back(id);
+  }
+}
+
+void FakeJournal::append(Buffers entry, std::function<void(Result<EntryId>)> done) {
+  const EntryId id = ++disk_.last_id_;
+  const Buffer bytes = join(entry);
+  disk_.entries_[id] = {bytes, disk_.observer_.on_write(process_.site, bytes)};
+  enqueue([this, id, done = std::move(done)] {
+    const Site& site = process_.site;
+    if (site.full_disk || (site.failing_disk && random_.chance(0.5)))
+      return process_.post([done] { done(fail(Code::kUnavailable, "the disk cannot write")); });
+    Disk::Entry& written = disk_.entries_.at(id);
+    written.state = State::kSynced;
+    disk_.observer_.on_synced(site, written.label);
+    process_.post([done, id] { done(id); });
+  });
+}
+
+void FakeJournal::read(EntryId entry, std::function<void(Result<Buffer>)> done) {
+  const Disk::Entry& stored = disk_.entries_.at(entry);
+  process_.scheduler.require(stored.state == State::kSynced, "journal_is_used_as_documented",
+                             "{} reads a released entry", process_.site.name);
+  Result<Buffer> result = stored.bytes;
+  if (stored.corrupt) result = fail(Code::kCorrupt, "the checksum is wrong");
+  if (process_.site.failing_disk && random_.chance(0.5))
+    result = fail(Code::kUnavailable, "the disk cannot read");
+  enqueue([this, result, done = std::move(done)] { process_.post([done, result] { done(result); }); });
+}
+
+void FakeJournal::release(EntryId entry) {
+  Disk::Entry& stored = disk_.entries_.at(entry);
+  process_.scheduler.require(stored.state == State::kSynced, "journal_is_used_as_documented",
+                             "{} releases an entry twice", process_.site.name);
+  stored.state = State::kReleased;
+  disk_.observer_.on_released(process_.site, stored.label);
+}
+
+void FakeJournal::enqueue(std::function<void()> operation) {
+  operations_.push_back(std::move(operation));
+  if (operations_.size() == 1) run_next();
+}
+
+// One sync covers all that was waiting for it.
+void FakeJournal::run_next() {
+  const Duration time = process_.site.slow_disk ? random_.around(20ms, 2s) : random_.around(100us, 8ms);
+  process_.scheduler.after(process_.site.stuck_disk ? 200ms : time, [this, batch = operations_.size()] {
+    if (!process_.alive()) return;
+    for (size_t i = 0; i < batch && !process_.site.stuck_disk; ++i) {
+      operations_.front()();
+      operations_.pop_front();
+    }
+    if (!operations_.empty()) run_next();
+  });
+}
+
+}  // namespace tp::sim

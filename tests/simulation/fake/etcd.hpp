@@ -1,0 +1,58 @@
+// etcd as one linearizable map with a log, and a client with the real one's timing.
+#pragma once
+
+#include "env/kv.hpp"
+#include "fake/process.hpp"
+
+namespace tp::sim {
+
+class EtcdClient;
+
+class Etcd {
+ public:
+  KvOutcome apply(const KvTransaction& transaction);
+  void expire_all_leases();
+  [[nodiscard]] const std::map<std::string, KvChange>& rows() const { return rows_; }
+
+  Condition down;
+  Condition shaky;  // Transactions are slow, and may take effect after their caller has had an error.
+  std::function<void(const KvChange&)> on_change;
+
+ private:
+  friend class EtcdClient;
+  Revision revision_ = 1;
+  std::map<std::string, KvChange> rows_;
+  std::vector<KvChange> log_;
+  std::vector<EtcdClient*> clients_;
+};
+
+class EtcdClient final : public Kv {
+ public:
+  EtcdClient(Etcd& etcd, Process& process);
+
+  void watch(const std::string& prefix, std::function<void(const KvUpdate&)> on_update) override;
+  void transact(KvTransaction transaction, std::function<void(Result<KvOutcome>)> done) override;
+  void hold(const std::string& key, const std::string& value) override;
+  void end_lease();
+
+ private:
+  friend class Etcd;
+  [[nodiscard]] bool reachable() const { return !etcd_.down && !process_.site.no_etcd; }
+  Duration latency();
+  void notify();
+  KvUpdate next_update();
+  void renew();
+  void watch_lease();
+
+  Etcd& etcd_;
+  Process& process_;
+  Scheduler& scheduler_;
+  std::string prefix_;
+  std::function<void(const KvUpdate&)> on_update_;
+  std::optional<size_t> seen_;  // How much of the log.
+  bool notified_ = false;
+  std::pair<std::string, std::string> held_;
+  Duration lease_ends_{0};
+};
+
+}  // namespace tp::sim

@@ -1,0 +1,52 @@
+// The store's contents. As a Store it answers at once and never fails; helpers reach it through StoreWorkers.
+#pragma once
+
+#include "fake/scheduler.hpp"
+#include "store/store.hpp"
+
+namespace tp::sim {
+
+class FileObserver {
+ public:
+  virtual ~FileObserver() = default;
+  virtual void on_visible(const std::string& key, const Buffer& bytes) = 0;
+  virtual void on_durable(const std::string& key, const Buffer& bytes) = 0;
+  virtual void on_removed(const std::string& key) = 0;
+};
+
+std::string folder_of(const std::string& key);
+
+class Files final : public Store {
+ public:
+  Result<> put(const std::string& key, const Buffers& contents) override;
+  Result<bool> create(const std::string& key, const Buffers& contents) override;
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override;
+  Result<> remove(const std::string& key) override;
+  Result<> sync(const std::string& folder) override;
+
+  // Gives the file its name, which is not durable until its folder is synced. False if it kept another.
+  bool show(const std::string& key, Buffer bytes, bool replace);
+  [[nodiscard]] bool has(const std::string& key) const { return files_.contains(key); }
+  [[nodiscard]] bool is_durable(const std::string& key) const { return has(key) && files_.at(key).durable; }
+  // Forgets every file that is not durable.
+  void lose_power();
+
+  FileObserver* observer = nullptr;
+  Condition down;
+  Condition full;
+  Condition slow;
+  Condition flaky;  // Calls fail before or after they take effect.
+
+ private:
+  struct File {
+    Buffer bytes;
+    bool durable = false;
+  };
+  using Map = std::map<std::string, File>;
+  std::vector<Map::value_type*> under(const std::string& folder);
+
+  Map files_;
+};
+
+}  // namespace tp::sim

@@ -1,0 +1,156 @@
+#include "fake/network.hpp"
+
+#include <sstream>
+
+#include "async/rpc.hpp"
+
+namespace tp::sim {
+namespace {
+
+constexpr Duration kFirstRetransmission = 200ms;
+constexpr Duration kLastRetransmission = 6400ms;
+
+LinkId far_end(LinkId link) { return link ^ 1U; }
+
+template <class T>
+Undo keep_in(std::list<T>& list, T item) {
+  return Undo([&list, place = list.insert(list.end(), std::move(item))] { list.erase(place); });
+}
+
+std::string describe(const Frame& frame) {
+  constexpr std::array kKinds{"request", "reply", "error", "progress"};
+  std::ostringstream head;
+  head << parse_msgpack(frame.head.span()).get();
+  return fmt::format("{} {} #{} {:.400}", kKinds.at(frame.kind), frame.type, frame.call, head.str());
+}
+
+}  // namespace
+
+Undo Fabric::cut(Cut cut) { return keep_in(cuts_, std::move(cut)); }
+Undo Fabric::raise(const Storm& storm) { return keep_in(storms_, storm); }
+
+LinkId Fabric::connect(Endpoint& from, const Address& address) {
+  const LinkId link = ends_.size() + 2;
+  const auto listener = listeners_.find(address);
+  Endpoint* to = listener == listeners_.end() ? nullptr : listener->second;
+  ends_.push_back({&from});
+  ends_.push_back({to});
+  from.links_.push_back(link);
+  if (to != nullptr) to->links_.push_back(far_end(link));
+  launch(link, {Packet::Kind::kOpen, {}});
+  return link;
+}
+
+void Fabric::send(LinkId link, Frame frame) {
+  if (!end(link).open) return;
+  observe(link, frame);
+  if (!frame.payload.empty()) frame.payload = {join(frame.payload)};
+  Packet packet{Packet::Kind::kFrame, std::move(frame)};
+  Random& random = scheduler_.random;
+  for (const Storm& storm : storms_) {
+    const bool delayed = random.chance(storm.delays);
+    if (delayed || random.chance(storm.repeats)) {
+      scheduler_.after(random.around(1ms, storm.longest_delay),
+                       [this, link, packet] { arrive(link, packet); });
+    }
+    if (random.chance(storm.resets)) scheduler_.after(random.up_to(1ms), [this, link] { reset(link); });
+    if (delayed || random.chance(storm.loss)) return scheduler_.trace("  (lost or delayed)");
+  }
+  launch(link, std::move(packet));
+}
+
+void Fabric::observe(LinkId link, const Frame& frame) {
+  const Site& from = end(link).owner->process_.site;
+  const Endpoint* peer = end(far_end(link)).owner;
+  const Site* to = peer != nullptr ? &peer->process_.site : nullptr;
+  if (scheduler_.tracing)
+    scheduler_.trace("  {} > {} {}", from.name, to != nullptr ? to->name : "nobody", describe(frame));
+  if (frame.kind == static_cast<uint8_t>(FrameKind::kRequest)) {
+    for (const auto& observer : on_request) observer(from, to, frame);
+  } else if (frame.kind == static_cast<uint8_t>(FrameKind::kReply)) {
+    const auto request = end(link).requests.extract(frame.call);
+    if (request.empty()) return;
+    for (const auto& observer : on_reply) observer(from, request.mapped(), frame);
+  }
+}
+
+void Fabric::close(LinkId link) {
+  if (std::exchange(end(link).open, false)) launch(link, {Packet::Kind::kClose, {}});
+}
+
+void Fabric::launch(LinkId link, Packet packet) {
+  Duration& arrival = end(link).last_arrival;
+  arrival = std::max(arrival, scheduler_.now() + latency(link, packet.frame));
+  scheduler_.after(arrival - scheduler_.now(),
+                   [this, link, packet = std::move(packet)]() mutable { arrive(link, std::move(packet)); });
+}
+
+Duration Fabric::latency(LinkId link, const Frame& frame) {
+  const auto is_slow = [](const End& side) { return side.owner && side.owner->process_.site.slow_network; };
+  const auto bytes = static_cast<int64_t>(total_size(frame.payload));
+  if (is_slow(end(link)) || is_slow(end(far_end(link))))
+    return scheduler_.random.around(10ms, 500ms) + bytes * 1us;
+  return scheduler_.random.around(30us, 2ms) + bytes * 1ns;
+}
+
+bool Fabric::is_cut(LinkId link) {
+  if (end(link).owner == nullptr || end(far_end(link)).owner == nullptr) return false;
+  const Site& from = end(link).owner->process_.site;
+  const Site& to = end(far_end(link)).owner->process_.site;
+  return from.mute || to.deaf || !from.powered || !to.powered ||
+         std::ranges::any_of(cuts_, [&](const Cut& cut) { return cut(from, to); });
+}
+
+void Fabric::arrive(LinkId link, Packet packet) {
+  End& from = end(link);
+  if (from.owner != nullptr && !from.owner->process_.alive() && scheduler_.random.chance(0.3))
+    from.losing = true;
+  if (from.losing && packet.kind == Packet::Kind::kFrame) return;
+  if (from.held.empty() && !is_cut(link)) return deliver(far_end(link), std::move(packet));
+  from.held.push_back(std::move(packet));
+  if (from.held.size() == 1) retransmit(link, kFirstRetransmission);
+}
+
+void Fabric::retransmit(LinkId link, Duration pause) {
+  scheduler_.after(pause, [this, link, pause] {
+    const bool cut = is_cut(link);
+    if (cut && pause < kLastRetransmission) return retransmit(link, 2 * pause);
+    std::vector<Packet> held = std::exchange(end(link).held, {});
+    if (cut) return reset(link);
+    for (Packet& packet : held) deliver(far_end(link), std::move(packet));
+  });
+}
+
+void Fabric::reset(LinkId link) {
+  deliver(link, {Packet::Kind::kClose, {}});
+  deliver(far_end(link), {Packet::Kind::kClose, {}});
+}
+
+void Fabric::deliver(LinkId to, Packet packet) {
+  Endpoint* owner = end(to).owner;
+  if (owner == nullptr || !owner->process_.alive()) return close(to);
+  if (packet.kind == Packet::Kind::kOpen) return;
+  owner->process_.post([this, to, owner, packet = std::move(packet)]() mutable {
+    if (!end(to).open || owner->handler_ == nullptr) return;
+    if (packet.kind == Packet::Kind::kClose) {
+      end(to).open = false;
+      return owner->handler_->on_closed(to, {Code::kUnavailable, "the connection was reset"});
+    }
+    const Frame& frame = packet.frame;
+    if (frame.kind == static_cast<uint8_t>(FrameKind::kRequest) && frame.call != 0)
+      end(to).requests[frame.call] = frame;
+    owner->handler_->on_frame(to, end(far_end(to)).owner->principal_, std::move(packet.frame));
+  });
+}
+
+size_t Endpoint::backlog(LinkId link) {
+  size_t bytes = 0;
+  for (const Fabric::Packet& packet : fabric_.end(link).held) bytes += total_size(packet.frame.payload);
+  return bytes;
+}
+
+void Endpoint::close_all() {
+  for (const LinkId link : links_) close(link);
+}
+
+}  // namespace tp::sim

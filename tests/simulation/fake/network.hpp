@@ -1,0 +1,96 @@
+// Links behave as TCP does: a cut holds frames back, and breaks the link if it lasts. A storm also loses,
+// repeats and reorders them.
+#pragma once
+
+#include <list>
+
+#include "env/network.hpp"
+#include "fake/process.hpp"
+
+namespace tp::sim {
+
+class Endpoint;
+
+struct Storm {
+  double loss = 0;
+  double repeats = 0;
+  double delays = 0;
+  double resets = 0;
+  Duration longest_delay = 1s;
+};
+
+class Fabric {
+ public:
+  using Cut = std::function<bool(const Site& from, const Site& to)>;
+
+  explicit Fabric(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // Takes the address over from whoever had it.
+  void listen(const Address& address, Endpoint& endpoint) { listeners_[address] = &endpoint; }
+  Undo cut(Cut cut);
+  Undo raise(const Storm& storm);
+
+  // `to` is null if nobody has ever listened at the address.
+  std::vector<std::function<void(const Site& from, const Site* to, const Frame& request)>> on_request;
+  std::vector<std::function<void(const Site& from, const Frame& request, const Frame& reply)>> on_reply;
+
+ private:
+  friend class Endpoint;
+  struct Packet {
+    enum class Kind : uint8_t { kOpen, kFrame, kClose } kind = Kind::kOpen;
+    Frame frame;
+  };
+  // One end of a link, and the packets on their way from it.
+  struct End {
+    Endpoint* owner = nullptr;
+    bool open = true;
+    bool losing = false;  // Its process died with these frames unsent.
+    Duration last_arrival{0};
+    std::vector<Packet> held;
+    std::map<uint64_t, Frame> requests;  // That it has not answered, by call.
+  };
+
+  // A link's ends have the ids 2n and 2n + 1.
+  End& end(LinkId link) { return ends_.at(link - 2); }
+  LinkId connect(Endpoint& from, const Address& address);
+  void send(LinkId link, Frame frame);
+  void observe(LinkId link, const Frame& frame);
+  void close(LinkId link);
+  void launch(LinkId link, Packet packet);
+  Duration latency(LinkId link, const Frame& frame);
+  bool is_cut(LinkId link);
+  void arrive(LinkId link, Packet packet);
+  void retransmit(LinkId link, Duration pause);
+  void deliver(LinkId to, Packet packet);
+  void reset(LinkId link);
+
+  Scheduler& scheduler_;
+  std::map<Address, Endpoint*> listeners_;
+  std::deque<End> ends_;
+  std::list<Cut> cuts_;
+  std::list<Storm> storms_;
+};
+
+class Endpoint final : public Network {
+ public:
+  Endpoint(Fabric& fabric, Process& process, Principal principal = {})
+      : fabric_(fabric), process_(process), principal_(std::move(principal)) {}
+
+  void set_handler(Handler* handler) override { handler_ = handler; }
+  LinkId connect(const Address& address) override { return fabric_.connect(*this, address); }
+  void send(LinkId link, Frame frame) override { fabric_.send(link, std::move(frame)); }
+  size_t backlog(LinkId link) override;
+  void close(LinkId link) override { fabric_.close(link); }
+  // What the kernel does when the process ends.
+  void close_all();
+
+ private:
+  friend class Fabric;
+  Fabric& fabric_;
+  Process& process_;
+  Principal principal_;
+  Handler* handler_ = nullptr;
+  std::vector<LinkId> links_;
+};
+
+}  // namespace tp::sim

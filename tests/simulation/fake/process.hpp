@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+
+#include "fake/scheduler.hpp"
+
+namespace tp::sim {
+
+// Where a process runs, and what is wrong there. It outlasts restarts.
+struct Site {
+  std::string name;
+  Condition deaf;  // Nothing arrives.
+  Condition mute;  // Nothing leaves.
+  Condition slow_network;
+  Condition slow_disk;
+  Condition stuck_disk;
+  Condition failing_disk;  // Some reads and writes.
+  Condition full_disk;
+  Condition no_etcd;
+  Condition lagging_etcd;
+  Condition no_store;
+  Condition slow_store;
+  bool powered = true;
+  int64_t clock_error_ms = 0;
+};
+
+// One life of a helper or rank. Events may refer to it until the run ends, so keep it after kill().
+class Process final : public Loop {
+ public:
+  Process(Scheduler& scheduler, Site& site);
+
+  Instant now() override { return boot_ + scheduler.now(); }
+  int64_t unix_ms() override;
+  uint64_t random() override { return scheduler.random.next(); }
+  void post(std::function<void()> work) override;
+  TimerId at(Instant when, std::function<void()> work) override;
+  void cancel(TimerId timer) override { timers_.erase(timer); }
+
+  void after(Duration delay, std::function<void()> work) { at(now() + delay, std::move(work)); }
+  Undo pause();
+  void kill();
+  [[nodiscard]] bool alive() const { return alive_; }
+  // True if it was paused at any time since then, by the scheduler's clock.
+  [[nodiscard]] bool paused_since(Duration time) const { return pauses_ > 0 || resumed_ >= time; }
+
+  Scheduler& scheduler;
+  Site& site;
+
+ private:
+  void wake();
+  void take_turn();
+
+  Instant boot_;
+  bool alive_ = true;
+  bool woken_ = false;
+  int pauses_ = 0;
+  Duration resumed_{-1};
+  TimerId last_timer_ = 0;
+  std::deque<std::function<void()>> posted_;
+  std::deque<TimerId> due_;
+  std::unordered_map<TimerId, std::function<void()>> timers_;
+};
+
+}  // namespace tp::sim

@@ -1,0 +1,99 @@
+#include "fake/store_workers.hpp"
+
+namespace tp::sim {
+
+void StoreWorkers::run(Lane /*lane*/, std::function<void()> work, std::function<void()> done) {
+  process_.after(random_.up_to(200us),
+                 [this, job = std::make_shared<Job>(Job{std::move(work), std::move(done)})] { resume(job); });
+}
+
+void StoreWorkers::resume(const JobRef& job) {
+  running_ = job;
+  job->calls = 0;
+  job->work();
+  running_.reset();
+  if (job->calls <= job->answers.size()) process_.post(job->done);
+}
+
+template <class T, class Start>
+Result<T> StoreWorkers::call(Start start) {
+  invariant(running_ != nullptr, "the store is called only by workers");
+  const size_t place = running_->calls++;
+  if (place < running_->answers.size()) return std::any_cast<Result<T>>(running_->answers[place]);
+  if (place == running_->answers.size()) {
+    start(Answer<T>([this, job = running_](Result<T> result) {
+      job->answers.emplace_back(std::move(result));
+      resume(job);
+    }));
+  }
+  return fail(Code::kUnavailable, "not yet");
+}
+
+// Runs `stage` a little later, or fails the call. A pause or the process's end comes between stages.
+template <class T>
+void StoreWorkers::next_stage(const Answer<T>& answer, std::function<void()> stage) {
+  const auto is_down = [this] { return files_.down || process_.site.no_store; };
+  const bool slow = files_.slow || process_.site.slow_store || (is_down() && random_.chance(0.3));
+  const Duration time = slow ? random_.around(20ms, 3s) : random_.around(100us, 5ms);
+  process_.after(time, [this, is_down, answer, stage = std::move(stage)] {
+    if (!is_down() && !(files_.flaky && random_.chance(0.15))) return stage();
+    answer(fail(Code::kUnavailable, "the store has failed"));
+  });
+}
+
+template <class T, class Effect>
+Result<T> StoreWorkers::call_once(Effect effect) {
+  return call<T>([&](const Answer<T>& answer) {
+    next_stage(answer, [this, answer, effect] {
+      next_stage(answer, [answer, result = effect()] { answer(result); });
+    });
+  });
+}
+
+// As on a file system: a temporary file, then its name, then a sync of the folder.
+Result<bool> StoreWorkers::write(const std::string& key, const Buffers& contents, bool replace) {
+  return call<bool>([&](const Answer<bool>& answer) {
+    const std::string temporary = fmt::format("{}/.tmp-{:x}", folder_of(key), random_.next());
+    next_stage(answer, [=, this, bytes = join(contents)] {
+      if (files_.full) return answer(fail(Code::kUnavailable, "the store is full"));
+      files_.show(temporary, {}, true);
+      next_stage(answer, [=, this] {
+        if (!files_.has(temporary)) return answer(fail(Code::kUnavailable, "the temporary file is gone"));
+        invariant(files_.remove(temporary).has_value(), "removing cannot fail");
+        process_.scheduler.trace("{} writes {}", process_.site.name, key);
+        const bool created = files_.show(key, bytes, replace);
+        next_stage(answer,
+                   [=, this] { answer(files_.sync(folder_of(key)).map([created] { return created; })); });
+      });
+    });
+  });
+}
+
+Result<> StoreWorkers::put(const std::string& key, const Buffers& contents) {
+  return write(key, contents, true).map([](bool /*created*/) {});
+}
+
+Result<bool> StoreWorkers::create(const std::string& key, const Buffers& contents) {
+  return write(key, contents, false);
+}
+
+Result<Buffer> StoreWorkers::read(const std::string& key, uint64_t offset, uint64_t size) {
+  return call_once<Buffer>([=, this] { return files_.read(key, offset, size); });
+}
+
+Result<std::vector<StoreEntry>> StoreWorkers::list(const std::string& folder) {
+  return call_once<std::vector<StoreEntry>>([=, this] { return files_.list(folder); });
+}
+
+Result<> StoreWorkers::remove(const std::string& key) {
+  return call_once<void>([=, this] {
+    process_.scheduler.trace("{} removes {}", process_.site.name, key);
+    return files_.remove(key);
+  });
+}
+
+Result<> StoreWorkers::sync(const std::string& folder) {
+  return call_once<void>([=, this] { return files_.sync(folder); });
+}
+
+}  // namespace tp::sim

@@ -1,0 +1,56 @@
+// One process's worker threads and its way to the store, with no threads.
+//
+// Work on a thread makes several blocking calls, and other helpers act between them. So the work is run again
+// after each call: the calls that it made before get their recorded answers, the first new one starts and
+// fails for now, and only the run that starts no call counts.
+#pragma once
+
+#include <any>
+
+#include "env/workers.hpp"
+#include "fake/files.hpp"
+#include "fake/process.hpp"
+
+namespace tp::sim {
+
+class StoreWorkers final : public Workers, public Store {
+ public:
+  StoreWorkers(Files& files, Process& process)
+      : files_(files), process_(process), random_(process.scheduler.random) {}
+
+  void run(Lane lane, std::function<void()> work, std::function<void()> done) override;
+
+  Result<> put(const std::string& key, const Buffers& contents) override;
+  Result<bool> create(const std::string& key, const Buffers& contents) override;
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override;
+  Result<> remove(const std::string& key) override;
+  Result<> sync(const std::string& folder) override;
+
+ private:
+  struct Job {
+    std::function<void()> work;
+    std::function<void()> done;
+    std::vector<std::any> answers;
+    size_t calls = 0;  // In this run of the work.
+  };
+  using JobRef = std::shared_ptr<Job>;
+  template <class T>
+  using Answer = std::function<void(Result<T>)>;
+
+  void resume(const JobRef& job);
+  template <class T, class Start>
+  Result<T> call(Start start);
+  template <class T, class Effect>
+  Result<T> call_once(Effect effect);
+  template <class T>
+  void next_stage(const Answer<T>& answer, std::function<void()> stage);
+  Result<bool> write(const std::string& key, const Buffers& contents, bool replace);
+
+  Files& files_;
+  Process& process_;
+  Random& random_;
+  JobRef running_;
+};
+
+}  // namespace tp::sim

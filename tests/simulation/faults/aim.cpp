@@ -1,0 +1,74 @@
+#include "faults/aim.hpp"
+
+#include "protocol/send.hpp"
+#include "publish/analyst.hpp"
+#include "stage/messages.hpp"
+
+namespace tp::sim {
+
+Aim::Aim(Scene& scene) : scene_(scene) {
+  scene.world.fabric.on_request.emplace_back(std::bind_front(&Aim::on_request, this));
+}
+
+Task<Host*> Aim::at_anyone(Duration patience, Host* only) {
+  static constexpr std::array<Trigger, 16> kTriggers{{{Open::kType},
+                                                      {Offer::kType},
+                                                      {ChunkData::kType},
+                                                      {Commit::kType},
+                                                      {Prepare::kType},
+                                                      {Accept::kType},
+                                                      {Accept::kType, true},
+                                                      {Copy::kType},
+                                                      {Flush::kType},
+                                                      {Flush::kType, true},
+                                                      {Stored::kType},
+                                                      {MapShare::kType},
+                                                      {Probe::kType, true},
+                                                      {Install::kType},
+                                                      {Install::kType, true},
+                                                      {0, true}}};
+  return wait_for(scene_.random.pick(kTriggers), patience, only);
+}
+
+Task<Host*> Aim::at_receiver(uint16_t type, Duration patience) { return wait_for({type}, patience, nullptr); }
+
+Task<Host*> Aim::wait_for(Trigger trigger, Duration patience, Host* only) {
+  const auto ambush = ambushes_.insert(ambushes_.end(), {trigger, only, Inbox<Host*>(scene_.loop)});
+  const Undo lifted([this, ambush] { ambushes_.erase(ambush); });
+  const std::optional<Host*> host = co_await ambush->sprung.within(patience);
+  if (host) {
+    scene_.scheduler.count("fault_aimed_by_frame");
+    co_await sleep(scene_.loop, scene_.random.around(10us, 40ms));
+    co_return *host;
+  }
+  const std::vector<Host*> running = scene_.cluster.running();
+  co_return only != nullptr || running.empty() ? only : scene_.random.pick(running);
+}
+
+void Aim::on_request(const Site& from, const Site* to, const Frame& request) {
+  if (to == nullptr || &from == &scene_.desk) return;
+  if (request.type >= Commit::kType) sent_to_[to->name].push_back(request);
+  for (const Ambush& ambush : ambushes_) {
+    if (ambush.trigger.type != 0 && ambush.trigger.type != request.type) continue;
+    Host* host = scene_.cluster.find(ambush.trigger.sender ? from.name : to->name);
+    if (host == nullptr || !host->running() || (ambush.only != nullptr && host != ambush.only)) continue;
+    if (ambush.trigger.type == 0 && host->state != Host::State::kDraining) continue;
+    if (scene_.random.chance(0.5)) ambush.sprung.push(host);
+  }
+}
+
+void Aim::replay_to(const Host& host) {
+  constexpr size_t kMostFrames = 60;
+  const std::vector<Frame>& frames = sent_to_[host.site.name];
+  const LinkId link = scene_.network.connect(host.config.address);
+  for (size_t i = 0; i < frames.size(); ++i) {
+    const bool is_recent = i + kMostFrames >= frames.size();
+    if (!(is_recent || frames[i].type == Install::kType) || scene_.random.chance(0.4)) continue;
+    Frame frame = frames[i];
+    if (frame.call != 0) frame.call = i + 1;
+    scene_.network.send(link, std::move(frame));
+  }
+  scene_.scheduler.count("frames_replayed");
+}
+
+}  // namespace tp::sim

@@ -1,0 +1,253 @@
+#include "faults/faults.hpp"
+
+namespace tp::sim {
+
+using State = Host::State;
+
+Faults::Faults(Scene& scene, Aim& aim, Duration span)
+    : scene_(scene),
+      cluster_(scene.cluster),
+      random_(scene.random),
+      aim_(aim),
+      span_(span),
+      helper_(scene, aim) {
+  for (uint64_t left = random_.from_to(1, 3); left > 0; --left) scope_.spawn(sometime(&Faults::resize));
+  if (random_.chance(0.12)) scope_.spawn(sometime(&Faults::close_run));
+  while (random_.chance(0.3)) scope_.spawn(sometime(&Faults::disturb_rank));
+  switch (scene.regime) {
+    case Regime::kOneFaultyHelper:
+      scope_.spawn(sometime(&Faults::one_faulty_helper));
+      break;
+    case Regime::kChaos:
+      plan_chaos();
+      break;
+    case Regime::kDoubleFault:
+      scope_.spawn(sometime(&Faults::destroy_block));
+  }
+}
+
+// Each seed draws from its own few kinds, since a little of everything hides what needs much of one thing.
+void Faults::plan_chaos() {
+  static constexpr std::array kFaults{&Faults::any_helper,
+                                      &Faults::any_helper,
+                                      &Faults::any_helper,
+                                      &Faults::storm,
+                                      &Faults::storm,
+                                      &Faults::partition,
+                                      &Faults::whole_domain,
+                                      &Faults::one_after_another,
+                                      &Faults::whole_pool_killed,
+                                      &Faults::whole_pool_drained,
+                                      &Faults::service_outage,
+                                      &Faults::service_outage,
+                                      &Faults::all_leases_expire,
+                                      &Faults::drain_new_member,
+                                      &Faults::disturb_rank,
+                                      &Faults::forgetful_majority,
+                                      &Faults::resize};
+  scope_.spawn(sometime(&Faults::any_helper));
+  for (uint64_t kinds = random_.from_to(1, 5); kinds > 0; --kinds) {
+    const Fault fault = random_.pick(kFaults);
+    for (uint64_t left = random_.from_to(1, 3); left > 0; --left) scope_.spawn(sometime(fault));
+  }
+}
+
+Task<> Faults::sometime(Fault fault) {
+  co_await sleep(scene_.loop, random_.chance(0.15) ? 0ms : random_.up_to(span_));
+  co_await (this->*fault)();
+}
+
+void Faults::note(const char* fault) {
+  scene_.scheduler.trace("FAULT {}", fault);
+  scene_.scheduler.count(fmt::format("fault_{}", fault));
+}
+
+Task<> Faults::resize() {
+  constexpr size_t kMostHelpers = 9;
+  const size_t least = scene_.regime == Regime::kChaos ? 2 : 4;
+  const bool shrink = random_.chance(0.6);
+  for (uint64_t left = random_.from_to(1, 4); left > 0; --left) {
+    const std::vector<Host*> serving = cluster_.in_state(State::kServing);
+    if (serving.size() > least && (shrink || serving.size() >= kMostHelpers)) {
+      cluster_.drain(*random_.pick(serving));
+    } else {
+      cluster_.add();
+    }
+    resized_ = true;
+    co_await sleep(scene_.loop, random_.around(100us, 200ms));
+  }
+}
+
+Task<> Faults::close_run() {
+  note("close");
+  const CloseRun request{random_.pick(scene_.history.runs).first};
+  const Result<NoReply> closed = co_await scene_.ask(request);
+  scene_.scheduler.require(!closed || scene_.world.files.is_durable(layout::closed(request.run)),
+                           "closed_run_is_in_the_store", "{} is not marked", to_string(request.run));
+}
+
+Task<> Faults::disturb_rank() {
+  SimulatedRank& rank = random_.pick(scene_.ranks);
+  co_await aim_.at_anyone(span_ / 4);
+  const Duration time = random_.around(10ms, 8s);
+  if (random_.chance(0.4)) {
+    note("rank_dies");
+    rank.kill();
+    co_await sleep(scene_.loop, time);
+    if (random_.chance(0.7)) rank.start();
+  } else if (scene_.regime == Regime::kChaos && random_.chance(0.5)) {
+    note("rank_cut_off");
+    co_await impose(scene_, random_.chance(0.5) ? rank.site.deaf : rank.site.mute, time);
+  } else {
+    note("rank_paused");
+    const Undo paused = rank.process().pause();
+    co_await sleep(scene_.loop, time);
+  }
+}
+
+Task<> Faults::one_faulty_helper() {
+  Host* host = co_await aim_.at_anyone(span_ / 2);
+  struck_ = true;
+  if (random_.chance(0.15)) {  // Until the end, when all must be published without it.
+    Task<> lasting = random_.chance(0.5) ? helper_.crash(*host, 24h) : helper_.cut_off(*host, 24h);
+    co_await lasting;
+  }
+  do {
+    scope_.spawn(helper_.any(*host));
+    co_await sleep(scene_.loop, random_.up_to(span_ / 2));
+    co_await aim_.at_anyone(span_ / 4, host);
+  } while (random_.chance(0.5));
+}
+
+Task<> Faults::any_helper() {
+  Host* host = co_await aim_.at_anyone(span_ / 2);
+  struck_ = true;  // If none runs, that took a fault too.
+  if (host != nullptr) co_await helper_.any(*host);
+}
+
+Task<> Faults::storm() {
+  note("storm");
+  const auto share = [this](double most) { return random_.chance(0.7) ? most * random_.fraction() : 0; };
+  const Undo raised =
+      scene_.world.fabric.raise({share(0.25), share(0.3), share(0.4), share(0.03), random_.around(5ms, 8s)});
+  co_await sleep(scene_.loop, random_.around(span_ / 8, 2 * span_));
+}
+
+Task<> Faults::partition() {
+  co_await aim_.at_anyone(span_ / 4);
+  const bool one_way = random_.chance(0.4);
+  note(one_way ? "one_way_partition" : "partition");
+  const Undo cut =
+      scene_.world.fabric.cut([one_way, seed = random_.next()](const Site& from, const Site& to) {
+        const auto side = [seed](const Site& site) { return checksum(bytes_of(site.name), seed) % 2; };
+        return one_way ? side(from) < side(to) : side(from) != side(to);
+      });
+  co_await sleep(scene_.loop, helper_.duration());
+}
+
+Task<> Faults::whole_domain() {
+  const Host* first = co_await aim_.at_anyone(span_ / 4);
+  note("whole_domain");
+  const Duration time = helper_.duration();
+  const bool dies = random_.chance(0.6);
+  for (Host* host : cluster_.running()) {
+    if (first == nullptr || host->config.domain != first->config.domain) continue;
+    scope_.spawn(dies ? helper_.crash(*host, time) : helper_.cut_off(*host, time));
+  }
+}
+
+Task<> Faults::one_after_another() {
+  note("one_after_another");
+  const Duration gap = random_.around(20ms, 2s);
+  const std::vector<Host*> hosts = cluster_.running();
+  for (Host* host : hosts) co_await helper_.crash(*host, jittered(scene_.loop, gap));
+}
+
+Task<> Faults::whole_pool_killed() {
+  Host* unlucky = co_await aim_.at_anyone(span_ / 4);
+  note("whole_pool_killed");
+  if (unlucky != nullptr && random_.chance(0.3)) scope_.spawn(helper_.lose_for_good(*unlucky));
+  const Duration time = helper_.duration();
+  for (Host* host : cluster_.running()) scope_.spawn(helper_.crash(*host, jittered(scene_.loop, time)));
+  scene_.world.files.lose_power();
+}
+
+Task<> Faults::whole_pool_drained() {
+  co_await aim_.at_anyone(span_ / 4);
+  note("whole_pool_drained");
+  const std::vector<Host*> hosts = cluster_.running();
+  for (Host* host : hosts) cluster_.drain(*host);
+  co_await sleep(scene_.loop, random_.around(100ms, 8s));
+  for (Host* host : hosts) {
+    if (host->state == State::kDrained) cluster_.start(*host);
+  }
+}
+
+Task<> Faults::service_outage() {
+  World& world = scene_.world;
+  const std::array<std::pair<const char*, Condition*>, 6> outages{{{"etcd_down", &world.etcd.down},
+                                                                   {"etcd_shaky", &world.etcd.shaky},
+                                                                   {"store_down", &world.files.down},
+                                                                   {"store_full", &world.files.full},
+                                                                   {"store_slow", &world.files.slow},
+                                                                   {"store_flaky", &world.files.flaky}}};
+  const auto outage = random_.pick(outages);
+  if (random_.chance(0.5)) co_await aim_.at_anyone(span_ / 4);
+  note(outage.first);
+  co_await impose(scene_, *outage.second, random_.around(200ms, 30s));
+}
+
+Task<> Faults::all_leases_expire() {
+  co_await aim_.at_anyone(span_ / 4);
+  note("all_leases_expire");
+  scene_.world.etcd.expire_all_leases();
+}
+
+// A helper that has just been given a ledger leaves, while the driver's swap may still be on its way.
+Task<> Faults::drain_new_member() {
+  scope_.spawn(impose(scene_, scene_.world.etcd.shaky, span_));
+  scope_.spawn(resize());
+  Host* host = co_await aim_.at_receiver(Install::kType, span_);
+  note("new_member_drains");
+  if (host != nullptr) cluster_.drain(*host);
+}
+
+// One member misses some votes, a second forgets them, and the third is hard to reach.
+Task<> Faults::forgetful_majority() {
+  co_await aim_.at_receiver(Prepare::kType, span_);
+  std::vector<Identity> members = random_.pick(scene_.history.runs).second.entry.ledger.members;
+  if (members.size() < kLedgerMembers) co_return;
+  note("forgetful_majority");
+  std::ranges::rotate(members, members.begin() + static_cast<ptrdiff_t>(random_.below(kLedgerMembers)));
+  const Duration time = random_.around(20ms, 1s);
+  const Site& ignorant = cluster_.find(members[0].id)->site;
+  scope_.spawn(helper_.return_with_old_disk(*cluster_.find(members[1].id), time, 1ms));
+  {
+    const Undo cut =
+        scene_.world.fabric.cut([&ignorant](const Site&, const Site& to) { return &to == &ignorant; });
+    co_await sleep(scene_.loop, time);
+  }
+  co_await impose(scene_, cluster_.find(members[2].id)->site.mute, random_.around(500ms, 5s));
+}
+
+// The disks that hold a saved block lose all their records.
+Task<> Faults::destroy_block() {
+  co_await aim_.at_receiver(Accept::kType, span_);
+  struck_ = true;
+  const auto is_exposed = [this](const Version& version) {
+    return version.packs.empty() && scene_.history.decision(version.block) == version.digest &&
+           !scene_.history.is_published(version.block);
+  };
+  auto& versions = scene_.history.versions;
+  const auto target = std::ranges::find_if(versions, is_exposed);
+  const Label label = target != versions.end() ? target->label : 0;
+  note("double_fault");
+  for (Host* host : cluster_.running()) {
+    if (!host->records.answers_for(label)) continue;
+    for (const Label lost : host->records.held()) versions[lost].doomed = true;
+    scope_.spawn(helper_.crash(*host, random_.around(10ms, 8s)));
+    host->records.replace_with({});
+  }
+}
+
+}  // namespace tp::sim

@@ -1,0 +1,123 @@
+// Runs a range of seeds on several threads. docs/simulation.md tells how to use it.
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+#include "rare_paths.hpp"
+#include "run_seed.hpp"
+
+// A sanitizer's report ends in abort(), and so names its seed.
+extern "C" [[gnu::visibility("default")]] const char* __asan_default_options() { return "abort_on_error=1"; }
+extern "C" [[gnu::visibility("default")]] const char* __ubsan_default_options() {
+  return "abort_on_error=1:print_stacktrace=1";
+}
+
+namespace tp::sim {
+namespace {
+
+struct Options {
+  uint64_t first = 1;
+  uint64_t seeds = 1;
+  unsigned jobs = std::thread::hardware_concurrency();
+  uint64_t most_failures = 10;
+  bool trace = false;
+  bool twice = false;
+  bool coverage = false;
+};
+
+thread_local std::array<char, 64> last_words{};
+
+void say_last_words(int /*signal*/) {
+  const std::string_view words(last_words.data());
+  _exit(write(STDOUT_FILENO, words.data(), words.size()) < 0 ? 2 : 1);
+}
+
+class Sweep {
+ public:
+  explicit Sweep(const Options& options) : options_(options) {}
+
+  void work() {
+    for (uint64_t index = next_++; index < options_.seeds && failures_ < options_.most_failures;
+         index = next_++) {
+      const uint64_t seed = options_.first + index;
+      *fmt::format_to(last_words.data(), "seed {} FAILED nothing_crashes\n", seed) = '\0';
+      SeedReport report = run_seed(seed, options_.trace);
+      if (options_.twice && !report.breach) {
+        const SeedReport again = run_seed(seed, false);
+        if (again.fingerprint != report.fingerprint || again.counters != report.counters)
+          report.breach = {"seed_replays_exactly", "the second run differs"};
+      }
+      add(seed, report);
+    }
+  }
+
+  // True if all is well.
+  bool summarize(Duration took) {
+    bool covered = true;
+    if (options_.coverage) {
+      for (const char* path : kRarePaths) counters_.try_emplace(path, 0);
+      for (const auto& [event, count] : counters_) {
+        fmt::print("{:>12} {}{}\n", count, event, count == 0 ? " was NEVER REACHED" : "");
+        covered = covered && count > 0;
+      }
+    }
+    fmt::print("{} seeds from {}: {} failed; {:.0f} simulated s in {:.1f} s\n", done_, options_.first,
+               failures_.load(), to_seconds(simulated_), to_seconds(took));
+    if (failures_ > 0) fmt::print("Replay one with: simulate --first SEED --trace\n");
+    return covered && failures_ == 0;
+  }
+
+ private:
+  void add(uint64_t seed, const SeedReport& report) {
+    const std::scoped_lock lock(mutex_);
+    ++done_;
+    simulated_ += report.simulated;
+    for (const auto& [event, count] : report.counters) counters_[event] += count;
+    if (!report.breach) return;
+    ++failures_;
+    fmt::print("seed {} FAILED {}: {}\n", seed, report.breach->check, report.breach->message);
+  }
+
+  Options options_;
+  std::atomic<uint64_t> next_ = 0;
+  std::atomic<uint64_t> failures_ = 0;
+  std::mutex mutex_;
+  uint64_t done_ = 0;
+  Duration simulated_{0};
+  Counters counters_;
+};
+
+int run(int argc, char** argv) {
+  Options options;
+  CLI::App app("Runs real helpers and ranks in a seeded simulation, and checks every promise.");
+  app.add_option("--first", options.first, "The first seed")->capture_default_str();
+  app.add_option("--seeds", options.seeds, "How many")->capture_default_str();
+  app.add_option("--jobs", options.jobs, "Threads")->check(CLI::PositiveNumber);
+  app.add_option("--most-failures", options.most_failures, "Stop after this many")->capture_default_str();
+  app.add_flag("--trace", options.trace, "Print every fault, frame, write and answer");
+  app.add_flag("--twice", options.twice, "Run each seed twice, and compare");
+  app.add_flag("--coverage", options.coverage, "Count the rare paths, and fail if one was never reached");
+  CLI11_PARSE(app, argc, argv);
+
+  spdlog::set_level(options.trace ? spdlog::level::info : spdlog::level::off);
+  spdlog::set_pattern("            %l: %v");
+  setvbuf(stdout, nullptr, _IOLBF, 0);
+  for (const int signal : {SIGABRT, SIGSEGV}) std::signal(signal, say_last_words);
+  const Instant began = std::chrono::steady_clock::now();
+  Sweep sweep(options);
+  {
+    std::vector<std::jthread> threads(options.trace ? 1 : std::min<uint64_t>(options.jobs, options.seeds));
+    for (std::jthread& thread : threads) thread = std::jthread([&sweep] { sweep.work(); });
+  }
+  return sweep.summarize(std::chrono::steady_clock::now() - began) ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace tp::sim
+
+int main(int argc, char** argv) { return tp::sim::run(argc, argv); }

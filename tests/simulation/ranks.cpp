@@ -1,0 +1,92 @@
+#include "ranks.hpp"
+
+namespace tp::sim {
+
+SimulatedRank::SimulatedRank(History& history, AnswerChecks& checks, std::string name, RankPlan plan)
+    : site{std::move(name)},
+      history_(history),
+      scheduler_(history.scheduler),
+      checks_(checks),
+      plan_(std::move(plan)),
+      began_(scheduler_.now()) {
+  start();
+}
+
+void SimulatedRank::start() {
+  if (alive()) return;
+  scheduler_.trace("{} starts", site.name);
+  Process& process = processes_.emplace_back(scheduler_, site);
+  Endpoint& network = networks_.emplace_back(history_.world.fabric, process, Principal{"user"});
+  session_ = std::make_unique<Session>(process, network, SessionConfig{Cluster::seeds(), plan_.encode});
+  threads_ = std::make_unique<Scope>();
+  for (const std::vector<Errand>& errands : plan_.threads) threads_->spawn(run_thread(errands));
+}
+
+void SimulatedRank::kill() {
+  if (!alive()) return;
+  scheduler_.trace("{} is killed", site.name);
+  networks_.back().close_all();
+  threads_.reset();
+  session_.reset();
+  process().kill();
+}
+
+Task<> SimulatedRank::run_thread(const std::vector<Errand>& errands) {
+  std::optional<Session::RunHandle> run;
+  for (const Errand& errand : errands) {
+    co_await sleep(process(), began_ + errand.due - scheduler_.now());
+    const Duration due = scheduler_.now();
+    if (!run) run = co_await open();
+    if (!run) co_return;
+    const bool is_open = co_await deliver(*run, errand, due);
+    if (!is_open) co_return;
+  }
+}
+
+Task<std::optional<Session::RunHandle>> SimulatedRank::open() {
+  for (;;) {
+    const Inbox<Result<Session::RunHandle>> opened(process());
+    session_->open(history_.runs.at(plan_.run).declaration, 10s, opened.sink());
+    const Result<Session::RunHandle> run = co_await opened;
+    if (run) co_return *run;
+    if (!run.error().permanent()) continue;
+    checks_.on_open_failed(plan_.run, run.error());
+    co_return std::nullopt;
+  }
+}
+
+Task<bool> SimulatedRank::deliver(Session::RunHandle run, Errand errand, Duration due) {
+  const BlockName block{plan_.run, errand.step, errand.slot};
+  for (;;) {
+    const Result<SendReport> answer = co_await send(run, make_block(history_, block, errand.variant));
+    if (errand.once) co_return true;
+    checks_.stall_is_under_two_seconds(process(), block, due);
+    if (!answer) co_return answer.error().code != Code::kClosed;
+    if (answer->outcome == Outcome::kSaved) co_return true;
+    if (answer->outcome == Outcome::kBusy && plan_.changes_refused_bytes && scheduler_.random.chance(0.7)) {
+      scheduler_.count("refused_block_changed");
+      ++errand.variant;
+    }
+  }
+}
+
+Task<Result<SendReport>> SimulatedRank::send(Session::RunHandle run, OutgoingBlock block) {
+  Version& version = history_.version({plan_.run, block.step, block.slot}, block.digest);
+  version.senders.insert(fmt::format("{}/{}", site.name, processes_.size()));
+  ++version.sends_in_progress;
+  bool answered = false;
+  const Undo ends([&version, &answered] {
+    --version.sends_in_progress;
+    if (!answered) version.in_doubt = true;
+  });
+  scheduler_.trace("{} sends {}", site.name, to_text(version.block));
+  const Duration called = scheduler_.now();
+  const Inbox<Result<SendReport>> answers(process());
+  session_->send(run, std::move(block), process().now(), answers.sink());
+  const Result<SendReport> answer = co_await answers;
+  answered = true;
+  checks_.on_answer(process(), version, called, answer);
+  co_return answer;
+}
+
+}  // namespace tp::sim

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <array>
+
+namespace tp::sim {
+
+// A sweep proves little about a path that it never took.
+constexpr std::array kRarePaths{
+    // Counted by helpers.
+    "analysis_share_moved", "analysis_shares_mapped", "backup_flushed_on_request", "backup_promoted",
+    "ballot_outbid", "blocks_found_lost", "commit_answered_from_manifest", "config_heard_from_member",
+    "copy_hedged", "drained", "earlier_commit_finished", "flush_all_holders", "flush_everyone",
+    "grant_expired", "half_accepted_register_finished", "handover_driven_by_sealed_member", "handover_lost",
+    "handover_read_restarted_member", "handover_read_wiped_member", "handover_target_replaced",
+    "handover_waits_for_member", "handover_without_forgotten_member", "handover_won", "ledger_entry_damaged",
+    "ledger_of_two", "ledger_parked", "ledger_unparked", "ledgers_recovered", "member_sealed",
+    "offers_sent_elsewhere", "offers_told_to_wait", "pack_write_failed", "proposal_retried", "record_damaged",
+    "record_passed_to_peers", "record_read_back", "record_repaired", "record_write_failed",
+    "records_dropped_as_published", "records_recovered", "staging_failed", "step_badly_tiled",
+    "step_published_by_another", "step_published_by_backup", "step_published_from_parked_ledger",
+    "step_waits_for_holder", "surplus_record_ignored", "too_far_ahead", "transfer_resumed",
+    "vote_write_failed",
+    // Counted by the simulation.
+    "answer_busy", "answer_closed", "answer_conflict", "answer_in_doubt", "fault_aimed_by_frame",
+    "frames_replayed", "lost_block_sent_again", "refused_block_changed", "released_entry_came_back",
+    "transaction_in_doubt"};
+
+}  // namespace tp::sim

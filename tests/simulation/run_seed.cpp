@@ -1,0 +1,66 @@
+#include "run_seed.hpp"
+
+#include "checks/ending.hpp"
+#include "faults/faults.hpp"
+
+namespace tp::sim {
+namespace {
+
+Task<> start_pool(Scene& scene) {
+  for (uint64_t left = scene.random.from_to(5, 7); left > 0; --left) scene.cluster.add();
+  co_await sleep(scene.loop, 200ms);
+}
+
+Task<> run_with_faults(Scene& scene, Aim& aim, Ending& ending) {
+  Workload workload = plan_workload(scene.history);
+  for (RankPlan& plan : workload.ranks) scene.add_rank(std::move(plan));
+  const Faults faults(scene, aim, workload.span);
+  co_await sleep(scene.loop, workload.span + scene.random.around(100ms, 20s));
+  while (!faults.have_begun()) co_await sleep(scene.loop, 500ms);
+  if (scene.regime != Regime::kOneFaultyHelper) co_return;
+  co_await ending.every_send_ends(60s);
+  co_await ending.complete_steps_are_published(60s);
+}
+
+// As an operator would: brings back what is down, and tops the pool up.
+void mend_pool(Scene& scene) {
+  scene.scheduler.trace("THE FAULTS END");
+  for (Host* host : scene.cluster.in_state(Host::State::kDown)) scene.cluster.start(*host);
+  while (scene.cluster.in_state(Host::State::kServing).size() < kLedgerMembers) scene.cluster.add();
+}
+
+Task<> play(Scene& scene, Aim& aim) {
+  Ending ending(scene);
+  co_await start_pool(scene);
+  co_await run_with_faults(scene, aim, ending);
+  mend_pool(scene);
+  co_await ending.every_send_ends(120s);
+  co_await ending.drains_finish();
+  if (scene.regime == Regime::kDoubleFault) co_await ending.destroyed_blocks_are_reported();
+  co_await ending.complete_steps_are_published(60s);
+  co_await ending.garbage_goes();
+  ending.unpublished_blocks_are_in_the_store();
+  scene.data.results_have_the_values_sent();
+  scene.scheduler.stop();
+}
+
+}  // namespace
+
+SeedReport run_seed(uint64_t seed, bool tracing) {
+  Scene scene(seed, tracing);
+  const char* regime =
+      std::array{"one_faulty_helper", "chaos", "double_fault"}.at(static_cast<size_t>(scene.regime));
+  scene.scheduler.count(fmt::format("seeds_of_{}", regime));
+  Aim aim(scene);
+  Scope scope;
+  scope.spawn(play(scene, aim));
+  scene.scheduler.run();
+  SeedReport report{scene.scheduler.breach, {}, scene.scheduler.now(), scene.random.next()};
+  if (report.breach)
+    report.breach->message += fmt::format(" ({}, at {:.6f} s)", regime, to_seconds(report.simulated));
+  for (Host* host : scene.cluster.running()) scene.cluster.kill(*host, true);  // Gathers their counters.
+  report.counters = scene.scheduler.counters;
+  return report;
+}
+
+}  // namespace tp::sim

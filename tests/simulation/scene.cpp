@@ -1,0 +1,34 @@
+#include "scene.hpp"
+
+namespace tp::sim {
+namespace {
+
+Regime choose_regime(Random& random) {
+  if (random.chance(0.04)) return Regime::kDoubleFault;
+  return random.chance(0.4) ? Regime::kOneFaultyHelper : Regime::kChaos;
+}
+
+Cluster::Shape choose_shape(Random& random, Regime regime) {
+  constexpr uint64_t kRecordBytes = 4200;  // As a helper counts a tiny one.
+  constexpr std::array<size_t, 5> kDomains{1, 2, 3, 4, 100};
+  Cluster::Shape shape{random.pick(kDomains), {}};
+  if (regime != Regime::kChaos) return shape;
+  if (random.chance(0.15)) shape.limits.staging_bytes = random.from_to(3, 20) * kRecordBytes;
+  if (random.chance(0.3)) shape.limits.cache_bytes = random.from_to(1, 4) * kRecordBytes;
+  return shape;
+}
+
+}  // namespace
+
+Scene::Scene(uint64_t seed, bool tracing)
+    : world(seed, tracing),
+      regime(choose_regime(random)),
+      cluster(world, choose_shape(random, regime), data, ledger) {
+  history.cluster = &cluster;
+  cluster.on_drained = [this](const Host& /*host*/) {
+    data.saved_blocks_are_durable();
+    for (const auto& [id, run] : history.runs) ledger.members_have_not_left(run.entry);
+  };
+}
+
+}  // namespace tp::sim

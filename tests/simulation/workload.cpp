@@ -1,0 +1,127 @@
+#include "workload.hpp"
+
+#include <cstring>
+
+namespace tp::sim {
+namespace {
+
+FieldSpec plan_field(Random& random, std::string name, uint32_t blocks) {
+  FieldSpec field{.name = std::move(name), .shape = {2ULL * blocks, 2, 3}, .blocks = blocks};
+  if (random.chance(0.7)) {
+    field.bound = BoundKind::kAbsolute;
+    field.error = 0.01;
+  }
+  if (random.chance(0.15)) field.features_above = 50;
+  return field;
+}
+
+// Slabs whose cuts move from step to step. Some are empty.
+Box box_of(const RunFacts& run, StepIndex step, const FieldBlock& place) {
+  const FieldSpec& field = run.declaration.fields[place.field];
+  if (run.badly_tiled == step) return {{}, field.shape};
+  const auto cut = [&](uint32_t block) -> uint64_t {
+    const uint64_t even = field.shape[0] / field.blocks * block;
+    return block == 0 || block == field.blocks ? even : even - 1 + mix(step, block) % 3;
+  };
+  return {{cut(place.block), 0, 0},
+          {cut(place.block + 1) - cut(place.block), field.shape[1], field.shape[2]}};
+}
+
+class RunPlanner {
+ public:
+  RunPlanner(History& history, RunId id, Duration span) : random_(history.world.random), span_(span) {
+    const bool is_long = random_.chance(0.01);
+    steps_ = is_long ? 110 : random_.from_to(2, 6);
+    Declaration declaration{std::move(id), static_cast<int64_t>(random_.below(3)), 10};
+    declaration.fields.push_back(plan_field(random_, "a", is_long ? 2 : random_.from_to(2, 6)));
+    if (!is_long && random_.chance(0.3)) {
+      FieldSpec& second = declaration.fields.emplace_back(plan_field(random_, "b", random_.from_to(1, 3)));
+      second.every = random_.from_to(1, 3);
+      if (random_.chance(0.03)) second = {.name = "b", .shape = {3, 256, 384}, .every = 4};  // Two chunks.
+    }
+    run_ = &history.runs[declaration.id];
+    run_->declaration = normalize(std::move(declaration)).value();
+    if (random_.chance(0.03)) run_->badly_tiled = random_.below(steps_);
+    has_straggler_ = is_long || random_.chance(0.15);
+  }
+
+  void add_ranks(std::vector<RankPlan>& ranks) {
+    const size_t count = random_.from_to(2, 5);
+    // The simulation may die in mid-step.
+    const StepIndex last_whole = random_.chance(0.15) ? random_.below(steps_) : steps_;
+    for (size_t rank = 0; rank < count; ++rank) {
+      std::vector<Errand> errands = errands_of(rank, count, std::min(steps_, last_whole + rank % 2));
+      if (random_.chance(0.15)) ranks.push_back(plan_rank({echo_of(errands, random_.below(2) * 100)}));
+      RankPlan& plan = ranks.emplace_back(plan_rank({errands}));
+      if (random_.chance(0.2)) plan.threads.push_back(echo_of(errands, random_.chance(0.2) ? 200 : 0));
+      plan.changes_refused_bytes = random_.chance(0.5);
+    }
+    if (random_.chance(0.03))  // Beyond the limit on open steps.
+      ranks.push_back(plan_rank({{{.due = random_.up_to(span_), .step = 600'000, .once = true}}}));
+  }
+
+ private:
+  RankPlan plan_rank(std::vector<std::vector<Errand>> threads) {
+    return {run_->declaration.id, static_cast<Encode>(random_.below(3)), false, std::move(threads)};
+  }
+
+  std::vector<Errand> errands_of(size_t rank, size_t ranks, StepIndex steps) {
+    std::vector<Errand> errands;
+    const Duration lag = has_straggler_ && rank == 0 ? span_ : random_.around(10us, 50ms);
+    for (StepIndex step = 0; step < steps; ++step) {
+      for (const Slot slot : run_->declaration.slots_in(step)) {
+        if (slot % ranks == rank) errands.push_back({lag + span_ / steps_ * step, step, slot});
+      }
+    }
+    return errands;
+  }
+
+  // Some of the errands again: at the same instant, or long after.
+  std::vector<Errand> echo_of(const std::vector<Errand>& errands, uint32_t variant) {
+    std::vector<Errand> echoes;
+    const Duration lag = random_.chance(0.5) ? 0ms : random_.around(1ms, span_);
+    for (const Errand& errand : errands) {
+      if (random_.chance(0.6)) echoes.push_back({errand.due + lag, errand.step, errand.slot, variant});
+    }
+    return echoes;
+  }
+
+  Random& random_;
+  Duration span_;
+  StepIndex steps_ = 0;
+  bool has_straggler_ = false;
+  RunFacts* run_ = nullptr;
+};
+
+}  // namespace
+
+Workload plan_workload(History& history) {
+  Random& random = history.world.random;
+  Workload workload{.span = random.around(300ms, 20s)};
+  const std::array<RunId, 3> ids{{{"jet", "0"}, {"jet", "1"}, {"flame", "0"}}};
+  for (const RunId& id : std::span(ids).first(random.from_to(1, ids.size())))
+    RunPlanner(history, id, workload.span).add_ranks(workload.ranks);
+  return workload;
+}
+
+OutgoingBlock make_block(History& history, const BlockName& block, uint32_t variant) {
+  const RunFacts& run = history.runs.at(block.run);
+  const FieldBlock place = run.declaration.block_at(block.slot);
+  const Box box = box_of(run, block.step, place);
+  const FreshBuffer values(box.cells() * sizeof(float));
+  Random noise(checksum(bytes_of(to_text(block)), variant));
+  for (size_t offset = 0; offset < values.bytes.size(); offset += sizeof(float)) {
+    const auto value = static_cast<float>(100 * noise.fraction());
+    std::memcpy(&values.bytes[offset], &value, sizeof(float));
+  }
+  OutgoingBlock outgoing = prepare_block(run.declaration, run.declaration.step_number(block.step),
+                                         place.field, place.block, box, {}, chunks_from(values.buffer))
+                               .value();
+  Version& version = history.version(block, outgoing.digest);
+  version.box = box;
+  version.variant = variant;
+  version.values = values.buffer;
+  return outgoing;
+}
+
+}  // namespace tp::sim

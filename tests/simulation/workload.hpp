@@ -1,0 +1,35 @@
+// What the simulations of one seed mean to send, and when.
+#pragma once
+
+#include "checks/history.hpp"
+#include "client/session.hpp"
+
+namespace tp::sim {
+
+struct Errand {
+  Duration due{0};  // From the start of the workload.
+  StepIndex step = 0;
+  Slot slot = 0;
+  uint32_t variant = 0;  // Each has other values.
+  bool once = false;     // It is not retried.
+};
+
+struct RankPlan {
+  RunId run;
+  Encode encode = Encode::kHelper;
+  bool changes_refused_bytes = false;
+  std::vector<std::vector<Errand>> threads;  // They share a session.
+};
+
+struct Workload {
+  std::vector<RankPlan> ranks;
+  Duration span{0};
+};
+
+// Declares its runs in the history.
+Workload plan_workload(History& history);
+
+// The same for the same arguments. Notes its version in the history.
+OutgoingBlock make_block(History& history, const BlockName& block, uint32_t variant);
+
+}  // namespace tp::sim
