@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/commit.hpp"
+#include "client/open.hpp"
 #include "client/staging.hpp"
 
 namespace tp {
@@ -54,31 +55,10 @@ class Session::State {
   }
 
   Task<Result<RunHandle>> open(Declaration declaration, Duration timeout) {
-    constexpr size_t kDenialsToBelieve = 3;  // One seed's address may now be a stranger's.
-    Loop& loop = rank_.loop;
-    if (rank_.config.seeds.empty()) co_return fail(Code::kInvalid, "the pool file lists no seeds");
-    const Instant deadline = loop.now() + timeout;
     const Open request{std::move(declaration)};
-    Error cause{Code::kTimeout, "no answer"};
-    size_t denials = 0;
-    for (uint32_t failures = 0; loop.now() < deadline; ++failures) {
-      uint64_t preference = 0;
-      const bool from_view = failures % 2 == 1;
-      const Rank::Lease lease(
-          rank_, from_view ? rank_.choose(loop.random() >> 1U, preference) : rank_.random_seed());
-      const auto answer = rank_.rpc.ask(lease.link(), request, 300ms * (1 << std::min(failures, 3U)));
-      std::optional<Result<Opened>> opened = co_await answer.until(deadline);
-      if (!opened) break;
-      if (*opened) co_return add_run(request.declaration, std::move(**opened));
-      cause = opened->error();
-      if (is_final(cause) || (cause.code == Code::kDenied && ++denials == kDenialsToBelieve))
-        co_return fail(cause);
-      cause.message = fmt::format("{}: {}", lease.address(), cause.message);
-      if (failures >= 2) rank_.doubt_view();
-      co_await sleep(loop, std::min(pause_after(rank_, failures), deadline - loop.now()));
-    }
-    co_return fail(Code::kUnavailable, "cannot open {} within {:.3g} s; is the pool up? Last error: {}",
-                   to_string(request.declaration.id), to_seconds(timeout), cause.message);
+    Result<Opened> opened = co_await open_run(rank_, request, timeout);
+    if (!opened) co_return fail(opened.error());
+    co_return add_run(request.declaration, std::move(*opened));
   }
 
   Task<Result<SendReport>> send(RunHandle handle, OutgoingBlock block, Instant called) {

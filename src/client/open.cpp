@@ -1,0 +1,54 @@
+#include "client/open.hpp"
+
+#include "client/hedge.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kDenialsToBelieve = 3;  // One seed's address may now be a stranger's.
+constexpr Duration kHedgeTime = 300ms;
+constexpr Duration kPatience = 2400ms;
+constexpr int kMostDraws = 16;
+
+Address another_helper(Rank& rank, const Hedge<Open>& hedge, bool from_view) {
+  Address helper;
+  for (int draws = 0; draws < kMostDraws && (helper.empty() || hedge.is_asking(helper)); ++draws) {
+    uint64_t preference = 0;
+    helper = from_view ? rank.choose(rank.loop.random() >> 1U, preference) : rank.random_seed();
+    from_view = !from_view;
+  }
+  return helper;
+}
+
+}  // namespace
+
+Task<Result<Opened>> open_run(Rank& rank, Open request, Duration timeout) {
+  Loop& loop = rank.loop;
+  if (rank.config.seeds.empty()) co_return fail(Code::kInvalid, "the pool file lists no seeds");
+  const Instant deadline = loop.now() + timeout;
+  Hedge hedge(rank, request);
+  Error cause{Code::kTimeout, "no answer"};
+  Instant next_call = loop.now();
+  size_t denials = 0;
+  for (uint32_t failures = 0; loop.now() < deadline;) {
+    if (loop.now() >= next_call) {
+      hedge.ask(another_helper(rank, hedge, failures % 2 == 1), kPatience);
+      // When all are slow, as at the start of a large job, more calls would only add to the load.
+      const bool full = hedge.calls() == Hedge<Open>::kMostCalls;
+      next_call = full ? deadline : loop.now() + kHedgeTime * static_cast<int64_t>(hedge.calls());
+    }
+    auto answer = co_await hedge.next(std::min(next_call, deadline));
+    if (!answer) continue;
+    if (answer->reply) co_return std::move(answer->reply);
+    cause = answer->reply.error();
+    if (is_final(cause) || (cause.code == Code::kDenied && ++denials == kDenialsToBelieve))
+      co_return fail(cause);
+    cause.message = fmt::format("{}: {}", answer->from, cause.message);
+    if (failures >= 2) rank.doubt_view();
+    next_call = loop.now() + pause_after(rank, failures++);
+  }
+  co_return fail(Code::kUnavailable, "cannot open {} within {:.3g} s; is the pool up? Last error: {}",
+                 to_string(request.declaration.id), to_seconds(timeout), cause.message);
+}
+
+}  // namespace tp
