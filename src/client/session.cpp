@@ -107,7 +107,17 @@ class Session::State {
   Task<> withdraw_unless_retried(std::weak_ptr<Effort> watched, uint64_t attempts) {
     co_await sleep(rank_.loop, kRetryGrace);
     const std::shared_ptr<Effort> effort = watched.lock();
-    if (effort && effort->attempts == attempts) effort->offer.reset();
+    if (effort && effort->attempts == attempts) withdraw(*effort);
+  }
+
+  // The rank's patience may be longer than an attempt, and then no offer would ever time out.
+  void withdraw(Effort& effort) {
+    const std::unique_ptr<PendingOffer> offer = std::move(effort.offer);
+    if (!offer) return;
+    effort.expected_wait = 0ms;  // So that the next offer asks for a quick answer.
+    if (!offer->answer.empty() || rank_.loop.now() - offer->asked < offer->hold + kLastOffer / 2) return;
+    rank_.shun(std::exchange(effort.helper, {}));
+    rank_.doubt_view();
   }
 
   RunHandle add_run(const Declaration& declaration, Opened opened) {
@@ -119,11 +129,12 @@ class Session::State {
     return handle;
   }
 
-  static std::shared_ptr<Effort> effort_for(RunState& state, const OutgoingBlock& block, Instant called) {
+  std::shared_ptr<Effort> effort_for(RunState& state, const OutgoingBlock& block, Instant called) {
     std::shared_ptr<Effort>& effort = state.efforts[{block.step, block.slot}];
     if (effort.use_count() > 1)
       return std::make_shared<Effort>(Effort{block.digest, called});  // Another thread's.
     if (!effort || effort->digest != block.digest) {
+      if (effort) withdraw(*effort);
       effort = std::make_shared<Effort>(Effort{block.digest, effort ? effort->began : called});
     }
     return effort;
