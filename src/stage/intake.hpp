@@ -73,7 +73,7 @@ class Intake {
   std::function<void(const RunId&)> wake_ledger_;
   Gate gate_;
   Balancer balancer_;
-  uint64_t last_id_ = 0;
+  uint64_t last_id_ = node_.loop.random() >> 1U;  // A rank may still hold an id from an earlier life.
   std::map<uint64_t, TransferRef> transfers_;
   std::map<std::pair<BlockName, Digest>, TransferRef> by_block_;
   std::multiset<Instant> syncing_;  // When each record that is not yet on two disks was finished.
