@@ -81,6 +81,7 @@ class Helper::Parts {
       }
       co_await sleep(node_.loop, kCheckPeriod);
     }
+    intake_.end_transfers();
     co_await membership_.leave();
     node_.count("drained");
     node_.loop.post(std::move(done));

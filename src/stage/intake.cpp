@@ -187,6 +187,13 @@ void Intake::end(const TransferRef& transfer, const Error& why) {
   release_grant(*transfer);
 }
 
+void Intake::end_transfers() {
+  while (!transfers_.empty()) {
+    const TransferRef transfer = transfers_.begin()->second;
+    end(transfer, {Code::kUnavailable, "the helper is leaving"});
+  }
+}
+
 void Intake::forget(const BlockName& block, const Digest& digest) {
   if (const TransferRef transfer = find(block, digest))
     end(transfer, {Code::kUnavailable, "the block is saved"});

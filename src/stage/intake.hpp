@@ -24,6 +24,8 @@ class Intake {
     --commits_;
     gate_.pump();
   }
+  // Call it before leaving. A transfer whose grant has expired could otherwise still be staged.
+  void end_transfers();
   // True while a rank is sending or waiting for an answer.
   [[nodiscard]] bool busy() const { return blocks_in_hand() > 0; }
   [[nodiscard]] const Gate& gate() const { return gate_; }
