@@ -61,6 +61,7 @@ class Helper::Parts {
     if (!holdings_.recovered() || !members_.recovered()) return "it is reading its disk";
     if (intake_.busy()) return "ranks are in mid-send";
     if (!holdings_.batches().empty()) return "neither the store nor other helpers have taken its records";
+    if (write_back_.writing()) return "it is writing to the store";
     if (membership_.displaced()) return nullptr;
     if (!membership_.in_effect()) return "etcd does not answer";
     if (!keeper_.is_free()) return "it has ledgers to hand over";

@@ -148,7 +148,9 @@ Task<Result<>> WriteBack::write_pack(StepName step) {
   if (records.empty()) co_return Result<>();
   const std::string name = fmt::format("{:016x}-{}{}", static_cast<uint64_t>(node_.self.incarnation),
                                        ++last_pack_, layout::kPackSuffix);
+  ++packs_in_flight_;
   const Result<> written = co_await node_.in_store(Lane::kBulk, put_pack, step, name, std::move(records));
+  --packs_in_flight_;
   if (!written) co_return written;
   node_.count("packs_written");
   node_.count("pack_bytes_written", bytes);

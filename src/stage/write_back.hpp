@@ -18,6 +18,8 @@ class WriteBack {
   void take_if_alone(const Held& held) { partners_.watch_partners_of(held); }
   // For a drain: writes all that it holds now, copies of others' records too.
   void flush_everything();
+  // True while a pack is on its way, whose writer may have to remove it again.
+  [[nodiscard]] bool writing() const { return packs_in_flight_ > 0; }
 
  private:
   struct Pending {
@@ -40,6 +42,7 @@ class WriteBack {
   Copier& copier_;
   std::map<StepName, Pending> pending_;
   uint64_t last_pack_ = 0;
+  size_t packs_in_flight_ = 0;
   std::optional<Error> store_error_;  // Of the last write.
   int writes_ = 0;                    // In progress.
   Instant last_move_;                 // When a write last ended, or began with none in progress.
