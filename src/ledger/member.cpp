@@ -40,6 +40,10 @@ void Member::advance(StepIndex published) {
   if (on_change) on_change(published);
 }
 
+void Member::retry_write() {
+  if (ailing_) write({}, [](const Result<>& /*written*/) {});
+}
+
 void Member::write(std::vector<Vote> votes, std::function<void(Result<>)> done) {
   LedgerPart part = name_;
   part.published = acceptor_.published();

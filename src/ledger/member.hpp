@@ -19,6 +19,8 @@ class Member : public std::enable_shared_from_this<Member> {
   void seal() { acceptor_.seal(); }
   // Call it only when the manifests of the first `published` steps are durable.
   void advance(StepIndex published);
+  // If its last write failed, writes again how many steps are published, which frees their entries.
+  void retry_write();
   // Frees its journal entries. Call it only when its configuration can never be current again.
   void discard();
 

@@ -21,6 +21,16 @@ Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) 
   node_.serve(this, &Members::on_install);
   node_.directory.observe([this] { drop_superseded(); });
   scope_.spawn(recover());
+  scope_.spawn(retry_writes());
+}
+
+// In an idle run nothing else would show that a disk works again.
+Task<> Members::retry_writes() {
+  constexpr Duration kPeriod = 5s;
+  for (;;) {
+    co_await sleep(node_.loop, kPeriod);
+    for (const auto& [name, member] : members_) member->retry_write();
+  }
 }
 
 Task<> Members::recover() {

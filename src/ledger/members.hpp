@@ -20,6 +20,7 @@ class Members {
 
  private:
   Task<> recover();
+  Task<> retry_writes();
   Member& add(const LedgerPart& part, Standing standing);
   [[nodiscard]] std::shared_ptr<Member> addressed(const MemberRef& to) const;
   [[nodiscard]] VoteReply with_successor(VoteReply reply, const MemberRef& to) const;
