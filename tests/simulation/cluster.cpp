@@ -26,10 +26,12 @@ Cluster::~Cluster() {
   for (Host* host : running()) end(*host, Host::State::kDown);
 }
 
-std::vector<Address> Cluster::seeds() {
-  constexpr size_t kSeeds = 10;
-  std::vector<Address> seeds;
-  for (size_t place = 0; place < kSeeds; ++place) seeds.push_back(address_at(place));
+std::vector<Address> Cluster::seeds() const {
+  std::vector<Address> seeds{hosts.back().config.address};
+  for (const Host& host : hosts) {
+    const bool gone = host.state == Host::State::kDrained || host.state == Host::State::kForgotten;
+    if (!gone || world_.scheduler.now() - host.ended < 2s) seeds.push_back(host.config.address);
+  }
   return seeds;
 }
 
@@ -90,6 +92,7 @@ void Cluster::end(Host& host, Host::State state) {
   Host::Life& life = host.lives.back();
   for (const auto& [event, count] : life.helper->report().counters) world_.scheduler.count(event, count);
   host.state = state;
+  host.ended = world_.scheduler.now();
   life.network.close_all();
   life.helper.reset();
   life.process.kill();

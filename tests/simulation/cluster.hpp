@@ -40,6 +40,7 @@ struct Host {
   Disk records;
   Disk votes;
   State state = State::kDown;
+  Duration ended{0};  // Its last life.
   std::list<Life> lives;
 };
 
@@ -64,8 +65,8 @@ class Cluster {
   [[nodiscard]] std::vector<Host*> in_state(Host::State state);
   [[nodiscard]] std::vector<Host*> running();
   [[nodiscard]] Host* find(const std::string& id);
-  // The addresses that the first helpers get.
-  [[nodiscard]] static std::vector<Address> seeds();
+  // As a pool file lists them: with the dead, and with those that drained a moment ago.
+  [[nodiscard]] std::vector<Address> seeds() const;
 
   std::list<Host> hosts;
   std::function<void(const Host&)> on_drained;

@@ -17,7 +17,11 @@ void SimulatedRank::start() {
   scheduler_.trace("{} starts", site.name);
   Process& process = processes_.emplace_back(scheduler_, site);
   Endpoint& network = networks_.emplace_back(history_.world.fabric, process, Principal{"user"});
-  session_ = std::make_unique<Session>(process, network, SessionConfig{Cluster::seeds(), plan_.encode});
+  SessionConfig config{history_.cluster->seeds(), plan_.encode};
+  config.reload_seeds = [this, &process](const std::function<void(std::vector<Address>)>& reply) {
+    process.post([this, reply] { reply(history_.cluster->seeds()); });
+  };
+  session_ = std::make_unique<Session>(process, network, std::move(config));
   threads_ = std::make_unique<Scope>();
   for (const std::vector<Errand>& errands : plan_.threads) threads_->spawn(run_thread(errands));
 }

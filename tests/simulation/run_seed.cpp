@@ -55,6 +55,7 @@ SeedReport run_seed(uint64_t seed, bool tracing) {
   Scope scope;
   scope.spawn(play(scene, aim));
   scene.scheduler.run();
+  scene.scheduler.tracing = false;
   SeedReport report{scene.scheduler.breach, {}, scene.scheduler.now(), scene.random.next()};
   if (report.breach)
     report.breach->message += fmt::format(" ({}, at {:.6f} s)", regime, to_seconds(report.simulated));

@@ -73,7 +73,7 @@ class Scheduler {
   void count(const std::string& event, uint64_t amount = 1) { counters[event] += amount; }
 
   Random random;
-  const bool tracing;
+  bool tracing;
   std::optional<Breach> breach;
   Counters counters;
 
