@@ -2,6 +2,7 @@
 
 import signal
 import time
+from dataclasses import replace
 
 import pytest
 
@@ -19,8 +20,13 @@ def drill(make_drill):
 
 
 def cut_off(drill, victim, *cut):
+    """More ranks begin once the victim is clogged, and they have not yet learnt to avoid it."""
+    drill.simulation(replace(BRISK, name="late")).spawn()
+    drill.site.in_role("assembler", "late")
     drill.await_burst()
     drill.site.network.cut(victim.host, *cut)
+    time.sleep(0.6)
+    drill.start()
     drill.await_progress()
     drill.await_progress()
     assert drill.site.network.has_dropped(victim.host)

@@ -75,7 +75,7 @@ class Site(LocalPool):
     def ledger_members(self, name):
         """The first is the assembler."""
         def ask():
-            return next(run["ledger"] for run in self.status("--brief")["simulations"] if run["name"] == name)
+            return {run["name"]: run["ledger"] for run in self.status("--brief")["simulations"]}.get(name)
         return [self.members[member] for member in wait_until(ask, what="the ledger to have members")]
 
     def in_role(self, role, name):
