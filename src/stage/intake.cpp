@@ -52,6 +52,11 @@ bool Intake::disks_are_behind() const {
          (!syncing_.empty() && node_.loop.now() - *syncing_.begin() > kLongestSync);
 }
 
+// A helper that is cut off from its peers cannot ask them for room either, so ranks must not wait for it.
+bool Intake::is_stuck() const {
+  return !syncing_.empty() && node_.loop.now() - std::max(*syncing_.begin(), last_synced_) > kLongestSync;
+}
+
 Result<RunRef> Intake::screen(const Offer& offer, const Principal& who) const {
   Result<RunRef> run = node_.directory.writable_run(offer.block.run, who);
   if (!run) return run;
@@ -106,6 +111,9 @@ void Intake::on_turned_away(const Caller& caller, Duration wait, const Address& 
   if (node_.draining) {
     reply.admission = Admission::kElsewhere;
     reply.reason = "the helper is draining";
+  } else if (is_stuck()) {
+    reply.admission = Admission::kElsewhere;
+    reply.reason = "the helper cannot make copies";
   }
   turn_away(caller, std::move(reply));
 }
@@ -216,6 +224,7 @@ Task<> Intake::stage(TransferRef transfer) {
   syncing_bytes_ -= cost;
   write_back_.take(held);
   if (copied) {
+    last_synced_ = node_.loop.now();
     Holders holders{node_.self.incarnation};
     for (const Incarnation partner : held->partners) {
       if (holders.size() < kMaxHolders) holders.push_back(partner);

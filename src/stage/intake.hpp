@@ -65,6 +65,7 @@ class Intake {
   Task<> answer_await(TransferRef transfer, Caller caller, Duration heartbeat_period);
   Task<> expire_transfers();
   [[nodiscard]] bool disks_are_behind() const;
+  [[nodiscard]] bool is_stuck() const;
   [[nodiscard]] size_t blocks_in_hand() const;
 
   Node& node_;
@@ -80,6 +81,7 @@ class Intake {
   std::map<std::pair<BlockName, Digest>, TransferRef> by_block_;
   std::multiset<Instant> syncing_;  // When each record that is not yet on two disks was finished.
   uint64_t syncing_bytes_ = 0;
+  Instant last_synced_;
   size_t awaiting_ = 0;
   size_t commits_ = 0;
   Instant logged_;
