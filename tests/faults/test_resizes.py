@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from faults.rig.shim import Call
+from support.processes import wait_until
 
 ETCD_WRITE = "/v3/kv/txn"
 BLOWS = pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
@@ -85,4 +86,22 @@ def test_drain_while_the_store_is_down(drill):
     drill.site.drain(leavers)
     drill.site.running()[0].destroy()
     drill.site.mend_files()
+    drill.finish(one_fault=False)
+
+
+@BLOWS
+def test_the_driver_of_a_repair_is_struck_just_before_its_swap(drill, blow):
+    """A member restarts, and whichever of the other two first gets to its swap is struck."""
+    restarted, *drivers = drill.site.ledger_members("lagging")
+    for driver in drivers:
+        driver.shim.set(Call.SEND, ETCD_WRITE, skipped=1, signal=blow)
+    restarted.kill()
+    wait_until(lambda: any(driver.shim.has_struck() for driver in drivers), what="a driver to be struck")
+    drill.site.mend_files()
+    restarted.restart()
+    for driver in drivers:
+        driver.signal(signal.SIGCONT)
+        if blow == signal.SIGKILL and driver.shim.has_struck():
+            driver.restart()
+    drill.await_progress()
     drill.finish(one_fault=False)
