@@ -105,7 +105,9 @@ Task<Result<ParkedLedger>> Handover::seal_members() {
     if (answer.result->standing == Standing::kWiped) node_.count("handover_read_wiped_member");
     states[answer.from] = std::move(*answer.result);
   }
-  co_return ParkedLedger{run_->ledger.generation, merge_states(states)};
+  ParkedLedger sealed{run_->ledger.generation, merge_states(states)};
+  if (!lost_a_quorum(states)) co_return sealed;
+  co_return co_await node_.in_store(Lane::kControl, catch_up, run_->declaration.id, std::move(sealed));
 }
 
 Task<Result<LedgerConfig>> Handover::install(ParkedLedger old, std::vector<Identity> targets) {

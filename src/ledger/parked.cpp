@@ -10,18 +10,21 @@ namespace {
 Result<ParkedLedger> read_inherited(Store& store, const RunId& run) {
   const Result<StoredSnapshot> newest = read_newest_snapshot(store, run);
   if (!newest) return fail(newest.error());
+  return catch_up(store, run, {newest->generation, from_snapshot(newest->snapshot)});
+}
+
+}  // namespace
+
+Result<ParkedLedger> catch_up(Store& store, const RunId& run, ParkedLedger parked) {
   const Result<std::vector<bool>> published = list_published(store, run);
   if (!published) return fail(published.error());
   if (!published->empty()) {
     if (const Result<> synced = store.sync(layout::manifest_folder(run)); !synced)
       return fail(synced.error());
   }
-  ParkedLedger parked{newest->generation, from_snapshot(newest->snapshot)};
   parked.ledger.published = std::max<StepIndex>(parked.ledger.published, published->size());
   return parked;
 }
-
-}  // namespace
 
 Result<> write_parked(Store& store, const RunId& run, uint64_t generation, const MergedLedger& ledger) {
   return store.create(layout::ledger(run, generation), {wrap(FileKind::kLedgerSnapshot, to_snapshot(ledger))})

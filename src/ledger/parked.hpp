@@ -11,6 +11,9 @@ struct ParkedLedger {
   MergedLedger ledger;
 };
 
+// Raises `published` to the count of durable manifests, for a ledger that may have lost track of them.
+Result<ParkedLedger> catch_up(Store& store, const RunId& run, ParkedLedger parked);
+
 // Racing drivers may offer different snapshots for one generation. Each is a valid one, and the first counts.
 Result<> write_parked(Store& store, const RunId& run, uint64_t generation, const MergedLedger& ledger);
 

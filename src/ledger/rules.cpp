@@ -3,18 +3,25 @@
 #include <map>
 
 namespace tp {
+namespace {
+
+size_t count(const MemberStates& states, Standing standing) {
+  return std::ranges::count_if(states,
+                               [&](const auto& state) { return state && state->standing == standing; });
+}
+
+}  // namespace
 
 bool may_hand_over(const MemberStates& states) {
-  const auto count = [&](Standing standing) -> size_t {
-    return std::ranges::count_if(states,
-                                 [&](const auto& state) { return state && state->standing == standing; });
-  };
   // Intact members that are sealed meet every quorum, past and future.
-  if (count(Standing::kIntact) + kQuorum > states.size()) return true;
+  if (count(states, Standing::kIntact) + kQuorum > states.size()) return true;
   // A restarted disk may be old, so everyone must answer, and one bad disk is all that can be borne.
   if (!std::ranges::all_of(states, [](const auto& state) { return state.has_value(); })) return false;
-  return count(Standing::kWiped) == 0 || count(Standing::kWiped) + count(Standing::kForgotten) <= 1;
+  return count(states, Standing::kWiped) == 0 ||
+         count(states, Standing::kWiped) + count(states, Standing::kForgotten) <= 1;
 }
+
+bool lost_a_quorum(const MemberStates& states) { return count(states, Standing::kForgotten) >= kQuorum; }
 
 MergedLedger merge_states(const MemberStates& states) {
   MergedLedger merged;

@@ -12,6 +12,10 @@ using MemberStates = std::vector<std::optional<LedgerState>>;
 // True if these answers to a seal include every vote that was or can ever be chosen.
 bool may_hand_over(const MemberStates& states);
 
+// True if so many members are forgotten that the rest may know neither a step's votes nor that it is
+// published.
+bool lost_a_quorum(const MemberStates& states);
+
 struct MergedLedger {
   StepIndex published = 0;
   std::vector<Vote> votes;  // By step and slot.

@@ -85,3 +85,16 @@ def test_only_a_silent_helper_can_be_forgotten(pool):
     wait_until(lambda: [helper["id"] for helper in pool.helpers("lost")] == ["h0004"])
     pool.scale(4)
     assert len(pool.helpers()) == 4
+
+
+def test_a_run_goes_on_after_its_whole_ledger_is_forgotten(make_pool):
+    pool = make_pool(6)
+    run = open_run(pool.file)
+    save(run, 0)
+    assert_published(pool.store, [0])
+    members, pids = pool.ledger("jet"), pool.helper_pids()
+    kill_and_wait([pids[member] for member in members])
+    for member in members:
+        wait_until(lambda: pool.run("forget", member, check=False).returncode == 0, what="its lease to end")
+    save(run, 1)
+    assert_published(pool.store, [0, 1])
