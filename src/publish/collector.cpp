@@ -16,8 +16,8 @@ PackIndex read_index(Store& store, const StepName& step, const std::string& name
 
 }  // namespace
 
-Collector::Collector(Node& node, StepName step, std::span<const Vote> votes)
-    : node_(node), step_(std::move(step)) {
+Collector::Collector(Node& node, const Declaration& declaration, StepIndex step, std::span<const Vote> votes)
+    : node_(node), declaration_(declaration), step_{declaration.id, step} {
   for (const Vote& vote : votes) missing_.emplace(vote.slot, &vote);
 }
 
@@ -67,7 +67,8 @@ Task<std::vector<HelperId>> Collector::flush(std::vector<Identity> helpers, std:
   co_return unheard;
 }
 
-// Packs also hold refused and duplicate records. Only one with the decided digest counts.
+// Packs also hold refused and duplicate records. Only one with the decided digest, which fits the
+// declaration, counts.
 Task<Result<>> Collector::scan() {
   const std::string folder = layout::step_folder(step_.run, step_.step);
   const Result<std::vector<StoreEntry>> files = co_await node_.in_store(Lane::kControl, &Store::list, folder);
@@ -87,7 +88,7 @@ Task<Result<>> Collector::scan() {
     for (PackEntry& entry : *index.second) {
       const auto wanted = missing_.find(entry.header.slot);
       if (wanted == missing_.end() || entry.header.step != step_.step ||
-          entry.header.digest != wanted->second->digest) {
+          entry.header.digest != wanted->second->digest || !check_declared(declaration_, entry.header)) {
         node_.count("surplus_record_ignored");
         continue;
       }

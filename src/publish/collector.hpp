@@ -16,8 +16,8 @@ struct Collection {
 
 class Collector {
  public:
-  // `votes` are the step's decided votes, in slot order.
-  Collector(Node& node, StepName step, std::span<const Vote> votes);
+  // `votes` are the step's decided votes, in slot order. They and the declaration must outlive it.
+  Collector(Node& node, const Declaration& declaration, StepIndex step, std::span<const Vote> votes);
 
   Task<Result<Collection>> collect();
 
@@ -29,6 +29,7 @@ class Collector {
   Task<Result<>> scan();
 
   Node& node_;
+  const Declaration& declaration_;
   StepName step_;
   std::map<Slot, const Vote*> missing_;
   std::map<Slot, PackedRecord> found_;

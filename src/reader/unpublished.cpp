@@ -22,8 +22,7 @@ Result<std::multimap<Slot, PackedRecord>> find_records(const Run& run, Unpublish
     }
     for (PackEntry& entry : *entries) {
       const Slot slot = entry.header.slot;
-      if (entry.header.step == step.index &&
-          run.declaration().check_block(step.index, slot, entry.header.box)) {
+      if (entry.header.step == step.index && check_declared(run.declaration(), entry.header)) {
         records.emplace(slot, PackedRecord{file.name, std::move(entry)});
       }
     }

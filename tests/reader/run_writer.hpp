@@ -48,6 +48,14 @@ inline Box usual_box(const FieldSpec& field, uint32_t block) {
   return box;
 }
 
+// The same block and digest, with one chunk that only float64 values could fill.
+inline Record too_large_for_float32(Record record) {
+  const Buffer body(std::string(max_encoded_size(record.header.box.cells() * sizeof(double)), 'x'));
+  record.header.chunks = {{static_cast<uint32_t>(body.size()), checksum(body.span())}};
+  record.body = {body};
+  return record;
+}
+
 class RunWriter {
  public:
   RunWriter(Store& store, const Declaration& declaration, uint64_t sequence = 1)

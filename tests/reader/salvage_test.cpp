@@ -80,6 +80,15 @@ TEST_F(Salvage, UsesAnIntactCopyAndNamesBlocksThatHaveNone) {
   EXPECT_EQ(Json::parse(contents("index.json"))["steps"][0]["damaged_packs"].size(), 1);
 }
 
+TEST_F(Salvage, IgnoresARecordThatDoesNotFitTheDeclaration) {
+  const Record saved = writer.record(1, 0, 1);
+  writer.pack("a.pack", {too_large_for_float32(saved), too_large_for_float32(writer.record(1, 1, 1))});
+  writer.pack("b.pack", {saved});
+  writer.snapshot(1, 1, {saved});
+  EXPECT_EQ(salvage_run().value().steps.at(0).unconfirmed, 0);
+  EXPECT_TRUE(holds("step-10/f/block-0.npy", saved, 1));
+}
+
 TEST_F(Salvage, KeepsOverlappingBlocksAndNamesThem) {
   const std::vector<Record> saved{writer.record(1, 0, 1), writer.record(1, 2, 2, Box{{}, {1, 1, 1}})};
   writer.pack("a.pack", saved);

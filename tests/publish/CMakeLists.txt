@@ -1,0 +1,6 @@
+tidepool_test(publish tp_publish tp_reader)
+
+set(simulation ${PROJECT_SOURCE_DIR}/tests/simulation)
+file(GLOB fakes CONFIGURE_DEPENDS ${simulation}/fake/*.cpp)
+target_sources(publish_test PRIVATE ${fakes})
+target_include_directories(publish_test PRIVATE ${simulation})

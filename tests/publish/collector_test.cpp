@@ -1,0 +1,69 @@
+#include "publish/collector.hpp"
+
+#include <gmock/gmock.h>
+
+#include "fake/etcd.hpp"
+#include "fake/network.hpp"
+#include "fake/store_workers.hpp"
+#include "reader/run_writer.hpp"
+
+namespace tp::testing {
+namespace {
+
+struct Unobserved : sim::FileObserver {
+  explicit Unobserved(sim::Files& files) { files.observer = this; }
+  void on_visible(const std::string& /*key*/, const Buffer& /*bytes*/) override {}
+  void on_durable(const std::string& /*key*/, const Buffer& /*bytes*/) override {}
+  void on_removed(const std::string& /*key*/) override {}
+};
+
+// A helper that knows of no other, so it finds only what is in the store.
+class Collecting : public ::testing::Test {
+ protected:
+  Collection collect(const Record& saved) {
+    const std::vector<Vote> votes{{.slot = saved.header.slot, .digest = saved.header.digest}};
+    Collector collector(node, declaration, 0, votes);
+    std::optional<Result<Collection>> outcome;
+    Scope scope;
+    scope.spawn(run(collector, outcome));
+    scheduler.run();
+    return outcome.value().value();
+  }
+
+  Task<> run(Collector& collector, std::optional<Result<Collection>>& outcome) {
+    outcome = co_await collector.collect();
+    scheduler.stop();
+  }
+
+  sim::Scheduler scheduler{1, false};
+  sim::Site site;
+  sim::Process process{scheduler, site};
+  sim::Fabric fabric{scheduler};
+  sim::Endpoint network{fabric, process};
+  sim::Etcd etcd;
+  sim::EtcdClient kv{etcd, process};
+  sim::Files files;
+  Unobserved unobserved{files};
+  sim::StoreWorkers workers{files, process};
+  Node node{{}, process, network, kv, workers, workers};
+  Declaration declaration =
+      normalize({{"sim", "0"}, 0, 1, {{.name = "f", .shape = {3, 5, 10}, .blocks = 1}}}).value();
+  RunWriter writer{files, declaration};
+};
+
+TEST_F(Collecting, PassesOverRefusedAndUndeclaredRecords) {
+  const Record saved = writer.record(0, 0, 1);
+  writer.pack("a.pack", {writer.record(0, 0, 66), too_large_for_float32(saved)});
+  writer.pack("b.pack", {saved});
+  EXPECT_THAT(collect(saved).records,
+              ::testing::ElementsAre(::testing::Field(&PackedRecord::file, "b.pack")));
+}
+
+TEST_F(Collecting, ABlockWithOnlyAnUndeclaredRecordIsMissing) {
+  const Record saved = writer.record(0, 0, 1);
+  writer.pack("a.pack", {too_large_for_float32(saved)});
+  EXPECT_THAT(collect(saved).missing, ::testing::ElementsAre(0));
+}
+
+}  // namespace
+}  // namespace tp::testing
