@@ -1,0 +1,226 @@
+/* One step's records, from staging to the manifest: copies, packs, Stored notices, drains, racing assemblers, late
+ * pack writers, tidying and deletion. Follows src/stage and src/publish. The ledger is taken as right. */
+#include "promises.pml"
+
+#define TWO_COPIES 1
+#define STORED_AFTER_PACK 2
+#define DROP_ONLY_IF_PUBLISHED 3
+#define DRAIN_WAITS_FOR_RECORDS 4
+#define DRAINER_MAKES_TWO_COPIES 5
+#define ONLY_DECIDED_DIGEST 6
+#define ONLY_FULL_STEPS 7
+#define EXCLUSIVE_CREATE 8
+#define LOSER_READS_MANIFEST 9
+#define TOMBSTONE 10
+#define LATE_WRITER_TIDIES 11
+#define BACKUP_PACKS_ITSELF 12
+
+#ifndef RECORDS /* Record 0 is block 0. Record 1 is other bytes for it, which were refused. Record 2 is block 1. */
+#define RECORDS 2
+#endif
+#ifndef HELPERS
+#define HELPERS 3
+#endif
+#ifndef PACKS /* That can be written before publication. Up to 4. */
+#define PACKS 3
+#endif
+#ifndef ASSEMBLERS
+#define ASSEMBLERS 2
+#endif
+#ifndef DRAINS
+#define DRAINS 0
+#endif
+#ifndef LOSSES /* Of a helper with its disk. */
+#define LOSSES 1
+#endif
+#ifndef RESTARTS
+#define RESTARTS 0
+#endif
+
+#define EVERYONE (only(HELPERS) - 1)
+#define DECLARED (RECORDS > 2 -> 5 : 1)
+#define REFUSED 2
+#define ABSENT 0
+#define PRESENT 1
+#define DELETED 2
+
+/* Sets of records. */
+byte packing[HELPERS], backing[HELPERS]; /* On each disk, by role. */
+byte writing[HELPERS];                   /* In a pack on its way to the store. */
+byte notices;                            /* Stored notices, which may arrive at any time. */
+byte staged, saved;
+byte pack[PACKS];                        /* 0: no such file. */
+
+byte packs_named, passes;
+bit late_packs;                          /* Stands for any packs past the bound, once the step is published. */
+byte manifest, manifest_packs, publications;
+byte draining, gone;
+
+#define last(array) array[HELPERS - 1]
+#define anywhere(array) (array[0] | array[1] | array[2] | last(array))
+#define in_packs(set) \
+  (has(set, 0) * pack[0] | has(set, 1) * pack[1] | has(set, PACKS - 2) * pack[PACKS - 2] | \
+   has(set, PACKS - 1) * pack[PACKS - 1])
+#define stray_packs in_packs(15 & ~manifest_packs)
+#define recoverable (anywhere(packing) | anywhere(backing) | in_packs(15))
+#define takes_copies(h) (!has(gone | draining, h))
+
+/* remove_all_but */
+inline tidy(kept) {
+  d_step {
+    for (i : 0 .. PACKS - 1) { pack[i] = pack[i] * has(kept, i) }
+    i = 0
+  }
+}
+
+/* Intake::stage, and then the rank's COMMIT. The first holder packs even if the second copy fails. */
+proctype stager(byte r) {
+  byte h, peer;
+  atomic {
+    pick(h, only(r + 1) - 1); /* Helpers are alike. */
+    if :: has(draining | gone, h) -> h = 0; goto done :: else fi;
+    pick(peer, without(EVERYONE, h));
+    packing[h] = packing[h] | only(r);
+    if
+    :: takes_copies(peer) && keeps(TWO_COPIES) -> backing[peer] = backing[peer] | only(r); staged = staged | only(r)
+    :: drops(TWO_COPIES) -> staged = staged | only(r)
+    :: else
+    fi;
+    h = 0; peer = 0
+  }
+  atomic { has(staged & DECLARED, r) -> saved = saved | only(r) }
+done:
+  false
+}
+
+proctype helper(byte h) {
+  byte i, r, first, second;
+  bit put;
+  do
+  :: atomic { /* WriteBack::write_pack */
+       packing[h] != 0 && writing[h] == 0 && !put -> writing[h] = packing[h];
+       if :: drops(STORED_AFTER_PACK) -> notices = notices | writing[h] :: else fi
+     }
+  :: atomic { /* put_pack */
+       writing[h] != 0 && !put && (packs_named < PACKS || manifest != ABSENT) ->
+       if
+       :: packs_named < PACKS -> pack[packs_named] = writing[h]; packs_named++
+       :: else -> late_packs = 1
+       fi;
+       put = 1
+     }
+  :: atomic { /* The rest of put_pack, and WriteBack::release. */
+       put -> put = 0;
+       if
+       :: writing[h] != 0 && manifest != ABSENT && keeps(LATE_WRITER_TIDIES) -> tidy(manifest_packs); late_packs = 0
+       :: else
+       fi;
+       notices = notices | writing[h]; packing[h] = packing[h] & ~writing[h]; writing[h] = 0
+     }
+  :: atomic { /* An old record is dropped if its step is published. */
+       packing[h] != 0 && writing[h] == 0 && (manifest != ABSENT || drops(DROP_ONLY_IF_PUBLISHED)) ->
+       notices = notices | packing[h]; packing[h] = 0
+     }
+  :: atomic { (backing[h] & notices) != 0 -> pick(r, backing[h] & notices); backing[h] = without(backing[h], r); r = 0 }
+  :: atomic { /* Backups::watch_origin, a Flush, or a drain. */
+       backing[h] != 0 && keeps(BACKUP_PACKS_ITSELF) -> pick(r, backing[h]);
+       backing[h] = without(backing[h], r); packing[h] = packing[h] | only(r); r = 0
+     }
+  :: atomic { /* WriteBack::keep_safe: the store is down, so a drainer passes a record to two others. */
+       has(draining, h) && packing[h] != 0 && writing[h] == 0 && passes < DRAINS -> passes++;
+       pick(r, packing[h]); pick(first, without(EVERYONE, h));
+       second = (keeps(DRAINER_MAKES_TWO_COPIES) -> without(without(EVERYONE, h), first) : only(first));
+       pick(second, second & EVERYONE);
+       if
+       :: takes_copies(first) && takes_copies(second) ->
+          backing[first] = backing[first] | only(r); backing[second] = backing[second] | only(r);
+          packing[h] = without(packing[h], r)
+       :: else
+       fi;
+       r = 0; first = 0; second = 0
+     }
+  :: atomic {
+       has(draining & ~gone, h) && ((packing[h] | backing[h]) == 0 || drops(DRAIN_WAITS_FOR_RECORDS)) ->
+       gone = gone | only(h); packing[h] = 0; backing[h] = 0; writing[h] = 0;
+       promise(P5_elastic, manifest != ABSENT || (staged & DECLARED & ~recoverable) == 0)
+     }
+  od
+}
+
+/* Collector::scan for one block: any pack that holds a fitting record. */
+inline collect(fitting) {
+  pick(i, only(PACKS) - 1);
+  if
+  :: (pack[i] & (fitting)) != 0 -> pick(r, pack[i] & (fitting)); records = records | only(r); files = files | only(i)
+  :: else -> i = 0; r = 0; goto give_up
+  fi;
+  i = 0; r = 0
+}
+
+/* Assembler::publish */
+proctype assembler() {
+  byte i, r, records, files;
+again:
+  atomic {
+    manifest == ABSENT && (saved == DECLARED || drops(ONLY_FULL_STEPS) && has(saved, 0)) && (in_packs(15) & saved) == saved ->
+    collect(1 | drops(ONLY_DECIDED_DIGEST) * REFUSED);
+    if :: has(saved, 2) -> collect(4) :: else fi
+  }
+  atomic { /* create_manifest */
+    if
+    :: manifest == ABSENT || drops(EXCLUSIVE_CREATE) ->
+       manifest = PRESENT; manifest_packs = files; publications++;
+       promise(P2_right, publications == 1);
+       promise(P4_refused, (records & REFUSED) == 0);
+       promise(P2_right, records == DECLARED)
+    :: else -> if :: keeps(LOSER_READS_MANIFEST) -> files = manifest_packs :: else fi
+    fi;
+    records = 0
+  }
+  atomic { tidy(files); files = 0; goto done }
+give_up:
+  atomic { records = 0; files = 0; goto again }
+done:
+  false
+}
+
+proctype world() {
+  byte h, i, losses, restarts;
+  do
+  :: atomic { size(draining) < DRAINS -> pick(h, EVERYONE); draining = draining | only(h); h = 0 }
+  :: atomic {
+       losses < LOSSES -> losses++; pick(h, EVERYONE);
+       gone = gone | only(h); packing[h] = 0; backing[h] = 0; writing[h] = 0; h = 0
+     }
+  :: atomic { /* Holdings::recover */
+       restarts < RESTARTS -> restarts++; pick(h, EVERYONE);
+       packing[h] = packing[h] | backing[h]; backing[h] = 0; writing[h] = 0; h = 0
+     }
+  :: atomic { /* A user deletes the result. */
+       manifest == PRESENT -> manifest = (keeps(TOMBSTONE) -> DELETED : ABSENT); manifest_packs = 0; tidy(0)
+     }
+  od
+}
+
+active proctype watcher() {
+  if
+  :: atomic { manifest == ABSENT && publications == 0 && (saved & ~recoverable) != 0 -> promise(P1_saved, false) }
+  :: atomic { manifest == PRESENT && (saved & ~in_packs(manifest_packs)) != 0 -> promise(P1_saved, false) }
+  :: atomic { /* Nothing else can happen. A loss or restart may leave a late pack, which the sweep is for. */
+       timeout ->
+       promise(not_stuck, saved != DECLARED || manifest != ABSENT || packs_named == PACKS);
+       promise(no_garbage, manifest == ABSENT || LOSSES + RESTARTS > 0 || !late_packs && stray_packs == 0);
+       promise(no_garbage, manifest == ABSENT || (anywhere(packing) | anywhere(backing)) == 0)
+     }
+  fi
+}
+
+init {
+  byte i;
+  atomic {
+    for (i : 0 .. RECORDS - 1) { run stager(i) }
+    for (i : 0 .. HELPERS - 1) { run helper(i) }
+    for (i : 1 .. ASSEMBLERS) { run assembler() }
+    run world()
+  }
+}
