@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kLeastHold = 50ms;
 constexpr Duration kLongestHold = 1500ms;
+constexpr Duration kFreshAttempt = 150ms;
+constexpr Duration kMostQueuedPatience = 800ms;
 constexpr Duration kLeastAllowance = 600ms;
 
 uint32_t as_ms(Duration time) {
@@ -21,7 +23,8 @@ Staging::Staging(Rank& rank, const OpenRun& run, const OutgoingBlock& block, Eff
       block_(block),
       effort_(effort),
       field_(run.declaration.fields[run.declaration.block_at(block.slot).field]),
-      chunks_(chunks_of(block.box, field_.dtype)) {}
+      chunks_(chunks_of(block.box, field_.dtype)),
+      began_(rank.loop.now()) {}
 
 Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off) {
   cut_off_ = cut_off;
@@ -52,6 +55,11 @@ Task<std::optional<Result<Staging::Grant>>> Staging::wait_for_grant(Instant last
     if (!effort_.offer) make_offer();
     std::optional<Result<OfferReply>> reply = co_await effort_.offer->answer.until(last_offer);
     if (!reply) break;
+    if (*reply && (*reply)->admission == Admission::kGranted && would_be_cut_off(**reply)) {
+      effort_.offer->answer.push(std::move(*reply));  // For the next attempt, which has more time.
+      reason_ = "the block's turn came too late for this attempt";
+      break;
+    }
     const Duration hold = effort_.offer->hold;
     Result<Grant> grant = read_answer(std::move(*reply));
     if (!grant || grant->reply.admission == Admission::kGranted) co_return grant;
@@ -65,6 +73,18 @@ Task<std::optional<Result<Staging::Grant>>> Staging::wait_for_grant(Instant last
     }
   }
   co_return std::nullopt;
+}
+
+bool Staging::would_be_cut_off(const OfferReply& grant) const {
+  const Instant now = rank_.loop.now();
+  return now - began_ > kFreshAttempt && now + 3 * grant.wait_ms * 1ms > cut_off_;
+}
+
+// The longer a block has queued, the less a little more patience adds to its stall, and the more crowded the
+// network.
+Duration Staging::patience() const {
+  const Duration queued = rank_.loop.now() - effort_.began + effort_.expected_wait;
+  return std::max(rank_.patience(), effort_.told_to_wait ? std::min(queued / 4, kMostQueuedPatience) : 0ms);
 }
 
 void Staging::move_on() {
@@ -86,7 +106,7 @@ void Staging::make_offer() {
                       .encoded = mode == Encode::kRank || (mode == Encode::kAuto && effort_.told_to_wait),
                       .waited_ms = as_ms(waited),
                       .hold_ms = mode == Encode::kAuto && !effort_.told_to_wait ? 0 : as_ms(hold)};
-  effort_.offer = std::make_unique<PendingOffer>(rank_, effort_.helper, request, rank_.patience());
+  effort_.offer = std::make_unique<PendingOffer>(rank_, effort_.helper, request, patience());
 }
 
 // Gives a grant, a wait or a move. Any other answer is a failure.
@@ -111,10 +131,10 @@ Task<Result<Staged>> Staging::transfer(Grant grant) {
   Rank::Lease lease(rank_, effort_.helper);
   // An item is a count of the chunks that have arrived, or the answer.
   const Inbox<std::variant<uint64_t, Result<Staged>>> events(loop);
-  const Duration heartbeat = std::min<Duration>(rank_.patience() / 2, 250ms);
+  const Duration heartbeat = std::min<Duration>(patience() / 2, 250ms);
   const AwaitStaged request{grant.reply.transfer, as_ms(heartbeat)};
-  rank_.rpc.call(lease.link(), request,
-                 {.patience = heartbeat + rank_.patience(), .on_progress = events.sink()}, events.sink());
+  rank_.rpc.call(lease.link(), request, {.patience = heartbeat + patience(), .on_progress = events.sink()},
+                 events.sink());
   Scope sending;
   sending.spawn(send_chunks(lease.link(), std::move(grant)));
 
@@ -175,7 +195,9 @@ bool Staging::too_slow(size_t received, Duration since_last_chunk) const {
   const auto bytes = static_cast<double>(block_bytes() + kMaxChunkBytes);
   const Duration usual =
       from_seconds(bytes * std::max(kSlowSecondsPerByte, 2 * rank_.usual_seconds_per_byte));
-  const Duration allowance = (kLeastAllowance + usual) * (1 << std::min(effort_.slow_helpers, 10U));
+  const Duration allowance =
+      (std::max(kLeastAllowance, 2 * std::min(patience(), kMostQueuedPatience)) + usual) *
+      (1 << std::min(effort_.slow_helpers, 10U));
   if (received >= chunks_.size()) return since_last_chunk > allowance * 3 / 4;
   if (effort_.transferring < allowance / 2) return false;
   const auto left = static_cast<int64_t>(chunks_.size() - received);

@@ -63,6 +63,8 @@ class Staging {
     bool encode = false;
   };
 
+  [[nodiscard]] bool would_be_cut_off(const OfferReply& grant) const;
+  [[nodiscard]] Duration patience() const;
   void move_on();
   void note_success();
   [[nodiscard]] uint64_t block_bytes() const { return block_.box.cells() * size_of(field_.dtype); }
@@ -80,6 +82,7 @@ class Staging {
   Effort& effort_;
   const FieldSpec& field_;
   std::vector<Chunk> chunks_;
+  Instant began_;
   Instant cut_off_;
   std::string reason_ = "no helper has granted the block yet";
 };

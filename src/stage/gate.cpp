@@ -7,7 +7,7 @@ void Gate::enter(Request request) {
   const uint64_t id = ++last_id_;
   const Duration hold = request.hold;
   const OfferQueue::Entry entry{request.step, loop_.now() - request.waited, id, request.bytes};
-  queue_.add(request.run, request.step_bytes, entry);
+  queue_.add(request.run, request.step_bytes, entry, loop_.now());
   by_link_.emplace(request.link, id);
   waiting_.emplace(id, Waiting{std::move(request), entry});
   pump();
@@ -31,7 +31,7 @@ void Gate::pump() {
   while (!queue_.empty() && window_.has_room(queue_.front().bytes) && !blocked_()) {
     const uint64_t id = queue_.front().id;
     const Request& next = waiting_.at(id).request;
-    queue_.charge(next.run, static_cast<double>(next.bytes * pool_size_()));
+    queue_.charge(next.run, static_cast<double>(next.bytes * pool_size_()), loop_.now());
     window_.open(next.bytes);
     moved_ = loop_.now();
     leave(id).grant();

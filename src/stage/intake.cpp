@@ -149,11 +149,13 @@ void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller, 
   const bool needs_window = bytes > 0 && transfer->granted_bytes == 0 && !transfer->builder.complete();
   if (needs_window) transfer->granted_bytes = bytes;
   if (!needs_window && bytes > 0) node_.loop.post([this, bytes] { gate_.release(bytes); });
-  caller.reply(OfferReply{.view = node_.directory.view_version(),
-                          .admission = Admission::kGranted,
-                          .transfer = transfer->id,
-                          .has_chunk = transfer->builder.has_chunk(),
-                          .held_ms = static_cast<uint32_t>(to_ms(held))});
+  caller.reply(OfferReply{
+      .view = node_.directory.view_version(),
+      .admission = Admission::kGranted,
+      .wait_ms = static_cast<uint32_t>(to_ms(window.time_for(bytes > 0 ? window.granted_bytes() : 0))),
+      .transfer = transfer->id,
+      .has_chunk = transfer->builder.has_chunk(),
+      .held_ms = static_cast<uint32_t>(to_ms(held))});
   if (is_new && transfer->builder.complete()) scope_.spawn(stage(transfer));  // An empty box.
 }
 
@@ -282,7 +284,8 @@ Task<> Intake::expire_transfers() {
     if (transfers_.empty()) co_await first_transfer_;
     co_await sleep(node_.loop, kExpiryPeriod);
     std::vector<TransferRef> newest_first;
-    for (auto it = transfers_.rbegin(); it != transfers_.rend(); ++it) newest_first.push_back(it->second);
+    for (const auto& [id, transfer] : transfers_) newest_first.push_back(transfer);
+    std::ranges::reverse(newest_first);
     uint64_t idle_bytes = 0;
     for (const TransferRef& transfer : newest_first) {
       const Duration quiet = node_.loop.now() - transfer->heard;

@@ -5,6 +5,12 @@
 namespace tp {
 namespace {
 
+constexpr Duration kHistoryStep = 100ms;
+constexpr size_t kHistoryLength = 1200;
+constexpr Duration kRest = 500ms;
+constexpr Duration kSkew =
+    500ms;  // Runs that arrive within this of a burst's start count as having come together.
+
 // Between 1 and 1.5. It sets runs of one size further apart than the jitter of their arrival does.
 double tie_breaker(const RunId& run) {
   constexpr uint64_t kSteps = 1U << 20;
@@ -13,7 +19,9 @@ double tie_breaker(const RunId& run) {
 
 }  // namespace
 
-void OfferQueue::add(const RunId& run, double step_bytes, const Entry& entry) {
+void OfferQueue::add(const RunId& run, double step_bytes, const Entry& entry, Instant now) {
+  if (empty() && !history_.empty() && now - history_.back().first > kRest)
+    *this = {};  // Each burst starts level.
   Lane& lane = lanes_[run];
   if (!lane.step) lane.step_cost = step_bytes * tie_breaker(run);
   waiting_.erase({lane.finish, run});
@@ -37,15 +45,27 @@ void OfferQueue::schedule(const RunId& run, Lane& lane) {
   const StepIndex step = lane.entries.begin()->step;
   if (!lane.step || step > *lane.step) {
     lane.step = step;
-    lane.start = std::max(virtual_time_, lane.finish);
+    lane.start = std::max(virtual_time_at(lane.entries.begin()->since - kSkew), lane.finish);
     lane.finish = lane.start + lane.step_cost;
   }
   waiting_.emplace(lane.finish, run);
 }
 
-void OfferQueue::charge(const RunId& run, double bytes) {
+double OfferQueue::virtual_time_at(Instant when) const {
+  const auto next = std::ranges::lower_bound(history_, when, {}, &std::pair<Instant, double>::first);
+  return next == history_.end() ? virtual_time_ : next->second;
+}
+
+void OfferQueue::charge(const RunId& run, double bytes, Instant now) {
+  if (history_.empty() || now - history_.back().first >= kHistoryStep)
+    history_.emplace_back(now, virtual_time_);
+  if (history_.size() > kHistoryLength) history_.pop_front();
   const auto sharing = static_cast<double>(std::max<size_t>(waiting_.size(), 1));
-  virtual_time_ = std::max(virtual_time_ + bytes / sharing, lanes_.at(run).start);
+  // One helper sees only part of a step, so time is kept inside the first half of the turn that is being
+  // served.
+  const Lane& lane = lanes_.at(run);
+  virtual_time_ = std::max(virtual_time_, std::clamp(virtual_time_ + bytes / sharing, lane.start,
+                                                     lane.start + lane.step_cost / 2));
 }
 
 uint64_t OfferQueue::bytes_ahead(const RunId& run) const {

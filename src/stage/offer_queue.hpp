@@ -5,6 +5,7 @@
 // helper derives from their names, so the first steps of an aligned burst finish early.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -23,10 +24,10 @@ class OfferQueue {
     auto operator<=>(const Entry&) const = default;
   };
 
-  void add(const RunId& run, double step_bytes, const Entry& entry);
+  void add(const RunId& run, double step_bytes, const Entry& entry, Instant now);
   void remove(const RunId& run, const Entry& entry);
   // Moves time on for a grant. `bytes` is scaled to the whole pool.
-  void charge(const RunId& run, double bytes);
+  void charge(const RunId& run, double bytes, Instant now);
 
   [[nodiscard]] bool empty() const { return waiting_.empty(); }
   // The next to be served. Requires a queue that is not empty.
@@ -48,10 +49,13 @@ class OfferQueue {
   };
 
   void schedule(const RunId& run, Lane& lane);
+  [[nodiscard]] double virtual_time_at(Instant when) const;
 
   std::map<RunId, Lane> lanes_;
   std::set<std::pair<double, RunId>> waiting_;  // Lanes with entries, by finish.
   double virtual_time_ = 0;
+  // Its recent past. A rank that comes late from another helper takes the place that it would have had here.
+  std::deque<std::pair<Instant, double>> history_;
   uint64_t bytes_ = 0;
 };
 
