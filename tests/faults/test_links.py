@@ -8,7 +8,6 @@ import pytest
 
 from faults.history.record import BUSY, IN_DOUBT
 from faults.history.workload import BRISK
-from support.processes import wait_until
 
 BOTH_WAYS = ("input", "output")
 RANKS_HOST = 100
@@ -86,12 +85,10 @@ def test_ranks_cut_off(make_drill):
     """They may be left in doubt, but are still answered in time."""
     drill = make_drill(namespaces=True)
     network = drill.site.network
-    simulation = drill.simulation(BRISK, network.on(RANKS_HOST))
-    simulation.spawn()
+    drill.simulation(BRISK, network.on(RANKS_HOST)).spawn()
     drill.start()
     drill.await_progress()
     network.cut(RANKS_HOST, ["input"])
-    wait_until(lambda: {BUSY, IN_DOUBT} & {attempt.outcome for attempt in simulation.attempts()})
-    time.sleep(1)
+    drill.await_refusals(outcomes=(BUSY, IN_DOUBT))
     network.mend(RANKS_HOST)
     drill.finish(one_fault=False)

@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 
+from faults.history.record import BUSY, IN_DOUBT, SAVED
 from faults.history.workload import BRISK
 from faults.rig.drill import Drill, assert_kept
 from faults.rig.network import TIED
@@ -66,7 +67,7 @@ def test_blocks_that_are_staged_too_late_stay_refused(drill):
     drill.await_refusals(30)
     drill.site.mend_files()
     histories = drill.finish(one_fault=False)
-    assert any(attempt.variant and attempt.outcome == "SAVED" for attempt in histories[0].attempts)
+    assert any(attempt.variant and attempt.outcome == SAVED for attempt in histories[0].attempts)
 
 
 def test_two_ledger_members_pause_at_once(drill):
@@ -75,6 +76,15 @@ def test_two_ledger_members_pause_at_once(drill):
     with first.paused(), second.paused():
         time.sleep(3)
     drill.finish(one_fault=False)
+
+
+def test_commits_that_two_members_sync_too_late_are_in_doubt_and_never_refused(drill):
+    for member in drill.site.ledger_members("brisk")[:2]:
+        member.shim.set(Call.SYNC, f"{member.dir}/votes/", delay_s=600)
+    drill.await_refusals(2 * BRISK.ranks, outcomes=(BUSY, IN_DOUBT))
+    drill.site.mend_files()
+    histories = drill.finish(one_fault=False)
+    assert any(attempt.outcome == IN_DOUBT for attempt in histories[1].attempts)
 
 
 def test_forget_frees_a_ledger_that_waits_for_a_lost_disk(drill):

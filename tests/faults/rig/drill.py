@@ -65,9 +65,9 @@ class Drill:
         wait_until(lambda: step in simulation.watcher.steps(), PATIENCE_S,
                    f"step {step} of {simulation.load.name} to be published")
 
-    def await_refusals(self, count=8):
+    def await_refusals(self, count=8, outcomes=(BUSY,)):
         def refusals():
-            return sum(attempt.outcome == BUSY and attempt.began > since
+            return sum(attempt.outcome in outcomes and attempt.began > since
                        for simulation in self.simulations for attempt in simulation.attempts())
         since = time.monotonic()
         wait_until(lambda: refusals() >= count, PATIENCE_S, "blocks to be refused")

@@ -1,0 +1,52 @@
+# Fault checks on real processes
+
+The checker and its list of promises were written from the specification and the manual, before reading the protocol's code.
+That code was read only to explain a failure or aim a fault.
+
+## What they found
+
+Of the first 77 scenarios, four failed for three causes in the product. A fourth cause showed on the second full run.
+
+| Test | Seen | Cause | Fix |
+|---|---|---|---|
+| One ledger member after another is lost | An acknowledged block was destroyed, though each ledger had been repaired before the next helper went, 1.3 s later | Ledgers were repaired in 0.5 s, but a record's last copy waited for its usual pack: up to 10 s on the first holder, 2 to 4 s on the second | cc08189: either holder packs when its link to the other closes, or the other's lease expires |
+| Slow store (0.3 s a sync) | In 60 s the run `brisk` published 65 steps and `wide` one | Packs that an assembler waited for all had the same due time, and the tie went to the first name | e00f80e: they go in the order of asking |
+| One helper's mount of the store hangs | Every run's backlog grew: 7 to 21 steps published in 87 s, of 218 and more | Each step waited the full 5 s for that helper's flush. A hung assembler also kept saying that it was at work, which cost each step 8 s | 1819306: the 5 s count from the last write that ended, and the claim ends with its step |
+| One helper is cut off from its peers, but not from ranks | Blocks waited 2.7 to 3.5 s, against P6 | Its copies were stuck, so it told ranks to wait. Only a peer's offer of room moves a waiting rank, and it could reach no peer | fbf1755: with no copy made in 400 ms, it sends waiting ranks elsewhere |
+
+The last needed a rank that had not yet learnt to avoid the helper, and first showed through the straggler's first block. The test
+now starts new ranks 0.6 s after each cut; it then failed in both of its cases until the fix.
+
+No run gave a wrong cell, a step out of order, refused bytes, an answer over 2 s, or IN_DOUBT with one faulty helper.
+
+## The checker can fail
+
+`test_checker.py` breaks each rule in a copy of a real history. Six bugs were also planted in the product, one at a time, and each
+was run against the one test that was expected to catch it:
+
+| Planted | Test | Reported as |
+|---|---|---|
+| One copy only | A holder is killed for good | A complete step never published |
+| BUSY in place of IN_DOUBT | Two ledger members pause | **Missed** |
+| | Two members sync too late | P4 refused bytes stored |
+| The assembler ignores the decided digest | Blocks staged too late | P4 refused bytes stored |
+| A handover drops the votes | Every helper is replaced | A complete step never published |
+| A drainer leaves with its records | Drain while the store is down | A complete step never published |
+| A rank waits 5 s for a silent helper | A holder pauses | P6 held up |
+
+The miss was the test's: a pause seldom falls between a prepare and its accept, so no send was in doubt. Holding back two members'
+vote syncs lets prepares through and stops accepts, and that test now requires IN_DOUBT to occur.
+
+## Choices
+
+- **Aiming.** A handover or a publication takes milliseconds, so a signal sent from outside would seldom hit one. A preloaded library
+  raises the signal just before a chosen call: the n-th transaction to etcd, or the link of a manifest. Each such test waits for the
+  strike, so one that misses fails. That caught a wrong guess, that packs are linked as manifests are; they are renamed.
+- **Disks.** The same library delays or fails file calls. A small tmpfs would give only a full disk, and only to root.
+- **Progress during a fault.** Most tests wait for new steps to be published while the fault lasts. Checking only after it had healed
+  would have passed the slow store and the hung mount.
+- **P6 by the block.** Periods are 0.1 to 0.4 s, to keep tests short. On a 20 Mbit/s link a block takes up to 1.0 s, so its rank falls ever
+  further behind its schedule, which a period of 30 s would not show. The checker therefore counts from a block's first attempt, and the
+  benchmark from when it was due.
+- **Rot under a running helper** meets little, since recent records are packed from memory. The test of a
+  destroyed block kills both holders first.
