@@ -58,6 +58,8 @@ class Attempt {
     stage_.reset();
   }
 
+  [[nodiscard]] bool failed() const { return !stage_; }
+
   template <class... Args>
   auto finish(Args&... args) -> decltype(std::declval<Stage>().finish(args...)) {
     if (!stage_) return fail(Code::kInvalid, "{}", cause_);
@@ -118,6 +120,27 @@ Partial finish_mapping(const AnalysisShare& share, std::vector<Attempt<Mapper>>&
 using analysis::Attempt;
 using analysis::Json;
 
+std::vector<FieldSpec> passes_over(const FieldSpec& field) {
+  std::vector<FieldSpec> passes;
+  FieldSpec pass = field;
+  pass.plugins.clear();
+  if (wants_analysis(pass)) passes.push_back(pass);
+  pass.features_above.reset();
+  pass.pictures = false;
+  for (const std::string& name : std::set(field.plugins.begin(), field.plugins.end())) {
+    pass.plugins = {name};
+    passes.push_back(pass);
+  }
+  return passes;
+}
+
+void FieldAnalysis::add(FieldAnalysis pass) {
+  Json both = json.empty() ? Json::object() : Json::parse(json);
+  both.update(Json::parse(pass.json), /*merge_objects=*/true);
+  json = both.dump();
+  std::ranges::move(pass.attachments, std::back_inserter(attachments));
+}
+
 Result<std::string> map_share(Store& store, const AnalysisShare& share, const AnalysisOptions& options) {
   if (const Result<> valid = analysis::check_share(share); !valid) return fail(valid.error());
   std::vector<Attempt<analysis::Mapper>> mappers;
@@ -155,12 +178,16 @@ class AnalysisMerger::State {
     }
   }
 
+  [[nodiscard]] bool all_failed() const {
+    return std::ranges::all_of(reducers_, &Attempt<analysis::Reducer>::failed);
+  }
+
   FieldAnalysis finish() {
     FieldAnalysis result;
     Json json = Json::object();
     for (size_t i = 0; i < reducers_.size(); ++i) {
-      const Result<Json> report =
-          check_complete().and_then([&] { return reducers_[i].finish(result.attachments); });
+      const Result<> complete = reducers_[i].failed() ? Result<>() : check_complete();
+      const Result<Json> report = complete.and_then([&] { return reducers_[i].finish(result.attachments); });
       Json* entry = &json;
       for (const std::string& key : places_[i]) entry = &(*entry)[key];
       *entry = {{"status", report ? "ok" : "failed"}};
@@ -191,6 +218,8 @@ AnalysisMerger::AnalysisMerger(const FieldSpec& field, const Stats& stats, const
 AnalysisMerger::~AnalysisMerger() = default;
 
 void AnalysisMerger::add(const std::string& partial) { state_->add(partial); }
+
+bool AnalysisMerger::all_failed() const { return state_->all_failed(); }
 
 FieldAnalysis AnalysisMerger::finish() { return state_->finish(); }
 

@@ -18,6 +18,10 @@ inline bool wants_analysis(const FieldSpec& field) {
   return field.features_above || field.pictures || !field.plugins.empty();
 }
 
+// The field once for each pass over its blocks: one for features and pictures, and one for each plug-in, so
+// that a slow plug-in holds up nothing else.
+std::vector<FieldSpec> passes_over(const FieldSpec& field);
+
 struct AnalysisShare {
   FieldSpec field;
   Stats stats;                    // Of the whole field.
@@ -36,6 +40,9 @@ Result<std::string> map_share(Store& store, const AnalysisShare& share, const An
 struct FieldAnalysis {
   std::string json;                                         // For FieldResult::analysis_json.
   std::vector<std::pair<std::string, Buffer>> attachments;  // Name and contents.
+
+  // Takes in the result of another pass.
+  void add(FieldAnalysis pass);
 };
 
 // Takes the partial results one at a time, in any order, so that they need not all be in memory.
@@ -44,6 +51,8 @@ class AnalysisMerger {
   AnalysisMerger(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options);
   ~AnalysisMerger();
   void add(const std::string& partial);
+  // True once every analysis has failed. The other shares may then be left out.
+  [[nodiscard]] bool all_failed() const;
   FieldAnalysis finish();
 
  private:

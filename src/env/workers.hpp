@@ -10,6 +10,7 @@ enum class Lane : uint8_t {
   kControl,   // Small reads and writes of the store.
   kBulk,      // Packs.
   kAnalysis,  // Whole-step analyses, at low priority.
+  kPlugin,    // Waiting for plug-ins' processes, which may hang. At low priority too.
 };
 
 // Runs blocking work away from the loop.

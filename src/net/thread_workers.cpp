@@ -23,7 +23,8 @@ class ThreadWorkers final : public Workers {
 
  private:
   Courier courier_;
-  std::array<Crew, 3> crews_{{{"tp-control", 4}, {"tp-bulk", 2}, {"tp-analysis", 1, 10}}};
+  std::array<Crew, 4> crews_{
+      {{"tp-control", 4}, {"tp-bulk", 2}, {"tp-analysis", 1, 10}, {"tp-plugin", 4, 10}}};
 };
 
 }  // namespace

@@ -1,43 +1,26 @@
 #include "publish/analyst.hpp"
 
 #include "async/heartbeat.hpp"
+#include "publish/shares.hpp"
 
 namespace tp {
 namespace {
 
 constexpr size_t kMostHelpers = 64;
-constexpr uint64_t kLeastShareBytes = uint64_t{8} << 20;
-constexpr uint64_t kMostShareBytes = uint64_t{256} << 20;
+// A merge holds up to 96 MiB for features, or 32 MiB for a plug-in.
+constexpr size_t kMergesAtOnce = 1;
+constexpr size_t kPluginMergesAtOnce = 2;
 constexpr Duration kPatience = 1s;
 constexpr Duration kLongestShare = 60s;  // Beyond the plug-ins' own limits. The helper's store may hang.
 constexpr int kMostTries = 3;
 
-std::vector<AnalysisShare> share_out(const Declaration& declaration, const Manifest& manifest,
-                                     const FieldResult& field, size_t helpers) {
-  const FieldSpec& spec = declaration.fields[field.field];
-  const uint64_t share_bytes =
-      std::clamp(cells_in(spec.shape) * size_of(spec.dtype) / helpers, kLeastShareBytes, kMostShareBytes);
-  std::vector<AnalysisShare> shares;
-  uint64_t bytes = share_bytes;
-  for (StoredBlock block : field.blocks) {
-    if (bytes >= share_bytes) {
-      shares.push_back({spec, field.stats, {}, {}});
-      bytes = 0;
-    }
-    std::vector<std::string>& keys = shares.back().keys;
-    std::string key = layout::step_file(declaration.id, manifest.step, manifest.files[block.file]);
-    if (keys.empty() || keys.back() != key) keys.push_back(std::move(key));
-    block.file = static_cast<uint32_t>(keys.size() - 1);
-    bytes += block.box.cells() * size_of(spec.dtype);
-    shares.back().blocks.push_back(std::move(block));
-  }
-  return shares;
-}
+Lane lane_for(const FieldSpec& pass) { return pass.plugins.empty() ? Lane::kAnalysis : Lane::kPlugin; }
 
+// False once further shares cannot change the result.
 bool merge_partial(Store& /*store*/, const std::shared_ptr<AnalysisMerger>& merger,
                    const std::string& partial) {
   merger->add(partial);
-  return true;
+  return !merger->all_failed();
 }
 
 FieldAnalysis finish_merge(Store& /*store*/, const std::shared_ptr<AnalysisMerger>& merger) {
@@ -46,7 +29,11 @@ FieldAnalysis finish_merge(Store& /*store*/, const std::shared_ptr<AnalysisMerge
 
 }  // namespace
 
-Analyst::Analyst(Node& node, AnalysisOptions options) : node_(node), options_(std::move(options)) {
+Analyst::Analyst(Node& node, AnalysisOptions options)
+    : node_(node),
+      options_(std::move(options)),
+      merges_(node.loop, kMergesAtOnce),
+      plugin_merges_(node.loop, kPluginMergesAtOnce) {
   node_.rpc.serve<MapShare>(Access::kPoolKey, [this](MapShare request, const Caller& caller) {
     scope_.spawn(answer(std::move(request.share), caller));
   });
@@ -56,7 +43,8 @@ Task<> Analyst::answer(AnalysisShare share, Caller caller) {
   const Heartbeat heartbeat(node_.loop, caller, kPatience / 5);
   const Duration limit =
       kLongestShare + 1s * options_.plugin_seconds * static_cast<int64_t>(share.field.plugins.size());
-  const auto mapped = node_.in_store(Lane::kAnalysis, map_share, std::move(share), options_);
+  const Lane lane = lane_for(share.field);
+  const auto mapped = node_.in_store(lane, map_share, std::move(share), options_);
   const std::optional<Result<std::string>> partial = co_await mapped.within(limit);
   node_.count("analysis_shares_mapped");
   caller.reply(partial.value_or(fail(Code::kUnavailable, "the analysis is stuck")));
@@ -84,11 +72,24 @@ Task<Result<>> Analyst::analyse(const Declaration& declaration, Manifest& manife
 
 Task<Result<FieldAnalysis>> Analyst::analyse_field(const Declaration& declaration, const Manifest& manifest,
                                                    const FieldResult& field) {
+  FieldAnalysis whole;
+  for (const FieldSpec& pass : passes_over(declaration.fields[field.field])) {
+    Result<FieldAnalysis> part = co_await run_pass(declaration, manifest, field, pass);
+    if (!part) co_return part;
+    whole.add(std::move(*part));
+  }
+  co_return whole;
+}
+
+Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, const Manifest& manifest,
+                                              const FieldResult& field, const FieldSpec& pass) {
+  Turns& turns = pass.plugins.empty() ? merges_ : plugin_merges_;
+  const Turns::Turn turn = co_await turns.take();
   const View pool = node_.directory.view();
   const size_t helpers = std::clamp<size_t>(pool.size(), 1, kMostHelpers);
-  const std::vector<AnalysisShare> shares = share_out(declaration, manifest, field, helpers);
-  const auto merger =
-      std::make_shared<AnalysisMerger>(declaration.fields[field.field], field.stats, options_);
+  std::vector<AnalysisShare> shares = share_out(declaration, manifest, field, helpers);
+  for (AnalysisShare& share : shares) share.field = pass;
+  const auto merger = std::make_shared<AnalysisMerger>(pass, field.stats, options_);
   const Inbox<Result<>> done(node_.loop);
   const size_t first = node_.loop.random() % std::max<size_t>(pool.size(), 1);
   size_t next = 0;
@@ -101,7 +102,7 @@ Task<Result<FieldAnalysis>> Analyst::analyse_field(const Declaration& declaratio
     const Result<> mapped = co_await done;
     if (!mapped) co_return fail(mapped.error());
   }
-  co_return co_await node_.in_store(Lane::kAnalysis, finish_merge, merger);
+  co_return co_await node_.in_store(lane_for(pass), finish_merge, merger);
 }
 
 // The analysis lane has one thread, so the merger is never used by two at once.
@@ -111,7 +112,9 @@ Task<> Analyst::map_in_turn(const std::vector<AnalysisShare>& shares, size_t& ne
     const AnalysisShare& share = shares[next++];
     Result<std::string> partial = co_await map_somewhere(share, helper);
     if (!partial) co_return done.push(fail(partial.error()));
-    co_await node_.in_store(Lane::kAnalysis, merge_partial, merger, std::move(*partial));
+    const bool going_on =
+        co_await node_.in_store(Lane::kAnalysis, merge_partial, merger, std::move(*partial));
+    if (!going_on) next = shares.size();
   }
   done.push({});
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "analysis/analysis.hpp"
+#include "async/turns.hpp"
 #include "node/node.hpp"
 
 namespace tp {
@@ -24,6 +25,8 @@ class Analyst {
  private:
   Task<Result<FieldAnalysis>> analyse_field(const Declaration& declaration, const Manifest& manifest,
                                             const FieldResult& field);
+  Task<Result<FieldAnalysis>> run_pass(const Declaration& declaration, const Manifest& manifest,
+                                       const FieldResult& field, const FieldSpec& pass);
   Task<> map_in_turn(const std::vector<AnalysisShare>& shares, size_t& next, Address helper,
                      std::shared_ptr<AnalysisMerger> merger, Inbox<Result<>> done);
   Task<Result<std::string>> map_somewhere(const AnalysisShare& share, Address& helper);
@@ -31,6 +34,8 @@ class Analyst {
 
   Node& node_;
   AnalysisOptions options_;
+  Turns merges_;
+  Turns plugin_merges_;
   uint64_t last_file_ = 0;
   Scope scope_;
 };

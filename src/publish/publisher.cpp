@@ -23,6 +23,13 @@ size_t blocks_in(const Declaration& declaration, StepIndex step) {
   return blocks;
 }
 
+// A plug-in that hangs holds up any assembler for its time limit, so a second one would gain nothing.
+Duration longest_deference(const Declaration& declaration) {
+  int64_t plugins = 0;
+  for (const FieldSpec& field : declaration.fields) plugins += std::ssize(field.plugins);
+  return kLongestDeference + 1s * AnalysisOptions().plugin_seconds * plugins;
+}
+
 bool all_chosen(std::span<const Vote> votes) { return std::ranges::all_of(votes, &Vote::synced); }
 
 }  // namespace
@@ -149,7 +156,7 @@ Task<std::optional<std::vector<Vote>>> Publisher::learn(StepIndex step) {
 
     if (std::ranges::any_of(states, [](const auto& state) { return state && state->assembling; })) {
       if (!deferring_since_) deferring_since_ = node_.loop.now();
-      if (node_.loop.now() - *deferring_since_ < kLongestDeference) co_return std::nullopt;
+      if (node_.loop.now() - *deferring_since_ < longest_deference(run_->declaration)) co_return std::nullopt;
     }
     const std::span<const Vote> seen = votes_in_step(merged, step);
     if (seen.size() < blocks_in(run_->declaration, step)) co_return std::nullopt;

@@ -1,9 +1,11 @@
 """Whole-field analyses through a real pool, against SciPy and NumPy on the published arrays."""
 
+import contextlib
 import dataclasses
 import io
 import json
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -12,7 +14,8 @@ from scipy import ndimage
 
 import tidepool
 from support.build import BUILD, ROOT
-from support.processes import kill_and_wait
+from support.processes import kill_and_wait, wait_until
+from support.writing import save
 
 REAL_FIELDS = ROOT.parent / "shared" / "fields"
 REAL_NAMES = ["turb_wmag", "echam5_temp", "foam_ocean_fill", "convection_temp", "ocean_u", "femm_bz"]
@@ -191,3 +194,34 @@ def test_a_step_with_faulty_plugins_still_publishes(plugin_pool):
         assert plugins["profile"]["result"]["mean"] == pytest.approx(layer_means)
         check_features(step, name, sample, field)
     assert len(plugin_pool.helpers()) == 3
+
+
+def plugin_hosts(pool):
+    hosts = set()
+    for pid in pool.pids():
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{pid}/exe").readlink().name == "tidepool-plugin-host":
+                hosts.add(pid)
+    return hosts
+
+
+def test_a_hanging_plugin_costs_one_time_limit_and_holds_up_no_other_simulation(plugin_pool):
+    zeros = np.zeros((8, 512, 512), "float32")
+    field = tidepool.Field((800, 512, 512), "float32", 100, abs_error=1, plugins=["faulty"])  # Four shares.
+    results = tidepool.results(plugin_pool.store)
+    with tidepool.connect(plugin_pool.file) as client:
+        hung = client.open("hung", fields={"hang in map": field})
+        for block in range(100):
+            save(hung, 0, "hang in map", block, (8 * block, 0, 0), zeros)
+    wait_until(lambda: len(plugin_hosts(plugin_pool)) == 3, what="the plug-in to hang on every helper")
+    hanging = plugin_hosts(plugin_pool)
+
+    sample = synthetic((20, 30, 40))
+    other = publish(plugin_pool, "other", sample, {"rho": sample.field(pictures=True, plugins=["profile"])})
+    assert other.analysis["rho"]["plugins"]["profile"]["status"] == "ok"
+    assert plugin_hosts(plugin_pool) == hanging
+
+    later_hosts = set()
+    wait_until(lambda: later_hosts.update(plugin_hosts(plugin_pool)) or results["hung"].steps(), timeout=60)
+    assert later_hosts == hanging
+    assert "time limit" in results["hung"][0].analysis["hang in map"]["plugins"]["faulty"]["error"]

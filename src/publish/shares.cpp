@@ -1,0 +1,43 @@
+#include "publish/shares.hpp"
+
+#include <algorithm>
+
+#include "format/layout.hpp"
+
+namespace tp {
+namespace {
+
+constexpr uint64_t kLeastShareBytes = uint64_t{8} << 20;
+constexpr uint64_t kMostShareBytes = uint64_t{256} << 20;
+
+}  // namespace
+
+std::vector<AnalysisShare> share_out(const Declaration& declaration, const Manifest& manifest,
+                                     const FieldResult& field, size_t helpers) {
+  const FieldSpec& spec = declaration.fields[field.field];
+  const uint64_t share_bytes =
+      std::clamp(cells_in(spec.shape) * size_of(spec.dtype) / helpers, kLeastShareBytes, kMostShareBytes);
+  std::vector<StoredBlock> blocks = field.blocks;
+  std::ranges::stable_sort(blocks, {}, [](const StoredBlock& block) { return block.box.start; });
+
+  std::vector<AnalysisShare> shares;
+  std::map<uint32_t, uint32_t> key_of_file;
+  uint64_t bytes = share_bytes;
+  for (StoredBlock& block : blocks) {
+    if (bytes >= share_bytes) {
+      shares.push_back({.stats = field.stats});
+      key_of_file.clear();
+      bytes = 0;
+    }
+    AnalysisShare& share = shares.back();
+    const auto [key, is_new] = key_of_file.emplace(block.file, share.keys.size());
+    if (is_new)
+      share.keys.push_back(layout::step_file(declaration.id, manifest.step, manifest.files[block.file]));
+    block.file = key->second;
+    bytes += block.box.cells() * size_of(spec.dtype);
+    share.blocks.push_back(std::move(block));
+  }
+  return shares;
+}
+
+}  // namespace tp
