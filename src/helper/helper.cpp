@@ -51,6 +51,8 @@ class Helper::Parts {
                      {"busy_seconds", to_seconds(window.busy_time())},
                      {"staged_bytes", holdings_.held_bytes()},
                      {"cached_bytes", holdings_.cached_bytes()},
+                     {"staging_full", holdings_.full()},
+                     {"store_failing", write_back_.store_failing()},
                      {"ledgers", members_.size()}};
     return report;
   }

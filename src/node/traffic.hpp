@@ -1,6 +1,7 @@
-// What a helper has done for each run, for operators.
+// What a helper has done for each of its most recent runs, for operators.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "protocol/admin.hpp"
@@ -9,35 +10,52 @@ namespace tp {
 
 class TrafficLog {
  public:
-  void staged(const RunId& run, StepIndex step, uint64_t raw_bytes, uint64_t encoded_bytes,
-              uint64_t waited_ms) {
-    Entry& entry = entries_[run];
-    if (step > entry.newest_step) entry.totals.recent_wait_ms = 0;
-    entry.newest_step = std::max(entry.newest_step, step);
-    ++entry.totals.blocks;
-    entry.totals.raw_bytes += raw_bytes;
-    entry.totals.encoded_bytes += encoded_bytes;
-    entry.totals.recent_wait_ms = std::max(entry.totals.recent_wait_ms, waited_ms);
+  // Both times run from the rank's first attempt: until the grant, and until the block was on two disks.
+  void staged(const RunId& run, StepIndex step, uint64_t raw_bytes, uint64_t encoded_bytes, Duration wait,
+              Duration stall) {
+    RunTraffic& totals = touch(run);
+    if (step > totals.newest_step) totals.recent_wait_ms = 0;
+    totals.newest_step = std::max(totals.newest_step, step);
+    ++totals.blocks;
+    totals.raw_bytes += raw_bytes;
+    totals.encoded_bytes += encoded_bytes;
+    totals.wait_ms += std::chrono::round<std::chrono::milliseconds>(wait).count();
+    totals.recent_wait_ms = std::max<uint64_t>(totals.recent_wait_ms, to_ms(stall));
   }
 
-  void published(const RunId& run, Duration lag) {
-    RunTraffic& totals = entries_[run].totals;
+  void published(const RunId& run, StepIndex step, Duration lag) {
+    RunTraffic& totals = touch(run);
     ++totals.steps_published;
+    totals.published_step = step;
     totals.recent_lag_ms = to_ms(lag);
   }
 
   [[nodiscard]] std::vector<RunTraffic> totals() const {
     std::vector<RunTraffic> all;
+    all.reserve(entries_.size());
     for (const auto& [run, entry] : entries_) all.emplace_back(entry.totals).run = run;
     return all;
   }
 
  private:
+  static constexpr size_t kMostRuns = 256;
+
   struct Entry {
     RunTraffic totals;
-    StepIndex newest_step = 0;
+    uint64_t touched = 0;
   };
+
+  RunTraffic& touch(const RunId& run) {
+    Entry& entry = entries_[run];
+    entry.touched = ++touches_;
+    if (entries_.size() > kMostRuns)
+      entries_.erase(
+          std::ranges::min_element(entries_, {}, [](const auto& other) { return other.second.touched; }));
+    return entry.totals;
+  }
+
   std::map<RunId, Entry> entries_;
+  uint64_t touches_ = 0;
 };
 
 }  // namespace tp

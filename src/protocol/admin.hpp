@@ -84,7 +84,11 @@ struct RunTraffic {
   uint64_t recent_wait_ms = 0;  // The longest that a block of the newest step here waited to be staged.
   uint64_t recent_lag_ms = 0;   // From complete to visible, for the last step that this helper published.
   uint64_t steps_published = 0;
-  MSGPACK_DEFINE(run, blocks, raw_bytes, encoded_bytes, recent_wait_ms, recent_lag_ms, steps_published)
+  uint64_t wait_ms = 0;  // From first attempt to grant, summed over the blocks.
+  StepIndex newest_step = 0;
+  StepIndex published_step = 0;  // The one that recent_lag_ms is about.
+  MSGPACK_DEFINE(run, blocks, raw_bytes, encoded_bytes, recent_wait_ms, recent_lag_ms, steps_published,
+                 wait_ms, newest_step, published_step)
 };
 
 struct HelperReport {

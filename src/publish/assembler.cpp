@@ -47,7 +47,7 @@ Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::ve
     Result<Publication> publication = co_await assemble(run, name, std::move(votes));
     if (publication && publication->kind == Publication::Kind::kByThisHelper) {
       node_.count("steps_published");
-      node_.traffic.published(name.run, node_.loop.now() - began);
+      node_.traffic.published(name.run, step, node_.loop.now() - began);
       scope_.spawn(sweep_later(name));
       co_return publication;
     }

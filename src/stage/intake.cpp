@@ -15,6 +15,7 @@ constexpr Duration kLongestHold = 10s;
 constexpr Duration kPrepareTime = 1s;
 constexpr Duration kExpiryPeriod = 100ms;
 constexpr Duration kLogPeriod = 5s;
+constexpr Duration kLongWait = 1s;  // A rank that waits longer is about to be told that the pool is busy.
 constexpr size_t kMostWaiting = 20'000;
 // Small blocks cost messages rather than bytes, and too many at once would delay every commit.
 constexpr size_t kMostInHand = 32;
@@ -57,6 +58,10 @@ bool Intake::is_stuck() const {
   return !syncing_.empty() && node_.loop.now() - std::max(*syncing_.begin(), last_synced_) > kLongestSync;
 }
 
+const char* Intake::why_offers_wait() const {
+  return disks_are_behind() ? "the helper's disks are behind" : "other blocks are ahead";
+}
+
 Result<RunRef> Intake::screen(const Offer& offer, const Principal& who) const {
   Result<RunRef> run = node_.directory.writable_run(offer.block.run, who);
   if (!run) return run;
@@ -79,6 +84,7 @@ void Intake::on_offer(const Offer& offer, const Caller& caller) {
   const Declaration& declaration = run->declaration;
   if (run->ledger.parked()) {
     wake_ledger_(declaration.id);
+    if (offer.waited_ms * 1ms > kLongWait) log_busy("a ledger waits for etcd, the store or helpers");
     return turn_away(
         caller, {.admission = Admission::kWait, .wait_ms = 50, .reason = "the run's ledger is being set up"});
   }
@@ -99,13 +105,15 @@ void Intake::on_offer(const Offer& offer, const Caller& caller) {
        [this, caller, came](Duration wait, const Address& move_to) {
          on_turned_away(caller, wait, move_to, node_.loop.now() - came);
        }});
-  if (gate_.waiting() > 0) balancer_.wake();
+  if (gate_.waiting() == 0) return;
+  balancer_.wake();
+  if (offer.waited_ms * 1ms > kLongWait) log_busy(why_offers_wait());
 }
 
 void Intake::on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held) {
   OfferReply reply{.admission = move_to.empty() ? Admission::kWait : Admission::kMove,
                    .wait_ms = static_cast<uint32_t>(to_ms(wait)),
-                   .reason = disks_are_behind() ? "the helper's disks are behind" : "other blocks are ahead",
+                   .reason = why_offers_wait(),
                    .held_ms = static_cast<uint32_t>(to_ms(held)),
                    .move_to = move_to};
   if (node_.draining) {
@@ -121,13 +129,16 @@ void Intake::on_turned_away(const Caller& caller, Duration wait, const Address& 
 void Intake::turn_away(const Caller& caller, OfferReply reply) {
   const bool refused = reply.admission == Admission::kElsewhere;
   node_.count(refused ? "offers_sent_elsewhere" : "offers_told_to_wait");
-  if (node_.loop.now() - logged_ >= kLogPeriod && (refused || reply.wait_ms * 1ms > 1s)) {
-    logged_ = node_.loop.now();
-    spdlog::info("busy: {} ({} offers wait, {} ms of work at {:.0f} MB/s)", reply.reason, gate_.waiting(),
-                 to_ms(gate_.backlog_time()), gate_.window().bytes_per_second() / 1e6);
-  }
+  if (refused || reply.wait_ms * 1ms > kLongWait) log_busy(reply.reason);
   reply.view = node_.directory.view_version();
   caller.reply(reply);
+}
+
+void Intake::log_busy(std::string_view reason) {
+  if (node_.loop.now() - logged_ < kLogPeriod) return;
+  logged_ = node_.loop.now();
+  spdlog::info("busy: {} ({} offers wait, {} ms of work at {:.0f} MB/s)", reason, gate_.waiting(),
+               to_ms(gate_.backlog_time()), gate_.window().bytes_per_second() / 1e6);
 }
 
 void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller, uint64_t bytes,
@@ -143,7 +154,8 @@ void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller, 
   const Window& window = gate_.window();
   transfer->link = caller.link();
   transfer->heard = node_.loop.now();
-  transfer->offer.waited_ms = offer.waited_ms;
+  transfer->waited = offer.waited_ms * 1ms + held;
+  transfer->first_tried = transfer->heard - transfer->waited;
   transfer->longest_gap =
       std::clamp<Duration>(4 * window.time_for(kMaxChunkBytes * window.grants()), 300ms, 1s);
   const bool needs_window = bytes > 0 && transfer->granted_bytes == 0 && !transfer->builder.complete();
@@ -214,8 +226,8 @@ Task<> Intake::stage(TransferRef transfer) {
   if (!record) co_return end(transfer, record.error());
   const Declaration& declaration = transfer->run->declaration;
   const Dtype dtype = declaration.fields[declaration.block_at(record->header.slot).field].dtype;
-  node_.traffic.staged(declaration.id, record->header.step, record->header.box.cells() * size_of(dtype),
-                       record->header.body_size(), transfer->offer.waited_ms);
+  const uint64_t raw_bytes = record->header.box.cells() * size_of(dtype);
+  const uint64_t encoded_bytes = record->header.body_size();
 
   const HeldRef held = holdings_.add(std::move(*record), Held::Role::kStaging);
   const uint64_t cost = held->size + kBlockOverheadBytes;
@@ -227,6 +239,8 @@ Task<> Intake::stage(TransferRef transfer) {
   write_back_.take(held);
   if (copied) {
     last_synced_ = node_.loop.now();
+    node_.traffic.staged(declaration.id, held->step.step, raw_bytes, encoded_bytes, transfer->waited,
+                         node_.loop.now() - transfer->first_tried);
     Holders holders{node_.self.incarnation};
     for (const Incarnation partner : held->partners) {
       if (holders.size() < kMaxHolders) holders.push_back(partner);
@@ -252,6 +266,7 @@ Task<> Intake::answer_await(TransferRef transfer, Caller caller, Duration heartb
   ++awaiting_;
   const Result<Staged> staged = co_await await_staged(transfer);
   --awaiting_;
+  if (!staged && !staged.error().permanent()) log_busy(staged.error().message);
   caller.reply(staged);
   gate_.pump();
 }

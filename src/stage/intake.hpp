@@ -43,6 +43,8 @@ class Intake {
     uint64_t granted_bytes = 0;  // Its share of the window; 0 if it has none.
     Duration longest_gap{0};     // Between chunks, before it loses that share.
     Instant heard;
+    Instant first_tried;  // By its rank, here or elsewhere.
+    Duration waited{0};   // From then until the latest grant.
     std::optional<Result<Holders>> outcome;
     Signal ended;
   };
@@ -53,6 +55,8 @@ class Intake {
   void on_chunk(const ChunkData& message, const Caller& caller, const Buffer& payload);
   [[nodiscard]] Result<RunRef> screen(const Offer& offer, const Principal& who) const;
   void turn_away(const Caller& caller, OfferReply reply);
+  void log_busy(std::string_view reason);
+  [[nodiscard]] const char* why_offers_wait() const;
   void on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held);
   void grant(const RunRef& run, const Offer& offer, const Caller& caller, uint64_t bytes, Duration held);
   [[nodiscard]] TransferRef find(const BlockName& block, const Digest& digest) const;

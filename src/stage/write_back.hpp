@@ -20,6 +20,7 @@ class WriteBack {
   void flush_everything();
   // True while a pack is on its way, whose writer may have to remove it again.
   [[nodiscard]] bool writing() const { return packs_in_flight_ > 0; }
+  [[nodiscard]] bool store_failing() const { return store_error_ && holdings_.held_bytes() > 0; }
 
  private:
   struct Pending {
