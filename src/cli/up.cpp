@@ -1,5 +1,6 @@
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
+#include "cli/scaling_options.hpp"
 #include "pool/pool_file.hpp"
 
 namespace tp::cli {
@@ -8,12 +9,14 @@ namespace {
 struct Options {
   LocalPoolOptions pool;
   HelperTuning tuning;
+  scaling::Limits limits;
   local::UpOptions up;
 };
 
 Result<> run(const Options& options) {
   local::UpOptions up = options.up;
   up.store = absolute_store(up.store, std::filesystem::current_path());
+  if (options.limits.most > 0) up.limits = options.limits;
   const HelperTuning& tuning = options.tuning;
   if (tuning.staging_bytes != 0) up.helper_options["--staging-limit"] = std::to_string(tuning.staging_bytes);
   if (!tuning.plugin_dir.empty())
@@ -27,6 +30,7 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   options->pool.add_to(app);
   app.add_option("--helpers", options->up.helpers, "How many, 3 or more [as last time, or 4]");
+  add_scaling_options(app, options->limits);
   app.add_option("--etcd-members", options->up.etcd_members, "Of a new pool [1]")
       ->check(CLI::IsMember({1, 3}));
   app.add_option("--store", options->up.store, "Of a new pool: a folder or an s3:// location [DIR/store]");

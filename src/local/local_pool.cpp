@@ -10,6 +10,7 @@
 #include "admin/services.hpp"
 #include "local/certificates.hpp"
 #include "local/helper_folder.hpp"
+#include "local/local_autoscaler.hpp"
 #include "local/local_etcd.hpp"
 #include "local/local_helpers.hpp"
 #include "local/process.hpp"
@@ -81,6 +82,7 @@ Result<> configure(PoolFolder& folder, const UpOptions& options) {
     return fail(Code::kConflict, "this pool was made with --etcd-members {}", settings.etcd_members);
   settings.etcd_members = members;
   for (const auto& [option, value] : options.helper_options) settings.helper_options[option] = value;
+  if (options.limits || options.helpers) settings.limits = options.limits.value_or(scaling::Limits());
 
   Result<PoolFile> pool =
       PoolFile{.store = options.store.empty() ? (folder.root() / "store").string() : options.store};
@@ -193,10 +195,32 @@ Result<> drain_all(PoolFolder& folder, const Waiting& waiting) {
   return drain_helpers(folder, plan.drain, waiting.patience, waiting.progress);
 }
 
+Result<> check_sizes(const UpOptions& options) {
+  if (!options.limits) return check_size(options.helpers.value_or(kMinHelpers));
+  const scaling::Limits& limits = *options.limits;
+  if (Result<> valid = scaling::check_limits(limits); !valid) return valid;
+  const int first = options.helpers.value_or(limits.least);
+  if (first >= limits.least && first <= limits.most) return check_size(first);
+  return fail(Code::kInvalid, "--helpers {} is not from --min {} to --max {}", first, limits.least,
+              limits.most);
+}
+
+// A pool that follows its load starts small, unless it is running already.
+int starting_size(const Settings& settings, bool running) {
+  if (!settings.follows_load()) return settings.helpers;
+  return std::clamp(running ? settings.helpers : 0, settings.limits.least, settings.limits.most);
+}
+
+Result<> check_running(const PoolFolder& folder) {
+  if (!running_in(folder).empty()) return {};
+  return fail(Code::kUnavailable, "the pool in {} is not running; `tidepool up` starts it",
+              folder.root().string());
+}
+
 }  // namespace
 
 Result<int> up(const fs::path& dir, const UpOptions& options, const Waiting& waiting) {
-  if (Result<> valid = check_size(options.helpers.value_or(kMinHelpers)); !valid) return fail(valid.error());
+  if (Result<> valid = check_sizes(options); !valid) return fail(valid.error());
   PoolFolder folder(dir);
   std::error_code error;
   fs::create_directories(folder.root(), error);
@@ -204,7 +228,9 @@ Result<int> up(const fs::path& dir, const UpOptions& options, const Waiting& wai
   const auto command = [&]() -> Result<> {
     if (Result<> configured = configure(folder, options); !configured) return configured;
     const std::set<fs::path> before = running_in(folder);
-    Result<> resized = resize(folder, options.helpers.value_or(folder.settings.helpers), waiting);
+    const int helpers = options.helpers.value_or(starting_size(folder.settings, !before.empty()));
+    stop_autoscaler(folder);
+    Result<> resized = resize(folder, helpers, waiting).and_then([&] { return restart_autoscaler(folder); });
     if (resized) return {};
     std::vector<fs::path> started;
     std::ranges::set_difference(running_in(folder), before, std::back_inserter(started));
@@ -218,8 +244,12 @@ Result<> scale(const fs::path& dir, int helpers, const Waiting& waiting) {
   PoolFolder folder(dir);
   const auto command = [&]() -> Result<> {
     if (Result<> loaded = folder.load_settings(); !loaded) return loaded;
-    if (running_in(folder).empty())
-      return fail(Code::kUnavailable, "the pool in {} is not running; `tidepool up` starts it", dir.string());
+    if (Result<> running = check_running(folder); !running) return running;
+    if (folder.settings.follows_load())
+      waiting.progress(
+          "The pool no longer follows its load. `tidepool up --min N --max M` makes it do so again.");
+    folder.settings.limits = {};
+    stop_autoscaler(folder);
     return resize(folder, helpers, waiting);
   };
   return check_size(helpers).and_then([&] { return folder.load_settings(); }).and_then([&] {
@@ -227,9 +257,20 @@ Result<> scale(const fs::path& dir, int helpers, const Waiting& waiting) {
   });
 }
 
+Result<> follow_load(const fs::path& dir, int helpers) {
+  PoolFolder folder(dir);
+  const Waiting waiting;
+  return exclusively(folder, waiting, [&] {
+    return folder.load_settings().and_then([&] { return check_running(folder); }).and_then([&] {
+      return resize(folder, helpers, waiting);
+    });
+  });
+}
+
 Result<> down(const fs::path& dir, const Waiting& waiting) {
   PoolFolder folder(dir);
   const auto command = [&]() -> Result<> {
+    stop_autoscaler(folder);
     const Result<> drained = folder.load_settings().and_then([&] { return drain_all(folder, waiting); });
     kill_holders(folder.helper_folders());
     stop_etcd(folder);
@@ -239,7 +280,10 @@ Result<> down(const fs::path& dir, const Waiting& waiting) {
                 "the next `tidepool up` or `tidepool down` saves.",
                 drained.error().message, (folder.root() / "helpers").string());
   };
-  return folder.load_settings().and_then([&] { return exclusively(folder, waiting, command); });
+  return folder.load_settings().and_then([&] {
+    stop_autoscaler(folder);  // It may hold the turn for long.
+    return exclusively(folder, waiting, command);
+  });
 }
 
 }  // namespace tp::local

@@ -8,6 +8,7 @@
 
 #include "local/waiting.hpp"
 #include "protocol/admin.hpp"
+#include "scaling/policy.hpp"
 
 namespace tp::local {
 
@@ -25,6 +26,7 @@ struct UpOptions {
   std::optional<int> etcd_members;
   std::string store;                                  // Absolute, or a URL. DIR/store by default.
   std::map<std::string, std::string> helper_options;  // Passed to each helper that starts from now on.
+  std::optional<scaling::Limits> limits;  // Follow the load. `helpers` without this fixes the size.
 };
 
 // Creates or resumes the pool, and returns its size. On failure, nothing that this call started still runs.
@@ -32,7 +34,11 @@ Result<int> up(const std::filesystem::path& dir, const UpOptions& options, const
 
 // Starts and drains helpers until there are `helpers`. Dead ones are started again first, so that what they
 // hold reaches the store. A paused one counts, and is resumed only if it has to leave.
+// A pool that followed its load keeps this size from now on.
 Result<> scale(const std::filesystem::path& dir, int helpers, const Waiting& waiting = {});
+
+// The same for the process that follows the load, which goes on doing so.
+Result<> follow_load(const std::filesystem::path& dir, int helpers);
 
 // Afterwards nothing runs, even on failure: a helper that cannot drain is killed, and its folder is kept.
 Result<> down(const std::filesystem::path& dir, const Waiting& waiting = {});

@@ -11,9 +11,13 @@
 
 #include "pool/private_file.hpp"
 
+namespace tp::scaling {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Limits, least, most, stall_seconds, hold_seconds)
+}  // namespace tp::scaling
+
 namespace tp::local {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, etcd_members, helpers, helper_options, ports)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, etcd_members, helpers, helper_options, ports, limits)
 
 namespace {
 

@@ -6,6 +6,7 @@
 //   tls/                 etcd's certificates
 //   etcd/etcd1/ ...      a folder for each etcd member
 //   helpers/h0001/ ...   a folder for each helper that has not finished draining
+//   autoscaler/          the lock of the process that follows the load
 //   logs/                a file for each of them
 #pragma once
 
@@ -14,6 +15,7 @@
 #include <vector>
 
 #include "env/network.hpp"
+#include "scaling/policy.hpp"
 
 namespace tp::local {
 
@@ -22,6 +24,9 @@ struct Settings {
   int helpers = 4;  // The size last asked for.
   std::map<std::string, std::string> helper_options;
   std::map<std::string, uint16_t> ports;  // Kept after a helper is gone, so that older pool files work again.
+  scaling::Limits limits;
+
+  [[nodiscard]] bool follows_load() const { return limits.most > 0; }
 };
 
 class PoolFolder {
@@ -33,6 +38,7 @@ class PoolFolder {
   [[nodiscard]] std::filesystem::path pool_file() const { return root_ / "pool.toml"; }
   [[nodiscard]] std::filesystem::path tls() const { return root_ / "tls"; }
   [[nodiscard]] std::filesystem::path etcd_root() const { return root_ / "etcd"; }
+  [[nodiscard]] std::filesystem::path autoscaler() const { return root_ / "autoscaler"; }
   [[nodiscard]] std::filesystem::path helper(int number) const;
   [[nodiscard]] std::filesystem::path log(const std::string& name) const;
 

@@ -1,0 +1,1 @@
+tidepool_module(scaling tp_admin spdlog::spdlog)

@@ -1,0 +1,101 @@
+#include "scaling/survey.hpp"
+
+#include <algorithm>
+
+#include "admin/services.hpp"
+
+namespace tp::scaling {
+namespace {
+
+constexpr Duration kPatience = 500ms;
+
+void add_difference(std::map<RunId, RunActivity>& runs, const RunTraffic& now, RunTraffic before) {
+  if (now.blocks < before.blocks) before = {};  // The helper forgot the run, and has counted afresh.
+  if (now.blocks == before.blocks) return;
+  RunActivity& run = runs[now.run];
+  run.blocks += now.blocks - before.blocks;
+  run.raw_bytes += now.raw_bytes - std::min(before.raw_bytes, now.raw_bytes);
+  run.encoded_bytes += now.encoded_bytes - std::min(before.encoded_bytes, now.encoded_bytes);
+  run.wait_ms += now.wait_ms - std::min(before.wait_ms, now.wait_ms);
+}
+
+}  // namespace
+
+Result<Surveyor> Surveyor::open(const std::filesystem::path& pool_file) {
+  const Result<PoolFile> pool = read_operator_file(pool_file);
+  if (!pool) return fail(pool.error());
+  Surveyor surveyor;
+  surveyor.file_ = pool_file;
+  surveyor.client_ = std::make_unique<AdminClient>(*pool);
+  const Result<PoolStatus> status = surveyor.client_->pool_status();
+  if (!status && status.error().code == Code::kDenied) return fail(status.error());
+  return surveyor;
+}
+
+Result<Survey> Surveyor::take() {
+  Result<PoolStatus> pool = client_->pool_status();
+  if (!pool) {
+    if (const Result<PoolFile> file = read_operator_file(file_))
+      client_ = std::make_unique<AdminClient>(*file);
+    return fail(pool.error());
+  }
+  Survey survey{Instant::clock::now(), std::move(*pool)};
+  std::vector<size_t> asked;
+  std::vector<Address> addresses;
+  for (size_t i = 0; i < survey.pool.helpers.size(); ++i) {
+    if (survey.pool.helpers[i].state > HelperState::kDraining) continue;
+    asked.push_back(i);
+    addresses.push_back(survey.pool.helpers[i].address);
+  }
+  std::vector<Result<HelperReport>> reports = client_->helper_reports(addresses, kPatience);
+  survey.reports.resize(survey.pool.helpers.size());
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (reports[i]) survey.reports[asked[i]] = std::move(*reports[i]);
+  }
+  return survey;
+}
+
+int count_active(const PoolStatus& pool) {
+  return static_cast<int>(std::ranges::count(pool.helpers, HelperState::kActive, &HelperStatus::state));
+}
+
+double gauge(const HelperReport& report, const std::string& name) {
+  const auto found = report.gauges.find(name);
+  return found == report.gauges.end() ? 0 : found->second;
+}
+
+bool is_blocked(const HelperReport& report) {
+  return gauge(report, "store_failing") + gauge(report, "staging_full") > 0;
+}
+
+Activity Meter::advance(const Survey& survey) {
+  Activity activity{.interval = survey.when - last_.value_or(survey.when)};
+  std::map<HelperId, std::optional<Reading>> readings;
+  for (size_t i = 0; i < survey.reports.size(); ++i) {
+    const HelperStatus& helper = survey.pool.helpers[i];
+    std::optional<Reading> before;
+    if (const auto known = readings_.find(helper.id); known != readings_.end()) {
+      before = std::move(known->second);
+    } else if (last_) {
+      before.emplace();  // It has just joined.
+    }
+    if (!survey.reports[i]) {
+      readings[helper.id] = std::move(before);
+      continue;
+    }
+    Reading now{helper.pid, gauge(*survey.reports[i], "busy_seconds")};
+    for (const RunTraffic& run : survey.reports[i]->runs) now.runs.emplace(run.run, run);
+    if (before) {
+      if (before->pid != now.pid || before->busy_seconds > now.busy_seconds) before.emplace();
+      activity.busy_seconds[helper.id] =
+          std::min(now.busy_seconds - before->busy_seconds, to_seconds(activity.interval));
+      for (const auto& [id, run] : now.runs) add_difference(activity.runs, run, before->runs[id]);
+    }
+    readings[helper.id] = std::move(now);
+  }
+  readings_ = std::move(readings);
+  last_ = survey.when;
+  return activity;
+}
+
+}  // namespace tp::scaling

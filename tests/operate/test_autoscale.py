@@ -1,0 +1,153 @@
+"""A pool that follows its load: locally, and through the Slurm hook with stand-ins for Slurm's commands."""
+
+import contextlib
+import os
+import subprocess
+import time
+
+import pytest
+
+from support.build import ROOT, TIDEPOOL
+from support.processes import kill_and_wait, pids_working_in, wait_until
+
+# A burst of 100 MB or more takes any helper far longer than this stall.
+EAGER = ["--target-stall", "0.01", "--hold", "4"]
+HOOK = ROOT / "examples/slurm/autoscale-hook.sh"
+
+
+def size(pool):
+    return len(pool.helpers())
+
+
+def sizes_under_load(pool, record):
+    """Runs simulations that start and finish one after another, and gives the sizes that the pool had."""
+    workload = "--simulations 3 --ranks 16 --steps 4 --period 2 --stagger 2".split()
+    with subprocess.Popen([TIDEPOOL, "generate", pool.dir, *workload, "--record", record]) as generator:
+        sizes = []
+        while generator.poll() is None:
+            sizes.append(size(pool))
+            time.sleep(0.3)
+    assert generator.returncode == 0
+    return sizes
+
+
+def autoscalers(pool):
+    def is_one(pid):
+        with contextlib.suppress(OSError), open(f"/proc/{pid}/cmdline") as words:
+            return words.read().split("\0")[1:2] == ["autoscale"]
+
+    return list(filter(is_one, pool.pids()))
+
+
+@pytest.mark.alone
+def test_a_local_pool_grows_and_shrinks_by_itself(make_pool, tmp_path):
+    pool = make_pool(0)
+    pool.run("up", "--min", 3, "--max", 6, *EAGER)
+    assert size(pool) == 3
+    sizes = sizes_under_load(pool, tmp_path / "record.tsv")
+    assert sizes == sorted(sizes) and 3 < sizes[-1] <= 6
+    wait_until(lambda: len(pool.status()["helpers"]) == 3, timeout=60, what="the pool to shrink")
+    pool.run("verify", "--record", tmp_path / "record.tsv")
+
+
+def test_down_stops_following_up_resumes_it_and_scale_ends_it(make_pool):
+    pool = make_pool(0)
+    pool.run("up", "--min", 3, "--max", 6)
+    pool.run("up")
+    assert len(autoscalers(pool)) == 1
+    pool.down()
+    assert not pool.pids()
+    pool.run("up")
+    assert len(autoscalers(pool)) == 1
+    assert "no longer follows" in pool.run("scale", 7).stderr
+    pool.run("up")
+    assert not autoscalers(pool) and size(pool) == 7
+
+
+@pytest.mark.parametrize("options, cause", [
+    ("--min 5 --max 4", "above --max"), ("--min 3", "--max"), ("--min 2 --max 4", "range"),
+    ("--hold 5", "--min"), ("--min 3 --max 4 --helpers 9", "--helpers 9"),
+    ("--min 3 --max 4 --hold nan", "--hold")])
+def test_bad_limits_are_refused(make_pool, options, cause):
+    pool = make_pool(0)
+    assert cause in pool.refusal("up", *options.split())
+    assert not pool.file.exists()
+
+
+def test_a_store_outage_does_not_grow_the_pool(make_pool, tmp_path):
+    pool = make_pool(3, "--min", 3, "--max", 12, "--staging-limit", "4MiB")
+    record, log = tmp_path / "record.tsv", pool.dir / "logs/autoscale.log"
+    workload = "--simulations 1 --ranks 16 --block 64x64x64 --kind noise --steps 8 --period 1".split()
+    with subprocess.Popen([TIDEPOOL, "generate", pool.dir, *workload, "--record", record]) as generator:
+        wait_until(lambda: record.exists() and "\nvisible" in record.read_text())
+        away = pool.store.rename(pool.dir / "away")
+        pool.store.touch()
+        try:
+            wait_until(lambda: "keeping the size" in log.read_text())
+            wait_until(lambda: "busy: staging space is full" in pool.log_tails())
+            assert "cannot write to the store" in pool.log_tails(lines=1000)
+        finally:
+            pool.store.unlink()
+            away.rename(pool.store)
+    assert generator.returncode == 0
+    wait_until(lambda: "has caught up" in log.read_text())
+    assert size(pool) == 3 and "resizing" not in log.read_text()
+    pool.run("verify", "--record", record)
+
+
+def write_commands(folder, **scripts):
+    """Returns an environment with these shell scripts, and tidepool, on the path."""
+    for name, script in scripts.items():
+        (folder / name).write_text(f"#!/bin/bash\n{script}\n")
+        (folder / name).chmod(0o755)
+    path = f"{folder}:{TIDEPOOL.parent}:{os.environ['PATH']}"
+    return os.environ | {"PATH": path, "LOCAL_DISK": str(folder)}
+
+
+@contextlib.contextmanager
+def autoscaling(pool, folder, *options, env=None):
+    command = [TIDEPOOL, "autoscale", pool.file, *map(str, options)]
+    with open(folder / "log", "w") as log, subprocess.Popen(command, cwd=folder, env=env, stdout=log,
+                                                            stderr=log) as process:
+        try:
+            yield folder / "log"
+            process.terminate()
+            assert process.wait(timeout=30) == 0
+        finally:
+            kill_and_wait(pids_working_in(folder))
+
+
+@pytest.mark.alone
+def test_the_slurm_hook_follows_the_load(make_pool, tmp_path):
+    pool, folder = make_pool(3), tmp_path / "a folder; $(named) badly"
+    folder.mkdir()
+    slurm = write_commands(  # A job's id is its shell's pid.
+        folder, squeue="", scancel='[ "$1 $2" = "--batch --signal=TERM" ] && kill -TERM "${@:3}"',
+        sbatch='for i in $(seq "${1#--array=1-}"); do '
+               '(SLURM_JOB_ID=$BASHPID SLURMD_NODENAME=node$i; export SLURM_JOB_ID SLURMD_NODENAME; '
+               'exec "${@:2}") & done')
+    with autoscaling(pool, folder, "--min", 3, "--max", 6, *EAGER, "--hook", HOOK, env=slurm):
+        assert sizes_under_load(pool, tmp_path / "record.tsv")[-1] > 3
+        wait_until(lambda: not list(folder.glob("tidepool-job-*")), timeout=60, what="the jobs to drain")
+    assert list(pool.helper_pids()) == ["h0001", "h0002", "h0003"]
+    pool.run("verify", "--record", tmp_path / "record.tsv")
+
+
+@pytest.mark.parametrize("arguments, calls", [
+    ("10 4", ["sbatch --array=1-4"]), ("6 4", []), ("5 4", ["scancel --state=PENDING 9_1"]),
+    ("3 5 job-7-0 other", ["scancel --state=PENDING 9_1 9_2", "scancel --batch --signal=TERM 7"])])
+def test_the_slurm_hook_counts_queued_jobs(tmp_path, arguments, calls):
+    slurm = write_commands(tmp_path, squeue="echo 9_1; echo 9_2", sbatch="echo sbatch $1",
+                           scancel='echo scancel "$@"')
+    output = subprocess.check_output([HOOK, "pool.toml", *arguments.split()], env=slurm, text=True)
+    assert output.splitlines() == calls
+
+
+def test_a_hook_that_fails_or_hangs_is_tried_again(make_pool, tmp_path):
+    pool = make_pool(3)
+    write_commands(tmp_path, hook='echo "called with $2 $3"; [ -e seen ] && sleep 600; touch seen; exit 3')
+    options = "--min 4 --max 6 --hold 1 --hook hook --hook-timeout 0.5".split()
+    with autoscaling(pool, tmp_path, *options) as log:
+        wait_until(lambda: "killed after" in log.read_text())
+        assert "exited with 3" in log.read_text() and log.read_text().count("called with 4 3") >= 2
+    assert "--hook is required" in pool.refusal("autoscale", "--min", 3, "--max", 4)
