@@ -80,11 +80,11 @@ void add_progress(std::vector<std::string>& lines, const RunStatus& run) {
   for (const OpenStep& step : begun_steps(run)) {
     std::string line = fmt::format("  step {}: {} of {} blocks saved", declaration.step_number(step.step),
                                    step.saved, step.saved + step.missing.size());
-    if (!step.missing.empty()) line += "; missing " + describe(by_field(declaration, step.missing));
+    if (!step.missing.empty()) line += "; missing " + describe_blocks(declaration, step.missing);
     lines.push_back(std::move(line));
     if (!step.problem.empty()) lines.push_back("    problem: " + step.problem);
     if (!step.at_fault.empty())
-      lines.push_back("    at fault: " + describe(by_field(declaration, step.at_fault)));
+      lines.push_back("    at fault: " + describe_blocks(declaration, step.at_fault));
   }
   if (run.open_step_count > run.open_steps.size())
     lines.push_back(fmt::format("  ... {} unpublished steps in all", run.open_step_count));
@@ -121,6 +121,10 @@ std::string_view state_name(HelperState state) {
   constexpr std::array<std::string_view, 4> kNames = {"active", "draining", "silent", "lost"};
   const auto index = static_cast<size_t>(state);
   return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+std::string describe_blocks(const Declaration& declaration, const std::vector<Slot>& slots) {
+  return describe(by_field(declaration, slots));
 }
 
 Json status_json(const StatusReport& report) {

@@ -16,6 +16,9 @@ struct StatusReport {
 // "active", "draining", "silent" or "lost".
 std::string_view state_name(HelperState state);
 
+// "rho 0-3, 7; u 2", cut short if it is long.
+std::string describe_blocks(const Declaration& declaration, const std::vector<Slot>& slots);
+
 nlohmann::ordered_json status_json(const StatusReport& report);
 std::string status_text(const StatusReport& report);
 

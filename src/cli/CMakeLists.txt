@@ -7,4 +7,5 @@ target_link_libraries(tidepool PRIVATE CLI11::CLI11
   tp_local
   tp_daemon
   tp_verify
+  tp_dashboard
 )

@@ -1,0 +1,76 @@
+// What the dashboard knows of a pool, now and over the last minutes. No I/O.
+#pragma once
+
+#include <deque>
+
+#include "scaling/survey.hpp"
+
+namespace tp::dashboard {
+
+constexpr size_t kSamplesKept = 300;
+
+struct Sample {
+  int64_t unix_ms = 0;
+  int active = 0;
+  double raw_bytes_per_second = 0;
+};
+
+// A helper's state in one sample. An active helper has a digit instead: the tenths of the time that it was
+// busy.
+enum Mark : char { kAbsent = ' ', kDraining = 'd', kSilent = 's', kLost = 'l', kMute = 'm', kBlocked = 'b' };
+
+struct StepTimes {
+  std::optional<double> stall_seconds;
+  std::optional<double> lag_seconds;
+};
+
+struct RunBoard {
+  RunSummary summary;
+  scaling::RunActivity totals;
+  std::map<StepIndex, StepTimes> steps;  // The most recent.
+  std::optional<Instant> last_active;
+
+  std::optional<RunStatus> status;
+  std::string status_error;
+  std::optional<Instant> checked;
+  bool changed_since_check = true;
+  Instant oldest_open_since;
+
+  // Of the newest step that has this figure.
+  [[nodiscard]] std::optional<double> latest(std::optional<double> StepTimes::*figure) const;
+  [[nodiscard]] bool has_open_step() const { return status && !status->open_steps.empty(); }
+};
+
+class Board {
+ public:
+  void take(scaling::Survey survey, int64_t unix_ms);
+  // Keeps what it knows, and marks it as out of date.
+  void take_failure(const Error& error) { error_ = error.message; }
+
+  // The few runs whose ledgers are most worth reading now. That costs the pool far more than a survey.
+  [[nodiscard]] std::vector<RunId> runs_to_check() const;
+  void take(const RunId& id, Result<RunStatus> status);
+
+  [[nodiscard]] const std::string& error() const { return error_; }
+  [[nodiscard]] const scaling::Survey& survey() const { return survey_; }
+  [[nodiscard]] const std::deque<Sample>& samples() const { return samples_; }
+  // A Mark for each sample, for each helper that is in one.
+  [[nodiscard]] const std::map<HelperId, std::string>& marks() const { return marks_; }
+  [[nodiscard]] const std::map<RunId, RunBoard>& runs() const { return runs_; }
+  // How long the run's oldest unpublished step had been seen open when it was last checked.
+  [[nodiscard]] static double waiting_seconds(const RunBoard& run);
+
+ private:
+  void mark_helpers(const scaling::Activity& activity);
+  void update_runs(const scaling::Activity& activity);
+  void take_traffic(const RunTraffic& traffic);
+
+  scaling::Meter meter_;
+  scaling::Survey survey_;
+  std::string error_ = "it has not been asked yet";
+  std::deque<Sample> samples_;
+  std::map<HelperId, std::string> marks_;
+  std::map<RunId, RunBoard> runs_;
+};
+
+}  // namespace tp::dashboard

@@ -1,0 +1,117 @@
+#include <algorithm>
+
+#include "admin/status_report.hpp"
+#include "dashboard/views.hpp"
+
+namespace tp::dashboard {
+namespace {
+
+std::string label(std::string_view name, std::string_view value) {
+  std::string text = fmt::format("{}=\"", name);
+  for (const char letter : value) {
+    if (letter == '\\' || letter == '"' || letter == '\n') text += '\\';
+    text += letter == '\n' ? 'n' : letter;
+  }
+  return text + '"';
+}
+
+// Gathers samples into families, whose lines must stand together. A name that ends in _total is a counter's.
+class Families {
+ public:
+  void add(const std::string& name, std::string_view help, std::string_view labels,
+           std::optional<double> value) {
+    if (!value) return;
+    std::string& text = texts_[name];
+    if (text.empty()) {
+      text = fmt::format("# HELP tidepool_{0} {1}\n# TYPE tidepool_{0} {2}\n", name, help,
+                         name.ends_with("_total") ? "counter" : "gauge");
+    }
+    text += labels.empty() ? fmt::format("tidepool_{} {}\n", name, *value)
+                           : fmt::format("tidepool_{}{{{}}} {}\n", name, labels, *value);
+  }
+
+  [[nodiscard]] std::string text() const {
+    std::string all;
+    for (const auto& [name, text] : texts_) all += text;
+    return all;
+  }
+
+ private:
+  std::map<std::string, std::string> texts_;
+};
+
+struct HelperGauge {
+  const char* key;  // In a HelperReport.
+  const char* name;
+  const char* help;
+};
+
+constexpr std::array<HelperGauge, 8> kHelperGauges{{
+    {"busy_seconds", "helper_busy_seconds_total", "Time with a block in transfer or an offer waiting."},
+    {"offers_waiting", "helper_offers_waiting", "Offers that wait for a grant."},
+    {"grants", "helper_grants", "Blocks in transfer."},
+    {"staged_bytes", "helper_staged_bytes", "Records that are not yet known to be in the store."},
+    {"cached_bytes", "helper_cached_bytes", "The part of those records that is also in memory."},
+    {"staging_full", "helper_staging_full", "1 if it refuses blocks for lack of staging space."},
+    {"store_failing", "helper_store_failing",
+     "1 if it holds records and its last write to the store failed."},
+    {"ledgers", "helper_ledgers", "Ledgers that it is a member of."},
+}};
+
+void add_helpers(Families& families, const scaling::Survey& survey) {
+  for (const HelperState state :
+       {HelperState::kActive, HelperState::kDraining, HelperState::kSilent, HelperState::kLost}) {
+    families.add("helpers", "Helpers in each state.", label("state", state_name(state)),
+                 std::ranges::count(survey.pool.helpers, state, &HelperStatus::state));
+  }
+  for (size_t i = 0; i < survey.reports.size(); ++i) {
+    const std::string helper = label("helper", survey.pool.helpers[i].id);
+    const std::optional<HelperReport>& report = survey.reports[i];
+    families.add("helper_up", "1 if the helper answered.", helper, report.has_value());
+    if (!report) continue;
+    for (const HelperGauge& gauge : kHelperGauges)
+      families.add(gauge.name, gauge.help, helper, scaling::gauge(*report, gauge.key));
+    for (const auto& [event, count] : report->counters) {
+      families.add("helper_events_total", "Events since the helper started.",
+                   helper + ',' + label("event", event), count);
+    }
+  }
+}
+
+void add_run(Families& families, const RunBoard& run) {
+  const std::string labels =
+      label("simulation", run.summary.id.name) + ',' + label("run", run.summary.id.run);
+  const auto add = [&](const std::string& name, std::string_view help, std::optional<double> value) {
+    families.add("run_" + name, help, labels, value);
+  };
+  add("blocks_total", "Blocks staged.", run.totals.blocks);
+  add("raw_bytes_total", "Raw size of the blocks staged.", run.totals.raw_bytes);
+  add("encoded_bytes_total", "Compressed size of the blocks staged.", run.totals.encoded_bytes);
+  add("stall_seconds", "The newest step's longest time from a first attempt to two synced copies.",
+      run.latest(&StepTimes::stall_seconds));
+  add("lag_seconds", "The newest published step's time from complete to visible.",
+      run.latest(&StepTimes::lag_seconds));
+  if (!run.status) return;
+  const OpenStep none;
+  const OpenStep& oldest = run.has_open_step() ? run.status->open_steps.front() : none;
+  add("published_steps_total", "Steps published.", run.status->published);
+  add("open_steps", "Steps that have saved blocks and are not published.", run.status->open_step_count);
+  add("missing_blocks", "Blocks that the oldest open step lacks.", oldest.missing.size());
+  add("waiting_seconds", "How long that step has been seen open.", Board::waiting_seconds(run));
+  add("problem", "1 if that step is complete and cannot be published.", !oldest.problem.empty());
+}
+
+}  // namespace
+
+std::string metrics_text(const Board& board) {
+  Families families;
+  families.add("up", "1 if the pool answered.", "", board.error().empty());
+  if (!board.error().empty()) return families.text();
+  add_helpers(families, board.survey());
+  for (const auto& [id, run] : board.runs()) {
+    if (!run.summary.closed) add_run(families, run);
+  }
+  return families.text();
+}
+
+}  // namespace tp::dashboard

@@ -1,0 +1,47 @@
+// Building elements and writing figures. Text only ever enters the page as text nodes.
+
+export const byId = (id) => document.getElementById(id);
+
+export function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  if (className) made.className = className;
+  made.append(...children);
+  return made;
+}
+
+export function fact(name, value, className) {
+  return element("div", "", element("dt", "", name), element("dd", className, value));
+}
+
+export function bars(values, places = values.length) {
+  const svg = (tag) => document.createElementNS("http://www.w3.org/2000/svg", tag);
+  const [picture, path] = [svg("svg"), svg("path")];
+  const top = Math.max(...values) || 1;
+  picture.setAttribute("class", "bars");
+  picture.setAttribute("viewBox", `0 0 ${places} 1`);
+  picture.setAttribute("preserveAspectRatio", "none");
+  path.setAttribute("d", values.map((value, i) => `M${i} 1v${-value / top}h.8V1z`).join(""));
+  picture.append(path);
+  return picture;
+}
+
+export function figure(value, digits = 4) {
+  if (typeof value !== "number") return value ?? "–";
+  const rounded = Number(value.toPrecision(digits));
+  const plain = rounded === 0 || (Math.abs(rounded) >= 1e-4 && Math.abs(rounded) < 1e6);
+  return plain ? String(rounded) : rounded.toExponential();
+}
+
+export function bytes(count) {
+  const power = Math.min(5, Math.floor(Math.log10(Math.max(count, 1)) / 3));
+  return `${figure(count / 1000 ** power, 3)} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
+}
+
+export function seconds(time) {
+  if (typeof time !== "number") return "–";
+  if (time < 1) return `${Math.round(time * 1000)} ms`;
+  return time < 120 ? `${figure(time, 2)} s` : `${Math.round(time / 60)} min`;
+}
+
+export const ratio = (raw, stored) => (stored > 0 ? `${(raw / stored).toFixed(1)}×` : "–");
+export const clock = (unixMs) => new Date(unixMs).toLocaleTimeString("en-GB");

@@ -1,0 +1,112 @@
+#include <algorithm>
+
+#include "admin/status_report.hpp"
+#include "dashboard/views.hpp"
+#include "reader/describe.hpp"
+
+namespace tp::dashboard {
+namespace {
+
+constexpr size_t kRunsShown = 500;
+constexpr size_t kMapCells = 128;
+
+Json or_null(std::optional<double> value) { return value ? Json(*value) : Json(); }
+
+// A cell for each block, or for each stretch of many: 1 if one is missing, and 2 if one is at fault.
+std::string block_map(const Declaration& declaration, const OpenStep& step) {
+  const size_t slots = declaration.slot_count();
+  std::string map(std::min(slots, kMapCells), '0');
+  const auto mark = [&](const std::vector<Slot>& marked, char sign) {
+    for (const size_t slot : marked) {
+      if (slot < slots) map[slot * map.size() / slots] = sign;
+    }
+  };
+  mark(step.missing, '1');
+  mark(step.at_fault, '2');
+  return map;
+}
+
+void add_progress(Json& json, const RunBoard& run) {
+  const RunStatus& status = *run.status;
+  const Declaration& declaration = status.declaration;
+  json["published"] = status.published;
+  json["open_count"] = status.open_step_count;
+  json["waiting_s"] = Board::waiting_seconds(run);
+  for (const OpenStep& step : status.open_steps) {
+    json["open"].push_back({{"step", std::to_string(declaration.step_number(step.step))},
+                            {"saved", step.saved},
+                            {"blocks", step.saved + step.missing.size()},
+                            {"missing", describe_blocks(declaration, step.missing)},
+                            {"at_fault", describe_blocks(declaration, step.at_fault)},
+                            {"problem", step.problem},
+                            {"map", block_map(declaration, step)}});
+  }
+}
+
+Json run_json(const RunBoard& run, Instant now) {
+  Json json{{"name", run.summary.id.name},
+            {"run", run.summary.id.run},
+            {"owner", run.summary.owner},
+            {"closed", run.summary.closed},
+            {"ledger", run.summary.ledger},
+            {"quiet_s", run.last_active ? Json(to_seconds(now - *run.last_active)) : Json()},
+            {"raw_bytes", run.totals.raw_bytes},
+            {"encoded_bytes", run.totals.encoded_bytes},
+            {"stall_s", or_null(run.latest(&StepTimes::stall_seconds))},
+            {"lag_s", or_null(run.latest(&StepTimes::lag_seconds))},
+            {"stalls_s", Json::array()},
+            {"error", run.status_error},
+            {"open", Json::array()}};
+  for (const auto& [step, times] : run.steps) {
+    if (times.stall_seconds) json["stalls_s"].push_back(*times.stall_seconds);
+  }
+  if (run.status) add_progress(json, run);
+  return json;
+}
+
+// If there are too many, the open and recently active ones.
+Json runs_json(const Board& board) {
+  std::vector<const RunBoard*> runs;
+  for (const auto& [id, run] : board.runs()) runs.push_back(&run);
+  std::ranges::stable_sort(runs, std::greater(), [](const RunBoard* run) {
+    return std::tuple(!run->summary.closed, run->has_open_step(), run->last_active);
+  });
+  runs.resize(std::min(runs.size(), kRunsShown));
+  Json json = Json::array();
+  for (const RunBoard* run : runs) json.push_back(run_json(*run, board.survey().when));
+  return json;
+}
+
+Json helpers_json(const Board& board) {
+  const scaling::Survey& survey = board.survey();
+  std::map<HelperId, Json> helpers;
+  for (const auto& [id, marks] : board.marks()) helpers[id] = {{"id", id}, {"marks", marks}};
+  for (size_t i = 0; i < survey.reports.size(); ++i) {
+    const HelperStatus& helper = survey.pool.helpers[i];
+    Json& json = helpers[helper.id];
+    json.update({{"address", helper.address}, {"domain", helper.domain}});
+    if (survey.reports[i]) json["staged_bytes"] = scaling::gauge(*survey.reports[i], "staged_bytes");
+  }
+  Json list = Json::array();
+  for (auto& [id, json] : helpers) list.push_back(std::move(json));
+  return list;
+}
+
+}  // namespace
+
+std::string pool_json(const Board& board) {
+  Json samples = Json::array();
+  for (const Sample& sample : board.samples()) {
+    samples.push_back({{"unix_ms", sample.unix_ms},
+                       {"active", sample.active},
+                       {"bytes_per_s", static_cast<uint64_t>(sample.raw_bytes_per_second)}});
+  }
+  const Json json{{"error", board.error()},
+                  {"samples", std::move(samples)},
+                  {"helpers", helpers_json(board)},
+                  {"run_count", board.runs().size()},
+                  {"runs", runs_json(board)}};
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace tp::dashboard

@@ -1,0 +1,19 @@
+// What the page reads from the store. These calls block, and are thread-safe.
+#pragma once
+
+#include <map>
+
+#include "reader/reader.hpp"
+
+namespace tp::dashboard {
+
+using Query = std::multimap<std::string, std::string>;
+
+// name, run: the declaration, and the positions of the first and last published steps.
+Result<std::string> run_json(const Reader& reader, const Query& query);
+// name, run, index: a step's statistics and analyses.
+Result<std::string> step_json(const Reader& reader, const Query& query);
+// name, run, index, field, file: one of a step's PNG attachments.
+Result<std::string> picture_png(const Reader& reader, const Query& query);
+
+}  // namespace tp::dashboard

@@ -1,0 +1,1 @@
+tidepool_test(operate tp_dashboard tp_publish)

@@ -1,0 +1,71 @@
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "dashboard/views.hpp"
+#include "operate/surveys.hpp"
+
+namespace tp::dashboard {
+namespace {
+
+using scaling::kJet;
+using scaling::report_of;
+using scaling::survey_at;
+using testing::HasSubstr;
+
+TEST(Board, MarksFollowHelpersAndFadeOnceTheyHaveLeft) {
+  Board board;
+  board.take(survey_at(0s, {report_of(0, 0)}), 0);
+  board.take(survey_at(2s, {report_of(1, 4), report_of(2, 4)}), 0);
+  scaling::Survey survey = survey_at(4s, {std::nullopt, report_of(2, 4)});
+  survey.pool.helpers[1].state = HelperState::kDraining;
+  board.take(survey, 0);
+  EXPECT_EQ(board.marks(), (std::map<HelperId, std::string>{{"h0", "05m"}, {"h1", " 9d"}}));
+  EXPECT_EQ(board.samples()[1].raw_bytes_per_second, 3200);
+
+  for (size_t i = 0; i < kSamplesKept; ++i) board.take(survey_at(6s + 2s * i, {report_of(1, 4)}), 0);
+  EXPECT_EQ(board.marks(), (std::map<HelperId, std::string>{{"h0", std::string(kSamplesKept, '0')}}));
+  EXPECT_EQ(board.runs().at(kJet).totals.blocks, 8);
+}
+
+TEST(Board, TheStallIsTheNewestStepsWorstOnAnyHelper) {
+  const auto seen = [](StepIndex step, uint64_t ms) {
+    return HelperReport{.runs = {{.run = kJet, .blocks = 1, .recent_wait_ms = ms, .newest_step = step}}};
+  };
+  Board board;
+  board.take(survey_at(0s, {seen(6, 9000), seen(7, 250), seen(7, 100)}), 0);
+  EXPECT_EQ(board.runs().at(kJet).latest(&StepTimes::stall_seconds), 0.25);
+}
+
+TEST(Board, LedgersAreReadAFewAtATimeAndQuietOnesSeldom) {
+  Board board;
+  std::map<RunId, int> checks;
+  for (int second = 0; second < 50; second += 2) {
+    scaling::Survey survey = survey_at(1s * second, {report_of(0, second)});
+    for (int i = 0; i < 100; ++i) survey.pool.runs.push_back({.id = {"old", std::to_string(i)}});
+    board.take(survey, 0);
+    const std::vector<RunId> runs = board.runs_to_check();
+    EXPECT_LE(runs.size(), 16);
+    for (const RunId& run : runs) {
+      ++checks[run];
+      board.take(run, RunStatus());
+    }
+  }
+  EXPECT_EQ(checks.extract(kJet).mapped(), 25);
+  EXPECT_THAT(checks, testing::AllOf(testing::SizeIs(100), testing::Each(testing::Pair(testing::_, 1))));
+}
+
+TEST(Board, APoolThatDoesNotAnswerKeepsItsPageAndLosesItsMetrics) {
+  Board board;
+  board.take(survey_at(0s, {report_of(0, 1)}), 0);
+  EXPECT_THAT(metrics_text(board), HasSubstr("tidepool_helper_up{helper=\"h0\"} 1\n"));
+  board.take_failure({Code::kTimeout, "no answer"});
+  EXPECT_THAT(metrics_text(board),
+              testing::AllOf(HasSubstr("tidepool_up 0\n"), testing::Not(HasSubstr("h0"))));
+  const auto json = nlohmann::json::parse(pool_json(board));
+  EXPECT_EQ(json["error"], "no answer");
+  EXPECT_EQ(json["helpers"].size(), 1);
+}
+
+}  // namespace
+}  // namespace tp::dashboard
