@@ -13,7 +13,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness.load import Generator, Report, running_generator, summarize, verify
+from harness.load import Generator, Report, as_arguments, running_generator, summarize, verify
 from harness.service import RunFailed, Service, running_service
 
 SIMULATIONS = 4
@@ -84,6 +84,16 @@ class Script:
         return Fault("pause", began, time.time())
 
 
+def take_picture(service: Service, options: argparse.Namespace, work: Path) -> None:
+    """Sends the first step of sim-0 again with pictures on, which the measured steps had off."""
+    workload = {"simulations": 1, "ranks": options.ranks, "block": options.block, "steps": 1, "timeout": 60}
+    workload |= {"prefix": "picture", "pictures": True, "record": work / "picture.tsv"}
+    service.run("generate", *as_arguments(workload))
+    service.run("show", "picture-0", "--attachments", work / "pictures")
+    options.picture.parent.mkdir(parents=True, exist_ok=True)
+    shutil.copyfile(work / "pictures/u/slice-z.png", options.picture)
+
+
 def run(options: argparse.Namespace, work: Path) -> Report:
     shrink_step = PAUSE_STEP + math.ceil(options.pause / options.period) + 2
     workload = {
@@ -105,6 +115,7 @@ def run(options: argparse.Namespace, work: Path) -> Report:
             drain_s = script.resize(shrink_step, SMALLEST_POOL)
             steps = generator.figures()["steps"]
         cpu_s = service.cpu_s() - cpu_before
+        take_picture(service, options, work)
         service.run("down")
 
     hit = [any(fault.overlaps(step) for fault in faults) for step in steps]
@@ -179,6 +190,9 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--keep", action="store_true", help="keep the results, the logs and the record")
     parser.add_argument("--json", type=Path, metavar="FILE", help="also write the figures here")
+    parser.add_argument(
+        "--picture", type=Path, default=build / "demo.png", metavar="FILE", help="where to put the picture"
+    )
     parser.add_argument("--ranks", type=int, help="in each simulation; by default sized to the machine")
     parser.add_argument("--block", default="128x128x128", help="cells of a block")
     parser.add_argument("--period", type=positive, default=2, help="seconds between bursts")
@@ -203,6 +217,7 @@ def main() -> int:
         report = run(options, work)
         keep = options.keep or not report["ok"]
         print("\n" + describe(report, options.largest))
+        print(f"\nA slice through the first step of sim-0: {options.picture.resolve()}")
         if options.json:
             options.json.write_text(json.dumps(report) + "\n")
         return 0 if report["ok"] else 1

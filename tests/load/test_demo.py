@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 import pytest
+from PIL import Image
 
 from support.build import ROOT, TIDEPOOL
 from support.processes import pids_working_in
@@ -24,8 +25,11 @@ def test_the_demo_keeps_every_promise_and_cleans_up(tmp_path):
         work,
         "--json",
         figures,
+        "--picture",
+        tmp_path / "demo.png",
     ]
-    subprocess.run(command + options, check=True, timeout=300)
+    output = subprocess.check_output(command + options, text=True, timeout=300)
+    assert len(Image.open(output.split()[-1]).getcolors()) > 100
     report = json.loads(figures.read_text())
     assert report["ok"]
     assert report["store"]["blocks"] == report["blocks"] == 16 * report["workload"]["steps"]

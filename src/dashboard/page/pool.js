@@ -66,7 +66,7 @@ function drawChart(samples) {
 function markColours() {
   const colours = Object.fromEntries(Object.entries(MARKS).map(([mark, [tone]]) => [mark, colour(tone)]));
   for (let tenths = 0; tenths <= 9; tenths++) {
-    colours[tenths] = `color-mix(in srgb, ${colour("busy")} ${(100 * tenths) / 9}%, ${colour("idle")})`;
+    colours[tenths] = `color-mix(in srgb, ${colour("busy")} ${(100 * Math.sqrt(tenths)) / 3}%, ${colour("idle")})`;
   }
   return colours;
 }
