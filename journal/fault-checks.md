@@ -1,7 +1,7 @@
 # Fault checks on real processes
 
-The checker and its list of promises were written from the specification and the manual, before reading the protocol's code.
-That code was read only to explain a failure or aim a fault.
+The checker's rules come from the specification and the manual, not from the protocol's code. That code was read to aim faults and to
+explain failures.
 
 ## What they found
 
@@ -43,8 +43,8 @@ vote syncs lets prepares through and stops accepts, and that test now requires I
   raises the signal just before a chosen call: the n-th transaction to etcd, or the link of a manifest. Each such test waits for the
   strike, so one that misses fails. That caught a wrong guess, that packs are linked as manifests are; they are renamed.
 - **Disks.** The same library delays or fails file calls. A small tmpfs would give only a full disk, and only to root.
-- **Progress during a fault.** Most tests wait for new steps to be published while the fault lasts. Checking only after it had healed
-  would have passed the slow store and the hung mount.
+- **Progress during a fault.** Most tests wait for new steps to be published while the fault lasts. That is how the slow store and
+  the hung mount showed: neither broke a promise.
 - **P6 by the block.** Periods are 0.1 to 0.4 s, to keep tests short. On a 20 Mbit/s link a block takes up to 1.0 s, so its rank falls ever
   further behind its schedule, which a period of 30 s would not show. The checker therefore counts from a block's first attempt, and the
   benchmark from when it was due.

@@ -9,7 +9,7 @@ from faults.rig.site import Site
 
 
 def pytest_configure(config):
-    config.addinivalue_line("markers", "slow: takes about a minute, so it runs only with -m slow")
+    config.addinivalue_line("markers", "slow: too long for every run, so it runs only with -m slow")
 
 
 def pytest_runtest_setup(item):

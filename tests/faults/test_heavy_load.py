@@ -1,9 +1,13 @@
 """`tidepool generate` adds large aligned bursts, so that the faults meet queues."""
 
+import signal
 import subprocess
+
+import pytest
 
 from faults.history.checker import check_answers, check_times
 from faults.history.record import BUSY, IN_DOUBT, SAVED, Attempt
+from faults.rig.shim import Call
 from support.build import TIDEPOOL
 from support.processes import wait_until
 
@@ -24,7 +28,27 @@ def attempts_by_block(record):
     return blocks
 
 
-def test_bursts_while_the_pool_is_resized_and_a_member_is_paused(drill):
+def pause(site, victim):
+    victim.signal(signal.SIGSTOP)
+
+
+def slow_link(site, victim):
+    site.network.throttle(victim.host, "100mbit")
+
+
+def cut_from_peers(site, victim):
+    site.network.cut(victim.host, others=range(1, 10))
+
+
+def slow_disk(site, victim):
+    victim.shim.set(Call.SYNC, f"{victim.dir}/", delay_s=0.3)
+
+
+@pytest.mark.parametrize("fault", [
+    pause, *(pytest.param(fault, marks=pytest.mark.slow) for fault in (slow_link, cut_from_peers, slow_disk)),
+])
+def test_bursts_while_the_pool_is_resized_and_a_member_is_faulty(make_drill, fault):
+    drill = make_drill(namespaces=fault in (slow_link, cut_from_peers)).start_usual_load()
     site = drill.site
     record = site.dir / "record.tsv"
 
@@ -38,10 +62,11 @@ def test_bursts_while_the_pool_is_resized_and_a_member_is_paused(drill):
         await_step(0)
         victim, leaver, _ = site.ledger_members("sim-0")
         await_step(1)
-        with victim.paused():
-            site.grow(2)
-            await_step(3)
-            site.drain([leaver])
+        fault(site, victim)
+        await_step(2)
+        site.grow(2)
+        await_step(3)
+        site.drain([leaver])
         assert generator.wait(120) == 0
     finally:
         generator.kill()
