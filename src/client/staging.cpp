@@ -40,7 +40,7 @@ Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off) {
     }
     if (staged || is_final(staged.error())) co_return staged;
     reason_ = fmt::format("{}: {}", effort_.helper, staged.error().message);
-    if (*grant && loop.now() >= cut_off_) break;  // The next attempt resumes here.
+    if (*grant && loop.now() >= cut_off_ && worth_resuming()) break;
     move_on();
     if (++effort_.failures >= 2) rank_.doubt_view();
     co_await sleep(loop, std::min(pause_after(rank_, effort_.failures), last_offer - loop.now()));
@@ -190,14 +190,24 @@ Task<> Staging::send_chunks(LinkId link, Grant grant) {
 
 // The rank cannot tell a slow helper from a slow link of its own, so it allows each next helper twice the
 // time.
-bool Staging::too_slow(size_t received, Duration since_last_chunk) const {
+Duration Staging::allowance() const {
   constexpr double kSlowSecondsPerByte = 1 / 40e6;
   const auto bytes = static_cast<double>(block_bytes() + kMaxChunkBytes);
   const Duration usual =
       from_seconds(bytes * std::max(kSlowSecondsPerByte, 2 * rank_.usual_seconds_per_byte));
-  const Duration allowance =
-      (std::max(kLeastAllowance, 2 * std::min(patience(), kMostQueuedPatience)) + usual) *
-      (1 << std::min(effort_.slow_helpers, 10U));
+  return (std::max(kLeastAllowance, 2 * std::min(patience(), kMostQueuedPatience)) + usual) *
+         (1 << std::min(effort_.slow_helpers, 10U));
+}
+
+// A block that should fit into one attempt does not give a second to a helper that has used up its allowance.
+bool Staging::worth_resuming() {
+  if (allowance() > 1s || effort_.transferring <= allowance()) return true;
+  ++effort_.slow_helpers;
+  return false;
+}
+
+bool Staging::too_slow(size_t received, Duration since_last_chunk) const {
+  const Duration allowance = this->allowance();
   if (received >= chunks_.size()) return since_last_chunk > allowance * 3 / 4;
   if (effort_.transferring < allowance / 2) return false;
   const auto left = static_cast<int64_t>(chunks_.size() - received);

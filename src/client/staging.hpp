@@ -74,6 +74,8 @@ class Staging {
 
   Task<Result<Staged>> transfer(Grant grant);
   Task<> send_chunks(LinkId link, Grant grant);
+  [[nodiscard]] Duration allowance() const;
+  bool worth_resuming();
   [[nodiscard]] bool too_slow(size_t received, Duration since_last_chunk) const;
 
   Rank& rank_;
