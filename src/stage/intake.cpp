@@ -16,6 +16,7 @@ constexpr Duration kPrepareTime = 1s;
 constexpr Duration kExpiryPeriod = 100ms;
 constexpr Duration kLogPeriod = 5s;
 constexpr Duration kLongWait = 1s;  // A rank that waits longer is about to be told that the pool is busy.
+constexpr Duration kLongestSetUp = 300ms;
 constexpr size_t kMostWaiting = 20'000;
 // Small blocks cost messages rather than bytes, and too many at once would delay every commit.
 constexpr size_t kMostInHand = 32;
@@ -85,8 +86,11 @@ void Intake::on_offer(const Offer& offer, const Caller& caller) {
   if (run->ledger.parked()) {
     wake_ledger_(declaration.id);
     if (offer.waited_ms * 1ms > kLongWait) log_busy("a ledger waits for etcd, the store or helpers");
-    return turn_away(
-        caller, {.admission = Admission::kWait, .wait_ms = 50, .reason = "the run's ledger is being set up"});
+    // After so long, it may be only this helper that has not heard of the new members.
+    const Admission admission =
+        offer.waited_ms * 1ms < kLongestSetUp ? Admission::kWait : Admission::kElsewhere;
+    return turn_away(caller,
+                     {.admission = admission, .wait_ms = 50, .reason = "the run's ledger is being set up"});
   }
   uint64_t bytes =
       offer.box.cells() * size_of(declaration.fields[declaration.block_at(offer.block.slot).field].dtype);
