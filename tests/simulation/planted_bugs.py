@@ -1,0 +1,87 @@
+"""Plants bugs in copies of the protocol's sources, one at a time, and requires the simulation to catch each.
+
+Usage: planted_bugs.py BUILD_FOLDER [NAME...]. Only the changed file is compiled, and linked ahead of the
+libraries that hold the sound one.
+"""
+
+import json
+import os
+import re
+import shlex
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import tomllib
+
+HERE = Path(__file__).resolve().parent
+SOURCES = HERE.parents[1] / "src"
+MOST_SEEDS = 20_000
+
+
+@dataclass
+class Bug:
+    name: str
+    file: str
+    sound: str
+    broken: str
+
+    def planted(self) -> str:
+        text = (SOURCES / self.file).read_text()
+        found = text.count(self.sound)
+        if found != 1:
+            sys.exit(
+                f"{self.name}: src/{self.file} has this text {found} times, not once: {self.sound!r}\n"
+                f"Update {HERE / 'planted_bugs.toml'} to match the code."
+            )
+        return text.replace(self.sound, self.broken)
+
+
+class Builder:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        entries = json.loads((folder / "compile_commands.json").read_text())
+        self.compile = {Path(entry["file"]).resolve(): shlex.split(entry["command"]) for entry in entries}
+        commands = subprocess.check_output(["ninja", "-t", "commands", "simulate"], cwd=folder, text=True)
+        self.link = [word for word in shlex.split(commands.splitlines()[-1]) if word not in (":", "&&")]
+
+    def build(self, bug: Bug, scratch: Path) -> Path:
+        source, compiled, program = (scratch / (bug.name + suffix) for suffix in (".cpp", ".o", ""))
+        source.write_text(bug.planted())
+        flags = self.compile[SOURCES / bug.file]
+        self.run([*flags[: flags.index("-o")], "-O1", "-w", "-o", str(compiled), "-c", str(source)])
+        output = self.link.index("-o")
+        self.run([*self.link[:output], str(compiled), "-o", str(program), *self.link[output + 2 :]])
+        return program
+
+    def run(self, command: list[str]) -> None:
+        subprocess.run(command, cwd=self.folder, check=True)
+
+
+def is_caught(bug: Bug, program: Path) -> bool:
+    command = [str(program), "--seeds", str(MOST_SEEDS), "--jobs", "1", "--most-failures", "1"]
+    output = subprocess.run(command, capture_output=True, text=True, errors="replace").stdout
+    caught = re.search(r"^seed (\d+) FAILED (\w+)", output, re.MULTILINE)
+    verdict = f"caught by seed {caught[1]}: {caught[2]}" if caught else f"SURVIVED {MOST_SEEDS} seeds"
+    print(f"{bug.name:40}{verdict}", flush=True)
+    return caught is not None
+
+
+def main(folder: str, *names: str) -> int:
+    listed = tomllib.loads((HERE / "planted_bugs.toml").read_text())
+    bugs = [Bug(name, **listed[name]) for name in names or listed]
+    for bug in bugs:
+        bug.planted()
+    builder = Builder(Path(folder).resolve())
+    jobs = int(os.environ.get("TIDEPOOL_JOBS", len(os.sched_getaffinity(0))))
+    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(jobs) as pool:
+        caught = list(pool.map(lambda bug: is_caught(bug, builder.build(bug, Path(scratch))), bugs))
+    print(f"{sum(caught)} of {len(bugs)} planted bugs were caught")
+    return 0 if all(caught) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
