@@ -88,8 +88,7 @@ std::optional<Identity> Copier::next_peer(const std::vector<Identity>& tried, bo
   bool found = false;
   const auto consider = [&](const HelperEntry& helper, bool active) {
     const Identity& peer = helper.identity;
-    if (peer.id == node_.self.id || std::ranges::count(tried, peer.incarnation, &Identity::incarnation) > 0)
-      return;
+    if (peer.id == node_.self.id || std::ranges::count(tried, peer.id, &Identity::id) > 0) return;
     const bool fit = active && !shunned_until_.contains(peer.incarnation);
     (fit ? willing : doubtful).push_back(&peer);
     found = fit && (!used.contains(peer.domain) || node_.directory.domain_count() == 1);
