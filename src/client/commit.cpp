@@ -13,15 +13,16 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, uint
   uint64_t preference = 0;
   for (uint32_t failures = 0; loop.now() < deadline;) {
     if (loop.now() >= next_call) {
-      Address helper = std::exchange(first, {});
-      for (size_t tries = 0; tries <= hedge.calls() && (helper.empty() || hedge.is_asking(helper)); ++tries)
-        helper = rank.choose(group, ++preference);
-      hedge.ask(std::move(helper), deadline - loop.now());
+      if (first.empty()) first = hedge.another(rank.choose(group, ++preference));
+      hedge.ask(std::exchange(first, {}), deadline - loop.now());
       next_call =
           loop.now() + std::min<Duration>(rank.patience(), 250ms) * static_cast<int64_t>(hedge.calls());
     }
     const auto answer = co_await hedge.next(std::min(next_call, deadline));
-    if (!answer) continue;
+    if (!answer) {
+      if (hedge.calls() >= 2) rank.doubt_view();
+      continue;
+    }
     const Result<Saved>& saved = answer->reply;
     if (saved) rank.heard_of_view(saved->view, answer->from);
     if (saved || is_final(saved.error())) co_return saved;

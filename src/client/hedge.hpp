@@ -42,8 +42,15 @@ class Hedge {
     }
   }
 
-  [[nodiscard]] bool is_asking(const Address& helper) const {
-    return std::ranges::count(calls_, helper, &Rank::Lease::address) > 0;
+  // `helper`, unless it is being asked already. Even a shunned helper or an old seed is better than that.
+  [[nodiscard]] Address another(Address helper) const {
+    constexpr int kMostDraws = 16;
+    for (int draw = 0; draw < kMostDraws; ++draw) {
+      if (std::ranges::count(calls_, helper, &Rank::Lease::address) == 0) break;
+      uint64_t preference = 0;
+      helper = draw % 2 == 0 ? rank_.choose(rank_.loop.random() >> 1U, preference) : rank_.random_seed();
+    }
+    return helper;
   }
   [[nodiscard]] size_t calls() const { return calls_.size(); }
 

@@ -8,17 +8,6 @@ namespace {
 constexpr size_t kDenialsToBelieve = 3;  // One seed's address may now be a stranger's.
 constexpr Duration kHedgeTime = 300ms;
 constexpr Duration kPatience = 2400ms;
-constexpr int kMostDraws = 16;
-
-Address another_helper(Rank& rank, const Hedge<Open>& hedge, bool from_view) {
-  Address helper;
-  for (int draws = 0; draws < kMostDraws && (helper.empty() || hedge.is_asking(helper)); ++draws) {
-    uint64_t preference = 0;
-    helper = from_view ? rank.choose(rank.loop.random() >> 1U, preference) : rank.random_seed();
-    from_view = !from_view;
-  }
-  return helper;
-}
 
 }  // namespace
 
@@ -32,7 +21,10 @@ Task<Result<Opened>> open_run(Rank& rank, Open request, Duration timeout) {
   size_t denials = 0;
   for (uint32_t failures = 0; loop.now() < deadline;) {
     if (loop.now() >= next_call) {
-      hedge.ask(another_helper(rank, hedge, failures % 2 == 1), kPatience);
+      uint64_t preference = 0;
+      const bool from_view = failures % 2 == 1;
+      hedge.ask(hedge.another(from_view ? rank.choose(loop.random() >> 1U, preference) : rank.random_seed()),
+                kPatience);
       // When all are slow, as at the start of a large job, more calls would only add to the load.
       const bool full = hedge.calls() == Hedge<Open>::kMostCalls;
       next_call = full ? deadline : loop.now() + kHedgeTime * static_cast<int64_t>(hedge.calls());
