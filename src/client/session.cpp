@@ -73,10 +73,12 @@ class Session::State {
       Result<Staged> staged = co_await staging.run(called + kLastOffer, called + kCutOff);
       if (effort->offer) scope_.spawn(withdraw_unless_retried(effort, effort->attempts));
       if (!staged && is_final(staged.error())) co_return fail(staged.error());
-      if (!staged) co_return state.without_verdict(block, staged.error().message);
-      if (rank_.loop.now() > called + kCutOff) co_return state.without_verdict(block, "the rank was held up");
-      commit.staged = std::move(*staged);
-      helper = effort->helper;
+      if (staged && rank_.loop.now() <= called + kCutOff) {
+        commit.staged = std::move(*staged);
+        helper = effort->helper;
+      } else if (block.step >= state.published) {  // Or else the manifest has the answer by now.
+        co_return state.without_verdict(block, staged ? "the rank was held up" : staged.error().message);
+      }
     }
     if (commit.staged.binding) {
       state.committed.try_emplace(key);
