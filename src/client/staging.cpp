@@ -10,6 +10,7 @@ constexpr Duration kLongestHold = 1500ms;
 constexpr Duration kFreshAttempt = 150ms;
 constexpr Duration kMostQueuedPatience = 800ms;
 constexpr Duration kLeastAllowance = 600ms;
+constexpr Duration kLookAgain = 150ms;
 
 uint32_t as_ms(Duration time) {
   return static_cast<uint32_t>(std::clamp<int64_t>(to_ms(time), 0, UINT32_MAX));
@@ -53,8 +54,13 @@ Task<std::optional<Result<Staging::Grant>>> Staging::wait_for_grant(Instant last
   Loop& loop = rank_.loop;
   while (loop.now() < last_offer) {
     if (!effort_.offer) make_offer();
-    std::optional<Result<OfferReply>> reply = co_await effort_.offer->answer.until(last_offer);
-    if (!reply) break;
+    const bool doubtful = rank_.shuns(effort_.helper);
+    const Instant look_again = doubtful ? std::min(loop.now() + kLookAgain, last_offer) : last_offer;
+    std::optional<Result<OfferReply>> reply = co_await effort_.offer->answer.until(look_again);
+    if (!reply) {
+      if (doubtful) look_elsewhere();
+      continue;
+    }
     if (*reply && (*reply)->admission == Admission::kGranted && would_be_cut_off(**reply)) {
       effort_.offer->answer.push(std::move(*reply));  // For the next attempt, which has more time.
       reason_ = "the block's turn came too late for this attempt";
@@ -85,6 +91,16 @@ bool Staging::would_be_cut_off(const OfferReply& grant) const {
 Duration Staging::patience() const {
   const Duration queued = rank_.loop.now() - effort_.began + effort_.expected_wait;
   return std::max(rank_.patience(), effort_.told_to_wait ? std::min(queued / 4, kMostQueuedPatience) : 0ms);
+}
+
+// A shunned helper gets an offer only for want of another, and a new view may have brought one.
+void Staging::look_elsewhere() {
+  if (rank_.loop.now() < effort_.offer->asked + effort_.offer->hold) return;
+  rank_.doubt_view();
+  Address other = rank_.choose(run_.group_of(block_.slot), effort_.preference);
+  if (rank_.shuns(other)) return;
+  effort_.offer.reset();
+  effort_.go_to(std::move(other));
 }
 
 void Staging::move_on() {

@@ -66,6 +66,7 @@ class Staging {
   [[nodiscard]] bool would_be_cut_off(const OfferReply& grant) const;
   [[nodiscard]] Duration patience() const;
   void move_on();
+  void look_elsewhere();
   void note_success();
   [[nodiscard]] uint64_t block_bytes() const { return block_.box.cells() * size_of(field_.dtype); }
   void make_offer();
