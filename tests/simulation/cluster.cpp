@@ -68,6 +68,7 @@ void Cluster::kill(Host& host, bool keeps_power) {
   if (!host.running()) return;
   world_.scheduler.trace("{} {}", host.site.name, keeps_power ? "is killed" : "loses power");
   host.site.powered = keeps_power;
+  host.process().crashed = true;
   end(host, Host::State::kDown);
 }
 

@@ -11,11 +11,10 @@ import shlex
 import subprocess
 import sys
 import tempfile
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-
-import tomllib
 
 HERE = Path(__file__).resolve().parent
 SOURCES = HERE.parents[1] / "src"
@@ -61,13 +60,22 @@ class Builder:
         subprocess.run(command, cwd=self.folder, check=True)
 
 
-def is_caught(bug: Bug, program: Path) -> bool:
-    command = [str(program), "--seeds", str(MOST_SEEDS), "--jobs", "1", "--most-failures", "1"]
-    output = subprocess.run(command, capture_output=True, text=True, errors="replace").stdout
-    caught = re.search(r"^seed (\d+) FAILED (\w+)", output, re.MULTILINE)
-    verdict = f"caught by seed {caught[1]}: {caught[2]}" if caught else f"SURVIVED {MOST_SEEDS} seeds"
+def first_failure(program: Path, first: int, seeds: int) -> re.Match[str] | None:
+    options = ["--first", str(first), "--seeds", str(seeds), "--jobs", "1", "--most-failures", "1"]
+    output = subprocess.run([str(program), *options], capture_output=True, text=True, errors="replace").stdout
+    return re.search(r"^seed (\d+) FAILED (\w+)", output, re.MULTILINE)
+
+
+def is_caught(bug: Bug, builder: Builder, scratch: Path) -> bool:
+    failure = first_failure(builder.build(bug, scratch), 1, MOST_SEEDS)
+    if failure is None:
+        verdict = f"SURVIVED {MOST_SEEDS} seeds"
+    elif first_failure(builder.folder / "bin/simulate", int(failure[1]), 1):
+        verdict = f"NOT TESTED: seed {failure[1]} fails without it too"
+    else:
+        verdict = f"caught by seed {failure[1]}: {failure[2]}"
     print(f"{bug.name:40}{verdict}", flush=True)
-    return caught is not None
+    return verdict.startswith("caught")
 
 
 def main(folder: str, *names: str) -> int:
@@ -78,7 +86,7 @@ def main(folder: str, *names: str) -> int:
     builder = Builder(Path(folder).resolve())
     jobs = int(os.environ.get("TIDEPOOL_JOBS", len(os.sched_getaffinity(0))))
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(jobs) as pool:
-        caught = list(pool.map(lambda bug: is_caught(bug, builder.build(bug, Path(scratch))), bugs))
+        caught = list(pool.map(lambda bug: is_caught(bug, builder, Path(scratch)), bugs))
     print(f"{sum(caught)} of {len(bugs)} planted bugs were caught")
     return 0 if all(caught) else 1
 

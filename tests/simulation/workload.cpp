@@ -51,6 +51,7 @@ class RunPlanner {
     const StepIndex last_whole = random_.chance(0.15) ? random_.below(steps_) : steps_;
     for (size_t rank = 0; rank < count; ++rank) {
       std::vector<Errand> errands = errands_of(rank, count, std::min(steps_, last_whole + rank % 2));
+      if (!errands.empty() && random_.chance(0.03)) errands.erase(errands.begin());  // Later steps fill up.
       if (random_.chance(0.15)) ranks.push_back(plan_rank({echo_of(errands, random_.below(2) * 100)}));
       RankPlan& plan = ranks.emplace_back(plan_rank({errands}));
       if (random_.chance(0.2)) plan.threads.push_back(echo_of(errands, random_.chance(0.2) ? 200 : 0));

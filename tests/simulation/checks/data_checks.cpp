@@ -134,10 +134,12 @@ void DataChecks::block_has_the_values_sent(const Version& version, const FieldSp
 
 std::optional<std::string> DataChecks::garbage_in_store() {
   for (const auto& [step, manifest] : manifests_) {
+    const bool is_swept = files_.writer_of(layout::manifest(step.run, step.step)).alive();
     const std::vector<StoreEntry> files = files_.list(layout::step_folder(step.run, step.step)).value();
     for (const StoreEntry& file : files) {
       const std::string key = layout::step_file(step.run, step.step, file.name);
-      if (!named_.contains(key)) return fmt::format("the store keeps {}", key);
+      if (!named_.contains(key) && (is_swept || !files_.writer_of(key).crashed))
+        return fmt::format("the store keeps {}", key);
     }
   }
   return std::nullopt;

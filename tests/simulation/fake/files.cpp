@@ -4,10 +4,11 @@ namespace tp::sim {
 
 std::string folder_of(const std::string& key) { return key.substr(0, key.rfind('/')); }
 
-bool Files::show(const std::string& key, Buffer bytes, bool replace) {
+bool Files::show(const std::string& key, Buffer bytes, bool replace, const Process* writer) {
   if (has(key) && !replace) return false;
   File& file = files_[key];
   file.bytes = std::move(bytes);
+  file.writer = writer;
   observer->on_visible(key, file.bytes);
   return true;
 }

@@ -1,7 +1,7 @@
 // The store's contents. As a Store it answers at once and never fails; helpers reach it through StoreWorkers.
 #pragma once
 
-#include "fake/scheduler.hpp"
+#include "fake/process.hpp"
 #include "store/store.hpp"
 
 namespace tp::sim {
@@ -26,7 +26,8 @@ class Files final : public Store {
   Result<> sync(const std::string& folder) override;
 
   // Gives the file its name, which is not durable until its folder is synced. False if it kept another.
-  bool show(const std::string& key, Buffer bytes, bool replace);
+  bool show(const std::string& key, Buffer bytes, bool replace, const Process* writer = nullptr);
+  [[nodiscard]] const Process& writer_of(const std::string& key) const { return *files_.at(key).writer; }
   [[nodiscard]] bool has(const std::string& key) const { return files_.contains(key); }
   [[nodiscard]] bool is_durable(const std::string& key) const { return has(key) && files_.at(key).durable; }
   // Forgets every file that is not durable.
@@ -42,6 +43,7 @@ class Files final : public Store {
   struct File {
     Buffer bytes;
     bool durable = false;
+    const Process* writer = nullptr;
   };
   using Map = std::map<std::string, File>;
   std::vector<Map::value_type*> under(const std::string& folder);

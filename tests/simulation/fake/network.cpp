@@ -79,6 +79,7 @@ void Fabric::close(LinkId link) {
 }
 
 void Fabric::launch(LinkId link, Packet packet) {
+  if (scheduler_.stopped()) return;  // Its peer may have been destroyed.
   Duration& arrival = end(link).last_arrival;
   arrival = std::max(arrival, scheduler_.now() + latency(link, packet.frame));
   scheduler_.after(arrival - scheduler_.now(),

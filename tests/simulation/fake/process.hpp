@@ -46,6 +46,7 @@ class Process final : public Loop {
 
   Scheduler& scheduler;
   Site& site;
+  bool crashed = false;  // Rather than drained.
 
  private:
   void wake();

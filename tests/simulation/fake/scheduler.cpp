@@ -9,7 +9,7 @@ void Scheduler::after(Duration delay, std::function<void()> work) {
 
 void Scheduler::run() {
   constexpr uint64_t kMostEvents = 20'000'000;
-  while (!stopped_ && !breach && !events_.empty()) {
+  while (!stopped() && !events_.empty()) {
     std::ranges::pop_heap(events_, std::greater(), &Event::turn);
     const Event event = std::move(events_.back());
     events_.pop_back();

@@ -58,6 +58,7 @@ class Scheduler {
   // Runs events until stop() or the first breach.
   void run();
   void stop() { stopped_ = true; }
+  [[nodiscard]] bool stopped() const { return stopped_ || breach; }
 
   // `check` names the promise.
   template <class... Args>

@@ -56,12 +56,12 @@ Result<bool> StoreWorkers::write(const std::string& key, const Buffers& contents
     const std::string temporary = fmt::format("{}/.tmp-{:x}", folder_of(key), random_.next());
     next_stage(answer, [=, this, bytes = join(contents)] {
       if (files_.full) return answer(fail(Code::kUnavailable, "the store is full"));
-      files_.show(temporary, {}, true);
+      files_.show(temporary, {}, true, &process_);
       next_stage(answer, [=, this] {
         if (!files_.has(temporary)) return answer(fail(Code::kUnavailable, "the temporary file is gone"));
         invariant(files_.remove(temporary).has_value(), "removing cannot fail");
         process_.scheduler.trace("{} writes {}", process_.site.name, key);
-        const bool created = files_.show(key, bytes, replace);
+        const bool created = files_.show(key, bytes, replace, &process_);
         next_stage(answer,
                    [=, this] { answer(files_.sync(folder_of(key)).map([created] { return created; })); });
       });

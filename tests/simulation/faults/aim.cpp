@@ -45,9 +45,23 @@ Task<Host*> Aim::wait_for(Trigger trigger, Duration patience, Host* only) {
   co_return only != nullptr || running.empty() ? only : scene_.random.pick(running);
 }
 
+Task<SimulatedRank*> Aim::at_rank(Duration patience) {
+  const Inbox<const Site*> sprung = rank_ambushes_.emplace_back(scene_.loop);
+  const std::optional<const Site*> site = co_await sprung.within(patience);
+  for (SimulatedRank& rank : scene_.ranks) {
+    if (site == &rank.site) co_return &rank;
+  }
+  co_return &scene_.random.pick(scene_.ranks);
+}
+
 void Aim::on_request(const Site& from, const Site* to, const Frame& request) {
   if (to == nullptr || &from == &scene_.desk) return;
   if (request.type >= Commit::kType) sent_to_[to->name].push_back(request);
+  const bool in_mid_send = request.type >= Offer::kType && request.type <= Commit::kType;
+  if (in_mid_send && !rank_ambushes_.empty() && scene_.random.chance(0.3)) {
+    rank_ambushes_.back().push(&from);
+    rank_ambushes_.pop_back();
+  }
   for (const Ambush& ambush : ambushes_) {
     if (ambush.trigger.type != 0 && ambush.trigger.type != request.type) continue;
     Host* host = scene_.cluster.find(ambush.trigger.sender ? from.name : to->name);

@@ -14,6 +14,8 @@ class Aim {
   Task<Host*> at_anyone(Duration patience, Host* only = nullptr);
   // The same, for the receiver of one type of request.
   Task<Host*> at_receiver(uint16_t type, Duration patience);
+  // Waits for a rank to be in mid-send. After `patience` any will do.
+  Task<SimulatedRank*> at_rank(Duration patience);
   // Sends a helper again some of what it has been sent, as a network may that repeats frames.
   void replay_to(const Host& host);
 
@@ -33,6 +35,7 @@ class Aim {
 
   Scene& scene_;
   std::list<Ambush> ambushes_;
+  std::vector<Inbox<const Site*>> rank_ambushes_;
   std::map<std::string, std::vector<Frame>> sent_to_;
 };
 

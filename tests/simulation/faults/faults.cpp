@@ -87,8 +87,8 @@ Task<> Faults::close_run() {
 }
 
 Task<> Faults::disturb_rank() {
-  SimulatedRank& rank = random_.pick(scene_.ranks);
-  co_await aim_.at_anyone(span_ / 4);
+  SimulatedRank* const target = co_await aim_.at_rank(span_ / 2);
+  SimulatedRank& rank = *target;
   const Duration time = random_.around(10ms, 8s);
   if (random_.chance(0.4)) {
     note("rank_dies");
