@@ -111,6 +111,7 @@ void Rank::expect_crowd(uint64_t blocks_per_helper) {
 }
 
 void Rank::note_answer(Duration took) {
+  took = std::min(took, patience_);  // Any more was the rank's own delay in reading the answer.
   patience_ = std::clamp(std::max(3 * took, patience_ / 4), least_patience_, kMostPatience);
 }
 
