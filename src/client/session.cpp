@@ -71,6 +71,7 @@ class Session::State {
       ++effort->attempts;
       Staging staging(rank_, state.run, block, *effort);
       Result<Staged> staged = co_await staging.run(called + kLastOffer, called + kCutOff);
+      if (effort.use_count() == 1) withdraw(*effort);  // No retry will find it.
       if (effort->offer) scope_.spawn(withdraw_unless_retried(effort, effort->attempts));
       if (!staged && is_final(staged.error())) co_return fail(staged.error());
       if (staged && rank_.loop.now() <= called + kCutOff) {
