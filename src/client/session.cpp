@@ -18,12 +18,17 @@ constexpr Duration kRetryGrace = 50ms;
 
 using BlockKey = std::pair<StepIndex, Slot>;
 
+// What a rank has heard of a block that it has committed.
+struct Heard {
+  std::optional<Digest> saved;
+  std::optional<Digest> rejected;
+};
+
 struct RunState {
   OpenRun run;
   StepIndex published = 0;  // At least this many steps are. The rank forgets their blocks.
   std::map<BlockKey, std::shared_ptr<Effort>> efforts;
-  // Every block that it has committed, with the digest once it is known to be saved.
-  std::map<BlockKey, std::optional<Digest>> committed;
+  std::map<BlockKey, Heard> committed;
 
   void note_published(StepIndex steps) {
     published = std::max(published, steps);
@@ -37,8 +42,9 @@ struct RunState {
     if (earlier == committed.end()) {
       return SendReport{block.step < published ? Outcome::kInDoubt : Outcome::kBusy, std::move(reason)};
     }
-    if (!earlier->second) return SendReport{Outcome::kInDoubt, std::move(reason)};
-    if (*earlier->second == block.digest) return SendReport{Outcome::kSaved, {}};
+    const auto& [saved, rejected] = earlier->second;
+    if (!saved && rejected != block.digest) return SendReport{Outcome::kInDoubt, std::move(reason)};
+    if (saved == block.digest) return SendReport{Outcome::kSaved, {}};
     return fail(conflict_at(run.declaration, block.step, block.slot));
   }
 };
@@ -88,9 +94,10 @@ class Session::State {
     }
     const Result<Saved> saved =
         co_await commit_block(rank_, commit, helper, state.run.group_of(block.slot), called + kAnswerBy);
+    if (!saved && saved.error().code == Code::kConflict) state.committed[key].rejected = block.digest;
     if (!saved && is_final(saved.error())) co_return fail(saved.error());
     if (!saved) co_return state.without_verdict(block, saved.error().message);
-    state.committed[key] = block.digest;
+    state.committed[key].saved = block.digest;
     state.efforts.erase(key);
     state.note_published(saved->published);
     co_return SendReport{Outcome::kSaved, {}};
