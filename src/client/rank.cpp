@@ -115,6 +115,12 @@ void Rank::note_answer(Duration took) {
   patience_ = std::clamp(std::max(3 * took, patience_ / 4), least_patience_, kMostPatience);
 }
 
+void Rank::note_speed(const Address& helper, double seconds_per_byte) {
+  if (std::exchange(last_helper_, helper) != helper) earlier_seconds_per_byte_ = seconds_per_byte_;
+  seconds_per_byte_ =
+      seconds_per_byte_ == 0 ? seconds_per_byte : (3 * seconds_per_byte_ + seconds_per_byte) / 4;
+}
+
 Duration pause_after(Rank& rank, uint32_t failures) {
   constexpr size_t kFreeFailures = 48;
   if (failures < std::clamp<size_t>(rank.pool_size(), 2, kFreeFailures)) return 0ms;

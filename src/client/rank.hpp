@@ -52,12 +52,17 @@ class Rank {
   void expect_crowd(uint64_t blocks_per_helper);
   void note_answer(Duration took);
   void note_silence();
+  // From grant to STAGED, as learned before the rank last turned to `helper`: a slow one must not set its own
+  // standard. 0 until a block has been through another.
+  [[nodiscard]] double usual_seconds_per_byte(const Address& helper) const {
+    return helper == last_helper_ ? earlier_seconds_per_byte_ : seconds_per_byte_;
+  }
+  void note_speed(const Address& helper, double seconds_per_byte);
 
   Loop& loop;
   Network& network;
   Rpc rpc;
   const SessionConfig config;
-  double usual_seconds_per_byte = 0;  // From grant to STAGED. 0 until a block has been through.
 
  private:
   Task<> fetch_view(Address from);
@@ -68,6 +73,9 @@ class Rank {
   Instant doubted_;
   Duration least_patience_;
   Duration patience_;
+  Address last_helper_;  // That staged a block.
+  double seconds_per_byte_ = 0;
+  double earlier_seconds_per_byte_ = 0;
   std::vector<std::pair<Address, LinkId>> idle_;  // Oldest first.
   std::vector<std::pair<Address, Instant>> shunned_;
   Scope scope_;

@@ -182,8 +182,7 @@ Task<Result<Staged>> Staging::transfer(Grant grant) {
 void Staging::note_success() {
   const double sample =
       to_seconds(effort_.transferring) / static_cast<double>(block_bytes() + kMaxChunkBytes);
-  double& usual = rank_.usual_seconds_per_byte;
-  usual = usual == 0 ? sample : (3 * usual + sample) / 4;
+  rank_.note_speed(effort_.helper, sample);
 }
 
 Task<> Staging::send_chunks(LinkId link, Grant grant) {
@@ -210,7 +209,7 @@ Duration Staging::allowance() const {
   constexpr double kSlowSecondsPerByte = 1 / 40e6;
   const auto bytes = static_cast<double>(block_bytes() + kMaxChunkBytes);
   const Duration usual =
-      from_seconds(bytes * std::max(kSlowSecondsPerByte, 2 * rank_.usual_seconds_per_byte));
+      from_seconds(bytes * std::max(kSlowSecondsPerByte, 2 * rank_.usual_seconds_per_byte(effort_.helper)));
   return (std::max(kLeastAllowance, 2 * std::min(patience(), kMostQueuedPatience)) + usual) *
          (1 << std::min(effort_.slow_helpers, 10U));
 }
