@@ -26,7 +26,7 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, uint
     const Result<Saved>& saved = answer->reply;
     if (saved) rank.heard_of_view(saved->view, answer->from);
     if (saved || is_final(saved.error())) co_return saved;
-    cause = {Code::kUnavailable, fmt::format("{}: {}", answer->from, saved.error().message)};
+    cause = {Code::kUnavailable, blame(answer->from, saved.error())};
     rank.shun(answer->from);
     if (++failures >= 2) rank.doubt_view();
     next_call = loop.now() + pause_after(rank, failures);

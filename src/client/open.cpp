@@ -35,7 +35,7 @@ Task<Result<Opened>> open_run(Rank& rank, Open request, Duration timeout) {
     cause = answer->reply.error();
     if (is_final(cause) || (cause.code == Code::kDenied && ++denials == kDenialsToBelieve))
       co_return fail(cause);
-    cause.message = fmt::format("{}: {}", answer->from, cause.message);
+    cause.message = blame(answer->from, cause);
     if (failures >= 2) rank.doubt_view();
     next_call = loop.now() + pause_after(rank, failures++);
   }

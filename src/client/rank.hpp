@@ -84,6 +84,11 @@ class Rank {
 // True if retrying cannot help. A denial may come from a stranger that has taken over a helper's address.
 inline bool is_final(const Error& error) { return error.permanent() && error.code != Code::kDenied; }
 
+// The error's message, naming the helper once.
+inline std::string blame(const Address& helper, const Error& error) {
+  return error.message.starts_with(helper) ? error.message : fmt::format("{}: {}", helper, error.message);
+}
+
 // How long to wait before the next helper. After a shrink most of an old view refuses at once, so the first
 // failures cost no pause.
 Duration pause_after(Rank& rank, uint32_t failures);

@@ -1,13 +1,11 @@
 #include "client/staging.hpp"
 
-#include "protocol/summarize.hpp"
-
 namespace tp {
 namespace {
 
 constexpr Duration kLeastHold = 50ms;
 constexpr Duration kLongestHold = 1500ms;
-constexpr Duration kFreshAttempt = 150ms;
+
 constexpr Duration kMostQueuedPatience = 800ms;
 constexpr Duration kLeastAllowance = 600ms;
 constexpr Duration kLookAgain = 150ms;
@@ -23,34 +21,47 @@ Staging::Staging(Rank& rank, const OpenRun& run, const OutgoingBlock& block, Eff
       run_(run),
       block_(block),
       effort_(effort),
-      field_(run.declaration.fields[run.declaration.block_at(block.slot).field]),
-      chunks_(chunks_of(block.box, field_.dtype)),
-      began_(rank.loop.now()) {}
+      field_(run.declaration.fields[run.declaration.block_at(block.slot).field]) {}
 
 Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off) {
-  cut_off_ = cut_off;
   Loop& loop = rank_.loop;
   for (;;) {
-    std::optional<Result<Grant>> grant = co_await wait_for_grant(last_offer);
-    if (!grant) break;
-    Result<Staged> staged;
-    if (*grant) {
-      staged = co_await transfer(std::move(**grant));
-    } else {
-      staged = fail(grant->error());
-    }
-    if (staged || is_final(staged.error())) co_return staged;
-    reason_ = fmt::format("{}: {}", effort_.helper, staged.error().message);
-    if (*grant && loop.now() >= cut_off_ && worth_resuming()) break;
-    move_on();
+    std::optional<Result<Staged>> staged = co_await try_helper(last_offer, cut_off);
+    if (!staged) co_return fail(Code::kUnavailable, "{}", reason_);
+    if (*staged || is_final(staged->error())) co_return std::move(*staged);
+    reason_ = blame(effort_.helper, staged->error());
+    rank_.shun(std::exchange(effort_.helper, {}));
+    ++effort_.preference;
     if (++effort_.failures >= 2) rank_.doubt_view();
     co_await sleep(loop, std::min(pause_after(rank_, effort_.failures), last_offer - loop.now()));
   }
-  co_return fail(Code::kUnavailable, "{}", reason_);
+}
+
+// Gives STAGED or a helper's failure, or nothing when the attempt is over.
+Task<std::optional<Result<Staged>>> Staging::try_helper(Instant last_offer, Instant cut_off) {
+  if (!effort_.transfer) {
+    std::optional<Result<Grant>> grant = co_await wait_for_grant(last_offer);
+    if (!grant) co_return std::nullopt;
+    if (!*grant) co_return fail(grant->error());
+    effort_.transfer =
+        std::make_unique<Transfer>(rank_, effort_.helper, std::move(**grant), patience(), allowance());
+  }
+  std::optional<Result<Staged>> staged = co_await effort_.transfer->run(field_, block_, cut_off);
+  if (!staged) {
+    reason_ = fmt::format("{}: the block is still on its way", effort_.helper);
+    co_return std::nullopt;
+  }
+  const std::unique_ptr<Transfer> ended = std::move(effort_.transfer);
+  if (ended->gave_up_as_slow()) ++effort_.slow_helpers;
+  if (*staged && (*staged)->binding) {
+    const double sample = to_seconds(std::min(ended->elapsed(), allowance())) / weight_bytes();
+    rank_.note_speed(effort_.helper, sample);
+  }
+  co_return staged;
 }
 
 // Gives a grant from effort.helper or its failure, or nothing once it is too late for either.
-Task<std::optional<Result<Staging::Grant>>> Staging::wait_for_grant(Instant last_offer) {
+Task<std::optional<Result<Grant>>> Staging::wait_for_grant(Instant last_offer) {
   Loop& loop = rank_.loop;
   while (loop.now() < last_offer) {
     if (!effort_.offer) make_offer();
@@ -60,11 +71,6 @@ Task<std::optional<Result<Staging::Grant>>> Staging::wait_for_grant(Instant last
     if (!reply) {
       if (doubtful) look_elsewhere();
       continue;
-    }
-    if (*reply && (*reply)->admission == Admission::kGranted && would_be_cut_off(**reply)) {
-      effort_.offer->answer.push(std::move(*reply));  // For the next attempt, which has more time.
-      reason_ = "the block's turn came too late for this attempt";
-      break;
     }
     const Duration hold = effort_.offer->hold;
     Result<Grant> grant = read_answer(std::move(*reply));
@@ -79,11 +85,6 @@ Task<std::optional<Result<Staging::Grant>>> Staging::wait_for_grant(Instant last
     }
   }
   co_return std::nullopt;
-}
-
-bool Staging::would_be_cut_off(const OfferReply& grant) const {
-  const Instant now = rank_.loop.now();
-  return now - began_ > kFreshAttempt && now + 3 * grant.wait_ms * 1ms > cut_off_;
 }
 
 // The longer a block has queued, the less a little more patience adds to its stall, and the more crowded the
@@ -103,9 +104,19 @@ void Staging::look_elsewhere() {
   effort_.go_to(std::move(other));
 }
 
-void Staging::move_on() {
-  rank_.shun(std::exchange(effort_.helper, {}));
-  ++effort_.preference;
+// The rank cannot tell a slow helper from a slow link of its own, so it allows each next helper four times as
+// long.
+Duration Staging::allowance() const {
+  constexpr double kSlowSecondsPerByte = 1 / 40e6;
+  const Duration usual = from_seconds(
+      weight_bytes() * std::max(kSlowSecondsPerByte, 2 * rank_.usual_seconds_per_byte(effort_.helper)));
+  const Duration fixed = std::max(kLeastAllowance, 2 * std::min(patience(), kMostQueuedPatience));
+  return (fixed + usual) * (1 << 2 * std::min(effort_.slow_helpers, 3U));
+}
+
+// The block's size, and something for the round trips that any block takes.
+double Staging::weight_bytes() const {
+  return static_cast<double>(block_.box.cells() * size_of(field_.dtype) + kMaxChunkBytes);
 }
 
 void Staging::make_offer() {
@@ -126,7 +137,7 @@ void Staging::make_offer() {
 }
 
 // Gives a grant, a wait or a move. Any other answer is a failure.
-Result<Staging::Grant> Staging::read_answer(Result<OfferReply> reply) {
+Result<Grant> Staging::read_answer(Result<OfferReply> reply) {
   const std::unique_ptr<PendingOffer> offer = std::move(effort_.offer);
   if (!reply) {
     if (reply.error().code == Code::kTimeout) rank_.note_silence();
@@ -135,98 +146,12 @@ Result<Staging::Grant> Staging::read_answer(Result<OfferReply> reply) {
   offer->lease.keep();
   rank_.note_answer(rank_.loop.now() - offer->asked - reply->held_ms * 1ms);
   rank_.heard_of_view(reply->view, effort_.helper);
-  const bool granted = reply->admission == Admission::kGranted && reply->has_chunk.size() == chunks_.size();
+  const bool granted = reply->admission == Admission::kGranted &&
+                       reply->has_chunk.size() == chunks_of(block_.box, field_.dtype).size();
   const bool waits = reply->admission == Admission::kWait || reply->admission == Admission::kMove;
   if (!granted && !waits) return fail(Code::kUnavailable, "{}", reply->reason);
   if (waits) effort_.failures = 0;
   return Grant{std::move(*reply), offer->encode};
-}
-
-Task<Result<Staged>> Staging::transfer(Grant grant) {
-  Loop& loop = rank_.loop;
-  Rank::Lease lease(rank_, effort_.helper);
-  // An item is a count of the chunks that have arrived, or the answer.
-  const Inbox<std::variant<uint64_t, Result<Staged>>> events(loop);
-  const Duration heartbeat = std::min<Duration>(patience() / 2, 250ms);
-  const AwaitStaged request{grant.reply.transfer, as_ms(heartbeat)};
-  rank_.rpc.call(lease.link(), request, {.patience = heartbeat + patience(), .on_progress = events.sink()},
-                 events.sink());
-  Scope sending;
-  sending.spawn(send_chunks(lease.link(), std::move(grant)));
-
-  Instant counted = loop.now();
-  Instant last_chunk = counted;
-  uint64_t received = 0;
-  for (;;) {
-    std::optional<std::variant<uint64_t, Result<Staged>>> event = co_await events.until(cut_off_);
-    const Instant now = loop.now();
-    effort_.transferring += std::max<Duration>(now - counted, 1ns);
-    counted = now;
-    if (!event) co_return fail(Code::kTimeout, "the block is still on its way");
-    if (auto* staged = std::get_if<Result<Staged>>(&*event)) {
-      if (!*staged && staged->error().code == Code::kTimeout) rank_.note_silence();
-      // Chunks that are still queued point into the user's memory, and only closing the link drops them.
-      if (*staged && rank_.network.backlog(lease.link()) == 0) lease.keep();
-      if (*staged && (*staged)->binding) note_success();
-      co_return std::move(*staged);
-    }
-    if (std::get<uint64_t>(*event) > received) last_chunk = loop.now();
-    received = std::max(received, std::get<uint64_t>(*event));
-    if (too_slow(received, loop.now() - last_chunk)) {
-      ++effort_.slow_helpers;
-      co_return fail(Code::kUnavailable, "the helper is slow");
-    }
-  }
-}
-
-void Staging::note_success() {
-  const double sample =
-      to_seconds(effort_.transferring) / static_cast<double>(block_bytes() + kMaxChunkBytes);
-  rank_.note_speed(effort_.helper, sample);
-}
-
-Task<> Staging::send_chunks(LinkId link, Grant grant) {
-  const CodecSettings settings = codec_settings(field_, block_.value_range);
-  bool first = true;
-  for (uint32_t i = 0; i < chunks_.size(); ++i) {
-    if (grant.reply.has_chunk[i]) continue;
-    // Lets the last chunk leave, and other ranks on this loop hear their answers.
-    if (!std::exchange(first, false)) co_await sleep(rank_.loop, 0ms);
-    ChunkData message{grant.reply.transfer, i, std::nullopt};
-    Buffer payload = block_.values(chunks_[i]);
-    if (grant.encode) {
-      SummarizedChunk encoded = summarize(settings, chunks_[i], payload.span());
-      message.summary = std::move(encoded.summary);
-      payload = std::move(encoded.encoded);
-    }
-    rank_.rpc.tell(link, message, {std::move(payload)});
-  }
-}
-
-// The rank cannot tell a slow helper from a slow link of its own, so it allows each next helper twice the
-// time.
-Duration Staging::allowance() const {
-  constexpr double kSlowSecondsPerByte = 1 / 40e6;
-  const auto bytes = static_cast<double>(block_bytes() + kMaxChunkBytes);
-  const Duration usual =
-      from_seconds(bytes * std::max(kSlowSecondsPerByte, 2 * rank_.usual_seconds_per_byte(effort_.helper)));
-  return (std::max(kLeastAllowance, 2 * std::min(patience(), kMostQueuedPatience)) + usual) *
-         (1 << std::min(effort_.slow_helpers, 10U));
-}
-
-// A block that should fit into one attempt does not give a second to a helper that has used up its allowance.
-bool Staging::worth_resuming() {
-  if (allowance() > 1s || effort_.transferring <= allowance()) return true;
-  ++effort_.slow_helpers;
-  return false;
-}
-
-bool Staging::too_slow(size_t received, Duration since_last_chunk) const {
-  const Duration allowance = this->allowance();
-  if (received >= chunks_.size()) return since_last_chunk > allowance * 3 / 4;
-  if (effort_.transferring < allowance / 2) return false;
-  const auto left = static_cast<int64_t>(chunks_.size() - received);
-  return effort_.transferring * left > allowance * static_cast<int64_t>(received);
 }
 
 }  // namespace tp

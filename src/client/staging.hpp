@@ -1,7 +1,7 @@
 // The first half of a send: finding a helper that grants the block, and getting it STAGED there.
 #pragma once
 
-#include "client/rank.hpp"
+#include "client/transfer.hpp"
 
 namespace tp {
 
@@ -30,22 +30,20 @@ struct PendingOffer {
 struct Effort {
   Digest digest;
   Instant began;
-  Address helper;  // Where it waits or has chunks. Empty: choose one.
-  std::unique_ptr<PendingOffer>
-      offer;  // To `helper`. It keeps the block's place from one attempt to the next.
   uint64_t attempts = 0;
   uint64_t preference = 0;
-
+  Address helper;  // Empty: choose one.
+  // At most one of these is in progress with `helper`.
+  std::unique_ptr<PendingOffer> offer;
+  std::unique_ptr<Transfer> transfer;
   Duration expected_wait{0};
   bool told_to_wait = false;
-
   uint32_t failures = 0;      // Since the last answer.
-  Duration transferring{0};   // Time spent on `helper` since its first grant.
   uint32_t slow_helpers = 0;  // How many it has left for being slow.
 
   void go_to(Address next) {
     helper = std::move(next);
-    expected_wait = transferring = 0ms;
+    expected_wait = 0ms;
   }
 };
 
@@ -58,35 +56,20 @@ class Staging {
   Task<Result<Staged>> run(Instant last_offer, Instant cut_off);
 
  private:
-  struct Grant {
-    OfferReply reply;
-    bool encode = false;
-  };
-
-  [[nodiscard]] bool would_be_cut_off(const OfferReply& grant) const;
-  [[nodiscard]] Duration patience() const;
-  void move_on();
-  void look_elsewhere();
-  void note_success();
-  [[nodiscard]] uint64_t block_bytes() const { return block_.box.cells() * size_of(field_.dtype); }
-  void make_offer();
-  Result<Grant> read_answer(Result<OfferReply> reply);
+  Task<std::optional<Result<Staged>>> try_helper(Instant last_offer, Instant cut_off);
   Task<std::optional<Result<Grant>>> wait_for_grant(Instant last_offer);
-
-  Task<Result<Staged>> transfer(Grant grant);
-  Task<> send_chunks(LinkId link, Grant grant);
+  void make_offer();
+  void look_elsewhere();
+  Result<Grant> read_answer(Result<OfferReply> reply);
+  [[nodiscard]] Duration patience() const;
   [[nodiscard]] Duration allowance() const;
-  bool worth_resuming();
-  [[nodiscard]] bool too_slow(size_t received, Duration since_last_chunk) const;
+  [[nodiscard]] double weight_bytes() const;
 
   Rank& rank_;
   const OpenRun& run_;
   const OutgoingBlock& block_;
   Effort& effort_;
   const FieldSpec& field_;
-  std::vector<Chunk> chunks_;
-  Instant began_;
-  Instant cut_off_;
   std::string reason_ = "no helper has granted the block yet";
 };
 

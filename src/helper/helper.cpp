@@ -47,6 +47,7 @@ class Helper::Parts {
     const Window& window = intake_.gate().window();
     report.gauges = {{"offers_waiting", intake_.gate().waiting()},
                      {"grants", window.grants()},
+                     {"block_limit", intake_.block_limit()},
                      {"intake_bytes_per_second", window.bytes_per_second()},
                      {"busy_seconds", to_seconds(window.busy_time())},
                      {"staged_bytes", holdings_.held_bytes()},

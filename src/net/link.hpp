@@ -25,6 +25,7 @@ class Link : public std::enable_shared_from_this<Link> {
   [[nodiscard]] LinkId id() const { return id_; }
   void send(Frame frame);
   size_t backlog();
+  void copy_backlog() { (opening_ ? opening_->held : outbox_).copy_pieces(); }
   // The owner hears nothing more.
   void close();
 

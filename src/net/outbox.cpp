@@ -19,6 +19,15 @@ void Outbox::append(Outbox other) {
   for (Buffer& piece : other.pieces_) push(std::move(piece));
 }
 
+void Outbox::copy_pieces() {
+  size_t offset = 0;
+  for (Buffer& piece : std::span(pieces_).subspan(first_)) {
+    if (offset >= copied_bytes_) piece = Buffer::copy_of(piece.span());
+    offset += piece.size();
+  }
+  copied_bytes_ = bytes_;
+}
+
 Result<bool> Outbox::send_some(Socket& socket, size_t budget) {
   std::array<iovec, IOV_MAX> vectors;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t count = 0;
@@ -38,6 +47,7 @@ Result<bool> Outbox::send_some(Socket& socket, size_t budget) {
 
 void Outbox::drop(size_t size) {
   bytes_ -= size;
+  copied_bytes_ -= std::min(copied_bytes_, size);
   while (size > 0 && size >= pieces_[first_].size()) size -= std::exchange(pieces_[first_++], {}).size();
   if (size > 0) pieces_[first_] = pieces_[first_].slice(size, pieces_[first_].size() - size);
   if (2 * first_ >= pieces_.size()) {

@@ -10,6 +10,8 @@ class Outbox {
   void push(Buffer piece);
   // Moves everything in `other` to the end of this one.
   void append(Outbox other);
+  // Lets go of the buffers that it was given.
+  void copy_pieces();
   [[nodiscard]] size_t bytes() const { return bytes_; }
 
   // Sends about `budget` bytes in one system call. False if the socket took less than it was offered.
@@ -21,6 +23,7 @@ class Outbox {
   Buffers pieces_;  // Not a deque, which would cost an idle link 600 bytes.
   size_t first_ = 0;
   size_t bytes_ = 0;
+  size_t copied_bytes_ = 0;  // At the front.
 };
 
 }  // namespace tp::net

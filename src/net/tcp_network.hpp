@@ -23,6 +23,7 @@ class TcpNetwork final : public Network, private Network::Handler {
   LinkId connect(const Address& address) override;
   void send(LinkId link, Frame frame) override;
   size_t backlog(LinkId link) override;
+  void copy_backlog(LinkId link) override;
   void close(LinkId link) override;
 
  private:

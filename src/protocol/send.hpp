@@ -41,7 +41,7 @@ enum class Admission : uint8_t {
 struct OfferReply {
   int64_t view = 0;
   Admission admission = Admission::kWait;
-  uint32_t wait_ms = 0;  // Roughly. kWait: until its turn. kGranted: until it has arrived.
+  uint32_t wait_ms = 0;  // kWait: until its turn, roughly.
   std::string reason;
   uint64_t transfer = 0;
   std::vector<bool> has_chunk;  // kGranted: from an earlier attempt.

@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kMostSyncingBytes = uint64_t{24} << 20;
 constexpr Duration kLongestSync = 400ms;
 constexpr uint64_t kMostIdleBytes = uint64_t{32} << 20;  // In transfers that wait to be resumed.
+constexpr Duration kLongestGap = 10s;  // Between the chunks of a rank that is still connected.
 constexpr Duration kResumeTime = 20s;
 constexpr Duration kLongestHold = 10s;
 constexpr Duration kPrepareTime = 1s;
@@ -18,8 +19,6 @@ constexpr Duration kLogPeriod = 5s;
 constexpr Duration kLongWait = 1s;  // A rank that waits longer is about to be told that the pool is busy.
 constexpr Duration kLongestSetUp = 300ms;
 constexpr size_t kMostWaiting = 20'000;
-// Small blocks cost messages rather than bytes, and too many at once would delay every commit.
-constexpr size_t kMostInHand = 32;
 constexpr uint64_t kTypicalRatio = 4;
 
 }  // namespace
@@ -33,7 +32,7 @@ Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_
       proposer_(proposer),
       wake_ledger_(std::move(wake_ledger)),
       gate_(
-          node.loop, [this] { return disks_are_behind() || blocks_in_hand() >= kMostInHand; },
+          node.loop, [this] { return disks_are_behind() || blocks_in_hand() >= limit_.blocks(); },
           [this] { return node_.directory.ring().size(); }),
       balancer_(node, gate_, [this] { return !node_.draining && !holdings_.full() && !disks_are_behind(); }),
       logged_(node.loop.now() - kLogPeriod),
@@ -46,7 +45,7 @@ Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_
 }
 
 size_t Intake::blocks_in_hand() const {
-  return std::max(gate_.window().grants() + syncing_.size(), awaiting_) + commits_;
+  return std::max(gate_.window().grants() + syncing_.size(), preparing_) + commits_;
 }
 
 bool Intake::disks_are_behind() const {
@@ -141,8 +140,9 @@ void Intake::turn_away(const Caller& caller, OfferReply reply) {
 void Intake::log_busy(std::string_view reason) {
   if (node_.loop.now() - logged_ < kLogPeriod) return;
   logged_ = node_.loop.now();
-  spdlog::info("busy: {} ({} offers wait, {} ms of work at {:.0f} MB/s)", reason, gate_.waiting(),
-               to_ms(gate_.backlog_time()), gate_.window().bytes_per_second() / 1e6);
+  spdlog::info("busy: {} ({} offers wait, {} ms of work at {:.0f} MB/s, {} blocks at once)", reason,
+               gate_.waiting(), to_ms(gate_.backlog_time()), gate_.window().bytes_per_second() / 1e6,
+               limit_.blocks());
 }
 
 void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller, uint64_t bytes,
@@ -165,13 +165,11 @@ void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller, 
   const bool needs_window = bytes > 0 && transfer->granted_bytes == 0 && !transfer->builder.complete();
   if (needs_window) transfer->granted_bytes = bytes;
   if (!needs_window && bytes > 0) node_.loop.post([this, bytes] { gate_.release(bytes); });
-  caller.reply(OfferReply{
-      .view = node_.directory.view_version(),
-      .admission = Admission::kGranted,
-      .wait_ms = static_cast<uint32_t>(to_ms(window.time_for(bytes > 0 ? window.granted_bytes() : 0))),
-      .transfer = transfer->id,
-      .has_chunk = transfer->builder.has_chunk(),
-      .held_ms = static_cast<uint32_t>(to_ms(held))});
+  caller.reply(OfferReply{.view = node_.directory.view_version(),
+                          .admission = Admission::kGranted,
+                          .transfer = transfer->id,
+                          .has_chunk = transfer->builder.has_chunk(),
+                          .held_ms = static_cast<uint32_t>(to_ms(held))});
   if (is_new && transfer->builder.complete()) scope_.spawn(stage(transfer));  // An empty box.
 }
 
@@ -267,20 +265,21 @@ void Intake::on_await(const AwaitStaged& request, const Caller& caller) {
 
 Task<> Intake::answer_await(TransferRef transfer, Caller caller, Duration heartbeat_period) {
   const Heartbeat heartbeat(node_.loop, caller, heartbeat_period, &transfer->builder.received());
-  ++awaiting_;
   const Result<Staged> staged = co_await await_staged(transfer);
-  --awaiting_;
   if (!staged && !staged.error().permanent()) log_busy(staged.error().message);
   caller.reply(staged);
-  gate_.pump();
 }
 
 Task<Result<Staged>> Intake::await_staged(TransferRef transfer) {
-  constexpr Duration kLongestAwait = 2s;  // No attempt lasts longer.
-  const Instant began = node_.loop.now();
+  const LinkId link = transfer->link;
   const Offer& offer = transfer->offer;
+  const Instant began = node_.loop.now();
+  ++preparing_;
   const Result<Decision> decision =
       co_await proposer_.prepare(offer.block, offer.digest, began + kPrepareTime);
+  --preparing_;
+  if (decision) limit_.note_round(began, node_.loop.now());
+  gate_.pump();
   if (!decision) co_return fail(decision.error());
   if (decision->kind == Decision::Kind::kPublished) {
     end(transfer, {Code::kUnavailable, "the step is published"});
@@ -291,7 +290,9 @@ Task<Result<Staged>> Intake::await_staged(TransferRef transfer) {
     end(transfer, conflict);
     co_return fail(conflict);
   }
-  if (!transfer->outcome) co_await transfer->ended.until(began + kLongestAwait);
+  while (!transfer->outcome && transfer->link == link && node_.loop.now() < transfer->heard + kLongestGap) {
+    co_await transfer->ended.until(transfer->heard + kLongestGap);
+  }
   if (!transfer->outcome) co_return fail(Code::kUnavailable, "the transfer is slow");
   if (!*transfer->outcome) co_return fail(transfer->outcome->error());
   co_return Staged{decision->binding, **transfer->outcome};
@@ -321,10 +322,14 @@ Task<> Intake::expire_transfers() {
 void Intake::on_link_lost(LinkId link) {
   std::vector<TransferRef> orphans;
   for (const auto& [id, transfer] : transfers_) {
-    if (transfer->link == link && transfer->granted_bytes > 0) orphans.push_back(transfer);
+    if (transfer->link == link) orphans.push_back(transfer);
   }
   gate_.forget_link(link);
-  for (const TransferRef& transfer : orphans) release_grant(*transfer);
+  for (const TransferRef& transfer : orphans) {
+    transfer->link = 0;
+    transfer->ended.notify();
+    release_grant(*transfer);
+  }
 }
 
 }  // namespace tp

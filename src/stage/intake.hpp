@@ -3,6 +3,7 @@
 
 #include "ledger/proposer.hpp"
 #include "stage/balancer.hpp"
+#include "stage/block_limit.hpp"
 #include "stage/record_builder.hpp"
 #include "stage/write_back.hpp"
 
@@ -28,6 +29,7 @@ class Intake {
   void end_transfers();
   // True while a rank is sending or waiting for an answer.
   [[nodiscard]] bool busy() const { return blocks_in_hand() > 0; }
+  [[nodiscard]] size_t block_limit() const { return limit_.blocks(); }
   [[nodiscard]] const Gate& gate() const { return gate_; }
 
  private:
@@ -78,6 +80,7 @@ class Intake {
   WriteBack& write_back_;
   Proposer& proposer_;
   std::function<void(const RunId&)> wake_ledger_;
+  BlockLimit limit_;
   Gate gate_;
   Balancer balancer_;
   uint64_t last_id_ = node_.loop.random() >> 1U;  // A rank may still hold an id from an earlier life.
@@ -86,7 +89,7 @@ class Intake {
   std::multiset<Instant> syncing_;  // When each record that is not yet on two disks was finished.
   uint64_t syncing_bytes_ = 0;
   Instant last_synced_;
-  size_t awaiting_ = 0;
+  size_t preparing_ = 0;
   size_t commits_ = 0;
   Instant logged_;
   Bell first_transfer_;

@@ -48,7 +48,7 @@ class Window {
  private:
   static constexpr uint64_t kMostBytes = uint64_t{33} << 20;
   // Ranks that are slow to use their grants lower the rate too, and a smaller window would not help them.
-  static constexpr uint64_t kLeastBytes = uint64_t{25} << 20;
+  static constexpr uint64_t kLeastBytes = uint64_t{17} << 20;
   static constexpr Duration kTransferTime = 250ms;
   static constexpr Duration kMemory = 500ms;
 

@@ -1,0 +1,74 @@
+#include "client/transfer.hpp"
+
+#include "protocol/summarize.hpp"
+
+namespace tp {
+
+Transfer::Transfer(Rank& rank, Address helper, Grant grant, Duration patience, Duration allowance)
+    : rank_(rank),
+      lease_(rank, std::move(helper)),
+      grant_(std::move(grant)),
+      allowance_(allowance),
+      began_(rank.loop.now()),
+      last_chunk_(began_),
+      events_(rank.loop) {
+  const Duration heartbeat = std::min<Duration>(patience / 2, 250ms);
+  const AwaitStaged request{grant_.reply.transfer, static_cast<uint32_t>(to_ms(heartbeat))};
+  rank_.rpc.call(lease_.link(), request, {.patience = heartbeat + patience, .on_progress = events_.sink()},
+                 events_.sink());
+}
+
+Task<std::optional<Result<Staged>>> Transfer::run(const FieldSpec& field, const OutgoingBlock& block,
+                                                  Instant deadline) {
+  Scope sending;
+  sending.spawn(send_chunks(field, block));
+  for (;;) {
+    std::optional<Event> event = co_await events_.until(deadline);
+    if (!event) {
+      // A block that should fit into one attempt gives no second to a helper whose reports come late too.
+      gave_up_ = allowance_ <= 1s && elapsed() > allowance_;
+      if (gave_up_) co_return fail(Code::kUnavailable, "the helper is slow");
+      rank_.network.copy_backlog(lease_.link());
+      co_return std::nullopt;
+    }
+    if (auto* staged = std::get_if<Result<Staged>>(&*event)) {
+      if (!*staged && staged->error().code == Code::kTimeout) rank_.note_silence();
+      // Chunks that are still queued point into the user's memory, and closing the link drops them.
+      if (*staged && rank_.network.backlog(lease_.link()) == 0) lease_.keep();
+      co_return std::move(*staged);
+    }
+    if (std::get<uint64_t>(*event) > received_) last_chunk_ = rank_.loop.now();
+    received_ = std::max(received_, std::get<uint64_t>(*event));
+    gave_up_ = events_.empty() && too_slow();
+    if (gave_up_) co_return fail(Code::kUnavailable, "the helper is slow");
+  }
+}
+
+Task<> Transfer::send_chunks(const FieldSpec& field, const OutgoingBlock& block) {
+  const CodecSettings settings = codec_settings(field, block.value_range);
+  const std::vector<Chunk> chunks = chunks_of(block.box, field.dtype);
+  bool first = true;
+  for (uint32_t i = 0; i < chunks.size(); ++i) {
+    if (grant_.reply.has_chunk[i]) continue;
+    // Lets the last chunk leave, and other ranks on this loop hear their answers.
+    if (!std::exchange(first, false)) co_await sleep(rank_.loop, 0ms);
+    ChunkData message{grant_.reply.transfer, i, std::nullopt};
+    Buffer payload = block.values(chunks[i]);
+    if (grant_.encode) {
+      SummarizedChunk encoded = summarize(settings, chunks[i], payload.span());
+      message.summary = std::move(encoded.summary);
+      payload = std::move(encoded.encoded);
+    }
+    rank_.rpc.tell(lease_.link(), message, {std::move(payload)});
+    grant_.reply.has_chunk[i] = true;
+  }
+}
+
+bool Transfer::too_slow() const {
+  const size_t chunks = grant_.reply.has_chunk.size();
+  if (received_ >= chunks) return rank_.loop.now() - last_chunk_ > allowance_ * 3 / 4;
+  if (elapsed() < allowance_ / 2) return false;
+  return elapsed() * static_cast<int64_t>(chunks - received_) > allowance_ * static_cast<int64_t>(received_);
+}
+
+}  // namespace tp
