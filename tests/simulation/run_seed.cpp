@@ -20,6 +20,8 @@ Task<> run_with_faults(Scene& scene, Aim& aim, Ending& ending) {
   if (scene.regime != Regime::kOneFaultyHelper) co_return;
   co_await ending.every_send_ends(60s);
   co_await ending.complete_steps_are_published(60s);
+  co_await ending.drains_finish();
+  scene.faulty_helper = nullptr;
 }
 
 // As an operator would: brings back what is down, and tops the pool up.

@@ -42,6 +42,7 @@ struct Scene {
   Endpoint network{world.fabric, loop};
   Rpc rpc{loop, network};
   Cluster cluster;
+  const Host* faulty_helper = nullptr;  // While it is the only one.
   std::list<SimulatedRank> ranks;
 };
 

@@ -31,9 +31,13 @@ class RunPlanner {
  public:
   RunPlanner(History& history, RunId id, Duration span) : random_(history.world.random), span_(span) {
     const bool is_long = random_.chance(0.01);
-    steps_ = is_long ? 110 : random_.from_to(2, 6);
+    const bool is_crowd = !is_long && random_.chance(0.005);  // Enough ranks to make offers queue.
+    steps_ = is_long ? 110 : random_.from_to(2, is_crowd ? 2 : 6);
+    ranks_ = is_crowd ? 200 : random_.from_to(2, 5);
     Declaration declaration{std::move(id), static_cast<int64_t>(random_.below(3)), 10};
-    declaration.fields.push_back(plan_field(random_, "a", is_long ? 2 : random_.from_to(2, 6)));
+    const uint32_t blocks = is_crowd ? ranks_ : random_.from_to(2, is_long ? 2 : 6);
+    declaration.fields.push_back(plan_field(random_, "a", blocks));
+    spread_ = is_crowd ? 1ms : 50ms;
     if (!is_long && random_.chance(0.3)) {
       FieldSpec& second = declaration.fields.emplace_back(plan_field(random_, "b", random_.from_to(1, 3)));
       second.every = random_.from_to(1, 3);
@@ -46,11 +50,10 @@ class RunPlanner {
   }
 
   void add_ranks(std::vector<RankPlan>& ranks) {
-    const size_t count = random_.from_to(2, 5);
     // The simulation may die in mid-step.
     const StepIndex last_whole = random_.chance(0.15) ? random_.below(steps_) : steps_;
-    for (size_t rank = 0; rank < count; ++rank) {
-      std::vector<Errand> errands = errands_of(rank, count, std::min(steps_, last_whole + rank % 2));
+    for (size_t rank = 0; rank < ranks_; ++rank) {
+      std::vector<Errand> errands = errands_of(rank, std::min(steps_, last_whole + rank % 2));
       if (!errands.empty() && random_.chance(0.03)) errands.erase(errands.begin());  // Later steps fill up.
       if (random_.chance(0.15)) ranks.push_back(plan_rank({echo_of(errands, random_.below(2) * 100)}));
       RankPlan& plan = ranks.emplace_back(plan_rank({errands}));
@@ -66,12 +69,12 @@ class RunPlanner {
     return {run_->declaration.id, static_cast<Encode>(random_.below(3)), false, std::move(threads)};
   }
 
-  std::vector<Errand> errands_of(size_t rank, size_t ranks, StepIndex steps) {
+  std::vector<Errand> errands_of(size_t rank, StepIndex steps) {
     std::vector<Errand> errands;
-    const Duration lag = has_straggler_ && rank == 0 ? span_ : random_.around(10us, 50ms);
+    const Duration lag = has_straggler_ && rank == 0 ? span_ : random_.around(10us, spread_);
     for (StepIndex step = 0; step < steps; ++step) {
       for (const Slot slot : run_->declaration.slots_in(step)) {
-        if (slot % ranks == rank) errands.push_back({lag + span_ / steps_ * step, step, slot});
+        if (slot % ranks_ == rank) errands.push_back({lag + span_ / steps_ * step, step, slot});
       }
     }
     return errands;
@@ -89,7 +92,9 @@ class RunPlanner {
 
   Random& random_;
   Duration span_;
+  Duration spread_{0};  // Of a burst.
   StepIndex steps_ = 0;
+  size_t ranks_ = 0;
   bool has_straggler_ = false;
   RunFacts* run_ = nullptr;
 };

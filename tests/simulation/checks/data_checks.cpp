@@ -134,11 +134,13 @@ void DataChecks::block_has_the_values_sent(const Version& version, const FieldSp
 
 std::optional<std::string> DataChecks::garbage_in_store() {
   for (const auto& [step, manifest] : manifests_) {
-    const bool is_swept = files_.writer_of(layout::manifest(step.run, step.step)).alive();
+    const Process* assembler = files_.writer_of(layout::manifest(step.run, step.step));
+    const bool is_swept = assembler != nullptr && assembler->alive();
     const std::vector<StoreEntry> files = files_.list(layout::step_folder(step.run, step.step)).value();
     for (const StoreEntry& file : files) {
       const std::string key = layout::step_file(step.run, step.step, file.name);
-      if (!named_.contains(key) && (is_swept || !files_.writer_of(key).crashed))
+      const Process* writer = files_.writer_of(key);
+      if (!named_.contains(key) && (is_swept || (writer != nullptr && !writer->crashed)))
         return fmt::format("the store keeps {}", key);
     }
   }

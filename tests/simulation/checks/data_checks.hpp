@@ -13,8 +13,8 @@ class DataChecks final : public DiskObserver, public FileObserver {
   void saved_blocks_are_durable();
   // Decodes every published step.
   void results_have_the_values_sent();
-  // A file that a published step does not need. Nothing is promised of one whose writer crashed, if the
-  // step's assembler has ended too.
+  // A file that a published step does not need. Nothing is promised of one whose writer crashed or gave up,
+  // if the step's assembler has ended too.
   [[nodiscard]] std::optional<std::string> garbage_in_store();
 
  private:

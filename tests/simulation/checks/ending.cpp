@@ -50,7 +50,8 @@ Ending::Obstacle Ending::unpublished_step() {
 }
 
 Ending::Obstacle Ending::unfinished_drain() {
-  const std::vector<Host*> draining = scene_.cluster.in_state(Host::State::kDraining);
+  std::vector<Host*> draining = scene_.cluster.in_state(Host::State::kDraining);
+  std::erase(draining, scene_.faulty_helper);
   return draining.empty() ? Obstacle() : fmt::format("{} is still draining", draining.front()->site.name);
 }
 

@@ -27,7 +27,8 @@ class Files final : public Store {
 
   // Gives the file its name, which is not durable until its folder is synced. False if it kept another.
   bool show(const std::string& key, Buffer bytes, bool replace, const Process* writer = nullptr);
-  [[nodiscard]] const Process& writer_of(const std::string& key) const { return *files_.at(key).writer; }
+  // Null if its writer had given up on it.
+  [[nodiscard]] const Process* writer_of(const std::string& key) const { return files_.at(key).writer; }
   [[nodiscard]] bool has(const std::string& key) const { return files_.contains(key); }
   [[nodiscard]] bool is_durable(const std::string& key) const { return has(key) && files_.at(key).durable; }
   // Forgets every file that is not durable.

@@ -107,6 +107,7 @@ Task<> Faults::disturb_rank() {
 
 Task<> Faults::one_faulty_helper() {
   Host* host = co_await aim_.at_anyone(span_ / 2);
+  scene_.faulty_helper = host;
   struck_ = true;
   if (random_.chance(0.15)) {  // Until the end, when all must be published without it.
     Task<> lasting = random_.chance(0.5) ? helper_.crash(*host, 24h) : helper_.cut_off(*host, 24h);

@@ -19,7 +19,7 @@ bool HelperFaults::may_lose_data(Host& host) {
 
 Task<> HelperFaults::any(Host& host) {
   const Duration time = duration();
-  switch (random_.below(14)) {
+  switch (random_.below(15)) {
     case 0:
     case 1:
       return crash(host, time);
@@ -38,6 +38,8 @@ Task<> HelperFaults::any(Host& host) {
       return corrupt_disk(host, time);
     case 9:
       return random_.chance(0.3) ? lose_for_good(host) : crash(host, random_.around(1ms, 200ms));
+    case 10:
+      return random_.chance(0.3) ? forget_by_mistake(host, time) : pause(host, time);
     default:
       return trouble(host, time);
   }
@@ -135,6 +137,16 @@ Task<> HelperFaults::corrupt_disk(Host& host, Duration time) {
   host.records.corrupt(random_, random_.fraction());
   host.votes.corrupt(random_, random_.fraction());
   if (random_.chance(0.7)) co_await crash(host, time);
+}
+
+Task<> HelperFaults::forget_by_mistake(Host& host, Duration time) {
+  if (!may_lose_data(host)) co_return;
+  note(host, "forgotten_by_mistake");
+  const Undo silent = host.site.no_etcd.impose();
+  co_await sleep(scene_.loop, 6s);
+  const ForgetHelper request{host.site.name};
+  co_await scene_.ask(request);
+  co_await sleep(scene_.loop, time);
 }
 
 Task<> HelperFaults::lose_for_good(Host& host) {

@@ -27,6 +27,7 @@ class HelperFaults {
   Task<> cut_some_links(Host& host, Duration time);
   Task<> trouble(Host& host, Duration time);
   Task<> corrupt_disk(Host& host, Duration time);
+  Task<> forget_by_mistake(Host& host, Duration time);
   Task<> restart(Host& host, Duration time);
   bool may_lose_data(Host& host);
   void note(const Host& host, const std::string& fault);
