@@ -9,6 +9,7 @@ namespace tp {
 namespace {
 
 constexpr Duration kSweepDelay = 30s;
+constexpr int kMostSweeps = 10;
 
 // True if this call created the manifest.
 Result<bool> create_manifest(Store& store, const StepName& step, const Manifest& manifest) {
@@ -48,7 +49,6 @@ Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::ve
     if (publication && publication->kind == Publication::Kind::kByThisHelper) {
       node_.count("steps_published");
       node_.traffic.published(name.run, step, node_.loop.now() - began);
-      scope_.spawn(sweep_later(name));
       co_return publication;
     }
     // Whatever stopped this assembler may have been a rival's work.
@@ -82,6 +82,7 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   const Result<> analysed = co_await analyst_.analyse(declaration, manifest);
   if (!analysed) co_return fail(analysed.error());
   manifest.published_unix_ms = node_.loop.unix_ms();
+  scope_.spawn(sweep_later(step));  // Even a create that fails may have taken effect.
   const Result<bool> created = co_await node_.in_store(Lane::kControl, create_manifest, step, manifest);
   if (!created) co_return fail(created.error());
   co_return Publication{*created ? Publication::Kind::kByThisHelper : Publication::Kind::kByAnother, {}};
@@ -89,8 +90,11 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
 
 // Catches the file of a late writer that died before it could look for the manifest.
 Task<> Assembler::sweep_later(StepName step) {
-  co_await sleep(node_.loop, kSweepDelay);
-  co_await node_.in_store(Lane::kControl, tidy_if_published, step);
+  for (int tries = 0; tries < kMostSweeps; ++tries) {
+    co_await sleep(node_.loop, kSweepDelay);
+    const Result<bool> swept = co_await node_.in_store(Lane::kControl, tidy_if_published, step);
+    if (swept) break;
+  }
 }
 
 }  // namespace tp
