@@ -77,9 +77,23 @@ void Rank::heard_of_view(int64_t version, const Address& from) {
 }
 
 void Rank::doubt_view() {
-  if (fetching_ || loop.now() - doubted_ < kDoubtPeriod) return;
+  if (fetching_ || (loop.now() - doubted_ < kDoubtPeriod && !is_stranded())) return;
   doubted_ = loop.now();
   scope_.spawn(fetch_view(random_seed()));
+}
+
+bool Rank::is_stranded() const {
+  size_t shunned = 0;
+  while (shunned < view_.size() && shuns(view_.at(shunned))) ++shunned;
+  return shunned > 0 && shunned == view_.size();
+}
+
+Task<> Rank::reload_seeds() {
+  if (!config.reload_seeds) co_return;
+  const Inbox<std::vector<Address>> reloaded(loop);
+  config.reload_seeds(reloaded.sink());
+  std::optional<std::vector<Address>> seeds = co_await reloaded.within(kReloadPatience);
+  if (seeds && !seeds->empty()) seeds_ = std::move(*seeds);
 }
 
 Task<> Rank::fetch_view(Address from) {
@@ -87,19 +101,18 @@ Task<> Rank::fetch_view(Address from) {
   if (config.view_delay > 0ms) co_await sleep(loop, config.view_delay);
   const GetView request;
   bool answered = false;
-  for (int tries = 0; tries < 4 && !answered; ++tries, from = random_seed()) {
+  for (int tries = 0; tries < 4 && (!answered || is_stranded()); ++tries, from = random_seed()) {
+    if (is_stranded()) {
+      co_await reload_seeds();
+      for (size_t draws = 0; draws < kMostShunned && shuns(from); ++draws) from = random_seed();
+    }
     const LinkId link = rpc.open(from);
     Result<View> view = co_await rpc.ask(link, request, 2 * patience_);
     rpc.close(link);
     answered = view.has_value();
     if (answered) adopt(std::move(*view));
   }
-  if (!answered && config.reload_seeds) {  // All the helpers that it knew may have left since its last step.
-    const Inbox<std::vector<Address>> reloaded(loop);
-    config.reload_seeds(reloaded.sink());
-    std::optional<std::vector<Address>> seeds = co_await reloaded.within(kReloadPatience);
-    if (seeds && !seeds->empty()) seeds_ = std::move(*seeds);
-  }
+  if (!answered) co_await reload_seeds();  // All the helpers that it knew may have left since its last step.
   co_await sleep(loop, kDoubtPeriod / 2);  // A resize brings a new view every few milliseconds.
   fetching_ = false;
 }

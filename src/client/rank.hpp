@@ -65,6 +65,9 @@ class Rank {
   const SessionConfig config;
 
  private:
+  // True if it shuns every helper in its view.
+  [[nodiscard]] bool is_stranded() const;
+  Task<> reload_seeds();
   Task<> fetch_view(Address from);
 
   std::vector<Address> seeds_;
