@@ -23,6 +23,7 @@ Result<bool> create_manifest(Store& store, const StepName& step, const Manifest&
 }
 
 Publication without_records(const Declaration& declaration, StepIndex step, Collection collection) {
+  std::ranges::sort(collection.unheard);  // A message that changes is logged again.
   const std::string blocks = fmt::format(
       "{}{}", describe_block(declaration, step, collection.missing.front()),
       collection.missing.size() > 1 ? fmt::format(" and {} more", collection.missing.size() - 1) : "");
