@@ -42,7 +42,7 @@ class Helper::Parts {
   }
 
   [[nodiscard]] HelperReport report() const {
-    HelperReport report{.runs = node_.traffic.totals()};
+    HelperReport report{.runs = node_.traffic.totals(), .clock_ms = TrafficLog::clock_ms(node_.loop.now())};
     for (const auto& [event, count] : node_.counters) report.counters.emplace(event, count);
     const Window& window = intake_.gate().window();
     report.gauges = {{"offers_waiting", intake_.gate().waiting()},

@@ -10,9 +10,11 @@ namespace tp {
 
 class TrafficLog {
  public:
-  // Both times run from the rank's first attempt: until the grant, and until the block was on two disks.
-  void staged(const RunId& run, StepIndex step, uint64_t raw_bytes, uint64_t encoded_bytes, Duration wait,
-              Duration stall) {
+  static uint64_t clock_ms(Instant time) { return to_ms(time.time_since_epoch()); }
+
+  // The block is `now` on two disks. `wait` ran from its rank's first attempt until the grant.
+  void staged(const RunId& run, StepIndex step, uint64_t raw_bytes, uint64_t encoded_bytes,
+              Instant first_tried, Duration wait, Instant now) {
     RunTraffic& totals = touch(run);
     if (step > totals.newest_step) totals.recent_wait_ms = 0;
     totals.newest_step = std::max(totals.newest_step, step);
@@ -20,7 +22,8 @@ class TrafficLog {
     totals.raw_bytes += raw_bytes;
     totals.encoded_bytes += encoded_bytes;
     totals.wait_ms += std::chrono::round<std::chrono::milliseconds>(wait).count();
-    totals.recent_wait_ms = std::max<uint64_t>(totals.recent_wait_ms, to_ms(stall));
+    totals.recent_wait_ms = std::max<uint64_t>(totals.recent_wait_ms, to_ms(now - first_tried));
+    totals.first_tried_ms += clock_ms(first_tried);
   }
 
   void published(const RunId& run, StepIndex step, Duration lag) {

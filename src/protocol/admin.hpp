@@ -84,18 +84,20 @@ struct RunTraffic {
   uint64_t recent_wait_ms = 0;  // The longest that a block of the newest step here waited to be staged.
   uint64_t recent_lag_ms = 0;   // From complete to visible, for the last step that this helper published.
   uint64_t steps_published = 0;
-  uint64_t wait_ms = 0;  // From first attempt to grant, summed over the blocks.
+  uint64_t wait_ms = 0;         // From first attempt to grant, summed over the blocks.
+  uint64_t first_tried_ms = 0;  // When those attempts began, by HelperReport::clock_ms. Also summed.
   StepIndex newest_step = 0;
   StepIndex published_step = 0;  // The one that recent_lag_ms is about.
   MSGPACK_DEFINE(run, blocks, raw_bytes, encoded_bytes, recent_wait_ms, recent_lag_ms, steps_published,
-                 wait_ms, newest_step, published_step)
+                 wait_ms, newest_step, published_step, first_tried_ms)
 };
 
 struct HelperReport {
   std::map<std::string, uint64_t> counters;  // Events since the helper started.
   std::map<std::string, double> gauges;      // Queue and memory now.
   std::vector<RunTraffic> runs;
-  MSGPACK_DEFINE(counters, gauges, runs)
+  uint64_t clock_ms = 0;  // The helper's monotonic clock.
+  MSGPACK_DEFINE(counters, gauges, runs, clock_ms)
 };
 
 // About the helper that is asked.

@@ -68,7 +68,7 @@ Load load_of(const Survey& survey, const Activity& activity) {
   }
   Load load{.interval = activity.interval, .queued = wait_seconds >= busy_seconds / 2};
   for (const auto& [id, run] : activity.runs)
-    load.runs[id] = {busy_seconds * weight(run) / total_weight, 1e-3 * run.wait_ms / run.blocks};
+    load.runs[id] = {busy_seconds * weight(run) / total_weight, 1e-3 * run.age_ms / run.blocks};
 
   size_t answered = 0;
   size_t troubled = 0;

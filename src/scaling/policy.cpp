@@ -49,7 +49,7 @@ void Policy::remember(const Load& load) {
     if (!is_new && began > history.last_active) history.gaps.push_back(began - history.last_active);
     if (history.gaps.size() > kGapsRemembered) history.gaps.pop_front();
     history.last_active = now_;
-    history.work.push_back({(began + now_) / 2 - run.mean_wait_seconds, now_, run.work_seconds, load.queued});
+    history.work.push_back({now_ - run.age_seconds, now_, run.work_seconds, load.queued});
   }
 }
 

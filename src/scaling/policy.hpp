@@ -25,7 +25,7 @@ Result<> check_limits(const Limits& limits);
 
 struct RunLoad {
   double work_seconds = 0;
-  double mean_wait_seconds = 0;  // Of its blocks, before a helper took them.
+  double age_seconds = 0;  // The mean time from its blocks' first attempts to the end of the interval.
 };
 
 // What the pool did in one interval.

@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kPatience = 500ms;
 
-void add_difference(std::map<RunId, RunActivity>& runs, const RunTraffic& now, RunTraffic before) {
+void add_difference(std::map<RunId, RunActivity>& runs, const RunTraffic& now, RunTraffic before,
+                    uint64_t clock_ms) {
   if (now.blocks < before.blocks) before = {};  // The helper forgot the run, and has counted afresh.
   if (now.blocks == before.blocks) return;
   RunActivity& run = runs[now.run];
@@ -17,6 +18,7 @@ void add_difference(std::map<RunId, RunActivity>& runs, const RunTraffic& now, R
   run.raw_bytes += now.raw_bytes - std::min(before.raw_bytes, now.raw_bytes);
   run.encoded_bytes += now.encoded_bytes - std::min(before.encoded_bytes, now.encoded_bytes);
   run.wait_ms += now.wait_ms - std::min(before.wait_ms, now.wait_ms);
+  run.age_ms += (now.blocks - before.blocks) * clock_ms - (now.first_tried_ms - before.first_tried_ms);
 }
 
 }  // namespace
@@ -89,7 +91,8 @@ Activity Meter::advance(const Survey& survey) {
       if (before->pid != now.pid || before->busy_seconds > now.busy_seconds) before.emplace();
       activity.busy_seconds[helper.id] =
           std::min(now.busy_seconds - before->busy_seconds, to_seconds(activity.interval));
-      for (const auto& [id, run] : now.runs) add_difference(activity.runs, run, before->runs[id]);
+      for (const auto& [id, run] : now.runs)
+        add_difference(activity.runs, run, before->runs[id], survey.reports[i]->clock_ms);
     }
     readings[helper.id] = std::move(now);
   }

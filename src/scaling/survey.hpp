@@ -39,7 +39,8 @@ struct RunActivity {
   uint64_t blocks = 0;
   uint64_t raw_bytes = 0;
   uint64_t encoded_bytes = 0;
-  uint64_t wait_ms = 0;  // Summed over the blocks.
+  uint64_t wait_ms = 0;  // From first attempt to grant, summed over the blocks.
+  uint64_t age_ms = 0;   // From first attempt to this survey, likewise.
 };
 
 struct Activity {

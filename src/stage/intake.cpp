@@ -241,8 +241,8 @@ Task<> Intake::stage(TransferRef transfer) {
   write_back_.take(held);
   if (copied) {
     last_synced_ = node_.loop.now();
-    node_.traffic.staged(declaration.id, held->step.step, raw_bytes, encoded_bytes, transfer->waited,
-                         node_.loop.now() - transfer->first_tried);
+    node_.traffic.staged(declaration.id, held->step.step, raw_bytes, encoded_bytes, transfer->first_tried,
+                         transfer->waited, node_.loop.now());
     Holders holders{node_.self.incarnation};
     for (const Incarnation partner : held->partners) {
       if (holders.size() < kMaxHolders) holders.push_back(partner);

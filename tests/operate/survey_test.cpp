@@ -28,6 +28,21 @@ TEST(Meter, CountsEachBlockOnceThroughJoinsSilencesAndRestarts) {
   EXPECT_EQ(activity.busy_seconds["h0"], 1);
 }
 
+TEST(Load, WorkIsDatedByEachHelpersOwnClock) {
+  const auto report = [](uint64_t clock_ms, uint64_t age_ms) {
+    HelperReport report = report_of(0.5, 2);
+    report.clock_ms = clock_ms;
+    report.runs[0].first_tried_ms = 2 * (clock_ms - age_ms);
+    return report;
+  };
+  Meter meter;
+  meter.advance(survey_at(0s, {}));
+  const Survey survey = survey_at(1s, {report(100, 3000), report(9'000'000, 5000)});
+  const RunLoad load = load_of(survey, meter.advance(survey)).runs.at(kJet);
+  EXPECT_DOUBLE_EQ(load.work_seconds, 1);
+  EXPECT_DOUBLE_EQ(load.age_seconds, 4);
+}
+
 TEST(Load, OneHelperWithABadMountIsNoOutage) {
   const HelperReport failing{.gauges = {{"store_failing", 1}}};
   const HelperReport full{.gauges = {{"staging_full", 1}}};

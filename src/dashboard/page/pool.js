@@ -75,7 +75,7 @@ function markColours() {
 function drawTimeline({ samples, helpers }) {
   const canvas = byId("timeline");
   const { pen, height, column, label, x } = plotOn(canvas, samples);
-  const row = height / helpers.length;
+  const row = Math.min(height / helpers.length, 24);
   const shapes = {};
   helpers.forEach((helper, i) => {
     for (const { 0: stretch, 1: mark, index } of helper.marks.matchAll(/(\S)\1*/g)) {
