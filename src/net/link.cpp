@@ -81,6 +81,7 @@ Result<> Link::shake_hands(ByteSpan& input) {
   }
   if (opening_->handshake.done()) {
     peer_ = opening_->handshake.principal();
+    peer_.machine = socket_->remote_machine();
     if (faces_user() && !opening_->admits_users) return fail(Code::kUnavailable, "too many connections");
     decoder_ = FrameDecoder(faces_user() ? kMaxUserFrameBytes : kMaxPoolFrameBytes);
     outbox_.append(std::move(opening_->held));

@@ -35,6 +35,8 @@ class Socket {
   Result<> connect_outcome();
   size_t unsent_bytes();
   uint16_t local_port();
+  // A hash of the peer's address without its port; 0 if the connection has gone.
+  uint64_t remote_machine();
   int number() { return descriptor_.native_handle(); }
 
  private:

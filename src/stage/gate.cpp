@@ -6,7 +6,8 @@ void Gate::enter(Request request) {
   received(0);
   const uint64_t id = ++last_id_;
   const Duration hold = request.hold;
-  const OfferQueue::Entry entry{request.step, loop_.now() - request.waited, id, request.bytes};
+  const OfferQueue::Entry entry{request.step, loop_.now() - request.waited, id, request.bytes,
+                                request.machine};
   queue_.add(request.run, request.step_bytes, entry, loop_.now());
   by_link_.emplace(request.link, id);
   waiting_.emplace(id, Waiting{std::move(request), entry});
@@ -21,20 +22,28 @@ void Gate::received(uint64_t bytes) {
   window_.measure(loop_.now(), window_.grants() > 0 || !waiting_.empty(), bytes);
 }
 
-void Gate::release(uint64_t bytes) {
+void Gate::release(const Permit& permit) {
   received(0);
-  window_.close(bytes);
+  window_.close(permit.bytes);
+  senders_.close(permit.machine, permit.bytes, loop_.now() - permit.given);
   pump();
 }
 
 void Gate::pump() {
-  while (!queue_.empty() && window_.has_room(queue_.front().bytes) && !blocked_()) {
-    const uint64_t id = queue_.front().id;
-    const Request& next = waiting_.at(id).request;
-    queue_.charge(next.run, static_cast<double>(next.bytes * pool_size_()), loop_.now());
-    window_.open(next.bytes);
-    moved_ = loop_.now();
-    leave(id).grant();
+  const auto ready = [this](const OfferQueue::Entry& entry) {
+    return senders_.has_room(entry.machine, entry.bytes);
+  };
+  while (!queue_.empty() && !blocked_()) {
+    const OfferQueue::Entry* next = queue_.first(ready);
+    if (next == nullptr || !window_.has_room(next->bytes)) return;
+    const uint64_t id = next->id;
+    const Permit permit{next->machine, next->bytes, loop_.now()};
+    queue_.charge(waiting_.at(id).request.run, static_cast<double>(permit.bytes * pool_size_()),
+                  permit.given);
+    window_.open(permit.bytes);
+    senders_.open(permit.machine, permit.bytes);
+    moved_ = permit.given;
+    leave(id).grant(permit);
   }
 }
 

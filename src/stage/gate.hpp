@@ -3,22 +3,31 @@
 
 #include "env/network.hpp"
 #include "stage/offer_queue.hpp"
+#include "stage/senders.hpp"
 #include "stage/window.hpp"
 
 namespace tp {
 
 class Gate {
  public:
+  // A share of the window. Whoever is given one owes a release().
+  struct Permit {
+    uint64_t machine = 0;
+    uint64_t bytes = 0;
+    Instant given;
+  };
+
   struct Request {
     LinkId link = 0;
+    uint64_t machine = 0;
     RunId run;
     double step_bytes = 0;
     StepIndex step = 0;
     uint64_t bytes = 0;
     Duration waited{0};
     Duration hold{0};
-    // One of these runs, perhaps inside enter(). After a grant the caller owes a release() of `bytes`.
-    std::function<void()> grant;
+    // One of these runs, perhaps inside enter().
+    std::function<void(const Permit&)> grant;
     std::function<void(Duration expected_wait, const Address& move_to)> turn_away;
   };
 
@@ -28,7 +37,7 @@ class Gate {
 
   void enter(Request request);
   void received(uint64_t bytes);
-  void release(uint64_t bytes);
+  void release(const Permit& permit);
   void pump();
   void turn_all_away();
   // Sends the last offers in the queue, about `bytes` of them, to another helper. Returns how many bytes that
@@ -38,6 +47,7 @@ class Gate {
   void forget_link(LinkId link);
 
   [[nodiscard]] const Window& window() const { return window_; }
+  [[nodiscard]] const Senders& senders() const { return senders_; }
   [[nodiscard]] size_t waiting() const { return waiting_.size(); }
 
   [[nodiscard]] uint64_t backlog_bytes() const { return queue_.bytes(); }
@@ -58,6 +68,7 @@ class Gate {
   std::function<bool()> blocked_;
   std::function<size_t()> pool_size_;
   Window window_;
+  Senders senders_;
   OfferQueue queue_;
   std::map<uint64_t, Waiting> waiting_;
   std::set<std::pair<LinkId, uint64_t>> by_link_;

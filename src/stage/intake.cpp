@@ -95,19 +95,21 @@ void Intake::on_offer(const Offer& offer, const Caller& caller) {
       offer.box.cells() * size_of(declaration.fields[declaration.block_at(offer.block.slot).field].dtype);
   if (const TransferRef known = find(offer.block, offer.digest)) {
     node_.count("transfer_resumed");
-    if (known->granted_bytes > 0 || known->builder.complete()) return grant(run, offer, caller, 0, 0ms);
+    if (known->permit || known->builder.complete()) return grant(run, offer, caller, std::nullopt, 0ms);
     bytes = known->builder.missing_bytes();
   }
   bytes = bytes / (offer.encoded ? kTypicalRatio : 1) + kBlockOverheadBytes;
   const Instant came = node_.loop.now();
-  gate_.enter(
-      {caller.link(), declaration.id,
-       declaration.step_bytes() + 1.0 * kBlockOverheadBytes * declaration.slot_count(), offer.block.step,
-       bytes, offer.waited_ms * 1ms, std::min<Duration>(offer.hold_ms * 1ms, kLongestHold),
-       [this, run, offer, caller, bytes, came] { grant(run, offer, caller, bytes, node_.loop.now() - came); },
-       [this, caller, came](Duration wait, const Address& move_to) {
-         on_turned_away(caller, wait, move_to, node_.loop.now() - came);
-       }});
+  gate_.enter({caller.link(), caller.principal().machine, declaration.id,
+               declaration.step_bytes() + 1.0 * kBlockOverheadBytes * declaration.slot_count(),
+               offer.block.step, bytes, offer.waited_ms * 1ms,
+               std::min<Duration>(offer.hold_ms * 1ms, kLongestHold),
+               [this, run, offer, caller, came](const Gate::Permit& permit) {
+                 grant(run, offer, caller, permit, node_.loop.now() - came);
+               },
+               [this, caller, came](Duration wait, const Address& move_to) {
+                 on_turned_away(caller, wait, move_to, node_.loop.now() - came);
+               }});
   if (gate_.waiting() == 0) return;
   balancer_.wake();
   if (offer.waited_ms * 1ms > kLongWait) log_busy(why_offers_wait());
@@ -145,8 +147,8 @@ void Intake::log_busy(std::string_view reason) {
                limit_.blocks());
 }
 
-void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller, uint64_t bytes,
-                   Duration held) {
+void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller,
+                   std::optional<Gate::Permit> permit, Duration held) {
   TransferRef& known = by_block_[{offer.block, offer.digest}];
   const bool is_new = !known;
   if (is_new) {
@@ -160,11 +162,14 @@ void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller, 
   transfer->heard = node_.loop.now();
   transfer->waited = offer.waited_ms * 1ms + held;
   transfer->first_tried = transfer->heard - transfer->waited;
+  const Duration least_gap = gate_.senders().is_slow(caller.principal().machine) ? 1s : 300ms;
   transfer->longest_gap =
-      std::clamp<Duration>(4 * window.time_for(kMaxChunkBytes * window.grants()), 300ms, 1s);
-  const bool needs_window = bytes > 0 && transfer->granted_bytes == 0 && !transfer->builder.complete();
-  if (needs_window) transfer->granted_bytes = bytes;
-  if (!needs_window && bytes > 0) node_.loop.post([this, bytes] { gate_.release(bytes); });
+      std::clamp<Duration>(4 * window.time_for(kMaxChunkBytes * window.grants()), least_gap, 1s);
+  if (permit && !transfer->permit && !transfer->builder.complete()) {
+    transfer->permit = permit;
+  } else if (permit) {
+    node_.loop.post([this, unused = *permit] { gate_.release(unused); });
+  }
   caller.reply(OfferReply{.view = node_.directory.view_version(),
                           .admission = Admission::kGranted,
                           .transfer = transfer->id,
@@ -200,7 +205,8 @@ void Intake::on_chunk(const ChunkData& message, const Caller& caller, const Buff
 }
 
 void Intake::release_grant(Transfer& transfer) {
-  if (transfer.granted_bytes > 0) gate_.release(std::exchange(transfer.granted_bytes, 0));
+  if (const std::optional<Gate::Permit> permit = std::exchange(transfer.permit, std::nullopt))
+    gate_.release(*permit);
 }
 
 void Intake::end(const TransferRef& transfer, const Error& why) {
@@ -310,7 +316,7 @@ Task<> Intake::expire_transfers() {
     for (const TransferRef& transfer : newest_first) {
       const Duration quiet = node_.loop.now() - transfer->heard;
       if (quiet <= transfer->longest_gap) continue;
-      if (transfer->granted_bytes > 0) node_.count("grant_expired");
+      if (transfer->permit) node_.count("grant_expired");
       if (quiet > kResumeTime || idle_bytes > kMostIdleBytes)
         end(transfer, {Code::kUnavailable, "the grant has expired"});
       idle_bytes += transfer->builder.held_bytes();

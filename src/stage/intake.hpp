@@ -42,8 +42,8 @@ class Intake {
     Offer offer;
     RecordBuilder builder;
     LinkId link = 0;
-    uint64_t granted_bytes = 0;  // Its share of the window; 0 if it has none.
-    Duration longest_gap{0};     // Between chunks, before it loses that share.
+    std::optional<Gate::Permit> permit;
+    Duration longest_gap{0};  // Between chunks, before it loses the permit.
     Instant heard;
     Instant first_tried;  // By its rank, here or elsewhere.
     Duration waited{0};   // From then until the latest grant.
@@ -60,7 +60,8 @@ class Intake {
   void log_busy(std::string_view reason);
   [[nodiscard]] const char* why_offers_wait() const;
   void on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held);
-  void grant(const RunRef& run, const Offer& offer, const Caller& caller, uint64_t bytes, Duration held);
+  void grant(const RunRef& run, const Offer& offer, const Caller& caller, std::optional<Gate::Permit> permit,
+             Duration held);
   [[nodiscard]] TransferRef find(const BlockName& block, const Digest& digest) const;
   [[nodiscard]] TransferRef find_owned(uint64_t id, const Caller& caller) const;
   void release_grant(Transfer& transfer);

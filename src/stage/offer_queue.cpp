@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kHistoryStep = 100ms;
 constexpr size_t kHistoryLength = 1200;
+constexpr size_t kFarthestLook = 256;
 constexpr Duration kRest = 500ms;
 constexpr Duration kSkew =
     500ms;  // Runs that arrive within this of a burst's start count as having come together.
@@ -66,6 +67,17 @@ void OfferQueue::charge(const RunId& run, double bytes, Instant now) {
   const Lane& lane = lanes_.at(run);
   virtual_time_ = std::max(virtual_time_, std::clamp(virtual_time_ + bytes / sharing, lane.start,
                                                      lane.start + lane.step_cost / 2));
+}
+
+const OfferQueue::Entry* OfferQueue::first(const std::function<bool(const Entry&)>& ready) const {
+  size_t looked = 0;
+  for (const auto& [finish, run] : waiting_) {
+    for (const Entry& entry : lanes_.at(run).entries) {
+      if (ready(entry)) return &entry;
+      if (++looked == kFarthestLook) return nullptr;
+    }
+  }
+  return nullptr;
 }
 
 uint64_t OfferQueue::bytes_ahead(const RunId& run) const {

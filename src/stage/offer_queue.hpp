@@ -21,6 +21,7 @@ class OfferQueue {
     Instant since;  // The rank's first attempt.
     uint64_t id = 0;
     uint64_t bytes = 0;
+    uint64_t machine = 0;
     auto operator<=>(const Entry&) const = default;
   };
 
@@ -30,8 +31,8 @@ class OfferQueue {
   void charge(const RunId& run, double bytes, Instant now);
 
   [[nodiscard]] bool empty() const { return waiting_.empty(); }
-  // The next to be served. Requires a queue that is not empty.
-  [[nodiscard]] const Entry& front() const { return *lanes_.at(waiting_.begin()->second).entries.begin(); }
+  // The first in line that is `ready`, looking only so far. Null if there is none.
+  [[nodiscard]] const Entry* first(const std::function<bool(const Entry&)>& ready) const;
   // The last to be served. Requires a queue that is not empty.
   [[nodiscard]] const Entry& back() const { return *lanes_.at(waiting_.rbegin()->second).entries.rbegin(); }
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
