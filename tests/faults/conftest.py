@@ -4,6 +4,7 @@ import shutil
 import pytest
 
 from faults.rig.drill import Drill
+from faults.rig.machine import MachineWatch
 from faults.rig.network import Loopback, Namespaces, namespaces_unavailable
 from faults.rig.site import Site
 
@@ -15,6 +16,13 @@ def pytest_configure(config):
 def pytest_runtest_setup(item):
     if item.get_closest_marker("slow") and "slow" not in item.config.option.markexpr:
         pytest.skip("runs only with -m slow")
+
+
+@pytest.fixture(autouse=True)
+def report_on_the_machine(tmp_path):
+    with contextlib.closing(MachineWatch(tmp_path)) as machine:
+        yield
+    print(machine)  # pytest shows this only for a test that failed.
 
 
 @pytest.fixture

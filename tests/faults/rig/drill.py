@@ -2,7 +2,6 @@
 
 import collections
 import json
-import os
 import signal
 import time
 
@@ -97,7 +96,7 @@ class Drill:
         return history, index
 
     def describe(self):
-        lines = [f"load average {os.getloadavg()[0]:.0f} on {len(os.sched_getaffinity(0))} cores"]
+        lines = []
         for simulation in filter(lambda simulation: simulation.watcher, self.simulations):
             attempts = simulation.attempts()
             slowest = max((attempt.ended - attempt.began for attempt in attempts if attempt.ended), default=0)
@@ -115,4 +114,4 @@ def assert_kept(history, **conditions):
     breaches = check(history, **conditions)
     counts = collections.Counter(f"{breach.promise} {breach.rule}" for breach in breaches)
     examples = "\n".join(map(str, breaches[:10]))
-    assert not counts, f"{history.load.name}, at load average {os.getloadavg()[0]:.0f}:\n{examples}"
+    assert not counts, f"{history.load.name}:\n{examples}"
