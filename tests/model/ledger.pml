@@ -125,7 +125,8 @@ proctype proposer(byte me) {
   :: atomic { /* Acceptor::accept */
        (members[c] & ~yes & ~syncing[me]) != 0 -> pick(h, members[c] & ~yes & ~syncing[me]);
        if
-       :: voting(c, h) && (copy(c, h).ballot == DECIDED -> copy(c, h).digest == value : copy(c, h).promised <= BALLOT) ->
+       :: voting(c, h) &&
+          (copy(c, h).ballot == DECIDED -> copy(c, h).digest == value : copy(c, h).promised <= BALLOT) ->
           if
           :: copy(c, h).ballot != DECIDED && copy(c, h).ballot != BALLOT ->
              copy(c, h).promised = BALLOT; copy(c, h).ballot = BALLOT; copy(c, h).digest = value

@@ -128,7 +128,8 @@ proctype driver() {
           fi;
           for (m : 0 .. 2) {
             if
-            :: has(heard, m) -> new_votes = new_votes | votes[m]; new_floor = (floor[m] > new_floor -> floor[m] : new_floor)
+            :: has(heard, m) -> new_votes = new_votes | votes[m];
+               new_floor = (floor[m] > new_floor -> floor[m] : new_floor)
             :: else
             fi
           }

@@ -162,7 +162,8 @@ proctype assembler() {
   byte i, r, records, files;
 again:
   atomic {
-    manifest == ABSENT && (saved == DECLARED || drops(ONLY_FULL_STEPS) && has(saved, 0)) && (in_packs(15) & saved) == saved ->
+    manifest == ABSENT && (saved == DECLARED || drops(ONLY_FULL_STEPS) && has(saved, 0)) &&
+    (in_packs(15) & saved) == saved ->
     collect(1 | drops(ONLY_DECIDED_DIGEST) * REFUSED);
     if :: has(saved, 2) -> collect(4) :: else fi
   }
