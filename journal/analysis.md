@@ -76,3 +76,13 @@ squashed to 427 x 512. Both sides now share one factor.
   Only time spent waiting on the plug-in counts, in slices of at most 100 ms.
 - The merge's process lives only inside `finish()`, because the parent-death signal follows the *thread* that spawned
   it, and partial results are added from whichever worker is free.
+
+## Three faults in how the work was handed out
+
+- Shares followed block numbers, so small blocks numbered at random left every face open. They now follow place.
+- Several merges on one helper could each hold 96 MiB. They now take turns, which costs no throughput, because one
+  merge already keeps every helper's analysis thread busy for a large step.
+- A hanging plug-in held the one analysis thread for 10 s on every share. Failing it early would still have held up other
+  runs for 10 s a step, so each plug-in now has its own pass and threads, at the price of decoding the field again.
+  The test for this then found a second cause: after 8 s the two backup assemblers took over and hung as well, so
+  three times as many processes were stuck. They now wait one time limit longer for each declared plug-in.

@@ -28,10 +28,9 @@ void add(scaling::RunActivity& totals, const auto& more) {
 }  // namespace
 
 std::optional<double> RunBoard::latest(std::optional<double> StepTimes::*figure) const {
-  for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
-    if (step->second.*figure) return step->second.*figure;
-  }
-  return std::nullopt;
+  const auto step = std::find_if(steps.rbegin(), steps.rend(),
+                                 [&](const auto& step) { return (step.second.*figure).has_value(); });
+  return step == steps.rend() ? std::nullopt : step->second.*figure;
 }
 
 void Board::take(scaling::Survey survey, int64_t unix_ms) {

@@ -310,6 +310,7 @@ Task<> Intake::expire_transfers() {
     if (transfers_.empty()) co_await first_transfer_;
     co_await sleep(node_.loop, kExpiryPeriod);
     std::vector<TransferRef> newest_first;
+    newest_first.reserve(transfers_.size());
     for (const auto& [id, transfer] : transfers_) newest_first.push_back(transfer);
     std::ranges::reverse(newest_first);
     uint64_t idle_bytes = 0;

@@ -33,8 +33,6 @@ class Model {
  public:
   std::vector<Job> jobs;
   Limits limits{4, 512};
-  bool dated = true;
-  bool outage_heeded = true;
   int outage_start = 0;
   int outage_end = 0;
 
@@ -50,7 +48,6 @@ class Model {
       }
       Load load{.interval = 1s, .queued = true, .store_trouble = now >= outage_start && now < outage_end};
       outcome.stalls.push_back(serve(now, load.store_trouble ? 0 : size, load));
-      load.store_trouble &= outage_heeded;
       size = outcome.sizes.emplace_back(policy.advance(load));
     }
     return outcome;
@@ -70,7 +67,7 @@ class Model {
       const double done = std::min(capacity, burst.left);
       RunLoad& run = load.runs[{std::to_string(burst.job), "0"}];
       run.work_seconds += done;
-      run.age_seconds = dated ? now + 1 - std::max(burst.due, free_since_[burst.job]) : 0.5;
+      run.age_seconds = now + 1 - std::max(burst.due, free_since_[burst.job]);
       capacity -= done;
       if (burst.left -= done; burst.left > 0) break;
       stall = std::max(stall, now + 1 - burst.due);
@@ -134,33 +131,6 @@ TEST(Policy, AStoreOutageAndItsBacklogChangeNothing) {
   const Outcome outcome = model.run(2000);
   EXPECT_EQ(outcome.changes(299, 2000), 0);
   EXPECT_LT(outcome.sizes.back(), 120);
-}
-
-// Each alternative is the policy with one part taken away.
-TEST(Policy, DISABLED_CompareAlternatives) {
-  const auto show = [](const char* name, Model model) {
-    const Outcome outcome = model.run(3000);
-    fmt::print(
-        "{}: size {} after one burst, {} at the end; stall {} s in the second burst, {} s at the end; {} "
-        "changes\n",
-        name, outcome.sizes[29], outcome.sizes.back(),
-        *std::max_element(&outcome.stalls[30], &outcome.stalls[60]), outcome.worst_stall(2700),
-        outcome.changes(300, 3000));
-  };
-  Model model = aligned(40, 3000);
-  show("the policy", model);
-  model.dated = false;
-  show("work dated when it is served", model);
-  model = aligned(40, 3000);
-  model.limits.stall_seconds = 18;  // 60% of the period.
-  show("utilisation over the period", model);
-  model = aligned(10, 3000);
-  model.outage_start = 300;
-  model.outage_end = 900;
-  for (const bool heeded : {true, false}) {
-    model.outage_heeded = heeded;
-    fmt::print("outage heeded {}: largest size {}\n", heeded, std::ranges::max(Model(model).run(3000).sizes));
-  }
 }
 
 TEST(Policy, ItStaysWithinItsLimits) {

@@ -1,6 +1,7 @@
 """A pool that follows its load: locally, and through the Slurm hook with stand-ins for Slurm's commands."""
 
 import contextlib
+import ctypes
 import os
 import subprocess
 import time
@@ -74,21 +75,26 @@ def test_bad_limits_are_refused(make_pool, options, cause):
     assert not pool.file.exists()
 
 
+def exchange(first, second):
+    """Swaps two names in one step, so that no helper finds the store absent and makes another."""
+    at_cwd, rename_exchange = -100, 2
+    assert ctypes.CDLL(None).renameat2(at_cwd, bytes(first), at_cwd, bytes(second), rename_exchange) == 0
+
+
 def test_a_store_outage_does_not_grow_the_pool(make_pool, tmp_path):
     pool = make_pool(3, "--min", 3, "--max", 12, "--staging-limit", "4MiB")
     record, log = tmp_path / "record.tsv", pool.dir / "logs/autoscale.log"
     workload = "--simulations 1 --ranks 16 --block 64x64x64 --kind noise --steps 8 --period 1".split()
     with subprocess.Popen([TIDEPOOL, "generate", pool.dir, *workload, "--record", record]) as generator:
         wait_until(lambda: record.exists() and "\nvisible" in record.read_text())
-        away = pool.store.rename(pool.dir / "away")
-        pool.store.touch()
+        (pool.dir / "file").touch()
+        exchange(pool.store, pool.dir / "file")
         try:
             wait_until(lambda: "keeping the size" in log.read_text())
             wait_until(lambda: "busy: staging space is full" in pool.log_tails())
             assert "cannot write to the store" in pool.log_tails(lines=1000)
         finally:
-            pool.store.unlink()
-            away.rename(pool.store)
+            exchange(pool.store, pool.dir / "file")
     assert generator.returncode == 0
     wait_until(lambda: "has caught up" in log.read_text())
     assert size(pool) == 3 and "resizing" not in log.read_text()
