@@ -52,8 +52,9 @@ class Builder:
         source.write_text(bug.planted())
         flags = self.compile[SOURCES / bug.file]
         self.run([*flags[: flags.index("-o")], "-O1", "-w", "-o", str(compiled), "-c", str(source)])
-        output = self.link.index("-o")
-        self.run([*self.link[:output], str(compiled), "-o", str(program), *self.link[output + 2 :]])
+        link = [self.link[0], str(compiled), *self.link[1:]]
+        link[link.index("-o") + 1] = str(program)
+        self.run(link)
         return program
 
     def run(self, command: list[str]) -> None:

@@ -15,14 +15,14 @@ constexpr std::array kRarePaths{
     "handover_waits_for_member", "handover_without_forgotten_member", "handover_won", "ledger_entry_damaged",
     "ledger_of_two", "ledger_parked", "ledger_unparked", "ledgers_recovered", "member_sealed",
     "offers_sent_elsewhere", "offers_told_to_wait", "pack_write_failed", "proposal_retried", "queue_shared",
-    "record_damaged", "record_passed_to_peers", "record_read_back", "record_repaired", "record_write_failed",
-    "records_dropped_as_published", "records_recovered", "staging_failed", "step_badly_tiled",
-    "step_published_by_another", "step_published_by_backup", "step_published_from_parked_ledger",
-    "step_waits_for_holder", "surplus_record_ignored", "too_far_ahead", "transfer_resumed",
-    "vote_write_failed",
+    "record_damaged", "record_packed_for_lost_partner", "record_passed_to_peers", "record_read_back",
+    "record_repaired", "record_write_failed", "records_dropped_as_published", "records_recovered",
+    "staging_failed", "step_badly_tiled", "step_published_by_another", "step_published_by_backup",
+    "step_published_from_parked_ledger", "step_waits_for_holder", "surplus_record_ignored", "too_far_ahead",
+    "transfer_resumed", "vote_write_failed",
     // Counted by the simulation.
     "answer_busy", "answer_closed", "answer_conflict", "answer_in_doubt", "fault_aimed_by_frame",
     "frames_replayed", "lost_block_sent_again", "refused_block_changed", "released_entry_came_back",
-    "transaction_in_doubt", "write_landed_after_its_error"};
+    "second_round", "transaction_in_doubt", "write_landed_after_its_error"};
 
 }  // namespace tp::sim

@@ -31,9 +31,8 @@ void mend_pool(Scene& scene) {
   while (scene.cluster.in_state(Host::State::kServing).size() < kLedgerMembers) scene.cluster.add();
 }
 
-Task<> play(Scene& scene, Aim& aim) {
+Task<> play_round(Scene& scene, Aim& aim) {
   Ending ending(scene);
-  co_await start_pool(scene);
   co_await run_with_faults(scene, aim, ending);
   mend_pool(scene);
   co_await ending.every_send_ends(120s);
@@ -43,6 +42,20 @@ Task<> play(Scene& scene, Aim& aim) {
   co_await ending.garbage_goes();
   ending.unpublished_blocks_are_in_the_store();
   scene.data.results_have_the_values_sent();
+}
+
+// A pool that has had time to heal must bear the loss of another disk. Damage that nobody has read never
+// heals.
+Task<> play(Scene& scene, Aim& aim) {
+  co_await start_pool(scene);
+  co_await play_round(scene, aim);
+  const auto is_damaged = [](const Host& host) { return host.votes.has_corrupt_entries(); };
+  if (scene.regime == Regime::kChaos && std::ranges::none_of(scene.cluster.hosts, is_damaged) &&
+      scene.random.chance(0.1)) {
+    co_await sleep(scene.loop, 20s);
+    scene.scheduler.count("second_round");
+    co_await play_round(scene, aim);
+  }
   scene.scheduler.stop();
 }
 

@@ -104,7 +104,9 @@ class RunPlanner {
 Workload plan_workload(History& history) {
   Random& random = history.world.random;
   Workload workload{.span = random.around(300ms, 20s)};
-  const std::array<RunId, 3> ids{{{"jet", "0"}, {"jet", "1"}, {"flame", "0"}}};
+  const size_t first = history.runs.size();
+  const std::array<RunId, 3> ids{
+      {{"jet", std::to_string(first)}, {"jet", std::to_string(first + 1)}, {"flame", std::to_string(first)}}};
   for (const RunId& id : std::span(ids).first(random.from_to(1, ids.size())))
     RunPlanner(history, id, workload.span).add_ranks(workload.ranks);
   return workload;

@@ -18,6 +18,10 @@ bool Disk::answers_for(Label label) const {
          });
 }
 
+bool Disk::has_corrupt_entries() const {
+  return std::ranges::any_of(entries_, [](const auto& item) { return item.second.corrupt; });
+}
+
 void Disk::replace_with(Image image) {
   for (const Label label : held()) destroyed_.insert(label);
   entries_ = std::move(image);

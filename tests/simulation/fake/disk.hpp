@@ -38,6 +38,8 @@ class Disk {
   // True if it holds the label, or did until a fault destroyed the entry.
   [[nodiscard]] bool answers_for(Label label) const;
 
+  [[nodiscard]] bool has_corrupt_entries() const;
+
   // Only while no process has it open.
   void replace_with(Image image);
   void corrupt(Random& random, double share);

@@ -1,0 +1,73 @@
+# The seeded simulation
+
+The protocol had had only a few real runs, and its worst cases (a restart between two messages, a drain in the instant after a
+grant) are too brief for tests with real processes to hit. [docs/simulation.md](../docs/simulation.md) describes the result.
+
+## Choices
+
+**Blocking store calls without threads.** Work such as "sync, create, list, remove" must interleave with other helpers, or racing
+assemblers are never tested. Running it at one instant hides those races, threads lose determinism, and fibers need help to run under
+ASan. The work is instead run again after each call, with the earlier answers recorded. That is quadratic in calls, of which there
+are few. Only this way was built.
+
+**Check at the disk, not at the reader.** A lost vote shows in a result only if a rank also sends other bytes for that block. So the
+checks follow journal writes, seals and swaps, and know what is decided before any helper does. Most planted bugs then fall within a
+hundred seeds.
+
+**A few kinds of fault in each seed,** some of them scripted (a member that misses votes, a second that forgets them, a third that is
+mute), and most of them sprung by a frame.
+
+Two planted bugs first took 2,623 and 4,372 seeds: a commit after BUSY, and publishing out of order. Ranks were paused at random
+times rather than in mid-send, and no workload left a hole in an early step. Both were added.
+
+## Bugs found
+
+Seeds are as they were when the bug was found; any change to the code changes what a seed does.
+
+### Saved data at risk
+
+| Seed | What went wrong | Fix |
+|---|---|---|
+| 4106 | A rank resumed an expired grant after a drainer's last look at its records. The block was SAVED with one copy on a disk about to be deleted. | End all transfers before leaving. |
+| 23295, 5468 | A peer synced a copy, restarted, and was chosen again under its new incarnation. One disk counted as two, in staging and in a drain. | Tell peers apart by id. |
+
+### Wrong answers
+
+| Seed | What went wrong | Fix |
+|---|---|---|
+| 12093 | Transfer ids began at 1 in every life. A rank with a grant from before a restart joined another's transfer, and got a permanent "invalid". | Start at a random number. |
+| 28306 | IN_DOUBT from one fault: all other helpers were shunned after a shrink, so every COMMIT went to the dead one. | Never hedge with a helper that is being asked. |
+| 39040 | IN_DOUBT for a resend whose step was published in mid-attempt. | Ask the manifest. |
+| 137321 | IN_DOUBT for bytes whose commit had already ended in a conflict. | Remember the verdict. |
+
+### Stalls
+
+| Seed | What went wrong | Fix |
+|---|---|---|
+| 6536, 154432 | For ever: once patience had outgrown an attempt, an offer to a dead helper was withdrawn before it could time out. It took a pause between retries, changed bytes, or two threads with one block. | A withdrawn, overdue offer counts as silence. |
+| 1739, 2162 | OPEN waited 3 s on a seed with a slow store, and 2.4 s on a paused one after dead seeds had doubled its patience. | Hedge it, like COMMIT. |
+| 8757 | A helper that lost etcd just after a run was declared told ranks to wait for a ledger that was long set up. | Send them elsewhere after 300 ms. |
+| 121879 | A rank took its own pause for a slow pool, and then gave a dead helper 5 s. | Count no more delay than it would have waited for. |
+| 18783 | Late progress reports from behind a slow link never looked too slow, so the helper got a second attempt. | Leave it at the cut-off. |
+| 207751 | One slow success taught a rank that this helper's slowness was usual. | Judge a helper by what others achieved. |
+| 32987 | With the rest of its view drained, a rank waited on a paused helper and ignored the new view. | Look again while waiting on a shunned helper. |
+| 27154, 35852 | With the rest of its view drained, a rank asked the faulty helper for the view. | Read the seeds again. |
+
+### Garbage
+
+| Seed | What went wrong | Fix |
+|---|---|---|
+| 13739 | A drainer left between writing a late pack and looking for the manifest. | Wait for the write. |
+| 14848 | An error after a manifest had appeared skipped the later sweep. | Plan the sweep before the create, and repeat it if it fails. |
+| 1608 | After one failed write in an idle run, a member kept published votes and could retry a handover for ever. | Retry the write. |
+
+Seed 15619 is not fixed. A helper assembled a step, wrote a late pack, and lost its disk within 30 s, so nobody looked at that
+folder again. A sweep by every member would triple the sweeps and still miss a pool that stops. The file costs space and changes no
+result, so the check allows that case, and the docs name it.
+
+## Wrong guesses
+
+- Bugs were expected in the ledger. No seed broke Paxos or a handover; the losses were in counting copies, and most other bugs in
+  the rank's timing.
+- Several early "stalls for ever" were the simulation's own: its pool file kept listing helpers that had all drained.
+- GCC 12 also miscompiles `co_await (a ? task() : other())`: it crashed when the waiting task was destroyed. Name the task first.
