@@ -56,8 +56,11 @@ std::vector<Identity> Collector::to_ask(Round round) const {
 
 Task<std::vector<HelperId>> Collector::flush(std::vector<Identity> helpers, std::vector<Slot> slots) {
   const Inbox<Answer<NoReply>> answers(node_.loop);
-  const Flush request{step_, std::move(slots)};
-  for (size_t i = 0; i < helpers.size(); ++i) node_.ask(helpers[i].address, request, kPatience, answers, i);
+  Flush request{step_, std::move(slots), {}};
+  for (size_t i = 0; i < helpers.size(); ++i) {
+    request.to = helpers[i].id;
+    node_.ask(helpers[i].address, request, kPatience, answers, i);
+  }
   std::vector<HelperId> unheard;
   for (size_t awaited = helpers.size(); awaited > 0; --awaited) {
     const Answer<NoReply> answer = co_await answers;

@@ -87,7 +87,8 @@ void Publisher::hint_flush(StepIndex step) {
   }
   for (const Incarnation packer : packers) {
     if (const HelperEntry* helper = node_.directory.helper(packer)) {
-      node_.rpc.tell(node_.peers.link(helper->identity.address), Flush{{member_->run(), step}, {}});
+      node_.rpc.tell(node_.peers.link(helper->identity.address),
+                     Flush{{member_->run(), step}, {}, helper->identity.id});
     }
   }
 }

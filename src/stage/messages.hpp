@@ -2,6 +2,7 @@
 #pragma once
 
 #include "async/rpc.hpp"
+#include "protocol/admin.hpp"
 #include "protocol/names.hpp"
 
 namespace tp {
@@ -46,7 +47,8 @@ struct Flush {
   using Reply = NoReply;
   StepName step;
   std::vector<Slot> slots;  // Ascending.
-  MSGPACK_DEFINE(step, slots)
+  HelperId to;              // Another helper at its address must not answer that it has nothing.
+  MSGPACK_DEFINE(step, slots, to)
 };
 
 // The asker has this much waiting. The reply is how many of those bytes the helper will take.

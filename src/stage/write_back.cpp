@@ -188,6 +188,8 @@ Task<> WriteBack::keep_safe(StepName step) {
 }
 
 void WriteBack::on_flush(const Flush& request, const Caller& caller) {
+  if (request.to != node_.self.id)
+    return caller.refuse({Code::kUnavailable, "another helper has its address"});
   if (!holdings_.recovered()) return caller.refuse({Code::kUnavailable, "the helper is reading its disk"});
   std::vector<HeldRef> awaited;
   for (const HeldRef& held : holdings_.of(request.step)) {
