@@ -41,6 +41,7 @@ void Directory::apply(const KvUpdate& update) {
   }
   bool members_changed = update.reset;
   for (const KvChange& change : update.changes) {
+    if (change.key == keys::kBarrier) continue;
     if (change.key.starts_with(keys::kRuns)) {
       apply_run(change);
       continue;
@@ -61,6 +62,7 @@ void Directory::apply(const KvUpdate& update) {
     view_.reset();
   }
   loaded_ = true;
+  revision_ = update.revision;
   for (const auto& observer : observers_) observer();
 }
 

@@ -19,6 +19,7 @@ class Directory {
   void observe(std::function<void()> observer) { observers_.push_back(std::move(observer)); }
 
   [[nodiscard]] bool loaded() const { return loaded_; }
+  [[nodiscard]] Revision revision() const { return revision_; }
 
   [[nodiscard]] const std::map<HelperId, HelperEntry>& helpers() const { return helpers_; }
   [[nodiscard]] const HelperEntry* helper(const HelperId& id) const;
@@ -45,6 +46,7 @@ class Directory {
   void apply_run(const KvChange& change);
 
   bool loaded_ = false;
+  Revision revision_ = 0;
   int64_t view_version_ = 0;
   std::map<HelperId, HelperEntry> helpers_;
   std::map<Incarnation, const HelperEntry*> by_incarnation_;

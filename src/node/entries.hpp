@@ -3,6 +3,7 @@
 //   pool/helpers/ID            HelperEntry, from joining until drained
 //   pool/alive/INCARNATION     under the helper's lease
 //   pool/runs/NAME/RUN         RunEntry, never deleted
+//   pool/barrier               written by a helper that must know that its watch has caught up
 //   intents/NAME/RUN           written before a handover seals anything; nobody watches it
 #pragma once
 
@@ -65,6 +66,7 @@ constexpr std::string_view kWatched = "pool/";
 constexpr std::string_view kHelpers = "pool/helpers/";
 constexpr std::string_view kAlive = "pool/alive/";
 constexpr std::string_view kRuns = "pool/runs/";
+constexpr std::string_view kBarrier = "pool/barrier";
 
 inline std::string helper(const HelperId& id) { return std::string(kHelpers) + id; }
 inline std::string alive(Incarnation incarnation) {

@@ -14,6 +14,17 @@ PackIndex read_index(Store& store, const StepName& step, const std::string& name
   return {name, read_pack_index(store, layout::step_file(step.run, step.step, name))};
 }
 
+// True once the directory has every helper that had joined before this call.
+Task<bool> catch_up_with_etcd(Node& node) {
+  const KvTransaction barrier{.puts = {{std::string(keys::kBarrier), node.self.id}}};
+  const Result<KvOutcome> written = co_await node.transact(barrier);
+  if (!written) co_return false;
+  const Instant deadline = node.loop.now() + 2s;
+  while (node.directory.revision() < written->revision && node.loop.now() < deadline)
+    co_await sleep(node.loop, 10ms);
+  co_return node.directory.revision() >= written->revision;
+}
+
 }  // namespace
 
 Collector::Collector(Node& node, const Declaration& declaration, StepIndex step, std::span<const Vote> votes)
@@ -22,11 +33,18 @@ Collector::Collector(Node& node, const Declaration& declaration, StepIndex step,
 }
 
 Task<Result<Collection>> Collector::collect() {
+  static constexpr std::array kRounds{Round::kPackers, Round::kAllHolders, Round::kEveryone,
+                                      Round::kEveryoneAgain};
   Collection collection;
-  for (auto round = Round::kPackers; round <= Round::kEveryone && !missing_.empty();
-       round = static_cast<Round>(static_cast<int>(round) + 1)) {
-    if (round != Round::kPackers)
+  for (const Round round : kRounds) {
+    if (missing_.empty() || (round == Round::kEveryoneAgain && !collection.unheard.empty())) break;
+    if (round == Round::kEveryoneAgain) {
+      const bool current = co_await catch_up_with_etcd(node_);
+      if (!current)
+        co_return fail(Code::kUnavailable, "some blocks are on no known helper, and etcd does not answer");
+    } else if (round != Round::kPackers) {
       node_.count(round == Round::kEveryone ? "flush_everyone" : "flush_all_holders");
+    }
     collection.unheard = co_await flush(to_ask(round), collection.missing);
     const Result<> scanned = co_await scan();
     if (!scanned) co_return fail(scanned.error());
@@ -47,7 +65,7 @@ std::vector<Identity> Collector::to_ask(Round round) const {
   std::vector<Identity> helpers;
   for (const auto& [id, helper] : node_.directory.helpers()) {
     const bool silent = node_.directory.state_of(helper) == HelperState::kSilent;
-    const bool wanted = round == Round::kEveryone ? helper.state != HelperState::kLost
+    const bool wanted = round >= Round::kEveryone ? helper.state != HelperState::kLost
                                                   : holders.contains(helper.identity.incarnation) && !silent;
     if (wanted && !(round == Round::kAllHolders && failed_.contains(id))) helpers.push_back(helper.identity);
   }

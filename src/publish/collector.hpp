@@ -22,7 +22,8 @@ class Collector {
   Task<Result<Collection>> collect();
 
  private:
-  enum class Round : uint8_t { kPackers, kAllHolders, kEveryone };
+  // The last comes before calling a block lost: this helper may not have heard of its holder.
+  enum class Round : uint8_t { kPackers, kAllHolders, kEveryone, kEveryoneAgain };
 
   [[nodiscard]] std::vector<Identity> to_ask(Round round) const;
   Task<std::vector<HelperId>> flush(std::vector<Identity> helpers, std::vector<Slot> slots);
