@@ -77,7 +77,7 @@ class Session::State {
       ++effort->attempts;
       Staging staging(rank_, state.run, block, *effort);
       Result<Staged> staged = co_await staging.run(called + kLastOffer, called + kCutOff);
-      if (effort.use_count() == 1) withdraw(*effort);  // No retry will find it.
+      if (effort.use_count() == 1 && !staged) abandon(*effort);  // No retry will find it.
       if (effort->offer) scope_.spawn(withdraw_unless_retried(effort, effort->attempts));
       if (!staged && is_final(staged.error())) co_return fail(staged.error());
       if (staged && rank_.loop.now() <= called + kCutOff) {
@@ -130,6 +130,12 @@ class Session::State {
     rank_.doubt_view();
   }
 
+  // With no transfer to resume, a helper that has taken most of an attempt over one does not get the next.
+  void abandon(Effort& effort) {
+    withdraw(effort);
+    if (effort.transfer && effort.transfer->elapsed() > kLastOffer / 2) rank_.shun(effort.helper);
+  }
+
   RunHandle add_run(const Declaration& declaration, Opened opened) {
     rank_.adopt(std::move(opened.view));
     rank_.expect_crowd(opened.crowd);
@@ -144,7 +150,7 @@ class Session::State {
     if (effort.use_count() > 1)
       return std::make_shared<Effort>(Effort{block.digest, called});  // Another thread's.
     if (!effort || effort->digest != block.digest) {
-      if (effort) withdraw(*effort);
+      if (effort) abandon(*effort);
       effort = std::make_shared<Effort>(Effort{block.digest, effort ? effort->began : called});
     }
     return effort;
