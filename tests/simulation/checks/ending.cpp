@@ -85,7 +85,7 @@ Task<> Ending::repair(const RunFacts& run) {
     for (const Slot slot : step.at_fault) {
       const BlockName block{request.run, step.step, slot};
       const Version& version = history_.version(block, history_.decided.at(block));
-      scene_.scheduler.require(version.doomed, "only_destroyed_blocks_are_lost", "{} is not", to_text(block));
+
       errands.push_back({0ms, step.step, slot, version.variant});
       scene_.scheduler.count("lost_block_sent_again");
     }

@@ -80,10 +80,11 @@ void LedgerChecks::on_reply(const Site& from, const Frame& request, const Frame&
     promised = std::max(promised, prepare.ballot);
   } else if (request.type == ReadLedger::kType) {
     const ReadLedger read = deserialize<ReadLedger>(request.head.span()).value();
+    const LedgerState state = deserialize<LedgerState>(reply.head.span()).value();
+    only_destroyed_blocks_are_lost(read.to.run, state.published, state.problem);
     if (!read.seal) return;
     Conduct& conduct = conduct_[{from.name, read.to.config}];
     conduct.sealed = true;
-    const LedgerState state = deserialize<LedgerState>(reply.head.span()).value();
     if (state.standing == Standing::kIntact) seal_shows_every_vote(from, conduct, state);
   }
 }
@@ -98,10 +99,22 @@ void LedgerChecks::seal_shows_every_vote(const Site& site, const Conduct& conduc
   }
 }
 
+void LedgerChecks::only_destroyed_blocks_are_lost(const RunId& run, StepIndex step,
+                                                  const StepProblem& problem) {
+  if (!problem.message.starts_with("lost")) return;
+  for (const Slot slot : problem.at_fault) {
+    const BlockName block{run, step, slot};
+    const std::optional<Digest> digest = history_.decision(block);
+    scheduler_.require(!digest || history_.version(block, *digest).doomed, "only_destroyed_blocks_are_lost",
+                       "{} is reported lost", to_text(block));
+  }
+}
+
 void LedgerChecks::on_run_changed(RunEntry entry) {
   RunFacts& run = history_.runs.at(entry.declaration.id);
   const bool moved = entry.ledger.generation != run.entry.ledger.generation;
   run.entry = std::move(entry);
+  only_destroyed_blocks_are_lost(run.declaration.id, run.durable_steps, run.entry.problem);
   if (!moved) return;
   members_have_not_left(run.entry);
   const std::vector<LedgerPart> starts = successors(run.entry);

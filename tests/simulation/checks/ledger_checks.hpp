@@ -37,6 +37,7 @@ class LedgerChecks final : public DiskObserver {
   void seal_shows_every_vote(const Site& site, const Conduct& conduct, const LedgerState& state);
   [[nodiscard]] std::vector<LedgerPart> successors(const RunEntry& entry);
   void handover_keeps_decisions(const LedgerPart& start);
+  void only_destroyed_blocks_are_lost(const RunId& run, StepIndex step, const StepProblem& problem);
   void decide(const BlockName& block, const Digest& digest);
 
   History& history_;
