@@ -29,10 +29,12 @@ Rpc::Rpc(Loop& loop, Network& network) : loop_(loop), network_(network) { networ
 Rpc::~Rpc() {
   network_.set_handler(nullptr);
   for (const auto& [key, pending] : pending_) loop_.cancel(pending.timer);
-  for (const LinkId link : opened_) network_.close(link);
+  for (const auto& [link, heard] : opened_) network_.close(link);
 }
 
-LinkId Rpc::open(const Address& address) { return *opened_.insert(network_.connect(address)).first; }
+LinkId Rpc::open(const Address& address) {
+  return opened_.emplace(network_.connect(address), loop_.now()).first->first;
+}
 
 void Rpc::close(LinkId link) {
   network_.close(link);
@@ -87,6 +89,7 @@ void Rpc::dispatch(LinkId link, const Principal& peer, const Frame& frame) {
 
 void Rpc::on_frame(LinkId link, const Principal& peer, Frame frame) {
   const CallKey key{link, frame.call};
+  if (const auto opened = opened_.find(link); opened != opened_.end()) opened->second = loop_.now();
   switch (static_cast<FrameKind>(frame.kind)) {
     case FrameKind::kRequest:
       return dispatch(link, peer, frame);

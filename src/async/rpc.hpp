@@ -66,6 +66,8 @@ class Rpc final : private Network::Handler {
 
   LinkId open(const Address& address);
   [[nodiscard]] bool is_open(LinkId link) const { return opened_.contains(link); }
+  // Since anything last came back on an open link, or else since it was opened.
+  [[nodiscard]] Duration silence(LinkId link) const { return loop_.now() - opened_.at(link); }
   // Calls that wait on the link fail with kUnavailable.
   void close(LinkId link);
 
@@ -137,7 +139,7 @@ class Rpc final : private Network::Handler {
 
   Loop& loop_;
   Network& network_;
-  std::set<LinkId> opened_;
+  std::map<LinkId, Instant> opened_;  // With the start of their silence.
   std::map<CallKey, Pending> pending_;
   std::unordered_map<uint16_t, Service> services_;
   std::function<void(LinkId)> link_lost_;

@@ -54,8 +54,10 @@ class Node {
   template <class Request>
   void ask(const Address& address, const Request& request, Duration patience,
            const Inbox<Answer<typename Request::Reply>>& answers, size_t from = 0) {
-    rpc.call(peers.link(address), request, {.patience = patience},
-             [answers, from](Result<typename Request::Reply> result) {
+    const LinkId link = peers.link(address);
+    rpc.call(link, request, {.patience = patience},
+             [this, link, patience, answers, from](Result<typename Request::Reply> result) {
+               if (!result && result.error().code == Code::kTimeout) peers.reset_if_dead(link, patience);
                answers.push({from, std::move(result)});
              });
   }

@@ -12,4 +12,9 @@ LinkId Peers::link(const Address& address, Traffic traffic) {
   return links_[{address, traffic}] = rpc_.open(address);
 }
 
+void Peers::reset_if_dead(LinkId link, Duration waited) {
+  constexpr Duration kLongWait = 750ms;
+  if (waited >= kLongWait && rpc_.is_open(link) && rpc_.silence(link) >= waited) reset(link);
+}
+
 }  // namespace tp

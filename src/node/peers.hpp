@@ -16,6 +16,8 @@ class Peers {
   LinkId link(const Address& address, Traffic traffic = Traffic::kControl);
   // Closes a link that has gone silent. TCP would take many seconds to notice that a cut has healed.
   void reset(LinkId link) { rpc_.close(link); }
+  // After a call has timed out: does so if the wait was long, and nothing else came meanwhile either.
+  void reset_if_dead(LinkId link, Duration waited);
 
  private:
   Rpc& rpc_;
