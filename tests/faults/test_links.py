@@ -62,6 +62,19 @@ def test_cut_off_from_ranks_and_etcd_but_not_from_helpers(drill):
     drill.finish()
 
 
+def test_a_cut_heals_and_then_another_member_dies(drill):
+    """By the end of the cut, TCP retransmits only every 6 s."""
+    healed, victim, _ = drill.site.ledger_members("brisk")
+    drill.site.network.cut(healed.host, ["input"], [helper.host for helper in drill.site.running()])
+    time.sleep(7)
+    drill.site.network.mend(healed.host)
+    time.sleep(1.5)
+    drill.await_burst()
+    victim.destroy()
+    drill.await_progress()
+    drill.finish()
+
+
 @pytest.mark.parametrize("rate", ["20mbit", "500kbit"])
 def test_slow_link(drill, rate):
     drill.await_burst()
