@@ -18,7 +18,9 @@ hundred seeds.
 mute), and most of them sprung by a frame.
 
 Two planted bugs first took 2,623 and 4,372 seeds: a commit after BUSY, and publishing out of order. Ranks were paused at random
-times rather than in mid-send, and no workload left a hole in an early step. Both were added.
+times rather than in mid-send, and no workload left a hole in an early step. Both were added, and they then fell at seeds 710
+and 74. The false report of lost blocks showed in one seed of 80,000 while only its consequence was checked; a check on every report
+found its second cause in 18 of 30,000.
 
 ## Bugs found
 
@@ -30,6 +32,7 @@ Seeds are as they were when the bug was found; any change to the code changes wh
 |---|---|---|
 | 4106 | A rank resumed an expired grant after a drainer's last look at its records. The block was SAVED with one copy on a disk about to be deleted. | End all transfers before leaving. |
 | 23295, 5468 | A peer synced a copy, restarted, and was chosen again under its new incarnation. One disk counted as two, in staging and in a drain. | Tell peers apart by id. |
+| 1021415 | A helper at a dead holder's address answered its flush with "nothing here". A closed run called the blocks lost, and never published a complete step. | Address a flush to an id. |
 
 ### Wrong answers
 
@@ -39,6 +42,7 @@ Seeds are as they were when the bug was found; any change to the code changes wh
 | 28306 | IN_DOUBT from one fault: all other helpers were shunned after a shrink, so every COMMIT went to the dead one. | Never hedge with a helper that is being asked. |
 | 39040 | IN_DOUBT for a resend whose step was published in mid-attempt. | Ask the manifest. |
 | 137321 | IN_DOUBT for bytes whose commit had already ended in a conflict. | Remember the verdict. |
+| 2825 | An assembler whose watch lagged told the operator that blocks on new helpers were lost. | Catch up with etcd, and ask everyone again. |
 
 ### Stalls
 
@@ -50,6 +54,7 @@ Seeds are as they were when the bug was found; any change to the code changes wh
 | 121879 | A rank took its own pause for a slow pool, and then gave a dead helper 5 s. | Count no more delay than it would have waited for. |
 | 18783 | Late progress reports from behind a slow link never looked too slow, so the helper got a second attempt. | Leave it at the cut-off. |
 | 207751 | One slow success taught a rank that this helper's slowness was usual. | Judge a helper by what others achieved. |
+| 1018364 | A refused block that came back with other bytes started afresh on the same slow helper. | Shun it. |
 | 32987 | With the rest of its view drained, a rank waited on a paused helper and ignored the new view. | Look again while waiting on a shunned helper. |
 | 27154, 35852 | With the rest of its view drained, a rank asked the faulty helper for the view. | Read the seeds again. |
 
