@@ -6,14 +6,12 @@ import json
 import math
 import os
 import shutil
-import signal
 import sys
 import tempfile
-import time
-from dataclasses import dataclass
 from pathlib import Path
 
-from harness.load import Generator, Report, as_arguments, running_generator, summarize, verify
+from harness.load import Report, as_arguments, running_generator, summarize, verify
+from harness.script import Script
 from harness.service import RunFailed, Service, running_service
 
 SIMULATIONS = 4
@@ -21,67 +19,6 @@ SMALLEST_POOL = 4
 GROW_STEP, KILL_STEP, PAUSE_STEP = 2, 5, 8
 DISK_BYTES_A_RANK = 100e6  # Over all steps, with both copies and the packs, and to spare.
 PROMISES = ["Saved", "Right", "Ordered", "Answered", "Elastic", "Unblocked"]
-
-
-@dataclass
-class Fault:
-    name: str
-    began: float
-    ended: float
-
-    def overlaps(self, step: Report) -> bool:
-        return step["due"] <= self.ended and step["last_answer"] >= self.began
-
-
-def sleep_until(unix_time: float) -> None:
-    time.sleep(max(0, unix_time - time.time()))
-
-
-class Script:
-    """Does things to the pool at set steps of a running generator."""
-
-    def __init__(self, service: Service, generator: Generator, options: argparse.Namespace) -> None:
-        self.service = service
-        self.generator = generator
-        self.options = options
-        self.start = generator.start_time()
-
-    def due(self, step: float) -> float:
-        return self.start + step * self.options.period
-
-    def say(self, text: str) -> None:
-        print(f"{time.time() - self.start:6.1f} s: ** {text}", file=sys.stderr, flush=True)
-
-    def resize(self, step: int, helpers: int) -> float:
-        sleep_until(self.due(step))
-        self.say(f"resizing the pool to {helpers} helpers")
-        seconds = self.service.scale(helpers)
-        self.say(f"the pool has {helpers} helpers")
-        return seconds
-
-    def strike(self, step: int, simulation: str, fault: signal.Signals) -> int:
-        """Signals a ledger member of the simulation a third of the way into a burst. Returns its pid."""
-        sleep_until(self.due(step) - self.options.period / 2)
-        status = self.service.status()
-        ledger = next(run["ledger"] for run in status["simulations"] if run["name"] == simulation)
-        victim = next(h for h in status["helpers"] if h["id"] in ledger and h["state"] == "active")
-        burst_s = min(self.generator.stall_so_far(earlier) or math.inf for earlier in range(step))
-        sleep_until(self.due(step) + min(burst_s, self.options.period) / 3)
-        os.kill(victim["pid"], fault)
-        self.say(f"{fault.name} to helper {victim['id']}, which is in the ledger of {simulation}")
-        return victim["pid"]
-
-    def kill_one(self) -> Fault:
-        self.strike(KILL_STEP, "sim-0", signal.SIGKILL)
-        return Fault("kill", time.time(), self.due(KILL_STEP + 1.5))
-
-    def pause_one(self) -> Fault:
-        pid = self.strike(PAUSE_STEP, "sim-1", signal.SIGSTOP)
-        began = time.time()
-        time.sleep(self.options.pause)
-        os.kill(pid, signal.SIGCONT)
-        self.say("the paused helper runs again")
-        return Fault("pause", began, time.time())
 
 
 def take_picture(service: Service, options: argparse.Namespace, work: Path) -> None:
@@ -109,9 +46,9 @@ def run(options: argparse.Namespace, work: Path) -> Report:
     with running_service(options.tidepool, work / "pool", SMALLEST_POOL) as service:
         cpu_before = service.cpu_s()
         with running_generator(service, record, workload) as generator:
-            script = Script(service, generator, options)
+            script = Script(service, generator, options.period)
             grow_s = script.resize(GROW_STEP, options.largest)
-            faults = [script.kill_one(), script.pause_one()]
+            faults = [script.kill_one(KILL_STEP), script.pause_one(PAUSE_STEP, options.pause)]
             drain_s = script.resize(shrink_step, SMALLEST_POOL)
             steps = generator.figures()["steps"]
         cpu_s = service.cpu_s() - cpu_before

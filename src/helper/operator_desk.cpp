@@ -155,9 +155,11 @@ Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request) {
   if (known == nullptr) co_return fail(Code::kNotFound, "the pool has no helper '{}'", request.helper);
   if (known->state == HelperState::kLost) co_return NoReply{};
   if (node_.directory.state_of(*known) != HelperState::kSilent) {
-    co_return fail(Code::kInvalid,
-                   "helper '{}' is alive, or was a few seconds ago; drain it with SIGTERM instead",
-                   request.helper);
+    co_return fail(
+        Code::kInvalid,
+        "helper '{}' is alive, or was a few seconds ago; drain it with SIGTERM instead. If it came back "
+        "without its disk and a ledger waits for it, end it with SIGKILL and then forget it",
+        request.helper);
   }
   HelperEntry lost = *known;
   lost.state = HelperState::kLost;

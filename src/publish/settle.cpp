@@ -6,6 +6,8 @@
 namespace tp {
 namespace {
 
+constexpr Duration kSecondLook = 2s;
+
 // Salvage reads the store alone, so holders must not keep a closed run's records waiting for fuller packs.
 // A record that nobody can flush does not hold up the close: salvage names it.
 Task<Result<>> flush_unpublished(Node& node, RunRef run, std::span<const Vote> votes) {
@@ -34,8 +36,13 @@ Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
   for (; !ledger.votes.empty() && step <= ledger.votes.back().step; ++step) {
     const std::span<const Vote> saved = votes_in_step(ledger, step);
     if (saved.size() < declaration.slots_in(step).size()) break;
-    std::vector<Vote> votes(saved.begin(), saved.end());
-    const Result<Publication> publication = co_await assembler.publish(run, step, std::move(votes));
+    const std::vector<Vote> votes(saved.begin(), saved.end());
+    Result<Publication> publication = co_await assembler.publish(run, step, votes);
+    if (publication && publication->kind == Publication::Kind::kLostBlocks) {
+      // Nobody looks again after this, and a drainer may have been passing the records on.
+      co_await sleep(node.loop, kSecondLook);
+      publication = co_await assembler.publish(run, step, votes);
+    }
     if (!publication) co_return fail(publication.error());
     if (publication->kind == Publication::Kind::kWaiting)
       co_return fail(Code::kUnavailable, "{}", publication->problem.message);

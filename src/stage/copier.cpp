@@ -36,6 +36,10 @@ Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, b
   const Instant began = node_.loop.now();
   const Duration hedge = std::clamp(3 * usual_time_, kLeastHedge, kMostHedge) + time_for(held->size, 1e8);
   std::vector<Identity> tried;
+  for (const Incarnation partner : held->partners) {  // Another copy there would be no more than the one.
+    const HelperEntry* helper = node_.directory.helper(partner);
+    if (helper != nullptr && !node_.draining) tried.push_back(helper->identity);
+  }
   std::set<size_t> in_flight;
   size_t spares = 0;  // How many of those are late, and so not counted on.
   if (write_here) {

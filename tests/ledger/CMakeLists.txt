@@ -1,0 +1,1 @@
+tidepool_test(ledger tp_ledger)

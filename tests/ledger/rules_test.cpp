@@ -1,0 +1,65 @@
+#include "ledger/rules.hpp"
+
+#include <gtest/gtest.h>
+
+#include "ledger/acceptor.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Ballot kLow{1, Incarnation{1}, 1};
+constexpr Ballot kHigh{2, Incarnation{1}, 2};
+
+// One letter for each member: intact, restarted, wiped, forgotten, or '-' for no answer.
+MemberStates answers(std::string_view letters) {
+  MemberStates states;
+  for (const char letter : letters) {
+    const size_t standing = std::string_view("irwf").find(letter);
+    states.emplace_back();
+    if (letter != '-') states.back() = LedgerState{.standing = static_cast<Standing>(standing)};
+  }
+  return states;
+}
+
+TEST(Rules, AHandoverNeedsIntactMembersOrEveryone) {
+  for (const char* enough : {"ii-", "iiw", "irr", "rrw", "irf", "rff", "i-", "rw"}) {
+    EXPECT_TRUE(may_hand_over(answers(enough))) << enough;
+  }
+  for (const char* too_few : {"i--", "ir-", "rr-", "iww", "iwf", "r-", "ww"}) {
+    EXPECT_FALSE(may_hand_over(answers(too_few))) << too_few;
+  }
+}
+
+TEST(Rules, AVoteIsChosenOnlyWhenTwoMembersHaveSyncedOneBallot) {
+  const auto merged = [](Vote a, Vote b) {
+    return merge_states({LedgerState{.votes = {std::move(a)}}, LedgerState{.votes = {std::move(b)}}})
+        .votes.at(0);
+  };
+  EXPECT_TRUE(merged({0, 0, kLow, {1, 1}, {}, true}, {0, 0, kLow, {1, 1}, {}, true}).synced);
+  EXPECT_FALSE(merged({0, 0, kLow, {1, 1}, {}, true}, {0, 0, kLow, {1, 1}, {}, false}).synced);
+  const Vote highest = merged({0, 0, kLow, {1, 1}, {}, true}, {0, 0, kHigh, {2, 2}, {}, true});
+  EXPECT_FALSE(highest.synced);
+  EXPECT_EQ(highest.digest, (Digest{2, 2}));
+}
+
+TEST(Acceptor, KeepsItsPromisesAndAnInstalledValue) {
+  Acceptor acceptor(4);
+  acceptor.load({.votes = {{0, 1, kDecided, {7, 7}}}});
+  EXPECT_EQ(acceptor.accept({0, 1, kHigh, {8, 8}}).verdict, Verdict::kOutbid);
+  EXPECT_EQ(acceptor.accept({0, 1, kHigh, {7, 7}}).verdict, Verdict::kYes);
+  EXPECT_EQ(acceptor.prepare(0, 0, kHigh).verdict, Verdict::kYes);
+  EXPECT_EQ(acceptor.accept({0, 0, kLow, {1, 1}}).verdict, Verdict::kOutbid);
+}
+
+TEST(Acceptor, ItsWindowFollowsTheOldestUnpublishedStep) {
+  Acceptor acceptor(4);
+  EXPECT_EQ(acceptor.prepare(4, 0, kLow).verdict, Verdict::kTooFarAhead);
+  acceptor.advance(1);
+  EXPECT_EQ(acceptor.prepare(4, 0, kLow).verdict, Verdict::kYes);
+  EXPECT_EQ(acceptor.prepare(0, 0, kLow).verdict, Verdict::kPublished);
+  acceptor.seal();
+  EXPECT_EQ(acceptor.prepare(1, 0, kLow).verdict, Verdict::kSealed);
+}
+
+}  // namespace
+}  // namespace tp

@@ -1,0 +1,1 @@
+tidepool_test(stage tp_stage)

@@ -1,0 +1,128 @@
+#include <gmock/gmock.h>
+
+#include "stage/balancer.hpp"
+#include "stage/block_limit.hpp"
+
+namespace tp {
+namespace {
+
+constexpr uint64_t kBlock = 8 << 20;
+constexpr size_t kPool = 16;
+constexpr Instant kStart = Instant() + 1h;
+
+// One helper's queue, which serves a block every 100 ms.
+class Line {
+ public:
+  void arrive(const std::string& name, size_t blocks_here, StepIndex step = 0, Duration waited = 0ms) {
+    for (size_t i = 0; i < blocks_here; ++i) {
+      const OfferQueue::Entry entry{step, now_ - waited, names_.size(), kBlock};
+      names_.push_back(name);
+      queue_.add({name, "0"}, static_cast<double>(sizes.at(name) * kPool * kBlock), entry, now_);
+    }
+  }
+
+  std::vector<std::string> serve(size_t blocks) {
+    std::vector<std::string> served;
+    while (served.size() < blocks && !queue_.empty()) {
+      const OfferQueue::Entry entry = *queue_.first([](const auto& /*entry*/) { return true; });
+      const RunId run{served.emplace_back(names_[entry.id]), "0"};
+      queue_.charge(run, static_cast<double>(kBlock * kPool), now_);
+      queue_.remove(run, entry);
+      now_ += 100ms;
+    }
+    return served;
+  }
+
+  std::map<std::string, size_t> sizes{{"a", 4}, {"b", 4}, {"c", 4}, {"d", 4}, {"big", 80}};
+
+ private:
+  OfferQueue queue_;
+  std::vector<std::string> names_;
+  Instant now_ = kStart;
+};
+
+std::vector<std::string> turns(std::vector<std::string> served) {
+  served.erase(std::unique(served.begin(), served.end()), served.end());
+  return served;
+}
+
+TEST(OfferQueue, HelpersServeWholeStepsInOneOrderHoweverTheyArrive) {
+  Line forward;
+  Line backward;
+  for (const char* name : {"a", "b", "c", "d"}) forward.arrive(name, 4);
+  for (const char* name : {"d", "c", "b", "a"}) backward.arrive(name, 4);
+  const std::vector<std::string> order = turns(forward.serve(16));
+  EXPECT_EQ(order.size(), 4U);
+  EXPECT_EQ(turns(backward.serve(16)), order);
+}
+
+TEST(OfferQueue, ARankThatComesLateFromAnotherHelperKeepsItsPlace) {
+  Line all;
+  for (const char* name : {"a", "b", "c", "d"}) all.arrive(name, 4);
+  const std::vector<std::string> order = turns(all.serve(16));
+  Line line;
+  for (size_t i = 1; i < order.size(); ++i) line.arrive(order[i], 4);
+  line.serve(9);
+  line.arrive(order[0], 1, 0, 900ms);
+  EXPECT_EQ(line.serve(1).front(), order[0]);
+}
+
+TEST(OfferQueue, ASmallRunPassesABigOneAtAnyPointOfItsStep) {
+  for (const size_t served : {1, 40, 79}) {
+    Line line;
+    line.arrive("big", 80);
+    line.arrive("big", 80, 1);
+    line.serve(served);
+    line.arrive("a", 4);
+    EXPECT_THAT(line.serve(4), testing::Each("a")) << served;
+  }
+}
+
+TEST(OfferQueue, ManySmallStepsDoNotStarveABigOne) {
+  Line line;
+  line.arrive("big", 80);
+  for (StepIndex step = 0; step < 200; ++step) line.arrive("a", 4, step);
+  EXPECT_EQ(std::ranges::count(line.serve(240), "big"), 80);
+}
+
+TEST(Senders, ASlowMachineIsHeldToOneLargeBlockAndOthersAreNot) {
+  Senders senders;
+  for (int i = 0; i < 4; ++i) {
+    for (const uint64_t machine : {1, 2}) senders.open(machine, kBlock);
+    senders.close(1, kBlock, 2s);
+    senders.close(2, kBlock, 10ms);
+  }
+  EXPECT_TRUE(senders.has_room(1, kBlock));
+  for (const uint64_t machine : {1, 2}) senders.open(machine, kBlock);
+  EXPECT_FALSE(senders.has_room(1, kBlock));
+  EXPECT_TRUE(senders.has_room(2, kBlock));
+}
+
+TEST(Window, SlowRanksDoNotShrinkItBelowTwoLargeBlocks) {
+  Window window;
+  window.measure(kStart, false, 0);
+  window.measure(kStart + 10s, true, 1);
+  window.open(kBlock);
+  EXPECT_TRUE(window.has_room(kBlock));
+  window.open(kBlock);
+  EXPECT_FALSE(window.has_room(kBlock));
+}
+
+TEST(BlockLimit, FallsOnceForEachRoundOfDelayAndRecovers) {
+  BlockLimit limit;
+  const size_t first = limit.blocks();
+  for (int i = 0; i < 20; ++i) limit.note_round(kStart, kStart + 200ms);
+  EXPECT_EQ(limit.blocks(), first * 3 / 4);
+  for (int i = 0; i < 200; ++i) limit.note_round(kStart + 1s, kStart + 1001ms);
+  EXPECT_GT(limit.blocks(), first);
+}
+
+TEST(Balancer, SharesSoThatBothFinishTogetherUnlessTheGainIsSmall) {
+  const AskForRoom asker{.bytes = 400'000'000, .wait_ms = 4000};
+  EXPECT_NEAR(static_cast<double>(fair_share(asker, 0ms, 1e8)), 2e8, 1e3);
+  EXPECT_NEAR(static_cast<double>(fair_share(asker, 0ms, 3e8)), 3e8, 1e3);
+  EXPECT_EQ(fair_share(asker, 3s, 1e8), 0U);
+}
+
+}  // namespace
+}  // namespace tp

@@ -1,0 +1,117 @@
+#!/usr/bin/python3
+"""Many ranks on one machine, while the pool swings between sizes with steps half built and two helpers fail.
+
+Each resize begins just before a burst. One helper is killed, and later one is paused, at the largest size.
+Prints each step's stall and lag, and exits with 1 if a promise was broken.
+"""
+
+import argparse
+import os
+import sys
+import tempfile
+import threading
+from pathlib import Path
+
+from harness.load import Report, running_generator, summarize, verify
+from harness.script import Script
+from harness.service import Service, running_service
+
+SIMULATIONS = 40
+
+
+class Peaks:
+    """The most descriptors and memory that any helper or generator process was seen to have."""
+
+    def __init__(self, tidepool: Path) -> None:
+        self.tidepool = tidepool.resolve()
+        self.descriptors = 0
+        self.helper_mb = 0.0
+        self.stop = threading.Event()
+        self.thread = threading.Thread(target=self.watch, daemon=True)
+
+    def watch(self) -> None:
+        while not self.stop.wait(5):
+            for process in Path("/proc").glob("[0-9]*"):
+                try:
+                    if (process / "exe").readlink() == self.tidepool:
+                        self.look_at(process)
+                except (OSError, StopIteration):
+                    continue  # It has exited.
+
+    def look_at(self, process: Path) -> None:
+        self.descriptors = max(self.descriptors, len(os.listdir(process / "fd")))
+        if b"\0helper\0" in (process / "cmdline").read_bytes():
+            lines = (process / "status").read_text().splitlines()
+            kilobytes = next(int(line.split()[1]) for line in lines if line.startswith("VmHWM"))
+            self.helper_mb = max(self.helper_mb, kilobytes / 1024)
+
+
+def play(script: Script, sizes: list[int], pause_s: float) -> dict[int, str]:
+    """Returns what happened in each step."""
+    events = {}
+    step = 1
+    for size in sizes[1:]:
+        events[step] = f"to {size} helpers in {script.resize(step - 0.02, size):.1f} s"
+        step += 1
+        if size == max(sizes):
+            script.kill_one(step)
+            script.pause_one(step + 1, pause_s)
+            events |= {step: "one killed", step + 1: "one paused"}
+            step += 2
+    return events
+
+
+def run(options: argparse.Namespace, service: Service, record: Path) -> tuple[Report, dict[int, str]]:
+    workload = {
+        "simulations": SIMULATIONS,
+        "ranks": options.ranks,
+        "block": options.block,
+        "steps": len(options.sizes) + 3,
+        "period": options.period,
+        "view_delay": options.view_delay,
+        # They keep each step half built until the next resize has begun.
+        "stragglers": options.stragglers,
+        "straggler_delay": options.period * 1.1,
+    }
+    with running_generator(service, record, workload) as generator:
+        events = play(Script(service, generator, options.period), options.sizes, options.period / 3)
+        steps = generator.figures()["steps"]
+    return verify(service, record) | {"steps": steps}, events
+
+
+def show(report: Report, events: dict[int, str], peaks: Peaks) -> None:
+    for step in sorted({row["step"] for row in report["steps"]}):
+        rows = [row for row in report["steps"] if row["step"] == step]
+        stall = summarize([row["stall_s"] for row in rows])
+        lag = summarize([row["lag_s"] for row in rows])
+        figures = "stall median {median_s:.2f} s, max {max_s:.2f} s".format(**stall)
+        print(f"step {step}: {figures}; lag {lag['max_s']:.2f} s; {events.get(step, 'steady')}")
+    print("answers: {outcomes}; the slowest took {slowest_answer_s:.2f} s".format(**report))
+    print(f"files a block: {report['store']['files_per_block']:.4f}")
+    print(f"most descriptors: {peaks.descriptors}; largest helper: {peaks.helper_mb:.0f} MB")
+    broken = {promise: found["count"] for promise, found in report["breaches"].items() if found["count"]}
+    print(f"broken: {broken}" if broken else "every promise was kept")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    build = Path(os.environ.get("TIDEPOOL_BUILD", Path(__file__).resolve().parents[1] / "build"))
+    parser.add_argument("--tidepool", type=Path, default=build / "bin/tidepool")
+    parser.add_argument("--sizes", type=int, nargs="+", default=[64, 256, 512, 64], help="two or more")
+    parser.add_argument("--ranks", type=int, default=2000, help=f"in each of {SIMULATIONS} simulations")
+    parser.add_argument("--block", default="8x8x16")
+    parser.add_argument("--period", type=float, default=30)
+    parser.add_argument("--view-delay", type=float, default=30)
+    parser.add_argument("--stragglers", type=int, default=1)
+    options = parser.parse_args()
+    peaks = Peaks(options.tidepool)
+    peaks.thread.start()
+    with tempfile.TemporaryDirectory(prefix="tidepool-swings-") as work:
+        with running_service(options.tidepool, Path(work, "pool"), options.sizes[0]) as service:
+            report, events = run(options, service, Path(work, "record.tsv"))
+    show(report, events, peaks)
+    return 0 if report["ok"] else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
