@@ -12,6 +12,8 @@ namespace {
 
 constexpr int kWriters = 2;
 constexpr uint64_t kMostPackBytes = uint64_t{48} << 20;
+// Records that are read back for a pack take memory on top of the cache, which is full by then.
+constexpr uint64_t kMostReadBackBytes = uint64_t{16} << 20;
 constexpr size_t kEnoughRecords = 40;  // A full group, if it has kEnoughBytes too.
 constexpr uint64_t kEnoughBytes = uint64_t{4} << 20;
 constexpr Duration kLongestWait = 10s;
@@ -131,11 +133,13 @@ Task<Result<>> WriteBack::write_pack(StepName step) {
   std::vector<HeldRef> packed;
   std::vector<Record> records;
   uint64_t bytes = 0;
+  uint64_t read_back_bytes = 0;
   for (const HeldRef& held : mine) {
-    if (bytes >= kMostPackBytes) {
+    if (bytes >= kMostPackBytes || read_back_bytes >= kMostReadBackBytes) {
       schedule(step, node_.loop.now());
       break;
     }
+    if (!held->cached) read_back_bytes += held->size;
     Result<Record> record = co_await holdings_.load(held);
     if (record) {
       bytes += held->size;
