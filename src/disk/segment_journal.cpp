@@ -61,7 +61,7 @@ class SegmentJournal final : public Journal {
   bool group_due_ = false;
 
   // Only the writer's thread uses these.
-  SegmentWriter::Stage stage_{segment_bytes_};
+  DirectBuffer stage_ = SegmentWriter::stage_for(segment_bytes_);
   std::optional<Salt> segment_;
   std::optional<SegmentWriter> writer_;
   Generation generation_ = 0;

@@ -1,11 +1,9 @@
 #include "disk/segment_writer.hpp"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "store/durable_folders.hpp"
 
@@ -21,16 +19,12 @@ constexpr size_t kWriteAheadBytes = size_t{256} << 10;
 
 }  // namespace
 
-SegmentWriter::Stage::Stage(uint64_t segment_bytes) : memory_(2 * kStageBytes) {
-  const auto address = std::bit_cast<uintptr_t>(memory_.bytes.data());
-  bytes = memory_.bytes.subspan(round_up(address, kStageBytes) - address, kStageBytes);
-  // A direct write pins each page and describes it to the device, so one huge page is cheaper than 512 small
-  // ones.
-  if (segment_bytes > kStageBytes) ::madvise(bytes.data(), bytes.size(), MADV_HUGEPAGE);
+DirectBuffer SegmentWriter::stage_for(uint64_t segment_bytes) {
+  return {kStageBytes, segment_bytes > kStageBytes};
 }
 
 SystemResult<SegmentWriter> SegmentWriter::open(const Descriptor& folder, Salt salt, Generation generation,
-                                                Stage& stage) {
+                                                const DirectBuffer& stage) {
   SystemResult<Descriptor> file = Descriptor::open(folder.number(), segment_name(salt), O_WRONLY | O_CREAT);
   if (!file) return tl::unexpected(file.error());
   ::fcntl(file->number(), F_SETFL, O_DIRECT);  // Where that is refused, the same writes go through the cache.

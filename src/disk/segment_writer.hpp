@@ -11,19 +11,12 @@ namespace tp::disk {
 // torn write cannot harm an earlier group. After an error it must not be used again.
 class SegmentWriter {
  public:
-  // Page-aligned memory for direct writes, shared by one writer after another.
-  class Stage {
-   public:
-    explicit Stage(uint64_t segment_bytes);
-    std::span<std::byte> bytes;
-
-   private:
-    FreshBuffer memory_;
-  };
+  // Memory for direct writes, shared by one writer after another.
+  static DirectBuffer stage_for(uint64_t segment_bytes);
 
   // Creates the file if need be, and makes its name durable.
   static SystemResult<SegmentWriter> open(const Descriptor& folder, Salt salt, Generation generation,
-                                          Stage& stage);
+                                          const DirectBuffer& stage);
 
   // Where the next entry goes.
   [[nodiscard]] uint64_t offset() const { return written_ + staged_; }
@@ -34,7 +27,8 @@ class SegmentWriter {
   void rewind(Generation generation);
 
  private:
-  SegmentWriter(Descriptor file, Salt salt, Generation generation, uint64_t file_size, Stage& stage)
+  SegmentWriter(Descriptor file, Salt salt, Generation generation, uint64_t file_size,
+                const DirectBuffer& stage)
       : file_(std::move(file)),
         salt_(salt),
         generation_(generation),

@@ -2,12 +2,13 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/uio.h>
 
 #include <algorithm>
-#include <array>
+#include <bit>
 #include <climits>
 #include <cstring>
 
@@ -16,7 +17,10 @@ namespace {
 
 constexpr size_t kMinDirectBytes = size_t{2} << 20;
 constexpr size_t kDirectAlignment = 4096;
-constexpr size_t kStageBytes = size_t{1} << 20;
+constexpr size_t kHugePageBytes = size_t{2} << 20;
+// A busy disk serves its writers a request each in turn. With smaller ones than a journal's, packs would fall
+// behind the records that a helper stages on the same disk.
+constexpr size_t kStageBytes = size_t{4} << 20;
 
 SystemResult<> write_all(const Descriptor& file, std::span<iovec> rest) {
   while (!rest.empty()) {
@@ -49,22 +53,18 @@ bool bypass_page_cache(const Descriptor& file) {
          ::fcntl(file.number(), F_SETFL, O_DIRECT) == 0;
 }
 
-struct alignas(kDirectAlignment) Stage {
-  std::array<std::byte, kStageBytes> bytes;
-};
-
-// Copies through this thread's aligned buffer, which stays in cache. The last block is padded and then cut.
+// Copies through this thread's aligned buffer. The last block is padded and then cut.
 SystemResult<> write_direct(const Descriptor& file, const Buffers& contents) {
-  thread_local const auto stage = std::make_unique_for_overwrite<Stage>();
+  thread_local const DirectBuffer stage(kStageBytes, true);
   size_t staged = 0;
   const auto flush = [&] {
-    iovec piece{stage->bytes.data(), std::exchange(staged, 0)};
+    iovec piece{stage.bytes.data(), std::exchange(staged, 0)};
     return write_all(file, {&piece, 1});
   };
   for (const Buffer& piece : contents) {
     for (ByteSpan rest = piece.span(); !rest.empty();) {
       const size_t size = std::min(rest.size(), kStageBytes - staged);
-      std::memcpy(&stage->bytes[staged], rest.data(), size);
+      std::memcpy(&stage.bytes[staged], rest.data(), size);
       rest = rest.subspan(size);
       staged += size;
       if (staged < kStageBytes) continue;
@@ -72,13 +72,19 @@ SystemResult<> write_direct(const Descriptor& file, const Buffers& contents) {
     }
   }
   const size_t padding = -staged % kDirectAlignment;
-  std::memset(&stage->bytes[staged], 0, padding);
+  std::memset(&stage.bytes[staged], 0, padding);
   staged += padding;
   return flush().and_then(
       [&] { return outcome_of(::ftruncate(file.number(), static_cast<off_t>(total_size(contents)))); });
 }
 
 }  // namespace
+
+DirectBuffer::DirectBuffer(size_t size, bool huge_pages) : memory_(size + kHugePageBytes) {
+  const auto address = std::bit_cast<uintptr_t>(memory_.bytes.data());
+  bytes = memory_.bytes.subspan(-address % kHugePageBytes, size);
+  if (huge_pages) ::madvise(bytes.data(), bytes.size(), MADV_HUGEPAGE);
+}
 
 SystemResult<Descriptor> Descriptor::open(int folder, const std::string& path, int flags) {
   const auto number = TEMP_FAILURE_RETRY(::openat(folder, path.c_str(), flags | O_CLOEXEC, 0666));

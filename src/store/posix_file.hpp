@@ -49,4 +49,15 @@ SystemResult<> write_durably(const Descriptor& file, const Buffers& contents);
 // Fewer than `size` bytes only at the end of the file.
 SystemResult<Buffer> read_range(const Descriptor& file, uint64_t offset, uint64_t size);
 
+// Aligned memory for direct writes. Such a write pins each page and describes it to the device, so one huge
+// page is cheaper than 512 small ones; but all of it is resident from its first use.
+class DirectBuffer {
+ public:
+  DirectBuffer(size_t size, bool huge_pages);
+  std::span<std::byte> bytes;
+
+ private:
+  FreshBuffer memory_;
+};
+
 }  // namespace tp
