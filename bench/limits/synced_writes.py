@@ -25,10 +25,11 @@ def write(file: Path, piece: mmap.mmap, position: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
-    parser.add_argument("--writers", type=int, default=24)
+    parser.add_argument("--writers", type=int, default=16)
     parser.add_argument("--seconds", type=float, default=3)
     options = parser.parse_args()
-    piece = mmap.mmap(-1, PIECE_BYTES)
+    piece = mmap.mmap(-1, PIECE_BYTES, mmap.MAP_PRIVATE)
+    piece.madvise(mmap.MADV_HUGEPAGE)
     piece.write(os.urandom(PIECE_BYTES))
 
     def prewrite(writer: int) -> None:

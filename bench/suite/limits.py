@@ -28,5 +28,5 @@ def disk(setting: Setting) -> Figures:
     with setting.folder() as folder:
         script = ROOT / "bench" / "limits" / "synced_writes.py"
         cores = setting.service_cores
-        output = output_of(*pinned(cores), sys.executable, script, folder, f"--writers={3 * len(cores)}")
+        output = output_of(*pinned(cores), sys.executable, script, folder, f"--writers={2 * len(cores)}")
     return {"written_gb_s": float(output)}

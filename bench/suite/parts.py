@@ -25,7 +25,7 @@ def reading(setting: Setting) -> Figures:
         output = output_of(sys.executable, ROOT / "bench" / "reader" / "read_speed.py", pool.folder, "sim-0",
                            PYTHONPATH=str(BUILD / "python"))
     whole = re.findall(r"whole field +(\d+) threads.* ([\d.]+) GB/s", output)
-    slices = re.findall(r"(cell|first|last)[ a-z]+1 threads +([\d.]+) ms", output)
+    slices = re.findall(r"(one|first|last) (?:cell|axis) +1 threads +([\d.]+) ms", output)
     return {**{f"gb_s_{threads}": float(speed) for threads, speed in whole},
             **{f"{name}_ms": float(ms) for name, ms in slices}}
 

@@ -14,12 +14,12 @@ Workload = Mapping[str, object]
 
 PEAK: Workload = {"simulations": 2, "ranks": 64, "steps": 30, "period": 0}
 BURST: Workload = {"simulations": 8, "ranks": 64, "steps": 3, "period": 2}
-# One simulation has 5 times the ranks of the others, and blocks are due at scattered times.
-UNEVEN: Workload = {"simulations": 8, "ranks": 48, "busy_simulations": 1, "busy_factor": 5, "spread": 0.1,
-                    "stragglers": 1, "straggler_delay": 0.2, "steps": 3, "period": 2}
+# One simulation has 3 times the ranks of the others, and blocks are due at scattered times.
+UNEVEN: Workload = {"simulations": 8, "ranks": 96, "busy_simulations": 1, "busy_factor": 3, "spread": 0.1,
+                    "stragglers": 1, "straggler_delay": 0.2, "steps": 2, "period": 3}
 # The same, stretched so that a step's records wait on the helpers for its last block.
-SPREAD: Workload = {**UNEVEN, "spread": 2, "period": 3, "steps": 2}
-CAPPED: Workload = {**UNEVEN, "ranks": 16, "steps": 2, "period": 3}
+SPREAD: Workload = {**UNEVEN, "spread": 4, "steps": 1}
+CAPPED: Workload = {**UNEVEN, "ranks": 20}
 ANALYSES: Workload = {"features_above": 0.2, "pictures": True}
 SLOW_STORE = ["env", f"LD_PRELOAD={BUILD / 'lib' / 'libslow_store.so'}"]
 
@@ -70,7 +70,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "short": partial(sustained, steps=3),
         "overload": overload,
         "neighbour": neighbour,
-        "analyses": partial(sustained, steps=10, **ANALYSES),
+        "analyses": partial(bursts, {**BURST, "period": 1.5, "ranks": 16, "steps": 5, **ANALYSES}),
         "wide": partial(bursts, {"simulations": 1, "ranks": 2000, "steps": 1, "memory_mb": 0, **ANALYSES}),
         "reading": parts.reading,
         "codec": parts.codec,
