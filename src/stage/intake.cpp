@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "async/heartbeat.hpp"
-#include "base/trial.hpp"
 
 namespace tp {
 namespace {
@@ -242,9 +241,7 @@ Task<> Intake::stage(TransferRef transfer) {
   const uint64_t cost = held->size + kBlockOverheadBytes;
   const auto place = syncing_.insert(node_.loop.now());
   syncing_bytes_ += cost;
-  static const bool straight = trial("TP_STRAIGHT", 0) != 0;
-  Task<Result<>> saving = straight ? write_back_.write_through(held) : copier_.stage(held);
-  const Result<> copied = co_await saving;
+  const Result<> copied = co_await copier_.stage(held);
   syncing_.erase(place);
   syncing_bytes_ -= cost;
   write_back_.take(held);

@@ -1,7 +1,6 @@
 #include "stage/offer_queue.hpp"
 
 #include "base/digest.hpp"
-#include "base/trial.hpp"
 
 namespace tp {
 namespace {
@@ -12,8 +11,6 @@ constexpr size_t kFarthestLook = 256;
 constexpr Duration kRest = 500ms;
 constexpr Duration kSkew =
     500ms;  // Runs that arrive within this of a burst's start count as having come together.
-
-const bool kEqualShares = trial("TP_EQUAL_SHARES", 0) != 0;
 
 // Between 1 and 1.5. It sets runs of one size further apart than the jitter of their arrival does.
 double tie_breaker(const RunId& run) {
@@ -47,9 +44,7 @@ void OfferQueue::remove(const RunId& run, const Entry& entry) {
 void OfferQueue::schedule(const RunId& run, Lane& lane) {
   if (lane.entries.empty()) return;
   const StepIndex step = lane.entries.begin()->step;
-  if (kEqualShares) {
-    lane.finish = std::max(lane.finish, virtual_time_);
-  } else if (!lane.step || step > *lane.step) {
+  if (!lane.step || step > *lane.step) {
     lane.step = step;
     lane.start = std::max(virtual_time_at(lane.entries.begin()->since - kSkew), lane.finish);
     lane.finish = lane.start + lane.step_cost;
@@ -63,14 +58,6 @@ double OfferQueue::virtual_time_at(Instant when) const {
 }
 
 void OfferQueue::charge(const RunId& run, double bytes, Instant now) {
-  if (kEqualShares) {  // Start-time fair queueing in which the packet is a block.
-    Lane& lane = lanes_.at(run);
-    waiting_.erase({lane.finish, run});
-    virtual_time_ = lane.finish;
-    lane.finish += bytes;
-    waiting_.emplace(lane.finish, run);
-    return;
-  }
   if (history_.empty() || now - history_.back().first >= kHistoryStep)
     history_.emplace_back(now, virtual_time_);
   if (history_.size() > kHistoryLength) history_.pop_front();

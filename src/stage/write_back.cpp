@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "async/heartbeat.hpp"
-#include "base/trial.hpp"
 #include "format/pack.hpp"
 #include "protocol/send.hpp"
 #include "stage/tidy.hpp"
@@ -17,8 +16,7 @@ constexpr uint64_t kMostPackBytes = uint64_t{48} << 20;
 constexpr uint64_t kMostReadBackBytes = uint64_t{16} << 20;
 constexpr size_t kEnoughRecords = 40;  // A full group, if it has kEnoughBytes too.
 constexpr uint64_t kEnoughBytes = uint64_t{4} << 20;
-const Duration kLongestWait = static_cast<int64_t>(trial("TP_PACK_WAIT_MS", 10000)) * 1ms;
-const uint64_t kEarlyBytes = trial("TP_EARLY_MB", 48) << 20;
+constexpr Duration kLongestWait = 10s;
 constexpr Duration kRetryPause = 500ms;
 constexpr Duration kFlushLimit = 5s;  // Then the assembler turns to the other holders.
 // Packs that an assembler waits for go ahead of the rest, and among themselves in the order of asking.
@@ -62,24 +60,13 @@ void WriteBack::take(const HeldRef& held) {
   pending.bytes += held->size;
   const bool enough =
       pending.bytes >= kMostPackBytes || (pending.records >= kEnoughRecords && pending.bytes >= kEnoughBytes);
-  const bool early = pending.bytes >= kEarlyBytes && holdings_.cached_bytes() > (40U << 20);
-  const bool hurry = early || enough || node_.draining || holdings_.crowded() || !held->entry;
+  const bool hurry = enough || node_.draining || holdings_.crowded() || !held->entry;
   schedule(held->step, node_.loop.now() + (hurry ? 0s : kLongestWait));
 }
 
 void WriteBack::take_now(const HeldRef& held) {
   take(held);
   schedule(held->step, node_.loop.now());
-}
-
-Task<Result<>> WriteBack::write_through(HeldRef held) {
-  take_now(held);
-  const Instant deadline = node_.loop.now() + kFlushLimit;
-  while (held->role != Held::Role::kGone) {
-    const auto woken = co_await written_.until(deadline);
-    if (!woken) co_return fail(Code::kUnavailable, "the store is slow");
-  }
-  co_return Result<>();
 }
 
 void WriteBack::flush_everything() {
@@ -133,7 +120,7 @@ Task<> WriteBack::run_writer() {
 Task<Result<>> WriteBack::write_pack(StepName step) {
   std::vector<HeldRef> mine = holdings_.of(step);
   std::erase_if(mine, [](const HeldRef& held) { return held->role != Held::Role::kPacker; });
-  const Instant stale = node_.loop.now() - 5s;
+  const Instant stale = node_.loop.now() - kLongestWait / 2;
   if (std::ranges::any_of(mine, [&](const HeldRef& held) { return !held->fresh || held->since < stale; })) {
     const Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, step);
     if (!published) co_return fail(published.error());

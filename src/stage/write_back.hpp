@@ -16,8 +16,6 @@ class WriteBack {
   void take_now(const HeldRef& held);
   // Does the same if another holder of the record goes.
   void take_if_alone(const Held& held) { partners_.watch_partners_of(held); }
-  // Ends once the record is in the store.
-  Task<Result<>> write_through(HeldRef held);
   // For a drain: writes all that it holds now, copies of others' records too.
   void flush_everything();
   // True while a pack is on its way, whose writer may have to remove it again.
