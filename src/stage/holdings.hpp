@@ -54,6 +54,7 @@ class Holdings {
   [[nodiscard]] std::vector<HeldRef> of(const StepName& step) const;
   [[nodiscard]] HeldRef find(const StepName& step, const CopyId& id) const;
   [[nodiscard]] bool crowded() const { return held_bytes_ > disk_limit_ / 2; }
+  [[nodiscard]] bool cache_crowded() const { return cached_bytes_ > cache_limit_ / 2; }
   [[nodiscard]] bool full() const { return held_bytes_ > disk_limit_ || cached_bytes_ > 2 * cache_limit_; }
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
   [[nodiscard]] uint64_t cached_bytes() const { return cached_bytes_; }

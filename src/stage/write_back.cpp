@@ -16,6 +16,8 @@ constexpr uint64_t kMostPackBytes = uint64_t{48} << 20;
 constexpr uint64_t kMostReadBackBytes = uint64_t{16} << 20;
 constexpr size_t kEnoughRecords = 40;  // A full group, if it has kEnoughBytes too.
 constexpr uint64_t kEnoughBytes = uint64_t{4} << 20;
+// While the cache fills, a pack of this size is written at once rather than read back from the disk later.
+constexpr uint64_t kEarlyBytes = uint64_t{16} << 20;
 constexpr Duration kLongestWait = 10s;
 constexpr Duration kRetryPause = 500ms;
 constexpr Duration kFlushLimit = 5s;  // Then the assembler turns to the other holders.
@@ -60,7 +62,8 @@ void WriteBack::take(const HeldRef& held) {
   pending.bytes += held->size;
   const bool enough =
       pending.bytes >= kMostPackBytes || (pending.records >= kEnoughRecords && pending.bytes >= kEnoughBytes);
-  const bool hurry = enough || node_.draining || holdings_.crowded() || !held->entry;
+  const bool early = pending.bytes >= kEarlyBytes && holdings_.cache_crowded();
+  const bool hurry = enough || early || node_.draining || holdings_.crowded() || !held->entry;
   schedule(held->step, node_.loop.now() + (hurry ? 0s : kLongestWait));
 }
 
