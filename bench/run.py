@@ -39,7 +39,8 @@ def compare(results: dict[str, Figures]) -> Figures:
     if "peak" not in results:
         return {}
     peak = results["peak"]
-    others = {name: results[name]["gb_s"] for name in ("sst", "inline", "tcp") if name in results}
+    others = {name: results[name]["gb_s"] for name in ("sst", "sst-ucx", "inline", "tcp")
+              if name in results}
     if "disk" in results:
         others["disk"] = results["disk"]["written_gb_s"] * peak["ratio"] / WRITES_OF_EACH_BYTE
     return {name: peak["gb_s"] / gb_s for name, gb_s in others.items()}

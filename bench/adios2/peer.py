@@ -8,7 +8,6 @@ import argparse
 import ctypes
 import json
 import os
-import statistics
 import time
 from pathlib import Path
 from typing import Any
@@ -138,7 +137,7 @@ def main() -> None:
         print(json.dumps({"gb_s": raw_gb / max(walls),
                           "gb_per_cpu_s": raw_gb / sum(cpus[options.writers:] or cpus),
                           "ratio": raw_gb / stored_gb,
-                          "stall_s": statistics.median(map(max, zip(*stalls[:options.writers])))}))
+                          "stall_s": np.median(np.max(stalls[:options.writers], axis=0))}))
 
 
 if __name__ == "__main__":

@@ -26,7 +26,8 @@ def tcp_socket(congestion: str | None) -> socket.socket:
     made = socket.socket()
     made.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     if congestion:
-        made.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, congestion.encode())
+        option = socket.TCP_CONGESTION  # type: ignore[attr-defined]
+        made.setsockopt(socket.IPPROTO_TCP, option, congestion.encode())
     return made
 
 

@@ -4,6 +4,8 @@ import json
 import shutil
 import sys
 
+from harness.load import as_arguments
+
 from suite.setting import BUILD, ROOT, Figures, Setting, Unavailable, output_of
 
 PACKAGES = ["adios2=2.12.*=mpi_mpich*", "mpi4py", "numpy"]
@@ -27,7 +29,7 @@ def install() -> None:
               "--channel", "conda-forge", *PACKAGES)
 
 
-def run_adios2(setting: Setting, in_transit: bool, *options: str) -> Figures:
+def run_adios2(setting: Setting, in_transit: bool = True, **options: object) -> Figures:
     install()
     cores = [*setting.rank_cores, *(setting.service_cores if in_transit else [])]
     field_library = BUILD / "lib" / "libbench_field.so"
@@ -35,5 +37,5 @@ def run_adios2(setting: Setting, in_transit: bool, *options: str) -> Figures:
         output = output_of(
             ENVIRONMENT / "bin" / "mpiexec", "-n", len(cores), ENVIRONMENT / "bin" / "python", "-m", "mpi4py",
             ROOT / "bench" / "adios2" / "peer.py", folder, "--field-library", field_library,
-            "--writers", len(setting.rank_cores), "--cores", *cores, *options, **TUNING)
+            "--writers", len(setting.rank_cores), "--cores", *cores, *as_arguments(options), **TUNING)
     return json.loads(output.splitlines()[-1])

@@ -60,9 +60,10 @@ GROUPS: dict[str, dict[str, Scenario]] = {
     "main": {
         "tcp": limits.tcp,
         "disk": limits.disk,
-        "sst": lambda setting: run_adios2(setting, True),
-        "sst-paced": lambda setting: run_adios2(setting, True, "--pause=0.4", "--steps=8"),
-        "inline": lambda setting: run_adios2(setting, False),
+        "sst": run_adios2,
+        "sst-ucx": partial(run_adios2, transport="UCX", blocks_each=2, steps=12),
+        "sst-paced": partial(run_adios2, pause=0.4, steps=8),
+        "inline": partial(run_adios2, in_transit=False),
         "peak": sustained,
         "burst": partial(bursts, BURST),
     },
