@@ -43,6 +43,7 @@ class Namespaces(Loopback):
     def __init__(self):
         self.subnet = "10.77.0"
         self._holders = {}
+        self._cut_sides = {}
         self._create(0)
         self._ip(0, "link add name hub type bridge", *self._bring_up(0, "hub"))
 
@@ -55,20 +56,26 @@ class Namespaces(Loopback):
         return [*TIED, "nsenter", f"--net=/proc/{self._holders[host].pid}/ns/net"]
 
     def cut(self, host, directions=("input", "output"), others=None):
-        """Drops the host's packets silently, or only those from and to these other hosts."""
+        """Drops the host's packets, or only those from and to these other hosts.
+
+        They are dropped at the far end of the wire. TCP would notice a drop on its own host, and retry early.
+        """
         peers = ", ".join(map(self.address, others)) if others else f"{self.subnet}.0/24"
-        matches = {"input": "iif wire ip saddr", "output": "oif wire ip daddr"}
-        chains = "\n".join(
-            f"chain {way} {{ type filter hook {way} priority 0; {matches[way]} {{ {peers} }} counter drop; }}"
-            for way in directions)
-        run_program(*self.on(host), "nft", "-f", "-", input=f"table ip cut {{\n{chains}\n}}\n")
+        ends = {"input": (host, "wire", "saddr"), "output": (0, f"to{host}", "daddr")}
+        self._cut_sides[host] = [ends[way][0] for way in directions]
+        for side, device, match in map(ends.get, directions):
+            run_program(*self.on(side), "nft", "-f", "-", input=f"""table netdev cut{host} {{
+                chain lose {{
+                    type filter hook ingress device {device} priority 0
+                    ip {match} {{ {peers} }} counter drop
+                }}
+            }}\n""")
 
     def has_dropped(self, host):
-        rules = run_program(*self.on(host), "nft", "list", "ruleset").stdout
-        return rules.count("counter packets") > rules.count("counter packets 0 ")
+        return any("counter packets 0 " not in rules for rules in self._on_cut(host, "list"))
 
     def mend(self, host):
-        run_program(*self.on(host), "nft", "flush", "ruleset")
+        self._on_cut(host, "delete")
 
     def throttle(self, host, rate):
         """Caps the host's link in both directions. The rate is as for tc, such as "8mbit"."""
@@ -79,6 +86,10 @@ class Namespaces(Loopback):
     def close(self):
         for holder in self._holders.values():
             holder.communicate()
+
+    def _on_cut(self, host, verb):
+        return [run_program(*self.on(side), "nft", verb, "table", "netdev", f"cut{host}").stdout
+                for side in self._cut_sides[host]]
 
     def _create(self, host):
         holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"],
