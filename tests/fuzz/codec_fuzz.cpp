@@ -13,8 +13,10 @@ void encode_and_damage(const tp::CodecSettings& settings, tp::ByteSpan input, si
   std::vector<std::byte> values(rows * row * tp::size_of(settings.dtype));
   const tp::EncodedChunk chunk = tp::encode_chunk(settings, extent, input.first(values.size()));
   tp::invariant(chunk.stats.plausible(rows * row), "the statistics are not plausible");
-  tp::invariant(tp::decode_chunk(settings.dtype, extent, chunk.bytes.span(), values).has_value(), "the encoder's output does not decode");
-  tp::invariant(settings.error > 0 || std::memcmp(values.data(), input.data(), values.size()) == 0, "lossless coding lost something");
+  tp::invariant(tp::decode_chunk(settings.dtype, extent, chunk.bytes.span(), values).has_value(),
+                "the encoder's output does not decode");
+  tp::invariant(settings.error > 0 || std::memcmp(values.data(), input.data(), values.size()) == 0,
+                "lossless coding lost something");
 
   std::vector<std::byte> damaged(chunk.bytes.span().begin(), chunk.bytes.span().end());
   damaged[damage_at % damaged.size()] = input.back();
