@@ -8,17 +8,17 @@ namespace {
 TEST(Seeds, KeepLiveOnesAndSpreadOverDomains) {
   PoolStatus status;
   for (int i = 0; i < 128; ++i) {
-    const std::string host = fmt::format("node{}", i / 8);
+    const std::string host = fmt::format("host-{}", i / 8);
     status.helpers.push_back({std::to_string(i), fmt::format("{}:{}", host, i % 8), host});
   }
   status.helpers[0].state = HelperState::kSilent;
-  const std::vector<Address> seeds = choose_seeds({"node0:0", "node9:7", "gone:1"}, status);
+  const std::vector<Address> seeds = choose_seeds({"host-0:0", "host-9:7", "gone:1"}, status);
 
   EXPECT_EQ(seeds.size(), kSeedCount);
-  EXPECT_THAT(seeds, testing::Contains("node9:7"));
-  EXPECT_THAT(seeds, testing::Not(testing::Contains(testing::AnyOf("node0:0", "gone:1"))));
+  EXPECT_THAT(seeds, testing::Contains("host-9:7"));
+  EXPECT_THAT(seeds, testing::Not(testing::Contains(testing::AnyOf("host-0:0", "gone:1"))));
   for (int host = 0; host < 16; ++host)
-    EXPECT_THAT(seeds, testing::Contains(testing::StartsWith(fmt::format("node{}:", host))).Times(2));
+    EXPECT_THAT(seeds, testing::Contains(testing::StartsWith(fmt::format("host-{}:", host))).Times(2));
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ from support.writing import noise, published, save
 def job(make_pool, tmp_path):
     """A pool, the job's shell, and the entry of its helper in the pool's status."""
     pool = make_pool(3)
-    slurm = {"SLURM_JOB_ID": "77", "SLURMD_NODENAME": "node9",
+    slurm = {"SLURM_JOB_ID": "77", "SLURMD_NODENAME": "host-z",
              "PATH": f"{TIDEPOOL.parent}:{os.environ['PATH']}"}
     script = ROOT / "examples/slurm/helper.sh"
     with subprocess.Popen([script, pool.file, tmp_path], env=slurm, cwd=tmp_path) as shell:

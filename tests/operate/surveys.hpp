@@ -18,7 +18,7 @@ inline Survey survey_at(Duration time, std::vector<std::optional<HelperReport>> 
   Survey survey{Instant(time), {.runs = {{.id = kJet}}}, std::move(reports)};
   for (size_t i = 0; i < survey.reports.size(); ++i)
     survey.pool.helpers.push_back(
-        {.id = fmt::format("h{}", i), .address = fmt::format("node{}:1", i), .pid = 1});
+        {.id = fmt::format("h{}", i), .address = fmt::format("host-{}:1", i), .pid = 1});
   return survey;
 }
 

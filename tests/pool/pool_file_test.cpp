@@ -27,7 +27,7 @@ class PoolFileTest : public testing::Test {
   ScratchFolder folder;
   fs::path file = folder.path / "pool.toml";
   std::string key = "key = '" + std::string(64, 'a') + "'\n";
-  std::string plain = key + "store = 'results'\nseeds = ['node1:7400', '[::1]:7401']\n";
+  std::string plain = key + "store = 'results'\nseeds = ['host-a:7400', '[::1]:7401']\n";
 };
 
 TEST_F(PoolFileTest, RelativePathsResolveAgainstTheFile) {
@@ -36,7 +36,7 @@ TEST_F(PoolFileTest, RelativePathsResolveAgainstTheFile) {
   EXPECT_EQ(pool->store, folder.path / "results");
   EXPECT_EQ(pool->etcd_ca_file, folder.path / "tls/ca.pem");
   EXPECT_EQ(pool->etcd_key_file, "");
-  EXPECT_THAT(pool->seeds, ElementsAre("node1:7400", "[::1]:7401"));
+  EXPECT_THAT(pool->seeds, ElementsAre("host-a:7400", "[::1]:7401"));
 }
 
 TEST_F(PoolFileTest, AUrlIsNotAPath) {

@@ -41,7 +41,7 @@ class Namespaces(Loopback):
     """
 
     def __init__(self):
-        self.subnet = "10.77.0"
+        self.subnet = "192.0.2"
         self._holders = {}
         self._cut_sides = {}
         self._create(0)
