@@ -1,20 +1,42 @@
 #!/usr/bin/env bash
 # Runs every linter on the files that git knows or would add, and fails if any of them does.
+# With --changed [COMMIT], only on those changed since the branch left COMMIT, by default origin/main.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source tools/setup.sh
 
-files() { git ls-files -z --cached --others --exclude-standard -- "$@"; }
+base=
+if [ "${1:-}" = --changed ]; then
+  base=$(git merge-base HEAD "${2:-origin/main}")
+elif [ $# -gt 0 ]; then
+  echo "Usage: ./run lint [--changed [COMMIT]]" >&2
+  exit 2
+fi
 
-clang_format() { files '*.[ch]' '*.[ch]pp' | xargs -0 clang-format --dry-run --Werror; }
+files() {
+  if [ -n "$base" ]; then git diff -z --name-only --diff-filter=d "$base" -- "$@"; else git ls-files -z -- "$@"; fi
+  git ls-files -z --others --exclude-standard -- "$@"
+}
+
+# A header is checked through the sources that include it. For a changed one, one of them is enough.
+compiled_files() {
+  local header
+  files '*.c' '*.cpp'
+  [ -n "$base" ] || return 0
+  files '*.h' '*.hpp' | while read -rd '' header; do
+    git grep -lzE "#include [\"<](.*/)?${header#*/}[\">]" -- '*.c' '*.cpp' | sed -zn 1p || true
+  done
+}
+
+clang_format() { files '*.[ch]' '*.[ch]pp' | xargs -0r clang-format --dry-run --Werror; }
 
 # Debian 12's default, version 14, cannot parse the standard library's ranges.
 clang_tidy() {
-  files '*.c' '*.cpp' | xargs -0 -n1 -P "$(job_count)" clang-tidy-16 -p "$BUILD" --quiet 2>&1 |
+  compiled_files | sort -zu | xargs -0r -n1 -P "$(job_count)" clang-tidy-16 -p "$BUILD" --quiet 2>&1 |
     sed '/^[0-9]* warnings* generated\.$/d'
 }
 
-python_style() { files '*.py' | xargs -0 "$PYTHON" -m flake8; }
+python_style() { files '*.py' | xargs -0r "$PYTHON" -m flake8; }
 
 # Folder by folder, because scripts in different folders share names.
 python_types() {
@@ -26,7 +48,7 @@ python_types() {
 }
 
 shell_scripts() {
-  files run '.ci/*' '*.sh' | xargs -0 grep -lZE '^(#!.*[ /](ba)?sh|# shellcheck shell=)' | xargs -0 shellcheck -x
+  git grep -lzE --untracked '^(#!.*[ /](ba)?sh|# shellcheck shell=)' -- ':!*.md' ':!*.py' ':!*pp' | xargs -0r shellcheck -x
 }
 
 install_packages build test lint

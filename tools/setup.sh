@@ -38,16 +38,19 @@ install_packages() {
   fi
 }
 
-# One job for each core, as far as there is 1.25 GiB of free memory for each.
-job_count() {
-  local bytes limit jobs cores
+# How many compilers the free memory holds, at 1.25 GiB each.
+memory_jobs() {
+  local bytes limit
   bytes=$(($(awk '/^MemAvailable:/ {print $2}' /proc/meminfo) * 1024))
   limit=$(cat /sys/fs/cgroup/memory.max 2>/dev/null || true)
   if [[ $limit =~ ^[0-9]+$ ]] && ((limit < bytes)); then bytes=$limit; fi
-  jobs=$((bytes / (1280 << 20)))
-  cores=$(nproc)
-  echo "${TIDEPOOL_JOBS:-$((jobs < 1 ? 1 : jobs < cores ? jobs : cores))}"
+  echo $((bytes / (1280 << 20)))
 }
+
+# The smaller of two numbers of jobs, and at least one.
+fewer_jobs() { echo $(($1 < 1 || $2 < 1 ? 1 : $1 < $2 ? $1 : $2)); }
+
+job_count() { echo "${TIDEPOOL_JOBS:-$(fewer_jobs "$(nproc)" "$(memory_jobs)")}"; }
 
 # configure FOLDER [CMAKE_OPTION...]
 configure() {
@@ -65,4 +68,9 @@ build() {
 build_product() {
   install_packages build
   if [ -f "$BUILD/CMakeCache.txt" ]; then build "$BUILD"; else build "$BUILD" -DTIDEPOOL_TESTS=OFF; fi
+}
+
+# run_ctest COMMAND...: leaves out CTest's lines about each test that starts or passes.
+run_ctest() {
+  "$@" -j "$(job_count)" --output-on-failure --no-tests=error | sed -uE '/^ +Start +[0-9]+: | Passed +[0-9.]+ sec$/d'
 }
