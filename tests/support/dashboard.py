@@ -37,9 +37,9 @@ class Dashboard:
 
 
 @contextlib.contextmanager
-def running_dashboard(pool_file, *options):
+def running_dashboard(pool_file, *options, cwd=None):
     command = [TIDEPOOL, "dashboard", pool_file, *map(str, options)]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen(command, cwd=cwd, stdout=subprocess.PIPE, text=True) as process:
         try:
             yield Dashboard(process.stdout.readline().strip(), process.pid)
             process.terminate()

@@ -1,0 +1,87 @@
+"""What a page takes for granted, and stand-ins for what a test cannot have. Most pages need neither."""
+
+from support.processes import free_port
+from support.small_run import open_run, save
+from support.writing import published
+
+WRITE_JET = """
+import numpy
+with tidepool.connect("pool/pool.toml") as pool:
+    sim = pool.open("jet", step_stride=50, fields={"rho": field})
+    for step in 0, 50, 100:
+        sim.put(step, "rho", 0, (0, 0, 0), numpy.random.random(field.shape).astype("float32"))
+tidepool.results("pool")["jet"].wait(100, timeout=60)
+"""
+
+WRITE_EIGHT_BLOCKS = """
+import numpy
+with tidepool.connect("pool/pool.toml") as pool:
+    sim = pool.open("jet", fields={"rho": field})
+    for block in range(8):
+        sim.put(0, "rho", block, (32 * block, 0, 0), numpy.full((32, 256, 256), block, "float32"))
+tidepool.results("pool")["jet"].wait(0, timeout=60)
+"""
+
+
+def finished_run(session):
+    session.run("python", f'field = tidepool.Field((16, 32, 64), "float32", 1, abs_error=1e-3){WRITE_JET}')
+    session.pool.run("close", "jet")
+
+
+def analysis(session, _):
+    session.run("sh", "tidepool up pool --plugin-dir build/plugins")
+    session.stand_in("\n...\n", WRITE_EIGHT_BLOCKS)
+    session.stand_in("up DIR", "up second-pool")
+
+
+def cluster(session, _):
+    session.pool.up().run("token", "alice")
+    session.stand_in("/etc/tidepool", "pool")
+    session.stand_in("host-z:7400", session.pool.helpers()[0]["address"])
+
+
+def load_testing(session, _):
+    session.stand_in("/tmp/", "")
+    session.stand_in("pool.toml", "pool/pool.toml")
+    session.stand_in("--simulations 40 --ranks 2000", "--simulations 2 --ranks 2 --steps 1")
+    session.stand_in("$T", "$(($(date +%s) + 2))")
+    session.variables.update(I="0", N="1", J="0", M="1")
+
+
+def operating(session, _):
+    session.stand_in("--port 9480", f"--port {free_port()}")
+
+
+def reading(session, _):
+    finished_run(session)
+    session.stand_in("--ranks 64", "--ranks 8")
+
+
+def results(session, _):
+    finished_run(session)
+    session.stand_in("--step N", "--step 50")
+    save(open_run(session.pool.file, "died", run="0"), 0, blocks=[0])
+    session.stand_in("DIR NAME", "pool died")
+    session.stand_in("FOLDER [--run RUN]", "$(mktemp -dp .) [--run RUN]")
+
+
+def stores(session, request):
+    server = request.getfixturevalue("s3_server")
+    session.variables["no_proxy"] = server.variables["no_proxy"]
+    for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
+        session.stand_in(f"{name}=...", f"{name}={server.variables[name]}")
+    session.stand_in("s3://results/norrvik?endpoint=https://gw1:9000,https://gw2:9000", server.location())
+    for shard in "store1", "store2":
+        session.stand_in(f"s3://results?endpoint=http://{shard}:9000", server.location(shard))
+
+
+def check_writing(session):
+    """All its programs write this one result: any difference between them would have been a conflict."""
+    rho = published(session.pool, "jet", 100)["rho"][...]
+    assert rho.shape == (16, 32, 64) and abs(rho - 1).max() <= 1e-3
+
+
+BEFORE = {"docs/analysis.md": analysis, "docs/cluster.md": cluster, "docs/load-testing.md": load_testing,
+          "docs/operating.md": operating, "docs/reading.md": reading, "docs/results.md": results,
+          "docs/stores.md": stores}
+AFTER = {"docs/writing.md": check_writing}
