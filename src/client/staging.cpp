@@ -124,7 +124,10 @@ void Staging::make_offer() {
   const Encode mode = rank_.config.encode;
   const Duration waited = rank_.loop.now() - effort_.began;
   // Only an answer shows that the helper lives, so the rank asks for one well before its turn should come.
-  const Duration hold = std::clamp(effort_.expected_wait / 3, kLeastHold, kLongestHold + waited / 4);
+  // It trusts the estimate more, and asks less often, the longer it has waited: every question costs the
+  // helper.
+  const Duration hold = std::clamp(
+      effort_.expected_wait / 2, std::clamp(waited / 4, kLeastHold, kLongestHold / 2), kLongestHold + waited);
   const Offer request{.block = {run_.declaration.id, block_.step, block_.slot},
                       .digest = block_.digest,
                       .box = block_.box,

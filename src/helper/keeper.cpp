@@ -38,9 +38,11 @@ void Keeper::wake(const RunId& run, bool first) {
   const Instant now = node_.loop.now();
   const auto known = wished_.find(run);
   if (!first && known != wished_.end() && known->second.until > now) return;
+  const RunRef entry = node_.directory.run(run);
+  const bool is_new = entry && entry->ledger.generation == 0;  // Then the helper that declared it is at work.
   const Duration spread =
       std::min<Duration>(5ms * static_cast<int64_t>(node_.directory.ring().size() + 8), 500ms);
-  wished_[run] = {now + kWishTime, first ? 0ms : jittered(node_.loop, spread)};
+  wished_[run] = {now + kWishTime, first ? 0ms : jittered(node_.loop, is_new ? kLongTurn : spread)};
   review_.ring();
 }
 

@@ -47,6 +47,8 @@ void Directory::apply(const KvUpdate& update) {
       continue;
     }
     members_changed = true;
+    // Not the update's revision, so that helpers which batch changes differently still name one view alike.
+    view_version_ = std::max(view_version_, change.value ? change.modified : update.revision);
     if (change.key.starts_with(keys::kHelpers)) {
       apply_helper(change);
     } else if (change.key.starts_with(keys::kAlive) && change.value) {
@@ -56,7 +58,6 @@ void Directory::apply(const KvUpdate& update) {
     }
   }
   if (members_changed) {
-    view_version_ = update.revision;
     ring_.reset();
     domain_count_.reset();
     view_.reset();

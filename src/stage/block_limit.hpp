@@ -23,11 +23,12 @@ class BlockLimit {
   }
 
  private:
-  static constexpr Duration kTarget = 60ms;
-  static constexpr double kLeast = 4;  // Two in transfer, and two being synced or committed.
+  static constexpr Duration kTarget = 150ms;
+  // Not lower, since the delay may come from waiting ranks, and only finished blocks make those fewer.
+  static constexpr double kLeast = 12;
   static constexpr double kMost = 32;
 
-  double limit_ = 12;
+  double limit_ = 24;
   Instant lowered_;
 };
 

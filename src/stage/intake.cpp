@@ -54,8 +54,12 @@ bool Intake::disks_are_behind() const {
 }
 
 // A helper that is cut off from its peers cannot ask them for room either, so ranks must not wait for it.
+// Sending a long queue elsewhere costs the pool a connection for each rank, so that takes a longer
+// standstill.
 bool Intake::is_stuck() const {
-  return !syncing_.empty() && node_.loop.now() - std::max(*syncing_.begin(), last_synced_) > kLongestSync;
+  const Duration limit =
+      std::min<Duration>(kLongestSync + 2ms * static_cast<int64_t>(gate_.waiting()), 1500ms);
+  return !syncing_.empty() && node_.loop.now() - std::max(*syncing_.begin(), last_synced_) > limit;
 }
 
 const char* Intake::why_offers_wait() const {

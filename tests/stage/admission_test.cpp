@@ -111,7 +111,7 @@ TEST(Window, SlowRanksDoNotShrinkItBelowTwoLargeBlocks) {
 TEST(BlockLimit, FallsOnceForEachRoundOfDelayAndRecovers) {
   BlockLimit limit;
   const size_t first = limit.blocks();
-  for (int i = 0; i < 20; ++i) limit.note_round(kStart, kStart + 200ms);
+  for (int i = 0; i < 20; ++i) limit.note_round(kStart, kStart + 400ms);
   EXPECT_EQ(limit.blocks(), first * 3 / 4);
   for (int i = 0; i < 200; ++i) limit.note_round(kStart + 1s, kStart + 1001ms);
   EXPECT_GT(limit.blocks(), first);
