@@ -51,6 +51,7 @@ Seeds are as they were when the bug was found; any change to the code changes wh
 | 6536, 154432 | For ever: once patience had outgrown an attempt, an offer to a dead helper was withdrawn before it could time out. It took a pause between retries, changed bytes, or two threads with one block. | A withdrawn, overdue offer counts as silence. |
 | 1739, 2162 | OPEN waited 3 s on a seed with a slow store, and 2.4 s on a paused one after dead seeds had doubled its patience. | Hedge it, like COMMIT. |
 | 8757 | A helper that lost etcd just after a run was declared told ranks to wait for a ledger that was long set up. | Send them elsewhere after 300 ms. |
+| 3032653 | When a run's declarer lost etcd or drained, the other helpers of a small pool left its ledger alone for up to 1.5 s. | Scale that wait with the pool. |
 | 121879 | A rank took its own pause for a slow pool, and then gave a dead helper 5 s. | Count no more delay than it would have waited for. |
 | 18783 | Late progress reports from behind a slow link never looked too slow, so the helper got a second attempt. | Leave it at the cut-off. |
 | 207751 | One slow success taught a rank that this helper's slowness was usual. | Judge a helper by what others achieved. |

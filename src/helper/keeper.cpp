@@ -42,7 +42,8 @@ void Keeper::wake(const RunId& run, bool first) {
   const bool is_new = entry && entry->ledger.generation == 0;  // Then the helper that declared it is at work.
   const Duration spread =
       std::min<Duration>(5ms * static_cast<int64_t>(node_.directory.ring().size() + 8), 500ms);
-  wished_[run] = {now + kWishTime, first ? 0ms : jittered(node_.loop, is_new ? kLongTurn : spread)};
+  const Duration delay = is_new ? std::min(4 * spread, kLongTurn) : spread;
+  wished_[run] = {now + kWishTime, first ? 0ms : jittered(node_.loop, delay)};
   review_.ring();
 }
 
