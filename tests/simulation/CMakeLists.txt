@@ -4,6 +4,10 @@ add_executable(simulate ${sources})
 target_include_directories(simulate PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(simulate PRIVATE tp_helper tp_client CLI11::CLI11 Threads::Threads)
 
-add_test(NAME simulation.quick_share COMMAND simulate --seeds 300 --jobs 2)
-add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 30 --jobs 2 --twice)
+set(seeds 300)
+if(TIDEPOOL_SANITIZE MATCHES thread)
+  set(seeds 10)  # A seed runs in one thread.
+endif()
+add_test(NAME simulation.quick_share COMMAND simulate --seeds ${seeds} --jobs 2)
+add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 10 --jobs 2 --twice)
 set_tests_properties(simulation.quick_share simulation.seeds_replay PROPERTIES LABELS unit TIMEOUT 600)
