@@ -19,10 +19,17 @@ std::string error_part(const S3Response& response, const char* part) {
   return document.child("Error").child_value(part);
 }
 
-// 409 is the answer to a create that raced with another write. 501 means a feature that the server lacks.
+// 409 is the answer to a create that raced with another write. MinIO denies a write, however well signed, if
+// it raced with the removal of its folder's last file.
+bool lost_a_race(const S3Request& request, const S3Response& response, bool is_signed) {
+  return response.status == 409 ||
+         (response.status == 403 && is_signed && request.body && error_code_of(response) == "AccessDenied");
+}
+
+// 501 means a feature that the server lacks.
 bool is_passing_failure(const S3Response& response) {
   const long status = response.status;
-  return status == 408 || status == 409 || status == 429 || (status >= 500 && status != 501) ||
+  return status == 408 || status == 429 || (status >= 500 && status != 501) ||
          (status == 400 && error_code_of(response) == "RequestTimeout");
 }
 
@@ -59,13 +66,13 @@ Result<S3Response> S3Client::attempt(const S3Request& request) {
 
   const std::string& endpoint = location_.endpoints[gateway];
   auto response = connection->exchange(endpoint, request);
-  const bool healthy = response && (response->status == 409 || !is_passing_failure(*response));
+  const bool healthy = response && !is_passing_failure(*response);
 
   lock.lock();
   gateways_.report(gateway, healthy, Clock::now());
   if (idle_.size() < kMaxIdleConnections) idle_.push_back(std::move(connection));
   lock.unlock();
-  if (response && is_passing_failure(*response)) {
+  if (response && (!healthy || lost_a_race(request, *response, !location_.access_key.empty()))) {
     return fail(Code::kUnavailable, "{} answered {}", endpoint, describe(*response));
   }
   return response;

@@ -57,6 +57,16 @@ TEST(S3Faults, RetriesPassingFailuresWithTheWholeBody) {
   }
 }
 
+TEST(S3Faults, RepeatsADeniedWriteButNotAWronglySignedOne) {
+  const ScriptedServer racing(Replies{s3_error(403, "AccessDenied"), {200}});
+  must(store_at(racing)->put("key", {}));
+  const ScriptedServer denying(Replies{s3_error(403, "AccessDenied")});
+  EXPECT_TRUE(fails_with(store_at(denying)->put("key", {}), Code::kUnavailable, "HTTP 403 AccessDenied"));
+  const ScriptedServer strict(Replies{s3_error(403, "SignatureDoesNotMatch")});
+  EXPECT_TRUE(fails_with(store_at(strict)->put("key", {}), Code::kUnavailable, "SignatureDoesNotMatch"));
+  EXPECT_EQ(strict.requests().size(), 1);
+}
+
 TEST(S3Faults, GivesUpAfterFiveAttempts) {
   const ScriptedServer server(Replies{s3_error(500, "InternalError")});
   EXPECT_TRUE(fails_with(store_at(server)->put("key", {}), Code::kUnavailable, "InternalError"));
