@@ -20,6 +20,10 @@ struct Unobserved : sim::FileObserver {
 // A helper that knows of no other, so it finds only what is in the store.
 class Collecting : public ::testing::Test {
  protected:
+  Collecting() {
+    kv.watch(std::string(keys::kWatched), [this](const KvUpdate& update) { node.directory.apply(update); });
+  }
+
   Collection collect(const Record& saved) {
     const std::vector<Vote> votes{{.slot = saved.header.slot, .digest = saved.header.digest}};
     Collector collector(node, declaration, 0, votes);

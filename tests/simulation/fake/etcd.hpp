@@ -16,7 +16,7 @@ class Etcd {
 
   Condition down;
   Condition shaky;  // Transactions are slow, and may take effect after their caller has had an error.
-  std::function<void(const KvChange&)> on_change;
+  std::function<void(const KvChange&)> on_change = [](const KvChange&) {};
 
  private:
   friend class EtcdClient;
