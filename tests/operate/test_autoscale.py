@@ -130,7 +130,7 @@ def test_the_slurm_hook_follows_the_load(make_pool, tmp_path):
     slurm = write_commands(  # A job's id is its shell's pid.
         folder, squeue="", scancel='[ "$1 $2" = "--batch --signal=TERM" ] && kill -TERM "${@:3}"',
         sbatch='for i in $(seq "${1#--array=1-}"); do '
-               '(SLURM_JOB_ID=$BASHPID SLURMD_NODENAME=node$i; export SLURM_JOB_ID SLURMD_NODENAME; '
+               '(SLURM_JOB_ID=$BASHPID SLURMD_NODENAME=host-$i; export SLURM_JOB_ID SLURMD_NODENAME; '
                'exec "${@:2}") & done')
     with autoscaling(pool, folder, "--min", 3, "--max", 6, *EAGER, "--hook", HOOK, env=slurm):
         assert sizes_under_load(pool, tmp_path / "record.tsv")[-1] > 3
