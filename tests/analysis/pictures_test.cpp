@@ -118,6 +118,18 @@ TEST(Pictures, CopeWithEmptyConstantAndExtremeFields) {
   expect({-1.5e308, 1.5e308}, {-1.5e308, 1.5e308}, {analysis::colour_at(0), analysis::colour_at(1)});
 }
 
+TEST(Pictures, AHugeValueChangesOnlyTheMeansThatItIsIn) {
+  FieldSpec field = field_of({2, 2, 128}, Dtype::kFloat64);
+  field.pictures = true;
+  std::vector<double> values(cells_in(field.shape), 0.3);
+  values[0] = 1e35;
+  const StoredField stored(field, values, {{{}, field.shape}});
+  const FieldAnalysis result = stored.merge(stored.map(1));
+  expect_preview(json::parse(result.json)["pictures"]["preview"], attachment(result, "preview.npy"),
+                 field.shape, values);
+  EXPECT_EQ(json::parse(result.json)["pictures"]["images"][0]["range"], json({0.3, 0.3}));
+}
+
 TEST(Pictures, KeepTheirProportionsUnlessOnlyASliverWouldBeLeft) {
   const auto cells_per_pixel = [](uint64_t rows, uint64_t columns) -> json {
     FieldSpec field = field_of({1, rows, columns}, Dtype::kFloat32, 2);

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <vector>
 
-#include "analysis/features/binned_sum.hpp"
+#include "analysis/binned_sum.hpp"
 #include "codec/codec.hpp"
 
 namespace tp::analysis {

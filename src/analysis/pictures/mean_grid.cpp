@@ -18,12 +18,7 @@ MeanGrid::MeanGrid(const FieldSpec& field, const Stats& stats, const GridShape& 
   // The statistics are of raw values, and a decoded value may be larger by its error.
   const double largest = std::max(std::abs(stats.min), std::abs(stats.max));
   const double error = field.bound == BoundKind::kAbsolute ? field.error : 2 * field.error * largest;
-  int value_bits = 0;
-  std::frexp(std::fmin(largest + error, std::numeric_limits<double>::max()), &value_bits);
-  const uint64_t most_cells = std::min(cells_in(shape.bin_size), stats.count);
-  const int unit_bits = std::max(62 - static_cast<int>(std::bit_width(most_cells)), 0);
-  scale_ = std::ldexp(1, std::min(unit_bits - value_bits, 1023));
-  most_per_cell_ = std::ldexp(1, unit_bits);
+  if (largest + error > 0x1p960) scale_ = 0x1p-64;
 }
 
 uint64_t MeanGrid::bin_of(size_t axis, uint64_t cell) const {
@@ -75,11 +70,9 @@ void MeanGrid::add_columns(const Box& rows) {
   for (uint64_t begin = 0; begin < rows.extent[2]; begin = end, end += shape_.bin_size[2], ++bin) {
     const size_t size = std::min(end, rows.extent[2]) - begin;
     const double count = sum_of(&column_counts_[begin], size);
-    const double most = count * most_per_cell_;
-    const double sum = std::clamp(sum_of(&column_sums_[begin], size), -most, most);
     Tile& target = tile(bin / kTileBins);
     target.counts[bin % kTileBins] += static_cast<int64_t>(count);
-    target.sums[bin % kTileBins] += static_cast<int64_t>(sum);
+    target.sums[bin % kTileBins].merge(BinnedSum(sum_of(&column_sums_[begin], size)));
   }
 }
 
@@ -101,7 +94,7 @@ Result<> MeanGrid::merge(std::string_view packed) {
     Tile& target = tile(source.index);
     for (size_t bin = 0; bin < kTileBins; ++bin) {
       target.counts[bin] += source.counts[bin];
-      target.sums[bin] += source.sums[bin];
+      target.sums[bin].merge(source.sums[bin]);
     }
   }
   return {};
@@ -112,7 +105,7 @@ std::vector<double> MeanGrid::means() const {
   for (const Tile& source : tiles_) {
     for (size_t bin = 0; bin < kTileBins; ++bin) {
       if (source.counts[bin] == 0) continue;
-      const auto sum = static_cast<double>(static_cast<int64_t>(source.sums[bin]));
+      const double sum = source.sums[bin].value();
       means[source.index * kTileBins + bin] = sum / static_cast<double>(source.counts[bin]) / scale_;
     }
   }

@@ -1,8 +1,9 @@
 // The means of a field's valid cells over a coarse grid of bins. Slices, projections and the preview differ
-// only in their window and their bins. Sums are fixed-point integers, so the order of merging does not
-// matter.
+// only in their window and their bins. The order of merging does not matter, and no bin is affected by
+// the values in another.
 #pragma once
 
+#include "analysis/binned_sum.hpp"
 #include "analysis/stages.hpp"
 
 namespace tp::analysis {
@@ -32,7 +33,7 @@ class MeanGrid {
   struct Tile {
     uint64_t index = 0;
     std::array<uint64_t, kTileBins> counts{};
-    std::array<uint64_t, kTileBins> sums{};  // In two's complement.
+    std::array<BinnedSum, kTileBins> sums{};
   };
 
   template <class T>
@@ -45,8 +46,7 @@ class MeanGrid {
   FieldSpec field_;
   GridShape shape_;
   Extent bins_;
-  double scale_ = 1;                // A power of two: the fixed-point units in a value of one.
-  double most_per_cell_ = 0;        // In those units.
+  double scale_ = 1;                // A power of two that keeps sums from overflowing.
   std::vector<uint32_t> position_;  // For each tile's index, one more than its place in tiles_, or zero.
   std::vector<Tile> tiles_;
   std::vector<double> column_sums_;

@@ -1,4 +1,4 @@
-#include "analysis/features/binned_sum.hpp"
+#include "analysis/binned_sum.hpp"
 
 #include <algorithm>
 #include <bit>
