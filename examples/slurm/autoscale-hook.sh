@@ -18,9 +18,9 @@ elif [ "$missing" -lt 0 ] && [ ${#queued[@]} -gt 0 ]; then
   scancel --state=PENDING "${queued[@]:0:-missing}"
 fi
 
-# helper.sh names its helper job-JOB_ID-RESTART_COUNT. Other helpers are not Slurm's to stop.
+# helper.sh names its helper job-JOB-RESTART_COUNT, with JOB as scancel takes it. Other helpers are not Slurm's to stop.
 leaving=()
 for helper in "$@"; do
-  if [[ $helper =~ ^job-([0-9]+)-[0-9]+$ ]]; then leaving+=("${BASH_REMATCH[1]}"); fi
+  if [[ $helper =~ ^job-([0-9_]+)-[0-9]+$ ]]; then leaving+=("${BASH_REMATCH[1]}"); fi
 done
 if [ ${#leaving[@]} -gt 0 ]; then scancel --batch --signal=TERM "${leaving[@]}"; fi

@@ -1,7 +1,7 @@
 #!/bin/bash
 # One helper as a Slurm job.
 #   Grow the pool by eight:  sbatch --array=1-8 helper.sh POOL_FILE LOCAL_DISK
-#   Drain one:               scancel --batch --signal=TERM JOB_ID
+#   Drain one:               scancel --batch --signal=TERM JOB_TASK    (such as 36_2; a bare 36 drains all eight)
 # Plain scancel drains too, but kills after the cluster's KillWait. The pool survives that as it does a crash.
 # POOL_FILE's seeds should name helpers that stay. LOCAL_DISK is a folder on a disk of each node, not in memory.
 #
@@ -13,7 +13,9 @@ set -euo pipefail
 
 pool=${1:?usage: sbatch helper.sh POOL_FILE LOCAL_DISK}
 disk=${2:?usage: sbatch helper.sh POOL_FILE LOCAL_DISK}
-id=job-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
+# One task of an array has the array's own id as its SLURM_JOB_ID, and to scancel that means every task.
+job=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
+id=job-$job-${SLURM_RESTART_COUNT:-0}
 folder=$disk/tidepool-$id
 
 tidepool helper "$pool" --dir "$folder" --id "$id" --domain "$SLURMD_NODENAME" &

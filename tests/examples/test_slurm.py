@@ -17,12 +17,13 @@ from support.writing import noise, published, save
 def job(make_pool, tmp_path):
     """A pool, the job's shell, and the entry of its helper in the pool's status."""
     pool = make_pool(3)
-    slurm = {"SLURM_JOB_ID": "77", "SLURMD_NODENAME": "host-z",
+    slurm = {"SLURM_JOB_ID": "77", "SLURM_ARRAY_JOB_ID": "77", "SLURM_ARRAY_TASK_ID": "8",
+             "SLURMD_NODENAME": "host-z",
              "PATH": f"{TIDEPOOL.parent}:{os.environ['PATH']}"}
     script = ROOT / "examples/slurm/helper.sh"
     with subprocess.Popen([script, pool.file, tmp_path], env=slurm, cwd=tmp_path) as shell:
         try:
-            helper, = wait_until(lambda: [entry for entry in pool.helpers() if entry["id"] == "job-77-0"])
+            helper, = wait_until(lambda: [entry for entry in pool.helpers() if entry["id"] == "job-77_8-0"])
             yield pool, shell, helper
         finally:
             kill_and_wait(pids_working_in(tmp_path))

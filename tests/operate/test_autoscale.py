@@ -141,7 +141,8 @@ def test_the_slurm_hook_follows_the_load(make_pool, tmp_path):
 
 @pytest.mark.parametrize("arguments, calls", [
     ("10 4", ["sbatch --array=1-4"]), ("6 4", []), ("5 4", ["scancel --state=PENDING 9_1"]),
-    ("3 5 job-7-0 other", ["scancel --state=PENDING 9_1 9_2", "scancel --batch --signal=TERM 7"])])
+    ("3 5 job-7-0 job-8_3-1 other",
+     ["scancel --state=PENDING 9_1 9_2", "scancel --batch --signal=TERM 7 8_3"])])
 def test_the_slurm_hook_counts_queued_jobs(tmp_path, arguments, calls):
     slurm = write_commands(tmp_path, squeue="echo 9_1; echo 9_2", sbatch="echo sbatch $1",
                            scancel='echo scancel "$@"')
