@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/result.hpp"
+#include "codec/floats.hpp"
 
 namespace tp::capi {
 
@@ -25,6 +26,7 @@ inline tidepool_status status_of(const Result<>& result) {
 // The body of every exported function that can fail. `body` returns a Result<> or a tidepool_status.
 template <class Body>
 tidepool_status guarded(Body&& body) noexcept {
+  const codec::DefaultFloatMode float_mode;  // The threads that `body` starts inherit it.
   try {
     return status_of(body());
   } catch (const std::bad_alloc&) {

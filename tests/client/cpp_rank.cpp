@@ -1,9 +1,14 @@
 // Checks of the C and C++ interfaces against the pool that the first argument names.
 #include <gmock/gmock.h>
 
+#include <cfenv>
+#include <cmath>
 #include <csignal>
 #include <thread>
 #include <tidepool/tidepool.hpp>
+#ifdef __SSE__
+#include <xmmintrin.h>
+#endif
 
 namespace {
 
@@ -81,6 +86,27 @@ TEST(Cpp, DeclaresEveryOption) {
                               .pictures = true,
                               .plugins = {"one", "two"}};
   EXPECT_EQ(tidepool::Pool(pool_file).open({"options", "cpp", -9, 10, {field}}).run(), "cpp");
+}
+
+TEST(Cpp, ASolversFloatModeChangesNothing) {
+  std::jthread([] {
+#ifdef __SSE__
+    constexpr unsigned kFlushDenormals = 0x8040;
+    _mm_setcsr(_mm_getcsr() | kFlushDenormals);
+#endif
+    feenableexcept(FE_INVALID | FE_OVERFLOW | FE_DIVBYZERO);
+    const tidepool::Pool pool(pool_file, {.encode = TIDEPOOL_ENCODE_RANK});
+    const tidepool::Simulation sim = pool.open({.name = "mode",
+                                                .fields = {{.name = "u",
+                                                            .shape = {4},
+                                                            .dtype = TIDEPOOL_FLOAT64,
+                                                            .lossless = true,
+                                                            .fill_value = 1e-310}}});
+    const std::array<double, 4> values{1e-310, 2e-310, 0x1p64, NAN};
+    sim.put(0, "u", 0, {0}, Array(values.data(), {4}), {.time = 3e-310});
+    pool.close();
+    EXPECT_EQ(fegetexcept(), FE_INVALID | FE_OVERFLOW | FE_DIVBYZERO);
+  }).join();
 }
 
 TEST(Cpp, CloseRacesWithThreadsThatPutAndSend) {

@@ -24,6 +24,9 @@ def test_c_and_cpp(shared_pool):
     step = published(shared_pool, "cpp", 0)
     np.testing.assert_array_equal(step["u"][...], np.arange(6).reshape(2, 3))
     assert (step.cycle, step.time, step["u"].units, step.analysis["u"]["count"]) == (7, 0.5, "m", 5)
+    step = published(shared_pool, "mode", 0)
+    figures = [step.analysis["u"][key] for key in ("fill_count", "min", "max")]
+    assert (step.time, *figures) == (3e-310, 1, 2e-310, 2.0**64)
 
 
 def test_fortran_reads_back_with_reversed_axes(shared_pool):
