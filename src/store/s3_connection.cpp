@@ -121,6 +121,7 @@ void S3Connection::configure() {
   CURL* curl = curl_.get();
   const long silence_ms = location_.silence_limit.count();
   curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(curl, CURLOPT_QUICK_EXIT, 1L);  // A timeout does not wait for a stuck name lookup.
   curl_easy_setopt(curl, CURLOPT_SOCKOPTFUNCTION, on_socket);
   curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
   curl_easy_setopt(curl, CURLOPT_MAXCONNECTS, static_cast<long>(location_.endpoints.size()));
