@@ -67,6 +67,17 @@ SystemResult<std::vector<StoreEntry>> read_folder(const fs::path& path) {
   }
 }
 
+// NFS remembers that a name was absent until it next checks the folder, which opening the folder makes it do.
+template <class Look>
+auto look_afresh(const fs::path& path, Look look) {
+  auto found = look(path);
+  if (found || !is_absent(found.error())) return found;
+  fs::path folder = path.parent_path();
+  while (folder.has_relative_path() && !Descriptor::open(AT_FDCWD, folder, O_RDONLY | O_DIRECTORY))
+    folder = folder.parent_path();
+  return look(path);
+}
+
 tl::unexpected<Error> failure(std::string_view action, const fs::path& path, std::error_code error) {
   return fail(Code::kUnavailable, "cannot {} {}: {}", action, path.string(), error.message());
 }
@@ -87,7 +98,8 @@ class PosixStore final : public Store {
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
     const fs::path path = path_of(key);
-    const auto file = Descriptor::open(AT_FDCWD, path, O_RDONLY);
+    const auto file =
+        look_afresh(path, [](const fs::path& name) { return Descriptor::open(AT_FDCWD, name, O_RDONLY); });
     auto bytes = file ? read_range(*file, offset, size) : tl::unexpected(file.error());
     if (bytes) return std::move(*bytes);
     if (!is_absent(bytes.error())) return failure("read", path, bytes.error());
@@ -97,7 +109,7 @@ class PosixStore final : public Store {
 
   Result<std::vector<StoreEntry>> list(const std::string& folder) override {
     if (auto valid = check_folder(folder); !valid) return fail(valid.error());
-    auto entries = read_folder(path_of(folder));
+    auto entries = look_afresh(path_of(folder), read_folder);
     if (!entries && is_absent(entries.error()))
       return check_root().map([] { return std::vector<StoreEntry>(); });
     if (!entries) return failure("list", path_of(folder), entries.error());

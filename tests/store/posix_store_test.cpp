@@ -1,3 +1,4 @@
+#include <sys/inotify.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -16,6 +17,20 @@ TEST(PosixStore, ReadingMakesNoFolder) {
   EXPECT_TRUE(must(store->list("")).empty());
   must(store->sync("a"));
   EXPECT_TRUE(fs::is_empty(scratch.path));
+}
+
+// That is what makes an NFS client forget that the name was absent.
+TEST(PosixStore, OpensTheNearestFolderBeforeItCallsANameAbsent) {
+  const ScratchFolder scratch;
+  const auto store = must(open_store(scratch.path));
+  const int watch = ::inotify_init1(IN_NONBLOCK | IN_CLOEXEC);
+  ASSERT_GE(::inotify_add_watch(watch, scratch.path.c_str(), IN_OPEN), 0);
+  std::array<char, 4096> events{};
+  EXPECT_TRUE(must(store->list("jet/steps/0")).empty());
+  EXPECT_GT(::read(watch, events.data(), events.size()), 0);
+  EXPECT_EQ(store->read_all("jet/manifests/0").error().code, Code::kNotFound);
+  EXPECT_GT(::read(watch, events.data(), events.size()), 0);
+  ::close(watch);
 }
 
 TEST(PosixStore, RefusesWhatIsNoFolder) {
