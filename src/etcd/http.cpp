@@ -8,7 +8,7 @@ namespace {
 constexpr long kMaxConnectionsToOneHost = 8;
 constexpr long kMaxKeptConnections = 4;
 constexpr size_t kMaxReplyBytes = size_t{256} << 20;
-constexpr int kIdleWaitMs = 60'000;
+constexpr Duration kIdleWait = 60s;
 
 CURLM* new_multi() {
   static const bool ready = curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK;
@@ -56,11 +56,19 @@ class Http::Transfer {
 
   [[nodiscard]] CURL* easy() const { return easy_.get(); }
   [[nodiscard]] const HttpRequest& request() const { return request_; }
+  // Until its timeout, if it has one and is not sent yet.
+  [[nodiscard]] Duration time_to_send() const {
+    if (reply_.sent || request_.timeout == 0s) return Duration::max();
+    return request_.timeout - (std::chrono::steady_clock::now() - began_);
+  }
 
   HttpReply finish(CURLcode code) {
     curl_easy_getinfo(easy(), CURLINFO_RESPONSE_CODE, &reply_.status);
     if (code == CURLE_ABORTED_BY_CALLBACK) {
       reply_.failure = {Code::kUnavailable, "the connection broke after the request was sent"};
+    } else if (code == CURLE_OPERATION_TIMEDOUT && !reply_.sent) {
+      // libcurl says "Failed to resolve host", even of a number, when time runs out before it has begun.
+      reply_.failure = {Code::kTimeout, "no connection was made in time"};
     } else if (code != CURLE_OK) {
       reply_.failure = {code == CURLE_OPERATION_TIMEDOUT ? Code::kTimeout : Code::kUnavailable,
                         message_[0] != '\0' ? message_.data() : curl_easy_strerror(code)};
@@ -98,6 +106,7 @@ class Http::Transfer {
 
   HttpRequest request_;
   const Courier& courier_;
+  const Instant began_ = std::chrono::steady_clock::now();
   HttpReply reply_;
   std::array<char, CURL_ERROR_SIZE> message_{};
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};
@@ -157,7 +166,8 @@ void Http::serve() {
     int running = 0;
     curl_multi_perform(multi_.get(), &running);
     finish_transfers();
-    curl_multi_poll(multi_.get(), nullptr, 0, kIdleWaitMs, nullptr);
+    const Duration wait = expire_unsent();
+    curl_multi_poll(multi_.get(), nullptr, 0, static_cast<int>(to_ms(wait)) + 1, nullptr);
   }
   while (!transfers_.empty()) remove(transfers_.begin()->first);
   // Closing a TLS connection writes to it, and only this thread is safe from SIGPIPE.
@@ -174,6 +184,20 @@ void Http::finish_transfers() {
     transfer->request().done(transfer->finish(message->data.result));
     remove(id);
   }
+}
+
+// libcurl 7.88 does not time a request out while it waits for one of the host's connections.
+Duration Http::expire_unsent() {
+  Duration next = kIdleWait;
+  for (auto entry = transfers_.begin(); entry != transfers_.end();) {
+    const auto& [id, transfer] = *entry++;
+    const Duration left = transfer->time_to_send();
+    next = std::clamp<Duration>(left, 0s, next);
+    if (left > 0s) continue;
+    transfer->request().done(transfer->finish(CURLE_OPERATION_TIMEDOUT));
+    remove(id);
+  }
+  return next;
 }
 
 void Http::remove(Id request) {

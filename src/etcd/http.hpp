@@ -53,6 +53,7 @@ class Http {
   void ask(std::function<void()> order);
   void serve();
   void finish_transfers();
+  Duration expire_unsent();  // Returns how soon to call it again.
   void remove(Id request);
 
   const EtcdConfig config_;

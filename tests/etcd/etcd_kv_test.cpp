@@ -30,6 +30,32 @@ TEST_F(EtcdTest, TransactionsCompareAndWatchesFollow) {
   EXPECT_EQ(std::pair(change.created, change.modified), std::pair(created.revision, changed.revision));
 }
 
+TEST_F(EtcdTest, ListsMoreThanGrpcsUsualLimitOfFourMegabytes) {
+  start_cluster(1);
+  const std::unique_ptr<Kv> kv = open_etcd(*loop, config);
+  for (int key = 0; key < 12; ++key) put(*kv, std::to_string(key), noise(500'000));
+  const Follower follower(*loop, config);
+  EXPECT_TRUE(run_until([&] { return follower.keys.size() == 12; }));
+}
+
+TEST_F(EtcdTest, ARequestTimesOutWhileItWaitsForAConnection) {
+  start_cluster(1);
+  members[0]->signal(SIGSTOP);
+  etcd::Http http(*loop, config);
+  const etcd::HttpRequest request{config.endpoints[0] + "/v3/maintenance/status", "{}", 60s};
+  etcd::HttpRequest stuck = request;
+  stuck.done = [](const etcd::HttpReply&) {};
+  for (int connection = 0; connection < 8; ++connection) http.start(stuck);
+  etcd::HttpRequest queued = request;
+  queued.timeout = 50ms;
+  const Instant began = loop->now();
+  const etcd::HttpReply reply = http.perform(queued);
+  EXPECT_LT(loop->now() - began, request.timeout / 2);
+  ASSERT_TRUE(reply.failure);
+  EXPECT_EQ(reply.failure->code, Code::kTimeout);
+  EXPECT_EQ(reply.failure->message, "no connection was made in time");
+}
+
 TEST_F(EtcdTest, RefusesATransactionThatEtcdCannotTake) {
   start_cluster(1);
   const Result<KvOutcome> outcome = transact(*open_etcd(*loop, config), {.puts = {{"a", "1"}, {"a", "2"}}});
