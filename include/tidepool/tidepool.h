@@ -67,7 +67,7 @@ typedef struct tidepool_options {
   int64_t encode;        /* A tidepool_encode. */
   uint64_t buffer_bytes; /* The most that unsaved puts may hold (256 MiB). One larger block is taken alone. */
   double open_timeout;   /* Seconds that tidepool_open() keeps trying (30). */
-  double exit_timeout;   /* Seconds that a pool which was never closed waits for its puts (60). */
+  double exit_timeout;   /* Seconds that an unclosed pool waits for its puts: see tidepool_free(). */
 } tidepool_options;
 
 /* Axes are in C order, the last varying fastest. Only the first `dimensions` entries of an array count. */
@@ -164,7 +164,9 @@ TIDEPOOL_API tidepool_status tidepool_wait(tidepool_pool* pool, double seconds);
 TIDEPOOL_API tidepool_status tidepool_close(tidepool_pool* pool, double seconds);
 
 /* Frees the pool and its runs. Null is allowed. If the pool is still open, here or when the process exits,
- * its puts get `exit_timeout` to finish, and those not saved are named on standard error. */
+ * its puts get `exit_timeout` to finish, and those not saved are named on standard error. By default that is
+ * no limit, or 60 s if the program is failing: its exit status is not 0, an exception is unwinding, or its
+ * latest call timed out. */
 TIDEPOOL_API void tidepool_free(tidepool_pool* pool);
 
 #ifdef __cplusplus

@@ -9,7 +9,7 @@ namespace tp::capi {
 
 struct PoolOptions {
   WriterOptions writer;
-  Duration exit_timeout = 60s;
+  std::optional<Duration> exit_timeout;
 };
 
 Result<PoolOptions> convert(const tidepool_options* given);

@@ -1,6 +1,7 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 #include <set>
@@ -21,7 +22,8 @@ struct tidepool_pool {
   [[nodiscard]] bool inherited() const { return getpid() != process; }
 
   const pid_t process = getpid();
-  const tp::Duration exit_timeout;
+  const std::optional<tp::Duration> exit_timeout;
+  std::atomic<bool> timed_out = false;  // The latest call did, so the program keeps a limit of its own.
   tp::Writer writer;
   std::mutex sims_mutex;
   std::map<const tp::Writer::Run*, tidepool_sim> sims;
@@ -34,6 +36,21 @@ namespace {
 template <class Body>
 void print_losses(Body body) noexcept {
   if (guarded(body) != TIDEPOOL_OK) (void)std::fprintf(stderr, "tidepool: %s\n", tidepool_last_error());
+}
+
+// For a pool that was never closed. Giving up cannot change the exit status, so by default only a program
+// that knows of a failure does.
+Result<> await_puts(tidepool_pool& pool, bool failing) {
+  constexpr Duration kLimitWhenFailing = 60s;
+  constexpr Duration kFirstNotice = 3s;
+  constexpr Duration kNoticePeriod = 5min;
+  if (pool.exit_timeout || failing || pool.timed_out) {
+    return pool.writer.flush_all(pool.exit_timeout.value_or(kLimitWhenFailing));
+  }
+  for (Result<> saved = pool.writer.wait(kFirstNotice); !saved; saved = pool.writer.wait(kNoticePeriod)) {
+    (void)std::fprintf(stderr, "tidepool: still waiting for %s\n", saved.error().message.c_str());
+  }
+  return pool.writer.flush_all(0s);
 }
 
 // The pools that have not been freed, so that their puts are not lost to a forgotten close.
@@ -56,14 +73,14 @@ class LivePools {
   LivePools() {
     const auto unlock = [] { instance().mutex_.unlock(); };
     if (pthread_atfork([] { instance().mutex_.lock(); }, unlock, unlock) != 0 ||
-        std::atexit([] { instance().flush(); }) != 0) {
+        on_exit([](int status, void*) { instance().flush(status != 0); }, nullptr) != 0) {
       throw std::bad_alloc();
     }
   }
-  void flush() {
+  void flush(bool failing) {
     const std::lock_guard lock(mutex_);
     for (tidepool_pool* pool : pools_) {
-      if (!pool->inherited()) print_losses([&] { return pool->writer.flush_all(pool->exit_timeout); });
+      if (!pool->inherited()) print_losses([&] { return await_puts(*pool, failing); });
     }
   }
 
@@ -79,7 +96,9 @@ tidepool_status with_writer(tidepool_pool* pool, Body body) {
       return report(TIDEPOOL_CLOSED,
                     "this connection belongs to the parent process: connect again after fork");
     }
-    return status_of(body(pool->writer));
+    const tidepool_status status = status_of(body(pool->writer));
+    pool->timed_out = status == TIDEPOOL_TIMEOUT;
+    return status;
   });
 }
 
@@ -171,5 +190,5 @@ void tidepool_free(tidepool_pool* pool) {
   if (pool == nullptr || pool->inherited()) return;
   const std::unique_ptr<tidepool_pool> owned(pool);
   LivePools::instance().remove(pool);
-  print_losses([&] { return pool->writer.close(pool->exit_timeout); });
+  print_losses([&] { return await_puts(*pool, std::uncaught_exceptions() > 0); });
 }

@@ -123,6 +123,39 @@ def test_puts_are_saved_without_a_flush(shared_pool, name, text):
     assert (published(shared_pool, name, 0)["u"][...] == 1).all()
 
 
+@pytest.mark.parametrize("name, ending", [
+    ("lost-at-exit", "kept = lose()"),
+    ("lost-when-collected", "lose()"),
+    ("lost-in-worker", "worker = multiprocessing.Process(target=lambda: globals().update(kept=lose()))\n"
+                       "worker.start(); worker.join(); sys.exit(worker.exitcode)")])
+def test_an_unclosed_pool_that_lost_a_put_fails_the_program(shared_pool, name, ending):
+    text = """
+def lose():
+    sim = start()[1]
+    sim.put(0, 'u', 0, (0, 0), block)
+    sim.put(0, 'u', 0, (0, 0), block + 1)
+    return sim
+"""
+    rank = subprocess.run(script(shared_pool, name, text + ending), capture_output=True, text=True)
+    assert rank.returncode == 120
+    assert re.fullmatch("tidepool: 1 put.*step 0, field 'u', block 0.*\n", rank.stderr)
+
+
+@pytest.mark.parametrize("ending", ["return", "exit"])
+def test_a_compiled_program_outwaits_an_outage_before_it_succeeds(pool, ending):
+    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    with subprocess.Popen([BUILD / "bin/forgetful_rank", pool.file, ending], **pipes) as rank:
+        try:
+            assert rank.stdout.readline() == "open\n"
+            with paused(pool):
+                print(file=rank.stdin, flush=True)
+                assert rank.stderr.readline().startswith("tidepool: still waiting for 1 block")
+            assert rank.wait(timeout=60) == 0
+        finally:
+            rank.kill()
+    assert published(pool, ending, 0)["u"][0] == 7
+
+
 def test_ctrl_c_ends_every_wait_and_exit_names_the_unsaved(pool):
     text = """
 pool, sim = start(buffer_bytes=1, exit_timeout=0.2)
@@ -150,6 +183,7 @@ for wait in put, sim.flush, pool.close, start:
                 assert rank.stdout.readline() == "interrupted\n"
             _, report = rank.communicate(timeout=30)
             assert re.fullmatch("tidepool: 1 block.*step 0, field 'u', block 0\n", report)
+            assert rank.returncode == 120
         finally:
             rank.kill()
 

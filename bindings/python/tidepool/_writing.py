@@ -17,8 +17,9 @@ import numpy as np
 
 from . import _writing_abi as abi
 from ._declaration import DTYPES, Field, c_declaration, choice, integer
+from ._exit_status import fail_at_exit
 from ._library import Status, c_string, check, last_error
-from .errors import Invalid, InvalidBlock
+from .errors import Error, Invalid, InvalidBlock
 
 # Python handles Ctrl-C only between calls into C, so long waits are cut into slices.
 _SLICE_SECONDS = 0.2
@@ -53,13 +54,15 @@ class _Handle(ctypes.c_void_p):
         free(self)
 
 
-def _close_or_report(handle: _Handle, timeout: Optional[float]) -> None:
-    """Closes where no exception can be raised."""
+def _close_or_report(handle: _Handle, timeout: Optional[float], warned: bool = False) -> None:
+    """Closes where no exception can be raised. A loss fails the process, unless the program was `warned`."""
     try:
         _in_slices(timeout, abi.wait, handle)
     finally:
         if abi.close(handle, 0) != Status.OK:
             print("tidepool:", last_error(), file=sys.stderr)
+            if not warned:
+                fail_at_exit()
 
 
 class Simulation:
@@ -193,7 +196,7 @@ class Pool:
         if failure is None:
             self.close()
         else:
-            _close_or_report(self._handle, self._exit_timeout)
+            _close_or_report(self._handle, self._exit_timeout, warned=issubclass(failure, Error))
 
 
 def _c_timeout(what: str, seconds: Optional[float]) -> float:
@@ -210,7 +213,7 @@ def connect(path: Union[str, "os.PathLike[str]"], *, encode: str = "helper", buf
     buffer_bytes  the most that unsaved puts may hold
     open_timeout  seconds that Pool.open() keeps trying
     exit_timeout  seconds that a pool which was never closed waits for its puts, before it names the unsaved
-                  ones on standard error
+                  ones on standard error and makes the exit status 120
     """
     options = abi.Options(
         ctypes.sizeof(abi.Options), choice("encode", encode, abi.ENCODERS),
