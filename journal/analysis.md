@@ -50,9 +50,10 @@ doubles serve there. Across chunks there were three choices.
 
 - *Sort the terms:* needs them all at once, which the merger cannot hold.
 - *Fixed point, scaled to the field's largest value:* 8 bytes, but one undeclared 1e35 wipes out every other region's
-  mass. Kept for pictures, where 1.8 million bins must be small and such a value has spoilt the colours anyway.
+  mass. Used for pictures at first, to keep 1.8 million bins small, and
+  [then dropped](dependency-check.md#caveats-in-the-manual).
 - *Digits at fixed binary places, keeping the top three:* 32 bytes, and relative to the region's own largest term.
-  Kept for mass.
+  Kept for mass and pictures.
 
 The SIMD loops only add lane by lane, and sums across a row use four fixed chains, so helpers with different vector
 widths agree too.

@@ -1,0 +1,69 @@
+# The code against what it relies on
+
+A reading, by a model that had not written the code, of every use of etcd, S3, the file system, Slurm, msgpack and
+libcurl, and of every caveat in the manual. No Slurm, NFS, Lustre or Amazon S3 was at hand: those findings come from
+their documents alone.
+
+## Faults found
+
+| What was assumed | What is so, and the source | Fix, and its test |
+|---|---|---|
+| `SLURM_JOB_ID` names one helper to `scancel` | One task of an array has the array's own id, and `scancel` takes that for all its tasks (Slurm's `scancel.1` and `job_array.shtml`). Draining that helper would drain every one submitted with it. | Helpers are named `ARRAY_TASK`. `test_slurm.py`, `test_autoscale.py` |
+| Only the codec minds a solver's floating-point mode | Declarations and statistics were handled in the caller's mode, which the library's threads inherit. With traps on and denormals flushed, the test's rank died of SIGFPE. msgpack compares and converts each double, so it would also write a denormal as 0 (`msgpack/v1/pack.hpp`). | Every C call runs in the default mode. `cpp_rank.cpp` |
+| libcurl applies a request's timeout | 7.88.1 does not while the request waits for one of a host's 8 connections: one with a limit of 50 ms came back after 60 s. | The etcd client expires unsent requests itself. `etcd_kv_test.cpp` |
+| "Failed to resolve host" means a lookup failed | libcurl also says it when the time has run out before the lookup begins, even for a number (`Curl_resolv_timeout` and its caller). The wait above would do that, and so would a starved process. | The message is "no connection was made in time". The same test |
+| An S3 call is bounded | After a timeout libcurl waits for its resolver thread, unless `CURLOPT_QUICK_EXIT` is set (`Curl_resolver_kill`). A call with a limit of 0.1 s took all 20 s of a stuck lookup. | The option is set. `s3_lookup_test.cpp` |
+| NFS's cache only delays a step | By default a client remembers absent names until the parent's attributes expire (`nfs(5)`). An assembler that had looked too early could miss a step's folder in every round, and call its blocks lost; for a closed run that is final. Opening a folder revalidates it (`nfs_lookup_verify_inode` in Linux). | A miss opens the nearest folder and looks again. `posix_store_test.cpp` checks only that it is opened |
+
+The first guess for "Failed to resolve host" was a mere wording fault. The test written for the wording took a minute,
+which showed the missing timeout.
+
+## Found to agree
+
+| Use | Checked against |
+|---|---|
+| A watch may lag or go silent without limit; reads and transactions are strictly serializable | etcd's "API guarantees" |
+| Renewing an ended lease gives TTL 0, not an error | etcd's `LeaseKeepAlive` handler |
+| A range with `min_mod_revision` reads every key, whatever its limit | etcd's `Range` applier |
+| The gateway lists more than gRPC's usual 4 MB | A new test: 6 MB from etcd 3.4.23 |
+| `If-None-Match: *` gives 412 if the key exists, and 409, to be retried, in a race | The AWS SDK reference |
+| A listing goes on while `IsTruncated`, from `NextContinuationToken` | The AWS SDK reference |
+| `link` may report failure on NFS after succeeding; the code looks at the link count, and callers read back | `link(2)` |
+| A write-back error may be reported only by the sync; a file whose sync failed is not written again | `fsync(2)` |
+| The store uses `O_DIRECT` on local file systems only, and still syncs | `open(2)` |
+| `--signal=B:TERM@300` reaches the shell alone, up to 60 s early; plain `scancel` sends TERM, then KILL after `KillWait`; `SLURM_RESTART_COUNT` counts requeues | `scancel.1`, and quotations of `sbatch.1` |
+| msgpack keeps NaN, Inf, denormals and whole numbers. It drops the sign of -0.0, which changes no comparison, and cells do not pass through it | `msgpack/v1/pack.hpp`, `adaptor/float.hpp` |
+
+Not checked against a source: SigV4's canonical form, which rests on the tests with MinIO, and Lustre.
+
+One gap is left as it is. A watch that follows a listing starts at the next revision. If etcd is compacted at exactly that
+revision between the two requests, and it is a deletion, the event is [lost](etcd-client.md). The audit's count of keys
+notices only if no other event comes first.
+
+## Caveats in the manual
+
+**An undeclared 1e35 rounded all other means to zero.** Each bin now has the sum that features use for mass, which is
+relative to its own terms. `analysis_bench`, one run of each at the same time:
+
+| Sum | Mapping, GB/s | Partial results | Merge | Peak memory |
+|---|---|---|---|---|
+| One fixed-point scale | 2.46 | 5.8 MB | 0.11 s | 90 MB |
+| Three digits for each bin | 2.51 | 16.7 MB | 0.27 s | 128 MB |
+
+**An unclosed pool gave up after 60 s, and the program exited with 0.** A job script takes 0 to mean that the output is
+safe. Calling `_exit` from an exit handler would skip the others, such as MPI's and the solver's own files.
+
+- Python ends with 120 when its last flush of a standard stream fails (`sys.exit`'s documentation). The package makes that
+  flush fail, so all other clean-up still runs.
+- C cannot set the status, so it does not give up: it waits as `close` does, and says so on standard error. A program that
+  is failing already keeps the 60 s, since it would otherwise hold its nodes for a pool that may be gone.
+- Still open in C, C++ and Fortran: if the last put of an unclosed pool is refused for good, as in a conflict, it is named
+  on standard error and the status stays 0.
+
+The other caveats describe refusals, reported failures, or losses that take more than one fault or a killed rank.
+
+## Drift in the manual
+
+`protocol.md` had the rank's allowance doubling (it quadruples), and lacked the limits on blocks at once and for each
+machine, three rules for writing a pack, and the second holder's 60 s. In `architecture.md` the threads were miscounted,
+and two folders stood above others that depend on them. The limit of 100,000 runs was stated nowhere.
