@@ -65,5 +65,5 @@ The other caveats describe refusals, reported failures, or losses that take more
 ## Drift in the manual
 
 `protocol.md` had the rank's allowance doubling (it quadruples), and lacked the limits on blocks at once and for each
-machine, three rules for writing a pack, and the second holder's 60 s. In `architecture.md` the threads were miscounted,
+machine, two rules for writing a pack, and the second holder's 60 s. In `architecture.md` the threads were miscounted,
 and two folders stood above others that depend on them. The limit of 100,000 runs was stated nowhere.
