@@ -87,7 +87,7 @@ def show(report: Report, events: dict[int, str], peaks: Peaks) -> None:
         figures = "stall median {median_s:.2f} s, max {max_s:.2f} s".format(**stall)
         print(f"step {step}: {figures}; lag {lag['max_s']:.2f} s; {events.get(step, 'steady')}")
     print("answers: {outcomes}; the slowest took {slowest_answer_s:.2f} s".format(**report))
-    print(f"files a block: {report['store']['files_per_block']:.4f}")
+    print(f"files a block: {report['files_per_block']:.4f}")
     print(f"most descriptors: {peaks.descriptors}; largest helper: {peaks.helper_mb:.0f} MB")
     broken = {promise: found["count"] for promise, found in report["breaches"].items() if found["count"]}
     print(f"broken: {broken}" if broken else "every promise was kept")
