@@ -24,5 +24,7 @@ add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wno-missing-fiel
 set(TIDEPOOL_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 if(TIDEPOOL_SANITIZE)
   add_compile_options(-fsanitize=${TIDEPOOL_SANITIZE} -fno-sanitize-recover=all -g1)
+  # GCC takes far longer over instrumented code at -O2, and then warns falsely about its own library.
+  add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-O1;-Wno-maybe-uninitialized>")
   add_link_options(-fsanitize=${TIDEPOOL_SANITIZE})
 endif()
