@@ -4,13 +4,13 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
 
 #include "admin/services.hpp"
 #include "async/task.hpp"
+#include "base/machine.hpp"
 #include "daemon/addresses.hpp"
 #include "daemon/stop_signals.hpp"
 #include "disk/segment_journal.hpp"
@@ -28,11 +28,7 @@ constexpr uint64_t kRecordSegmentBytes = uint64_t{16} << 20;
 constexpr uint64_t kVoteSegmentBytes = uint64_t{1} << 20;
 
 void tune_process() {
-  rlimit descriptors{};
-  if (getrlimit(RLIMIT_NOFILE, &descriptors) == 0) {
-    descriptors.rlim_cur = descriptors.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &descriptors);
-  }
+  raise_descriptor_limit();
   // A closed log pipe or a file past its limit is an error to handle, not a reason to die.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);

@@ -6,9 +6,10 @@
 #include <cmath>
 #include <limits>
 
+#include "base/machine.hpp"
+#include "base/parallel.hpp"
 #include "export/arrays.hpp"
 #include "reader/describe.hpp"
-#include "reader/parallel.hpp"
 
 namespace tp {
 namespace {

@@ -2,11 +2,10 @@
 
 #include <numeric>
 
+#include "base/machine.hpp"
 #include "load/children.hpp"
-#include "load/machine.hpp"
 #include "load/rank_process.hpp"
 #include "load/watcher.hpp"
-#include "reader/parallel.hpp"
 #include "store/open.hpp"
 
 namespace tp::load {

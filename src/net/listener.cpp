@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/machine.hpp"
+
 namespace tp::net {
 namespace {
 
@@ -22,10 +24,7 @@ rlimit descriptor_limit() {
 
 Result<std::shared_ptr<Listener>> Listener::open(Reactor& reactor, const Address& address,
                                                  Accepted accepted) {
-  rlimit limit = descriptor_limit();
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-
+  raise_descriptor_limit();
   const Result<Endpoints> endpoints = reactor.resolver().resolve_now(address);
   if (!endpoints) return fail(endpoints.error());
   // A name like localhost often has an IPv6 address too, on machines where that is switched off.

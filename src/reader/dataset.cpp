@@ -3,7 +3,7 @@
 #include <bit>
 #include <set>
 
-#include "reader/parallel.hpp"
+#include "base/parallel.hpp"
 
 namespace tp {
 namespace {

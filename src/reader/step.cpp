@@ -4,9 +4,10 @@
 
 #include <limits>
 
+#include "base/machine.hpp"
+#include "base/parallel.hpp"
 #include "format/chunks.hpp"
 #include "format/layout.hpp"
-#include "reader/parallel.hpp"
 
 namespace tp {
 namespace {

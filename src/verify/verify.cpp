@@ -2,8 +2,9 @@
 
 #include <deque>
 
+#include "base/machine.hpp"
+#include "base/parallel.hpp"
 #include "format/layout.hpp"
-#include "reader/parallel.hpp"
 #include "store/results.hpp"
 #include "verify/step_check.hpp"
 

@@ -1,6 +1,4 @@
-#include "reader/parallel.hpp"
-
-#include <sched.h>
+#include "base/parallel.hpp"
 
 #include <algorithm>
 #include <atomic>
@@ -8,11 +6,6 @@
 #include <vector>
 
 namespace tp {
-
-unsigned usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 Result<> for_each_in_parallel(size_t count, size_t threads, const std::function<Result<>(size_t)>& work) {
   std::atomic<size_t> next = 0;
