@@ -2,27 +2,14 @@
 #pragma once
 
 #include <string>
-#include <thread>
 
+#include "base/poll.hpp"
 #include "env/loop.hpp"
 
 namespace tp::local {
 
 // Takes one line for the operator.
 using Progress = std::function<void(const std::string&)>;
-
-constexpr Duration kPollPeriod = 20ms;
-
-// False if `done` was not true within `limit`.
-template <class Condition>
-bool poll_until(Duration limit, Condition done) {
-  const Instant deadline = Instant::clock::now() + limit;
-  while (!done()) {
-    if (Instant::clock::now() >= deadline) return false;
-    std::this_thread::sleep_for(kPollPeriod);
-  }
-  return true;
-}
 
 // Passes on at most one line a second, none in the first, and the same line again only after ten.
 inline Progress throttled(Progress progress) {

@@ -1,55 +1,32 @@
 #include "scaling/hook.hpp"
 
-#include <fcntl.h>
-#include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
-#include <thread>
 
+#include "base/poll.hpp"
+#include "base/spawn.hpp"
 #include "pool/pool_file.hpp"
 #include "scaling/survey.hpp"
 
 namespace tp::scaling {
 namespace {
 
-Result<pid_t> spawn(std::vector<std::string> command) {
-  std::vector<char*> words;
-  words.reserve(command.size() + 1);
-  for (std::string& word : command) words.push_back(word.data());
-  words.push_back(nullptr);
-  sigset_t none;
-  sigemptyset(&none);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setsigmask(&attributes, &none);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK);
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  pid_t pid = 0;
-  const int error = posix_spawn(&pid, words[0], &files, &attributes, words.data(), environ);
-  posix_spawn_file_actions_destroy(&files);
-  posix_spawnattr_destroy(&attributes);
-  if (error == 0) return pid;
-  return fail(Code::kUnavailable, "cannot start the hook {}: {}", command[0],
-              std::generic_category().message(error));
+Result<pid_t> spawn(const std::vector<std::string>& command) {
+  return spawn_child(command).map_error([&](std::error_code error) {
+    return Error{Code::kUnavailable,
+                 fmt::format("cannot start the hook {}: {}", command[0], error.message())};
+  });
 }
 
 Result<> await(pid_t pid, Duration limit) {
-  const Instant deadline = Instant::clock::now() + limit;
   int status = 0;
-  while (waitpid(pid, &status, WNOHANG) == 0) {
-    if (Instant::clock::now() >= deadline) {
-      kill(-pid, SIGKILL);
-      waitpid(pid, nullptr, 0);
-      return fail(Code::kTimeout, "the hook was killed after {:g} s", to_seconds(limit));
-    }
-    std::this_thread::sleep_for(20ms);
+  if (!poll_until(limit, [&] { return waitpid(pid, &status, WNOHANG) != 0; })) {
+    kill(-pid, SIGKILL);
+    waitpid(pid, nullptr, 0);
+    return fail(Code::kTimeout, "the hook was killed after {:g} s", to_seconds(limit));
   }
   if (WIFSIGNALED(status)) return fail(Code::kUnavailable, "the hook died of signal {}", WTERMSIG(status));
   if (status != 0) return fail(Code::kUnavailable, "the hook exited with {}", WEXITSTATUS(status));
@@ -87,7 +64,7 @@ Result<> run_hook(const std::filesystem::path& program, const std::filesystem::p
     spdlog::warn("{} helpers stay, because the pool file names them as seeds", left);
   std::vector<std::string> command{program, pool_file, std::to_string(size), std::to_string(active)};
   command.insert(command.end(), leavers.begin(), leavers.end());
-  return spawn(std::move(command)).and_then([&](pid_t pid) { return await(pid, limit); });
+  return spawn(command).and_then([&](pid_t pid) { return await(pid, limit); });
 }
 
 }  // namespace tp::scaling

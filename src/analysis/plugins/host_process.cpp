@@ -1,8 +1,6 @@
 #include "analysis/plugins/host_process.hpp"
 
-#include <fcntl.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <tidepool/plugin.h>
@@ -12,45 +10,18 @@
 #include <cstring>
 #include <filesystem>
 
+#include "base/spawn.hpp"
+
 namespace tp::analysis {
 namespace {
 
-std::vector<char*> pointers_to(std::vector<std::string>& strings) {
-  std::vector<char*> pointers(strings.size() + 1);
-  std::ranges::transform(strings, pointers.begin(), [](std::string& text) { return text.data(); });
-  return pointers;
-}
+static_assert(host::kSocket == kChildChannel);
 
-// The child gets `socket`, /dev/null, a process group and default signals. It gets none of the helper's
-// descriptors, and of its environment, which may hold the store's keys, only the library path.
-int spawn(std::vector<std::string> arguments, int socket, pid_t& pid) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, socket, host::kSocket);
-  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    posix_spawn_file_actions_addopen(&actions, stream, "/dev/null", O_RDWR, 0);
-  }
-  posix_spawn_file_actions_addclosefrom_np(&actions, host::kSocket + 1);
-
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes,
-                           POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETPGROUP);
-
-  std::vector<std::string> environment;
-  if (const char* path = secure_getenv("LD_LIBRARY_PATH")) {
-    environment.push_back(fmt::format("LD_LIBRARY_PATH={}", path));
-  }
-  const int error = posix_spawn(&pid, arguments[0].c_str(), &actions, &attributes,
-                                pointers_to(arguments).data(), pointers_to(environment).data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  return error;
+// Of the helper's environment, which may hold the store's keys, a plug-in gets only the library path.
+std::vector<std::string> plugin_environment() {
+  const char* path = secure_getenv("LD_LIBRARY_PATH");
+  if (path == nullptr) return {};
+  return {fmt::format("LD_LIBRARY_PATH={}", path)};
 }
 
 }  // namespace
@@ -74,8 +45,11 @@ Result<> HostProcess::start(const std::string& plugin_file) {
   if (!error) {
     socket_ = sockets[0];
     const std::string memory = std::to_string(options_.plugin_memory_bytes);
-    error.assign(spawn({program, plugin_file, memory, std::to_string(getpid())}, sockets[1], pid_),
-                 std::generic_category());
+    const auto child =
+        spawn_child({program, plugin_file, memory, std::to_string(getpid())},
+                    {.environment = plugin_environment(), .quiet = true, .channel = sockets[1]});
+    pid_ = child.value_or(0);
+    if (!child) error = child.error();
     close(sockets[1]);
   }
   if (error) return fail(Code::kUnavailable, "cannot start {}: {}", program, error.message());
