@@ -1,0 +1,43 @@
+// What the two halves of <tidepool/results.h> share: the handles, and memory that goes to the caller.
+#pragma once
+
+#include <tidepool/results.h>
+
+#include "capi/boundary.hpp"
+#include "reader/describe.hpp"
+
+struct tidepool_results {
+  tp::Reader reader;
+};
+struct tidepool_results_run {
+  tp::Run run;
+};
+struct tidepool_results_step {
+  tp::Step step;
+};
+
+namespace tp::capi {
+
+// Runs `body` at the boundary, unless one of the required pointers is null.
+template <class Body>
+tidepool_status call(std::initializer_list<const void*> required, Body&& body) {
+  return guarded([&]() -> Result<> {
+    if (std::ranges::find(required, nullptr) != required.end()) return null_argument("an argument");
+    return body();
+  });
+}
+
+// A copy, for the caller to give to tidepool_results_free().
+template <class T>
+T* hand_out(std::span<const T> items) {
+  auto* copy = static_cast<T*>(::operator new(items.size_bytes()));
+  std::ranges::copy(items, copy);
+  return copy;
+}
+
+inline char* hand_out(const Json& json) {
+  const std::string text = json_text(json);
+  return hand_out<char>({text.c_str(), text.size() + 1});
+}
+
+}  // namespace tp::capi

@@ -1,0 +1,132 @@
+// The calls of <tidepool/results.h> on a store and its runs.
+#include "capi/reading.hpp"
+
+using tp::Result;
+using tp::capi::call;
+using tp::capi::hand_out;
+
+namespace {
+
+// The pointers, then the characters that they point to.
+const char** hand_out_texts(const std::vector<std::string>& texts) {
+  size_t size = texts.size() * sizeof(char*);
+  for (const std::string& text : texts) size += text.size() + 1;
+  auto* pointers = static_cast<const char**>(::operator new(size));
+  auto* next = reinterpret_cast<char*>(pointers + texts.size());
+  for (size_t i = 0; i < texts.size(); ++i) {
+    pointers[i] = next;
+    next = std::copy_n(texts[i].c_str(), texts[i].size() + 1, next);
+  }
+  return pointers;
+}
+
+std::optional<std::string> optional_text(const char* text) {
+  return text == nullptr ? std::nullopt : std::optional<std::string>(text);
+}
+
+}  // namespace
+
+void tidepool_results_free(void* memory) { ::operator delete(memory); }
+
+tidepool_status tidepool_results_open(const char* location, tidepool_results** results) {
+  return call({location, results}, [&] {
+    return tp::Reader::open(location).map(
+        [&](const tp::Reader& reader) { *results = new tidepool_results{reader}; });
+  });
+}
+
+void tidepool_results_close(tidepool_results* results) { delete results; }
+
+const char* tidepool_results_location(const tidepool_results* results) {
+  return results == nullptr ? "" : results->reader.location().c_str();
+}
+
+tidepool_status tidepool_results_simulations(const tidepool_results* results, const char*** names,
+                                             size_t* count) {
+  return call({results, names, count}, [&] {
+    return results->reader.simulations().map([&](const std::vector<std::string>& found) {
+      *names = hand_out_texts(found);
+      *count = found.size();
+    });
+  });
+}
+
+tidepool_status tidepool_results_runs(const tidepool_results* results, const char* simulation,
+                                      const char*** runs, size_t* count) {
+  return call({results, simulation, runs, count}, [&] {
+    return results->reader.runs(simulation).map([&](const std::vector<tp::Run>& found) {
+      std::vector<std::string> ids(found.size());
+      std::ranges::transform(found, ids.begin(), [](const tp::Run& run) { return run.id().run; });
+      *runs = hand_out_texts(ids);
+      *count = ids.size();
+    });
+  });
+}
+
+tidepool_status tidepool_results_timeline(const tidepool_results* results, const char* simulation,
+                                          const char*** runs, int64_t** steps, size_t* count) {
+  return call({results, simulation, runs, steps, count}, [&] {
+    return results->reader.timeline(simulation).map([&](const std::vector<tp::TimelinePart>& parts) {
+      std::vector<std::string> ids;
+      std::vector<int64_t> numbers;
+      for (const tp::TimelinePart& part : parts) {
+        ids.insert(ids.end(), part.steps.size(), part.run.id().run);
+        numbers.insert(numbers.end(), part.steps.begin(), part.steps.end());
+      }
+      std::unique_ptr<int64_t, void (*)(void*)> held(hand_out<int64_t>(numbers), tidepool_results_free);
+      *runs = hand_out_texts(ids);
+      *steps = held.release();
+      *count = numbers.size();
+    });
+  });
+}
+
+tidepool_status tidepool_results_dataset_json(const tidepool_results* results, const char* simulation,
+                                              const char* run, int timeline, char** json) {
+  return call({results, simulation, json}, [&] {
+    return results->reader.series(simulation, optional_text(run), timeline != 0)
+        .and_then([](const std::vector<tp::TimelinePart>& parts) { return tp::make_dataset(parts, {}); })
+        .map([&](const tp::Dataset& dataset) { *json = hand_out(tp::describe(dataset)); });
+  });
+}
+
+tidepool_status tidepool_results_run_open(const tidepool_results* results, const char* simulation,
+                                          const char* run, tidepool_results_run** opened) {
+  return call({results, simulation, opened}, [&] {
+    return results->reader.run(simulation, optional_text(run)).map([&](const tp::Run& found) {
+      *opened = new tidepool_results_run{found};
+    });
+  });
+}
+
+void tidepool_results_run_close(tidepool_results_run* run) { delete run; }
+
+tidepool_status tidepool_results_run_json(const tidepool_results_run* run, char** json) {
+  return call({run, json}, [&] {
+    *json = hand_out(tp::describe(run->run.info()));
+    return Result<>();
+  });
+}
+
+tidepool_status tidepool_results_run_steps(const tidepool_results_run* run, int64_t** steps, size_t* count) {
+  return call({run, steps, count}, [&] {
+    return run->run.steps().map([&](const std::vector<int64_t>& numbers) {
+      *steps = hand_out<int64_t>(numbers);
+      *count = numbers.size();
+    });
+  });
+}
+
+tidepool_status tidepool_results_run_ended(const tidepool_results_run* run, int* ended) {
+  return call({run, ended},
+              [&] { return run->run.closed().map([&](bool closed) { *ended = closed ? 1 : 0; }); });
+}
+
+tidepool_status tidepool_results_run_wait(const tidepool_results_run* run, int64_t from, uint32_t timeout_ms,
+                                          int64_t* step) {
+  return call({run, step}, [&] {
+    return run->run.wait(from, std::chrono::milliseconds(timeout_ms)).map([&](int64_t found) {
+      *step = found;
+    });
+  });
+}

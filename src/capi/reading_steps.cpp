@@ -1,0 +1,102 @@
+// The calls of <tidepool/results.h> on one published step.
+#include <cmath>
+
+#include "capi/reading.hpp"
+#include "reader/figures.hpp"
+
+using tp::Code;
+using tp::Result;
+using tp::capi::call;
+using tp::capi::hand_out;
+
+namespace {
+
+template <class Body>
+tidepool_status call_on_field(const tidepool_results_step* step, const char* field,
+                              std::initializer_list<const void*> required, Body&& body) {
+  if (step == nullptr || field == nullptr) return call({nullptr}, [] { return Result<>(); });
+  return call(required, [&] {
+    return step->step.field(field).and_then([&](const tp::FieldResult* result) { return body(*result); });
+  });
+}
+
+tp::Selection selection_of(const tp::FieldSpec& field, const uint64_t* start, const uint64_t* count,
+                           const uint64_t* stride) {
+  tp::Selection cells{{}, {1, 1, 1}};
+  for (size_t given = 0; given < field.dimensions; ++given) {
+    const size_t axis = given + 3 - field.dimensions;
+    if (start != nullptr) cells.start[axis] = start[given];
+    if (stride != nullptr) cells.stride[axis] = stride[given];
+    cells.count[axis] = count != nullptr ? count[given] : UINT64_MAX;
+  }
+  // Asking which of endlessly many cells lie in the field gives the counts that reach its end.
+  if (count == nullptr && tp::Selection{cells.start, {}, cells.stride}.fits(field.shape)) {
+    cells.count = cells.positions_in({{}, field.shape}).extent;
+  }
+  return cells;
+}
+
+}  // namespace
+
+tidepool_status tidepool_results_step_open(const tidepool_results_run* run, int64_t step,
+                                           tidepool_results_step** opened) {
+  return call({run, opened}, [&] {
+    return run->run.step(step).map(
+        [&](const tp::Step& found) { *opened = new tidepool_results_step{found}; });
+  });
+}
+
+void tidepool_results_step_close(tidepool_results_step* step) { delete step; }
+
+tidepool_status tidepool_results_step_json(const tidepool_results_step* step, char** json) {
+  return call({step, json}, [&] {
+    *json = hand_out(tp::describe(step->step));
+    return Result<>();
+  });
+}
+
+tidepool_status tidepool_results_step_field(const tidepool_results_step* step, const char* field,
+                                            tidepool_results_field* info) {
+  return call_on_field(step, field, {info}, [&](const tp::FieldResult& result) {
+    const tp::FieldSpec& spec = step->step.spec(result);
+    const tp::Stats& stats = result.stats;
+    const auto figure = [&](double value) { return stats.count > 0 ? value : std::nan(""); };
+    *info = {spec.dimensions,    {1, 1, 1},          static_cast<tidepool_dtype>(spec.dtype),
+             stats.count,        figure(stats.min),  figure(stats.max),
+             figure(stats.mean), tp::variance(stats)};
+    std::ranges::copy(tp::own_axes(spec, spec.shape), info->shape);
+    return Result<>();
+  });
+}
+
+tidepool_status tidepool_results_step_read(const tidepool_results_step* step, const char* field,
+                                           const uint64_t* start, const uint64_t* count,
+                                           const uint64_t* stride, void* values, size_t size_bytes,
+                                           unsigned threads) {
+  return call_on_field(step, field, {}, [&](const tp::FieldResult& result) -> Result<> {
+    if (values == nullptr && size_bytes > 0) return tp::capi::null_argument("values");
+    return step->step.read(result, selection_of(step->step.spec(result), start, count, stride),
+                           {static_cast<std::byte*>(values), size_bytes}, threads);
+  });
+}
+
+tidepool_status tidepool_results_step_quantile(const tidepool_results_step* step, const char* field,
+                                               double probability, double* value) {
+  return call_on_field(step, field, {value}, [&](const tp::FieldResult& result) -> Result<> {
+    if (!(probability >= 0 && probability <= 1)) {
+      return tp::fail(Code::kInvalid, "a quantile's probability must be from 0 to 1, but is {}", probability);
+    }
+    *value = tp::quantile(result.stats, probability);
+    return {};
+  });
+}
+
+tidepool_status tidepool_results_step_attachment(const tidepool_results_step* step, const char* field,
+                                                 const char* name, char** bytes, size_t* size) {
+  return call_on_field(step, field, {name, bytes, size}, [&](const tp::FieldResult& result) {
+    return step->step.attachment(result, name).map([&](const tp::Buffer& contents) {
+      *bytes = hand_out<char>(contents.text());
+      *size = contents.size();
+    });
+  });
+}
