@@ -8,7 +8,7 @@ the present sees an idle pool for most of each period, and would drain it betwee
 
 ## What was compared
 
-A second-by-second model of a pool (`tests/operate/policy_test.cpp`) ran 40 aligned simulations from 4 helpers, with a
+A second-by-second model of a pool (`tests/scaling/policy_test.cpp`) ran 40 aligned simulations from 4 helpers, with a
 tenth of noise in each burst's cost. The alternatives are the policy with one part taken away; commit 591fabf has
 them as `Policy.DISABLED_CompareAlternatives`.
 

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "operate/surveys.hpp"
 #include "scaling/follower.hpp"
 #include "scaling/hook.hpp"
+#include "scaling/surveys.hpp"
 
 namespace tp::scaling {
 namespace {

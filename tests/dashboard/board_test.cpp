@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "dashboard/views.hpp"
-#include "operate/surveys.hpp"
+#include "scaling/surveys.hpp"
 
 namespace tp::dashboard {
 namespace {

@@ -1,0 +1,1 @@
+tidepool_test(dashboard tp_dashboard)

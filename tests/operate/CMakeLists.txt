@@ -1,1 +1,0 @@
-tidepool_test(operate tp_dashboard tp_publish)

@@ -1,0 +1,1 @@
+tidepool_test(scaling tp_scaling)
