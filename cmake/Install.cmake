@@ -20,7 +20,7 @@ if(TARGET tidepool_fortran)
   install(TARGETS tidepool_fortran EXPORT Tidepool INCLUDES DESTINATION ${fortran_dir})
   # The sources too, for other compilers.
   install(DIRECTORY ${PROJECT_BINARY_DIR}/fortran/ bindings/fortran/ DESTINATION ${fortran_dir}
-    FILES_MATCHING PATTERN *.mod PATTERN *.f90)
+    FILES_MATCHING PATTERN *.mod PATTERN *.f90 PATTERN *.inc)
   tidepool_install_pkg_config(tidepool-fortran)
 endif()
 install(DIRECTORY ${PROJECT_BINARY_DIR}/python/ DESTINATION ${TIDEPOOL_INSTALL_PYTHONDIR} PATTERN __pycache__ EXCLUDE)

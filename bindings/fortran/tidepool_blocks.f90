@@ -9,70 +9,31 @@ module tidepool_blocks
 
 contains
 
-  ! Inside `select rank`, gfortran 12 indexes an expression's value from 0. An assumed shape always starts at 1.
   type(c_block) function values32(data) result(block)
     real(real32), intent(in), target :: data(..)
     type(c_ptr) :: cells(0:3)
-    cells = c_null_ptr
-    if (size(data, kind=int64) > 0) then
-      select rank (data)
-      rank (1)
-        call locate1(data)
-      rank (2)
-        call locate2(data)
-      rank (3)
-        call locate3(data)
-      end select
-    end if
+    call locate32(data, cells)
     block = layout(shape(data, int64), cells)
     block%float32 = cells(0)
-  contains
-    subroutine locate1(a)
-      real(real32), intent(in), target :: a(:)
-      cells(:1) = [c_loc(a(1)), c_loc(a(second(a, 1)))]
-    end subroutine
-    subroutine locate2(a)
-      real(real32), intent(in), target :: a(:, :)
-      cells(:2) = [c_loc(a(1, 1)), c_loc(a(second(a, 1), 1)), c_loc(a(1, second(a, 2)))]
-    end subroutine
-    subroutine locate3(a)
-      real(real32), intent(in), target :: a(:, :, :)
-      cells = [c_loc(a(1, 1, 1)), c_loc(a(second(a, 1), 1, 1)), c_loc(a(1, second(a, 2), 1)), &
-               c_loc(a(1, 1, second(a, 3)))]
-    end subroutine
   end function
 
   type(c_block) function values64(data) result(block)
     real(real64), intent(in), target :: data(..)
     type(c_ptr) :: cells(0:3)
-    cells = c_null_ptr
-    if (size(data, kind=int64) > 0) then
-      select rank (data)
-      rank (1)
-        call locate1(data)
-      rank (2)
-        call locate2(data)
-      rank (3)
-        call locate3(data)
-      end select
-    end if
+    call locate64(data, cells)
     block = layout(shape(data, int64), cells)
     block%float64 = cells(0)
-  contains
-    subroutine locate1(a)
-      real(real64), intent(in), target :: a(:)
-      cells(:1) = [c_loc(a(1)), c_loc(a(second(a, 1)))]
-    end subroutine
-    subroutine locate2(a)
-      real(real64), intent(in), target :: a(:, :)
-      cells(:2) = [c_loc(a(1, 1)), c_loc(a(second(a, 1), 1)), c_loc(a(1, second(a, 2)))]
-    end subroutine
-    subroutine locate3(a)
-      real(real64), intent(in), target :: a(:, :, :)
-      cells = [c_loc(a(1, 1, 1)), c_loc(a(second(a, 1), 1, 1)), c_loc(a(1, second(a, 2), 1)), &
-               c_loc(a(1, 1, second(a, 3)))]
-    end subroutine
   end function
+
+  subroutine locate32(data, cells)
+    integer, parameter :: wp = real32
+    include "tidepool_locate.inc"
+  end subroutine
+
+  subroutine locate64(data, cells)
+    integer, parameter :: wp = real64
+    include "tidepool_locate.inc"
+  end subroutine
 
   ! The index of an axis's second cell, or of its only one.
   pure integer function second(array, axis)
