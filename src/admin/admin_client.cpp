@@ -84,8 +84,10 @@ Task<Result<typename Request::Reply>> AdminClient::ask_any(Request request, Pace
       co_return std::move(*event->reply);
     } else {
       const Error& error = event->reply->error();
+      // A link's own errors already name its address.
+      const std::string who = error.message.starts_with(event->from) ? "" : event->from + ": ";
       if (why.code != Code::kDenied)
-        why = {error.code, fmt::format("no helper gave an answer ({}: {})", event->from, error.message)};
+        why = {error.code, fmt::format("no helper gave an answer ({}{})", who, error.message)};
       if (loop_->now() > last_chance) break;  // Or each helper in turn could work, and fail, for as long.
       ++failed;
       ask_next = loop_->now();

@@ -29,9 +29,9 @@ _FLOAT32 = np.dtype("float32")
 class Outcome(enum.Enum):
     """The answer to Simulation.send(). Only SAVED is true; after the others, send the block again."""
 
-    SAVED = Status.OK
-    BUSY = Status.BUSY
-    IN_DOUBT = Status.IN_DOUBT
+    SAVED = int(Status.OK)
+    BUSY = int(Status.BUSY)
+    IN_DOUBT = int(Status.IN_DOUBT)
 
     def __bool__(self) -> bool:
         return self is Outcome.SAVED
