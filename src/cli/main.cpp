@@ -14,7 +14,7 @@ std::vector<const Command*>& commands() {
 int run(int argc, char** argv) {
   CLI::App app("Tidepool assembles, compresses, analyses and stores the output of running simulations.",
                "tidepool");
-  app.require_subcommand(1);
+  app.require_subcommand(0, 1);  // Requiring one would hide that a command was misspelt.
   app.set_version_flag("--version", "tidepool " TIDEPOOL_VERSION);
   std::ranges::sort(commands(), {}, [](const Command* command) { return std::string_view(command->name); });
   std::vector<std::pair<const CLI::App*, Action>> actions;
@@ -22,11 +22,11 @@ int run(int argc, char** argv) {
     CLI::App* options = app.add_subcommand(command->name, command->summary);
     actions.emplace_back(options, command->define(*options));
   }
-  if (argc == 1) {
+  CLI11_PARSE(app, argc, argv);
+  if (app.get_subcommands().empty()) {
     fmt::print(stderr, "{}", app.help());
     return 2;
   }
-  CLI11_PARSE(app, argc, argv);
   for (const auto& [options, action] : actions) {
     if (!options->parsed()) continue;
     if (const Result<> done = action(); !done) {

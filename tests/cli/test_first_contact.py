@@ -11,6 +11,12 @@ def test_the_program_alone_lists_its_commands():
     assert done.stderr == run_tidepool("--help").stdout
 
 
+def test_a_misspelt_command_is_named():
+    done = run_tidepool("statsu", "pool", check=False)
+    assert done.returncode != 0
+    assert "statsu" in done.stderr
+
+
 def test_the_version_is_that_of_the_python_package():
     assert run_tidepool("--version").stdout == f"tidepool {importlib.metadata.version('tidepool')}\n"
 
