@@ -1,0 +1,22 @@
+"""The table of modules in the architecture page is complete, and dependencies run down it."""
+
+import re
+
+from support.build import ROOT
+
+SOURCES = ROOT / "src"
+TABLE = (ROOT / "docs/architecture.md").read_text().partition("| Folder in `src/` |")[2].partition("\n\n")[0]
+MODULES = [name for row in TABLE.splitlines()[1:] for name in re.findall(r"`(\w+)`", row.split("|")[1])]
+
+
+def test_the_table_lists_every_module_once():
+    assert sorted(MODULES) == sorted(folder.name for folder in SOURCES.iterdir() if folder.is_dir())
+
+
+def test_a_module_includes_only_those_after_it():
+    upward = [f"{file.relative_to(ROOT)} includes {used}"
+              for place, module in enumerate(MODULES)
+              for file in (SOURCES / module).rglob("*.[ch]pp")
+              for used in re.findall(r'^#include "(\w+)/', file.read_text(), re.MULTILINE)
+              if used in MODULES[:place]]
+    assert not upward
