@@ -14,7 +14,7 @@ EPYC VM that was busy with other work.
 | `O_DIRECT` from a 2 MiB buffer of small pages (747e599) | 0.34 |
 | **`O_DIRECT` from one huge page** (187d7e7) | 0.25 |
 
-Throughput was 0.5 to 1.6 GB/s, and followed the other users of the disk and not the variant. The guess was that
+Throughput was 0.5 to 1.6 GB/s, and followed the disk's other load and not the variant. The guess was that
 `O_DIRECT` alone would be far cheaper. It was not: it still needs one copy to align the data, and only with the
 huge page was the gain clear. Vote journals do without that page, which would cost each helper 2 MiB.
 

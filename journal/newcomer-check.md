@@ -1,0 +1,48 @@
+# Reading the project as a newcomer
+
+A model that had written none of the code followed the manual from a clean clone, and then read the tree.
+
+## Using it
+
+These worked as documented: `./run build`, `./run demo`, the manual's examples, Fortran and C++ against a checkout, and Fortran compiled
+from the sources in a prefix with a space in its name. So did a pool in a relative folder named `my pool é`, with:
+
+- ranks and readers forked by `multiprocessing`, and exceptions passed back from them;
+- SIGTERM to a ledger member, or SIGKILL to a helper, and then deleting its folder;
+- SIGKILL to every process, then `up`, with an old handle still sending and putting;
+- `generate`, `verify`, `export`, `ls`, `show` and xarray.
+
+On a second pool, `status` answered with etcd paused or killed, `up` resumed a stopped pool whose folder had been moved, and `verify`
+found a deleted pack. Nothing was lost or wrong. What tripped was the first contact:
+
+| Found | Now |
+|---|---|
+| `tidepool`, `tidepool --version` and a misspelt command all said "A subcommand is required". | They list the commands, give the release, and name the word. |
+| `status` on a stopped pool gave a helper's address twice in a row. | Once. |
+| An outcome's repr was `<Outcome.SAVED: <Status.OK: 0>>`. | `<Outcome.SAVED: 0>`. |
+| The README did not say which Python to run, and its pointers to other languages and to exports were not links. | It gives the `export` line and Debian's Python, and links. |
+| Linker flags were given only for an installed prefix. | Also for a checkout. |
+
+## The tree
+
+No module included one above it, but nothing held that. `tests/docs/test_source_tree.py` now checks the includes against the table in
+[architecture.md](../docs/architecture.md). A search for functions that nothing calls found none.
+
+| Found | Now |
+|---|---|
+| Three copies of raising the descriptor limit; the core count and parallel-for in `reader`, used by three other modules | `base/machine`, `base/parallel` |
+| Two copies of the `posix_spawn` set-up, and a second waiting loop for the scheduler hook | `base/spawn`, `base/poll`. A hook now starts with default signals, as a plug-in does. |
+| The C reading interface in one file of handles, memory, listings and values | `capi/reading.hpp`, `reading_runs.cpp`, `reading_steps.cpp` |
+| Fortran's search for an array's strides, once for each kind of real | One included body |
+| Tests of four modules in `tests/operate`, and two benchmarks under `tests/` | With their modules, and under `bench/` |
+
+## Left as it is
+
+| Looks wrong | Why it stays |
+|---|---|
+| Fortran's `send32`, `send64`, `put32` and `put64` repeat their arguments. | A generic binding needs a procedure for each kind, and each body is one line. |
+| `local/launcher` and `load/children` fork, and do not use `base/spawn`. | One takes a lock between fork and exec. The other never calls exec. |
+| `pool/private_file` and the POSIX store both write a temporary file and rename it. | One is a single small file for its owner alone. The other also creates exclusively, relative to an open folder. |
+| `LocalPool` in the tests and `Service` in `tools/harness` both run commands on a pool. | `Service` adopts every orphan to count its CPU, so it can own only one pool in a process. Tests run several. |
+| `stage/intake.cpp` both admits offers and follows transfers. | Admission decides by the transfers in hand. Two classes would each need the other's state. |
+| `status` fails when no helper runs, even if etcd does. | It asks the helpers, so that a user's token is enough. The message asks whether the pool is running. |
