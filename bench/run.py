@@ -8,10 +8,9 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
 from harness.service import RunFailed  # noqa: E402
+from suite.comparison import compare  # noqa: E402
 from suite.scenarios import GROUPS, SCENARIOS  # noqa: E402
 from suite.setting import BUILD, Figures, Setting, Unavailable  # noqa: E402
-
-WRITES_OF_EACH_BYTE = 3  # Two staged copies and the pack.
 
 
 def parse_options() -> argparse.Namespace:
@@ -32,18 +31,6 @@ def parse_options() -> argparse.Namespace:
     if not options.tidepool.is_file() or not options.scratch.is_dir():
         parser.error(f"{options.tidepool} must be a program, and {options.scratch} a folder")
     return options
-
-
-def compare(results: dict[str, Figures]) -> Figures:
-    """Tidepool's peak throughput over that of each peer and limit that ran."""
-    if "peak" not in results:
-        return {}
-    peak = results["peak"]
-    others = {name: results[name]["gb_s"] for name in ("sst", "sst-ucx", "inline", "tcp")
-              if name in results}
-    if "disk" in results:
-        others["disk"] = results["disk"]["written_gb_s"] * peak["ratio"] / WRITES_OF_EACH_BYTE
-    return {name: peak["gb_s"] / gb_s for name, gb_s in others.items()}
 
 
 def show(name: str, figures: Figures) -> None:
