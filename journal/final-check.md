@@ -1,0 +1,45 @@
+# The last check against the promises
+
+An independent check, from the brief and the manual. Its ranks, reader and checker share no code with the product or with
+`tests/faults/history`. On one machine it uses `tests/faults/rig` to start processes and cut links.
+
+## Method
+
+The checker in `tests/faults/history` is sound for what it sends, but that is one float32 field with an absolute bound, fixed
+boxes, `send` alone and a folder store. So this check has six runs at once:
+
+| Run | Ranks | What it adds |
+|---|---|---|
+| big | 6 | Two fields: one with a fill value, and a lossless float64 one in every second step. Steps 100, 150... |
+| quick | 8 | A pointwise bound, compressed by the rank |
+| put | 4 | `put` and `flush`, a range-relative bound, the `small` codec |
+| twin | 3 x 2 | Two connections race with different bytes for every block |
+| late | 5 | A straggler, so that faults meet open steps |
+| once | 5 | A missing block, and no retries: `salvage` must hold every saved block and no refused one |
+
+Boxes change with each step, and blocks have NaN, Inf and zero. Every other run retries each refused block with new bytes, and
+some resend old blocks. Each answer is recorded, and each listing and step as a reader first sees it. The checker compares
+every cell with the acknowledged bytes, and each analysis with NumPy's. It rejected a record with forged bytes, answers and times.
+
+| Scenario | Faults, drawn by a seed and begun during a burst, on 7 to 10 helpers and 3 etcd members |
+|---|---|
+| One helper | A ledger member is killed, wiped, paused, stuttering, cut off one way, both ways or from its peers, or killed as it drains, often during a resize |
+| Many | All helpers and etcd killed; a ledger's members killed; most helpers paused; a split; etcd without a quorum, or the store's folder moved away, while a helper is killed; the whole pool drained |
+
+## On one machine, at `3ae47d5`
+
+The load average was up to 32, on 32 cores.
+
+| Scenario | Runs | Faults | Steps | Cells | BUSY | IN_DOUBT | Slowest answer | Breaches |
+|---|---|---|---|---|---|---|---|---|
+| One helper | 3 | 77 | 7,102 | 353 million | 0 | 0 | 0.62 s | None |
+| Many | 2 | 29 | 3,947 | 196 million | 507 | 28 | 1.90 s | None |
+| Many | 1 | | | | | | | The first below, which ended the run |
+
+1. **A store's folder that was moved away was made anew** by a write that had just checked for it. The pool took the new folder
+   for its store and published there. With the real one back, those steps were missing from it (P1, P3).
+2. **A helper that started while the folder was away made it anew** too. The others then stored an acknowledged block there and
+   dropped their copies. With the real folder back, `status` reported the block as lost (P1).
+
+Also checked, and true: a deleted step is not published again, a damaged pack raises `Corrupt`, and a run of 2,000 blocks a step
+may have 262 steps open.
