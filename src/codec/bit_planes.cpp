@@ -23,10 +23,11 @@ HWY_INLINE hn::Vec<D> swap_bits(hn::Vec<D> v, uint64_t lower) {
 }
 
 // Its own inverse.
-HWY_INLINE void transpose(Plane& plane, size_t words) {
+HWY_INLINE void transpose(Plane& plane, size_t word) {
   const D d;
-  auto* octets = reinterpret_cast<uint64_t*>(plane.data());
-  for (size_t i = 0; i < words * kWordCells / 8; i += hn::Lanes(d)) {
+  auto* octets = reinterpret_cast<uint64_t*>(&plane[word * kWordCells]);
+#pragma GCC unroll 4
+  for (size_t i = 0; i < kWordCells / 8; i += hn::Lanes(d)) {
     auto v = swap_bits<7>(hn::Load(d, octets + i), 0x00AA00AA00AA00AA);
     v = swap_bits<14>(v, 0x0000CCCC0000CCCC);
     hn::Store(swap_bits<28>(v, 0x00000000F0F0F0F0), d, octets + i);
@@ -35,7 +36,9 @@ HWY_INLINE void transpose(Plane& plane, size_t words) {
 
 // Returns the group's width.
 HWY_INLINE size_t pack_group(const uint8_t* group, uint8_t*& out) {
-  const auto octets = load<std::array<uint64_t, kOctets>>(group);
+  // Loaded one by one, since g++ 12 sends a copy of the whole array through the stack.
+  const std::array<uint64_t, kOctets> octets{load<uint64_t>(group), load<uint64_t>(group + 8),
+                                             load<uint64_t>(group + 16), load<uint64_t>(group + 24)};
   const uint64_t used = octets[0] | octets[1] | octets[2] | octets[3];
   const size_t width = (63U - std::countl_zero(used | 1)) / 8 + static_cast<size_t>(used != 0);
 #pragma GCC unroll 4
@@ -45,9 +48,12 @@ HWY_INLINE size_t pack_group(const uint8_t* group, uint8_t*& out) {
 }
 
 uint8_t* pack_plane(Plane& plane, size_t words, uint8_t* widths) {
-  transpose(plane, words);
+  // Transposing a little ahead keeps the vector units busy while the integer units pack.
+  constexpr size_t kAhead = 8;
+  for (size_t word = 0; word < std::min(kAhead, words); ++word) transpose(plane, word);
   uint8_t* out = widths + words;
   for (size_t word = 0; word < words; ++word) {
+    if (word + kAhead < words) transpose(plane, word + kAhead);
     const size_t first = pack_group(&plane[word * kWordCells], out);
     const size_t second = pack_group(&plane[word * kWordCells + kGroupCells], out);
     widths[word] = first | second << 4;
@@ -69,7 +75,7 @@ void unpack_plane(const uint8_t* widths, const uint8_t* in, size_t words, Plane&
     unpack_group(in, both & 15, &plane[word * kWordCells]);
     unpack_group(in, both >> 4, &plane[word * kWordCells + kGroupCells]);
   }
-  transpose(plane, words);
+  for (size_t word = 0; word < words; ++word) transpose(plane, word);
 }
 
 }  // namespace tp::codec::HWY_NAMESPACE

@@ -1,4 +1,4 @@
-// Most runs are short and their lengths erratic, so they are copied in whole groups, with masked stores.
+// Most runs are short and their lengths erratic, so they are copied in whole groups.
 #include "codec/escapes.hpp"
 
 #include <bit>
@@ -13,8 +13,15 @@
 HWY_BEFORE_NAMESPACE();
 namespace tp::codec::HWY_NAMESPACE {
 
-// `room` is how many cells may be touched on both sides.
-template <class Pattern>
+// The other lanes are rewritten with what they held: without AVX-512, masked stores are slow.
+template <class V>
+HWY_INLINE void store_first(V v, size_t count, hn::TFromV<V>* to) {
+  const hn::DFromV<V> d;
+  hn::StoreU(hn::IfThenElse(hn::FirstN(d, count), v, hn::LoadU(d, to)), d, to);
+}
+
+// `room` is how many cells may be touched on both sides. kKeepRest spares those after the run.
+template <bool kKeepRest, class Pattern>
 HWY_INLINE void copy_run(const Pattern* from, size_t length, size_t room, Pattern* to) {
   const Tag<Pattern> d;
   if (length > kGroupCells || room < kGroupCells) {
@@ -23,7 +30,12 @@ HWY_INLINE void copy_run(const Pattern* from, size_t length, size_t room, Patter
   }
 #pragma GCC unroll 8
   for (size_t i = 0; i < kGroupCells; i += hn::MaxLanes(d)) {
-    hn::BlendedStore(hn::LoadU(d, from + i), hn::FirstN(d, length - std::min(length, i)), d, to + i);
+    const auto cells = hn::LoadU(d, from + i);
+    if constexpr (kKeepRest) {
+      hn::BlendedStore(cells, hn::FirstN(d, length - std::min(length, i)), d, to + i);
+    } else {
+      hn::StoreU(cells, d, to + i);
+    }
   }
 }
 
@@ -32,7 +44,7 @@ HWY_INLINE void fill_run(Code code, size_t length, Code* to) {
   const Tag<Code> d;
   size_t i = 0;
   for (; i + hn::Lanes(d) < length; i += hn::Lanes(d)) hn::StoreU(hn::Set(d, code), d, to + i);
-  hn::BlendedStore(hn::Set(d, code), hn::FirstN(d, length - i), d, to + i);
+  store_first(hn::Set(d, code), length - i, to + i);
 }
 
 template <class Pattern, class Code>
@@ -43,7 +55,7 @@ size_t take_escapes(std::span<const uint32_t> runs, ByteSpan values, Code* codes
   for (size_t run = 0; run < runs.size(); run += 2) {
     cell += runs[run];
     const size_t length = runs[run + 1];
-    copy_run(cells_of<Pattern>(values) + cell, length, cells - cell, patterns + taken);
+    copy_run<false>(cells_of<Pattern>(values) + cell, length, cells - cell, patterns + taken);
     fill_run(*(codes + cell - 1), length, codes + cell);
     cell += length;
     taken += length;
@@ -60,7 +72,7 @@ bool restore_escapes(std::span<const uint32_t> runs, std::span<const Pattern> pa
     cell += runs[run];
     const size_t length = runs[run + 1];
     if (length > patterns.size() || cell + length > cells) return false;
-    copy_run(patterns.data(), length, cells - cell, reinterpret_cast<Pattern*>(values.data()) + cell);
+    copy_run<true>(patterns.data(), length, cells - cell, reinterpret_cast<Pattern*>(values.data()) + cell);
     cell += length;
     patterns = patterns.subspan(length);
   }

@@ -32,6 +32,23 @@ HWY_INLINE void store_narrowed(V wide, Narrow* to) {
   }
 }
 
+// The low bytes of as many vectors of unsigned lanes as fill one vector of Narrow.
+template <class Narrow, class V>
+HWY_INLINE hn::Vec<Tag<Narrow>> narrowed(const V* wide) {
+  const Tag<Narrow> d;
+  if constexpr (sizeof(Narrow) == sizeof(hn::TFromV<V>)) {
+    return *wide;
+  } else {
+#if HWY_TARGET == HWY_SCALAR
+    return hn::TruncateTo(d, *wide);
+#else
+    using Wider = hwy::MakeWide<Narrow>;
+    const V* upper = wide + sizeof(hn::TFromV<V>) / sizeof(Wider);
+    return hn::ConcatEven(d, hn::BitCast(d, narrowed<Wider>(upper)), hn::BitCast(d, narrowed<Wider>(wide)));
+#endif
+  }
+}
+
 template <class Wide, class Narrow>
 HWY_INLINE hn::Vec<Tag<Wide>> load_widened(const Narrow* from) {
   const auto narrow = hn::Load(hn::Rebind<Narrow, Tag<Wide>>(), from);

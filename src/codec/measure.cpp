@@ -20,6 +20,21 @@ HWY_INLINE auto is_valid(V cells, V fill) {
   return hn::AndNot(hn::Eq(cells, fill), hn::Lt(hn::Abs(cells), hn::Inf(hn::DFromV<V>())));
 }
 
+// Counts the true lanes of masks without leaving the vector unit.
+template <class T>
+class LaneCount {
+ public:
+  HWY_INLINE LaneCount() : counts_(hn::Zero(D())) {}
+  HWY_INLINE void add(hn::Mask<Tag<T>> mask) {
+    counts_ = hn::Sub(counts_, hn::BitCast(D(), hn::VecFromMask(Tag<T>(), mask)));
+  }
+  [[nodiscard]] HWY_INLINE size_t total() const { return hn::GetLane(hn::SumOfLanes(D(), counts_)); }
+
+ private:
+  using D = Tag<Bits<T>>;
+  hn::Vec<D> counts_;
+};
+
 template <class T>
 HWY_INLINE Survey<T> survey_of(size_t valid, hn::Vec<Tag<T>> low, hn::Vec<Tag<T>> high,
                                hn::Vec<Tag<T>> used) {
@@ -60,7 +75,7 @@ Survey<T> survey_words(const T* cells, size_t count, T fill) {
   auto low = hn::Inf(d);
   auto high = hn::Neg(low);
   auto used = hn::Zero(d);
-  size_t valid_cells = 0;
+  LaneCount<T> valid_cells;
   for (size_t i = 0; i < count; i += 2 * hn::Lanes(d)) {
     const auto a = hn::LoadU(d, cells + i);
     const auto b = hn::LoadU(d, cells + i + hn::Lanes(d));
@@ -71,9 +86,10 @@ Survey<T> survey_words(const T* cells, size_t count, T fill) {
     low = hn::Min(low, hn::Min(hn::IfThenElse(a_valid, a, above), hn::IfThenElse(b_valid, b, above)));
     high = hn::Max(high, hn::Max(hn::IfThenElse(a_valid, a, below), hn::IfThenElse(b_valid, b, below)));
     used = hn::Or3(used, hn::IfThenElseZero(a_valid, a), hn::IfThenElseZero(b_valid, b));
-    valid_cells += hn::CountTrue(d, a_valid) + hn::CountTrue(d, b_valid);
+    valid_cells.add(a_valid);
+    valid_cells.add(b_valid);
   }
-  return survey_of<T>(valid_cells, low, high, used);
+  return survey_of<T>(valid_cells.total(), low, high, used);
 }
 
 template <class T>
@@ -140,13 +156,13 @@ class Tally {
     if (found_.valid == 0) return stats_;
 
     for (size_t i = 0; i < histogram.counts.size(); ++i) {
-      const auto& row = counts_.rows[(histogram.first_bin + i) % kMaxHistogramBins];
+      const auto& row = counts_.rows[i];
       histogram.counts[i] = std::accumulate(row.begin(), row.end(), uint64_t{0});
     }
     histogram.counts[bin_of(pivot_, histogram.exponent) - histogram.first_bin] -= binned_ - found_.valid;
     stats_.histogram = std::move(histogram);
 
-    const double unit = kSumInBins ? bin_width_ : 1;
+    const double unit = bin_width_;
     const double sum = std::accumulate(sums_.begin(), sums_.end(), 0.0);
     const double squares = std::accumulate(squares_.begin(), squares_.end(), 0.0);
     const double offset = sum / static_cast<double>(found_.valid);
@@ -158,8 +174,6 @@ class Tally {
   }
 
  private:
-  // Squares of float64 values could overflow, so they are summed in units of the bin width.
-  static constexpr bool kSumInBins = std::is_same_v<T, double>;
   // The same number of partial sums on every target, so that all round alike.
   static constexpr size_t kSums = 16;
   static constexpr size_t kSumLanes = hn::MaxLanes(Tag<double>());
@@ -168,28 +182,31 @@ class Tally {
     const Tag<T> d;
     const auto fills = hn::Set(d, fill_);
     const auto pivot = hn::Set(d, pivot_);
-    size_t nans = 0;
-    size_t infs = 0;
+    LaneCount<T> nans;
+    LaneCount<T> finite;
+#pragma GCC unroll 2
     for (size_t i = 0; i < count; i += hn::Lanes(d)) {
       const auto v = hn::LoadU(d, cells + i);
-      nans += hn::CountTrue(d, hn::IsNaN(v));
-      infs += hn::CountTrue(d, hn::Eq(hn::Abs(v), hn::Inf(d)));
+      nans.add(hn::IsNaN(v));
+      finite.add(hn::Lt(hn::Abs(v), hn::Inf(d)));
       hn::Store(hn::IfThenElse(is_valid(v, fills), v, pivot), d, &cleaned_[i]);
     }
-    stats_.nan_count += nans;
-    stats_.inf_count += infs;
+    stats_.nan_count += nans.total();
+    stats_.inf_count += count - finite.total() - nans.total();
   }
 
+  // From the pivot, in bin widths, so that no square overflows. With float32 the products are exact, so a
+  // target that fuses the multiply-add rounds like one that does not.
   static HWY_INLINE auto distance(const T* cells, double pivot, double per_bin) {
     const Tag<double> d;
-    if constexpr (kSumInBins) {
+    if constexpr (std::is_same_v<T, double>) {
       return hn::Mul(hn::Sub(hn::LoadU(d, cells), hn::Set(d, pivot)), hn::Set(d, per_bin));
     } else {
-      return hn::Sub(hn::PromoteTo(d, hn::LoadU(hn::Rebind<T, Tag<double>>(), cells)), hn::Set(d, pivot));
+      const auto v = hn::PromoteTo(d, hn::LoadU(hn::Rebind<T, Tag<double>>(), cells));
+      return hn::MulAdd(v, hn::Set(d, per_bin), hn::Set(d, -pivot * per_bin));
     }
   }
 
-  // The bin number is in each lane's low byte.
   template <bool kMayUnderflow>
   static HWY_INLINE auto bin(const T* cells, T per_bin) {
     const Tag<T> d;
@@ -197,19 +214,33 @@ class Tally {
     auto scaled = hn::Mul(v, hn::Set(d, per_bin));
     // Keeps a tiny negative cell below zero.
     if constexpr (kMayUnderflow) scaled = hn::Min(scaled, hn::Max(v, hn::Set(d, -1)));
-    return hn::BitCast(Tag<Bits<T>>(), hn::Add(hn::Floor(scaled), hn::Set(d, kRounder<T>)));
+    return hn::Floor(scaled);
+  }
+
+  // Fills the lower half of each lane: byte k is the bin of a cell of vector k, counted from `first_bin`.
+  // One exact multiply-add subtracts, converts and shifts.
+  template <bool kMayUnderflow>
+  static HWY_INLINE auto bin_bytes(const T* cells, T per_bin, T first_bin) {
+    const Tag<T> d;
+    auto bytes = hn::Zero(d);
+#pragma GCC unroll 4
+    for (size_t k = 0; k < sizeof(T) / 2; ++k) {
+      const auto place = static_cast<T>(1U << 8 * k);
+      bytes = hn::Or(bytes, hn::MulAdd(bin<kMayUnderflow>(cells + k * hn::Lanes(d), per_bin),
+                                       hn::Set(d, place), hn::Set(d, kRounder<T> - first_bin * place)));
+    }
+    return hn::BitCast(Tag<Bits<T>>(), bytes);
   }
 
   // Bins as many vectors as there are bytes in a lane. The order of the bin numbers does not matter.
   template <bool kMayUnderflow>
-  static HWY_INLINE void bin_vectors(const T* cells, T per_bin, uint8_t* bins) {
+  static HWY_INLINE void bin_vectors(const T* cells, T per_bin, T first_bin, uint8_t* bins) {
+    constexpr int kHalfBits = 4 * sizeof(T);
     const Tag<Bits<T>> d;
-    auto bytes = bin<kMayUnderflow>(cells, per_bin);
-#pragma GCC unroll 8
-    for (size_t k = 1; k < sizeof(T); ++k) {
-      bytes = hn::OrAnd(hn::ShiftLeft<8>(bytes), bin<kMayUnderflow>(cells + k * hn::Lanes(d), per_bin),
-                        hn::Set(d, 0xFF));
-    }
+    const auto lower = bin_bytes<kMayUnderflow>(cells, per_bin, first_bin);
+    const auto upper = bin_bytes<kMayUnderflow>(cells + sizeof(T) / 2 * hn::Lanes(d), per_bin, first_bin);
+    const auto bytes =
+        hn::OrAnd(hn::ShiftLeft<kHalfBits>(upper), lower, hn::Set(d, ~Bits<T>{0} >> kHalfBits));
     hn::Store(bytes, d, reinterpret_cast<Bits<T>*>(bins));
   }
 
@@ -217,6 +248,7 @@ class Tally {
   void sum_and_bin(const T* cells, size_t count) {
     const Tag<double> d;
     const T per_bin = 1 / bin_width_;
+    const auto first_bin = static_cast<T>(stats_.histogram.first_bin);
     const double pivot = pivot_;
     std::array<hn::Vec<Tag<double>>, kSums / kSumLanes> sums;
     sums.fill(hn::Zero(d));
@@ -228,8 +260,9 @@ class Tally {
         sums[k % sums.size()] = hn::Add(sums[k % sums.size()], v);
         squares[k % sums.size()] = hn::Add(squares[k % sums.size()], hn::Mul(v, v));
       }
-      for (size_t k = i; k < i + kWordCells; k += sizeof(T) * hn::MaxLanes(Tag<T>())) {
-        bin_vectors<kMayUnderflow>(cells + k, per_bin, &bins_[k]);
+#pragma GCC unroll 2
+      for (size_t k = 0; k < kWordCells; k += sizeof(T) * hn::MaxLanes(Tag<T>())) {
+        bin_vectors<kMayUnderflow>(cells + i + k, per_bin, first_bin, &bins_[i + k]);
       }
     }
 #pragma GCC unroll 16

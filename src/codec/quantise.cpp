@@ -81,17 +81,23 @@ struct MantissaRule {
 template <class T, class Code, class Rule>
 void quantise_words(const Rule rule, const T* cells, size_t words, Code* codes, uint64_t* escapes) {
   const Tag<T> d;
-  const auto base = hn::Set(Tag<Bits<T>>(), rule.q.base);
+  const Tag<Code> dc;
+  const auto base = hn::Set(dc, static_cast<Code>(rule.q.base));
   for (size_t word = 0; word < words; ++word, cells += kWordCells, codes += kWordCells) {
     uint64_t kept = 0;
 #pragma GCC unroll 8
-    for (size_t i = 0; i < kWordCells; i += hn::MaxLanes(d)) {
-      const auto v = hn::LoadU(d, cells + i);
-      const auto code = rule.encode(v);
-      store_narrowed(hn::Sub(code, base), codes + i);
-      uint64_t bits = 0;
-      hn::StoreMaskBits(d, rule.keeps(v, rule.decode(code)), reinterpret_cast<uint8_t*>(&bits));
-      kept |= bits << i;
+    for (size_t i = 0; i < kWordCells; i += hn::MaxLanes(dc)) {
+      std::array<Codes<T>, hn::MaxLanes(dc) / hn::MaxLanes(d)> wide;
+#pragma GCC unroll 4
+      for (size_t k = 0; k < wide.size(); ++k) {
+        const size_t at = i + k * hn::MaxLanes(d);
+        const auto v = hn::LoadU(d, cells + at);
+        wide[k] = rule.encode(v);
+        uint64_t bits = 0;
+        hn::StoreMaskBits(d, rule.keeps(v, rule.decode(wide[k])), reinterpret_cast<uint8_t*>(&bits));
+        kept |= bits << at;
+      }
+      hn::Store(hn::Sub(narrowed<Code>(wide.data()), base), dc, codes + i);
     }
     escapes[word] = ~kept;
   }
