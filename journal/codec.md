@@ -44,6 +44,31 @@ groups several cells to a byte addresses both, and leaves zstd fewer bytes to co
 and -1, and 28.0 at -20, where the match search is nearly off. Level -5 was kept, between them. On a 4 KB chunk zstd's
 frames made `small` worse than `fast` (4.62 against 4.71) and nine times slower, so tiny chunks stay `fast`.
 
+## AVX2: many small costs
+
+On a machine without AVX-512, `fast` had 18 times ZFP's speed, and the aim is 20. The work was done on a Zen 5 with AVX-512
+turned off; the first machine was not measured again. No loop took over 30% of a profile. Speeds here are geometric means
+over the six fields, each the best of 840 calls with the builds run by turns. A row includes those above it.
+
+| Change | AVX2, GB/s | Ocean with land | AVX-512 |
+|---|---|---|---|
+| Before | 6.2 to 6.4 | 2.6 to 2.7 | 11.3 to 11.7 |
+| Escapes without masked stores; codes narrowed several vectors at a time | 6.6 | 3.3 | 11.7 |
+| Exact multiply-adds for the distance from the pivot and for the bin bytes | 7.0 to 7.2 | 3.3 to 3.5 | 11.7 to 12.2 |
+| Transposing ahead of packing, in one loop; invalid cells counted in vector lanes | 7.4 to 7.6 | 3.7 to 3.8 | 11.9 to 12.4 |
+
+Highway 1.0.3's masked store of 16-bit lanes is a scalar loop on AVX2; taking the escapes was 30% of the ocean field's time.
+In nine runs of `codec_bench` by turns, the median against ZFP rose from 19.3 to 22.9 times, short of the 24 hoped for,
+and two runs were still just under 20. Bytes and statistics were the same as before, bit for bit, on 10,000 random chunks.
+
+These moved the mean by 1% or less, or lowered it, and were dropped:
+
+- One test of the bound for a whole word or tile, finding the escapes only if it fails (by tile, 3% slower).
+- Splitting the histogram's bitmaps into nibbles once for eight population counts.
+- Prefetching 2 KB ahead in the sums and the quantiser.
+- Summing and binning in separate loops.
+- Cutting byte planes several vectors at a time.
+
 ## Wrong guesses
 
 - The histogram was expected to be the largest cost. The largest in the first profile, at 29%, was copying out the

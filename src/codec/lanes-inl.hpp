@@ -43,7 +43,7 @@ HWY_INLINE hn::Vec<Tag<Narrow>> narrowed(const V* wide) {
     return hn::TruncateTo(d, *wide);
 #else
     using Wider = hwy::MakeWide<Narrow>;
-    const V* upper = wide + sizeof(hn::TFromV<V>) / sizeof(Wider);
+    const V* upper = wide + hn::MaxLanes(Tag<Wider>()) / hn::MaxLanes(hn::DFromV<V>());
     return hn::ConcatEven(d, hn::BitCast(d, narrowed<Wider>(upper)), hn::BitCast(d, narrowed<Wider>(wide)));
 #endif
   }
