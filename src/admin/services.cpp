@@ -48,8 +48,8 @@ Result<> check_etcd(const PoolFile& pool) {
   return answered;
 }
 
-Result<> check_store(const PoolFile& pool) {
-  return open_store(pool.store)
+Result<> check_store(const PoolFile& pool, StoreAge age) {
+  return open_store(pool.store, age)
       .and_then([](const std::unique_ptr<Store>& store) { return check_exclusive_create(*store); })
       .map_error([&](const Error& error) {
         return Error{error.code, fmt::format("cannot use the store {}: {}", pool.store, error.message)};

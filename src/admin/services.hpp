@@ -3,6 +3,7 @@
 
 #include "etcd/etcd_kv.hpp"
 #include "pool/pool_file.hpp"
+#include "store/open.hpp"
 
 namespace tp {
 
@@ -15,6 +16,6 @@ EtcdConfig etcd_config(const PoolFile& pool);
 Result<> check_etcd(const PoolFile& pool);
 
 // Succeeds if the store can be written, and creates files exclusively. Blocks.
-Result<> check_store(const PoolFile& pool);
+Result<> check_store(const PoolFile& pool, StoreAge age);
 
 }  // namespace tp

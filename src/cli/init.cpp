@@ -41,7 +41,8 @@ Result<> run(const Options& options) {
   const Result<PoolFile> pool = complete(options.pool);
   if (!pool) return fail(pool.error());
   if (!options.offline) {
-    if (Result<> usable = check_etcd(*pool).and_then([&] { return check_store(*pool); }); !usable)
+    if (Result<> usable = check_etcd(*pool).and_then([&] { return check_store(*pool, StoreAge::kMayBeNew); });
+        !usable)
       return usable;
   }
   fs::create_directories(options.dir);

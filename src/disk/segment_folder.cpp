@@ -11,7 +11,7 @@ Result<SegmentFolder> SegmentFolder::open(const fs::path& path) {
   std::error_code error;
   const fs::path absolute = fs::absolute(path, error);
   SystemResult<DurableFolders::Folder> folder =
-      error ? tl::unexpected(error) : DurableFolders().open(absolute);
+      error ? tl::unexpected(error) : DurableFolders(absolute.root_path()).open(absolute);
   if (!folder) return fail(Code::kUnavailable, "cannot open {}: {}", path.string(), folder.error().message());
   // Some network file systems cannot lock at all, which is no reason to refuse them.
   if (::flock((*folder)->number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {

@@ -91,7 +91,8 @@ Result<> configure(PoolFolder& folder, const UpOptions& options) {
   if (!options.store.empty() &&
       fs::weakly_canonical(options.store + "/.") != fs::weakly_canonical(pool->store + "/."))
     return fail(Code::kConflict, "this pool's store is {}, and cannot be changed", pool->store);
-  if (Result<> usable = check_store(*pool); !usable) return usable;
+  if (Result<> usable = check_store(*pool, used ? StoreAge::kMustExist : StoreAge::kMayBeNew); !usable)
+    return usable;
   folder.make_subfolders();
   return used ? Result<>() : create(folder, options.store);
 }

@@ -8,12 +8,15 @@ namespace {
 
 constexpr size_t kMaxOpenFolders = 256;
 
-SystemResult<Descriptor> open_or_make(const std::filesystem::path& path) {
+SystemResult<Descriptor> open_or_make(const std::filesystem::path& path, const std::filesystem::path& root) {
   auto found = Descriptor::open(AT_FDCWD, path, O_RDONLY | O_DIRECTORY);
   if (found || !is_absent(found.error())) return found;
-  std::error_code error;
-  std::filesystem::create_directories(path, error);
-  if (error) return tl::unexpected(error);
+  std::filesystem::path folder = root;
+  for (const std::filesystem::path& part : path.lexically_relative(root)) {
+    if (part == "." || part == "..") return found;
+    folder /= part;
+    if (::mkdir(folder.c_str(), ACCESSPERMS) < 0 && errno != EEXIST) return last_error();
+  }
   return Descriptor::open(AT_FDCWD, path, O_RDONLY | O_DIRECTORY);
 }
 
@@ -26,7 +29,7 @@ SystemResult<> sync_folder(const Descriptor& folder) {
 
 SystemResult<DurableFolders::Folder> DurableFolders::open(const std::filesystem::path& path) {
   if (Folder known = find(path)) return known;
-  auto folder = open_or_make(path);
+  auto folder = open_or_make(path, root_);
   if (!folder) return tl::unexpected(folder.error());
   // Only now: a parent cannot be removed and made anew while this folder is in it.
   if (path.has_relative_path()) {

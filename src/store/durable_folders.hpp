@@ -15,7 +15,9 @@ class DurableFolders {
  public:
   using Folder = std::shared_ptr<const Descriptor>;
 
-  // Makes the folder at an absolute path if need be, and its ancestors, all durably.
+  explicit DurableFolders(std::filesystem::path root) : root_(std::move(root)) {}
+
+  // Makes the folder at an absolute path if need be, and its ancestors below the root, all durably.
   SystemResult<Folder> open(const std::filesystem::path& path);
   // For a folder that turned out to be gone.
   void forget(const std::filesystem::path& path);
@@ -30,6 +32,7 @@ class DurableFolders {
   Folder find(const std::filesystem::path& path);
   SystemResult<Folder> remember(const std::filesystem::path& path, Descriptor folder);
 
+  std::filesystem::path root_;
   std::mutex mutex_;
   std::map<std::string, Known> known_;
 };

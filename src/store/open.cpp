@@ -15,7 +15,7 @@ namespace {
 constexpr std::string_view kShardsScheme = "shards://";
 constexpr size_t kMaxShards = 64;
 
-Result<std::unique_ptr<Store>> open_single(const std::string& location) {
+Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge age) {
   if (location.starts_with(kS3Scheme)) {
     return parse_s3_location(location, process_environment).map(make_s3_store);
   }
@@ -24,10 +24,10 @@ Result<std::unique_ptr<Store>> open_single(const std::string& location) {
     return fail(Code::kInvalid, "a store is a folder, s3://... or shards://... of those, not {}://...",
                 location.substr(0, scheme_end));
   }
-  return open_posix_store(location);
+  return open_posix_store(location, age);
 }
 
-Result<std::unique_ptr<Store>> open_shards(std::string_view list) {
+Result<std::unique_ptr<Store>> open_shards(std::string_view list, StoreAge age) {
   const std::vector<std::string_view> locations = split_list(list, '|');
   if (locations.size() < 2 || locations.size() > kMaxShards) {
     return fail(Code::kInvalid, "shards:// needs 2 to {} stores with '|' between them, but has {}",
@@ -38,7 +38,7 @@ Result<std::unique_ptr<Store>> open_shards(std::string_view list) {
     if (std::ranges::count(locations, location) > 1) {
       return fail(Code::kInvalid, "shard '{}' is listed twice", location);
     }
-    auto store = open_single(std::string(location));
+    auto store = open_single(std::string(location), age);
     if (!store) return store;
     shards.push_back({std::string(location), std::move(*store)});
   }
@@ -70,10 +70,10 @@ Result<> race_two_creates(Store& store, const std::string& key) {
 
 }  // namespace
 
-Result<std::unique_ptr<Store>> open_store(const std::string& location) {
+Result<std::unique_ptr<Store>> open_store(const std::string& location, StoreAge age) {
   if (location.starts_with(kShardsScheme))
-    return open_shards(std::string_view(location).substr(kShardsScheme.size()));
-  auto store = open_single(location);
+    return open_shards(std::string_view(location).substr(kShardsScheme.size()), age);
+  auto store = open_single(location, age);
   if (!store) return store;
   if (auto whole = check_not_a_shard(**store, location); !whole) return fail(whole.error());
   return store;

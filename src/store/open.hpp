@@ -4,10 +4,13 @@
 
 namespace tp {
 
+// A folder store that must exist and does not is down, since its file system may not be mounted yet.
+enum class StoreAge : uint8_t { kMayBeNew, kMustExist };
+
 // `location` is a folder, "s3://BUCKET/PREFIX?endpoint=URL[,URL...]" with the usual AWS_* variables, or
 // "shards://LOCATION|LOCATION..." (docs/stores.md). Reads from the store, to see that it answers and is not
 // sharded in another way (kInvalid). Writes nothing.
-Result<std::unique_ptr<Store>> open_store(const std::string& location);
+Result<std::unique_ptr<Store>> open_store(const std::string& location, StoreAge age = StoreAge::kMayBeNew);
 
 // For writers, at start-up: races two creates of one key on each part of the store. kInvalid if both win.
 // Any number of processes may check at once.

@@ -17,6 +17,9 @@ namespace fs = std::filesystem;
 // A write starts again when its folder, or its temporary file, is cleared away under it.
 constexpr int kMaxWriteAttempts = 16;
 
+// An empty file that tells the store from a bare mount point.
+constexpr std::string_view kMarker = ".tidepool-store";
+
 enum class IfPresent : uint8_t { kReplace, kKeep };
 
 // True if `name` is now the temporary file.
@@ -58,7 +61,7 @@ SystemResult<std::vector<StoreEntry>> read_folder(const fs::path& path) {
     if (entry == nullptr && errno != 0) return last_error();
     if (entry == nullptr) return entries;
     const std::string name = entry->d_name;
-    if (name == "." || name == "..") continue;
+    if (name == "." || name == ".." || name == kMarker) continue;
     struct stat status {};
     const auto found = outcome_of(::fstatat(::dirfd(folder.get()), name.c_str(), &status, 0));
     if (!found && !is_absent(found.error())) return tl::unexpected(found.error());
@@ -84,8 +87,11 @@ tl::unexpected<Error> failure(std::string_view action, const fs::path& path, std
 
 class PosixStore final : public Store {
  public:
-  explicit PosixStore(fs::path root)
-      : root_(std::move(root)), root_seen_(::access(root_.c_str(), F_OK) == 0) {}
+  PosixStore(fs::path root, StoreAge age)
+      : root_(std::move(root)),
+        marker_(root_ / kMarker),
+        root_seen_(age == StoreAge::kMustExist || ::access(marker_.c_str(), F_OK) == 0),
+        folders_(root_) {}
 
   Result<> put(const std::string& key, const Buffers& contents) override {
     return write(key, contents, IfPresent::kReplace).map([](bool) {});
@@ -146,24 +152,35 @@ class PosixStore final : public Store {
   // files written to a new folder in its place would be lost when it comes back.
   Result<> check_root() {
     const bool was_there = root_seen_;
-    const auto found = outcome_of(::access(root_.c_str(), F_OK));
+    const auto found = outcome_of(::access(marker_.c_str(), F_OK));
     if (found) root_seen_ = true;
-    if (!found && was_there) return failure("reach the store at", root_, found.error());
+    if (found || !was_there) return {};
+    return fail(Code::kUnavailable, "cannot reach the store at {}: {}: {}; is it mounted?", root_.string(),
+                kMarker, found.error().message());
+  }
+
+  Result<> make_root() {
+    std::error_code error;
+    fs::create_directories(root_, error);
+    if (error) return failure("make", root_, error);
+    const auto marked = folders_.open(root_).and_then(
+        [](const auto& root) { return write_file(*root, std::string(kMarker), {}, IfPresent::kKeep); });
+    if (!marked) return failure("write", marker_, marked.error());
+    root_seen_ = true;
     return {};
   }
 
   Result<bool> write(const std::string& key, const Buffers& contents, IfPresent if_present) {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
+    if (auto made = root_seen_ ? Result<>() : make_root(); !made) return fail(made.error());
     const fs::path path = path_of(key);
     for (int attempt = 1;; ++attempt) {
       if (auto there = check_root(); !there) return fail(there.error());
       const auto written = folders_.open(path.parent_path()).and_then([&](const auto& folder) {
         return write_file(*folder, path.filename(), contents, if_present);
       });
-      if (written) {
-        root_seen_ = true;
-        return *written;
-      }
+      // If the store was unmounted meanwhile, the file went into the bare mount point.
+      if (written) return check_root().map([&] { return *written; });
       const bool is_gone = is_absent(written.error()) || written.error().value() == ESTALE;
       if (!is_gone || attempt == kMaxWriteAttempts) {
         return failure("write", path, written.error());
@@ -173,13 +190,14 @@ class PosixStore final : public Store {
   }
 
   fs::path root_;
+  fs::path marker_;
   std::atomic<bool> root_seen_;
   DurableFolders folders_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Store>> open_posix_store(const std::string& folder) {
+Result<std::unique_ptr<Store>> open_posix_store(const std::string& folder, StoreAge age) {
   if (folder.empty()) return fail(Code::kInvalid, "the location of the store is empty");
   std::error_code error;
   fs::path root = fs::absolute(folder, error);
@@ -189,7 +207,7 @@ Result<std::unique_ptr<Store>> open_posix_store(const std::string& folder) {
   if (fs::exists(root, error) && !fs::is_directory(root, error)) {
     return fail(Code::kInvalid, "cannot use '{}' as a store: it is not a folder", folder);
   }
-  return std::make_unique<PosixStore>(std::move(root));
+  return std::make_unique<PosixStore>(std::move(root), age);
 }
 
 }  // namespace tp

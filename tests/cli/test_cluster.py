@@ -87,6 +87,16 @@ def test_a_helper_refuses_an_unfit_store(site):
     assert "cannot use the store" in site.refusal("helper", "--dir", site.dir / "a")
 
 
+def test_a_helper_that_starts_while_the_store_is_away_waits_and_does_not_remake_it(site):
+    site.store.rename(site.dir / "aside")
+    site.spawn("a")
+    log = site.dir / "a.log"
+    wait_until(lambda: "is it mounted" in log.read_text(), 60)
+    assert not site.store.exists()
+    (site.dir / "aside").rename(site.store)
+    wait_until(lambda: "serving as" in log.read_text(), 60)
+
+
 def test_a_helper_waits_for_a_store_that_is_down_until_it_is_stopped(site, monkeypatch):
     monkeypatch.setenv("AWS_ACCESS_KEY_ID", "test")
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "test")

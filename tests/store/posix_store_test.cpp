@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "store/fixtures.hpp"
 
@@ -65,6 +66,33 @@ TEST(PosixStore, AVanishedRootIsAnOutageAndNotAnEmptyStore) {
   EXPECT_TRUE(fails_with(store->sync("a"), Code::kUnavailable));
   fs::rename(scratch / "away", scratch / "store");
   EXPECT_FALSE(must(store->create("a/file", {})));
+}
+
+TEST(PosixStore, AStoreThatMustExistIsNotMadeAndABareMountPointIsNoStore) {
+  const ScratchFolder scratch;
+  EXPECT_TRUE(
+      fails_with(open_store(scratch / "store", StoreAge::kMustExist), Code::kUnavailable, "is it mounted"));
+  must(must(open_store(scratch / "store"))->put("a/file", text("x")));
+  const auto store = must(open_store(scratch / "store", StoreAge::kMustExist));
+  fs::rename(scratch / "store", scratch / "away");
+  fs::create_directory(scratch / "store");
+  EXPECT_TRUE(fails_with(store->put("a/other", {}), Code::kUnavailable));
+  EXPECT_TRUE(fails_with(open_store(scratch / "store", StoreAge::kMustExist), Code::kUnavailable));
+  EXPECT_TRUE(fs::is_empty(scratch / "store"));
+}
+
+TEST(PosixStore, AWriteThatRacesWithAMoveNeverRemakesTheRoot) {
+  const ScratchFolder scratch;
+  const auto store = must(open_store(scratch / "store"));
+  must(store->put("first", {}));
+  const std::jthread writer([&](const std::stop_token& stop) {
+    for (int i = 0; !stop.stop_requested(); ++i) (void)store->put(fmt::format("a/{}/b/file", i), {});
+  });
+  for (int i = 0; i < 20'000; ++i) {
+    fs::rename(scratch / "store", scratch / "away");
+    ASSERT_FALSE(fs::exists(scratch / "store"));
+    fs::rename(scratch / "away", scratch / "store");
+  }
 }
 
 TEST(PosixStore, AFailedWriteLeavesOnlyTheOldFile) {

@@ -30,6 +30,8 @@ class Site(LocalPool):
         seeds = ",".join(f"{self.network.address(host + 1)}:{HELPER_PORT}" for host in range(SEEDS))
         self.run("init", "--etcd", ",".join(member.url for member in self.etcd), "--store", self.store,
                  "--seeds", seeds, "--offline")
+        self.store.mkdir()
+        (self.store / ".tidepool-store").touch()
         self.grow(helpers)
         return self
 
