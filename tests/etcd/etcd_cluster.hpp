@@ -7,10 +7,12 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <list>
 #include <nlohmann/json.hpp>
 
 #include "etcd/etcd_kv.hpp"
 #include "etcd/http.hpp"
+#include "net/plain_socket.hpp"
 #include "net/real_loop.hpp"
 
 namespace tp {
@@ -75,17 +77,15 @@ struct Follower {
 class EtcdTest : public RealLoopTest {
  protected:
   void start_cluster(size_t size, const std::string& scheme = "http") {
-    std::vector<EventLoop::Listening> free_ports;
     const auto free_url = [&](const std::string& kind) {
-      free_ports.push_back(loop->listen("127.0.0.1:0", {}).value());
-      return fmt::format("{}://127.0.0.1:{}", kind, free_ports.back().port);
+      return fmt::format("{}://127.0.0.1:{}", kind, reserved_.emplace_back().reserve());
     };
     for (size_t i = 0; i < size; ++i) {
       config.endpoints.push_back(free_url(scheme));
       peers_.push_back(free_url("http"));
       cluster_.push_back(fmt::format("m{}={}", i, peers_.back()));
     }
-    free_ports.clear();
+
     members.resize(size);
     for (size_t i = 0; i < size; ++i) start_member(i);
     for (size_t i = 0; i < size; ++i) ASSERT_TRUE(run_until([&] { return status(i).contains("leader"); }));
@@ -137,6 +137,7 @@ class EtcdTest : public RealLoopTest {
   std::vector<std::unique_ptr<Process>> members;
 
  private:
+  std::list<PlainSocket> reserved_;  // Or another test's etcd could take a member's port, and answer for it.
   std::vector<std::string> peers_;
   std::vector<std::string> cluster_;
 };

@@ -24,15 +24,23 @@ class PlainSocket {
               "connects");
   }
 
-  // Returns the port.
-  [[nodiscard]] uint16_t listen() const {
+  // Returns a free port. While this socket only holds it, a server that sets SO_REUSEADDR can listen there.
+  [[nodiscard]] uint16_t reserve() const {
     sockaddr_in address = loopback(0);
     auto* generic = reinterpret_cast<sockaddr*>(&address);
     socklen_t size = sizeof address;
-    invariant(::bind(number_, generic, size) == 0 && ::listen(number_, 16) == 0 &&
-                  ::getsockname(number_, generic, &size) == 0,
-              "listens");
+    const int yes = 1;
+    invariant(::bind(number_, generic, size) == 0 && ::getsockname(number_, generic, &size) == 0 &&
+                  ::setsockopt(number_, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes) == 0,
+              "binds");
     return ntohs(address.sin_port);
+  }
+
+  // Returns the port.
+  [[nodiscard]] uint16_t listen() const {
+    const uint16_t port = reserve();
+    invariant(::listen(number_, 16) == 0, "listens");
+    return port;
   }
 
   [[nodiscard]] int accept() const { return ::accept4(number_, nullptr, nullptr, SOCK_CLOEXEC); }
