@@ -43,3 +43,22 @@ The load average was up to 32, on 32 cores.
 
 Also checked, and true: a deleted step is not published again, a damaged pack raises `Corrupt`, and a run of 2,000 blocks a step
 may have 262 steps open.
+
+## Again, at `e67d80b`
+
+Both losses were fixed in `c7e8255`. A helper that starts while the folder is away, or is a bare mount point, now makes nothing
+and waits, and the block reads back. The scenarios were repeated with new seeds, for 90 s each, at a load average of up to 76.
+
+| Scenario | Faults | Steps | Cells | BUSY | IN_DOUBT | Slowest answer | Breaches |
+|---|---|---|---|---|---|---|---|
+| One helper | 15 | 1,580 | 78 million | 0 | 0 | 0.83 s | None |
+| Many | 11 | 1,580 | 78 million | 315 | 28 | 1.91 s | None |
+| The store moved away, and a helper killed or restarted | 8 | 1,580 | 78 million | 0 | 53 | 1.91 s | None |
+
+Those 53 were all resends of blocks that were already saved.
+
+One wrong answer was found at that commit. **A listing came back empty if the store returned in the middle of it** (P3): the lookup
+failed while the folder was away, and the marker was checked only after it was back. With the folder moved out and in every 0.1 s for
+5 s, a reader in a tight loop got no steps, instead of two or an error, in 2 of 234,268 calls. Nothing in the store was changed.
+
+Power loss and partitions on several machines were not part of this check.
