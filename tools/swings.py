@@ -48,6 +48,7 @@ class Peaks:
 
 def play(script: Script, sizes: list[int], pause_s: float) -> dict[int, str]:
     """Returns what happened in each step."""
+    script.aim_by_first_burst()
     events = {}
     step = 1
     for size in sizes[1:]:

@@ -33,6 +33,7 @@ class Script:
         self.generator = generator
         self.period = period
         self.start = generator.start_time()
+        self.burst_s: float | None = None
 
     def due(self, step: float) -> float:
         return self.start + step * self.period
@@ -47,13 +48,22 @@ class Script:
         self.say(f"the pool has {helpers} helpers")
         return seconds
 
+    def time_burst(self, step: int) -> float:
+        """The shortest burst before this step."""
+        return min(self.generator.stall_so_far(earlier) or math.inf for earlier in range(step))
+
+    def aim_by_first_burst(self) -> None:
+        """For many ranks, whose record soon takes so long to read that a strike would miss its step."""
+        sleep_until(self.due(0.75))
+        self.burst_s = self.time_burst(1)
+
     def strike(self, step: int, simulation: str, fault: signal.Signals) -> int:
         """Signals a ledger member of the simulation a third of the way into a burst. Returns its pid."""
         sleep_until(self.due(step) - self.period / 2)
         status = self.service.status()
         ledger = next(run["ledger"] for run in status["simulations"] if run["name"] == simulation)
         victim = next(h for h in status["helpers"] if h["id"] in ledger and h["state"] == "active")
-        burst_s = min(self.generator.stall_so_far(earlier) or math.inf for earlier in range(step))
+        burst_s = self.burst_s or self.time_burst(step)
         sleep_until(self.due(step) + min(burst_s, self.period) / 3)
         os.kill(victim["pid"], fault)
         self.say(f"{fault.name} to helper {victim['id']}, which is in the ledger of {simulation}")
