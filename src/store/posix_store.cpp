@@ -20,6 +20,8 @@ constexpr int kMaxWriteAttempts = 16;
 // An empty file that tells the store from a bare mount point.
 constexpr std::string_view kMarker = ".tidepool-store";
 
+using Found = SystemResult<Descriptor>;
+
 enum class IfPresent : uint8_t { kReplace, kKeep };
 
 // True if `name` is now the temporary file.
@@ -50,9 +52,15 @@ SystemResult<bool> write_file(const Descriptor& folder, const std::string& name,
   return named.and_then([&](bool ours) { return sync_folder(folder).map([&] { return ours; }); });
 }
 
-SystemResult<std::vector<StoreEntry>> read_folder(const fs::path& path) {
-  const std::unique_ptr<DIR, int (*)(DIR*)> folder(::opendir(path.c_str()), ::closedir);
-  if (!folder) return last_error();
+SystemResult<std::vector<StoreEntry>> read_folder(const Descriptor& opened) {
+  const int own = ::fcntl(opened.number(), F_DUPFD_CLOEXEC, 0);
+  if (own < 0) return last_error();
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder(::fdopendir(own), ::closedir);
+  if (!folder) {
+    const auto error = last_error();
+    ::close(own);
+    return error;
+  }
   std::vector<StoreEntry> entries;
   while (true) {
     errno = 0;
@@ -68,17 +76,6 @@ SystemResult<std::vector<StoreEntry>> read_folder(const fs::path& path) {
     const bool is_folder = S_ISDIR(status.st_mode);
     if (found) entries.push_back({name, is_folder ? 0 : static_cast<uint64_t>(status.st_size), is_folder});
   }
-}
-
-// NFS remembers that a name was absent until it next checks the folder, which opening the folder makes it do.
-template <class Look>
-auto look_afresh(const fs::path& path, Look look) {
-  auto found = look(path);
-  if (found || !is_absent(found.error())) return found;
-  fs::path folder = path.parent_path();
-  while (folder.has_relative_path() && !Descriptor::open(AT_FDCWD, folder, O_RDONLY | O_DIRECTORY))
-    folder = folder.parent_path();
-  return look(path);
 }
 
 tl::unexpected<Error> failure(std::string_view action, const fs::path& path, std::error_code error) {
@@ -104,20 +101,20 @@ class PosixStore final : public Store {
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
     const fs::path path = path_of(key);
-    const auto file =
-        look_afresh(path, [](const fs::path& name) { return Descriptor::open(AT_FDCWD, name, O_RDONLY); });
-    auto bytes = file ? read_range(*file, offset, size) : tl::unexpected(file.error());
+    const auto file = find(key, O_RDONLY);
+    if (!file) return fail(file.error());
+    auto bytes = *file ? read_range(**file, offset, size) : tl::unexpected(file->error());
     if (bytes) return std::move(*bytes);
     if (!is_absent(bytes.error())) return failure("read", path, bytes.error());
-    if (auto there = check_root(); !there) return fail(there.error());
     return fail(Code::kNotFound, "{} does not exist", path.string());
   }
 
   Result<std::vector<StoreEntry>> list(const std::string& folder) override {
     if (auto valid = check_folder(folder); !valid) return fail(valid.error());
-    auto entries = look_afresh(path_of(folder), read_folder);
-    if (!entries && is_absent(entries.error()))
-      return check_root().map([] { return std::vector<StoreEntry>(); });
+    const auto opened = find(folder, O_RDONLY | O_DIRECTORY);
+    if (!opened) return fail(opened.error());
+    auto entries = *opened ? read_folder(**opened) : tl::unexpected(opened->error());
+    if (!entries && is_absent(entries.error())) return std::vector<StoreEntry>();
     if (!entries) return failure("list", path_of(folder), entries.error());
     tidy_listing(*entries);
     return std::move(*entries);
@@ -138,15 +135,46 @@ class PosixStore final : public Store {
   Result<> sync(const std::string& folder) override {
     if (auto valid = check_folder(folder); !valid) return valid;
     const fs::path path = path_of(folder);
-    const auto synced = outcome_of(::access(path.c_str(), F_OK))
-                            .and_then([&] { return folders_.open(path); })
-                            .and_then([](const auto& opened) { return sync_folder(*opened); });
-    if (!synced && !is_absent(synced.error())) return failure("sync", path, synced.error());
-    return synced ? Result<>() : check_root();
+    const auto found = find(folder, O_RDONLY | O_DIRECTORY);
+    if (!found) return fail(found.error());
+    if (!*found && is_absent(found->error())) return {};
+    const auto synced = folders_.open(path).and_then([](const auto& opened) { return sync_folder(*opened); });
+    if (synced) return {};
+    if (!is_absent(synced.error())) return failure("sync", path, synced.error());
+    // It was emptied meanwhile, unless the store was away for a moment.
+    if (const auto still = found->and_then(sync_folder); !still) return failure("sync", path, still.error());
+    return check_root();
   }
 
  private:
   [[nodiscard]] fs::path path_of(const std::string& key) const { return key.empty() ? root_ : root_ / key; }
+
+  // Opens a file or folder. An absence counts only if it is seen from the very folder that has the marker,
+  // since the store may have been away for just a moment.
+  Result<Found> find(const std::string& key, int flags) {
+    const fs::path path = path_of(key);
+    auto found = Descriptor::open(AT_FDCWD, path, flags);
+    if (found || !is_absent(found.error())) return Result<Found>(tl::in_place, std::move(found));
+    // NFS remembers that a name was absent until it next checks the folder, which opening the folder makes it
+    // do.
+    fs::path folder = path.parent_path();
+    while (folder.has_relative_path() && !Descriptor::open(AT_FDCWD, folder, O_RDONLY | O_DIRECTORY))
+      folder = folder.parent_path();
+    const bool was_there = root_seen_;
+    const auto root = Descriptor::open(AT_FDCWD, root_, O_PATH | O_DIRECTORY);
+    const auto marked = root.and_then([](const Descriptor& opened) {
+      return outcome_of(::faccessat(opened.number(), std::string(kMarker).c_str(), F_OK, 0));
+    });
+    if (!marked && was_there) return away(marked.error());
+    if (!marked) return Result<Found>(tl::in_place, std::move(found));
+    root_seen_ = true;
+    return Result<Found>(tl::in_place, Descriptor::open(root->number(), key.empty() ? "." : key, flags));
+  }
+
+  [[nodiscard]] tl::unexpected<Error> away(std::error_code why) const {
+    return fail(Code::kUnavailable, "cannot reach the store at {}: {}: {}; is it mounted?", root_.string(),
+                kMarker, why.message());
+  }
 
   // A root that was there and is gone has been moved or unmounted. That is an outage, not an empty store, and
   // files written to a new folder in its place would be lost when it comes back.
@@ -155,8 +183,7 @@ class PosixStore final : public Store {
     const auto found = outcome_of(::access(marker_.c_str(), F_OK));
     if (found) root_seen_ = true;
     if (found || !was_there) return {};
-    return fail(Code::kUnavailable, "cannot reach the store at {}: {}: {}; is it mounted?", root_.string(),
-                kMarker, found.error().message());
+    return away(found.error());
   }
 
   Result<> make_root() {

@@ -95,6 +95,24 @@ TEST(PosixStore, AWriteThatRacesWithAMoveNeverRemakesTheRoot) {
   }
 }
 
+TEST(PosixStore, AStoreThatIsAwayForAMomentNeverLooksEmpty) {
+  const ScratchFolder scratch;
+  const auto store = must(open_store(scratch / "store"));
+  must(store->put("a/file", text("x")));
+  const std::jthread mover([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      fs::rename(scratch / "store", scratch / "away");
+      fs::rename(scratch / "away", scratch / "store");
+    }
+  });
+  for (int i = 0; i < 20'000; ++i) {
+    const auto listed = store->list("a");
+    ASSERT_TRUE(listed ? listed->size() == 1 : listed.error().code == Code::kUnavailable);
+    const auto bytes = store->read_all("a/file");
+    ASSERT_TRUE(bytes || bytes.error().code == Code::kUnavailable);
+  }
+}
+
 TEST(PosixStore, AFailedWriteLeavesOnlyTheOldFile) {
   const ScratchFolder scratch;
   const auto store = must(open_store(scratch.path));
