@@ -46,3 +46,4 @@ Each began with 87 to 94% of the cores idle.
 | etcd's CPU in 24 s on one pool of 64, for 2,000 ranks and then 80,000 | 8.6 and 13.1 s, of which 5.8 and 9.1 s before the first burst. Forty times the ranks cost half as much again; the second run also had twice the runs in etcd, and busy cores |
 | One new helper, three times | `scale` returned in 0.13 to 0.14 s; first pack after 0.52, 0.47 and 0.42 s |
 | `bench/faults/stall.py --repeats 3` | Passed. Median worst stall: no fault 0.134 s; member killed 0.147, paused 0.293; holder killed 0.144, paused 0.292 |
+| 160,000 ranks on 1,024 helpers, period 30 s, no fault | `up` took 17 s, and the idle pool 2.1 cores, 1.6 of them etcd's. Then it collapsed: 498 blocks saved in 80 s, with 60,000 retries a second. Stopped at its time limit, unverified, with no count of descriptors. It looks like the collapse above, but was not profiled |
