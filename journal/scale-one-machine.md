@@ -47,3 +47,6 @@ Each began with 87 to 94% of the cores idle.
 | One new helper, three times | `scale` returned in 0.13 to 0.14 s; first pack after 0.52, 0.47 and 0.42 s |
 | `bench/faults/stall.py --repeats 3` | Passed. Median worst stall: no fault 0.134 s; member killed 0.147, paused 0.293; holder killed 0.144, paused 0.292 |
 | 160,000 ranks on 1,024 helpers, period 30 s, no fault | `up` took 17 s, and the idle pool 2.1 cores, 1.6 of them etcd's. Then it collapsed: 498 blocks saved in 80 s, with 60,000 retries a second. Stopped at its time limit, unverified, with no count of descriptors. It looks like the collapse above, but was not profiled |
+
+A last run of the swings with 80,000 ranks had the mended aim, but began with every core busy with other work. It collapsed too: after
+127 s it had saved 203,761 of 560,000 blocks, with 5.9 million retries, and the shrink begun at 60 s had not ended. It was stopped unverified.
