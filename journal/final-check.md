@@ -61,4 +61,34 @@ One wrong answer was found at that commit. **A listing came back empty if the st
 failed while the folder was away, and the marker was checked only after it was back. With the folder moved out and in every 0.1 s for
 5 s, a reader in a tight loop got no steps, instead of two or an error, in 2 of 234,268 calls. Nothing in the store was changed.
 
-Power loss and partitions on several machines were not part of this check.
+## On several machines, at `e67d80b`
+
+Eight virtual machines: three with etcd, one with MinIO, three with three helpers each, and one with the ranks and the reader.
+The client library was from a slightly older build. The six runs lasted 100 s, and `big` had 12 ranks and 50 MB a step.
+A power loss dropped the unsynced writes of helpers and etcd. The store and the ranks kept their power. This was one trial, with no resize.
+
+| Fault, in this order | BUSY | IN_DOUBT | Slowest answer |
+|---|---|---|---|
+| One helper killed for 4 s, then another | 0 | 0 | 0.37 s |
+| One helper machine cut off for 12 s | 1 | 0 | 0.98 s |
+| One helper machine without power for 8 s | 0 | 0 | 0.48 s |
+| All helper and etcd machines without power for 8 s | 309 | 0 | 1.15 s |
+
+There was no breach in 12,887 acknowledgements, 1,721 steps, 1,594 salvaged blocks and 852 million cells. P4's ban on IN_DOUBT and P6
+were applied to all but the last fault, and the longest wait for a block was then 1.03 s. The checker rejected a forged copy of the record.
+
+## The fix of the empty listing, at `71c71d9`
+
+The fix is `ee9db9e`. With the folder moved out and in every 1 ms, and then every 0.1 s, a reader that was already open got the right steps
+or `Unavailable` in all 663,826 calls. The one-helper scenario, with a new seed, for 45 s at a load average of up to 83, had 9 faults,
+792 steps and 39 million cells, with no BUSY, IN_DOUBT or breach. Its slowest answer took 0.61 s.
+
+Reading that commit suggested three more races of the same kind, and each was reproduced. The last two were shown by calling the store
+directly while its folder was exchanged with an empty one, as a bare mount point would be, and not through a pool.
+
+1. **A reader that is opened just as the folder goes away sees an empty store** (P3). It finds the folder but not the marker, and takes it
+   for a new store. It listed no simulations in 2 of 316,647 openings with a move every 0.1 s, and in 48 of 176,514 with one every 1 ms.
+2. **A write can succeed and be missing from the store** (P1). The marker is checked by path before and after, so an outage that begins and
+   ends within one write leaves the file in the bare folder. Of successful creates, 764 of 2,408 were missing with exchanges in a tight
+   loop, 1 of 1,320 with one every 1 ms, and none of 1,800 with one every 50 ms.
+3. **A removal can succeed and leave the file**, if the store returns before the marker is checked: 11 of 60, with an exchange every 1 ms.
