@@ -28,8 +28,9 @@ Result<std::string> store_location(const std::string& location) {
 Result<Reader> Reader::open(const std::string& location) {
   const Result<std::string> resolved = store_location(location);
   if (!resolved) return fail(resolved.error());
-  return open_store(*resolved).map(
-      [&](std::unique_ptr<Store> store) { return Reader(std::move(store), *resolved); });
+  return open_store(*resolved, StoreAge::kFolderMustExist).map([&](std::unique_ptr<Store> store) {
+    return Reader(std::move(store), *resolved);
+  });
 }
 
 Result<std::vector<std::string>> Reader::simulations() const {

@@ -5,7 +5,8 @@
 namespace tp {
 
 // A folder store that must exist and does not is down, since its file system may not be mounted yet.
-enum class StoreAge : uint8_t { kMayBeNew, kMustExist };
+// Readers ask only for the folder, and not its marker, so that a copy of one simulation opens too.
+enum class StoreAge : uint8_t { kMayBeNew, kMustExist, kFolderMustExist };
 
 // `location` is a folder, "s3://BUCKET/PREFIX?endpoint=URL[,URL...]" with the usual AWS_* variables, or
 // "shards://LOCATION|LOCATION..." (docs/stores.md). Reads from the store, to see that it answers and is not

@@ -87,6 +87,7 @@ class PosixStore final : public Store {
   PosixStore(fs::path root, StoreAge age)
       : root_(std::move(root)),
         marker_(root_ / kMarker),
+        may_be_new_(age == StoreAge::kMayBeNew),
         root_seen_(age == StoreAge::kMustExist || ::access(marker_.c_str(), F_OK) == 0),
         folders_(root_) {}
 
@@ -122,14 +123,21 @@ class PosixStore final : public Store {
 
   Result<> remove(const std::string& key) override {
     if (auto valid = check_key(key); !valid) return valid;
-    const auto removed = outcome_of(::remove(path_of(key).c_str()));
+    auto removed = outcome_of(::remove(path_of(key).c_str()));
+    for (int attempt = 1; !removed && is_absent(removed.error()); ++attempt) {
+      const Result<Found> found = find_in_root(key, O_PATH);
+      if (!found) return fail(found.error());
+      if (!*found) break;
+      if (attempt == kMaxWriteAttempts) return away(removed.error());
+      removed = outcome_of(::remove(path_of(key).c_str()));
+    }
     if (!removed && !is_absent(removed.error()) && removed.error() != std::errc::directory_not_empty) {
       return failure("remove", path_of(key), removed.error());
     }
     // As in an object store, a folder lasts only as long as it has files.
     std::string folder = folder_of(key);
     while (!folder.empty() && ::rmdir(path_of(folder).c_str()) == 0) folder = folder_of(folder);
-    return removed ? Result<>() : check_root();
+    return {};
   }
 
   Result<> sync(const std::string& folder) override {
@@ -160,15 +168,28 @@ class PosixStore final : public Store {
     fs::path folder = path.parent_path();
     while (folder.has_relative_path() && !Descriptor::open(AT_FDCWD, folder, O_RDONLY | O_DIRECTORY))
       folder = folder.parent_path();
+    return find_in_root(key, flags);
+  }
+
+  Result<Found> find_in_root(const std::string& key, int flags) {
     const bool was_there = root_seen_;
     const auto root = Descriptor::open(AT_FDCWD, root_, O_PATH | O_DIRECTORY);
-    const auto marked = root.and_then([](const Descriptor& opened) {
-      return outcome_of(::faccessat(opened.number(), std::string(kMarker).c_str(), F_OK, 0));
-    });
+    if (!root && (was_there || !may_be_new_)) return away(root.error());
+    if (!root) return Result<Found>(tl::in_place, tl::unexpected(root.error()));
+    const auto marked = outcome_of(::faccessat(root->number(), std::string(kMarker).c_str(), F_OK, 0));
     if (!marked && was_there) return away(marked.error());
-    if (!marked) return Result<Found>(tl::in_place, std::move(found));
-    root_seen_ = true;
+    if (marked) root_seen_ = true;
     return Result<Found>(tl::in_place, Descriptor::open(root->number(), key.empty() ? "." : key, flags));
+  }
+
+  // False if the folder has gone, or was made in a bare mount point while the store was away.
+  Result<bool> is_in_store(const Descriptor& folder, const std::string& key) {
+    return find_in_root(key, O_PATH).map([&](const Found& found) {
+      struct stat ours {};
+      struct stat stores {};
+      return found && ::fstat(folder.number(), &ours) == 0 && ::fstat(found->number(), &stores) == 0 &&
+             ours.st_dev == stores.st_dev && ours.st_ino == stores.st_ino;
+    });
   }
 
   [[nodiscard]] tl::unexpected<Error> away(std::error_code why) const {
@@ -203,11 +224,15 @@ class PosixStore final : public Store {
     const fs::path path = path_of(key);
     for (int attempt = 1;; ++attempt) {
       if (auto there = check_root(); !there) return fail(there.error());
-      const auto written = folders_.open(path.parent_path()).and_then([&](const auto& folder) {
-        return write_file(*folder, path.filename(), contents, if_present);
-      });
-      // If the store was unmounted meanwhile, the file went into the bare mount point.
-      if (written) return check_root().map([&] { return *written; });
+      const auto folder = folders_.open(path.parent_path());
+      auto written = folder.and_then(
+          [&](const auto& opened) { return write_file(*opened, path.filename(), contents, if_present); });
+      if (written) {
+        const Result<bool> kept = is_in_store(**folder, folder_of(key));
+        if (!kept) return fail(kept.error());
+        if (*kept) return *written;
+        written = tl::unexpected(std::make_error_code(std::errc::no_such_file_or_directory));
+      }
       const bool is_gone = is_absent(written.error()) || written.error().value() == ESTALE;
       if (!is_gone || attempt == kMaxWriteAttempts) {
         return failure("write", path, written.error());
@@ -218,6 +243,7 @@ class PosixStore final : public Store {
 
   fs::path root_;
   fs::path marker_;
+  bool may_be_new_;
   std::atomic<bool> root_seen_;
   DurableFolders folders_;
 };

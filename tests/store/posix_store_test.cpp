@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/inotify.h>
 #include <sys/resource.h>
 
@@ -111,6 +112,41 @@ TEST(PosixStore, AStoreThatIsAwayForAMomentNeverLooksEmpty) {
     const auto bytes = store->read_all("a/file");
     ASSERT_TRUE(bytes || bytes.error().code == Code::kUnavailable);
   }
+}
+
+TEST(PosixStore, WhatSucceedsWhileAMountPointComesAndGoesHasHappenedInTheStore) {
+  const ScratchFolder scratch;
+  const auto store = must(open_store(scratch / "store"));
+  constexpr int kFiles = 150;
+  for (int i = 0; i < kFiles; ++i) must(store->put(fmt::format("old/{}", i), {}));
+  fs::create_directory(scratch / "bare");
+  std::vector<std::string> created;
+  std::vector<std::string> removed;
+  {
+    const std::jthread swapper([&](const std::stop_token& stop) {
+      const fs::path real = scratch / "store";
+      const fs::path bare = scratch / "bare";
+      for (int swaps = 0; !stop.stop_requested() || swaps % 2 == 1; ++swaps)
+        ::renameat2(AT_FDCWD, real.c_str(), AT_FDCWD, bare.c_str(), RENAME_EXCHANGE);
+    });
+    for (int i = 0; i < kFiles; ++i) {
+      const std::string fresh = fmt::format("new/{}/file", i);
+      const std::string old = fmt::format("old/{}", i);
+      if (store->create(fresh, {})) created.push_back(fresh);
+      if (store->remove(old)) removed.push_back(old);
+    }
+  }
+  for (const std::string& key : created) EXPECT_TRUE(store->read_all(key)) << key;
+  for (const std::string& key : removed)
+    EXPECT_TRUE(fails_with(store->read_all(key), Code::kNotFound)) << key;
+}
+
+TEST(PosixStore, AReaderNeedsTheFolderButNotItsMarker) {
+  const ScratchFolder scratch;
+  EXPECT_TRUE(fails_with(open_store(scratch / "copy", StoreAge::kFolderMustExist), Code::kUnavailable));
+  fs::create_directories(scratch / "copy/jet");
+  EXPECT_THAT(names_in(*must(open_store(scratch / "copy", StoreAge::kFolderMustExist)), ""),
+              testing::ElementsAre("jet/"));
 }
 
 TEST(PosixStore, AFailedWriteLeavesOnlyTheOldFile) {
