@@ -92,3 +92,21 @@ directly while its folder was exchanged with an empty one, as a bare mount point
    ends within one write leaves the file in the bare folder. Of successful creates, 764 of 2,408 were missing with exchanges in a tight
    loop, 1 of 1,320 with one every 1 ms, and none of 1,800 with one every 50 ms.
 3. **A removal can succeed and leave the file**, if the store returns before the marker is checked: 11 of 60, with an exchange every 1 ms.
+
+## The fix of those three, at `7144a2f`
+
+The reproducers were run again. Both scenarios ran side by side, with new seeds, for 45 s at a load average of up to 7.
+
+| Scenario | Faults | Steps | Cells | BUSY | IN_DOUBT | Slowest answer | Breaches |
+|---|---|---|---|---|---|---|---|
+| One helper | 8 | 792 | 39 million | 0 | 0 | 0.61 s | None |
+| Many | 5 | 792 | 39 million | 91 | 16 | 1.90 s | None |
+
+1. **The reader's race is fixed for a folder that moves.** With a move every 1 ms, all 370,337 openings gave the right list or an error.
+   Of the errors, 174 were `Invalid`, and 35 of those wrongly said "it is not a folder". A reader that is opened on a bare mount point
+   still lists no simulations, with no error: it asks for no marker, so that a copy of one simulation opens.
+2. **The write's race is fixed.** None of 4,001 successful creates was missing, with exchanges in a tight loop, every 1 ms and every 10 ms.
+3. **The removal's race is fixed only while the bare folder is empty.** Then none of 841 successful removals left its file, with exchanges
+   in a tight loop. When the bare folder kept what the interrupted writes had put there, 24 of 616 did, and none of 23 at the slower rates.
+   The code suggests why: a removal that succeeds is not checked against the marker, so it can take the stray copy instead.
+   This was shown by calling the store directly, and not through a pool.
