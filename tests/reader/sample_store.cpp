@@ -1,5 +1,6 @@
 // sample_store FOLDER writes the simulations that sample.py describes.
 #include "run_writer.hpp"
+#include "store/open.hpp"
 
 namespace tp::testing {
 namespace {
@@ -73,11 +74,11 @@ void write_unfinished(Store& store) {
 int main(int argc, char** argv) {
   using namespace tp::testing;
   tp::invariant(argc == 2, "the one argument is a folder");
-  const tp::Reader reader = tp::Reader::open(argv[1]).value();
-  write_jet(reader.store(), "first", 0, 4, 1);
-  write_jet(reader.store(), "again", 100, 3, 2);
-  write_awkward_names(reader.store());
-  write_unfinished(reader.store());
-  RunWriter(reader.store(), {{"wide", "0"}, 0, 1, {{.name = "w", .shape = {70, 300, 310}, .blocks = 8}}})
+  const std::unique_ptr<tp::Store> store = tp::open_store(argv[1]).value();
+  write_jet(*store, "first", 0, 4, 1);
+  write_jet(*store, "again", 100, 3, 2);
+  write_awkward_names(*store);
+  write_unfinished(*store);
+  RunWriter(*store, {{"wide", "0"}, 0, 1, {{.name = "w", .shape = {70, 300, 310}, .blocks = 8}}})
       .publish(0, 0);
 }
