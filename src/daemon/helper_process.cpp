@@ -123,6 +123,7 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   spdlog::cfg::load_env_levels();
   if (pool.etcd_endpoints.empty()) return fail(Code::kInvalid, "the pool file lists no etcd endpoints");
   HelperConfig& config = options.config;
+  config.feed.seeds = pool.seeds;
   if (Result<> taken = take_identity(config); !taken) return taken;
 
   const Result<std::unique_ptr<Store>> store = await_store(pool);

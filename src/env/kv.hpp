@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/result.hpp"
+#include "base/serial.hpp"
 
 namespace tp {
 
@@ -16,12 +16,20 @@ struct KvChange {
   std::optional<std::string> value;  // Empty if the key was deleted.
   Revision created = 0;
   Revision modified = 0;
+  MSGPACK_DEFINE(key, value, created, modified)
 };
 
 struct KvUpdate {
   bool reset = false;     // `changes` lists every key; forget the others.
   Revision revision = 0;  // All changes up to here have now been delivered. Never decreases.
   std::vector<KvChange> changes;
+  MSGPACK_DEFINE(reset, revision, changes)
+};
+
+// How far a copy of the keys under a prefix has come.
+struct KvPosition {
+  Revision revision = 0;  // 0 if there is no copy yet.
+  int64_t key_count = 0;
 };
 
 struct KvTransaction {
@@ -41,8 +49,17 @@ class Kv {
  public:
   virtual ~Kv() = default;
 
-  // Follows the keys under `prefix`, from a reset on, through outages and compactions. Call it once.
-  virtual void watch(const std::string& prefix, std::function<void(const KvUpdate&)> on_update) = 0;
+  // Follows the keys under `prefix`, through outages and compactions. With no copy yet, it begins with a
+  // reset. There is one watch at a time.
+  virtual void watch_from(KvPosition from, const std::string& prefix,
+                          std::function<void(const KvUpdate&)> on_update) = 0;
+  void watch(const std::string& prefix, std::function<void(const KvUpdate&)> on_update) {
+    watch_from({}, prefix, std::move(on_update));
+  }
+  // Updates that were already on their way may still come.
+  virtual void end_watch() = 0;
+  // The newest in any answer of etcd. While a key is held, there is one every second or two.
+  [[nodiscard]] virtual Revision newest_revision() const = 0;
   // Answers within about two seconds. After an error the transaction may still take effect.
   virtual void transact(KvTransaction transaction, std::function<void(Result<KvOutcome>)> done) = 0;
   // Keeps one key alive under a lease of a few seconds, and puts it back whenever the lease has expired.

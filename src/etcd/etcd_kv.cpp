@@ -13,14 +13,18 @@ class EtcdKv final : public Kv {
  public:
   EtcdKv(Loop& loop, const EtcdConfig& config) : loop_(loop), courier_(loop), gateway_(loop, config) {}
 
-  void watch(const std::string& prefix, std::function<void(const KvUpdate&)> on_update) override {
+  void watch_from(KvPosition from, const std::string& prefix,
+                  std::function<void(const KvUpdate&)> on_update) override {
     invariant(!watcher_, "a Kv has one watch");
     // Callbacks run outside this object's tasks, so they may destroy it.
     const auto shared = std::make_shared<std::function<void(const KvUpdate&)>>(std::move(on_update));
-    watcher_.emplace(loop_, gateway_, prefix, [this, shared](KvUpdate update) {
+    watcher_.emplace(loop_, gateway_, prefix, from, [this, shared](KvUpdate update) {
       courier_.deliver([shared, update = std::move(update)] { (*shared)(update); });
     });
   }
+
+  void end_watch() override { watcher_.reset(); }
+  [[nodiscard]] Revision newest_revision() const override { return gateway_.newest_revision(); }
 
   void transact(KvTransaction transaction, std::function<void(Result<KvOutcome>)> done) override {
     scope_.spawn(apply(gateway_.messages().transact(transaction), std::move(done)));

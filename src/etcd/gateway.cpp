@@ -44,6 +44,7 @@ Task<Result<Reply>> Gateway::call(Request request, Duration timeout) {
     Result<Reply> reply = http.failure ? fail(*http.failure) : messages_.parse(http.body);
     if (reply) {
       if (std::exchange(failing_, false)) spdlog::info("etcd at {} answers", url);
+      newest_revision_ = std::max(newest_revision_, reply->revision);
       if (observer_) observer_(reply->revision);
       co_return reply;
     }

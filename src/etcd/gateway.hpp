@@ -33,6 +33,7 @@ class Gateway {
 
   // `observer` gets the revision in each answer to a call.
   void on_revision(std::function<void(Revision)> observer) { observer_ = std::move(observer); }
+  [[nodiscard]] Revision newest_revision() const { return newest_revision_; }
   [[nodiscard]] const Messages& messages() const { return messages_; }
 
  private:
@@ -47,6 +48,7 @@ class Gateway {
   bool failing_ = false;
   Instant wary_until_;
   Duration wary_patience_{};
+  Revision newest_revision_ = 0;
   std::function<void(Revision)> observer_;
 };
 

@@ -15,11 +15,15 @@ constexpr Duration kRestAfterFalseAlarm = 15s;
 
 }  // namespace
 
-Watcher::Watcher(Loop& loop, Gateway& gateway, std::string prefix, std::function<void(KvUpdate)> on_update)
+Watcher::Watcher(Loop& loop, Gateway& gateway, std::string prefix, KvPosition from,
+                 std::function<void(KvUpdate)> on_update)
     : loop_(loop),
       gateway_(gateway),
       prefix_(std::move(prefix)),
       on_update_(std::move(on_update)),
+      listed_(from.revision != 0),
+      revision_(from.revision),
+      key_count_(from.key_count),
       updated_(loop),
       behind_(loop) {
   gateway_.on_revision([this](Revision revision) {
@@ -31,6 +35,11 @@ Watcher::Watcher(Loop& loop, Gateway& gateway, std::string prefix, std::function
   scope_.spawn(deliver());
   scope_.spawn(follow());
   scope_.spawn(audit());
+}
+
+Watcher::~Watcher() {
+  gateway_.on_revision(nullptr);
+  if (replies_) gateway_.cancel(stream_);
 }
 
 void Watcher::expect(Revision revision) {
@@ -101,7 +110,7 @@ Task<> Watcher::list() {
 Task<> Watcher::stream(Revision from) {
   const Inbox<Result<Reply>> replies = replies_.emplace(loop_);
   stream_epoch_ = gateway_.epoch();
-  const Http::Id id = gateway_.stream(gateway_.messages().watch(prefix_, from), replies.sink());
+  stream_ = gateway_.stream(gateway_.messages().watch(prefix_, from), replies.sink());
   // The first reply only confirms the watch.
   std::optional<Result<Reply>> reply = co_await replies.within(2 * gateway_.patience());
   while (reply && *reply && !(*reply)->canceled) {
@@ -115,7 +124,7 @@ Task<> Watcher::stream(Revision from) {
   } else if ((*reply)->compacted != 0) {
     listed_ = false;
   }
-  gateway_.cancel(id);
+  gateway_.cancel(stream_);
   replies_.reset();
 }
 

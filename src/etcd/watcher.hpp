@@ -4,14 +4,18 @@
 
 namespace tp::etcd {
 
-// Follows a prefix: one listing, and then a stream of events.
+// Follows a prefix: one listing, unless it is given a position, and then a stream of events.
 //
 // etcd 3.4's gateway has no heartbeat for a stream, and the revision in a stream's header may be ahead of its
 // events. So the revision moves only with events, or when a range read proves that nothing is missing. That
 // read is made when other calls have seen a newer revision and the stream says nothing.
 class Watcher {
  public:
-  Watcher(Loop& loop, Gateway& gateway, std::string prefix, std::function<void(KvUpdate)> on_update);
+  Watcher(Loop& loop, Gateway& gateway, std::string prefix, KvPosition from,
+          std::function<void(KvUpdate)> on_update);
+  Watcher(const Watcher&) = delete;
+  Watcher& operator=(const Watcher&) = delete;
+  ~Watcher();
 
   // Someone may be waiting for the watch to reach this revision.
   void expect(Revision revision);
@@ -32,13 +36,14 @@ class Watcher {
   std::string prefix_;
   std::function<void(KvUpdate)> on_update_;
 
-  bool listed_ = false;
-  Revision revision_ = 0;
-  int64_t key_count_ = 0;
+  bool listed_;
+  Revision revision_;
+  int64_t key_count_;
   std::optional<KvUpdate> undelivered_;
   Bell updated_;
 
   std::optional<Inbox<Result<Reply>>> replies_;  // Of the open stream.
+  Http::Id stream_ = 0;
   uint64_t stream_epoch_ = 0;
   Revision newest_seen_ = 0;
   Revision expected_ = 0;

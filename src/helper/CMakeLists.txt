@@ -1,1 +1,1 @@
-tidepool_module(helper tp_publish)
+tidepool_module(helper tp_publish tp_relay)

@@ -1,21 +1,12 @@
 #include "helper/front_desk.hpp"
 
 #include "async/heartbeat.hpp"
-#include "helper/declare.hpp"
 #include "store/results.hpp"
 
 namespace tp {
 namespace {
 
-constexpr Duration kOpenTime = 3s;
 constexpr Duration kCommitTime = 1500ms;
-constexpr size_t kMostRuns = 100'000;
-
-Result<> check_same(const Declaration& existing, const Declaration& offered) {
-  const std::string difference = describe_difference(existing, offered);
-  if (difference.empty()) return {};
-  return fail(Code::kConflict, "run {} is already declared otherwise: {}", to_string(offered.id), difference);
-}
 
 Opened describe_pool(const Directory& directory, const RunEntry& run) {
   Opened opened{.view = directory.view()};
@@ -44,9 +35,8 @@ Result<Digest> published_digest(Store& store, const RunRef& run, StepIndex step,
 
 }  // namespace
 
-FrontDesk::FrontDesk(Node& node, Keeper& keeper, Proposer& proposer, Intake& intake)
-    : node_(node), keeper_(keeper), proposer_(proposer), intake_(intake), runs_changed_(node.loop) {
-  node_.directory.observe([this] { runs_changed_.notify(); });
+FrontDesk::FrontDesk(Node& node, Opener& opener, Proposer& proposer, Intake& intake)
+    : node_(node), opener_(opener), proposer_(proposer), intake_(intake) {
   node_.rpc.serve<GetView>(Access::kAnyKey, [this](GetView /*request*/, const Caller& caller) {
     node_.count("views_sent");
     caller.reply(node_.directory.view());
@@ -63,52 +53,8 @@ Task<> FrontDesk::answer_open(Declaration declaration, Caller caller) {
   Result<Declaration> normalized = normalize(std::move(declaration));
   if (!normalized) co_return caller.refuse(normalized.error());
   const Heartbeat heartbeat(node_.loop, caller, 2 * kHeartbeat);
-  const Result<Opened> opened = co_await open(std::move(*normalized), caller.principal());
-  caller.reply(opened);
-}
-
-Task<Result<Opened>> FrontDesk::open(Declaration declaration, Principal who) {
-  const Directory& directory = node_.directory;
-  const Instant deadline = node_.loop.now() + kOpenTime;
-  const RunId& id = declaration.id;
-  bool declared = false;
-  for (;;) {
-    const bool late = node_.loop.now() >= deadline;
-    const Result<RunRef> run = directory.writable_run(id, who);
-    if (run) {
-      if (const Result<> same = check_same((*run)->declaration, declaration); !same)
-        co_return fail(same.error());
-      if (!(*run)->ledger.parked() || late) co_return describe_pool(directory, **run);
-      keeper_.wake(id);
-    } else if (run.error().permanent() || late) {
-      co_return fail(run.error());
-    } else if (directory.loaded() && !declared && declaring_.insert(id).second) {
-      const Result<> done = co_await declare(declaration, who);
-      declaring_.erase(id);
-      declared = true;
-      if (done) continue;
-      runs_changed_.notify();
-      co_return fail(done.error());
-    }
-    co_await runs_changed_.until(deadline);
-  }
-}
-
-// The store decides which declaration counts. etcd then tells every helper.
-Task<Result<>> FrontDesk::declare(Declaration declaration, Principal who) {
-  if (node_.directory.runs().size() >= kMostRuns)
-    co_return fail(Code::kInvalid, "the pool has reached its limit of {} runs", kMostRuns);
-  const auto declaring = node_.in_store(Lane::kControl, declare_in_store, declaration, who);
-  const std::optional<Result<Declared>> declared = co_await declaring.within(kOpenTime);
-  if (!declared) co_return fail(Code::kUnavailable, "the store does not answer");
-  if (!*declared) co_return fail(declared->error());
-  if ((*declared)->closed) co_return fail(closed_error(declaration.id));
-  if (const Result<> same = check_same((*declared)->info.declaration, declaration); !same) co_return same;
-  const RunEntry entry{.declaration = declaration, .owner = (*declared)->info.owner};
-  const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
-  if (!outcome) co_return fail(Code::kUnavailable, "a new run needs etcd: {}", outcome.error().message);
-  if (outcome->won) keeper_.wake(declaration.id, true);
-  co_return Result<>();
+  const Result<RunRef> run = co_await opener_.open(std::move(*normalized), caller.principal());
+  caller.reply(run.map([this](const RunRef& entry) { return describe_pool(node_.directory, *entry); }));
 }
 
 Task<> FrontDesk::answer_commit(Commit request, Caller caller) {
@@ -134,7 +80,7 @@ Task<Result<Saved>> FrontDesk::commit(const Commit& request, Principal who) {
   }
   Result<Decision> decision = Decision{Decision::Kind::kPublished, {}, block.step + 1};
   if (binding) {
-    if (run->ledger.parked()) keeper_.wake(block.run, true);
+    if (run->ledger.parked()) opener_.wake(block.run);
     decision =
         co_await proposer_.commit(block, *binding, request.staged.holders, node_.loop.now() + kCommitTime);
     if (!decision) co_return fail(decision.error());

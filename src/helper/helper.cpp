@@ -5,6 +5,7 @@
 #include "helper/front_desk.hpp"
 #include "helper/membership.hpp"
 #include "helper/operator_desk.hpp"
+#include "relay/feed.hpp"
 #include "stage/backups.hpp"
 
 namespace tp {
@@ -23,10 +24,12 @@ class Helper::Parts {
         analyst_(node_, std::move(config.analysis)),
         assembler_(node_, analyst_),
         keeper_(node_, members_, proposer_, assembler_),
+        opener_(node_, keeper_),
         intake_(node_, holdings_, copier_, write_back_, proposer_,
-                [this](const RunId& run) { keeper_.wake(run); }),
-        front_desk_(node_, keeper_, proposer_, intake_),
+                [this](const RunId& run) { opener_.wake(run); }),
+        front_desk_(node_, opener_, proposer_, intake_),
         operator_desk_(node_),
+        feed_(node_, env.kv, config.feed),
         membership_(node_, env.kv, config.pid, std::move(config.dir)) {
     node_.rpc.serve<GetHelperReport>(
         Access::kPoolKey,
@@ -54,7 +57,8 @@ class Helper::Parts {
                      {"cached_bytes", holdings_.cached_bytes()},
                      {"staging_full", holdings_.full()},
                      {"store_failing", write_back_.store_failing()},
-                     {"ledgers", members_.size()}};
+                     {"ledgers", members_.size()},
+                     {"watches_etcd", feed_.watches_etcd()}};
     return report;
   }
 
@@ -101,9 +105,11 @@ class Helper::Parts {
   Analyst analyst_;
   Assembler assembler_;
   Keeper keeper_;
+  Opener opener_;
   Intake intake_;
   FrontDesk front_desk_;
   OperatorDesk operator_desk_;
+  Feed feed_;
   Membership membership_;
   Scope scope_;
 };

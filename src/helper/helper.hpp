@@ -8,6 +8,7 @@
 #include "env/kv.hpp"
 #include "env/workers.hpp"
 #include "protocol/admin.hpp"
+#include "relay/options.hpp"
 #include "store/store.hpp"
 
 namespace tp {
@@ -21,6 +22,7 @@ struct HelperConfig {
   uint64_t staging_bytes = uint64_t{4} << 30;  // Most that it keeps on its disk before it answers busy.
   uint64_t cache_bytes = uint64_t{80} << 20;   // Most of that which it also keeps in memory.
   AnalysisOptions analysis;
+  FeedOptions feed;
 };
 
 // All of it must outlive the Helper. Once the Helper is destroyed, the loop must run nothing more of its.

@@ -34,16 +34,8 @@ Keeper::Keeper(Node& node, Members& members, Proposer& proposer, Assembler& asse
   scope_.spawn(review_runs());
 }
 
-void Keeper::wake(const RunId& run, bool first) {
-  const Instant now = node_.loop.now();
-  const auto known = wished_.find(run);
-  if (!first && known != wished_.end() && known->second.until > now) return;
-  const RunRef entry = node_.directory.run(run);
-  const bool is_new = entry && entry->ledger.generation == 0;  // Then the helper that declared it is at work.
-  const Duration spread =
-      std::min<Duration>(5ms * static_cast<int64_t>(node_.directory.ring().size() + 8), 500ms);
-  const Duration delay = is_new ? std::min(4 * spread, kLongTurn) : spread;
-  wished_[run] = {now + kWishTime, first ? 0ms : jittered(node_.loop, delay)};
+void Keeper::wake(const RunId& run) {
+  wished_until_[run] = node_.loop.now() + kWishTime;
   review_.ring();
 }
 
@@ -61,7 +53,7 @@ Task<> Keeper::review_runs() {
   for (;;) {
     co_await review_;
     if (!members_.recovered()) continue;
-    std::erase_if(wished_, [now = node_.loop.now()](const auto& item) { return item.second.until <= now; });
+    std::erase_if(wished_until_, [now = node_.loop.now()](const auto& item) { return item.second <= now; });
     for (const auto& [id, run] : node_.directory.runs()) {
       update_publisher(run);
       if (const auto tending = tending_.find(id); tending != tending_.end()) {
@@ -114,10 +106,9 @@ std::optional<Keeper::Duty> Keeper::duty(const RunEntry& run) const {
 }
 
 std::optional<Keeper::Duty> Keeper::parked_duty(const RunEntry& run) const {
-  const auto wish = wished_.find(run.declaration.id);
-  if (wish != wished_.end() && wish->second.until > node_.loop.now() && !run.closed && !node_.draining) {
-    return Duty{.delay = wish->second.delay};
-  }
+  const auto wish = wished_until_.find(run.declaration.id);
+  if (wish != wished_until_.end() && wish->second > node_.loop.now() && !run.closed && !node_.draining)
+    return Duty{};
   if (const std::optional<int64_t> position = position_in(run.settlers, node_.self.id)) {
     return Duty{.settle = true, .delay = *position * kLongTurn};
   }

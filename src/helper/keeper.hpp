@@ -12,9 +12,8 @@ class Keeper {
  public:
   Keeper(Node& node, Members& members, Proposer& proposer, Assembler& assembler);
 
-  // Asks for a parked ledger to be given members, since a rank wants it. Many helpers may be asked at once,
-  // so all but the `first` wait a little.
-  void wake(const RunId& run, bool first = false);
+  // Has this helper try, for a few seconds, to give a parked ledger members.
+  void wake(const RunId& run);
   // True if no ledger depends on this helper.
   [[nodiscard]] bool is_free() const;
 
@@ -24,10 +23,6 @@ class Keeper {
     bool sealed = false;
     Duration delay{0};  // Those that should act first get the time to.
     bool operator==(const Duty&) const = default;
-  };
-  struct Wish {
-    Instant until;
-    Duration delay{0};
   };
   struct Tending {
     explicit Tending(Loop& loop) : changed(loop) {}
@@ -46,7 +41,7 @@ class Keeper {
   Members& members_;
   Proposer& proposer_;
   Assembler& assembler_;
-  std::map<RunId, Wish> wished_;
+  std::map<RunId, Instant> wished_until_;
   std::map<RunId, Tending> tending_;
   std::map<RunId, std::unique_ptr<Publisher>> publishers_;
   Bell review_;

@@ -19,7 +19,6 @@ Membership::Membership(Node& node, Kv& kv, int64_t pid, std::string dir)
     joined_ = joined_ || node_.directory.helper(node_.self.incarnation) != nullptr;
     changed_.ring();
   });
-  kv.watch(std::string(keys::kWatched), [this](const KvUpdate& update) { node_.directory.apply(update); });
   kv.hold(keys::alive(node_.self.incarnation), node_.self.id);
   scope_.spawn(maintain());
 }

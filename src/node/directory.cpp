@@ -17,6 +17,14 @@ Incarnation incarnation_in(std::string_view key) {
   return Incarnation{number};
 }
 
+template <class Order>
+std::vector<const HelperEntry*> entries_in(const Order& order) {
+  std::vector<const HelperEntry*> entries;
+  entries.reserve(order.size());
+  for (const auto& [place, entry] : order) entries.push_back(entry);
+  return entries;
+}
+
 template <class Entry>
 std::optional<Entry> parse(const KvChange& change) {
   if (!change.value) return std::nullopt;
@@ -36,6 +44,7 @@ void Directory::apply(const KvUpdate& update) {
     helpers_.clear();
     by_incarnation_.clear();
     ring_order_.clear();
+    age_order_.clear();
     alive_.clear();
     runs_.clear();
   }
@@ -48,13 +57,11 @@ void Directory::apply(const KvUpdate& update) {
     }
     members_changed = true;
     // Not the update's revision, so that helpers which batch changes differently still name one view alike.
-    view_version_ = std::max(view_version_, change.value ? change.modified : update.revision);
+    view_version_ = std::max(view_version_, change.modified);
     if (change.key.starts_with(keys::kHelpers)) {
       apply_helper(change);
-    } else if (change.key.starts_with(keys::kAlive) && change.value) {
-      alive_.insert(incarnation_in(change.key));
     } else if (change.key.starts_with(keys::kAlive)) {
-      alive_.erase(incarnation_in(change.key));
+      apply_lease(change);
     }
   }
   if (members_changed) {
@@ -71,13 +78,33 @@ void Directory::apply_helper(const KvChange& change) {
   const HelperId id = change.key.substr(keys::kHelpers.size());
   if (const HelperEntry* old = helper(id)) {
     by_incarnation_.erase(old->identity.incarnation);
-    ring_order_.erase(ring_place(old->identity));
+    set_active(*old, false);
     helpers_.erase(id);
   }
   if (std::optional<HelperEntry> parsed = parse<HelperEntry>(change)) {
     const HelperEntry& entry = helpers_[id] = std::move(*parsed);
     by_incarnation_[entry.identity.incarnation] = &entry;
-    ring_order_.insert(ring_place(entry.identity));
+    set_active(entry, state_of(entry) == HelperState::kActive);
+  }
+}
+
+void Directory::apply_lease(const KvChange& change) {
+  const Incarnation incarnation = incarnation_in(change.key);
+  if (change.value) {
+    alive_.insert(incarnation);
+  } else {
+    alive_.erase(incarnation);
+  }
+  if (const HelperEntry* entry = helper(incarnation)) set_active(*entry, is_active(incarnation));
+}
+
+void Directory::set_active(const HelperEntry& entry, bool active) {
+  const std::pair age{entry.modified, entry.identity.incarnation};
+  if (active) {
+    ring_order_[ring_place(entry.identity)] = age_order_[age] = &entry;
+  } else {
+    ring_order_.erase(ring_place(entry.identity));
+    age_order_.erase(age);
   }
 }
 
@@ -110,14 +137,11 @@ bool Directory::is_active(Incarnation incarnation) const {
 }
 
 const std::vector<const HelperEntry*>& Directory::ring() const {
-  if (!ring_) {
-    ring_.emplace();
-    for (const auto& [hash, incarnation] : ring_order_) {
-      if (is_active(incarnation)) ring_->push_back(helper(incarnation));
-    }
-  }
+  if (!ring_) ring_ = entries_in(ring_order_);
   return *ring_;
 }
+
+std::vector<const HelperEntry*> Directory::by_age() const { return entries_in(age_order_); }
 
 size_t Directory::ring_position(const Identity& helper) const {
   const auto place = [](const HelperEntry* entry) { return ring_place(entry->identity); };

@@ -28,6 +28,8 @@ class Directory {
   [[nodiscard]] bool is_active(Incarnation incarnation) const;
   // The active helpers, in an order that mixes failure domains and that every node derives alike.
   [[nodiscard]] const std::vector<const HelperEntry*>& ring() const;
+  // The same helpers, in the order in which they joined.
+  [[nodiscard]] std::vector<const HelperEntry*> by_age() const;
   // Where a helper stands in the ring, or would stand if it were active.
   [[nodiscard]] size_t ring_position(const Identity& helper) const;
   [[nodiscard]] size_t domain_count() const;  // Of the active helpers.
@@ -43,6 +45,8 @@ class Directory {
 
  private:
   void apply_helper(const KvChange& change);
+  void apply_lease(const KvChange& change);
+  void set_active(const HelperEntry& entry, bool active);
   void apply_run(const KvChange& change);
 
   bool loaded_ = false;
@@ -50,8 +54,10 @@ class Directory {
   int64_t view_version_ = 0;
   std::map<HelperId, HelperEntry> helpers_;
   std::map<Incarnation, const HelperEntry*> by_incarnation_;
-  std::set<std::pair<uint64_t, Incarnation>> ring_order_;
   std::set<Incarnation> alive_;
+  std::map<std::pair<uint64_t, Incarnation>, const HelperEntry*>
+      ring_order_;  // These two have the active ones.
+  std::map<std::pair<Revision, Incarnation>, const HelperEntry*> age_order_;
   std::map<RunId, RunRef> runs_;
   std::vector<std::function<void()>> observers_;
 

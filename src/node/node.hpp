@@ -46,7 +46,12 @@ class Node {
 
   Inbox<Result<KvOutcome>> transact(KvTransaction transaction) {
     const Inbox<Result<KvOutcome>> outcome(loop);
-    kv_.transact(std::move(transaction), outcome.sink());
+    const bool watched = std::ranges::any_of(
+        transaction.puts, [](const auto& put) { return put.first.starts_with(keys::kWatched); });
+    kv_.transact(std::move(transaction), [this, watched, outcome](Result<KvOutcome> result) {
+      if (watched && result && result->won && on_written) on_written(result->revision);
+      outcome.push(std::move(result));
+    });
     return outcome;
   }
 
@@ -80,6 +85,7 @@ class Node {
   bool draining = false;
   std::map<std::string_view, uint64_t> counters;
   TrafficLog traffic;
+  std::function<void(Revision)> on_written;  // Hears of each of this helper's writes to a watched key.
 
  private:
   Kv& kv_;

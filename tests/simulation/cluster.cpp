@@ -59,6 +59,7 @@ void Cluster::start(Host& host) {
   if (host.lives.empty() || std::ranges::any_of(running(), took_it) || world_.random.chance(0.2))
     host.config.address = free_address();
   world_.scheduler.trace("{} starts at {}", host.site.name, host.config.address);
+  host.config.feed.seeds = seeds();
   host.site.powered = true;
   host.state = Host::State::kServing;
   host.lives.emplace_back(world_, host);

@@ -12,6 +12,8 @@ Cluster::Shape choose_shape(Random& random, Regime regime) {
   constexpr uint64_t kRecordBytes = 4200;  // As a helper counts a tiny one.
   constexpr std::array<size_t, 5> kDomains{1, 2, 3, 4, 100};
   Cluster::Shape shape{random.pick(kDomains), {}};
+  if (random.chance(0.7)) shape.limits.feed.relays = random.from_to(2, 4);  // Or else all watch etcd.
+  if (random.chance(0.3)) shape.limits.feed.logged_changes = random.from_to(1, 4);
   if (regime != Regime::kChaos) return shape;
   if (random.chance(0.15)) shape.limits.staging_bytes = random.from_to(3, 20) * kRecordBytes;
   if (random.chance(0.3)) shape.limits.cache_bytes = random.from_to(1, 4) * kRecordBytes;

@@ -44,18 +44,23 @@ Duration EtcdClient::latency() {
   return slow ? scheduler_.random.around(20ms, 4s) : scheduler_.random.around(300us, 15ms);
 }
 
-void EtcdClient::watch(const std::string& prefix, std::function<void(const KvUpdate&)> on_update) {
+void EtcdClient::watch_from(KvPosition from, const std::string& prefix,
+                            std::function<void(const KvUpdate&)> on_update) {
+  const std::vector<KvChange>& log = etcd_.log_;
+  seen_.reset();
+  if (from.revision != 0)
+    seen_ = std::ranges::upper_bound(log, from.revision, {}, &KvChange::modified) - log.begin();
   prefix_ = prefix;
   on_update_ = std::move(on_update);
   notify();
 }
 
 void EtcdClient::notify() {
-  if (!on_update_ || !process_.alive() || seen_ == etcd_.log_.size() || std::exchange(notified_, true))
-    return;
+  if (!has_news() || std::exchange(notified_, true)) return;
   scheduler_.after(reachable() ? latency() : scheduler_.random.around(200ms, 1s), [this] {
     notified_ = false;
-    if (reachable()) process_.post([this, update = next_update()] { on_update_(update); });
+    if (reachable() && has_news())
+      process_.post([on_update = on_update_, update = next_update()] { on_update(update); });
     notify();
   });
 }
@@ -93,7 +98,9 @@ void EtcdClient::transact(KvTransaction transaction, std::function<void(Result<K
       return answer(fail(Code::kUnavailable, "etcd's leader has changed"));
     }
     scheduler_.after(latency(), [this, answer, outcome] {
-      if (reachable()) answer(outcome);
+      if (!reachable()) return;
+      newest_ = std::max(newest_, outcome.revision);
+      answer(outcome);
     });
   });
 }
@@ -109,6 +116,7 @@ void EtcdClient::renew() {
   if (reachable()) {
     lease_ends_ = scheduler_.now() + kLeaseTime;
     if (!etcd_.rows_.contains(held_.first)) etcd_.apply({.puts = {held_}});
+    newest_ = etcd_.revision_;
   }
   process_.after(reachable() ? kRenewEvery : scheduler_.random.around(200ms, 1s), [this] { renew(); });
 }

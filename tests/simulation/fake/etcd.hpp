@@ -30,7 +30,10 @@ class EtcdClient final : public Kv {
  public:
   EtcdClient(Etcd& etcd, Process& process);
 
-  void watch(const std::string& prefix, std::function<void(const KvUpdate&)> on_update) override;
+  void watch_from(KvPosition from, const std::string& prefix,
+                  std::function<void(const KvUpdate&)> on_update) override;
+  void end_watch() override { on_update_ = nullptr; }
+  [[nodiscard]] Revision newest_revision() const override { return newest_; }
   void transact(KvTransaction transaction, std::function<void(Result<KvOutcome>)> done) override;
   void hold(const std::string& key, const std::string& value) override;
   void end_lease();
@@ -38,6 +41,7 @@ class EtcdClient final : public Kv {
  private:
   friend class Etcd;
   [[nodiscard]] bool reachable() const { return !etcd_.down && !process_.site.no_etcd; }
+  [[nodiscard]] bool has_news() const { return on_update_ && process_.alive() && seen_ != etcd_.log_.size(); }
   Duration latency();
   void notify();
   KvUpdate next_update();
@@ -50,6 +54,7 @@ class EtcdClient final : public Kv {
   std::string prefix_;
   std::function<void(const KvUpdate&)> on_update_;
   std::optional<size_t> seen_;  // How much of the log.
+  Revision newest_ = 0;
   bool notified_ = false;
   std::pair<std::string, std::string> held_;
   Duration lease_ends_{0};

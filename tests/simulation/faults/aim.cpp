@@ -1,7 +1,9 @@
 #include "faults/aim.hpp"
 
+#include "helper/opener.hpp"
 #include "protocol/send.hpp"
 #include "publish/analyst.hpp"
+#include "relay/messages.hpp"
 #include "stage/messages.hpp"
 
 namespace tp::sim {
@@ -11,7 +13,7 @@ Aim::Aim(Scene& scene) : scene_(scene) {
 }
 
 Task<Host*> Aim::at_anyone(Duration patience, Host* only) {
-  static constexpr std::array<Trigger, 16> kTriggers{{{Open::kType},
+  static constexpr std::array<Trigger, 18> kTriggers{{{Open::kType},
                                                       {Offer::kType},
                                                       {ChunkData::kType},
                                                       {Commit::kType},
@@ -26,6 +28,8 @@ Task<Host*> Aim::at_anyone(Duration patience, Host* only) {
                                                       {Probe::kType, true},
                                                       {Install::kType},
                                                       {Install::kType, true},
+                                                      {GetChanges::kType},
+                                                      {ArrangeRun::kType},
                                                       {0, true}}};
   return wait_for(scene_.random.pick(kTriggers), patience, only);
 }
@@ -56,7 +60,8 @@ Task<SimulatedRank*> Aim::at_rank(Duration patience) {
 
 void Aim::on_request(const Site& from, const Site* to, const Frame& request) {
   if (to == nullptr || &from == &scene_.desk) return;
-  if (request.type >= Commit::kType) sent_to_[to->name].push_back(request);
+  if (request.type >= Commit::kType && request.type != GetChanges::kType)
+    sent_to_[to->name].push_back(request);
   const bool in_mid_send = request.type >= Offer::kType && request.type <= Commit::kType;
   if (in_mid_send && !rank_ambushes_.empty() && scene_.random.chance(0.3)) {
     rank_ambushes_.back().push(&from);

@@ -1,0 +1,1 @@
+tidepool_module(relay tp_node)
