@@ -9,13 +9,10 @@ struct Options : RunOptions {
   std::string folder;
 };
 
-void print_step(const SalvagedStep& step, bool closed) {
+void print_step(const SalvagedStep& step) {
   fmt::print("step {}: {} blocks written, {} missing\n", step.number, step.written, step.missing);
-  if (!closed && step.unconfirmed > 0) {
-    fmt::print(
-        "  {} of the missing blocks have records, which were refused or else saved after the snapshot\n",
-        step.unconfirmed);
-  }
+  if (step.unconfirmed > 0)
+    fmt::print("  {} more may have been saved after the snapshot\n", step.unconfirmed);
   if (!step.tiling_fault.empty()) fmt::print("  {}\n", step.tiling_fault);
   for (const std::string& lost : step.lost) fmt::print("  saved but not readable: {}\n", lost);
 }
@@ -27,13 +24,22 @@ Result<> salvage_run(const Options& options) {
   if (!report) return fail(report.error());
 
   size_t lost = 0;
+  size_t unconfirmed = 0;
   for (const SalvagedStep& step : report->steps) {
-    print_step(step, report->closed);
+    print_step(step);
+    unconfirmed += step.unconfirmed;
     lost += step.lost.size();
   }
   if (report->steps.empty())
     fmt::print("No unpublished step of {} has a saved block\n", to_string(run->id()));
   fmt::print("Wrote {}\n", (std::filesystem::path(options.folder) / "index.json").string());
+  if (unconfirmed > 0) {
+    return fail(
+        Code::kInvalid,
+        "{} is still open, and {} blocks in the store are not in the snapshot of its ledger. Only the pool "
+        "knows whether they are saved: close the run with `tidepool close` and salvage again",
+        to_string(run->id()), unconfirmed);
+  }
   if (!report->closed) {
     fmt::print(
         stderr,

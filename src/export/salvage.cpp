@@ -62,6 +62,13 @@ Result<> write_blocks(const Run& run, const UnpublishedStep& step, const fs::pat
   return {};
 }
 
+// A closed run's snapshot is its last, so any other record was refused. In an open run it may have been
+// saved.
+void settle_unconfirmed(UnpublishedStep& step, bool closed) {
+  if (closed) step.unconfirmed.clear();
+  std::erase_if(step.missing, [&](Slot slot) { return std::ranges::binary_search(step.unconfirmed, slot); });
+}
+
 Result<SalvagedStep> write_step(const Run& run, const UnpublishedStep& step, const fs::path& folder,
                                 Json& entry) {
   const Declaration& declaration = run.declaration();
@@ -70,6 +77,7 @@ Result<SalvagedStep> write_step(const Run& run, const UnpublishedStep& step, con
   entry.update(describe(step.label));
   entry.update({{"blocks", Json::array()},
                 {"missing", name_blocks(declaration, step.missing)},
+                {"unconfirmed", name_blocks(declaration, step.unconfirmed)},
                 {"lost", Json::array()},
                 {"damaged_packs", step.damaged_packs},
                 {"tiling_fault", nullptr}});
@@ -101,13 +109,16 @@ Result<SalvageReport> salvage(const Run& run, const fs::path& folder, const Prog
   const auto write_all = [&]() -> Result<> {
     Json index = describe(run.info());
     index.update({{"closed", *closed}, {"steps", Json::array()}});
+    size_t examined = 0;
     for (const auto& [step_index, saved] : *steps) {
-      Result<SalvagedStep> summary = examine_step(run, step_index, saved).and_then([&](const auto& step) {
-        return write_step(run, step, folder, index["steps"].emplace_back());
-      });
+      Result<UnpublishedStep> step = examine_step(run, step_index, saved);
+      if (!step) return fail(step.error());
+      settle_unconfirmed(*step, *closed);
+      progress(++examined, steps->size());
+      if (step->saved.empty() && step->unconfirmed.empty()) continue;
+      Result<SalvagedStep> summary = write_step(run, *step, folder, index["steps"].emplace_back());
       if (!summary) return fail(summary.error());
       report.steps.push_back(std::move(*summary));
-      progress(report.steps.size(), steps->size());
     }
     return write_new_file(folder / "index.json", {bytes_of(json_text(index))});
   };

@@ -10,7 +10,7 @@ struct SalvagedStep {
   int64_t number = 0;
   size_t written = 0;
   size_t missing = 0;
-  size_t unconfirmed = 0;         // Missing blocks that have a record the snapshot does not vouch for.
+  size_t unconfirmed = 0;  // Blocks of an open run that have a record which the snapshot does not know.
   std::vector<std::string> lost;  // Names each saved block that could not be read, and why.
   std::string tiling_fault;
 };

@@ -53,11 +53,15 @@ void check_boxes(Declaration declaration, UnpublishedStep& step) {
 
 Result<std::map<StepIndex, std::vector<SavedBlock>>> unpublished_blocks(const Run& run,
                                                                         const LedgerSnapshot& snapshot) {
+  const Result<std::vector<StoreEntry>> folders = run.store().list(layout::steps_folder(run.id()));
+  if (!folders) return fail(folders.error());
   return list_published(run.store(), run.id()).map([&](const std::vector<bool>& published) {
     std::map<StepIndex, std::vector<SavedBlock>> steps;
-    for (const SavedBlock& block : snapshot.blocks) {
-      if (block.step >= published.size()) steps[block.step].push_back(block);
+    for (const StoreEntry& folder : *folders) {
+      if (const std::optional<StepIndex> step = layout::number_in(folder.name)) steps.try_emplace(*step);
     }
+    for (const SavedBlock& block : snapshot.blocks) steps[block.step].push_back(block);
+    steps.erase(steps.begin(), steps.lower_bound(published.size()));
     return steps;
   });
 }

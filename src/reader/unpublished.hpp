@@ -23,7 +23,7 @@ struct UnpublishedStep {
   std::optional<TilingFault> tiling_fault;
 };
 
-// The snapshot's blocks, grouped by step, without the steps that have been published since.
+// The snapshot's blocks for each step that is not published and has either those or files.
 Result<std::map<StepIndex, std::vector<SavedBlock>>> unpublished_blocks(const Run& run,
                                                                         const LedgerSnapshot& snapshot);
 

@@ -56,11 +56,23 @@ TEST_F(Salvage, WritesOnlyWhatTheNewestSnapshotDecided) {
   EXPECT_FALSE(report.closed);
   ASSERT_EQ(report.steps.size(), 1);
   EXPECT_EQ(report.steps[0].written, 1);
-  EXPECT_EQ(report.steps[0].missing, 3);
+  EXPECT_EQ(report.steps[0].missing, 2);
   EXPECT_EQ(report.steps[0].unconfirmed, 1);
   EXPECT_THAT(report.steps[0].tiling_fault, IsEmpty());
   EXPECT_TRUE(holds("step-10/f/block-0.npy", saved, 1));
   EXPECT_FALSE(std::filesystem::exists(folder / ".out/step-10/f/block-1.npy"));
+}
+
+TEST_F(Salvage, ARecordThatAClosedRunsSnapshotLacksWasRefused) {
+  const Record saved = writer.record(1, 0, 1);
+  writer.pack("a.pack", {saved, writer.record(1, 1, 66)});
+  writer.pack("b.pack", {writer.record(2, 0, 66)});
+  writer.snapshot(1, 1, {saved});
+  writer.close();
+  const SalvageReport report = salvage_run().value();
+  ASSERT_EQ(report.steps.size(), 1);
+  EXPECT_EQ(report.steps[0].missing, 3);
+  EXPECT_EQ(report.steps[0].unconfirmed, 0);
 }
 
 TEST_F(Salvage, UsesAnIntactCopyAndNamesBlocksThatHaveNone) {

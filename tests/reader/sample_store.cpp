@@ -63,7 +63,7 @@ void write_unfinished(Store& store) {
       store, {{"died", "0"}, 10, 5, {{.name = "t", .dimensions = 2, .shape = {1, 10, 15}, .blocks = 4}}});
   writer.publish(0, 0);
   const std::vector<Record> saved{writer.record(1, 0, 1), writer.record(1, 3, 1)};
-  writer.pack("a.pack", {writer.record(1, 0, 99), writer.record(1, 1, 99)});
+  writer.pack("a.pack", {writer.record(1, 0, 99)});
   writer.pack("b.pack", saved);
   writer.snapshot(1, 1, saved);
 }
