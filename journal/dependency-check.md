@@ -57,8 +57,8 @@ safe. Calling `_exit` from an exit handler would skip the others, such as MPI's 
   flush fail, so all other clean-up still runs.
 - C cannot set the status, so it does not give up: it waits as `close` does, and says so on standard error. A program that
   is failing already keeps the 60 s, since it would otherwise hold its nodes for a pool that may be gone.
-- Still open in C, C++ and Fortran: if the last put of an unclosed pool is refused for good, as in a conflict, it is named
-  on standard error and the status stays 0.
+- That left status 0 when the last put of an unclosed pool was refused for good. "C cannot set the status" was wrong:
+  see [exit-status.md](exit-status.md).
 
 The other caveats describe refusals, reported failures, or losses that take more than one fault or a killed rank.
 

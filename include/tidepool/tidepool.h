@@ -1,7 +1,8 @@
 /* Tidepool's C interface: statuses, and writing blocks to a pool. Reading is in <tidepool/results.h>.
  *
  * Any thread may call any function, except that nothing may overlap or follow tidepool_free(). The library
- * installs no signal handler, raises no SIGPIPE and does not exit. After fork() the child must connect anew.
+ * installs no signal handler, raises no SIGPIPE and never starts an exit. After fork() the child must connect
+ * anew.
  *
  * Set each struct's `struct_size` to its sizeof, and zero what you do not use: zero is always the default.
  * Later versions only append members. No call keeps a pointer that it was given. */
@@ -164,9 +165,9 @@ TIDEPOOL_API tidepool_status tidepool_wait(tidepool_pool* pool, double seconds);
 TIDEPOOL_API tidepool_status tidepool_close(tidepool_pool* pool, double seconds);
 
 /* Frees the pool and its runs. Null is allowed. If the pool is still open, here or when the process exits,
- * its puts get `exit_timeout` to finish, and those not saved are named on standard error. By default that is
- * no limit, or 60 s if the program is failing: its exit status is not 0, an exception is unwinding, or its
- * latest call timed out. */
+ * its puts get `exit_timeout` to finish. By default that is no limit, or 60 s if the program is failing: its
+ * exit status is not 0, an exception is unwinding, or its latest call timed out. Puts that were not saved are
+ * named on standard error, and turn an exit status of 0 into 120. To handle them yourself, close first. */
 TIDEPOOL_API void tidepool_free(tidepool_pool* pool);
 
 #ifdef __cplusplus

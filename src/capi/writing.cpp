@@ -23,7 +23,7 @@ struct tidepool_pool {
 
   const pid_t process = getpid();
   const std::optional<tp::Duration> exit_timeout;
-  std::atomic<bool> timed_out = false;  // The latest call did, so the program keeps a limit of its own.
+  std::atomic<tidepool_status> latest_status = TIDEPOOL_OK;
   tp::Writer writer;
   std::mutex sims_mutex;
   std::map<const tp::Writer::Run*, tidepool_sim> sims;
@@ -32,19 +32,15 @@ struct tidepool_pool {
 namespace tp::capi {
 namespace {
 
-// For when no caller is left to return an error to.
-template <class Body>
-void print_losses(Body body) noexcept {
-  if (guarded(body) != TIDEPOOL_OK) (void)std::fprintf(stderr, "tidepool: %s\n", tidepool_last_error());
-}
+// What Python exits with when it cannot flush its output, and so the Python package when it has lost a block.
+constexpr int kStatusAfterLoss = 120;
 
-// For a pool that was never closed. Giving up cannot change the exit status, so by default only a program
-// that knows of a failure does.
+// For a pool that was never closed. By default only a program that knows of a failure gives up.
 Result<> await_puts(tidepool_pool& pool, bool failing) {
   constexpr Duration kLimitWhenFailing = 60s;
   constexpr Duration kFirstNotice = 3s;
   constexpr Duration kNoticePeriod = 5min;
-  if (pool.exit_timeout || failing || pool.timed_out) {
+  if (pool.exit_timeout || failing || pool.latest_status == TIDEPOOL_TIMEOUT) {
     return pool.writer.flush_all(pool.exit_timeout.value_or(kLimitWhenFailing));
   }
   for (Result<> saved = pool.writer.wait(kFirstNotice); !saved; saved = pool.writer.wait(kNoticePeriod)) {
@@ -53,12 +49,19 @@ Result<> await_puts(tidepool_pool& pool, bool failing) {
   return pool.writer.flush_all(0s);
 }
 
-// The pools that have not been freed, so that their puts are not lost to a forgotten close.
-class LivePools {
+// The same, for when no caller is left to return an error to.
+tidepool_status print_losses(tidepool_pool& pool, bool failing) noexcept {
+  const tidepool_status status = guarded([&] { return await_puts(pool, failing); });
+  if (status != TIDEPOOL_OK) (void)std::fprintf(stderr, "tidepool: %s\n", tidepool_last_error());
+  return status;
+}
+
+// At exit, finishes the puts of the pools that have not been freed, and fails a process that has lost any.
+class ExitGuard {
  public:
-  static LivePools& instance() {
-    static auto& pools = *new LivePools;  // Never destroyed: a static pool may be freed at any stage of exit.
-    return pools;
+  static ExitGuard& instance() {
+    static auto& guard = *new ExitGuard;  // Never destroyed: a static pool may be freed at any stage of exit.
+    return guard;
   }
   void add(tidepool_pool* pool) {
     const std::lock_guard lock(mutex_);
@@ -68,24 +71,41 @@ class LivePools {
     const std::lock_guard lock(mutex_);
     pools_.erase(pool);
   }
+  // Precedes every call on a pool, since the program's own exit handlers may make some after this one has
+  // run.
+  void arm() {
+    if (armed_.exchange(true)) return;
+    if (on_exit([](int status, void*) { instance().finish(status); }, nullptr) == 0) return;
+    armed_ = false;
+    throw std::bad_alloc();
+  }
+  void note_loss() {
+    loser_ = getpid();
+    arm();
+  }
 
  private:
-  LivePools() {
+  ExitGuard() {
     const auto unlock = [] { instance().mutex_.unlock(); };
-    if (pthread_atfork([] { instance().mutex_.lock(); }, unlock, unlock) != 0 ||
-        on_exit([](int status, void*) { instance().flush(status != 0); }, nullptr) != 0) {
-      throw std::bad_alloc();
-    }
+    if (pthread_atfork([] { instance().mutex_.lock(); }, unlock, unlock) != 0) throw std::bad_alloc();
   }
-  void flush(bool failing) {
-    const std::lock_guard lock(mutex_);
-    for (tidepool_pool* pool : pools_) {
-      if (!pool->inherited()) print_losses([&] { return await_puts(*pool, failing); });
+  void finish(int status) {
+    const bool failing = static_cast<uint8_t>(status) != 0;  // The parent sees only that byte.
+    armed_ = false;
+    {
+      const std::lock_guard lock(mutex_);
+      for (tidepool_pool* pool : pools_) {
+        if (!pool->inherited() && print_losses(*pool, failing) != TIDEPOOL_OK) loser_ = getpid();
+      }
     }
+    // glibc lets a handler call exit() again. The other handlers still run, and files are still flushed.
+    if (!failing && loser_ == getpid()) std::exit(kStatusAfterLoss);  // NOLINT(concurrency-mt-unsafe)
   }
 
   std::mutex mutex_;
   std::set<tidepool_pool*> pools_;
+  std::atomic<bool> armed_ = false;
+  std::atomic<pid_t> loser_ = 0;  // A forked child is not to blame for its parent's loss.
 };
 
 template <class Body>
@@ -96,8 +116,9 @@ tidepool_status with_writer(tidepool_pool* pool, Body body) {
       return report(TIDEPOOL_CLOSED,
                     "this connection belongs to the parent process: connect again after fork");
     }
+    ExitGuard::instance().arm();
     const tidepool_status status = status_of(body(pool->writer));
-    pool->timed_out = status == TIDEPOOL_TIMEOUT;
+    pool->latest_status = status;
     return status;
   });
 }
@@ -130,7 +151,7 @@ tidepool_status tidepool_connect(const char* path, const tidepool_options* optio
     const auto file = tp::read_pool_file(path);
     if (!file) return tp::fail(file.error());
     auto made = std::make_unique<tidepool_pool>(path, *file, *settings);
-    LivePools::instance().add(made.get());
+    ExitGuard::instance().add(made.get());
     *pool = made.release();
     return {};
   });
@@ -189,6 +210,13 @@ tidepool_status tidepool_close(tidepool_pool* pool, double seconds) {
 void tidepool_free(tidepool_pool* pool) {
   if (pool == nullptr || pool->inherited()) return;
   const std::unique_ptr<tidepool_pool> owned(pool);
-  LivePools::instance().remove(pool);
-  print_losses([&] { return await_puts(*pool, std::uncaught_exceptions() > 0); });
+  ExitGuard::instance().remove(pool);
+  const bool unwinding = std::uncaught_exceptions() > 0;
+  const tidepool_status loss = print_losses(*pool, unwinding);
+  // An exception that reports this very failure leaves the decision to whoever catches it.
+  if (loss == TIDEPOOL_OK || (unwinding && loss == pool->latest_status)) return;
+  (void)guarded([] {
+    ExitGuard::instance().note_loss();
+    return TIDEPOOL_OK;
+  });
 }

@@ -139,7 +139,7 @@ TEST(CDeathTest, ExitNamesThePutsThatFailed) {
     for (const float value : {1.0F, 2.0F}) sim.put(0, "u", 0, {0, 0}, Array(&value, {1, 1}), {}, 60);
     std::exit(0);
   };
-  EXPECT_EXIT(exit_after_a_conflict(), testing::ExitedWithCode(0),
+  EXPECT_EXIT(exit_after_a_conflict(), testing::ExitedWithCode(120),
               "tidepool: 1 put.*step 0, field 'u', block 0");
 }
 

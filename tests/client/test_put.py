@@ -126,6 +126,8 @@ def test_puts_are_saved_without_a_flush(shared_pool, name, text):
 @pytest.mark.parametrize("name, ending", [
     ("lost-at-exit", "kept = lose()"),
     ("lost-when-collected", "lose()"),
+    ("lost-behind-another-error", "try:\n    with (sim := lose())._pool: sim.put(0, 'v', 0, (0, 0), block)\n"
+                                  "except tidepool.InvalidBlock: pass"),
     ("lost-in-worker", "worker = multiprocessing.Process(target=lambda: globals().update(kept=lose()))\n"
                        "worker.start(); worker.join(); sys.exit(worker.exitcode)")])
 def test_an_unclosed_pool_that_lost_a_put_fails_the_program(shared_pool, name, ending):

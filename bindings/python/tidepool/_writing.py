@@ -18,8 +18,8 @@ import numpy as np
 from . import _writing_abi as abi
 from ._declaration import DTYPES, Field, c_declaration, choice, integer
 from ._exit_status import fail_at_exit
-from ._library import Status, c_string, check, last_error
-from .errors import Error, Invalid, InvalidBlock
+from ._library import Status, c_string, check
+from .errors import Invalid, InvalidBlock
 
 # Python handles Ctrl-C only between calls into C, so long waits are cut into slices.
 _SLICE_SECONDS = 0.2
@@ -54,14 +54,16 @@ class _Handle(ctypes.c_void_p):
         free(self)
 
 
-def _close_or_report(handle: _Handle, timeout: Optional[float], warned: bool = False) -> None:
-    """Closes where no exception can be raised. A loss fails the process, unless the program was `warned`."""
+def _close_or_report(handle: _Handle, timeout: Optional[float], raising: Optional[type] = None) -> None:
+    """Closes where no exception can be raised. A loss fails the process, unless it is `raising` that error."""
     try:
         _in_slices(timeout, abi.wait, handle)
     finally:
-        if abi.close(handle, 0) != Status.OK:
-            print("tidepool:", last_error(), file=sys.stderr)
-            if not warned:
+        try:
+            check(abi.close(handle, 0), InvalidBlock)
+        except Exception as loss:
+            print("tidepool:", loss, file=sys.stderr)
+            if type(loss) is not raising:
                 fail_at_exit()
 
 
@@ -196,7 +198,7 @@ class Pool:
         if failure is None:
             self.close()
         else:
-            _close_or_report(self._handle, self._exit_timeout, warned=issubclass(failure, Error))
+            _close_or_report(self._handle, self._exit_timeout, raising=failure)
 
 
 def _c_timeout(what: str, seconds: Optional[float]) -> float:
