@@ -13,13 +13,34 @@ A folder store can be moved, or its file system unmounted, and a missing folder 
 Letting the first helper found the store, and noting that in etcd, was considered and not built: a helper could then not tell a new
 store from a missing one while etcd is down. The marker's price is one step by hand after `init --offline`.
 
-Readers do not require the marker, so that a copy of one simulation's folder opens. One that is opened on a bare mount point therefore
-lists nothing.
-
 ## The wrong guess
 
 Each fix assumed that looking for the marker just before or after a call by path was as good as making the call in the marked folder.
-It is not, and each time a narrower race was left. One still is: with swaps in a tight loop, 24 of 616 removals deleted a stray in the
-bare folder and left the store's file. The general cure is to open the marked root once for each call and do everything relative to that
-descriptor, which would replace `check_root`, `find` and `is_in_store` in `posix_store.cpp`. It is not built, and the cost of the added
-checks to throughput has not been measured.
+It is not, and each time a narrower race was left. The last was in removals, which could delete a stray file in the bare folder
+and leave the store's. A read or a listing that found such a stray returned it, with no race at all.
+
+## One descriptor for each call
+
+The three guards are now one. `StoreRoot` opens the root and looks for the marker through that descriptor, and the call then uses only
+paths relative to it. With the store and a folder of strays swapped in a tight loop, 9,822 of 20,000 successful removals had left the
+store's file. Now 0 of 5,164 did, and the rest failed as "store down".
+
+System calls for one call of the store, counted with `strace`, with its folders already known:
+
+| | Create | Create in a new folder | List one file | Read or list what is absent | Read | Sync | Remove |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Three guards | 16 | 24 | 10 | 7 | 4 | 4 | 2 |
+| One descriptor | 11 | 19 | 8 | 7 | 7 | 7 | 5 |
+
+Writes got cheaper. The last three got dearer, because they had checked nothing when they found their file: on tmpfs, on a busy machine,
+a small read went from 5.3 to 7.4 microseconds. Keeping the root open between calls would make the check one call instead of three. It
+was not built, since an idle reader would then keep a file system from being unmounted.
+
+## Readers
+
+Readers first asked for no marker, so that a copy of one simulation's folder would open, and so a bare mount point listed as an empty
+store. Refusing only an empty folder would miss one with `lost+found` or a note in it. So a folder without the marker must hold a run's
+declaration, or a shard's marker. The reader remembers the file that it found, and looks for that on each call. A pool with no run yet
+has the marker, as has every store that version 0.1.0 made.
+
+A bucket has no such marker, and needs none: a missing bucket is an error. A mistyped prefix still lists as empty.

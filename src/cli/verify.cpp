@@ -24,8 +24,9 @@ struct Arguments {
 Result<nlohmann::json> check(Arguments& arguments) {
   if (arguments.records.empty())
     return fail(Code::kInvalid, "give a pool and --record FILE, or --merge FILE...");
-  const auto store =
-      read_pool_file(arguments.pool).and_then([](const PoolFile& pool) { return open_store(pool.store); });
+  const auto store = read_pool_file(arguments.pool).and_then([](const PoolFile& pool) {
+    return open_store(pool.store, StoreAge::kMayBeCopy);
+  });
   if (!store) return fail(store.error());
   const Result<load::LoadRecord> record = load::read_records(arguments.records);
   if (!record) return fail(record.error());

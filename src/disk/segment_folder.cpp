@@ -10,14 +10,13 @@ namespace fs = std::filesystem;
 Result<SegmentFolder> SegmentFolder::open(const fs::path& path) {
   std::error_code error;
   const fs::path absolute = fs::absolute(path, error);
-  SystemResult<DurableFolders::Folder> folder =
-      error ? tl::unexpected(error) : DurableFolders(absolute.root_path()).open(absolute);
+  SystemResult<Descriptor> folder = error ? tl::unexpected(error) : make_durable_folder(absolute);
   if (!folder) return fail(Code::kUnavailable, "cannot open {}: {}", path.string(), folder.error().message());
   // Some network file systems cannot lock at all, which is no reason to refuse them.
-  if (::flock((*folder)->number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+  if (::flock(folder->number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     return fail(Code::kConflict, "{} is in use by another helper", path.string());
   }
-  return SegmentFolder(absolute, std::move(*folder));
+  return SegmentFolder(absolute, std::make_shared<const Descriptor>(std::move(*folder)));
 }
 
 Result<std::vector<Salt>> SegmentFolder::list() const {

@@ -28,7 +28,7 @@ Result<std::string> store_location(const std::string& location) {
 Result<Reader> Reader::open(const std::string& location) {
   const Result<std::string> resolved = store_location(location);
   if (!resolved) return fail(resolved.error());
-  return open_store(*resolved, StoreAge::kFolderMustExist).map([&](std::unique_ptr<Store> store) {
+  return open_store(*resolved, StoreAge::kMayBeCopy).map([&](std::unique_ptr<Store> store) {
     return Reader(std::move(store), *resolved);
   });
 }

@@ -18,7 +18,8 @@ class Reader {
  public:
   explicit Reader(std::shared_ptr<Store> store, std::string location = {})
       : store_(std::move(store)), location_(std::move(location)) {}
-  // `location` is a store as for open_store(), a pool file, or a pool's folder. kNotFound if it is absent.
+  // `location` is a store as for open_store(), a pool file, or a pool's folder. kNotFound if it is absent,
+  // and kUnavailable if it is a folder that holds no store.
   static Result<Reader> open(const std::string& location);
 
   [[nodiscard]] Store& store() const { return *store_; }

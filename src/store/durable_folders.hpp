@@ -6,38 +6,34 @@
 #include <map>
 #include <mutex>
 
-#include "store/posix_file.hpp"
+#include "store/posix_folder.hpp"
 
 namespace tp {
 
-// Thread-safe.
+// Those of one store. Thread-safe.
 class DurableFolders {
  public:
   using Folder = std::shared_ptr<const Descriptor>;
 
-  explicit DurableFolders(std::filesystem::path root) : root_(std::move(root)) {}
-
-  // Makes the folder at an absolute path if need be, and its ancestors below the root, all durably.
-  SystemResult<Folder> open(const std::filesystem::path& path);
+  // Makes the folder `key` in `root` if need be, with its ancestors, all durably. "" is the root itself.
+  SystemResult<Folder> open(const Descriptor& root, const std::string& key);
   // For a folder that turned out to be gone.
-  void forget(const std::filesystem::path& path);
+  void forget(const std::string& key);
 
  private:
   struct Known {
     Folder folder;  // While it is open, no other folder can get its inode number.
-    dev_t device = 0;
-    ino_t inode = 0;
+    FileIdentity identity;
   };
 
-  Folder find(const std::filesystem::path& path);
-  SystemResult<Folder> remember(const std::filesystem::path& path, Descriptor folder);
+  Folder find(const Descriptor& root, const std::string& key);
+  SystemResult<Folder> remember(const std::string& key, Descriptor folder);
 
-  std::filesystem::path root_;
   std::mutex mutex_;
   std::map<std::string, Known> known_;
 };
 
-// Succeeds on file systems that have no such sync, where a change to a folder is durable at once.
-SystemResult<> sync_folder(const Descriptor& folder);
+// Opens a folder by its path. Makes it if need be, with its ancestors, all durably.
+SystemResult<Descriptor> make_durable_folder(const std::filesystem::path& path);
 
 }  // namespace tp

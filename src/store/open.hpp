@@ -5,8 +5,11 @@
 namespace tp {
 
 // A folder store that must exist and does not is down, since its file system may not be mounted yet.
-// Readers ask only for the folder, and not its marker, so that a copy of one simulation opens too.
-enum class StoreAge : uint8_t { kMayBeNew, kMustExist, kFolderMustExist };
+enum class StoreAge : uint8_t {
+  kMayBeNew,   // The first write makes it.
+  kMustExist,  // With its marker.
+  kMayBeCopy,  // With its marker or with a simulation, so that a copy of one simulation opens too.
+};
 
 // `location` is a folder, "s3://BUCKET/PREFIX?endpoint=URL[,URL...]" with the usual AWS_* variables, or
 // "shards://LOCATION|LOCATION..." (docs/stores.md). Reads from the store, to see that it answers and is not

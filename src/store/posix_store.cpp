@@ -1,13 +1,11 @@
 #include "store/posix_store.hpp"
 
-#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <atomic>
-
 #include "store/durable_folders.hpp"
 #include "store/keys.hpp"
+#include "store/store_root.hpp"
 
 namespace tp {
 namespace {
@@ -17,79 +15,52 @@ namespace fs = std::filesystem;
 // A write starts again when its folder, or its temporary file, is cleared away under it.
 constexpr int kMaxWriteAttempts = 16;
 
-// An empty file that tells the store from a bare mount point.
-constexpr std::string_view kMarker = ".tidepool-store";
-
-using Found = SystemResult<Descriptor>;
-
-enum class IfPresent : uint8_t { kReplace, kKeep };
-
-// True if `name` is now the temporary file.
-SystemResult<bool> link_exclusively(int folder, const std::string& temporary, const std::string& name) {
-  if (::linkat(folder, temporary.c_str(), folder, name.c_str(), 0) == 0) return true;
-  if (errno != EEXIST) return last_error();
-  // NFS repeats a request whose reply was lost, so the winner too can get EEXIST.
-  struct stat status {};
-  return ::fstatat(folder, temporary.c_str(), &status, 0) == 0 && status.st_nlink > 1;
+// Repeats a call on `key` that finds it absent. NFS remembers that a name was absent until it next checks the
+// folder, which opening the folder makes it do.
+template <class Call>
+auto afresh(const Descriptor& root, const std::string& key, Call call) {
+  if (auto first = call(); first || !is_absent(first.error())) return first;
+  std::string folder = folder_of(key);
+  while (!open_folder(root, folder) && !folder.empty()) folder = folder_of(folder);
+  return call();
 }
 
-SystemResult<> write_temporary(int folder, const std::string& name, const Buffers& contents) {
-  const auto file = Descriptor::open(folder, name, O_WRONLY | O_CREAT | O_EXCL);
-  if (!file) return tl::unexpected(file.error());
-  return write_durably(*file, contents);
+SystemResult<Descriptor> find_folder(const Descriptor& root, const std::string& key) {
+  return afresh(root, key, [&] { return open_folder(root, key); });
 }
 
-// A file gets its name only once its bytes are synced, so syncing a folder makes all that it shows durable.
-SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
-                              IfPresent if_present) {
-  const int at = folder.number();
-  const std::string temporary = ".tmp-" + random_name();
-  const auto named = write_temporary(at, temporary, contents).and_then([&] {
-    if (if_present == IfPresent::kKeep) return link_exclusively(at, temporary, name);
-    return outcome_of(::renameat(at, temporary.c_str(), at, name.c_str())).map([] { return true; });
-  });
-  if (!named || if_present == IfPresent::kKeep) ::unlinkat(at, temporary.c_str(), 0);
-  return named.and_then([&](bool ours) { return sync_folder(folder).map([&] { return ours; }); });
-}
-
-SystemResult<std::vector<StoreEntry>> read_folder(const Descriptor& opened) {
-  const int own = ::fcntl(opened.number(), F_DUPFD_CLOEXEC, 0);
-  if (own < 0) return last_error();
-  const std::unique_ptr<DIR, int (*)(DIR*)> folder(::fdopendir(own), ::closedir);
-  if (!folder) {
-    const auto error = last_error();
-    ::close(own);
-    return error;
-  }
+SystemResult<std::vector<StoreEntry>> read_entries(const Descriptor& folder) {
+  auto names = read_names(folder);
+  if (!names) return tl::unexpected(names.error());
   std::vector<StoreEntry> entries;
-  while (true) {
-    errno = 0;
-    const dirent* entry =
-        ::readdir(folder.get());  // NOLINT(concurrency-mt-unsafe): the stream is ours alone.
-    if (entry == nullptr && errno != 0) return last_error();
-    if (entry == nullptr) return entries;
-    const std::string name = entry->d_name;
-    if (name == "." || name == ".." || name == kMarker) continue;
+  for (std::string& name : *names) {
+    if (name == kStoreMarker) continue;
     struct stat status {};
-    const auto found = outcome_of(::fstatat(::dirfd(folder.get()), name.c_str(), &status, 0));
+    const auto found = outcome_of(::fstatat(folder.number(), name.c_str(), &status, 0));
     if (!found && !is_absent(found.error())) return tl::unexpected(found.error());
     const bool is_folder = S_ISDIR(status.st_mode);
-    if (found) entries.push_back({name, is_folder ? 0 : static_cast<uint64_t>(status.st_size), is_folder});
+    const uint64_t size = is_folder ? 0 : static_cast<uint64_t>(status.st_size);
+    if (found) entries.push_back({std::move(name), size, is_folder});
   }
+  tidy_listing(entries);
+  return entries;
 }
 
-tl::unexpected<Error> failure(std::string_view action, const fs::path& path, std::error_code error) {
-  return fail(Code::kUnavailable, "cannot {} {}: {}", action, path.string(), error.message());
+// As in an object store, a folder lasts only as long as it has files.
+void remove_empty_folders(const Descriptor& root, std::string folder) {
+  while (!folder.empty() && ::unlinkat(root.number(), folder.c_str(), AT_REMOVEDIR) == 0)
+    folder = folder_of(folder);
+}
+
+// For the calls to which an absent key is as good as an empty one.
+template <class T>
+Result<T> empty_if_absent(Result<T> result) {
+  return result || result.error().code != Code::kNotFound ? std::move(result) : Result<T>();
 }
 
 class PosixStore final : public Store {
  public:
-  PosixStore(fs::path root, StoreAge age)
-      : root_(std::move(root)),
-        marker_(root_ / kMarker),
-        may_be_new_(age == StoreAge::kMayBeNew),
-        root_seen_(age == StoreAge::kMustExist || ::access(marker_.c_str(), F_OK) == 0),
-        folders_(root_) {}
+  PosixStore(fs::path root, StoreAge age) : root_(std::move(root), age) {}
 
   Result<> put(const std::string& key, const Buffers& contents) override {
     return write(key, contents, IfPresent::kReplace).map([](bool) {});
@@ -101,150 +72,77 @@ class PosixStore final : public Store {
 
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
-    const fs::path path = path_of(key);
-    const auto file = find(key, O_RDONLY);
-    if (!file) return fail(file.error());
-    auto bytes = *file ? read_range(**file, offset, size) : tl::unexpected(file->error());
-    if (bytes) return std::move(*bytes);
-    if (!is_absent(bytes.error())) return failure("read", path, bytes.error());
-    return fail(Code::kNotFound, "{} does not exist", path.string());
+    return in_root<Buffer>("read", key, [&](const Descriptor& root) {
+      const auto file = afresh(root, key, [&] { return Descriptor::open(root.number(), key, O_RDONLY); });
+      return file.and_then([&](const Descriptor& opened) { return read_range(opened, offset, size); });
+    });
   }
 
   Result<std::vector<StoreEntry>> list(const std::string& folder) override {
     if (auto valid = check_folder(folder); !valid) return fail(valid.error());
-    const auto opened = find(folder, O_RDONLY | O_DIRECTORY);
-    if (!opened) return fail(opened.error());
-    auto entries = *opened ? read_folder(**opened) : tl::unexpected(opened->error());
-    if (!entries && is_absent(entries.error())) return std::vector<StoreEntry>();
-    if (!entries) return failure("list", path_of(folder), entries.error());
-    tidy_listing(*entries);
-    return std::move(*entries);
+    const auto read_folder = [&](const Descriptor& root) {
+      return find_folder(root, folder).and_then(read_entries);
+    };
+    return empty_if_absent(in_root<std::vector<StoreEntry>>("list", folder, read_folder));
   }
 
   Result<> remove(const std::string& key) override {
     if (auto valid = check_key(key); !valid) return valid;
-    auto removed = outcome_of(::remove(path_of(key).c_str()));
-    for (int attempt = 1; !removed && is_absent(removed.error()); ++attempt) {
-      const Result<Found> found = find_in_root(key, O_PATH);
-      if (!found) return fail(found.error());
-      if (!*found) break;
-      if (attempt == kMaxWriteAttempts) return away(removed.error());
-      removed = outcome_of(::remove(path_of(key).c_str()));
-    }
-    if (!removed && !is_absent(removed.error()) && removed.error() != std::errc::directory_not_empty) {
-      return failure("remove", path_of(key), removed.error());
-    }
-    // As in an object store, a folder lasts only as long as it has files.
-    std::string folder = folder_of(key);
-    while (!folder.empty() && ::rmdir(path_of(folder).c_str()) == 0) folder = folder_of(folder);
-    return {};
+    return empty_if_absent(in_root<void>("remove", key, [&](const Descriptor& root) {
+      const auto removed =
+          afresh(root, key, [&] { return outcome_of(::unlinkat(root.number(), key.c_str(), 0)); });
+      const bool is_folder = !removed && removed.error() == std::errc::is_a_directory;
+      remove_empty_folders(root, is_folder ? key : folder_of(key));
+      return is_folder ? SystemResult<>() : removed;
+    }));
   }
 
   Result<> sync(const std::string& folder) override {
     if (auto valid = check_folder(folder); !valid) return valid;
-    const fs::path path = path_of(folder);
-    const auto found = find(folder, O_RDONLY | O_DIRECTORY);
-    if (!found) return fail(found.error());
-    if (!*found && is_absent(found->error())) return {};
-    const auto synced = folders_.open(path).and_then([](const auto& opened) { return sync_folder(*opened); });
-    if (synced) return {};
-    if (!is_absent(synced.error())) return failure("sync", path, synced.error());
-    // It was emptied meanwhile, unless the store was away for a moment.
-    if (const auto still = found->and_then(sync_folder); !still) return failure("sync", path, still.error());
-    return check_root();
+    return empty_if_absent(in_root<void>("sync", folder, [&](const Descriptor& root) {
+      return find_folder(root, folder)
+          .and_then([&](const Descriptor&) { return folders_.open(root, folder); })
+          .and_then([](const DurableFolders::Folder& opened) { return sync_folder(*opened); });
+    }));
   }
 
  private:
-  [[nodiscard]] fs::path path_of(const std::string& key) const { return key.empty() ? root_ : root_ / key; }
+  [[nodiscard]] std::string path_of(const std::string& key) const { return root_.path() / key; }
 
-  // Opens a file or folder. An absence counts only if it is seen from the very folder that has the marker,
-  // since the store may have been away for just a moment.
-  Result<Found> find(const std::string& key, int flags) {
-    const fs::path path = path_of(key);
-    auto found = Descriptor::open(AT_FDCWD, path, flags);
-    if (found || !is_absent(found.error())) return Result<Found>(tl::in_place, std::move(found));
-    // NFS remembers that a name was absent until it next checks the folder, which opening the folder makes it
-    // do.
-    fs::path folder = path.parent_path();
-    while (folder.has_relative_path() && !Descriptor::open(AT_FDCWD, folder, O_RDONLY | O_DIRECTORY))
-      folder = folder.parent_path();
-    return find_in_root(key, flags);
+  [[nodiscard]] tl::unexpected<Error> failure(std::string_view action, const std::string& key,
+                                              std::error_code error) const {
+    return fail(Code::kUnavailable, "cannot {} {}: {}", action, path_of(key), error.message());
   }
 
-  Result<Found> find_in_root(const std::string& key, int flags) {
-    const bool was_there = root_seen_;
-    const auto root = Descriptor::open(AT_FDCWD, root_, O_PATH | O_DIRECTORY);
-    if (!root && (was_there || !may_be_new_)) return away(root.error());
-    if (!root) return Result<Found>(tl::in_place, tl::unexpected(root.error()));
-    const auto marked = outcome_of(::faccessat(root->number(), std::string(kMarker).c_str(), F_OK, 0));
-    if (!marked && was_there) return away(marked.error());
-    if (marked) root_seen_ = true;
-    return Result<Found>(tl::in_place, Descriptor::open(root->number(), key.empty() ? "." : key, flags));
-  }
-
-  // False if the folder has gone, or was made in a bare mount point while the store was away.
-  Result<bool> is_in_store(const Descriptor& folder, const std::string& key) {
-    return find_in_root(key, O_PATH).map([&](const Found& found) {
-      struct stat ours {};
-      struct stat stores {};
-      return found && ::fstat(folder.number(), &ours) == 0 && ::fstat(found->number(), &stores) == 0 &&
-             ours.st_dev == stores.st_dev && ours.st_ino == stores.st_ino;
+  // kNotFound if `call` finds its key absent.
+  template <class T, class Call>
+  Result<T> in_root(std::string_view action, const std::string& key, Call call) {
+    const Result<Descriptor> root = root_.open();
+    if (!root) return fail(root.error());
+    return call(*root).map_error([&](std::error_code error) {
+      if (is_absent(error)) return Error{Code::kNotFound, path_of(key) + " does not exist"};
+      return failure(action, key, error).value();
     });
-  }
-
-  [[nodiscard]] tl::unexpected<Error> away(std::error_code why) const {
-    return fail(Code::kUnavailable, "cannot reach the store at {}: {}: {}; is it mounted?", root_.string(),
-                kMarker, why.message());
-  }
-
-  // A root that was there and is gone has been moved or unmounted. That is an outage, not an empty store, and
-  // files written to a new folder in its place would be lost when it comes back.
-  Result<> check_root() {
-    const bool was_there = root_seen_;
-    const auto found = outcome_of(::access(marker_.c_str(), F_OK));
-    if (found) root_seen_ = true;
-    if (found || !was_there) return {};
-    return away(found.error());
-  }
-
-  Result<> make_root() {
-    std::error_code error;
-    fs::create_directories(root_, error);
-    if (error) return failure("make", root_, error);
-    const auto marked = folders_.open(root_).and_then(
-        [](const auto& root) { return write_file(*root, std::string(kMarker), {}, IfPresent::kKeep); });
-    if (!marked) return failure("write", marker_, marked.error());
-    root_seen_ = true;
-    return {};
   }
 
   Result<bool> write(const std::string& key, const Buffers& contents, IfPresent if_present) {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
-    if (auto made = root_seen_ ? Result<>() : make_root(); !made) return fail(made.error());
-    const fs::path path = path_of(key);
+    const Result<Descriptor> root = root_.open_to_write();
+    if (!root) return fail(root.error());
+    const std::string folder = folder_of(key);
+    const std::string name = fs::path(key).filename();
     for (int attempt = 1;; ++attempt) {
-      if (auto there = check_root(); !there) return fail(there.error());
-      const auto folder = folders_.open(path.parent_path());
-      auto written = folder.and_then(
-          [&](const auto& opened) { return write_file(*opened, path.filename(), contents, if_present); });
-      if (written) {
-        const Result<bool> kept = is_in_store(**folder, folder_of(key));
-        if (!kept) return fail(kept.error());
-        if (*kept) return *written;
-        written = tl::unexpected(std::make_error_code(std::errc::no_such_file_or_directory));
-      }
+      const auto written = folders_.open(*root, folder).and_then([&](const DurableFolders::Folder& opened) {
+        return write_file(*opened, name, contents, if_present);
+      });
+      if (written) return *written;
       const bool is_gone = is_absent(written.error()) || written.error().value() == ESTALE;
-      if (!is_gone || attempt == kMaxWriteAttempts) {
-        return failure("write", path, written.error());
-      }
-      folders_.forget(path.parent_path());
+      if (!is_gone || attempt == kMaxWriteAttempts) return failure("write", key, written.error());
+      folders_.forget(folder);
     }
   }
 
-  fs::path root_;
-  fs::path marker_;
-  bool may_be_new_;
-  std::atomic<bool> root_seen_;
+  StoreRoot root_;
   DurableFolders folders_;
 };
 

@@ -8,7 +8,6 @@
 namespace tp {
 namespace {
 
-constexpr const char* kMarkerKey = ".shard";
 constexpr const char* kSealKey = ".shards-ready";  // On the first shard.
 
 struct Marker {
@@ -68,7 +67,7 @@ Result<bool> inspect_shards(std::span<const Shard> shards) {
     const Shard& shard = shards[index];
     const auto in_use = later ? Result<bool>(false) : has_files(*shard.store);
     if (!in_use) return fail(in_use.error());
-    const auto found = read_marker(*shard.store, kMarkerKey);
+    const auto found = read_marker(*shard.store, kShardMarker);
     if (!found) return fail(found.error());
     if (const std::optional<Marker>& marker = *found) {
       const Marker expected{later.value_or(*marker).set, index, shards.size()};
@@ -88,7 +87,7 @@ Result<bool> inspect_shards(std::span<const Shard> shards) {
 Result<> mark_shards(std::span<const Shard> shards) {
   Marker expected{random_name(), 0, shards.size()};
   for (const Shard& shard : shards) {
-    const auto found = claim(shard, kMarkerKey, expected);
+    const auto found = claim(shard, kShardMarker, expected);
     if (!found) return fail(found.error());
     if (expected.index == 0) expected.set = found->set;
     if (auto fits = check_marker(shard, *found, expected); !fits) return fits;
@@ -98,7 +97,7 @@ Result<> mark_shards(std::span<const Shard> shards) {
 }
 
 Result<> check_not_a_shard(Store& store, const std::string& location) {
-  const auto found = read_marker(store, kMarkerKey);
+  const auto found = read_marker(store, kShardMarker);
   if (!found) return fail(found.error());
   const std::optional<Marker>& marker = *found;
   if (!marker) return {};

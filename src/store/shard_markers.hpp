@@ -6,6 +6,8 @@
 
 namespace tp {
 
+constexpr const char* kShardMarker = ".shard";
+
 struct Shard {
   std::string location;
   std::unique_ptr<Store> store;

@@ -1,5 +1,7 @@
 """Every kind of store serves every kind of reader."""
 
+import shutil
+
 import numpy as np
 import pytest
 import xarray
@@ -31,3 +33,10 @@ def test_read_salvage_and_delete(locate, tmp_path):
     run_tidepool("rm", store, "jet", "--run", "first", "--before", 50)
     run_tidepool("rm", store, "jet", "--run", "again", "--all")
     assert [step.number for step in tidepool.results(store)["jet"].follow()] == [50, 100, 150]
+
+
+def test_a_copy_of_one_simulation_opens(store, tmp_path):
+    shutil.copytree(store / "jet", tmp_path / "copy")
+    assert list(tidepool.results(tmp_path)) == ["copy"]
+    rho = xarray.open_dataset(tmp_path / "copy/first", engine="tidepool")["rho"]
+    assert_array_equal(rho[-1], sample.jet("rho", 150, "first"))

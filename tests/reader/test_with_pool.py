@@ -1,6 +1,7 @@
 """Reading what a real pool publishes."""
 
 import json
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -97,3 +98,38 @@ def test_salvage_after_the_pool_has_stopped(pool, tmp_path):
     pool.down()
     assert "may be out of date" in run_tidepool("salvage", pool.store, "cut", tmp_path).stderr
     assert_array_equal(np.load(tmp_path / "step-0/rho/block-0.npy"), values(0)[:4])
+
+
+def test_salvage_fails_if_blocks_were_saved_after_the_snapshot(pool, tmp_path):
+    def save_and_stop(step):
+        with tidepool.connect(pool.file) as client:
+            send(client.open("resumed", fields=FIELDS), step, step, blocks=[0])
+        pool.down()
+
+    save_and_stop(0)
+    ledgers = pool.store / "resumed/0/ledgers"
+    shutil.copytree(ledgers, tmp_path / "ledgers")
+    pool.up()
+    save_and_stop(1)
+    shutil.rmtree(ledgers)  # As if the pool had been killed the second time.
+    shutil.copytree(tmp_path / "ledgers", ledgers)
+
+    done = run_tidepool("salvage", pool.store, "resumed", tmp_path / "out", check=False)
+    assert done.returncode == 1 and "tidepool close" in done.stderr
+    first, second = json.loads((tmp_path / "out/index.json").read_text())["steps"]
+    assert (len(first["blocks"]), first["unconfirmed"]) == (1, [])
+    assert [[block["block"] for block in second[key]] for key in ("unconfirmed", "missing")] == [[0], [1]]
+
+
+def test_a_pool_with_no_run_is_empty_and_a_bare_mount_point_is_an_error(pool):
+    assert list(tidepool.results(pool.store)) == [] and run_tidepool("ls", pool.dir).returncode == 0
+    pool.down()
+    pool.store.rename(pool.dir / "unmounted")
+    pool.store.mkdir()
+    for location in pool.store, pool.file:
+        with pytest.raises(tidepool.Unavailable, match="is it mounted"):
+            tidepool.results(location)
+    with pytest.raises(tidepool.Unavailable, match="is it mounted"):
+        xarray.open_dataset(pool.store / "jet", engine="tidepool")
+    for command in ["ls"], ["verify", "--record", "unread"]:
+        assert "is it mounted" in pool.refusal(*command)

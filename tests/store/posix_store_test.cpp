@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/fsuid.h>
 #include <sys/inotify.h>
 #include <sys/resource.h>
 
@@ -114,6 +115,14 @@ TEST(PosixStore, AStoreThatIsAwayForAMomentNeverLooksEmpty) {
   }
 }
 
+// Exchanges two folders over and over, and leaves them where they were.
+std::jthread keep_swapping(const fs::path& one, const fs::path& other) {
+  return std::jthread([=](const std::stop_token& stop) {
+    for (int swaps = 0; !stop.stop_requested() || swaps % 2 == 1; ++swaps)
+      ::renameat2(AT_FDCWD, one.c_str(), AT_FDCWD, other.c_str(), RENAME_EXCHANGE);
+  });
+}
+
 TEST(PosixStore, WhatSucceedsWhileAMountPointComesAndGoesHasHappenedInTheStore) {
   const ScratchFolder scratch;
   const auto store = must(open_store(scratch / "store"));
@@ -123,12 +132,7 @@ TEST(PosixStore, WhatSucceedsWhileAMountPointComesAndGoesHasHappenedInTheStore) 
   std::vector<std::string> created;
   std::vector<std::string> removed;
   {
-    const std::jthread swapper([&](const std::stop_token& stop) {
-      const fs::path real = scratch / "store";
-      const fs::path bare = scratch / "bare";
-      for (int swaps = 0; !stop.stop_requested() || swaps % 2 == 1; ++swaps)
-        ::renameat2(AT_FDCWD, real.c_str(), AT_FDCWD, bare.c_str(), RENAME_EXCHANGE);
-    });
+    const std::jthread swapper = keep_swapping(scratch / "store", scratch / "bare");
     for (int i = 0; i < kFiles; ++i) {
       const std::string fresh = fmt::format("new/{}/file", i);
       const std::string old = fmt::format("old/{}", i);
@@ -139,14 +143,75 @@ TEST(PosixStore, WhatSucceedsWhileAMountPointComesAndGoesHasHappenedInTheStore) 
   for (const std::string& key : created) EXPECT_TRUE(store->read_all(key)) << key;
   for (const std::string& key : removed)
     EXPECT_TRUE(fails_with(store->read_all(key), Code::kNotFound)) << key;
+  EXPECT_TRUE(fs::is_empty(scratch / "bare"));
 }
 
-TEST(PosixStore, AReaderNeedsTheFolderButNotItsMarker) {
+TEST(PosixStore, FilesUnderTheMountPointAreNeverTakenForTheStores) {
   const ScratchFolder scratch;
-  EXPECT_TRUE(fails_with(open_store(scratch / "copy", StoreAge::kFolderMustExist), Code::kUnavailable));
-  fs::create_directories(scratch / "copy/jet");
-  EXPECT_THAT(names_in(*must(open_store(scratch / "copy", StoreAge::kFolderMustExist)), ""),
-              testing::ElementsAre("jet/"));
+  const auto store = must(open_store(scratch / "store"));
+  must(store->put("a/file", text("real")));
+  fs::rename(scratch / "store", scratch / "away");
+  fs::create_directories(scratch / "store/a");
+  std::ofstream(scratch / "store/a/file") << "stray";
+  EXPECT_TRUE(fails_with(store->read_all("a/file"), Code::kUnavailable));
+  EXPECT_TRUE(fails_with(store->list("a"), Code::kUnavailable));
+  EXPECT_TRUE(fails_with(store->sync("a"), Code::kUnavailable));
+  EXPECT_TRUE(fails_with(store->remove("a/file"), Code::kUnavailable));
+  EXPECT_TRUE(fs::exists(scratch / "store/a/file"));
+}
+
+TEST(PosixStore, AReaderNeedsTheMarkerOrASimulation) {
+  const ScratchFolder scratch;
+  const auto open = [&] { return open_store(scratch / "store", StoreAge::kMayBeCopy); };
+  EXPECT_TRUE(fails_with(open(), Code::kUnavailable, "is it mounted"));
+  fs::create_directory(scratch / "store");
+  EXPECT_TRUE(fails_with(open(), Code::kUnavailable, "is it mounted"));
+  fs::create_directories(scratch / "store/lost+found");
+  fs::create_directories(scratch / "store/jet/0");
+  std::ofstream(scratch / "store/NOT_MOUNTED") << "x";
+  EXPECT_TRUE(fails_with(open(), Code::kUnavailable, "is it mounted"));
+  std::ofstream(scratch / "store/jet/0/declaration") << "x";
+  EXPECT_THAT(names_in(*must(open()), "jet"), testing::ElementsAre("0/"));
+
+  fs::remove_all(scratch / "store");
+  must(check_exclusive_create(*must(open_store(scratch / "store"))));
+  EXPECT_TRUE(must(must(open())->list("")).empty());
+}
+
+TEST(PosixStore, ACopyThatGoesAwayIsDownToo) {
+  const ScratchFolder scratch;
+  for (const char* name : {"copy/jet/0", "copy/wake/0"}) {
+    fs::create_directories(scratch / name);
+    std::ofstream(scratch.path / name / "declaration") << "x";
+  }
+  const auto store = must(open_store(scratch / "copy", StoreAge::kMayBeCopy));
+  fs::rename(scratch / "copy", scratch / "away");
+  fs::create_directory(scratch / "copy");
+  EXPECT_TRUE(fails_with(store->list("jet/0/manifests"), Code::kUnavailable));
+  EXPECT_TRUE(fails_with(store->put("jet/0/manifests/0", {}), Code::kUnavailable));
+  fs::rename(scratch / "away", scratch / "copy");
+  fs::remove_all(scratch / "copy/jet");
+  EXPECT_THAT(names_in(*store, ""), testing::ElementsAre("wake/"));
+}
+
+TEST(PosixStore, ACopyOpensInAFolderThatCannotBeListed) {
+  const ScratchFolder scratch;
+  fs::create_directories(scratch / "home/jet/0");
+  fs::permissions(scratch / "home", fs::perms{0111});
+  constexpr uid_t kNobody = 65534;
+  const int user = ::setfsuid(kNobody);  // Root could list it. For anyone else this does nothing.
+  const auto store = open_store(scratch / "home", StoreAge::kMayBeCopy);
+  EXPECT_TRUE(store && (*store)->list("jet") && !(*store)->list(""));
+  ::setfsuid(user);
+  fs::permissions(scratch / "home", fs::perms::owner_all);
+}
+
+TEST(PosixStore, ShardsThatWereCopiedFromBucketsOpen) {
+  const ScratchFolder scratch;
+  const std::string location = fmt::format("shards://{}|{}", scratch / "a", scratch / "b");
+  must(must(open_store(location))->put("jet/0/declaration", text("x")));
+  for (const char* shard : {"a", "b"}) fs::remove(scratch.path / shard / ".tidepool-store");
+  EXPECT_EQ(text_at(*must(open_store(location, StoreAge::kMayBeCopy)), "jet/0/declaration"), "x");
 }
 
 TEST(PosixStore, AFailedWriteLeavesOnlyTheOldFile) {

@@ -13,9 +13,12 @@ from numpy.typing import NDArray
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
+from .errors import Unavailable
 from .reading import FieldInfo
 from .reading._indexing import split_index
 from .reading._native import Missing, RunHandle, StepHandle, StoreHandle
+
+_NO_SIMULATION = (Missing, ValueError, Unavailable)
 
 
 class _Steps:
@@ -85,12 +88,12 @@ def _find(path: str) -> tuple[StoreHandle, str, str | None]:
         store = StoreHandle(parent)
         store.runs(last)
         return store, last, None
-    except (Missing, ValueError) as not_a_simulation:
+    except _NO_SIMULATION as not_a_simulation:
         location, name = _split(parent)
         try:
             store = StoreHandle(location)
             store.runs(name)
-        except (Missing, ValueError):
+        except _NO_SIMULATION:
             raise not_a_simulation from None
         return store, name, last
 

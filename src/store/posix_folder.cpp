@@ -1,0 +1,74 @@
+#include "store/posix_folder.hpp"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "store/keys.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kListingBytes = size_t{32} << 10;
+
+// True if `name` is now the temporary file.
+SystemResult<bool> link_exclusively(int folder, const std::string& temporary, const std::string& name) {
+  if (::linkat(folder, temporary.c_str(), folder, name.c_str(), 0) == 0) return true;
+  if (errno != EEXIST) return last_error();
+  // NFS repeats a request whose reply was lost, so the winner too can get EEXIST.
+  struct stat status {};
+  return ::fstatat(folder, temporary.c_str(), &status, 0) == 0 && status.st_nlink > 1;
+}
+
+SystemResult<> write_temporary(int folder, const std::string& name, const Buffers& contents) {
+  const auto file = Descriptor::open(folder, name, O_WRONLY | O_CREAT | O_EXCL);
+  if (!file) return tl::unexpected(file.error());
+  return write_durably(*file, contents);
+}
+
+}  // namespace
+
+SystemResult<Descriptor> open_folder(const Descriptor& folder, const std::string& path) {
+  return Descriptor::open(folder.number(), path.empty() ? "." : path, O_RDONLY | O_DIRECTORY);
+}
+
+SystemResult<FileIdentity> identity_of(const Descriptor& folder, const std::string& path) {
+  struct stat status {};
+  if (::fstatat(folder.number(), path.c_str(), &status, AT_EMPTY_PATH) < 0) return last_error();
+  return FileIdentity{status.st_dev, status.st_ino};
+}
+
+SystemResult<> sync_folder(const Descriptor& folder) {
+  if (::fsync(folder.number()) < 0 && errno != EINVAL) return last_error();
+  return {};
+}
+
+SystemResult<std::vector<std::string>> read_names(const Descriptor& folder) {
+  std::vector<std::string> names;
+  std::vector<char> records(kListingBytes);
+  while (true) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::getdents64(folder.number(), records.data(), records.size()));
+    if (size < 0) return last_error();
+    if (size == 0) return names;
+    for (ssize_t at = 0; at < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(&records[at]);
+      const std::string_view name = entry->d_name;
+      if (name != "." && name != "..") names.emplace_back(name);
+      at += entry->d_reclen;
+    }
+  }
+}
+
+SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
+                              IfPresent if_present) {
+  const int at = folder.number();
+  const std::string temporary = ".tmp-" + random_name();
+  const auto named = write_temporary(at, temporary, contents).and_then([&] {
+    if (if_present == IfPresent::kKeep) return link_exclusively(at, temporary, name);
+    return outcome_of(::renameat(at, temporary.c_str(), at, name.c_str())).map([] { return true; });
+  });
+  if (!named || if_present == IfPresent::kKeep) ::unlinkat(at, temporary.c_str(), 0);
+  return named.and_then([&](bool ours) { return sync_folder(folder).map([&] { return ours; }); });
+}
+
+}  // namespace tp

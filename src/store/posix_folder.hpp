@@ -1,0 +1,33 @@
+// What the POSIX store does inside an open folder.
+#pragma once
+
+#include <sys/types.h>
+
+#include "store/posix_file.hpp"
+
+namespace tp {
+
+struct FileIdentity {
+  dev_t device = 0;
+  ino_t inode = 0;
+  bool operator==(const FileIdentity&) const = default;
+};
+
+// In these two, `path` is relative to `folder`, and "" is `folder` itself.
+SystemResult<Descriptor> open_folder(const Descriptor& folder, const std::string& path);
+SystemResult<FileIdentity> identity_of(const Descriptor& folder, const std::string& path);
+
+// Succeeds on file systems that have no such sync, where a change to a folder is durable at once.
+SystemResult<> sync_folder(const Descriptor& folder);
+
+// Without "." and "..", and in no order. It reads on from the descriptor's position, so use a fresh one.
+SystemResult<std::vector<std::string>> read_names(const Descriptor& folder);
+
+enum class IfPresent : uint8_t { kReplace, kKeep };
+
+// False if a file was there and is kept. A file gets its name only once its bytes are synced, so syncing a
+// folder makes all that it shows durable.
+SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
+                              IfPresent if_present);
+
+}  // namespace tp

@@ -1,0 +1,77 @@
+#include "store/store_root.hpp"
+
+#include <fcntl.h>
+
+#include "format/layout.hpp"
+#include "store/durable_folders.hpp"
+#include "store/shard_markers.hpp"
+
+namespace tp {
+namespace {
+
+SystemResult<> look_for(const Descriptor& root, const std::string& key) {
+  return outcome_of(::faccessat(root.number(), key.c_str(), F_OK, 0));
+}
+
+std::optional<std::string> find_declaration(const Descriptor& root, const std::string& name) {
+  const auto folders = open_folder(root, layout::name_folder(name)).and_then(read_names);
+  if (!folders) return std::nullopt;
+  for (const std::string& folder : *folders) {
+    const auto run = layout::unescape(folder);
+    if (run && look_for(root, layout::declaration({name, *run}))) return layout::declaration({name, *run});
+  }
+  return std::nullopt;
+}
+
+// A file that only a store has.
+std::optional<std::string> find_witness(const Descriptor& root) {
+  if (look_for(root, kShardMarker)) return kShardMarker;
+  const auto folders = open_folder(root, "").and_then(read_names);
+  // A copy may be shared from a home folder that others can only pass through. Listing that fails by itself.
+  if (!folders && folders.error() == std::errc::permission_denied) return ".";
+  if (!folders) return std::nullopt;
+  for (const std::string& folder : *folders) {
+    const auto name = layout::unescape(folder);
+    if (auto found = name ? find_declaration(root, *name) : std::nullopt) return found;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<Descriptor> StoreRoot::open() {
+  const bool was_marked = marked_;
+  const bool may_be_new = !was_marked && age_ == StoreAge::kMayBeNew;
+  const auto away = [&](std::string_view why) {
+    return fail(Code::kUnavailable, "cannot reach the store at {}: {}; is it mounted?", path_.string(), why);
+  };
+  auto root = Descriptor::open(AT_FDCWD, path_, O_PATH | O_DIRECTORY);
+  if (!root && may_be_new && is_absent(root.error()))
+    return fail(Code::kNotFound, "{} does not exist", path_.string());
+  if (!root) return away(root.error().message());
+  if (const auto marker = look_for(*root, kStoreMarker); marker) {
+    marked_ = true;
+  } else if (was_marked || !is_absent(marker.error())) {
+    return away(fmt::format("{}: {}", kStoreMarker, marker.error().message()));
+  } else if (!may_be_new && !is_copy(*root)) {
+    return away(fmt::format("that folder has neither a simulation nor the file {}", kStoreMarker));
+  }
+  return std::move(*root);
+}
+
+Result<Descriptor> StoreRoot::open_to_write() {
+  if (auto root = open(); !is_new()) return root;
+  const auto made = make_durable_folder(path_).and_then(
+      [](const Descriptor& root) { return write_file(root, kStoreMarker, {}, IfPresent::kKeep); });
+  if (!made) return fail(Code::kUnavailable, "cannot make {}: {}", path_.string(), made.error().message());
+  marked_ = true;
+  return open();
+}
+
+bool StoreRoot::is_copy(const Descriptor& root) {
+  const std::lock_guard lock(mutex_);
+  if (!witness_ || !look_for(root, *witness_)) witness_ = find_witness(root);
+  return witness_.has_value();
+}
+
+}  // namespace tp
