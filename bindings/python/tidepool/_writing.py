@@ -55,7 +55,7 @@ class _Handle(ctypes.c_void_p):
 
 
 def _close_or_report(handle: _Handle, timeout: Optional[float], raising: Optional[type] = None) -> None:
-    """Closes where no exception can be raised. A loss fails the process, unless it is `raising` that error."""
+    """Closes where no exception can be raised. A loss fails the process, unless it is `raising` it."""
     try:
         _in_slices(timeout, abi.wait, handle)
     finally:
