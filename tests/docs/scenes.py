@@ -1,5 +1,6 @@
 """What a page takes for granted, and stand-ins for what a test cannot have. Most pages need neither."""
 
+from support.local_pool import LocalPool
 from support.processes import free_port
 from support.small_run import open_run, save
 from support.writing import published
@@ -32,12 +33,25 @@ def analysis(session, _):
     session.run("sh", "tidepool up pool --plugin-dir build/plugins")
     session.stand_in("\n...\n", WRITE_EIGHT_BLOCKS)
     session.stand_in("up DIR", "up second-pool")
+    session.stand_in("--ranks 2000 --steps 1 --spread 30", "--ranks 8 --steps 1 --spread 0.1")
 
 
 def cluster(session, _):
-    session.pool.up().run("token", "alice")
-    session.stand_in("/etc/tidepool", "pool")
-    session.stand_in("host-z:7400", session.pool.helpers()[0]["address"])
+    """The local pool lends its etcd to the page's own pool, whose hosts are all this one."""
+    site = LocalPool(session.dir / "site")
+    seeds = [f"127.0.0.1:{free_port()}" for _ in range(3)]
+    session.stand_in("https://etcd1:2379,https://etcd2:2379,https://etcd3:2379",
+                     ",".join(session.pool.up().settings()["etcd"]["endpoints"]))
+    for name in "ca.pem", "client.pem", "client.key":
+        session.stand_in(f"/etc/tidepool/{name}", f"pool/tls/{name}")
+    session.stand_in("tidepool seeds /etc/tidepool /", "tidepool token site alice; tidepool seeds site /")
+    session.stand_in("/etc/tidepool", "site")
+    session.stand_in("/lustre/tidepool", "site-store")
+    session.stand_in("/scratch/", "scratch/")
+    session.stand_in("host-a:7400,host-b:7400,host-c:7400", ",".join(seeds))
+    session.stand_in("host-z:7400", seeds[0])
+    session.service("tidepool helper",
+                    lambda: site.run("status", check=False).returncode == 0 and site.helpers())
 
 
 def load_testing(session, _):
@@ -50,6 +64,12 @@ def load_testing(session, _):
 
 def operating(session, _):
     session.stand_in("--port 9480", f"--port {free_port()}")
+    hook = session.dir / "hook"
+    hook.write_text('#!/bin/sh\n[ "$2" = 64 ] && touch asked-for-64\n')
+    hook.chmod(0o755)
+    session.stand_in("/etc/tidepool", "pool")
+    session.stand_in("--hook PROGRAM", "--hook ./hook")
+    session.service("tidepool autoscale", (session.dir / "asked-for-64").exists)
 
 
 def reading(session, _):

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shlex
+import subprocess
 import sys
 import tomllib
 
@@ -12,7 +13,7 @@ import yaml
 from support.build import BUILD, ROOT, run_program
 from support.dashboard import running_dashboard
 from support.local_pool import LocalPool
-from support.processes import kill_and_wait, pids_working_in
+from support.processes import kill_and_wait, pids_working_in, wait_until
 
 PARSERS = {"json": json.loads, "toml": tomllib.loads, "yaml": yaml.safe_load, "text": str}
 COMPILERS = {"c": ["cc", "-x", "c", f"-I{ROOT}/include"],
@@ -32,6 +33,8 @@ class Session:
         self.variables = {"HOME": str(self.dir), "PATH": f"{BUILD}/bin:/usr/bin:/bin"}
         self.stand_ins = {}
         self._unused = set()
+        self._services = {}
+        self._started = []
         (self.dir / "build").symlink_to(BUILD)
         for name in "bench", "examples", "include", "tests":
             (self.dir / name).symlink_to(ROOT / name)
@@ -40,6 +43,10 @@ class Session:
         """Has `actual` run wherever the page has `written`."""
         self.stand_ins[written] = actual
         self._unused.add(written)
+
+    def service(self, command, works):
+        """A block that starts with `command` never returns. It is left running, once `works()` is true."""
+        self._services[command] = works
 
     def follow(self, page):
         for block in page.blocks:
@@ -68,6 +75,8 @@ class Session:
 
     def close(self):
         kill_and_wait(pids_working_in(self.dir))
+        for process in self._started:
+            process.wait()
 
     def _adapted(self, text):
         for written, actual in self.stand_ins.items():
@@ -82,8 +91,17 @@ class Session:
             with running_dashboard(*shlex.split(text, comments=True)[2:], cwd=self.dir) as dashboard:
                 assert dashboard.metric("helpers")
             return
+        for command, works in self._services.items():
+            if text.startswith(command):
+                return self._start(text, works)
         for script in dict.fromkeys([OPTIONAL.sub("", text), OPTIONAL.sub(r" \1", text)]):
             self._execute("bash", "-euo", "pipefail", "-c", script)
+
+    def _start(self, text, works):
+        process = subprocess.Popen(shlex.split(text, comments=True), cwd=self.dir, env=self._environment())
+        self._started.append(process)
+        wait_until(lambda: process.poll() is not None or works(), what=text)
+        assert process.poll() is None, f"{text} exited {process.returncode}"
 
     def _compile_and_run(self, language, text):
         if language != "fortran" and "main(" not in text:
