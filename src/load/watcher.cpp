@@ -52,8 +52,9 @@ bool Watcher::poll(Watched& watched) {
   const bool slow_poll = Instant::clock::now() >= watched.next_slow_poll;
   if (slow_poll) watched.next_slow_poll = Instant::clock::now() + kSlowPoll;
   const auto worth_a_look = [&](StepIndex step) {
-    const Micros due =
-        board_.start + static_cast<Micros>(workload_.period_s * 1e6 * static_cast<double>(step));
+    // Rank 0 is a straggler if any is, and may belong to another part.
+    const Duration due_after = workload_.due_after({watched.simulation, 0}, step);
+    const Micros due = board_.start + static_cast<Micros>(to_seconds(due_after) * 1e6);
     const bool likely =
         board_.saved[watched.simulation] >= (step + 1) * watched.local_ranks && clock_.now() >= due;
     return step < workload_.steps && (slow_poll || likely);

@@ -15,7 +15,7 @@ namespace tp::load {
 Result<uint64_t> manifest_fingerprint(Store& store, const RunId& run, StepIndex step);
 
 // Watches the simulations that `part` owns, from threads of its own, until it is destroyed. It polls for a
-// step quickly only once this part's ranks have saved their blocks of it.
+// step quickly only once this part's ranks have saved their blocks of it and its stragglers are due.
 class Watcher {
  public:
   Watcher(const Workload& workload, const Part& part, Store& store, const Scoreboard& board,

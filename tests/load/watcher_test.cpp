@@ -5,6 +5,22 @@
 namespace tp::load {
 namespace {
 
+// A store in which nothing is published.
+class EmptyStore final : public Store {
+ public:
+  Result<> put(const std::string& /*key*/, const Buffers& /*contents*/) override { return {}; }
+  Result<bool> create(const std::string& /*key*/, const Buffers& /*contents*/) override { return true; }
+  Result<Buffer> read(const std::string& key, uint64_t /*offset*/, uint64_t /*size*/) override {
+    ++reads;
+    return fail(Code::kNotFound, "no {}", key);
+  }
+  Result<std::vector<StoreEntry>> list(const std::string& /*folder*/) override { return {}; }
+  Result<> remove(const std::string& /*key*/) override { return {}; }
+  Result<> sync(const std::string& /*folder*/) override { return {}; }
+
+  std::atomic<int> reads = 0;
+};
+
 class Watching : public verify::ForgedRun {
  protected:
   void SetUp() override {
@@ -47,6 +63,20 @@ TEST_F(Watching, AStepThatOvertakesAnotherIsCaught) {
   await_steps(watcher, 3);
   take_sightings();
   EXPECT_EQ(broken(), "P3");
+}
+
+TEST_F(Watching, AStepIsPolledSlowlyUntilAnotherPartsStragglerIsDue) {
+  workload.stragglers = 1;
+  workload.straggler_delay_s = 3600;
+  board->start = clock.now();
+  EmptyStore empty;
+  {
+    const Watcher watcher(workload, {}, empty, *board, *file, clock);
+    while (empty.reads == 0) std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_for(200ms);
+  }
+  const double slow_polls = std::floor(seconds_in(clock.now() - board->start)) + 1;
+  EXPECT_LE(empty.reads, 2 * slow_polls);  // Each reads two steps.
 }
 
 }  // namespace
