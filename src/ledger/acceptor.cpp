@@ -103,6 +103,13 @@ std::vector<Vote> Acceptor::votes_of(StepIndex step) const {
   return found;
 }
 
+const Vote* Acceptor::vote_at(StepIndex step, Slot slot) const {
+  const auto open = steps_.find(step);
+  if (open == steps_.end()) return nullptr;
+  const auto held = open->second.registers.find(slot);
+  return held == open->second.registers.end() || !held->second.vote ? nullptr : &*held->second.vote;
+}
+
 std::vector<Vote> Acceptor::votes(uint64_t most_steps) const {
   std::vector<Vote> found;
   for (const auto& [index, step] : steps_) {

@@ -33,6 +33,7 @@ class Acceptor {
   // Includes votes whose sync is in flight.
   [[nodiscard]] std::vector<Vote> votes(uint64_t most_steps) const;
   [[nodiscard]] std::vector<Vote> votes_of(StepIndex step) const;
+  [[nodiscard]] const Vote* vote_at(StepIndex step, Slot slot) const;  // Or null.
 
  private:
   struct Register {

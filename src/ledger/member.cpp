@@ -77,4 +77,12 @@ LedgerState Member::state(uint64_t most_steps) const {
           problem};
 }
 
+LedgerState Member::state(const SomeBlocks& only) const {
+  LedgerState some = state(0);
+  for (const Slot slot : only.slots) {
+    if (const Vote* vote = acceptor_.vote_at(only.step, slot)) some.votes.push_back(*vote);
+  }
+  return some;
+}
+
 }  // namespace tp

@@ -25,6 +25,7 @@ class Member : public std::enable_shared_from_this<Member> {
   void discard();
 
   [[nodiscard]] LedgerState state(uint64_t most_steps) const;
+  [[nodiscard]] LedgerState state(const SomeBlocks& only) const;
   [[nodiscard]] const Acceptor& acceptor() const { return acceptor_; }
   [[nodiscard]] const RunId& run() const { return name_.run; }
   [[nodiscard]] ConfigId config() const { return name_.config; }

@@ -94,7 +94,7 @@ void Members::on_read(const ReadLedger& request, const Caller& caller) {
   const auto member = addressed(request.to);
   if (!member) return caller.reply(LedgerState{.standing = Standing::kWiped});
   if (request.seal) member->seal();
-  caller.reply(member->state(request.most_steps));
+  caller.reply(request.only ? member->state(*request.only) : member->state(request.most_steps));
   if (request.seal) notify();
 }
 

@@ -82,13 +82,20 @@ struct LedgerState {
   MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem)
 };
 
+struct SomeBlocks {
+  StepIndex step = 0;
+  std::vector<Slot> slots;  // Ascending.
+  MSGPACK_DEFINE(step, slots)
+};
+
 struct ReadLedger {
   static constexpr uint16_t kType = 34;
   using Reply = LedgerState;
   MemberRef to;
   bool seal = false;
   uint64_t most_steps = UINT64_MAX;  // The oldest that have votes.
-  MSGPACK_DEFINE(to, seal, most_steps)
+  std::optional<SomeBlocks> only;    // Their votes will do instead.
+  MSGPACK_DEFINE(to, seal, most_steps, only)
 };
 
 // Asks whether a helper could be a member: it answers after a synced write.
