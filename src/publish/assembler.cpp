@@ -66,7 +66,7 @@ Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::ve
 
 Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::vector<Vote> votes) {
   const Declaration& declaration = run->declaration;
-  Collector collector(node_, declaration, step.step, votes);
+  Collector collector(node_, flusher_, declaration, step.step, votes);
   Result<Collection> collection = co_await collector.collect();
   if (!collection) co_return fail(collection.error());
   if (!collection->missing.empty()) {

@@ -3,6 +3,7 @@
 
 #include "ledger/messages.hpp"
 #include "publish/analyst.hpp"
+#include "publish/flusher.hpp"
 
 namespace tp {
 
@@ -22,11 +23,13 @@ struct Publication {
 
 class Assembler {
  public:
-  Assembler(Node& node, Analyst& analyst) : node_(node), analyst_(analyst) {}
+  Assembler(Node& node, Analyst& analyst, size_t free_packs)
+      : node_(node), analyst_(analyst), flusher_(node, free_packs) {}
 
   // The step before must be visible. `votes` must be decided, in slot order, and the step's full declared
   // set.
   Task<Result<Publication>> publish(RunRef run, StepIndex step, std::vector<Vote> votes);
+  Flusher& flusher() { return flusher_; }
 
  private:
   Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes);
@@ -34,6 +37,7 @@ class Assembler {
 
   Node& node_;
   Analyst& analyst_;
+  Flusher flusher_;
   Scope scope_;
 };
 

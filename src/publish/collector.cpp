@@ -1,12 +1,11 @@
 #include "publish/collector.hpp"
 
-#include "stage/messages.hpp"
+#include <ranges>
+
 #include "store/results.hpp"
 
 namespace tp {
 namespace {
-
-constexpr Duration kPatience = 300ms;  // A holder that is writing reports progress.
 
 using PackIndex = std::pair<std::string, Result<std::vector<PackEntry>>>;
 
@@ -27,65 +26,80 @@ Task<bool> catch_up_with_etcd(Node& node) {
 
 }  // namespace
 
-Collector::Collector(Node& node, const Declaration& declaration, StepIndex step, std::span<const Vote> votes)
-    : node_(node), declaration_(declaration), step_{declaration.id, step} {
+Collector::Collector(Node& node, Flusher& flusher, const Declaration& declaration, StepIndex step,
+                     std::span<const Vote> votes)
+    : node_(node), flusher_(flusher), declaration_(declaration), step_{declaration.id, step} {
   for (const Vote& vote : votes) missing_.emplace(vote.slot, &vote);
 }
 
 Task<Result<Collection>> Collector::collect() {
-  static constexpr std::array kRounds{Round::kPackers, Round::kAllHolders, Round::kEveryone,
-                                      Round::kEveryoneAgain};
+  static constexpr std::array kRounds{Round::kPackers, Round::kOtherHolders, Round::kAllHolders,
+                                      Round::kEveryone, Round::kEveryoneAgain};
+  if (flusher_.scattered(missing_votes())) {  // Teams are formed by what is not in the store yet.
+    const Result<> scanned = co_await scan();
+    if (!scanned) co_return fail(scanned.error());
+  }
   Collection collection;
   for (const Round round : kRounds) {
     if (missing_.empty() || (round == Round::kEveryoneAgain && !collection.unheard.empty())) break;
+    if (round == Round::kEveryone && explained_by(collection.unheard)) break;
+    if (round == Round::kOtherHolders && failed_.empty()) continue;
     if (round == Round::kEveryoneAgain) {
       const bool current = co_await catch_up_with_etcd(node_);
       if (!current)
         co_return fail(Code::kUnavailable, "some blocks are on no known helper, and etcd does not answer");
+    } else if (round == Round::kOtherHolders) {
+      node_.count("flush_other_holders");
     } else if (round != Round::kPackers) {
       node_.count(round == Round::kEveryone ? "flush_everyone" : "flush_all_holders");
     }
-    collection.unheard = co_await flush(to_ask(round), collection.missing);
+    collection.unheard = co_await flusher_.flush(orders_for(round));
+    failed_.insert(collection.unheard.begin(), collection.unheard.end());
     const Result<> scanned = co_await scan();
     if (!scanned) co_return fail(scanned.error());
-    collection.missing.clear();
-    for (const auto& [slot, vote] : missing_) collection.missing.push_back(slot);
   }
+  collection.missing = missing_slots();
   for (auto& [slot, record] : found_) collection.records.push_back(std::move(record));
   co_return collection;
 }
 
-std::vector<Identity> Collector::to_ask(Round round) const {
-  std::set<Incarnation> holders;
-  for (const auto& [slot, vote] : missing_) {
-    const size_t count =
-        round == Round::kPackers ? std::min<size_t>(1, vote->holders.size()) : vote->holders.size();
-    holders.insert(vote->holders.begin(), vote->holders.begin() + static_cast<ptrdiff_t>(count));
-  }
-  std::vector<Identity> helpers;
-  for (const auto& [id, helper] : node_.directory.helpers()) {
-    const bool silent = node_.directory.state_of(helper) == HelperState::kSilent;
-    const bool wanted = round >= Round::kEveryone ? helper.state != HelperState::kLost
-                                                  : holders.contains(helper.identity.incarnation) && !silent;
-    if (wanted && !(round == Round::kAllHolders && failed_.contains(id))) helpers.push_back(helper.identity);
-  }
-  return helpers;
+std::vector<const Vote*> Collector::missing_votes() const {
+  const auto votes = std::views::values(missing_);
+  return {votes.begin(), votes.end()};
 }
 
-Task<std::vector<HelperId>> Collector::flush(std::vector<Identity> helpers, std::vector<Slot> slots) {
-  const Inbox<Answer<NoReply>> answers(node_.loop);
-  Flush request{step_, std::move(slots), {}};
-  for (size_t i = 0; i < helpers.size(); ++i) {
-    request.to = helpers[i].id;
-    node_.ask(helpers[i].address, request, kPatience, answers, i);
+std::vector<Slot> Collector::missing_slots() const {
+  const auto slots = std::views::keys(missing_);
+  return {slots.begin(), slots.end()};
+}
+
+std::vector<FlushOrder> Collector::orders_for(Round round) const {
+  if (round <= Round::kOtherHolders)
+    return flusher_.plan(declaration_, step_.step, missing_votes(), scanned_.size(), failed_);
+  std::set<Incarnation> holders;
+  for (const auto& [slot, vote] : missing_) holders.insert(vote->holders.begin(), vote->holders.end());
+  const std::vector<Slot> slots = missing_slots();
+  std::vector<FlushOrder> orders;
+  for (const auto& [id, helper] : node_.directory.helpers()) {
+    const Incarnation incarnation = helper.identity.incarnation;
+    const bool wanted = round >= Round::kEveryone
+                            ? helper.state != HelperState::kLost
+                            : holders.contains(incarnation) && flusher_.holder(incarnation) != nullptr;
+    if (wanted) orders.push_back({helper.identity.address, {step_, slots, id}});
   }
-  std::vector<HelperId> unheard;
-  for (size_t awaited = helpers.size(); awaited > 0; --awaited) {
-    const Answer<NoReply> answer = co_await answers;
-    if (!answer.result) unheard.push_back(helpers[answer.from].id);
-  }
-  failed_.insert(unheard.begin(), unheard.end());
-  co_return unheard;
+  return orders;
+}
+
+// True if each missing block has a holder that keeps its lease and is only slow. Asking everyone would then
+// add to the load just when the pool or the store has too much.
+bool Collector::explained_by(const std::vector<HelperId>& unheard) const {
+  const std::set<HelperId> slow(unheard.begin(), unheard.end());
+  const auto is_slow = [&](Incarnation incarnation) {
+    const HelperEntry* helper = flusher_.holder(incarnation);
+    return helper != nullptr && slow.contains(helper->identity.id);
+  };
+  return std::ranges::all_of(
+      missing_, [&](const auto& item) { return std::ranges::any_of(item.second->holders, is_slow); });
 }
 
 // Packs also hold refused and duplicate records. Only one with the decided digest, which fits the

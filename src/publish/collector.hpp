@@ -3,8 +3,7 @@
 #pragma once
 
 #include "format/manifest.hpp"
-#include "ledger/messages.hpp"
-#include "node/node.hpp"
+#include "publish/flusher.hpp"
 
 namespace tp {
 
@@ -17,19 +16,23 @@ struct Collection {
 class Collector {
  public:
   // `votes` are the step's decided votes, in slot order. They and the declaration must outlive it.
-  Collector(Node& node, const Declaration& declaration, StepIndex step, std::span<const Vote> votes);
+  Collector(Node& node, Flusher& flusher, const Declaration& declaration, StepIndex step,
+            std::span<const Vote> votes);
 
   Task<Result<Collection>> collect();
 
  private:
   // The last comes before calling a block lost: this helper may not have heard of its holder.
-  enum class Round : uint8_t { kPackers, kAllHolders, kEveryone, kEveryoneAgain };
+  enum class Round : uint8_t { kPackers, kOtherHolders, kAllHolders, kEveryone, kEveryoneAgain };
 
-  [[nodiscard]] std::vector<Identity> to_ask(Round round) const;
-  Task<std::vector<HelperId>> flush(std::vector<Identity> helpers, std::vector<Slot> slots);
+  [[nodiscard]] std::vector<const Vote*> missing_votes() const;
+  [[nodiscard]] std::vector<Slot> missing_slots() const;
+  [[nodiscard]] std::vector<FlushOrder> orders_for(Round round) const;
+  [[nodiscard]] bool explained_by(const std::vector<HelperId>& unheard) const;
   Task<Result<>> scan();
 
   Node& node_;
+  Flusher& flusher_;
   const Declaration& declaration_;
   StepName step_;
   std::map<Slot, const Vote*> missing_;

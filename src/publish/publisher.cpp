@@ -2,18 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
-#include "stage/messages.hpp"
-
 namespace tp {
 namespace {
 
 constexpr Duration kTurn = 250ms;  // How much longer each member waits than the one before it.
 constexpr Duration kLongestBackOff = 5s;
-constexpr Duration kPollPatience = 250ms;
+constexpr Duration kPollPatience = 2s;  // For the first answer, without which nothing can be learnt.
+constexpr Duration kSecondAnswerWait = 250ms;
 constexpr Duration kStragglerWait = 20ms;
 constexpr Duration kLongestDeference = 8s;
 constexpr int kPollsBeforeFinishing = 5;
 constexpr size_t kFinishers = 64;
+constexpr size_t kSampleBlocks = 32;
 
 size_t blocks_in(const Declaration& declaration, StepIndex step) {
   size_t blocks = 0;
@@ -30,7 +30,13 @@ Duration longest_deference(const Declaration& declaration) {
   return kLongestDeference + 1s * AnalysisOptions().plugin_seconds * plugins;
 }
 
-bool all_chosen(std::span<const Vote> votes) { return std::ranges::all_of(votes, &Vote::synced); }
+SomeBlocks not_chosen(StepIndex step, std::span<const Vote> votes) {
+  SomeBlocks blocks{step, {}};
+  for (const Vote& vote : votes) {
+    if (!vote.synced) blocks.slots.push_back(vote.slot);
+  }
+  return blocks;
+}
 
 }  // namespace
 
@@ -68,29 +74,25 @@ void Publisher::on_change(StepIndex step) {
     member_->assembling = false;  // It may hang in an older step, which must not make the others defer.
     deferring_since_.reset();
     leading_ = position_ == 0;
+    flushed_ahead_.erase(flushed_ahead_.begin(), flushed_ahead_.lower_bound(published));
   }
   if (step == published) {
     news_ = not_before_ = node_.loop.now();
     back_off_ = 0ms;
-  } else if (leading_ && step > published && step != hinted_ && is_full(step)) {
-    hint_flush(step);
+  } else if (leading_ && step > published && is_full(step) && flushed_ahead_.insert(step).second) {
+    scope_.spawn(flush_ahead(step));
   }
   changed_.ring();
 }
 
 // Lets the packs of later steps be written while earlier ones are published.
-void Publisher::hint_flush(StepIndex step) {
-  hinted_ = step;
-  std::set<Incarnation> packers;
-  for (const Vote& vote : member_->acceptor().votes_of(step)) {
-    if (!vote.holders.empty()) packers.insert(vote.holders.front());
-  }
-  for (const Incarnation packer : packers) {
-    if (const HelperEntry* helper = node_.directory.helper(packer)) {
-      node_.rpc.tell(node_.peers.link(helper->identity.address),
-                     Flush{{member_->run(), step}, {}, helper->identity.id});
-    }
-  }
+Task<> Publisher::flush_ahead(StepIndex step) {
+  const std::vector<Vote> votes = member_->acceptor().votes_of(step);
+  std::vector<const Vote*> all;
+  all.reserve(votes.size());
+  for (const Vote& vote : votes) all.push_back(&vote);
+  Flusher& flusher = assembler_.flusher();
+  co_await flusher.flush(flusher.plan(run_->declaration, step, all, 0, {}));
 }
 
 Instant Publisher::next_poll() const {
@@ -148,35 +150,59 @@ void Publisher::announce(StepIndex published) {
 
 // Gives the step's full set of decided votes, if it has one and this member is the one to publish it.
 Task<std::optional<std::vector<Vote>>> Publisher::learn(StepIndex step) {
-  for (int polls = 1;; ++polls) {
-    const MemberStates states = co_await poll(step);
-    const MergedLedger merged = merge_states(states);
-    const auto lags = [&](const auto& state) { return state && state->published < merged.published; };
-    if (std::ranges::any_of(states, lags)) announce(merged.published);
-    if (merged.published > step) co_return std::nullopt;
-
-    if (std::ranges::any_of(states, [](const auto& state) { return state && state->assembling; })) {
-      if (!deferring_since_) deferring_since_ = node_.loop.now();
-      if (node_.loop.now() - *deferring_since_ < longest_deference(run_->declaration)) co_return std::nullopt;
-    }
-    const std::span<const Vote> seen = votes_in_step(merged, step);
-    if (seen.size() < blocks_in(run_->declaration, step)) co_return std::nullopt;
-    std::vector<Vote> votes(seen.begin(), seen.end());
-    if (all_chosen(votes)) co_return votes;
-    if (polls == kPollsBeforeFinishing) {
-      const bool finished = co_await finish_votes(votes);
-      if (!finished) co_return std::nullopt;
-      co_return votes;
-    }
-    co_await sleep(node_.loop, 1ms * (1 << polls));  // Most likely a sync is in flight.
+  if (!leading_ || !is_full(step)) {  // Most such polls find it incomplete or taken, which a few votes show.
+    const SomeBlocks sample = sample_of_lacking(step);
+    const std::optional<std::vector<Vote>> seen = co_await look(step, sample);
+    if (!seen || seen->size() < sample.slots.size()) co_return std::nullopt;
   }
+  std::optional<std::vector<Vote>> votes = co_await look(step, std::nullopt);
+  if (!votes || votes->size() < blocks_in(run_->declaration, step)) co_return std::nullopt;
+  for (int polls = 1;; ++polls) {
+    const SomeBlocks undecided = not_chosen(step, *votes);
+    if (undecided.slots.empty()) co_return votes;
+    if (polls == kPollsBeforeFinishing) break;
+    co_await sleep(node_.loop, 1ms * (1 << polls));  // Most likely a sync is in flight.
+    const std::optional<std::vector<Vote>> newer = co_await look(step, undecided);
+    if (!newer) co_return std::nullopt;
+    for (const Vote& vote : *newer) {
+      if (vote.synced) *std::ranges::lower_bound(*votes, vote.slot, {}, &Vote::slot) = vote;
+    }
+  }
+  const bool finished = co_await finish_votes(*votes);
+  if (!finished) co_return std::nullopt;
+  co_return votes;
 }
 
-Task<MemberStates> Publisher::poll(StepIndex step) {
+SomeBlocks Publisher::sample_of_lacking(StepIndex step) const {
+  SomeBlocks sample{step, {}};
+  for (const Slot slot : run_->declaration.slots_in(step)) {
+    if (member_->acceptor().vote_at(step, slot) == nullptr) sample.slots.push_back(slot);
+    if (sample.slots.size() == kSampleBlocks) break;
+  }
+  return sample;
+}
+
+// The members' merged votes in the step. Nothing if it is published, or another member is at it.
+Task<std::optional<std::vector<Vote>>> Publisher::look(StepIndex step, std::optional<SomeBlocks> only) {
+  const MemberStates states = co_await poll(step, std::move(only));
+  const MergedLedger merged = merge_states(states);
+  const auto lags = [&](const auto& state) { return state && state->published < merged.published; };
+  if (std::ranges::any_of(states, lags)) announce(merged.published);
+  if (merged.published > step) co_return std::nullopt;
+  if (std::ranges::any_of(states, [](const auto& state) { return state && state->assembling; })) {
+    if (!deferring_since_) deferring_since_ = node_.loop.now();
+    if (node_.loop.now() - *deferring_since_ < longest_deference(run_->declaration)) co_return std::nullopt;
+  }
+  const std::span<const Vote> seen = votes_in_step(merged, step);
+  co_return std::vector<Vote>(seen.begin(), seen.end());
+}
+
+Task<MemberStates> Publisher::poll(StepIndex step, std::optional<SomeBlocks> only) {
   const std::vector<Identity>& members = run_->ledger.members;
   const Inbox<Answer<LedgerState>> answers(node_.loop);
+  const Instant began = node_.loop.now();
   for (size_t i = 0; i < members.size(); ++i) {
-    const ReadLedger request{.to = {member_->run(), config(), members[i].id}, .most_steps = 1};
+    const ReadLedger request{.to = {member_->run(), config(), members[i].id}, .most_steps = 1, .only = only};
     if (i != position_) node_.ask(members[i].address, request, kPollPatience, answers, i);
   }
   MemberStates states(members.size());
@@ -185,10 +211,11 @@ Task<MemberStates> Publisher::poll(StepIndex step) {
     std::optional<Answer<LedgerState>> answer = co_await answers.until(deadline);
     if (!answer) break;
     if (!answer->result || answer->result->standing == Standing::kWiped) continue;
+    const bool enough = only ? answer->result->votes.size() >= only->slots.size() : leading_ && is_full(step);
+    deadline = std::max(node_.loop.now() + kStragglerWait, enough ? began : began + kSecondAnswerWait);
     states[answer->from] = std::move(*answer->result);
-    if (leading_ && is_full(step)) deadline = node_.loop.now() + kStragglerWait;
   }
-  states[position_] = member_->state(1);
+  states[position_] = only ? member_->state(*only) : member_->state(1);
   co_return states;
 }
 

@@ -19,13 +19,15 @@ class Publisher {
 
  private:
   void on_change(StepIndex step);
-  void hint_flush(StepIndex step);
+  Task<> flush_ahead(StepIndex step);
   [[nodiscard]] bool is_full(StepIndex step) const;
   [[nodiscard]] Instant next_poll() const;
   Task<> run();
   Task<> try_step(StepIndex step);
   Task<std::optional<std::vector<Vote>>> learn(StepIndex step);
-  Task<MemberStates> poll(StepIndex step);
+  [[nodiscard]] SomeBlocks sample_of_lacking(StepIndex step) const;
+  Task<std::optional<std::vector<Vote>>> look(StepIndex step, std::optional<SomeBlocks> only);
+  Task<MemberStates> poll(StepIndex step, std::optional<SomeBlocks> only);
   Task<bool> finish_votes(std::vector<Vote>& votes);
   Task<> finish_in_turn(std::vector<Vote>& votes, size_t& next, Inbox<bool> done);
   void announce(StepIndex published);
@@ -39,7 +41,7 @@ class Publisher {
   bool leading_ = false;  // The first member, or whichever published the last step.
   bool stuck_ = false;    // The oldest step can never publish.
   StepIndex oldest_ = 0;
-  StepIndex hinted_ = 0;
+  std::set<StepIndex> flushed_ahead_;
   Instant news_;  // The last about the oldest step.
   Instant not_before_;
   Duration back_off_{0};

@@ -10,11 +10,11 @@ constexpr Duration kSecondLook = 2s;
 
 // Salvage reads the store alone, so holders must not keep a closed run's records waiting for fuller packs.
 // A record that nobody can flush does not hold up the close: salvage names it.
-Task<Result<>> flush_unpublished(Node& node, RunRef run, std::span<const Vote> votes) {
+Task<Result<>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, std::span<const Vote> votes) {
   while (!votes.empty()) {
     const StepIndex step = votes.front().step;
     const size_t count = std::ranges::upper_bound(votes, step, {}, &Vote::step) - votes.begin();
-    Collector collector(node, run->declaration, step, votes.first(count));
+    Collector collector(node, flusher, run->declaration, step, votes.first(count));
     const Result<Collection> collection = co_await collector.collect();
     if (!collection) co_return fail(collection.error());
     votes = votes.subspan(count);
@@ -55,7 +55,7 @@ Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
   if (run->closed) {
     const std::span<const Vote> unpublished(std::ranges::lower_bound(ledger.votes, step, {}, &Vote::step),
                                             ledger.votes.end());
-    const Result<> flushed = co_await flush_unpublished(node, run, unpublished);
+    const Result<> flushed = co_await flush_unpublished(node, assembler.flusher(), run, unpublished);
     if (!flushed) co_return flushed;
     const Buffers nothing;
     const Result<> marked =

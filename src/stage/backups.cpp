@@ -4,8 +4,8 @@ namespace tp {
 namespace {
 
 constexpr Duration kCheckPeriod = 2s;
-constexpr Duration kPatience = 1s;
-constexpr Duration kLongestTrust = 60s;
+constexpr Duration kPatience = 5s;  // A silent origin still has its copy, and may only be short of CPU.
+constexpr Duration kLongestTrust = kLongestWait + 10s;
 
 }  // namespace
 
@@ -38,45 +38,55 @@ void Backups::on_copy(const Copy& request, const Caller& caller, const Buffer& p
     held->role = Held::Role::kBackup;
     if (node_.draining) return write_back_.take_now(held);
     write_back_.take_if_alone(*held);
-    if (watched_.emplace(held->step, held->id.origin).second)
-      scope_.spawn(watch_origin(held->step, held->id.origin));
+    if (watched_.insert(held->id.origin).second) scope_.spawn(watch_origin(held->id.origin));
   });
 }
 
 void Backups::on_stored(const Stored& notice, const Caller& /*caller*/) {
+  std::vector<HeldRef> records;
   for (const CopyId& id : notice.ids) {
-    if (const HeldRef held = holdings_.find(notice.step, id)) holdings_.drop(held);
+    const HeldRef held = holdings_.find(notice.step, id);
+    // The copier still needs a record that is being staged here.
+    if (held && !(held->fresh && held->role == Held::Role::kStaging)) records.push_back(held);
   }
+  write_back_.release(notice.step, records);
 }
 
-std::vector<HeldRef> Backups::backups_of(const StepName& step, Incarnation origin) const {
-  std::vector<HeldRef> records = holdings_.of(step);
-  std::erase_if(records, [&](const HeldRef& held) {
-    return held->role != Held::Role::kBackup || held->id.origin != origin;
-  });
+// In the order of their steps.
+std::vector<HeldRef> Backups::backups_of(Incarnation origin) const {
+  std::vector<HeldRef> records;
+  for (const auto& [step, batch] : holdings_.batches()) {
+    for (auto it = batch.lower_bound({origin, 0}); it != batch.end() && it->first.origin == origin; ++it) {
+      if (it->second->role == Held::Role::kBackup) records.push_back(it->second);
+    }
+  }
   return records;
 }
 
 // Asking, rather than a bare timer, keeps a slow store from getting every record twice.
-Task<> Backups::watch_origin(StepName step, Incarnation origin) {
+Task<> Backups::watch_origin(Incarnation origin) {
   for (;;) {
     co_await sleep(node_.loop, kCheckPeriod);
-    const std::vector<HeldRef> records = backups_of(step, origin);
+    const std::vector<HeldRef> records = backups_of(origin);
     if (records.empty()) break;
     const Instant asked = node_.loop.now();
-    Result<bool> packing = false;
-    if (const HelperEntry* helper = node_.directory.helper(origin)) {
-      const StillPacking question{origin, step};
-      packing = co_await node_.rpc.ask(node_.peers.link(helper->identity.address), question, kPatience);
-    }
-    const Duration trust = packing.value_or(false) ? kLongestTrust : kCheckPeriod / 2;
+    StillPacking question{origin, {}};
     for (const HeldRef& held : records) {
+      if (question.steps.empty() || question.steps.back() != held->step) question.steps.push_back(held->step);
+    }
+    Result<std::vector<StepName>> answer;
+    if (const HelperEntry* helper = node_.directory.helper(origin))
+      answer = co_await node_.rpc.ask(node_.peers.link(helper->identity.address), question, kPatience);
+    std::set<StepName> packing;
+    if (answer) packing.insert(answer->begin(), answer->end());
+    for (const HeldRef& held : records) {
+      const Duration trust = packing.contains(held->step) ? kLongestTrust : kCheckPeriod / 2;
       if (held->role != Held::Role::kBackup || asked - held->since < trust) continue;
       node_.count("backup_promoted");
       write_back_.take_now(held);
     }
   }
-  watched_.erase({step, origin});
+  watched_.erase(origin);
 }
 
 }  // namespace tp

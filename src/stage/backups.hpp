@@ -13,13 +13,13 @@ class Backups {
  private:
   void on_copy(const Copy& request, const Caller& caller, const Buffer& payload);
   void on_stored(const Stored& notice, const Caller& caller);
-  Task<> watch_origin(StepName step, Incarnation origin);
-  [[nodiscard]] std::vector<HeldRef> backups_of(const StepName& step, Incarnation origin) const;
+  Task<> watch_origin(Incarnation origin);
+  [[nodiscard]] std::vector<HeldRef> backups_of(Incarnation origin) const;
 
   Node& node_;
   Holdings& holdings_;
   WriteBack& write_back_;
-  std::set<std::pair<StepName, Incarnation>> watched_;
+  std::set<Incarnation> watched_;
   Scope scope_;
 };
 

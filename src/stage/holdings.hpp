@@ -23,7 +23,10 @@ struct Held {
   uint64_t size = 0;
   Role role = Role::kStaging;
   Instant since;
-  bool fresh = false;  // Staged here in this life. The step of any other record may well be published.
+  bool fresh = false;    // Staged here in this life. The step of any other record may well be published.
+  bool in_pack = false;  // One that is being written, here or by another helper.
+  bool alone = false;    // It has lost a partner.
+  Instant moved;         // When the writer of its shared pack last reported progress.
   std::optional<Record> cached;
   std::optional<Journal::EntryId> entry;
   std::vector<Identity> asked;  // Helpers that were sent a copy.
@@ -55,6 +58,8 @@ class Holdings {
   [[nodiscard]] HeldRef find(const StepName& step, const CopyId& id) const;
   [[nodiscard]] bool crowded() const { return held_bytes_ > disk_limit_ / 2; }
   [[nodiscard]] bool cache_crowded() const { return cached_bytes_ > cache_limit_ / 2; }
+  // Records that are not on this disk cannot leave the cache.
+  [[nodiscard]] bool cache_overrun() const { return cached_bytes_ > cache_limit_ + cache_limit_ / 4; }
   [[nodiscard]] bool full() const { return held_bytes_ > disk_limit_ || cached_bytes_ > 2 * cache_limit_; }
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
   [[nodiscard]] uint64_t cached_bytes() const { return cached_bytes_; }

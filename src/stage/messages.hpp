@@ -32,13 +32,22 @@ struct Stored {
   MSGPACK_DEFINE(step, ids)
 };
 
-// True if the origin still means to pack records of this step, and its writes to the store succeed.
+// The reply has those of the steps whose records the origin still means to pack, if its writes to the store
+// succeed. Type 50 asked this of one step, and is not to be used again.
 struct StillPacking {
-  static constexpr uint16_t kType = 50;
-  using Reply = bool;
+  static constexpr uint16_t kType = 55;
+  using Reply = std::vector<StepName>;
   Incarnation to{};
-  StepName step;
-  MSGPACK_DEFINE(to, step)
+  std::vector<StepName> steps;
+  MSGPACK_DEFINE(to, steps)
+};
+
+// Holders whose records go into one pack, and the one that writes it.
+struct PackTeam {
+  Address address;
+  Incarnation writer{};
+  uint64_t holders = 0;  // Or 0 if nobody knows how many will come.
+  MSGPACK_DEFINE(address, writer, holders)
 };
 
 // Write now what you would pack of this step, and your copies of `slots`. Answered once they are durable.
@@ -48,7 +57,29 @@ struct Flush {
   StepName step;
   std::vector<Slot> slots;  // Ascending.
   HelperId to;              // Another helper at its address must not answer that it has nothing.
-  MSGPACK_DEFINE(step, slots, to)
+  std::optional<PackTeam> team;
+  MSGPACK_DEFINE(step, slots, to, team)
+};
+
+// Asks for room in a shared pack. The reply is the pack's number, once the writer has the memory.
+struct JoinPack {
+  static constexpr uint16_t kType = 53;
+  using Reply = uint64_t;
+  Incarnation to{};
+  StepName step;
+  uint64_t holders = 0;  // PackTeam's.
+  uint64_t bytes = 0;
+  MSGPACK_DEFINE(to, step, holders, bytes)
+};
+
+// The payload is encoded records, end to end. Answered once they are durable in the store.
+struct AddToPack {
+  static constexpr uint16_t kType = 54;
+  using Reply = NoReply;
+  Incarnation to{};
+  uint64_t pack = 0;
+  std::vector<uint64_t> sizes;
+  MSGPACK_DEFINE(to, pack, sizes)
 };
 
 // The asker has this much waiting. The reply is how many of those bytes the helper will take.

@@ -4,6 +4,7 @@ namespace tp {
 namespace {
 
 constexpr Duration kLookInterval = 100ms;
+constexpr int kLooksForEachScan = 20;  // Of all holdings, to see whether the watch is still needed.
 
 bool is_shared_with(const Held& held, Incarnation partner) {
   return held.role != Held::Role::kStaging && std::ranges::count(held.partners, partner) > 0;
@@ -36,9 +37,11 @@ bool PartnerWatch::shares_any(Incarnation partner) const {
 Task<> PartnerWatch::watch(Incarnation partner) {
   std::optional<LinkId> link;
   if (is_up(partner)) link = node_.peers.link(node_.directory.helper(partner)->identity.address);
-  do {
+  for (int looks = 1;; ++looks) {
     co_await sleep(node_.loop, kLookInterval);
-  } while (link && node_.rpc.is_open(*link) && is_up(partner) && shares_any(partner));
+    if (!link || !node_.rpc.is_open(*link) || !is_up(partner)) break;
+    if (looks % kLooksForEachScan == 0 && !shares_any(partner)) break;
+  }
 
   for (const auto& [step, batch] : holdings_.batches()) {
     for (const auto& [id, held] : batch) {

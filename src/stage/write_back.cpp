@@ -3,51 +3,48 @@
 #include <spdlog/spdlog.h>
 
 #include "async/heartbeat.hpp"
-#include "format/pack.hpp"
-#include "protocol/send.hpp"
 #include "stage/tidy.hpp"
 
 namespace tp {
 namespace {
 
 constexpr int kWriters = 2;
-constexpr uint64_t kMostPackBytes = uint64_t{48} << 20;
 // Records that are read back for a pack take memory on top of the cache, which is full by then.
-constexpr uint64_t kMostReadBackBytes = uint64_t{16} << 20;
-constexpr size_t kEnoughRecords = 40;  // A full group, if it has kEnoughBytes too.
-constexpr uint64_t kEnoughBytes = uint64_t{4} << 20;
-// While the cache fills, a pack of this size is written at once rather than read back from the disk later.
-constexpr uint64_t kEarlyBytes = uint64_t{16} << 20;
-constexpr Duration kLongestWait = 10s;
+constexpr uint64_t kMostReadBackBytes = uint64_t{24} << 20;
+constexpr uint64_t kLittleBytes = uint64_t{256} << 10;
+constexpr Duration kMayBePublished = 5s;  // The step of a record of this age.
 constexpr Duration kRetryPause = 500ms;
 constexpr Duration kFlushLimit = 5s;  // Then the assembler turns to the other holders.
 // Packs that an assembler waits for go ahead of the rest, and among themselves in the order of asking.
 constexpr Duration kHeadStart = 24h;
 
-// A pack that lands after its step was tidied is removed by its writer.
-Result<> put_pack(Store& store, const StepName& step, const std::string& name,
-                  const std::vector<Record>& records) {
-  return store.put(layout::step_file(step.run, step.step, name), encode_pack(records))
-      .and_then([&] { return tidy_if_published(store, step); })
-      .map([](bool /*published*/) {});
+Unwritten measure(const std::vector<HeldRef>& records) {
+  Unwritten unwritten{records.size()};
+  for (const HeldRef& held : records) unwritten.bytes += held->size;
+  return unwritten;
 }
+
+bool is_gone(const HeldRef& held) { return held->role == Held::Role::kGone; }
 
 }  // namespace
 
-WriteBack::WriteBack(Node& node, Holdings& holdings, Copier& copier)
+WriteBack::WriteBack(Node& node, Holdings& holdings, Copier& copier, size_t free_packs)
     : node_(node),
       holdings_(holdings),
       copier_(copier),
+      free_packs_(free_packs),
+      patience_(node.loop, node.rpc),
+      packs_(node, patience_, std::bind_front(&WriteBack::adopt, this)),
+      read_back_(node.loop, 1),
       work_(node.loop),
       written_(node.loop),
       partners_(node, holdings, [this](const HeldRef& held) {
         node_.count("record_packed_for_lost_partner");
+        held->alone = true;
         take_now(held);
       }) {
   node_.serve(this, &WriteBack::on_flush);
-  node_.rpc.serve<StillPacking>(Access::kPoolKey, [this](const StillPacking& question, const Caller& caller) {
-    caller.reply(question.to == node_.self.incarnation && pending_.contains(question.step) && !store_error_);
-  });
+  node_.serve(this, &WriteBack::on_still_packing);
   for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer());
   scope_.spawn(
       holdings_.recover([this](const HeldRef& held) { schedule(held->step, node_.loop.now() + 200ms); }));
@@ -57,14 +54,15 @@ void WriteBack::take(const HeldRef& held) {
   if (held->role == Held::Role::kGone || held->role == Held::Role::kPacker) return;
   if (held->role == Held::Role::kStaging) take_if_alone(*held);
   held->role = Held::Role::kPacker;
-  Pending& pending = pending_[held->step];
-  ++pending.records;
-  pending.bytes += held->size;
-  const bool enough =
-      pending.bytes >= kMostPackBytes || (pending.records >= kEnoughRecords && pending.bytes >= kEnoughBytes);
-  const bool early = pending.bytes >= kEarlyBytes && holdings_.cache_crowded();
-  const bool hurry = enough || early || node_.draining || holdings_.crowded() || !held->entry;
-  schedule(held->step, node_.loop.now() + (hurry ? 0s : kLongestWait));
+  note_unwritten(*held);
+}
+
+void WriteBack::note_unwritten(const Held& held) {
+  Unwritten& unwritten = pending_[held.step].unwritten;
+  ++unwritten.records;
+  unwritten.bytes += held.size;
+  const bool hurry = node_.draining || holdings_.crowded() || (!held.entry && holdings_.cache_overrun());
+  schedule(held.step, node_.loop.now() + (hurry ? 0s : wait_for_more(unwritten, holdings_.cache_crowded())));
 }
 
 void WriteBack::take_now(const HeldRef& held) {
@@ -78,6 +76,16 @@ void WriteBack::flush_everything() {
       if (held->role != Held::Role::kStaging) take_now(held);
     }
   }
+  std::vector<StepName> steps;
+  for (const auto& [step, batch] : holdings_.batches()) steps.push_back(step);
+  for (const StepName& step : steps) {
+    std::vector<HeldRef> mine = unwritten_of(step);
+    if (mine.empty() || store_error_ || !worth_sharing_in_drain(measure(mine))) continue;
+    if (const Identity* writer = meeting_place(node_, step, free_packs_)) {
+      node_.count("drainer_shared_a_pack");
+      scope_.spawn(share(step, std::move(mine), {writer->address, writer->incarnation}));
+    }
+  }
 }
 
 void WriteBack::schedule(const StepName& step, Instant due) {
@@ -85,6 +93,17 @@ void WriteBack::schedule(const StepName& step, Instant due) {
   if (due >= pending.due) return;
   pending.due = due;
   work_.notify();
+}
+
+void WriteBack::schedule_asked(const StepName& step) {
+  pending_[step].asked = true;
+  schedule(step, node_.loop.now() - kHeadStart);
+}
+
+std::vector<HeldRef> WriteBack::unwritten_of(const StepName& step) const {
+  std::vector<HeldRef> mine = holdings_.of(step);
+  std::erase_if(mine, [](const HeldRef& held) { return held->role != Held::Role::kPacker || held->in_pack; });
+  return mine;
 }
 
 Task<> WriteBack::run_writer() {
@@ -98,9 +117,14 @@ Task<> WriteBack::run_writer() {
     }
     const StepName step = next->first;
     Pending& pending = next->second;
+    const bool asked = pending.asked;
+    if (unwritten_of(step).empty()) {
+      pending_.erase(next);
+      continue;
+    }
     pending = {.writing = true};
     if (writes_++ == 0) last_move_ = node_.loop.now();
-    const Result<> written = co_await write_pack(step);
+    const Result<> written = co_await write_pack(step, asked);
     --writes_;
     last_move_ = node_.loop.now();
     if (written) {
@@ -120,11 +144,11 @@ Task<> WriteBack::run_writer() {
   }
 }
 
-Task<Result<>> WriteBack::write_pack(StepName step) {
-  std::vector<HeldRef> mine = holdings_.of(step);
-  std::erase_if(mine, [](const HeldRef& held) { return held->role != Held::Role::kPacker; });
-  const Instant stale = node_.loop.now() - kLongestWait / 2;
-  if (std::ranges::any_of(mine, [&](const HeldRef& held) { return !held->fresh || held->since < stale; })) {
+Task<Result<>> WriteBack::write_pack(StepName step, bool asked) {
+  const std::vector<HeldRef> mine = unwritten_of(step);
+  const Instant stale = node_.loop.now() - kMayBePublished;
+  const auto is_old = [&](const HeldRef& held) { return !held->fresh || held->since < stale; };
+  if (!asked && std::ranges::any_of(mine, is_old)) {
     const Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, step);
     if (!published) co_return fail(published.error());
     if (*published) {
@@ -133,47 +157,113 @@ Task<Result<>> WriteBack::write_pack(StepName step) {
       co_return Result<>();
     }
   }
-  std::vector<HeldRef> packed;
-  std::vector<Record> records;
+  Loaded pack = co_await load_pack(step, mine, asked);
+  if (pack.records.empty()) co_return Result<>();
+  const Result<> written = co_await packs_.write(step, std::move(pack.records));
+  for (const HeldRef& held : pack.held) held->in_pack = false;
+  if (written) release(step, pack.held);
+  co_return written;
+}
+
+// Takes as many of the records as fit in a pack, and plans another for the rest.
+Task<WriteBack::Loaded> WriteBack::load_pack(StepName step, std::vector<HeldRef> mine, bool asked) {
+  Loaded pack;
   uint64_t bytes = 0;
   uint64_t read_back_bytes = 0;
   for (const HeldRef& held : mine) {
+    if (held->in_pack || is_gone(held)) continue;
     if (bytes >= kMostPackBytes || read_back_bytes >= kMostReadBackBytes) {
-      schedule(step, node_.loop.now());
-      break;
+      // A remainder may wait for more, unless its records are here because something has failed.
+      note_unwritten(*held);
+      if (!held->fresh || held->alone) schedule(step, node_.loop.now());
+      if (asked) schedule_asked(step);
+      continue;
     }
     if (!held->cached) read_back_bytes += held->size;
+    held->in_pack = true;
     Result<Record> record = co_await holdings_.load(held);
+    held->in_pack = record.has_value();
     if (record) {
       bytes += held->size;
-      packed.push_back(held);
-      records.push_back(std::move(*record));
-    } else if (held->role != Held::Role::kGone) {
+      pack.held.push_back(held);
+      pack.records.push_back(std::move(*record));
+    } else if (!is_gone(held)) {
       schedule(step, node_.loop.now() + kRetryPause);
     }
   }
-  if (records.empty()) co_return Result<>();
-  const std::string name = fmt::format("{:016x}-{}{}", static_cast<uint64_t>(node_.self.incarnation),
-                                       ++last_pack_, layout::kPackSuffix);
-  ++packs_in_flight_;
-  const Result<> written = co_await node_.in_store(Lane::kBulk, put_pack, step, name, std::move(records));
-  --packs_in_flight_;
-  if (!written) co_return written;
-  node_.count("packs_written");
-  node_.count("pack_bytes_written", bytes);
-  release(step, packed);
-  co_return Result<>();
+  co_return pack;
+}
+
+// Puts records in a team's pack, or failing that in one of this helper's own.
+Task<> WriteBack::share(StepName step, std::vector<HeldRef> mine, PackTeam team) {
+  for (const HeldRef& held : mine) held->in_pack = true;
+  if (const auto pending = pending_.find(step); pending != pending_.end()) pending->second.unwritten = {};
+  const Result<> added = co_await add_to_pack(step, mine, team);
+  for (const HeldRef& held : mine) held->in_pack = false;
+  if (added) {
+    node_.count("records_in_shared_packs", mine.size());
+    release(step, mine);
+  } else {
+    node_.count("shared_pack_given_up");
+    if (node_.draining) co_return schedule(step, node_.loop.now());
+    schedule_asked(step);
+  }
+}
+
+Task<Result<>> WriteBack::add_to_pack(StepName step, std::vector<HeldRef> mine, PackTeam team) {
+  const LinkId link = node_.peers.link(team.address, Traffic::kBulk);
+  Turns::Turn turn;  // Until the writer has the records, which it shows by reporting progress.
+  const std::function<void()> on_progress = [&] {
+    turn.reset();
+    mine.front()->moved = node_.loop.now();
+  };
+  const JoinPack join{team.writer, step, team.holders, measure(mine).bytes};
+  const Result<uint64_t> number = co_await patience_.ask(link, join, {}, on_progress);
+  if (!number) co_return fail(number.error());
+  uint64_t read_back_bytes = 0;
+  for (const HeldRef& held : mine) read_back_bytes += held->cached ? 0 : held->size;
+  if (read_back_bytes > kLittleBytes) turn = co_await read_back_.take();
+  AddToPack add{team.writer, *number, {}};
+  Buffers payload;
+  for (const HeldRef& held : mine) {
+    const Result<Record> record = co_await holdings_.load(held);
+    if (is_gone(held)) continue;
+    if (!record) co_return fail(record.error());
+    const Buffers encoded = encode_record(*record);
+    add.sizes.push_back(total_size(encoded));
+    payload.insert(payload.end(), encoded.begin(), encoded.end());
+  }
+  const Result<NoReply> added = co_await patience_.ask(link, add, std::move(payload), on_progress);
+  co_return added.map([](NoReply /*durable*/) {});
+}
+
+// A shared pack whose write failed may have landed all the same, after its holders had given up and the step
+// was tidied. Whoever ends up writing this record looks at the step's folder again.
+void WriteBack::adopt(Record record) {
+  Buffers encoded = encode_record(record);
+  const HeldRef held = holdings_.add(std::move(record), Held::Role::kStaging);
+  held->fresh = false;
+  holdings_.write(held, std::move(encoded), [this, held](const Result<>& /*written*/) { take_now(held); });
 }
 
 void WriteBack::release(const StepName& step, const std::vector<HeldRef>& records) {
   std::map<Address, std::vector<CopyId>> notices;
   for (const HeldRef& held : records) {
+    if (is_gone(held)) continue;
     for (const Identity& peer : held->asked)
       notices[peer.address].push_back({node_.self.incarnation, held->serial});
+    // Or else the origin would write the record again when this helper leaves.
+    const HelperEntry* origin = node_.directory.helper(held->id.origin);
+    if (held->role == Held::Role::kPacker && origin != nullptr && held->id.origin != node_.self.incarnation)
+      notices[origin->identity.address].push_back(held->id);
     holdings_.drop(held);
   }
   for (auto& [address, ids] : notices)
     node_.rpc.tell(node_.peers.link(address), Stored{step, std::move(ids)});
+  const auto pending = pending_.find(step);
+  if (pending != pending_.end() && !pending->second.writing && unwritten_of(step).empty())
+    pending_.erase(pending);
+  written_.notify();
 }
 
 // While the store is down, peers stand in for it.
@@ -194,6 +284,19 @@ Task<> WriteBack::keep_safe(StepName step) {
   }
 }
 
+void WriteBack::on_still_packing(const StillPacking& question, const Caller& caller) {
+  std::vector<StepName> steps;
+  const auto is_own = [this](const HeldRef& held) {
+    return held->role == Held::Role::kPacker || held->id.origin == node_.self.incarnation;
+  };
+  for (const StepName& step : question.steps) {
+    if (question.to == node_.self.incarnation && !store_error_ &&
+        std::ranges::any_of(holdings_.of(step), is_own))
+      steps.push_back(step);
+  }
+  caller.reply(steps);
+}
+
 void WriteBack::on_flush(const Flush& request, const Caller& caller) {
   if (request.to != node_.self.id)
     return caller.refuse({Code::kUnavailable, "another helper has its address"});
@@ -206,20 +309,30 @@ void WriteBack::on_flush(const Flush& request, const Caller& caller) {
     if (wanted) take(held);
     if (held->role == Held::Role::kPacker) awaited.push_back(held);
   }
-  if (!awaited.empty()) schedule(request.step, node_.loop.now() - kHeadStart);
-  scope_.spawn(answer_flush(std::move(awaited), caller));
+  if (std::vector<HeldRef> mine = unwritten_of(request.step); !mine.empty()) {
+    if (request.team && mine.size() < kWorthAFile) {
+      scope_.spawn(share(request.step, std::move(mine), *request.team));
+    } else {
+      schedule_asked(request.step);
+    }
+  }
+  scope_.spawn(answer_flush(request.step, std::move(awaited), caller));
 }
 
-Task<> WriteBack::answer_flush(std::vector<HeldRef> awaited, Caller caller) {
-  const Heartbeat heartbeat(node_.loop, caller, kHeartbeat);
+Task<> WriteBack::answer_flush(StepName step, std::vector<HeldRef> awaited, Caller caller) {
+  const Heartbeat heartbeat(node_.loop, caller, kWritingHeartbeat);
   // Writes that hang must not cost each later step the whole limit again.
-  const Instant deadline = (writes_ > 0 ? last_move_ : node_.loop.now()) + kFlushLimit;
-  const auto gone = [](const HeldRef& held) { return held->role == Held::Role::kGone; };
-  while (!std::ranges::all_of(awaited, gone)) {
-    const auto woken = co_await written_.until(deadline);
-    if (!woken || store_error_) {
+  Instant moved = writes_ > 0 ? last_move_ : node_.loop.now();
+  while (!std::ranges::all_of(awaited, is_gone)) {
+    co_await written_.until(moved + kFlushLimit);
+    if (std::ranges::all_of(awaited, is_gone)) break;
+    // Second holders would only add to the queue for a store that is slow but working.
+    const auto pending = pending_.find(step);
+    if (pending != pending_.end() && pending->second.asked && !pending->second.writing)
+      moved = std::max(moved, last_move_);
+    for (const HeldRef& held : awaited) moved = std::max(moved, held->moved);
+    if (store_error_ || node_.loop.now() >= moved + kFlushLimit)
       co_return caller.refuse(store_error_.value_or(Error{Code::kUnavailable, "the store is slow"}));
-    }
   }
   caller.reply(NoReply{});
 }

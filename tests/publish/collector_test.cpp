@@ -26,7 +26,8 @@ class Collecting : public ::testing::Test {
 
   Collection collect(const Record& saved) {
     const std::vector<Vote> votes{{.slot = saved.header.slot, .digest = saved.header.digest}};
-    Collector collector(node, declaration, 0, votes);
+    Flusher flusher(node, 0);
+    Collector collector(node, flusher, declaration, 0, votes);
     std::optional<Result<Collection>> outcome;
     Scope scope;
     scope.spawn(run(collector, outcome));

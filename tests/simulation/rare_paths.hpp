@@ -22,6 +22,9 @@ constexpr std::array kRarePaths{
     "step_published_by_another", "step_published_by_backup", "step_published_from_parked_ledger",
     "step_waits_for_holder", "surplus_record_ignored", "too_far_ahead", "transfer_resumed",
     "vote_write_failed",
+    // By helpers that share packs.
+    "drainer_shared_a_pack", "flush_other_holders", "shared_pack_failed", "shared_pack_given_up",
+    "shared_pack_lacked_a_holder", "shared_packs_written",
     // Counted by the simulation.
     "answer_busy", "answer_closed", "answer_conflict", "answer_in_doubt", "fault_aimed_by_frame",
     "frames_replayed", "lost_block_sent_again", "refused_block_changed", "released_entry_came_back",

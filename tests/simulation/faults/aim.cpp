@@ -13,7 +13,7 @@ Aim::Aim(Scene& scene) : scene_(scene) {
 }
 
 Task<Host*> Aim::at_anyone(Duration patience, Host* only) {
-  static constexpr std::array<Trigger, 18> kTriggers{{{Open::kType},
+  static constexpr std::array<Trigger, 21> kTriggers{{{Open::kType},
                                                       {Offer::kType},
                                                       {ChunkData::kType},
                                                       {Commit::kType},
@@ -23,6 +23,9 @@ Task<Host*> Aim::at_anyone(Duration patience, Host* only) {
                                                       {Copy::kType},
                                                       {Flush::kType},
                                                       {Flush::kType, true},
+                                                      {JoinPack::kType},
+                                                      {AddToPack::kType},
+                                                      {AddToPack::kType, true},
                                                       {Stored::kType},
                                                       {MapShare::kType},
                                                       {Probe::kType, true},

@@ -1,0 +1,91 @@
+#include "publish/flusher.hpp"
+
+#include "stage/pack_rules.hpp"
+
+namespace tp {
+namespace {
+
+StepShape shape_of(const Declaration& declaration, StepIndex step) {
+  StepShape shape;
+  uint64_t bytes = 0;
+  for (uint32_t field = 0; field < declaration.fields.size(); ++field) {
+    if (!declaration.has_field(step, field)) continue;
+    const FieldSpec& spec = declaration.fields[field];
+    shape.blocks += spec.blocks;
+    bytes += cells_in(spec.shape) * size_of(spec.dtype);
+  }
+  shape.raw_block_bytes = bytes / std::max<size_t>(shape.blocks, 1);
+  return shape;
+}
+
+}  // namespace
+
+const HelperEntry* Flusher::holder(Incarnation incarnation) const {
+  const HelperEntry* helper = node_.directory.helper(incarnation);
+  return helper != nullptr && node_.directory.state_of(*helper) != HelperState::kSilent ? helper : nullptr;
+}
+
+bool Flusher::scattered(std::span<const Vote* const> votes) const {
+  std::set<Incarnation> packers;
+  for (const Vote* vote : votes) {
+    if (!vote->holders.empty()) packers.insert(vote->holders.front());
+    if (packers.size() > free_packs_) return true;
+  }
+  return false;
+}
+
+std::vector<FlushOrder> Flusher::plan(const Declaration& declaration, StepIndex step,
+                                      std::span<const Vote* const> votes, size_t packs,
+                                      const std::set<HelperId>& failed) const {
+  std::map<const HelperEntry*, std::vector<Slot>> slots;
+  for (const Vote* vote : votes) {
+    for (const Incarnation incarnation : vote->holders) {
+      const HelperEntry* helper = holder(incarnation);
+      if (helper == nullptr || failed.contains(helper->identity.id)) continue;
+      slots[helper].push_back(vote->slot);
+      break;
+    }
+  }
+  std::vector<std::tuple<size_t, Incarnation, const HelperEntry*>> round_the_ring;
+  for (const auto& [helper, held] : slots) {
+    round_the_ring.emplace_back(node_.directory.ring_position(helper->identity), helper->identity.incarnation,
+                                helper);
+  }
+  std::ranges::sort(round_the_ring);
+  std::vector<size_t> records;
+  for (const auto& [position, incarnation, helper] : round_the_ring) records.push_back(slots[helper].size());
+
+  StepShape shape = shape_of(declaration, step);
+  shape.packs = packs;
+  shape.free_packs = free_packs_;
+  std::vector<FlushOrder> orders;
+  for (const Team& team : form_teams(records, shape)) {
+    const Identity& writer = std::get<2>(round_the_ring[team.front()])->identity;
+    for (const size_t member : team) {
+      const HelperEntry* helper = std::get<2>(round_the_ring[member]);
+      Flush request{{declaration.id, step}, std::move(slots[helper]), helper->identity.id};
+      if (team.size() > 1) request.team = PackTeam{writer.address, writer.incarnation, team.size()};
+      orders.push_back({helper->identity.address, std::move(request)});
+    }
+  }
+  return orders;
+}
+
+Task<std::vector<HelperId>> Flusher::flush(std::vector<FlushOrder> orders) {
+  const Inbox<std::optional<HelperId>> failures(node_.loop);
+  Scope calls;
+  for (FlushOrder& order : orders) calls.spawn(ask(std::move(order), failures));
+  std::vector<HelperId> unheard;
+  for (size_t awaited = orders.size(); awaited > 0; --awaited) {
+    const std::optional<HelperId> failed = co_await failures;
+    if (failed) unheard.push_back(*failed);
+  }
+  co_return unheard;
+}
+
+Task<> Flusher::ask(FlushOrder order, Inbox<std::optional<HelperId>> failures) {
+  const Result<NoReply> answer = co_await patience_.ask(node_.peers.link(order.address), order.request);
+  failures.push(answer ? std::nullopt : std::optional(order.request.to));
+}
+
+}  // namespace tp

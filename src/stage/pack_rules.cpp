@@ -1,0 +1,62 @@
+#include "stage/pack_rules.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tp {
+namespace {
+
+constexpr uint64_t kMiB = uint64_t{1} << 20;
+constexpr size_t kFullGroup = 40;
+constexpr Duration kShortWait = 10s;
+
+constexpr size_t kLeastTeamRecords = 24;
+constexpr size_t kMostTeamRecords = 64;
+constexpr uint64_t kTeamRawBytes = 64 * kMiB;
+// Routing gives a narrower step groups of under 16 blocks. Small holdings are then the bulk of it and not its
+// strays, so only those that are cheap to move are moved.
+constexpr size_t kWideStep = 768;
+constexpr uint64_t kCheapRawBytes = 16 * kMiB;
+
+}  // namespace
+
+Duration wait_for_more(const Unwritten& unwritten, bool cache_crowded) {
+  const auto& [records, bytes] = unwritten;
+  if (bytes >= kMostPackBytes || (records >= kFullGroup && bytes >= 4 * kMiB)) return 0s;
+  // What a filling cache does not write now, it has to read back from the disk later.
+  if (cache_crowded && bytes >= (records >= kWorthAFile ? 16 : 32) * kMiB) return 0s;
+  return records >= kFullGroup || (records >= kWorthAFile && bytes >= 16 * kMiB) || bytes >= 32 * kMiB
+             ? kShortWait
+             : kLongestWait;
+}
+
+bool worth_sharing_in_drain(const Unwritten& unwritten) {
+  return unwritten.records < kWorthAFile && unwritten.bytes <= 2 * kMiB;
+}
+
+std::vector<Team> form_teams(std::span<const size_t> records, const StepShape& step) {
+  const bool few =
+      records.size() <= step.free_packs || step.packs + records.size() <= step.blocks / kLeastTeamRecords;
+  const size_t enough = std::clamp<size_t>(kTeamRawBytes / std::max<uint64_t>(step.raw_block_bytes, 1),
+                                           kLeastTeamRecords, kMostTeamRecords);
+  std::vector<Team> teams;
+  Team team;
+  size_t gathered = 0;
+  for (size_t holder = 0; holder < records.size(); ++holder) {
+    const bool costly = step.blocks < kWideStep && records[holder] * step.raw_block_bytes > kCheapRawBytes;
+    if (few || costly || records[holder] >= kWorthAFile) {
+      teams.push_back({holder});
+      continue;
+    }
+    team.push_back(holder);
+    if (records[holder] > records[team.front()]) std::swap(team.front(), team.back());
+    gathered += records[holder];
+    if (gathered < enough) continue;
+    teams.push_back(std::exchange(team, {}));
+    gathered = 0;
+  }
+  if (!team.empty()) teams.push_back(std::move(team));
+  return teams;
+}
+
+}  // namespace tp
