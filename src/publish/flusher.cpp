@@ -1,5 +1,7 @@
 #include "publish/flusher.hpp"
 
+#include <ranges>
+
 #include "stage/pack_rules.hpp"
 
 namespace tp {
@@ -46,23 +48,23 @@ std::vector<FlushOrder> Flusher::plan(const Declaration& declaration, StepIndex 
       break;
     }
   }
-  std::vector<std::tuple<size_t, Incarnation, const HelperEntry*>> round_the_ring;
-  for (const auto& [helper, held] : slots) {
-    round_the_ring.emplace_back(node_.directory.ring_position(helper->identity), helper->identity.incarnation,
-                                helper);
-  }
-  std::ranges::sort(round_the_ring);
+  const auto keys = std::views::keys(slots);
+  std::vector<const HelperEntry*> holders(keys.begin(), keys.end());
+  std::ranges::sort(holders, {}, [this](const HelperEntry* helper) {
+    return std::pair(node_.directory.ring_position(helper->identity), helper->identity.incarnation);
+  });
   std::vector<size_t> records;
-  for (const auto& [position, incarnation, helper] : round_the_ring) records.push_back(slots[helper].size());
+  records.reserve(holders.size());
+  for (const HelperEntry* helper : holders) records.push_back(slots[helper].size());
 
   StepShape shape = shape_of(declaration, step);
   shape.packs = packs;
   shape.free_packs = free_packs_;
   std::vector<FlushOrder> orders;
   for (const Team& team : form_teams(records, shape)) {
-    const Identity& writer = std::get<2>(round_the_ring[team.front()])->identity;
+    const Identity& writer = holders[team.front()]->identity;
     for (const size_t member : team) {
-      const HelperEntry* helper = std::get<2>(round_the_ring[member]);
+      const HelperEntry* helper = holders[member];
       Flush request{{declaration.id, step}, std::move(slots[helper]), helper->identity.id};
       if (team.size() > 1) request.team = PackTeam{writer.address, writer.incarnation, team.size()};
       orders.push_back({helper->identity.address, std::move(request)});

@@ -5,11 +5,6 @@
 #include "node/read_entry.hpp"
 
 namespace tp {
-namespace {
-
-constexpr uint64_t kHeaderBytes = 4096;  // Roughly what a record takes beyond its body.
-
-}  // namespace
 
 HeldRef Holdings::add(Record record, Held::Role role, std::optional<CopyId> copy_of) {
   const uint64_t serial = ++last_serial_;

@@ -9,6 +9,8 @@
 
 namespace tp {
 
+constexpr uint64_t kHeaderBytes = 4096;  // Roughly what a record takes beyond its body.
+
 struct Held {
   enum class Role : uint8_t {
     kStaging,  // Its copies are being made.

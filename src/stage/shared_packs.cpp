@@ -116,6 +116,7 @@ void SharedPacks::on_add(const AddToPack& request, const Caller& caller, const B
   Result<std::vector<Record>> records = decode_records(pack.step, request.sizes, payload);
   if (!records) return caller.refuse(records.error());
   std::ranges::move(*records, std::back_inserter(pack.records));
+  if (payload.size() > kLittleBytes) caller.report_progress(0);
   ++pack.arrived;
   pack.last_news = node_.loop.now();
   pack.changed.ring();

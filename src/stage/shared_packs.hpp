@@ -9,6 +9,9 @@
 
 namespace tp {
 
+// The sender of more than this is told at once that it has arrived, and may then read back more.
+constexpr uint64_t kLittleBytes = uint64_t{256} << 10;
+
 class SharedPacks {
  public:
   // `on_failure` gets one record of each shared pack whose write has failed.

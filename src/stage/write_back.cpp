@@ -11,7 +11,6 @@ namespace {
 constexpr int kWriters = 2;
 // Records that are read back for a pack take memory on top of the cache, which is full by then.
 constexpr uint64_t kMostReadBackBytes = uint64_t{24} << 20;
-constexpr uint64_t kLittleBytes = uint64_t{256} << 10;
 constexpr Duration kMayBePublished = 5s;  // The step of a record of this age.
 constexpr Duration kRetryPause = 500ms;
 constexpr Duration kFlushLimit = 5s;  // Then the assembler turns to the other holders.
@@ -221,7 +220,7 @@ Task<Result<>> WriteBack::add_to_pack(StepName step, std::vector<HeldRef> mine, 
   const Result<uint64_t> number = co_await patience_.ask(link, join, {}, on_progress);
   if (!number) co_return fail(number.error());
   uint64_t read_back_bytes = 0;
-  for (const HeldRef& held : mine) read_back_bytes += held->cached ? 0 : held->size;
+  for (const HeldRef& held : mine) read_back_bytes += held->cached ? 0 : held->size - kHeaderBytes;
   if (read_back_bytes > kLittleBytes) turn = co_await read_back_.take();
   AddToPack add{team.writer, *number, {}};
   Buffers payload;

@@ -5,17 +5,11 @@
 #include "fake/etcd.hpp"
 #include "fake/network.hpp"
 #include "fake/store_workers.hpp"
+#include "publish/unobserved.hpp"
 #include "reader/run_writer.hpp"
 
 namespace tp::testing {
 namespace {
-
-struct Unobserved : sim::FileObserver {
-  explicit Unobserved(sim::Files& files) { files.observer = this; }
-  void on_visible(const std::string& /*key*/, const Buffer& /*bytes*/) override {}
-  void on_durable(const std::string& /*key*/, const Buffer& /*bytes*/) override {}
-  void on_removed(const std::string& /*key*/) override {}
-};
 
 // A helper that knows of no other, so it finds only what is in the store.
 class Collecting : public ::testing::Test {
