@@ -20,8 +20,15 @@ void Caller::refuse(const Error& error) const {
   send(FrameKind::kError, serialize(WireError{error.code, error.message}));
 }
 
-void Caller::send(FrameKind kind, std::string head) const {
-  if (call_ != 0) network_->send(link_, {static_cast<uint8_t>(kind), 0, call_, Buffer(std::move(head)), {}});
+// The pause travels in the frame's type, in milliseconds.
+void Caller::report_progress(uint64_t progress, Duration pause) const {
+  send(FrameKind::kProgress, serialize(progress),
+       static_cast<uint16_t>(to_ms(std::min<Duration>(pause, 60s))));
+}
+
+void Caller::send(FrameKind kind, std::string head, uint16_t type) const {
+  if (call_ != 0)
+    network_->send(link_, {static_cast<uint8_t>(kind), type, call_, Buffer(std::move(head)), {}});
 }
 
 Rpc::Rpc(Loop& loop, Network& network) : loop_(loop), network_(network) { network_.set_handler(this); }
@@ -50,12 +57,13 @@ void Rpc::start(LinkId link, uint16_t type, std::string head, CallOptions option
                        std::move(options.payload)});
 }
 
-void Rpc::arm(CallKey key, Pending& pending, int extensions) {
+void Rpc::arm(CallKey key, Pending& pending, Duration pause, int extensions) {
   if (pending.timer != 0) loop_.cancel(pending.timer);
-  const Instant due = loop_.now() + pending.patience;
+  const Instant due = loop_.now() + pause + pending.patience;
   pending.timer = loop_.at(due, [this, key, due, extensions, &pending] {
     // A loop that runs late may not even have sent the request yet, so the silence says little of the peer.
-    if (extensions > 0 && loop_.now() - due > pending.patience / 8) return arm(key, pending, extensions - 1);
+    if (extensions > 0 && loop_.now() - due > pending.patience / 8)
+      return arm(key, pending, 0ms, extensions - 1);
     finish(key, fail(Code::kTimeout, "no answer within {} ms", to_ms(pending.patience)));
   });
 }
@@ -101,7 +109,7 @@ void Rpc::on_frame(LinkId link, const Principal& peer, Frame frame) {
       const auto pending = pending_.find(key);
       const Result<uint64_t> progress = deserialize<uint64_t>(frame.head.span());
       if (pending == pending_.end() || !progress) return;
-      arm(key, pending->second);
+      arm(key, pending->second, frame.type * 1ms);
       if (pending->second.on_progress) pending->second.on_progress(*progress);
     }
   }

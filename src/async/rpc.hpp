@@ -33,14 +33,14 @@ class Caller {
     result ? reply(*result) : refuse(result.error());
   }
   void refuse(const Error& error) const;
-  // Restarts the caller's patience.
-  void report_progress(uint64_t progress) const { send(FrameKind::kProgress, serialize(progress)); }
+  // Restarts the caller's patience, and adds `pause` to it this once: up to a minute.
+  void report_progress(uint64_t progress, Duration pause = 0ms) const;
 
   [[nodiscard]] LinkId link() const { return link_; }
   [[nodiscard]] const Principal& principal() const { return principal_; }
 
  private:
-  void send(FrameKind kind, std::string head) const;
+  void send(FrameKind kind, std::string head, uint16_t type = 0) const;
   Network* network_;
   LinkId link_;
   uint64_t call_;
@@ -130,7 +130,7 @@ class Rpc final : private Network::Handler {
   using CallKey = std::pair<LinkId, uint64_t>;
 
   void start(LinkId link, uint16_t type, std::string head, CallOptions options, Done done);
-  void arm(CallKey key, Pending& pending, int extensions = 3);
+  void arm(CallKey key, Pending& pending, Duration pause = 0ms, int extensions = 3);
   void finish(CallKey key, const Result<Buffer>& result);
   void fail_calls(LinkId link, const Error& why);
   void dispatch(LinkId link, const Principal& peer, const Frame& frame);

@@ -15,8 +15,10 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, uint
     if (loop.now() >= next_call) {
       if (first.empty()) first = hedge.another(rank.choose(group, ++preference));
       hedge.ask(std::exchange(first, {}), deadline - loop.now());
-      next_call =
-          loop.now() + std::min<Duration>(rank.patience(), 250ms) * static_cast<int64_t>(hedge.calls());
+      // A second call doubles the work, but must have the time to get through.
+      const auto calls = static_cast<int64_t>(hedge.calls());
+      next_call = loop.now() + std::min(rank.tempo.patience() * calls,
+                                        std::max<Duration>(250ms * calls, (deadline - loop.now()) * 2 / 5));
     }
     const auto answer = co_await hedge.next(std::min(next_call, deadline));
     if (!answer) {
@@ -25,6 +27,7 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, uint
     }
     const Result<Saved>& saved = answer->reply;
     if (saved) rank.heard_of_view(saved->view, answer->from);
+    if (saved) rank.tempo.expect(saved->crowd, rank.pool_size());
     if (saved || is_final(saved.error())) co_return saved;
     cause = {Code::kUnavailable, blame(answer->from, saved.error())};
     rank.shun(answer->from);

@@ -6,7 +6,7 @@ namespace tp {
 namespace {
 
 constexpr size_t kDenialsToBelieve = 3;  // One seed's address may now be a stranger's.
-constexpr Duration kHedgeTime = 300ms;
+constexpr Duration kLongestHedgeTime = 1200ms;
 constexpr Duration kPatience = 2400ms;
 
 }  // namespace
@@ -15,6 +15,8 @@ Task<Result<Opened>> open_run(Rank& rank, Open request, Duration timeout) {
   Loop& loop = rank.loop;
   if (rank.config.seeds.empty()) co_return fail(Code::kInvalid, "the pool file lists no seeds");
   const Instant deadline = loop.now() + timeout;
+  rank.tempo.expect_company(request.declaration.slot_count());
+  const Duration hedge_time = std::min(2 * rank.tempo.patience(), kLongestHedgeTime);
   Hedge hedge(rank, request);
   Error cause{Code::kTimeout, "no answer"};
   Instant next_call = loop.now();
@@ -27,7 +29,7 @@ Task<Result<Opened>> open_run(Rank& rank, Open request, Duration timeout) {
                 kPatience);
       // When all are slow, as at the start of a large job, more calls would only add to the load.
       const bool full = hedge.calls() == Hedge<Open>::kMostCalls;
-      next_call = full ? deadline : loop.now() + kHedgeTime * static_cast<int64_t>(hedge.calls());
+      next_call = full ? deadline : loop.now() + hedge_time * static_cast<int64_t>(hedge.calls());
     }
     auto answer = co_await hedge.next(std::min(next_call, deadline));
     if (!answer) continue;

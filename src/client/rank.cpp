@@ -6,8 +6,6 @@ namespace {
 constexpr size_t kMostIdleLinks = 2;
 constexpr size_t kMostShunned = 16;
 constexpr Duration kShunTime = 3s;
-constexpr Duration kLeastPatience = 150ms;
-constexpr Duration kMostPatience = 5s;
 constexpr Duration kDoubtPeriod = 1s;
 constexpr Duration kReloadPatience = 5s;
 
@@ -39,9 +37,7 @@ Rank::Rank(Loop& loop, Network& network, SessionConfig config)
       rpc(loop, network),
       config(std::move(config)),
       seeds_(this->config.seeds),
-      doubted_(loop.now() - kDoubtPeriod),
-      least_patience_(kLeastPatience),
-      patience_(kLeastPatience) {}
+      doubted_(loop.now() - kDoubtPeriod) {}
 
 Address Rank::random_seed() { return seeds_[loop.random() % seeds_.size()]; }
 
@@ -88,6 +84,10 @@ bool Rank::is_stranded() const {
   return shunned > 0 && shunned == view_.size();
 }
 
+bool Rank::has_idle_link(const Address& helper) const {
+  return std::ranges::count(idle_, helper, &std::pair<Address, LinkId>::first) > 0;
+}
+
 Task<> Rank::reload_seeds() {
   if (!config.reload_seeds) co_return;
   const Inbox<std::vector<Address>> reloaded(loop);
@@ -106,26 +106,16 @@ Task<> Rank::fetch_view(Address from) {
       co_await reload_seeds();
       for (size_t draws = 0; draws < kMostShunned && shuns(from); ++draws) from = random_seed();
     }
-    const LinkId link = rpc.open(from);
-    Result<View> view = co_await rpc.ask(link, request, 2 * patience_);
-    rpc.close(link);
+    const bool had_link = has_idle_link(from);
+    Lease lease(*this, from);
+    Result<View> view = co_await rpc.ask(lease.link(), request, 2 * tempo.patience());
     answered = view.has_value();
+    if (answered && had_link) lease.keep();
     if (answered) adopt(std::move(*view));
   }
   if (!answered) co_await reload_seeds();  // All the helpers that it knew may have left since its last step.
   co_await sleep(loop, kDoubtPeriod / 2);  // A resize brings a new view every few milliseconds.
   fetching_ = false;
-}
-
-void Rank::expect_crowd(uint64_t blocks_per_helper) {
-  least_patience_ = std::max<Duration>(1ms * std::min<int64_t>(static_cast<int64_t>(blocks_per_helper), 750),
-                                       kLeastPatience);
-  patience_ = std::max(patience_, least_patience_);
-}
-
-void Rank::note_answer(Duration took) {
-  took = std::min(took, patience_);  // Any more was the rank's own delay in reading the answer.
-  patience_ = std::clamp(std::max(3 * took, patience_ / 4), least_patience_, kMostPatience);
 }
 
 void Rank::note_speed(const Address& helper, double seconds_per_byte) {
@@ -139,7 +129,5 @@ Duration pause_after(Rank& rank, uint32_t failures) {
   if (failures < std::clamp<size_t>(rank.pool_size(), 2, kFreeFailures)) return 0ms;
   return jittered(rank.loop, 3ms * std::min(failures, 60U));
 }
-
-void Rank::note_silence() { patience_ = std::min(4 * patience_, kMostPatience); }
 
 }  // namespace tp

@@ -3,6 +3,7 @@
 
 #include "async/task.hpp"
 #include "client/session.hpp"
+#include "client/tempo.hpp"
 #include "protocol/send.hpp"
 
 namespace tp {
@@ -45,13 +46,6 @@ class Rank {
   // For when helpers in the view do not answer.
   void doubt_view();
 
-  // How long a helper may be silent before the rank turns to another. A second silence in a row is no
-  // single helper's fault, and hopping would add to the overload, so it grows fast.
-  [[nodiscard]] Duration patience() const { return patience_; }
-  // Where thousands of ranks reach each helper at once, even a healthy one is slow to answer them all.
-  void expect_crowd(uint64_t blocks_per_helper);
-  void note_answer(Duration took);
-  void note_silence();
   // From grant to STAGED, as learned before the rank last turned to `helper`: a slow one must not set its own
   // standard. 0 until a block has been through another.
   [[nodiscard]] double usual_seconds_per_byte(const Address& helper) const {
@@ -63,10 +57,12 @@ class Rank {
   Network& network;
   Rpc rpc;
   const SessionConfig config;
+  Tempo tempo;
 
  private:
   // True if it shuns every helper in its view.
   [[nodiscard]] bool is_stranded() const;
+  [[nodiscard]] bool has_idle_link(const Address& helper) const;
   Task<> reload_seeds();
   Task<> fetch_view(Address from);
 
@@ -74,8 +70,6 @@ class Rank {
   View view_;
   bool fetching_ = false;
   Instant doubted_;
-  Duration least_patience_;
-  Duration patience_;
   Address last_helper_;  // That staged a block.
   double seconds_per_byte_ = 0;
   double earlier_seconds_per_byte_ = 0;

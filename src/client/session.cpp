@@ -74,17 +74,13 @@ class Session::State {
     Address helper;
     if (block.step >= state.published) {
       const std::shared_ptr<Effort> effort = effort_for(state, block, called);
-      ++effort->attempts;
-      Staging staging(rank_, state.run, block, *effort);
-      Result<Staged> staged = co_await staging.run(called + kLastOffer, called + kCutOff);
-      if (effort.use_count() == 1 && !staged) abandon(*effort);  // No retry will find it.
-      if (effort->offer) scope_.spawn(withdraw_unless_retried(effort, effort->attempts));
+      const Result<> staged = co_await stage(state.run, block, effort, called);
       if (!staged && is_final(staged.error())) co_return fail(staged.error());
-      if (staged && rank_.loop.now() <= called + kCutOff) {
-        commit.staged = std::move(*staged);
+      if (staged) {
+        commit.staged = *std::exchange(effort->staged, std::nullopt);
         helper = effort->helper;
       } else if (block.step >= state.published) {  // Or else the manifest has the answer by now.
-        co_return state.without_verdict(block, staged ? "the rank was held up" : staged.error().message);
+        co_return state.without_verdict(block, staged.error().message);
       }
     }
     if (commit.staged.binding) {
@@ -104,6 +100,26 @@ class Session::State {
   }
 
  private:
+  // Succeeds if effort->staged is set, and may be committed now.
+  Task<Result<>> stage(const OpenRun& run, const OutgoingBlock& block, const std::shared_ptr<Effort>& effort,
+                       Instant called) {
+    if (++effort->attempts > 1) effort->met_delay = true;
+    Instant commit_by = called + kCutOff;
+    if (!effort->staged) {
+      Staging staging(rank_, run, block, *effort);
+      Result<Staged> staged = co_await staging.run(called + kLastOffer, commit_by);
+      if (effort.use_count() == 1 && !staged) abandon(*effort);  // No retry will find it.
+      if (effort->offer) scope_.spawn(withdraw_unless_retried(effort, effort->attempts));
+      if (!staged) co_return fail(staged.error());
+      // BUSY costs only another call, which commits at once and has all its time for that.
+      if (effort->met_delay && staged->binding)
+        commit_by = std::min(commit_by, called + kAnswerBy - rank_.tempo.commit_time());
+      effort->staged = std::move(*staged);
+    }
+    if (rank_.loop.now() <= commit_by) co_return Result<>();
+    co_return fail(Code::kUnavailable, "the block was staged too late for this attempt");
+  }
+
   template <class T>
   Task<> finish(Task<T> work, std::function<void(T)> done) {
     T result = co_await work;
@@ -123,9 +139,7 @@ class Session::State {
   // The rank's patience may be longer than an attempt, and then no offer would ever time out.
   void withdraw(Effort& effort) {
     const std::unique_ptr<PendingOffer> offer = std::move(effort.offer);
-    if (!offer) return;
-    effort.expected_wait = 0ms;  // So that the next offer asks for a quick answer.
-    if (!offer->answer.empty() || rank_.loop.now() - offer->asked < offer->hold + kLastOffer / 2) return;
+    if (!offer || !offer->is_ignored(rank_.loop.now(), kLastOffer / 3)) return;
     rank_.shun(std::exchange(effort.helper, {}));
     rank_.doubt_view();
   }
@@ -138,7 +152,8 @@ class Session::State {
 
   RunHandle add_run(const Declaration& declaration, Opened opened) {
     rank_.adopt(std::move(opened.view));
-    rank_.expect_crowd(opened.crowd);
+    rank_.tempo.expect(opened.crowd, rank_.pool_size());
+    rank_.tempo.expect_company(declaration.slot_count());
     const auto same = [&](const RunState& state) { return state.run.declaration.id == declaration.id; };
     const auto handle = static_cast<RunHandle>(std::ranges::find_if(runs_, same) - runs_.begin());
     if (handle == runs_.size()) runs_.push_back({{declaration, opened.first_group}});

@@ -3,10 +3,8 @@
 namespace tp {
 namespace {
 
-constexpr Duration kLeastHold = 50ms;
-constexpr Duration kLongestHold = 1500ms;
-
-constexpr Duration kMostQueuedPatience = 800ms;
+constexpr Duration kLeastPause = 25ms;
+constexpr Duration kLongestBeat = 600ms;
 constexpr Duration kLeastAllowance = 600ms;
 constexpr Duration kLookAgain = 150ms;
 
@@ -15,6 +13,19 @@ uint32_t as_ms(Duration time) {
 }
 
 }  // namespace
+
+PendingOffer::PendingOffer(Rank& rank, Address helper, const Offer& request, Buffers values,
+                           Duration patience)
+    : lease(rank, std::move(helper)),
+      asked(rank.loop.now()),
+      hold(request.hold_ms * 1ms),
+      beat(request.beat_ms * 1ms),
+      encode(request.encoded),
+      events(rank.loop) {
+  rank.rpc.call(lease.link(), request,
+                {.patience = beat + patience, .payload = std::move(values), .on_progress = events.sink()},
+                events.sink());
+}
 
 Staging::Staging(Rank& rank, const OpenRun& run, const OutgoingBlock& block, Effort& effort)
     : rank_(rank),
@@ -43,6 +54,7 @@ Task<std::optional<Result<Staged>>> Staging::try_helper(Instant last_offer, Inst
     std::optional<Result<Grant>> grant = co_await wait_for_grant(last_offer);
     if (!grant) co_return std::nullopt;
     if (!*grant) co_return fail(grant->error());
+    if ((*grant)->reply.staged) co_return std::move(*(*grant)->reply.staged);
     effort_.transfer =
         std::make_unique<Transfer>(rank_, effort_.helper, std::move(**grant), patience(), allowance());
   }
@@ -67,41 +79,52 @@ Task<std::optional<Result<Grant>>> Staging::wait_for_grant(Instant last_offer) {
     if (!effort_.offer) make_offer();
     const bool doubtful = rank_.shuns(effort_.helper);
     const Instant look_again = doubtful ? std::min(loop.now() + kLookAgain, last_offer) : last_offer;
-    std::optional<Result<OfferReply>> reply = co_await effort_.offer->answer.until(look_again);
-    if (!reply) {
+    auto event = co_await effort_.offer->events.until(look_again);
+    if (!event) {
       if (doubtful) look_elsewhere();
       continue;
     }
+    if (const uint64_t* why = std::get_if<uint64_t>(&*event)) {
+      effort_.offer->heard = true;
+      note_wait(describe(static_cast<Queued>(*why)));
+      continue;
+    }
     const Duration hold = effort_.offer->hold;
-    Result<Grant> grant = read_answer(std::move(*reply));
+    Result<Grant> grant = read_answer(std::get<Result<OfferReply>>(std::move(*event)));
     if (!grant || grant->reply.admission == Admission::kGranted) co_return grant;
-    reason_ = fmt::format("{}: {}", effort_.helper, grant->reply.reason);
-    effort_.expected_wait = grant->reply.wait_ms * 1ms;
-    effort_.told_to_wait = true;
+    note_wait(grant->reply.reason);
     if (grant->reply.admission == Admission::kMove) {
-      if (!rank_.shuns(grant->reply.move_to)) effort_.go_to(std::move(grant->reply.move_to));
-    } else if (grant->reply.held_ms * 1ms < hold / 2) {
-      co_await sleep(loop, kLeastHold / 2);  // The helper did not hold the offer.
+      if (!rank_.shuns(grant->reply.move_to)) effort_.helper = std::move(grant->reply.move_to);
+    } else if (grant->reply.held_ms * 1ms < hold / 2) {  // The helper did not hold the offer.
+      co_await sleep(
+          loop, std::min(std::max(kLeastPause, patience() / 2 - 2 * kLeastPause), last_offer - loop.now()));
     }
   }
   co_return std::nullopt;
 }
 
+void Staging::note_wait(std::string_view why) {
+  reason_ = fmt::format("{}: {}", effort_.helper, why);
+  effort_.told_to_wait = true;
+  effort_.failures = 0;
+}
+
 // The longer a block has queued, the less a little more patience adds to its stall, and the more crowded the
 // network.
 Duration Staging::patience() const {
-  const Duration queued = rank_.loop.now() - effort_.began + effort_.expected_wait;
-  return std::max(rank_.patience(), effort_.told_to_wait ? std::min(queued / 4, kMostQueuedPatience) : 0ms);
+  const Duration queued = rank_.loop.now() - effort_.began;
+  return std::max(rank_.tempo.patience(),
+                  effort_.told_to_wait ? std::min(queued / 4, Tempo::kMostUsualPatience) : 0ms);
 }
 
 // A shunned helper gets an offer only for want of another, and a new view may have brought one.
 void Staging::look_elsewhere() {
-  if (rank_.loop.now() < effort_.offer->asked + effort_.offer->hold) return;
+  if (!effort_.offer->is_ignored(rank_.loop.now(), 0ms)) return;
   rank_.doubt_view();
   Address other = rank_.choose(run_.group_of(block_.slot), effort_.preference);
   if (rank_.shuns(other)) return;
   effort_.offer.reset();
-  effort_.go_to(std::move(other));
+  effort_.helper = std::move(other);
 }
 
 // The rank cannot tell a slow helper from a slow link of its own, so it allows each next helper four times as
@@ -110,7 +133,7 @@ Duration Staging::allowance() const {
   constexpr double kSlowSecondsPerByte = 1 / 40e6;
   const Duration usual = from_seconds(
       weight_bytes() * std::max(kSlowSecondsPerByte, 2 * rank_.usual_seconds_per_byte(effort_.helper)));
-  const Duration fixed = std::max(kLeastAllowance, 2 * std::min(patience(), kMostQueuedPatience));
+  const Duration fixed = std::max(kLeastAllowance, 2 * std::min(patience(), Tempo::kMostUsualPatience));
   return (fixed + usual) * (1 << 2 * std::min(effort_.slow_helpers, 3U));
 }
 
@@ -120,14 +143,13 @@ double Staging::weight_bytes() const {
 }
 
 void Staging::make_offer() {
-  if (effort_.helper.empty()) effort_.go_to(rank_.choose(run_.group_of(block_.slot), effort_.preference));
+  if (effort_.helper.empty()) effort_.helper = rank_.choose(run_.group_of(block_.slot), effort_.preference);
   const Encode mode = rank_.config.encode;
   const Duration waited = rank_.loop.now() - effort_.began;
-  // Only an answer shows that the helper lives, so the rank asks for one well before its turn should come.
-  // It trusts the estimate more, and asks less often, the longer it has waited: every question costs the
-  // helper.
-  const Duration hold = std::clamp(
-      effort_.expected_wait / 2, std::clamp(waited / 4, kLeastHold, kLongestHold / 2), kLongestHold + waited);
+  const Duration patience = this->patience();
+  // An offer keeps its patience to the end, so the rank renews it when that should have changed.
+  Duration hold = patience > Tempo::kMostUsualPatience ? patience : std::max(12 * patience, 3 * waited);
+  if (mode == Encode::kAuto && !effort_.told_to_wait) hold = 0ms;
   const Offer request{.block = {run_.declaration.id, block_.step, block_.slot},
                       .digest = block_.digest,
                       .box = block_.box,
@@ -135,25 +157,33 @@ void Staging::make_offer() {
                       .value_range = block_.value_range,
                       .encoded = mode == Encode::kRank || (mode == Encode::kAuto && effort_.told_to_wait),
                       .waited_ms = as_ms(waited),
-                      .hold_ms = mode == Encode::kAuto && !effort_.told_to_wait ? 0 : as_ms(hold)};
-  effort_.offer = std::make_unique<PendingOffer>(rank_, effort_.helper, request, patience());
+                      .hold_ms = as_ms(hold),
+                      .beat_ms = as_ms(std::min({hold, patience * 3 / 4, kLongestBeat}))};
+  Buffers values;
+  if (!request.encoded && block_.box.cells() * size_of(field_.dtype) <= kMostOfferedBytes) {
+    for (const Chunk& chunk : chunks_of(block_.box, field_.dtype))
+      values.push_back(Buffer::copy_of(block_.values(chunk).span()));  // The offer may outlive the call.
+  }
+  effort_.offer = std::make_unique<PendingOffer>(rank_, effort_.helper, request, std::move(values), patience);
 }
 
 // Gives a grant, a wait or a move. Any other answer is a failure.
 Result<Grant> Staging::read_answer(Result<OfferReply> reply) {
   const std::unique_ptr<PendingOffer> offer = std::move(effort_.offer);
   if (!reply) {
-    if (reply.error().code == Code::kTimeout) rank_.note_silence();
+    if (reply.error().code == Code::kTimeout) rank_.tempo.note_silence();
     return fail(reply.error());
   }
   offer->lease.keep();
-  rank_.note_answer(rank_.loop.now() - offer->asked - reply->held_ms * 1ms);
-  rank_.heard_of_view(reply->view, effort_.helper);
+  const Duration took = rank_.loop.now() - offer->asked - reply->held_ms * 1ms;
+  rank_.tempo.note_answer(took);
+  effort_.met_delay = effort_.met_delay || took > Tempo::kLeastPatience;
   const bool granted = reply->admission == Admission::kGranted &&
                        reply->has_chunk.size() == chunks_of(block_.box, field_.dtype).size();
   const bool waits = reply->admission == Admission::kWait || reply->admission == Admission::kMove;
+  // Otherwise the commit's answer tells of the view, when the link is free to fetch it.
+  if (!granted) rank_.heard_of_view(reply->view, effort_.helper);
   if (!granted && !waits) return fail(Code::kUnavailable, "{}", reply->reason);
-  if (waits) effort_.failures = 0;
   return Grant{std::move(*reply), offer->encode};
 }
 

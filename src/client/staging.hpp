@@ -11,19 +11,21 @@ struct OpenRun {
   [[nodiscard]] uint64_t group_of(Slot slot) const { return first_group + slot / group_size(declaration); }
 };
 
-// An offer that a helper has not answered yet.
+// An offer that a helper has not answered yet. It stays in the helper's queue from one attempt to the next.
 struct PendingOffer {
-  PendingOffer(Rank& rank, Address helper, const Offer& request, Duration patience)
-      : lease(rank, std::move(helper)),
-        asked(rank.loop.now()),
-        hold(request.hold_ms * 1ms),
-        encode(request.encoded),
-        answer(rank.rpc.ask(lease.link(), request, hold + patience)) {}
+  PendingOffer(Rank& rank, Address helper, const Offer& request, Buffers values, Duration patience);
+  // True if the helper's first word is overdue by that much.
+  [[nodiscard]] bool is_ignored(Instant now, Duration by) const {
+    return !heard && events.empty() && now >= asked + beat + by;
+  }
+
   Rank::Lease lease;
   Instant asked;
   Duration hold;
+  Duration beat;
   bool encode;
-  Inbox<Result<OfferReply>> answer;
+  bool heard = false;
+  Inbox<std::variant<uint64_t, Result<OfferReply>>> events;  // A `Queued`, or the answer.
 };
 
 // What one attempt at a block leaves for the next.
@@ -36,15 +38,11 @@ struct Effort {
   // At most one of these is in progress with `helper`.
   std::unique_ptr<PendingOffer> offer;
   std::unique_ptr<Transfer> transfer;
-  Duration expected_wait{0};
+  std::optional<Staged> staged;  // By `helper`, too late in an attempt to be committed.
   bool told_to_wait = false;
+  bool met_delay = false;     // The pool was slow to answer, or an attempt has ended.
   uint32_t failures = 0;      // Since the last answer.
   uint32_t slow_helpers = 0;  // How many it has left for being slow.
-
-  void go_to(Address next) {
-    helper = std::move(next);
-    expected_wait = 0ms;
-  }
 };
 
 class Staging {
@@ -60,6 +58,7 @@ class Staging {
   Task<std::optional<Result<Grant>>> wait_for_grant(Instant last_offer);
   void make_offer();
   void look_elsewhere();
+  void note_wait(std::string_view why);
   Result<Grant> read_answer(Result<OfferReply> reply);
   [[nodiscard]] Duration patience() const;
   [[nodiscard]] Duration allowance() const;

@@ -32,7 +32,7 @@ Task<std::optional<Result<Staged>>> Transfer::run(const FieldSpec& field, const 
       co_return std::nullopt;
     }
     if (auto* staged = std::get_if<Result<Staged>>(&*event)) {
-      if (!*staged && staged->error().code == Code::kTimeout) rank_.note_silence();
+      if (!*staged && staged->error().code == Code::kTimeout) rank_.tempo.note_silence();
       // Chunks that are still queued point into the user's memory, and closing the link drops them.
       if (*staged && rank_.network.backlog(lease_.link()) == 0) lease_.keep();
       co_return std::move(*staged);

@@ -9,12 +9,10 @@ namespace {
 constexpr Duration kCommitTime = 1500ms;
 
 Opened describe_pool(const Directory& directory, const RunEntry& run) {
-  Opened opened{.view = directory.view()};
+  Opened opened{.view = directory.view(), .crowd = directory.crowd()};
   for (const auto& [id, other] : directory.runs()) {
     if (other->created < run.created) opened.first_group += group_count(other->declaration);
-    if (!other->ledger.parked()) opened.crowd += other->declaration.slot_count();
   }
-  opened.crowd /= std::max<size_t>(opened.view.size(), 1);
   return opened;
 }
 
@@ -52,7 +50,7 @@ FrontDesk::FrontDesk(Node& node, Opener& opener, Proposer& proposer, Intake& int
 Task<> FrontDesk::answer_open(Declaration declaration, Caller caller) {
   Result<Declaration> normalized = normalize(std::move(declaration));
   if (!normalized) co_return caller.refuse(normalized.error());
-  const Heartbeat heartbeat(node_.loop, caller, 2 * kHeartbeat);
+  const Heartbeat heartbeat(node_.loop, caller, 16 * kHeartbeat);
   const Result<RunRef> run = co_await opener_.open(std::move(*normalized), caller.principal());
   caller.reply(run.map([this](const RunRef& entry) { return describe_pool(node_.directory, *entry); }));
 }
@@ -92,7 +90,7 @@ Task<Result<Saved>> FrontDesk::commit(const Commit& request, Principal who) {
     if (!saved) co_return fail(saved.error());
   }
   if (*saved != request.digest) co_return fail(conflict_at(run->declaration, block.step, block.slot));
-  co_return Saved{node_.directory.view_version(), decision->published};
+  co_return Saved{node_.directory.view_version(), decision->published, node_.directory.crowd()};
 }
 
 }  // namespace tp

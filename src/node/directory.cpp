@@ -69,6 +69,7 @@ void Directory::apply(const KvUpdate& update) {
     domain_count_.reset();
     view_.reset();
   }
+  crowd_.reset();
   loaded_ = true;
   revision_ = update.revision;
   for (const auto& observer : observers_) observer();
@@ -164,6 +165,15 @@ const View& Directory::view() const {
     view_.emplace(view_version_, addresses);
   }
   return *view_;
+}
+
+uint64_t Directory::crowd() const {
+  if (!crowd_) {
+    uint64_t blocks = 0;
+    for (const auto& [id, run] : runs_) blocks += run->ledger.parked() ? 0 : run->declaration.slot_count();
+    crowd_ = blocks / std::max<size_t>(ring().size(), 1);
+  }
+  return *crowd_;
 }
 
 RunRef Directory::run(const RunId& id) const {

@@ -37,6 +37,8 @@ class Directory {
   [[nodiscard]] const View& view() const;
 
   [[nodiscard]] const std::map<RunId, RunRef>& runs() const { return runs_; }
+  // How many blocks of one step of every open run fall to each helper.
+  [[nodiscard]] uint64_t crowd() const;
   [[nodiscard]] RunRef run(const RunId& id) const;  // Null if unknown.
   // The run, if `who` may write to it. kUnavailable if it is unknown, since this copy may lag.
   [[nodiscard]] Result<RunRef> run_for(const RunId& id, const Principal& who) const;
@@ -65,6 +67,7 @@ class Directory {
   mutable std::optional<std::vector<const HelperEntry*>> ring_;
   mutable std::optional<size_t> domain_count_;
   mutable std::optional<View> view_;
+  mutable std::optional<uint64_t> crowd_;
 };
 
 // kDenied unless `who` holds the pool's key or is the owner.

@@ -38,6 +38,12 @@ enum class Admission : uint8_t {
   kMove = 3,       // Another helper has a shorter queue.
 };
 
+struct Staged {
+  std::optional<Binding> binding;  // Empty if the step is published already.
+  Holders holders;
+  MSGPACK_DEFINE(binding, holders)
+};
+
 struct OfferReply {
   int64_t view = 0;
   Admission admission = Admission::kWait;
@@ -47,8 +53,19 @@ struct OfferReply {
   std::vector<bool> has_chunk;  // kGranted: from an earlier attempt.
   uint32_t held_ms = 0;         // How long the offer was queued.
   Address move_to;
-  MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms, move_to)
+  std::optional<Staged> staged;  // kGranted: the values came with the offer, and staging was quick.
+  MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms, move_to, staged)
 };
+
+// Why an offer stays queued: the progress that a helper reports on it.
+enum class Queued : uint8_t { kBehindOthers = 0, kDisksBehind = 1 };
+
+inline const char* describe(Queued why) {
+  return why == Queued::kDisksBehind ? "the helper's disks are behind" : "other blocks are ahead";
+}
+
+// Raw values up to this size cost less to send than to ask about, so they are the offer's payload.
+constexpr size_t kMostOfferedBytes = size_t{16} << 10;
 
 struct Offer {
   static constexpr uint16_t kType = 3;
@@ -61,13 +78,8 @@ struct Offer {
   bool encoded = false;    // The rank will compress.
   uint32_t waited_ms = 0;  // Since its first attempt.
   uint32_t hold_ms = 0;    // How long the helper may queue the offer before it answers.
-  MSGPACK_DEFINE(block, digest, box, label, value_range, encoded, waited_ms, hold_ms)
-};
-
-struct Staged {
-  std::optional<Binding> binding;  // Empty if the step is published already.
-  Holders holders;
-  MSGPACK_DEFINE(binding, holders)
+  uint32_t beat_ms = 0;    // How often it shows meanwhile that it lives. 0: never.
+  MSGPACK_DEFINE(block, digest, box, label, value_range, encoded, waited_ms, hold_ms, beat_ms)
 };
 
 // Sent on a grant, ahead of the chunks. Progress reports count the chunks received.
@@ -99,7 +111,8 @@ struct ChunkData {
 struct Saved {
   int64_t view = 0;
   StepIndex published = 0;  // At least this many steps are.
-  MSGPACK_DEFINE(view, published)
+  uint64_t crowd = 0;       // As in Opened.
+  MSGPACK_DEFINE(view, published, crowd)
 };
 
 // The only message that can save a block. Any helper takes it, any number of times. With no binding it only

@@ -6,6 +6,7 @@ namespace tp {
 namespace {
 
 constexpr Duration kLeastGain = 40ms;
+constexpr uint64_t kSmallBlockBytes = 2 * kBlockOverheadBytes;
 constexpr Duration kLeastPause = 15ms;
 constexpr Duration kLongestPause = 250ms;
 constexpr Duration kPatience = 500ms;
@@ -15,7 +16,10 @@ constexpr Duration kTravelTime = 100ms;
 
 uint64_t fair_share(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second) {
   const Duration wait = asker.wait_ms * 1ms;
-  if (asker.bytes == 0 || own_wait > wait * 2 / 3 - kLeastGain) return 0;
+  // A rank's move costs about as much as a small block, and rates are noisy. So those move only to a helper
+  // that has nearly run dry.
+  const bool small = asker.bytes < asker.offers * kSmallBlockBytes;
+  if (asker.bytes == 0 || own_wait > (small ? wait / 8 - kLeastGain : wait * 2 / 3 - kLeastGain)) return 0;
   const double seconds_per_byte =
       to_seconds(wait) / static_cast<double>(asker.bytes) + 1 / own_bytes_per_second;
   return static_cast<uint64_t>(to_seconds(wait - own_wait) / seconds_per_byte);
@@ -63,7 +67,8 @@ Task<> Balancer::ask_next() {
   const size_t place = node_.directory.ring_position(node_.self) + distance;
   const Identity peer = ring[place % ring.size()]->identity;
   if (peer.id == node_.self.id || asking_.contains(peer.incarnation)) co_return;
-  const AskForRoom request{gate_.backlog_bytes(), static_cast<uint32_t>(to_ms(gate_.backlog_time()))};
+  const AskForRoom request{gate_.backlog_bytes(), static_cast<uint32_t>(to_ms(gate_.backlog_time())),
+                           gate_.waiting()};
   const uint64_t moved_before = moved_bytes_;
   asking_.insert(peer.incarnation);
   const Result<uint64_t> share = co_await node_.rpc.ask(node_.peers.link(peer.address), request, kPatience);

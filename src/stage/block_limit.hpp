@@ -13,22 +13,34 @@ class BlockLimit {
  public:
   [[nodiscard]] size_t blocks() const { return static_cast<size_t>(limit_); }
 
+  // Each burst starts low: its first moments, when every rank calls at once, are the worst.
+  void note_offer(Instant now) {
+    if (now - last_round_ < kRest) return;
+    limit_ = std::min(limit_, kFirst);
+    probing_ = true;
+  }
+
   void note_round(Instant began, Instant now) {
+    last_round_ = now;
     if (now - began <= kTarget) {
-      limit_ = std::min(limit_ + 1 / limit_, kMost);
+      limit_ = std::min(limit_ + (probing_ ? 1 : 1 / limit_), kMost);
     } else if (began >= lowered_) {  // Rounds that began earlier tell of the old limit.
-      limit_ = std::max(limit_ * 0.75, kLeast);
+      limit_ = std::max(limit_ * 0.7, kLeast);
       lowered_ = now;
+      probing_ = false;
     }
   }
 
  private:
   static constexpr Duration kTarget = 150ms;
-  // Not lower, since the delay may come from waiting ranks, and only finished blocks make those fewer.
-  static constexpr double kLeast = 12;
+  static constexpr Duration kRest = 1s;
+  static constexpr double kLeast = 4;
+  static constexpr double kFirst = 8;
   static constexpr double kMost = 32;
 
-  double limit_ = 24;
+  double limit_ = kFirst;
+  bool probing_ = true;
+  Instant last_round_;
   Instant lowered_;
 };
 

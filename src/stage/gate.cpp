@@ -10,12 +10,33 @@ void Gate::enter(Request request) {
                                 request.machine};
   queue_.add(request.run, request.step_bytes, entry, loop_.now());
   by_link_.emplace(request.link, id);
-  waiting_.emplace(id, Waiting{std::move(request), entry});
+  waiting_.emplace(id, Waiting{std::move(request), entry, loop_.now() + hold});
   pump();
   const auto still = waiting_.find(id);
   if (still == waiting_.end()) return;
   if (hold <= 0ms) return turn_away(id);
-  still->second.timer = loop_.at(loop_.now() + hold, [this, id] { turn_away(id); });
+  wait_on(still->second, 0ms);
+}
+
+void Gate::wait_on(Waiting& waiting, Duration pause) {
+  const Duration beat = waiting.request.beat;
+  const Instant due = beat > 0ms ? std::min(loop_.now() + beat + pause, waiting.until) : waiting.until;
+  waiting.timer = loop_.at(due, [this, &waiting] { remind(waiting); });
+}
+
+// A rank loses nothing by learning late that this helper has stopped, as long as that is well before its
+// turn. The estimate of its turn is trusted for as long as the rank has waited so far.
+void Gate::remind(Waiting& waiting) {
+  const Request& request = waiting.request;
+  const Duration pause =
+      std::clamp<Duration>(expected_wait(request) / 3 - request.beat, 0ms, loop_.now() - waiting.entry.since);
+  const bool stays = loop_.now() < waiting.until && request.keeps_waiting(pause);
+  stays ? wait_on(waiting, pause) : turn_away(waiting.entry.id);
+}
+
+Duration Gate::expected_wait(const Request& request) {
+  received(0);
+  return window_.time_for(queue_.bytes_ahead(request.run));
 }
 
 void Gate::received(uint64_t bytes) {
@@ -56,8 +77,7 @@ Gate::Request Gate::leave(uint64_t id) {
 }
 
 void Gate::turn_away(uint64_t id) {
-  received(0);
-  const Duration wait = window_.time_for(queue_.bytes_ahead(waiting_.at(id).request.run));
+  const Duration wait = expected_wait(waiting_.at(id).request);
   leave(id).turn_away(wait, {});
   pump();
 }

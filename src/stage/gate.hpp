@@ -1,4 +1,4 @@
-// Admission: offers wait here until the window has room for them or their rank wants an answer.
+// Admission: offers wait here until the window has room for them or their hold ends.
 #pragma once
 
 #include "env/network.hpp"
@@ -26,6 +26,10 @@ class Gate {
     uint64_t bytes = 0;
     Duration waited{0};
     Duration hold{0};
+    // Runs after `beat` of waiting, unless that is 0, and again after `beat` and the pause that it is told.
+    // If it gives false, the offer is turned away.
+    Duration beat{0};
+    std::function<bool(Duration pause)> keeps_waiting;
     // One of these runs, perhaps inside enter().
     std::function<void(const Permit&)> grant;
     std::function<void(Duration expected_wait, const Address& move_to)> turn_away;
@@ -58,9 +62,13 @@ class Gate {
   struct Waiting {
     Request request;
     OfferQueue::Entry entry;
+    Instant until;
     Loop::TimerId timer = 0;
   };
 
+  void wait_on(Waiting& waiting, Duration pause);
+  void remind(Waiting& waiting);
+  [[nodiscard]] Duration expected_wait(const Request& request);
   Request leave(uint64_t id);
   void turn_away(uint64_t id);
 

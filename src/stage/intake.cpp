@@ -12,13 +12,14 @@ constexpr Duration kLongestSync = 400ms;
 constexpr uint64_t kMostIdleBytes = uint64_t{32} << 20;  // In transfers that wait to be resumed.
 constexpr Duration kLongestGap = 10s;  // Between the chunks of a rank that is still connected.
 constexpr Duration kResumeTime = 20s;
-constexpr Duration kLongestHold = 10s;
+constexpr Duration kLongestHold = 60s;
 constexpr Duration kPrepareTime = 1s;
 constexpr Duration kExpiryPeriod = 100ms;
 constexpr Duration kLogPeriod = 5s;
 constexpr Duration kLongWait = 1s;  // A rank that waits longer is about to be told that the pool is busy.
 constexpr Duration kLongestSetUp = 300ms;
 constexpr size_t kMostWaiting = 20'000;
+constexpr size_t kMostWaitingWithValues = 2048;
 constexpr uint64_t kTypicalRatio = 4;
 
 }  // namespace
@@ -57,13 +58,14 @@ bool Intake::disks_are_behind() const {
 // Sending a long queue elsewhere costs the pool a connection for each rank, so that takes a longer
 // standstill.
 bool Intake::is_stuck() const {
-  const Duration limit =
-      std::min<Duration>(kLongestSync + 2ms * static_cast<int64_t>(gate_.waiting()), 1500ms);
+  const auto ranks =
+      static_cast<int64_t>(gate_.waiting() * std::max<size_t>(node_.directory.ring().size(), 64));
+  const Duration limit = std::min<Duration>(kLongestSync + 30us * ranks, 1200ms);
   return !syncing_.empty() && node_.loop.now() - std::max(*syncing_.begin(), last_synced_) > limit;
 }
 
-const char* Intake::why_offers_wait() const {
-  return disks_are_behind() ? "the helper's disks are behind" : "other blocks are ahead";
+Queued Intake::why_offers_wait() const {
+  return disks_are_behind() ? Queued::kDisksBehind : Queued::kBehindOthers;
 }
 
 Result<RunRef> Intake::screen(const Offer& offer, const Principal& who) const {
@@ -79,7 +81,7 @@ Result<RunRef> Intake::screen(const Offer& offer, const Principal& who) const {
   return run;
 }
 
-void Intake::on_offer(const Offer& offer, const Caller& caller) {
+void Intake::on_offer(const Offer& offer, const Caller& caller, const Buffer& payload) {
   const Result<RunRef> screened = screen(offer, caller.principal());
   if (!screened && screened.error().permanent()) return caller.refuse(screened.error());
   if (!screened)
@@ -97,32 +99,45 @@ void Intake::on_offer(const Offer& offer, const Caller& caller) {
   }
   uint64_t bytes =
       offer.box.cells() * size_of(declaration.fields[declaration.block_at(offer.block.slot).field].dtype);
+  const bool keeps_values = payload.size() <= kMostOfferedBytes && gate_.waiting() < kMostWaitingWithValues;
+  const Buffer values = keeps_values ? payload : Buffer();
   if (const TransferRef known = find(offer.block, offer.digest)) {
     node_.count("transfer_resumed");
-    if (known->permit || known->builder.complete()) return grant(run, offer, caller, std::nullopt, 0ms);
+    if (known->permit || known->builder.complete())
+      return grant(run, offer, values, caller, std::nullopt, 0ms);
     bytes = known->builder.missing_bytes();
   }
   bytes = bytes / (offer.encoded ? kTypicalRatio : 1) + kBlockOverheadBytes;
   const Instant came = node_.loop.now();
+  limit_.note_offer(came);
   gate_.enter({caller.link(), caller.principal().machine, declaration.id,
                declaration.step_bytes() + 1.0 * kBlockOverheadBytes * declaration.slot_count(),
                offer.block.step, bytes, offer.waited_ms * 1ms,
                std::min<Duration>(offer.hold_ms * 1ms, kLongestHold),
-               [this, run, offer, caller, came](const Gate::Permit& permit) {
-                 grant(run, offer, caller, permit, node_.loop.now() - came);
+               offer.beat_ms == 0 ? 0ms : std::max<Duration>(offer.beat_ms * 1ms, kHeartbeat),
+               [this, caller, since = came - offer.waited_ms * 1ms](Duration pause) {
+                 return keeps_waiting(caller, since, pause);
+               },
+               [this, run, offer, values, caller, came](const Gate::Permit& permit) {
+                 grant(run, offer, values, caller, permit, node_.loop.now() - came);
                },
                [this, caller, came](Duration wait, const Address& move_to) {
                  on_turned_away(caller, wait, move_to, node_.loop.now() - came);
                }});
-  if (gate_.waiting() == 0) return;
-  balancer_.wake();
-  if (offer.waited_ms * 1ms > kLongWait) log_busy(why_offers_wait());
+  if (gate_.waiting() > 0) balancer_.wake();
+}
+
+bool Intake::keeps_waiting(const Caller& caller, Instant since, Duration pause) {
+  if (is_stuck()) return false;
+  caller.report_progress(static_cast<uint64_t>(why_offers_wait()), pause);
+  if (node_.loop.now() - since > kLongWait) log_busy(describe(why_offers_wait()));
+  return true;
 }
 
 void Intake::on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held) {
   OfferReply reply{.admission = move_to.empty() ? Admission::kWait : Admission::kMove,
                    .wait_ms = static_cast<uint32_t>(to_ms(wait)),
-                   .reason = why_offers_wait(),
+                   .reason = describe(why_offers_wait()),
                    .held_ms = static_cast<uint32_t>(to_ms(held)),
                    .move_to = move_to};
   if (node_.draining) {
@@ -137,7 +152,9 @@ void Intake::on_turned_away(const Caller& caller, Duration wait, const Address& 
 
 void Intake::turn_away(const Caller& caller, OfferReply reply) {
   const bool refused = reply.admission == Admission::kElsewhere;
-  node_.count(refused ? "offers_sent_elsewhere" : "offers_told_to_wait");
+  node_.count(refused                 ? "offers_sent_elsewhere"
+              : reply.move_to.empty() ? "offers_told_to_wait"
+                                      : "offers_moved");
   if (refused || reply.wait_ms * 1ms > kLongWait) log_busy(reply.reason);
   reply.view = node_.directory.view_version();
   caller.reply(reply);
@@ -151,7 +168,7 @@ void Intake::log_busy(std::string_view reason) {
                limit_.blocks());
 }
 
-void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller,
+void Intake::grant(const RunRef& run, const Offer& offer, const Buffer& values, const Caller& caller,
                    std::optional<Gate::Permit> permit, Duration held) {
   TransferRef& known = by_block_[{offer.block, offer.digest}];
   const bool is_new = !known;
@@ -174,12 +191,42 @@ void Intake::grant(const RunRef& run, const Offer& offer, const Caller& caller,
   } else if (permit) {
     node_.loop.post([this, unused = *permit] { gate_.release(unused); });
   }
-  caller.reply(OfferReply{.view = node_.directory.view_version(),
-                          .admission = Admission::kGranted,
-                          .transfer = transfer->id,
-                          .has_chunk = transfer->builder.has_chunk(),
-                          .held_ms = static_cast<uint32_t>(to_ms(held))});
-  if (is_new && transfer->builder.complete()) scope_.spawn(stage(transfer));  // An empty box.
+  if (values.empty()) {
+    caller.reply(granted(*transfer, held));
+    if (is_new && transfer->builder.complete()) scope_.spawn(stage(transfer));  // An empty box.
+    return;
+  }
+  // The rank's patience is sure to last for a part of a beat. Not from inside the gate, which this calls.
+  node_.loop.post([this, transfer, values, caller, held, limit = offer.beat_ms * 1ms * 2 / 3] {
+    add_chunk(transfer, {transfer->id, 0, std::nullopt}, values);
+    scope_.spawn(answer_with_staged(transfer, caller, held, limit));
+  });
+}
+
+OfferReply Intake::granted(const Transfer& transfer, Duration held) const {
+  return {.view = node_.directory.view_version(),
+          .admission = Admission::kGranted,
+          .transfer = transfer.id,
+          .has_chunk = transfer.builder.has_chunk(),
+          .held_ms = static_cast<uint32_t>(to_ms(held))};
+}
+
+// If staging takes longer than `limit`, the rank gets a plain grant, and watches over the rest itself.
+Task<> Intake::answer_with_staged(TransferRef transfer, Caller caller, Duration held, Duration limit) {
+  const Instant came = node_.loop.now() - held;
+  const Inbox<Result<Staged>> outcome(node_.loop);
+  scope_.spawn(deliver_staged(transfer, outcome));
+  std::optional<Result<Staged>> staged = co_await outcome.within(limit);
+  if (staged && !*staged) co_return caller.refuse(staged->error());
+  OfferReply reply = granted(*transfer, node_.loop.now() - came);
+  if (staged) reply.staged = std::move(**staged);
+  caller.reply(reply);
+}
+
+Task<> Intake::deliver_staged(TransferRef transfer, Inbox<Result<Staged>> outcome) {
+  Result<Staged> staged = co_await await_staged(std::move(transfer));
+  if (!staged && !staged.error().permanent()) log_busy(staged.error().message);
+  outcome.push(std::move(staged));
 }
 
 Intake::TransferRef Intake::find(const BlockName& block, const Digest& digest) const {
@@ -197,8 +244,12 @@ Intake::TransferRef Intake::find_owned(uint64_t id, const Caller& caller) const 
 }
 
 void Intake::on_chunk(const ChunkData& message, const Caller& caller, const Buffer& payload) {
-  const TransferRef transfer = find_owned(message.transfer, caller);
-  if (!transfer || transfer->builder.complete()) return;
+  if (const TransferRef transfer = find_owned(message.transfer, caller))
+    add_chunk(transfer, message, payload);
+}
+
+void Intake::add_chunk(const TransferRef& transfer, const ChunkData& message, const Buffer& payload) {
+  if (transfer->outcome || transfer->builder.complete()) return;
   if (const Result<> added = transfer->builder.add(message, payload); !added)
     return end(transfer, added.error());
   transfer->heard = node_.loop.now();
@@ -275,8 +326,9 @@ void Intake::on_await(const AwaitStaged& request, const Caller& caller) {
 
 Task<> Intake::answer_await(TransferRef transfer, Caller caller, Duration heartbeat_period) {
   const Heartbeat heartbeat(node_.loop, caller, heartbeat_period, &transfer->builder.received());
-  const Result<Staged> staged = co_await await_staged(transfer);
-  if (!staged && !staged.error().permanent()) log_busy(staged.error().message);
+  const Inbox<Result<Staged>> outcome(node_.loop);
+  co_await deliver_staged(transfer, outcome);
+  const Result<Staged> staged = co_await outcome;
   caller.reply(staged);
 }
 

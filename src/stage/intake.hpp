@@ -52,16 +52,21 @@ class Intake {
   };
   using TransferRef = std::shared_ptr<Transfer>;
 
-  void on_offer(const Offer& offer, const Caller& caller);
+  void on_offer(const Offer& offer, const Caller& caller, const Buffer& payload);
   void on_await(const AwaitStaged& request, const Caller& caller);
   void on_chunk(const ChunkData& message, const Caller& caller, const Buffer& payload);
   [[nodiscard]] Result<RunRef> screen(const Offer& offer, const Principal& who) const;
   void turn_away(const Caller& caller, OfferReply reply);
   void log_busy(std::string_view reason);
-  [[nodiscard]] const char* why_offers_wait() const;
+  [[nodiscard]] Queued why_offers_wait() const;
+  bool keeps_waiting(const Caller& caller, Instant since, Duration pause);
   void on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held);
-  void grant(const RunRef& run, const Offer& offer, const Caller& caller, std::optional<Gate::Permit> permit,
-             Duration held);
+  void grant(const RunRef& run, const Offer& offer, const Buffer& values, const Caller& caller,
+             std::optional<Gate::Permit> permit, Duration held);
+  [[nodiscard]] OfferReply granted(const Transfer& transfer, Duration held) const;
+  Task<> answer_with_staged(TransferRef transfer, Caller caller, Duration held, Duration limit);
+  Task<> deliver_staged(TransferRef transfer, Inbox<Result<Staged>> outcome);
+  void add_chunk(const TransferRef& transfer, const ChunkData& message, const Buffer& payload);
   [[nodiscard]] TransferRef find(const BlockName& block, const Digest& digest) const;
   [[nodiscard]] TransferRef find_owned(uint64_t id, const Caller& caller) const;
   void release_grant(Transfer& transfer);

@@ -88,7 +88,8 @@ struct AskForRoom {
   using Reply = uint64_t;
   uint64_t bytes = 0;
   uint32_t wait_ms = 0;
-  MSGPACK_DEFINE(bytes, wait_ms)
+  uint64_t offers = 0;
+  MSGPACK_DEFINE(bytes, wait_ms, offers)
 };
 
 }  // namespace tp

@@ -112,9 +112,27 @@ TEST(BlockLimit, FallsOnceForEachRoundOfDelayAndRecovers) {
   BlockLimit limit;
   const size_t first = limit.blocks();
   for (int i = 0; i < 20; ++i) limit.note_round(kStart, kStart + 400ms);
-  EXPECT_EQ(limit.blocks(), first * 3 / 4);
+  EXPECT_EQ(limit.blocks(), first * 7 / 10);
   for (int i = 0; i < 200; ++i) limit.note_round(kStart + 1s, kStart + 1001ms);
   EXPECT_GT(limit.blocks(), first);
+}
+
+TEST(BlockLimit, StartsEachBurstLowAndDoublesWithEachQuickRound) {
+  BlockLimit limit;
+  const size_t first = limit.blocks();
+  for (size_t i = 0; i < first; ++i) limit.note_round(kStart, kStart + 1ms);
+  limit.note_offer(kStart + 100ms);
+  EXPECT_EQ(limit.blocks(), 2 * first);
+  limit.note_offer(kStart + 10s);
+  EXPECT_EQ(limit.blocks(), first);
+}
+
+TEST(Balancer, MovesSmallBlocksOnlyToAHelperThatHasNearlyRunDry) {
+  const AskForRoom large{.bytes = 400'000'000, .wait_ms = 4000, .offers = 50};
+  const AskForRoom small{.bytes = 400'000'000, .wait_ms = 4000, .offers = 6000};
+  EXPECT_GT(fair_share(large, 2s, 1e8), 0U);
+  EXPECT_EQ(fair_share(small, 2s, 1e8), 0U);
+  EXPECT_GT(fair_share(small, 100ms, 1e8), 0U);
 }
 
 TEST(Balancer, SharesSoThatBothFinishTogetherUnlessTheGainIsSmall) {
