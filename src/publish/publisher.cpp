@@ -92,7 +92,8 @@ Task<> Publisher::flush_ahead(StepIndex step) {
   all.reserve(votes.size());
   for (const Vote& vote : votes) all.push_back(&vote);
   Flusher& flusher = assembler_.flusher();
-  co_await flusher.flush(flusher.plan(run_->declaration, step, all, 0, {}));
+  const size_t packs = all.size();  // At worst: the step's folder has not been read.
+  co_await flusher.flush(flusher.plan(run_->declaration, step, all, packs, {}));
 }
 
 Instant Publisher::next_poll() const {

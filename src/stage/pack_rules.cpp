@@ -17,6 +17,31 @@ constexpr uint64_t kTeamRawBytes = 64 * kMiB;
 // strays, so only those that are cheap to move are moved.
 constexpr size_t kWideStep = 768;
 constexpr uint64_t kCheapRawBytes = 16 * kMiB;
+constexpr uint64_t kLargeRawBytes = kMiB / 4;
+
+// Holders with `limit` records or more stay by themselves.
+std::vector<Team> teams_of_those_under(size_t limit, std::span<const size_t> records, const StepShape& step) {
+  const size_t enough = std::clamp<size_t>(kTeamRawBytes / std::max<uint64_t>(step.raw_block_bytes, 1),
+                                           kLeastTeamRecords, kMostTeamRecords);
+  std::vector<Team> teams;
+  Team team;
+  size_t gathered = 0;
+  for (size_t holder = 0; holder < records.size(); ++holder) {
+    const bool costly = step.blocks < kWideStep && records[holder] * step.raw_block_bytes > kCheapRawBytes;
+    if (costly || records[holder] >= limit) {
+      teams.push_back({holder});
+      continue;
+    }
+    team.push_back(holder);
+    if (records[holder] > records[team.front()]) std::swap(team.front(), team.back());
+    gathered += records[holder];
+    if (gathered < enough) continue;
+    teams.push_back(std::exchange(team, {}));
+    gathered = 0;
+  }
+  if (!team.empty()) teams.push_back(std::move(team));
+  return teams;
+}
 
 }  // namespace
 
@@ -35,28 +60,12 @@ bool worth_sharing_in_drain(const Unwritten& unwritten) {
 }
 
 std::vector<Team> form_teams(std::span<const size_t> records, const StepShape& step) {
-  const bool few =
-      records.size() <= step.free_packs || step.packs + records.size() <= step.blocks / kLeastTeamRecords;
-  const size_t enough = std::clamp<size_t>(kTeamRawBytes / std::max<uint64_t>(step.raw_block_bytes, 1),
-                                           kLeastTeamRecords, kMostTeamRecords);
-  std::vector<Team> teams;
-  Team team;
-  size_t gathered = 0;
-  for (size_t holder = 0; holder < records.size(); ++holder) {
-    const bool costly = step.blocks < kWideStep && records[holder] * step.raw_block_bytes > kCheapRawBytes;
-    if (few || costly || records[holder] >= kWorthAFile) {
-      teams.push_back({holder});
-      continue;
-    }
-    team.push_back(holder);
-    if (records[holder] > records[team.front()]) std::swap(team.front(), team.back());
-    gathered += records[holder];
-    if (gathered < enough) continue;
-    teams.push_back(std::exchange(team, {}));
-    gathered = 0;
+  if (records.size() <= step.free_packs) return teams_of_those_under(0, records, step);
+  // A small record costs less to move than a file does to write. Of large ones, only as many move as must.
+  for (size_t limit = step.raw_block_bytes < kLargeRawBytes ? kWorthAFile : 0;; ++limit) {
+    std::vector<Team> teams = teams_of_those_under(limit, records, step);
+    if (limit == kWorthAFile || (step.packs + teams.size() + 1) * kWorthAFile <= step.blocks) return teams;
   }
-  if (!team.empty()) teams.push_back(std::move(team));
-  return teams;
 }
 
 }  // namespace tp

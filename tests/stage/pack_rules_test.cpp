@@ -61,7 +61,7 @@ TEST(Teams, AWideStepMakesOneFileFor16BlocksHoweverItIsScattered) {
 }
 
 TEST(Teams, HoldersWithManyRecordsKeepThem) {
-  std::vector<size_t> records(100, 1);
+  std::vector<size_t> records(101, 1);
   records[1] = 40;
   const std::vector<Team> teams = form_teams(records, step_of(2000, 8 * kMiB));
   EXPECT_THAT(teams.front(), ElementsAre(1));
@@ -73,10 +73,19 @@ TEST(Teams, NothingMovesInASmallPool) {
   EXPECT_THAT(form_teams(records, step_of(8, 4 * kKiB)), Each(SizeIs(1)));
 }
 
-TEST(Teams, NothingMovesIfTheFilesAreFewAnyway) {
+TEST(Teams, LargeRecordsStayIfTheFilesAreFewAnyway) {
   const std::vector<size_t> records(30, 2);
   EXPECT_THAT(form_teams(records, step_of(2000, kMiB, 50)), SizeIs(30));
-  EXPECT_THAT(form_teams(records, step_of(2000, kMiB, 60)), SizeIs(1));
+  EXPECT_THAT(form_teams(records, step_of(2000, kMiB, 70)), SizeIs(1));
+  EXPECT_THAT(form_teams(records, step_of(2000, 4 * kKiB, 50)), SizeIs(1));
+}
+
+TEST(Teams, OfLargeRecordsOnlyTheSmallestHoldingsMove) {
+  std::vector<size_t> records(80, 19);
+  records.resize(200, 2);
+  const std::vector<Team> teams = form_teams(records, step_of(2000, 8 * kMiB));
+  EXPECT_THAT(teams, SizeIs(90));
+  EXPECT_THAT(std::vector(teams.begin(), teams.begin() + 80), Each(SizeIs(1)));
 }
 
 TEST(Teams, ANarrowStepMovesOnlyWhatIsCheap) {
