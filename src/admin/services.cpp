@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "net/event_loop.hpp"
+#include "store/exclusive.hpp"
 #include "store/open.hpp"
 
 namespace tp {
@@ -19,6 +22,10 @@ class Hush {
  private:
   spdlog::level::level_enum before_ = spdlog::get_level();
 };
+
+Error unusable_store(const std::string& location, const Error& cause) {
+  return {cause.code, fmt::format("cannot use the store {}: {}", location, cause.message)};
+}
 
 }  // namespace
 
@@ -51,9 +58,17 @@ Result<> check_etcd(const PoolFile& pool) {
 Result<> check_store(const PoolFile& pool, StoreAge age) {
   return open_store(pool.store, age)
       .and_then([](const std::unique_ptr<Store>& store) { return check_exclusive_create(*store); })
-      .map_error([&](const Error& error) {
-        return Error{error.code, fmt::format("cannot use the store {}: {}", pool.store, error.message)};
-      });
+      .map_error(std::bind_front(unusable_store, pool.store));
+}
+
+Result<std::unique_ptr<Store>> open_checked_store(const PoolFile& pool) {
+  return open_store(pool.store, StoreAge::kMustExist)
+      .and_then([](std::unique_ptr<Store> store) {
+        const std::vector<Store*> parts = store->parts();
+        Store& part = *parts[std::random_device()() % parts.size()];
+        return check_exclusive_create(part).map([&] { return std::move(store); });
+      })
+      .map_error(std::bind_front(unusable_store, pool.store));
 }
 
 }  // namespace tp

@@ -18,4 +18,7 @@ Result<> check_etcd(const PoolFile& pool);
 // Succeeds if the store can be written, and creates files exclusively. Blocks.
 Result<> check_store(const PoolFile& pool, StoreAge age);
 
+// For a helper: checks the same, but on one shard only. The store checks any other before it relies on it.
+Result<std::unique_ptr<Store>> open_checked_store(const PoolFile& pool);
+
 }  // namespace tp

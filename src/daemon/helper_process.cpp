@@ -59,10 +59,9 @@ Result<> take_identity(HelperConfig& config) {
 // A store that is merely down is waited for. One that is unfit is refused.
 Result<std::unique_ptr<Store>> await_store(const PoolFile& pool) {
   for (Duration pause = 250ms;; pause = std::min<Duration>(2 * pause, 5s)) {
-    const Result<> usable = check_store(pool, StoreAge::kMustExist);
-    if (usable) return open_store(pool.store, StoreAge::kMustExist);
-    if (usable.error().permanent()) return fail(usable.error());
-    spdlog::warn("{}; trying again", usable.error().message);
+    Result<std::unique_ptr<Store>> store = open_checked_store(pool);
+    if (store || store.error().permanent()) return store;
+    spdlog::warn("{}; trying again", store.error().message);
     if (StopSignals::arrives_within(pause))
       return fail(Code::kUnavailable, "stopped while waiting for the store; its folder is not drained");
   }

@@ -16,8 +16,4 @@ enum class StoreAge : uint8_t {
 // sharded in another way (kInvalid). Writes nothing.
 Result<std::unique_ptr<Store>> open_store(const std::string& location, StoreAge age = StoreAge::kMayBeNew);
 
-// For writers, at start-up: races two creates of one key on each part of the store. kInvalid if both win.
-// Any number of processes may check at once.
-Result<> check_exclusive_create(Store& store);
-
 }  // namespace tp

@@ -2,6 +2,8 @@
 // whoever reads in the opposite order can tell a set that is being marked from one that has lost a shard.
 #include "store/shard_markers.hpp"
 
+#include <future>
+
 #include "format/envelope.hpp"
 #include "store/keys.hpp"
 
@@ -62,12 +64,19 @@ Result<Marker> claim(const Shard& shard, const char* key, const Marker& marker) 
 Result<bool> inspect_shards(std::span<const Shard> shards) {
   const auto seal = read_marker(*shards.front().store, kSealKey);
   if (!seal) return fail(seal.error());
+  // Once the set is sealed, the order of reading no longer matters.
+  std::vector<std::future<Result<std::optional<Marker>>>> markers;
+  markers.reserve(shards.size());
+  for (const Shard& shard : shards) {
+    markers.push_back(std::async(*seal ? std::launch::async : std::launch::deferred, read_marker,
+                                 std::ref(*shard.store), kShardMarker));
+  }
   std::optional<Marker> later = *seal;  // Any marker that was written after that of the shard at hand.
   for (size_t index = shards.size(); index-- > 0;) {
     const Shard& shard = shards[index];
     const auto in_use = later ? Result<bool>(false) : has_files(*shard.store);
     if (!in_use) return fail(in_use.error());
-    const auto found = read_marker(*shard.store, kShardMarker);
+    const auto found = markers[index].get();
     if (!found) return fail(found.error());
     if (const std::optional<Marker>& marker = *found) {
       const Marker expected{later.value_or(*marker).set, index, shards.size()};

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/digest.hpp"
+#include "store/exclusive.hpp"
 #include "store/keys.hpp"
 
 namespace tp {
@@ -12,14 +13,16 @@ namespace {
 
 class ShardedStore final : public Store {
  public:
-  explicit ShardedStore(std::vector<Shard> shards) : shards_(std::move(shards)) {}
+  explicit ShardedStore(std::vector<Shard> shards) : shards_(std::move(shards)), exclusive_(shards_.size()) {}
 
   Result<> put(const std::string& key, const Buffers& contents) override {
     return ready_to_write().and_then([&] { return home_of(key).put(key, contents); });
   }
 
   Result<bool> create(const std::string& key, const Buffers& contents) override {
-    return ready_to_write().and_then([&] { return home_of(key).create(key, contents); });
+    return ready_to_write().and_then([&] { return ready_to_create(shard_of(key)); }).and_then([&] {
+      return home_of(key).create(key, contents);
+    });
   }
 
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
@@ -72,10 +75,20 @@ class ShardedStore final : public Store {
     return mark_shards(shards_).map([&] { marked_ = true; });
   }
 
+  // Checked only when it matters, since hundreds of helpers may start at once, and most never create a file.
+  Result<> ready_to_create(size_t shard) {
+    if (exclusive_[shard]) return {};
+    return check_exclusive_create(*shards_[shard].store).map([&] { exclusive_[shard] = true; });
+  }
+
   // Part of the stored format.
-  Store& home_of(const std::string& key) { return *shards_[checksum(bytes_of(key)) % shards_.size()].store; }
+  [[nodiscard]] size_t shard_of(const std::string& key) const {
+    return checksum(bytes_of(key)) % shards_.size();
+  }
+  Store& home_of(const std::string& key) { return *shards_[shard_of(key)].store; }
 
   const std::vector<Shard> shards_;
+  std::vector<std::atomic<bool>> exclusive_;
   std::atomic<bool> marked_ = false;
 };
 

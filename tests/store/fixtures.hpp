@@ -5,6 +5,7 @@
 #include <latch>
 
 #include "format/expect.hpp"
+#include "store/exclusive.hpp"
 #include "store/keys.hpp"
 #include "store/open.hpp"
 

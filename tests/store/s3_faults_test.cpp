@@ -3,8 +3,10 @@
 
 #include "store/fixtures.hpp"
 #include "store/gateways.hpp"
+#include "store/keys.hpp"
 #include "store/s3_store.hpp"
 #include "store/scripted_server.hpp"
+#include "store/sharded_store.hpp"
 
 namespace tp {
 namespace {
@@ -157,6 +159,26 @@ TEST(S3Faults, RefusesAServerThatIgnoresTheCondition) {
   EXPECT_TRUE(check_exclusive_create(*store_at(honest)));
   EXPECT_TRUE(fails_with(check_exclusive_create(*store_at(careless)), Code::kInvalid, "If-None-Match"));
   EXPECT_TRUE(careless.requests().back().head.starts_with("DELETE"));
+}
+
+TEST(S3Faults, AShardThatIgnoresTheConditionIsNeverTrustedWithACreate) {
+  const ScriptedServer careless([objects = std::map<std::string, std::string>()](
+                                    const HttpRequest& request, size_t) mutable -> HttpReply {
+    const std::string key(split(request.head, ' ')[1]);
+    if (request.head.starts_with("PUT")) objects[key] = request.body;
+    if (!request.head.starts_with("GET")) return {200};
+    if (key.find("list-type") != std::string::npos) return {200, "<ListBucketResult/>"};
+    return objects.contains(key) ? HttpReply{200, objects[key]} : s3_error(404, "NoSuchKey");
+  });
+  std::vector<Shard> shards;
+  for (const char* prefix : {"a/", "b/"}) {
+    S3Location location = location_of({careless.endpoint()});
+    location.prefix = prefix;
+    shards.push_back({prefix, make_s3_store(location)});
+  }
+  const auto store = must(open_sharded_store(std::move(shards)));
+  EXPECT_TRUE(fails_with(store->create("manifest", {}), Code::kInvalid, "If-None-Match"));
+  for (const HttpRequest& request : careless.requests()) EXPECT_FALSE(request.has("manifest"));
 }
 
 TEST(S3Faults, RefusesGatewaysOfDifferentBuckets) {

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "store/store.hpp"
+
+namespace tp {
+
+// Races two creates of one key on each part of the store. kInvalid if both win. Any number of processes may
+// check at once.
+Result<> check_exclusive_create(Store& store);
+
+}  // namespace tp
