@@ -77,6 +77,31 @@ TEST_F(EtcdTest, TheWatchReachesATransactionsRevisionWhenOthersShareEtcd) {
   EXPECT_THAT(follower.keys, ElementsAre(Pair("ours", "1")));
 }
 
+TEST_F(EtcdTest, AWatchEndsAndAnotherBeginsFromAPosition) {
+  start_cluster(1);
+  Follower follower(*loop, config);
+  Kv& kv = *follower.kv;
+  put(kv, "a", "1");
+  const Revision known = put(kv, "b", "1");
+  ASSERT_TRUE(run_until([&] { return follower.revision == known; }));
+  kv.end_watch();
+  const Revision deleted = transact(kv, {.deletes = {"a"}}).value().revision;
+  EXPECT_EQ(kv.newest_revision(), deleted);
+
+  std::vector<KvUpdate> updates;
+  kv.watch_from({known, 2}, "", [&](const KvUpdate& update) { updates.push_back(update); });
+  EtcdConfig other = config;
+  other.prefix = "/tidepool0/";
+  const Revision foreign = put(*open_etcd(*loop, other), "theirs", "1");
+  ASSERT_TRUE(transact(kv, {.unchanged = {{"b", 0}}}));
+  // Only a watch that knows how many keys there are can prove that it has missed nothing.
+  ASSERT_TRUE(run_until([&] { return !updates.empty() && updates.back().revision == foreign; }));
+  EXPECT_FALSE(updates.front().reset);
+  ASSERT_EQ(updates.front().changes.size(), 1);
+  EXPECT_EQ(updates.front().changes.front().modified, deleted);
+  EXPECT_EQ(follower.revision, known);
+}
+
 TEST_F(EtcdTest, BatchesEventsAndLosesNone) {
   start_cluster(1);
   Follower follower(*loop, config);

@@ -59,11 +59,20 @@ class EtcdMember(Process):
             "--initial-cluster=" + ",".join(f"e{other}={url}" for other, url in enumerate(peers)),
         ], folder / f"e{number}.log")
 
-    def call(self, path, **request):
-        """Through the JSON gateway. Only for a pool on loopback."""
+    def _fetch(self, path, body=None):
+        """Only for a pool on loopback."""
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(f"{self.url}/v3/{path}", json.dumps(request).encode(), timeout=30) as answer:
-            return json.load(answer)
+        with opener.open(f"{self.url}/{path}", body, timeout=30) as answer:
+            return answer.read().decode()
+
+    def call(self, path, **request):
+        """Through the JSON gateway."""
+        return json.loads(self._fetch(f"v3/{path}", json.dumps(request).encode()))
+
+    def metric(self, start):
+        """The sum of the series whose names and labels start so."""
+        lines = self._fetch("metrics").splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(start))
 
     def leads(self):
         status = self.call("maintenance/status")

@@ -57,6 +57,11 @@ class Scheduler {
   void after(Duration delay, std::function<void()> work);
   // Runs events until stop() or the first breach.
   void run();
+  void run_for(Duration time) {
+    after(time, [this] { stop(); });
+    run();
+    stopped_ = false;
+  }
   void stop() { stopped_ = true; }
   [[nodiscard]] bool stopped() const { return stopped_ || breach; }
 
