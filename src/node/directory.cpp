@@ -7,22 +7,12 @@
 namespace tp {
 namespace {
 
-std::pair<uint64_t, Incarnation> ring_place(const Identity& helper) {
-  return {checksum(bytes_of(helper.id)), helper.incarnation};
-}
+uint64_t ring_place(const Identity& helper) { return checksum(bytes_of(helper.id)); }
 
 Incarnation incarnation_in(std::string_view key) {
   uint64_t number = 0;
   std::from_chars(key.data() + keys::kAlive.size(), key.data() + key.size(), number, 16);
   return Incarnation{number};
-}
-
-template <class Order>
-std::vector<const HelperEntry*> entries_in(const Order& order) {
-  std::vector<const HelperEntry*> entries;
-  entries.reserve(order.size());
-  for (const auto& [place, entry] : order) entries.push_back(entry);
-  return entries;
 }
 
 template <class Entry>
@@ -43,8 +33,8 @@ void Directory::apply(const KvUpdate& update) {
   if (update.reset) {
     helpers_.clear();
     by_incarnation_.clear();
-    ring_order_.clear();
-    age_order_.clear();
+    ring_ = by_age_ = {};
+    active_in_domain_.clear();
     alive_.clear();
     runs_.clear();
   }
@@ -64,11 +54,7 @@ void Directory::apply(const KvUpdate& update) {
       apply_lease(change);
     }
   }
-  if (members_changed) {
-    ring_.reset();
-    domain_count_.reset();
-    view_.reset();
-  }
+  if (members_changed) view_.reset();
   crowd_.reset();
   loaded_ = true;
   revision_ = update.revision;
@@ -100,12 +86,13 @@ void Directory::apply_lease(const KvChange& change) {
 }
 
 void Directory::set_active(const HelperEntry& entry, bool active) {
-  const std::pair age{entry.modified, entry.identity.incarnation};
+  if (!ring_.set(ring_place(entry.identity), entry, active)) return;
+  by_age_.set(entry.modified, entry, active);
+  const std::string& domain = entry.identity.domain;
   if (active) {
-    ring_order_[ring_place(entry.identity)] = age_order_[age] = &entry;
-  } else {
-    ring_order_.erase(ring_place(entry.identity));
-    age_order_.erase(age);
+    ++active_in_domain_[domain];
+  } else if (--active_in_domain_[domain] == 0) {
+    active_in_domain_.erase(domain);
   }
 }
 
@@ -137,25 +124,8 @@ bool Directory::is_active(Incarnation incarnation) const {
   return entry != nullptr && state_of(*entry) == HelperState::kActive;
 }
 
-const std::vector<const HelperEntry*>& Directory::ring() const {
-  if (!ring_) ring_ = entries_in(ring_order_);
-  return *ring_;
-}
-
-std::vector<const HelperEntry*> Directory::by_age() const { return entries_in(age_order_); }
-
 size_t Directory::ring_position(const Identity& helper) const {
-  const auto place = [](const HelperEntry* entry) { return ring_place(entry->identity); };
-  return std::ranges::lower_bound(ring(), ring_place(helper), {}, place) - ring().begin();
-}
-
-size_t Directory::domain_count() const {
-  if (!domain_count_) {
-    std::set<std::string_view> domains;
-    for (const HelperEntry* entry : ring()) domains.insert(entry->identity.domain);
-    domain_count_ = domains.size();
-  }
-  return *domain_count_;
+  return ring_.position(ring_place(helper), helper.incarnation);
 }
 
 const View& Directory::view() const {

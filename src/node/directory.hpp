@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "node/entries.hpp"
+#include "node/helper_order.hpp"
 #include "protocol/view.hpp"
 
 namespace tp {
@@ -27,12 +27,12 @@ class Directory {
   [[nodiscard]] HelperState state_of(const HelperEntry& entry) const;
   [[nodiscard]] bool is_active(Incarnation incarnation) const;
   // The active helpers, in an order that mixes failure domains and that every node derives alike.
-  [[nodiscard]] const std::vector<const HelperEntry*>& ring() const;
+  [[nodiscard]] const std::vector<const HelperEntry*>& ring() const { return ring_.helpers(); }
   // The same helpers, in the order in which they joined.
-  [[nodiscard]] std::vector<const HelperEntry*> by_age() const;
+  [[nodiscard]] const std::vector<const HelperEntry*>& by_age() const { return by_age_.helpers(); }
   // Where a helper stands in the ring, or would stand if it were active.
   [[nodiscard]] size_t ring_position(const Identity& helper) const;
-  [[nodiscard]] size_t domain_count() const;  // Of the active helpers.
+  [[nodiscard]] size_t domain_count() const { return active_in_domain_.size(); }  // Of the active helpers.
   [[nodiscard]] int64_t view_version() const { return view_version_; }
   [[nodiscard]] const View& view() const;
 
@@ -57,15 +57,13 @@ class Directory {
   std::map<HelperId, HelperEntry> helpers_;
   std::map<Incarnation, const HelperEntry*> by_incarnation_;
   std::set<Incarnation> alive_;
-  std::map<std::pair<uint64_t, Incarnation>, const HelperEntry*>
-      ring_order_;  // These two have the active ones.
-  std::map<std::pair<Revision, Incarnation>, const HelperEntry*> age_order_;
+  HelperOrder ring_;
+  HelperOrder by_age_;
+  std::map<std::string, size_t> active_in_domain_;
   std::map<RunId, RunRef> runs_;
   std::vector<std::function<void()>> observers_;
 
   // Made when asked for: a resize changes the pool hundreds of times.
-  mutable std::optional<std::vector<const HelperEntry*>> ring_;
-  mutable std::optional<size_t> domain_count_;
   mutable std::optional<View> view_;
   mutable std::optional<uint64_t> crowd_;
 };
