@@ -4,8 +4,10 @@ import argparse
 import contextlib
 import os
 import resource
+import signal
 import ssl
 import statistics
+import subprocess
 import sys
 import tempfile
 import time
@@ -24,6 +26,7 @@ from harness.service import Service, children_cpu_s, running_service  # noqa: E4
 
 SIMULATIONS = 40
 IDLE_S = 6
+SETTLE_S = 2
 COUNTED = {
     'grpc_server_started_total{grpc_method="Txn"': "transactions",
     'grpc_server_started_total{grpc_method="Range"': "reads",
@@ -71,23 +74,58 @@ def measured(service: Service, etcd: int, what: str) -> Iterator[None]:
     print(f"{what}: {took:.1f} s; CPU-s: {cpu}; etcd: {calls}", flush=True)
 
 
-def seconds_until_serving(service: Service, helper: dict[str, str]) -> float:
-    """From the start of its process."""
-    ticks = int(Path(f"/proc/{helper['pid']}/stat").read_text().rpartition(")")[2].split()[19])
-    started = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")
-    log = (service.folder / "logs" / f"{helper['id']}.log").read_text().splitlines()
-    line = [line for line in log if "serving as" in line][-1]
-    return datetime.fromisoformat(line[:23]).timestamp() - started
+def process_start(pid: int) -> float:
+    ticks = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19])
+    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")
+
+
+def serving_since(log: Path) -> float | None:
+    lines = [line for line in log.read_text().splitlines() if "serving as" in line]
+    return datetime.fromisoformat(lines[-1][:23]).timestamp() if lines else None
+
+
+def show_waits(starts: dict[Path, float]) -> None:
+    """`starts` has the time at which each joiner started, by its log."""
+    waits = []
+    for log, started in starts.items():
+        while (served := serving_since(log)) is None:
+            time.sleep(0.1)
+        waits.append(served - started)
+    if waits:
+        print(f"a joiner served after {statistics.median(waits):.2f} s, and at most {max(waits):.2f} s")
 
 
 def resize(service: Service, etcd: int, size: int) -> None:
     before = {helper["pid"] for helper in service.status()["helpers"]}
-    with measured(service, etcd, f"{len(before)} to {size}, and 2 s more"):
+    with measured(service, etcd, f"{len(before)} to {size}, and {SETTLE_S} s more"):
         print(f"`scale` took {service.scale(size):.1f} s")
-        time.sleep(2)
+        time.sleep(SETTLE_S)
     joiners = [helper for helper in service.status()["helpers"] if helper["pid"] not in before]
-    if waits := [seconds_until_serving(service, helper) for helper in joiners]:
-        print(f"a joiner served after {statistics.median(waits):.2f} s, and at most {max(waits):.2f} s")
+    show_waits({service.folder / f"logs/{one['id']}.log": process_start(one["pid"]) for one in joiners})
+
+
+def join_and_drain_at_once(service: Service, etcd: int, count: int) -> None:
+    """As a scheduler does it. Each process waits at a gate, which opens for all of them together."""
+    gate, opener = os.pipe()
+    joiners = {}
+    for number in range(count):
+        home = service.folder.parent / f"joiner{count}-{number}"
+        helper = [service.tidepool, "helper", service.folder, "--dir", home, "--domain", home.name]
+        with open(home.with_suffix(".log"), "w") as log:
+            gated = ["sh", "-c", 'read -r _; exec "$@"', "sh", *map(str, helper)]
+            files = [(os.POSIX_SPAWN_DUP2, gate, 0), (os.POSIX_SPAWN_DUP2, log.fileno(), 2)]
+            joiners[Path(log.name)] = os.posix_spawnp("sh", gated, os.environ, file_actions=files)
+    os.close(gate)
+    with measured(service, etcd, f"{count} join at once, and {SETTLE_S} s more"):
+        began = time.time()
+        os.close(opener)
+        show_waits(dict.fromkeys(joiners, began))
+        time.sleep(SETTLE_S)
+    with measured(service, etcd, f"{count} drain at once"):
+        for pid in joiners.values():
+            os.kill(pid, signal.SIGTERM)
+        for pid in joiners.values():
+            os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
 
 
 def open_runs(service: Service, etcd: int, ranks: int) -> None:
@@ -101,12 +139,17 @@ def open_runs(service: Service, etcd: int, ranks: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tidepool", type=Path, default=ROOT / "build/bin/tidepool")
-    parser.add_argument("--sizes", type=int, nargs="+", default=[64, 256, 512, 64, 512, 64])
+    parser.add_argument("--sizes", type=int, nargs="+", default=[64, 512, 64])
     parser.add_argument("--ranks", type=int, nargs="*", default=[50], help=f"in each of {SIMULATIONS} runs")
+    parser.add_argument("--at-once", type=int, nargs="*", default=[448], help="then join and drain as many")
+    parser.add_argument("--etcd-cores", help="a list for taskset")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="tidepool-membership-") as work:
         with running_service(options.tidepool, Path(work, "pool"), options.sizes[0]) as service:
             [etcd] = [pid for pid in children_cpu_s() if Path(f"/proc/{pid}/comm").read_text() == "etcd\n"]
+            if options.etcd_cores:
+                pin = ["taskset", "-apc", options.etcd_cores, str(etcd)]
+                subprocess.run(pin, check=True, stdout=subprocess.DEVNULL)
             for ranks in options.ranks:
                 open_runs(service, etcd, ranks)
             for size in options.sizes[1:]:
@@ -114,6 +157,8 @@ def main() -> None:
                 if size == max(options.sizes):
                     with measured(service, etcd, f"{size} idle"):
                         time.sleep(IDLE_S)
+            for count in options.at_once:
+                join_and_drain_at_once(service, etcd, count)
 
 
 if __name__ == "__main__":
