@@ -25,7 +25,7 @@ from harness.load import running_generator  # noqa: E402
 from harness.service import Service, children_cpu_s, running_service  # noqa: E402
 
 SIMULATIONS = 40
-IDLE_S = 6
+STEADY_S = 6
 SETTLE_S = 2
 COUNTED = {
     'grpc_server_started_total{grpc_method="Txn"': "transactions",
@@ -128,12 +128,19 @@ def join_and_drain_at_once(service: Service, etcd: int, count: int) -> None:
             os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
 
 
+@contextlib.contextmanager
+def load(service: Service, ranks: int, steps: int) -> Iterator[None]:
+    """Is entered once every rank has opened its run."""
+    workload = {"simulations": SIMULATIONS, "ranks": ranks, "block": "8x8x16", "steps": steps, "period": 10}
+    with running_generator(service, service.folder.parent / "record.tsv", workload) as generator:
+        generator.start_time()
+        yield
+
+
 def open_runs(service: Service, etcd: int, ranks: int) -> None:
-    workload = {"simulations": SIMULATIONS, "ranks": ranks, "block": "8x8x16", "steps": 1}
     with contextlib.ExitStack() as stack:
         with measured(service, etcd, f"opening {SIMULATIONS} runs of {ranks} ranks"):
-            record = service.folder.parent / "record.tsv"
-            stack.enter_context(running_generator(service, record, workload)).start_time()
+            stack.enter_context(load(service, ranks, 1))
 
 
 def main() -> None:
@@ -143,22 +150,26 @@ def main() -> None:
     parser.add_argument("--ranks", type=int, nargs="*", default=[50], help=f"in each of {SIMULATIONS} runs")
     parser.add_argument("--at-once", type=int, nargs="*", default=[448], help="then join and drain as many")
     parser.add_argument("--etcd-cores", help="a list for taskset")
+    parser.add_argument("--load", type=int, help="ranks in each run that send during the resizes")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="tidepool-membership-") as work:
-        with running_service(options.tidepool, Path(work, "pool"), options.sizes[0]) as service:
-            [etcd] = [pid for pid in children_cpu_s() if Path(f"/proc/{pid}/comm").read_text() == "etcd\n"]
-            if options.etcd_cores:
-                pin = ["taskset", "-apc", options.etcd_cores, str(etcd)]
-                subprocess.run(pin, check=True, stdout=subprocess.DEVNULL)
-            for ranks in options.ranks:
-                open_runs(service, etcd, ranks)
-            for size in options.sizes[1:]:
-                resize(service, etcd, size)
-                if size == max(options.sizes):
-                    with measured(service, etcd, f"{size} idle"):
-                        time.sleep(IDLE_S)
-            for count in options.at_once:
-                join_and_drain_at_once(service, etcd, count)
+    with contextlib.ExitStack() as stack:
+        work = stack.enter_context(tempfile.TemporaryDirectory(prefix="tidepool-membership-"))
+        service = stack.enter_context(running_service(options.tidepool, Path(work, "pool"), options.sizes[0]))
+        [etcd] = [pid for pid in children_cpu_s() if Path(f"/proc/{pid}/comm").read_text() == "etcd\n"]
+        if options.etcd_cores:
+            pin = ["taskset", "-apc", options.etcd_cores, str(etcd)]
+            subprocess.run(pin, check=True, stdout=subprocess.DEVNULL)
+        for ranks in options.ranks:
+            open_runs(service, etcd, ranks)
+        if options.load:
+            stack.enter_context(load(service, options.load, 100))
+        for size in options.sizes[1:]:
+            resize(service, etcd, size)
+            if size == max(options.sizes):
+                with measured(service, etcd, f"{size} steady"):
+                    time.sleep(STEADY_S)
+        for count in options.at_once:
+            join_and_drain_at_once(service, etcd, count)
 
 
 if __name__ == "__main__":
