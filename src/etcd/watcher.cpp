@@ -3,7 +3,7 @@
 namespace tp::etcd {
 namespace {
 
-constexpr Duration kBatchWindow = 100ms;  // The least time between two updates.
+constexpr Duration kBatchWindow = 10ms;  // The least time between two updates.
 // A listing that is given up has still cost etcd its work, so these are patient.
 constexpr Duration kShortestListing = 4s;
 constexpr Duration kLongestListing = 16s;

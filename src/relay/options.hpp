@@ -8,7 +8,7 @@ namespace tp {
 
 struct FeedOptions {
   std::vector<Address> seeds;  // Asked for the first copy of etcd. With none, that comes from etcd.
-  size_t relays = SIZE_MAX;
+  size_t relays = 16;
   size_t logged_changes = 4096;
 };
 
