@@ -83,7 +83,7 @@ Task<> Feed::listen(Source source) {
   const Inbox<Answer<Changes>> answers(node_.loop);
   for (bool wait = false;;) {
     const GetChanges request{source.second, node_.self.incarnation, replica_.revision(), wait};
-    node_.ask(source.first, request, wait ? 2 * kRelayHeartbeat : kPatience, answers);
+    node_.ask(source.first, request, wait ? kRelayHeartbeat + kPatience : kPatience, answers);
     Answer<Changes> answer = co_await answers;
     changed_.ring();
     wait = answer.result.has_value();

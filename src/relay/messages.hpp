@@ -24,6 +24,6 @@ struct GetChanges {
   MSGPACK_DEFINE(to, from, after, wait)
 };
 
-constexpr Duration kRelayHeartbeat = 250ms;
+constexpr Duration kRelayHeartbeat = 2s;
 
 }  // namespace tp

@@ -7,7 +7,7 @@
 namespace tp {
 
 // A helper listens to this many others at once, so that one which is paused, cut off or stale costs no time.
-constexpr size_t kSources = 1;
+constexpr size_t kSources = 2;
 
 // The oldest active helpers, spread over the failure domains. Growth leaves the choice as it is, and so does
 // a shrink that takes the newest helpers.
