@@ -81,24 +81,22 @@ Error blame(const PoolFolder& folder, const std::vector<int>& numbers, const std
                                           names.front(), last_line(folder.log(names.front())))};
 }
 
-// Limits how many helpers join or leave at one time. etcd tells every helper of each change, and if it falls
-// behind with that, leases expire, which makes more changes.
+// Limits how many helpers are started, or looked at, at one time. Hundreds that start together only wait for
+// each other's cores, and take them from the running pool.
 class Turnstile {
  public:
-  // A helper that takes longer than `slow` is waiting for something other than etcd, and no longer counts.
+  // A helper that takes longer than `slow` is waiting for something else, and no longer counts.
   explicit Turnstile(Duration slow) : slow_(slow) {}
 
   // Call it before each look at the helpers.
-  void recount(size_t pool_size) {
-    constexpr size_t kNoticesAtOnce = 16384;
+  void recount() {
     const Instant recently = Instant::clock::now() - slow_;
     std::erase_if(passing_, [&](int number) { return admitted_[number] < recently; });
-    width_ = std::max<size_t>(kNoticesAtOnce / std::max<size_t>(pool_size, 128), 1);
   }
 
   bool admit(int number) {
     if (admitted_.contains(number)) return true;
-    if (passing_.size() >= width_) return false;
+    if (passing_.size() >= kWidth) return false;
     admitted_[number] = Instant::clock::now();
     passing_.insert(number);
     return true;
@@ -107,8 +105,8 @@ class Turnstile {
   void release(int number) { passing_.erase(number); }
 
  private:
+  static constexpr size_t kWidth = 32;
   Duration slow_;
-  size_t width_ = 0;
   std::map<int, Instant> admitted_;
   std::set<int> passing_;
 };
@@ -124,7 +122,7 @@ Result<> pursue(const Goal& goal, PoolFolder& folder, std::vector<int> pending, 
   Result<> launched;
   while (!pending.empty() && launched) {
     const bool advanced = poll_until(patience, [&] {
-      turnstile.recount(folder.helper_numbers().size());
+      turnstile.recount();
       std::vector<int> stopped;
       const size_t settled = std::erase_if(pending, [&](int number) {
         if (!turnstile.admit(number)) return false;
@@ -158,8 +156,19 @@ Result<> start_helpers(PoolFolder& folder, const std::vector<int>& numbers, Dura
 
 Result<> drain_helpers(PoolFolder& folder, const std::vector<int>& numbers, Duration patience,
                        const Progress& progress) {
-  return pursue({"draining", "drain", 3s, advance_to_gone}, folder, {numbers.rbegin(), numbers.rend()},
-                patience, throttled(progress));
+  // The oldest helpers tell the others of etcd's changes. Without them, hundreds would watch etcd itself.
+  constexpr int kOldest = 32;
+  std::array<std::vector<int>, 2> waves;
+  for (const int number : numbers) waves[number > kOldest ? 0 : 1].push_back(number);
+  Result<> outcome;
+  for (const std::vector<int>& wave : waves) {
+    // All are told at once, so that none is handed a ledger or sent a block just before its own turn.
+    for (const int number : wave) advance_to_gone(folder.helper(number));
+    const Result<> drained =
+        pursue({"draining", "drain", 3s, advance_to_gone}, folder, wave, patience, throttled(progress));
+    if (outcome) outcome = drained;
+  }
+  return outcome;
 }
 
 }  // namespace tp::local
