@@ -43,7 +43,7 @@ more patient etcd client (b81f8cb).
 etcd 3.4 also logs a warning for every gateway request that comes with a client certificate: 2.8 MB in two minutes.
 
 The square is still there: the last run cost etcd 262 CPU-seconds. Removing it means that fewer helpers watch etcd and pass
-the view on, or that they watch through gRPC.
+the view on, or that they watch through gRPC. [membership-at-scale.md](membership-at-scale.md) did the first.
 
 ## The allocator
 

@@ -32,6 +32,6 @@ encoding, and throughput for each helper at 512 against 64.
 ## Seen and left
 
 - **etcd's work in a resize grows with the square of the pool**, since every helper watches every key. 448 joins cost 24 CPU-s and 448 drains 18.
-  Relaying the watch through a few helpers would remove that. It was not built.
+  Relaying the watch through a few helpers would remove that. [membership-at-scale.md](membership-at-scale.md) has since done so.
 - **A new helper took up to 7.6 s to serve** when 448 started at once, against a target of 2 s, for the same reason.
 - **MinIO spent 7.7 CPU-s for each GB stored**, which is 1.0 for each raw GB and less than the helpers' 1.4 on these VMs. Size the store's cores too.

@@ -1,4 +1,4 @@
-"""What resizing a local pool, leaving it idle and opening runs cost etcd and the helpers: see docs/scale.md."""
+"""What it costs etcd and the helpers to open runs on a local pool, resize it and leave it steady."""
 
 import argparse
 import contextlib
