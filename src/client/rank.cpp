@@ -37,7 +37,7 @@ Rank::Rank(Loop& loop, Network& network, SessionConfig config)
       rpc(loop, network),
       config(std::move(config)),
       seeds_(this->config.seeds),
-      doubted_(loop.now() - kDoubtPeriod) {}
+      doubted_(loop.now() - 1h) {}
 
 Address Rank::random_seed() { return seeds_[loop.random() % seeds_.size()]; }
 
@@ -69,13 +69,14 @@ void Rank::adopt(View view) {
 }
 
 void Rank::heard_of_view(int64_t version, const Address& from) {
-  if (version > view_.version() && !fetching_) scope_.spawn(fetch_view(from));
+  if (version > view_.version() && !fetching_)
+    scope_.spawn(fetch_view(from, jittered(loop, tempo.leisure())));
 }
 
 void Rank::doubt_view() {
-  if (fetching_ || (loop.now() - doubted_ < kDoubtPeriod && !is_stranded())) return;
+  if (fetching_ || (loop.now() - doubted_ < kDoubtPeriod + 2 * tempo.leisure() && !is_stranded())) return;
   doubted_ = loop.now();
-  scope_.spawn(fetch_view(random_seed()));
+  scope_.spawn(fetch_view(random_seed(), 0ms));
 }
 
 bool Rank::is_stranded() const {
@@ -96,9 +97,10 @@ Task<> Rank::reload_seeds() {
   if (seeds && !seeds->empty()) seeds_ = std::move(*seeds);
 }
 
-Task<> Rank::fetch_view(Address from) {
+Task<> Rank::fetch_view(Address from, Duration delay) {
   fetching_ = true;
-  if (config.view_delay > 0ms) co_await sleep(loop, config.view_delay);
+  delay = std::max(delay, config.view_delay);
+  if (delay > 0ms) co_await sleep(loop, delay);
   const GetView request;
   bool answered = false;
   for (int tries = 0; tries < 4 && (!answered || is_stranded()); ++tries, from = random_seed()) {

@@ -64,7 +64,7 @@ class Rank {
   [[nodiscard]] bool is_stranded() const;
   [[nodiscard]] bool has_idle_link(const Address& helper) const;
   Task<> reload_seeds();
-  Task<> fetch_view(Address from);
+  Task<> fetch_view(Address from, Duration delay);
 
   std::vector<Address> seeds_;
   View view_;

@@ -109,7 +109,7 @@ class Session::State {
       Staging staging(rank_, run, block, *effort);
       Result<Staged> staged = co_await staging.run(called + kLastOffer, commit_by);
       if (effort.use_count() == 1 && !staged) abandon(*effort);  // No retry will find it.
-      if (effort->offer) scope_.spawn(withdraw_unless_retried(effort, effort->attempts));
+      if (effort->offer) scope_.spawn(withdraw_unless_retried(effort));
       if (!staged) co_return fail(staged.error());
       // BUSY costs only another call, which commits at once and has all its time for that.
       if (effort->met_delay && staged->binding)
@@ -129,9 +129,11 @@ class Session::State {
     });
   }
 
-  // A grant to a rank that is not there to use it would hold up others.
-  Task<> withdraw_unless_retried(std::weak_ptr<Effort> watched, uint64_t attempts) {
-    co_await sleep(rank_.loop, kRetryGrace);
+  // A grant to a rank that is not there to use it would hold up others, unless the helper has the values.
+  Task<> withdraw_unless_retried(std::weak_ptr<Effort> watched) {
+    const uint64_t attempts = watched.lock()->attempts;
+    const Duration grace = kRetryGrace + (watched.lock()->offer->has_values ? rank_.tempo.leisure() : 0ms);
+    co_await sleep(rank_.loop, grace);
     const std::shared_ptr<Effort> effort = watched.lock();
     if (effort && effort->attempts == attempts) withdraw(*effort);
   }

@@ -21,6 +21,7 @@ PendingOffer::PendingOffer(Rank& rank, Address helper, const Offer& request, Buf
       hold(request.hold_ms * 1ms),
       beat(request.beat_ms * 1ms),
       encode(request.encoded),
+      has_values(!values.empty()),
       events(rank.loop) {
   rank.rpc.call(lease.link(), request,
                 {.patience = beat + patience, .payload = std::move(values), .on_progress = events.sink()},
@@ -41,6 +42,7 @@ Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off) {
     if (!staged) co_return fail(Code::kUnavailable, "{}", reason_);
     if (*staged || is_final(staged->error())) co_return std::move(*staged);
     reason_ = blame(effort_.helper, staged->error());
+    if (staged->error().code == Code::kTimeout) ++effort_.setbacks;
     rank_.shun(std::exchange(effort_.helper, {}));
     ++effort_.preference;
     if (++effort_.failures >= 2) rank_.doubt_view();
@@ -113,8 +115,8 @@ void Staging::note_wait(std::string_view why) {
 // network.
 Duration Staging::patience() const {
   const Duration queued = rank_.loop.now() - effort_.began;
-  return std::max(rank_.tempo.patience(),
-                  effort_.told_to_wait ? std::min(queued / 4, Tempo::kMostUsualPatience) : 0ms);
+  return std::max(rank_.tempo.patience_after(effort_.setbacks),
+                  effort_.told_to_wait ? std::min(queued / 4, kMostUsualPatience) : 0ms);
 }
 
 // A shunned helper gets an offer only for want of another, and a new view may have brought one.
@@ -133,7 +135,7 @@ Duration Staging::allowance() const {
   constexpr double kSlowSecondsPerByte = 1 / 40e6;
   const Duration usual = from_seconds(
       weight_bytes() * std::max(kSlowSecondsPerByte, 2 * rank_.usual_seconds_per_byte(effort_.helper)));
-  const Duration fixed = std::max(kLeastAllowance, 2 * std::min(patience(), Tempo::kMostUsualPatience));
+  const Duration fixed = std::max(kLeastAllowance, 2 * std::min(patience(), kMostUsualPatience));
   return (fixed + usual) * (1 << 2 * std::min(effort_.slow_helpers, 3U));
 }
 
@@ -148,7 +150,7 @@ void Staging::make_offer() {
   const Duration waited = rank_.loop.now() - effort_.began;
   const Duration patience = this->patience();
   // An offer keeps its patience to the end, so the rank renews it when that should have changed.
-  Duration hold = patience > Tempo::kMostUsualPatience ? patience : std::max(12 * patience, 3 * waited);
+  Duration hold = patience > kMostUsualPatience ? patience : std::max(12 * patience, 3 * waited);
   if (mode == Encode::kAuto && !effort_.told_to_wait) hold = 0ms;
   const Offer request{.block = {run_.declaration.id, block_.step, block_.slot},
                       .digest = block_.digest,
@@ -158,7 +160,8 @@ void Staging::make_offer() {
                       .encoded = mode == Encode::kRank || (mode == Encode::kAuto && effort_.told_to_wait),
                       .waited_ms = as_ms(waited),
                       .hold_ms = as_ms(hold),
-                      .beat_ms = as_ms(std::min({hold, patience * 3 / 4, kLongestBeat}))};
+                      .beat_ms = as_ms(std::min({hold, patience * 3 / 4, kLongestBeat})),
+                      .patience_ms = as_ms(patience)};
   Buffers values;
   if (!request.encoded && block_.box.cells() * size_of(field_.dtype) <= kMostOfferedBytes) {
     for (const Chunk& chunk : chunks_of(block_.box, field_.dtype))
@@ -177,12 +180,13 @@ Result<Grant> Staging::read_answer(Result<OfferReply> reply) {
   offer->lease.keep();
   const Duration took = rank_.loop.now() - offer->asked - reply->held_ms * 1ms;
   rank_.tempo.note_answer(took);
-  effort_.met_delay = effort_.met_delay || took > Tempo::kLeastPatience;
+  effort_.met_delay = effort_.met_delay || took > kLeastPatience;
   const bool granted = reply->admission == Admission::kGranted &&
                        reply->has_chunk.size() == chunks_of(block_.box, field_.dtype).size();
   const bool waits = reply->admission == Admission::kWait || reply->admission == Admission::kMove;
   // Otherwise the commit's answer tells of the view, when the link is free to fetch it.
   if (!granted) rank_.heard_of_view(reply->view, effort_.helper);
+  if (reply->stuck) ++effort_.setbacks;
   if (!granted && !waits) return fail(Code::kUnavailable, "{}", reply->reason);
   return Grant{std::move(*reply), offer->encode};
 }

@@ -24,6 +24,7 @@ struct PendingOffer {
   Duration hold;
   Duration beat;
   bool encode;
+  bool has_values;
   bool heard = false;
   Inbox<std::variant<uint64_t, Result<OfferReply>>> events;  // A `Queued`, or the answer.
 };
@@ -42,6 +43,7 @@ struct Effort {
   bool told_to_wait = false;
   bool met_delay = false;     // The pool was slow to answer, or an attempt has ended.
   uint32_t failures = 0;      // Since the last answer.
+  uint32_t setbacks = 0;      // How many helpers it has left for being silent or stuck.
   uint32_t slow_helpers = 0;  // How many it has left for being slow.
 };
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kRetryPause = 10ms;
 constexpr Duration kConfigCheck = 25ms;
+constexpr Duration kIdleCheck = 400ms;  // While no member has failed or refused, the rest are only slow.
 
 }  // namespace
 
@@ -102,7 +103,9 @@ Task<Proposer::Tally> Proposer::poll(Proposal& proposal, const LedgerConfig& con
   Tally tally;
   size_t awaited = config.members.size();
   while (tally.yes < kQuorum && tally.yes + awaited >= kQuorum && !tally.published) {
-    const std::optional<Answer<VoteReply>> answer = co_await answers.within(kConfigCheck);
+    const bool doubtful = tally.yes + awaited < config.members.size();
+    const std::optional<Answer<VoteReply>> answer =
+        co_await answers.within(doubtful ? kConfigCheck : kIdleCheck);
     if (answer) {
       --awaited;
       if (answer->result) count_reply(*answer->result, proposal, tally);

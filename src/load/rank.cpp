@@ -34,6 +34,7 @@ Task<Result<>> Rank::get_ready() {
 }
 
 Task<Result<>> Rank::open() {
+  co_await context_.turnstile.pass();
   const Inbox<Result<Session::RunHandle>> opened(context_.loop);
   session_.open(*normalize(context_.workload.declaration_of(id_.simulation)), context_.timeout,
                 opened.sink());
@@ -97,6 +98,7 @@ Task<Result<>> Rank::save(OutgoingBlock block, Attempt attempt) {
   const Inbox<Result<SendReport>> reports(loop);
   bool may_change = !attempt.resend && context_.workload.changes_refused(id_, attempt.step);
   for (;;) {
+    co_await context_.turnstile.pass();
     const Instant called = loop.now();
     session_.send(run_.value(), block, called, reports.sink());
     const Result<SendReport> report = co_await reports;

@@ -7,6 +7,7 @@
 #include "load/block_maker.hpp"
 #include "load/record_file.hpp"
 #include "load/scoreboard.hpp"
+#include "load/turnstile.hpp"
 
 namespace tp::load {
 
@@ -21,6 +22,7 @@ struct RankContext {
 
   Duration making_time{0};  // Of one block for every rank.
   std::string lines;        // For the record, not yet written.
+  Turnstile turnstile{loop};
 };
 
 class Rank {

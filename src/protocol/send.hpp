@@ -54,7 +54,8 @@ struct OfferReply {
   uint32_t held_ms = 0;         // How long the offer was queued.
   Address move_to;
   std::optional<Staged> staged;  // kGranted: the values came with the offer, and staging was quick.
-  MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms, move_to, staged)
+  bool stuck = false;            // kElsewhere: it has made no headway, which may hold for the others too.
+  MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms, move_to, staged, stuck)
 };
 
 // Why an offer stays queued: the progress that a helper reports on it.
@@ -75,11 +76,12 @@ struct Offer {
   Box box;
   StepLabel label;
   double value_range = 0;
-  bool encoded = false;    // The rank will compress.
-  uint32_t waited_ms = 0;  // Since its first attempt.
-  uint32_t hold_ms = 0;    // How long the helper may queue the offer before it answers.
-  uint32_t beat_ms = 0;    // How often it shows meanwhile that it lives. 0: never.
-  MSGPACK_DEFINE(block, digest, box, label, value_range, encoded, waited_ms, hold_ms, beat_ms)
+  bool encoded = false;      // The rank will compress.
+  uint32_t waited_ms = 0;    // Since its first attempt.
+  uint32_t hold_ms = 0;      // How long the helper may queue the offer before it answers.
+  uint32_t beat_ms = 0;      // How often it shows meanwhile that it lives. 0: never.
+  uint32_t patience_ms = 0;  // How long the rank bears with a helper that makes no headway.
+  MSGPACK_DEFINE(block, digest, box, label, value_range, encoded, waited_ms, hold_ms, beat_ms, patience_ms)
 };
 
 // Sent on a grant, ahead of the chunks. Progress reports count the chunks received.

@@ -1,12 +1,12 @@
 #include "stage/copier.hpp"
 
 #include "node/spread.hpp"
+#include "protocol/patience.hpp"
 
 namespace tp {
 namespace {
 
 constexpr size_t kHere = SIZE_MAX;
-constexpr Duration kLeastHedge = 120ms;
 constexpr Duration kMostHedge = 500ms;
 constexpr Duration kShunTime = 3s;
 constexpr Duration kPatience = 3s;
@@ -34,7 +34,8 @@ Task<Result<>> Copier::spread(HeldRef held, size_t copies) {
 Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, bool write_here) {
   const Answers answers(node_.loop);
   const Instant began = node_.loop.now();
-  const Duration hedge = std::clamp(3 * usual_time_, kLeastHedge, kMostHedge) + time_for(held->size, 1e8);
+  const Duration least = usual_patience(node_.directory.crowd(), node_.directory.ring().size()) * 4 / 5;
+  const Duration hedge = std::max(least, std::min(3 * usual_time_, kMostHedge)) + time_for(held->size, 1e8);
   std::vector<Identity> tried;
   for (const Incarnation partner : held->partners) {  // Another copy there would be no more than the one.
     const HelperEntry* helper = node_.directory.helper(partner);
@@ -58,7 +59,8 @@ Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, b
       tried.push_back(*peer);
     }
     if (in_flight.size() < copies) co_return fail(Code::kUnavailable, "no second copy: {}", cause.message);
-    const std::optional<Answer<NoReply>> answer = co_await answers.within(hedge);
+    const std::optional<Answer<NoReply>> answer =
+        co_await answers.within(hedge * static_cast<int64_t>(1 + spares));
     if (!answer) {
       if (node_.loop.now() - began > 2 * kPatience + hedge)
         co_return fail(Code::kUnavailable, "the disk is stuck");

@@ -46,7 +46,8 @@ Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_
 }
 
 size_t Intake::blocks_in_hand() const {
-  return std::max(gate_.window().grants() + syncing_.size(), preparing_) + commits_;
+  return std::max(gate_.window().grants() + syncing_.size(), static_cast<size_t>(rounds_.use_count() - 1)) +
+         commits_;
 }
 
 bool Intake::disks_are_behind() const {
@@ -55,12 +56,8 @@ bool Intake::disks_are_behind() const {
 }
 
 // A helper that is cut off from its peers cannot ask them for room either, so ranks must not wait for it.
-// Sending a long queue elsewhere costs the pool a connection for each rank, so that takes a longer
-// standstill.
-bool Intake::is_stuck() const {
-  const auto ranks =
-      static_cast<int64_t>(gate_.waiting() * std::max<size_t>(node_.directory.ring().size(), 64));
-  const Duration limit = std::min<Duration>(kLongestSync + 30us * ranks, 1200ms);
+bool Intake::is_stuck(Duration patience) const {
+  const Duration limit = std::max(kLongestSync, patience * 3 / 2);
   return !syncing_.empty() && node_.loop.now() - std::max(*syncing_.begin(), last_synced_) > limit;
 }
 
@@ -109,32 +106,34 @@ void Intake::on_offer(const Offer& offer, const Caller& caller, const Buffer& pa
   }
   bytes = bytes / (offer.encoded ? kTypicalRatio : 1) + kBlockOverheadBytes;
   const Instant came = node_.loop.now();
+  const Duration patience = offer.patience_ms * 1ms;
   limit_.note_offer(came);
   gate_.enter({caller.link(), caller.principal().machine, declaration.id,
                declaration.step_bytes() + 1.0 * kBlockOverheadBytes * declaration.slot_count(),
                offer.block.step, bytes, offer.waited_ms * 1ms,
                std::min<Duration>(offer.hold_ms * 1ms, kLongestHold),
                offer.beat_ms == 0 ? 0ms : std::max<Duration>(offer.beat_ms * 1ms, kHeartbeat),
-               [this, caller, since = came - offer.waited_ms * 1ms](Duration pause) {
-                 return keeps_waiting(caller, since, pause);
+               [this, caller, patience, since = came - offer.waited_ms * 1ms](Duration pause) {
+                 if (is_stuck(patience)) return false;
+                 report_wait(caller, since, pause);
+                 return true;
                },
                [this, run, offer, values, caller, came](const Gate::Permit& permit) {
                  grant(run, offer, values, caller, permit, node_.loop.now() - came);
                },
-               [this, caller, came](Duration wait, const Address& move_to) {
-                 on_turned_away(caller, wait, move_to, node_.loop.now() - came);
+               [this, caller, came, patience](Duration wait, const Address& move_to) {
+                 on_turned_away(caller, wait, move_to, node_.loop.now() - came, patience);
                }});
   if (gate_.waiting() > 0) balancer_.wake();
 }
 
-bool Intake::keeps_waiting(const Caller& caller, Instant since, Duration pause) {
-  if (is_stuck()) return false;
+void Intake::report_wait(const Caller& caller, Instant since, Duration pause) {
   caller.report_progress(static_cast<uint64_t>(why_offers_wait()), pause);
   if (node_.loop.now() - since > kLongWait) log_busy(describe(why_offers_wait()));
-  return true;
 }
 
-void Intake::on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held) {
+void Intake::on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held,
+                            Duration patience) {
   OfferReply reply{.admission = move_to.empty() ? Admission::kWait : Admission::kMove,
                    .wait_ms = static_cast<uint32_t>(to_ms(wait)),
                    .reason = describe(why_offers_wait()),
@@ -143,7 +142,8 @@ void Intake::on_turned_away(const Caller& caller, Duration wait, const Address& 
   if (node_.draining) {
     reply.admission = Admission::kElsewhere;
     reply.reason = "the helper is draining";
-  } else if (is_stuck()) {
+  } else if (is_stuck(patience)) {
+    reply.stuck = true;
     reply.admission = Admission::kElsewhere;
     reply.reason = "the helper cannot make copies";
   }
@@ -215,9 +215,12 @@ OfferReply Intake::granted(const Transfer& transfer, Duration held) const {
 Task<> Intake::answer_with_staged(TransferRef transfer, Caller caller, Duration held, Duration limit) {
   const Instant came = node_.loop.now() - held;
   const Inbox<Result<Staged>> outcome(node_.loop);
-  scope_.spawn(deliver_staged(transfer, outcome));
+  Scope round;  // It must not go on, and end the transfer for a reason that the rank never hears.
+  if (limit > 0ms) round.spawn(deliver_staged(transfer, outcome));
   std::optional<Result<Staged>> staged = co_await outcome.within(limit);
   if (staged && !*staged) co_return caller.refuse(staged->error());
+  if (!staged && transfer->outcome && !*transfer->outcome)
+    co_return caller.refuse(transfer->outcome->error());
   OfferReply reply = granted(*transfer, node_.loop.now() - came);
   if (staged) reply.staged = std::move(**staged);
   caller.reply(reply);
@@ -336,10 +339,10 @@ Task<Result<Staged>> Intake::await_staged(TransferRef transfer) {
   const LinkId link = transfer->link;
   const Offer& offer = transfer->offer;
   const Instant began = node_.loop.now();
-  ++preparing_;
+  std::shared_ptr<void> round = rounds_;
   const Result<Decision> decision =
       co_await proposer_.prepare(offer.block, offer.digest, began + kPrepareTime);
-  --preparing_;
+  round.reset();
   if (decision) limit_.note_round(began, node_.loop.now());
   gate_.pump();
   if (!decision) co_return fail(decision.error());

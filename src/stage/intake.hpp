@@ -59,8 +59,9 @@ class Intake {
   void turn_away(const Caller& caller, OfferReply reply);
   void log_busy(std::string_view reason);
   [[nodiscard]] Queued why_offers_wait() const;
-  bool keeps_waiting(const Caller& caller, Instant since, Duration pause);
-  void on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held);
+  void report_wait(const Caller& caller, Instant since, Duration pause);
+  void on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held,
+                      Duration patience);
   void grant(const RunRef& run, const Offer& offer, const Buffer& values, const Caller& caller,
              std::optional<Gate::Permit> permit, Duration held);
   [[nodiscard]] OfferReply granted(const Transfer& transfer, Duration held) const;
@@ -77,7 +78,7 @@ class Intake {
   Task<> answer_await(TransferRef transfer, Caller caller, Duration heartbeat_period);
   Task<> expire_transfers();
   [[nodiscard]] bool disks_are_behind() const;
-  [[nodiscard]] bool is_stuck() const;
+  [[nodiscard]] bool is_stuck(Duration patience) const;
   [[nodiscard]] size_t blocks_in_hand() const;
 
   Node& node_;
@@ -95,7 +96,7 @@ class Intake {
   std::multiset<Instant> syncing_;  // When each record that is not yet on two disks was finished.
   uint64_t syncing_bytes_ = 0;
   Instant last_synced_;
-  size_t preparing_ = 0;
+  std::shared_ptr<void> rounds_ = std::make_shared<bool>();  // Each prepare round in progress holds a copy.
   size_t commits_ = 0;
   Instant logged_;
   Bell first_transfer_;

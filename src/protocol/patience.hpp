@@ -1,0 +1,23 @@
+// How late a helper's word may be before others act on its silence.
+//
+// Every suspicion costs the pool a connection, and in a large burst thousands have the same suspicion at
+// once. So the larger the burst, the more of the 2 s is spent on waiting.
+#pragma once
+
+#include <algorithm>
+
+#include "env/loop.hpp"
+
+namespace tp {
+
+constexpr Duration kLeastPatience = 150ms;
+constexpr Duration kMostUsualPatience = 800ms;  // Up to this, a paused helper is left well within 2 s.
+
+// For a burst of `crowd` blocks on each of so many helpers.
+inline Duration usual_patience(uint64_t crowd, uint64_t helpers) {
+  const auto blocks = static_cast<int64_t>(std::min<uint64_t>(crowd, 1'000'000));
+  const Duration each = std::max<Duration>(1ms, 20us * static_cast<int64_t>(helpers));
+  return std::clamp(each * blocks, kLeastPatience, kMostUsualPatience);
+}
+
+}  // namespace tp
