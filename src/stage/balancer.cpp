@@ -2,24 +2,25 @@
 
 #include <bit>
 
+#include "protocol/patience.hpp"
+
 namespace tp {
 namespace {
 
 constexpr Duration kLeastGain = 40ms;
-constexpr uint64_t kSmallBlockBytes = 2 * kBlockOverheadBytes;
 constexpr Duration kLeastPause = 15ms;
 constexpr Duration kLongestPause = 250ms;
 constexpr Duration kPatience = 500ms;
 constexpr Duration kTravelTime = 100ms;
 
+// A rank's move costs more than such a block, and parts it from its neighbours, whose messages go in batches.
+bool has_small_blocks(const AskForRoom& asker) { return asker.bytes < asker.offers * 2 * kBlockOverheadBytes; }
+
 }  // namespace
 
 uint64_t fair_share(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second) {
   const Duration wait = asker.wait_ms * 1ms;
-  // A rank's move costs about as much as a small block, and rates are noisy. So those move only to a helper
-  // that has nearly run dry.
-  const bool small = asker.bytes < asker.offers * kSmallBlockBytes;
-  if (asker.bytes == 0 || own_wait > (small ? wait / 8 - kLeastGain : wait * 2 / 3 - kLeastGain)) return 0;
+  if (asker.bytes == 0 || own_wait > wait * 2 / 3 - kLeastGain) return 0;
   const double seconds_per_byte =
       to_seconds(wait) / static_cast<double>(asker.bytes) + 1 / own_bytes_per_second;
   return static_cast<uint64_t>(to_seconds(wait - own_wait) / seconds_per_byte);
@@ -37,8 +38,10 @@ void Balancer::on_ask(const AskForRoom& request, const Caller& caller) {
   uint64_t coming = gate_.window().granted_bytes() / 2;
   for (const auto& [until, bytes] : promised_) coming += bytes;
   const Duration wait = gate_.backlog_time() + gate_.window().time_for(coming);
-  const uint64_t share = open_() ? fair_share(request, wait, gate_.window().bytes_per_second()) : 0;
-  if (share > 0) promised_[now + kTravelTime] += share;
+  const bool idle = promised_.empty() && gate_.idle_time() > usual_patience(node_.directory.crowd(), node_.directory.ring().size());
+  const bool willing = open_() && (idle || !has_small_blocks(request));
+  const uint64_t share = willing ? fair_share(request, wait, gate_.window().bytes_per_second()) : 0;
+  if (share > 0) promised_[now + (has_small_blocks(request) ? 10 : 1) * kTravelTime] += share;
   caller.reply(share);
 }
 

@@ -34,8 +34,8 @@ class BlockLimit {
  private:
   static constexpr Duration kTarget = 150ms;
   static constexpr Duration kRest = 1s;
-  static constexpr double kLeast = 4;
-  static constexpr double kFirst = 8;
+  static constexpr double kLeast = 1;
+  static constexpr double kFirst = 4;
   static constexpr double kMost = 32;
 
   double limit_ = kFirst;

@@ -54,6 +54,8 @@ class Gate {
   [[nodiscard]] const Senders& senders() const { return senders_; }
   [[nodiscard]] size_t waiting() const { return waiting_.size(); }
 
+  // Since an offer last waited or was granted.
+  [[nodiscard]] Duration idle_time() const { return queue_.empty() ? loop_.now() - moved_ : 0ms; }
   [[nodiscard]] uint64_t backlog_bytes() const { return queue_.bytes(); }
   // How long the queue will take, or else how long it has stood still.
   [[nodiscard]] Duration backlog_time() const;

@@ -127,14 +127,6 @@ TEST(BlockLimit, StartsEachBurstLowAndDoublesWithEachQuickRound) {
   EXPECT_EQ(limit.blocks(), first);
 }
 
-TEST(Balancer, MovesSmallBlocksOnlyToAHelperThatHasNearlyRunDry) {
-  const AskForRoom large{.bytes = 400'000'000, .wait_ms = 4000, .offers = 50};
-  const AskForRoom small{.bytes = 400'000'000, .wait_ms = 4000, .offers = 6000};
-  EXPECT_GT(fair_share(large, 2s, 1e8), 0U);
-  EXPECT_EQ(fair_share(small, 2s, 1e8), 0U);
-  EXPECT_GT(fair_share(small, 100ms, 1e8), 0U);
-}
-
 TEST(Balancer, SharesSoThatBothFinishTogetherUnlessTheGainIsSmall) {
   const AskForRoom asker{.bytes = 400'000'000, .wait_ms = 4000};
   EXPECT_NEAR(static_cast<double>(fair_share(asker, 0ms, 1e8)), 2e8, 1e3);
