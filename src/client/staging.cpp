@@ -4,6 +4,7 @@ namespace tp {
 namespace {
 
 constexpr Duration kLeastPause = 25ms;
+constexpr Duration kLongestHold = 60s;
 constexpr Duration kLongestBeat = 600ms;
 constexpr Duration kLeastAllowance = 600ms;
 constexpr Duration kLookAgain = 150ms;
@@ -150,7 +151,8 @@ void Staging::make_offer() {
   const Duration waited = rank_.loop.now() - effort_.began;
   const Duration patience = this->patience();
   // An offer keeps its patience to the end, so the rank renews it when that should have changed.
-  Duration hold = patience > kMostUsualPatience ? patience : std::max(12 * patience, 3 * waited);
+  Duration hold = std::max(12 * patience, 3 * waited);
+  if (patience >= kMostUsualPatience) hold = patience == kMostUsualPatience ? kLongestHold : patience;
   if (mode == Encode::kAuto && !effort_.told_to_wait) hold = 0ms;
   const Offer request{.block = {run_.declaration.id, block_.step, block_.slot},
                       .digest = block_.digest,

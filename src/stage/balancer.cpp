@@ -9,12 +9,14 @@ namespace {
 
 constexpr Duration kLeastGain = 40ms;
 constexpr Duration kLeastPause = 15ms;
-constexpr Duration kLongestPause = 250ms;
+constexpr Duration kLongestPause = 500ms;
 constexpr Duration kPatience = 500ms;
 constexpr Duration kTravelTime = 100ms;
 
 // A rank's move costs more than such a block, and parts it from its neighbours, whose messages go in batches.
-bool has_small_blocks(const AskForRoom& asker) { return asker.bytes < asker.offers * 2 * kBlockOverheadBytes; }
+bool has_small_blocks(const AskForRoom& asker) {
+  return asker.bytes < asker.offers * 2 * kBlockOverheadBytes;
+}
 
 }  // namespace
 
@@ -38,7 +40,8 @@ void Balancer::on_ask(const AskForRoom& request, const Caller& caller) {
   uint64_t coming = gate_.window().granted_bytes() / 2;
   for (const auto& [until, bytes] : promised_) coming += bytes;
   const Duration wait = gate_.backlog_time() + gate_.window().time_for(coming);
-  const bool idle = promised_.empty() && gate_.idle_time() > usual_patience(node_.directory.crowd(), node_.directory.ring().size());
+  const bool idle = promised_.empty() && gate_.idle_time() > usual_patience(node_.directory.crowd(),
+                                                                            node_.directory.ring().size());
   const bool willing = open_() && (idle || !has_small_blocks(request));
   const uint64_t share = willing ? fair_share(request, wait, gate_.window().bytes_per_second()) : 0;
   if (share > 0) promised_[now + (has_small_blocks(request) ? 10 : 1) * kTravelTime] += share;

@@ -20,16 +20,20 @@ void Gate::enter(Request request) {
 
 void Gate::wait_on(Waiting& waiting, Duration pause) {
   const Duration beat = waiting.request.beat;
-  const Instant due = beat > 0ms ? std::min(loop_.now() + beat + pause, waiting.until) : waiting.until;
+  Instant due = waiting.until;
+  if (beat > 0ms) {  // A little early, so that one waking serves many offers.
+    const Instant latest = loop_.now() + beat + pause;
+    due = std::min(due, latest - latest.time_since_epoch() % (beat / 3));
+  }
   waiting.timer = loop_.at(due, [this, &waiting] { remind(waiting); });
 }
 
 // A rank loses nothing by learning late that this helper has stopped, as long as that is well before its
-// turn. The estimate of its turn is trusted for as long as the rank has waited so far.
+// turn. The estimate of its turn is trusted for twice as long as the rank has waited so far.
 void Gate::remind(Waiting& waiting) {
   const Request& request = waiting.request;
-  const Duration pause =
-      std::clamp<Duration>(expected_wait(request) / 3 - request.beat, 0ms, loop_.now() - waiting.entry.since);
+  const Duration pause = std::clamp<Duration>(expected_wait(request) / 2 - request.beat, 0ms,
+                                              2 * (loop_.now() - waiting.entry.since));
   const bool stays = loop_.now() < waiting.until && request.keeps_waiting(pause);
   stays ? wait_on(waiting, pause) : turn_away(waiting.entry.id);
 }

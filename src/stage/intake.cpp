@@ -196,8 +196,8 @@ void Intake::grant(const RunRef& run, const Offer& offer, const Buffer& values, 
     if (is_new && transfer->builder.complete()) scope_.spawn(stage(transfer));  // An empty box.
     return;
   }
-  // The rank's patience is sure to last for a part of a beat. Not from inside the gate, which this calls.
-  node_.loop.post([this, transfer, values, caller, held, limit = offer.beat_ms * 1ms * 2 / 3] {
+  // The rank's patience must outlast the limit. Not from inside the gate, which this calls.
+  node_.loop.post([this, transfer, values, caller, held, limit = offer.patience_ms * 1ms * 3 / 4] {
     add_chunk(transfer, {transfer->id, 0, std::nullopt}, values);
     scope_.spawn(answer_with_staged(transfer, caller, held, limit));
   });
@@ -216,7 +216,7 @@ Task<> Intake::answer_with_staged(TransferRef transfer, Caller caller, Duration 
   const Instant came = node_.loop.now() - held;
   const Inbox<Result<Staged>> outcome(node_.loop);
   Scope round;  // It must not go on, and end the transfer for a reason that the rank never hears.
-  if (limit > 0ms) round.spawn(deliver_staged(transfer, outcome));
+  round.spawn(deliver_staged(transfer, outcome));
   std::optional<Result<Staged>> staged = co_await outcome.within(limit);
   if (staged && !*staged) co_return caller.refuse(staged->error());
   if (!staged && transfer->outcome && !*transfer->outcome)
