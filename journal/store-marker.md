@@ -43,4 +43,6 @@ store. Refusing only an empty folder would miss one with `lost+found` or a note 
 declaration, or a shard's marker. The reader remembers the file that it found, and looks for that on each call. A pool with no run yet
 has the marker, as has every store that version 0.1.0 made.
 
-A bucket has no such marker, and needs none: a missing bucket is an error. A mistyped prefix still lists as empty.
+A bucket first had no marker, since a missing bucket is an error, but a mistyped prefix listed as empty. It now gets the marker and the same
+rule. Version 0.1.0 left nothing at all in a bucket before the first run, so an empty prefix is still taken from a pool file, and so is a
+whole empty bucket. Only such a prefix that is typed out is refused, until a newer helper starts or a run is declared.

@@ -6,6 +6,7 @@
 
 #include "net/event_loop.hpp"
 #include "store/exclusive.hpp"
+#include "store/marker.hpp"
 #include "store/open.hpp"
 
 namespace tp {
@@ -22,6 +23,10 @@ class Hush {
  private:
   spdlog::level::level_enum before_ = spdlog::get_level();
 };
+
+Result<> check_and_mark(Store& store) {
+  return check_exclusive_create(store).and_then([&] { return mark_store(store); });
+}
 
 Error unusable_store(const std::string& location, const Error& cause) {
   return {cause.code, fmt::format("cannot use the store {}: {}", location, cause.message)};
@@ -57,7 +62,7 @@ Result<> check_etcd(const PoolFile& pool) {
 
 Result<> check_store(const PoolFile& pool, StoreAge age) {
   return open_store(pool.store, age)
-      .and_then([](const std::unique_ptr<Store>& store) { return check_exclusive_create(*store); })
+      .and_then([](const std::unique_ptr<Store>& store) { return check_and_mark(*store); })
       .map_error(std::bind_front(unusable_store, pool.store));
 }
 
@@ -66,7 +71,7 @@ Result<std::unique_ptr<Store>> open_checked_store(const PoolFile& pool) {
       .and_then([](std::unique_ptr<Store> store) {
         const std::vector<Store*> parts = store->parts();
         Store& part = *parts[std::random_device()() % parts.size()];
-        return check_exclusive_create(part).map([&] { return std::move(store); });
+        return check_and_mark(part).map([&] { return std::move(store); });
       })
       .map_error(std::bind_front(unusable_store, pool.store));
 }

@@ -15,7 +15,7 @@ EtcdConfig etcd_config(const PoolFile& pool);
 // Succeeds if etcd has a quorum and accepts the pool's certificate. Blocks for about two seconds at most.
 Result<> check_etcd(const PoolFile& pool);
 
-// Succeeds if the store can be written, and creates files exclusively. Blocks.
+// Succeeds if the store can be written, and creates files exclusively. Leaves its marker. Blocks.
 Result<> check_store(const PoolFile& pool, StoreAge age);
 
 // For a helper: checks the same, but on one shard only. The store checks any other before it relies on it.

@@ -4,15 +4,18 @@
 
 #include "format/layout.hpp"
 #include "pool/pool_file.hpp"
+#include "store/marker.hpp"
 #include "store/open.hpp"
 
 namespace tp {
 
 namespace {
 
+bool is_url(const std::string& location) { return location.find("://") < location.find('/'); }
+
 Result<std::string> store_location(const std::string& location) {
   namespace fs = std::filesystem;
-  if (location.find("://") < location.find('/')) return location;
+  if (is_url(location)) return location;
   std::error_code error;
   const fs::path path = fs::canonical(location, error);
   if (error) return fail(Code::kNotFound, "there is no store at '{}': {}", location, error.message());
@@ -28,9 +31,13 @@ Result<std::string> store_location(const std::string& location) {
 Result<Reader> Reader::open(const std::string& location) {
   const Result<std::string> resolved = store_location(location);
   if (!resolved) return fail(resolved.error());
-  return open_store(*resolved, StoreAge::kMayBeCopy).map([&](std::unique_ptr<Store> store) {
-    return Reader(std::move(store), *resolved);
-  });
+  Result<std::unique_ptr<Store>> store = open_store(*resolved, StoreAge::kMayBeCopy);
+  if (!store) return fail(store.error());
+  // A pool file's location is right, even if nothing is there yet.
+  if (is_url(location)) {
+    if (const Result<> found = check_holds_store(**store, location); !found) return fail(found.error());
+  }
+  return Reader(std::move(*store), *resolved);
 }
 
 Result<std::vector<std::string>> Reader::simulations() const {

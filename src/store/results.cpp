@@ -37,6 +37,12 @@ Result<std::map<uint64_t, uint64_t>> list_numbered(Store& store, const std::stri
 
 }  // namespace
 
+Result<bool> has_file(Store& store, const std::string& key) {
+  const Result<Buffer> bytes = store.read_all(key);
+  if (!bytes && bytes.error().code != Code::kNotFound) return fail(bytes.error());
+  return bytes.has_value();
+}
+
 Result<RunInfo> read_run_info(Store& store, const RunId& run) {
   const std::string key = layout::declaration(run);
   if (!check_key(key)) return fail(Code::kNotFound, "no run has so long a name");

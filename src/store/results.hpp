@@ -1,11 +1,23 @@
-// Typed reads of a store, shared by helpers and readers. Every call blocks. kNotFound if a file is absent.
+// Typed access to a store, shared by helpers and readers. Every call blocks. kNotFound if a file is absent.
 #pragma once
 
+#include "format/envelope.hpp"
 #include "format/ledger_snapshot.hpp"
 #include "format/manifest.hpp"
 #include "store/store.hpp"
 
 namespace tp {
+
+Result<bool> has_file(Store& store, const std::string& key);
+
+// What the file holds once this call has made sure that there is one.
+template <class T>
+Result<T> first_of(Store& store, const std::string& key, FileKind kind, const T& mine) {
+  const Result<bool> created = store.create(key, {wrap(kind, mine)});
+  if (!created) return fail(created.error());
+  if (*created) return mine;
+  return store.read_all(key).and_then([&](const Buffer& bytes) { return unwrap<T>(kind, bytes.span()); });
+}
 
 Result<RunInfo> read_run_info(Store& store, const RunId& run);
 // The declared runs of a simulation, oldest first.

@@ -40,3 +40,22 @@ def test_a_copy_of_one_simulation_opens(store, tmp_path):
     assert list(tidepool.results(tmp_path)) == ["copy"]
     rho = xarray.open_dataset(tmp_path / "copy/first", engine="tidepool")["rho"]
     assert_array_equal(rho[-1], sample.jet("rho", 150, "first"))
+
+
+def test_a_mistyped_prefix_is_an_error(s3_server):
+    store = sample.write_store(s3_server.location("site/store"))  # With no marker, as version 0.1.0 wrote.
+    assert "jet" in list(tidepool.results(store))
+    wrong = [s3_server.location(prefix) for prefix in ("site/stor", "site", "", "site/store/jet")]
+    for location in *wrong, f"shards://{s3_server.location('a')}|{s3_server.location('b')}":
+        with pytest.raises(tidepool.NotFound, match="no store at"):
+            tidepool.results(location)
+        assert "no store at" in run_tidepool("ls", location, check=False).stderr
+
+
+def test_a_bucket_whose_pool_has_no_run_is_empty(s3_server, make_pool, tmp_path):
+    assert list(tidepool.results(s3_server.location(""))) == []
+    make_pool(3, "--store", s3_server.location())
+    assert list(tidepool.results(s3_server.location())) == []
+    run_tidepool("init", tmp_path, "--offline", "--etcd", "http://127.0.0.1:1", "--seeds", "127.0.0.1:1",
+                 "--store", s3_server.location("unmarked"))
+    assert list(tidepool.results(tmp_path)) == []
