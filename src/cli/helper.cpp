@@ -17,6 +17,7 @@ Result<> run(const Options& options) {
   if (options.tuning.staging_bytes != 0) process.config.staging_bytes = options.tuning.staging_bytes;
   process.config.analysis.plugin_dir = options.tuning.plugin_dir;
   return read_operator_file(options.pool).and_then([&](const PoolFile& pool) {
+    process.config.pool = local::name_of_pool(pool, options.pool);
     return run_helper_process(pool, process);
   });
 }

@@ -9,6 +9,10 @@ void RunOptions::add_store_to(CLI::App& app) {
 
 void RunOptions::add_to(CLI::App& app, const char* run_help) {
   add_store_to(app);
+  add_run_to(app, run_help);
+}
+
+void RunOptions::add_run_to(CLI::App& app, const char* run_help) {
   app.add_option("NAME", name, "The simulation")->required();
   app.add_option_function<std::string>(
       "--run", [this](const std::string& id) { run = id; }, run_help);

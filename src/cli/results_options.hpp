@@ -13,6 +13,7 @@ struct RunOptions {
   std::optional<std::string> run;
 
   void add_store_to(CLI::App& app);
+  void add_run_to(CLI::App& app, const char* run_help);
   void add_to(CLI::App& app, const char* run_help = "Which run; the newest by default");
   [[nodiscard]] Result<Run> open() const;
   // For commands that must not guess: without --run, the simulation must have only one.

@@ -15,6 +15,7 @@ enum class FileKind : uint8_t {
   kLedgerSnapshot = 6,
   kOwner = 7,
   kShardMarker = 8,
+  kClaim = 9,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

@@ -62,6 +62,12 @@ std::string ledger(const RunId& run, uint64_t generation) {
   return ledger_folder(run) + '/' + numbered(generation);
 }
 
+std::string claim(const RunId& run, uint64_t generation) {
+  return run_folder(run) + "/claims/" + numbered(generation);
+}
+
+std::string free(const RunId& run, uint64_t generation) { return claim(run, generation) + ".free"; }
+
 std::optional<uint64_t> number_in(std::string_view file_name) {
   uint64_t number = 0;
   std::from_chars(file_name.data(), file_name.data() + file_name.size(), number);

@@ -6,6 +6,8 @@
 //   NAME/RUN/manifests/INDEX        (12 digits)
 //   NAME/RUN/steps/INDEX/FILE       (packs and attachments)
 //   NAME/RUN/ledgers/GENERATION     (12 digits)
+//   NAME/RUN/claims/GENERATION      (the pool that went on from that snapshot)
+//   NAME/RUN/claims/GENERATION.free (empty; the ledger was parked at that snapshot)
 #pragma once
 
 #include "format/declaration.hpp"
@@ -29,6 +31,8 @@ std::string step_folder(const RunId& run, StepIndex step);
 std::string step_file(const RunId& run, StepIndex step, std::string_view file);
 std::string ledger_folder(const RunId& run);
 std::string ledger(const RunId& run, uint64_t generation);
+std::string claim(const RunId& run, uint64_t generation);
+std::string free(const RunId& run, uint64_t generation);
 
 // The number in the name of a manifest, step folder or ledger snapshot. Empty for any other name.
 std::optional<uint64_t> number_in(std::string_view file_name);

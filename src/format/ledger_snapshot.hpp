@@ -13,11 +13,19 @@ struct SavedBlock {
   MSGPACK_DEFINE(step, slot, digest)
 };
 
+// Tells apart the pools that use one store. Stored alone as FileKind::kClaim.
+struct PoolName {
+  std::string id;
+  std::string place;  // Only shown to operators.
+  MSGPACK_DEFINE(id, place)
+};
+
 // Stored as FileKind::kLedgerSnapshot. Of a run's snapshots, the one with the highest generation counts.
 struct LedgerSnapshot {
   StepIndex published = 0;         // The steps before this index are published; later ones may be too.
   std::vector<SavedBlock> blocks;  // Of the later steps, ordered by step and slot.
-  MSGPACK_DEFINE(published, blocks)
+  PoolName pool;                   // That wrote it. Empty from version 0.1.0.
+  MSGPACK_DEFINE(published, blocks, pool)
 };
 
 }  // namespace tp

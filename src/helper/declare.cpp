@@ -1,24 +1,12 @@
 #include "helper/declare.hpp"
 
-#include "format/envelope.hpp"
 #include "node/directory.hpp"
-#include "store/results.hpp"
+#include "store/claims.hpp"
 
 namespace tp {
-namespace {
 
-// What the file holds once this call has made sure that there is one.
-template <class T>
-Result<T> first_of(Store& store, const std::string& key, FileKind kind, const T& mine) {
-  const Result<bool> created = store.create(key, {wrap(kind, mine)});
-  if (!created) return fail(created.error());
-  if (*created) return mine;
-  return store.read_all(key).and_then([&](const Buffer& bytes) { return unwrap<T>(kind, bytes.span()); });
-}
-
-}  // namespace
-
-Result<Declared> declare_in_store(Store& store, const Declaration& declaration, const Principal& who) {
+Result<Declared> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
+                                  const PoolName& pool) {
   const RunId& id = declaration.id;
   const Result<std::string> owner = first_of(store, layout::owner(id.name), FileKind::kOwner, who.user);
   if (!owner) return fail(owner.error());
@@ -32,9 +20,13 @@ Result<Declared> declare_in_store(Store& store, const Declaration& declaration, 
   Result<RunInfo> info = first_of(store, layout::declaration(id), FileKind::kRunInfo, mine);
   if (!info) return fail(info.error());
 
-  const Result<Buffer> marker = store.read_all(layout::closed(id));
-  if (!marker && marker.error().code != Code::kNotFound) return fail(marker.error());
-  return Declared{std::move(*info), marker.has_value()};
+  const Result<bool> closed = has_file(store, layout::closed(id));
+  if (!closed) return fail(closed.error());
+  if (!*closed && describe_difference(info->declaration, declaration).empty()) {
+    if (const Result<Claimable> claimed = claim_run(store, id, pool, 0); !claimed)
+      return fail(claimed.error());
+  }
+  return Declared{std::move(*info), *closed};
 }
 
 }  // namespace tp

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "env/network.hpp"
-#include "format/declaration.hpp"
+#include "format/ledger_snapshot.hpp"
 #include "store/store.hpp"
 
 namespace tp {
@@ -11,7 +11,9 @@ struct Declared {
   bool closed = false;
 };
 
-// Claims the simulation's name for `who`, and declares the run in the store, unless someone has. Blocks.
-Result<Declared> declare_in_store(Store& store, const Declaration& declaration, const Principal& who);
+// Claims the simulation's name for `who`, and declares the run in the store, unless someone has. Then
+// claims it for the pool, unless it is closed or declared otherwise. Blocks.
+Result<Declared> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
+                                  const PoolName& pool);
 
 }  // namespace tp

@@ -31,6 +31,7 @@ class Helper::Parts {
         operator_desk_(node_),
         feed_(node_, env.kv, config.feed),
         membership_(node_, env.kv, config.pid, std::move(config.dir)) {
+    node_.pool = std::move(config.pool);
     node_.rpc.serve<GetHelperReport>(
         Access::kPoolKey,
         [this](GetHelperReport /*request*/, const Caller& caller) { caller.reply(report()); });

@@ -7,6 +7,7 @@
 #include "env/journal.hpp"
 #include "env/kv.hpp"
 #include "env/workers.hpp"
+#include "format/ledger_snapshot.hpp"
 #include "protocol/admin.hpp"
 #include "relay/options.hpp"
 #include "store/store.hpp"
@@ -17,7 +18,8 @@ struct HelperConfig {
   HelperId id;
   Address address;     // Where others reach it. Its Network must already listen there.
   std::string domain;  // Failure domain.
-  int64_t pid = 0;     // These two are only shown to operators.
+  PoolName pool;
+  int64_t pid = 0;  // These two are only shown to operators.
   std::string dir;
   uint64_t staging_bytes = uint64_t{4} << 30;  // Most that it keeps on its disk before it answers busy.
   uint64_t cache_bytes = uint64_t{80} << 20;   // Most of that which it also keeps in memory.

@@ -2,6 +2,7 @@
 
 #include "helper/declare.hpp"
 #include "ledger/placement.hpp"
+#include "store/claims.hpp"
 
 namespace tp {
 namespace {
@@ -112,10 +113,18 @@ Task<> Opener::answer(ArrangeRun request, Caller caller) {
 Task<Result<RunRef>> Opener::arrange(Declaration declaration, Principal who) {
   const Instant deadline = node_.loop.now() + kOpenTime;
   const RunId& id = declaration.id;
-  for (bool declared = false;;) {
+  for (bool declared = false, checked = false;;) {
     if (Verdict reached = verdict(declaration, who, deadline)) co_return std::move(*reached);
-    if (node_.directory.run(id)) {
+    if (const RunRef run = node_.directory.run(id)) {
       keeper_.wake(id);
+      if (!declared && !std::exchange(checked, true)) {
+        // The handover would fail likewise, but only the log would say why.
+        const auto checking =
+            node_.in_store(Lane::kControl, check_claim, id, node_.pool, run->ledger.generation);
+        const std::optional<Result<Claimable>> claim = co_await checking.within(kFirstTurn);
+        if (claim && !*claim && claim->error().code == Code::kConflict) co_return fail(claim->error());
+        continue;
+      }
     } else if (node_.directory.loaded() && !declared && declaring_.insert(id).second) {
       declared = true;
       const Result<> done = co_await declare(declaration, who);
@@ -135,7 +144,7 @@ Task<Result<RunRef>> Opener::arrange(Declaration declaration, Principal who) {
 Task<Result<>> Opener::declare(Declaration declaration, Principal who) {
   if (node_.directory.runs().size() >= kMostRuns)
     co_return fail(Code::kInvalid, "the pool has reached its limit of {} runs", kMostRuns);
-  const auto declaring = node_.in_store(Lane::kControl, declare_in_store, declaration, who);
+  const auto declaring = node_.in_store(Lane::kControl, declare_in_store, declaration, who, node_.pool);
   const std::optional<Result<Declared>> declared = co_await declaring.within(kOpenTime);
   if (!declared) co_return fail(Code::kUnavailable, "the store does not answer");
   if (!*declared) co_return fail(declared->error());

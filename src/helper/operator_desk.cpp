@@ -2,7 +2,7 @@
 
 #include "async/heartbeat.hpp"
 #include "ledger/parked.hpp"
-#include "store/results.hpp"
+#include "store/claims.hpp"
 
 namespace tp {
 namespace {
@@ -139,7 +139,15 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request) {
     if (!run->closed) {
       RunEntry closed = *run;
       closed.closed = true;
-      if (closed.ledger.parked()) closed.settlers = {node_.self.id};
+      if (closed.ledger.parked()) {
+        // Another pool may have gone on with the run, or be about to.
+        const auto claiming =
+            node_.in_store(Lane::kControl, claim_run, request.run, node_.pool, run->ledger.generation);
+        const std::optional<Result<Claimable>> claim = co_await claiming.until(deadline);
+        if (!claim) co_return fail(Code::kUnavailable, "the store does not answer");
+        if (!*claim) co_return fail(claim->error());
+        closed.settlers = {node_.self.id};
+      }
       const Result<KvOutcome> outcome = co_await node_.transact(replace(closed));
       if (!outcome) co_return fail(outcome.error());
     }

@@ -4,6 +4,7 @@
 
 #include "ledger/acceptor.hpp"
 #include "ledger/placement.hpp"
+#include "store/claims.hpp"
 
 namespace tp {
 namespace {
@@ -72,8 +73,8 @@ Task<std::vector<Identity>> Handover::find_targets() {
 Task<Result<ParkedLedger>> Handover::read_ledger() {
   if (!run_->ledger.parked()) co_return co_await seal_members();
   node_.count("ledger_unparked");
-  co_return co_await node_.in_store(Lane::kControl, read_parked, run_->declaration.id,
-                                    run_->ledger.generation);
+  co_return co_await node_.in_store(Lane::kControl, take_parked, run_->declaration.id,
+                                    run_->ledger.generation, node_.pool);
 }
 
 Task<Result<ParkedLedger>> Handover::seal_members() {
@@ -131,8 +132,8 @@ Task<Result<LedgerConfig>> Handover::install(ParkedLedger old, std::vector<Ident
 
 Task<Result<LedgerConfig>> Handover::park(ParkedLedger old) {
   const uint64_t generation = old.generation + 1;
-  const Result<> written =
-      co_await node_.in_store(Lane::kControl, write_parked, run_->declaration.id, generation, old.ledger);
+  const Result<> written = co_await node_.in_store(Lane::kControl, write_parked, run_->declaration.id,
+                                                   generation, old.ledger, node_.pool);
   if (!written) co_return fail(written.error());
   node_.count("ledger_parked");
   co_return LedgerConfig{ConfigId{node_.loop.random()}, generation, {}};
@@ -141,6 +142,7 @@ Task<Result<LedgerConfig>> Handover::park(ParkedLedger old) {
 Task<Result<>> Handover::switch_to(LedgerConfig config) {
   RunEntry next = *run_;
   next.ledger = std::move(config);
+  next.claimed |= run_->ledger.parked();
   next.problem = {};
   next.settlers.clear();
   if (next.ledger.parked()) {
@@ -162,6 +164,9 @@ Task<Result<>> Handover::switch_to(LedgerConfig config) {
   if (!outcome) co_return fail(outcome.error());
   node_.count(outcome->won ? "handover_won" : "handover_lost");
   if (!outcome->won) co_return fail(Code::kUnavailable, "the run or a new member changed meanwhile");
+  // Not waited for: a ledger must be able to move while the store is down.
+  if (!next.claimed && !next.ledger.parked())
+    node_.in_store(Lane::kControl, claim_live_run, next.declaration.id, node_.pool, next.ledger.generation);
   if (next.ledger.members.size() == kQuorum) node_.count("ledger_of_two");
   spdlog::info("the ledger of {} now has {} members (generation {})", to_string(next.declaration.id),
                next.ledger.members.size(), next.ledger.generation);

@@ -2,7 +2,7 @@
 
 #include "format/envelope.hpp"
 #include "format/layout.hpp"
-#include "store/results.hpp"
+#include "store/claims.hpp"
 
 namespace tp {
 namespace {
@@ -26,8 +26,11 @@ Result<ParkedLedger> catch_up(Store& store, const RunId& run, ParkedLedger parke
   return parked;
 }
 
-Result<> write_parked(Store& store, const RunId& run, uint64_t generation, const MergedLedger& ledger) {
-  return store.create(layout::ledger(run, generation), {wrap(FileKind::kLedgerSnapshot, to_snapshot(ledger))})
+Result<> write_parked(Store& store, const RunId& run, uint64_t generation, const MergedLedger& ledger,
+                      const PoolName& pool) {
+  LedgerSnapshot snapshot = to_snapshot(ledger);
+  snapshot.pool = pool;
+  return store.create(layout::ledger(run, generation), {wrap(FileKind::kLedgerSnapshot, snapshot)})
       .map([](bool /*created*/) {});
 }
 
@@ -39,6 +42,15 @@ Result<ParkedLedger> read_parked(Store& store, const RunId& run, uint64_t genera
       .map([&](const LedgerSnapshot& snapshot) {
         return ParkedLedger{generation, from_snapshot(snapshot)};
       });
+}
+
+Result<ParkedLedger> take_parked(Store& store, const RunId& run, uint64_t generation, const PoolName& pool) {
+  const Result<Claimable> claim = claim_run(store, run, pool, generation);
+  if (!claim) return fail(claim.error());
+  ParkedLedger parked{claim->newest.generation, from_snapshot(claim->newest.snapshot)};
+  // Nobody has gone on from this pool's own snapshot.
+  if (generation > 0 && parked.generation == generation && !claim->mine) return parked;
+  return catch_up(store, run, std::move(parked));
 }
 
 }  // namespace tp

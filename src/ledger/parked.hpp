@@ -15,9 +15,14 @@ struct ParkedLedger {
 Result<ParkedLedger> catch_up(Store& store, const RunId& run, ParkedLedger parked);
 
 // Racing drivers may offer different snapshots for one generation. Each is a valid one, and the first counts.
-Result<> write_parked(Store& store, const RunId& run, uint64_t generation, const MergedLedger& ledger);
+Result<> write_parked(Store& store, const RunId& run, uint64_t generation, const MergedLedger& ledger,
+                      const PoolName& pool);
 
 // Generation 0 is a run that is new to etcd. The store may know it all the same, from an earlier pool.
 Result<ParkedLedger> read_parked(Store& store, const RunId& run, uint64_t generation);
+
+// Claims the run for `pool`, and reads its newest snapshot: another pool may have parked it after
+// `generation`.
+Result<ParkedLedger> take_parked(Store& store, const RunId& run, uint64_t generation, const PoolName& pool);
 
 }  // namespace tp

@@ -1,5 +1,6 @@
 #include "local/local_pool.hpp"
 
+#include <fmt/format.h>
 #include <sys/file.h>
 
 #include <algorithm>
@@ -285,6 +286,14 @@ Result<> down(const fs::path& dir, const Waiting& waiting) {
     stop_autoscaler(folder);  // It may hold the turn for long.
     return exclusively(folder, waiting, command);
   });
+}
+
+PoolName name_of_pool(const PoolFile& pool, const fs::path& path) {
+  const PoolFolder folder(fs::weakly_canonical(fs::absolute(pool_file_path(path))).parent_path());
+  if (fs::exists(folder.settings_file()))
+    return {derive_pool_id(pool.credentials.key, folder.root().string()), "in " + folder.root().string()};
+  return {derive_pool_id(pool.credentials.key, pool.etcd_prefix),
+          fmt::format("with etcd {} and prefix {}", fmt::join(pool.etcd_endpoints, ","), pool.etcd_prefix)};
 }
 
 }  // namespace tp::local

@@ -6,7 +6,9 @@
 #include <map>
 #include <optional>
 
+#include "format/ledger_snapshot.hpp"
 #include "local/waiting.hpp"
+#include "pool/pool_file.hpp"
 #include "protocol/admin.hpp"
 #include "scaling/policy.hpp"
 
@@ -46,5 +48,9 @@ Result<> down(const std::filesystem::path& dir, const Waiting& waiting = {});
 // Corrects `status` by what this machine knows sooner than the pool does: a helper whose process is gone or
 // paused is silent. Returns the pids of the running etcd members. Does nothing unless `dir` is a local pool.
 std::vector<int64_t> observe(const std::filesystem::path& dir, PoolStatus& status);
+
+// What a pool, local or not, is called in its store. It does not depend on etcd's data, which may be lost. A
+// copy of a local pool's folder has an etcd of its own, and so another name. `pool` was read from `path`.
+PoolName name_of_pool(const PoolFile& pool, const std::filesystem::path& path);
 
 }  // namespace tp::local

@@ -99,7 +99,7 @@ void PoolFolder::make_subfolders() const {
 }
 
 Result<> PoolFolder::load_settings() {
-  const fs::path file = root_ / "local.json";
+  const fs::path file = settings_file();
   if (!fs::exists(file))
     return fail(Code::kNotFound, "{} is not the folder of a pool that `tidepool up` started", root_.string());
   const Result<std::string> text = read_small_file(file);
@@ -113,7 +113,7 @@ Result<> PoolFolder::load_settings() {
 }
 
 Result<> PoolFolder::save_settings() const {
-  return write_private_file(root_ / "local.json", nlohmann::json(settings).dump(1));
+  return write_private_file(settings_file(), nlohmann::json(settings).dump(1));
 }
 
 Result<> PoolFolder::assign_ports(const std::vector<std::string>& names) {

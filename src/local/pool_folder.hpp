@@ -36,6 +36,7 @@ class PoolFolder {
 
   [[nodiscard]] const std::filesystem::path& root() const { return root_; }
   [[nodiscard]] std::filesystem::path pool_file() const { return root_ / "pool.toml"; }
+  [[nodiscard]] std::filesystem::path settings_file() const { return root_ / "local.json"; }
   [[nodiscard]] std::filesystem::path tls() const { return root_ / "tls"; }
   [[nodiscard]] std::filesystem::path etcd_root() const { return root_ / "etcd"; }
   [[nodiscard]] std::filesystem::path autoscaler() const { return root_ / "autoscaler"; }

@@ -18,6 +18,10 @@ Credentials derive_user_credentials(const Key& pool_key, const std::string& user
   return {user, net::authenticate(pool_key, net::Purpose::kUserKey, user)};
 }
 
+std::string derive_pool_id(const Key& pool_key, std::string_view detail) {
+  return key_to_hex(net::authenticate(pool_key, net::Purpose::kPoolId, detail));
+}
+
 std::string key_to_hex(const Key& key) {
   std::array<char, 2 * sizeof(Key) + 1> hex{};
   return sodium_bin2hex(hex.data(), hex.size(), key.data(), key.size());

@@ -17,6 +17,8 @@ struct Credentials {
 
 Key random_key();
 Credentials derive_user_credentials(const Key& pool_key, const std::string& user);
+// May be shown to anyone. `detail` tells apart pools that have one key.
+std::string derive_pool_id(const Key& pool_key, std::string_view detail);
 
 std::string key_to_hex(const Key& key);
 Result<Key> key_from_hex(std::string_view hex);

@@ -55,9 +55,10 @@ struct RunEntry {
   // A parked ledger's last members, until they have published its complete steps.
   std::vector<HelperId> settlers;
   StepProblem problem;   // What stopped them.
+  bool claimed = false;  // In the store. Version 0.1.0 gave ledgers members without that.
   Revision created = 0;  // These two are not stored: etcd's.
   Revision modified = 0;
-  MSGPACK_DEFINE(declaration, owner, ledger, closed, settlers, problem)
+  MSGPACK_DEFINE(declaration, owner, ledger, closed, settlers, problem, claimed)
 };
 
 namespace keys {

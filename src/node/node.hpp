@@ -2,6 +2,7 @@
 #pragma once
 
 #include "async/task.hpp"
+#include "format/ledger_snapshot.hpp"
 #include "node/directory.hpp"
 #include "node/peers.hpp"
 #include "node/traffic.hpp"
@@ -78,6 +79,7 @@ class Node {
   void count(std::string_view event, uint64_t amount = 1) { counters[event] += amount; }
 
   const Identity self;
+  PoolName pool;
   Loop& loop;
   Rpc rpc;
   Peers peers;

@@ -2,6 +2,7 @@
 
 #include "ledger/parked.hpp"
 #include "publish/collector.hpp"
+#include "store/claims.hpp"
 
 namespace tp {
 namespace {
@@ -29,6 +30,11 @@ Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
   const Result<ParkedLedger> parked =
       co_await node.in_store(Lane::kControl, read_parked, declaration.id, run->ledger.generation);
   if (!parked) co_return fail(parked.error());
+  if (!run->closed) {
+    const Result<> freed =
+        co_await node.in_store(Lane::kControl, free_run, declaration.id, run->ledger.generation);
+    if (!freed) co_return freed;
+  }
   const MergedLedger& ledger = parked->ledger;
   RunEntry settled = *run;
   settled.settlers.clear();

@@ -47,6 +47,7 @@ Address Cluster::free_address() {
 Host& Cluster::add() {
   HelperConfig config = shape_.limits;
   config.id = fmt::format("h{}", hosts.size());
+  config.pool = {"simulated"};
   config.domain = fmt::format("machine{}", hosts.size() % shape_.domains);
   Host& host = hosts.emplace_back(Host{{config.id}, config, Disk(records_), Disk(votes_)});
   start(host);
