@@ -30,9 +30,16 @@ Result<> salvage_run(const Options& options) {
     unconfirmed += step.unconfirmed;
     lost += step.lost.size();
   }
-  if (report->steps.empty())
+  if (report->steps.empty() && report->currency != Currency::kSuperseded)
     fmt::print("No unpublished step of {} has a saved block\n", to_string(run->id()));
   fmt::print("Wrote {}\n", (std::filesystem::path(options.folder) / "index.json").string());
+  if (report->currency == Currency::kSuperseded) {
+    return fail(
+        Code::kInvalid,
+        "{} is still open and has gone on since the snapshot of its ledger, so this salvage may lack saved "
+        "blocks. Close the run with `tidepool close`, or stop the pool, and salvage again",
+        to_string(run->id()));
+  }
   if (unconfirmed > 0) {
     return fail(
         Code::kInvalid,
@@ -40,7 +47,7 @@ Result<> salvage_run(const Options& options) {
         "knows whether they are saved: close the run with `tidepool close` and salvage again",
         to_string(run->id()), unconfirmed);
   }
-  if (!report->closed) {
+  if (report->currency == Currency::kUnknown) {
     fmt::print(
         stderr,
         "{} is not closed, so this snapshot of its ledger may be out of date: it is from when the pool last "

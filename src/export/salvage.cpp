@@ -62,10 +62,10 @@ Result<> write_blocks(const Run& run, const UnpublishedStep& step, const fs::pat
   return {};
 }
 
-// A closed run's snapshot is its last, so any other record was refused. In an open run it may have been
-// saved.
-void settle_unconfirmed(UnpublishedStep& step, bool closed) {
-  if (closed) step.unconfirmed.clear();
+// A record that a current snapshot lacks was refused. After a superseded one, helpers may hold any block.
+void settle_unconfirmed(UnpublishedStep& step, Currency currency) {
+  if (currency == Currency::kCurrent) step.unconfirmed.clear();
+  if (currency == Currency::kSuperseded) step.unconfirmed = step.missing;
   std::erase_if(step.missing, [&](Slot slot) { return std::ranges::binary_search(step.unconfirmed, slot); });
 }
 
@@ -104,8 +104,11 @@ Result<SalvageReport> salvage(const Run& run, const fs::path& folder, const Prog
   }
   const auto steps = unpublished_blocks(run, stored->snapshot);
   if (!steps) return fail(steps.error());
+  const Result<Currency> currency =
+      *closed ? Currency::kCurrent : currency_of(run.store(), run.id(), *stored);
+  if (!currency) return fail(currency.error());
 
-  SalvageReport report{*closed};
+  SalvageReport report{*closed, *currency};
   const auto write_all = [&]() -> Result<> {
     Json index = describe(run.info());
     index.update({{"closed", *closed}, {"steps", Json::array()}});
@@ -113,9 +116,9 @@ Result<SalvageReport> salvage(const Run& run, const fs::path& folder, const Prog
     for (const auto& [step_index, saved] : *steps) {
       Result<UnpublishedStep> step = examine_step(run, step_index, saved);
       if (!step) return fail(step.error());
-      settle_unconfirmed(*step, *closed);
       progress(++examined, steps->size());
-      if (step->saved.empty() && step->unconfirmed.empty()) continue;
+      if (step->saved.empty() && (step->unconfirmed.empty() || *currency == Currency::kCurrent)) continue;
+      settle_unconfirmed(*step, *currency);
       Result<SalvagedStep> summary = write_step(run, *step, folder, index["steps"].emplace_back());
       if (!summary) return fail(summary.error());
       report.steps.push_back(std::move(*summary));

@@ -3,6 +3,7 @@
 
 #include "export/output.hpp"
 #include "reader/run.hpp"
+#include "store/claims.hpp"
 
 namespace tp {
 
@@ -10,13 +11,14 @@ struct SalvagedStep {
   int64_t number = 0;
   size_t written = 0;
   size_t missing = 0;
-  size_t unconfirmed = 0;  // Blocks of an open run that have a record which the snapshot does not know.
+  size_t unconfirmed = 0;         // Blocks that may have been saved after the snapshot.
   std::vector<std::string> lost;  // Names each saved block that could not be read, and why.
   std::string tiling_fault;
 };
 
 struct SalvageReport {
-  bool closed = false;  // If not, the pool may have saved blocks since the snapshot.
+  bool closed = false;
+  Currency currency = Currency::kCurrent;  // Of the snapshot that says which blocks are saved.
   std::vector<SalvagedStep> steps;
 };
 

@@ -96,7 +96,9 @@ def test_salvage_after_the_pool_has_stopped(pool, tmp_path):
         lossless = {"rho": tidepool.Field(SHAPE, "float32", blocks=2, lossless=True)}
         send(client.open("cut", fields=lossless), 0, 0, blocks=[0])
     pool.down()
-    assert "may be out of date" in run_tidepool("salvage", pool.store, "cut", tmp_path).stderr
+    run_tidepool("salvage", pool.store, "cut", tmp_path)
+    step, = json.loads((tmp_path / "index.json").read_text())["steps"]
+    assert (step["missing"], step["unconfirmed"]) == ([{"field": "rho", "block": 1}], [])
     assert_array_equal(np.load(tmp_path / "step-0/rho/block-0.npy"), values(0)[:4])
 
 
@@ -117,8 +119,30 @@ def test_salvage_fails_if_blocks_were_saved_after_the_snapshot(pool, tmp_path):
     done = run_tidepool("salvage", pool.store, "resumed", tmp_path / "out", check=False)
     assert done.returncode == 1 and "tidepool close" in done.stderr
     first, second = json.loads((tmp_path / "out/index.json").read_text())["steps"]
-    assert (len(first["blocks"]), first["unconfirmed"]) == (1, [])
-    assert [[block["block"] for block in second[key]] for key in ("unconfirmed", "missing")] == [[0], [1]]
+    assert len(first["blocks"]) == 1
+    assert [[block["block"] for block in second[key]] for key in ("unconfirmed", "missing")] == [[0, 1], []]
+
+
+def test_salvage_of_a_resumed_run_calls_no_saved_block_missing(pool, tmp_path):
+    def save(block):
+        with tidepool.connect(pool.file) as client:
+            fields = {"rho": tidepool.Field((12, 10, 12), "float32", blocks=3, abs_error=BOUND)}
+            send(client.open("resumed", fields=fields), 0, 0, blocks=[block])
+
+    def salvage(folder):
+        done = pool.run("salvage", "resumed", tmp_path / folder, check=False)
+        step, = json.loads((tmp_path / folder / "index.json").read_text())["steps"]
+        keys = "blocks", "missing", "unconfirmed"
+        return done.returncode, *([block["block"] for block in step[key]] for key in keys)
+
+    save(0)
+    pool.down()
+    pool.up()
+    assert salvage("not-resumed") == (0, [0], [1, 2], [])
+    save(1)  # Only helpers hold this one.
+    assert salvage("resumed") == (1, [0], [], [1, 2])
+    pool.down()
+    assert salvage("stopped") == (0, [0, 1], [2], [])
 
 
 def test_a_pool_with_no_run_is_empty_and_a_bare_mount_point_is_an_error(pool):
