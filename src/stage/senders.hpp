@@ -27,13 +27,13 @@ class Senders {
     Share& share = shares_[machine];
     share.granted -= bytes;
     const uint64_t growth = took < kTarget / 4 ? 2 * bytes : bytes / 4;
-    share.limit =
-        std::clamp(took > kTarget ? share.limit / 2 : share.limit + growth, kLeastBytes, kMostBytes);
+    // Small blocks use little of the limit, so it falls from what was in use, and as far as one block.
+    const uint64_t halved = std::min(share.limit, share.granted + bytes) / 2;
+    share.limit = std::min(took > kTarget ? halved : share.limit + growth, kMostBytes);
   }
 
  private:
   static constexpr Duration kTarget = 300ms;
-  static constexpr uint64_t kLeastBytes = uint64_t{2} << 20;
   static constexpr uint64_t kFirstBytes = uint64_t{4} << 20;
   static constexpr uint64_t kMostBytes = uint64_t{48} << 20;
 

@@ -98,6 +98,19 @@ TEST(Senders, ASlowMachineIsHeldToOneLargeBlockAndOthersAreNot) {
   EXPECT_TRUE(senders.has_room(2, kBlock));
 }
 
+TEST(Senders, ASlowMachineIsHeldToOneSmallBlockUntilItIsQuickAgain) {
+  constexpr uint64_t kSmall = 200'000;
+  Senders senders;
+  for (int i = 0; i < 4; ++i) senders.open(1, kSmall);
+  for (int i = 0; i < 4; ++i) senders.close(1, kSmall, 1s);
+  EXPECT_TRUE(senders.has_room(1, kSmall));
+  senders.open(1, kSmall);
+  EXPECT_FALSE(senders.has_room(1, kSmall));
+  senders.close(1, kSmall, 10ms);
+  senders.open(1, kSmall);
+  EXPECT_TRUE(senders.has_room(1, kSmall));
+}
+
 TEST(Window, SlowRanksDoNotShrinkItBelowTwoLargeBlocks) {
   Window window;
   window.measure(kStart, false, 0);
