@@ -45,15 +45,17 @@ std::vector<Team> teams_of_those_under(size_t limit, std::span<const size_t> rec
 
 }  // namespace
 
-Duration wait_for_more(const Unwritten& unwritten, bool cache_crowded) {
+Duration wait_for_more(const Unwritten& unwritten, size_t step_blocks, bool cache_crowded) {
   const auto& [records, bytes] = unwritten;
   if (bytes >= kMostPackBytes || (records >= kFullGroup && bytes >= 4 * kMiB)) return 0s;
+  const bool more_may_come = step_blocks >= kWideStep && records < kWorthAFile;
+  const bool large = bytes >= (more_may_come ? 32 : 16) * kMiB;
   // What a filling cache does not write now, it has to read back from the disk later.
-  if (cache_crowded && bytes >= (records >= kWorthAFile ? 16 : 32) * kMiB) return 0s;
-  return records >= kFullGroup || (records >= kWorthAFile && bytes >= 16 * kMiB) || bytes >= 32 * kMiB
-             ? kShortWait
-             : kLongestWait;
+  if (large && cache_crowded) return 0s;
+  return large || records >= kFullGroup ? kShortWait : kLongestWait;
 }
+
+uint64_t most_read_back_bytes(size_t step_blocks) { return (step_blocks >= kWideStep ? 24 : 16) * kMiB; }
 
 bool worth_sharing_in_drain(const Unwritten& unwritten) {
   return unwritten.records < kWorthAFile && unwritten.bytes <= 2 * kMiB;

@@ -22,7 +22,10 @@ struct Unwritten {
 };
 
 // How long they may wait for more records, or for the assembler.
-Duration wait_for_more(const Unwritten& unwritten, bool cache_crowded);
+Duration wait_for_more(const Unwritten& unwritten, size_t step_blocks, bool cache_crowded);
+
+// Records that are read back for a pack take memory on top of the cache, which is full by then.
+uint64_t most_read_back_bytes(size_t step_blocks);
 
 // True if a drainer should put them in a shared pack. Nobody plans those, so they must be small.
 bool worth_sharing_in_drain(const Unwritten& unwritten);

@@ -9,8 +9,6 @@ namespace tp {
 namespace {
 
 constexpr int kWriters = 2;
-// Records that are read back for a pack take memory on top of the cache, which is full by then.
-constexpr uint64_t kMostReadBackBytes = uint64_t{24} << 20;
 constexpr Duration kMayBePublished = 5s;  // The step of a record of this age.
 constexpr Duration kRetryPause = 500ms;
 constexpr Duration kFlushLimit = 5s;  // Then the assembler turns to the other holders.
@@ -21,6 +19,12 @@ Unwritten measure(const std::vector<HeldRef>& records) {
   Unwritten unwritten{records.size()};
   for (const HeldRef& held : records) unwritten.bytes += held->size;
   return unwritten;
+}
+
+// At most, or 0 if this helper has not heard of the run.
+size_t blocks_in(const Node& node, const StepName& step) {
+  const RunRef run = node.directory.run(step.run);
+  return run ? run->declaration.slot_count() : 0;
 }
 
 bool is_gone(const HeldRef& held) { return held->role == Held::Role::kGone; }
@@ -61,7 +65,8 @@ void WriteBack::note_unwritten(const Held& held) {
   ++unwritten.records;
   unwritten.bytes += held.size;
   const bool hurry = node_.draining || holdings_.crowded() || (!held.entry && holdings_.cache_overrun());
-  schedule(held.step, node_.loop.now() + (hurry ? 0s : wait_for_more(unwritten, holdings_.cache_crowded())));
+  const Duration wait = wait_for_more(unwritten, blocks_in(node_, held.step), holdings_.cache_crowded());
+  schedule(held.step, node_.loop.now() + (hurry ? 0s : wait));
 }
 
 void WriteBack::take_now(const HeldRef& held) {
@@ -169,9 +174,10 @@ Task<WriteBack::Loaded> WriteBack::load_pack(StepName step, std::vector<HeldRef>
   Loaded pack;
   uint64_t bytes = 0;
   uint64_t read_back_bytes = 0;
+  const uint64_t most_read_back = most_read_back_bytes(blocks_in(node_, step));
   for (const HeldRef& held : mine) {
     if (held->in_pack || is_gone(held)) continue;
-    if (bytes >= kMostPackBytes || read_back_bytes >= kMostReadBackBytes) {
+    if (bytes >= kMostPackBytes || read_back_bytes >= most_read_back) {
       // A remainder may wait for more, unless its records are here because something has failed.
       note_unwritten(*held);
       if (!held->fresh || held->alone) schedule(step, node_.loop.now());
