@@ -15,7 +15,7 @@ constexpr Duration kTravelTime = 100ms;
 
 // A rank's move costs more than such a block, and parts it from its neighbours, whose messages go in batches.
 bool has_small_blocks(const AskForRoom& asker) {
-  return asker.bytes < asker.offers * 2 * kBlockOverheadBytes;
+  return asker.bytes < asker.offers * 16 * kBlockOverheadBytes;
 }
 
 }  // namespace
