@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kLastOffer = 900ms;
 constexpr Duration kCutOff = 1150ms;
 constexpr Duration kAnswerBy = 1900ms;
+constexpr Duration kPromptStaging = 400ms;
 constexpr Duration kRetryGrace = 50ms;
 
 using BlockKey = std::pair<StepIndex, Slot>;
@@ -111,6 +112,7 @@ class Session::State {
       if (effort.use_count() == 1 && !staged) abandon(*effort);  // No retry will find it.
       if (effort->offer) scope_.spawn(withdraw_unless_retried(effort));
       if (!staged) co_return fail(staged.error());
+      if (rank_.loop.now() - called > kPromptStaging) effort->met_delay = true;
       // BUSY costs only another call, which commits at once and has all its time for that.
       if (effort->met_delay && staged->binding)
         commit_by = std::min(commit_by, called + kAnswerBy - rank_.tempo.commit_time());
