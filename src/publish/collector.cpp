@@ -1,7 +1,5 @@
 #include "publish/collector.hpp"
 
-#include <ranges>
-
 #include "store/results.hpp"
 
 namespace tp {
@@ -64,13 +62,17 @@ Task<Result<Collection>> Collector::collect() {
 }
 
 std::vector<const Vote*> Collector::missing_votes() const {
-  const auto votes = std::views::values(missing_);
-  return {votes.begin(), votes.end()};
+  std::vector<const Vote*> votes;
+  votes.reserve(missing_.size());
+  for (const auto& [slot, vote] : missing_) votes.push_back(vote);
+  return votes;
 }
 
 std::vector<Slot> Collector::missing_slots() const {
-  const auto slots = std::views::keys(missing_);
-  return {slots.begin(), slots.end()};
+  std::vector<Slot> slots;
+  slots.reserve(missing_.size());
+  for (const auto& [slot, vote] : missing_) slots.push_back(slot);
+  return slots;
 }
 
 std::vector<FlushOrder> Collector::orders_for(Round round) const {

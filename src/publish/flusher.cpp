@@ -1,7 +1,5 @@
 #include "publish/flusher.hpp"
 
-#include <ranges>
-
 #include "stage/pack_rules.hpp"
 
 namespace tp {
@@ -48,8 +46,9 @@ std::vector<FlushOrder> Flusher::plan(const Declaration& declaration, StepIndex 
       break;
     }
   }
-  const auto keys = std::views::keys(slots);
-  std::vector<const HelperEntry*> holders(keys.begin(), keys.end());
+  std::vector<const HelperEntry*> holders;
+  holders.reserve(slots.size());
+  for (const auto& [helper, held] : slots) holders.push_back(helper);
   std::ranges::sort(holders, {}, [this](const HelperEntry* helper) {
     return std::pair(node_.directory.ring_position(helper->identity), helper->identity.incarnation);
   });
