@@ -47,6 +47,9 @@ Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off) {
     rank_.shun(std::exchange(effort_.helper, {}));
     ++effort_.preference;
     if (++effort_.failures >= 2) rank_.doubt_view();
+    // A whole queue has been turned out at once. Ranks that share a thread can then still answer in time.
+    const bool evicted = effort_.failures == 1 && effort_.attempts > 1 && rank_.tempo.leisure() > 0ms;
+    if (evicted) co_return fail(Code::kUnavailable, "{}", reason_);
     co_await sleep(loop, std::min(pause_after(rank_, effort_.failures), last_offer - loop.now()));
   }
 }

@@ -32,8 +32,7 @@ class Tempo {
   [[nodiscard]] Duration patience_after(uint32_t setbacks) const {
     return std::max(patience_, std::min(least_ * (1 << 2 * std::min(setbacks, 3U)), kMostPatience));
   }
-  // How long to put off what is not urgent, so that a crowd does not do it at once.
-  [[nodiscard]] Duration leisure() const { return 4 * (least_ - kLeastPatience); }
+  [[nodiscard]] Duration leisure() const { return leisure_for(least_); }
   // What a commit should have left of its attempt, if the block has met a slow pool.
   [[nodiscard]] Duration commit_time() const { return std::min<Duration>(patience_ * 9 / 4, 1750ms); }
 

@@ -14,7 +14,6 @@ constexpr Duration kSealedWait = 200ms;
 constexpr Duration kTurn = 100ms;
 constexpr Duration kLongTurn = 1s;
 constexpr Duration kLastResortWait = 4s;
-constexpr Duration kPatience = 150ms;
 constexpr Duration kLongestPause = 2s;
 constexpr Duration kWishTime = 5s;
 
@@ -91,7 +90,7 @@ std::optional<Keeper::Duty> Keeper::duty(const RunEntry& run) const {
   if (!position) {
     if (!is_last_resort() || !(must_move(directory, run) || could_improve(directory, run)))
       return std::nullopt;
-    return Duty{.delay = kLastResortWait};
+    return Duty{.delay = kLastResortWait + longest_wait_for_lull()};
   }
   const std::shared_ptr<Member> member = members_.find(run.declaration.id, run.ledger.id);
   if (!member || member->standing() != Standing::kIntact) return Duty{};
@@ -116,6 +115,16 @@ std::optional<Keeper::Duty> Keeper::parked_duty(const RunEntry& run) const {
   return std::nullopt;
 }
 
+// A seal holds up the commits in flight, and in a large burst they have little time to spare. So a ledger
+// that still works moves between the run's blocks, if that moment comes soon.
+Instant Keeper::next_lull(const RunEntry& run) const {
+  const std::shared_ptr<Member> member = members_.find(run.declaration.id, run.ledger.id);
+  const bool works = member && !member->acceptor().sealed() && !member->ailing();
+  return works ? member->asked_to_vote + node_.patience() : Instant();
+}
+
+Duration Keeper::longest_wait_for_lull() const { return 3 * leisure_for(node_.patience()); }
+
 Task<> Keeper::tend(RunId id, Tending& tending) {
   std::optional<std::pair<Revision, Duty>> task;
   Instant due;
@@ -130,13 +139,15 @@ Task<> Keeper::tend(RunId id, Tending& tending) {
       due = node_.loop.now() + duty->delay;
       failures = 0;
     }
-    if (node_.loop.now() < due) {
-      co_await tending.changed.until(due);
+    const Instant start = std::clamp(next_lull(*run) + duty->delay, due, due + longest_wait_for_lull());
+    if (node_.loop.now() < start) {
+      co_await tending.changed.until(start);
       continue;
     }
     if (duty->sealed) node_.count("handover_driven_by_sealed_member");
     // Patience starts again now and then, so that a silent helper does not cost ever more.
-    Handover handover(node_, run, duty->sealed, kPatience * (1 << (failures % 5)));
+    Handover handover(node_, run, duty->sealed,
+                      std::max(node_.patience(), kLeastPatience * (1 << (failures % 5))));
     Task<Result<>> work = duty->settle ? settle(node_, assembler_, run) : handover.attempt();
     const Result<> done = co_await work;
     if (duty->settle) tending.settle_tried = run->modified;

@@ -35,6 +35,8 @@ class Keeper {
   [[nodiscard]] std::optional<Duty> duty(const RunEntry& run) const;
   [[nodiscard]] std::optional<Duty> parked_duty(const RunEntry& run) const;
   [[nodiscard]] bool is_last_resort() const;
+  [[nodiscard]] Instant next_lull(const RunEntry& run) const;
+  [[nodiscard]] Duration longest_wait_for_lull() const;
   Task<> tend(RunId id, Tending& tending);
 
   Node& node_;

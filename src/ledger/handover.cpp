@@ -167,6 +167,10 @@ Task<Result<>> Handover::switch_to(LedgerConfig config) {
   // Not waited for: a ledger must be able to move while the store is down.
   if (!next.claimed && !next.ledger.parked())
     node_.in_store(Lane::kControl, claim_live_run, next.declaration.id, node_.pool, next.ledger.generation);
+  for (const Identity& old : run_->ledger.members) {
+    node_.rpc.tell(node_.peers.link(old.address),
+                   Superseded{{next.declaration.id, run_->ledger.id, old.id}, next.ledger});
+  }
   if (next.ledger.members.size() == kQuorum) node_.count("ledger_of_two");
   spdlog::info("the ledger of {} now has {} members (generation {})", to_string(next.declaration.id),
                next.ledger.members.size(), next.ledger.generation);

@@ -34,6 +34,9 @@ class Member : public std::enable_shared_from_this<Member> {
   // True if its last write failed.
   [[nodiscard]] bool ailing() const { return ailing_; }
 
+  Instant asked_to_vote;                  // When a proposer last called.
+  std::optional<LedgerConfig> successor;  // If the driver of its handover has named one.
+
   // The publisher's part. It hears of each synced vote, and of each advance, by the step concerned.
   std::function<void(StepIndex)> on_change;
   bool assembling = false;

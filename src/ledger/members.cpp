@@ -10,10 +10,14 @@ namespace tp {
 Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) {
   node_.rpc.serve<Prepare>(Access::kPoolKey, [this](const Prepare& request, const Caller& caller) {
     const auto member = addressed(request.to);
+    if (member) member->asked_to_vote = node_.loop.now();
     caller.reply(with_successor(member ? member->prepare(request) : VoteReply{}, request.to));
   });
   node_.rpc.serve<Published>(Access::kPoolKey, [this](const Published& notice, const Caller& /*caller*/) {
     if (const auto member = addressed(notice.to)) member->advance(notice.published);
+  });
+  node_.rpc.serve<Superseded>(Access::kPoolKey, [this](const Superseded& notice, const Caller& /*caller*/) {
+    if (const auto member = addressed(notice.to)) member->successor = notice.by;
   });
   node_.serve(this, &Members::on_accept);
   node_.serve(this, &Members::on_read);
@@ -71,13 +75,18 @@ std::shared_ptr<Member> Members::addressed(const MemberRef& to) const {
 VoteReply Members::with_successor(VoteReply reply, const MemberRef& to) const {
   if (reply.verdict != Verdict::kSealed) return reply;
   const RunRef run = node_.directory.run(to.run);
-  if (run && run->ledger.id != to.config) reply.newest = run->ledger;
+  if (run && run->ledger.id != to.config) {
+    reply.newest = run->ledger;
+  } else if (const auto member = addressed(to)) {
+    reply.newest = member->successor;
+  }
   return reply;
 }
 
 void Members::on_accept(const Accept& request, const Caller& caller) {
   const auto member = addressed(request.to);
   if (!member) return caller.reply(with_successor({}, request.to));
+  member->asked_to_vote = node_.loop.now();
   member->accept(request.vote, [this, to = request.to, caller](const Result<VoteReply>& reply) {
     if (reply) return caller.reply(with_successor(*reply, to));
     node_.count("vote_write_failed");

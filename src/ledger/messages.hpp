@@ -127,6 +127,14 @@ struct Install {
   MSGPACK_DEFINE(to, ledger)
 };
 
+// From the driver of a handover that has won, to the old members: sooner than etcd's news.
+struct Superseded {
+  static constexpr uint16_t kType = 38;
+  MemberRef to;
+  LedgerConfig by;
+  MSGPACK_DEFINE(to, by)
+};
+
 // The manifests of the first `published` steps are durable.
 struct Published {
   static constexpr uint16_t kType = 37;

@@ -5,7 +5,6 @@
 namespace tp {
 namespace {
 
-constexpr Duration kRetryPause = 10ms;
 constexpr Duration kConfigCheck = 25ms;
 constexpr Duration kIdleCheck = 400ms;  // While no member has failed or refused, the rest are only slow.
 
@@ -38,7 +37,8 @@ Task<Result<Decision>> Proposer::drive(Proposal proposal) {
     Result<Decision> decision = co_await try_once(proposal, newest_config(proposal.block.run));
     if (decision || decision.error().permanent()) co_return decision;
     proposal.binding.reset();
-    if (attempt > 0) co_await sleep(node_.loop, jittered(node_.loop, kRetryPause * std::min(attempt, 5)));
+    if (attempt > 0)
+      co_await sleep(node_.loop, jittered(node_.loop, node_.patience() / 15 * std::min(attempt, 5)));
     if (node_.loop.now() >= proposal.deadline) co_return decision;
     node_.count("proposal_retried");
   }

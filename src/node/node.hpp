@@ -6,6 +6,7 @@
 #include "node/directory.hpp"
 #include "node/peers.hpp"
 #include "node/traffic.hpp"
+#include "protocol/patience.hpp"
 #include "store/store.hpp"
 
 namespace tp {
@@ -73,6 +74,11 @@ class Node {
   void serve(Part* part, void (Part::*method)(const Message&, const Caller&, Rest...),
              Access access = Access::kPoolKey) {
     rpc.serve<Message>(access, std::bind_front(method, part));
+  }
+
+  // How late a peer's word may be, with the runs that are open now.
+  [[nodiscard]] Duration patience() const {
+    return usual_patience(directory.crowd(), directory.ring().size());
   }
 
   // Counts an event, for metrics and for tests that a rare path was reached. `event` is a literal.

@@ -20,4 +20,7 @@ inline Duration usual_patience(uint64_t crowd, uint64_t helpers) {
   return std::clamp(each * blocks, kLeastPatience, kMostUsualPatience);
 }
 
+// How long to put off what is not urgent, so that it does not add to a large burst. 0 for a small one.
+inline Duration leisure_for(Duration patience) { return 4 * (patience - kLeastPatience); }
+
 }  // namespace tp

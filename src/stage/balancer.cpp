@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "protocol/patience.hpp"
-
 namespace tp {
 namespace {
 
@@ -40,8 +38,7 @@ void Balancer::on_ask(const AskForRoom& request, const Caller& caller) {
   uint64_t coming = gate_.window().granted_bytes() / 2;
   for (const auto& [until, bytes] : promised_) coming += bytes;
   const Duration wait = gate_.backlog_time() + gate_.window().time_for(coming);
-  const bool idle = promised_.empty() && gate_.idle_time() > usual_patience(node_.directory.crowd(),
-                                                                            node_.directory.ring().size());
+  const bool idle = promised_.empty() && gate_.idle_time() > node_.patience();
   const bool willing = open_() && (idle || !has_small_blocks(request));
   const uint64_t share = willing ? fair_share(request, wait, gate_.window().bytes_per_second()) : 0;
   if (share > 0) promised_[now + (has_small_blocks(request) ? 10 : 1) * kTravelTime] += share;
