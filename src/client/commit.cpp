@@ -13,12 +13,14 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, uint
   uint64_t preference = 0;
   for (uint32_t failures = 0; loop.now() < deadline;) {
     if (loop.now() >= next_call) {
-      if (first.empty()) first = hedge.another(rank.choose(group, ++preference));
+      // After a shrink most of an old view is gone, and the seeds are not.
+      if (first.empty())
+        first = hedge.another(failures % 2 == 1 ? rank.random_seed() : rank.choose(group, ++preference));
       hedge.ask(std::exchange(first, {}), deadline - loop.now());
       // A second call doubles the work, but must have the time to get through.
       const auto calls = static_cast<int64_t>(hedge.calls());
       next_call = loop.now() + std::min(rank.tempo.patience() * calls,
-                                        std::max<Duration>(250ms * calls, (deadline - loop.now()) * 2 / 5));
+                                        std::max<Duration>(250ms * calls, (deadline - loop.now()) / 3));
     }
     const auto answer = co_await hedge.next(std::min(next_call, deadline));
     if (!answer) {

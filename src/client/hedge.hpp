@@ -52,6 +52,13 @@ class Hedge {
     }
     return helper;
   }
+  // So that the same helper does not hold the rank up again at its next step.
+  void shun_the_silent(Duration silence) {
+    for (const Rank::Lease& call : calls_) {
+      if (rank_.rpc.is_open(call.link()) && rank_.rpc.silence(call.link()) >= silence)
+        rank_.shun(call.address());
+    }
+  }
   [[nodiscard]] size_t calls() const { return calls_.size(); }
 
  private:

@@ -6,7 +6,7 @@ namespace tp {
 namespace {
 
 constexpr size_t kDenialsToBelieve = 3;  // One seed's address may now be a stranger's.
-constexpr Duration kLongestHedgeTime = 1200ms;
+constexpr Duration kLongestHedgeTime = 750ms;
 constexpr Duration kPatience = 2400ms;
 
 }  // namespace
@@ -33,7 +33,10 @@ Task<Result<Opened>> open_run(Rank& rank, Open request, Duration timeout) {
     }
     auto answer = co_await hedge.next(std::min(next_call, deadline));
     if (!answer) continue;
-    if (answer->reply) co_return std::move(answer->reply);
+    if (answer->reply) {
+      hedge.shun_the_silent(hedge_time);
+      co_return std::move(answer->reply);
+    }
     cause = answer->reply.error();
     if (is_final(cause) || (cause.code == Code::kDenied && ++denials == kDenialsToBelieve))
       co_return fail(cause);

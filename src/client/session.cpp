@@ -37,7 +37,12 @@ struct RunState {
     committed.erase(committed.begin(), committed.lower_bound({published, 0}));
   }
 
-  // The answer to an attempt that got no verdict from the pool. BUSY promises that the block is not saved.
+  // BUSY promises that the block is not saved.
+  [[nodiscard]] bool may_refuse(const OutgoingBlock& block) const {
+    return block.step >= published && !committed.contains({block.step, block.slot});
+  }
+
+  // The answer to an attempt that got no verdict from the pool.
   [[nodiscard]] Result<SendReport> without_verdict(const OutgoingBlock& block, std::string reason) const {
     const auto earlier = committed.find({block.step, block.slot});
     if (earlier == committed.end()) {
@@ -75,7 +80,7 @@ class Session::State {
     Address helper;
     if (block.step >= state.published) {
       const std::shared_ptr<Effort> effort = effort_for(state, block, called);
-      const Result<> staged = co_await stage(state.run, block, effort, called);
+      const Result<> staged = co_await stage(state, block, effort, called);
       if (!staged && is_final(staged.error())) co_return fail(staged.error());
       if (staged) {
         commit.staged = *std::exchange(effort->staged, std::nullopt);
@@ -102,19 +107,23 @@ class Session::State {
 
  private:
   // Succeeds if effort->staged is set, and may be committed now.
-  Task<Result<>> stage(const OpenRun& run, const OutgoingBlock& block, const std::shared_ptr<Effort>& effort,
-                       Instant called) {
+  Task<Result<>> stage(const RunState& state, const OutgoingBlock& block,
+                       const std::shared_ptr<Effort>& effort, Instant called) {
     if (++effort->attempts > 1) effort->met_delay = true;
     Instant commit_by = called + kCutOff;
     if (!effort->staged) {
-      Staging staging(rank_, run, block, *effort);
-      Result<Staged> staged = co_await staging.run(called + kLastOffer, commit_by);
+      // When a whole queue is turned out at once, ranks that share a thread must still answer in time.
+      const auto may_end_early = [&] {
+        return effort->attempts > 1 && rank_.tempo.leisure() > 0ms && state.may_refuse(block);
+      };
+      Staging staging(rank_, state.run, block, *effort);
+      Result<Staged> staged = co_await staging.run(called + kLastOffer, commit_by, may_end_early);
       if (effort.use_count() == 1 && !staged) abandon(*effort);  // No retry will find it.
       if (effort->offer) scope_.spawn(withdraw_unless_retried(effort));
       if (!staged) co_return fail(staged.error());
       if (rank_.loop.now() - called > kPromptStaging) effort->met_delay = true;
       // BUSY costs only another call, which commits at once and has all its time for that.
-      if (effort->met_delay && staged->binding)
+      if (effort->met_delay && staged->binding && state.may_refuse(block))
         commit_by = std::min(commit_by, called + kAnswerBy - rank_.tempo.commit_time());
       effort->staged = std::move(*staged);
     }

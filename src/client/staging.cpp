@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kLeastPause = 25ms;
 constexpr Duration kLongestHold = 60s;
-constexpr Duration kLongestBeat = 600ms;
+constexpr Duration kLongestBeat = 450ms;
 constexpr Duration kLeastAllowance = 600ms;
 constexpr Duration kLookAgain = 150ms;
 
@@ -36,7 +36,7 @@ Staging::Staging(Rank& rank, const OpenRun& run, const OutgoingBlock& block, Eff
       effort_(effort),
       field_(run.declaration.fields[run.declaration.block_at(block.slot).field]) {}
 
-Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off) {
+Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off, std::function<bool()> may_end_early) {
   Loop& loop = rank_.loop;
   for (;;) {
     std::optional<Result<Staged>> staged = co_await try_helper(last_offer, cut_off);
@@ -47,9 +47,7 @@ Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off) {
     rank_.shun(std::exchange(effort_.helper, {}));
     ++effort_.preference;
     if (++effort_.failures >= 2) rank_.doubt_view();
-    // A whole queue has been turned out at once. Ranks that share a thread can then still answer in time.
-    const bool evicted = effort_.failures == 1 && effort_.attempts > 1 && rank_.tempo.leisure() > 0ms;
-    if (evicted) co_return fail(Code::kUnavailable, "{}", reason_);
+    if (effort_.failures == 1 && may_end_early()) co_return fail(Code::kUnavailable, "{}", reason_);
     co_await sleep(loop, std::min(pause_after(rank_, effort_.failures), last_offer - loop.now()));
   }
 }
@@ -102,8 +100,8 @@ Task<std::optional<Result<Grant>>> Staging::wait_for_grant(Instant last_offer) {
     if (grant->reply.admission == Admission::kMove) {
       if (!rank_.shuns(grant->reply.move_to)) effort_.helper = std::move(grant->reply.move_to);
     } else if (grant->reply.held_ms * 1ms < hold / 2) {  // The helper did not hold the offer.
-      co_await sleep(
-          loop, std::min(std::max(kLeastPause, patience() / 2 - 2 * kLeastPause), last_offer - loop.now()));
+      co_await sleep(loop,
+                     std::min(std::max(kLeastPause, rank_.tempo.patience() / 6), last_offer - loop.now()));
     }
   }
   co_return std::nullopt;

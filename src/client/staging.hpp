@@ -52,8 +52,8 @@ class Staging {
   Staging(Rank& rank, const OpenRun& run, const OutgoingBlock& block, Effort& effort);
 
   // Makes no offer after `last_offer`, and returns by `cut_off` with kUnavailable, the reason for a BUSY.
-  // On success the block is at effort.helper.
-  Task<Result<Staged>> run(Instant last_offer, Instant cut_off);
+  // It returns at a first failure if it `may_end_early`. On success the block is at effort.helper.
+  Task<Result<Staged>> run(Instant last_offer, Instant cut_off, std::function<bool()> may_end_early);
 
  private:
   Task<std::optional<Result<Staged>>> try_helper(Instant last_offer, Instant cut_off);

@@ -34,7 +34,7 @@ class Tempo {
   }
   [[nodiscard]] Duration leisure() const { return leisure_for(least_); }
   // What a commit should have left of its attempt, if the block has met a slow pool.
-  [[nodiscard]] Duration commit_time() const { return std::min<Duration>(patience_ * 9 / 4, 1750ms); }
+  [[nodiscard]] Duration commit_time() const { return std::min<Duration>(patience_ * 7 / 3, 1750ms); }
 
  private:
   static constexpr Duration kMostPatience = 8s;

@@ -33,7 +33,7 @@ Task<Result<>> Copier::spread(HeldRef held, size_t copies) {
 Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, bool write_here) {
   const Answers answers(node_.loop);
   const Instant began = node_.loop.now();
-  const Duration least = node_.patience() * 4 / 5;
+  const Duration least = std::min<Duration>(node_.patience() * 4 / 5, kMostHedge);
   const Duration hedge = std::max(least, std::min(3 * usual_time_, kMostHedge)) + time_for(held->size, 1e8);
   std::vector<Identity> tried;
   for (const Incarnation partner : held->partners) {  // Another copy there would be no more than the one.

@@ -50,6 +50,13 @@ size_t Intake::blocks_in_hand() const {
          commits_;
 }
 
+bool Intake::busy() const {
+  const Instant recently = node_.loop.now() - leisure_for(node_.patience());
+  return blocks_in_hand() > 0 || std::ranges::any_of(transfers_, [&](const auto& item) {
+           return item.second->outcome && item.second->heard > recently;
+         });
+}
+
 bool Intake::disks_are_behind() const {
   return syncing_bytes_ > kMostSyncingBytes ||
          (!syncing_.empty() && node_.loop.now() - *syncing_.begin() > kLongestSync);

@@ -27,8 +27,8 @@ class Intake {
   }
   // Call it before leaving. A transfer whose grant has expired could otherwise still be staged.
   void end_transfers();
-  // True while a rank is sending or waiting for an answer.
-  [[nodiscard]] bool busy() const { return blocks_in_hand() > 0; }
+  // True while a rank is sending, waiting for an answer, or likely to commit.
+  [[nodiscard]] bool busy() const;
   [[nodiscard]] size_t block_limit() const { return limit_.blocks(); }
   [[nodiscard]] const Gate& gate() const { return gate_; }
 

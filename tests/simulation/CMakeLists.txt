@@ -9,5 +9,6 @@ if(TIDEPOOL_SANITIZE MATCHES thread)
   set(seeds 10)  # A seed runs in one thread.
 endif()
 add_test(NAME simulation.quick_share COMMAND simulate --seeds ${seeds} --jobs 2)
+add_test(NAME simulation.crowded COMMAND simulate --seeds ${seeds} --jobs 2 --crowded)
 add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 10 --jobs 2 --twice)
-set_tests_properties(simulation.quick_share simulation.seeds_replay PROPERTIES LABELS unit TIMEOUT 600)
+set_tests_properties(simulation.quick_share simulation.crowded simulation.seeds_replay PROPERTIES LABELS unit TIMEOUT 600)

@@ -26,6 +26,7 @@ struct Options {
   unsigned jobs = std::thread::hardware_concurrency();
   uint64_t most_failures = 10;
   bool trace = false;
+  bool crowded = false;
   bool twice = false;
   bool coverage = false;
 };
@@ -46,9 +47,9 @@ class Sweep {
          index = next_++) {
       const uint64_t seed = options_.first + index;
       *fmt::format_to(last_words.data(), "seed {} FAILED nothing_crashes\n", seed) = '\0';
-      SeedReport report = run_seed(seed, options_.trace);
+      SeedReport report = run_seed(seed, options_.crowded, options_.trace);
       if (options_.twice && !report.breach) {
-        const SeedReport again = run_seed(seed, false);
+        const SeedReport again = run_seed(seed, options_.crowded, false);
         if (again.fingerprint != report.fingerprint || again.counters != report.counters)
           report.breach = {"seed_replays_exactly", "the second run differs"};
       }
@@ -100,6 +101,8 @@ int run(int argc, char** argv) {
   app.add_option("--jobs", options.jobs, "Threads")->check(CLI::PositiveNumber);
   app.add_option("--most-failures", options.most_failures, "Stop after this many")->capture_default_str();
   app.add_flag("--trace", options.trace, "Print every fault, frame, write and answer");
+  app.add_flag("--crowded", options.crowded,
+               "Also open a large run, so that all are as patient as in a large burst");
   app.add_flag("--twice", options.twice, "Run each seed twice, and compare");
   app.add_flag("--coverage", options.coverage, "Count the rare paths, and fail if one was never reached");
   CLI11_PARSE(app, argc, argv);

@@ -46,8 +46,9 @@ Task<> play_round(Scene& scene, Aim& aim) {
 
 // A pool that has had time to heal must bear the loss of another disk. Damage that nobody has read never
 // heals.
-Task<> play(Scene& scene, Aim& aim) {
+Task<> play(Scene& scene, Aim& aim, bool crowded) {
   co_await start_pool(scene);
+  if (crowded) scene.add_rank(plan_large_run(scene.history));
   co_await play_round(scene, aim);
   const auto is_damaged = [](const Host& host) { return host.votes.has_corrupt_entries(); };
   if (scene.regime == Regime::kChaos && std::ranges::none_of(scene.cluster.hosts, is_damaged) &&
@@ -61,14 +62,14 @@ Task<> play(Scene& scene, Aim& aim) {
 
 }  // namespace
 
-SeedReport run_seed(uint64_t seed, bool tracing) {
+SeedReport run_seed(uint64_t seed, bool crowded, bool tracing) {
   Scene scene(seed, tracing);
   const char* regime =
       std::array{"one_faulty_helper", "chaos", "double_fault"}.at(static_cast<size_t>(scene.regime));
   scene.scheduler.count(fmt::format("seeds_of_{}", regime));
   Aim aim(scene);
   Scope scope;
-  scope.spawn(play(scene, aim));
+  scope.spawn(play(scene, aim, crowded));
   scene.scheduler.run();
   scene.scheduler.tracing = false;
   SeedReport report{scene.scheduler.breach, {}, scene.scheduler.now(), scene.random.next()};

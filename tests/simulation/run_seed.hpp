@@ -12,6 +12,6 @@ struct SeedReport {
 };
 
 // Starts a pool, runs a workload on it through resizes and faults, ends them, and lets the pool settle.
-SeedReport run_seed(uint64_t seed, bool tracing);
+SeedReport run_seed(uint64_t seed, bool crowded, bool tracing);
 
 }  // namespace tp::sim

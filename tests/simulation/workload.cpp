@@ -112,6 +112,14 @@ Workload plan_workload(History& history) {
   return workload;
 }
 
+RankPlan plan_large_run(History& history) {
+  Declaration declaration{{"large", "0"}, 0, 10};
+  declaration.fields.push_back(plan_field(history.world.random, "a", 8000));
+  RunFacts& run = history.runs[declaration.id];
+  run.declaration = normalize(std::move(declaration)).value();
+  return {.run = run.declaration.id, .threads = {{Errand{}}}};
+}
+
 OutgoingBlock make_block(History& history, const BlockName& block, uint32_t variant) {
   const RunFacts& run = history.runs.at(block.run);
   const FieldBlock place = run.declaration.block_at(block.slot);

@@ -29,6 +29,9 @@ struct Workload {
 // Declares its runs in the history.
 Workload plan_workload(History& history);
 
+// The only rank that ever sends to a run of thousands of blocks.
+RankPlan plan_large_run(History& history);
+
 // The same for the same arguments. Notes its version in the history.
 OutgoingBlock make_block(History& history, const BlockName& block, uint32_t variant);
 
