@@ -34,7 +34,7 @@ Task<Result<Opened>> open_run(Rank& rank, Open request, Duration timeout) {
     auto answer = co_await hedge.next(std::min(next_call, deadline));
     if (!answer) continue;
     if (answer->reply) {
-      hedge.shun_the_silent(hedge_time);
+      hedge.shun_the_silent(kLeastPatience);
       co_return std::move(answer->reply);
     }
     cause = answer->reply.error();

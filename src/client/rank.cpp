@@ -69,14 +69,21 @@ void Rank::adopt(View view) {
 }
 
 void Rank::heard_of_view(int64_t version, const Address& from) {
-  if (version > view_.version() && !fetching_)
-    scope_.spawn(fetch_view(from, jittered(loop, tempo.leisure())));
+  if (version > view_.version() && !fetching_ && !means_to_fetch_)
+    scope_.spawn(fetch_at_leisure(version, from));
+}
+
+Task<> Rank::fetch_at_leisure(int64_t version, Address from) {
+  means_to_fetch_ = true;
+  if (tempo.leisure() > 0ms) co_await sleep(loop, jittered(loop, tempo.leisure()));
+  means_to_fetch_ = false;
+  if (version > view_.version() && !fetching_) co_await fetch_view(std::move(from));
 }
 
 void Rank::doubt_view() {
   if (fetching_ || (loop.now() - doubted_ < kDoubtPeriod + 2 * tempo.leisure() && !is_stranded())) return;
   doubted_ = loop.now();
-  scope_.spawn(fetch_view(random_seed(), 0ms));
+  scope_.spawn(fetch_view(random_seed()));
 }
 
 bool Rank::is_stranded() const {
@@ -97,10 +104,9 @@ Task<> Rank::reload_seeds() {
   if (seeds && !seeds->empty()) seeds_ = std::move(*seeds);
 }
 
-Task<> Rank::fetch_view(Address from, Duration delay) {
+Task<> Rank::fetch_view(Address from) {
   fetching_ = true;
-  delay = std::max(delay, config.view_delay);
-  if (delay > 0ms) co_await sleep(loop, delay);
+  if (config.view_delay > 0ms) co_await sleep(loop, config.view_delay);
   const GetView request;
   bool answered = false;
   for (int tries = 0; tries < 4 && (!answered || is_stranded()); ++tries, from = random_seed()) {
@@ -110,7 +116,8 @@ Task<> Rank::fetch_view(Address from, Duration delay) {
     }
     const bool had_link = has_idle_link(from);
     Lease lease(*this, from);
-    Result<View> view = co_await rpc.ask(lease.link(), request, 2 * tempo.patience());
+    Result<View> view =
+        co_await rpc.ask(lease.link(), request, is_stranded() ? 2 * kLeastPatience : 2 * tempo.patience());
     answered = view.has_value();
     if (answered && had_link) lease.keep();
     if (answered) adopt(std::move(*view));

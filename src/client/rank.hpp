@@ -64,10 +64,12 @@ class Rank {
   [[nodiscard]] bool is_stranded() const;
   [[nodiscard]] bool has_idle_link(const Address& helper) const;
   Task<> reload_seeds();
-  Task<> fetch_view(Address from, Duration delay);
+  Task<> fetch_at_leisure(int64_t version, Address from);
+  Task<> fetch_view(Address from);
 
   std::vector<Address> seeds_;
   View view_;
+  bool means_to_fetch_ = false;
   bool fetching_ = false;
   Instant doubted_;
   Address last_helper_;  // That staged a block.

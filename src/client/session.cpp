@@ -13,8 +13,10 @@ namespace {
 // which leaves a commit the time to get past one faulty helper.
 constexpr Duration kLastOffer = 900ms;
 constexpr Duration kCutOff = 1150ms;
+constexpr Duration kLastTry = 1600ms;
 constexpr Duration kAnswerBy = 1900ms;
 constexpr Duration kPromptStaging = 400ms;
+constexpr Duration kLookAgain = 10ms;
 constexpr Duration kRetryGrace = 50ms;
 
 using BlockKey = std::pair<StepIndex, Slot>;
@@ -23,6 +25,7 @@ using BlockKey = std::pair<StepIndex, Slot>;
 struct Heard {
   std::optional<Digest> saved;
   std::optional<Digest> rejected;
+  std::shared_ptr<void> calls = std::make_shared<bool>();  // Each commit in progress holds a copy.
 };
 
 struct RunState {
@@ -42,13 +45,24 @@ struct RunState {
     return block.step >= published && !committed.contains({block.step, block.slot});
   }
 
+  // The pool has refused other values for this block, so these may be the ones that it has saved.
+  [[nodiscard]] bool is_in_doubt(const OutgoingBlock& block) const {
+    const auto earlier = committed.find({block.step, block.slot});
+    return earlier != committed.end() && earlier->second.rejected && earlier->second.rejected != block.digest;
+  }
+
+  [[nodiscard]] bool is_committing(const OutgoingBlock& block) const {
+    const auto earlier = committed.find({block.step, block.slot});
+    return earlier != committed.end() && earlier->second.calls.use_count() > 1;
+  }
+
   // The answer to an attempt that got no verdict from the pool.
   [[nodiscard]] Result<SendReport> without_verdict(const OutgoingBlock& block, std::string reason) const {
     const auto earlier = committed.find({block.step, block.slot});
     if (earlier == committed.end()) {
       return SendReport{block.step < published ? Outcome::kInDoubt : Outcome::kBusy, std::move(reason)};
     }
-    const auto& [saved, rejected] = earlier->second;
+    const auto& [saved, rejected, calls] = earlier->second;
     if (!saved && rejected != block.digest) return SendReport{Outcome::kInDoubt, std::move(reason)};
     if (saved == block.digest) return SendReport{Outcome::kSaved, {}};
     return fail(conflict_at(run.declaration, block.step, block.slot));
@@ -82,6 +96,9 @@ class Session::State {
       const std::shared_ptr<Effort> effort = effort_for(state, block, called);
       const Result<> staged = co_await stage(state, block, effort, called);
       if (!staged && is_final(staged.error())) co_return fail(staged.error());
+      // Another thread's commit is about to settle what this attempt must answer.
+      while (!staged && state.is_committing(block) && rank_.loop.now() < called + kAnswerBy - kLookAgain)
+        co_await sleep(rank_.loop, kLookAgain);
       if (staged) {
         commit.staged = *std::exchange(effort->staged, std::nullopt);
         helper = effort->helper;
@@ -89,8 +106,9 @@ class Session::State {
         co_return state.without_verdict(block, staged.error().message);
       }
     }
+    std::shared_ptr<void> call;
     if (commit.staged.binding) {
-      state.committed.try_emplace(key);
+      call = state.committed[key].calls;
     } else {
       state.note_published(block.step + 1);
     }
@@ -118,12 +136,20 @@ class Session::State {
       };
       Staging staging(rank_, state.run, block, *effort);
       Result<Staged> staged = co_await staging.run(called + kLastOffer, commit_by, may_end_early);
+      if (!staged && !is_final(staged.error()) && state.is_in_doubt(block)) {
+        // A late commit can do no worse than IN_DOUBT, so another helper gets the rest of the time.
+        abandon(*effort);
+        effort->transfer.reset();
+        effort->helper.clear();
+        commit_by = called + kLastTry;
+        staged = co_await staging.run(commit_by, commit_by, may_end_early);
+      }
       if (effort.use_count() == 1 && !staged) abandon(*effort);  // No retry will find it.
       if (effort->offer) scope_.spawn(withdraw_unless_retried(effort));
       if (!staged) co_return fail(staged.error());
       if (rank_.loop.now() - called > kPromptStaging) effort->met_delay = true;
       // BUSY costs only another call, which commits at once and has all its time for that.
-      if (effort->met_delay && staged->binding && state.may_refuse(block))
+      if (effort->met_delay && !effort->replaces_staged && staged->binding && state.may_refuse(block))
         commit_by = std::min(commit_by, called + kAnswerBy - rank_.tempo.commit_time());
       effort->staged = std::move(*staged);
     }
@@ -160,6 +186,7 @@ class Session::State {
   // With no transfer to resume, a helper that has taken most of an attempt over one does not get the next.
   void abandon(Effort& effort) {
     withdraw(effort);
+    if (effort.staged) rank_.shun(effort.helper);
     if (effort.transfer && effort.transfer->elapsed() > kLastOffer / 2) rank_.shun(effort.helper);
   }
 
@@ -179,7 +206,9 @@ class Session::State {
       return std::make_shared<Effort>(Effort{block.digest, called});  // Another thread's.
     if (!effort || effort->digest != block.digest) {
       if (effort) abandon(*effort);
+      const bool replaces_staged = effort && (effort->staged || effort->replaces_staged);
       effort = std::make_shared<Effort>(Effort{block.digest, effort ? effort->began : called});
+      effort->replaces_staged = replaces_staged;
     }
     return effort;
   }

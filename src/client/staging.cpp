@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kLeastPause = 25ms;
 constexpr Duration kLongestHold = 60s;
-constexpr Duration kLongestBeat = 450ms;
+constexpr Duration kLongestBeat = 400ms;
 constexpr Duration kLeastAllowance = 600ms;
 constexpr Duration kLookAgain = 150ms;
 
@@ -44,7 +44,8 @@ Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off, std::func
     if (*staged || is_final(staged->error())) co_return std::move(*staged);
     reason_ = blame(effort_.helper, staged->error());
     if (staged->error().code == Code::kTimeout) ++effort_.setbacks;
-    rank_.shun(std::exchange(effort_.helper, {}));
+    effort_.left = std::exchange(effort_.helper, {});
+    rank_.shun(effort_.left);
     ++effort_.preference;
     if (++effort_.failures >= 2) rank_.doubt_view();
     if (effort_.failures == 1 && may_end_early()) co_return fail(Code::kUnavailable, "{}", reason_);
@@ -137,7 +138,9 @@ Duration Staging::allowance() const {
   constexpr double kSlowSecondsPerByte = 1 / 40e6;
   const Duration usual = from_seconds(
       weight_bytes() * std::max(kSlowSecondsPerByte, 2 * rank_.usual_seconds_per_byte(effort_.helper)));
-  const Duration fixed = std::max(kLeastAllowance, 2 * std::min(patience(), kMostUsualPatience));
+  const bool one_chunk = weight_bytes() <= 2 * kMaxChunkBytes;
+  const Duration fixed =
+      std::max(kLeastAllowance, std::min(patience(), kMostUsualPatience) * (one_chunk ? 3 : 4) / 2);
   return (fixed + usual) * (1 << 2 * std::min(effort_.slow_helpers, 3U));
 }
 
@@ -155,16 +158,19 @@ void Staging::make_offer() {
   Duration hold = std::max(12 * patience, 3 * waited);
   if (patience >= kMostUsualPatience) hold = patience == kMostUsualPatience ? kLongestHold : patience;
   if (mode == Encode::kAuto && !effort_.told_to_wait) hold = 0ms;
-  const Offer request{.block = {run_.declaration.id, block_.step, block_.slot},
-                      .digest = block_.digest,
-                      .box = block_.box,
-                      .label = block_.label,
-                      .value_range = block_.value_range,
-                      .encoded = mode == Encode::kRank || (mode == Encode::kAuto && effort_.told_to_wait),
-                      .waited_ms = as_ms(waited),
-                      .hold_ms = as_ms(hold),
-                      .beat_ms = as_ms(std::min({hold, patience * 3 / 4, kLongestBeat})),
-                      .patience_ms = as_ms(patience)};
+  const Offer request{
+      .block = {run_.declaration.id, block_.step, block_.slot},
+      .digest = block_.digest,
+      .box = block_.box,
+      .label = block_.label,
+      .value_range = block_.value_range,
+      .encoded = mode == Encode::kRank || (mode == Encode::kAuto && effort_.told_to_wait),
+      .waited_ms = as_ms(waited),
+      .hold_ms = as_ms(hold),
+      .beat_ms =
+          as_ms(std::min({hold, patience * 3 / 4, rank_.shuns(effort_.helper) ? kLookAgain : kLongestBeat})),
+      .patience_ms = as_ms(patience),
+      .left = effort_.setbacks == 1 ? effort_.left : Address()};
   Buffers values;
   if (!request.encoded && block_.box.cells() * size_of(field_.dtype) <= kMostOfferedBytes) {
     for (const Chunk& chunk : chunks_of(block_.box, field_.dtype))
@@ -191,7 +197,7 @@ Result<Grant> Staging::read_answer(Result<OfferReply> reply) {
   if (!granted) rank_.heard_of_view(reply->view, effort_.helper);
   if (reply->stuck) ++effort_.setbacks;
   if (!granted && !waits) return fail(Code::kUnavailable, "{}", reply->reason);
-  return Grant{std::move(*reply), offer->encode};
+  return Grant{std::move(*reply), offer->encode, offer->has_values};
 }
 
 }  // namespace tp

@@ -36,10 +36,12 @@ struct Effort {
   uint64_t attempts = 0;
   uint64_t preference = 0;
   Address helper;  // Empty: choose one.
+  Address left;    // The one before.
   // At most one of these is in progress with `helper`.
   std::unique_ptr<PendingOffer> offer;
   std::unique_ptr<Transfer> transfer;
   std::optional<Staged> staged;  // By `helper`, too late in an attempt to be committed.
+  bool replaces_staged = false;  // The user sent other values after such a BUSY, and may do so each time.
   bool told_to_wait = false;
   bool met_delay = false;     // The pool was slow to answer, or an attempt has ended.
   uint32_t failures = 0;      // Since the last answer.

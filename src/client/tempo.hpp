@@ -21,7 +21,8 @@ class Tempo {
 
   void note_answer(Duration took) {
     took = std::min(took, patience_);  // Any more was the rank's own delay in reading the answer.
-    patience_ = std::clamp(std::max(3 * took, patience_ / 4), least_, kMostPatience);
+    patience_ =
+        std::clamp(std::max(3 * took, patience_ / 4), least_, std::max(patience_, kMostUsualPatience));
   }
   void note_silence() { patience_ = std::min(4 * patience_, kMostPatience); }
 
@@ -34,7 +35,7 @@ class Tempo {
   }
   [[nodiscard]] Duration leisure() const { return leisure_for(least_); }
   // What a commit should have left of its attempt, if the block has met a slow pool.
-  [[nodiscard]] Duration commit_time() const { return std::min<Duration>(patience_ * 7 / 3, 1750ms); }
+  [[nodiscard]] Duration commit_time() const { return std::min<Duration>(patience_ * 11 / 4, 1750ms); }
 
  private:
   static constexpr Duration kMostPatience = 8s;

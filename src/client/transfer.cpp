@@ -8,9 +8,10 @@ Transfer::Transfer(Rank& rank, Address helper, Grant grant, Duration patience, D
     : rank_(rank),
       lease_(rank, std::move(helper)),
       grant_(std::move(grant)),
-      allowance_(allowance),
+      allowance_(grant_.has_values ? allowance / 2 : allowance),
       began_(rank.loop.now()),
       last_chunk_(began_),
+      received_(std::ranges::count(grant_.reply.has_chunk, true)),
       events_(rank.loop) {
   const Duration heartbeat = std::min<Duration>(patience / 2, 250ms);
   const AwaitStaged request{grant_.reply.transfer, static_cast<uint32_t>(to_ms(heartbeat))};

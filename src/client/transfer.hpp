@@ -9,6 +9,7 @@ namespace tp {
 struct Grant {
   OfferReply reply;
   bool encode = false;
+  bool has_values = false;  // They went with the offer, so the helper has been staging for a while.
 };
 
 class Transfer {

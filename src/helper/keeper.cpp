@@ -146,8 +146,8 @@ Task<> Keeper::tend(RunId id, Tending& tending) {
     }
     if (duty->sealed) node_.count("handover_driven_by_sealed_member");
     // Patience starts again now and then, so that a silent helper does not cost ever more.
-    Handover handover(node_, run, duty->sealed,
-                      std::max(node_.patience(), kLeastPatience * (1 << (failures % 5))));
+    const Duration least = run->ledger.parked() ? kLeastPatience : node_.patience() / 2;
+    Handover handover(node_, run, duty->sealed, std::max(least, kLeastPatience * (1 << (failures % 5))));
     Task<Result<>> work = duty->settle ? settle(node_, assembler_, run) : handover.attempt();
     const Result<> done = co_await work;
     if (duty->settle) tending.settle_tried = run->modified;

@@ -118,6 +118,7 @@ Task<Result<LedgerConfig>> Handover::install(ParkedLedger old, std::vector<Ident
                              open_step_limit(run_->declaration),
                              old.ledger.published,
                              std::move(old.ledger.votes)}};
+  std::erase_if(install.ledger.votes, [&](const Vote& vote) { return vote.step < install.ledger.published; });
   for (Vote& vote : install.ledger.votes) vote.ballot = kDecided;
   const Duration patience =
       2 * patience_ + kPatiencePerVote * static_cast<int64_t>(install.ledger.votes.size());

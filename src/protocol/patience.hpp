@@ -11,7 +11,7 @@
 namespace tp {
 
 constexpr Duration kLeastPatience = 150ms;
-constexpr Duration kMostUsualPatience = 750ms;  // Up to this, a paused helper is left well within 2 s.
+constexpr Duration kMostUsualPatience = 650ms;  // Up to this, a paused helper is left well within 2 s.
 
 // For a burst of `crowd` blocks on each of so many helpers.
 inline Duration usual_patience(uint64_t crowd, uint64_t helpers) {

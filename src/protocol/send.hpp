@@ -81,7 +81,9 @@ struct Offer {
   uint32_t hold_ms = 0;      // How long the helper may queue the offer before it answers.
   uint32_t beat_ms = 0;      // How often it shows meanwhile that it lives. 0: never.
   uint32_t patience_ms = 0;  // How long the rank bears with a helper that makes no headway.
-  MSGPACK_DEFINE(block, digest, box, label, value_range, encoded, waited_ms, hold_ms, beat_ms, patience_ms)
+  Address left;              // A helper that has held this block up, and should not get its second copy.
+  MSGPACK_DEFINE(block, digest, box, label, value_range, encoded, waited_ms, hold_ms, beat_ms, patience_ms,
+                 left)
 };
 
 // Sent on a grant, ahead of the chunks. Progress reports count the chunks received.

@@ -18,10 +18,10 @@ Duration time_for(uint64_t bytes, double bytes_per_second) {
 
 }  // namespace
 
-Task<Result<>> Copier::stage(HeldRef held) {
+Task<Result<>> Copier::stage(HeldRef held, const Address& avoid) {
   invariant(held->cached.has_value(), "a staging record is in memory");
   Buffers encoded = encode_record(*held->cached);
-  return replicate(std::move(held), std::move(encoded), kCopies, true);
+  return replicate(std::move(held), std::move(encoded), kCopies, true, avoid);
 }
 
 Task<Result<>> Copier::spread(HeldRef held, size_t copies) {
@@ -30,7 +30,8 @@ Task<Result<>> Copier::spread(HeldRef held, size_t copies) {
   co_return co_await replicate(held, encode_record(*record), copies, false);
 }
 
-Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, bool write_here) {
+Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, bool write_here,
+                                 Address avoid) {
   const Answers answers(node_.loop);
   const Instant began = node_.loop.now();
   const Duration least = std::min<Duration>(node_.patience() * 4 / 5, kMostHedge);
@@ -51,7 +52,7 @@ Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, b
   Error cause{Code::kUnavailable, "no other helper is active"};
   while (copies > 0) {
     while (in_flight.size() < std::min(copies + spares, kMostInFlight)) {
-      const std::optional<Identity> peer = next_peer(tried, !node_.draining);
+      const std::optional<Identity> peer = next_peer(tried, !node_.draining, avoid);
       if (!peer) break;
       in_flight.insert(tried.size());
       send(*peer, held, encoded, answers, tried.size());
@@ -82,7 +83,8 @@ Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, b
 }
 
 // The next helper round the ring, so that each has one usual partner and few connections.
-std::optional<Identity> Copier::next_peer(const std::vector<Identity>& tried, bool counts_here) {
+std::optional<Identity> Copier::next_peer(const std::vector<Identity>& tried, bool counts_here,
+                                          const Address& avoid) {
   std::erase_if(shunned_until_, [now = node_.loop.now()](const auto& item) { return item.second <= now; });
   std::set<std::string> used;
   if (counts_here) used.insert(node_.self.domain);
@@ -94,7 +96,7 @@ std::optional<Identity> Copier::next_peer(const std::vector<Identity>& tried, bo
   const auto consider = [&](const HelperEntry& helper, bool active) {
     const Identity& peer = helper.identity;
     if (peer.id == node_.self.id || std::ranges::count(tried, peer.id, &Identity::id) > 0) return;
-    const bool fit = active && !shunned_until_.contains(peer.incarnation);
+    const bool fit = active && peer.address != avoid && !shunned_until_.contains(peer.incarnation);
     (fit ? willing : doubtful).push_back(&peer);
     found = fit && (!used.contains(peer.domain) || node_.directory.domain_count() == 1);
   };

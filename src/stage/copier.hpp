@@ -13,15 +13,17 @@ class Copier {
 
   // Syncs a new record on two disks: this helper's and a peer's, or two peers' if this one is slow or
   // failing.
-  Task<Result<>> stage(HeldRef held);
+  // The helper at `avoid` is asked last.
+  Task<Result<>> stage(HeldRef held, const Address& avoid);
   // Syncs `copies` more copies on peers.
   Task<Result<>> spread(HeldRef held, size_t copies);
 
  private:
   using Answers = Inbox<Answer<NoReply>>;
 
-  Task<Result<>> replicate(HeldRef held, Buffers encoded, size_t copies, bool write_here);
-  [[nodiscard]] std::optional<Identity> next_peer(const std::vector<Identity>& tried, bool counts_here);
+  Task<Result<>> replicate(HeldRef held, Buffers encoded, size_t copies, bool write_here, Address avoid = {});
+  [[nodiscard]] std::optional<Identity> next_peer(const std::vector<Identity>& tried, bool counts_here,
+                                                  const Address& avoid);
   void send(const Identity& peer, const HeldRef& held, const Buffers& encoded, const Answers& answers,
             size_t from);
 

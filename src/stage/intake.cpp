@@ -306,7 +306,7 @@ Task<> Intake::stage(TransferRef transfer) {
   const uint64_t cost = held->size + kBlockOverheadBytes;
   const auto place = syncing_.insert(node_.loop.now());
   syncing_bytes_ += cost;
-  const Result<> copied = co_await copier_.stage(held);
+  const Result<> copied = co_await copier_.stage(held, transfer->offer.left);
   syncing_.erase(place);
   syncing_bytes_ -= cost;
   write_back_.take(held);
