@@ -23,6 +23,83 @@ All 128,000 blocks were saved and all 320 steps published in order. Every cell w
 answer took over 1.93 s. IN_DOUBT in steps with no fault broke P4. That was the slowest sender taking every grant, which 6b0815b mended: the
 same load without faults then had none. The run with faults was not repeated at this size.
 
+## Ten VMs, after relays and shared packs
+
+**Hardware.** One etcd member and two MinIO shards with 4 cores each, four helpers' machines with 6, and three senders with 8, all AMD EPYC VMs.
+Twenty could not be had. Plain TCP carried 2.04 GB/s in 48 streams. Each figure is one run, and the VMs' speeds drift: the slowest sender was not always
+the same one. Every run but m2 was verified in full, and none lost, duplicated or reordered a block or missed a bound.
+
+Each VM's link is a tunnel with one thread for both directions. In b2 it took 99% of a core on a sender and 93% on a helpers' machine, while
+over half of the sender's cores were idle. By then that sender's queue had dropped one packet in three since it started. So packets are scarce
+there, and a new connection is dear. A helpers' machine moves 1.4 bytes for each raw one, which would explain an intake that stops at 71% of plain TCP.
+
+### Large blocks
+
+| Run | Commit | Load | Helpers | GB/s | Worst stall, s | Worst lag, s | Slowest answer, s | Files a block |
+|---|---|---|--:|--:|--:|--:|--:|--:|
+| v1 | 12415df | 5 x 800 ranks of 8 MB | 32 | 1.42 | 22.6; 24.1 with a pause | 2.3 | 1.78 | 0.049 |
+| v3 | 0ca9135 with d907208 and 76bd12b | The same | 32 | 1.47, or 72% | 21.8 | 2.5 | 1.46 | 0.049 |
+| v2 | 75f8ed4 | The same, `encode = "auto"` | 32 | 4.09 | 7.8; 8.4 with a pause | 3.8; 5.3 | 1.47 | 0.055 |
+| m1 | 75f8ed4 | 2 x 1,000 of 8 MB | 256 | 1.20 | 13.3 | 3.6 | 1.68 | 0.086 |
+| m2 | af8234b | The same | 256 | 1.23 | 13.0 | | 1.51 | |
+| h1 | 7a6d738 | 20 x 2,000 of 512 KiB | 32 | 1.16 | 18.0 | 1.3 | 1.15 | 0.026 |
+
+None had an IN_DOUBT. In v2 both stores' machines reached 95% of their CPU, the likely cause of its lag. m1 asks what happens when every one of many helpers grants a
+block to the same few senders. We expected commits to drown, and they did not, but 1,107 transfers were given up as slow, 136 shared packs
+were given up, and 23% more bytes were written than kept. m2 was not verified, because the next pool wiped its store too soon.
+
+### 80,000 ranks of 128 KiB on 64 helpers, with no fault
+
+That is 26,667 ranks behind each sender's link.
+
+| Run | Code | Worst stall, s | IN_DOUBT | Offers moved |
+|---|---|--:|--:|--:|
+| b1 | 12415df; two steps 25 s apart, with stragglers | 63.6 | 14,887, and answers of up to 2.9 s | 120,286 |
+| b2 | 12415df; one step, as in the rows below | 24.7 | 830 | 39,364 |
+| b4 | 0ca9135, and a slow machine is held to one block of any size (76bd12b) | 53.2 | 392 | 551,243 |
+| b5 | Also, blocks under 1 MB move only to an idle helper (d907208) | 16.3 | 49 | 1,842 |
+| b6 | b5 without 76bd12b | 25.6 | 824 | 5 |
+| b7 | b5 with fewer beats (768c511), and a commit gets a new attempt after slow staging (7a6d738) | 14.9 | 2 | 955 |
+
+A congested sender's offers wait at every helper, so every helper took its own queue for a long one and passed it on. Each move was a new
+connection on the link that was full already. And the sender's floor of 2 MB was ten such blocks, more than a busy helper works on. Our first guess
+was that the sender's cores were the limit, since b1's report showed them at 100%. Still left: two ranks in three time out on their first offer,
+because all connect at once. Half the load on half the helpers (b3, 12415df) kept every promise, with a stall of 6.8 s.
+
+### Swings with 40,000 ranks of 128 KiB
+
+Steps are 16 s apart, with stragglers, and views up to 30 s late. Each cell has the worst stall in seconds, and the IN_DOUBT answers.
+
+| Run | 32 helpers | To 128 | To 256 | One killed | One paused too | To 32 | 32 helpers | Slowest answer, s | Worst lag, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| w1, 76bd12b without 0ca9135 | 7.4, 0 | 11.2, 93 | 12.0, 98 | 10.6, 486 | 29.8, 105 | 33.3, 183 | 17.4, 5 | 2.27 | 4.6 |
+| w2, 7a6d738 | 5.7, 0 | 6.5, 0 | 6.4, 0 | 9.0, 0 | 10.8, 46 | 14.0, 25 | 7.3, 0 | 1.90 | 3.2 |
+
+In w2 new helpers served within 0.63 s, 224 drained in 4.9 s, and the store got 0.024 files a block. It still misses the targets for IN_DOUBT, for
+the stall that a fault or a shrink adds, and for lag. The pause's doubts began with 14 commits in the burst's first second. The shrink had 51,000 refused
+connections, as ranks with old views look for a helper that is left. With 1,760 ranks of 4 KB (12415df), 64, 256, 512 and 64 helpers kept every promise:
+256 joined within 1.21 s each, and 448 drained in 3.2 s.
+
+### Machine faults
+
+At af8234b, with the swings' load on 32 helpers, 5% of refused blocks retried with other bytes, and 2% of saves resent.
+
+| Step | Fault | Worst stall, s | IN_DOUBT |
+|--:|---|--:|--:|
+| 0, 2, 5 | None | 6.9 to 7.2 | 0, but 33 for later resends of these steps |
+| 1 | One machine of four cut off for 5 s | 9.3 | 122 |
+| 3 | Power loss on one machine, back after 3 s | 13.7 | 0 |
+| 4 | Power loss on every helper machine and on etcd, back after 4 s | 22.4 | 3,384 |
+| 6 | One machine destroyed | 23.5 | 32 |
+| 7 | It stays away | 20.1 | 0 |
+
+All 320,000 blocks were saved, and lag stayed under 1.4 s. One answer took 2.05 s, which breaks P4 and P6. The destroyed machine cost so much because
+ranks with old views took second choices on that same machine, and by then bore 5 to 8.6 s of silence from each. A shorter run before it, with 1,760 ranks of
+4 KB and no destroyed machine (12415df), kept every promise.
+
+A run in network namespaces with 1 Gbit/s links (7e18361, 40 x 40 ranks of 8 MB, 64 helpers) took in 0.72 GB/s against plain TCP's 0.99. Other jobs kept that
+machine at a load of 170 to 450, so its answers of up to 5.9 s, 5 IN_DOUBT and lag of up to 58 s say little.
+
 ## What was planned and not run
 
 The full volume needs about 135 such VMs: 64 for 512 helpers, 44 for the ranks and 24 for the store. Clusters of 135, 75, 47 and then 20 VMs could
