@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kMostIdleLinks = 2;
 constexpr size_t kMostShunned = 16;
+constexpr uint64_t kMostLooksForMachine = 6;
 constexpr Duration kShunTime = 3s;
 constexpr Duration kDoubtPeriod = 1s;
 constexpr Duration kReloadPatience = 5s;
@@ -44,6 +45,13 @@ Address Rank::random_seed() { return seeds_[loop.random() % seeds_.size()]; }
 Address Rank::choose(uint64_t group, uint64_t& preference) {
   if (view_.size() == 0) return random_seed();
 
+  // A silent helper's whole machine may be gone, and each further silence is borne much longer.
+  for (uint64_t skipped = 0; preference > 0 && skipped < kMostLooksForMachine; ++skipped) {
+    Address helper = view_.choice(group, preference + skipped);
+    if (shuns_on_machine_of(helper)) continue;
+    preference += skipped;
+    return helper;
+  }
   for (uint64_t skipped = 0; skipped < view_.size(); ++skipped) {
     Address helper = view_.choice(group, preference + skipped);
     if (shuns(helper)) continue;
@@ -61,6 +69,13 @@ void Rank::shun(const Address& helper) {
 bool Rank::shuns(const Address& helper) const {
   return std::ranges::any_of(
       shunned_, [&](const auto& entry) { return entry.first == helper && entry.second > loop.now(); });
+}
+
+bool Rank::shuns_on_machine_of(const Address& helper) const {
+  const std::string_view host = std::string_view(helper).substr(0, helper.rfind(':') + 1);
+  return std::ranges::any_of(shunned_, [&](const auto& entry) {
+    return entry.first.starts_with(host) && entry.second > loop.now();
+  });
 }
 
 void Rank::adopt(View view) {

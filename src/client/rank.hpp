@@ -62,6 +62,7 @@ class Rank {
  private:
   // True if it shuns every helper in its view.
   [[nodiscard]] bool is_stranded() const;
+  [[nodiscard]] bool shuns_on_machine_of(const Address& helper) const;
   [[nodiscard]] bool has_idle_link(const Address& helper) const;
   Task<> reload_seeds();
   Task<> fetch_at_leisure(int64_t version, Address from);
