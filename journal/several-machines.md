@@ -97,6 +97,9 @@ All 320,000 blocks were saved, and lag stayed under 1.4 s. One answer took 2.05 
 ranks with old views took second choices on that same machine, and by then bore 5 to 8.6 s of silence from each. A shorter run before it, with 1,760 ranks of
 4 KB and no destroyed machine (12415df), kept every promise.
 
+Ranks now pass over the machine of a helper that has just failed them. That was not tried on VMs, and the simulator has only one host name. In network
+namespaces, with 4,000 ranks of 4 KB and one machine of four cut off, the worst stall was 7.2 s at af8234b and 1.2 s with this change and 249fa39.
+
 A run in network namespaces with 1 Gbit/s links (7e18361, 40 x 40 ranks of 8 MB, 64 helpers) took in 0.72 GB/s against plain TCP's 0.99. Other jobs kept that
 machine at a load of 170 to 450, so its answers of up to 5.9 s, 5 IN_DOUBT and lag of up to 58 s say little.
 
