@@ -18,7 +18,8 @@ bool has_small_blocks(const AskForRoom& asker) {
 
 }  // namespace
 
-uint64_t fair_share(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second) {
+uint64_t fair_share(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second, bool idle) {
+  if (has_small_blocks(asker) && !idle) return 0;
   const Duration wait = asker.wait_ms * 1ms;
   if (asker.bytes == 0 || own_wait > wait * 2 / 3 - kLeastGain) return 0;
   const double seconds_per_byte =
@@ -39,8 +40,7 @@ void Balancer::on_ask(const AskForRoom& request, const Caller& caller) {
   for (const auto& [until, bytes] : promised_) coming += bytes;
   const Duration wait = gate_.backlog_time() + gate_.window().time_for(coming);
   const bool idle = promised_.empty() && gate_.idle_time() > node_.patience();
-  const bool willing = open_() && (idle || !has_small_blocks(request));
-  const uint64_t share = willing ? fair_share(request, wait, gate_.window().bytes_per_second()) : 0;
+  const uint64_t share = open_() ? fair_share(request, wait, gate_.window().bytes_per_second(), idle) : 0;
   if (share > 0) promised_[now + (has_small_blocks(request) ? 10 : 1) * kTravelTime] += share;
   caller.reply(share);
 }

@@ -10,8 +10,8 @@
 namespace tp {
 
 // How many of the asker's bytes a helper should take so that both finish together. 0 if the gain is too small
-// to be worth smaller packs.
-uint64_t fair_share(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second);
+// to be worth smaller packs, or if the blocks are small and the helper is not idle.
+uint64_t fair_share(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second, bool idle);
 
 class Balancer {
  public:

@@ -1,3 +1,5 @@
+tidepool_test(client tp_client tp_net)
+
 # Ranks in the compiled languages. They need a pool, so test_languages.py runs them.
 add_executable(cpp_rank cpp_rank.cpp)
 target_link_libraries(cpp_rank PRIVATE Tidepool::tidepool GTest::gmock)

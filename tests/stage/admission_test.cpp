@@ -141,10 +141,21 @@ TEST(BlockLimit, StartsEachBurstLowAndDoublesWithEachQuickRound) {
 }
 
 TEST(Balancer, SharesSoThatBothFinishTogetherUnlessTheGainIsSmall) {
-  const AskForRoom asker{.bytes = 400'000'000, .wait_ms = 4000};
-  EXPECT_NEAR(static_cast<double>(fair_share(asker, 0ms, 1e8)), 2e8, 1e3);
-  EXPECT_NEAR(static_cast<double>(fair_share(asker, 0ms, 3e8)), 3e8, 1e3);
-  EXPECT_EQ(fair_share(asker, 3s, 1e8), 0U);
+  const AskForRoom asker{.bytes = 400'000'000, .wait_ms = 4000, .offers = 50};
+  EXPECT_NEAR(static_cast<double>(fair_share(asker, 0ms, 1e8, false)), 2e8, 1e3);
+  EXPECT_NEAR(static_cast<double>(fair_share(asker, 0ms, 3e8, false)), 3e8, 1e3);
+  EXPECT_EQ(fair_share(asker, 3s, 1e8, false), 0U);
+}
+
+TEST(Balancer, SmallBlocksMoveOnlyToAnIdleHelper) {
+  const auto share = [](uint64_t block, bool idle) {
+    return fair_share({.bytes = 1000 * block, .wait_ms = 4000, .offers = 1000}, 0ms, 1e8, idle);
+  };
+  for (const uint64_t block : {4 << 10, 128 << 10, 512 << 10}) {
+    EXPECT_EQ(share(block + kBlockOverheadBytes, false), 0U) << block;
+    EXPECT_GT(share(block + kBlockOverheadBytes, true), 0U) << block;
+  }
+  EXPECT_GT(share((1 << 20) + kBlockOverheadBytes, false), 0U);
 }
 
 }  // namespace
