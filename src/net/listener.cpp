@@ -25,7 +25,7 @@ rlimit descriptor_limit() {
 Result<std::shared_ptr<Listener>> Listener::open(Reactor& reactor, const Address& address,
                                                  Accepted accepted) {
   raise_descriptor_limit();
-  const Result<Endpoints> endpoints = reactor.resolver().resolve_now(address);
+  const Result<Endpoints> endpoints = Resolver::resolve_now(address);
   if (!endpoints) return fail(endpoints.error());
   // A name like localhost often has an IPv6 address too, on machines where that is switched off.
   const auto v4 = std::ranges::find_if(*endpoints, [](const Endpoint& one) { return one.address().is_v4(); });

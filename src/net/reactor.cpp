@@ -1,7 +1,5 @@
 #include "net/reactor.hpp"
 
-#include <asio/post.hpp>
-
 #include "net/resolver.hpp"
 #include "net/tcp_network.hpp"
 #include "net/thread_workers.hpp"
@@ -28,6 +26,7 @@ Reactor::Reactor() : resolver_(std::make_unique<Resolver>(*this)), random_(seede
 
 // Destroying abandoned work may post more, or cancel timers.
 Reactor::~Reactor() {
+  resolver_->stop();
   while (!posted_.empty() || !timers_.empty()) {
     std::exchange(posted_, {});
     if (!timers_.empty()) timers_.remove_first();
@@ -37,19 +36,17 @@ Reactor::~Reactor() {
 int64_t Reactor::unix_ms() { return to_ms(std::chrono::system_clock::now().time_since_epoch()); }
 
 void Reactor::post(Work work) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   posted_.push_back(std::move(work));
-  wake_locked();
+  if (!std::exchange(asleep_, false)) return;
+  lock.unlock();  // Or the loop would wake only to wait for it.
+  poller_.interrupt();
 }
 
 void Reactor::stop() {
   const std::lock_guard lock(mutex_);
   stopping_ = true;
-  wake_locked();
-}
-
-void Reactor::wake_locked() {
-  if (std::exchange(asleep_, false)) asio::post(io_, [] {});
+  if (std::exchange(asleep_, false)) poller_.interrupt();
 }
 
 // A timer in the past waits for the next poll, like any other.
@@ -59,37 +56,38 @@ Loop::TimerId Reactor::at(Instant when, Work work) {
 
 void Reactor::run() {
   while (true) {
-    wait();
+    poll();
     turn();
     const std::lock_guard lock(mutex_);
     if (std::exchange(stopping_, false)) return;
   }
 }
 
-void Reactor::wait() {
-  if (!ready_.empty() || !flushes_.empty()) return;
+void Reactor::poll() {
+  // The clock is read first. However long this process is stopped, and wherever, a timer then fires only
+  // after a poll that began when it was already due.
+  polled_at_ = now();
   std::unique_lock lock(mutex_);
-  if (!posted_.empty() || stopping_) return;
-  asleep_ = true;
+  asleep_ =
+      ready_.empty() && flushes_.empty() && posted_.empty() && !stopping_ && timers_.first_due() > polled_at_;
+  const Duration patience = asleep_ ? timers_.first_due() - polled_at_ : 0ns;
   lock.unlock();
-  timers_.empty() ? io_.run_one() : io_.run_one_until(timers_.first_due());
+  poller_.poll(patience, ready_);
   lock.lock();
   asleep_ = false;
 }
 
 void Reactor::turn() {
-  // The clock is read first. However long this process is stopped, and wherever, a timer then fires only
-  // after a poll that began when it was already due.
-  polled_at_ = now();
-  io_.poll();
-  Instant flushed_at = polled_at_;
-  for (const Work& work : std::exchange(ready_, {})) {
+  Instant flushed_at = now();
+  serving_.swap(ready_);
+  for (const Work& work : serving_) {
     work();
     if (now() - flushed_at < kSlice) continue;
     run_posted();  // Answers do not wait for a long row of large frames.
     flush();
     flushed_at = now();
   }
+  serving_.clear();
   run_posted();
   if (timers_.first_due() <= polled_at_) {
     while (timers_.first_due() <= polled_at_) timers_.remove_first()();
@@ -103,14 +101,17 @@ void Reactor::run_posted() {
   do {
     std::unique_lock lock(mutex_);
     if (posted_.empty()) return;
-    std::vector<Work> batch = std::exchange(posted_, {});
+    running_.swap(posted_);
     lock.unlock();
-    for (Work& work : batch) std::exchange(work, nullptr)();
+    for (Work& work : running_) std::exchange(work, nullptr)();
+    running_.clear();
   } while (now() < until);
 }
 
 void Reactor::flush() {
-  for (const Work& work : std::exchange(flushes_, {})) work();
+  flushing_.swap(flushes_);
+  for (const Work& work : flushing_) work();
+  flushing_.clear();
 }
 
 std::unique_ptr<Network> Reactor::client_network(const Credentials& credentials) {

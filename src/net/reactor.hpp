@@ -2,25 +2,22 @@
 #pragma once
 
 #include <array>
-#include <asio/executor_work_guard.hpp>
-#include <asio/io_context.hpp>
 #include <mutex>
 #include <random>
 #include <vector>
 
 #include "base/buffer.hpp"
 #include "net/event_loop.hpp"
+#include "net/poller.hpp"
 #include "net/timer_queue.hpp"
 
 namespace tp::net {
 
 class Resolver;
 
-// Asio only reports readiness: its handlers queue work here and do none, so one poll lists every ready socket
-// and always ends.
 class Reactor final : public EventLoop {
  public:
-  using Work = std::function<void()>;
+  using Work = Poller::Work;
 
   Reactor();
   Reactor(const Reactor&) = delete;
@@ -40,7 +37,7 @@ class Reactor final : public EventLoop {
   Result<Listening> listen(const Address& address, const Key& pool_key) override;
   std::unique_ptr<Workers> workers() override;
 
-  asio::io_context& io() { return io_; }
+  Poller& poller() { return poller_; }
   Resolver& resolver() { return *resolver_; }
   // Runs `work` among the next turn's ready sockets.
   void when_polled(Work work) { ready_.push_back(std::move(work)); }
@@ -51,18 +48,17 @@ class Reactor final : public EventLoop {
   LinkId new_link_id() { return ++last_link_; }
 
  private:
-  void wait();
+  void poll();
   void turn();
   void run_posted();
   void flush();
-  void wake_locked();
 
-  asio::io_context io_{ASIO_CONCURRENCY_HINT_UNSAFE_IO};
-  asio::executor_work_guard<asio::io_context::executor_type> keep_running_{io_.get_executor()};
+  Poller poller_;
   std::unique_ptr<Resolver> resolver_;
   TimerQueue timers_;
   std::vector<Work> ready_;
   std::vector<Work> flushes_;
+  std::vector<Work> serving_, running_, flushing_;  // Batches at hand, kept for their memory.
   Instant polled_at_;
   std::mt19937_64 random_;
   LinkId last_link_ = 0;

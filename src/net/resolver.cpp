@@ -1,5 +1,6 @@
 #include "net/resolver.hpp"
 
+#include <asio/io_context.hpp>
 #include <charconv>
 
 namespace tp::net {
@@ -27,8 +28,11 @@ Result<HostPort> split(const Address& address) {
   return fail(Code::kInvalid, "'{}' is not an address of the form host:port", address);
 }
 
-Result<Endpoints> listed(const std::string& name, const asio::error_code& error,
-                         const Lookup::results_type& found) {
+// Blocks.
+Result<Endpoints> endpoints_of(const std::string& name) {
+  asio::io_context io;
+  asio::error_code error;
+  const Lookup::results_type found = Lookup(io).resolve(name, "0", Lookup::numeric_service, error);
   if (error) return fail(Code::kUnavailable, "cannot resolve '{}': {}", name, error.message());
   return Endpoints(found.begin(), found.end());
 }
@@ -59,22 +63,20 @@ void Resolver::resolve(const Address& address, Done done) {
 }
 
 void Resolver::look_up(const std::string& name) {
-  lookup_.async_resolve(name, "0", Lookup::numeric_service,
-                        [this, name](const asio::error_code& error, const Lookup::results_type& found) {
-                          Host& host = hosts_[name];
-                          host.endpoints = listed(name, error, found);
-                          host.expires = reactor_.now() + (error ? kRememberMissing : kRememberFound);
-                          for (auto& answer : std::exchange(host.waiting, {}))
-                            reactor_.post(std::move(answer));
-                        });
+  crew_.add([this, name] {
+    reactor_.post([this, name, found = endpoints_of(name)] {
+      Host& host = hosts_[name];
+      host.endpoints = found;
+      host.expires = reactor_.now() + (found ? kRememberFound : kRememberMissing);
+      for (auto& answer : std::exchange(host.waiting, {})) reactor_.post(std::move(answer));
+    });
+  });
 }
 
 Result<Endpoints> Resolver::resolve_now(const Address& address) {
   const Result<HostPort> parts = split(address);
   if (!parts) return fail(parts.error());
-  asio::error_code error;
-  const Lookup::results_type found = lookup_.resolve(parts->host, "0", Lookup::numeric_service, error);
-  return with_port(listed(parts->host, error, found), parts->port);
+  return with_port(endpoints_of(parts->host), parts->port);
 }
 
 }  // namespace tp::net

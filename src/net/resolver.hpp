@@ -4,6 +4,7 @@
 #include <asio/ip/tcp.hpp>
 #include <map>
 
+#include "base/crew.hpp"
 #include "net/reactor.hpp"
 
 namespace tp::net {
@@ -11,16 +12,18 @@ namespace tp::net {
 using Endpoint = asio::ip::tcp::endpoint;
 using Endpoints = std::vector<Endpoint>;
 
-// Looks names up on Asio's thread, and remembers them briefly: thousands of ranks ask for the same few.
+// Looks names up on a thread of its own, and remembers them briefly: thousands of ranks ask for the same few.
 class Resolver {
  public:
   using Done = std::function<void(Result<Endpoints>)>;
-  explicit Resolver(Reactor& reactor) : reactor_(reactor), lookup_(reactor.io()) {}
+  explicit Resolver(Reactor& reactor) : reactor_(reactor) {}
 
   // Calls `done` on a later turn, with at least one endpoint or an error.
   void resolve(const Address& address, Done done);
   // Blocks.
-  Result<Endpoints> resolve_now(const Address& address);
+  static Result<Endpoints> resolve_now(const Address& address);
+  // Waits for the lookup in progress. No other will start.
+  void stop() { crew_.stop(); }
 
  private:
   struct Host {
@@ -31,8 +34,8 @@ class Resolver {
   void look_up(const std::string& name);
 
   Reactor& reactor_;
-  asio::ip::tcp::resolver lookup_;
   std::map<std::string, Host> hosts_;
+  Crew crew_{"tp-lookup", 1};
 };
 
 }  // namespace tp::net

@@ -28,13 +28,9 @@ Result<size_t> bytes_moved(ssize_t returned) {
 
 Result<Socket> Socket::adopt(Reactor& reactor, int number) {
   if (number < 0) return system_failure();
-  Socket socket(reactor);
-  asio::error_code error;
-  if (socket.descriptor_.assign(number, error)) {
-    ::close(number);
-    return system_failure(error.value());
-  }
-  return socket;
+  auto watch = reactor.poller().watch(number);
+  if (!watch) return system_failure(watch.error().value());
+  return Socket(reactor, std::move(*watch));
 }
 
 // Accepted sockets inherit these options from the listening one.
@@ -79,12 +75,6 @@ Result<std::optional<Socket>> Socket::accept() {
   const int accepted = ::accept4(number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
   if (accepted < 0 && (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED)) return std::nullopt;
   return adopt(*reactor_, accepted);
-}
-
-void Socket::when(Descriptor::wait_type event, Reactor::Work work) {
-  descriptor_.async_wait(event, [reactor = reactor_, work = std::move(work)](asio::error_code error) mutable {
-    if (error != asio::error::operation_aborted) reactor->when_polled(std::move(work));
-  });
 }
 
 Result<size_t> Socket::receive(std::span<iovec> into) {

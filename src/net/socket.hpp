@@ -3,15 +3,13 @@
 
 #include <sys/uio.h>
 
-#include <asio/posix/stream_descriptor.hpp>
 #include <optional>
 
 #include "net/resolver.hpp"
 
 namespace tp::net {
 
-// Asio opens and accepts sockets without close-on-exec, so those calls are made here. Errors are
-// kUnavailable.
+// Errors are kUnavailable.
 class Socket {
  public:
   // The connection is made, or has failed, once the socket is writable.
@@ -21,8 +19,8 @@ class Socket {
   Result<std::optional<Socket>> accept();
 
   // Each calls `work` once, on the reactor. That may be after the socket is destroyed.
-  void when_readable(Reactor::Work work) { when(Descriptor::wait_read, std::move(work)); }
-  void when_writable(Reactor::Work work) { when(Descriptor::wait_write, std::move(work)); }
+  void when_readable(Reactor::Work work) { watch_->when_readable(std::move(work)); }
+  void when_writable(Reactor::Work work) { watch_->when_writable(std::move(work)); }
 
   // They return the bytes moved, 0 if they would block. The end of the stream is an error.
   Result<size_t> receive(std::span<iovec> into);
@@ -37,18 +35,17 @@ class Socket {
   uint16_t local_port();
   // A hash of the peer's address without its port; 0 if the connection has gone.
   uint64_t remote_machine();
-  int number() { return descriptor_.native_handle(); }
+  int number() { return watch_->number(); }
 
  private:
-  using Descriptor = asio::posix::stream_descriptor;
-  explicit Socket(Reactor& reactor) : reactor_(&reactor), descriptor_(reactor.io()) {}
+  Socket(Reactor& reactor, std::unique_ptr<Poller::Watch> watch)
+      : reactor_(&reactor), watch_(std::move(watch)) {}
   static Result<Socket> adopt(Reactor& reactor, int number);
   static Result<Socket> open(Reactor& reactor, const Endpoint& endpoint);
   void set_option(int level, int name, int value);
-  void when(Descriptor::wait_type event, Reactor::Work work);
 
   Reactor* reactor_;
-  Descriptor descriptor_;
+  std::unique_ptr<Poller::Watch> watch_;
   size_t wake_at_ = 1;
 };
 
