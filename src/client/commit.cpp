@@ -11,11 +11,13 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, uint
   Error cause{Code::kTimeout, "no helper answered the commit"};
   Instant next_call = loop.now();
   uint64_t preference = 0;
+  uint32_t asked = 0;
   for (uint32_t failures = 0; loop.now() < deadline;) {
     if (loop.now() >= next_call) {
-      // After a shrink most of an old view is gone, and the seeds are not.
-      if (first.empty())
-        first = hedge.another(failures % 2 == 1 ? rank.random_seed() : rank.choose(group, ++preference));
+      if (first.empty()) {
+        first = asked++ % 2 == 0 ? rank.likely_survivor() : Address();
+        first = hedge.another(first.empty() ? rank.choose(group, ++preference) : first);
+      }
       hedge.ask(std::exchange(first, {}), deadline - loop.now());
       // A second call doubles the work, but must have the time to get through.
       const auto calls = static_cast<int64_t>(hedge.calls());

@@ -42,6 +42,14 @@ Rank::Rank(Loop& loop, Network& network, SessionConfig config)
 
 Address Rank::random_seed() { return seeds_[loop.random() % seeds_.size()]; }
 
+Address Rank::likely_survivor() {
+  for (const auto& [helper, link] : idle_) {
+    if (rpc.is_open(link) && !shuns(helper)) return helper;
+  }
+  const Address seed = random_seed();
+  return shuns(seed) ? Address() : seed;
+}
+
 Address Rank::choose(uint64_t group, uint64_t& preference) {
   if (view_.size() == 0) return random_seed();
 

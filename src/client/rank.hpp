@@ -35,6 +35,8 @@ class Rank {
   // The group's helper of that preference, or the next that is not shunned. Updates `preference` to match.
   [[nodiscard]] Address choose(uint64_t group, uint64_t& preference);
   [[nodiscard]] Address random_seed();
+  // A helper that it is connected to, or else a seed. Empty if it shuns those.
+  [[nodiscard]] Address likely_survivor();
   // Keeps new blocks away from a helper for a while.
   void shun(const Address& helper);
   [[nodiscard]] bool shuns(const Address& helper) const;

@@ -149,7 +149,13 @@ double Staging::weight_bytes() const {
   return static_cast<double>(block_.box.cells() * size_of(field_.dtype) + kMaxChunkBytes);
 }
 
+// After a large shrink, walking an old view would cost many connections. Now and then the rank asks the way
+// instead.
+bool Staging::is_lost() const { return effort_.setbacks == 0 && effort_.failures % 4 == 2; }
+
 void Staging::make_offer() {
+  if (effort_.helper.empty()) effort_.helper = std::exchange(effort_.suggested, {});
+  if (effort_.helper.empty() && is_lost()) effort_.helper = rank_.likely_survivor();
   if (effort_.helper.empty()) effort_.helper = rank_.choose(run_.group_of(block_.slot), effort_.preference);
   const Encode mode = rank_.config.encode;
   const Duration waited = rank_.loop.now() - effort_.began;
@@ -170,7 +176,9 @@ void Staging::make_offer() {
       .beat_ms =
           as_ms(std::min({hold, patience * 3 / 4, rank_.shuns(effort_.helper) ? kLookAgain : kLongestBeat})),
       .patience_ms = as_ms(patience),
-      .left = effort_.setbacks == 1 ? effort_.left : Address()};
+      .left = effort_.setbacks == 1 ? effort_.left : Address(),
+      .group = run_.group_of(block_.slot),
+      .lost = is_lost()};
   Buffers values;
   if (!request.encoded && block_.box.cells() * size_of(field_.dtype) <= kMostOfferedBytes) {
     for (const Chunk& chunk : chunks_of(block_.box, field_.dtype))
@@ -196,6 +204,7 @@ Result<Grant> Staging::read_answer(Result<OfferReply> reply) {
   // Otherwise the commit's answer tells of the view, when the link is free to fetch it.
   if (!granted) rank_.heard_of_view(reply->view, effort_.helper);
   if (reply->stuck) ++effort_.setbacks;
+  if (!granted && !waits && !rank_.shuns(reply->move_to)) effort_.suggested = reply->move_to;
   if (!granted && !waits) return fail(Code::kUnavailable, "{}", reply->reason);
   return Grant{std::move(*reply), offer->encode, offer->has_values};
 }

@@ -35,8 +35,9 @@ struct Effort {
   Instant began;
   uint64_t attempts = 0;
   uint64_t preference = 0;
-  Address helper;  // Empty: choose one.
-  Address left;    // The one before.
+  Address helper;     // Empty: choose one.
+  Address left;       // The one before.
+  Address suggested;  // By that one.
   // At most one of these is in progress with `helper`.
   std::unique_ptr<PendingOffer> offer;
   std::unique_ptr<Transfer> transfer;
@@ -64,6 +65,7 @@ class Staging {
   void look_elsewhere();
   void note_wait(std::string_view why);
   Result<Grant> read_answer(Result<OfferReply> reply);
+  [[nodiscard]] bool is_lost() const;
   [[nodiscard]] Duration patience() const;
   [[nodiscard]] Duration allowance() const;
   [[nodiscard]] double weight_bytes() const;

@@ -128,6 +128,7 @@ Duration Keeper::longest_wait_for_lull() const { return 3 * leisure_for(node_.pa
 Task<> Keeper::tend(RunId id, Tending& tending) {
   std::optional<std::pair<Revision, Duty>> task;
   Instant due;
+  Instant last_start;
   int failures = 0;
   std::string last_error;
   for (;;) {
@@ -137,9 +138,10 @@ Task<> Keeper::tend(RunId id, Tending& tending) {
     if (task != std::pair(run->modified, *duty)) {
       task.emplace(run->modified, *duty);
       due = node_.loop.now() + duty->delay;
+      last_start = due + longest_wait_for_lull();
       failures = 0;
     }
-    const Instant start = std::clamp(next_lull(*run) + duty->delay, due, due + longest_wait_for_lull());
+    const Instant start = std::clamp(next_lull(*run) + duty->delay, due, std::max(due, last_start));
     if (node_.loop.now() < start) {
       co_await tending.changed.until(start);
       continue;
@@ -148,7 +150,10 @@ Task<> Keeper::tend(RunId id, Tending& tending) {
     // Patience starts again now and then, so that a silent helper does not cost ever more.
     const Duration least = run->ledger.parked() ? kLeastPatience : node_.patience() / 2;
     Handover handover(node_, run, duty->sealed, std::max(least, kLeastPatience * (1 << (failures % 5))));
-    Task<Result<>> work = duty->settle ? settle(node_, assembler_, run) : handover.attempt();
+    const std::function<bool()> may_seal = [&] {
+      return node_.loop.now() >= std::min(next_lull(*run), last_start);
+    };
+    Task<Result<>> work = duty->settle ? settle(node_, assembler_, run) : handover.attempt(may_seal);
     const Result<> done = co_await work;
     if (duty->settle) tending.settle_tried = run->modified;
     if (!done && failures > 1 && std::exchange(last_error, done.error().message) != done.error().message) {

@@ -15,7 +15,7 @@ constexpr Duration kSealPatience = 3s;  // For a large ledger. It ends early onc
 
 }  // namespace
 
-Task<Result<>> Handover::attempt() {
+Task<Result<>> Handover::attempt(std::function<bool()> may_seal) {
   const bool forced = sealed_ || run_->ledger.parked() || must_move(node_.directory, *run_);
   std::vector<Identity> targets;
   if (!run_->closed) targets = co_await find_targets();
@@ -31,6 +31,7 @@ Task<Result<>> Handover::attempt() {
     const Result<KvOutcome> written = co_await node_.transact(intent);
     if (!written) co_return fail(written.error());
     if (!written->won) co_return Result<>();
+    if (!may_seal()) co_return fail(Code::kUnavailable, "its run is sending");
   }
   Result<ParkedLedger> old = co_await read_ledger();
   if (!old) co_return fail(old.error());

@@ -15,7 +15,7 @@ class Handover {
 
   // Succeeds if the run's entry has changed, by this attempt or another. It seals nothing unless etcd is up
   // and the ledger has somewhere to go.
-  Task<Result<>> attempt();
+  Task<Result<>> attempt(std::function<bool()> may_seal);
 
  private:
   Task<std::vector<Identity>> find_targets();

@@ -35,7 +35,7 @@ enum class Admission : uint8_t {
   kGranted = 0,
   kWait = 1,       // Others are ahead. Ask again.
   kElsewhere = 2,  // This helper takes no such block now.
-  kMove = 3,       // Another helper has a shorter queue.
+  kMove = 3,       // Another helper has a shorter queue, or the block's neighbours.
 };
 
 struct Staged {
@@ -50,9 +50,9 @@ struct OfferReply {
   uint32_t wait_ms = 0;  // kWait: until its turn, roughly.
   std::string reason;
   uint64_t transfer = 0;
-  std::vector<bool> has_chunk;  // kGranted: from an earlier attempt.
-  uint32_t held_ms = 0;         // How long the offer was queued.
-  Address move_to;
+  std::vector<bool> has_chunk;   // kGranted: from an earlier attempt.
+  uint32_t held_ms = 0;          // How long the offer was queued.
+  Address move_to;               // kMove, and perhaps kElsewhere.
   std::optional<Staged> staged;  // kGranted: the values came with the offer, and staging was quick.
   bool stuck = false;            // kElsewhere: it has made no headway, which may hold for the others too.
   MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms, move_to, staged, stuck)
@@ -82,8 +82,10 @@ struct Offer {
   uint32_t beat_ms = 0;      // How often it shows meanwhile that it lives. 0: never.
   uint32_t patience_ms = 0;  // How long the rank bears with a helper that makes no headway.
   Address left;              // A helper that has held this block up, and should not get its second copy.
+  uint64_t group = 0;
+  bool lost = false;  // Much of the rank's view is gone, so it asks to be sent to the group's helper.
   MSGPACK_DEFINE(block, digest, box, label, value_range, encoded, waited_ms, hold_ms, beat_ms, patience_ms,
-                 left)
+                 left, group, lost)
 };
 
 // Sent on a grant, ahead of the chunks. Progress reports count the chunks received.

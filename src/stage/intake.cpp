@@ -85,11 +85,25 @@ Result<RunRef> Intake::screen(const Offer& offer, const Principal& who) const {
   return run;
 }
 
+// The first choice of the offer's group in this helper's view, if that is another helper.
+Address Intake::other_home(const Offer& offer) const {
+  const View& view = node_.directory.view();
+  const Address home = view.size() == 0 ? Address() : view.choice(offer.group, 0);
+  return home == node_.self.address ? Address() : home;
+}
+
 void Intake::on_offer(const Offer& offer, const Caller& caller, const Buffer& payload) {
   const Result<RunRef> screened = screen(offer, caller.principal());
   if (!screened && screened.error().permanent()) return caller.refuse(screened.error());
-  if (!screened)
-    return turn_away(caller, {.admission = Admission::kElsewhere, .reason = screened.error().message});
+  if (!screened) {
+    return turn_away(caller, {.admission = Admission::kElsewhere,
+                              .reason = screened.error().message,
+                              .move_to = node_.draining ? other_home(offer) : Address()});
+  }
+  if (const Address home = offer.lost ? other_home(offer) : Address(); !home.empty()) {
+    return turn_away(caller,
+                     {.admission = Admission::kMove, .reason = "the pool has changed", .move_to = home});
+  }
   const RunRef& run = *screened;
   const Declaration& declaration = run->declaration;
   if (run->ledger.parked()) {

@@ -56,6 +56,7 @@ class Intake {
   void on_await(const AwaitStaged& request, const Caller& caller);
   void on_chunk(const ChunkData& message, const Caller& caller, const Buffer& payload);
   [[nodiscard]] Result<RunRef> screen(const Offer& offer, const Principal& who) const;
+  [[nodiscard]] Address other_home(const Offer& offer) const;
   void turn_away(const Caller& caller, OfferReply reply);
   void log_busy(std::string_view reason);
   [[nodiscard]] Queued why_offers_wait() const;
