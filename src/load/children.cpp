@@ -18,8 +18,6 @@ double seconds_of(const timeval& time) {
 // An exception must not unwind into the parent's code.
 [[noreturn]] void run_child(pid_t parent, const std::function<Result<>()>& work) noexcept {
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) ::_exit(1);
-  // Linux shares cores between sessions first. Real ranks have their own, so these must not share one turn.
-  ::setsid();
   const Result<> done = work();
   if (!done) fmt::print(stderr, "{}\n", done.error().message);
   ::_exit(done ? 0 : 1);
