@@ -149,9 +149,10 @@ double Staging::weight_bytes() const {
   return static_cast<double>(block_.box.cells() * size_of(field_.dtype) + kMaxChunkBytes);
 }
 
-// After a large shrink, walking an old view would cost many connections. Now and then the rank asks the way
-// instead.
-bool Staging::is_lost() const { return effort_.setbacks == 0 && effort_.failures % 4 == 2; }
+// After a large shrink, walking an old view would cost many connections. So the rank asks the way, once.
+bool Staging::is_lost() const {
+  return !effort_.asked_the_way && effort_.setbacks == 0 && effort_.failures == 2;
+}
 
 void Staging::make_offer() {
   if (effort_.helper.empty()) effort_.helper = std::exchange(effort_.suggested, {});
@@ -179,6 +180,7 @@ void Staging::make_offer() {
       .left = effort_.setbacks == 1 ? effort_.left : Address(),
       .group = run_.group_of(block_.slot),
       .lost = is_lost()};
+  if (request.lost) effort_.asked_the_way = true;
   Buffers values;
   if (!request.encoded && block_.box.cells() * size_of(field_.dtype) <= kMostOfferedBytes) {
     for (const Chunk& chunk : chunks_of(block_.box, field_.dtype))
