@@ -17,6 +17,7 @@ from harness.script import Script
 from harness.service import Service, running_service
 
 SIMULATIONS = 40
+RANKS_SHARE = 0.4  # Of the cores.
 
 
 class Peaks:
@@ -44,6 +45,16 @@ class Peaks:
             lines = (process / "status").read_text().splitlines()
             kilobytes = next(int(line.split()[1]) for line in lines if line.startswith("VmHWM"))
             self.helper_mb = max(self.helper_mb, kilobytes / 1024)
+
+
+def split_cores() -> tuple[list[str], list[str]]:
+    """Command prefixes that keep the ranks and the pool on cores of their own, as on real machines.
+
+    Otherwise Linux shares cores by session, and whichever side has fewer sessions starves.
+    """
+    cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
+    ranks = round(len(cores) * RANKS_SHARE)
+    return ["taskset", "-c", ",".join(cores[:ranks] or cores)], ["taskset", "-c", ",".join(cores[ranks:])]
 
 
 def play(script: Script, sizes: list[int], pause_s: float) -> dict[int, str]:
@@ -74,7 +85,7 @@ def run(options: argparse.Namespace, service: Service, record: Path) -> tuple[Re
         "stragglers": options.stragglers,
         "straggler_delay": options.period * 1.1,
     }
-    with running_generator(service, record, workload) as generator:
+    with running_generator(service, record, workload, split_cores()[0]) as generator:
         events = play(Script(service, generator, options.period), options.sizes, options.period / 3)
         steps = generator.figures()["steps"]
     return verify(service, record) | {"steps": steps}, events
@@ -108,7 +119,8 @@ def main() -> int:
     peaks = Peaks(options.tidepool)
     peaks.thread.start()
     with tempfile.TemporaryDirectory(prefix="tidepool-swings-") as work:
-        with running_service(options.tidepool, Path(work, "pool"), options.sizes[0]) as service:
+        pool = Path(work, "pool")
+        with running_service(options.tidepool, pool, options.sizes[0], split_cores()[1]) as service:
             report, events = run(options, service, Path(work, "record.tsv"))
     show(report, events, peaks)
     return 0 if report["ok"] else 1
