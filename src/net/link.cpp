@@ -11,6 +11,8 @@ constexpr size_t kDirectBytes = size_t{16} << 10;
 constexpr size_t kLookaheadBytes = 512;
 // What close() still hands to the kernel, so that a last answer gets out.
 constexpr size_t kFarewellBytes = size_t{64} << 10;
+// Between an answer and the next request, within one block.
+constexpr Duration kLongestPause = 2s;
 
 }  // namespace
 
@@ -96,7 +98,14 @@ void Link::await_input() {
   const size_t missing = decoder_.section().missing();
   // Rounded down, so that a row of like frames sets it once.
   socket_->wake_at(missing < kDirectBytes ? 1 : std::min(missing, kTurnBytes) / 1024 * 1024);
-  socket_->when_readable(step(&Link::read));
+  socket_->when_readable(step(&Link::on_readable));
+}
+
+// At the start of a burst thousands of ranks call at once. Answers go first, and so do callers in the midst
+// of a block.
+void Link::on_readable() {
+  const bool starts_anew = address_.empty() && (opening_ || reactor_.now() - active_at_ > kLongestPause);
+  starts_anew ? reactor_.defer(step(&Link::read)) : read();
 }
 
 void Link::read() {
@@ -136,6 +145,7 @@ void Link::consume(ByteSpan input) {
 
 void Link::send(Frame frame) {
   if (!live_) return;
+  if (address_.empty()) active_at_ = reactor_.now();
   Outbox& outbox = opening_ ? opening_->held : outbox_;
   if (const size_t size = frame.head.size() + total_size(frame.payload); size > kMaxPoolFrameBytes) {
     return abandon({Code::kUnavailable, fmt::format("a frame of {} bytes is too large to send", size)});

@@ -48,6 +48,7 @@ class Link : public std::enable_shared_from_this<Link> {
   Result<> shake_hands(ByteSpan& input);
 
   void await_input();
+  void on_readable();
   void read();
   void consume(ByteSpan input);
   void request_flush();
@@ -67,6 +68,7 @@ class Link : public std::enable_shared_from_this<Link> {
   std::unique_ptr<Opening> opening_;
   FrameDecoder decoder_{0};
   Outbox outbox_;
+  Instant active_at_;  // When an accepted link was last sent a frame.
   bool flush_pending_ = false;
   bool live_ = true;
 };

@@ -68,8 +68,8 @@ void Reactor::poll() {
   // after a poll that began when it was already due.
   polled_at_ = now();
   std::unique_lock lock(mutex_);
-  asleep_ =
-      ready_.empty() && flushes_.empty() && posted_.empty() && !stopping_ && timers_.first_due() > polled_at_;
+  asleep_ = ready_.empty() && deferred_.empty() && flushes_.empty() && posted_.empty() && !stopping_ &&
+            timers_.first_due() > polled_at_;
   const Duration patience = asleep_ ? timers_.first_due() - polled_at_ : 0ns;
   lock.unlock();
   poller_.poll(patience, ready_);
@@ -78,7 +78,8 @@ void Reactor::poll() {
 }
 
 void Reactor::turn() {
-  Instant flushed_at = now();
+  const Instant began = now();
+  Instant flushed_at = began;
   serving_.swap(ready_);
   for (const Work& work : serving_) {
     work();
@@ -88,12 +89,23 @@ void Reactor::turn() {
     flushed_at = now();
   }
   serving_.clear();
+  if (!deferred_.empty()) run_deferred(now() - began);
   run_posted();
   if (timers_.first_due() <= polled_at_) {
     while (timers_.first_due() <= polled_at_) timers_.remove_first()();
     run_posted();
   }
   flush();
+}
+
+// It gets as long as the sockets have had, so that neither starves.
+void Reactor::run_deferred(Duration least) {
+  const Instant until = now() + std::max(least, 4 * kSlice);
+  do {
+    const Work work = std::move(deferred_.front());
+    deferred_.pop_front();
+    work();
+  } while (!deferred_.empty() && now() < until);
 }
 
 void Reactor::run_posted() {

@@ -1,7 +1,9 @@
-// The order of work in one turn of the loop: ready sockets, posted work, due timers, and then sends.
+// The order of work in one turn of the loop: ready sockets, some deferred work, posted work, due timers, and
+// sends.
 #pragma once
 
 #include <array>
+#include <deque>
 #include <mutex>
 #include <random>
 #include <vector>
@@ -41,6 +43,8 @@ class Reactor final : public EventLoop {
   Resolver& resolver() { return *resolver_; }
   // Runs `work` among the next turn's ready sockets.
   void when_polled(Work work) { ready_.push_back(std::move(work)); }
+  // Runs `work` in its order, but lets ready sockets and timers pass if much has been deferred.
+  void defer(Work work) { deferred_.push_back(std::move(work)); }
   // Runs `work` once the work at hand has queued its frames.
   void when_flushing(Work work) { flushes_.push_back(std::move(work)); }
   // Shared by all links, for the length of one read.
@@ -50,6 +54,7 @@ class Reactor final : public EventLoop {
  private:
   void poll();
   void turn();
+  void run_deferred(Duration least);
   void run_posted();
   void flush();
 
@@ -57,6 +62,7 @@ class Reactor final : public EventLoop {
   std::unique_ptr<Resolver> resolver_;
   TimerQueue timers_;
   std::vector<Work> ready_;
+  std::deque<Work> deferred_;
   std::vector<Work> flushes_;
   std::vector<Work> serving_, running_, flushing_;  // Batches at hand, kept for their memory.
   Instant polled_at_;
