@@ -10,9 +10,3 @@ target_link_libraries(tidepool PRIVATE CLI11::CLI11
   tp_verify
   tp_dashboard
 )
-
-# A sanitizer brings its own allocator, and the client libraries leave the choice to their program.
-if(NOT TIDEPOOL_SANITIZE)
-  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
-  target_link_libraries(tidepool PRIVATE PkgConfig::jemalloc)
-endif()
