@@ -33,6 +33,8 @@ keep the site's choice. A plain-TCP limit that is compared with Tidepool on loop
 
 ## Asio only reports readiness
 
+A [poller of our own](cost-of-a-message.md) has since taken Asio's place in this design.
+
 With reads inside Asio's handlers, a poll never ends while one link is busy, and nothing says that all ready
 sockets were served before a timer: `epoll_wait` returns 128 at a time, and a process can be stopped between the
 poll and its look at the clock. So handlers only list the socket. A turn reads the clock, polls until nothing is
