@@ -1,5 +1,5 @@
 /* Ranks send one block, retry it with the same or other bytes, and give up at any moment, while the helpers that
- * they left carry on. Follows Session::send, Intake::await_staged, FrontDesk::commit and Proposer, over one
+ * they left carry on. Follows Session::send, Transfers::await_staged, FrontDesk::commit and Proposer, over one
  * configuration of three members. ledger.pml has the syncs and handovers. */
 #include "promises.pml"
 

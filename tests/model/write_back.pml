@@ -73,7 +73,7 @@ inline tidy(kept) {
   }
 }
 
-/* Intake::stage, and then the rank's COMMIT. The first holder packs even if the second copy fails. */
+/* Transfers::stage, and then the rank's COMMIT. The first holder packs even if the second copy fails. */
 proctype stager(byte r) {
   byte h, peer;
   atomic {

@@ -1,0 +1,291 @@
+#include "stage/transfers.hpp"
+
+#include "async/heartbeat.hpp"
+
+namespace tp {
+namespace {
+
+constexpr uint64_t kMostSyncingBytes = uint64_t{24} << 20;
+constexpr Duration kLongestSync = 400ms;
+constexpr uint64_t kMostIdleBytes = uint64_t{32} << 20;  // In transfers that wait to be resumed.
+constexpr Duration kLongestGap = 10s;  // Between the chunks of a rank that is still connected.
+constexpr Duration kResumeTime = 20s;
+constexpr Duration kPrepareTime = 1s;
+constexpr Duration kExpiryPeriod = 100ms;
+
+}  // namespace
+
+Transfers::Transfers(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_back,
+                     Proposer& proposer, Gate& gate, BlockLimit& limit,
+                     std::function<void(std::string_view)> on_busy)
+    : node_(node),
+      holdings_(holdings),
+      copier_(copier),
+      write_back_(write_back),
+      proposer_(proposer),
+      gate_(gate),
+      limit_(limit),
+      on_busy_(std::move(on_busy)),
+      first_transfer_(node.loop) {
+  node_.serve(this, &Transfers::on_await, Access::kAnyKey);
+  node_.serve(this, &Transfers::on_chunk, Access::kAnyKey);
+  scope_.spawn(expire_transfers());
+}
+
+size_t Transfers::blocks_in_hand() const {
+  return std::max(gate_.window().grants() + syncing_.size(), static_cast<size_t>(rounds_.use_count() - 1));
+}
+
+bool Transfers::expect_commit() const {
+  const Instant recently = node_.loop.now() - leisure_for(node_.patience());
+  return std::ranges::any_of(
+      transfers_, [&](const auto& item) { return item.second->outcome && item.second->heard > recently; });
+}
+
+bool Transfers::disks_are_behind() const {
+  return syncing_bytes_ > kMostSyncingBytes ||
+         (!syncing_.empty() && node_.loop.now() - *syncing_.begin() > kLongestSync);
+}
+
+// A helper that is cut off from its peers cannot ask them for room either, so ranks must not wait for it.
+bool Transfers::is_stuck(Duration patience) const {
+  const Duration limit = std::max(kLongestSync, patience * 3 / 2);
+  return !syncing_.empty() && node_.loop.now() - std::max(*syncing_.begin(), last_synced_) > limit;
+}
+
+std::optional<uint64_t> Transfers::bytes_to_resume(const Offer& offer) const {
+  const TransferRef known = find(offer.block, offer.digest);
+  if (!known) return std::nullopt;
+  return known->permit || known->builder.complete() ? 0 : known->builder.missing_bytes();
+}
+
+void Transfers::grant(const RunRef& run, const Offer& offer, const Buffer& values, const Caller& caller,
+                      std::optional<Gate::Permit> permit, Duration held) {
+  TransferRef& known = by_block_[{offer.block, offer.digest}];
+  const bool is_new = !known;
+  if (is_new) {
+    known = std::make_shared<Transfer>(node_.loop, ++last_id_, run, offer);
+    transfers_.emplace(known->id, known);
+    if (transfers_.size() == 1) first_transfer_.ring();
+  }
+  const TransferRef transfer = known;
+  const Window& window = gate_.window();
+  transfer->link = caller.link();
+  transfer->heard = node_.loop.now();
+  transfer->waited = offer.waited_ms * 1ms + held;
+  transfer->first_tried = transfer->heard - transfer->waited;
+  const Duration least_gap = gate_.senders().is_slow(caller.principal().machine) ? 1s : 300ms;
+  transfer->longest_gap =
+      std::clamp<Duration>(4 * window.time_for(kMaxChunkBytes * window.grants()), least_gap, 1s);
+  if (permit && !transfer->permit && !transfer->builder.complete()) {
+    transfer->permit = permit;
+  } else if (permit) {
+    node_.loop.post([this, unused = *permit] { gate_.release(unused); });
+  }
+  if (values.empty()) {
+    caller.reply(granted(*transfer, held));
+    if (is_new && transfer->builder.complete()) scope_.spawn(stage(transfer));  // An empty box.
+    return;
+  }
+  // The rank's patience must outlast the limit. Not from inside the gate, which this calls.
+  node_.loop.post([this, transfer, values, caller, held, limit = offer.patience_ms * 1ms * 3 / 4] {
+    add_chunk(transfer, {transfer->id, 0, std::nullopt}, values);
+    scope_.spawn(answer_with_staged(transfer, caller, held, limit));
+  });
+}
+
+OfferReply Transfers::granted(const Transfer& transfer, Duration held) const {
+  return {.view = node_.directory.view_version(),
+          .admission = Admission::kGranted,
+          .transfer = transfer.id,
+          .has_chunk = transfer.builder.has_chunk(),
+          .held_ms = static_cast<uint32_t>(to_ms(held))};
+}
+
+// If staging takes longer than `limit`, the rank gets a plain grant, and watches over the rest itself.
+Task<> Transfers::answer_with_staged(TransferRef transfer, Caller caller, Duration held, Duration limit) {
+  const Instant came = node_.loop.now() - held;
+  const Inbox<Result<Staged>> outcome(node_.loop);
+  Scope round;  // It must not go on, and end the transfer for a reason that the rank never hears.
+  round.spawn(deliver_staged(transfer, outcome));
+  std::optional<Result<Staged>> staged = co_await outcome.within(limit);
+  if (staged && !*staged) co_return caller.refuse(staged->error());
+  if (!staged && transfer->outcome && !*transfer->outcome)
+    co_return caller.refuse(transfer->outcome->error());
+  OfferReply reply = granted(*transfer, node_.loop.now() - came);
+  if (staged) reply.staged = std::move(**staged);
+  caller.reply(reply);
+}
+
+Task<> Transfers::deliver_staged(TransferRef transfer, Inbox<Result<Staged>> outcome) {
+  Result<Staged> staged = co_await await_staged(std::move(transfer));
+  if (!staged && !staged.error().permanent()) on_busy_(staged.error().message);
+  outcome.push(std::move(staged));
+}
+
+Transfers::TransferRef Transfers::find(const BlockName& block, const Digest& digest) const {
+  const auto found = by_block_.find({block, digest});
+  return found == by_block_.end() ? nullptr : found->second;
+}
+
+Transfers::TransferRef Transfers::find_owned(uint64_t id, const Caller& caller) const {
+  const auto found = transfers_.find(id);
+  if (found == transfers_.end()) return nullptr;
+  const bool allowed =
+      check_owner(found->second->offer.block.run.name, found->second->run->owner, caller.principal())
+          .has_value();
+  return allowed ? found->second : nullptr;
+}
+
+void Transfers::on_chunk(const ChunkData& message, const Caller& caller, const Buffer& payload) {
+  if (const TransferRef transfer = find_owned(message.transfer, caller))
+    add_chunk(transfer, message, payload);
+}
+
+void Transfers::add_chunk(const TransferRef& transfer, const ChunkData& message, const Buffer& payload) {
+  if (transfer->outcome || transfer->builder.complete()) return;
+  if (const Result<> added = transfer->builder.add(message, payload); !added)
+    return end(transfer, added.error());
+  transfer->heard = node_.loop.now();
+  gate_.received(payload.size() + (transfer->builder.complete() ? kBlockOverheadBytes : 0));
+  if (!transfer->builder.complete()) return;
+  scope_.spawn(stage(transfer));
+  release_grant(*transfer);
+}
+
+void Transfers::release_grant(Transfer& transfer) {
+  if (const std::optional<Gate::Permit> permit = std::exchange(transfer.permit, std::nullopt))
+    gate_.release(*permit);
+}
+
+void Transfers::end(const TransferRef& transfer, const Error& why) {
+  if (transfers_.erase(transfer->id) == 0) return;
+  by_block_.erase({transfer->offer.block, transfer->offer.digest});
+  if (!transfer->outcome) transfer->outcome = fail(why);
+  transfer->ended.notify();
+  release_grant(*transfer);
+}
+
+void Transfers::end_all() {
+  while (!transfers_.empty()) {
+    const TransferRef transfer = transfers_.begin()->second;
+    end(transfer, {Code::kUnavailable, "the helper is leaving"});
+  }
+}
+
+void Transfers::forget(const BlockName& block, const Digest& digest) {
+  if (const TransferRef transfer = find(block, digest))
+    end(transfer, {Code::kUnavailable, "the block is saved"});
+}
+
+Task<> Transfers::stage(TransferRef transfer) {
+  Result<Record> record = transfer->builder.finish();
+  if (!record) co_return end(transfer, record.error());
+  const Declaration& declaration = transfer->run->declaration;
+  const Dtype dtype = declaration.fields[declaration.block_at(record->header.slot).field].dtype;
+  const uint64_t raw_bytes = record->header.box.cells() * size_of(dtype);
+  const uint64_t encoded_bytes = record->header.body_size();
+
+  const HeldRef held = holdings_.add(std::move(*record), Held::Role::kStaging);
+  const uint64_t cost = held->size + kBlockOverheadBytes;
+  const auto place = syncing_.insert(node_.loop.now());
+  syncing_bytes_ += cost;
+  const Result<> copied = co_await copier_.stage(held, transfer->offer.left);
+  syncing_.erase(place);
+  syncing_bytes_ -= cost;
+  write_back_.take(held);
+  if (copied) {
+    last_synced_ = node_.loop.now();
+    node_.traffic.staged(declaration.id, held->step.step, raw_bytes, encoded_bytes, transfer->first_tried,
+                         transfer->waited, node_.loop.now());
+    Holders holders{node_.self.incarnation};
+    for (const Incarnation partner : held->partners) {
+      if (holders.size() < kMaxHolders) holders.push_back(partner);
+    }
+    transfer->heard = node_.loop.now();
+    transfer->outcome = std::move(holders);
+    transfer->ended.notify();
+  } else {
+    node_.count("staging_failed");
+    end(transfer, copied.error());
+  }
+  gate_.pump();
+}
+
+void Transfers::on_await(const AwaitStaged& request, const Caller& caller) {
+  const TransferRef transfer = find_owned(request.transfer, caller);
+  if (!transfer) return caller.refuse({Code::kUnavailable, "the grant has expired"});
+  scope_.spawn(answer_await(transfer, caller, std::max<Duration>(request.heartbeat_ms * 1ms, kHeartbeat)));
+}
+
+Task<> Transfers::answer_await(TransferRef transfer, Caller caller, Duration heartbeat_period) {
+  const Heartbeat heartbeat(node_.loop, caller, heartbeat_period, &transfer->builder.received());
+  const Inbox<Result<Staged>> outcome(node_.loop);
+  co_await deliver_staged(transfer, outcome);
+  const Result<Staged> staged = co_await outcome;
+  caller.reply(staged);
+}
+
+Task<Result<Staged>> Transfers::await_staged(TransferRef transfer) {
+  const LinkId link = transfer->link;
+  const Offer& offer = transfer->offer;
+  const Instant began = node_.loop.now();
+  std::shared_ptr<void> round = rounds_;
+  const Result<Decision> decision =
+      co_await proposer_.prepare(offer.block, offer.digest, began + kPrepareTime);
+  round.reset();
+  if (decision) limit_.note_round(began, node_.loop.now());
+  gate_.pump();
+  if (!decision) co_return fail(decision.error());
+  if (decision->kind == Decision::Kind::kPublished) {
+    end(transfer, {Code::kUnavailable, "the step is published"});
+    co_return Staged{};
+  }
+  if (decision->binding.digest != offer.digest) {
+    const Error conflict = conflict_at(transfer->run->declaration, offer.block.step, offer.block.slot);
+    end(transfer, conflict);
+    co_return fail(conflict);
+  }
+  while (!transfer->outcome && transfer->link == link && node_.loop.now() < transfer->heard + kLongestGap) {
+    co_await transfer->ended.until(transfer->heard + kLongestGap);
+  }
+  if (!transfer->outcome) co_return fail(Code::kUnavailable, "the transfer is slow");
+  if (!*transfer->outcome) co_return fail(transfer->outcome->error());
+  co_return Staged{decision->binding, **transfer->outcome};
+}
+
+// A rank that pauses or dies in mid-send keeps neither the window nor, for long, the memory.
+Task<> Transfers::expire_transfers() {
+  for (;;) {
+    if (transfers_.empty()) co_await first_transfer_;
+    co_await sleep(node_.loop, kExpiryPeriod);
+    std::vector<TransferRef> newest_first;
+    newest_first.reserve(transfers_.size());
+    for (const auto& [id, transfer] : transfers_) newest_first.push_back(transfer);
+    std::ranges::reverse(newest_first);
+    uint64_t idle_bytes = 0;
+    for (const TransferRef& transfer : newest_first) {
+      const Duration quiet = node_.loop.now() - transfer->heard;
+      if (quiet <= transfer->longest_gap) continue;
+      if (transfer->permit) node_.count("grant_expired");
+      if (quiet > kResumeTime || idle_bytes > kMostIdleBytes)
+        end(transfer, {Code::kUnavailable, "the grant has expired"});
+      idle_bytes += transfer->builder.held_bytes();
+      release_grant(*transfer);
+    }
+  }
+}
+
+void Transfers::forget_link(LinkId link) {
+  std::vector<TransferRef> orphans;
+  for (const auto& [id, transfer] : transfers_) {
+    if (transfer->link == link) orphans.push_back(transfer);
+  }
+  for (const TransferRef& transfer : orphans) {
+    transfer->link = 0;
+    transfer->ended.notify();
+    release_grant(*transfer);
+  }
+}
+
+}  // namespace tp
