@@ -10,6 +10,8 @@ namespace tp {
 // Gives the raw C-order bytes of one chunk: the same each time that it is asked.
 using ChunkSource = std::function<Buffer(const Chunk&)>;
 
+using BlockKey = std::pair<StepIndex, Slot>;
+
 // A checked block, ready to be sent any number of times.
 struct OutgoingBlock {
   StepIndex step = 0;
@@ -19,6 +21,8 @@ struct OutgoingBlock {
   Digest digest;
   double value_range = 0;  // Measured only under a range-relative bound.
   ChunkSource values;
+
+  [[nodiscard]] BlockKey key() const { return {step, slot}; }
 };
 
 // Checks a block against the declaration (kInvalid names the cause) and reads it once for its digest.

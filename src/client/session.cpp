@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/commit.hpp"
+#include "client/history.hpp"
 #include "client/open.hpp"
 #include "client/staging.hpp"
 
@@ -19,53 +20,14 @@ constexpr Duration kPromptStaging = 400ms;
 constexpr Duration kLookAgain = 10ms;
 constexpr Duration kRetryGrace = 50ms;
 
-using BlockKey = std::pair<StepIndex, Slot>;
-
-// What a rank has heard of a block that it has committed.
-struct Heard {
-  std::optional<Digest> saved;
-  std::optional<Digest> rejected;
-  std::shared_ptr<void> calls = std::make_shared<bool>();  // Each commit in progress holds a copy.
-};
-
 struct RunState {
   OpenRun run;
-  StepIndex published = 0;  // At least this many steps are. The rank forgets their blocks.
+  History history;
   std::map<BlockKey, std::shared_ptr<Effort>> efforts;
-  std::map<BlockKey, Heard> committed;
 
   void note_published(StepIndex steps) {
-    published = std::max(published, steps);
-    efforts.erase(efforts.begin(), efforts.lower_bound({published, 0}));
-    committed.erase(committed.begin(), committed.lower_bound({published, 0}));
-  }
-
-  // BUSY promises that the block is not saved.
-  [[nodiscard]] bool may_refuse(const OutgoingBlock& block) const {
-    return block.step >= published && !committed.contains({block.step, block.slot});
-  }
-
-  // The pool has refused other values for this block, so these may be the ones that it has saved.
-  [[nodiscard]] bool is_in_doubt(const OutgoingBlock& block) const {
-    const auto earlier = committed.find({block.step, block.slot});
-    return earlier != committed.end() && earlier->second.rejected && earlier->second.rejected != block.digest;
-  }
-
-  [[nodiscard]] bool is_committing(const OutgoingBlock& block) const {
-    const auto earlier = committed.find({block.step, block.slot});
-    return earlier != committed.end() && earlier->second.calls.use_count() > 1;
-  }
-
-  // The answer to an attempt that got no verdict from the pool.
-  [[nodiscard]] Result<SendReport> without_verdict(const OutgoingBlock& block, std::string reason) const {
-    const auto earlier = committed.find({block.step, block.slot});
-    if (earlier == committed.end()) {
-      return SendReport{block.step < published ? Outcome::kInDoubt : Outcome::kBusy, std::move(reason)};
-    }
-    const auto& [saved, rejected, calls] = earlier->second;
-    if (!saved && rejected != block.digest) return SendReport{Outcome::kInDoubt, std::move(reason)};
-    if (saved == block.digest) return SendReport{Outcome::kSaved, {}};
-    return fail(conflict_at(run.declaration, block.step, block.slot));
+    history.note_published(steps);
+    efforts.erase(efforts.begin(), efforts.lower_bound({history.published(), 0}));
   }
 };
 
@@ -89,36 +51,37 @@ class Session::State {
 
   Task<Result<SendReport>> send(RunHandle handle, OutgoingBlock block, Instant called) {
     RunState& state = runs_.at(handle);
-    const BlockKey key{block.step, block.slot};
-    Commit commit{{state.run.declaration.id, block.step, block.slot}, block.digest, {}};
+    History& history = state.history;
+    const Declaration& declaration = state.run.declaration;
+    Commit commit{{declaration.id, block.step, block.slot}, block.digest, {}};
     Address helper;
-    if (block.step >= state.published) {
+    if (block.step >= history.published()) {
       const std::shared_ptr<Effort> effort = effort_for(state, block, called);
       const Result<> staged = co_await stage(state, block, effort, called);
       if (!staged && is_final(staged.error())) co_return fail(staged.error());
       // Another thread's commit is about to settle what this attempt must answer.
-      while (!staged && state.is_committing(block) && rank_.loop.now() < called + kAnswerBy - kLookAgain)
+      while (!staged && history.is_committing(block) && rank_.loop.now() < called + kAnswerBy - kLookAgain)
         co_await sleep(rank_.loop, kLookAgain);
       if (staged) {
         commit.staged = *std::exchange(effort->staged, std::nullopt);
         helper = effort->helper;
-      } else if (block.step >= state.published) {  // Or else the manifest has the answer by now.
-        co_return state.without_verdict(block, staged.error().message);
+      } else if (block.step >= history.published()) {  // Or else the manifest has the answer by now.
+        co_return history.without_verdict(declaration, block, staged.error().message);
       }
     }
     std::shared_ptr<void> call;
     if (commit.staged.binding) {
-      call = state.committed[key].calls;
+      call = history.begin_commit(block);
     } else {
       state.note_published(block.step + 1);
     }
     const Result<Saved> saved =
         co_await commit_block(rank_, commit, helper, state.run.group_of(block.slot), called + kAnswerBy);
-    if (!saved && saved.error().code == Code::kConflict) state.committed[key].rejected = block.digest;
+    if (!saved && saved.error().code == Code::kConflict) history.note_rejected(block);
     if (!saved && is_final(saved.error())) co_return fail(saved.error());
-    if (!saved) co_return state.without_verdict(block, saved.error().message);
-    state.committed[key].saved = block.digest;
-    state.efforts.erase(key);
+    if (!saved) co_return history.without_verdict(declaration, block, saved.error().message);
+    history.note_saved(block);
+    state.efforts.erase(block.key());
     state.note_published(saved->published);
     co_return SendReport{Outcome::kSaved, {}};
   }
@@ -132,11 +95,11 @@ class Session::State {
     if (!effort->staged) {
       // When a whole queue is turned out at once, ranks that share a thread must still answer in time.
       const auto may_end_early = [&] {
-        return effort->attempts > 1 && rank_.tempo.leisure() > 0ms && state.may_refuse(block);
+        return effort->attempts > 1 && rank_.tempo.leisure() > 0ms && state.history.may_refuse(block);
       };
       Staging staging(rank_, state.run, block, *effort);
       Result<Staged> staged = co_await staging.run(called + kLastOffer, commit_by, may_end_early);
-      if (!staged && !is_final(staged.error()) && state.is_in_doubt(block)) {
+      if (!staged && !is_final(staged.error()) && state.history.is_in_doubt(block)) {
         // A late commit can do no worse than IN_DOUBT, so another helper gets the rest of the time.
         abandon(*effort);
         effort->transfer.reset();
@@ -149,7 +112,7 @@ class Session::State {
       if (!staged) co_return fail(staged.error());
       if (rank_.loop.now() - called > kPromptStaging) effort->met_delay = true;
       // BUSY costs only another call, which commits at once and has all its time for that.
-      if (effort->met_delay && !effort->replaces_staged && staged->binding && state.may_refuse(block))
+      if (effort->met_delay && !effort->replaces_staged && staged->binding && state.history.may_refuse(block))
         commit_by = std::min(commit_by, called + kAnswerBy - rank_.tempo.commit_time());
       effort->staged = std::move(*staged);
     }
@@ -201,7 +164,7 @@ class Session::State {
   }
 
   std::shared_ptr<Effort> effort_for(RunState& state, const OutgoingBlock& block, Instant called) {
-    std::shared_ptr<Effort>& effort = state.efforts[{block.step, block.slot}];
+    std::shared_ptr<Effort>& effort = state.efforts[block.key()];
     if (effort.use_count() > 1)
       return std::make_shared<Effort>(Effort{block.digest, called});  // Another thread's.
     if (!effort || effort->digest != block.digest) {
