@@ -34,7 +34,7 @@ void Backups::on_copy(const Copy& request, const Caller& caller, const Buffer& p
       return caller.refuse(written.error());
     }
     caller.reply(NoReply{});
-    if (held->role == Held::Role::kGone) return;
+    if (is_gone(held)) return;
     held->role = Held::Role::kBackup;
     if (node_.draining) return write_back_.take_now(held);
     write_back_.take_if_alone(*held);

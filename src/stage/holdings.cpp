@@ -34,7 +34,7 @@ void Holdings::write(const HeldRef& held, Buffers encoded, std::function<void(Re
                       node_.count("record_write_failed");
                       return done(fail(entry.error()));
                     }
-                    if (held->role == Held::Role::kGone) {
+                    if (is_gone(held)) {
                       journal_.release(*entry);
                     } else {
                       held->entry = *entry;

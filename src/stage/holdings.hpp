@@ -36,6 +36,14 @@ struct Held {
 };
 using HeldRef = std::shared_ptr<Held>;
 
+inline bool is_gone(const HeldRef& held) { return held->role == Held::Role::kGone; }
+
+inline uint64_t total_size(const std::vector<HeldRef>& records) {
+  uint64_t bytes = 0;
+  for (const HeldRef& held : records) bytes += held->size;
+  return bytes;
+}
+
 class Holdings {
  public:
   using Batch = std::map<CopyId, HeldRef>;

@@ -15,19 +15,11 @@ constexpr Duration kFlushLimit = 5s;  // Then the assembler turns to the other h
 // Packs that an assembler waits for go ahead of the rest, and among themselves in the order of asking.
 constexpr Duration kHeadStart = 24h;
 
-Unwritten measure(const std::vector<HeldRef>& records) {
-  Unwritten unwritten{records.size()};
-  for (const HeldRef& held : records) unwritten.bytes += held->size;
-  return unwritten;
-}
-
 // At most, or 0 if this helper has not heard of the run.
 size_t blocks_in(const Node& node, const StepName& step) {
   const RunRef run = node.directory.run(step.run);
   return run ? run->declaration.slot_count() : 0;
 }
-
-bool is_gone(const HeldRef& held) { return held->role == Held::Role::kGone; }
 
 }  // namespace
 
@@ -38,7 +30,7 @@ WriteBack::WriteBack(Node& node, Holdings& holdings, Copier& copier, size_t free
       free_packs_(free_packs),
       patience_(node.loop, node.rpc),
       packs_(node, patience_, std::bind_front(&WriteBack::adopt, this)),
-      read_back_(node.loop, 1),
+      sender_(node, holdings, patience_),
       work_(node.loop),
       written_(node.loop),
       partners_(node, holdings, [this](const HeldRef& held) {
@@ -54,7 +46,7 @@ WriteBack::WriteBack(Node& node, Holdings& holdings, Copier& copier, size_t free
 }
 
 void WriteBack::take(const HeldRef& held) {
-  if (held->role == Held::Role::kGone || held->role == Held::Role::kPacker) return;
+  if (is_gone(held) || held->role == Held::Role::kPacker) return;
   if (held->role == Held::Role::kStaging) take_if_alone(*held);
   held->role = Held::Role::kPacker;
   note_unwritten(*held);
@@ -84,7 +76,8 @@ void WriteBack::flush_everything() {
   for (const auto& [step, batch] : holdings_.batches()) steps.push_back(step);
   for (const StepName& step : steps) {
     std::vector<HeldRef> mine = unwritten_of(step);
-    if (mine.empty() || store_error_ || !worth_sharing_in_drain(measure(mine))) continue;
+    if (mine.empty() || store_error_ || !worth_sharing_in_drain(Unwritten{mine.size(), total_size(mine)}))
+      continue;
     if (const Identity* writer = meeting_place(node_, step, free_packs_)) {
       node_.count("drainer_shared_a_pack");
       scope_.spawn(share(step, std::move(mine), {writer->address, writer->incarnation}));
@@ -203,7 +196,7 @@ Task<WriteBack::Loaded> WriteBack::load_pack(StepName step, std::vector<HeldRef>
 Task<> WriteBack::share(StepName step, std::vector<HeldRef> mine, PackTeam team) {
   for (const HeldRef& held : mine) held->in_pack = true;
   if (const auto pending = pending_.find(step); pending != pending_.end()) pending->second.unwritten = {};
-  const Result<> added = co_await add_to_pack(step, mine, team);
+  const Result<> added = co_await sender_.send(step, mine, team);
   for (const HeldRef& held : mine) held->in_pack = false;
   if (added) {
     node_.count("records_in_shared_packs", mine.size());
@@ -213,33 +206,6 @@ Task<> WriteBack::share(StepName step, std::vector<HeldRef> mine, PackTeam team)
     if (node_.draining) co_return schedule(step, node_.loop.now());
     schedule_asked(step);
   }
-}
-
-Task<Result<>> WriteBack::add_to_pack(StepName step, std::vector<HeldRef> mine, PackTeam team) {
-  const LinkId link = node_.peers.link(team.address, Traffic::kBulk);
-  Turns::Turn turn;  // Until the writer has the records, which it shows by reporting progress.
-  const std::function<void()> on_progress = [&] {
-    turn.reset();
-    mine.front()->moved = node_.loop.now();
-  };
-  const JoinPack join{team.writer, step, team.holders, measure(mine).bytes};
-  const Result<uint64_t> number = co_await patience_.ask(link, join, {}, on_progress);
-  if (!number) co_return fail(number.error());
-  uint64_t read_back_bytes = 0;
-  for (const HeldRef& held : mine) read_back_bytes += held->cached ? 0 : held->size - kHeaderBytes;
-  if (read_back_bytes > kLittleBytes) turn = co_await read_back_.take();
-  AddToPack add{team.writer, *number, {}};
-  Buffers payload;
-  for (const HeldRef& held : mine) {
-    const Result<Record> record = co_await holdings_.load(held);
-    if (is_gone(held)) continue;
-    if (!record) co_return fail(record.error());
-    const Buffers encoded = encode_record(*record);
-    add.sizes.push_back(total_size(encoded));
-    payload.insert(payload.end(), encoded.begin(), encoded.end());
-  }
-  const Result<NoReply> added = co_await patience_.ask(link, add, std::move(payload), on_progress);
-  co_return added.map([](NoReply /*durable*/) {});
 }
 
 // A shared pack whose write failed may have landed all the same, after its holders had given up and the step

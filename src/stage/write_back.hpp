@@ -1,11 +1,10 @@
 // Moves held records to the store in packs. It waits for a large pack until the assembler asks for the step.
 #pragma once
 
-#include "async/turns.hpp"
 #include "stage/copier.hpp"
 #include "stage/pack_rules.hpp"
+#include "stage/pack_sender.hpp"
 #include "stage/partner_watch.hpp"
-#include "stage/shared_packs.hpp"
 
 namespace tp {
 
@@ -48,7 +47,6 @@ class WriteBack {
   Task<Result<>> write_pack(StepName step, bool asked);
   Task<Loaded> load_pack(StepName step, std::vector<HeldRef> mine, bool asked);
   Task<> share(StepName step, std::vector<HeldRef> mine, PackTeam team);
-  Task<Result<>> add_to_pack(StepName step, std::vector<HeldRef> mine, PackTeam team);
   void adopt(Record record);
   Task<> keep_safe(StepName step);
   void on_still_packing(const StillPacking& question, const Caller& caller);
@@ -61,7 +59,7 @@ class WriteBack {
   size_t free_packs_;
   Patience patience_;
   SharedPacks packs_;
-  Turns read_back_;  // For other helpers' packs.
+  PackSender sender_;
   std::map<StepName, Pending> pending_;
   std::optional<Error> store_error_;  // Of the last write.
   int writes_ = 0;                    // In progress.
