@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "net/reactor.hpp"
 #include "net/real_loop.hpp"
 
 namespace tp {
@@ -24,6 +25,20 @@ TEST_F(LoopTest, TimersFireInOrderAndNeverEarly) {
   loop->at(Instant::max(), [] { FAIL(); });
   run_for(5ms);
   EXPECT_THAT(fired, ElementsAre(1, 3, 5));
+}
+
+TEST_F(LoopTest, AFloodOfDeferredWorkKeepsItsOrderAndLetsOtherWorkPass) {
+  auto& reactor = dynamic_cast<net::Reactor&>(*loop);
+  std::vector<int> done;
+  for (int i = 0; i < 4; ++i) {
+    reactor.defer([&, i] {
+      done.push_back(i);
+      if (i == 0) reactor.when_polled([&] { done.push_back(-1); });
+      std::this_thread::sleep_for(2ms);
+    });
+  }
+  ASSERT_TRUE(run_until([&] { return done.size() == 5; }));
+  EXPECT_THAT(done, ElementsAre(0, -1, 1, 2, 3));
 }
 
 TEST_F(LoopTest, ATimerThatIsAlreadyDueCanBeCancelled) {

@@ -1,0 +1,40 @@
+#include "client/tempo.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tp {
+namespace {
+
+TEST(Tempo, PatienceFollowsTheWholeBurstHoweverManyHelpersShareIt) {
+  for (const uint64_t helpers : {64, 512, 1024}) {
+    EXPECT_EQ(usual_patience(80'000 / helpers, helpers), kMostUsualPatience) << helpers;
+    EXPECT_EQ(usual_patience(2'000 / helpers, helpers), kLeastPatience) << helpers;
+  }
+}
+
+TEST(Tempo, ALargeRunExpectsCompanyUntilThePoolSaysOtherwise) {
+  Tempo tempo;
+  tempo.expect_company(2000);
+  EXPECT_EQ(tempo.patience(), kMostUsualPatience);
+  tempo.expect(2000 / 64, 64);
+  for (int i = 0; i < 2; ++i) tempo.note_answer(1ms);
+  EXPECT_EQ(tempo.patience(), kLeastPatience);
+  EXPECT_EQ(tempo.leisure(), 0ms);
+}
+
+TEST(Tempo, SlowAnswersAloneNeverMakeARankTooPatientForOneFault) {
+  Tempo tempo;
+  for (int i = 0; i < 10; ++i) tempo.note_answer(5s);
+  EXPECT_EQ(tempo.patience(), kMostUsualPatience);
+}
+
+TEST(Tempo, QuickAnswersDoNotUndoABlocksBackOff) {
+  Tempo tempo;
+  tempo.note_answer(1ms);
+  EXPECT_EQ(tempo.patience_after(0), 150ms);
+  EXPECT_EQ(tempo.patience_after(2), 2400ms);
+  EXPECT_EQ(tempo.patience_after(100), 8s);
+}
+
+}  // namespace
+}  // namespace tp
