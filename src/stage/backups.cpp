@@ -46,8 +46,9 @@ void Backups::on_stored(const Stored& notice, const Caller& /*caller*/) {
   std::vector<HeldRef> records;
   for (const CopyId& id : notice.ids) {
     const HeldRef held = holdings_.find(notice.step, id);
+    if (!held || held->owes_tidying) continue;
     // The copier still needs a record that is being staged here.
-    if (held && !(held->fresh && held->role == Held::Role::kStaging)) records.push_back(held);
+    if (!(held->fresh && held->role == Held::Role::kStaging)) records.push_back(held);
   }
   write_back_.release(notice.step, records);
 }

@@ -29,6 +29,9 @@ struct Held {
   bool in_pack = false;  // One that is being written, here or by another helper.
   bool alone = false;    // It has lost a partner.
   Instant moved;         // When the writer of its shared pack last reported progress.
+  // A write that fails may still leave a file. So one record of each pack stays until a write has succeeded,
+  // and looked at the step's folder, whatever other holders have stored.
+  bool owes_tidying = false;
   std::optional<Record> cached;
   std::optional<Journal::EntryId> entry;
   std::vector<Identity> asked;  // Helpers that were sent a copy.

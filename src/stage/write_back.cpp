@@ -155,7 +155,9 @@ Task<Result<>> WriteBack::write_pack(StepName step, bool asked) {
     }
   }
   Loaded pack = co_await load_pack(step, mine, asked);
-  if (pack.records.empty()) co_return Result<>();
+  const auto reminder = std::ranges::find_if_not(pack.held, is_gone);
+  if (reminder == pack.held.end()) co_return Result<>();
+  (*reminder)->owes_tidying = true;
   const Result<> written = co_await packs_.write(step, std::move(pack.records));
   for (const HeldRef& held : pack.held) held->in_pack = false;
   if (written) release(step, pack.held);

@@ -1,54 +1,15 @@
 // Teams of holders on the simulation's clock, network and store.
 #include <gmock/gmock.h>
 
-#include "fake/etcd.hpp"
-#include "fake/network.hpp"
-#include "fake/store_workers.hpp"
 #include "publish/flusher.hpp"
-#include "publish/unobserved.hpp"
+#include "publish/holder.hpp"
 #include "reader/run_writer.hpp"
-#include "stage/write_back.hpp"
 
 namespace tp::testing {
 namespace {
 
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
-
-constexpr uint64_t kMiB = uint64_t{1} << 20;
-
-struct Surroundings {
-  sim::Scheduler scheduler{1, false};
-  sim::Fabric fabric{scheduler};
-  sim::Etcd etcd;
-  sim::Files files;
-  Unobserved unobserved{files};
-};
-
-struct Holder {
-  Holder(Surroundings& world, uint64_t number)
-      : process(world.scheduler, site),
-        network(world.fabric, process),
-        kv(world.etcd, process),
-        workers(world.files, process),
-        disk(world.unobserved),
-        node({fmt::format("h{}", number), Incarnation{number + 1}, fmt::format("node:{}", number), ""},
-             process, network, kv, workers, workers) {
-    world.fabric.listen(node.self.address, network);
-  }
-
-  sim::Site site;
-  sim::Process process;
-  sim::Endpoint network;
-  sim::EtcdClient kv;
-  sim::StoreWorkers workers;
-  sim::Disk disk;
-  sim::FakeJournal journal{disk, process};
-  Node node;
-  Holdings holdings{node, journal, 1024 * kMiB, 80 * kMiB};
-  Copier copier{node, holdings};
-  WriteBack write_back{node, holdings, copier, 0};
-};
 
 // Four holders with a record each. The first is to write their pack.
 class SharingAPack : public ::testing::Test {
@@ -147,6 +108,25 @@ TEST_F(SharingAPack, TheWriterTakesOneLargePackAtATimeAndLetsSmallOnesPass) {
   EXPECT_LT(waits[1], 2s);
   EXPECT_LT(waits[2], 100ms);
   EXPECT_EQ(waits[3], Duration::max()) << "it never fits";
+}
+
+TEST_F(SharingAPack, ALatePackIsRemovedThoughItsWriteFailedAndAnotherHolderHasStoredItsRecords) {
+  Holder& late = holders.back();
+  const StepName step{declaration.id, 0};
+  const HeldRef held = late.holdings.of(step).front();
+  ASSERT_TRUE(world.files.put(layout::manifest(step.run, step.step), {}));
+  late.write_back.take_now(held);
+  const auto is_pack = [](const StoreEntry& file) { return file.name.ends_with(layout::kPackSuffix); };
+  while (std::ranges::none_of(world.files.list(layout::step_folder(step.run, step.step)).value(), is_pack))
+    world.scheduler.run_for(50us);
+  {
+    const sim::Undo outage = late.site.no_store.impose();
+    assembler.node.rpc.tell(assembler.node.peers.link(late.node.self.address), Stored{step, {held->id}});
+    world.scheduler.run_for(10s);
+  }
+  world.scheduler.run_for(10s);
+  EXPECT_THAT(packs(), IsEmpty());
+  EXPECT_EQ(late.holdings.held_bytes(), 0);
 }
 
 }  // namespace
