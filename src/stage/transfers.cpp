@@ -106,9 +106,13 @@ OfferReply Transfers::granted(const Transfer& transfer, Duration held) const {
 Task<> Transfers::answer_with_staged(TransferRef transfer, Caller caller, Duration held, Duration limit) {
   const Instant came = node_.loop.now() - held;
   const Inbox<Result<Staged>> outcome(node_.loop);
-  Scope round;  // It must not go on, and end the transfer for a reason that the rank never hears.
-  round.spawn(deliver_staged(transfer, outcome));
-  std::optional<Result<Staged>> staged = co_await outcome.within(limit);
+  std::optional<Result<Staged>> staged;
+  {
+    Scope round;  // It must not go on, and end the transfer for a reason that the rank never hears.
+    round.spawn(deliver_staged(transfer, outcome));
+    staged = co_await outcome.within(limit);
+  }
+  if (!staged) gate_.pump();  // The round has made room, and its rank may never call again.
   if (staged && !*staged) co_return caller.refuse(staged->error());
   if (!staged && transfer->outcome && !*transfer->outcome)
     co_return caller.refuse(transfer->outcome->error());
