@@ -14,6 +14,11 @@ constexpr Duration kLongestSetUp = 300ms;
 constexpr size_t kMostWaiting = 20'000;
 constexpr size_t kMostWaitingWithValues = 2048;
 constexpr uint64_t kTypicalRatio = 4;
+constexpr size_t kLongestAddress = 512;  // A host name has at most 253 bytes.
+
+uint64_t raw_bytes(const Declaration& declaration, const Offer& offer) {
+  return offer.box.cells() * size_of(declaration.fields[declaration.block_at(offer.block.slot).field].dtype);
+}
 
 }  // namespace
 
@@ -41,12 +46,18 @@ Queued Intake::why_offers_wait() const {
   return transfers_.disks_are_behind() ? Queued::kDisksBehind : Queued::kBehindOthers;
 }
 
-Result<RunRef> Intake::screen(const Offer& offer, const Principal& who) const {
+Result<RunRef> Intake::screen(const Offer& offer, const Buffer& payload, const Principal& who) const {
   Result<RunRef> run = node_.directory.writable_run(offer.block.run, who);
   if (!run) return run;
   const Result<> valid = (*run)->declaration.check_block(offer.block.step, offer.block.slot, offer.box);
   if (!valid) return fail(valid.error());
   if (!(offer.value_range >= 0)) return fail(Code::kInvalid, "the block's range is negative or NaN");
+  if (offer.left.size() > kLongestAddress)
+    return fail(Code::kInvalid, "the offer names an address of over {} bytes", kLongestAddress);
+  const uint64_t raw = raw_bytes((*run)->declaration, offer);
+  if (!payload.empty() && payload.size() != raw)
+    return fail(Code::kInvalid, "the offer has {} bytes of values, and its box needs {}", payload.size(),
+                raw);
   if (node_.draining) return fail(Code::kUnavailable, "the helper is draining");
   if (holdings_.full())
     return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
@@ -62,7 +73,7 @@ Address Intake::other_home(const Offer& offer) const {
 }
 
 void Intake::on_offer(const Offer& offer, const Caller& caller, const Buffer& payload) {
-  const Result<RunRef> screened = screen(offer, caller.principal());
+  const Result<RunRef> screened = screen(offer, payload, caller.principal());
   if (!screened && screened.error().permanent()) return caller.refuse(screened.error());
   if (!screened) {
     return turn_away(caller, {.admission = Admission::kElsewhere,
@@ -88,8 +99,7 @@ void Intake::on_offer(const Offer& offer, const Caller& caller, const Buffer& pa
 
 void Intake::queue(const RunRef& run, const Offer& offer, const Caller& caller, const Buffer& payload) {
   const Declaration& declaration = run->declaration;
-  uint64_t bytes =
-      offer.box.cells() * size_of(declaration.fields[declaration.block_at(offer.block.slot).field].dtype);
+  uint64_t bytes = raw_bytes(declaration, offer);
   const bool keeps_values = payload.size() <= kMostOfferedBytes && gate_.waiting() < kMostWaitingWithValues;
   const Buffer values = keeps_values ? payload : Buffer();
   if (const std::optional<uint64_t> missing = transfers_.bytes_to_resume(offer)) {

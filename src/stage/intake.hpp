@@ -31,7 +31,7 @@ class Intake {
 
  private:
   void on_offer(const Offer& offer, const Caller& caller, const Buffer& payload);
-  [[nodiscard]] Result<RunRef> screen(const Offer& offer, const Principal& who) const;
+  [[nodiscard]] Result<RunRef> screen(const Offer& offer, const Buffer& payload, const Principal& who) const;
   [[nodiscard]] Address other_home(const Offer& offer) const;
   void queue(const RunRef& run, const Offer& offer, const Caller& caller, const Buffer& payload);
   void turn_away(const Caller& caller, OfferReply reply);

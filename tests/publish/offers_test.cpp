@@ -49,6 +49,13 @@ class Offering : public ::testing::Test {
     got = co_await answer;
   }
 
+  void expect_refusal(const Offer& offer, const Buffer& payload, const std::string& why) {
+    const Result<OfferReply> reply = await(send(offer, payload));
+    ASSERT_FALSE(reply);
+    EXPECT_EQ(reply.error().code, Code::kInvalid);
+    EXPECT_THAT(reply.error().message, ::testing::HasSubstr(why));
+  }
+
   Surroundings world;
   Declaration declaration =
       normalize({{"sim", "0"}, 0, 1, {{.name = "f", .shape = {8, 1, 4}, .blocks = 8}}}).value();
@@ -68,6 +75,19 @@ TEST_F(Offering, TheQueueMovesOnWhenPrepareRoundsAreGivenUpAndTheirRanksSayNoMor
   const Result<OfferReply> reply = await(send(offer_of(at_once), values));
   ASSERT_TRUE(reply) << reply.error().message;
   EXPECT_EQ(reply->admission, Admission::kGranted);
+}
+
+TEST_F(Offering, ALongAddressIsRefused) {
+  Offer offer = offer_of(0);
+  offer.left = std::string(kMiB, 'x');
+  expect_refusal(offer, values, "address");
+}
+
+TEST_F(Offering, ValuesThatDoNotFitTheBoxAreRefused) {
+  Offer offer = offer_of(0);
+  offer.box.extent = {};
+  expect_refusal(offer, values, "values");
+  expect_refusal(offer_of(0), Buffer(std::string(kMiB, '\0')), "values");
 }
 
 }  // namespace
