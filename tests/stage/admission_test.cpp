@@ -123,11 +123,18 @@ TEST(Window, SlowRanksDoNotShrinkItBelowTwoLargeBlocks) {
 
 TEST(BlockLimit, FallsOnceForEachRoundOfDelayAndRecovers) {
   BlockLimit limit;
-  const size_t first = limit.blocks();
+  for (int i = 0; i < 20; ++i) limit.note_round(kStart, kStart + 1ms);
+  ASSERT_EQ(limit.blocks(), 24U);
   for (int i = 0; i < 20; ++i) limit.note_round(kStart, kStart + 400ms);
-  EXPECT_EQ(limit.blocks(), first * 7 / 10);
+  EXPECT_EQ(limit.blocks(), 16U);
   for (int i = 0; i < 200; ++i) limit.note_round(kStart + 1s, kStart + 1001ms);
-  EXPECT_GT(limit.blocks(), first);
+  EXPECT_EQ(limit.blocks(), 26U);  // By one block for each round of them all.
+}
+
+TEST(BlockLimit, NeverFallsBelowOneBlock) {
+  BlockLimit limit;
+  for (int i = 0; i < 20; ++i) limit.note_round(kStart + i * 1s, kStart + i * 1s + 400ms);
+  EXPECT_EQ(limit.blocks(), 1U);
 }
 
 TEST(BlockLimit, StartsEachBurstLowAndDoublesWithEachQuickRound) {
