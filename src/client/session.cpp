@@ -19,6 +19,7 @@ constexpr Duration kAnswerBy = 1900ms;
 constexpr Duration kPromptStaging = 400ms;
 constexpr Duration kLookAgain = 10ms;
 constexpr Duration kRetryGrace = 50ms;
+constexpr Duration kStagedLasts = 2s;  // A commit does not ask whether the holders are still there.
 
 struct RunState {
   OpenRun run;
@@ -115,6 +116,7 @@ class Session::State {
       if (effort->met_delay && !effort->replaces_staged && staged->binding && state.history.may_refuse(block))
         commit_by = std::min(commit_by, called + kAnswerBy - rank_.tempo.commit_time());
       effort->staged = std::move(*staged);
+      effort->staged_at = rank_.loop.now();
     }
     if (rank_.loop.now() <= commit_by) co_return Result<>();
     co_return fail(Code::kUnavailable, "the block was staged too late for this attempt");
@@ -167,7 +169,8 @@ class Session::State {
     std::shared_ptr<Effort>& effort = state.efforts[block.key()];
     if (effort.use_count() > 1)
       return std::make_shared<Effort>(Effort{block.digest, called});  // Another thread's.
-    if (!effort || effort->digest != block.digest) {
+    if (!effort || effort->digest != block.digest ||
+        (effort->staged && called > effort->staged_at + kStagedLasts)) {
       if (effort) abandon(*effort);
       const bool replaces_staged = effort && (effort->staged || effort->replaces_staged);
       effort = std::make_shared<Effort>(Effort{block.digest, effort ? effort->began : called});

@@ -42,7 +42,8 @@ struct Effort {
   std::unique_ptr<PendingOffer> offer;
   std::unique_ptr<Transfer> transfer;
   std::optional<Staged> staged;  // By `helper`, too late in an attempt to be committed.
-  bool replaces_staged = false;  // The user sent other values after such a BUSY, and may do so each time.
+  Instant staged_at;
+  bool replaces_staged = false;  // The retry came late or with other values, and may do so each time.
   bool asked_the_way = false;
   bool told_to_wait = false;
   bool met_delay = false;     // The pool was slow to answer, or an attempt has ended.

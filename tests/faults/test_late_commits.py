@@ -1,0 +1,79 @@
+"""While a large run is open, a block that is staged slowly gets BUSY, and its commit waits for the retry."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import tidepool
+from faults.history.ranks import Rank
+from faults.history.reader import Watcher
+from faults.history.record import BUSY, IN_DOUBT
+from faults.history.workload import Load
+from faults.rig.drill import assert_kept
+from faults.rig.shim import Call
+
+SMALL = Load("small", ranks=20, block_shape=(2, 16, 16), period_s=1)  # Its values ride with the offer.
+SLOW_SYNC_S = 0.41
+
+
+def open_large_run(site):
+    field = tidepool.Field(shape=(20_000, 2, 2), dtype="float32", blocks=20_000, abs_error=1e-3)
+    with tidepool.connect(site.file) as pool:
+        pool.open("crowd", "first", 0, fields={"u": field})
+
+
+def together(function, *columns):
+    with ThreadPoolExecutor(len(columns[0])) as threads:
+        return list(threads.map(function, *columns))
+
+
+def insist(rank, step, variant):
+    deadline = time.monotonic() + 20
+    while rank.attempt(step, variant) in (BUSY, IN_DOUBT):
+        assert time.monotonic() < deadline, "the block is never saved"
+        time.sleep(0.02)
+
+
+@pytest.fixture
+def refused(make_drill):
+    """A drill, a simulation, and its ranks, whose blocks of step 0 were refused while syncs were slow."""
+    drill = make_drill(12)
+    site = drill.site
+    open_large_run(site)
+    simulation = drill.simulation(SMALL)
+    with open(simulation.record, "ab", buffering=0) as record:
+        ranks = together(lambda block: Rank(site.file, SMALL, block, record), range(SMALL.ranks))
+        simulation.watcher = Watcher(site.store, SMALL)
+        for helper in site.running():
+            helper.shim.set(Call.SYNC, f"{helper.dir}/", delay_s=SLOW_SYNC_S)
+        assert set(together(lambda rank: rank.attempt(0, 0), ranks)) == {BUSY}
+        site.mend_files()
+        yield drill, simulation, ranks
+
+
+def test_the_retry_has_the_same_values_or_others_or_two_threads_or_never_comes(refused):
+    drill, simulation, ranks = refused
+    variants = [[0], [1], [0, 1], [0, 0], []]
+    retries = [(rank, 0, variant) for rank in ranks for variant in variants[rank.block % len(variants)]]
+    together(insist, *zip(*retries))
+    history, _ = drill.close_and_salvage(simulation)
+    assert_kept(history, one_fault=False)
+    assert len(history.salvaged) == SMALL.ranks * 4 // 5
+
+
+def test_both_holders_are_lost_before_the_retry(refused):
+    drill, simulation, ranks = refused
+    site = drill.site
+    members = site.ledger_members(SMALL.name)
+    doomed = [helper for helper in site.running() if helper not in members]
+    for helper in doomed:
+        helper.signal(signal.SIGSTOP)
+    for helper in doomed:
+        helper.destroy()
+    site.grow(3)
+    time.sleep(3)
+    together(lambda rank: insist(rank, 0, 0), ranks)
+    drill.await_published(simulation, 0)
+    assert_kept(simulation.history(), one_fault=False)
