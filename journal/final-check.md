@@ -1,6 +1,6 @@
 # The last check against the promises
 
-An independent check, from the brief and the manual. Its ranks, reader and checker share no code with the product or with
+An independent check, from the project's requirements and the manual. Its ranks, reader and checker share no code with the product or with
 `tests/faults/history`. On one machine it uses `tests/faults/rig` to start processes and cut links.
 
 ## Method

@@ -1,6 +1,6 @@
 # Where the main job's time goes
 
-The first working version (tag `baseline`) already ran at about 6 times SST with ZFP. The aim was 10. This round did not raise
+The first working version (tag `baseline`) already ran at about 6 times SST with ZFP. The aim was 10. This work did not raise
 peak throughput; it fixed overload. Current figures and the method are in `docs/performance.md`.
 
 ## Baseline against cb0f6fa

@@ -69,7 +69,8 @@ class Sweep {
     }
     fmt::print("{} seeds from {}: {} failed; {:.0f} simulated s in {:.1f} s\n", done_, options_.first,
                failures_.load(), to_seconds(simulated_), to_seconds(took));
-    if (failures_ > 0) fmt::print("Replay one with: simulate --first SEED --trace\n");
+    if (failures_ > 0)
+      fmt::print("Replay one with: simulate --first SEED --trace{}\n", options_.crowded ? " --crowded" : "");
     return covered && failures_ == 0;
   }
 
