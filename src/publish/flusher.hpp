@@ -4,7 +4,7 @@
 #include "ledger/messages.hpp"
 #include "node/node.hpp"
 #include "stage/messages.hpp"
-#include "stage/patience.hpp"
+#include "stage/writing_patience.hpp"
 
 namespace tp {
 
@@ -36,7 +36,7 @@ class Flusher {
 
   Node& node_;
   size_t free_packs_;
-  Patience patience_;
+  WritingPatience patience_;
 };
 
 }  // namespace tp

@@ -9,7 +9,7 @@ namespace tp {
 
 class PackSender {
  public:
-  PackSender(Node& node, Holdings& holdings, Patience& patience)
+  PackSender(Node& node, Holdings& holdings, WritingPatience& patience)
       : node_(node), holdings_(holdings), patience_(patience), read_back_(node.loop, 1) {}
 
   // Succeeds once the records are durable in the team's pack. `mine` must not be empty.
@@ -18,7 +18,7 @@ class PackSender {
  private:
   Node& node_;
   Holdings& holdings_;
-  Patience& patience_;
+  WritingPatience& patience_;
   Turns read_back_;
 };
 

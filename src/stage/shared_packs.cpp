@@ -42,7 +42,7 @@ Result<std::vector<Record>> decode_records(const StepName& step, std::span<const
 
 }  // namespace
 
-SharedPacks::SharedPacks(Node& node, const Patience& patience, std::function<void(Record)> on_failure)
+SharedPacks::SharedPacks(Node& node, const WritingPatience& patience, std::function<void(Record)> on_failure)
     : node_(node), patience_(patience), on_failure_(std::move(on_failure)), written_(node.loop) {
   node_.rpc.serve<JoinPack>(Access::kPoolKey, [this](JoinPack request, const Caller& caller) {
     scope_.spawn(answer_join(std::move(request), caller));
@@ -133,7 +133,8 @@ Task<> SharedPacks::answer_add(PackRef pack, Caller caller) {
 // A holder that does not come may be paused, or have nothing left to write.
 Instant SharedPacks::closing_time(const Pack& pack) const {
   if (pack.waiting > 0) return Instant::max();
-  if (pack.arrived < pack.joined) return pack.last_news + patience_.now() + Patience::time_for(pack.bytes);
+  if (pack.arrived < pack.joined)
+    return pack.last_news + patience_.now() + WritingPatience::time_for(pack.bytes);
   if (pack.expected == 0) return pack.last_news + kWaitForDrainers;
   return pack.last_news + (pack.arrived < pack.expected ? patience_.now() / 2 : 0s);
 }

@@ -5,7 +5,7 @@
 #include "format/record.hpp"
 #include "node/node.hpp"
 #include "stage/messages.hpp"
-#include "stage/patience.hpp"
+#include "stage/writing_patience.hpp"
 
 namespace tp {
 
@@ -15,7 +15,7 @@ constexpr uint64_t kLittleBytes = uint64_t{256} << 10;
 class SharedPacks {
  public:
   // `on_failure` gets one record of each shared pack whose write has failed.
-  SharedPacks(Node& node, const Patience& patience, std::function<void(Record)> on_failure);
+  SharedPacks(Node& node, const WritingPatience& patience, std::function<void(Record)> on_failure);
 
   // Writes a pack under a new name, for this helper or for others.
   Task<Result<>> write(StepName step, std::vector<Record> records);
@@ -50,7 +50,7 @@ class SharedPacks {
   Task<> fill_and_write(PackRef pack);
 
   Node& node_;
-  const Patience& patience_;
+  const WritingPatience& patience_;
   std::function<void(Record)> on_failure_;
   std::list<PackRef> packs_;  // Oldest first.
   uint64_t last_shared_ = 0;

@@ -57,7 +57,7 @@ class WriteBack {
   Holdings& holdings_;
   Copier& copier_;
   size_t free_packs_;
-  Patience patience_;
+  WritingPatience patience_;
   SharedPacks packs_;
   PackSender sender_;
   std::map<StepName, Pending> pending_;

@@ -11,9 +11,9 @@ namespace tp {
 
 constexpr Duration kWritingHeartbeat = 100ms;
 
-class Patience {
+class WritingPatience {
  public:
-  Patience(Loop& loop, Rpc& rpc) : loop_(loop), rpc_(rpc) {}
+  WritingPatience(Loop& loop, Rpc& rpc) : loop_(loop), rpc_(rpc) {}
 
   [[nodiscard]] Duration now() const { return std::min(kLeast + 6 * *lateness_, kMost); }
   // How much longer a message takes to arrive, at worst, if it has this payload.
