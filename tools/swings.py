@@ -2,7 +2,8 @@
 """Many ranks on one machine, while the pool swings between sizes with steps half built and two helpers fail.
 
 Each resize begins just before a burst. One helper is killed, and later one is paused, at the largest size.
-Prints each step's stall and lag, and exits with 1 if a promise was broken.
+Prints each step's stall and lag, and exits with 1 if a promise was broken,
+or a resize or a fault added over 2 s to the stall of the steady first step.
 """
 
 import argparse
@@ -17,6 +18,7 @@ from harness.script import Script
 from harness.service import Service, running_service
 
 SIMULATIONS = 40
+MOST_ADDED_STALL_S = 2
 RANKS_SHARE = 0.4  # Of the cores.
 
 
@@ -91,6 +93,11 @@ def run(options: argparse.Namespace, service: Service, record: Path) -> tuple[Re
     return verify(service, record) | {"steps": steps}, events
 
 
+def slow_steps(report: Report) -> list[int]:
+    limit = max(row["stall_s"] for row in report["steps"] if row["step"] == 0) + MOST_ADDED_STALL_S
+    return sorted({row["step"] for row in report["steps"] if row["stall_s"] > limit})
+
+
 def show(report: Report, events: dict[int, str], peaks: Peaks) -> None:
     for step in sorted({row["step"] for row in report["steps"]}):
         rows = [row for row in report["steps"] if row["step"] == step]
@@ -102,6 +109,8 @@ def show(report: Report, events: dict[int, str], peaks: Peaks) -> None:
     print(f"files a block: {report['files_per_block']:.4f}")
     print(f"most descriptors: {peaks.descriptors}; largest helper: {peaks.helper_mb:.0f} MB")
     broken = {promise: found["count"] for promise, found in report["breaches"].items() if found["count"]}
+    if slow := slow_steps(report):
+        broken[f"steps that stalled over {MOST_ADDED_STALL_S} s longer than step 0"] = slow
     print(f"broken: {broken}" if broken else "every promise was kept")
 
 
@@ -123,7 +132,7 @@ def main() -> int:
         with running_service(options.tidepool, pool, options.sizes[0], split_cores()[1]) as service:
             report, events = run(options, service, Path(work, "record.tsv"))
     show(report, events, peaks)
-    return 0 if report["ok"] else 1
+    return 0 if report["ok"] and not slow_steps(report) else 1
 
 
 if __name__ == "__main__":
