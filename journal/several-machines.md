@@ -1,9 +1,22 @@
 # Runs on several machines
 
-[admission.md](admission.md) tells what these runs broke and how it was mended, and `docs/scale.md` has the hardware and the figures. This page
+`docs/scale.md` has the figures that stand, and [admission.md](admission.md) tells what the first runs broke and how it was mended. This page
 has the rest.
 
-## Faults, with real power loss
+## Twenty VMs, before relays and shared packs
+
+64 helpers on eight 4-core VMs, ranks on six 8-core VMs, three etcd members with 2 cores each, and three MinIO shards with 4. Plain TCP carried 4.6 to
+4.8 GB/s in 96 streams. Each row is one verified run of 40 aligned simulations with no IN_DOUBT, at 6b0815b (the 4 KB row at 1b1cc65).
+
+| Ranks | Block | Raw GB/s | Stall, median / worst | Publish lag, median / worst | Files a block |
+|--:|--:|--:|--:|--:|--:|
+| 8,000 | 8 MiB | 3.3, or 72% of plain TCP | 14.7 / 20.1 s | 1.0 / 3.0 s | 0.24 |
+| 16,000 | 1 MiB | 2.3 | 6.1 / 8.5 s | 1.6 / 2.2 s | 0.15 |
+| 80,000 | 4 KiB | 0.054 | 5.5 / 6.1 s | 0.5 / 0.9 s | 0.028 |
+
+With the pool idle, 448 helpers drained at once in 8.3 s, bound by etcd's 2 cores a member.
+
+### Faults, with real power loss
 
 One run on the 20 VMs, shortly before 1b1cc65: 16,000 ranks of 1 MiB, eight steps 12 s apart, with 5% of refused blocks retried with other
 bytes and 2% of saves resent. Helpers' folders and etcd's data lost their unsynced writes at each power loss. The store's did not.
@@ -25,9 +38,8 @@ same load without faults then had none. The run with faults was not repeated at 
 
 ## Ten VMs, after relays and shared packs
 
-**Hardware.** One etcd member and two MinIO shards with 4 cores each, four helpers' machines with 6, and three senders with 8, all AMD EPYC VMs.
-Twenty could not be had. Plain TCP carried 2.04 GB/s in 48 streams. Each figure is one run, and the VMs' speeds drift: the slowest sender was not always
-the same one. Every run but m2 was verified in full, and none lost, duplicated or reordered a block or missed a bound.
+`docs/scale.md` has the hardware. Each figure is one run, and the slowest sender was not always the same one.
+Every run but m2 was verified in full, and none lost, duplicated or reordered a block or missed a bound.
 
 Each VM's link is a tunnel with one thread for both directions. In b2 it took 99% of a core on a sender and 93% on a helpers' machine, while
 over half of the sender's cores were idle. By then that sender's queue had dropped one packet in three since it started. So packets are scarce
@@ -82,18 +94,7 @@ connections, as ranks with old views look for a helper that is left. With 1,760 
 
 ### Machine faults
 
-At af8234b, with the swings' load on 32 helpers, 5% of refused blocks retried with other bytes, and 2% of saves resent.
-
-| Step | Fault | Worst stall, s | IN_DOUBT |
-|--:|---|--:|--:|
-| 0, 2, 5 | None | 6.9 to 7.2 | 0, but 33 for later resends of these steps |
-| 1 | One machine of four cut off for 5 s | 9.3 | 122 |
-| 3 | Power loss on one machine, back after 3 s | 13.7 | 0 |
-| 4 | Power loss on every helper machine and on etcd, back after 4 s | 22.4 | 3,384 |
-| 6 | One machine destroyed | 23.5 | 32 |
-| 7 | It stays away | 20.1 | 0 |
-
-All 320,000 blocks were saved, and lag stayed under 1.4 s. One answer took 2.05 s, which breaks P4 and P6. The destroyed machine cost so much because
+The table is in `docs/scale.md`. Its answer of 2.05 s breaks P4 and P6. The destroyed machine cost so much because
 ranks with old views took second choices on that same machine, and by then bore 5 to 8.6 s of silence from each. A shorter run before it, with 1,760 ranks of
 4 KB and no destroyed machine (12415df), kept every promise.
 
@@ -105,9 +106,11 @@ machine at a load of 170 to 450, so its answers of up to 5.9 s, 5 IN_DOUBT and l
 
 ## What was planned and not run
 
-The full volume needs about 135 such VMs: 64 for 512 helpers, 44 for the ranks and 24 for the store. Clusters of 135, 75, 47 and then 20 VMs could
-not be had when the code was ready for them. So these remain open: the swings of 64, 256, 512 and 64 helpers under load, 640 GB bursts with either
-encoding, and throughput for each helper at 512 against 64.
+The full volume needs about 150 such VMs: 72 for 512 helpers, 48 for the ranks and 28 for the store. Clusters of 135, 75, 47 and then 20 VMs could
+not be had when the code was ready for them. A last attempt asked for 151, 33 and 10, over half an hour, and got none. So no commit after af8234b
+has run on separate machines, which leaves the effect there of 47e4f80 (second choices), 249fa39 (a faulty helper in a large burst), 8537045 (old views
+in a shrink), e89c517 (the flood of first calls) and d2c884c (polling) unknown. These remain open too: the swings of 64, 256, 512 and 64 helpers under
+load, 640 GB bursts with either encoding, the smallest pool for `auto`, and throughput for each helper at 512 against 64.
 
 ## Seen and left
 
