@@ -67,3 +67,37 @@ The other caveats describe refusals, reported failures, or losses that take more
 `protocol.md` had the rank's allowance doubling (it quadruples), and lacked the limits on blocks at once and for each
 machine, two rules for writing a pack, and the second holder's 60 s. In `architecture.md` the threads were miscounted,
 and two folders stood above others that depend on them. The limit of 100,000 runs was stated nowhere.
+
+## Second reading: all that changed after 0.1.0
+
+The same kind of reading, of the relays, shared packs, claims, the folder store, the poller and the exit handler. It was
+also read against the ledger's seven rules, the rule for dropping a copy, references held across a wait, and what a token's
+holder can send. Each test below failed before its fix.
+
+| What was assumed | What is so | Fix, and its test |
+|---|---|---|
+| A failed write is retried, and the retry tidies the step's folder | A notice that another holder had stored the records left nothing to retry, so the failed write's file stayed. The simulation showed it as `garbage_goes`; the trace of one such seed had a drainer with a slow store, the notice, and then an outage. | One record of each pack ignores such notices. `shared_packs_test.cpp` |
+| Whatever frees a place under the limit on blocks also serves the queue | A prepare round that was given up for a plain grant did not. If its rank never called again, queued offers could stand until a hold ended, up to 60 s, while the helper told them that it lived. | It serves the queue. `offers_test.cpp` |
+| An offer is small | The address of the helper that it left could fill a 2 MiB frame, in each of 20,000 queued offers. | Over 512 bytes is refused. The same file |
+| An offer's values fit its box | Values for an empty box made a transfer that was complete and never staged, which every retry resumed. | Any other size is refused. The same file |
+
+| Found to agree | Checked against |
+|---|---|
+| A watch that starts from a relayed copy repeats that copy's revision, so it loses no deletion to a compaction | etcd's issue 18089 |
+| A claim and the bucket's marker rest on `If-None-Match` alone, and each shard is probed before its first create | The AWS reference for conditional requests |
+| A missing key gives 403 without the right to list. That is reported, and never taken for absence. The manual now names the right | The AWS reference for `GetObject` |
+| A descriptor is removed from epoll by name, since a forked child may hold a copy. A child never frees its parent's pool, which would do that for both | `epoll(7)` |
+| Each write to an edge-triggered eventfd wakes the loop, unread. No man page promises it | libuv and libevent rely on it too |
+| A handler may call `exit` again. `exit(3)` calls that undefined, and glibc supports it on purpose. The library cannot be unloaded under its handler | glibc's `stdlib/exit.c`; `-z nodelete` |
+| The notice of a superseded ledger is sent only after the swap has won. A round that is given up has used its ballot for nothing else | Rules 3 and 6 |
+| A holder keeps its records until the shared pack is durable. A STAGED kept for a later attempt names records that holders guard as they do saved ones | The rule for dropping a copy |
+
+Left as they are:
+
+- The gap in a watch that follows a listing, above, now also reaches the helpers that listen to that relay.
+- A link's calls in progress are not counted. A token's holder who floods a helper with them costs it memory, and a loop ends
+  the process at four million timers.
+- A pool that claims a parked run, and is stopped before the ledger has members, keeps the claim. Another pool needs `adopt`.
+- With these fixes, 60,000 seeds had no `garbage_goes`. One failed `stall_is_under_two_seconds`, as it did before them: 2,154 ms,
+  of which 616 were the open. A helper with a slow network had raised the rank's patience, its STAGED came too late for the first
+  attempt, and the commit then waited 633 ms for that same helper before it tried another.
