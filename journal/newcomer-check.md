@@ -1,6 +1,7 @@
 # Reading the project as a newcomer
 
-A model that had written none of the code followed the manual from a clean clone, and then read the tree.
+A model that had written none of the code followed the manual from a clean clone, and then read the tree. Another did
+[the same again](#the-second-reading) after the first release.
 
 ## Using it
 
@@ -44,5 +45,34 @@ No module included one above it, but nothing held that. `tests/docs/test_source_
 | `local/launcher` and `load/children` fork, and do not use `base/spawn`. | One takes a lock between fork and exec. The other never calls exec. |
 | `pool/private_file` and the POSIX store both write a temporary file and rename it. | One is a single small file for its owner alone. The other also creates exclusively, relative to an open folder. |
 | `LocalPool` in the tests and `Service` in `tools/harness` both run commands on a pool. | `Service` adopts every orphan to count its CPU, so it can own only one pool in a process. Tests run several. |
-| `stage/intake.cpp` both admits offers and follows transfers. | Admission decides by the transfers in hand. Two classes would each need the other's state. |
 | `status` fails when no helper runs, even if etcd does. | It asks the helpers, so that a user's token is enough. The message asks whether the pool is running. |
+
+## The second reading
+
+This one began at b99b1fb, after relays, shared packs, claims and the work on large bursts.
+
+From a clean clone, `./run build`, `./run demo` and the README's first simulation worked as documented. So did a second pool on the same
+store, which was refused the run until the first had stopped. Wrong folders and names got messages that name the cause.
+
+The modules still include each other one way, and no new logic stood twice. Three files had two jobs each:
+
+| Found | Now |
+|---|---|
+| `stage/intake.cpp`, 422 lines | `Intake` answers offers, and `Transfers` takes a block from its grant to STAGED. The first reading had left it, guessing that each half would need the other's state. Admission needs only five questions answered, and transfers need only the gate and the block limit. |
+| `client/session.cpp` | `History` has what a rank has heard of its blocks, with unit tests. `Session` drives an attempt. |
+| `stage/write_back.cpp` also spoke a holder's side of a shared pack | `PackSender` |
+| Two headers named `patience.hpp`, about different waits | The one in `stage` is `writing_patience.hpp`. |
+
+`simulate --seeds 3000` reported 207,561 simulated seconds before and after the splits, and 233,715 with `--crowded`.
+
+The checks and the manual had fallen behind the code:
+
+| Found | Now |
+|---|---|
+| Two planted bugs, `busy_after_commit` and `one_copy_only`, no longer matched, which stops that whole stage. | They match. |
+| CI ran only 300 crowded seeds, and the hint for replaying one left out `--crowded`. | It sweeps as many as of the others, and the hint has the flag. |
+| A sweep did not have to reach `offers_moved`. | It must. |
+| The promises said that only faults cause IN_DOUBT. [Saturated links](several-machines.md) have caused it with none. | They say so. That is a limit still to be lifted, and the words do not mend it. |
+| Several busy reasons and all new counters were undocumented, and two pages counted 4 threads for small store calls, not 16. | Rewritten. |
+
+No seed makes a holder wait for room in a shared pack, because simulated blocks are tiny. `tests/publish/shared_packs_test.cpp` covers that.
