@@ -20,6 +20,48 @@ baseline's third run (its virtual CPUs waited 136 s, against 4 to 18 s in the ot
 
 The fastest single `peak` run was the baseline's, and memory at peak rose by about 15 MB, 8 of them for the packs' buffers.
 
+## Baseline against b99b1fb
+
+Timed the same way, on an idle 32-core VM whose virtual CPUs waited 2 to 13 s in a run. Every run was verified and passed.
+ADIOS2 and the TCP limit were not run again.
+
+| | `baseline` | b99b1fb |
+|---|---|---|
+| `disk`, GB/s written, just before `peak` | 5.74, 3.63, 3.72 | 3.46, 3.56, 3.59 |
+| `peak`, GB/s | 6.52, 5.18, 5.29 | **4.81, 4.32, 4.99** |
+| `peak`, GB per CPU-s | 1.00, 1.01, 0.95 | 1.01, 0.94, 1.00 |
+| `peak`, worst lag in s | 0.27, 0.29, 0.26 | 0.28, 0.34, 0.27 |
+| `peak`, helper MB | 137, 127, 136 | **170, 169, 165** |
+| `short`, helper MB | 102, 97, 99 | 97, 105, 103 |
+| `burst`, mean stall in s | 0.60, 0.73, 0.69 | 0.59, 0.59, 0.66 |
+| `burst`, worst stall in s | 0.82, 0.90, 0.86 | **0.92, 0.91, 1.04** |
+| `overload`, GB/s | 4.35, 3.27, 3.85 | 4.78, 5.14, 4.97 |
+| `overload`, worst lag in s | 1.98, 3.82, 2.34 | 0.29, 0.23, 0.25 |
+| `overload`, helper MB | 264, 269, 245 | 187, 179, 184 |
+| `neighbour`, added stall in ms | 195, 140, 148 | 129, 153, 136 |
+| `4kb`, MB/s | 71, 69, 69 | 68, 69, 76 |
+| `4kb`, MB per CPU-s | 11.3, 10.3, 10.7 | 10.8, 10.7, 11.9 |
+| `256kb`, GB/s | 3.05, 2.69, 2.61 | 2.72, 2.27, 2.48 |
+| `64mb`, GB/s | 5.18, 4.79, 4.17 | 4.36, 4.03, 4.30 |
+| `float64`, GB/s | 8.55, 7.37, 7.57 | 7.41, 6.72, 8.07 |
+| `thin`, GB/s | 4.06, 4.08, 3.79 | 3.85, 3.72, 4.04 |
+| `fill`, GB/s | 3.39, 3.23, 2.87 | 2.99, 2.94, 3.36 |
+| `noise`, GB/s | 0.63, 0.59, 0.59 | 0.63, 0.63, 0.81 |
+| `noise`, helper MB | 233, 288, 235 | 196, 219, 188 |
+| `small`, GB/s | 5.57, 5.25, 5.50 | 5.63, 5.13, 5.40 |
+| `rank`, GB/s | 6.16, 4.97, 4.81 | 5.16, 4.17, 5.42 |
+| `capped-helper`, mean stall in s | 1.61, 1.61, 1.49 | 1.34, 1.44, 1.43 |
+| `capped-auto`, mean stall in s | 0.65, 0.66, 0.65 | 0.54, 0.54, 0.56 |
+| `capped-rank`, mean stall in s | 0.41, 0.42, 0.45 | 0.41, 0.41, 0.43 |
+| `analyses`, GB per CPU-s | 0.30, 0.30, 0.28 | **0.22, 0.19, 0.21** |
+| `analyses`, worst lag in s | 0.46, 0.57, 0.52 | **0.79, 0.81, 0.78** |
+| `wide`, GB per CPU-s | 0.49, 0.48, 0.50 | **0.48, 0.47, 0.44** |
+| `wide`, worst lag in s | 3.18, 3.07, 3.22 | **3.37, 3.62, 3.80** |
+
+Bold marks a row in which every run is worse than every run of the baseline. The median of `peak` is 9% lower at the same cost in CPU.
+The baseline's first run met a much faster disk, but it won the other two pairs as well. `analyses` does 30% less for each CPU-second;
+cb0f6fa still gave 0.29, so a later change costs that. These runs do not show the cause of either.
+
 ## The profile
 
 `perf record` on the helpers during `peak` on a busy machine, as shares of their CPU:
