@@ -72,11 +72,12 @@ and two folders stood above others that depend on them. The limit of 100,000 run
 
 The same kind of reading, of the relays, shared packs, claims, the folder store, the poller and the exit handler. It was
 also read against the ledger's seven rules, the rule for dropping a copy, references held across a wait, and what a token's
-holder can send. Each test below failed before its fix.
+holder can send. Each fault below was reproduced before its fix.
 
 | What was assumed | What is so | Fix, and its test |
 |---|---|---|
 | A failed write is retried, and the retry tidies the step's folder | A notice that another holder had stored the records left nothing to retry, so the failed write's file stayed. The simulation showed it as `garbage_goes`; the trace of one such seed had a drainer with a slow store, the notice, and then an outage. | One record of each pack ignores such notices. `shared_packs_test.cpp` |
+| Whoever first sees a manifest tidies its step | A resumed ledger counted the manifests and went on. If the last one had landed after its create timed out, and its assembler had drained, duplicate packs stayed: `garbage_goes` again, in a crowded seed. | Catching up tidies the last step. The same file |
 | Whatever frees a place under the limit on blocks also serves the queue | A prepare round that was given up for a plain grant did not. If its rank never called again, queued offers could stand until a hold ended, up to 60 s, while the helper told them that it lived. | It serves the queue. `offers_test.cpp` |
 | An offer is small | The address of the helper that it left could fill a 2 MiB frame, in each of 20,000 queued offers. | Over 512 bytes is refused. The same file |
 | An offer's values fit its box | Values for an empty box made a transfer that was complete and never staged, which every retry resumed. | Any other size is refused. The same file |
@@ -98,6 +99,8 @@ Left as they are:
 - A link's calls in progress are not counted. A token's holder who floods a helper with them costs it memory, and a loop ends
   the process at four million timers.
 - A pool that claims a parked run, and is stopped before the ledger has members, keeps the claim. Another pool needs `adopt`.
-- With these fixes, 60,000 seeds had no `garbage_goes`. One failed `stall_is_under_two_seconds`, as it did before them: 2,154 ms,
+- With all but the second fix, 60,000 plain seeds had no `garbage_goes`. One failed `stall_is_under_two_seconds`, as it did before them: 2,154 ms,
   of which 616 were the open. A helper with a slow network had raised the rank's patience, its STAGED came too late for the first
   attempt, and the commit then waited 633 ms for that same helper before it tried another.
+- Of 25,836 crowded seeds, 9 failed that check, with stalls of 2.05 to 2.70 s, and the same 9 do without the fixes. In the one that was
+  traced, the rank lost a second to a healthy helper that was slow to stage, and a second more to the killed one.

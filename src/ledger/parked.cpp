@@ -2,6 +2,7 @@
 
 #include "format/envelope.hpp"
 #include "format/layout.hpp"
+#include "node/tidy.hpp"
 #include "store/claims.hpp"
 
 namespace tp {
@@ -21,6 +22,11 @@ Result<ParkedLedger> catch_up(Store& store, const RunId& run, ParkedLedger parke
   if (!published->empty()) {
     if (const Result<> synced = store.sync(layout::manifest_folder(run)); !synced)
       return fail(synced.error());
+  }
+  if (published->size() > parked.ledger.published) {
+    // No assembler will look at the last step again. A damaged manifest must not stop the run.
+    const Result<bool> tidied = tidy_if_published(store, {run, published->size() - 1});
+    if (!tidied && tidied.error().code != Code::kCorrupt) return fail(tidied.error());
   }
   parked.ledger.published = std::max<StepIndex>(parked.ledger.published, published->size());
   return parked;

@@ -12,6 +12,7 @@ struct ParkedLedger {
 };
 
 // Raises `published` to the count of durable manifests, for a ledger that may have lost track of them.
+// Tidies the last of them.
 Result<ParkedLedger> catch_up(Store& store, const RunId& run, ParkedLedger parked);
 
 // Racing drivers may offer different snapshots for one generation. Each is a valid one, and the first counts.

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "node/tidy.hpp"
 #include "publish/collector.hpp"
-#include "stage/tidy.hpp"
 
 namespace tp {
 namespace {

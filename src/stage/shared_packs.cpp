@@ -4,7 +4,7 @@
 
 #include "async/heartbeat.hpp"
 #include "format/pack.hpp"
-#include "stage/tidy.hpp"
+#include "node/tidy.hpp"
 
 namespace tp {
 namespace {

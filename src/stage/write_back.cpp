@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "async/heartbeat.hpp"
-#include "stage/tidy.hpp"
+#include "node/tidy.hpp"
 
 namespace tp {
 namespace {

@@ -1,6 +1,7 @@
 // Teams of holders on the simulation's clock, network and store.
 #include <gmock/gmock.h>
 
+#include "ledger/parked.hpp"
 #include "publish/flusher.hpp"
 #include "publish/holder.hpp"
 #include "reader/run_writer.hpp"
@@ -127,6 +128,14 @@ TEST_F(SharingAPack, ALatePackIsRemovedThoughItsWriteFailedAndAnotherHolderHasSt
   world.scheduler.run_for(10s);
   EXPECT_THAT(packs(), IsEmpty());
   EXPECT_EQ(late.holdings.held_bytes(), 0);
+}
+
+TEST_F(SharingAPack, ALedgerThatCatchesUpWithTheStoreRemovesThePacksThatTheLastManifestDoesNotName) {
+  writer.publish(0, 1);
+  const std::vector<size_t> named = packs();
+  writer.pack("stray.pack", {writer.record(0, 0, 1)});
+  EXPECT_EQ(catch_up(world.files, declaration.id, {}).value().ledger.published, 1);
+  EXPECT_EQ(packs(), named);
 }
 
 }  // namespace

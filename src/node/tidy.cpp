@@ -1,4 +1,4 @@
-#include "stage/tidy.hpp"
+#include "node/tidy.hpp"
 
 #include <set>
 
