@@ -4,6 +4,7 @@
 #include "async/task.hpp"
 #include "format/ledger_snapshot.hpp"
 #include "node/directory.hpp"
+#include "node/pace.hpp"
 #include "node/peers.hpp"
 #include "node/traffic.hpp"
 #include "protocol/patience.hpp"
@@ -93,6 +94,7 @@ class Node {
   bool draining = false;
   std::map<std::string_view, uint64_t> counters;
   TrafficLog traffic;
+  Pace pace;
   std::function<void(Revision)> on_written;  // Hears of each of this helper's writes to a watched key.
 
  private:

@@ -18,8 +18,8 @@ bool has_small_blocks(const AskForRoom& asker) {
 
 }  // namespace
 
-uint64_t fair_share(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second, bool idle) {
-  if (has_small_blocks(asker) && !idle) return 0;
+uint64_t fair_share(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second, bool sure_gain) {
+  if (has_small_blocks(asker) && !sure_gain) return 0;
   const Duration wait = asker.wait_ms * 1ms;
   if (asker.bytes == 0 || own_wait > wait * 2 / 3 - kLeastGain) return 0;
   const double seconds_per_byte =
@@ -40,8 +40,11 @@ void Balancer::on_ask(const AskForRoom& request, const Caller& caller) {
   for (const auto& [until, bytes] : promised_) coming += bytes;
   const Duration wait = gate_.backlog_time() + gate_.window().time_for(coming);
   const bool idle = promised_.empty() && gate_.idle_time() > node_.patience();
-  const uint64_t share = open_() ? fair_share(request, wait, gate_.window().bytes_per_second(), idle) : 0;
-  if (share > 0) promised_[now + (has_small_blocks(request) ? 10 : 1) * kTravelTime] += share;
+  const bool has_better_disks = request.waits_for_disks && !node_.pace.waits_for_disks();
+  const uint64_t share =
+      open_() ? fair_share(request, wait, gate_.window().bytes_per_second(), idle || has_better_disks) : 0;
+  if (share > 0)
+    promised_[now + (has_small_blocks(request) && !has_better_disks ? 10 : 1) * kTravelTime] += share;
   caller.reply(share);
 }
 
@@ -71,7 +74,7 @@ Task<> Balancer::ask_next() {
   const Identity peer = ring[place % ring.size()]->identity;
   if (peer.id == node_.self.id || asking_.contains(peer.incarnation)) co_return;
   const AskForRoom request{gate_.backlog_bytes(), static_cast<uint32_t>(to_ms(gate_.backlog_time())),
-                           gate_.waiting()};
+                           gate_.waiting(), node_.pace.waits_for_disks()};
   const uint64_t moved_before = moved_bytes_;
   asking_.insert(peer.incarnation);
   const Result<uint64_t> share = co_await node_.rpc.ask(node_.peers.link(peer.address), request, kPatience);

@@ -10,8 +10,9 @@
 namespace tp {
 
 // How many of the asker's bytes a helper should take so that both finish together. 0 if the gain is too small
-// to be worth smaller packs, or if the blocks are small and the helper is not idle.
-uint64_t fair_share(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second, bool idle);
+// to be worth smaller packs, or if the blocks are small and the gain is not sure: it is if the helper is
+// idle, or only the asker waits for disks.
+uint64_t fair_share(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second, bool sure_gain);
 
 class Balancer {
  public:

@@ -6,7 +6,6 @@ namespace tp {
 namespace {
 
 constexpr size_t kHere = SIZE_MAX;
-constexpr Duration kMostHedge = 500ms;
 constexpr Duration kShunTime = 3s;
 constexpr Duration kPatience = 3s;
 constexpr size_t kMostInFlight = 4;
@@ -34,8 +33,7 @@ Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, b
                                  Address avoid) {
   const Answers answers(node_.loop);
   const Instant began = node_.loop.now();
-  const Duration least = std::min<Duration>(node_.patience() * 4 / 5, kMostHedge);
-  const Duration hedge = std::max(least, std::min(3 * usual_time_, kMostHedge)) + time_for(held->size, 1e8);
+  const Duration hedge = node_.pace.hedge_time() + time_for(held->size, 1e8);
   std::vector<Identity> tried;
   for (const Incarnation partner : held->partners) {  // Another copy there would be no more than the one.
     const HelperEntry* helper = node_.directory.helper(partner);
@@ -78,7 +76,7 @@ Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, b
       cause = answer->result.error();
     }
   }
-  usual_time_ += (std::min(node_.loop.now() - began, kMostHedge) - usual_time_) / 16;
+  node_.pace.note_copy(node_.loop.now() - began);
   co_return Result<>();
 }
 

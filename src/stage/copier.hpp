@@ -30,7 +30,6 @@ class Copier {
   Node& node_;
   Holdings& holdings_;
   std::map<Incarnation, Instant> shunned_until_;
-  Duration usual_time_ = 20ms;
 };
 
 }  // namespace tp

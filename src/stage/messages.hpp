@@ -89,7 +89,8 @@ struct AskForRoom {
   uint64_t bytes = 0;
   uint32_t wait_ms = 0;
   uint64_t offers = 0;
-  MSGPACK_DEFINE(bytes, wait_ms, offers)
+  bool waits_for_disks = false;
+  MSGPACK_DEFINE(bytes, wait_ms, offers, waits_for_disks)
 };
 
 }  // namespace tp

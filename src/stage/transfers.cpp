@@ -238,7 +238,10 @@ Task<Result<Staged>> Transfers::await_staged(TransferRef transfer) {
   const Result<Decision> decision =
       co_await proposer_.prepare(offer.block, offer.digest, began + kPrepareTime);
   round.reset();
-  if (decision) limit_.note_round(began, node_.loop.now());
+  if (decision) {
+    limit_.note_round(began, node_.loop.now());
+    node_.pace.note_round(node_.loop.now() - began);
+  }
   gate_.pump();
   if (!decision) co_return fail(decision.error());
   if (decision->kind == Decision::Kind::kPublished) {

@@ -147,6 +147,20 @@ TEST(BlockLimit, StartsEachBurstLowAndDoublesWithEachQuickRound) {
   EXPECT_EQ(limit.blocks(), first);
 }
 
+TEST(Pace, TellsASlowDiskFromABusyPool) {
+  Pace slow_disk;
+  Pace busy_pool;
+  for (int i = 0; i < 16; ++i) {
+    slow_disk.note_round(1ms);
+    busy_pool.note_round(80ms);
+    for (Pace* pace : {&slow_disk, &busy_pool}) pace->note_copy(100ms);
+  }
+  EXPECT_TRUE(slow_disk.waits_for_disks());
+  EXPECT_FALSE(busy_pool.waits_for_disks());
+  EXPECT_LT(slow_disk.hedge_time(), 250ms);
+  EXPECT_EQ(busy_pool.hedge_time(), 500ms);
+}
+
 TEST(Balancer, SharesSoThatBothFinishTogetherUnlessTheGainIsSmall) {
   const AskForRoom asker{.bytes = 400'000'000, .wait_ms = 4000, .offers = 50};
   EXPECT_NEAR(static_cast<double>(fair_share(asker, 0ms, 1e8, false)), 2e8, 1e3);
