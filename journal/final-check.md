@@ -110,3 +110,42 @@ The reproducers were run again. Both scenarios ran side by side, with new seeds,
    in a tight loop. When the bare folder kept what the interrupted writes had put there, 24 of 616 did, and none of 23 at the slower rates.
    The code suggests why: a removal that succeeds is not checked against the marker, so it can take the stray copy instead.
    This was shown by calling the store directly, and not through a pool.
+
+## After the release, at `b99b1fb`
+
+An independent check of P1 to P6, aimed at what had changed since 0.1.0. It used the ranks, reader and checker of `tests/faults/history`, with new
+scenarios. For `tidepool generate`, that checker read the answers and times, and the cells were left to `tidepool verify`. It was all on one machine,
+whose load average was 40 or more. No fault was aimed at a ledger's wait for a lull, though drains fell in bursts.
+
+| Scenario | Run | Found |
+|---|---|---|
+| Six pools of 5 to 20 helpers for 70 s, with a run of 2,000 to 20,000 blocks open beside five small ones. One of those had the Python package of 0.1.0, and in one pool so had the generator | 62 faults, each with a join and a drain: kill, wipe, old disk, pause, stutter, cut, slow or failing files. Victims were ledger members, the oldest helpers or any | No breach of P1 to P5. The small runs waited at most 1.7 s. See below for P6 |
+| A commit is put off, and retried with the same values, others, two threads, after another process, or never | At once, after 23 s and 105 s, and after every helper was replaced or restarted, or a disk lost | No breach |
+| The same, after both holders are lost | | **The first below** |
+| Bursts of 2,000 to 4,000 blocks of 4 KB on 5 and 10 helpers, one fault in each | Pause, stutter, cuts, kill, a pause with a drain, slow syncs | **The second below.** Otherwise no block waited over 1.23 s |
+| A shared pack's writer or a sender is killed, wiped or paused before the pack is named, as a step is published or eight helpers drain | 24 cases, half with another disk lost afterwards | No breach |
+| Small holders on 12 helpers | Nine disks lost at once after 103 s; nine in turn; all killed and one wiped | No breach |
+| A pool folder and store of 0.1.0, with open steps | Stopped or killed, then started by this version | No breach. Both versions' `verify` pass |
+| Three pools on one store | Two race for a run after each of four `down`s; then a kill and `adopt` | One won each time, with the saved blocks |
+
+1. **A block was acknowledged with no copy anywhere** (P1). A put-off commit kept its STAGED for ever. When both holders had been lost since, a retry on the
+   healthy pool was SAVED without sending a byte, and the step was never published. Since `d3b8494` a retry after 2 s sends the block again.
+2. **One slow disk held up about 280 blocks for as long as it was slow** (P6). In a large burst each record waited for that disk or for a hedge of 0.5 s,
+   32 at a time. Small blocks moved only to an idle helper, and a small run kept every helper from being idle.
+
+| Longest wait in seconds, with one helper's syncs delayed for 3 s by | 0.1 s | 0.2 s | 0.3 s | 0.45 s | For ever |
+|---|---|---|---|---|---|
+| 0.1.0 | 0.53 | 0.42 | 0.61 | 0.40 | 1.55 |
+| `d3b8494` | 2.86 | 1.44 | 3.00 | 1.86 | 3.06 |
+
+Those are single bursts of 4,000 blocks on 10 helpers. With 0.45 s, four other bursts all waited 3.0 s.
+
+In the six pools' first seconds, at a load average of over 110, 749 of the generators' blocks waited 2.0 to 2.3 s. Of those, 546 were in a first burst that began
+before any fault, and 203 were ranks of 0.1.0 with a helper paused. With three pools at a load of 42, the same pause cost such ranks at most 0.51 s.
+The checker also reported BUSY for blocks that another connection had saved, which P4 allows.
+
+| Test that had been changed | As strict as before? |
+|---|---|
+| The generator begins 32 calls in a turn | No. Waiting moved from an answer's time, which fails a run, to the stall, which the swings did not check. They do since `9006983` |
+| The swings give ranks and pool their own cores | The assertions are, but the ranks cannot be starved by the pool. Compare only runs that are pinned alike |
+| The block limit's test | No. From a first limit of 4, any factor from 0.5 to 0.74 passed. It checks exact values since `444f0b3` |
