@@ -149,3 +149,8 @@ The checker also reported BUSY for blocks that another connection had saved, whi
 | The generator begins 32 calls in a turn | No. Waiting moved from an answer's time, which fails a run, to the stall, which the swings did not check. They do since `9006983` |
 | The swings give ranks and pool their own cores | The assertions are, but the ranks cannot be starved by the pool. Compare only runs that are pinned alike |
 | The block limit's test | No. From a first limit of 4, any factor from 0.5 to 0.74 passed. It checks exact values since `444f0b3` |
+
+### Again, at `923f1f0`
+
+That commit fixes the second breach. Each of the five slow disks, twice, held no block for over 0.61 s. Three of the pools ran again for 45 s with new
+seeds, at a load average of 50, and with BUSY allowed after another connection's save. In 26 faults there was no breach, and the longest wait was 1.11 s.
