@@ -70,9 +70,22 @@ The checks and the manual had fallen behind the code:
 | Found | Now |
 |---|---|
 | Two planted bugs, `busy_after_commit` and `one_copy_only`, no longer matched, which stops that whole stage. | They match. |
-| CI ran only 300 crowded seeds, and the hint for replaying one left out `--crowded`. | It sweeps as many as of the others, and the hint has the flag. |
+| The hint for replaying a crowded seed left out `--crowded`. | It has the flag. |
 | A sweep did not have to reach `offers_moved`. | It must. |
 | The promises said that only faults cause IN_DOUBT. [Saturated links](several-machines.md) have caused it with none. | They say so. That is a limit still to be lifted, and the words do not mend it. |
 | Several busy reasons and all new counters were undocumented, and two pages counted 4 threads for small store calls, not 16. | Rewritten. |
+
+### Not mended: P6 in crowded seeds
+
+CI runs 300 crowded seeds. Of 20,000 at 95a15e2, five failed. One left a stray pack, which 17ad370 mended. Four still break P6:
+
+| Seed | Stall, ms | What the rank did |
+|--:|--:|---|
+| 12705 | 2,291 | A helper with a slow network staged the block in the second attempt. The rank put the commit off to a third, and then waited 633 ms for that same helper. |
+| 16524, 18923 | 2,153; 2,140 | The faulty helper took 0.8 s to grant, and then made no headway. The user's retry had other bytes. `abandon` counts only the transfer's time, not the offer's, so that helper got a second attempt. |
+| 17555 | 2,048 | It lost 1 s at a healthy helper that was slow to stage, and 1 s at the killed one. |
+
+6bf3370 had CI sweep 5,000 crowded seeds, and those pass. It was taken out again: at this rate, any change of timing would fail it more often than not
+until these are mended. It belongs back in then.
 
 No seed makes a holder wait for room in a shared pack, because simulated blocks are tiny. `tests/publish/shared_packs_test.cpp` covers that.
