@@ -65,11 +65,21 @@ A declared run of 8,000 blocks (`simulate --crowded`) gives every node the patie
 seeds broke a promise under one fault, though every run on real processes had passed that way:
 
 - The same helper held a block up twice, as its first choice and then as the next helper's second disk. A rank now names the helper that it left, and the
-  silence allowed is 1.05 s.
+  silence allowed is shorter.
 - An attempt that ended early gave IN_DOUBT if another thread had committed the block.
 - A user who sent fresh values after each BUSY had each commit put off, for ever.
 
+With those mended, 6 seeds in 20,000 still stalled for 2.0 to 2.2 s at a patience of 650 ms, on a helper that was a little slow at each stage. At 500 ms one did, for 2.03 s.
+
+An independent check then found that one slow disk held blocks for 3 s, since copies were hedged late and small blocks moved only to idle helpers. Both rules had gone by the
+declared size of the burst. They now compare the time of a copy with that of a prepare round, which has no disk in it (923f1f0), and the stall is 0.6 s.
+
 The plain simulation found that a prepare round which outlived its offer's answer could end the transfer with a conflict that the rank never heard.
+
+## Seen and left
+
+With 1,024 helpers on 19 cores, a member's turn of 8 ms of CPU took up to 6 s: it waits for a core again after each answer that wakes a peer. That is where the last
+IN_DOUBT comes from. Three runs under `SCHED_BATCH`, which should stop that, were no better, but each had other work beside it.
 
 ## Wrong guesses
 

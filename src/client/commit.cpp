@@ -21,8 +21,9 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, uint
       hedge.ask(std::exchange(first, {}), deadline - loop.now());
       // A second call doubles the work, but must have the time to get through.
       const auto calls = static_cast<int64_t>(hedge.calls());
-      next_call = loop.now() + std::min(rank.tempo.patience() * calls,
-                                        std::max<Duration>(250ms * calls, (deadline - loop.now()) / 3));
+      const Duration in_crowd = rank.tempo.leisure() > 0ms ? (deadline - loop.now()) / 3 : 0ms;
+      next_call =
+          loop.now() + std::min(rank.tempo.patience() * calls, std::max<Duration>(250ms * calls, in_crowd));
     }
     const auto answer = co_await hedge.next(std::min(next_call, deadline));
     if (!answer) {

@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kLeastPause = 25ms;
 constexpr Duration kLongestHold = 60s;
-constexpr Duration kLongestBeat = 400ms;
+constexpr Duration kLongestBeat = 375ms;
 constexpr Duration kLeastAllowance = 600ms;
 constexpr Duration kLookAgain = 150ms;
 

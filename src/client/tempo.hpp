@@ -35,7 +35,7 @@ class Tempo {
   }
   [[nodiscard]] Duration leisure() const { return leisure_for(least_); }
   // What a commit should have left of its attempt, if the block has met a slow pool.
-  [[nodiscard]] Duration commit_time() const { return std::min<Duration>(patience_ * 11 / 4, 1750ms); }
+  [[nodiscard]] Duration commit_time() const { return std::min<Duration>(patience_ * 7 / 2, 1750ms); }
 
  private:
   static constexpr Duration kMostPatience = 8s;

@@ -11,7 +11,7 @@
 namespace tp {
 
 constexpr Duration kLeastPatience = 150ms;
-constexpr Duration kMostUsualPatience = 650ms;  // Up to this, a paused helper is left well within 2 s.
+constexpr Duration kMostUsualPatience = 500ms;  // Up to this, a paused helper is left well within 2 s.
 
 // For a burst of `crowd` blocks on each of so many helpers.
 inline Duration usual_patience(uint64_t crowd, uint64_t helpers) {
@@ -21,6 +21,6 @@ inline Duration usual_patience(uint64_t crowd, uint64_t helpers) {
 }
 
 // How long to put off what is not urgent, so that it does not add to a large burst. 0 for a small one.
-inline Duration leisure_for(Duration patience) { return 4 * (patience - kLeastPatience); }
+inline Duration leisure_for(Duration patience) { return 6 * (patience - kLeastPatience); }
 
 }  // namespace tp
