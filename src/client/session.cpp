@@ -148,11 +148,12 @@ class Session::State {
     rank_.doubt_view();
   }
 
-  // With no transfer to resume, a helper that has taken most of an attempt over one does not get the next.
+  // With no transfer to resume, a helper that has taken most of an attempt over a block does not get the
+  // next.
   void abandon(Effort& effort) {
     withdraw(effort);
     if (effort.staged) rank_.shun(effort.helper);
-    if (effort.transfer && effort.transfer->elapsed() > kLastOffer / 2) rank_.shun(effort.helper);
+    if (effort.transfer && rank_.loop.now() - effort.began > kLastOffer / 2) rank_.shun(effort.helper);
   }
 
   RunHandle add_run(const Declaration& declaration, Opened opened) {
