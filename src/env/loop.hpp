@@ -30,7 +30,7 @@ class Loop {
 
   // Runs `work` soon, in the order posted.
   virtual void post(std::function<void()> work) = 0;
-  // Answers that have arrived by `when` are delivered first, so a node that was itself held up does not take
+  // Messages that have arrived by `when` are delivered first, so a node that was itself held up does not take
   // that for a peer's silence.
   virtual TimerId at(Instant when, std::function<void()> work) = 0;
   // Does nothing if the timer has fired.

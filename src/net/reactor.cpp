@@ -66,7 +66,7 @@ void Reactor::run() {
 void Reactor::poll() {
   // The clock is read first. However long this process is stopped, and wherever, a timer then fires only
   // after a poll that began when it was already due.
-  polled_at_ = now();
+  polled_before_ = std::exchange(polled_at_, now());
   std::unique_lock lock(mutex_);
   asleep_ = ready_.empty() && deferred_.empty() && flushes_.empty() && posted_.empty() && !stopping_ &&
             timers_.first_due() > polled_at_;
@@ -91,8 +91,9 @@ void Reactor::turn() {
   serving_.clear();
   if (!deferred_.empty()) run_deferred(now() - began);
   run_posted();
-  if (timers_.first_due() <= polled_at_) {
-    while (timers_.first_due() <= polled_at_) timers_.remove_first()();
+  const Instant heard_until = deferred_.empty() ? polled_at_ : deferred_.front().came_after;
+  if (timers_.first_due() <= heard_until) {
+    while (timers_.first_due() <= heard_until) timers_.remove_first()();
     run_posted();
   }
   flush();
@@ -102,7 +103,7 @@ void Reactor::turn() {
 void Reactor::run_deferred(Duration least) {
   const Instant until = now() + std::max(least, 4 * kSlice);
   do {
-    const Work work = std::move(deferred_.front());
+    const Work work = std::move(deferred_.front().work);
     deferred_.pop_front();
     work();
   } while (!deferred_.empty() && now() < until);

@@ -43,8 +43,8 @@ class Reactor final : public EventLoop {
   Resolver& resolver() { return *resolver_; }
   // Runs `work` among the next turn's ready sockets.
   void when_polled(Work work) { ready_.push_back(std::move(work)); }
-  // Runs `work` in its order, but lets ready sockets and timers pass if much has been deferred.
-  void defer(Work work) { deferred_.push_back(std::move(work)); }
+  // Runs `work` in its order, but lets ready sockets pass if much has been deferred. Timers wait for it.
+  void defer(Work work) { deferred_.push_back({std::move(work), polled_before_}); }
   // Runs `work` once the work at hand has queued its frames.
   void when_flushing(Work work) { flushes_.push_back(std::move(work)); }
   // Shared by all links, for the length of one read.
@@ -52,6 +52,11 @@ class Reactor final : public EventLoop {
   LinkId new_link_id() { return ++last_link_; }
 
  private:
+  struct Deferred {
+    Work work;
+    Instant came_after;
+  };
+
   void poll();
   void turn();
   void run_deferred(Duration least);
@@ -62,10 +67,11 @@ class Reactor final : public EventLoop {
   std::unique_ptr<Resolver> resolver_;
   TimerQueue timers_;
   std::vector<Work> ready_;
-  std::deque<Work> deferred_;
+  std::deque<Deferred> deferred_;
   std::vector<Work> flushes_;
   std::vector<Work> serving_, running_, flushing_;  // Batches at hand, kept for their memory.
   Instant polled_at_;
+  Instant polled_before_;
   std::mt19937_64 random_;
   LinkId last_link_ = 0;
   std::array<std::byte, size_t{32} << 10> scratch_{};
