@@ -20,6 +20,9 @@ class Offering : public ::testing::Test {
     helper.node.directory.apply(update);
   }
 
+  // Or the nodes that are destroyed last would still send to the others.
+  void TearDown() override { world.scheduler.stop(); }
+
   [[nodiscard]] Offer offer_of(Slot slot) const {
     const Box box{{slot, 0, 0}, {1, 1, 4}};
     const std::array digests{digest_of(values.span())};

@@ -21,7 +21,10 @@ std::string describe(const Frame& frame) {
   constexpr std::array kKinds{"request", "reply", "error", "progress"};
   std::ostringstream head;
   head << parse_msgpack(frame.head.span()).get();
-  return fmt::format("{} {} #{} {:.400}", kKinds.at(frame.kind), frame.type, frame.call, head.str());
+  std::string text = head.str();  // Relays pass on etcd's values, which are not text.
+  std::ranges::replace_if(
+      text, [](unsigned char byte) { return byte > '~'; }, '?');
+  return fmt::format("{} {} #{} {:.400}", kKinds.at(frame.kind), frame.type, frame.call, text);
 }
 
 }  // namespace
