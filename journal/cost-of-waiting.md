@@ -59,6 +59,18 @@ A session for each process starves the helpers instead. We kept separate cores, 
 The generator also begins only 32 calls in a turn, so that its own lateness shows as stall and not as a late answer. The 104 came from 17 runs' ledgers within one
 second. We did not find the cause; other tests were using the same disk.
 
+## Old against new
+
+The swings with 80,000 ranks, in turn on a fresh VM that ran nothing else, both with ranks and pool on their own cores. The host was contended during the third pair.
+
+| | Worst stall, s | IN_DOUBT | Slowest answer, s | Files a block |
+|---|---|---|---|--:|
+| e522524 | 80.5, 31.3, and stopped unverified at 170 s | 83,206 and 20,343 | 2.68, 2.77 | 0.11 |
+| e08ddea | 8.6, 7.5, 7.8 | 5, 4, 16 | 1.90, 1.90, 1.92 | 0.03 |
+
+The same commit's one run with 160,000 ranks had 5,632 IN_DOUBT, where e89c517's had 27 on another VM. That size is at the edge: beside other work it still falls behind.
+With large blocks on few helpers, the peak is 9% lower than `baseline`'s ([speed.md](speed.md)); we did not look for the cause.
+
 ## What the simulation found
 
 A declared run of 8,000 blocks (`simulate --crowded`) gives every node the patience of a large burst. With a silence of 1.4 s allowed, 25 of the first 3,047
