@@ -154,3 +154,46 @@ The checker also reported BUSY for blocks that another connection had saved, whi
 
 That commit fixes the second breach. Each of the five slow disks, twice, held no block for over 0.61 s. Three of the pools ran again for 45 s with new
 seeds, at a load average of 50, and with BUSY allowed after another connection's save. In 26 faults there was no breach, and the longest wait was 1.11 s.
+
+## The last check, at `2714e6e`
+
+An independent check of P1 to P6, as `docs/promises.md` states them. **It found no breach of P1, P2, P3 or P5. It found rare breaches of P6 and P4, which stand at this commit.**
+
+### On one machine
+
+It used the ranks, reader and checker of `tests/faults/history`, with new scenarios and seeds drawn at random. Each was run once. Five pools of 6 to 20 helpers ran side by side for
+about 70 s, at a load average of up to 14. Each had five small runs: one with a straggler, one with two senders for every block, and one with the Python package of 0.1.0. Beside
+them, `tidepool generate` sent 2,000 to 4,000 blocks every 4 s, or a run of 20,000 blocks stood open; one pool of the slow links had only 200. The generator's answers and times went to that checker, and its cells to `tidepool verify`.
+
+| Scenario | Commit | Seeds | Faults | Blocks | Slowest answer | Longest wait | Breaches |
+|---|---|---|--:|--:|--:|--:|---|
+| One helper in a burst, while up to two join and two drain: killed, paused, stuttering, cut off, a slow link, slow or failing files, an old or empty disk | `4a0330f` | 281231 to 281234 | 43 | 181,672 | 1.15 s | 2.02 s | **P6:** 4 blocks |
+| The same | `2714e6e` | 566501 to 566504 | 42 | 181,991 | 1.25 s | 1.88 s | None |
+| One helper's link at 1 to 30 Mbit/s for 3.8 s of a burst | `2714e6e` | 144981 to 144985 | 40 | 247,878 | 1.15 s | 2.24 s | **P6:** 22 blocks |
+| Many: all helpers and etcd killed, a domain wiped, a ledger's members killed, most paused, etcd down, the pool tripled and shrunk. P6 and the ban on IN_DOUBT do not apply | Both | 281235, 566505 | 22 | 82,611 | 1.90 s | 6.3 s | None |
+| `simulate`, without and with `--crowded` | `2714e6e` | 20,000 from 1649507 | | | | 2.38 s | **P6:** 1 and 2 seeds |
+
+### On six VMs
+
+`docs/scale.md` has the hardware and figures. `tidepool verify` checked every cell. The checker of `tests/faults/history` also read the answers and times of the second run.
+
+| Run | Blocks | Breaches |
+|---|--:|---|
+| 24, 96, 192 and 24 helpers, with a kill and a pause | 84,000 | **P4:** 3 IN_DOUBT |
+| A machine cut off, power loss on one, then on all helpers and etcd, and a machine destroyed. IN_DOUBT is allowed | 96,000 | None. The slowest answer took 1.95 s |
+| Blocks of 8 MB, with a pause | 1,600 | None |
+
+### Found
+
+1. **One helper on a slow link holds a few blocks of a large burst for over 2 s** (P6). It happened twice, both times with 8 helpers, 3,000 blocks of 4 KB, and two helpers joining and two draining.
+   At 4 Mbit/s, a block was told to wait for 0.9 s, and its next attempt stayed with that helper and bore 1.1 s of silence. At 10 Mbit/s, blocks queued at it for two attempts.
+   Slow links with no resize cost up to 1.78 s. `tidepool verify` reports P6 as kept for both records, since it checks stalls only with `--max-stall`.
+2. **Three simulated runs in 40,000 break P6 too**, one of them without `--crowded`. `docs/simulation.md` has their seeds. Their traces were not read.
+3. **A shrink from 192 helpers to 24 gave 3 IN_DOUBT with no faulty helper** (P4), with views up to 30 s late. All were saved on a retry. The helpers' machines peaked at about 84% of their CPU.
+4. After a power loss on one machine, one block waited 11 s for a helper there, though the machine was back after 3 s. It then met the next fault, and took 21.6 s in all.
+   P6 does not cover the loss of eight helpers.
+
+### Not run
+
+Ten VMs could not be had, so the earlier runs on ten were not repeated like for like, and neither was the full volume. The store's machine and the ranks' never lost power, and etcd had one member.
+The store's faults, access control, salvage and the other kinds of bound were left to the test suite and the earlier checks.

@@ -107,8 +107,8 @@ machine at a load of 170 to 450, so its answers of up to 5.9 s, 5 IN_DOUBT and l
 ## What was planned and not run
 
 The full volume needs about 150 such VMs: 72 for 512 helpers, 48 for the ranks and 28 for the store. Clusters of 135, 75, 47 and then 20 VMs could
-not be had when the code was ready for them. A last attempt asked for 151, 33 and 10, over half an hour, and got none. So no commit after af8234b
-has run on separate machines, which leaves the effect there of 47e4f80 (second choices), 249fa39 (a faulty helper in a large burst), 8537045 (old views
+not be had when the code was ready for them. A last attempt asked for 151, 33 and 10, over half an hour, and got none. So commits after af8234b
+have run only on six VMs, with a lighter load ([final-check.md](final-check.md)), which leaves the effect at full load of 47e4f80 (second choices), 249fa39 (a faulty helper in a large burst), 8537045 (old views
 in a shrink), e89c517 (the flood of first calls) and d2c884c (polling) unknown. These remain open too: the swings of 64, 256, 512 and 64 helpers under
 load, 640 GB bursts with either encoding, the smallest pool for `auto`, and throughput for each helper at 512 against 64.
 
