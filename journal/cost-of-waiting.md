@@ -93,7 +93,8 @@ The plain simulation found that a prepare round which outlived its offer's answe
 ## Seen and left
 
 With 1,024 helpers on 19 cores, a member's turn of 8 ms of CPU took up to 6 s: it waits for a core again after each answer that wakes a peer. That is where the last
-IN_DOUBT comes from. Three runs under `SCHED_BATCH`, which should stop that, were no better, but each had other work beside it.
+IN_DOUBT comes from. `SCHED_BATCH` should stop that, and was tried three times, each with other work beside it. With 512 helpers a step took 71 s, and with 1,024 one run timed out.
+In the only pair, both runs fell 48 s behind, with 4,991 IN_DOUBT under it and 12,320 without. That settles nothing.
 
 ## Wrong guesses
 
