@@ -4,7 +4,6 @@ namespace tp {
 namespace {
 
 constexpr Duration kLeastPause = 25ms;
-constexpr Duration kLongestHold = 60s;
 constexpr Duration kLongestBeat = 375ms;
 constexpr Duration kLeastAllowance = 600ms;
 constexpr Duration kLookAgain = 150ms;

@@ -68,6 +68,8 @@ inline const char* describe(Queued why) {
 // Raw values up to this size cost less to send than to ask about, so they are the offer's payload.
 constexpr size_t kMostOfferedBytes = size_t{16} << 10;
 
+constexpr Duration kLongestHold = 60s;  // That a helper queues an offer without answering it.
+
 struct Offer {
   static constexpr uint16_t kType = 3;
   using Reply = OfferReply;

@@ -7,7 +7,6 @@
 namespace tp {
 namespace {
 
-constexpr Duration kLongestHold = 60s;
 constexpr Duration kLogPeriod = 5s;
 constexpr Duration kLongWait = 1s;  // A rank that waits longer is about to be told that the pool is busy.
 constexpr Duration kLongestSetUp = 300ms;
