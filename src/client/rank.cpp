@@ -53,19 +53,17 @@ Address Rank::likely_survivor() {
 Address Rank::choose(uint64_t group, uint64_t& preference) {
   if (view_.size() == 0) return random_seed();
 
+  const auto skip = [&](uint64_t most_looks, bool (Rank::*avoids)(const Address&) const) {
+    for (uint64_t skipped = 0; skipped < most_looks; ++skipped) {
+      if ((this->*avoids)(view_.choice(group, preference + skipped))) continue;
+      preference += skipped;
+      return true;
+    }
+    return false;
+  };
   // A silent helper's whole machine may be gone, and each further silence is borne much longer.
-  for (uint64_t skipped = 0; preference > 0 && skipped < kMostLooksForMachine; ++skipped) {
-    Address helper = view_.choice(group, preference + skipped);
-    if (shuns_on_machine_of(helper)) continue;
-    preference += skipped;
-    return helper;
-  }
-  for (uint64_t skipped = 0; skipped < view_.size(); ++skipped) {
-    Address helper = view_.choice(group, preference + skipped);
-    if (shuns(helper)) continue;
-    preference += skipped;
-    return helper;
-  }
+  if (preference == 0 || !skip(kMostLooksForMachine, &Rank::shuns_on_machine_of))
+    skip(view_.size(), &Rank::shuns);
   return view_.choice(group, preference);
 }
 
