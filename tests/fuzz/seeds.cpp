@@ -18,6 +18,9 @@ int main(int count, char** arguments) {
   };
 
   write("declaration", serialize(sample_declaration()));
+  Declaration huge = sample_declaration();
+  huge.fields.front().origin[0] = 0x1p64;  // See unchecked.txt.
+  write("declaration", serialize(huge));
   write("envelope", encode_manifest(sample_manifest()).text());
   write("manifest", serialize(sample_manifest()));
   write("pack", contents(encode_pack(sample_records()).front()));
