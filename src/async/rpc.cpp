@@ -77,6 +77,7 @@ void Rpc::finish(CallKey key, const Result<Buffer>& result) {
 
 void Rpc::fail_calls(LinkId link, const Error& why) {
   opened_.erase(link);
+  in_progress_.forget(link);
   for (auto it = pending_.lower_bound({link, 0}); it != pending_.end() && it->first.first == link; ++it) {
     if (it->second.timer != 0) loop_.cancel(it->second.timer);
     it->second.timer = loop_.at(loop_.now(), [this, key = it->first, why] { finish(key, fail(why)); });
@@ -84,12 +85,16 @@ void Rpc::fail_calls(LinkId link, const Error& why) {
 }
 
 void Rpc::dispatch(LinkId link, const Principal& peer, const Frame& frame) {
-  const Caller caller(network_, link, frame.call, peer);
   const auto service = services_.find(frame.type);
+  const bool is_ranks = service != services_.end() && service->second.access == Access::kAnyKey;
+  const Result<CallsInProgress::Place> place = in_progress_.admit(link, frame.head.size(), is_ranks);
+  const Caller caller(network_, link, frame.call, peer, place.value_or(nullptr));
   if (service == services_.end()) {
     caller.refuse({Code::kInvalid, fmt::format("unknown message type {}", frame.type)});
   } else if (service->second.access == Access::kPoolKey && !peer.is_pool()) {
     caller.refuse({Code::kDenied, "this needs the pool's key; a user's token can only write simulations"});
+  } else if (!place) {
+    caller.refuse(place.error());
   } else {
     service->second.handle(frame, caller);
   }

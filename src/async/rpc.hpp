@@ -6,6 +6,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "async/calls_in_progress.hpp"
 #include "async/inbox.hpp"
 #include "base/serial.hpp"
 #include "env/network.hpp"
@@ -18,11 +19,16 @@ struct NoReply {
   MSGPACK_DEFINE()
 };
 
-// One received message, and the way to answer it. Copies may be kept; the first answer counts.
+// One received message, and the way to answer it. Copies may be kept; the first answer counts. The call is in
+// progress until the last copy has gone.
 class Caller {
  public:
-  Caller(Network& network, LinkId link, uint64_t call, Principal principal)
-      : network_(&network), link_(link), call_(call), principal_(std::move(principal)) {}
+  Caller(Network& network, LinkId link, uint64_t call, Principal principal, CallsInProgress::Place place)
+      : network_(&network),
+        link_(link),
+        call_(call),
+        principal_(std::move(principal)),
+        place_(std::move(place)) {}
 
   template <class Reply>
   void reply(const Reply& reply) const {
@@ -45,6 +51,7 @@ class Caller {
   LinkId link_;
   uint64_t call_;
   Principal principal_;
+  CallsInProgress::Place place_;
 };
 
 struct CallOptions {
@@ -142,6 +149,7 @@ class Rpc final : private Network::Handler {
   std::map<LinkId, Instant> opened_;  // With the start of their silence.
   std::map<CallKey, Pending> pending_;
   std::unordered_map<uint16_t, Service> services_;
+  CallsInProgress in_progress_;
   std::function<void(LinkId)> link_lost_;
   uint64_t last_call_ = 0;
 };

@@ -132,6 +132,37 @@ TEST_F(RpcTest, DestructionClosesLinksAndCallsNothingBack) {
   EXPECT_TRUE(answers.empty());
 }
 
+TEST_F(RpcTest, ACallPastTheLinksLimitIsRefusedUntilOthersEnd) {
+  constexpr size_t kLimit = 32'768;
+  for (size_t i = 0; i < kLimit - 1; ++i) caller->tell(link, Slow{});
+  ASSERT_TRUE(call(Echo{}));
+  for (int i = 0; i < 5; ++i) caller->tell(link, Slow{});
+  const Result<Text> refused = call(Echo{});
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, Code::kUnavailable);
+  EXPECT_EQ(kept.size(), kLimit);
+
+  const LinkId full = std::exchange(link, caller->open(address));
+  EXPECT_TRUE(call(Echo{})) << "on another link";
+  link = full;
+  kept.pop_back();
+  EXPECT_TRUE(call(Echo{}));
+}
+
+TEST(CallsInProgress, LargeCallsCountAsManyAndClosedLinksStillCountAgainstRanks) {
+  CallsInProgress calls;
+  std::vector<CallsInProgress::Place> places;
+  for (LinkId link = 1; link <= 4; ++link) {
+    for (int i = 0; i < 128; ++i) places.push_back(calls.admit(link, (size_t{1} << 20) - 1, true).value());
+    EXPECT_FALSE(calls.admit(link, 0, false));
+    calls.forget(link);
+  }
+  EXPECT_EQ(calls.admit(5, 0, true).error().code, Code::kUnavailable);
+  EXPECT_TRUE(calls.admit(5, 0, false)) << "helpers and operators still get through";
+  places.pop_back();
+  EXPECT_TRUE(calls.admit(5, 0, true));
+}
+
 TEST_F(RpcTest, ATellIsDeliveredAndNeverAnswered) {
   caller->tell(link, Slow{});
   ASSERT_TRUE(run_until([&] { return !kept.empty(); }));
