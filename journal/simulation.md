@@ -71,6 +71,10 @@ Seed 15619 is not fixed. A helper assembled a step, wrote a late pack, and lost 
 folder again. A sweep by every member would triple the sweeps and still miss a pool that stops. The file costs space and changes no
 result, so the check allows that case, and the docs name it.
 
+No number of sweeps closes this. A store cannot refuse a file because a manifest exists, and a paused writer's file can land at any time after the last
+look. Only that writer knows of it, and here it is gone with its disk. A drainer could do its pending sweeps first, but that adds three store calls
+for each step of the last 30 s to the drain time, and still misses a kill.
+
 ## Wrong guesses
 
 - Bugs were expected in the ledger. No seed broke Paxos or a handover; the losses were in counting copies, and most other bugs in
