@@ -63,14 +63,20 @@ void Board::mark_helpers(const scaling::Activity& activity) {
   });
 }
 
+RunBoard& Board::entry(const RunId& id) {
+  const auto [found, is_new] = runs_.try_emplace(id);
+  if (is_new && !samples_.empty()) found->second.volume.emplace();
+  return found->second;
+}
+
 void Board::update_runs(const scaling::Activity& activity) {
   for (const RunSummary& summary : survey_.pool.runs) {
-    RunBoard& run = runs_[summary.id];
+    RunBoard& run = entry(summary.id);
     run.changed_since_check |= run.summary.closed != summary.closed;
     run.summary = summary;
   }
   for (const auto& [id, more] : activity.runs) {
-    RunBoard& run = runs_[id];
+    RunBoard& run = entry(id);
     run.summary.id = id;
     add(run.totals, more);
     run.last_active = survey_.when;
@@ -126,7 +132,17 @@ void Board::take(const RunId& id, Result<RunStatus> status) {
   if (!status) return;
   if (!run.has_open_step() || run.status->published != status->published)
     run.oldest_open_since = survey_.when;
+  if (!run.volume) run.volume = Volume{.next_step = status->published};
   run.status = std::move(*status);
+}
+
+std::vector<RunBoard> Board::runs_to_count() const {
+  std::vector<RunBoard> behind;
+  for (const auto& [id, run] : runs_) {
+    if (!run.summary.closed && run.status && run.volume->next_step < run.status->published)
+      behind.push_back(run);
+  }
+  return behind;
 }
 
 double Board::waiting_seconds(const RunBoard& run) {

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "dashboard/volume.hpp"
 #include "scaling/survey.hpp"
 
 namespace tp::dashboard {
@@ -26,7 +27,9 @@ struct StepTimes {
 
 struct RunBoard {
   RunSummary summary;
-  scaling::RunActivity totals;
+  scaling::RunActivity totals;  // What helpers have reported as staged, which may not be all.
+  // From step 0 for a run that appears later than the first survey, and otherwise from its first status.
+  std::optional<Volume> volume;
   std::map<StepIndex, StepTimes> steps;  // The most recent.
   std::optional<Instant> last_active;
 
@@ -51,6 +54,10 @@ class Board {
   [[nodiscard]] std::vector<RunId> runs_to_check() const;
   void take(const RunId& id, Result<RunStatus> status);
 
+  // The open runs that have published steps which their volumes lack.
+  [[nodiscard]] std::vector<RunBoard> runs_to_count() const;
+  void take(const RunId& id, const Volume& volume) { runs_.at(id).volume = volume; }
+
   [[nodiscard]] const std::string& error() const { return error_; }
   [[nodiscard]] const scaling::Survey& survey() const { return survey_; }
   [[nodiscard]] const std::deque<Sample>& samples() const { return samples_; }
@@ -63,6 +70,7 @@ class Board {
  private:
   void mark_helpers(const scaling::Activity& activity);
   void update_runs(const scaling::Activity& activity);
+  RunBoard& entry(const RunId& id);
   void take_traffic(const RunTraffic& traffic);
 
   scaling::Meter meter_;

@@ -1,6 +1,8 @@
 #include "dashboard/dashboard.hpp"
 
+#include <condition_variable>
 #include <mutex>
+#include <thread>
 
 #include "admin/services.hpp"
 #include "dashboard/server.hpp"
@@ -11,7 +13,8 @@ namespace {
 
 int64_t unix_ms() { return to_ms(std::chrono::system_clock::now().time_since_epoch()); }
 
-// One thread refreshes the board, and never holds the lock while it waits for the pool.
+// One thread refreshes the board, and another reads manifests, so that a slow store delays only the volumes.
+// Neither holds the lock while it waits.
 class Watcher {
  public:
   void refresh(scaling::Surveyor& surveyor) {
@@ -24,6 +27,21 @@ class Watcher {
     std::vector<Result<RunStatus>> statuses = surveyor.client().run_statuses(runs);
     lock.lock();
     for (size_t i = 0; i < runs.size(); ++i) board_.take(runs[i], std::move(statuses[i]));
+    refreshed_.notify_one();
+  }
+
+  void keep_counting(const std::stop_token& stop, const std::string& store) {
+    std::unique_lock lock(mutex_);
+    for (std::optional<Instant> seen; !stop.stop_requested();) {
+      if (!refreshed_.wait(lock, stop, [&] { return board_.survey().when != seen; })) return;
+      seen = board_.survey().when;
+      const std::vector<RunBoard> runs = board_.runs_to_count();
+      if (runs.empty()) continue;
+      lock.unlock();
+      const Result<Reader> reader = Reader::open(store);
+      for (const RunBoard& run : runs) count(run, reader, stop);
+      lock.lock();
+    }
   }
 
   std::string show(std::string (*view)(const Board&)) {
@@ -32,7 +50,21 @@ class Watcher {
   }
 
  private:
+  void count(const RunBoard& run, const Result<Reader>& reader, const std::stop_token& stop) {
+    Volume volume = *run.volume;
+    while (volume.next_step < run.status->published && !stop.stop_requested()) {
+      const Result<Volume> more = reader.and_then(
+          [&](const Reader& open) { return count_next_step(volume, open.store(), run.status->declaration); });
+      volume = more.value_or(volume);
+      volume.held_up = !more;
+      const std::lock_guard lock(mutex_);
+      board_.take(run.summary.id, volume);
+      if (!more) return;
+    }
+  }
+
   std::mutex mutex_;
+  std::condition_variable_any refreshed_;
   Board board_;
 };
 
@@ -60,6 +92,7 @@ Result<> serve(const Options& options, const std::function<void(const std::strin
                  [&] { return Reader::open(pool->store); }});
   const Result<int> port = server.start(options.host, options.port);
   if (!port) return fail(port.error());
+  const std::jthread counter([&](const std::stop_token& stop) { watcher.keep_counting(stop, pool->store); });
   on_serving(fmt::format("http://{}:{}/#key={}", host, *port, key_to_hex(*key)));
   while (!stops_within(from_seconds(options.interval_seconds))) watcher.refresh(*surveyor);
   return {};

@@ -84,9 +84,11 @@ void add_run(Families& families, const RunBoard& run) {
   const auto add = [&](const std::string& name, std::string_view help, std::optional<double> value) {
     families.add("run_" + name, help, labels, value);
   };
-  add("blocks_total", "Blocks staged.", run.totals.blocks);
-  add("raw_bytes_total", "Raw size of the blocks staged.", run.totals.raw_bytes);
-  add("encoded_bytes_total", "Compressed size of the blocks staged.", run.totals.encoded_bytes);
+  if (run.volume && !run.volume->held_up) {
+    add("blocks_total", "Blocks published since this counter appeared.", run.volume->blocks);
+    add("raw_bytes_total", "Raw size of those blocks.", run.volume->raw_bytes);
+    add("encoded_bytes_total", "Compressed size of those blocks.", run.volume->encoded_bytes);
+  }
   add("stall_seconds", "The newest step's longest time from a first attempt to two synced copies.",
       run.latest(&StepTimes::stall_seconds));
   add("lag_seconds", "The newest published step's time from complete to visible.",

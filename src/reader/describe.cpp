@@ -43,16 +43,10 @@ Json describe_analysis(const FieldResult& field) {
 }
 
 Json describe_result(const FieldSpec& spec, const FieldResult& field) {
-  uint64_t raw_bytes = 0;
-  uint64_t stored_bytes = 0;
-  for (const StoredBlock& block : field.blocks) {
-    raw_bytes += block.box.cells() * size_of(spec.dtype);
-    for (const StoredChunk& chunk : block.chunks) stored_bytes += chunk.size;
-  }
   Json attachments = Json::array();
   for (const Attachment& attachment : field.attachments) attachments.push_back(attachment.name);
-  return {{"raw_bytes", raw_bytes},
-          {"stored_bytes", stored_bytes},
+  return {{"raw_bytes", raw_bytes(field, spec.dtype)},
+          {"stored_bytes", stored_bytes(field)},
           {"max_error", field.error},
           {"analysis", describe_analysis(field)},
           {"attachments", attachments}};

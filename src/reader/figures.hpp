@@ -1,9 +1,12 @@
-// Figures that follow from the statistics of a field's valid cells.
+// Figures that follow from a field's blocks, and from the statistics of its valid cells.
 #pragma once
 
-#include "codec/stats.hpp"
+#include "format/manifest.hpp"
 
 namespace tp {
+
+uint64_t raw_bytes(const FieldResult& field, Dtype dtype);
+uint64_t stored_bytes(const FieldResult& field);
 
 // Of the population, as NumPy's default is. NaN if no cell is valid.
 double variance(const Stats& stats);

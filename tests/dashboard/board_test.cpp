@@ -55,6 +55,19 @@ TEST(Board, LedgersAreReadAFewAtATimeAndQuietOnesSeldom) {
   EXPECT_THAT(checks, testing::AllOf(testing::SizeIs(100), testing::Each(testing::Pair(testing::_, 1))));
 }
 
+TEST(Board, AVolumeStartsAtTheFirstStatusAndIsLeftOutWhileItIsKnownToBeLow) {
+  Board board;
+  board.take(survey_at(0s, {}), 0);
+  board.take(kJet, RunStatus{.published = 5});
+  EXPECT_TRUE(board.runs_to_count().empty());
+  board.take(kJet, RunStatus{.published = 7});
+  EXPECT_EQ(board.runs_to_count().at(0).volume.value().next_step, 5);
+  board.take(kJet, Volume{.next_step = 6, .blocks = 4, .held_up = true});
+  EXPECT_THAT(metrics_text(board), testing::Not(HasSubstr("run_blocks_total")));
+  board.take(kJet, Volume{.next_step = 7, .blocks = 8});
+  EXPECT_THAT(metrics_text(board), HasSubstr("run_blocks_total{simulation=\"jet\",run=\"0\"} 8\n"));
+}
+
 TEST(Board, APoolThatDoesNotAnswerKeepsItsPageAndLosesItsMetrics) {
   Board board;
   board.take(survey_at(0s, {report_of(0, 1)}), 0);

@@ -10,7 +10,7 @@ from selenium.webdriver.common.by import By
 import tidepool
 from support.dashboard import running_browser, running_dashboard
 from support.processes import wait_until
-from support.small_run import open_run, save
+from support.small_run import BLOCKS, assert_published, field_at, open_run, save
 from support.writing import noise
 
 MARKUP = "<img src=x onerror=\"document.title='run'\"></td>\\n&amp;+%2F#?é"
@@ -126,10 +126,28 @@ def test_prometheus_reads_the_metrics(dashboard):
     run = {"simulation": MARKUP, "run": "<i>"}
     assert dashboard.metric("run_published_steps_total", **run) == [2]
     assert dashboard.metric("run_missing_blocks", **run) == [3]
-    assert dashboard.metric("run_raw_bytes_total", **run)[0] >= 9 * 8 * 16 * 16 * 4
+    assert dashboard.metric("run_raw_bytes_total", **run) == [0], "both steps are older than the dashboard"
     assert dashboard.metric("run_stall_seconds", **run)[0] > 0 < dashboard.metric("run_lag_seconds", **run)[0]
     assert dashboard.metric("helper_up") == [1] * 4
     assert sum(dashboard.metric("helper_events_total", event="steps_published")) == 2
+
+
+def test_a_runs_totals_count_each_block_once_though_its_helpers_left_unseen(make_pool):
+    pool = make_pool(3)
+    with running_dashboard(pool.file, "--interval", 0.3) as dashboard:
+        os.kill(dashboard.pid, signal.SIGSTOP)
+        run = open_run(pool.file)
+        for step in 0, 0, 1:
+            save(run, step)
+        assert_published(pool.store, [0, 1])
+        pool.down()
+        pool.up(3)
+        os.kill(dashboard.pid, signal.SIGCONT)
+        wait_until(lambda: dashboard.metric("run_blocks_total") == [2 * BLOCKS])
+        assert dashboard.metric("run_raw_bytes_total") == [2 * field_at(0).nbytes]
+        results = tidepool.results(pool.store)["jet"]
+        stored = sum(results[step]["rho"].stored_bytes for step in (0, 1))
+        assert dashboard.metric("run_encoded_bytes_total") == [stored]
 
 
 @pytest.mark.parametrize("path", ["/metrics", "/api/pool", "/api/run", "/api/step", "/api/picture"])

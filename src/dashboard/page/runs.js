@@ -68,8 +68,8 @@ function openStep(step) {
 }
 
 export function showChosenRun(run) {
-  const facts = [`run ${run.run}`, run.owner && `user ${run.owner}`, `${bytes(run.raw_bytes)} taken in`,
-    run.ledger.length ? `ledger on ${run.ledger.join(" ")}` : "ledger in the store"];
+  const facts = [`run ${run.run}`, run.owner && `user ${run.owner}`,
+    `at least ${bytes(run.raw_bytes)} taken in`, run.ledger.length ? `ledger on ${run.ledger.join(" ")}` : "ledger in the store"];
   byId("run-name").textContent = run.name;
   byId("run-facts").textContent = facts.filter(Boolean).join(" · ");
   // Steps that are merely on their way would make the pictures jump about.

@@ -1,0 +1,21 @@
+#include "dashboard/volume.hpp"
+
+#include "reader/figures.hpp"
+#include "store/results.hpp"
+
+namespace tp::dashboard {
+
+Result<Volume> count_next_step(Volume volume, Store& store, const Declaration& declaration) {
+  const Result<std::optional<Manifest>> manifest = read_manifest(store, declaration, volume.next_step++);
+  if (!manifest) return fail(manifest.error());
+  volume.held_up = false;
+  if (!*manifest) return volume;
+  for (const FieldResult& field : (*manifest)->fields) {
+    volume.blocks += field.blocks.size();
+    volume.raw_bytes += raw_bytes(field, declaration.fields[field.field].dtype);
+    volume.encoded_bytes += stored_bytes(field);
+  }
+  return volume;
+}
+
+}  // namespace tp::dashboard
