@@ -36,9 +36,9 @@ which showed the missing timeout.
 
 Not checked against a source: SigV4's canonical form, which rests on the tests with MinIO, and Lustre.
 
-One gap is left as it is. A watch that follows a listing starts at the next revision. If etcd is compacted at exactly that
-revision between the two requests, and it is a deletion, the event is [lost](etcd-client.md). The audit's count of keys
-notices only if no other event comes first.
+One gap was mended only later. A watch that followed a listing started at the next revision. If etcd was compacted at exactly that
+revision between the two requests, and it was a deletion, the event was [lost](etcd-client.md). The audit's count of keys
+noticed only if no other event came first.
 
 ## Caveats in the manual
 
@@ -95,9 +95,9 @@ holder can send. Each fault below was reproduced before its fix.
 
 Left as they are:
 
-- The gap in a watch that follows a listing, above, now also reaches the helpers that listen to that relay.
+- The gap in a watch that follows a listing, above, now also reaches the helpers that listen to that relay. It is mended since.
 - A link's calls in progress are not counted. A token's holder who floods a helper with them costs it memory, and a loop ends
-  the process at four million timers.
+  the process at four million timers. They are [limited](calls-in-progress.md) since.
 - A pool that claims a parked run, and is stopped before the ledger has members, keeps the claim. Another pool needs `adopt`.
 - With all but the second fix, 60,000 plain seeds had no `garbage_goes`. One failed `stall_is_under_two_seconds`, as it did before them: 2,154 ms,
   of which 616 were the open. A helper with a slow network had raised the rank's patience, its STAGED came too late for the first

@@ -19,7 +19,7 @@ newer key and an equal count prove that nothing is missing. Otherwise the stream
 check for a silent connection. Lease renewals supply the revisions for free.
 
 A watch that starts exactly at a compacted deletion loses that event with no error
-([etcd-io/etcd#18089](https://github.com/etcd-io/etcd/issues/18089)). A resumed watch therefore starts one
+([etcd-io/etcd#18089](https://github.com/etcd-io/etcd/issues/18089)). Every watch therefore starts one
 revision early, which turns that case into a reported compaction.
 
 ## Sending once

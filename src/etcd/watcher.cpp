@@ -76,15 +76,9 @@ void Watcher::apply(const std::vector<StoredKey>& events) {
 Task<> Watcher::follow() {
   Backoff backoff(loop_, 50ms, 1s);
   while (true) {
-    // A resumed stream repeats the last revision: etcd 3.4 omits deletions from a watch that starts exactly
-    // at a compaction, without an error.
-    Revision from = revision_;
-    if (!listed_) {
-      co_await list();
-      from = revision_ + 1;
-    }
+    if (!listed_) co_await list();
     const Instant began = loop_.now();
-    co_await stream(from);
+    co_await stream();
     if (loop_.now() - began > 1s) backoff.reset();
     co_await sleep(loop_, backoff.next());
   }
@@ -107,10 +101,12 @@ Task<> Watcher::list() {
   }
 }
 
-Task<> Watcher::stream(Revision from) {
+// It repeats the last revision: etcd 3.4 omits deletions from a watch that starts exactly at a compaction,
+// without an error.
+Task<> Watcher::stream() {
   const Inbox<Result<Reply>> replies = replies_.emplace(loop_);
   stream_epoch_ = gateway_.epoch();
-  stream_ = gateway_.stream(gateway_.messages().watch(prefix_, from), replies.sink());
+  stream_ = gateway_.stream(gateway_.messages().watch(prefix_, revision_), replies.sink());
   // The first reply only confirms the watch.
   std::optional<Result<Reply>> reply = co_await replies.within(2 * gateway_.patience());
   while (reply && *reply && !(*reply)->canceled) {

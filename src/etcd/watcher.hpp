@@ -25,7 +25,7 @@ class Watcher {
   Task<> audit();
   Task<> deliver();
   Task<> list();
-  Task<> stream(Revision from);
+  Task<> stream();
   Task<> verify();
   void apply(const std::vector<StoredKey>& events);
   void advance(Revision revision);

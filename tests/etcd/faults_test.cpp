@@ -15,6 +15,7 @@ class Relay {
   explicit Relay(const std::string& url)
       : target_(std::stoi(url.substr(url.rfind(':') + 1))), acceptor_([this] { accept_all(); }) {}
   ~Relay() {
+    hold_watches = false;
     listener_.shut_down();
     acceptor_.join();
     for (Connection& connection : connections_) {
@@ -28,6 +29,7 @@ class Relay {
   void silence_watches() { silenced_through_ = watches.load(); }
 
   std::atomic<bool> hang_up_after_transactions = false;
+  std::atomic<bool> hold_watches = false;
   std::atomic<int> transactions = 0;
   std::atomic<int> watches = 0;
 
@@ -51,6 +53,7 @@ class Relay {
   void pass_requests(Connection& connection) {
     for (std::string bytes; !(bytes = connection.near.receive()).empty(); connection.far.send(bytes)) {
       if (bytes.starts_with("POST /v3/watch")) connection.watch = ++watches;
+      while (connection.watch != 0 && hold_watches) std::this_thread::sleep_for(1ms);
       if (!bytes.starts_with("POST /v3/kv/txn")) continue;
       ++transactions;
       if (hang_up_after_transactions) connection.near.shut_down();
@@ -135,6 +138,23 @@ TEST_F(EtcdFaultTest, ReplacesASilentWatchAndMissesNoDeletion) {
       post(0, "/v3/kv/compaction", fmt::format(R"({{"revision":{},"physical":true}})", deleted)).empty());
   ASSERT_TRUE(run_until([&] { return follower.revision >= deleted; }));
   EXPECT_TRUE(follower.keys.empty());
+}
+
+TEST_F(EtcdFaultTest, SeesADeletionThatIsCompactedBetweenItsListingAndItsWatch) {
+  start_cluster(1);
+  const std::unique_ptr<Kv> other = open_etcd(*loop, config);
+  put(*other, "a", "1");
+  Relay relay(config.endpoints[0]);
+  relay.hold_watches = true;
+  Follower follower(*loop, {.endpoints = {relay.url()}});
+  ASSERT_TRUE(run_until([&] { return follower.keys.contains("a"); }));
+  const Revision deleted = transact(*other, {.deletes = {"a"}}).value().revision;
+  ASSERT_FALSE(
+      post(0, "/v3/kv/compaction", fmt::format(R"({{"revision":{},"physical":true}})", deleted)).empty());
+  put(*other, "b", "2");
+  relay.hold_watches = false;
+  ASSERT_TRUE(run_until([&] { return follower.keys.contains("b"); }));
+  EXPECT_THAT(follower.keys, ElementsAre(Pair("b", "2")));
 }
 
 TEST_F(EtcdFaultTest, ResetsAfterACompactionAndGoesOn) {
