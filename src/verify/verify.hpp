@@ -1,6 +1,7 @@
 // Checks a store against the record of a load test, promise by promise.
 #pragma once
 
+#include "stage/pack_rules.hpp"
 #include "store/store.hpp"
 #include "verify/history.hpp"
 
@@ -11,7 +12,7 @@ struct VerifyOptions {
   load::Part part;       // Parts take whole steps in turn. Part 0 also makes the checks that need no cells.
   uint32_t threads = 0;  // 0: one for each core.
   // A running pool may keep the blocks of an incomplete step on its own disks for a while.
-  Duration write_back_wait = 30s;
+  Duration write_back_wait = kLongestWait + 30s;
   std::function<void(uint64_t compared_blocks, uint64_t of)>
       progress;  // Called from any thread, one at a time.
 };

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "load/forged_run.hpp"
+#include "stage/pack_rules.hpp"
 #include "verify/exact.hpp"
 
 namespace tp::verify {
@@ -220,6 +221,10 @@ TEST_F(Verify, AnIncompleteStepMustKeepItsAcknowledgedBlocks) {
   EXPECT_EQ(findings().totals.incomplete_steps, 2);
   ASSERT_TRUE(store->remove(layout::step_file(workload.run_of(0), 1, "a.pack")));
   EXPECT_EQ(findings().of(Promise::kSaved).count, 3);
+}
+
+TEST(VerifyOptions, OutlastAHealthyHelpersWaitForAFullerPack) {
+  EXPECT_GT(VerifyOptions().write_back_wait, kLongestWait + 10s);
 }
 
 TEST_F(Verify, WaitsForTheWriteBackOfAnIncompleteStep) {
