@@ -26,6 +26,15 @@ void add(Breaches& breaches, const Breaches& more) {
   }
 }
 
+std::string verdict_on(Promise promise, const Findings& findings) {
+  if (const uint64_t count = findings.of(promise).count; count > 0)
+    return fmt::format("BROKEN {} times", count);
+  if (promise != Promise::kUnblocked || findings.unjudged_stalls == 0) return "kept";
+  return fmt::format(
+      "not judged: {} step(s) stalled for over 2 s, which a full pool may cause; give --max-stall",
+      findings.unjudged_stalls);
+}
+
 }  // namespace
 
 void Findings::breach(Promise promise, std::string what) {
@@ -38,6 +47,7 @@ void Findings::merge(const Findings& other) {
                          &Totals::raw_bytes, &Totals::files, &Totals::stored_bytes, &Totals::encoded_bytes}) {
     totals.*sum += other.totals.*sum;
   }
+  unjudged_stalls += other.unjudged_stalls;
   totals.worst_error = std::max(totals.worst_error, other.totals.worst_error);
 }
 
@@ -50,6 +60,7 @@ uint64_t Findings::breach_count() const {
 void to_json(nlohmann::json& json, const Findings& findings) {
   const Totals& totals = findings.totals;
   json = {{"ok", findings.breach_count() == 0},
+          {"unjudged_stalls", findings.unjudged_stalls},
           {"store", totals},
           {"ratio", quotient(totals.raw_bytes, totals.encoded_bytes)},
           {"stored_ratio", quotient(totals.raw_bytes, totals.stored_bytes)},
@@ -59,6 +70,7 @@ void to_json(nlohmann::json& json, const Findings& findings) {
 
 void from_json(const nlohmann::json& json, Findings& findings) {
   json.at("store").get_to(findings.totals);
+  findings.unjudged_stalls = json.value("unjudged_stalls", uint64_t{0});
   for (size_t i = 0; i < kPromises; ++i) json.at("breaches").at(key_of(i)).get_to(findings.breaches[i]);
 }
 
@@ -74,8 +86,7 @@ std::string describe_findings(const Findings& findings) {
                   quotient(totals.raw_bytes, totals.stored_bytes), quotient(totals.files, totals.blocks));
   for (size_t i = 0; i < kPromises; ++i) {
     const Breaches& breaches = findings.breaches[i];
-    text += fmt::format("{} {:<11}{}\n", key_of(i), kNames[i],
-                        breaches.count == 0 ? "kept" : fmt::format("BROKEN {} times", breaches.count));
+    text += fmt::format("{} {:<11}{}\n", key_of(i), kNames[i], verdict_on(static_cast<Promise>(i), findings));
     for (const std::string& example : breaches.examples) text += fmt::format("    {}\n", example);
   }
   return text;

@@ -34,6 +34,7 @@ struct Totals {
 struct Findings {
   std::array<Breaches, kPromises> breaches;
   Totals totals;
+  uint64_t unjudged_stalls = 0;  // Steps that stalled for over 2 s, when no limit was given.
 
   void breach(Promise promise, std::string what);
   void merge(const Findings& other);

@@ -49,9 +49,10 @@ void check_sightings(const load::LoadRecord& record, Findings& findings) {
   }
 }
 
-void check_stalls(const load::LoadRecord& record, double max_stall_s, Findings& findings) {
+void check_stalls(const load::LoadRecord& record, std::optional<double> max_stall_s, Findings& findings) {
   for (const load::StepFigures& step : load::step_figures(record)) {
-    if (load::seconds_in(step.stall) <= max_stall_s) continue;
+    if (!max_stall_s && step.stall > load::kAnswerLimit) ++findings.unjudged_stalls;
+    if (!max_stall_s || load::seconds_in(step.stall) <= *max_stall_s) continue;
     findings.breach(
         Promise::kUnblocked,
         fmt::format("{} stalled for {:.3f} s", describe_step(record.workload, step.simulation, step.step),
@@ -66,7 +67,7 @@ void check_history(const load::LoadRecord& record, const Expectations& expectati
     check_answers(record.workload, block, expectations.allow_in_doubt, findings);
   }
   check_sightings(record, findings);
-  if (expectations.max_stall_s) check_stalls(record, *expectations.max_stall_s, findings);
+  check_stalls(record, expectations.max_stall_s, findings);
 }
 
 std::string describe_step(const load::Workload& workload, uint32_t simulation, StepIndex step) {

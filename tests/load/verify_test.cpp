@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "load/forged_run.hpp"
 #include "stage/pack_rules.hpp"
 #include "verify/exact.hpp"
@@ -210,6 +212,15 @@ TEST_F(Verify, CatchesAStallOverTheGivenLimit) {
   EXPECT_EQ(broken(), "");
   options.expectations.max_stall_s = 3;
   EXPECT_EQ(broken(), "P6");
+}
+
+TEST_F(Verify, DoesNotCallP6KeptAfterALongStallThatItCannotJudge) {
+  const auto text = [&] { return describe_findings(nlohmann::json(findings()).get<Findings>()); };
+  EXPECT_THAT(text(), HasSubstr("Unblocked  kept"));
+  attempt(0, 0)->due -= 3'000'000;
+  EXPECT_THAT(text(), HasSubstr("Unblocked  not judged: 1 step(s)"));
+  options.expectations.max_stall_s = 3.2;
+  EXPECT_THAT(text(), HasSubstr("Unblocked  kept"));
 }
 
 TEST_F(Verify, AnIncompleteStepMustKeepItsAcknowledgedBlocks) {
