@@ -72,7 +72,8 @@ RunBoard& Board::entry(const RunId& id) {
 void Board::update_runs(const scaling::Activity& activity) {
   for (const RunSummary& summary : survey_.pool.runs) {
     RunBoard& run = entry(summary.id);
-    run.changed_since_check |= run.summary.closed != summary.closed;
+    // Members that have left may have published steps which no report shows.
+    run.changed_since_check |= run.summary.closed != summary.closed || run.summary.ledger != summary.ledger;
     run.summary = summary;
   }
   for (const auto& [id, more] : activity.runs) {
@@ -127,7 +128,7 @@ std::vector<RunId> Board::runs_to_check() const {
 void Board::take(const RunId& id, Result<RunStatus> status) {
   RunBoard& run = runs_.at(id);
   run.checked = survey_.when;
-  run.changed_since_check = false;
+  run.changed_since_check = !status && !run.summary.closed;
   run.status_error = status ? "" : status.error().message;
   if (!status) return;
   if (!run.has_open_step() || run.status->published != status->published)

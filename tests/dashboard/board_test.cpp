@@ -55,6 +55,19 @@ TEST(Board, LedgersAreReadAFewAtATimeAndQuietOnesSeldom) {
   EXPECT_THAT(checks, testing::AllOf(testing::SizeIs(100), testing::Each(testing::Pair(testing::_, 1))));
 }
 
+TEST(Board, ALedgerIsReadAgainAtOnceIfItFailedToAnswerOrHasMoved) {
+  Board board;
+  scaling::Survey survey = survey_at(0s, {});
+  board.take(survey, 0);
+  board.take(kJet, fail(Code::kTimeout, "no answer"));
+  EXPECT_THAT(board.runs_to_check(), testing::ElementsAre(kJet));
+  board.take(kJet, RunStatus());
+  EXPECT_THAT(board.runs_to_check(), testing::IsEmpty());
+  survey.pool.runs[0].ledger = {"h3", "h4", "h5"};
+  board.take(survey, 0);
+  EXPECT_THAT(board.runs_to_check(), testing::ElementsAre(kJet));
+}
+
 TEST(Board, AVolumeStartsAtTheFirstStatusAndIsLeftOutWhileItIsKnownToBeLow) {
   Board board;
   board.take(survey_at(0s, {}), 0);
