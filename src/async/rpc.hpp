@@ -42,6 +42,9 @@ class Caller {
   // Restarts the caller's patience, and adds `pause` to it this once: up to a minute.
   void report_progress(uint64_t progress, Duration pause = 0ms) const;
 
+  // Lets this caller's next request pass those of others.
+  void expedite_next() const { network_->expedite(link_); }
+
   [[nodiscard]] LinkId link() const { return link_; }
   [[nodiscard]] const Principal& principal() const { return principal_; }
 

@@ -11,6 +11,7 @@ Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) 
   node_.rpc.serve<Prepare>(Access::kPoolKey, [this](const Prepare& request, const Caller& caller) {
     const auto member = addressed(request.to);
     if (member) member->asked_to_vote = node_.loop.now();
+    caller.expedite_next();  // The vote.
     caller.reply(with_successor(member ? member->prepare(request) : VoteReply{}, request.to));
   });
   node_.rpc.serve<Published>(Access::kPoolKey, [this](const Published& notice, const Caller& /*caller*/) {
@@ -87,6 +88,7 @@ void Members::on_accept(const Accept& request, const Caller& caller) {
   const auto member = addressed(request.to);
   if (!member) return caller.reply(with_successor({}, request.to));
   member->asked_to_vote = node_.loop.now();
+  caller.expedite_next();
   member->accept(request.vote, [this, to = request.to, caller](const Result<VoteReply>& reply) {
     if (reply) return caller.reply(with_successor(*reply, to));
     node_.count("vote_write_failed");

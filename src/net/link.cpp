@@ -101,11 +101,13 @@ void Link::await_input() {
   socket_->when_readable(step(&Link::on_readable));
 }
 
-// At the start of a burst thousands of ranks call at once. Answers go first, and so do callers in the midst
-// of a block.
+// At the start of a burst thousands of ranks call at once. Answers and expedited callers go first, and
+// callers in the midst of a block do not queue behind the new ones.
 void Link::on_readable() {
-  const bool starts_anew = address_.empty() && (opening_ || reactor_.now() - active_at_ > kLongestPause);
-  starts_anew ? reactor_.defer(step(&Link::read)) : read();
+  const Instant now = reactor_.now();
+  if (!address_.empty() || now - expedited_at_ < kLongestPause) return read();
+  const bool starts_anew = opening_ || now - active_at_ > kLongestPause;
+  reactor_.defer(starts_anew ? Reactor::Queue::kNew : Reactor::Queue::kOngoing, step(&Link::read));
 }
 
 void Link::read() {

@@ -25,6 +25,7 @@ class Link : public std::enable_shared_from_this<Link> {
   [[nodiscard]] LinkId id() const { return id_; }
   void send(Frame frame);
   size_t backlog();
+  void expedite() { expedited_at_ = reactor_.now(); }
   void copy_backlog() { (opening_ ? opening_->held : outbox_).copy_pieces(); }
   // The owner hears nothing more.
   void close();
@@ -69,6 +70,7 @@ class Link : public std::enable_shared_from_this<Link> {
   FrameDecoder decoder_{0};
   Outbox outbox_;
   Instant active_at_;  // When an accepted link was last sent a frame.
+  Instant expedited_at_;
   bool flush_pending_ = false;
   bool live_ = true;
 };

@@ -11,7 +11,7 @@ namespace {
 
 constexpr rlim_t kMaxDescriptors = 65'536;
 constexpr rlim_t kReservedDescriptors = 1'000;  // Or a quarter of a small limit.
-constexpr int kBatch = 256;
+constexpr int kBatch = 32;                      // In one turn of the loop.
 constexpr Duration kPauseAfterFailure = 50ms;
 
 rlimit descriptor_limit() {

@@ -68,8 +68,8 @@ void Reactor::poll() {
   // after a poll that began when it was already due.
   polled_before_ = std::exchange(polled_at_, now());
   std::unique_lock lock(mutex_);
-  asleep_ = ready_.empty() && deferred_.empty() && flushes_.empty() && posted_.empty() && !stopping_ &&
-            timers_.first_due() > polled_at_;
+  asleep_ = ready_.empty() && std::ranges::all_of(deferred_, std::ranges::empty) && flushes_.empty() &&
+            posted_.empty() && !stopping_ && timers_.first_due() > polled_at_;
   const Duration patience = asleep_ ? timers_.first_due() - polled_at_ : 0ns;
   lock.unlock();
   poller_.poll(patience, ready_);
@@ -77,36 +77,58 @@ void Reactor::poll() {
   asleep_ = false;
 }
 
-void Reactor::turn() {
+// Takes steps until none is left or the time is up. Answers do not wait for a long row of them.
+template <class Step>
+void Reactor::run_for(Duration most, Step step) {
   const Instant began = now();
-  Instant flushed_at = began;
+  while (step()) {
+    const Instant stepped_at = now();
+    if (stepped_at - flushed_at_ >= kSlice) {
+      run_posted();
+      flush();
+    }
+    if (stepped_at - began >= most) return;
+  }
+}
+
+// However long the queues, the next poll comes soon. Each gets as long as the ready sockets have had, so that
+// none starves.
+void Reactor::turn() {
+  const Instant began = flushed_at_ = now();
   serving_.swap(ready_);
-  for (const Work& work : serving_) {
-    work();
-    if (now() - flushed_at < kSlice) continue;
-    run_posted();  // Answers do not wait for a long row of large frames.
-    flush();
-    flushed_at = now();
-  }
+  run_for(Duration::max(), [this, next = serving_.begin()]() mutable {
+    if (next == serving_.end()) return false;
+    (*next++)();
+    return true;
+  });
   serving_.clear();
-  if (!deferred_.empty()) run_deferred(now() - began);
-  run_posted();
-  const Instant heard_until = deferred_.empty() ? polled_at_ : deferred_.front().came_after;
-  if (timers_.first_due() <= heard_until) {
-    while (timers_.first_due() <= heard_until) timers_.remove_first()();
-    run_posted();
+  const Duration share = std::max(now() - began, 4 * kSlice);
+  for (std::deque<Deferred>& queue : deferred_) {
+    run_for(share, [&queue] {
+      if (queue.empty()) return false;
+      const Work work = std::move(queue.front().work);
+      queue.pop_front();
+      work();
+      return true;
+    });
   }
+  run_posted();
+  run_for(share, [this, heard = heard_until()] {
+    if (timers_.first_due() > heard) return false;
+    timers_.remove_first()();
+    return true;
+  });
+  run_posted();
   flush();
 }
 
-// It gets as long as the sockets have had, so that neither starves.
-void Reactor::run_deferred(Duration least) {
-  const Instant until = now() + std::max(least, 4 * kSlice);
-  do {
-    const Work work = std::move(deferred_.front().work);
-    deferred_.pop_front();
-    work();
-  } while (!deferred_.empty() && now() < until);
+// All that had arrived by then has been read.
+Instant Reactor::heard_until() const {
+  Instant heard = polled_at_;
+  for (const std::deque<Deferred>& queue : deferred_) {
+    if (!queue.empty()) heard = std::min(heard, queue.front().came_after);
+  }
+  return heard;
 }
 
 void Reactor::run_posted() {
@@ -125,6 +147,7 @@ void Reactor::flush() {
   flushing_.swap(flushes_);
   for (const Work& work : flushing_) work();
   flushing_.clear();
+  flushed_at_ = now();
 }
 
 std::unique_ptr<Network> Reactor::client_network(const Credentials& credentials) {

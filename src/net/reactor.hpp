@@ -20,6 +20,7 @@ class Resolver;
 class Reactor final : public EventLoop {
  public:
   using Work = Poller::Work;
+  enum class Queue : uint8_t { kOngoing, kNew };
 
   Reactor();
   Reactor(const Reactor&) = delete;
@@ -43,8 +44,10 @@ class Reactor final : public EventLoop {
   Resolver& resolver() { return *resolver_; }
   // Runs `work` among the next turn's ready sockets.
   void when_polled(Work work) { ready_.push_back(std::move(work)); }
-  // Runs `work` in its order, but lets ready sockets pass if much has been deferred. Timers wait for it.
-  void defer(Work work) { deferred_.push_back({std::move(work), polled_before_}); }
+  // Runs `work` in its queue's order, but lets other work pass if the queue is long. Timers wait for it.
+  void defer(Queue queue, Work work) {
+    deferred_.at(static_cast<size_t>(queue)).push_back({std::move(work), polled_before_});
+  }
   // Runs `work` once the work at hand has queued its frames.
   void when_flushing(Work work) { flushes_.push_back(std::move(work)); }
   // Shared by all links, for the length of one read.
@@ -59,7 +62,9 @@ class Reactor final : public EventLoop {
 
   void poll();
   void turn();
-  void run_deferred(Duration least);
+  template <class Step>
+  void run_for(Duration most, Step step);
+  [[nodiscard]] Instant heard_until() const;
   void run_posted();
   void flush();
 
@@ -67,11 +72,12 @@ class Reactor final : public EventLoop {
   std::unique_ptr<Resolver> resolver_;
   TimerQueue timers_;
   std::vector<Work> ready_;
-  std::deque<Deferred> deferred_;
+  std::array<std::deque<Deferred>, 2> deferred_;
   std::vector<Work> flushes_;
   std::vector<Work> serving_, running_, flushing_;  // Batches at hand, kept for their memory.
   Instant polled_at_;
   Instant polled_before_;
+  Instant flushed_at_;
   std::mt19937_64 random_;
   LinkId last_link_ = 0;
   std::array<std::byte, size_t{32} << 10> scratch_{};

@@ -35,6 +35,10 @@ size_t TcpNetwork::backlog(LinkId link) {
   return found == links_.end() ? 0 : found->second->backlog();
 }
 
+void TcpNetwork::expedite(LinkId link) {
+  if (const auto found = links_.find(link); found != links_.end()) found->second->expedite();
+}
+
 void TcpNetwork::copy_backlog(LinkId link) {
   if (const auto found = links_.find(link); found != links_.end()) found->second->copy_backlog();
 }

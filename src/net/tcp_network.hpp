@@ -24,6 +24,7 @@ class TcpNetwork final : public Network, private Network::Handler {
   void send(LinkId link, Frame frame) override;
   size_t backlog(LinkId link) override;
   void copy_backlog(LinkId link) override;
+  void expedite(LinkId link) override;
   void close(LinkId link) override;
 
  private:

@@ -118,6 +118,7 @@ Task<> Transfers::answer_with_staged(TransferRef transfer, Caller caller, Durati
     co_return caller.refuse(transfer->outcome->error());
   OfferReply reply = granted(*transfer, node_.loop.now() - came);
   if (staged) reply.staged = std::move(**staged);
+  caller.expedite_next();
   caller.reply(reply);
 }
 
@@ -227,6 +228,7 @@ Task<> Transfers::answer_await(TransferRef transfer, Caller caller, Duration hea
   const Inbox<Result<Staged>> outcome(node_.loop);
   co_await deliver_staged(transfer, outcome);
   const Result<Staged> staged = co_await outcome;
+  caller.expedite_next();  // The commit.
   caller.reply(staged);
 }
 

@@ -31,7 +31,7 @@ TEST_F(LoopTest, AFloodOfDeferredWorkKeepsItsOrderAndLetsOtherWorkPass) {
   auto& reactor = dynamic_cast<net::Reactor&>(*loop);
   std::vector<int> done;
   for (int i = 0; i < 4; ++i) {
-    reactor.defer([&, i] {
+    reactor.defer(net::Reactor::Queue::kNew, [&, i] {
       done.push_back(i);
       if (i == 0) reactor.when_polled([&] { done.push_back(-1); });
       std::this_thread::sleep_for(2ms);
