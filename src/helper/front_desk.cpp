@@ -90,7 +90,8 @@ Task<Result<Saved>> FrontDesk::commit(const Commit& request, Principal who) {
     if (!saved) co_return fail(saved.error());
   }
   if (*saved != request.digest) co_return fail(conflict_at(run->declaration, block.step, block.slot));
-  co_return Saved{node_.directory.view_version(), decision->published, node_.directory.crowd()};
+  const Directory& pool = node_.directory;
+  co_return Saved{pool.view_version(), decision->published, pool.crowd(), pool.ring().size()};
 }
 
 }  // namespace tp

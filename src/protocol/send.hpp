@@ -120,7 +120,8 @@ struct Saved {
   int64_t view = 0;
   StepIndex published = 0;  // At least this many steps are.
   uint64_t crowd = 0;       // As in Opened.
-  MSGPACK_DEFINE(view, published, crowd)
+  uint64_t helpers = 0;     // That share the crowd. The rank's own view may be old.
+  MSGPACK_DEFINE(view, published, crowd, helpers)
 };
 
 // The only message that can save a block. Any helper takes it, any number of times. With no binding it only
