@@ -7,13 +7,11 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <thread>
 
 #include "admin/services.hpp"
 #include "async/task.hpp"
 #include "base/machine.hpp"
 #include "daemon/addresses.hpp"
-#include "daemon/core_binding.hpp"
 #include "daemon/stop_signals.hpp"
 #include "disk/segment_journal.hpp"
 #include "local/helper_folder.hpp"
@@ -125,10 +123,6 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   if (pool.etcd_endpoints.empty()) return fail(Code::kInvalid, "the pool file lists no etcd endpoints");
   HelperConfig& config = options.config;
   config.feed.seeds = pool.seeds;
-  config.on_seat = [binding = CoreBinding(),
-                    cores = std::thread::hardware_concurrency()](const Seat& seat) mutable {
-    binding.bind(is_crowded(seat, cores) ? std::optional(seat.place) : std::nullopt);
-  };
   if (Result<> taken = take_identity(config); !taken) return taken;
 
   const Result<std::unique_ptr<Store>> store = await_store(pool);

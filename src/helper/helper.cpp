@@ -32,11 +32,6 @@ class Helper::Parts {
         feed_(node_, env.kv, config.feed),
         membership_(node_, env.kv, config.pid, std::move(config.dir)) {
     node_.pool = std::move(config.pool);
-    if (config.on_seat) {
-      node_.directory.observe([this, on_seat = std::move(config.on_seat)] {
-        if (node_.directory.is_active(node_.self.incarnation)) on_seat(seat());
-      });
-    }
     node_.rpc.serve<GetHelperReport>(
         Access::kPoolKey,
         [this](GetHelperReport /*request*/, const Caller& caller) { caller.reply(report()); });
@@ -69,15 +64,6 @@ class Helper::Parts {
   }
 
  private:
-  [[nodiscard]] Seat seat() const {
-    Seat seat{.crowd = node_.directory.crowd()};
-    for (const HelperEntry* entry : node_.directory.by_age()) {
-      if (entry->identity.incarnation == node_.self.incarnation) seat.place = seat.helpers;
-      if (host_of(entry->identity.address) == host_of(node_.self.address)) ++seat.helpers;
-    }
-    return seat;
-  }
-
   // What keeps a draining helper from leaving, if anything does.
   [[nodiscard]] const char* drain_obstacle() const {
     if (!holdings_.recovered() || !members_.recovered()) return "it is reading its disk";

@@ -8,7 +8,6 @@
 #include "env/kv.hpp"
 #include "env/workers.hpp"
 #include "format/ledger_snapshot.hpp"
-#include "helper/seat.hpp"
 #include "protocol/admin.hpp"
 #include "relay/options.hpp"
 #include "store/store.hpp"
@@ -27,8 +26,6 @@ struct HelperConfig {
   size_t free_packs = 8;  // The holders of a step share packs only if they are more than this.
   AnalysisOptions analysis;
   FeedOptions feed;
-  std::function<void(const Seat&)>
-      on_seat;  // Optional. Told after each change of the pool, while it is active.
 };
 
 // All of it must outlive the Helper. Once the Helper is destroyed, the loop must run nothing more of its.
