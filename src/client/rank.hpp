@@ -3,6 +3,7 @@
 
 #include "async/task.hpp"
 #include "client/session.hpp"
+#include "client/stagger.hpp"
 #include "client/tempo.hpp"
 #include "protocol/send.hpp"
 
@@ -60,6 +61,7 @@ class Rank {
   Rpc rpc;
   const SessionConfig config;
   Tempo tempo;
+  Stagger stagger;
 
  private:
   // True if it shuns every helper in its view.

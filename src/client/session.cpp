@@ -25,6 +25,8 @@ struct RunState {
   OpenRun run;
   History history;
   std::map<BlockKey, std::shared_ptr<Effort>> efforts;
+  StepIndex steps_begun = 0;
+  Instant first_call;  // For the newest of those.
 
   void note_published(StepIndex steps) {
     history.note_published(steps);
@@ -54,6 +56,10 @@ class Session::State {
     RunState& state = runs_.at(handle);
     History& history = state.history;
     const Declaration& declaration = state.run.declaration;
+    if (const Instant turn = turn_of(state, block); turn > rank_.loop.now()) {
+      co_await sleep(rank_.loop, std::min(turn, called + kLastOffer) - rank_.loop.now());
+      co_return history.without_verdict(declaration, block, "ranks take turns to call in a large burst");
+    }
     Commit commit{{declaration.id, block.step, block.slot}, block.digest, {}};
     Address helper;
     if (block.step >= history.published()) {
@@ -88,6 +94,16 @@ class Session::State {
   }
 
  private:
+  // Only a block that may be refused is ever put off.
+  Instant turn_of(RunState& state, const OutgoingBlock& block) {
+    if (block.step >= state.steps_begun) {
+      state.steps_begun = block.step + 1;
+      state.first_call = rank_.loop.now() + rank_.stagger.take_delay(rank_.loop.random());
+    }
+    return block.step + 1 == state.steps_begun && state.history.may_refuse(block) ? state.first_call
+                                                                                  : Instant();
+  }
+
   // Succeeds if effort->staged is set, and may be committed now.
   Task<Result<>> stage(const RunState& state, const OutgoingBlock& block,
                        const std::shared_ptr<Effort>& effort, Instant called) {

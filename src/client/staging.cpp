@@ -196,6 +196,7 @@ Result<Grant> Staging::read_answer(Result<OfferReply> reply) {
     return fail(reply.error());
   }
   offer->lease.keep();
+  if (rank_.tempo.leisure() > 0ms) rank_.stagger.note_queued(reply->held_ms * 1ms);
   const Duration took = rank_.loop.now() - offer->asked - reply->held_ms * 1ms;
   rank_.tempo.note_answer(took);
   effort_.met_delay = effort_.met_delay || took > kLeastPatience;
