@@ -78,9 +78,8 @@ bool Rank::shuns(const Address& helper) const {
 }
 
 bool Rank::shuns_on_machine_of(const Address& helper) const {
-  const std::string_view host = std::string_view(helper).substr(0, helper.rfind(':') + 1);
   return std::ranges::any_of(shunned_, [&](const auto& entry) {
-    return entry.first.starts_with(host) && entry.second > loop.now();
+    return host_of(entry.first) == host_of(helper) && entry.second > loop.now();
   });
 }
 

@@ -10,6 +10,8 @@ namespace tp {
 using Address = std::string;  // "host:port"
 using LinkId = uint64_t;      // Never 0, and never reused.
 
+inline std::string_view host_of(std::string_view address) { return address.substr(0, address.rfind(':')); }
+
 // Whose key opened a link. The pool's key makes a helper or operator; a token makes one user.
 struct Principal {
   std::string user;      // Empty for the pool's key.

@@ -35,6 +35,7 @@ void Directory::apply(const KvUpdate& update) {
     by_incarnation_.clear();
     ring_ = by_age_ = {};
     active_in_domain_.clear();
+    active_on_host_.clear();
     alive_.clear();
     runs_.clear();
   }
@@ -88,12 +89,20 @@ void Directory::apply_lease(const KvChange& change) {
 void Directory::set_active(const HelperEntry& entry, bool active) {
   if (!ring_.set(ring_place(entry.identity), entry, active)) return;
   by_age_.set(entry.modified, entry, active);
-  const std::string& domain = entry.identity.domain;
-  if (active) {
-    ++active_in_domain_[domain];
-  } else if (--active_in_domain_[domain] == 0) {
-    active_in_domain_.erase(domain);
-  }
+  const auto tally = [active](Tally& counts, const std::string& name) {
+    if (active) {
+      ++counts[name];
+    } else if (--counts[name] == 0) {
+      counts.erase(name);
+    }
+  };
+  tally(active_in_domain_, entry.identity.domain);
+  tally(active_on_host_, std::string(host_of(entry.identity.address)));
+}
+
+size_t Directory::helpers_on_host_of(const Address& address) const {
+  const auto found = active_on_host_.find(host_of(address));
+  return found == active_on_host_.end() ? 0 : found->second;
 }
 
 void Directory::apply_run(const KvChange& change) {

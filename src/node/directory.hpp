@@ -33,6 +33,7 @@ class Directory {
   // Where a helper stands in the ring, or would stand if it were active.
   [[nodiscard]] size_t ring_position(const Identity& helper) const;
   [[nodiscard]] size_t domain_count() const { return active_in_domain_.size(); }  // Of the active helpers.
+  [[nodiscard]] size_t helpers_on_host_of(const Address& address) const;          // Likewise.
   [[nodiscard]] int64_t view_version() const { return view_version_; }
   [[nodiscard]] const View& view() const;
 
@@ -46,6 +47,8 @@ class Directory {
   [[nodiscard]] Result<RunRef> writable_run(const RunId& id, const Principal& who) const;
 
  private:
+  using Tally = std::map<std::string, size_t, std::less<>>;
+
   void apply_helper(const KvChange& change);
   void apply_lease(const KvChange& change);
   void set_active(const HelperEntry& entry, bool active);
@@ -59,7 +62,8 @@ class Directory {
   std::set<Incarnation> alive_;
   HelperOrder ring_;
   HelperOrder by_age_;
-  std::map<std::string, size_t> active_in_domain_;
+  Tally active_in_domain_;
+  Tally active_on_host_;
   std::map<RunId, RunRef> runs_;
   std::vector<std::function<void()>> observers_;
 

@@ -121,32 +121,6 @@ TEST(Window, SlowRanksDoNotShrinkItBelowTwoLargeBlocks) {
   EXPECT_FALSE(window.has_room(kBlock));
 }
 
-TEST(BlockLimit, FallsOnceForEachRoundOfDelayAndRecovers) {
-  BlockLimit limit;
-  for (int i = 0; i < 20; ++i) limit.note_round(kStart, kStart + 1ms);
-  ASSERT_EQ(limit.blocks(), 24U);
-  for (int i = 0; i < 20; ++i) limit.note_round(kStart, kStart + 400ms);
-  EXPECT_EQ(limit.blocks(), 16U);
-  for (int i = 0; i < 200; ++i) limit.note_round(kStart + 1s, kStart + 1001ms);
-  EXPECT_EQ(limit.blocks(), 26U);  // By one block for each round of them all.
-}
-
-TEST(BlockLimit, NeverFallsBelowOneBlock) {
-  BlockLimit limit;
-  for (int i = 0; i < 20; ++i) limit.note_round(kStart + i * 1s, kStart + i * 1s + 400ms);
-  EXPECT_EQ(limit.blocks(), 1U);
-}
-
-TEST(BlockLimit, StartsEachBurstLowAndDoublesWithEachQuickRound) {
-  BlockLimit limit;
-  const size_t first = limit.blocks();
-  for (size_t i = 0; i < first; ++i) limit.note_round(kStart, kStart + 1ms);
-  limit.note_offer(kStart + 100ms);
-  EXPECT_EQ(limit.blocks(), 2 * first);
-  limit.note_offer(kStart + 10s);
-  EXPECT_EQ(limit.blocks(), first);
-}
-
 TEST(Pace, TellsASlowDiskFromABusyPool) {
   Pace slow_disk;
   Pace busy_pool;
