@@ -27,7 +27,7 @@ Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_
       holdings_(holdings),
       wake_ledger_(std::move(wake_ledger)),
       gate_(
-          node.loop, [this] { return transfers_.disks_are_behind() || blocks_in_hand() >= block_limit(); },
+          node.loop, [this] { return transfers_.disks_are_behind() || blocks_in_hand() >= limit_.blocks(); },
           [this] { return node_.directory.ring().size(); }),
       balancer_(node, gate_,
                 [this] { return !node_.draining && !holdings_.full() && !transfers_.disks_are_behind(); }),
@@ -109,7 +109,7 @@ void Intake::queue(const RunRef& run, const Offer& offer, const Caller& caller, 
   bytes = bytes / (offer.encoded ? kTypicalRatio : 1) + kBlockOverheadBytes;
   const Instant came = node_.loop.now();
   const Duration patience = offer.patience_ms * 1ms;
-  limit_.note_offer(came, node_.directory.helpers_on_host_of(node_.self.address));
+  limit_.note_offer(came, bytes, node_.directory.helpers_on_host_of(node_.self.address));
   gate_.enter({caller.link(), caller.principal().machine, declaration.id,
                declaration.step_bytes() + 1.0 * kBlockOverheadBytes * declaration.slot_count(),
                offer.block.step, bytes, offer.waited_ms * 1ms,
@@ -167,7 +167,7 @@ void Intake::log_busy(std::string_view reason) {
   logged_ = node_.loop.now();
   spdlog::info("busy: {} ({} offers wait, {} ms of work at {:.0f} MB/s, {} blocks at once)", reason,
                gate_.waiting(), to_ms(gate_.backlog_time()), gate_.window().bytes_per_second() / 1e6,
-               block_limit());
+               limit_.blocks());
 }
 
 }  // namespace tp

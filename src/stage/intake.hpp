@@ -26,7 +26,7 @@ class Intake {
   void end_transfers() { transfers_.end_all(); }
   // True while a rank is sending, waiting for an answer, or likely to commit.
   [[nodiscard]] bool busy() const { return blocks_in_hand() > 0 || transfers_.expect_commit(); }
-  [[nodiscard]] size_t block_limit() const { return limit_.blocks(node_.loop.now()); }
+  [[nodiscard]] size_t block_limit() const { return limit_.blocks(); }
   [[nodiscard]] const Gate& gate() const { return gate_; }
 
  private:

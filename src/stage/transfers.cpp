@@ -242,7 +242,6 @@ Task<Result<Staged>> Transfers::await_staged(TransferRef transfer) {
   round.reset();
   if (decision) {
     limit_.note_round(began, node_.loop.now(), gate_.waiting() > 0);
-    if (limit_.rests_until() > node_.loop.now()) scope_.spawn(pump_after_rest());
     node_.pace.note_round(node_.loop.now() - began);
   }
   gate_.pump();
@@ -262,11 +261,6 @@ Task<Result<Staged>> Transfers::await_staged(TransferRef transfer) {
   if (!transfer->outcome) co_return fail(Code::kUnavailable, "the transfer is slow");
   if (!*transfer->outcome) co_return fail(transfer->outcome->error());
   co_return Staged{decision->binding, **transfer->outcome};
-}
-
-Task<> Transfers::pump_after_rest() {
-  co_await sleep(node_.loop, limit_.rests_until() - node_.loop.now());
-  gate_.pump();
 }
 
 // A rank that pauses or dies in mid-send keeps neither the window nor, for long, the memory.

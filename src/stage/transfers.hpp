@@ -68,7 +68,6 @@ class Transfers {
   Task<> stage(TransferRef transfer);
   Task<Result<Staged>> await_staged(TransferRef transfer);
   Task<> answer_await(TransferRef transfer, Caller caller, Duration heartbeat_period);
-  Task<> pump_after_rest();
   Task<> expire_transfers();
 
   Node& node_;

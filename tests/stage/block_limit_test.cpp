@@ -6,49 +6,51 @@ namespace tp {
 namespace {
 
 constexpr Instant kStart = Instant() + 1h;
+constexpr uint64_t kSmall = 64 << 10;
+constexpr uint64_t kLarge = 8 << 20;
 
-BlockLimit after_rounds(size_t helpers_on_machine, int rounds, Duration took, bool offers_wait = true) {
+BlockLimit after_quick_rounds(int rounds, size_t helpers_on_machine = 1, uint64_t block_bytes = kSmall) {
   BlockLimit limit;
-  limit.note_offer(kStart - rounds * took, helpers_on_machine);
-  for (int left = rounds; left > 0; --left)
-    limit.note_round(kStart - left * took, kStart - (left - 1) * took, offers_wait);
+  limit.note_offer(kStart, block_bytes, helpers_on_machine);
+  for (int i = 0; i < rounds; ++i) limit.note_round(kStart, kStart + 1ms, true);
   return limit;
 }
 
 TEST(BlockLimit, FallsOnceForEachRoundOfDelayAndRecovers) {
-  BlockLimit limit = after_rounds(1, 20, 1ms);
-  ASSERT_EQ(limit.blocks(kStart), 24U);
-  for (int i = 0; i < 20; ++i) limit.note_round(kStart, kStart + 200ms, true);
-  EXPECT_EQ(limit.blocks(kStart + 1s), 16U);
+  BlockLimit limit = after_quick_rounds(20);
+  ASSERT_EQ(limit.blocks(), 24U);
+  for (int i = 0; i < 20; ++i) limit.note_round(kStart, kStart + 400ms, true);
+  EXPECT_EQ(limit.blocks(), 16U);
   for (int i = 0; i < 200; ++i) limit.note_round(kStart + 1s, kStart + 1001ms, true);
-  EXPECT_EQ(limit.blocks(kStart + 2s), 26U);  // By one block for each round of them all.
-  limit.note_round(kStart + 2s, kStart + 3s, true);
-  EXPECT_EQ(limit.blocks(kStart + 3s), 10U);
+  EXPECT_EQ(limit.blocks(), 26U);  // By one block for each round of them all.
+}
+
+TEST(BlockLimit, NeverFallsBelowOneBlock) {
+  BlockLimit limit = after_quick_rounds(0, 4096);
+  for (int i = 0; i < 20; ++i) limit.note_round(kStart + i * 1s, kStart + i * 1s + 400ms, true);
+  EXPECT_EQ(limit.blocks(), 1U);
 }
 
 TEST(BlockLimit, StartsEachBurstLowAndDoublesWithEachQuickRound) {
-  BlockLimit limit = after_rounds(8, 4, 1ms);
-  limit.note_offer(kStart + 100ms, 8);
-  EXPECT_EQ(limit.blocks(kStart + 100ms), 8U);
-  limit.note_offer(kStart + 10s, 8);
-  EXPECT_EQ(limit.blocks(kStart + 10s), 4U);
+  BlockLimit limit = after_quick_rounds(4);
+  limit.note_offer(kStart + 100ms, kSmall, 1);
+  EXPECT_EQ(limit.blocks(), 8U);
+  limit.note_offer(kStart + 10s, kSmall, 1);
+  EXPECT_EQ(limit.blocks(), 4U);
 }
 
 TEST(BlockLimit, GrowsOnlyWhileItHoldsOffersBack) {
-  EXPECT_EQ(after_rounds(1, 100, 1ms, false).blocks(kStart), 4U);
+  BlockLimit limit = after_quick_rounds(0);
+  for (int i = 0; i < 20; ++i) limit.note_round(kStart, kStart + 1ms, false);
+  EXPECT_EQ(limit.blocks(), 4U);
 }
 
-TEST(BlockLimit, ManyHelpersOfOneMachineStartLowerAndGrowMoreSlowly) {
-  EXPECT_EQ(after_rounds(128, 0, 1ms).blocks(kStart), 1U);
-  EXPECT_EQ(after_rounds(128, 4, 1ms).blocks(kStart), 2U);
-}
-
-TEST(BlockLimit, OnlyManyHelpersOfOneMachineEverRest) {
-  EXPECT_EQ(after_rounds(8, 20, 200ms).blocks(kStart), 1U);
-  const BlockLimit crowded = after_rounds(128, 20, 200ms);
-  EXPECT_EQ(crowded.blocks(kStart + 599ms), 0U);
-  EXPECT_EQ(crowded.blocks(kStart + 601ms), 1U);
-  EXPECT_EQ(after_rounds(128, 20, 5s).rests_until(), kStart + 750ms);
+TEST(BlockLimit, TheHelpersOfAMachineShareOneCeiling) {
+  EXPECT_EQ(after_quick_rounds(100, 6, kLarge).blocks(), 32U);
+  EXPECT_EQ(after_quick_rounds(100, 64, kLarge).blocks(), 3U);
+  EXPECT_EQ(after_quick_rounds(0, 64, kLarge).blocks(), 1U);
+  EXPECT_EQ(after_quick_rounds(100, 64, kSmall).blocks(), 24U);
+  EXPECT_EQ(after_quick_rounds(100, 1024, kSmall).blocks(), 2U);
 }
 
 }  // namespace
