@@ -3,7 +3,7 @@
 
 Each resize begins just before a burst. One helper is killed, and later one is paused, at the largest size.
 Prints each step's stall and lag, and exits with 1 if a promise was broken,
-or a resize or a fault added over 2 s to the stall of the steady first step.
+or a resize or a fault added over 2 s to the stall of a steady step.
 """
 
 import argparse
@@ -94,7 +94,10 @@ def run(options: argparse.Namespace, service: Service, record: Path) -> tuple[Re
 
 
 def slow_steps(report: Report) -> list[int]:
-    limit = max(row["stall_s"] for row in report["steps"] if row["step"] == 0) + MOST_ADDED_STALL_S
+    """Against the better of the first and last steps, since ranks spread a very large first burst."""
+    steady = (0, max(row["step"] for row in report["steps"]))
+    worst = [max(row["stall_s"] for row in report["steps"] if row["step"] == step) for step in steady]
+    limit = min(worst) + MOST_ADDED_STALL_S
     return sorted({row["step"] for row in report["steps"] if row["stall_s"] > limit})
 
 
@@ -110,7 +113,7 @@ def show(report: Report, events: dict[int, str], peaks: Peaks) -> None:
     print(f"most descriptors: {peaks.descriptors}; largest helper: {peaks.helper_mb:.0f} MB")
     broken = {promise: found["count"] for promise, found in report["breaches"].items() if found["count"]}
     if slow := slow_steps(report):
-        broken[f"steps that stalled over {MOST_ADDED_STALL_S} s longer than step 0"] = slow
+        broken[f"steps that stalled over {MOST_ADDED_STALL_S} s longer than a steady one"] = slow
     print(f"broken: {broken}" if broken else "every promise was kept")
 
 

@@ -14,20 +14,31 @@ namespace tp {
 
 class Stagger {
  public:
-  void note_queued(Duration held) { queued_ = std::max(queued_, held); }
+  void note_queued(Duration held) {
+    if (held >= kLeastQueued) spread_over(std::min(held * 2 / 3, kMostDelay));
+  }
+  // Before its first step a rank knows only how many blocks the open runs have.
+  void expect(uint64_t blocks) {
+    if (blocks >= kLeastExpected)
+      spread_over(kMostFirstDelay * static_cast<int64_t>(std::min(blocks, kMostExpected)) /
+                  int64_t{kMostExpected});
+  }
 
   // For a new step. The delay is no part of the next step's measure, so it ends once the queues do.
   Duration take_delay(uint64_t random) {
-    const Duration queued = std::exchange(queued_, 0ms);
-    if (queued < kLeastQueued) return 0ms;
-    return std::min(queued * 2 / 3, kMostDelay) * static_cast<int64_t>(25 + random % 76) / 100;
+    return std::exchange(span_, 0ms) * static_cast<int64_t>(random % 101) / 100;
   }
 
  private:
   static constexpr Duration kLeastQueued = 1500ms;
   static constexpr Duration kMostDelay = 5s;
+  static constexpr uint64_t kLeastExpected = 30'000;
+  static constexpr uint64_t kMostExpected = 80'000;
+  static constexpr Duration kMostFirstDelay = 3s;
 
-  Duration queued_{0};
+  void spread_over(Duration span) { span_ = std::max(span_, span); }
+
+  Duration span_{0};
 };
 
 }  // namespace tp

@@ -7,6 +7,8 @@
 namespace tp {
 namespace {
 
+constexpr uint64_t kLatest = 100;
+
 std::set<Duration> delays_after(Duration queued) {
   std::set<Duration> delays;
   for (uint64_t random = 0; random < 1000; ++random) {
@@ -22,7 +24,7 @@ TEST(Stagger, AShortQueueCausesNoDelay) { EXPECT_EQ(delays_after(1400ms), std::s
 TEST(Stagger, RanksSpreadOverAPartOfTheirLastWait) {
   const std::set<Duration> delays = delays_after(6s);
   EXPECT_GT(delays.size(), 50);
-  EXPECT_EQ(*delays.begin(), 1s);
+  EXPECT_EQ(*delays.begin(), 0s);
   EXPECT_EQ(*delays.rbegin(), 4s);
   EXPECT_EQ(*delays_after(1h).rbegin(), 5s);
 }
@@ -31,8 +33,16 @@ TEST(Stagger, OneLongWaitDelaysOneStep) {
   Stagger stagger;
   stagger.note_queued(20s);
   stagger.note_queued(10ms);
-  EXPECT_GT(stagger.take_delay(0), 0ms);
-  EXPECT_EQ(stagger.take_delay(0), 0ms);
+  EXPECT_EQ(stagger.take_delay(kLatest), 5s);
+  EXPECT_EQ(stagger.take_delay(kLatest), 0ms);
+}
+
+TEST(Stagger, AFirstStepIsSpreadOnlyIfTheOpenRunsAreVeryLarge) {
+  for (const auto& [blocks, delay] : {std::pair(29'999, 0ms), {40'000, 1500ms}, {160'000, 3000ms}}) {
+    Stagger stagger;
+    stagger.expect(blocks);
+    EXPECT_EQ(stagger.take_delay(kLatest), delay) << blocks;
+  }
 }
 
 }  // namespace
