@@ -10,6 +10,7 @@ namespace tp {
 namespace {
 
 constexpr int kMostRounds = 6;
+constexpr Duration kDeference = 1s;
 constexpr Duration kPatiencePerVote = 10us;
 constexpr Duration kSealPatience = 3s;  // For a large ledger. It ends early once the answers suffice.
 
@@ -22,6 +23,10 @@ Task<Result<>> Handover::attempt(std::function<bool()> may_seal) {
   const bool pool_is_stopping = node_.draining && node_.directory.ring().size() < kQuorum;
   const bool parking = run_->closed || (pool_is_stopping && !run_->ledger.parked());
   if (targets.size() < kQuorum && !parking) co_return fail(Code::kUnavailable, "too few helpers answer");
+  if (!parking && targets.size() < kLedgerMembers && node_.directory.ring().size() > kLedgerMembers) {
+    // It may be this driver that is half cut off, and two members must both vote. So others get their turn.
+    co_await sleep(node_.loop, kDeference);
+  }
   if (!forced && !improves(node_.directory, *run_, targets, unfit_)) {
     co_return fail(Code::kUnavailable, "no better members are to be had");
   }
