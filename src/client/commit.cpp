@@ -4,7 +4,7 @@
 
 namespace tp {
 
-Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, uint64_t group,
+Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, Instant first_due, uint64_t group,
                                  Instant deadline) {
   Loop& loop = rank.loop;
   Hedge hedge(rank, request);
@@ -24,6 +24,7 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, uint
       const Duration in_crowd = rank.tempo.leisure() > 0ms ? (deadline - loop.now()) / 3 : 0ms;
       next_call =
           loop.now() + std::min(rank.tempo.patience() * calls, std::max<Duration>(250ms * calls, in_crowd));
+      if (asked == 0) next_call = std::min(next_call, std::max(first_due, loop.now() + 250ms));
     }
     const auto answer = co_await hedge.next(std::min(next_call, deadline));
     if (!answer) {

@@ -62,6 +62,7 @@ class Session::State {
     }
     Commit commit{{declaration.id, block.step, block.slot}, block.digest, {}};
     Address helper;
+    Instant due = Instant::max();
     if (block.step >= history.published()) {
       const std::shared_ptr<Effort> effort = effort_for(state, block, called);
       const Result<> staged = co_await stage(state, block, effort, called);
@@ -72,6 +73,7 @@ class Session::State {
       if (staged) {
         commit.staged = *std::exchange(effort->staged, std::nullopt);
         helper = effort->helper;
+        due = effort->due.value_or(due);
       } else if (block.step >= history.published()) {  // Or else the manifest has the answer by now.
         co_return history.without_verdict(declaration, block, staged.error().message);
       }
@@ -83,7 +85,7 @@ class Session::State {
       state.note_published(block.step + 1);
     }
     const Result<Saved> saved =
-        co_await commit_block(rank_, commit, helper, state.run.group_of(block.slot), called + kAnswerBy);
+        co_await commit_block(rank_, commit, helper, due, state.run.group_of(block.slot), called + kAnswerBy);
     if (!saved && saved.error().code == Code::kConflict) history.note_rejected(block);
     if (!saved && is_final(saved.error())) co_return fail(saved.error());
     if (!saved) co_return history.without_verdict(declaration, block, saved.error().message);
@@ -117,14 +119,15 @@ class Session::State {
       Staging staging(rank_, state.run, block, *effort);
       Result<Staged> staged = co_await staging.run(called + kLastOffer, commit_by, may_end_early);
       if (!staged && !is_final(staged.error()) && state.history.is_in_doubt(block)) {
-        // A late commit can do no worse than IN_DOUBT, so another helper gets the rest of the time.
-        abandon(*effort);
-        effort->transfer.reset();
-        effort->helper.clear();
+        // A late commit can do no worse than IN_DOUBT, so there is time for another helper.
         commit_by = called + kLastTry;
         staged = co_await staging.run(commit_by, commit_by, may_end_early);
       }
-      if (effort.use_count() == 1 && !staged) abandon(*effort);  // No retry will find it.
+      effort->rested = rank_.loop.now();
+      if (effort.use_count() == 1) {  // No retry will find it, or what is left of its helper's budget.
+        withdraw(*effort);
+        if (effort->due && effort->rested - called > kPromptStaging) rank_.shun(effort->helper);
+      }
       if (effort->offer) scope_.spawn(withdraw_unless_retried(effort));
       if (!staged) co_return fail(staged.error());
       if (rank_.loop.now() - called > kPromptStaging) effort->met_delay = true;
@@ -132,7 +135,6 @@ class Session::State {
       if (effort->met_delay && !effort->replaces_staged && staged->binding && state.history.may_refuse(block))
         commit_by = std::min(commit_by, called + kAnswerBy - rank_.tempo.commit_time());
       effort->staged = std::move(*staged);
-      effort->staged_at = rank_.loop.now();
     }
     if (rank_.loop.now() <= commit_by) co_return Result<>();
     co_return fail(Code::kUnavailable, "the block was staged too late for this attempt");
@@ -160,16 +162,9 @@ class Session::State {
   void withdraw(Effort& effort) {
     const std::unique_ptr<PendingOffer> offer = std::move(effort.offer);
     if (!offer || !offer->is_ignored(rank_.loop.now(), kLastOffer / 3)) return;
-    rank_.shun(std::exchange(effort.helper, {}));
+    rank_.shun(effort.helper);
+    effort.turn_to({});
     rank_.doubt_view();
-  }
-
-  // With no transfer to resume, a helper that has taken most of an attempt over a block does not get the
-  // next.
-  void abandon(Effort& effort) {
-    withdraw(effort);
-    if (effort.staged) rank_.shun(effort.helper);
-    if (effort.transfer && rank_.loop.now() - effort.began > kLastOffer / 2) rank_.shun(effort.helper);
   }
 
   RunHandle add_run(const Declaration& declaration, Opened opened) {
@@ -187,12 +182,13 @@ class Session::State {
     std::shared_ptr<Effort>& effort = state.efforts[block.key()];
     if (effort.use_count() > 1)
       return std::make_shared<Effort>(Effort{block.digest, called});  // Another thread's.
-    if (!effort || effort->digest != block.digest ||
-        (effort->staged && called > effort->staged_at + kStagedLasts)) {
-      if (effort) abandon(*effort);
-      const bool replaces_staged = effort && (effort->staged || effort->replaces_staged);
-      effort = std::make_shared<Effort>(Effort{block.digest, effort ? effort->began : called});
-      effort->replaces_staged = replaces_staged;
+    if (!effort) effort = std::make_shared<Effort>(Effort{block.digest, called});
+    if (effort->due) *effort->due += rank_.loop.now() - effort->rested;  // That time was the user's.
+    if (effort->digest != block.digest || (effort->staged && called > effort->rested + kStagedLasts)) {
+      withdraw(*effort);
+      effort->digest = block.digest;
+      effort->transfer.reset();
+      if (std::exchange(effort->staged, std::nullopt)) effort->replaces_staged = true;
     }
     return effort;
   }

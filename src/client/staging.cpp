@@ -5,7 +5,8 @@ namespace {
 
 constexpr Duration kLeastPause = 25ms;
 constexpr Duration kLongestBeat = 375ms;
-constexpr Duration kLeastAllowance = 600ms;
+constexpr Duration kLeastBudget = 600ms;
+constexpr size_t kMostRemembered = 4;
 constexpr Duration kLookAgain = 150ms;
 
 uint32_t as_ms(Duration time) {
@@ -33,7 +34,8 @@ Staging::Staging(Rank& rank, const OpenRun& run, const OutgoingBlock& block, Eff
       run_(run),
       block_(block),
       effort_(effort),
-      field_(run.declaration.fields[run.declaration.block_at(block.slot).field]) {}
+      field_(run.declaration.field_at(block.slot)),
+      raw_bytes_(run.declaration.raw_bytes(block.slot, block.box)) {}
 
 Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off, std::function<bool()> may_end_early) {
   Loop& loop = rank_.loop;
@@ -42,9 +44,12 @@ Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off, std::func
     if (!staged) co_return fail(Code::kUnavailable, "{}", reason_);
     if (*staged || is_final(staged->error())) co_return std::move(*staged);
     reason_ = blame(effort_.helper, staged->error());
-    if (staged->error().code == Code::kTimeout) ++effort_.setbacks;
-    effort_.left = std::exchange(effort_.helper, {});
-    rank_.shun(effort_.left);
+    if (staged->error().code == Code::kTimeout) {
+      ++effort_.setbacks;
+      note_hold_up();
+    }
+    rank_.shun(effort_.helper);
+    effort_.turn_to({});
     ++effort_.preference;
     if (++effort_.failures >= 2) rank_.doubt_view();
     if (effort_.failures == 1 && may_end_early()) co_return fail(Code::kUnavailable, "{}", reason_);
@@ -59,20 +64,21 @@ Task<std::optional<Result<Staged>>> Staging::try_helper(Instant last_offer, Inst
     if (!grant) co_return std::nullopt;
     if (!*grant) co_return fail(grant->error());
     if ((*grant)->reply.staged) co_return std::move(*(*grant)->reply.staged);
-    effort_.transfer =
-        std::make_unique<Transfer>(rank_, effort_.helper, std::move(**grant), patience(), allowance());
+    effort_.transfer = std::make_unique<Transfer>(rank_, effort_.helper, std::move(**grant), patience());
   }
-  std::optional<Result<Staged>> staged = co_await effort_.transfer->run(field_, block_, cut_off);
+  std::optional<Result<Staged>> staged;
+  do {
+    staged = co_await effort_.transfer->run(field_, block_, std::min(cut_off, *effort_.due), *effort_.due);
+    if (!staged && (effort_.transfer->will_miss(*effort_.due) || is_overdue()))
+      co_return fail(leave_as_slow());
+  } while (!staged && rank_.loop.now() < cut_off);
   if (!staged) {
     reason_ = fmt::format("{}: the block is still on its way", effort_.helper);
     co_return std::nullopt;
   }
   const std::unique_ptr<Transfer> ended = std::move(effort_.transfer);
-  if (ended->gave_up_as_slow()) ++effort_.slow_helpers;
-  if (*staged && (*staged)->binding) {
-    const double sample = to_seconds(std::min(ended->elapsed(), allowance())) / weight_bytes();
-    rank_.note_speed(effort_.helper, sample);
-  }
+  if (*staged && (*staged)->binding)
+    rank_.note_speed(effort_.helper, to_seconds(std::min(ended->elapsed(), budget())) / weight_bytes());
   co_return staged;
 }
 
@@ -83,14 +89,17 @@ Task<std::optional<Result<Grant>>> Staging::wait_for_grant(Instant last_offer) {
     if (!effort_.offer) make_offer();
     const bool doubtful = rank_.shuns(effort_.helper);
     const Instant look_again = doubtful ? std::min(loop.now() + kLookAgain, last_offer) : last_offer;
-    auto event = co_await effort_.offer->events.until(look_again);
+    auto event = co_await effort_.offer->events.until(std::min(look_again, *effort_.due));
     if (!event) {
+      if (is_overdue()) co_return fail(leave_as_slow());
       if (doubtful) look_elsewhere();
       continue;
     }
-    if (const uint64_t* why = std::get_if<uint64_t>(&*event)) {
+    if (const uint64_t* progress = std::get_if<uint64_t>(&*event)) {
+      const WaitReport report = WaitReport::unpacked(*progress);
       effort_.offer->heard = true;
-      note_wait(describe(static_cast<Queued>(*why)));
+      extend_budget(report.grace_ms);
+      note_wait(describe(report.why));
       continue;
     }
     const Duration hold = effort_.offer->hold;
@@ -98,7 +107,7 @@ Task<std::optional<Result<Grant>>> Staging::wait_for_grant(Instant last_offer) {
     if (!grant || grant->reply.admission == Admission::kGranted) co_return grant;
     note_wait(grant->reply.reason);
     if (grant->reply.admission == Admission::kMove) {
-      if (!rank_.shuns(grant->reply.move_to)) effort_.helper = std::move(grant->reply.move_to);
+      if (!rank_.shuns(grant->reply.move_to)) effort_.turn_to(std::move(grant->reply.move_to));
     } else if (grant->reply.held_ms * 1ms < hold / 2) {  // The helper did not hold the offer.
       co_await sleep(loop,
                      std::min(std::max(kLeastPause, rank_.tempo.patience() / 6), last_offer - loop.now()));
@@ -121,31 +130,70 @@ Duration Staging::patience() const {
                   effort_.told_to_wait ? std::min(queued / 4, kMostUsualPatience) : 0ms);
 }
 
+// A rank may come to shun every helper, and then one that has only refused is a better choice than a silent
+// one.
+Address Staging::choose() {
+  for (size_t passed = 0;; ++passed, ++effort_.preference) {
+    Address helper = rank_.choose(run_.group_of(block_.slot), effort_.preference);
+    if (passed == effort_.held_up_by.size() || std::ranges::count(effort_.held_up_by, helper) == 0)
+      return helper;
+  }
+}
+
 // A shunned helper gets an offer only for want of another, and a new view may have brought one.
 void Staging::look_elsewhere() {
   if (!effort_.offer->is_ignored(rank_.loop.now(), 0ms)) return;
   rank_.doubt_view();
-  Address other = rank_.choose(run_.group_of(block_.slot), effort_.preference);
+  Address other = choose();
   if (rank_.shuns(other)) return;
   effort_.offer.reset();
-  effort_.helper = std::move(other);
+  effort_.turn_to(std::move(other));
 }
 
-// The rank cannot tell a slow helper from a slow link of its own, so it allows each next helper four times as
-// long.
-Duration Staging::allowance() const {
+Duration Staging::budget() const {
+  const Duration least = raw_bytes_ <= kMaxChunkBytes ? kLeastBudget : kBudget;
+  const Duration after_setbacks = effort_.setbacks > 0 ? 2 * patience() : 0ms;
+  return std::max(allowance(std::clamp(2 * patience(), least, kBudget)), after_setbacks);
+}
+
+// Adds time for the block's size. The rank cannot tell a slow helper from a slow link of its own, so it
+// allows each next helper four times as long.
+Duration Staging::allowance(Duration fixed) const {
   constexpr double kSlowSecondsPerByte = 1 / 40e6;
   const Duration usual = from_seconds(
       weight_bytes() * std::max(kSlowSecondsPerByte, 2 * rank_.usual_seconds_per_byte(effort_.helper)));
-  const bool one_chunk = weight_bytes() <= 2 * kMaxChunkBytes;
-  const Duration fixed =
-      std::max(kLeastAllowance, std::min(patience(), kMostUsualPatience) * (one_chunk ? 3 : 4) / 2);
-  return (fixed + usual) * (1 << 2 * std::min(effort_.slow_helpers, 3U));
+  return (fixed + usual) * (1 << 2 * std::min(effort_.slow_helpers, 4U));
 }
 
 // The block's size, and something for the round trips that any block takes.
-double Staging::weight_bytes() const {
-  return static_cast<double>(block_.box.cells() * size_of(field_.dtype) + kMaxChunkBytes);
+double Staging::weight_bytes() const { return static_cast<double>(raw_bytes_ + kMaxChunkBytes); }
+
+void Staging::extend_budget(uint32_t grace_ms) {
+  if (grace_ms > 0) effort_.due = std::max(*effort_.due, rank_.loop.now() + allowance(grace_ms * 1ms));
+}
+
+// If the rank's own loop runs late, the helper's word may only be unread.
+bool Staging::is_overdue() {
+  const Duration late = rank_.loop.now() - *effort_.due;
+  if (late <= patience() / 8) return late >= 0ms;
+  effort_.due = rank_.loop.now() + std::min(late, patience());
+  return false;
+}
+
+Error Staging::leave_as_slow() {
+  effort_.offer.reset();
+  effort_.transfer.reset();
+  ++effort_.slow_helpers;
+  note_hold_up();
+  return {Code::kUnavailable, "the helper is slow"};
+}
+
+// A wait can outlast the rank's memory of the helpers before, and the next wait would be longer still.
+void Staging::note_hold_up() {
+  std::vector<Address>& helpers = effort_.held_up_by;
+  if (helpers.size() == kMostRemembered) helpers.erase(helpers.begin());
+  for (const Address& earlier : helpers) rank_.shun(earlier);
+  helpers.push_back(effort_.helper);
 }
 
 // After a large shrink, walking an old view would cost many connections. So the rank asks the way, once.
@@ -156,7 +204,8 @@ bool Staging::is_lost() const {
 void Staging::make_offer() {
   if (effort_.helper.empty()) effort_.helper = std::exchange(effort_.suggested, {});
   if (effort_.helper.empty() && is_lost()) effort_.helper = rank_.likely_survivor();
-  if (effort_.helper.empty()) effort_.helper = rank_.choose(run_.group_of(block_.slot), effort_.preference);
+  if (effort_.helper.empty()) effort_.helper = choose();
+  if (!effort_.due) effort_.due = rank_.loop.now() + budget();
   const Encode mode = rank_.config.encode;
   const Duration waited = rank_.loop.now() - effort_.began;
   const Duration patience = this->patience();
@@ -176,12 +225,12 @@ void Staging::make_offer() {
       .beat_ms =
           as_ms(std::min({hold, patience * 3 / 4, rank_.shuns(effort_.helper) ? kLookAgain : kLongestBeat})),
       .patience_ms = as_ms(patience),
-      .left = effort_.setbacks == 1 ? effort_.left : Address(),
+      .left = effort_.held_up_by.size() == 1 ? effort_.held_up_by.front() : Address(),
       .group = run_.group_of(block_.slot),
       .lost = is_lost()};
   if (request.lost) effort_.asked_the_way = true;
   Buffers values;
-  if (!request.encoded && block_.box.cells() * size_of(field_.dtype) <= kMostOfferedBytes) {
+  if (!request.encoded && raw_bytes_ <= kMostOfferedBytes) {
     for (const Chunk& chunk : chunks_of(block_.box, field_.dtype))
       values.push_back(Buffer::copy_of(block_.values(chunk).span()));  // The offer may outlive the call.
   }
@@ -205,10 +254,14 @@ Result<Grant> Staging::read_answer(Result<OfferReply> reply) {
   const bool waits = reply->admission == Admission::kWait || reply->admission == Admission::kMove;
   // Otherwise the commit's answer tells of the view, when the link is free to fetch it.
   if (!granted) rank_.heard_of_view(reply->view, effort_.helper);
-  if (reply->stuck) ++effort_.setbacks;
+  if (reply->stuck) {
+    ++effort_.setbacks;
+    note_hold_up();
+  }
+  extend_budget(reply->grace_ms);
   if (!granted && !waits && !rank_.shuns(reply->move_to)) effort_.suggested = reply->move_to;
   if (!granted && !waits) return fail(Code::kUnavailable, "{}", reply->reason);
-  return Grant{std::move(*reply), offer->encode, offer->has_values};
+  return Grant{std::move(*reply), offer->encode};
 }
 
 }  // namespace tp

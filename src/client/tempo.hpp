@@ -24,14 +24,16 @@ class Tempo {
     patience_ =
         std::clamp(std::max(3 * took, patience_ / 4), least_, std::max(patience_, kMostUsualPatience));
   }
-  void note_silence() { patience_ = std::min(4 * patience_, kMostPatience); }
+  void note_silence() { patience_ = raised(patience_); }
 
   // How late a helper's word may be.
   [[nodiscard]] Duration patience() const { return patience_; }
   // The same for a block that has left so many helpers for being silent or stuck. More than one is no single
   // helper's fault, and then each hop only adds to the overload.
   [[nodiscard]] Duration patience_after(uint32_t setbacks) const {
-    return std::max(patience_, std::min(least_ * (1 << 2 * std::min(setbacks, 3U)), kMostPatience));
+    Duration patience = least_;
+    for (; setbacks > 0 && patience < kMostPatience; --setbacks) patience = raised(patience);
+    return std::max(patience_, patience);
   }
   [[nodiscard]] Duration leisure() const { return leisure_for(least_); }
   // What a commit should have left of its attempt, if the block has met a slow pool.
@@ -39,6 +41,10 @@ class Tempo {
 
  private:
   static constexpr Duration kMostPatience = 8s;
+
+  static Duration raised(Duration patience) {
+    return std::min(patience * (patience < 2s ? 4 : 2), kMostPatience);
+  }
 
   Duration least_ = kLeastPatience;
   Duration patience_ = kLeastPatience;

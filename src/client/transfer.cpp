@@ -4,13 +4,12 @@
 
 namespace tp {
 
-Transfer::Transfer(Rank& rank, Address helper, Grant grant, Duration patience, Duration allowance)
+Transfer::Transfer(Rank& rank, Address helper, Grant grant, Duration patience)
     : rank_(rank),
       lease_(rank, std::move(helper)),
       grant_(std::move(grant)),
-      allowance_(grant_.has_values ? allowance / 2 : allowance),
       began_(rank.loop.now()),
-      last_chunk_(began_),
+      reported_(began_),
       received_(std::ranges::count(grant_.reply.has_chunk, true)),
       events_(rank.loop) {
   const Duration heartbeat = std::min<Duration>(patience / 2, 250ms);
@@ -20,29 +19,23 @@ Transfer::Transfer(Rank& rank, Address helper, Grant grant, Duration patience, D
 }
 
 Task<std::optional<Result<Staged>>> Transfer::run(const FieldSpec& field, const OutgoingBlock& block,
-                                                  Instant deadline) {
+                                                  Instant deadline, Instant due) {
   Scope sending;
   sending.spawn(send_chunks(field, block));
-  for (;;) {
+  while (!will_miss(due)) {
     std::optional<Event> event = co_await events_.until(deadline);
-    if (!event) {
-      // A block that should fit into one attempt gives no second to a helper whose reports come late too.
-      gave_up_ = allowance_ <= 1s && elapsed() > allowance_;
-      if (gave_up_) co_return fail(Code::kUnavailable, "the helper is slow");
-      rank_.network.copy_backlog(lease_.link());
-      co_return std::nullopt;
-    }
+    if (!event) break;
     if (auto* staged = std::get_if<Result<Staged>>(&*event)) {
       if (!*staged && staged->error().code == Code::kTimeout) rank_.tempo.note_silence();
       // Chunks that are still queued point into the user's memory, and closing the link drops them.
       if (*staged && rank_.network.backlog(lease_.link()) == 0) lease_.keep();
       co_return std::move(*staged);
     }
-    if (std::get<uint64_t>(*event) > received_) last_chunk_ = rank_.loop.now();
+    reported_ = rank_.loop.now();
     received_ = std::max(received_, std::get<uint64_t>(*event));
-    gave_up_ = events_.empty() && too_slow();
-    if (gave_up_) co_return fail(Code::kUnavailable, "the helper is slow");
   }
+  rank_.network.copy_backlog(lease_.link());
+  co_return std::nullopt;
 }
 
 Task<> Transfer::send_chunks(const FieldSpec& field, const OutgoingBlock& block) {
@@ -65,11 +58,10 @@ Task<> Transfer::send_chunks(const FieldSpec& field, const OutgoingBlock& block)
   }
 }
 
-bool Transfer::too_slow() const {
-  const size_t chunks = grant_.reply.has_chunk.size();
-  if (received_ >= chunks) return rank_.loop.now() - last_chunk_ > allowance_ * 3 / 4;
-  if (elapsed() < allowance_ / 2) return false;
-  return elapsed() * static_cast<int64_t>(chunks - received_) > allowance_ * static_cast<int64_t>(received_);
+bool Transfer::will_miss(Instant due) const {
+  const double time_used = to_seconds(reported_ - began_) / to_seconds(std::max<Duration>(due - began_, 1ms));
+  const auto chunks = static_cast<double>(grant_.reply.has_chunk.size());
+  return events_.empty() && time_used > 0.5 && time_used * chunks > static_cast<double>(received_);
 }
 
 }  // namespace tp

@@ -85,6 +85,10 @@ struct Declaration {
   }
   [[nodiscard]] Slot slot_count() const;               // Over all fields.
   [[nodiscard]] FieldBlock block_at(Slot slot) const;  // Requires slot < slot_count().
+  [[nodiscard]] const FieldSpec& field_at(Slot slot) const { return fields[block_at(slot).field]; }
+  [[nodiscard]] uint64_t raw_bytes(Slot slot, const Box& box) const {
+    return box.cells() * size_of(field_at(slot).dtype);
+  }
   // The step's full declared set, ascending. Empty if no field is due in it.
   [[nodiscard]] std::vector<Slot> slots_in(StepIndex index) const;
   // Raw size of all fields.

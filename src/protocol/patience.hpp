@@ -13,6 +13,10 @@ namespace tp {
 constexpr Duration kLeastPatience = 150ms;
 constexpr Duration kMostUsualPatience = 500ms;  // Up to this, a paused helper is left well within 2 s.
 
+// How long one helper may keep a block, from its first offer until STAGED, once the rest of the pool is free.
+// That leaves a commit the time to get past the same helper.
+constexpr Duration kBudget = 2 * kMostUsualPatience;
+
 // For a burst of `crowd` blocks on each of so many helpers.
 inline Duration usual_patience(uint64_t crowd, uint64_t helpers) {
   const auto blocks = static_cast<int64_t>(std::min<uint64_t>(crowd, 1'000'000));

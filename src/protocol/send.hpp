@@ -55,15 +55,28 @@ struct OfferReply {
   Address move_to;               // kMove, and perhaps kElsewhere.
   std::optional<Staged> staged;  // kGranted: the values came with the offer, and staging was quick.
   bool stuck = false;            // kElsewhere: it has made no headway, which may hold for the others too.
-  MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms, move_to, staged, stuck)
+  uint32_t grace_ms = 0;         // As in WaitReport.
+  MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms, move_to, staged, stuck,
+                 grace_ms)
 };
 
-// Why an offer stays queued: the progress that a helper reports on it.
+// Why an offer stays queued.
 enum class Queued : uint8_t { kBehindOthers = 0, kDisksBehind = 1 };
 
 inline const char* describe(Queued why) {
   return why == Queued::kDisksBehind ? "the helper's disks are behind" : "other blocks are ahead";
 }
+
+// The progress that a helper reports on a queued offer. Older ranks read only its lowest byte.
+struct WaitReport {
+  Queued why = Queued::kBehindOthers;
+  uint32_t grace_ms = 0;  // The helper may keep the block for so much longer, since others are busy too.
+
+  [[nodiscard]] uint64_t packed() const { return uint64_t{grace_ms} << 8U | static_cast<uint64_t>(why); }
+  static WaitReport unpacked(uint64_t progress) {
+    return {static_cast<Queued>(progress & 0xffU), static_cast<uint32_t>(progress >> 8U)};
+  }
+};
 
 // Raw values up to this size cost less to send than to ask about, so they are the offer's payload.
 constexpr size_t kMostOfferedBytes = size_t{16} << 10;

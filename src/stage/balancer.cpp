@@ -10,6 +10,7 @@ constexpr Duration kLeastPause = 15ms;
 constexpr Duration kLongestPause = 500ms;
 constexpr Duration kPatience = 500ms;
 constexpr Duration kTravelTime = 100ms;
+constexpr Duration kTellPeriod = 200ms;
 
 // A rank's move costs more than such a block, and parts it from its neighbours, whose messages go in batches.
 bool has_small_blocks(const AskForRoom& asker) {
@@ -41,6 +42,8 @@ void Balancer::on_ask(const AskForRoom& request, const Caller& caller) {
   const Duration wait = gate_.backlog_time() + gate_.window().time_for(coming);
   const bool idle = promised_.empty() && gate_.idle_time() > node_.patience();
   const bool has_better_disks = request.waits_for_disks && !node_.pace.waits_for_disks();
+  // A queue that waits for a slow disk says nothing of the pool.
+  if (!has_better_disks) gate_.peers.note(now, request.queued_ms * 1ms, request.wait_ms * 1ms);
   const uint64_t share =
       open_() ? fair_share(request, wait, gate_.window().bytes_per_second(), idle || has_better_disks) : 0;
   if (share > 0)
@@ -53,6 +56,8 @@ Task<> Balancer::run() {
     co_await queued_;
     const Instant began = node_.loop.now();
     finger_ = 0;
+    Scope telling;
+    telling.spawn(tell_contemporaries());
     while (gate_.waiting() > 0) {
       // A long queue is in no hurry, and at the start of a burst the others' queues are still filling.
       const Duration pause = std::clamp(gate_.backlog_time() / 16, kLeastPause, kLongestPause);
@@ -60,6 +65,28 @@ Task<> Balancer::run() {
       if (node_.loop.now() - began > 2 * pause && gate_.backlog_time() > 2 * kLeastGain)
         scope_.spawn(ask_next());
     }
+  }
+}
+
+AskForRoom Balancer::describe_queue() const {
+  return {gate_.backlog_bytes(), static_cast<uint32_t>(to_ms(gate_.backlog_time())), gate_.waiting(),
+          node_.pace.waits_for_disks(), static_cast<uint32_t>(to_ms(gate_.queued_time()))};
+}
+
+// Ranks with an old view can turn only to helpers that are as old, and few of those ask each other for room.
+// So a long queue is also told to the two that joined just before and after this one.
+Task<> Balancer::tell_contemporaries() {
+  for (;;) {
+    co_await sleep(node_.loop, kTellPeriod);
+    if (!PeerQueues::is_long(gate_.queued_time(), gate_.backlog_time())) continue;
+    AskForRoom news = describe_queue();
+    news.bytes = 0;
+    const std::vector<const HelperEntry*>& helpers = node_.directory.by_age();
+    const auto self = std::ranges::find(helpers, node_.self.id,
+                                        [](const HelperEntry* helper) { return helper->identity.id; });
+    if (self == helpers.end()) continue;
+    if (self != helpers.begin()) node_.rpc.tell(node_.peers.link(self[-1]->identity.address), news);
+    if (self + 1 != helpers.end()) node_.rpc.tell(node_.peers.link(self[1]->identity.address), news);
   }
 }
 
@@ -73,8 +100,7 @@ Task<> Balancer::ask_next() {
   const size_t place = node_.directory.ring_position(node_.self) + distance;
   const Identity peer = ring[place % ring.size()]->identity;
   if (peer.id == node_.self.id || asking_.contains(peer.incarnation)) co_return;
-  const AskForRoom request{gate_.backlog_bytes(), static_cast<uint32_t>(to_ms(gate_.backlog_time())),
-                           gate_.waiting(), node_.pace.waits_for_disks()};
+  const AskForRoom request = describe_queue();
   const uint64_t moved_before = moved_bytes_;
   asking_.insert(peer.incarnation);
   const Result<uint64_t> share = co_await node_.rpc.ask(node_.peers.link(peer.address), request, kPatience);

@@ -1,6 +1,7 @@
 // Evens out the queues of a burst. A helper with a long queue asks a few others for room, and sends the ranks
 // at its tail there. That takes a few messages for each helper rather than for each rank, keeps a step's
-// blocks together, and finds new helpers for ranks whose view is old.
+// blocks together, and finds new helpers for ranks whose view is old. It also lets the gate know whether
+// the others' queues are long.
 #pragma once
 
 #include "node/node.hpp"
@@ -26,6 +27,8 @@ class Balancer {
   void on_ask(const AskForRoom& request, const Caller& caller);
   Task<> run();
   Task<> ask_next();
+  Task<> tell_contemporaries();
+  [[nodiscard]] AskForRoom describe_queue() const;
 
   Node& node_;
   Gate& gate_;

@@ -8,6 +8,7 @@ void Gate::enter(Request request) {
   const Duration hold = request.hold;
   const OfferQueue::Entry entry{request.step, loop_.now() - request.waited, id, request.bytes,
                                 request.machine};
+  if (queue_.empty()) queued_since_ = loop_.now();
   queue_.add(request.run, request.step_bytes, entry, loop_.now());
   by_link_.emplace(request.link, id);
   waiting_.emplace(id, Waiting{std::move(request), entry, loop_.now() + hold});
@@ -29,11 +30,13 @@ void Gate::wait_on(Waiting& waiting, Duration pause) {
 }
 
 // A rank loses nothing by learning late that this helper has stopped, as long as that is well before its
-// turn. The estimate of its turn is trusted for twice as long as the rank has waited so far.
+// turn, and the others are busy. The estimate of its turn is trusted for twice as long as it has waited so
+// far.
 void Gate::remind(Waiting& waiting) {
   const Request& request = waiting.request;
-  const Duration pause = std::clamp<Duration>(expected_wait(request) / 2 - request.beat, 0ms,
-                                              2 * (loop_.now() - waiting.entry.since));
+  const Duration trusted = 2 * std::min(loop_.now() - waiting.entry.since, peers.busy_for(loop_.now()));
+  const Duration pause =
+      std::max<Duration>(std::min(expected_wait(request) / 2 - request.beat, trusted), 0ms);
   const bool stays = loop_.now() < waiting.until && request.keeps_waiting(pause);
   stays ? wait_on(waiting, pause) : turn_away(waiting.entry.id);
 }

@@ -3,6 +3,7 @@
 
 #include "env/network.hpp"
 #include "stage/offer_queue.hpp"
+#include "stage/peer_queues.hpp"
 #include "stage/senders.hpp"
 #include "stage/window.hpp"
 
@@ -59,6 +60,11 @@ class Gate {
   [[nodiscard]] uint64_t backlog_bytes() const { return queue_.bytes(); }
   // How long the queue will take, or else how long it has stood still.
   [[nodiscard]] Duration backlog_time() const;
+  // Since the queue was last empty.
+  [[nodiscard]] Duration queued_time() const { return queue_.empty() ? 0ms : loop_.now() - queued_since_; }
+  [[nodiscard]] uint32_t grace_ms(Duration pause = 0ms) const { return peers.grace_ms(loop_.now(), pause); }
+
+  PeerQueues peers;
 
  private:
   struct Waiting {
@@ -84,6 +90,7 @@ class Gate {
   std::set<std::pair<LinkId, uint64_t>> by_link_;
   uint64_t last_id_ = 0;
   Instant moved_;  // The last grant.
+  Instant queued_since_;
 };
 
 }  // namespace tp

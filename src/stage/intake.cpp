@@ -15,10 +15,6 @@ constexpr size_t kMostWaitingWithValues = 2048;
 constexpr uint64_t kTypicalRatio = 4;
 constexpr size_t kLongestAddress = 512;  // A host name has at most 253 bytes.
 
-uint64_t raw_bytes(const Declaration& declaration, const Offer& offer) {
-  return offer.box.cells() * size_of(declaration.fields[declaration.block_at(offer.block.slot).field].dtype);
-}
-
 }  // namespace
 
 Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_back, Proposer& proposer,
@@ -53,7 +49,7 @@ Result<RunRef> Intake::screen(const Offer& offer, const Buffer& payload, const P
   if (!(offer.value_range >= 0)) return fail(Code::kInvalid, "the block's range is negative or NaN");
   if (offer.left.size() > kLongestAddress)
     return fail(Code::kInvalid, "the offer names an address of over {} bytes", kLongestAddress);
-  const uint64_t raw = raw_bytes((*run)->declaration, offer);
+  const uint64_t raw = (*run)->declaration.raw_bytes(offer.block.slot, offer.box);
   if (!payload.empty() && payload.size() != raw)
     return fail(Code::kInvalid, "the offer has {} bytes of values, and its box needs {}", payload.size(),
                 raw);
@@ -98,7 +94,7 @@ void Intake::on_offer(const Offer& offer, const Caller& caller, const Buffer& pa
 
 void Intake::queue(const RunRef& run, const Offer& offer, const Caller& caller, const Buffer& payload) {
   const Declaration& declaration = run->declaration;
-  uint64_t bytes = raw_bytes(declaration, offer);
+  uint64_t bytes = declaration.raw_bytes(offer.block.slot, offer.box);
   const bool keeps_values = payload.size() <= kMostOfferedBytes && gate_.waiting() < kMostWaitingWithValues;
   const Buffer values = keeps_values ? payload : Buffer();
   if (const std::optional<uint64_t> missing = transfers_.bytes_to_resume(offer)) {
@@ -130,7 +126,7 @@ void Intake::queue(const RunRef& run, const Offer& offer, const Caller& caller, 
 }
 
 void Intake::report_wait(const Caller& caller, Instant since, Duration pause) {
-  caller.report_progress(static_cast<uint64_t>(why_offers_wait()), pause);
+  caller.report_progress(WaitReport{why_offers_wait(), gate_.grace_ms(pause)}.packed(), pause);
   if (node_.loop.now() - since > kLongWait) log_busy(describe(why_offers_wait()));
 }
 
@@ -140,7 +136,8 @@ void Intake::on_turned_away(const Caller& caller, Duration wait, const Address& 
                    .wait_ms = static_cast<uint32_t>(to_ms(wait)),
                    .reason = describe(why_offers_wait()),
                    .held_ms = static_cast<uint32_t>(to_ms(held)),
-                   .move_to = move_to};
+                   .move_to = move_to,
+                   .grace_ms = gate_.grace_ms()};
   if (node_.draining) {
     reply.admission = Admission::kElsewhere;
     reply.reason = "the helper is draining";

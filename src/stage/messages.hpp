@@ -82,7 +82,8 @@ struct AddToPack {
   MSGPACK_DEFINE(to, pack, sizes)
 };
 
-// The asker has this much waiting. The reply is how many of those bytes the helper will take.
+// The asker has this much waiting. The reply is how many of those bytes the helper will take. With no bytes,
+// it only tells of its queue.
 struct AskForRoom {
   static constexpr uint16_t kType = 52;
   using Reply = uint64_t;
@@ -90,7 +91,8 @@ struct AskForRoom {
   uint32_t wait_ms = 0;
   uint64_t offers = 0;
   bool waits_for_disks = false;
-  MSGPACK_DEFINE(bytes, wait_ms, offers, waits_for_disks)
+  uint32_t queued_ms = 0;  // Since its queue was last empty.
+  MSGPACK_DEFINE(bytes, wait_ms, offers, waits_for_disks, queued_ms)
 };
 
 }  // namespace tp

@@ -42,6 +42,7 @@ void OfferQueue::remove(const RunId& run, const Entry& entry) {
 }
 
 void OfferQueue::schedule(const RunId& run, Lane& lane) {
+  summed_ = false;
   if (lane.entries.empty()) return;
   const StepIndex step = lane.entries.begin()->step;
   if (!lane.step || step > *lane.step) {
@@ -80,13 +81,15 @@ const OfferQueue::Entry* OfferQueue::first(const std::function<bool(const Entry&
   return nullptr;
 }
 
-uint64_t OfferQueue::bytes_ahead(const RunId& run) const {
-  uint64_t bytes = 0;
-  for (const auto& [finish, other] : waiting_) {
-    bytes += lanes_.at(other).bytes;
-    if (other == run) break;
+uint64_t OfferQueue::bytes_ahead(const RunId& run) {
+  if (!std::exchange(summed_, true)) {
+    uint64_t bytes = 0;
+    for (const auto& [finish, other] : waiting_) {
+      Lane& lane = lanes_.at(other);
+      lane.bytes_ahead = bytes += lane.bytes;
+    }
   }
-  return bytes;
+  return lanes_.at(run).bytes_ahead;
 }
 
 }  // namespace tp

@@ -36,8 +36,8 @@ class OfferQueue {
   // The last to be served. Requires a queue that is not empty.
   [[nodiscard]] const Entry& back() const { return *lanes_.at(waiting_.rbegin()->second).entries.rbegin(); }
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
-  // What waits in this run and in the runs that go before it.
-  [[nodiscard]] uint64_t bytes_ahead(const RunId& run) const;
+  // What waits in this run, which must have an entry, and in the runs that go before it.
+  [[nodiscard]] uint64_t bytes_ahead(const RunId& run);
 
  private:
   struct Lane {
@@ -47,6 +47,7 @@ class OfferQueue {
     std::optional<StepIndex> step;  // The newest that has had a turn.
     double start = 0;               // That turn, in virtual time.
     double finish = 0;
+    uint64_t bytes_ahead = 0;
   };
 
   void schedule(const RunId& run, Lane& lane);
@@ -58,6 +59,7 @@ class OfferQueue {
   // Its recent past. A rank that comes late from another helper takes the place that it would have had here.
   std::deque<std::pair<Instant, double>> history_;
   uint64_t bytes_ = 0;
+  bool summed_ = false;  // The lanes' bytes_ahead are up to date.
 };
 
 }  // namespace tp

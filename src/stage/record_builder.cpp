@@ -3,12 +3,12 @@
 namespace tp {
 
 RecordBuilder::RecordBuilder(const Declaration& declaration, const Offer& offer) : offer_(offer) {
-  const FieldSpec& field = declaration.fields[declaration.block_at(offer.block.slot).field];
+  const FieldSpec& field = declaration.field_at(offer.block.slot);
   range_relative_ = field.bound == BoundKind::kRangeRelative;
   settings_ = codec_settings(field, offer.value_range);
   chunks_ = chunks_of(offer.box, field.dtype);
   pieces_.resize(chunks_.size());
-  missing_bytes_ = offer.box.cells() * size_of(field.dtype);
+  missing_bytes_ = declaration.raw_bytes(offer.block.slot, offer.box);
 }
 
 Result<> RecordBuilder::add(const ChunkData& message, const Buffer& payload) {

@@ -99,7 +99,8 @@ OfferReply Transfers::granted(const Transfer& transfer, Duration held) const {
           .admission = Admission::kGranted,
           .transfer = transfer.id,
           .has_chunk = transfer.builder.has_chunk(),
-          .held_ms = static_cast<uint32_t>(to_ms(held))};
+          .held_ms = static_cast<uint32_t>(to_ms(held)),
+          .grace_ms = gate_.grace_ms()};
 }
 
 // If staging takes longer than `limit`, the rank gets a plain grant, and watches over the rest itself.
@@ -187,8 +188,7 @@ Task<> Transfers::stage(TransferRef transfer) {
   Result<Record> record = transfer->builder.finish();
   if (!record) co_return end(transfer, record.error());
   const Declaration& declaration = transfer->run->declaration;
-  const Dtype dtype = declaration.fields[declaration.block_at(record->header.slot).field].dtype;
-  const uint64_t raw_bytes = record->header.box.cells() * size_of(dtype);
+  const uint64_t raw_bytes = declaration.raw_bytes(record->header.slot, record->header.box);
   const uint64_t encoded_bytes = record->header.body_size();
 
   const HeldRef held = holdings_.add(std::move(*record), Held::Role::kStaging);

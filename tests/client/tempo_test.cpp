@@ -36,5 +36,12 @@ TEST(Tempo, QuickAnswersDoNotUndoABlocksBackOff) {
   EXPECT_EQ(tempo.patience_after(100), 8s);
 }
 
+TEST(Tempo, LongPatienceOnlyDoubles) {
+  Tempo tempo;
+  tempo.expect(80'000 / 64, 64);
+  EXPECT_EQ(tempo.patience_after(1), 2s);
+  EXPECT_EQ(tempo.patience_after(2), 4s);
+}
+
 }  // namespace
 }  // namespace tp

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/send.hpp"
 #include "stage/balancer.hpp"
 #include "stage/block_limit.hpp"
 
@@ -83,6 +84,42 @@ TEST(OfferQueue, ManySmallStepsDoNotStarveABigOne) {
   line.arrive("big", 80);
   for (StepIndex step = 0; step < 200; ++step) line.arrive("a", 4, step);
   EXPECT_EQ(std::ranges::count(line.serve(240), "big"), 80);
+}
+
+TEST(OfferQueue, TheBytesAheadOfARunFollowEachArrivalAndDeparture) {
+  OfferQueue queue;
+  const RunId small{"small", "0"};
+  const RunId large{"large", "0"};
+  const OfferQueue::Entry passing{0, kStart, 2, 10};
+  queue.add(large, 1e9, {0, kStart, 1, 500}, kStart);
+  EXPECT_EQ(queue.bytes_ahead(large), 500U);
+  queue.add(small, 1e3, passing, kStart);
+  EXPECT_EQ(queue.bytes_ahead(small), 10U);
+  EXPECT_EQ(queue.bytes_ahead(large), 510U);
+  queue.remove(small, passing);
+  EXPECT_EQ(queue.bytes_ahead(large), 500U);
+}
+
+TEST(PeerQueues, AShortOrYoungQueueEarnsNoGrace) {
+  PeerQueues peers;
+  peers.note(kStart, 300ms, 100ms);
+  peers.note(kStart, 100ms, 60s);
+  EXPECT_EQ(peers.grace_ms(kStart, 0ms), 0U);
+}
+
+TEST(PeerQueues, GraceCoversThePauseAndRunsOutSoonAfterTheOthersAreFree) {
+  PeerQueues peers;
+  peers.note(kStart, 2s, 4s);
+  peers.note(kStart, 1s, 100ms);
+  EXPECT_EQ(peers.grace_ms(kStart, 3s), 4500U);
+  EXPECT_EQ(peers.grace_ms(kStart + 2s, 0ms), 750U);
+  EXPECT_EQ(peers.grace_ms(kStart + 3s, 0ms), 0U);
+}
+
+TEST(WaitReport, ARankThatKnowsNoGraceStillReadsTheReason) {
+  const uint64_t progress = WaitReport{Queued::kDisksBehind, 4500}.packed();
+  EXPECT_EQ(static_cast<Queued>(progress), Queued::kDisksBehind);
+  EXPECT_EQ(WaitReport::unpacked(progress).grace_ms, 4500U);
 }
 
 TEST(Senders, ASlowMachineIsHeldToOneLargeBlockAndOthersAreNot) {

@@ -1,0 +1,37 @@
+// What a helper knows of the others' queues. It may keep a block past its budget only while they are long
+// too, since a rank would then gain nothing by leaving. No I/O.
+#pragma once
+
+#include <optional>
+
+#include "protocol/patience.hpp"
+
+namespace tp {
+
+class PeerQueues {
+ public:
+  // A young queue's estimate of its `wait` is a poor one, so that is trusted only for as long as it has
+  // lasted.
+  void note(Instant now, Duration queued, Duration wait) {
+    if (!is_long(queued, wait)) return;
+    busy_until_ = std::max(busy_until_.value_or(now), now + std::min(wait / 2, queued));
+  }
+  static bool is_long(Duration queued, Duration wait) {
+    return queued + std::min(wait, 2 * queued) > kBudget / 2;
+  }
+
+  // Negative if they have been free for so long.
+  [[nodiscard]] Duration busy_for(Instant now) const { return busy_until_ ? *busy_until_ - now : -kBudget; }
+
+  // How much longer a rank should bear with this helper, whose next word is due after `pause` and a beat.
+  [[nodiscard]] uint32_t grace_ms(Instant now, Duration pause) const {
+    return static_cast<uint32_t>(to_ms(pause + kGrace + std::clamp(busy_for(now), -kGrace, kGrace)));
+  }
+
+ private:
+  static constexpr Duration kGrace = 750ms;  // Two of a rank's longest beats.
+
+  std::optional<Instant> busy_until_;
+};
+
+}  // namespace tp
