@@ -20,13 +20,15 @@ extern "C" [[gnu::visibility("default")]] const char* __ubsan_default_options() 
 namespace tp::sim {
 namespace {
 
+constexpr size_t kStallsShown = 5;
+
 struct Options {
   uint64_t first = 1;
   uint64_t seeds = 1;
   unsigned jobs = std::thread::hardware_concurrency();
   uint64_t most_failures = 10;
   bool trace = false;
-  bool crowded = false;
+  Plot plot = Plot::kPlain;
   bool twice = false;
   bool coverage = false;
 };
@@ -47,9 +49,9 @@ class Sweep {
          index = next_++) {
       const uint64_t seed = options_.first + index;
       *fmt::format_to(last_words.data(), "seed {} FAILED nothing_crashes\n", seed) = '\0';
-      SeedReport report = run_seed(seed, options_.crowded, options_.trace);
+      SeedReport report = run_seed(seed, options_.plot, options_.trace);
       if (options_.twice && !report.breach) {
-        const SeedReport again = run_seed(seed, options_.crowded, false);
+        const SeedReport again = run_seed(seed, options_.plot, false);
         if (again.fingerprint != report.fingerprint || again.counters != report.counters)
           report.breach = {"seed_replays_exactly", "the second run differs"};
       }
@@ -69,8 +71,10 @@ class Sweep {
     }
     fmt::print("{} seeds from {}: {} failed; {:.0f} simulated s in {:.1f} s\n", done_, options_.first,
                failures_.load(), to_seconds(simulated_), to_seconds(took));
-    if (failures_ > 0)
-      fmt::print("Replay one with: simulate --first SEED --trace{}\n", options_.crowded ? " --crowded" : "");
+    for (const auto& [stall, seed] : longest_stalls_)
+      fmt::print("With one faulty helper, seed {} stalled for {} ms\n", seed, to_ms(stall));
+    const char* flag = std::array{"", " --crowded", " --burst"}.at(static_cast<size_t>(options_.plot));
+    if (failures_ > 0) fmt::print("Replay one with: simulate --first SEED --trace{}\n", flag);
     return covered && failures_ == 0;
   }
 
@@ -80,6 +84,8 @@ class Sweep {
     ++done_;
     simulated_ += report.simulated;
     for (const auto& [event, count] : report.counters) counters_[event] += count;
+    if (report.longest_stall > 0ms) longest_stalls_.emplace(report.longest_stall, seed);
+    if (longest_stalls_.size() > kStallsShown) longest_stalls_.erase(longest_stalls_.begin());
     if (!report.breach) return;
     ++failures_;
     fmt::print("seed {} FAILED {}: {}\n", seed, report.breach->check, report.breach->message);
@@ -92,6 +98,7 @@ class Sweep {
   uint64_t done_ = 0;
   Duration simulated_{0};
   Counters counters_;
+  std::set<std::pair<Duration, uint64_t>> longest_stalls_;  // With their seeds.
 };
 
 int run(int argc, char** argv) {
@@ -102,8 +109,13 @@ int run(int argc, char** argv) {
   app.add_option("--jobs", options.jobs, "Threads")->check(CLI::PositiveNumber);
   app.add_option("--most-failures", options.most_failures, "Stop after this many")->capture_default_str();
   app.add_flag("--trace", options.trace, "Print every fault, frame, write and answer");
-  app.add_flag("--crowded", options.crowded,
-               "Also open a large run, so that all are as patient as in a large burst");
+  CLI::Option* crowded = app.add_flag_callback(
+      "--crowded", [&] { options.plot = Plot::kCrowded; },
+      "Also open a large run, so that all are as patient as in a large burst");
+  app.add_flag_callback(
+         "--burst", [&] { options.plot = Plot::kBurst; },
+         "Play only a burst of 3,000 small blocks, with one helper on a narrow link")
+      ->excludes(crowded);
   app.add_flag("--twice", options.twice, "Run each seed twice, and compare");
   app.add_flag("--coverage", options.coverage, "Count the rare paths, and fail if one was never reached");
   CLI11_PARSE(app, argc, argv);

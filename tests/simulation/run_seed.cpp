@@ -60,19 +60,37 @@ Task<> play(Scene& scene, Aim& aim, bool crowded) {
   scene.scheduler.stop();
 }
 
+// One helper's link is narrow throughout a burst of small blocks.
+Task<> play_burst(Scene& scene) {
+  constexpr Duration kSecondStep = 3s;
+  for (int i = 0; i < 8; ++i) scene.cluster.add();
+  co_await sleep(scene.loop, 200ms);
+  for (RankPlan& plan : plan_burst(scene.history, kSecondStep)) scene.add_rank(std::move(plan));
+  co_await sleep(scene.loop, kSecondStep - 100ms);
+  Site& site = scene.random.pick(scene.cluster.hosts).site;
+  site.link_bytes_per_second = 1e6 / to_seconds(scene.random.around(250ms, 8s));
+  scene.scheduler.trace("FAULT {}: a link of {:.0f} bytes a second", site.name, site.link_bytes_per_second);
+  Ending ending(scene);
+  co_await ending.every_send_ends(60s);
+  site.link_bytes_per_second = 0;
+  co_await ending.complete_steps_are_published(60s);
+  scene.scheduler.stop();
+}
+
 }  // namespace
 
-SeedReport run_seed(uint64_t seed, bool crowded, bool tracing) {
-  Scene scene(seed, tracing);
+SeedReport run_seed(uint64_t seed, Plot plot, bool tracing) {
+  Scene scene(seed, tracing, plot == Plot::kBurst ? std::optional(Regime::kOneFaultyHelper) : std::nullopt);
   const char* regime =
       std::array{"one_faulty_helper", "chaos", "double_fault"}.at(static_cast<size_t>(scene.regime));
   scene.scheduler.count(fmt::format("seeds_of_{}", regime));
   Aim aim(scene);
   Scope scope;
-  scope.spawn(play(scene, aim, crowded));
+  scope.spawn(plot == Plot::kBurst ? play_burst(scene) : play(scene, aim, plot == Plot::kCrowded));
   scene.scheduler.run();
   scene.scheduler.tracing = false;
-  SeedReport report{scene.scheduler.breach, {}, scene.scheduler.now(), scene.random.next()};
+  SeedReport report{
+      scene.scheduler.breach, {}, scene.scheduler.now(), scene.random.next(), scene.answers.longest_stall()};
   if (report.breach)
     report.breach->message += fmt::format(" ({}, at {:.6f} s)", regime, to_seconds(report.simulated));
   for (Host* host : scene.cluster.running()) scene.cluster.kill(*host, true);  // Gathers their counters.

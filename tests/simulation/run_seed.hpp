@@ -8,10 +8,13 @@ struct SeedReport {
   std::optional<Breach> breach;
   Counters counters;
   Duration simulated{0};
-  uint64_t fingerprint = 0;  // Two runs that differ in any draw or event differ here.
+  uint64_t fingerprint = 0;   // Two runs that differ in any draw or event differ here.
+  Duration longest_stall{0};  // Where P6 is promised.
 };
 
+enum class Plot : uint8_t { kPlain, kCrowded, kBurst };
+
 // Starts a pool, runs a workload on it through resizes and faults, ends them, and lets the pool settle.
-SeedReport run_seed(uint64_t seed, bool crowded, bool tracing);
+SeedReport run_seed(uint64_t seed, Plot plot, bool tracing);
 
 }  // namespace tp::sim

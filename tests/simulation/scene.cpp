@@ -23,9 +23,9 @@ Cluster::Shape choose_shape(Random& random, Regime regime) {
 
 }  // namespace
 
-Scene::Scene(uint64_t seed, bool tracing)
+Scene::Scene(uint64_t seed, bool tracing, std::optional<Regime> given)
     : world(seed, tracing),
-      regime(choose_regime(random)),
+      regime(given ? *given : choose_regime(random)),
       cluster(world, choose_shape(random, regime), data, ledger) {
   history.cluster = &cluster;
   cluster.on_drained = [this](const Host& /*host*/) {

@@ -13,7 +13,8 @@ enum class Regime : uint8_t {
 };
 
 struct Scene {
-  Scene(uint64_t seed, bool tracing);
+  // The seed chooses the regime, unless one is given.
+  Scene(uint64_t seed, bool tracing, std::optional<Regime> given = std::nullopt);
 
   // Asks a random helper that runs.
   template <class Request>

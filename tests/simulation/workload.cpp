@@ -120,6 +120,25 @@ RankPlan plan_large_run(History& history) {
   return {.run = run.declaration.id, .threads = {{Errand{}}}};
 }
 
+std::vector<RankPlan> plan_burst(History& history, Duration second_step) {
+  Random& random = history.world.random;
+  std::vector<RankPlan> ranks;
+  const auto add_run = [&](const RunId& id, uint32_t blocks, StepIndex steps, Duration period) {
+    Declaration declaration{id, 0, 10};
+    declaration.fields.push_back({.name = "a", .shape = {2ULL * blocks, 16, 32}, .blocks = blocks});
+    history.runs[id].declaration = normalize(std::move(declaration)).value();
+    for (Slot slot = 0; slot < blocks; ++slot) {
+      std::vector<Errand> errands;
+      for (StepIndex step = 0; step < steps; ++step)
+        errands.push_back({period * step + random.up_to(100ms), step, slot});
+      ranks.push_back({id, Encode::kHelper, random.chance(0.3), {std::move(errands)}});
+    }
+  };
+  add_run({"burst", "0"}, 3000, 2, second_step);
+  add_run({"brisk", "0"}, 8, 20, second_step / 10);
+  return ranks;
+}
+
 OutgoingBlock make_block(History& history, const BlockName& block, uint32_t variant) {
   const RunFacts& run = history.runs.at(block.run);
   const FieldBlock place = run.declaration.block_at(block.slot);

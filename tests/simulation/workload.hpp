@@ -32,6 +32,10 @@ Workload plan_workload(History& history);
 // The only rank that ever sends to a run of thousands of blocks.
 RankPlan plan_large_run(History& history);
 
+// Hundreds of ranks for each helper send a 4 KB block at the start and again at `second_step`, while a small
+// run keeps every helper in use.
+std::vector<RankPlan> plan_burst(History& history, Duration second_step);
+
 // The same for the same arguments. Notes its version in the history.
 OutgoingBlock make_block(History& history, const BlockName& block, uint32_t variant);
 

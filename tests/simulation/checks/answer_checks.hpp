@@ -19,6 +19,7 @@ class AnswerChecks {
   void on_answer(const Process& rank, Version& version, Duration called, const Result<SendReport>& answer);
   void on_open_failed(const RunId& run, const Error& error);
   void stall_is_under_two_seconds(const Process& rank, const BlockName& block, Duration due);
+  [[nodiscard]] Duration longest_stall() const { return longest_stall_; }
 
  private:
   void error_is_true(const Version& version, const Error& error);
@@ -27,6 +28,7 @@ class AnswerChecks {
   Scheduler& scheduler_;
   DataChecks& data_;
   bool one_faulty_helper_;
+  Duration longest_stall_{0};
 };
 
 }  // namespace tp::sim

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kFirstRetransmission = 200ms;
 constexpr Duration kLastRetransmission = 6400ms;
+constexpr Duration kLongestWireQueue = 200ms;
+constexpr size_t kPacketOverheadBytes = 100;
 
 LinkId far_end(LinkId link) { return link ^ 1U; }
 
@@ -83,10 +85,39 @@ void Fabric::close(LinkId link) {
 
 void Fabric::launch(LinkId link, Packet packet) {
   if (scheduler_.stopped()) return;  // Its peer may have been destroyed.
-  Duration& arrival = end(link).last_arrival;
-  arrival = std::max(arrival, scheduler_.now() + latency(link, packet.frame));
-  scheduler_.after(arrival - scheduler_.now(),
-                   [this, link, packet = std::move(packet)]() mutable { arrive(link, std::move(packet)); });
+  end(link).unsent.push_back(std::move(packet));
+  if (end(link).unsent.size() == 1) transmit(link, kFirstRetransmission);
+}
+
+void Fabric::transmit(LinkId link, Duration pause) {
+  for (End& from = end(link); !from.unsent.empty(); from.unsent.pop_front(), pause = kFirstRetransmission) {
+    Packet& packet = from.unsent.front();
+    const std::optional<Duration> queued = queue_on_wire(link, packet.frame);
+    if (!queued) {
+      return scheduler_.after(pause + scheduler_.random.up_to(kLongestWireQueue), [this, link, pause] {
+        transmit(link, std::min(2 * pause, kLastRetransmission));
+      });
+    }
+    from.last_arrival = std::max(from.last_arrival, scheduler_.now() + *queued + latency(link, packet.frame));
+    scheduler_.after(from.last_arrival - scheduler_.now(),
+                     [this, link, packet = std::move(packet)]() mutable { arrive(link, std::move(packet)); });
+  }
+}
+
+// Gives the time until the frame is through a narrow link, or nothing if that link's queue is full.
+std::optional<Duration> Fabric::queue_on_wire(LinkId link, const Frame& frame) {
+  const Endpoint* sender = end(link).owner;
+  const Endpoint* receiver = end(far_end(link)).owner;
+  if (sender == nullptr || receiver == nullptr || sender == receiver) return 0ms;
+  const bool outbound = sender->process_.site.link_bytes_per_second > 0;
+  Site& site = (outbound ? sender : receiver)->process_.site;
+  if (site.link_bytes_per_second == 0) return 0ms;
+  Duration& busy_until = outbound ? site.sending_until : site.receiving_until;
+  if (busy_until > scheduler_.now() + kLongestWireQueue) return std::nullopt;
+  const auto bytes =
+      static_cast<double>(kPacketOverheadBytes + frame.head.size() + total_size(frame.payload));
+  busy_until = std::max(busy_until, scheduler_.now()) + from_seconds(bytes / site.link_bytes_per_second);
+  return busy_until - scheduler_.now();
 }
 
 Duration Fabric::latency(LinkId link, const Frame& frame) {

@@ -46,6 +46,7 @@ class Fabric {
     bool open = true;
     bool losing = false;  // Its process died with these frames unsent.
     Duration last_arrival{0};
+    std::list<Packet> unsent;  // For want of room on a narrow link.
     std::vector<Packet> held;
     std::map<uint64_t, Frame> requests;  // That it has not answered, by call.
   };
@@ -57,6 +58,8 @@ class Fabric {
   void observe(LinkId link, const Frame& frame);
   void close(LinkId link);
   void launch(LinkId link, Packet packet);
+  void transmit(LinkId link, Duration pause);
+  std::optional<Duration> queue_on_wire(LinkId link, const Frame& frame);
   Duration latency(LinkId link, const Frame& frame);
   bool is_cut(LinkId link);
   void arrive(LinkId link, Packet packet);

@@ -21,6 +21,9 @@ struct Site {
   Condition lagging_etcd;
   Condition no_store;
   Condition slow_store;
+  double link_bytes_per_second = 0;  // Each way. 0: no limit.
+  Duration sending_until{0};
+  Duration receiving_until{0};
   bool powered = true;
   int64_t clock_error_ms = 0;
 };
