@@ -12,12 +12,15 @@ namespace tp {
 class BlockLimit {
  public:
   [[nodiscard]] size_t blocks() const { return static_cast<size_t>(limit_); }
+  // How many it may take at once if it then rests. 0: it keeps to the limit at all times.
+  [[nodiscard]] size_t wave() const { return wave_ >= ceiling_ + 1 ? static_cast<size_t>(wave_) : 0; }
 
   // The helpers of a machine share its link and cores, and all grow before any sees a delay, so they share
   // one ceiling. Each burst starts low: its first moments, when every rank calls at once, are the worst.
   void note_offer(Instant now, uint64_t block_bytes, size_t helpers_on_machine) {
     const uint64_t one_each = std::max<uint64_t>(std::min(block_bytes, kLargeBlock) * helpers_on_machine, 1);
     ceiling_ = std::clamp(kMachineBytes / static_cast<double>(one_each), 2 * kLeast, kMost);
+    wave_ = kWaveBytes / static_cast<double>(block_bytes);
     if (now - last_round_ < kRest) return;
     limit_ = std::min({limit_, kFirst, ceiling_ / 2});
     probing_ = true;
@@ -40,12 +43,14 @@ class BlockLimit {
   static constexpr Duration kTarget = 150ms;
   static constexpr Duration kRest = 1s;
   static constexpr double kMachineBytes = 96 << 20;
+  static constexpr double kWaveBytes = 1400 << 10;    // 20 of the smallest blocks, with their overhead.
   static constexpr uint64_t kLargeBlock = 512 << 10;  // Larger ones are held back by the window of bytes.
   static constexpr double kLeast = 1;
   static constexpr double kFirst = 4;
   static constexpr double kMost = 32;
 
   double ceiling_ = kMost;
+  double wave_ = 0;
   double limit_ = kFirst;
   bool probing_ = true;
   Instant last_round_;

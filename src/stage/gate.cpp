@@ -61,7 +61,7 @@ void Gate::pump() {
   const auto ready = [this](const OfferQueue::Entry& entry) {
     return senders_.has_room(entry.machine, entry.bytes);
   };
-  while (!queue_.empty() && !blocked_()) {
+  while (!blocked_() && !queue_.empty()) {
     const OfferQueue::Entry* next = queue_.first(ready);
     if (next == nullptr || !window_.has_room(next->bytes)) return;
     const uint64_t id = next->id;

@@ -23,7 +23,7 @@ Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_
       holdings_(holdings),
       wake_ledger_(std::move(wake_ledger)),
       gate_(
-          node.loop, [this] { return transfers_.disks_are_behind() || blocks_in_hand() >= limit_.blocks(); },
+          node.loop, [this] { return has_enough_in_hand() || transfers_.disks_are_behind(); },
           [this] { return node_.directory.ring().size(); }),
       balancer_(node, gate_,
                 [this] { return !node_.draining && !holdings_.full() && !transfers_.disks_are_behind(); }),
@@ -35,6 +35,20 @@ Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_
     gate_.forget_link(link);
     transfers_.forget_link(link);
   });
+}
+
+bool Intake::has_enough_in_hand() {
+  const size_t in_hand = blocks_in_hand();
+  if (limit_.wave() == 0) return in_hand >= limit_.blocks();
+  const Duration rest = waves_.rest(node_.loop.now(), in_hand, static_cast<double>(limit_.blocks()));
+  if (rest > 0ms && !std::exchange(resting_, true)) scope_.spawn(pump_after(rest));
+  return rest > 0ms || in_hand >= limit_.wave();
+}
+
+Task<> Intake::pump_after(Duration rest) {
+  co_await sleep(node_.loop, rest);
+  resting_ = false;
+  gate_.pump();
 }
 
 Queued Intake::why_offers_wait() const {

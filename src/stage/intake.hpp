@@ -3,6 +3,7 @@
 
 #include "stage/balancer.hpp"
 #include "stage/transfers.hpp"
+#include "stage/waves.hpp"
 
 namespace tp {
 
@@ -17,7 +18,10 @@ class Intake {
   // Call it once node.draining is set.
   void stop_granting() { gate_.turn_all_away(); }
   // Commits count as work in hand, so that new grants never crowd them out.
-  void commit_began() { ++commits_; }
+  void commit_began() {
+    ++commits_;
+    gate_.pump();
+  }
   void commit_ended() {
     --commits_;
     gate_.pump();
@@ -36,6 +40,8 @@ class Intake {
   void queue(const RunRef& run, const Offer& offer, const Caller& caller, const Buffer& payload);
   void turn_away(const Caller& caller, OfferReply reply);
   void log_busy(std::string_view reason);
+  bool has_enough_in_hand();
+  Task<> pump_after(Duration rest);
   [[nodiscard]] Queued why_offers_wait() const;
   void report_wait(const Caller& caller, Instant since, Duration pause);
   void on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held,
@@ -46,11 +52,14 @@ class Intake {
   Holdings& holdings_;
   std::function<void(const RunId&)> wake_ledger_;
   BlockLimit limit_;
+  Waves waves_;
+  bool resting_ = false;
   Gate gate_;
   Balancer balancer_;
   Transfers transfers_;
   size_t commits_ = 0;
   Instant logged_;
+  Scope scope_;
 };
 
 }  // namespace tp

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "stage/waves.hpp"
+
 namespace tp {
 namespace {
 
@@ -51,6 +53,28 @@ TEST(BlockLimit, TheHelpersOfAMachineShareOneCeiling) {
   EXPECT_EQ(after_quick_rounds(0, 64, kLarge).blocks(), 1U);
   EXPECT_EQ(after_quick_rounds(100, 64, kSmall).blocks(), 24U);
   EXPECT_EQ(after_quick_rounds(100, 1024, kSmall).blocks(), 2U);
+}
+
+TEST(BlockLimit, OnlySmallBlocksOnACrowdedMachineGoInWaves) {
+  EXPECT_EQ(after_quick_rounds(0, 1024, kSmall).wave(), 21U);
+  EXPECT_EQ(after_quick_rounds(0, 64, kSmall).wave(), 0U);
+  EXPECT_EQ(after_quick_rounds(0, 1024, kLarge).wave(), 0U);
+}
+
+TEST(Waves, RestUntilTheAverageIsBackAtTheLimit) {
+  Waves waves;
+  EXPECT_EQ(waves.rest(kStart, 20, 2), 0ms);
+  EXPECT_NEAR(to_seconds(waves.rest(kStart + 100ms, 0, 2)), 0.9, 1e-6);
+  EXPECT_NEAR(to_seconds(waves.rest(kStart + 500ms, 0, 2)), 0.5, 1e-6);
+  EXPECT_EQ(waves.rest(kStart + 1s, 0, 2), 0ms);
+}
+
+TEST(Waves, EarnNoCreditAndNoEndlessDebt) {
+  Waves waves;
+  EXPECT_EQ(waves.rest(kStart, 2, 2), 0ms);
+  EXPECT_EQ(waves.rest(kStart + 1min, 0, 2), 0ms);
+  EXPECT_EQ(waves.rest(kStart + 2min, 20, 2), 0ms);
+  EXPECT_EQ(waves.rest(kStart + 3min, 0, 2), 2s);
 }
 
 }  // namespace

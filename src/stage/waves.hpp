@@ -1,0 +1,32 @@
+// Lets a helper with a low limit take many small blocks at once, and then rest until its average is back at
+// the limit. The blocks of a wave share their syncs and messages, which are most of what they cost. No I/O.
+#pragma once
+
+#include <algorithm>
+
+#include "env/loop.hpp"
+
+namespace tp {
+
+class Waves {
+ public:
+  // Call it whenever the blocks in hand may have changed. Gives the rest that is due before the next wave.
+  Duration rest(Instant now, size_t in_hand, double limit) {
+    const double excess = static_cast<double>(in_hand_) / limit - 1;
+    rest_ = std::clamp(rest_ + from_seconds(excess * to_seconds(std::min(now - counted_, 1h + 0ns))), 0ns,
+                       kLongestRest);
+    counted_ = now;
+    in_hand_ = in_hand;
+    return rest_ > kLeastRest ? rest_ : 0ms;
+  }
+
+ private:
+  static constexpr Duration kLeastRest = 10ms;  // So that a wave does not end while it is being granted.
+  static constexpr Duration kLongestRest = 2s;
+
+  size_t in_hand_ = 0;
+  Instant counted_;
+  Duration rest_{0};
+};
+
+}  // namespace tp
