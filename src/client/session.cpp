@@ -63,6 +63,7 @@ class Session::State {
     Commit commit{{declaration.id, block.step, block.slot}, block.digest, {}};
     Address helper;
     Instant due = Instant::max();
+    std::weak_ptr<Effort> committed;
     if (block.step >= history.published()) {
       const std::shared_ptr<Effort> effort = effort_for(state, block, called);
       const Result<> staged = co_await stage(state, block, effort, called);
@@ -72,6 +73,7 @@ class Session::State {
         co_await sleep(rank_.loop, kLookAgain);
       if (staged) {
         commit.staged = *std::exchange(effort->staged, std::nullopt);
+        committed = effort;
         helper = effort->helper;
         due = effort->due.value_or(due);
       } else if (block.step >= history.published()) {  // Or else the manifest has the answer by now.
@@ -88,6 +90,8 @@ class Session::State {
         co_await commit_block(rank_, commit, helper, due, state.run.group_of(block.slot), called + kAnswerBy);
     if (!saved && saved.error().code == Code::kConflict) history.note_rejected(block);
     if (!saved && is_final(saved.error())) co_return fail(saved.error());
+    if (!saved && committed.use_count() == 1)
+      committed.lock()->keep_for_second_commit(commit, rank_.loop.now());
     if (!saved) co_return history.without_verdict(declaration, block, saved.error().message);
     history.note_saved(block);
     state.efforts.erase(block.key());
