@@ -57,6 +57,11 @@ Duration wait_for_more(const Unwritten& unwritten, size_t step_blocks, bool cach
 
 uint64_t most_read_back_bytes(size_t step_blocks) { return (step_blocks >= kWideStep ? 24 : 16) * kMiB; }
 
+Duration drain_spread(size_t helpers_on_machine) {
+  constexpr int64_t kFewHelpers = 16;
+  return std::clamp<Duration>(150ms * (static_cast<int64_t>(helpers_on_machine) - kFewHelpers), 0s, 6s);
+}
+
 bool worth_sharing_in_drain(const Unwritten& unwritten) {
   return unwritten.records < kWorthAFile && unwritten.bytes <= 2 * kMiB;
 }

@@ -30,6 +30,9 @@ uint64_t most_read_back_bytes(size_t step_blocks);
 // True if a drainer should put them in a shared pack. Nobody plans those, so they must be small.
 bool worth_sharing_in_drain(const Unwritten& unwritten);
 
+// The time over which the drainers of one machine spread their packs. All at once would flood its link.
+Duration drain_spread(size_t helpers_on_machine);
+
 struct StepShape {
   size_t blocks = 0;
   uint64_t raw_block_bytes = 0;  // Their mean. Votes do not tell the size of a record.

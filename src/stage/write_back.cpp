@@ -56,9 +56,9 @@ void WriteBack::note_unwritten(const Held& held) {
   Unwritten& unwritten = pending_[held.step].unwritten;
   ++unwritten.records;
   unwritten.bytes += held.size;
-  const bool hurry = node_.draining || holdings_.crowded() || (!held.entry && holdings_.cache_overrun());
+  const bool hurry = holdings_.crowded() || (!held.entry && holdings_.cache_overrun());
   const Duration wait = wait_for_more(unwritten, blocks_in(node_, held.step), holdings_.cache_crowded());
-  schedule(held.step, node_.loop.now() + (hurry ? 0s : wait));
+  schedule(held.step, std::min(node_.loop.now() + (hurry ? 0s : wait), drain_turn_));
 }
 
 void WriteBack::take_now(const HeldRef& held) {
@@ -67,13 +67,16 @@ void WriteBack::take_now(const HeldRef& held) {
 }
 
 void WriteBack::flush_everything() {
+  const Duration spread = drain_spread(node_.directory.helpers_on_host_of(node_.self.address));
+  drain_turn_ = node_.loop.now() + jittered(node_.loop, spread) - spread / 2;
+  std::vector<StepName> steps;
   for (const auto& [step, batch] : holdings_.batches()) {
     for (const auto& [id, held] : batch) {
-      if (held->role != Held::Role::kStaging) take_now(held);
+      if (held->role != Held::Role::kStaging) take(held);
     }
+    schedule(step, drain_turn_);
+    steps.push_back(step);
   }
-  std::vector<StepName> steps;
-  for (const auto& [step, batch] : holdings_.batches()) steps.push_back(step);
   for (const StepName& step : steps) {
     std::vector<HeldRef> mine = unwritten_of(step);
     if (mine.empty() || store_error_ || !worth_sharing_in_drain(Unwritten{mine.size(), total_size(mine)}))

@@ -61,9 +61,10 @@ class WriteBack {
   SharedPacks packs_;
   PackSender sender_;
   std::map<StepName, Pending> pending_;
-  std::optional<Error> store_error_;  // Of the last write.
-  int writes_ = 0;                    // In progress.
-  Instant last_move_;                 // When a write last ended, or began with none in progress.
+  std::optional<Error> store_error_;     // Of the last write.
+  int writes_ = 0;                       // In progress.
+  Instant drain_turn_ = Instant::max();  // When it writes all that it holds.
+  Instant last_move_;                    // When a write last ended, or began with none in progress.
   Signal work_;
   Signal written_;
   PartnerWatch partners_;

@@ -105,6 +105,12 @@ TEST(Waiting, ANarrowStepDoesNotWaitForRecordsThatWillNotCome) {
   EXPECT_EQ(wait_for_more({15, 16 * kMiB}, 128, true), 0s);
 }
 
+TEST(Waiting, OnlyTheDrainersOfACrowdedMachineTakeTurns) {
+  EXPECT_EQ(drain_spread(16), 0s);
+  EXPECT_EQ(drain_spread(36), 3s);
+  EXPECT_EQ(drain_spread(4096), 6s);
+}
+
 TEST(Waiting, LargePacksDoNotWait) {
   EXPECT_EQ(wait_for_more({1, 48 * kMiB}, 2000, false), 0s);
   EXPECT_EQ(wait_for_more({40, 4 * kMiB}, 2000, false), 0s);
