@@ -12,6 +12,7 @@ namespace tp {
 class BlockLimit {
  public:
   [[nodiscard]] size_t blocks() const { return static_cast<size_t>(limit_); }
+  [[nodiscard]] double average() const { return limit_; }
   // How many it may take at once if it then rests. 0: it keeps to the limit at all times.
   [[nodiscard]] size_t wave() const { return wave_ >= ceiling_ + 1 ? static_cast<size_t>(wave_) : 0; }
 
