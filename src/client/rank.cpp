@@ -68,6 +68,7 @@ Address Rank::choose(uint64_t group, uint64_t& preference) {
 }
 
 void Rank::shun(const Address& helper) {
+  std::erase_if(shunned_, [&](const auto& entry) { return entry.first == helper; });
   if (shunned_.size() == kMostShunned) shunned_.erase(shunned_.begin());
   shunned_.emplace_back(helper, loop.now() + kShunTime);
 }

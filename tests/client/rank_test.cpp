@@ -50,6 +50,13 @@ TEST_F(RankChoices, FirstChoicesSkipOnlyTheFailedHelper) {
               testing::ElementsAre("host1:7401", "host1:7402", "host2:7400", "host2:7401", "host2:7402"));
 }
 
+TEST_F(RankChoices, OneHelpersManyRefusalsDoNotClearAnother) {
+  Rank& rank = rank_with({"host1"});
+  rank.shun("host1:7400");
+  for (int i = 0; i < 100; ++i) rank.shun("host1:7401");
+  EXPECT_THAT(choices(rank, 0), testing::ElementsAre("host1:7402"));
+}
+
 TEST_F(RankChoices, APoolOnOneMachineStillHasSecondChoices) {
   Rank& rank = rank_with({"host1"});
   rank.shun("host1:7400");
