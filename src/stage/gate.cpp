@@ -53,7 +53,14 @@ void Gate::received(uint64_t bytes) {
 void Gate::release(const Permit& permit) {
   received(0);
   window_.close(permit.bytes);
-  senders_.close(permit.machine, permit.bytes, loop_.now() - permit.given);
+  const Duration took = loop_.now() - permit.given;
+  senders_.close(permit.machine, permit.bytes, took);
+  if (const Duration rest = senders_.rest(permit.machine, took, pool_size_()); rest > 0ms) {
+    loop_.at(loop_.now() + rest, [this, machine = permit.machine] {
+      senders_.wake(machine);
+      pump();
+    });
+  }
   pump();
 }
 

@@ -14,8 +14,9 @@ class Senders {
  public:
   [[nodiscard]] bool has_room(uint64_t machine, uint64_t bytes) const {
     const auto found = shares_.find(machine);
-    return found == shares_.end() || found->second.granted == 0 ||
-           found->second.granted + bytes <= found->second.limit;
+    if (found == shares_.end()) return true;
+    const Share& share = found->second;
+    return !share.rests && (share.granted == 0 || share.granted + bytes <= share.limit);
   }
   [[nodiscard]] bool is_slow(uint64_t machine) const {
     const auto found = shares_.find(machine);
@@ -32,7 +33,19 @@ class Senders {
     share.limit = std::min(took > kTarget ? halved : share.limit + growth, kMostBytes);
   }
 
+  // In a large pool even one block for each helper can be seconds of a machine's link. Call it after close().
+  // Unless it gives 0, the machine gets nothing until wake(), which is due after that time.
+  Duration rest(uint64_t machine, Duration took, size_t pool_size) {
+    Share& share = shares_[machine];
+    if (pool_size <= kLargestWithoutRests || share.granted > 0 || took <= kTarget) return 0ms;
+    share.rests = true;
+    return std::min(4 * (took - kTarget), kLongestRest);
+  }
+  void wake(uint64_t machine) { shares_[machine].rests = false; }
+
  private:
+  static constexpr size_t kLargestWithoutRests = 64;
+  static constexpr Duration kLongestRest = 2s;
   static constexpr Duration kTarget = 300ms;
   static constexpr uint64_t kFirstBytes = uint64_t{4} << 20;
   static constexpr uint64_t kMostBytes = uint64_t{48} << 20;
@@ -40,6 +53,7 @@ class Senders {
   struct Share {
     uint64_t granted = 0;
     uint64_t limit = kFirstBytes;
+    bool rests = false;
   };
   std::unordered_map<uint64_t, Share> shares_;
 };

@@ -148,6 +148,19 @@ TEST(Senders, ASlowMachineIsHeldToOneSmallBlockUntilItIsQuickAgain) {
   EXPECT_TRUE(senders.has_room(1, kSmall));
 }
 
+TEST(Senders, OnlyALargePoolRestsASlowMachine) {
+  Senders senders;
+  EXPECT_EQ(senders.rest(1, 5s, 64), 0ms);
+  EXPECT_EQ(senders.rest(1, 300ms, 512), 0ms);
+  EXPECT_TRUE(senders.has_room(1, kBlock));
+  EXPECT_EQ(senders.rest(1, 500ms, 512), 800ms);
+  EXPECT_EQ(senders.rest(2, 1min, 512), 2s);
+  EXPECT_FALSE(senders.has_room(1, kBlock));
+  EXPECT_TRUE(senders.has_room(3, kBlock));
+  senders.wake(1);
+  EXPECT_TRUE(senders.has_room(1, kBlock));
+}
+
 TEST(Window, SlowRanksDoNotShrinkItBelowTwoLargeBlocks) {
   Window window;
   window.measure(kStart, false, 0);
