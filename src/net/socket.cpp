@@ -45,8 +45,6 @@ Result<Socket> Socket::open(Reactor& reactor, const Endpoint& endpoint) {
   socket->set_option(IPPROTO_TCP, TCP_KEEPIDLE, kProbeAfterIdleS);
   socket->set_option(IPPROTO_TCP, TCP_KEEPINTVL, kProbeIntervalS);
   socket->set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
-  // A commit is a lone packet. If it is lost twice, the usual doubling of TCP's timer uses up its time.
-  socket->set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   // Loopback has no congestion to avoid, and where BBR is the default its pacing costs a timer for each
   // packet.
   constexpr std::string_view kUnpaced = "reno";
