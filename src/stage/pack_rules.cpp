@@ -59,7 +59,7 @@ uint64_t most_read_back_bytes(size_t step_blocks) { return (step_blocks >= kWide
 
 Duration drain_spread(size_t helpers_on_machine) {
   constexpr int64_t kFewHelpers = 16;
-  return std::clamp<Duration>(150ms * (static_cast<int64_t>(helpers_on_machine) - kFewHelpers), 0s, 6s);
+  return std::clamp<Duration>(150ms * (static_cast<int64_t>(helpers_on_machine) - kFewHelpers), 0s, 4s);
 }
 
 bool worth_sharing_in_drain(const Unwritten& unwritten) {

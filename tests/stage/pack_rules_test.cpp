@@ -108,7 +108,7 @@ TEST(Waiting, ANarrowStepDoesNotWaitForRecordsThatWillNotCome) {
 TEST(Waiting, OnlyTheDrainersOfACrowdedMachineTakeTurns) {
   EXPECT_EQ(drain_spread(16), 0s);
   EXPECT_EQ(drain_spread(36), 3s);
-  EXPECT_EQ(drain_spread(4096), 6s);
+  EXPECT_EQ(drain_spread(4096), 4s);
 }
 
 TEST(Waiting, LargePacksDoNotWait) {
