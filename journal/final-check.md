@@ -175,7 +175,7 @@ them, `tidepool generate` sent 2,000 to 4,000 blocks every 4 s, or a run of 20,0
 
 ### On six VMs
 
-`docs/scale.md` has the hardware and figures. `tidepool verify` checked every cell. The checker of `tests/faults/history` also read the answers and times of the second run.
+[several-machines.md](several-machines.md#six-vms) has the figures. `tidepool verify` checked every cell. The checker of `tests/faults/history` also read the answers and times of the second run.
 
 | Run | Blocks | Breaches |
 |---|--:|---|

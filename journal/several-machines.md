@@ -38,7 +38,7 @@ same load without faults then had none. The run with faults was not repeated at 
 
 ## Ten VMs, after relays and shared packs
 
-`docs/scale.md` has the hardware. Each figure is one run, and the slowest sender was not always the same one.
+Helpers had four 6-core VMs, ranks three with 8, and there were two 4-core MinIO shards and one etcd member. Plain TCP carried 2.04 GB/s. Each figure is one run, and the slowest sender was not always the same one.
 Every run but m2 was verified in full, and none lost, duplicated or reordered a block or missed a bound.
 
 Each VM's link is a tunnel with one thread for both directions. In b2 it took 99% of a core on a sender and 93% on a helpers' machine, while
@@ -94,7 +94,8 @@ connections, as ranks with old views look for a helper that is left. With 1,760 
 
 ### Machine faults
 
-The table is in `docs/scale.md`. Its answer of 2.05 s breaks P4 and P6. The destroyed machine cost so much because
+At af8234b, with the swings' load, the worst stall was 7.2 s with no fault, 9.3 with one machine of four cut off, 13.7 with a power loss on one, 22.4 with one on all,
+and 23.5 with one destroyed. All 320,000 blocks were saved. An answer of 2.05 s broke P4 and P6. The destroyed machine cost so much because
 ranks with old views took second choices on that same machine, and by then bore 5 to 8.6 s of silence from each. A shorter run before it, with 1,760 ranks of
 4 KB and no destroyed machine (12415df), kept every promise.
 
@@ -104,13 +105,63 @@ namespaces, with 4,000 ranks of 4 KB and one machine of four cut off, the worst 
 A run in network namespaces with 1 Gbit/s links (7e18361, 40 x 40 ranks of 8 MB, 64 helpers) took in 0.72 GB/s against plain TCP's 0.99. Other jobs kept that
 machine at a load of 170 to 450, so its answers of up to 5.9 s, 5 IN_DOUBT and lag of up to 58 s say little.
 
+## Six VMs
+
+At 2714e6e, 12,000 ranks of 128 KiB on one VM sent to 24, 96, 192 and 24 helpers on three. Stalls were 5.8 to 8.3 s, with 3 IN_DOUBT in the shrink. Faults of machines cost
+9.8 to 13.8 s, and 21.6 for one block. [final-check.md](final-check.md) has the rest.
+
+## Twenty-one VMs: the full counts
+
+`docs/scale.md` has the hardware. All runs here have 80,000 ranks of 512 KiB, and each is a single run. The VMs slowed by a tenth during the hour.
+The builds logged every commit at its helper, each slow round of votes, each slow sync and each late turn of a loop. Every machine's TCP and link counters were read each second.
+
+### Why commits ended in doubt
+
+The first swings (3cbbb61) had 231 IN_DOUBT, all with 512 helpers or in the shrink. From the runs on one machine we expected starved helpers. They were not: no running helper's loop was
+250 ms late, and one sync in the run took that long. There were three other causes.
+
+1. **Loss in a burst's first seconds.** Only 30 commits had failed. Most took the helper 15 to 150 ms, but reached it over a second late, as did their hedges. Links dropped 3% of
+   all packets, while ranks opened three connections for each block.
+2. **Echoes.** After a failed commit the rank staged its block again, at the back of a queue, and answered IN_DOUBT every 0.9 s until its turn came. That was the other 201.
+3. **Sixty-four helpers on one link**, each raising its limit to 32 blocks as if the link were its own. Votes from other machines then took 1 to 1.5 s, and those from the same one 2 ms.
+   This showed only once the first cause was eased.
+
+These trials had a steady pool of 511, and all but the first were not verified:
+
+| Code | Failed commits, by step | IN_DOUBT | Commits over 250 ms, last step | Worst stall, s |
+|---|---|--:|--:|--:|
+| 3cbbb61 | 0, 10 | 59 | 3,578 | 19.5 |
+| With `TCP_THIN_LINEAR_TIMEOUTS` | 0, 14 | 56 | 3,037 | 21.8 |
+| With a failed commit sent again | 0, 13 | 13 | 3,317 | 22.6 |
+| With first offers spread over 4 s | 0, 70 | 478 | 5,851 | 19.2 |
+| b8260b6: linear timeouts, and later bursts spread | 2, 3, 26 | 152 | 5,030 | 25.6 |
+| The same, and 192 blocks shared among a machine's helpers | 6, 0, 0 | 21 | 175 | 22.0 |
+
+Spreading alone cut the dropped packets sevenfold and made things worse, since helpers then raised their limits sooner. We kept it with the shared ceiling (1231d76), spread a first burst too
+(053de81), and send a failed commit again (a281b3b). Linear timeouts were a wrong guess, and are gone (ff7ba89).
+
+| Other swings: worst stall in seconds, and IN_DOUBT | 64 | To 256 | To 512 | One killed | One paused | To 64 | 64 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 3cbbb61 | 16.9, 0 | 17.7, 0 | 18.9, 56 | 21.0, 51 | 20.8, 49 | 24.0, 75 | 16.2, 0 |
+| b5a0332, six senders, of which one collapsed | 15.8, 0 | 16.3, 0 | 62.2, 787 | 89.0, 411 | 69.4, 134 | 41.0, 7 | 15.4, 0 |
+
+### Still open
+
+- **A slow sender collapses under 512 helpers.** It happened on two different VMs, each while its host took 0.3 to 1.1 cores from it. The first carried about 20 GB to deliver 12, and dropped
+  10,000 to 37,000 packets a second. The likely cause is that every helper grants each machine at least one block: 256 MB in all, or a second of that link. Transfers are then given
+  up as slow and begun again elsewhere. Linear timeouts were on in both runs, and may have fed it. c403efb and ff7ba89 answer these, and have not run on VMs.
+- **The shrink.** For 10 s senders moved a quarter of their usual rate or less. They opened 507,000 connections for 80,000 blocks, while 448 drainers wrote their packs through
+  the same links, which dropped 522,000 packets. The slowest sender finished as the period ended, and one of its simulations waited out the next burst. The only run with drains spread (b5a0332) was a collapsed one.
+- **Answers just over 2 s** came in the shrink at 053de81, and once at b8260b6, each time on one sender whose cores were full as the generator began the next step's digests.
+  Making those at low priority was tried in the run that collapsed, so it showed nothing and was not kept.
+- **With every helper down**, each sender opened 23,000 refused connections a second.
+- **Lag on 512 helpers** was 7.3 s at 3cbbb61. The store stood idle through the first burst, and got its packs during the next, once the stragglers had come.
+
 ## What was planned and not run
 
-The full volume needs about 150 such VMs: 72 for 512 helpers, 48 for the ranks and 28 for the store. Clusters of 135, 75, 47 and then 20 VMs could
-not be had when the code was ready for them. A last attempt asked for 151, 33 and 10, over half an hour, and got none. So commits after af8234b
-have run only on six VMs, with a lighter load ([final-check.md](final-check.md)), which leaves the effect at full load of 47e4f80 (second choices), 249fa39 (a faulty helper in a large burst), 8537045 (old views
-in a shrink), e89c517 (the flood of first calls) and d2c884c (polling) unknown. These remain open too: the swings of 64, 256, 512 and 64 helpers under
-load, 640 GB bursts with either encoding, the smallest pool for `auto`, and throughput for each helper at 512 against 64.
+The full volume needs about 150 such VMs: 72 for 512 helpers, 48 for the ranks and 28 for the store. Clusters of 151 (twice), 135, 75, 47 and 33 VMs could not be had.
+So 640 GB bursts remain open, as does throughput for each helper at 512 against 64 with eight on a machine. For 80 GB with `auto`, no pool between 3 helpers on three machines
+and 8 on four was tried.
 
 ## Seen and left
 
