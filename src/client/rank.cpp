@@ -155,7 +155,11 @@ void Rank::note_speed(const Address& helper, double seconds_per_byte) {
 }
 
 Duration pause_after(Rank& rank, uint32_t failures) {
-  constexpr size_t kFreeFailures = 48;
+  constexpr uint32_t kFreeFailures = 48;
+  // While the whole pool is down, the ranks of a large burst would do nothing but connect.
+  constexpr uint32_t kFreeInCrowd = 12;
+  if (rank.tempo.leisure() > 0ms && failures > kFreeInCrowd)
+    return jittered(rank.loop, 30ms * std::min(failures - kFreeInCrowd, 30U));
   if (failures < std::clamp<size_t>(rank.pool_size(), 2, kFreeFailures)) return 0ms;
   return jittered(rank.loop, 3ms * std::min(failures, 60U));
 }

@@ -57,6 +57,15 @@ TEST_F(RankChoices, OneHelpersManyRefusalsDoNotClearAnother) {
   EXPECT_THAT(choices(rank, 0), testing::ElementsAre("host1:7402"));
 }
 
+TEST_F(RankChoices, InALargeBurstARankSoonPausesBetweenRefusals) {
+  Rank& rank = rank_with({"a", "b", "c", "d", "e", "f", "g", "h"});
+  EXPECT_EQ(pause_after(rank, 20), 0ms);
+  rank.tempo.expect(80'000 / 24, 24);
+  EXPECT_EQ(pause_after(rank, 12), 0ms);
+  EXPECT_GE(pause_after(rank, 20), 120ms);
+  EXPECT_GE(pause_after(rank, 1000), 450ms);
+}
+
 TEST_F(RankChoices, APoolOnOneMachineStillHasSecondChoices) {
   Rank& rank = rank_with({"host1"});
   rank.shun("host1:7400");
