@@ -80,7 +80,7 @@ def run(options: argparse.Namespace, service: Service, record: Path) -> tuple[Re
         "simulations": SIMULATIONS,
         "ranks": options.ranks,
         "block": options.block,
-        "steps": len(options.sizes) + 3,
+        "steps": len(options.sizes) + 4,
         "period": options.period,
         "view_delay": options.view_delay,
         # They keep each step half built until the next resize has begun.
@@ -94,7 +94,7 @@ def run(options: argparse.Namespace, service: Service, record: Path) -> tuple[Re
 
 
 def slow_steps(report: Report) -> list[int]:
-    """Against the better of the first and last steps, since ranks spread a very large first burst."""
+    """Against the better of the first and last steps. Ranks spread a first burst, and one after a slow one."""
     steady = (0, max(row["step"] for row in report["steps"]))
     worst = [max(row["stall_s"] for row in report["steps"] if row["step"] == step) for step in steady]
     limit = min(worst) + MOST_ADDED_STALL_S
