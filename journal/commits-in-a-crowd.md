@@ -1,0 +1,65 @@
+# Commits in a crowd
+
+## Problem
+
+At f4dfb3d a few sends of each large run ended IN_DOUBT with at most one faulty helper, which breaks P4. A rank that has sent its commit and hears
+nothing cannot know, so no protocol removes that answer. The pool can only keep a commit's path short: rank, helper, two members, their disks, and back.
+We logged what each slow commit waited for, on one machine and on 21 ([several-machines.md](several-machines.md)), and found five causes.
+
+Figures are single runs with extra logging, on one 32-core VM unless they say otherwise. *Steady* is 160,000 ranks of 4 KB on 1,024 helpers, and *swings* is
+80,000 on 64 to 512. IN_DOUBT is too rare to steer by, so we counted commits that took over 1 s.
+
+| Cause | How we knew | Cure |
+|---|---|---|
+| A vote waited out a helper's whole turn | After a growth, old views send every rank to the 64 old helpers, which also hold the ledgers. One turn served 1,299 sockets in 3.9 s, with 0.17 s of CPU | Short turns, and priority for commits and votes (10adbb8) |
+| Patience fell from 500 ms to 200 in a growth | Commits began with 0.8 s left. A rank multiplied the new pool's blocks for each helper by its old view's size | The answer carries both (1ca5659) |
+| Every rank called at once | On the VMs, links dropped 3% of all packets, nearly all in a burst's first seconds | Ranks spread their first calls (b8260b6, 053de81) |
+| Each helper took its machine for its own | 64 helpers each doubled to 32 blocks before any saw a delay: up to 1 GB granted into a link of 0.5 GB/s | One ceiling for a machine (1231d76), and waves (4fe1b72) |
+| Each helper granted a slow machine one block | 511 blocks were a second of its link. Its ranks left helpers as slow, and sent again | Rests for that machine (c403efb) |
+
+One failed commit also gave about seven IN_DOUBT, since the retry queued behind everyone to stage a block that was saved already. It now sends the commit once
+more (a281b3b). Only once, because a commit does not ask whether the holders still exist.
+
+## How many blocks in hand
+
+| Design, steady | Stall, s | Commits over 1 s, a step | IN_DOUBT |
+|---|---|--:|--:|
+| f4dfb3d: 1 to 32 by the prepare round | 9.9 to 11.1 | 300 | 0 in this run, 6 in the one before |
+| With priority and spread calls (b8260b6) | 9.5 to 12.2 | 2,080 | 69 |
+| Always 40 | No step ended in 68 s | 108,000 | 2.3 million |
+| Gentle growth, and a rest below one block (b23363f) | 38 to 63 | 21 | 0 |
+| A ceiling of 2 (1231d76) | No step ended in 68 s | 139 | 148 |
+| Waves of 40, with an average of 2 | 12.0 to 14.8 | 1,180 | 106 |
+| **Waves of 20, with an average of 2** | 12.7 to 13.2 | 31 | 0 |
+
+A low limit keeps commits quick, but leaves a small block nothing to share a sync or a message with: it then cost about 3 ms of CPU instead of 1. A high limit
+swamps the members, which are a few processes with a fair share of the cores and all of the votes. Waves have the batches of one and the average of the other.
+The rest grows with the time that a wave took, so it needs no signal of its own.
+
+Spread calls alone made things worse, here and on the VMs (70 failed commits against 10). The flood had slowed the first rounds, and so kept the limits low.
+
+## Binding helpers to cores
+
+Linux had 200 helpers queued on some cores and none on others. Binding each to a core, in turn, cut the steady run's commits over 1 s from 300 a step to 3.
+So we built it (0df3f62). In the swings it lost: 299 such commits against 40, 2 IN_DOUBT against none, and 9.1 s against 6.1 in the shrink. We think that bound
+drainers cannot use the cores that others have left. It went out again in 6a2db1a.
+
+## A slow sender
+
+Twice a VM's host slowed one sender to half speed, and with 512 helpers its stall was 77 and 89 s instead of about 35. On one machine, with 8,000 ranks of 512 KiB behind a
+link capped at 0.1 GB/s and 256 helpers, the run was stopped unfinished at 100 s. With rests it took 46.8 s, with no IN_DOUBT. The link alone needs 42 s.
+Pools of up to 64 do not rest, since a lone slow link would then stand idle.
+
+## The price
+
+In the swings, commits over 0.5 s fell from 4,564 to about 530, but stalls rose: a first step from 2.0 s to 4.1 or 4.5, and a growth from 5.9 s to 9.1 or 9.9.
+A rank that puts off its call is sometimes the one that a helper waits for. On the VMs, where links set the pace, the stall with 512 helpers fell
+from 21 to 23 s to 18 or 19. We took the promise over the stall of 4 KB blocks. `docs/scale.md` has the final runs.
+
+## Wrong guesses
+
+- That `SCHED_BATCH` would stop members losing their core. On a quiet machine it gave ten times the slow commits. A time slice of 0.5 ms made steps last 23 to 45 s.
+- That TCP's doubling of its timer lost the commits. Linear timeouts (b8260b6) saved none on the VMs, and went out in ff7ba89.
+- That handovers caused the doubts in a shrink. Only four ledgers moved, seconds later.
+- That waiting ranks were still the load. They caused 3 of a block's 24 messages.
+- For one run, that syncs took seconds. All processes were appending their timings to one file, and waited for its lock.
