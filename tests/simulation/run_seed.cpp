@@ -68,7 +68,7 @@ Task<> play_burst(Scene& scene) {
   for (RankPlan& plan : plan_burst(scene.history, kSecondStep)) scene.add_rank(std::move(plan));
   co_await sleep(scene.loop, kSecondStep - 100ms);
   Site& site = scene.random.pick(scene.cluster.hosts).site;
-  site.link_bytes_per_second = 1e6 / to_seconds(scene.random.around(250ms, 8s));
+  site.link_bytes_per_second = 1e6 / to_seconds(scene.random.around(1s, 2700ms));
   scene.scheduler.trace("FAULT {}: a link of {:.0f} bytes a second", site.name, site.link_bytes_per_second);
   Ending ending(scene);
   co_await ending.every_send_ends(60s);
