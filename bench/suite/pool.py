@@ -4,7 +4,7 @@ import contextlib
 import dataclasses
 import re
 import statistics
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from harness.load import Report, running_generator, verify
@@ -69,13 +69,18 @@ def fresh_pool(setting: Setting, prefix: Sequence[str] = ()) -> Iterator[Service
             yield pool
 
 
-def time_load(setting: Setting, pool: Service, workload: Mapping[str, object]) -> Run:
-    """`workload` has the options of `tidepool generate`. Its ranks are scaled to the machine."""
+def time_load(setting: Setting, pool: Service, workload: Mapping[str, object],
+              meanwhile: Callable[[float], None] = lambda start: None) -> Run:
+    """`workload` has the options of `tidepool generate`. Its ranks are scaled to the machine.
+
+    `meanwhile` runs beside the load, and is given the Unix time of the first burst.
+    """
     record = pool.folder.parent / "record.tsv"
     workload = {**workload, "ranks": setting.scaled(int(str(workload["ranks"])))}
     with running_generator(pool, record, workload, pinned(setting.rank_cores)) as generator:
         start = generator.start_time()
         cpu_before = pool.cpu_s()
+        meanwhile(start)
         generator.figures()
         cpu_s = pool.cpu_s() - cpu_before
         end = max(int(line[2]) for line in generator.lines("visible")) / 1e6

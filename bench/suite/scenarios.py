@@ -1,14 +1,15 @@
 """Every scenario by name. docs/performance.md says what each is for."""
 
 import statistics
+import time
 from collections.abc import Callable, Mapping
 from functools import partial
 
 from suite import limits, parts
 from suite.capped import capped_loopback
 from suite.peer import run_adios2
-from suite.pool import run_load
-from suite.setting import BUILD, Figures, Setting
+from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
+from suite.setting import BUILD, Figures, Setting, Unavailable
 
 Workload = Mapping[str, object]
 
@@ -50,6 +51,20 @@ def neighbour(setting: Setting) -> Figures:
             "beside_max_s": max(beside.stalls(1)), "busy_s": statistics.median(beside.stalls(0))}
 
 
+def drain(setting: Setting) -> Figures:
+    """Half of the helpers are told to leave in the middle of the second burst."""
+    if len(setting.service_cores) < 2 * LEAST_HELPERS:
+        raise Unavailable("too few cores for a pool that can be halved")
+    seconds = []
+    with fresh_pool(setting) as pool:
+        def halve(start: float) -> None:
+            time.sleep(max(0, start + 2.3 - time.time()))
+            seconds.append(pool.scale(len(setting.service_cores) // 2))
+
+        run = time_load(setting, pool, BURST, halve)
+    return {"drain_s": seconds[0], **run.waits()}
+
+
 def capped(setting: Setting, encode: str) -> Figures:
     with capped_loopback("8gbit"):
         return bursts({**CAPPED, "encode": encode}, setting)
@@ -71,6 +86,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "short": partial(sustained, steps=3),
         "overload": overload,
         "neighbour": neighbour,
+        "drain": drain,
         "analyses": partial(bursts, {**BURST, "period": 1.5, "ranks": 16, "steps": 5, **ANALYSES}),
         "wide": partial(bursts, {"simulations": 1, "ranks": 2000, "steps": 1, "memory_mb": 0, **ANALYSES}),
         "reading": parts.reading,
