@@ -61,5 +61,5 @@ from 21 to 23 s to 18 or 19. We took the promise over the stall of 4 KB blocks. 
 - That `SCHED_BATCH` would stop members losing their core. On a quiet machine it gave ten times the slow commits. A time slice of 0.5 ms made steps last 23 to 45 s.
 - That TCP's doubling of its timer lost the commits. Linear timeouts (b8260b6) saved none on the VMs, and went out in ff7ba89.
 - That handovers caused the doubts in a shrink. Only four ledgers moved, seconds later.
-- That waiting ranks were still the load. They caused 3 of a block's 24 messages.
+- That waiting ranks were still the load. They caused 3 of a block's 25 messages.
 - For one run, that syncs took seconds. All processes were appending their timings to one file, and waited for its lock.

@@ -17,9 +17,10 @@ class Stagger {
   void note_queued(Duration held) {
     if (held >= kLeastQueued) spread_over(std::min(held * 2 / 3, kMostDelay));
   }
-  // Before its first step a rank knows only how many blocks the open runs have.
-  void expect(uint64_t blocks) {
-    if (blocks >= kLeastExpected)
+  // Before its first step a rank knows only how many blocks the open runs have. A small run is no part of
+  // the flood, and passes the queues.
+  void expect(uint64_t blocks, uint64_t own_blocks) {
+    if (blocks >= kLeastExpected && own_blocks >= kLeastOwn)
       spread_over(kMostFirstDelay * static_cast<int64_t>(std::min(blocks, kMostExpected)) /
                   int64_t{kMostExpected});
   }
@@ -33,6 +34,7 @@ class Stagger {
   static constexpr Duration kLeastQueued = 1500ms;
   static constexpr Duration kMostDelay = 5s;
   static constexpr uint64_t kLeastExpected = 30'000;
+  static constexpr uint64_t kLeastOwn = 200;
   static constexpr uint64_t kMostExpected = 80'000;
   static constexpr Duration kMostFirstDelay = 3s;
 

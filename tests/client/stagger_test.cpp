@@ -40,8 +40,10 @@ TEST(Stagger, OneLongWaitDelaysOneStep) {
 TEST(Stagger, AFirstStepIsSpreadOnlyIfTheOpenRunsAreVeryLarge) {
   for (const auto& [blocks, delay] : {std::pair(29'999, 0ms), {40'000, 1500ms}, {160'000, 3000ms}}) {
     Stagger stagger;
-    stagger.expect(blocks);
+    stagger.expect(blocks, 2000);
     EXPECT_EQ(stagger.take_delay(kLatest), delay) << blocks;
+    stagger.expect(blocks, 199);
+    EXPECT_EQ(stagger.take_delay(kLatest), 0ms) << blocks;
   }
 }
 
