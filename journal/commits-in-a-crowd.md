@@ -54,7 +54,8 @@ Pools of up to 64 do not rest, since a lone slow link would then stand idle.
 
 In the swings, commits over 0.5 s fell from 4,564 to about 530, but stalls rose: a first step from 2.0 s to 4.1 or 4.5, and a growth from 5.9 s to 9.1 or 9.9.
 A rank that puts off its call is sometimes the one that a helper waits for. On the VMs, where links set the pace, the stall with 512 helpers fell
-from 21 to 23 s to 18 or 19. We took the promise over the stall of 4 KB blocks. `docs/scale.md` has the final runs.
+from 21 to 23 s to 18 or 19. At first every run's first step was put off while large runs were open. An independent check saw a run of 32 ranks wait 3 s on an idle pool, so now only large runs that start together are.
+We took the promise over the stall of 4 KB blocks. `docs/scale.md` has the final runs.
 
 ## Wrong guesses
 

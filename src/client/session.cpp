@@ -174,7 +174,7 @@ class Session::State {
   RunHandle add_run(const Declaration& declaration, Opened opened) {
     rank_.adopt(std::move(opened.view));
     rank_.tempo.expect(opened.crowd, rank_.pool_size());
-    rank_.stagger.expect(opened.crowd * rank_.pool_size(), declaration.slot_count());
+    rank_.stagger.expect(opened.new_blocks, declaration.slot_count());
     rank_.tempo.expect_company(declaration.slot_count());
     const auto same = [&](const RunState& state) { return state.run.declaration.id == declaration.id; };
     const auto handle = static_cast<RunHandle>(std::ranges::find_if(runs_, same) - runs_.begin());

@@ -17,7 +17,7 @@ class Stagger {
   void note_queued(Duration held) {
     if (held >= kLeastQueued) spread_over(std::min(held * 2 / 3, kMostDelay));
   }
-  // Before its first step a rank knows only how many blocks the open runs have. A small run is no part of
+  // Before its first step a rank knows only how many blocks the new runs have. A small run is no part of
   // the flood, and passes the queues.
   void expect(uint64_t blocks, uint64_t own_blocks) {
     if (blocks >= kLeastExpected && own_blocks >= kLeastOwn)

@@ -8,10 +8,11 @@ namespace {
 
 constexpr Duration kCommitTime = 1500ms;
 
-Opened describe_pool(const Directory& directory, const RunEntry& run) {
+Opened describe_pool(const Directory& directory, const RunEntry& run, Revision last_old) {
   Opened opened{.view = directory.view(), .crowd = directory.crowd()};
   for (const auto& [id, other] : directory.runs()) {
     if (other->created < run.created) opened.first_group += group_count(other->declaration);
+    if (other->created > last_old && !other->closed) opened.new_blocks += other->declaration.slot_count();
   }
   return opened;
 }
@@ -35,6 +36,7 @@ Result<Digest> published_digest(Store& store, const RunRef& run, StepIndex step,
 
 FrontDesk::FrontDesk(Node& node, Opener& opener, Proposer& proposer, Intake& intake)
     : node_(node), opener_(opener), proposer_(proposer), intake_(intake) {
+  node_.directory.observe([this] { newcomers_.note(node_.loop.now(), node_.directory.revision()); });
   node_.rpc.serve<GetView>(Access::kAnyKey, [this](GetView /*request*/, const Caller& caller) {
     node_.count("views_sent");
     caller.reply(node_.directory.view());
@@ -52,7 +54,9 @@ Task<> FrontDesk::answer_open(Declaration declaration, Caller caller) {
   if (!normalized) co_return caller.refuse(normalized.error());
   const Heartbeat heartbeat(node_.loop, caller, 16 * kHeartbeat);
   const Result<RunRef> run = co_await opener_.open(std::move(*normalized), caller.principal());
-  caller.reply(run.map([this](const RunRef& entry) { return describe_pool(node_.directory, *entry); }));
+  caller.reply(run.map([this](const RunRef& entry) {
+    return describe_pool(node_.directory, *entry, newcomers_.last_old(node_.loop.now()));
+  }));
 }
 
 Task<> FrontDesk::answer_commit(Commit request, Caller caller) {

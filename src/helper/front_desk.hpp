@@ -1,6 +1,7 @@
 // Answers ranks on all but their block data: the view, opening a run, and COMMIT.
 #pragma once
 
+#include "helper/newcomers.hpp"
 #include "helper/opener.hpp"
 #include "stage/intake.hpp"
 
@@ -19,6 +20,7 @@ class FrontDesk {
   Opener& opener_;
   Proposer& proposer_;
   Intake& intake_;
+  Newcomers newcomers_;
   Scope scope_;
 };
 

@@ -21,7 +21,8 @@ struct Opened {
   View view;
   uint64_t first_group = 0;  // Follows the groups of earlier runs, so that runs share the pool evenly.
   uint64_t crowd = 0;        // How many blocks of one step of every open run fall to each helper.
-  MSGPACK_DEFINE(view, first_group, crowd)
+  uint64_t new_blocks = 0;   // In one step of all the runs that were declared in the last minute.
+  MSGPACK_DEFINE(view, first_group, crowd, new_blocks)
 };
 
 struct Open {

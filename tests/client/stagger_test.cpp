@@ -37,7 +37,7 @@ TEST(Stagger, OneLongWaitDelaysOneStep) {
   EXPECT_EQ(stagger.take_delay(kLatest), 0ms);
 }
 
-TEST(Stagger, AFirstStepIsSpreadOnlyIfTheOpenRunsAreVeryLarge) {
+TEST(Stagger, AFirstStepIsSpreadOnlyIfTheNewRunsAreVeryLarge) {
   for (const auto& [blocks, delay] : {std::pair(29'999, 0ms), {40'000, 1500ms}, {160'000, 3000ms}}) {
     Stagger stagger;
     stagger.expect(blocks, 2000);

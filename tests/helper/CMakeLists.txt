@@ -1,0 +1,1 @@
+tidepool_test(helper tp_helper)
