@@ -94,7 +94,7 @@ def run(options: argparse.Namespace, service: Service, record: Path) -> tuple[Re
 
 
 def slow_steps(report: Report) -> list[int]:
-    """Against the better of the first and last steps. Ranks spread a first burst, and one after a slow one."""
+    """Against the better of the first and last steps. Ranks spread the first, and one after a slow one."""
     steady = (0, max(row["step"] for row in report["steps"]))
     worst = [max(row["stall_s"] for row in report["steps"] if row["step"] == step) for step in steady]
     limit = min(worst) + MOST_ADDED_STALL_S
