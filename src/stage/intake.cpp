@@ -39,10 +39,9 @@ Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_
 
 bool Intake::has_enough_in_hand() {
   const size_t in_hand = blocks_in_hand();
-  if (limit_.wave() == 0) return in_hand >= limit_.blocks();
-  const Duration rest = waves_.rest(node_.loop.now(), in_hand, limit_.average());
+  const Duration rest = waves_.rest(node_.loop.now(), in_hand, limit_);
   if (rest > 0ms && !std::exchange(resting_, true)) scope_.spawn(pump_after(rest));
-  return rest > 0ms || in_hand >= limit_.wave();
+  return rest > 0ms || in_hand >= (limit_.wave() > 0 ? limit_.wave() : limit_.blocks());
 }
 
 Task<> Intake::pump_after(Duration rest) {

@@ -4,20 +4,21 @@
 
 #include <algorithm>
 
-#include "env/loop.hpp"
+#include "stage/block_limit.hpp"
 
 namespace tp {
 
 class Waves {
  public:
-  // Call it whenever the blocks in hand may have changed. Gives the rest that is due before the next wave.
-  Duration rest(Instant now, size_t in_hand, double limit) {
-    const double excess = static_cast<double>(in_hand_) / limit - 1;
+  // Call it whenever the blocks in hand may have changed, even while the limit allows no waves. Gives the
+  // rest that is due before the next wave.
+  Duration rest(Instant now, size_t in_hand, const BlockLimit& limit) {
+    const double excess = static_cast<double>(in_hand_) / limit.average() - 1;
     rest_ = std::clamp(rest_ + from_seconds(excess * to_seconds(std::min(now - counted_, 1h + 0ns))), 0ns,
                        kLongestRest);
     counted_ = now;
     in_hand_ = in_hand;
-    return rest_ > kLeastRest ? rest_ : 0ms;
+    return limit.wave() > 0 && rest_ > kLeastRest ? rest_ : 0ms;
   }
 
  private:

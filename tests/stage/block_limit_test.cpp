@@ -62,19 +62,32 @@ TEST(BlockLimit, OnlySmallBlocksOnACrowdedMachineGoInWaves) {
 }
 
 TEST(Waves, RestUntilTheAverageIsBackAtTheLimit) {
+  const BlockLimit two = after_quick_rounds(100, 1024);
   Waves waves;
-  EXPECT_EQ(waves.rest(kStart, 20, 2), 0ms);
-  EXPECT_NEAR(to_seconds(waves.rest(kStart + 100ms, 0, 2)), 0.9, 1e-6);
-  EXPECT_NEAR(to_seconds(waves.rest(kStart + 500ms, 0, 2)), 0.5, 1e-6);
-  EXPECT_EQ(waves.rest(kStart + 1s, 0, 2), 0ms);
+  EXPECT_EQ(waves.rest(kStart, 20, two), 0ms);
+  EXPECT_NEAR(to_seconds(waves.rest(kStart + 100ms, 0, two)), 0.9, 1e-6);
+  EXPECT_NEAR(to_seconds(waves.rest(kStart + 500ms, 0, two)), 0.5, 1e-6);
+  EXPECT_EQ(waves.rest(kStart + 1s, 0, two), 0ms);
 }
 
 TEST(Waves, EarnNoCreditAndNoEndlessDebt) {
+  const BlockLimit two = after_quick_rounds(100, 1024);
   Waves waves;
-  EXPECT_EQ(waves.rest(kStart, 2, 2), 0ms);
-  EXPECT_EQ(waves.rest(kStart + 1min, 0, 2), 0ms);
-  EXPECT_EQ(waves.rest(kStart + 2min, 20, 2), 0ms);
-  EXPECT_EQ(waves.rest(kStart + 3min, 0, 2), 2s);
+  EXPECT_EQ(waves.rest(kStart, 2, two), 0ms);
+  EXPECT_EQ(waves.rest(kStart + 1min, 0, two), 0ms);
+  EXPECT_EQ(waves.rest(kStart + 2min, 20, two), 0ms);
+  EXPECT_EQ(waves.rest(kStart + 3min, 0, two), 2s);
+}
+
+TEST(Waves, AWaveThatEndsAmongLargeBlocksCostsTheNextBurstNothing) {
+  BlockLimit limit = after_quick_rounds(100, 1024);
+  Waves waves;
+  EXPECT_EQ(waves.rest(kStart, 20, limit), 0ms);
+  limit.note_offer(kStart + 50ms, kLarge, 1024);
+  EXPECT_EQ(waves.rest(kStart + 100ms, 0, limit), 0ms);
+  limit.note_offer(kStart + 30s, kSmall, 1024);
+  ASSERT_GT(limit.wave(), 0U);
+  EXPECT_EQ(waves.rest(kStart + 30s, 0, limit), 0ms);
 }
 
 }  // namespace
