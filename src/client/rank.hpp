@@ -46,6 +46,10 @@ class Rank {
   void adopt(View view);
   // Fetches the view in the background if `version` is newer.
   void heard_of_view(int64_t version, const Address& from);
+  // So many blocks for each of so many helpers. Older helpers give 0 for those, and then the view stands in.
+  void heard_of_crowd(uint64_t crowd, uint64_t helpers) {
+    tempo.expect(crowd, helpers > 0 ? helpers : pool_size());
+  }
   // For when helpers in the view do not answer.
   void doubt_view();
 

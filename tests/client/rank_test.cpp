@@ -66,6 +66,16 @@ TEST_F(RankChoices, InALargeBurstARankSoonPausesBetweenRefusals) {
   EXPECT_GE(pause_after(rank, 1000), 450ms);
 }
 
+TEST_F(RankChoices, ItsViewSizesThePoolIfAnOlderHelperDoesNot) {
+  std::vector<std::string> machines(100);
+  for (size_t i = 0; i < machines.size(); ++i) machines[i] = fmt::format("host{}", i);
+  Rank& rank = rank_with(machines);
+  rank.heard_of_crowd(100, 4);
+  EXPECT_EQ(rank.tempo.patience(), kLeastPatience);
+  rank.heard_of_crowd(100, 0);
+  EXPECT_EQ(rank.tempo.patience(), kMostUsualPatience);
+}
+
 TEST_F(RankChoices, APoolOnOneMachineStillHasSecondChoices) {
   Rank& rank = rank_with({"host1"});
   rank.shun("host1:7400");
