@@ -38,7 +38,7 @@ Result<> check_header(const RecordHeader& header) {
 Result<> check_declared(const Declaration& declaration, const RecordHeader& header) {
   if (auto declared = declaration.check_block(header.step, header.slot, header.box); !declared)
     return declared;
-  const FieldSpec& field = declaration.fields[declaration.block_at(header.slot).field];
+  const FieldSpec& field = declaration.field_at(header.slot);
   if (chunks_fit(header.box, field.dtype, header.chunks)) return {};
   return fail(Code::kInvalid, "a record of field '{}' does not hold {} values", field.name,
               name_of(field.dtype));

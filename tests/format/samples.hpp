@@ -46,7 +46,7 @@ inline std::vector<Record> sample_records() {
                          Box{{0, 0, 2}, {1, 4, 4}}, Box{{0, 4, 6}, {1, 0, 0}}}) {
     const auto slot = static_cast<Slot>(records.size());
     const std::vector<float> values(box.cells(), static_cast<float>(slot));
-    const FieldSpec& field = declaration.fields[declaration.block_at(slot).field];
+    const FieldSpec& field = declaration.field_at(slot);
     records.push_back(encode_block(field, slot, box, std::as_bytes(std::span(values))));
   }
   return records;
