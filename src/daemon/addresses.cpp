@@ -1,7 +1,6 @@
 #include "daemon/addresses.hpp"
 
 #include <algorithm>
-#include <charconv>
 
 namespace tp {
 namespace {
@@ -14,12 +13,9 @@ struct Parts {
 Result<Parts> split(const Address& address) {
   const bool only_digits = !address.empty() && address.find_first_not_of("0123456789") == std::string::npos;
   if (only_digits) return split(":" + address);
-  const size_t colon = address.rfind(':');
-  if (colon == std::string::npos || address.ends_with(']')) return Parts{address};
-  Parts parts{address.substr(0, colon)};
-  const char* end = address.data() + address.size();
-  const auto [stop, error] = std::from_chars(address.data() + colon + 1, end, parts.port);
-  if (error == std::errc() && stop == end) return parts;
+  if (address.find(':') == std::string::npos || address.ends_with(']')) return Parts{address};
+  if (const std::optional<uint16_t> port = port_of(address))
+    return Parts{std::string(host_of(address)), *port};
   return fail(Code::kInvalid, "\"{}\" is not an address of the form host:port", address);
 }
 

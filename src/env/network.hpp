@@ -4,13 +4,11 @@
 
 #include "base/buffer.hpp"
 #include "base/result.hpp"
+#include "env/address.hpp"
 
 namespace tp {
 
-using Address = std::string;  // "host:port"
-using LinkId = uint64_t;      // Never 0, and never reused.
-
-inline std::string_view host_of(std::string_view address) { return address.substr(0, address.rfind(':')); }
+using LinkId = uint64_t;  // Never 0, and never reused.
 
 // Whose key opened a link. The pool's key makes a helper or operator; a token makes one user.
 struct Principal {

@@ -1,7 +1,6 @@
 #include "net/resolver.hpp"
 
 #include <asio/io_context.hpp>
-#include <charconv>
 
 namespace tp::net {
 namespace {
@@ -17,15 +16,12 @@ struct HostPort {
 };
 
 Result<HostPort> split(const Address& address) {
-  const size_t colon = address.rfind(':');
-  if (colon != std::string::npos && colon > 0) {
-    HostPort parts{address.substr(0, colon)};
-    if (parts.host.starts_with('[') && parts.host.ends_with(']')) parts.host = address.substr(1, colon - 2);
-    const char* end = address.data() + address.size();
-    const auto [stop, error] = std::from_chars(address.data() + colon + 1, end, parts.port);
-    if (error == std::errc() && stop == end) return parts;
-  }
-  return fail(Code::kInvalid, "'{}' is not an address of the form host:port", address);
+  std::string_view host = host_of(address);
+  const std::optional<uint16_t> port = port_of(address);
+  if (host.empty() || !port)
+    return fail(Code::kInvalid, "'{}' is not an address of the form host:port", address);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return HostPort{std::string(host), *port};
 }
 
 // Blocks.

@@ -3,7 +3,6 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
-#include <charconv>
 #include <sstream>
 
 #include "pool/private_file.hpp"
@@ -145,12 +144,8 @@ std::string absolute_store(const std::string& location, const fs::path& base) {
 }
 
 Result<> check_address(const Address& address) {
-  const size_t colon = address.rfind(':');
-  if (colon != std::string::npos && colon > 0 && address.find_first_of(" \t/,") == std::string::npos) {
-    uint16_t port = 0;
-    const char* end = address.data() + address.size();
-    if (std::from_chars(address.data() + colon + 1, end, port).ptr == end && port != 0) return {};
-  }
+  const bool has_both = !host_of(address).empty() && port_of(address).value_or(0) != 0;
+  if (has_both && address.find_first_of(" \t/,") == std::string::npos) return {};
   return fail(Code::kInvalid, "\"{}\" is not an address of the form host:port", address);
 }
 
