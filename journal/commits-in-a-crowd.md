@@ -18,7 +18,7 @@ Figures are single runs with extra logging, on one 32-core VM unless they say ot
 | Each helper granted a slow machine one block | 511 blocks were a second of its link. Its ranks left helpers as slow, and sent again | Rests for that machine (c403efb) |
 
 One failed commit also gave about seven IN_DOUBT, since the retry queued behind everyone to stage a block that was saved already. It now sends the commit once
-more (a281b3b). Only once, because a commit does not ask whether the holders still exist.
+more (a281b3b). At first any helper could take that second commit. An independent check destroyed both holders between the two, and got SAVED for a block with no copy. Now only a holder takes it.
 
 ## How many blocks in hand
 

@@ -12,6 +12,7 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, Inst
   Instant next_call = loop.now();
   uint64_t preference = 0;
   uint32_t asked = 0;
+  if (request.again) deadline = std::min(deadline, loop.now() + kBudget);
   for (uint32_t failures = 0; loop.now() < deadline;) {
     if (loop.now() >= next_call) {
       if (first.empty()) {
@@ -25,6 +26,7 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, Inst
       next_call =
           loop.now() + std::min(rank.tempo.patience() * calls, std::max<Duration>(250ms * calls, in_crowd));
       if (asked == 0) next_call = std::min(next_call, std::max(first_due, loop.now() + 250ms));
+      if (request.again) next_call = deadline;
     }
     const auto answer = co_await hedge.next(std::min(next_call, deadline));
     if (!answer) {
@@ -37,6 +39,7 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, Inst
     if (saved || is_final(saved.error())) co_return saved;
     cause = {Code::kUnavailable, blame(answer->from, saved.error())};
     rank.shun(answer->from);
+    if (request.again) break;
     if (++failures >= 2) rank.doubt_view();
     next_call = loop.now() + pause_after(rank, failures);
   }

@@ -73,6 +73,7 @@ class Session::State {
         co_await sleep(rank_.loop, kLookAgain);
       if (staged) {
         commit.staged = *std::exchange(effort->staged, std::nullopt);
+        commit.again = effort->was_committed;
         committed = effort;
         helper = effort->helper;
         due = effort->due.value_or(due);
@@ -139,6 +140,7 @@ class Session::State {
       if (effort->met_delay && !effort->replaces_staged && staged->binding && state.history.may_refuse(block))
         commit_by = std::min(commit_by, called + kAnswerBy - rank_.tempo.commit_time());
       effort->staged = std::move(*staged);
+      effort->was_committed = false;
     }
     if (rank_.loop.now() <= commit_by) co_return Result<>();
     co_return fail(Code::kUnavailable, "the block was staged too late for this attempt");

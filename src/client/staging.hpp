@@ -37,11 +37,11 @@ struct Effort {
     due.reset();
   }
   // A commit with no answer has most often gone through, and a new offer would queue before it learned so.
-  // Only once, since a commit does not ask whether the holders are still there.
   void keep_for_second_commit(const Commit& commit, Instant now) {
-    if (commit.digest != digest || staged || offer || transfer) return;
-    if (std::exchange(committed_twice, !committed_twice)) return;
+    if (commit.again || !commit.staged.binding || commit.digest != digest || staged || offer || transfer)
+      return;
     staged = commit.staged;
+    was_committed = true;
     rested = now;
   }
 
@@ -59,7 +59,7 @@ struct Effort {
   std::unique_ptr<Transfer> transfer;
   std::optional<Staged> staged;  // By `helper`, too late in an attempt to be committed.
   bool replaces_staged = false;  // The retry came late or with other values, and may do so each time.
-  bool committed_twice = false;
+  bool was_committed = false;    // `staged` is from a commit that had no answer.
   bool asked_the_way = false;
   bool told_to_wait = false;
   bool met_delay = false;     // The pool was slow to answer, or an attempt has ended.

@@ -80,6 +80,8 @@ Task<Result<Saved>> FrontDesk::commit(const Commit& request, Principal who) {
       (binding && (binding->digest != request.digest || binding->ballot.round > UINT32_MAX))) {
     co_return fail(Code::kInvalid, "the commit does not match what was staged");
   }
+  if (request.again && std::ranges::count(request.staged.holders, node_.self.incarnation) == 0)
+    co_return fail(Code::kUnavailable, "the helper does not hold the block");
   Result<Decision> decision = Decision{Decision::Kind::kPublished, {}, block.step + 1};
   if (binding) {
     if (run->ledger.parked()) opener_.wake(block.run);

@@ -146,7 +146,8 @@ struct Commit {
   BlockName block;
   Digest digest;
   Staged staged;
-  MSGPACK_DEFINE(block, digest, staged)
+  bool again = false;  // `staged` is old, so only one of its holders may take the commit.
+  MSGPACK_DEFINE(block, digest, staged, again)
 };
 
 }  // namespace tp

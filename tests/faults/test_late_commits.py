@@ -1,4 +1,4 @@
-"""While a large run is open, a block that is staged slowly gets BUSY, and its commit waits for the retry."""
+"""Commits that wait for the retry: of a block that was staged slowly in a large burst, or is in doubt."""
 
 import signal
 import time
@@ -63,17 +63,38 @@ def test_the_retry_has_the_same_values_or_others_or_two_threads_or_never_comes(r
     assert len(history.salvaged) == SMALL.ranks * 4 // 5
 
 
-def test_both_holders_are_lost_before_the_retry(refused):
-    drill, simulation, ranks = refused
-    site = drill.site
-    members = site.ledger_members(SMALL.name)
+def destroy_all_but(site, members):
     doomed = [helper for helper in site.running() if helper not in members]
     for helper in doomed:
         helper.signal(signal.SIGSTOP)
     for helper in doomed:
         helper.destroy()
+
+
+def test_both_holders_are_lost_before_the_retry(refused):
+    drill, simulation, ranks = refused
+    site = drill.site
+    destroy_all_but(site, site.ledger_members(SMALL.name))
     site.grow(3)
     time.sleep(3)
     together(lambda rank: insist(rank, 0, 0), ranks)
     drill.await_published(simulation, 0)
+    assert_kept(simulation.history(), one_fault=False)
+
+
+def test_both_holders_are_lost_after_a_commit_that_had_no_answer(make_drill):
+    drill = make_drill(10)
+    site = drill.site
+    simulation = drill.simulation(SMALL)
+    with open(simulation.record, "ab", buffering=0) as record:
+        ranks = together(lambda block: Rank(site.file, SMALL, block, record), range(SMALL.ranks))
+        simulation.watcher = Watcher(site.store, SMALL)
+        members = site.ledger_members(SMALL.name)
+        for helper in members:
+            helper.shim.set(Call.SYNC, f"{helper.dir}/", delay_s=600)
+        assert IN_DOUBT in together(lambda rank: rank.attempt(0, 0), ranks)
+        destroy_all_but(site, members)
+        site.mend_files()
+        together(lambda rank: insist(rank, 0, 0), ranks)
+        drill.await_published(simulation, 0)
     assert_kept(simulation.history(), one_fault=False)
