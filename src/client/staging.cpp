@@ -47,6 +47,8 @@ Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off, std::func
     if (staged->error().code == Code::kTimeout) {
       ++effort_.setbacks;
       note_hold_up();
+    } else {
+      ++effort_.refusals;
     }
     rank_.shun(effort_.helper);
     effort_.turn_to({});
@@ -119,7 +121,8 @@ Task<std::optional<Result<Grant>>> Staging::wait_for_grant(Instant last_offer) {
 void Staging::note_wait(std::string_view why) {
   reason_ = fmt::format("{}: {}", effort_.helper, why);
   effort_.told_to_wait = true;
-  effort_.failures = 0;
+  if (!effort_.asks_the_way)
+    effort_.failures = 0;  // Or a pool that refuses all would be asked with no pause.
 }
 
 // The longer a block has queued, the less a little more patience adds to its stall, and the more crowded the
@@ -196,14 +199,14 @@ void Staging::note_hold_up() {
   helpers.push_back(effort_.helper);
 }
 
-// After a large shrink, walking an old view would cost many connections. So the rank asks the way, once.
-bool Staging::is_lost() const {
-  return !effort_.asked_the_way && effort_.setbacks == 0 && effort_.failures == 2;
-}
+// After a large shrink, walking an old view would cost many connections for each next helper. So the rank
+// asks the way, unless that has just failed.
+bool Staging::is_lost() const { return effort_.refusals >= 2 && !effort_.asks_the_way; }
 
 void Staging::make_offer() {
   if (effort_.helper.empty()) effort_.helper = std::exchange(effort_.suggested, {});
-  if (effort_.helper.empty() && is_lost()) effort_.helper = rank_.likely_survivor();
+  effort_.asks_the_way = effort_.helper.empty() && is_lost();
+  if (effort_.asks_the_way) effort_.helper = rank_.likely_survivor();
   if (effort_.helper.empty()) effort_.helper = choose();
   if (!effort_.due) effort_.due = rank_.loop.now() + budget();
   const Encode mode = rank_.config.encode;
@@ -227,8 +230,7 @@ void Staging::make_offer() {
       .patience_ms = as_ms(patience),
       .left = effort_.held_up_by.size() == 1 ? effort_.held_up_by.front() : Address(),
       .group = run_.group_of(block_.slot),
-      .lost = is_lost()};
-  if (request.lost) effort_.asked_the_way = true;
+      .lost = effort_.asks_the_way};
   Buffers values;
   if (!request.encoded && raw_bytes_ <= kMostOfferedBytes) {
     for (const Chunk& chunk : chunks_of(block_.box, field_.dtype))

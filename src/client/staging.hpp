@@ -60,10 +60,11 @@ struct Effort {
   std::optional<Staged> staged;  // By `helper`, too late in an attempt to be committed.
   bool replaces_staged = false;  // The retry came late or with other values, and may do so each time.
   bool was_committed = false;    // `staged` is from a commit that had no answer.
-  bool asked_the_way = false;
+  bool asks_the_way = false;     // With its latest offer.
   bool told_to_wait = false;
   bool met_delay = false;     // The pool was slow to answer, or an attempt has ended.
   uint32_t failures = 0;      // Since the last answer.
+  uint32_t refusals = 0;      // How many helpers were gone, or sent it away.
   uint32_t setbacks = 0;      // How many helpers it has left for being silent or stuck.
   uint32_t slow_helpers = 0;  // How many have used up their budget.
 };

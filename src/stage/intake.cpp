@@ -73,10 +73,11 @@ Result<RunRef> Intake::screen(const Offer& offer, const Buffer& payload, const P
   return run;
 }
 
-// The first choice of the offer's group in this helper's view, if that is another helper.
+// The best choice for the offer's group in this helper's view, if that is another helper.
 Address Intake::other_home(const Offer& offer) const {
   const View& view = node_.directory.view();
-  const Address home = view.size() == 0 ? Address() : view.choice(offer.group, 0);
+  if (view.size() == 0) return {};
+  const Address home = view.choice(offer.group, view.choice(offer.group, 0) == offer.left ? 1 : 0);
   return home == node_.self.address ? Address() : home;
 }
 
