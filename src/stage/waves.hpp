@@ -17,7 +17,7 @@ class Waves {
     rest_ = std::clamp(rest_ + from_seconds(excess * to_seconds(std::min(now - counted_, 1h + 0ns))), 0ns,
                        kLongestRest);
     counted_ = now;
-    in_hand_ = in_hand;
+    in_hand_ = limit.wave() > 0 ? in_hand : 0;  // Without waves the limit itself holds blocks back.
     return limit.wave() > 0 && rest_ > kLeastRest ? rest_ : 0ms;
   }
 

@@ -90,5 +90,13 @@ TEST(Waves, AWaveThatEndsAmongLargeBlocksCostsTheNextBurstNothing) {
   EXPECT_EQ(waves.rest(kStart + 30s, 0, limit), 0ms);
 }
 
+TEST(Waves, TimeWithoutWavesEarnsNoRest) {
+  BlockLimit limit = after_quick_rounds(100, 1024, kLarge);
+  Waves waves;
+  EXPECT_EQ(waves.rest(kStart, 20, limit), 0ms);
+  limit.note_offer(kStart + 200ms, kSmall, 1024);
+  EXPECT_EQ(waves.rest(kStart + 200ms, 0, limit), 0ms);
+}
+
 }  // namespace
 }  // namespace tp
