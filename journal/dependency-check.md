@@ -104,3 +104,29 @@ Left as they are:
   attempt, and the commit then waited 633 ms for that same helper before it tried another.
 - Of 25,836 crowded seeds, 9 failed that check, with stalls of 2.05 to 2.70 s, and the same 9 do without the fixes. In the one that was
   traced, the rank lost a second to a healthy helper that was slow to stage, and a second more to the killed one.
+
+## Third reading: admission and timing in large bursts
+
+This one covered f4dfb3d to 64ac047: budgets, waves, rests, put-off calls, the loop's queues, the second commit and the metrics' totals.
+
+| What was assumed | What is so | Fix, and its test |
+|---|---|---|
+| The count behind a wave's rest is always current | A large offer turned waves off and froze it. The next small block was charged for the whole gap since, and an idle helper rested for up to 2 s. | Time without waves counts as idle. `block_limit_test.cpp` |
+| SAVED tells the size of the pool | Released helpers do not. A rank took the 0 for a small pool, and lost patience that a large burst needs. | Its view stands in. `rank_test.cpp` |
+
+The first was then reproduced with 128 helpers and the ranks on 12 cores of one VM. A burst of 6,000 blocks of 2 KB met 500 of 1 MiB,
+and 1,600 small ones came 2 s after. These are each run's worst stalls, in seconds:
+
+| | Runs | Small blocks | Large blocks | The later burst |
+|---|--:|--:|--:|--:|
+| Before (29f5888) | 5 | 1.9 to 3.1 | 1.0 to 1.2 | 0.67 to 2.05 |
+| Count all the time (6917c6c) | 3 | 2.8 to 3.0 | 1.1 to 1.9 | 0.30 to 0.37 |
+| Count only while waves are on (b38c592) | 4 | 1.3 to 1.4 | 1.0 to 1.1 | 0.29 to 0.37 |
+
+| Found to agree | Checked against |
+|---|---|
+| A watch may start at its listing's own revision, even if etcd is compacted there. Only an earlier start is refused | `chooseAll` in etcd's `mvcc/watcher_group.go` |
+| Such a watch begins among the unsynced ones, and catches up from the store | `watch` in `mvcc/watchable_store.go` |
+| Fields that were added to messages, and the grace in a progress report, break no released program | Ranks built at e522524 and f4dfb3d against helpers at 47046d3, and the reverse: every block saved and verified, none in doubt |
+
+The reading passed the second commit, as needing two faults to do harm. [Another check](commits-in-a-crowd.md) made those faults and got SAVED for a block with no copy.

@@ -89,3 +89,15 @@ CI runs 300 crowded seeds. Of 20,000 at 95a15e2, five failed. One left a stray p
 until these are mended. It belongs back in then.
 
 No seed makes a holder wait for room in a shared pack, because simulated blocks are tiny. `tests/publish/shared_packs_test.cpp` covers that.
+
+## The third reading
+
+From a clean clone, `./run build` and the README's first simulation worked as documented at 47046d3, and `./run demo` at 29f5888.
+The modules include each other one way, and the largest source file has 328 lines.
+
+| Found | Now |
+|---|---|
+| The resolver, the pool file and the helper's options each parsed `host:port` | `env/address.hpp`. `simulate --seeds 2000` reported 135,579 simulated seconds before and after. |
+
+`client/staging.cpp` has grown by the budget's arithmetic. That reads the block's size, the rank's patience and the effort's history, and changes the
+last, so a file of its own would share all of `Staging`'s state. It stays.
