@@ -50,10 +50,16 @@ Twice a VM's host slowed one sender to half speed, and with 512 helpers its stal
 link capped at 0.1 GB/s and 256 helpers, the run was stopped unfinished at 100 s. With rests it took 46.8 s, with no IN_DOUBT. The link alone needs 42 s.
 Pools of up to 64 do not rest, since a lone slow link would then stand idle.
 
+## A shrink
+
+With 80,000 ranks on 11 VMs, a shrink from 512 helpers to 64 cost 768,000 connections and 1,318 IN_DOUBT. Seven eighths of an old view are gone. A rank asked the way only
+once, and never after a silence, so each late answer sent it through its old view again, which made more answers late. It now asks for each next helper (64ac047).
+The first form of that had no pause between refusals, since being told the way counted as an answer; one simulated seed took 45 s instead of 0.03.
+
 ## The price
 
 In the swings, commits over 0.5 s fell from 4,564 to about 530, but stalls rose: a first step from 2.0 s to 4.1 or 4.5, and a growth from 5.9 s to 9.1 or 9.9.
-A rank that puts off its call is sometimes the one that a helper waits for. On the VMs, where links set the pace, the stall with 512 helpers fell
+Ranks that drew their own delays also broke up their groups, whose blocks share messages. With one draw for a group, a steady step on 64 helpers took 2.8 to 3.3 s instead of 3.1 to 3.7; f4dfb3d took 2.6 to 2.8. On the VMs, where links set the pace, the stall with 512 helpers fell
 from 21 to 23 s to 18 or 19. At first every run's first step was put off while large runs were open. An independent check saw a run of 32 ranks wait 3 s on an idle pool, so now only large runs that start together are.
 We took the promise over the stall of 4 KB blocks. `docs/scale.md` has the final runs.
 

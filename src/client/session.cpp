@@ -105,7 +105,9 @@ class Session::State {
   Instant turn_of(RunState& state, const OutgoingBlock& block) {
     if (block.step >= state.steps_begun) {
       state.steps_begun = block.step + 1;
-      state.first_call = rank_.loop.now() + rank_.stagger.take_delay(rank_.loop.random());
+      // A group's ranks call together, so that their blocks share messages.
+      const uint64_t lot = mix(state.run.group_of(block.slot), block.step);
+      state.first_call = rank_.loop.now() + rank_.stagger.take_delay(lot);
     }
     return block.step + 1 == state.steps_begun && state.history.may_refuse(block) ? state.first_call
                                                                                   : Instant();
