@@ -12,7 +12,8 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, Inst
   Instant next_call = loop.now();
   uint64_t preference = 0;
   uint32_t asked = 0;
-  if (request.again) deadline = std::min(deadline, loop.now() + kBudget);
+  if (request.again)
+    deadline = std::min(deadline, loop.now() + std::min(rank.tempo.patience(), kMostUsualPatience));
   for (uint32_t failures = 0; loop.now() < deadline;) {
     if (loop.now() >= next_call) {
       if (first.empty()) {

@@ -91,6 +91,11 @@ class Session::State {
         co_await commit_block(rank_, commit, helper, due, state.run.group_of(block.slot), called + kAnswerBy);
     if (!saved && saved.error().code == Code::kConflict) history.note_rejected(block);
     if (!saved && is_final(saved.error())) co_return fail(saved.error());
+    if (!saved && commit.again) {  // The rest of this attempt is for staging the block anew.
+      if (committed.use_count() == 1) leave_helper(*committed.lock());
+      call.reset();
+      co_return co_await send(handle, std::move(block), called);
+    }
     if (!saved && committed.use_count() == 1)
       committed.lock()->keep_for_second_commit(commit, rank_.loop.now());
     if (!saved) co_return history.without_verdict(declaration, block, saved.error().message);
@@ -170,9 +175,13 @@ class Session::State {
   void withdraw(Effort& effort) {
     const std::unique_ptr<PendingOffer> offer = std::move(effort.offer);
     if (!offer || !offer->is_ignored(rank_.loop.now(), kLastOffer / 3)) return;
+    leave_helper(effort);
+    rank_.doubt_view();
+  }
+
+  void leave_helper(Effort& effort) {
     rank_.shun(effort.helper);
     effort.turn_to({});
-    rank_.doubt_view();
   }
 
   RunHandle add_run(const Declaration& declaration, Opened opened) {
@@ -196,7 +205,14 @@ class Session::State {
       withdraw(*effort);
       effort->digest = block.digest;
       effort->transfer.reset();
-      if (std::exchange(effort->staged, std::nullopt)) effort->replaces_staged = true;
+      if (std::exchange(effort->staged, std::nullopt)) {
+        effort->replaces_staged = true;
+        // A helper that was slow once would only use up the rest of its budget, and this attempt with it.
+        if (effort->due && *effort->due - called < kBudget / 2 && effort->held_up_by.empty()) {
+          effort->held_up_by.push_back(effort->helper);
+          leave_helper(*effort);
+        }
+      }
     }
     return effort;
   }

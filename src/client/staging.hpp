@@ -38,8 +38,7 @@ struct Effort {
   }
   // A commit with no answer has most often gone through, and a new offer would queue before it learned so.
   void keep_for_second_commit(const Commit& commit, Instant now) {
-    if (commit.again || !commit.staged.binding || commit.digest != digest || staged || offer || transfer)
-      return;
+    if (!commit.staged.binding || commit.digest != digest || staged || offer || transfer) return;
     staged = commit.staged;
     was_committed = true;
     rested = now;
