@@ -29,10 +29,10 @@ def is_running(pid):
 def pids_working_in(folder):
     """The processes whose working directory is under the folder, as those of a local pool are."""
     pids = []
-    for link in Path("/proc").glob("[0-9]*/cwd"):
+    for name in filter(str.isdigit, os.listdir("/proc")):  # A glob raises if a process ends under it.
         with contextlib.suppress(OSError):
-            if link.readlink().is_relative_to(folder):
-                pids.append(int(link.parent.name))
+            if Path("/proc", name, "cwd").readlink().is_relative_to(folder):
+                pids.append(int(name))
     return [pid for pid in pids if pid != os.getpid()]
 
 

@@ -22,11 +22,12 @@ class RunFailed(Exception):
 def children_cpu_s() -> dict[int, float]:
     """The CPU time of each child of this process, by pid. One that has exited stays until it is reaped."""
     times = {}
-    for file in Path("/proc").glob("[0-9]*/stat"):
+    for pid in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError):
-            fields = file.read_text().rpartition(")")[2].split()  # From the third on: see proc(5).
+            stat = Path("/proc", pid, "stat").read_text()
+            fields = stat.rpartition(")")[2].split()  # From the third on: see proc(5).
             if int(fields[1]) == os.getpid():
-                times[int(file.parent.name)] = sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
+                times[int(pid)] = sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
     return times
 
 
