@@ -92,7 +92,8 @@ class Session::State {
     if (!saved && saved.error().code == Code::kConflict) history.note_rejected(block);
     if (!saved && is_final(saved.error())) co_return fail(saved.error());
     if (!saved && commit.again) {  // The rest of this attempt is for staging the block anew.
-      if (committed.use_count() == 1) leave_helper(*committed.lock());
+      if (committed.use_count() == 1 && committed.lock()->has_nothing_under_way())
+        leave_helper(*committed.lock());
       call.reset();
       co_return co_await send(handle, std::move(block), called);
     }
