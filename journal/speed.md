@@ -60,7 +60,83 @@ ADIOS2 and the TCP limit were not run again.
 
 Bold marks a row in which every run is worse than every run of the baseline. The median of `peak` is 9% lower at the same cost in CPU.
 The baseline's first run met a much faster disk, but it won the other two pairs as well. `analyses` does 30% less for each CPU-second;
-cb0f6fa still gave 0.29, so a later change costs that. These runs do not show the cause of either.
+cb0f6fa still gave 0.29, so a later change costs that. The next two sections follow both up.
+
+## The 9% at peak did not come back
+
+I suspected the changes to admission and the event loop. But eight more runs each, two at a time and alternately, found no gap to bisect:
+
+| `peak`, GB/s | Round 1 | Round 2 | Round 3 | Round 4 | Median |
+|---|---|---|---|---|---|
+| `baseline` | 6.13, 4.82 | 5.10, 5.11 | 4.56, 4.49 | 4.61, 4.17 | 4.72 |
+| b5a0332 | 5.25, 5.16 | 5.39, 4.80 | 4.72, 4.24 | 4.72, 4.52 | 4.76 |
+
+Both wrote 13.0 GB to the disk in a run. Both slow down as a fresh VM is used, and so does the disk alone (5.9, 4.6, then about 3.6 GB/s).
+That favours whichever goes first, which had been the baseline. b99b1fb itself was not run again, so a real loss that was later undone is not ruled out.
+
+## Correct means cost the analyses 27%
+
+a14b2e2 gave each pixel a sum relative to its own terms, because one value of 1e35 had rounded every other mean to zero. Four runs each of `analyses`:
+
+| | GB per CPU-s | Worst lag, s |
+|---|---|---|
+| b5a0332 | 0.215, 0.212, 0.215, 0.212 | 0.76 to 0.83 |
+| With the grid of means from before a14b2e2 | 0.300, 0.293, 0.284, 0.277 | 0.47 to 0.50 |
+| With `BinnedSum` inline, and a short path for sums of one size | 0.206, 0.209, 0.217, 0.207 | 0.71 to 0.91 |
+
+So that commit is the whole cost, and it stays. I guessed that the arithmetic was slow, and the third row says no. A pixel grew from 16 bytes to 40, and
+zstd on the partial results is now a third of the analysis threads' CPU. On a busy machine, level -5 and reserving the tiles gained under a tenth, and the
+largest helper grew from 116 to about 150 MB. A denser partial result might win more. It was not built: helpers of two versions could not merge each other's.
+
+## Baseline against f83df11
+
+Timed alternately, with the newer program first this time and after one untimed `peak`. ADIOS2 ran on the same VM. Every run was verified and passed.
+The virtual CPUs waited 1 to 5 s in a run.
+
+| | `baseline` | f83df11 |
+|---|---|---|
+| `disk`, GB/s written, just before `peak` | 3.86, 3.66, 3.55, 3.37 | 4.96, 3.61, 3.43, 3.19 |
+| `peak`, GB/s | 4.87, 4.63, 3.94, 4.35 | 4.84, 3.77, 4.44, 4.34 |
+| `peak`, GB per CPU-s | 0.89, 0.88, 0.93, 0.84 | 0.92, 0.84, 0.85, 0.81 |
+| `peak`, worst lag in s | 0.34, 0.34, 0.72, 0.32 | 0.31, 0.60, 0.34, 0.33 |
+| `peak`, helper MB | 131, 164, 162, 157 | 164, 168, 168, 169 |
+| `short`, GB/s | 4.00, 3.87, 3.74, 4.08 | 3.64, 3.51, 4.39, 3.94 |
+| `burst`, mean stall in s | 0.76, 0.70, 0.72, 0.70 | 0.62, 0.68, 0.65, 0.67 |
+| `burst`, worst stall in s | 1.01, 0.88, 0.94, 0.85 | 0.84, 1.10, 1.00, 1.04 |
+| `drain`, s | 1.04, 1.06, 0.99, 0.99 | 0.62, 0.88, 0.95, 0.86 |
+| `drain`, worst stall in s | 0.95, 0.93, 0.99, 1.03 | 0.86, 1.00, 1.13, 1.00 |
+| `overload`, GB/s | 3.79, 3.56, 3.52, 3.84 | 4.83, 4.64, 4.95, 4.65 |
+| `overload`, worst lag in s | 3.15, 2.98, 2.58, 2.13 | 0.35, 0.41, 0.33, 0.28 |
+| `overload`, helper MB | 234, 264, 243, 245 | 183, 183, 189, 175 |
+| `neighbour`, added stall in ms | 177, 157, 164, 169 | 97, 217, 171, 128 |
+| `analyses`, GB per CPU-s | 0.28, 0.30, 0.29, 0.27 | **0.22, 0.21, 0.20, 0.20** |
+| `analyses`, worst lag in s | 0.60, 0.59, 0.60, 0.52 | **0.76, 0.79, 0.76, 0.84** |
+
+Both programs were slower on this VM than on the earlier ones, and SST was not, so the multiple fell from 6.2 to under the target of 6.
+
+The other scenarios ran on another VM, at 7719c9f. Its virtual CPUs waited 13, 17 and 3 s in that program's runs, and 1, 5 and 4 s in the baseline's.
+
+| | `baseline` | 7719c9f |
+|---|---|---|
+| `4kb`, MB/s | 70, 65, 61 | 67, 71, 60 |
+| `256kb`, GB/s | 2.63, 2.44, 2.61 | 2.44, 2.58, 2.40 |
+| `64mb`, GB/s | 4.91, 4.01, 4.20 | 4.68, 3.92, 4.16 |
+| `float64`, GB/s | 7.60, 6.67, 7.33 | 7.40, 7.03, 7.42 |
+| `thin`, GB/s | 4.07, 3.62, 4.08 | 3.41, 3.93, 3.92 |
+| `fill`, GB/s | 3.14, 2.93, 2.88 | 3.23, 3.05, 3.09 |
+| `noise`, GB/s | 0.66, 0.57, 0.62 | 0.77, 0.74, 0.75 |
+| `noise`, helper MB | 256, 285, 249 | 204, 210, 191 |
+| `small`, GB/s | 5.86, 4.58, 5.10 | 5.58, 4.46, 4.63 |
+| `rank`, GB/s | 5.24, 4.90, 4.74 | 5.01, 4.60, 4.33 |
+| `rank`, GB per CPU-s | 2.13, 1.95, 2.08 | **1.90, 1.88, 1.85** |
+| `capped-helper`, mean stall in s | 1.63, 1.58, 1.67 | 1.45, 1.40, 1.40 |
+| `capped-auto`, mean stall in s | 0.64, 0.67, 0.66 | 0.53, 0.52, 0.52 |
+| `capped-rank`, mean stall in s | 0.43, 0.44, 0.42 | 0.38, 0.39, 0.41 |
+| `wide`, GB per CPU-s | 0.49, 0.46, 0.50 | **0.44, 0.44, 0.43** |
+| `wide`, worst lag in s | 2.96, 3.08, 3.11 | **4.09, 4.12, 3.78** |
+| `wide` alone on a quiet VM, worst lag in s | 2.72, 3.07, 3.07 | **3.63, 3.13, 3.20** |
+
+With the old grid of means the last row was 2.77, 3.22 and 3.24, which does not show whether a14b2e2 is the cause there too. The cost of `rank` was not looked into.
 
 ## The profile
 
