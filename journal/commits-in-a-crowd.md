@@ -54,6 +54,7 @@ Pools of up to 64 do not rest, since a lone slow link would then stand idle.
 
 With 80,000 ranks on 11 VMs, a shrink from 512 helpers to 64 cost 768,000 connections and 1,318 IN_DOUBT. Seven eighths of an old view are gone. A rank asked the way only
 once, and never after a silence, so each late answer sent it through its old view again, which made more answers late. It now asks for each next helper (64ac047).
+That cut the connections to 600,000 and the median stall from 46 s to 34, but not the IN_DOUBT (1,352), so it was not the main cause.
 The first form of that had no pause between refusals, since being told the way counted as an answer; one simulated seed took 45 s instead of 0.03.
 
 ## The price
@@ -62,6 +63,12 @@ In the swings, commits over 0.5 s fell from 4,564 to about 530, but stalls rose:
 Ranks that drew their own delays also broke up their groups, whose blocks share messages. With one draw for a group, a steady step on 64 helpers took 2.8 to 3.3 s instead of 3.1 to 3.7; f4dfb3d took 2.6 to 2.8. On the VMs, where links set the pace, the stall with 512 helpers fell
 from 21 to 23 s to 18 or 19. At first every run's first step was put off while large runs were open. An independent check saw a run of 32 ranks wait 3 s on an idle pool, so now only large runs that start together are.
 We took the promise over the stall of 4 KB blocks. `docs/scale.md` has the final runs.
+
+## Seen and left
+
+On those 11 VMs, 128 helpers share each link, and 4 KB blocks gave 9,453 IN_DOUBT in one run of the swings. The links were full of packets, at a tenth of their bytes.
+The ceiling counts bytes, and lets such a machine keep 1,400 blocks in hand, each with about 25 messages; the limit cannot fall below one block for each helper.
+We did not test that explanation. Fewer messages for a block, such as one vote for a whole wave, look like the cure.
 
 ## Wrong guesses
 
