@@ -34,6 +34,22 @@ struct RunState {
   }
 };
 
+// A block that is staged, or whose step is published.
+struct Ready {
+  Commit commit;
+  Address helper;
+  Instant due = Instant::max();
+  std::weak_ptr<Effort> effort;
+
+  void take_from(const std::shared_ptr<Effort>& staged) {
+    commit.staged = *std::exchange(staged->staged, std::nullopt);
+    commit.again = staged->was_committed;
+    helper = staged->helper;
+    due = staged->due.value_or(due);
+    effort = staged;
+  }
+};
+
 }  // namespace
 
 class Session::State {
@@ -60,10 +76,7 @@ class Session::State {
       co_await sleep(rank_.loop, std::min(turn, called + kLastOffer) - rank_.loop.now());
       co_return history.without_verdict(declaration, block, "ranks take turns to call in a large burst");
     }
-    Commit commit{{declaration.id, block.step, block.slot}, block.digest, {}};
-    Address helper;
-    Instant due = Instant::max();
-    std::weak_ptr<Effort> committed;
+    Ready ready{.commit = {{declaration.id, block.step, block.slot}, block.digest, {}}};
     if (block.step >= history.published()) {
       const std::shared_ptr<Effort> effort = effort_for(state, block, called);
       const Result<> staged = co_await stage(state, block, effort, called);
@@ -72,41 +85,56 @@ class Session::State {
       while (!staged && history.is_committing(block) && rank_.loop.now() < called + kAnswerBy - kLookAgain)
         co_await sleep(rank_.loop, kLookAgain);
       if (staged) {
-        commit.staged = *std::exchange(effort->staged, std::nullopt);
-        commit.again = effort->was_committed;
-        committed = effort;
-        helper = effort->helper;
-        due = effort->due.value_or(due);
+        ready.take_from(effort);
       } else if (block.step >= history.published()) {  // Or else the manifest has the answer by now.
         co_return history.without_verdict(declaration, block, staged.error().message);
       }
     }
-    std::shared_ptr<void> call;
-    if (commit.staged.binding) {
-      call = history.begin_commit(block);
-    } else {
-      state.note_published(block.step + 1);
-    }
-    const Result<Saved> saved =
-        co_await commit_block(rank_, commit, helper, due, state.run.group_of(block.slot), called + kAnswerBy);
-    if (!saved && saved.error().code == Code::kConflict) history.note_rejected(block);
-    if (!saved && is_final(saved.error())) co_return fail(saved.error());
-    if (!saved && commit.again) {  // The rest of this attempt is for staging the block anew.
-      if (committed.use_count() == 1 && committed.lock()->has_nothing_under_way())
-        leave_helper(*committed.lock());
-      call.reset();
-      co_return co_await send(handle, std::move(block), called);
-    }
-    if (!saved && committed.use_count() == 1)
-      committed.lock()->keep_for_second_commit(commit, rank_.loop.now());
-    if (!saved) co_return history.without_verdict(declaration, block, saved.error().message);
-    history.note_saved(block);
-    state.efforts.erase(block.key());
-    state.note_published(saved->published);
-    co_return SendReport{Outcome::kSaved, {}};
+    const Result<Saved> saved = co_await commit(state, block, ready, called + kAnswerBy);
+    if (saved) co_return SendReport{Outcome::kSaved, {}};
+    if (is_final(saved.error())) co_return fail(saved.error());
+    prepare_retry(ready);
+    if (ready.commit.again) co_return co_await send(handle, std::move(block), called);
+    co_return history.without_verdict(declaration, block, saved.error().message);
   }
 
  private:
+  Task<Result<Saved>> commit(RunState& state, const OutgoingBlock& block, const Ready& ready,
+                             Instant deadline) {
+    std::shared_ptr<void> call;
+    if (ready.commit.staged.binding) {
+      call = state.history.begin_commit(block);
+    } else {
+      state.note_published(block.step + 1);
+    }
+    Result<Saved> saved = co_await commit_block(rank_, ready.commit, ready.helper, ready.due,
+                                                state.run.group_of(block.slot), deadline);
+    if (saved) {
+      state.history.note_saved(block);
+      state.efforts.erase(block.key());
+      state.note_published(saved->published);
+    } else if (saved.error().code == Code::kConflict) {
+      state.history.note_rejected(block);
+    }
+    co_return saved;
+  }
+
+  // A commit with no answer has most often gone through, and a new offer would queue before it learned so. So
+  // it is sent once more, and only then is the block staged anew.
+  void prepare_retry(const Ready& unanswered) {
+    if (unanswered.effort.use_count() != 1) return;  // Gone, or another thread's by now.
+    Effort& effort = *unanswered.effort.lock();
+    const Commit& commit = unanswered.commit;
+    if (effort.staged || effort.offer || effort.transfer) return;
+    if (commit.again) {
+      leave_helper(effort);
+    } else if (commit.staged.binding && commit.digest == effort.digest) {
+      effort.staged = commit.staged;
+      effort.was_committed = true;
+      effort.rested = rank_.loop.now();
+    }
+  }
+
   // Only a block that may be refused is ever put off.
   Instant turn_of(RunState& state, const OutgoingBlock& block) {
     if (block.step >= state.steps_begun) {

@@ -36,14 +36,6 @@ struct Effort {
     helper = std::move(next);
     due.reset();
   }
-  [[nodiscard]] bool has_nothing_under_way() const { return !staged && !offer && !transfer; }
-  // A commit with no answer has most often gone through, and a new offer would queue before it learned so.
-  void keep_for_second_commit(const Commit& commit, Instant now) {
-    if (!commit.staged.binding || commit.digest != digest || !has_nothing_under_way()) return;
-    staged = commit.staged;
-    was_committed = true;
-    rested = now;
-  }
 
   Digest digest;
   Instant began;
