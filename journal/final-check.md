@@ -197,3 +197,47 @@ them, `tidepool generate` sent 2,000 to 4,000 blocks every 4 s, or a run of 20,0
 
 Ten VMs could not be had, so the earlier runs on ten were not repeated like for like, and neither was the full volume. The store's machine and the ranks' never lost power, and etcd had one member.
 The store's faults, access control, salvage and the other kinds of bound were left to the test suite and the earlier checks.
+
+## After the work on crowds, from `47046d3` to `08c5f14`
+
+An independent check of P1 to P6, aimed at what had changed since `f4dfb3d`. **At `08c5f14` it found no breach of P1, P2, P3 or P5. The last two findings below, of P4 and P6, stand.**
+
+### On one machine
+
+The method and the five small runs were those of the check before, with new seeds. Each seed was run once, at a load average of up to 53. Half of the refused blocks were retried with other bytes.
+
+| Scenario | Commits | Faults | Longest wait | Found |
+|---|---|--:|--:|---|
+| One helper in a burst, during a resize | `47046d3`, `b38c592`, `f83df11`, `7f44447`, `08c5f14` | 139 | 1.76 s | Nothing |
+| Many helpers, and etcd | The same | 30 | 6.6 s | Nothing |
+| A slow link or disk, a stutter or a pause. Blocks of 4 KB to 8 MB; 3 to 72 helpers, or 128 on one address | `47046d3`, `08c5f14` | 100 | 1.90 s | Nothing |
+| The slow links that broke P6 before | `b38c592` | 40 | 1.71 s | Nothing |
+| A sending machine at 200 Mbit/s in a pool of 80, with a pause | `47046d3` | 1 | 0.16 s elsewhere | Its bursts took 15 to 25 s, where its link needs 10.5 |
+| Of three helpers, one's disk hangs for 22 s, then one is paused and one killed, under 104,000 blocks | `47046d3` | 3 | 1.94 s in small runs | Nothing. It does not show that a limit on calls was reached |
+| A commit has no answer, and is retried with the same or other bytes after its holders are lost, drained or restarted | All five | 18 cases each | | 1 |
+| A small run's first step beside 40 large, idle ones | All five | 1 each | 3.45 s | 2 |
+| Bursts of 2 to 4 s, with 8,000 to 32,000 blocks, and one slow or paused helper | `a657ff0`, `b38c592`, `7f44447` | 30 | 2.36 s in small runs | 3 and 5 |
+
+### On 11 VMs
+
+One had etcd, one the store, four the helpers and five the ranks. `tidepool verify` checked every cell, and the checker of `tests/faults/history` also read the answers of the last two rows.
+Every block was saved and published. The store's machine and the ranks' never lost power. The swings were not run after `b38c592`.
+
+| Run | Commit | Blocks | IN_DOUBT | Slowest answer |
+|---|---|--:|--:|--:|
+| 80,000 ranks of 128 KiB; 64, 256, 512 and 64 helpers, with a kill and a pause | `47046d3` | 560,000 | **1,467** | **2.19 s** |
+| The same, and then with 4 KB: see [`docs/scale.md`](../docs/scale.md#too-few-machines) | `b38c592` | 560,000 each | **1,727 and 9,453** | 1.99 s |
+| 32 helpers: a machine cut off, power loss on one, then on all helpers and etcd, and a machine destroyed. IN_DOUBT is allowed | `47046d3` | 320,000 | 2,841 | **2.0004 s**, once, with all down |
+| The same | `f83df11` | 256,000 | 4,397 | 1.90 s |
+
+### Found
+
+1. **A second commit acknowledged blocks that had no copy** (P1), when both holders had been destroyed since the first. `2714e6e` passed that case. Fixed in `29ef747`.
+2. **A small run's first step was put off for up to 2.95 s on an idle pool**, since large runs were open. Fixed in `c3763db`: it now takes 0.06 s.
+3. **One slow disk held one block of a small run for 2.36 s** (P6), with other bytes on each retry. `f83df11` addresses it. It was seen once, and an aimed run before the fix reached only 1.95 s, so its absence since proves little.
+4. **Every run of the swings had IN_DOUBT with at most one faulty helper** (P4), on full links. None was in a steady step of 64 helpers. `64ac047` shortened the shrink's worst stall from 47 to 42 s, and left its doubts as they were.
+5. **One helper's slow link added about 2 s to a burst of 32,000 blocks on 8 helpers** (P6). The worst wait was 5.64 s against 3.28 to 3.70 s in steady steps, and at `a657ff0` 5.67 s against 3.25 to 4.53 s.
+   In the first, a third of the blocks waited over 4.7 s, some in healthy helpers' queues. The cause was not traced, and another pool shared the machine. Two other slow links in such bursts added less.
+
+`tools/swings.py` now compares stalls with the better of its first and last steps. On any one report that is at least as strict as the first alone. But ranks may put off their calls
+in both, which raises the limit; `4938d31` adds a last step that does not follow the shrink.
