@@ -57,6 +57,17 @@ once, and never after a silence, so each late answer sent it through its old vie
 That cut the connections to 600,000 and the median stall from 46 s to 34, but not the IN_DOUBT (1,352), so it was not the main cause.
 The first form of that had no pause between refusals, since being told the way counted as an answer; one simulated seed took 45 s instead of 0.03.
 
+Drainers of a crowded machine also spread their packs (b5a0332), since 56 behind one link had dropped 522,000 packets. **No run shows that it helps.** Over 6 s the
+drain took 19.96 s instead of 12.9, in a run that a slow sender spoiled, so we cut it to 4 s (47046d3). On the 11 VMs the drains then took 24.1 and 20.2 s.
+
+## Two smaller rules
+
+In a blackout each sender made 23,000 refused connections a second, and 21 answers took up to 2.05 s. Ranks of a large burst now pause after 12 failures, not 48 (a5debe4).
+The next blackout's slowest answer was 1.90 s, but with 32,000 ranks instead of 80,000.
+
+A block that was retried with new values once waited 2.36 s behind one slow disk. New values now leave a helper that has used most of its budget (f83df11).
+Leaving it always broke P6 in 1 of 10,000 crowded seeds, by shunning a quick helper in a tiny pool. The wait has not recurred, but it was seen only once.
+
 ## The price
 
 In the swings, commits over 0.5 s fell from 4,564 to about 530, but stalls rose: a first step from 2.0 s to 4.1 or 4.5, and a growth from 5.9 s to 9.1 or 9.9.
