@@ -127,7 +127,7 @@ class Session::State {
     const Commit& commit = unanswered.commit;
     if (effort.staged || effort.offer || effort.transfer) return;
     if (commit.again) {
-      leave_helper(effort);
+      effort.leave_helper(rank_);
     } else if (commit.staged.binding && commit.digest == effort.digest) {
       effort.staged = commit.staged;
       effort.was_committed = true;
@@ -204,13 +204,8 @@ class Session::State {
   void withdraw(Effort& effort) {
     const std::unique_ptr<PendingOffer> offer = std::move(effort.offer);
     if (!offer || !offer->is_ignored(rank_.loop.now(), kLastOffer / 3)) return;
-    leave_helper(effort);
+    effort.leave_helper(rank_);
     rank_.doubt_view();
-  }
-
-  void leave_helper(Effort& effort) {
-    rank_.shun(effort.helper);
-    effort.turn_to({});
   }
 
   RunHandle add_run(const Declaration& declaration, Opened opened) {
@@ -238,8 +233,8 @@ class Session::State {
         effort->replaces_staged = true;
         // A helper that was slow once would only use up the rest of its budget, and this attempt with it.
         if (effort->due && *effort->due - called < kBudget / 2 && effort->held_up_by.empty()) {
-          effort->held_up_by.push_back(effort->helper);
-          leave_helper(*effort);
+          effort->note_hold_up(rank_);
+          effort->leave_helper(rank_);
         }
       }
     }

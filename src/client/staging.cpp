@@ -6,7 +6,6 @@ namespace {
 constexpr Duration kLeastPause = 25ms;
 constexpr Duration kLongestBeat = 375ms;
 constexpr Duration kLeastBudget = 600ms;
-constexpr size_t kMostRemembered = 4;
 constexpr Duration kLookAgain = 150ms;
 
 uint32_t as_ms(Duration time) {
@@ -14,20 +13,6 @@ uint32_t as_ms(Duration time) {
 }
 
 }  // namespace
-
-PendingOffer::PendingOffer(Rank& rank, Address helper, const Offer& request, Buffers values,
-                           Duration patience)
-    : lease(rank, std::move(helper)),
-      asked(rank.loop.now()),
-      hold(request.hold_ms * 1ms),
-      beat(request.beat_ms * 1ms),
-      encode(request.encoded),
-      has_values(!values.empty()),
-      events(rank.loop) {
-  rank.rpc.call(lease.link(), request,
-                {.patience = beat + patience, .payload = std::move(values), .on_progress = events.sink()},
-                events.sink());
-}
 
 Staging::Staging(Rank& rank, const OpenRun& run, const OutgoingBlock& block, Effort& effort)
     : rank_(rank),
@@ -46,12 +31,11 @@ Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off, std::func
     reason_ = blame(effort_.helper, staged->error());
     if (staged->error().code == Code::kTimeout) {
       ++effort_.setbacks;
-      note_hold_up();
+      effort_.note_hold_up(rank_);
     } else {
       ++effort_.refusals;
     }
-    rank_.shun(effort_.helper);
-    effort_.turn_to({});
+    effort_.leave_helper(rank_);
     ++effort_.preference;
     if (++effort_.failures >= 2) rank_.doubt_view();
     if (effort_.failures == 1 && may_end_early()) co_return fail(Code::kUnavailable, "{}", reason_);
@@ -187,16 +171,8 @@ Error Staging::leave_as_slow() {
   effort_.offer.reset();
   effort_.transfer.reset();
   ++effort_.slow_helpers;
-  note_hold_up();
+  effort_.note_hold_up(rank_);
   return {Code::kUnavailable, "the helper is slow"};
-}
-
-// A wait can outlast the rank's memory of the helpers before, and the next wait would be longer still.
-void Staging::note_hold_up() {
-  std::vector<Address>& helpers = effort_.held_up_by;
-  if (helpers.size() == kMostRemembered) helpers.erase(helpers.begin());
-  for (const Address& earlier : helpers) rank_.shun(earlier);
-  helpers.push_back(effort_.helper);
 }
 
 // After a large shrink, walking an old view would cost many connections for each next helper. So the rank
@@ -258,7 +234,7 @@ Result<Grant> Staging::read_answer(Result<OfferReply> reply) {
   if (!granted) rank_.heard_of_view(reply->view, effort_.helper);
   if (reply->stuck) {
     ++effort_.setbacks;
-    note_hold_up();
+    effort_.note_hold_up(rank_);
   }
   extend_budget(reply->grace_ms);
   if (!granted && !waits && !rank_.shuns(reply->move_to)) effort_.suggested = reply->move_to;

@@ -1,0 +1,41 @@
+#include "client/effort.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kMostRemembered = 4;
+
+}  // namespace
+
+PendingOffer::PendingOffer(Rank& rank, Address helper, const Offer& request, Buffers values,
+                           Duration patience)
+    : lease(rank, std::move(helper)),
+      asked(rank.loop.now()),
+      hold(request.hold_ms * 1ms),
+      beat(request.beat_ms * 1ms),
+      encode(request.encoded),
+      has_values(!values.empty()),
+      events(rank.loop) {
+  rank.rpc.call(lease.link(), request,
+                {.patience = beat + patience, .payload = std::move(values), .on_progress = events.sink()},
+                events.sink());
+}
+
+void Effort::turn_to(Address next) {
+  helper = std::move(next);
+  due.reset();
+}
+
+void Effort::leave_helper(Rank& rank) {
+  rank.shun(helper);
+  turn_to({});
+}
+
+// A wait can outlast the rank's memory of the helpers before, and the next wait would be longer still.
+void Effort::note_hold_up(Rank& rank) {
+  if (held_up_by.size() == kMostRemembered) held_up_by.erase(held_up_by.begin());
+  for (const Address& earlier : held_up_by) rank.shun(earlier);
+  held_up_by.push_back(helper);
+}
+
+}  // namespace tp
