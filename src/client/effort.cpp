@@ -24,6 +24,7 @@ PendingOffer::PendingOffer(Rank& rank, Address helper, const Offer& request, Buf
 void Effort::turn_to(Address next) {
   helper = std::move(next);
   due.reset();
+  inquiry.reset();
 }
 
 void Effort::leave_helper(Rank& rank) {
@@ -33,9 +34,19 @@ void Effort::leave_helper(Rank& rank) {
 
 // A wait can outlast the rank's memory of the helpers before, and the next wait would be longer still.
 void Effort::note_hold_up(Rank& rank) {
+  if (!met_again()) rank.tempo.note_hold_up(rank.loop.now(), helper);
   if (held_up_by.size() == kMostRemembered) held_up_by.erase(held_up_by.begin());
   for (const Address& earlier : held_up_by) rank.shun(earlier);
+  if (met_again()) held_up_by.pop_back();
   held_up_by.push_back(helper);
+}
+
+void Effort::begin_budget(Rank& rank, Duration budget) {
+  const Instant now = rank.loop.now();
+  due = now + budget;
+  if (held_up_by.size() == 1 && held_up_by.front() != helper)
+    inquiry =
+        std::make_unique<Inquiry>(rank, IsOneFault{held_up_by.front(), helper}, rank.tempo.is_calm(now));
 }
 
 }  // namespace tp

@@ -1,6 +1,7 @@
 // Where a block stands with the helpers that it has tried.
 #pragma once
 
+#include "client/inquiry.hpp"
 #include "client/transfer.hpp"
 
 namespace tp {
@@ -31,6 +32,12 @@ struct Effort {
   void leave_helper(Rank& rank);
   // The helper has been silent, stuck or slow, so this block does not come back to it.
   void note_hold_up(Rank& rank);
+  // Call it at the helper's first offer.
+  void begin_budget(Rank& rank, Duration budget);
+  // When to see whether the helper must be left.
+  [[nodiscard]] Instant next_look() const { return inquiry ? std::min(*due, inquiry->next_look()) : *due; }
+  // True if the helper is the one that the block has left before.
+  [[nodiscard]] bool met_again() const { return inquiry && inquiry->found_one_fault(); }
 
   Digest digest;
   Instant began;
@@ -40,7 +47,8 @@ struct Effort {
   Address helper;
   std::optional<Instant> due;  // When its budget ends, once it has had an offer.
   std::vector<Address> held_up_by;
-  Address suggested;  // By the helper before.
+  std::unique_ptr<Inquiry> inquiry;  // Into `helper`, if one other has held the block up.
+  Address suggested;                 // By the helper before.
   // At most one of these is in progress with `helper`.
   std::unique_ptr<PendingOffer> offer;
   std::unique_ptr<Transfer> transfer;

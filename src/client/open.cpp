@@ -7,6 +7,9 @@ namespace {
 
 constexpr size_t kDenialsToBelieve = 3;  // One seed's address may now be a stranger's.
 constexpr Duration kLongestHedgeTime = 750ms;
+// Two silent seeds may be one helper, so the third call must come within 2 s. It still waits for the second's
+// SYN to be sent again, which takes 1 s.
+constexpr Duration kLongestGap = 1050ms;
 constexpr Duration kPatience = 2400ms;
 
 }  // namespace
@@ -29,7 +32,8 @@ Task<Result<Opened>> open_run(Rank& rank, Open request, Duration timeout) {
                 kPatience);
       // When all are slow, as at the start of a large job, more calls would only add to the load.
       const bool full = hedge.calls() == Hedge<Open>::kMostCalls;
-      next_call = full ? deadline : loop.now() + hedge_time * static_cast<int64_t>(hedge.calls());
+      const Duration gap = std::min(hedge_time * static_cast<int64_t>(hedge.calls()), kLongestGap);
+      next_call = full ? deadline : loop.now() + gap;
     }
     auto answer = co_await hedge.next(std::min(next_call, deadline));
     if (!answer) continue;

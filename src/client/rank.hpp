@@ -38,6 +38,7 @@ class Rank {
   [[nodiscard]] Address random_seed();
   // A helper that it is connected to, or else a seed. Empty if it shuns those.
   [[nodiscard]] Address likely_survivor();
+  [[nodiscard]] bool has_idle_link(const Address& helper) const;
   // Keeps new blocks away from a helper for a while.
   void shun(const Address& helper);
   [[nodiscard]] bool shuns(const Address& helper) const;
@@ -71,7 +72,6 @@ class Rank {
   // True if it shuns every helper in its view.
   [[nodiscard]] bool is_stranded() const;
   [[nodiscard]] bool shuns_on_machine_of(const Address& helper) const;
-  [[nodiscard]] bool has_idle_link(const Address& helper) const;
   Task<> reload_seeds();
   Task<> fetch_at_leisure(int64_t version, Address from);
   Task<> fetch_view(Address from);

@@ -27,6 +27,7 @@ Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off, std::func
   for (;;) {
     std::optional<Result<Staged>> staged = co_await try_helper(last_offer, cut_off);
     if (!staged) co_return fail(Code::kUnavailable, "{}", reason_);
+    effort_.inquiry.reset();
     if (*staged || is_final(staged->error())) co_return std::move(*staged);
     reason_ = blame(effort_.helper, staged->error());
     if (staged->error().code == Code::kTimeout) {
@@ -54,7 +55,8 @@ Task<std::optional<Result<Staged>>> Staging::try_helper(Instant last_offer, Inst
   }
   std::optional<Result<Staged>> staged;
   do {
-    staged = co_await effort_.transfer->run(field_, block_, std::min(cut_off, *effort_.due), *effort_.due);
+    staged =
+        co_await effort_.transfer->run(field_, block_, std::min(cut_off, effort_.next_look()), *effort_.due);
     if (!staged && (effort_.transfer->will_miss(*effort_.due) || is_overdue()))
       co_return fail(leave_as_slow());
   } while (!staged && rank_.loop.now() < cut_off);
@@ -75,7 +77,7 @@ Task<std::optional<Result<Grant>>> Staging::wait_for_grant(Instant last_offer) {
     if (!effort_.offer) make_offer();
     const bool doubtful = rank_.shuns(effort_.helper);
     const Instant look_again = doubtful ? std::min(loop.now() + kLookAgain, last_offer) : last_offer;
-    auto event = co_await effort_.offer->events.until(std::min(look_again, *effort_.due));
+    auto event = co_await effort_.offer->events.until(std::min(look_again, effort_.next_look()));
     if (!event) {
       if (is_overdue()) co_return fail(leave_as_slow());
       if (doubtful) look_elsewhere();
@@ -161,6 +163,7 @@ void Staging::extend_budget(uint32_t grace_ms) {
 
 // If the rank's own loop runs late, the helper's word may only be unread.
 bool Staging::is_overdue() {
+  if (effort_.met_again()) return true;
   const Duration late = rank_.loop.now() - *effort_.due;
   if (late <= patience() / 8) return late >= 0ms;
   effort_.due = rank_.loop.now() + std::min(late, patience());
@@ -170,7 +173,7 @@ bool Staging::is_overdue() {
 Error Staging::leave_as_slow() {
   effort_.offer.reset();
   effort_.transfer.reset();
-  ++effort_.slow_helpers;
+  if (!effort_.met_again()) ++effort_.slow_helpers;
   effort_.note_hold_up(rank_);
   return {Code::kUnavailable, "the helper is slow"};
 }
@@ -184,7 +187,7 @@ void Staging::make_offer() {
   effort_.asks_the_way = effort_.helper.empty() && is_lost();
   if (effort_.asks_the_way) effort_.helper = rank_.likely_survivor();
   if (effort_.helper.empty()) effort_.helper = choose();
-  if (!effort_.due) effort_.due = rank_.loop.now() + budget();
+  if (!effort_.due) effort_.begin_budget(rank_, budget());
   const Encode mode = rank_.config.encode;
   const Duration waited = rank_.loop.now() - effort_.began;
   const Duration patience = this->patience();

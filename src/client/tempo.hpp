@@ -1,6 +1,9 @@
 // How long a rank waits before it acts on silence. No I/O.
 #pragma once
 
+#include <string>
+#include <utility>
+
 #include "protocol/patience.hpp"
 
 namespace tp {
@@ -25,7 +28,13 @@ class Tempo {
         std::clamp(std::max(3 * took, patience_ / 4), least_, std::max(patience_, kMostUsualPatience));
   }
   void note_silence() { patience_ = raised(patience_); }
+  void note_hold_up(Instant now, const std::string& helper) {
+    if (std::exchange(last_holder_, helper) != helper) others_held_up_ = last_held_up_;
+    last_held_up_ = now;
+  }
 
+  // True if at most one helper has held up this rank's blocks of late, which is not so in an overload.
+  [[nodiscard]] bool is_calm(Instant now) const { return others_held_up_ < now - kCalmAfter; }
   // How late a helper's word may be.
   [[nodiscard]] Duration patience() const { return patience_; }
   // The same for a block that has left so many helpers for being silent or stuck. More than one is no single
@@ -41,6 +50,7 @@ class Tempo {
 
  private:
   static constexpr Duration kMostPatience = 8s;
+  static constexpr Duration kCalmAfter = 5min;
 
   static Duration raised(Duration patience) {
     return std::min(patience * (patience < 2s ? 4 : 2), kMostPatience);
@@ -48,6 +58,9 @@ class Tempo {
 
   Duration least_ = kLeastPatience;
   Duration patience_ = kLeastPatience;
+  std::string last_holder_;
+  Instant last_held_up_ = Instant::min();
+  Instant others_held_up_ = Instant::min();
 };
 
 }  // namespace tp

@@ -41,12 +41,24 @@ FrontDesk::FrontDesk(Node& node, Opener& opener, Proposer& proposer, Intake& int
     node_.count("views_sent");
     caller.reply(node_.directory.view());
   });
+  node_.rpc.serve<IsOneFault>(Access::kAnyKey, [this](const IsOneFault& request, const Caller& caller) {
+    caller.reply(is_one_fault(request));
+  });
   node_.rpc.serve<Open>(Access::kAnyKey, [this](Open request, const Caller& caller) {
     scope_.spawn(answer_open(std::move(request.declaration), caller));
   });
   node_.rpc.serve<Commit>(Access::kAnyKey, [this](Commit request, const Caller& caller) {
     scope_.spawn(answer_commit(std::move(request), caller));
   });
+}
+
+// A helper that cannot reach etcd may be at a vacant address. But in a busy pool, silence there is more
+// likely to mean lost packets.
+bool FrontDesk::is_one_fault(const IsOneFault& question) const {
+  const Directory& pool = node_.directory;
+  const bool is_busy = intake_.gate().waiting() > 0 || intake_.gate().grace_ms() > 0;
+  return pool.one_helper_has_had(question.first, question.second) || pool.is_vacant(question.second) ||
+         (pool.is_vacant(question.first) && !is_busy);
 }
 
 Task<> FrontDesk::answer_open(Declaration declaration, Caller caller) {

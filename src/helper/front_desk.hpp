@@ -12,6 +12,7 @@ class FrontDesk {
   FrontDesk(Node& node, Opener& opener, Proposer& proposer, Intake& intake);
 
  private:
+  [[nodiscard]] bool is_one_fault(const IsOneFault& question) const;
   Task<> answer_open(Declaration declaration, Caller caller);
   Task<> answer_commit(Commit request, Caller caller);
   Task<Result<Saved>> commit(const Commit& request, Principal who);

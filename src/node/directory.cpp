@@ -105,6 +105,20 @@ size_t Directory::helpers_on_host_of(const Address& address) const {
   return found == active_on_host_.end() ? 0 : found->second;
 }
 
+bool Directory::is_vacant(const Address& address) const {
+  const auto is_there = [&](const auto& item) { return item.second.identity.address == address; };
+  return loaded_ && std::ranges::none_of(helpers_, is_there);
+}
+
+bool Directory::one_helper_has_had(const Address& first, const Address& second) const {
+  const auto has_had = [](const HelperEntry& entry, const Address& address) {
+    return entry.identity.address == address || std::ranges::count(entry.moved_from, address) > 0;
+  };
+  return std::ranges::any_of(helpers_, [&](const auto& item) {
+    return has_had(item.second, first) && has_had(item.second, second);
+  });
+}
+
 void Directory::apply_run(const KvChange& change) {
   if (std::optional<RunEntry> entry = parse<RunEntry>(change)) {
     entry->created = change.created;

@@ -34,6 +34,9 @@ class Directory {
   [[nodiscard]] size_t ring_position(const Identity& helper) const;
   [[nodiscard]] size_t domain_count() const { return active_in_domain_.size(); }  // Of the active helpers.
   [[nodiscard]] size_t helpers_on_host_of(const Address& address) const;          // Likewise.
+  // False while this copy is not loaded.
+  [[nodiscard]] bool is_vacant(const Address& address) const;
+  [[nodiscard]] bool one_helper_has_had(const Address& first, const Address& second) const;
   [[nodiscard]] int64_t view_version() const { return view_version_; }
   [[nodiscard]] const View& view() const;
 

@@ -27,8 +27,9 @@ struct HelperEntry {
   HelperState state = HelperState::kActive;  // Never kSilent: that follows from the lease.
   int64_t pid = 0;
   std::string dir;
-  Revision modified = 0;  // Not stored: etcd's.
-  MSGPACK_DEFINE(identity, state, pid, dir)
+  Revision modified = 0;            // Not stored: etcd's.
+  std::vector<Address> moved_from;  // The last few other addresses that it has had, oldest first.
+  MSGPACK_DEFINE(identity, state, pid, dir, moved_from)
 };
 
 struct LedgerConfig {

@@ -150,4 +150,13 @@ struct Commit {
   MSGPACK_DEFINE(block, digest, staged, again)
 };
 
+// A block has been held up at both addresses. The reply is true if one helper can be the cause.
+struct IsOneFault {
+  static constexpr uint16_t kType = 7;
+  using Reply = bool;
+  Address first;
+  Address second;
+  MSGPACK_DEFINE(first, second)
+};
+
 }  // namespace tp

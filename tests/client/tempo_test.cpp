@@ -43,5 +43,15 @@ TEST(Tempo, LongPatienceOnlyDoubles) {
   EXPECT_EQ(tempo.patience_after(2), 4s);
 }
 
+TEST(Tempo, ARankIsCalmUntilASecondHelperHoldsItUp) {
+  const Instant start;
+  Tempo tempo;
+  for (int i = 0; i < 3; ++i) tempo.note_hold_up(start, "a:1");
+  EXPECT_TRUE(tempo.is_calm(start + 1s));
+  tempo.note_hold_up(start + 30s, "b:1");
+  EXPECT_FALSE(tempo.is_calm(start + 31s));
+  EXPECT_TRUE(tempo.is_calm(start + 1h));
+}
+
 }  // namespace
 }  // namespace tp

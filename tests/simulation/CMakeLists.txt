@@ -10,9 +10,11 @@ if(TIDEPOOL_SANITIZE MATCHES thread)
 endif()
 add_test(NAME simulation.quick_share COMMAND simulate --seeds ${seeds} --jobs 2)
 add_test(NAME simulation.crowded COMMAND simulate --seeds ${seeds} --jobs 2 --crowded)
+add_test(NAME simulation.moved COMMAND simulate --seeds ${seeds} --jobs 2 --moved)
 add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 10 --jobs 2 --twice)
 if(NOT TIDEPOOL_SANITIZE)  # A seed has 3,000 ranks.
   add_test(NAME simulation.burst COMMAND simulate --seeds 12 --jobs 2 --burst)
   set_tests_properties(simulation.burst PROPERTIES LABELS unit TIMEOUT 600)
 endif()
-set_tests_properties(simulation.quick_share simulation.crowded simulation.seeds_replay PROPERTIES LABELS unit TIMEOUT 600)
+set_tests_properties(simulation.quick_share simulation.crowded simulation.moved simulation.seeds_replay
+                     PROPERTIES LABELS unit TIMEOUT 600)

@@ -54,11 +54,12 @@ Host& Cluster::add() {
   return host;
 }
 
-void Cluster::start(Host& host) {
+void Cluster::start(Host& host, const Address& at) {
   if (host.state != Host::State::kDown && host.state != Host::State::kDrained) return;
   const auto took_it = [&](const Host* other) { return other->config.address == host.config.address; };
   if (host.lives.empty() || std::ranges::any_of(running(), took_it) || world_.random.chance(0.2))
     host.config.address = free_address();
+  if (!at.empty()) host.config.address = at;
   world_.scheduler.trace("{} starts at {}", host.site.name, host.config.address);
   host.config.feed.seeds = seeds();
   host.site.powered = true;

@@ -57,7 +57,7 @@ class Cluster {
   // Starts a helper with a new id, perhaps at the address of one that has drained.
   Host& add();
   // Does nothing unless the helper is down or has drained.
-  void start(Host& host);
+  void start(Host& host, const Address& at = {});
   // These two do nothing unless it runs. Without power, its peers see no connection close.
   void kill(Host& host, bool keeps_power);
   void drain(Host& host);

@@ -73,7 +73,8 @@ class Sweep {
                failures_.load(), to_seconds(simulated_), to_seconds(took));
     for (const auto& [stall, seed] : longest_stalls_)
       fmt::print("With one faulty helper, seed {} stalled for {} ms\n", seed, to_ms(stall));
-    const char* flag = std::array{"", " --crowded", " --burst"}.at(static_cast<size_t>(options_.plot));
+    const char* flag =
+        std::array{"", " --crowded", " --burst", " --moved"}.at(static_cast<size_t>(options_.plot));
     if (failures_ > 0) fmt::print("Replay one with: simulate --first SEED --trace{}\n", flag);
     return covered && failures_ == 0;
   }
@@ -112,10 +113,14 @@ int run(int argc, char** argv) {
   CLI::Option* crowded = app.add_flag_callback(
       "--crowded", [&] { options.plot = Plot::kCrowded; },
       "Also open a large run, so that all are as patient as in a large burst");
-  app.add_flag_callback(
-         "--burst", [&] { options.plot = Plot::kBurst; },
-         "Play only a burst of 3,000 small blocks, with one helper on a narrow link")
-      ->excludes(crowded);
+  CLI::Option* burst = app.add_flag_callback(
+      "--burst", [&] { options.plot = Plot::kBurst; },
+      "Play only a burst of 3,000 small blocks, with one helper on a narrow link");
+  CLI::Option* moved = app.add_flag_callback(
+      "--moved", [&] { options.plot = Plot::kMoved; },
+      "Play only a helper that is cut off, and restarts at another address that ranks know");
+  crowded->excludes(burst, moved);
+  burst->excludes(moved);
   app.add_flag("--twice", options.twice, "Run each seed twice, and compare");
   app.add_flag("--coverage", options.coverage, "Count the rare paths, and fail if one was never reached");
   CLI11_PARSE(app, argc, argv);

@@ -77,16 +77,47 @@ Task<> play_burst(Scene& scene) {
   scene.scheduler.stop();
 }
 
+// One helper is silent at its own address, and then at that of a helper which ranks do not know to have left.
+Task<> play_moved(Scene& scene) {
+  constexpr Duration kSecondStep = 1s;
+  co_await start_pool(scene);
+  scene.add_rank(plan_large_run(scene.history));
+  for (RankPlan& plan : plan_latecomers(scene.history, kSecondStep)) scene.add_rank(std::move(plan));
+  co_await sleep(scene.loop, kSecondStep - 10ms);
+  Host& leaver = scene.cluster.hosts.front();
+  Host& mover = scene.cluster.hosts.back();
+  scene.cluster.drain(leaver);
+  {
+    scene.scheduler.trace("FAULT {}: cut", mover.site.name);
+    const Undo mute = mover.site.mute.impose();
+    const Undo no_etcd = scene.random.chance(0.3) ? mover.site.no_etcd.impose() : Undo([] {});
+    co_await sleep(scene.loop, scene.random.around(100ms, 900ms));
+    while (leaver.running()) co_await sleep(scene.loop, 10ms);
+    scene.cluster.kill(mover, true);
+    scene.cluster.start(mover, leaver.config.address);
+    Ending ending(scene);
+    co_await ending.every_send_ends(60s);
+  }
+  scene.scheduler.stop();
+}
+
+Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
+  if (plot == Plot::kBurst) return play_burst(scene);
+  if (plot == Plot::kMoved) return play_moved(scene);
+  return play(scene, aim, plot == Plot::kCrowded);
+}
+
 }  // namespace
 
 SeedReport run_seed(uint64_t seed, Plot plot, bool tracing) {
-  Scene scene(seed, tracing, plot == Plot::kBurst ? std::optional(Regime::kOneFaultyHelper) : std::nullopt);
+  const bool is_directed = plot == Plot::kBurst || plot == Plot::kMoved;
+  Scene scene(seed, tracing, is_directed ? std::optional(Regime::kOneFaultyHelper) : std::nullopt);
   const char* regime =
       std::array{"one_faulty_helper", "chaos", "double_fault"}.at(static_cast<size_t>(scene.regime));
   scene.scheduler.count(fmt::format("seeds_of_{}", regime));
   Aim aim(scene);
   Scope scope;
-  scope.spawn(plot == Plot::kBurst ? play_burst(scene) : play(scene, aim, plot == Plot::kCrowded));
+  scope.spawn(play_plot(scene, aim, plot));
   scene.scheduler.run();
   scene.scheduler.tracing = false;
   SeedReport report{

@@ -139,6 +139,22 @@ std::vector<RankPlan> plan_burst(History& history, Duration second_step) {
   return ranks;
 }
 
+std::vector<RankPlan> plan_latecomers(History& history, Duration second_step) {
+  constexpr uint32_t kRanks = 60;
+  Random& random = history.world.random;
+  Declaration declaration{{"late", "0"}, 0, 10};
+  const uint32_t stride = random.chance(0.5) ? 1 : 33;  // A large run is patient from its first call.
+  declaration.fields.push_back(plan_field(random, "a", kRanks * stride));
+  history.runs[declaration.id].declaration = normalize(declaration).value();
+  std::vector<RankPlan> ranks;
+  for (Slot slot = 0; slot < kRanks * stride; slot += stride) {
+    std::vector<Errand> errands{{second_step + random.up_to(300ms), 1, slot}};
+    if (random.chance(0.5)) errands.insert(errands.begin(), {0ms, 0, slot});
+    ranks.push_back({declaration.id, static_cast<Encode>(random.below(3)), random.chance(0.3), {errands}});
+  }
+  return ranks;
+}
+
 OutgoingBlock make_block(History& history, const BlockName& block, uint32_t variant) {
   const RunFacts& run = history.runs.at(block.run);
   const FieldBlock place = run.declaration.block_at(block.slot);

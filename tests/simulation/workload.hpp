@@ -35,6 +35,8 @@ RankPlan plan_large_run(History& history);
 // Hundreds of ranks for each helper send a 4 KB block at the start and again at `second_step`, while a small
 // run keeps every helper in use.
 std::vector<RankPlan> plan_burst(History& history, Duration second_step);
+// Half of its ranks open the run only for the second step.
+std::vector<RankPlan> plan_latecomers(History& history, Duration second_step);
 
 // The same for the same arguments. Notes its version in the history.
 OutgoingBlock make_block(History& history, const BlockName& block, uint32_t variant);
