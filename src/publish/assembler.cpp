@@ -1,6 +1,7 @@
 #include "publish/assembler.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "node/tidy.hpp"
 #include "publish/collector.hpp"
@@ -10,6 +11,7 @@ namespace {
 
 constexpr Duration kSweepDelay = 30s;
 constexpr int kMostSweeps = 10;
+constexpr Duration kSlow = 1s;
 
 // True if this call created the manifest.
 Result<bool> create_manifest(Store& store, const StepName& step, const Manifest& manifest) {
@@ -66,6 +68,7 @@ Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::ve
 
 Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::vector<Vote> votes) {
   const Declaration& declaration = run->declaration;
+  const Instant began = node_.loop.now();
   Collector collector(node_, flusher_, declaration, step.step, votes);
   Result<Collection> collection = co_await collector.collect();
   if (!collection) co_return fail(collection.error());
@@ -73,6 +76,8 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     node_.count(collection->unheard.empty() ? "blocks_found_lost" : "step_waits_for_holder");
     co_return without_records(declaration, step.step, std::move(*collection));
   }
+  const Instant collected = node_.loop.now();
+  node_.count("blocks_flushed_at_publication", collection->asked_for);
   Manifest manifest = build_manifest(declaration, step.step, collection->records);
   collection->records.clear();
   if (std::optional<TilingFault> fault = check_tiling(declaration, manifest)) {
@@ -86,6 +91,13 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   scope_.spawn(sweep_later(step));  // Even a create that fails may have taken effect.
   const Result<bool> created = co_await node_.in_store(Lane::kControl, create_manifest, step, manifest);
   if (!created) co_return fail(created.error());
+  if (const Instant now = node_.loop.now(); now - began > kSlow) {
+    spdlog::info(
+        "step {} of {} was slow to publish: {} ms for packs, with {} of {} blocks to flush, and {} ms for "
+        "analyses and the manifest",
+        declaration.step_number(step.step), to_string(step.run), to_ms(collected - began),
+        collection->asked_for, votes.size(), to_ms(now - collected));
+  }
   co_return Publication{*created ? Publication::Kind::kByThisHelper : Publication::Kind::kByAnother, {}};
 }
 

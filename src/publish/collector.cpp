@@ -38,6 +38,7 @@ Task<Result<Collection>> Collector::collect() {
     if (!scanned) co_return fail(scanned.error());
   }
   Collection collection;
+  collection.asked_for = missing_.size();
   for (const Round round : kRounds) {
     if (missing_.empty() || (round == Round::kEveryoneAgain && !collection.unheard.empty())) break;
     if (round == Round::kEveryone && explained_by(collection.unheard)) break;

@@ -11,6 +11,7 @@ struct Collection {
   std::vector<PackedRecord> records;  // In slot order. Whole only if nothing is missing.
   std::vector<Slot> missing;
   std::vector<HelperId> unheard;  // Helpers that may hold those. If there are none, the blocks are lost.
+  size_t asked_for = 0;           // Blocks that were not known to be in the store at the start.
 };
 
 class Collector {

@@ -34,6 +34,8 @@ bool Flusher::scattered(std::span<const Vote* const> votes) const {
   return false;
 }
 
+size_t Flusher::least_for_a_round() const { return std::max<size_t>(kWorthAFile * free_packs_, 1); }
+
 std::vector<FlushOrder> Flusher::plan(const Declaration& declaration, StepIndex step,
                                       std::span<const Vote* const> votes, size_t packs,
                                       const std::set<HelperId>& failed) const {

@@ -21,6 +21,8 @@ class Flusher {
 
   // True if so many helpers hold these blocks that they might form teams.
   [[nodiscard]] bool scattered(std::span<const Vote* const> votes) const;
+  // Fewer records than this might make too many files, if they were written apart from the rest of a step.
+  [[nodiscard]] size_t least_for_a_round() const;
   // Asks for each block from the first of its holders that is neither known to be away nor in `failed`.
   // `votes` are in slot order, and `packs` counts the step's packs in the store.
   [[nodiscard]] std::vector<FlushOrder> plan(const Declaration& declaration, StepIndex step,

@@ -56,6 +56,8 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
       changed_(node.loop) {
   member_->on_change = [this](StepIndex step) { on_change(step); };
   scope_.spawn(this->run());
+  if (leading_ && !is_full(oldest_))
+    watch_filling(oldest_);  // A ledger that has moved may get no more votes.
 }
 
 Publisher::~Publisher() {
@@ -75,25 +77,59 @@ void Publisher::on_change(StepIndex step) {
     deferring_since_.reset();
     leading_ = position_ == 0;
     flushed_ahead_.erase(flushed_ahead_.begin(), flushed_ahead_.lower_bound(published));
+    filling_.erase(filling_.begin(), filling_.lower_bound(published));
   }
+  if (leading_ && step >= published && !is_full(step)) watch_filling(step);
   if (step == published) {
     news_ = not_before_ = node_.loop.now();
     back_off_ = 0ms;
   } else if (leading_ && step > published && is_full(step) && flushed_ahead_.insert(step).second) {
-    scope_.spawn(flush_ahead(step));
+    flush_ahead(step);
   }
   changed_.ring();
 }
 
+void Publisher::watch_filling(StepIndex step) {
+  const size_t least = assembler_.flusher().least_for_a_round();
+  if (member_->acceptor().votes_in(step) < least) return;
+  Filling& filling = filling_.try_emplace(step, Filling{FinishedHolders(least)}).first->second;
+  if (!std::exchange(filling.watched, true)) scope_.spawn(flush_early(step));
+}
+
+// Lets packs be written while their step fills, or waits for a straggler. Ends when no more votes come.
+Task<> Publisher::flush_early(StepIndex step) {
+  for (size_t seen = 0; filling_.contains(step) && !is_full(step);) {
+    const std::vector<Vote> votes = member_->acceptor().votes_of(step);
+    const std::vector<const Vote*> finished = filling_.at(step).holders.take(votes);
+    if (!finished.empty()) {
+      node_.count("blocks_flushed_early", finished.size());
+      flush(step, finished);
+    }
+    if (std::exchange(seen, votes.size()) == votes.size()) {
+      filling_.at(step).watched = false;
+      break;
+    }
+    co_await sleep(node_.loop, kLull);
+  }
+}
+
 // Lets the packs of later steps be written while earlier ones are published.
-Task<> Publisher::flush_ahead(StepIndex step) {
+void Publisher::flush_ahead(StepIndex step) {
   const std::vector<Vote> votes = member_->acceptor().votes_of(step);
-  std::vector<const Vote*> all;
-  all.reserve(votes.size());
-  for (const Vote& vote : votes) all.push_back(&vote);
+  const auto filling = filling_.find(step);
+  flush(step,
+        filling == filling_.end() ? FinishedHolders(0).rest(votes) : filling->second.holders.rest(votes));
+}
+
+// Nobody waits for the outcome: the assembler asks for whatever it does not find.
+void Publisher::flush(StepIndex step, std::span<const Vote* const> votes) {
   Flusher& flusher = assembler_.flusher();
-  const size_t packs = all.size();  // At worst: the step's folder has not been read.
-  co_await flusher.flush(flusher.plan(run_->declaration, step, all, packs, {}));
+  const size_t packs = blocks_in(run_->declaration, step);  // At worst: the step's folder has not been read.
+  scope_.spawn(send(flusher.plan(run_->declaration, step, votes, packs, {})));
+}
+
+Task<> Publisher::send(std::vector<FlushOrder> orders) {
+  co_await assembler_.flusher().flush(std::move(orders));
 }
 
 Instant Publisher::next_poll() const {

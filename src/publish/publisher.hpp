@@ -6,6 +6,7 @@
 #include "ledger/proposer.hpp"
 #include "ledger/rules.hpp"
 #include "publish/assembler.hpp"
+#include "publish/finished_holders.hpp"
 
 namespace tp {
 
@@ -18,8 +19,17 @@ class Publisher {
   [[nodiscard]] ConfigId config() const { return member_->config(); }
 
  private:
+  struct Filling {
+    FinishedHolders holders;
+    bool watched = false;  // By flush_early().
+  };
+
   void on_change(StepIndex step);
-  Task<> flush_ahead(StepIndex step);
+  void watch_filling(StepIndex step);
+  Task<> flush_early(StepIndex step);
+  void flush_ahead(StepIndex step);
+  void flush(StepIndex step, std::span<const Vote* const> votes);
+  Task<> send(std::vector<FlushOrder> orders);
   [[nodiscard]] bool is_full(StepIndex step) const;
   [[nodiscard]] Instant next_poll() const;
   Task<> run();
@@ -42,6 +52,7 @@ class Publisher {
   bool stuck_ = false;    // The oldest step can never publish.
   StepIndex oldest_ = 0;
   std::set<StepIndex> flushed_ahead_;
+  std::map<StepIndex, Filling> filling_;
   Instant news_;  // The last about the oldest step.
   Instant not_before_;
   Duration back_off_{0};

@@ -1,4 +1,5 @@
-// Moves held records to the store in packs. It waits for a large pack until the assembler asks for the step.
+// Moves held records to the store in packs. It waits for a large pack until a ledger member asks for the
+// step.
 #pragma once
 
 #include "stage/copier.hpp"

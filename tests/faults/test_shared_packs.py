@@ -11,6 +11,7 @@ from faults.rig.shim import Call
 from support.processes import wait_until
 
 SPREAD = Load("spread", ranks=36, block_shape=(2, 16, 16), period_s=0.2)
+BROAD = Load("broad", ranks=168, block_shape=(2, 16, 16), period_s=0.2)  # Enough to be written early.
 LAST_STEP = 3
 
 
@@ -48,4 +49,24 @@ def test_one_of_a_team_loses_its_disk_before_the_pack_is_named(make_drill, cause
 
     simulation.release_stragglers()
     drill.await_published(simulation, LAST_STEP)
+    assert_kept(simulation.history(), one_fault=False)
+
+
+def test_packs_are_written_before_the_last_block_comes_and_their_writer_may_lose_its_disk(make_drill):
+    drill = make_drill(12)
+    helpers = drill.site.running()
+    for helper in helpers:
+        helper.shim.set(Call.NAME, ".pack", delay_s=30)
+    simulation = drill.simulation(BROAD)
+    simulation.spawn(range(BROAD.ranks - 1), last_step=0)
+    simulation.stragglers.append(simulation.spawn([BROAD.ranks - 1], last_step=0))
+    drill.start()
+    await_acknowledged(simulation, BROAD.ranks - 1)
+
+    wait_until(lambda: any(helper.shim.has_struck() for helper in helpers), what="a pack to be written")
+    next(helper for helper in helpers if helper.shim.has_struck()).destroy()
+    drill.site.mend_files()
+
+    simulation.release_stragglers()
+    drill.await_published(simulation, 0)
     assert_kept(simulation.history(), one_fault=False)

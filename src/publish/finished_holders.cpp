@@ -1,0 +1,37 @@
+#include "publish/finished_holders.hpp"
+
+namespace tp {
+namespace {
+
+Incarnation packer_of(const Vote& vote) {
+  return vote.holders.empty() ? Incarnation{} : vote.holders.front();
+}
+
+}  // namespace
+
+std::vector<const Vote*> FinishedHolders::take(std::span<const Vote> votes) {
+  const std::vector<const Vote*> left = rest(votes);
+  std::map<Incarnation, size_t> before = std::exchange(waiting_, {});
+  for (const Vote* vote : left) ++waiting_[packer_of(*vote)];
+  std::vector<const Vote*> finished;
+  for (const Vote* vote : left) {
+    if (waiting_[packer_of(*vote)] == before[packer_of(*vote)]) finished.push_back(vote);
+  }
+  // While most holders are still getting blocks, a lull at a few is likely to be chance.
+  if (finished.size() < least_ || finished.size() * 2 < left.size()) return {};
+  for (const Vote* vote : finished) {
+    taken_.insert(vote->slot);
+    waiting_.erase(packer_of(*vote));
+  }
+  return finished;
+}
+
+std::vector<const Vote*> FinishedHolders::rest(std::span<const Vote> votes) const {
+  std::vector<const Vote*> left;
+  for (const Vote& vote : votes) {
+    if (!taken_.contains(vote.slot)) left.push_back(&vote);
+  }
+  return left;
+}
+
+}  // namespace tp
