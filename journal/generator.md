@@ -39,6 +39,33 @@ where real vorticity is intermittent: it is a fair load for the codec, but no mo
   where it would compete with the slowest ranks of the burst.
 - If the generator is late all the same, that counts as stall, and is reported apart as well.
 
+## Late answers on a full core
+
+On senders whose cores were full, answers took up to 3.2 s when the next step's digests began during a burst. To
+reproduce it, one core played 417 ranks of 8 MiB for three steps, and a temporary change computed each chunk 12
+times. Loopback was capped, in a network namespace. Each cell is one run, on a busy machine.
+
+| | `helper`, 128 helpers, 4 Gbit/s, every 14 s | `auto`, 64 helpers, 2 Gbit/s, every 20 s |
+|---|---|---|
+| | Answers over 2 s; slowest; worst stall | The same |
+| Two digest threads at the loop's priority | 206; 5.4 s; 36 s | 368; 4.8 s; 17 s |
+| One at nice 10 | 18; 2.4 s; 14 s | 11; 2.2 s; 10 s |
+| Two, and a transfer reads the clock after each progress report | 0; 1.7 s; 42 s | 1; 2.1 s; 18 s |
+| Both changes | 0; 1.4 s; 15 s | 0; 1.4 s; 10 s |
+
+There were two causes.
+
+- **The digest threads left the loop a third of its core.** Its timers ran up to 0.67 s late, and up to 0.35 s with the
+  digests at low priority. Without a period they keep the loop's priority, since ranks then wait for them.
+- **The client made seconds of that.** A loop reads sockets before it fires timers. Once a turn lasted as long as the
+  helper's heartbeat, each turn brought a progress report, which cancelled the deadline's timer and set it again. The
+  attempt went on until all eight chunks had left, one in each turn.
+
+Wrong guess: that a busy core is enough. With up to three spinning programs on the generator's core and chunks at
+their real cost, no answer took over 1.94 s.
+
+An attempt that runs to its last deadline has 0.1 s to spare, so a loop that is later than that can still break P4.
+
 ## Verifying
 
 Rounding is monotonic, so a rounded error strictly below the bound proves that the true one is. Only ties need

@@ -11,6 +11,10 @@ ChunkSource computed_chunks(const FieldSource& field, const FieldKey& key) {
   };
 }
 
+// Blocks that are due later must leave the core to the loop, where ranks may still be sending the last step.
+// Without a period, ranks wait for the blocks being made.
+Lane lane_for(const Workload& workload) { return workload.period_s > 0 ? Lane::kAnalysis : Lane::kBulk; }
+
 }  // namespace
 
 BlockMaker::BlockMaker(const Workload& workload, const FieldSource& field, Workers& workers, bool hold)
@@ -24,7 +28,7 @@ void BlockMaker::make(const RankId& id, StepIndex step, const Inbox<MadeBlock>& 
     spare_.pop_back();
   }
   offload(
-      workers_, Lane::kBulk,
+      workers_, lane_for(workload_),
       [this, id, step, held] {
         return build(id, {id.simulation, step, 0}, held);
       },

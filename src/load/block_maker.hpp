@@ -19,7 +19,7 @@ class BlockMaker {
   // Unless it may `hold` values, each chunk is computed again whenever it is read.
   BlockMaker(const Workload& workload, const FieldSource& field, Workers& workers, bool hold);
 
-  // A block in its first variant.
+  // A block in its first variant. If the workload has a period, it is made at low priority.
   void make(const RankId& id, StepIndex step, const Inbox<MadeBlock>& made);
   // A block that a rank needs now. It does not queue behind those of make().
   void make_again(const RankId& id, StepIndex step, uint32_t variant, const Inbox<MadeBlock>& made);
