@@ -3,6 +3,8 @@
 namespace tp {
 namespace {
 
+constexpr size_t kLeastPart = 8;
+
 Incarnation packer_of(const Vote& vote) {
   return vote.holders.empty() ? Incarnation{} : vote.holders.front();
 }
@@ -17,8 +19,8 @@ std::vector<const Vote*> FinishedHolders::take(std::span<const Vote> votes) {
   for (const Vote* vote : left) {
     if (waiting_[packer_of(*vote)] == before[packer_of(*vote)]) finished.push_back(vote);
   }
-  // While most holders are still getting blocks, a lull at a few is likely to be chance.
-  if (finished.size() < least_ || finished.size() * 2 < left.size()) return {};
+  // While nearly all holders are still getting blocks, a lull at a few is likely to be chance.
+  if (finished.size() < least_ || finished.size() * kLeastPart < left.size()) return {};
   for (const Vote* vote : finished) {
     taken_.insert(vote->slot);
     waiting_.erase(packer_of(*vote));

@@ -13,7 +13,7 @@
 namespace tp {
 
 // A holder that gets no block of a step for this long is taken to have all that it will get.
-constexpr Duration kLull = 1s;
+constexpr Duration kLull = 500ms;
 
 class FinishedHolders {
  public:

@@ -43,13 +43,13 @@ TEST_F(AFillingStep, LeavesAHolderThatStillGetsBlocks) {
   EXPECT_THAT(holders.rest(votes), SizeIs(6));
 }
 
-TEST_F(AFillingStep, WaitsWhileMostBlocksAreWithSuchHolders) {
+TEST_F(AFillingStep, WaitsWhileNearlyAllBlocksAreWithSuchHolders) {
   save(1, 25);
-  save(2, 25);
+  save(2, 175);
   holders.take(votes);
   save(2, 1);
   EXPECT_THAT(holders.take(votes), IsEmpty());
-  EXPECT_THAT(holders.take(votes), SizeIs(51));
+  EXPECT_THAT(holders.take(votes), SizeIs(201));
 }
 
 TEST_F(AFillingStep, LeavesTooFewBlocksUntilMoreHaveCome) {
