@@ -42,8 +42,11 @@ Where ranks are spread, every group fills until the end, and the shorter lull pa
 In an early round every holder of under 20 records joins a team. In the first load that put 1.6% more bytes on the links between ranks and helpers. The worst stall of a step
 was from 0.2 s less to 0.7 s more, and in the third load from 0.2 to 1.5 s more, where the links were full. The pool's CPU time was from 7% less to 2% more.
 
+With 4 KB blocks (`tools/swings.py --period 12`, one run each on a quiet machine) the worst lag fell from 1.4 to 0.9 s, and files rose from 0.027 to 0.029.
+Stalls were 0.1 to 0.7 s longer on 256 and 512 helpers, and 0.7 s shorter in the shrink. One pair of runs cannot tell that from chance.
+
 Moving only as many records as must, as the assembler does, cut the extra bytes to 0.4%. But an early round has not read the step's folder, and cannot know
-how many files are left to spend: with 8 MiB blocks on an overloaded machine, one step got 0.065 files a block. It was not kept.
+how many files are left to spend: with 8 MiB blocks on a machine that was overloaded and out of memory, one step got 0.065 files a block. It was not kept.
 
 ## On a real pool
 
