@@ -73,8 +73,8 @@ class Sweep {
                failures_.load(), to_seconds(simulated_), to_seconds(took));
     for (const auto& [stall, seed] : longest_stalls_)
       fmt::print("With one faulty helper, seed {} stalled for {} ms\n", seed, to_ms(stall));
-    const char* flag =
-        std::array{"", " --crowded", " --burst", " --moved"}.at(static_cast<size_t>(options_.plot));
+    const char* flag = std::array{"", " --crowded", " --burst", " --moved", " --long-queue"}.at(
+        static_cast<size_t>(options_.plot));
     if (failures_ > 0) fmt::print("Replay one with: simulate --first SEED --trace{}\n", flag);
     return covered && failures_ == 0;
   }
@@ -119,8 +119,12 @@ int run(int argc, char** argv) {
   CLI::Option* moved = app.add_flag_callback(
       "--moved", [&] { options.plot = Plot::kMoved; },
       "Play only a helper that is cut off, and restarts at another address that ranks know");
-  crowded->excludes(burst, moved);
-  burst->excludes(moved);
+  CLI::Option* long_queue = app.add_flag_callback(
+      "--long-queue", [&] { options.plot = Plot::kLongQueue; },
+      "Play only a burst that queues for seconds, with and without a helper on a slow link");
+  crowded->excludes(burst, moved, long_queue);
+  burst->excludes(moved, long_queue);
+  moved->excludes(long_queue);
   app.add_flag("--twice", options.twice, "Run each seed twice, and compare");
   app.add_flag("--coverage", options.coverage, "Count the rare paths, and fail if one was never reached");
   CLI11_PARSE(app, argc, argv);

@@ -77,6 +77,45 @@ Task<> play_burst(Scene& scene) {
   scene.scheduler.stop();
 }
 
+void slow_a_link(Scene& scene) {
+  Random& random = scene.random;
+  Site& site = random.pick(scene.cluster.hosts).site;
+  const uint64_t kind = random.below(3);
+  if (kind == 0) site.link_bytes_per_second = 1e6 / to_seconds(random.around(250ms, 4s));
+  if (kind == 1) site.link_delay = random.around(30ms, 600ms);
+  if (kind == 2) site.link_loss = to_seconds(random.around(10ms, 300ms));
+  scene.scheduler.trace("FAULT {}: a link of {:.0f} bytes a second, {} ms of delay and {:.2f} lost",
+                        site.name, site.link_bytes_per_second, to_ms(site.link_delay), site.link_loss);
+}
+
+// A burst queues for seconds on seven healthy helpers. An eighth, if there is one, has a slow link.
+Task<> play_long_queue(Scene& scene, bool with_slow_helper) {
+  constexpr Duration kSecondStep = 8s;
+  for (int i = 0; i < (with_slow_helper ? 8 : 7); ++i) scene.cluster.add().site.sync_time = 60ms;
+  co_await sleep(scene.loop, 200ms);
+  for (RankPlan& plan : plan_long_queue(scene.history, kSecondStep)) scene.add_rank(std::move(plan));
+  co_await sleep(scene.loop, kSecondStep - 100ms);
+  if (with_slow_helper) slow_a_link(scene);
+  Ending ending(scene);
+  co_await ending.every_send_ends(60s);
+  scene.scheduler.stop();
+}
+
+// The same seed without the slow helper, which is what P6 is measured from.
+void measure_usual_stall(Scene& measured, uint64_t seed) {
+  constexpr Duration kAnyStall = 1min;
+  Scene scene(seed, false, Regime::kOneFaultyHelper);
+  scene.answers.most_stall = kAnyStall;
+  Scope scope;
+  scope.spawn(play_long_queue(scene, false));
+  scene.scheduler.run();
+  for (Host* host : scene.cluster.running()) scene.cluster.kill(*host, true);
+  measured.scheduler.breach = scene.scheduler.breach;
+  measured.answers.usual_stall = scene.answers.longest_stall();
+  measured.scheduler.trace("Without the slow helper, the stall is {} ms",
+                           to_ms(measured.answers.usual_stall));
+}
+
 // One helper is silent at its own address, and then at that of a helper which ranks do not know to have left.
 Task<> play_moved(Scene& scene) {
   constexpr Duration kSecondStep = 1s;
@@ -104,17 +143,19 @@ Task<> play_moved(Scene& scene) {
 Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kBurst) return play_burst(scene);
   if (plot == Plot::kMoved) return play_moved(scene);
+  if (plot == Plot::kLongQueue) return play_long_queue(scene, true);
   return play(scene, aim, plot == Plot::kCrowded);
 }
 
 }  // namespace
 
 SeedReport run_seed(uint64_t seed, Plot plot, bool tracing) {
-  const bool is_directed = plot == Plot::kBurst || plot == Plot::kMoved;
+  const bool is_directed = plot != Plot::kPlain && plot != Plot::kCrowded;
   Scene scene(seed, tracing, is_directed ? std::optional(Regime::kOneFaultyHelper) : std::nullopt);
   const char* regime =
       std::array{"one_faulty_helper", "chaos", "double_fault"}.at(static_cast<size_t>(scene.regime));
   scene.scheduler.count(fmt::format("seeds_of_{}", regime));
+  if (plot == Plot::kLongQueue) measure_usual_stall(scene, seed);
   Aim aim(scene);
   Scope scope;
   scope.spawn(play_plot(scene, aim, plot));

@@ -139,6 +139,24 @@ std::vector<RankPlan> plan_burst(History& history, Duration second_step) {
   return ranks;
 }
 
+std::vector<RankPlan> plan_long_queue(History& history, Duration second_step) {
+  constexpr uint32_t kRuns = 2;
+  constexpr uint32_t kRanks = 3000;
+  Random& random = history.world.random;
+  std::vector<RankPlan> ranks;
+  for (uint32_t run = 0; run < kRuns; ++run) {
+    Declaration declaration{{"long", std::to_string(run)}, 0, 10};
+    declaration.fields.push_back({.name = "a", .shape = {2ULL * kRanks, 16, 32}, .blocks = kRanks});
+    history.runs[declaration.id].declaration = normalize(declaration).value();
+    for (Slot slot = 0; slot < kRanks; ++slot) {
+      const std::vector<Errand> errands{{random.up_to(second_step * 3 / 4), 0, slot},
+                                        {second_step + random.up_to(100ms), 1, slot}};
+      ranks.push_back({declaration.id, Encode::kHelper, random.chance(0.3), {errands}});
+    }
+  }
+  return ranks;
+}
+
 std::vector<RankPlan> plan_latecomers(History& history, Duration second_step) {
   constexpr uint32_t kRanks = 60;
   Random& random = history.world.random;

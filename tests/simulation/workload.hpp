@@ -35,6 +35,8 @@ RankPlan plan_large_run(History& history);
 // Hundreds of ranks for each helper send a 4 KB block at the start and again at `second_step`, while a small
 // run keeps every helper in use.
 std::vector<RankPlan> plan_burst(History& history, Duration second_step);
+// Thousands of ranks send a 4 KB block one by one, and then another all at once, at `second_step`.
+std::vector<RankPlan> plan_long_queue(History& history, Duration second_step);
 // Half of its ranks open the run only for the second step.
 std::vector<RankPlan> plan_latecomers(History& history, Duration second_step);
 

@@ -46,10 +46,10 @@ void AnswerChecks::on_open_failed(const RunId& run, const Error& error) {
 
 void AnswerChecks::stall_is_under_two_seconds(const Process& rank, const BlockName& block, Duration due) {
   if (!one_faulty_helper_ || rank.paused_since(due)) return;
-  const Duration stall = scheduler_.now() - due;
+  const Duration stall = scheduler_.now() - due - usual_stall;
   longest_stall_ = std::max(longest_stall_, stall);
-  scheduler_.require(stall <= 2s, "stall_is_under_two_seconds", "{} has waited {} ms with {}", rank.site.name,
-                     to_ms(stall), to_text(block));
+  scheduler_.require(stall <= most_stall, "stall_is_under_two_seconds", "{} has waited {} ms with {}",
+                     rank.site.name, to_ms(usual_stall + stall), to_text(block));
 }
 
 }  // namespace tp::sim

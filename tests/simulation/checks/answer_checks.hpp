@@ -18,8 +18,12 @@ class AnswerChecks {
   // `called` and `due` are by the scheduler's clock.
   void on_answer(const Process& rank, Version& version, Duration called, const Result<SendReport>& answer);
   void on_open_failed(const RunId& run, const Error& error);
+  // These two count only what is beyond `usual_stall`.
   void stall_is_under_two_seconds(const Process& rank, const BlockName& block, Duration due);
   [[nodiscard]] Duration longest_stall() const { return longest_stall_; }
+
+  Duration usual_stall{0};  // The longest of the same run without the faulty helper, if that queues.
+  Duration most_stall = 2s;
 
  private:
   void error_is_true(const Version& version, const Error& error);

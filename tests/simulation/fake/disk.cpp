@@ -90,8 +90,10 @@ void FakeJournal::enqueue(std::function<void()> operation) {
 
 // One sync covers all that was waiting for it.
 void FakeJournal::run_next() {
-  const Duration time = process_.site.slow_disk ? random_.around(20ms, 2s) : random_.around(100us, 8ms);
-  process_.scheduler.after(process_.site.stuck_disk ? 200ms : time, [this, batch = operations_.size()] {
+  const Site& site = process_.site;
+  const Duration time =
+      site.slow_disk ? random_.around(20ms, 2s) : site.sync_time + random_.around(100us, 8ms);
+  process_.scheduler.after(site.stuck_disk ? 200ms : time, [this, batch = operations_.size()] {
     if (!process_.alive()) return;
     for (size_t i = 0; i < batch && !process_.site.stuck_disk; ++i) {
       operations_.front()();

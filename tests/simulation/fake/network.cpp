@@ -104,20 +104,25 @@ void Fabric::transmit(LinkId link, Duration pause) {
   }
 }
 
-// Gives the time until the frame is through a narrow link, or nothing if that link's queue is full.
+// Gives the time until the frame is through a slow link, or nothing if that link drops it.
 std::optional<Duration> Fabric::queue_on_wire(LinkId link, const Frame& frame) {
   const Endpoint* sender = end(link).owner;
   const Endpoint* receiver = end(far_end(link)).owner;
   if (sender == nullptr || receiver == nullptr || sender == receiver) return 0ms;
-  const bool outbound = sender->process_.site.link_bytes_per_second > 0;
+  const Site& from = sender->process_.site;
+  const Site& to = receiver->process_.site;
+  const double loss = from.link_loss + to.link_loss;
+  if (loss > 0 && scheduler_.random.chance(loss)) return std::nullopt;
+  const Duration delay = from.link_delay + to.link_delay;
+  const bool outbound = from.link_bytes_per_second > 0;
   Site& site = (outbound ? sender : receiver)->process_.site;
-  if (site.link_bytes_per_second == 0) return 0ms;
+  if (site.link_bytes_per_second == 0) return delay;
   Duration& busy_until = outbound ? site.sending_until : site.receiving_until;
   if (busy_until > scheduler_.now() + kLongestWireQueue) return std::nullopt;
   const auto bytes =
       static_cast<double>(kPacketOverheadBytes + frame.head.size() + total_size(frame.payload));
   busy_until = std::max(busy_until, scheduler_.now()) + from_seconds(bytes / site.link_bytes_per_second);
-  return busy_until - scheduler_.now();
+  return delay + busy_until - scheduler_.now();
 }
 
 Duration Fabric::latency(LinkId link, const Frame& frame) {

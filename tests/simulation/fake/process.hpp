@@ -21,7 +21,10 @@ struct Site {
   Condition lagging_etcd;
   Condition no_store;
   Condition slow_store;
+  Duration sync_time{0};             // What its healthy disk adds to each sync.
   double link_bytes_per_second = 0;  // Each way. 0: no limit.
+  Duration link_delay{0};
+  double link_loss = 0;  // The share of frames that must be sent again.
   Duration sending_until{0};
   Duration receiving_until{0};
   bool powered = true;
