@@ -95,7 +95,7 @@ Task<std::optional<Result<Grant>>> Staging::wait_for_grant(Instant last_offer) {
     if (!grant || grant->reply.admission == Admission::kGranted) co_return grant;
     note_wait(grant->reply.reason);
     if (grant->reply.admission == Admission::kMove) {
-      if (!rank_.shuns(grant->reply.move_to)) effort_.turn_to(std::move(grant->reply.move_to));
+      if (may_follow(grant->reply.move_to)) effort_.turn_to(std::move(grant->reply.move_to));
     } else if (grant->reply.held_ms * 1ms < hold / 2) {  // The helper did not hold the offer.
       co_await sleep(loop,
                      std::min(std::max(kLeastPause, rank_.tempo.patience() / 6), last_offer - loop.now()));
@@ -127,6 +127,11 @@ Address Staging::choose() {
     if (passed == effort_.held_up_by.size() || std::ranges::count(effort_.held_up_by, helper) == 0)
       return helper;
   }
+}
+
+// A block can queue for longer than its rank shuns the helper that it has left.
+bool Staging::may_follow(const Address& move_to) const {
+  return !rank_.shuns(move_to) && std::ranges::count(effort_.held_up_by, move_to) == 0;
 }
 
 // A shunned helper gets an offer only for want of another, and a new view may have brought one.
@@ -240,7 +245,7 @@ Result<Grant> Staging::read_answer(Result<OfferReply> reply) {
     effort_.note_hold_up(rank_);
   }
   extend_budget(reply->grace_ms);
-  if (!granted && !waits && !rank_.shuns(reply->move_to)) effort_.suggested = reply->move_to;
+  if (!granted && !waits && may_follow(reply->move_to)) effort_.suggested = reply->move_to;
   if (!granted && !waits) return fail(Code::kUnavailable, "{}", reply->reason);
   return Grant{std::move(*reply), offer->encode};
 }

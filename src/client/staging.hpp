@@ -24,6 +24,7 @@ class Staging {
   Task<std::optional<Result<Grant>>> wait_for_grant(Instant last_offer);
   Address choose();
   void make_offer();
+  [[nodiscard]] bool may_follow(const Address& move_to) const;
   void look_elsewhere();
   void note_wait(std::string_view why);
   void extend_budget(uint32_t grace_ms);

@@ -6,6 +6,8 @@ namespace tp {
 namespace {
 
 constexpr Duration kLeastGain = 40ms;
+constexpr Duration kLeastLag = 300ms;
+constexpr Duration kMostTaken = 500ms;
 constexpr Duration kLeastPause = 15ms;
 constexpr Duration kLongestPause = 500ms;
 constexpr Duration kPatience = 500ms;
@@ -28,6 +30,12 @@ uint64_t fair_share(const AskForRoom& asker, Duration own_wait, double own_bytes
   return static_cast<uint64_t>(to_seconds(wait - own_wait) / seconds_per_byte);
 }
 
+uint64_t share_of_lag(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second) {
+  if (asker.queued_ms * 1ms <= kBudget || asker.wait_ms * 1ms <= 2 * own_wait + kLeastLag) return 0;
+  return std::min(fair_share(asker, own_wait, own_bytes_per_second, true),
+                  static_cast<uint64_t>(to_seconds(kMostTaken) * own_bytes_per_second));
+}
+
 Balancer::Balancer(Node& node, Gate& gate, std::function<bool()> open)
     : node_(node), gate_(gate), open_(std::move(open)), queued_(node.loop) {
   node_.serve(this, &Balancer::on_ask);
@@ -44,8 +52,13 @@ void Balancer::on_ask(const AskForRoom& request, const Caller& caller) {
   const bool has_better_disks = request.waits_for_disks && !node_.pace.waits_for_disks();
   // A queue that waits for a slow disk says nothing of the pool.
   if (!has_better_disks) gate_.peers.note(now, request.queued_ms * 1ms, request.wait_ms * 1ms);
-  const uint64_t share =
-      open_() ? fair_share(request, wait, gate_.window().bytes_per_second(), idle || has_better_disks) : 0;
+  // With late rounds or copies, either the pool is overloaded and moves would add to that, or this helper's
+  // own link is slow, and its queue is short only because ranks have left it.
+  const bool is_prompt = node_.pace.hedge_time() < kMostUsualPatience;
+  const double rate = gate_.window().bytes_per_second();
+  uint64_t share = fair_share(request, wait, rate, idle || (is_prompt && has_better_disks));
+  if (share == 0 && is_prompt) share = share_of_lag(request, wait, rate);
+  if (!open_()) share = 0;
   if (share > 0)
     promised_[now + (has_small_blocks(request) && !has_better_disks ? 10 : 1) * kTravelTime] += share;
   caller.reply(share);

@@ -15,6 +15,11 @@ namespace tp {
 // idle, or only the asker waits for disks.
 uint64_t fair_share(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second, bool sure_gain);
 
+// What to take, even of small blocks, from a queue that will end long after this helper's. A slow link leaves
+// its own helper such a queue, and the one that sends its copies there. It is 0 for a young queue, whose
+// estimate is poor, and only a part of a long one, so that several helpers share the rest.
+uint64_t share_of_lag(const AskForRoom& asker, Duration own_wait, double own_bytes_per_second);
+
 class Balancer {
  public:
   // `open` says whether this helper takes blocks now.

@@ -34,7 +34,8 @@ void Gate::wait_on(Waiting& waiting, Duration pause) {
 // far.
 void Gate::remind(Waiting& waiting) {
   const Request& request = waiting.request;
-  const Duration trusted = 2 * std::min(loop_.now() - waiting.entry.since, peers.busy_for(loop_.now()));
+  const Duration trusted =
+      std::min(2 * (loop_.now() - waiting.entry.since), peers.longest_pause(loop_.now()));
   const Duration pause =
       std::max<Duration>(std::min(expected_wait(request) / 2 - request.beat, trusted), 0ms);
   const bool stays = loop_.now() < waiting.until && request.keeps_waiting(pause);

@@ -20,8 +20,9 @@ class PeerQueues {
     return queued + std::min(wait, 2 * queued) > kBudget / 2;
   }
 
-  // Negative if they have been free for so long.
-  [[nodiscard]] Duration busy_for(Instant now) const { return busy_until_ ? *busy_until_ - now : -kBudget; }
+  // Before this helper's next word to a rank, if positive. Grace cannot be taken back, so what covers the
+  // pause must end no later than it would have without one.
+  [[nodiscard]] Duration longest_pause(Instant now) const { return 2 * busy_for(now) - kGrace; }
 
   // How much longer a rank should bear with this helper, whose next word is due after `pause` and a beat.
   [[nodiscard]] uint32_t grace_ms(Instant now, Duration pause) const {
@@ -30,6 +31,9 @@ class PeerQueues {
 
  private:
   static constexpr Duration kGrace = 750ms;  // Two of a rank's longest beats.
+
+  // Negative if they have been free for so long.
+  [[nodiscard]] Duration busy_for(Instant now) const { return busy_until_ ? *busy_until_ - now : -kBudget; }
 
   std::optional<Instant> busy_until_;
 };

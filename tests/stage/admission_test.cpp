@@ -116,6 +116,14 @@ TEST(PeerQueues, GraceCoversThePauseAndRunsOutSoonAfterTheOthersAreFree) {
   EXPECT_EQ(peers.grace_ms(kStart + 3s, 0ms), 0U);
 }
 
+TEST(PeerQueues, APauseCarriesGraceNoFurtherPastTheOthersEnd) {
+  PeerQueues peers;
+  peers.note(kStart, 3s, 4s);
+  const Duration pause = peers.longest_pause(kStart);
+  EXPECT_GT(pause, 3s);
+  EXPECT_EQ(peers.grace_ms(kStart, pause), 4750U);
+}
+
 TEST(WaitReport, ARankThatKnowsNoGraceStillReadsTheReason) {
   const uint64_t progress = WaitReport{Queued::kDisksBehind, 4500}.packed();
   EXPECT_EQ(static_cast<Queued>(progress), Queued::kDisksBehind);
@@ -192,7 +200,7 @@ TEST(Balancer, SharesSoThatBothFinishTogetherUnlessTheGainIsSmall) {
   EXPECT_EQ(fair_share(asker, 3s, 1e8, false), 0U);
 }
 
-TEST(Balancer, SmallBlocksMoveOnlyToAnIdleHelper) {
+TEST(Balancer, SmallBlocksGetAFairShareOnlyIfTheGainIsSure) {
   const auto share = [](uint64_t block, bool idle) {
     return fair_share({.bytes = 1000 * block, .wait_ms = 4000, .offers = 1000}, 0ms, 1e8, idle);
   };
@@ -201,6 +209,23 @@ TEST(Balancer, SmallBlocksMoveOnlyToAnIdleHelper) {
     EXPECT_GT(share(block + kBlockOverheadBytes, true), 0U) << block;
   }
   EXPECT_GT(share((1 << 20) + kBlockOverheadBytes, false), 0U);
+}
+
+TEST(Balancer, ABusyHelperTakesHalfASecondOfSmallBlocksFromAQueueThatLags) {
+  AskForRoom asker{.bytes = 1000 * (4096 + kBlockOverheadBytes), .wait_ms = 9000, .offers = 1000};
+  asker.queued_ms = 2000;
+  EXPECT_EQ(share_of_lag(asker, 2s, 2e7), 10'000'000U);
+  EXPECT_EQ(share_of_lag(asker, 4400ms, 2e7), 0U);
+  asker.queued_ms = 900;
+  EXPECT_EQ(share_of_lag(asker, 2s, 2e7), 0U);
+}
+
+TEST(Balancer, QueuesThatEndAtAboutOneTimeKeepTheirSmallBlocks) {
+  AskForRoom asker{.bytes = 100 * (4096 + kBlockOverheadBytes), .wait_ms = 250, .offers = 100};
+  asker.queued_ms = 5000;
+  EXPECT_EQ(share_of_lag(asker, 0ms, 2e7), 0U);
+  asker.wait_ms = 400;
+  EXPECT_GT(share_of_lag(asker, 0ms, 2e7), 0U);
 }
 
 }  // namespace
