@@ -44,6 +44,8 @@ Balancer::Balancer(Node& node, Gate& gate, std::function<bool()> open)
 
 void Balancer::on_ask(const AskForRoom& request, const Caller& caller) {
   const Instant now = node_.loop.now();
+  const Duration age =
+      request.sent_ms == 0 ? 0ms : lateness_.measure(request.from, request.sent_ms * 1ms, now);
   promised_.erase(promised_.begin(), promised_.upper_bound(now));
   uint64_t coming = gate_.window().granted_bytes() / 2;
   for (const auto& [until, bytes] : promised_) coming += bytes;
@@ -51,7 +53,7 @@ void Balancer::on_ask(const AskForRoom& request, const Caller& caller) {
   const bool idle = promised_.empty() && gate_.idle_time() > node_.patience();
   const bool has_better_disks = request.waits_for_disks && !node_.pace.waits_for_disks();
   // A queue that waits for a slow disk says nothing of the pool.
-  if (!has_better_disks) gate_.peers.note(now, request.queued_ms * 1ms, request.wait_ms * 1ms);
+  if (!has_better_disks) gate_.peers.note(now, request.queued_ms * 1ms, request.wait_ms * 1ms, age);
   // With late rounds or copies, either the pool is overloaded and moves would add to that, or this helper's
   // own link is slow, and its queue is short only because ranks have left it.
   const bool is_prompt = node_.pace.hedge_time() < kMostUsualPatience;
@@ -82,8 +84,13 @@ Task<> Balancer::run() {
 }
 
 AskForRoom Balancer::describe_queue() const {
-  return {gate_.backlog_bytes(), static_cast<uint32_t>(to_ms(gate_.backlog_time())), gate_.waiting(),
-          node_.pace.waits_for_disks(), static_cast<uint32_t>(to_ms(gate_.queued_time()))};
+  return {gate_.backlog_bytes(),
+          static_cast<uint32_t>(to_ms(gate_.backlog_time())),
+          gate_.waiting(),
+          node_.pace.waits_for_disks(),
+          static_cast<uint32_t>(to_ms(gate_.queued_time())),
+          node_.self.incarnation,
+          to_ms(node_.loop.now().time_since_epoch())};
 }
 
 // Ranks with an old view can turn only to helpers that are as old, and few of those ask each other for room.

@@ -6,6 +6,7 @@
 
 #include "node/node.hpp"
 #include "stage/gate.hpp"
+#include "stage/lateness.hpp"
 #include "stage/messages.hpp"
 
 namespace tp {
@@ -42,6 +43,7 @@ class Balancer {
   std::set<Incarnation> asking_;
   uint64_t moved_bytes_ = 0;              // A share that was worked out before another move is out of date.
   std::map<Instant, uint64_t> promised_;  // Bytes that are on their way here, by when they should have come.
+  Lateness lateness_;
   Bell queued_;
   Scope scope_;
 };

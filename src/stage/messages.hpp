@@ -92,7 +92,9 @@ struct AskForRoom {
   uint64_t offers = 0;
   bool waits_for_disks = false;
   uint32_t queued_ms = 0;  // Since its queue was last empty.
-  MSGPACK_DEFINE(bytes, wait_ms, offers, waits_for_disks, queued_ms)
+  Incarnation from{};
+  int64_t sent_ms = 0;  // On the asker's steady clock. 0 from an older helper.
+  MSGPACK_DEFINE(bytes, wait_ms, offers, waits_for_disks, queued_ms, from, sent_ms)
 };
 
 }  // namespace tp

@@ -11,10 +11,12 @@ namespace tp {
 class PeerQueues {
  public:
   // A young queue's estimate of its `wait` is a poor one, so that is trusted only for as long as it has
-  // lasted.
-  void note(Instant now, Duration queued, Duration wait) {
+  // lasted. Behind a slow link the news can be of such an `age` that the queue has ended.
+  void note(Instant now, Duration queued, Duration wait, Duration age = 0ms) {
     if (!is_long(queued, wait)) return;
-    busy_until_ = std::max(busy_until_.value_or(now), now + std::min(wait / 2, queued));
+    const Duration left = wait - age;
+    const Instant until = now + std::min({left, left / 2, queued});
+    busy_until_ = std::max(busy_until_.value_or(until), until);
   }
   static bool is_long(Duration queued, Duration wait) {
     return queued + std::min(wait, 2 * queued) > kBudget / 2;

@@ -124,6 +124,28 @@ TEST(PeerQueues, APauseCarriesGraceNoFurtherPastTheOthersEnd) {
   EXPECT_EQ(peers.grace_ms(kStart, pause), 4750U);
 }
 
+TEST(PeerQueues, LateNewsCountsOnlyForWhatIsLeftOfItsQueue) {
+  PeerQueues peers;
+  peers.note(kStart, 3s, 2s, 3s);
+  EXPECT_EQ(peers.grace_ms(kStart, 0ms), 0U);
+  peers.note(kStart, 3s, 2s, 1600ms);
+  EXPECT_EQ(peers.grace_ms(kStart, 0ms), 950U);
+}
+
+TEST(Lateness, IsMeasuredFromEachSendersQuickestMessage) {
+  Lateness lateness;
+  EXPECT_EQ(lateness.measure(Incarnation{1}, 500h, kStart + 1s), 0ms);
+  EXPECT_EQ(lateness.measure(Incarnation{1}, 500h + 1s, kStart + 1s), 0ms);
+  EXPECT_EQ(lateness.measure(Incarnation{2}, 7s, kStart + 1s), 0ms);
+  EXPECT_NEAR(to_seconds(lateness.measure(Incarnation{1}, 500h + 2s, kStart + 4s)), 2, 0.02);
+}
+
+TEST(Lateness, ClocksThatDriftApartMakeNoMessageLate) {
+  Lateness lateness;
+  for (Duration time = 1s; time < 10h; time += 30s)
+    ASSERT_EQ(lateness.measure(Incarnation{1}, time - time / 1000, kStart + time), 0ms);
+}
+
 TEST(WaitReport, ARankThatKnowsNoGraceStillReadsTheReason) {
   const uint64_t progress = WaitReport{Queued::kDisksBehind, 4500}.packed();
   EXPECT_EQ(static_cast<Queued>(progress), Queued::kDisksBehind);
