@@ -18,6 +18,11 @@ class Pace {
   [[nodiscard]] Duration hedge_time() const {
     return std::clamp(std::max(3 * copy_, 8 * round_), kLeastHedge, kMostHedge);
   }
+  // True if neither this helper's own disk, nor the pool, nor 32 such records on the link explain a copy's
+  // time.
+  [[nodiscard]] bool lags(Duration copy, Duration own_write, uint64_t bytes) const {
+    return copy > 2 * own_write + 8 * round_ + 20ms + from_seconds(32 * static_cast<double>(bytes) / 1e8);
+  }
 
  private:
   static constexpr Duration kLeastHedge = 120ms;

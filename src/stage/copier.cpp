@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kHere = SIZE_MAX;
 constexpr Duration kShunTime = 3s;
+constexpr Duration kLongestLag = 250ms;  // More than one late sync.
 constexpr Duration kPatience = 3s;
 constexpr size_t kMostInFlight = 4;
 
@@ -47,6 +48,7 @@ Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, b
       answers.push({kHere, written.map([] { return NoReply{}; })});
     });
   }
+  Duration own_write = kPatience;  // Until it is known.
   Error cause{Code::kUnavailable, "no other helper is active"};
   while (copies > 0) {
     while (in_flight.size() < std::min(copies + spares, kMostInFlight)) {
@@ -71,6 +73,12 @@ Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, b
     }
     in_flight.erase(answer->from);
     if (answer->result) {
+      const Duration took = node_.loop.now() - began;
+      if (answer->from == kHere) {
+        own_write = took;
+      } else {
+        note_answer(tried[answer->from].incarnation, node_.pace.lags(took, own_write, held->size));
+      }
       --copies;
     } else {
       cause = answer->result.error();
@@ -78,6 +86,16 @@ Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, b
   }
   node_.pace.note_copy(node_.loop.now() - began);
   co_return Result<>();
+}
+
+// The hedge time follows recent copies, so a partner that is steadily slow would never be passed over, and
+// would slow this helper down with it.
+void Copier::note_answer(Incarnation partner, bool lagged) {
+  const Instant now = node_.loop.now();
+  if (partner != lagging_ && !lagged) return;
+  if (std::exchange(lagging_, lagged ? partner : Incarnation{}) != partner) lagging_since_ = now;
+  if (!lagged || now - lagging_since_ < kLongestLag) return;
+  shunned_until_[partner] = now + kShunTime;
 }
 
 // The next helper round the ring, so that each has one usual partner and few connections.

@@ -22,6 +22,7 @@ class Copier {
   using Answers = Inbox<Answer<NoReply>>;
 
   Task<Result<>> replicate(HeldRef held, Buffers encoded, size_t copies, bool write_here, Address avoid = {});
+  void note_answer(Incarnation partner, bool lagged);
   [[nodiscard]] std::optional<Identity> next_peer(const std::vector<Identity>& tried, bool counts_here,
                                                   const Address& avoid);
   void send(const Identity& peer, const HeldRef& held, const Buffers& encoded, const Answers& answers,
@@ -30,6 +31,8 @@ class Copier {
   Node& node_;
   Holdings& holdings_;
   std::map<Incarnation, Instant> shunned_until_;
+  Incarnation lagging_{};  // With every answer since that time.
+  Instant lagging_since_;
 };
 
 }  // namespace tp

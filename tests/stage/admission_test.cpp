@@ -146,6 +146,15 @@ TEST(Lateness, ClocksThatDriftApartMakeNoMessageLate) {
     ASSERT_EQ(lateness.measure(Incarnation{1}, time - time / 1000, kStart + time), 0ms);
 }
 
+TEST(Pace, ACopyLagsOnlyIfNeitherDiskNorPoolNorSizeExplainsIt) {
+  Pace pace;
+  EXPECT_TRUE(pace.lags(110ms, 5ms, 4096));
+  EXPECT_FALSE(pace.lags(110ms, 60ms, 4096));
+  EXPECT_FALSE(pace.lags(110ms, 5ms, 1 << 20));
+  pace.note_round(100ms);
+  EXPECT_FALSE(pace.lags(110ms, 5ms, 4096));
+}
+
 TEST(WaitReport, ARankThatKnowsNoGraceStillReadsTheReason) {
   const uint64_t progress = WaitReport{Queued::kDisksBehind, 4500}.packed();
   EXPECT_EQ(static_cast<Queued>(progress), Queued::kDisksBehind);
