@@ -51,7 +51,13 @@ and without the rank's budget 18 seeds still reached 2 s. The order to move must
 - After a power loss a block waited 11 s. We think that its second wait outlasted the 3 s for which the dark machine was shunned. A block now keeps off such machines, and
   patience goes from 2 to 4 s, not 8. This was not run on real machines again.
 
-## Left
+## One helper at two addresses
 
-A helper that is silent at an old and a new address looks like two, so the rank takes the pool for overloaded and waits 2 s more. About one crowded seed in 70,000 does that.
-Less patience with a second silent helper would mend it, and is what made large bursts collapse ([cost-of-waiting.md](cost-of-waiting.md)).
+A helper that is silent at an old and a new address looked like two, so the rank took the pool for overloaded and waited 2 s more. Two crowded seeds in 100,000 stalled
+for 2.28 and 2.53 s. Less patience with a second silent helper would mend it, and is what made large bursts collapse ([cost-of-waiting.md](cost-of-waiting.md)).
+
+The rank's own view cannot tell the two cases apart, so it asks a third helper (766d7f8), and a helper's entry in etcd keeps its last four addresses. The question waits 0.25 s,
+by when most blocks are staged, and a rank that several helpers have held up opens no connection for it. An open has no view to ask in, so its third call now comes within 1.8 s.
+`simulate --moved` aims at this case. Its first 5,000 seeds pass, but narrowly: the longest stall is 1.95 s.
+
+[slow-link-in-a-long-burst.md](slow-link-in-a-long-burst.md) has what the budget did not cover.
