@@ -120,10 +120,12 @@ class Signal {
 
 [[nodiscard]] inline auto sleep(Loop& loop, Duration time) { return Bell(loop).within(time); }
 
-// Between a half and one and a half times `time`, so that nodes which fail together do not retry together.
-inline Duration jittered(Loop& loop, Duration time) {
-  return time / 2 + Duration(loop.random() % static_cast<uint64_t>(time.count() + 1));
+inline Duration random_part(Loop& loop, Duration time) {
+  return Duration(loop.random() % static_cast<uint64_t>(time.count() + 1));
 }
+
+// Between a half and one and a half times `time`, so that nodes which fail together do not retry together.
+inline Duration jittered(Loop& loop, Duration time) { return time / 2 + random_part(loop, time); }
 
 // Runs `work` on a worker thread and delivers what it returns. It must own all that it uses.
 template <class T, class Work>

@@ -23,7 +23,7 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, Inst
       hedge.ask(std::exchange(first, {}), deadline - loop.now());
       // A second call doubles the work, but must have the time to get through.
       const auto calls = static_cast<int64_t>(hedge.calls());
-      const Duration in_crowd = rank.tempo.leisure() > 0ms ? (deadline - loop.now()) / 3 : 0ms;
+      const Duration in_crowd = rank.tempo.in_crowd() ? (deadline - loop.now()) / 3 : 0ms;
       next_call =
           loop.now() + std::min(rank.tempo.patience() * calls, std::max<Duration>(250ms * calls, in_crowd));
       if (asked == 0) next_call = std::min(next_call, std::max(first_due, loop.now() + 250ms));

@@ -39,6 +39,7 @@ void Effort::note_hold_up(Rank& rank) {
   for (const Address& earlier : held_up_by) rank.shun(earlier);
   if (met_again()) held_up_by.pop_back();
   held_up_by.push_back(helper);
+  if (held_up_by.size() >= 2 && rank.tempo.in_crowd()) resume = rank.loop.now() + rank.retreat(retreats++);
 }
 
 void Effort::begin_budget(Rank& rank, Duration budget) {

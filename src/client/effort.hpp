@@ -30,7 +30,8 @@ struct Effort {
   void turn_to(Address next);
   // The rank's other blocks keep away from it too.
   void leave_helper(Rank& rank);
-  // The helper has been silent, stuck or slow, so this block does not come back to it.
+  // The helper has been silent, stuck or slow, so this block does not come back to it. In a crowd, a second
+  // such helper is a sign of overload, and the block stays away for a while.
   void note_hold_up(Rank& rank);
   // Call it at the helper's first offer.
   void begin_budget(Rank& rank, Duration budget);
@@ -42,6 +43,7 @@ struct Effort {
   Digest digest;
   Instant began;
   Instant rested;  // When an attempt last stopped staging it.
+  Instant resume;  // It makes no offer before this.
   uint64_t attempts = 0;
   uint64_t preference = 0;
   Address helper;
@@ -62,6 +64,8 @@ struct Effort {
   uint32_t refusals = 0;      // How many helpers were gone, or sent it away.
   uint32_t setbacks = 0;      // How many helpers it has left for being silent or stuck.
   uint32_t slow_helpers = 0;  // How many have used up their budget.
+  uint32_t retreats = 0;
+  uint32_t yields = 0;  // How many grants it has given back because the link was full.
 };
 
 }  // namespace tp

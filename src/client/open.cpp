@@ -24,6 +24,8 @@ Task<Result<Opened>> open_run(Rank& rank, Open request, Duration timeout) {
   Error cause{Code::kTimeout, "no answer"};
   Instant next_call = loop.now();
   size_t denials = 0;
+  uint32_t silences = 0;
+  Instant resume;
   for (uint32_t failures = 0; loop.now() < deadline;) {
     if (loop.now() >= next_call) {
       uint64_t preference = 0;
@@ -33,7 +35,7 @@ Task<Result<Opened>> open_run(Rank& rank, Open request, Duration timeout) {
       // When all are slow, as at the start of a large job, more calls would only add to the load.
       const bool full = hedge.calls() == Hedge<Open>::kMostCalls;
       const Duration gap = std::min(hedge_time * static_cast<int64_t>(hedge.calls()), kLongestGap);
-      next_call = full ? deadline : loop.now() + gap;
+      next_call = full || silences >= 2 ? deadline : loop.now() + gap;
     }
     auto answer = co_await hedge.next(std::min(next_call, deadline));
     if (!answer) continue;
@@ -45,8 +47,12 @@ Task<Result<Opened>> open_run(Rank& rank, Open request, Duration timeout) {
     if (is_final(cause) || (cause.code == Code::kDenied && ++denials == kDenialsToBelieve))
       co_return fail(cause);
     cause.message = blame(answer->from, cause);
-    if (failures >= 2) rank.doubt_view();
-    next_call = loop.now() + pause_after(rank, failures++);
+    if (cause.code == Code::kTimeout && rank.tempo.in_crowd()) {
+      resume = loop.now() + rank.retreat(silences++ / 2);
+    } else if (failures >= 2) {
+      rank.doubt_view();
+    }
+    next_call = std::max(resume, loop.now() + pause_after(rank, failures++));
   }
   co_return fail(Code::kUnavailable, "cannot open {} within {:.3g} s; is the pool up? Last error: {}",
                  to_string(request.declaration.id), to_seconds(timeout), cause.message);

@@ -86,7 +86,21 @@ bool Rank::shuns_on_machine_of(const Address& helper) const {
 
 void Rank::adopt(View view) {
   // When every lease has expired at once, the helpers are most likely still there.
-  if (view.version() > view_.version() && view.size() > 0) view_ = std::move(view);
+  if (view.version() > view_.version() && view.size() > 0) {
+    view_ = std::move(view);
+    machines_ = view_.machines();
+  }
+}
+
+Duration Rank::retreat(uint32_t earlier) const {
+  constexpr Duration kFirstSpan = 3s;
+  return random_part(loop, kFirstSpan * (1 << std::min(earlier, 2U)));
+}
+
+void Rank::heard_of_crowd(uint64_t crowd, uint64_t helpers) {
+  if (helpers == 0) helpers = pool_size();
+  tempo.expect(crowd, helpers);
+  stagger.note_pool(crowd * helpers, machines_);
 }
 
 void Rank::heard_of_view(int64_t version, const Address& from) {
@@ -96,7 +110,7 @@ void Rank::heard_of_view(int64_t version, const Address& from) {
 
 Task<> Rank::fetch_at_leisure(int64_t version, Address from) {
   means_to_fetch_ = true;
-  if (tempo.leisure() > 0ms) co_await sleep(loop, jittered(loop, tempo.leisure()));
+  if (tempo.in_crowd()) co_await sleep(loop, jittered(loop, tempo.leisure()));
   means_to_fetch_ = false;
   if (version > view_.version() && !fetching_) co_await fetch_view(std::move(from));
 }
@@ -158,7 +172,7 @@ Duration pause_after(Rank& rank, uint32_t failures) {
   constexpr uint32_t kFreeFailures = 48;
   // While the whole pool is down, the ranks of a large burst would do nothing but connect.
   constexpr uint32_t kFreeInCrowd = 12;
-  if (rank.tempo.leisure() > 0ms && failures > kFreeInCrowd)
+  if (rank.tempo.in_crowd() && failures > kFreeInCrowd)
     return jittered(rank.loop, 30ms * std::min(failures - kFreeInCrowd, 30U));
   if (failures < std::clamp<size_t>(rank.pool_size(), 2, kFreeFailures)) return 0ms;
   return jittered(rank.loop, 3ms * std::min(failures, 60U));

@@ -39,18 +39,20 @@ class Rank {
   // A helper that it is connected to, or else a seed. Empty if it shuns those.
   [[nodiscard]] Address likely_survivor();
   [[nodiscard]] bool has_idle_link(const Address& helper) const;
+  // A random time to stay away from a pool that does not answer, after doing that so many times before. Calls
+  // that come faster than links can carry them would otherwise never get through.
+  [[nodiscard]] Duration retreat(uint32_t earlier) const;
   // Keeps new blocks away from a helper for a while.
   void shun(const Address& helper);
   [[nodiscard]] bool shuns(const Address& helper) const;
+  [[nodiscard]] size_t machines() const { return machines_; }
   [[nodiscard]] size_t pool_size() const { return view_.size(); }
 
   void adopt(View view);
   // Fetches the view in the background if `version` is newer.
   void heard_of_view(int64_t version, const Address& from);
   // So many blocks for each of so many helpers. Older helpers give 0 for those, and then the view stands in.
-  void heard_of_crowd(uint64_t crowd, uint64_t helpers) {
-    tempo.expect(crowd, helpers > 0 ? helpers : pool_size());
-  }
+  void heard_of_crowd(uint64_t crowd, uint64_t helpers);
   // For when helpers in the view do not answer.
   void doubt_view();
 
@@ -78,6 +80,7 @@ class Rank {
 
   std::vector<Address> seeds_;
   View view_;
+  size_t machines_ = 0;  // In the view.
   bool means_to_fetch_ = false;
   bool fetching_ = false;
   Instant doubted_;

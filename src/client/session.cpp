@@ -155,7 +155,7 @@ class Session::State {
     if (!effort->staged) {
       // When a whole queue is turned out at once, ranks that share a thread must still answer in time.
       const auto may_end_early = [&] {
-        return effort->attempts > 1 && rank_.tempo.leisure() > 0ms && state.history.may_refuse(block);
+        return effort->attempts > 1 && rank_.tempo.in_crowd() && state.history.may_refuse(block);
       };
       Staging staging(rank_, state.run, block, *effort);
       Result<Staged> staged = co_await staging.run(called + kLastOffer, commit_by, may_end_early);
@@ -210,8 +210,8 @@ class Session::State {
 
   RunHandle add_run(const Declaration& declaration, Opened opened) {
     rank_.adopt(std::move(opened.view));
-    rank_.tempo.expect(opened.crowd, rank_.pool_size());
-    rank_.stagger.expect(opened.new_blocks, declaration.slot_count());
+    rank_.heard_of_crowd(opened.crowd, 0);
+    rank_.stagger.expect(opened.new_blocks, declaration.slot_count(), rank_.machines());
     rank_.tempo.expect_company(declaration.slot_count());
     const auto same = [&](const RunState& state) { return state.run.declaration.id == declaration.id; };
     const auto handle = static_cast<RunHandle>(std::ranges::find_if(runs_, same) - runs_.begin());

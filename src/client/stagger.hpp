@@ -1,8 +1,8 @@
 // When a rank first calls in a large burst. No I/O.
 //
 // If all call at once, links drop packets for seconds, and the first commits are among them. Yet most ranks
-// only join a queue. Runs take their turns in a fixed order, so a rank that queued for long in its last step
-// spends a part of that time before it calls.
+// only join a queue. A call costs less than its block does, so calls fit if they come as fast as the pool
+// serves them. A rank therefore calls a little before the time at which its turn came in its last step.
 #pragma once
 
 #include <algorithm>
@@ -14,33 +14,59 @@ namespace tp {
 
 class Stagger {
  public:
-  void note_queued(Duration held) {
-    if (held >= kLeastQueued) spread_over(std::min(held * 2 / 3, kMostDelay));
+  // A step of all open runs has so many blocks, for a pool on so many machines.
+  void note_pool(uint64_t blocks, size_t machines) {
+    most_ = std::max(kUsualMost, links_need(blocks, machines));
   }
   // Before its first step a rank knows only how many blocks the new runs have. A small run is no part of
   // the flood, and passes the queues.
-  void expect(uint64_t blocks, uint64_t own_blocks) {
-    if (blocks >= kLeastExpected && own_blocks >= kLeastOwn)
-      spread_over(kMostFirstDelay * static_cast<int64_t>(std::min(blocks, kMostExpected)) /
-                  int64_t{kMostExpected});
+  void expect(uint64_t new_blocks, uint64_t own_blocks, size_t machines) {
+    if (new_blocks < kLeastExpected || own_blocks < kLeastOwn) return;
+    const auto counted = static_cast<int64_t>(std::min(new_blocks, kMostExpected));
+    first_span_ = std::max(kFirstSpan * counted / int64_t{kMostExpected}, links_need(new_blocks, machines));
   }
+  void note_queued(Duration held) { queued_ += held; }
 
-  // For a new step. The delay is no part of the next step's measure, so it ends once the queues do.
+  // For a new step. While the rank meets no queue, the delay falls ever faster.
   Duration take_delay(uint64_t random) {
-    return std::exchange(span_, 0ms) * static_cast<int64_t>(random % 101) / 100;
+    const auto part_of = [&](Duration span) { return span * static_cast<int64_t>(random % 1001) / 1000; };
+    const Duration queued = std::exchange(queued_, 0ms);
+    const Duration turn = delay_ + queued;
+    if (queued >= kLeastQueued) kept_percent_ = kMostKeptPercent;
+    delay_ = turn < kLeastTurn ? 0ms : turn * kept_percent_ / 100;
+    if (queued < kLeastQueued) kept_percent_ = std::max(kept_percent_ - 25, 0);
+    if (delay_ > most_) delay_ = part_of(most_);
+    if (first_span_ > 0ms) {
+      delay_ = part_of(std::exchange(first_span_, 0ms));
+      kept_percent_ = kMostKeptPercent;
+    }
+    return delay_;
   }
 
  private:
-  static constexpr Duration kLeastQueued = 1500ms;
-  static constexpr Duration kMostDelay = 5s;
+  static constexpr Duration kLeastTurn = 300ms;
+  static constexpr Duration kLeastQueued = 50ms;
+  static constexpr int kMostKeptPercent = 85;
+  static constexpr Duration kUsualMost = 5s;
+  static constexpr Duration kLongestDelay = 15s;
   static constexpr uint64_t kLeastExpected = 30'000;
   static constexpr uint64_t kLeastOwn = 200;
   static constexpr uint64_t kMostExpected = 80'000;
-  static constexpr Duration kMostFirstDelay = 3s;
+  static constexpr Duration kFirstSpan = 3s;
+  static constexpr double kCallsPerSecond = 4000;  // What a poor link carries, each on a new connection.
 
-  void spread_over(Duration span) { span_ = std::max(span_, span); }
+  // A pool on one machine is taken to have its ranks there too.
+  static Duration links_need(uint64_t blocks, size_t machines) {
+    if (machines < 2) return 0ms;
+    const double seconds = static_cast<double>(blocks) / kCallsPerSecond / static_cast<double>(machines);
+    return from_seconds(std::min(seconds, to_seconds(kLongestDelay)));
+  }
 
-  Duration span_{0};
+  Duration most_ = kUsualMost;
+  Duration first_span_{0};
+  Duration delay_{0};
+  Duration queued_{0};
+  int kept_percent_ = kMostKeptPercent;
 };
 
 }  // namespace tp

@@ -38,7 +38,8 @@ Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off, std::func
     }
     effort_.leave_helper(rank_);
     ++effort_.preference;
-    if (++effort_.failures >= 2) rank_.doubt_view();
+    // In a crowd a few failures are the rule, and a view is a large answer.
+    if (++effort_.failures >= (rank_.tempo.in_crowd() ? 8 : 2)) rank_.doubt_view();
     if (effort_.failures == 1 && may_end_early()) co_return fail(Code::kUnavailable, "{}", reason_);
     co_await sleep(loop, std::min(pause_after(rank_, effort_.failures), last_offer - loop.now()));
   }
@@ -51,7 +52,8 @@ Task<std::optional<Result<Staged>>> Staging::try_helper(Instant last_offer, Inst
     if (!grant) co_return std::nullopt;
     if (!*grant) co_return fail(grant->error());
     if ((*grant)->reply.staged) co_return std::move(*(*grant)->reply.staged);
-    effort_.transfer = std::make_unique<Transfer>(rank_, effort_.helper, std::move(**grant), patience());
+    effort_.transfer = std::make_unique<Transfer>(rank_, effort_.helper, std::move(**grant), patience(),
+                                                  rank_.tempo.clear_round_trip(effort_.yields));
   }
   std::optional<Result<Staged>> staged;
   do {
@@ -65,6 +67,11 @@ Task<std::optional<Result<Staged>>> Staging::try_helper(Instant last_offer, Inst
     co_return std::nullopt;
   }
   const std::unique_ptr<Transfer> ended = std::move(effort_.transfer);
+  if (ended->has_yielded()) {
+    ++effort_.yields;
+    note_wait(staged->error().message);
+    co_return co_await try_helper(last_offer, cut_off);
+  }
   if (*staged && (*staged)->binding)
     rank_.note_speed(effort_.helper, to_seconds(std::min(ended->elapsed(), budget())) / weight_bytes());
   co_return staged;
@@ -73,6 +80,7 @@ Task<std::optional<Result<Staged>>> Staging::try_helper(Instant last_offer, Inst
 // Gives a grant from effort.helper or its failure, or nothing once it is too late for either.
 Task<std::optional<Result<Grant>>> Staging::wait_for_grant(Instant last_offer) {
   Loop& loop = rank_.loop;
+  if (effort_.resume > loop.now()) co_await sleep(loop, std::min(effort_.resume, last_offer) - loop.now());
   while (loop.now() < last_offer) {
     if (!effort_.offer) make_offer();
     const bool doubtful = rank_.shuns(effort_.helper);
@@ -199,6 +207,7 @@ void Staging::make_offer() {
   // An offer keeps its patience to the end, so the rank renews it when that should have changed.
   Duration hold = std::max(12 * patience, 3 * waited);
   if (patience >= kMostUsualPatience) hold = patience == kMostUsualPatience ? kLongestHold : patience;
+  if (effort_.setbacks > 0 && rank_.tempo.in_crowd()) hold = kLongestHold;
   if (mode == Encode::kAuto && !effort_.told_to_wait) hold = 0ms;
   const Offer request{
       .block = {run_.declaration.id, block_.step, block_.slot},
@@ -214,7 +223,8 @@ void Staging::make_offer() {
       .patience_ms = as_ms(patience),
       .left = effort_.held_up_by.size() == 1 ? effort_.held_up_by.front() : Address(),
       .group = run_.group_of(block_.slot),
-      .lost = effort_.asks_the_way};
+      .lost = effort_.asks_the_way,
+      .can_sound = true};
   Buffers values;
   if (!request.encoded && raw_bytes_ <= kMostOfferedBytes) {
     for (const Chunk& chunk : chunks_of(block_.box, field_.dtype))
@@ -231,7 +241,7 @@ Result<Grant> Staging::read_answer(Result<OfferReply> reply) {
     return fail(reply.error());
   }
   offer->lease.keep();
-  if (rank_.tempo.leisure() > 0ms) rank_.stagger.note_queued(reply->held_ms * 1ms);
+  if (rank_.tempo.in_crowd()) rank_.stagger.note_queued(reply->held_ms * 1ms);
   const Duration took = rank_.loop.now() - offer->asked - reply->held_ms * 1ms;
   rank_.tempo.note_answer(took);
   effort_.met_delay = effort_.met_delay || took > kLeastPatience;

@@ -23,6 +23,8 @@ class Tempo {
   }
 
   void note_answer(Duration took) {
+    quickest_ = std::min(quickest_, took);
+    ++answers_;
     took = std::min(took, patience_);  // Any more was the rank's own delay in reading the answer.
     patience_ =
         std::clamp(std::max(3 * took, patience_ / 4), least_, std::max(patience_, kMostUsualPatience));
@@ -45,12 +47,21 @@ class Tempo {
     return std::max(patience_, patience);
   }
   [[nodiscard]] Duration leisure() const { return leisure_for(least_); }
+  [[nodiscard]] bool in_crowd() const { return leisure() > 0ms; }
+  // The longest round trip that shows a clear link, for a block that has given back so many grants. In the
+  // end it grows, so that the block gets through even if others keep the link full.
+  [[nodiscard]] Duration clear_round_trip(uint32_t yields) const {
+    const Duration empty_link = answers_ >= kAnswersToKnowLink ? quickest_ : 0ms;
+    return empty_link + 50ms + 10ms * (std::max(yields, kFreeYields) - kFreeYields);
+  }
   // What a commit should have left of its attempt, if the block has met a slow pool.
   [[nodiscard]] Duration commit_time() const { return std::min<Duration>(patience_ * 7 / 2, 1750ms); }
 
  private:
   static constexpr Duration kMostPatience = 8s;
   static constexpr Duration kCalmAfter = 5min;
+  static constexpr uint64_t kAnswersToKnowLink = 5;
+  static constexpr uint32_t kFreeYields = 10;
 
   static Duration raised(Duration patience) {
     return std::min(patience * (patience < 2s ? 4 : 2), kMostPatience);
@@ -58,6 +69,8 @@ class Tempo {
 
   Duration least_ = kLeastPatience;
   Duration patience_ = kLeastPatience;
+  Duration quickest_ = kMostPatience;
+  uint64_t answers_ = 0;
   std::string last_holder_;
   Instant last_held_up_ = Instant::min();
   Instant others_held_up_ = Instant::min();

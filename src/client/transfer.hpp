@@ -13,8 +13,8 @@ struct Grant {
 
 class Transfer {
  public:
-  // The helper may be silent for `patience`.
-  Transfer(Rank& rank, Address helper, Grant grant, Duration patience);
+  // The helper may be silent for `patience`. If it asks for a sounding, a round trip within `clear` passes.
+  Transfer(Rank& rank, Address helper, Grant grant, Duration patience, Duration clear);
 
   // Gives STAGED or a failure. It gives nothing at the deadline, or once it will_miss(due), and then holds no
   // buffer of the block's.
@@ -22,20 +22,32 @@ class Transfer {
                                           Instant deadline, Instant due);
   // True if half of its time has gone, and the chunks arrive too slowly for the rest.
   [[nodiscard]] bool will_miss(Instant due) const;
+  // True if it failed only because the link was full. The block may be offered to the same helper again.
+  [[nodiscard]] bool has_yielded() const { return yielded_; }
   [[nodiscard]] Duration elapsed() const { return rank_.loop.now() - began_; }
 
  private:
   // A count of the chunks that have arrived, or the answer.
   using Event = std::variant<uint64_t, Result<Staged>>;
 
+  [[nodiscard]] uint32_t heartbeat_ms() const;
+  void ask_for_staged();
+  void sound(const FieldSpec& field, const OutgoingBlock& block);
+  Result<> read_sounding(const Result<bool>& clear);
+  void keep_link();
   Task<> send_chunks(const FieldSpec& field, const OutgoingBlock& block);
+  void send_chunk(const FieldSpec& field, const OutgoingBlock& block, uint32_t number, const Chunk& chunk);
 
   Rank& rank_;
   Rank::Lease lease_;
   Grant grant_;  // has_chunk also covers those that have been sent.
+  Duration patience_;
+  Duration clear_;
   Instant began_;
   Instant reported_;
   uint64_t received_ = 0;
+  bool yielded_ = false;
+  std::optional<Inbox<Result<bool>>> sounding_;
   Inbox<Event> events_;
 };
 

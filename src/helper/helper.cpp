@@ -80,8 +80,8 @@ class Helper::Parts {
     constexpr Duration kCheckPeriod = 20ms;
     constexpr Duration kLogPeriod = 5s;
     membership_.update();
-    intake_.stop_granting();
     write_back_.flush_everything();
+    co_await intake_.close();
     Instant logged = node_.loop.now();
     while (const char* obstacle = drain_obstacle()) {
       if (node_.loop.now() - logged >= kLogPeriod) {

@@ -78,6 +78,7 @@ Result<> Link::shake_hands(ByteSpan& input) {
   outbox_.push(Buffer(opening_->handshake.take_output()));
   if (!outcome) {
     // A peer of another version learns ours, and can tell its user.
+    active_at_ = reactor_.now();
     if (outbox_.bytes() > 0) (void)outbox_.send_some(*socket_, kFarewellBytes);
     return outcome;
   }
@@ -171,6 +172,7 @@ void Link::request_flush() {
 }
 
 void Link::flush() {
+  socket_->insist(reactor_.now() - expedited_at_ < kLongestPause);
   const Result<bool> took_all = outbox_.send_some(*socket_, kTurnBytes);
   if (!took_all) return abandon(took_all.error());
   if (!*took_all) return socket_->when_writable(step(&Link::flush));
@@ -196,7 +198,10 @@ void Link::abandon(Error why) {
 void Link::shut() {
   live_ = false;
   if (opening_) reactor_.cancel(opening_->deadline);
-  if (outbox_.bytes() > 0) socket_->discard_on_close();
+  // A reset is one packet, and is never sent again. An orderly close is four, and only a last answer needs
+  // it.
+  const bool has_answered = address_.empty() && reactor_.now() - active_at_ < kLongestPause;
+  if (socket_ && (outbox_.bytes() > 0 || !has_answered)) socket_->discard_on_close();
   socket_.reset();
   opening_.reset();
   outbox_ = {};

@@ -8,6 +8,8 @@
 namespace tp::net {
 namespace {
 
+constexpr int kTcpRtoMinUs = 45;  // TCP_RTO_MIN_US, from Linux 6.15 on. Older kernels keep their 200 ms.
+constexpr int kLeastResendDelayUs = 50'000;
 constexpr int kListenBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
 constexpr int kProbeAfterIdleS = 45;   // Over the usual time between steps, so a link in use is never probed.
 constexpr int kProbeIntervalS = 5;
@@ -45,6 +47,8 @@ Result<Socket> Socket::open(Reactor& reactor, const Endpoint& endpoint) {
   socket->set_option(IPPROTO_TCP, TCP_KEEPIDLE, kProbeAfterIdleS);
   socket->set_option(IPPROTO_TCP, TCP_KEEPINTVL, kProbeIntervalS);
   socket->set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
+  socket->set_option(IPPROTO_TCP, kTcpRtoMinUs, kLeastResendDelayUs);
+  socket->set_option(IPPROTO_TCP, TCP_QUICKACK, 0);  // An answer soon follows, and carries the ACK.
   // Loopback has no congestion to avoid, and where BBR is the default its pacing costs a timer for each
   // packet.
   constexpr std::string_view kUnpaced = "reno";
@@ -68,7 +72,12 @@ Result<Socket> Socket::listen(Reactor& reactor, const Endpoint& endpoint) {
                  ::listen(socket->number(), kListenBacklog) != 0)) {
     return system_failure();
   }
+  if (socket) socket->set_option(IPPROTO_TCP, TCP_QUICKACK, 0);  // listen() has cleared it.
   return socket;
+}
+
+void Socket::insist(bool on) {
+  if (std::exchange(insists_, on) != on) set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, on ? 1 : 0);
 }
 
 Result<std::optional<Socket>> Socket::accept() {

@@ -63,6 +63,7 @@ class Node {
   void ask(const Address& address, const Request& request, Duration patience,
            const Inbox<Answer<typename Request::Reply>>& answers, size_t from = 0) {
     const LinkId link = peers.link(address);
+    rpc.expedite(link);
     rpc.call(link, request, {.patience = patience},
              [this, link, patience, answers, from](Result<typename Request::Reply> result) {
                if (!result && result.error().code == Code::kTimeout) peers.reset_if_dead(link, patience);
@@ -81,6 +82,7 @@ class Node {
   [[nodiscard]] Duration patience() const {
     return usual_patience(directory.crowd(), directory.ring().size());
   }
+  [[nodiscard]] bool in_crowd() const { return leisure_for(patience()) > 0ms; }
 
   // Counts an event, for metrics and for tests that a rare path was reached. `event` is a literal.
   void count(std::string_view event, uint64_t amount = 1) { counters[event] += amount; }

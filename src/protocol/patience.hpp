@@ -17,6 +17,9 @@ constexpr Duration kMostUsualPatience = 500ms;  // Up to this, a paused helper i
 // That leaves a commit the time to get past the same helper.
 constexpr Duration kBudget = 2 * kMostUsualPatience;
 
+// Above this, one block or call for each helper can fill a machine's link.
+constexpr size_t kLargestSmallPool = 64;
+
 // For a burst of `crowd` blocks on each of so many helpers.
 inline Duration usual_patience(uint64_t crowd, uint64_t helpers) {
   const auto blocks = static_cast<int64_t>(std::min<uint64_t>(crowd, 1'000'000));

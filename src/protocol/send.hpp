@@ -57,8 +57,9 @@ struct OfferReply {
   std::optional<Staged> staged;  // kGranted: the values came with the offer, and staging was quick.
   bool stuck = false;            // kElsewhere: it has made no headway, which may hold for the others too.
   uint32_t grace_ms = 0;         // As in WaitReport.
+  bool sound_first = false;      // kGranted: send at most one chunk until Sound has been answered with true.
   MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms, move_to, staged, stuck,
-                 grace_ms)
+                 grace_ms, sound_first)
 };
 
 // Why an offer stays queued.
@@ -99,9 +100,23 @@ struct Offer {
   uint32_t patience_ms = 0;  // How long the rank bears with a helper that makes no headway.
   Address left;              // A helper that has held this block up, and should not get its second copy.
   uint64_t group = 0;
-  bool lost = false;  // Much of the rank's view is gone, so it asks to be sent to the group's helper.
+  bool lost = false;       // Much of the rank's view is gone, so it asks to be sent to the group's helper.
+  bool can_sound = false;  // Older ranks cannot.
   MSGPACK_DEFINE(block, digest, box, label, value_range, encoded, waited_ms, hold_ms, beat_ms, patience_ms,
-                 left, group, lost)
+                 left, group, lost, can_sound)
+};
+
+// Tries the way that the block and its commit will take. It is answered once the helper has so many `chunks`:
+// with true if that was within `clear_ms` of the grant. Otherwise the grant is void, and the rank offers the
+// block again.
+struct Sound {
+  static constexpr uint16_t kType = 8;
+  using Reply = bool;
+  uint64_t transfer = 0;
+  uint32_t heartbeat_ms = 0;
+  uint64_t chunks = 0;
+  uint32_t clear_ms = 0;
+  MSGPACK_DEFINE(transfer, heartbeat_ms, chunks, clear_ms)
 };
 
 // Sent on a grant, ahead of the chunks. Progress reports count the chunks received.

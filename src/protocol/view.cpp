@@ -1,5 +1,7 @@
 #include "protocol/view.hpp"
 
+#include <set>
+
 #include "base/digest.hpp"
 
 namespace tp {
@@ -12,6 +14,12 @@ View::View(int64_t version, const std::vector<Address>& helpers) : version_(vers
 Address View::at(size_t position) const {
   const std::string_view padded = std::string_view(addresses_).substr(position * width_, width_);
   return Address(padded.substr(0, padded.find(' ')));
+}
+
+size_t View::machines() const {
+  std::set<std::string> hosts;
+  for (size_t position = 0; position < size(); ++position) hosts.emplace(host_of(at(position)));
+  return hosts.size();
 }
 
 Address View::choice(uint64_t group, uint64_t preference) const {

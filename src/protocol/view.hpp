@@ -15,6 +15,7 @@ class View {
 
   [[nodiscard]] int64_t version() const { return version_; }
   [[nodiscard]] size_t size() const { return width_ == 0 ? 0 : addresses_.size() / width_; }
+  [[nodiscard]] size_t machines() const;  // By their host names or addresses.
   [[nodiscard]] Address at(size_t position) const;
 
   // A group's helpers in order of preference. The first choices of consecutive groups go round the pool, and

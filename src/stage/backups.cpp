@@ -20,6 +20,7 @@ void Backups::on_copy(const Copy& request, const Caller& caller, const Buffer& p
     return caller.refuse({Code::kUnavailable, "the helper has restarted"});
   if (node_.draining) return caller.refuse({Code::kUnavailable, "the helper is draining"});
   if (holdings_.full()) return caller.refuse({Code::kUnavailable, "the helper's staging space is full"});
+  caller.expedite_next();
   Result<Record> record = decode_record(payload);
   if (!record) return caller.refuse({Code::kUnavailable, record.error().message});
   if (const HeldRef known = holdings_.find({record->run, record->header.step}, request.id)) {

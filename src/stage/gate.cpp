@@ -56,13 +56,24 @@ void Gate::release(const Permit& permit) {
   window_.close(permit.bytes);
   const Duration took = loop_.now() - permit.given;
   senders_.close(permit.machine, permit.bytes, took);
-  if (const Duration rest = senders_.rest(permit.machine, took, pool_size_()); rest > 0ms) {
-    loop_.at(loop_.now() + rest, [this, machine = permit.machine] {
-      senders_.wake(machine);
-      pump();
-    });
-  }
+  wake_after(permit.machine, senders_.rest(permit.machine, took, pool_size_()));
   pump();
+}
+
+void Gate::take_back(const Permit& permit) {
+  received(0);
+  window_.close(permit.bytes);
+  wake_after(permit.machine, senders_.yield(permit.machine, permit.bytes, loop_.now() - permit.given,
+                                            pool_size_(), loop_.random()));
+  pump();
+}
+
+void Gate::wake_after(uint64_t machine, Duration rest) {
+  if (rest == 0ms) return;
+  loop_.at(loop_.now() + rest, [this, machine] {
+    senders_.wake(machine);
+    pump();
+  });
 }
 
 void Gate::pump() {

@@ -43,6 +43,12 @@ class Gate {
   void enter(Request request);
   void received(uint64_t bytes);
   void release(const Permit& permit);
+  // True if the permit's rank should try its link before it sends.
+  [[nodiscard]] bool wants_sounding(const Permit& permit) const {
+    return senders_.needs_sounding(permit.machine, permit.bytes, pool_size_());
+  }
+  // In place of release(), if that link was full.
+  void take_back(const Permit& permit);
   void pump();
   void turn_all_away();
   // Sends the last offers in the queue, about `bytes` of them, to another helper. Returns how many bytes that
@@ -74,6 +80,7 @@ class Gate {
     Loop::TimerId timer = 0;
   };
 
+  void wake_after(uint64_t machine, Duration rest);
   void wait_on(Waiting& waiting, Duration pause);
   void remind(Waiting& waiting);
   [[nodiscard]] Duration expected_wait(const Request& request);

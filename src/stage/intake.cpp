@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kLogPeriod = 5s;
 constexpr Duration kLongWait = 1s;  // A rank that waits longer is about to be told that the pool is busy.
 constexpr Duration kLongestSetUp = 300ms;
+constexpr Duration kQuietMoment = 500ms;
+constexpr Duration kLongestTurns = 4500ms;
+constexpr Duration kJamAge = 2s;
+constexpr Duration kJamSlack = 3s;  // In a jam a report may be lost a few times, and its rank should stay.
 constexpr size_t kMostWaiting = 20'000;
 constexpr size_t kMostWaitingWithValues = 2048;
 constexpr uint64_t kTypicalRatio = 4;
@@ -22,12 +26,16 @@ Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_
     : node_(node),
       holdings_(holdings),
       wake_ledger_(std::move(wake_ledger)),
+      jam_(node, [this] { gate_.pump(); }),
       gate_(
-          node.loop, [this] { return has_enough_in_hand() || transfers_.disks_are_behind(); },
+          node.loop,
+          [this] {
+            return has_enough_in_hand() || transfers_.disks_are_behind() || jam_.holds() || closing_;
+          },
           [this] { return node_.directory.ring().size(); }),
       balancer_(node, gate_,
                 [this] { return !node_.draining && !holdings_.full() && !transfers_.disks_are_behind(); }),
-      transfers_(node, holdings, copier, write_back, proposer, gate_, limit_,
+      transfers_(node, holdings, copier, write_back, proposer, gate_, limit_, jam_,
                  std::bind_front(&Intake::log_busy, this)),
       logged_(node.loop.now() - kLogPeriod) {
   node_.serve(this, &Intake::on_offer, Access::kAnyKey);
@@ -35,6 +43,21 @@ Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_
     gate_.forget_link(link);
     transfers_.forget_link(link);
   });
+}
+
+// If most of a large pool sent its ranks on at once, their new connections would drown the commits in flight
+// and the ledgers' handovers. So those get a quiet moment, and then the drainers take turns.
+Task<> Intake::close() {
+  const size_t before = node_.directory.ring().size();
+  if (before > kLargestSmallPool && node_.in_crowd()) {
+    closing_ = true;
+    co_await sleep(node_.loop, kQuietMoment);
+    const size_t leavers = before - std::min(before, node_.directory.ring().size());
+    const Duration turns = kLongestTurns * static_cast<int64_t>(leavers) / static_cast<int64_t>(before);
+    co_await sleep(node_.loop, random_part(node_.loop, turns));
+    closing_ = false;
+  }
+  gate_.turn_all_away();
 }
 
 bool Intake::has_enough_in_hand() {
@@ -66,18 +89,18 @@ Result<RunRef> Intake::screen(const Offer& offer, const Buffer& payload, const P
   if (!payload.empty() && payload.size() != raw)
     return fail(Code::kInvalid, "the offer has {} bytes of values, and its box needs {}", payload.size(),
                 raw);
-  if (node_.draining) return fail(Code::kUnavailable, "the helper is draining");
+  if (refuses_all()) return fail(Code::kUnavailable, "the helper is draining");
   if (holdings_.full())
     return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
   if (gate_.waiting() >= kMostWaiting) return fail(Code::kUnavailable, "too many offers are waiting");
   return run;
 }
 
-// The best choice for the offer's group in this helper's view, if that is another helper.
-Address Intake::other_home(const Offer& offer) const {
+// The best choice for an offer's group in this helper's view, if that is another helper.
+Address Intake::other_home(uint64_t group, const Address& left) const {
   const View& view = node_.directory.view();
   if (view.size() == 0) return {};
-  const Address home = view.choice(offer.group, view.choice(offer.group, 0) == offer.left ? 1 : 0);
+  const Address home = view.choice(group, view.choice(group, 0) == left ? 1 : 0);
   return home == node_.self.address ? Address() : home;
 }
 
@@ -87,9 +110,9 @@ void Intake::on_offer(const Offer& offer, const Caller& caller, const Buffer& pa
   if (!screened) {
     return turn_away(caller, {.admission = Admission::kElsewhere,
                               .reason = screened.error().message,
-                              .move_to = node_.draining ? other_home(offer) : Address()});
+                              .move_to = node_.draining ? other_home(offer.group, offer.left) : Address()});
   }
-  if (const Address home = offer.lost ? other_home(offer) : Address(); !home.empty()) {
+  if (const Address home = offer.lost ? other_home(offer.group, offer.left) : Address(); !home.empty()) {
     return turn_away(caller,
                      {.admission = Admission::kMove, .reason = "the pool has changed", .move_to = home});
   }
@@ -133,13 +156,19 @@ void Intake::queue(const RunRef& run, const Offer& offer, const Caller& caller, 
                [this, run, offer, values, caller, came](const Gate::Permit& permit) {
                  transfers_.grant(run, offer, values, caller, permit, node_.loop.now() - came);
                },
-               [this, caller, came, patience](Duration wait, const Address& move_to) {
-                 on_turned_away(caller, wait, move_to, node_.loop.now() - came, patience);
+               [this, caller, came, patience, group = offer.group, left = offer.left](
+                   Duration wait, const Address& move_to) {
+                 on_turned_away(caller, wait, refuses_all() ? other_home(group, left) : move_to,
+                                node_.loop.now() - came, patience);
                }});
   if (gate_.waiting() > 0) balancer_.wake();
 }
 
 void Intake::report_wait(const Caller& caller, Instant since, Duration pause) {
+  if (jam_.is_shared() || closing_) {
+    gate_.peers.note(node_.loop.now(), kJamAge, 2 * kJamAge);  // No other helper would do better.
+    pause += kJamSlack;
+  }
   caller.report_progress(WaitReport{why_offers_wait(), gate_.grace_ms(pause)}.packed(), pause);
   if (node_.loop.now() - since > kLongWait) log_busy(describe(why_offers_wait()));
 }
@@ -152,7 +181,7 @@ void Intake::on_turned_away(const Caller& caller, Duration wait, const Address& 
                    .held_ms = static_cast<uint32_t>(to_ms(held)),
                    .move_to = move_to,
                    .grace_ms = gate_.grace_ms()};
-  if (node_.draining) {
+  if (refuses_all()) {
     reply.admission = Admission::kElsewhere;
     reply.reason = "the helper is draining";
   } else if (transfers_.is_stuck(patience)) {

@@ -15,8 +15,8 @@ class Intake {
 
   // Forgets a block that is saved, so that sending it again makes a new record.
   void forget(const BlockName& block, const Digest& digest) { transfers_.forget(block, digest); }
-  // Call it once node.draining is set.
-  void stop_granting() { gate_.turn_all_away(); }
+  // Call it once node.draining is set. It grants nothing more, and ends once every offer has been sent away.
+  Task<> close();
   // Commits count as work in hand, so that new grants never crowd them out.
   void commit_began() {
     ++commits_;
@@ -36,10 +36,11 @@ class Intake {
  private:
   void on_offer(const Offer& offer, const Caller& caller, const Buffer& payload);
   [[nodiscard]] Result<RunRef> screen(const Offer& offer, const Buffer& payload, const Principal& who) const;
-  [[nodiscard]] Address other_home(const Offer& offer) const;
+  [[nodiscard]] Address other_home(uint64_t group, const Address& left) const;
   void queue(const RunRef& run, const Offer& offer, const Caller& caller, const Buffer& payload);
   void turn_away(const Caller& caller, OfferReply reply);
   void log_busy(std::string_view reason);
+  [[nodiscard]] bool refuses_all() const { return node_.draining && !closing_; }
   bool has_enough_in_hand();
   Task<> pump_after(Duration rest);
   [[nodiscard]] Queued why_offers_wait() const;
@@ -54,6 +55,8 @@ class Intake {
   BlockLimit limit_;
   Waves waves_;
   bool resting_ = false;
+  bool closing_ = false;  // It is draining, and still lets offers wait.
+  JamWatch jam_;
   Gate gate_;
   Balancer balancer_;
   Transfers transfers_;

@@ -1,4 +1,4 @@
-// What the holders of records say to each other, and the assembler to them. Types 48 to 55.
+// What the holders of records say to each other, and the assembler to them. Types 48 to 55, and 58.
 #pragma once
 
 #include "async/rpc.hpp"
@@ -80,6 +80,13 @@ struct AddToPack {
   uint64_t pack = 0;
   std::vector<uint64_t> sizes;
   MSGPACK_DEFINE(to, pack, sizes)
+};
+
+// The reply is true if the helper's own prepare rounds are late.
+struct AreRoundsLate {
+  static constexpr uint16_t kType = 58;
+  using Reply = bool;
+  MSGPACK_DEFINE()
 };
 
 // The asker has this much waiting. The reply is how many of those bytes the helper will take. With no bytes,

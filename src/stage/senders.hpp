@@ -5,8 +5,9 @@
 
 #include <algorithm>
 #include <unordered_map>
+#include <utility>
 
-#include "env/loop.hpp"
+#include "protocol/patience.hpp"
 
 namespace tp {
 
@@ -37,16 +38,32 @@ class Senders {
   // Unless it gives 0, the machine gets nothing until wake(), which is due after that time.
   Duration rest(uint64_t machine, Duration took, size_t pool_size) {
     Share& share = shares_[machine];
-    if (pool_size <= kLargestWithoutRests || share.granted > 0 || took <= kTarget) return 0ms;
+    if (pool_size <= kLargestSmallPool || share.granted > 0 || took <= kTarget) return 0ms;
     share.rests = true;
     return std::min(4 * (took - kTarget), kLongestRest);
+  }
+  // No rest that one helper can work out keeps hundreds from filling a link, but its ranks can try the link.
+  [[nodiscard]] bool needs_sounding(uint64_t machine, uint64_t bytes, size_t pool_size) const {
+    return pool_size > kLargestSmallPool && (bytes >= kLeastSounded || is_slow(machine));
+  }
+  // In place of close() and rest(), for a grant whose sounding `took` too long. With every helper resting
+  // like this, only a few soundings cross the machine's link at once.
+  Duration yield(uint64_t machine, uint64_t bytes, Duration took, size_t pool_size, uint64_t random) {
+    Share& share = shares_[machine];
+    share.granted -= bytes;
+    if (std::exchange(share.rests, true)) return 0ms;
+    const Duration mean =
+        std::min<Duration>(took * static_cast<int64_t>(pool_size) / kSoundingsAtOnce, kLongestYield);
+    return 1ms + mean * static_cast<int64_t>(50 + random % 101) / 100;
   }
   void wake(uint64_t machine) { shares_[machine].rests = false; }
 
  private:
-  static constexpr size_t kLargestWithoutRests = 64;
   static constexpr Duration kLongestRest = 2s;
+  static constexpr Duration kLongestYield = 6s;
+  static constexpr int64_t kSoundingsAtOnce = 8;
   static constexpr Duration kTarget = 300ms;
+  static constexpr uint64_t kLeastSounded = uint64_t{256} << 10;
   static constexpr uint64_t kFirstBytes = uint64_t{4} << 20;
   static constexpr uint64_t kMostBytes = uint64_t{48} << 20;
 

@@ -16,7 +16,7 @@ constexpr Duration kExpiryPeriod = 100ms;
 }  // namespace
 
 Transfers::Transfers(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_back,
-                     Proposer& proposer, Gate& gate, BlockLimit& limit,
+                     Proposer& proposer, Gate& gate, BlockLimit& limit, JamWatch& jam,
                      std::function<void(std::string_view)> on_busy)
     : node_(node),
       holdings_(holdings),
@@ -25,8 +25,10 @@ Transfers::Transfers(Node& node, Holdings& holdings, Copier& copier, WriteBack& 
       proposer_(proposer),
       gate_(gate),
       limit_(limit),
+      jam_(jam),
       on_busy_(std::move(on_busy)),
       first_transfer_(node.loop) {
+  node_.serve(this, &Transfers::on_sound, Access::kAnyKey);
   node_.serve(this, &Transfers::on_await, Access::kAnyKey);
   node_.serve(this, &Transfers::on_chunk, Access::kAnyKey);
   scope_.spawn(expire_transfers());
@@ -50,7 +52,8 @@ bool Transfers::disks_are_behind() const {
 // A helper that is cut off from its peers cannot ask them for room either, so ranks must not wait for it.
 bool Transfers::is_stuck(Duration patience) const {
   const Duration limit = std::max(kLongestSync, patience * 3 / 2);
-  return !syncing_.empty() && node_.loop.now() - std::max(*syncing_.begin(), last_synced_) > limit;
+  return !jam_.is_shared() && !syncing_.empty() &&
+         node_.loop.now() - std::max(*syncing_.begin(), last_synced_) > limit;
 }
 
 std::optional<uint64_t> Transfers::bytes_to_resume(const Offer& offer) const {
@@ -71,7 +74,7 @@ void Transfers::grant(const RunRef& run, const Offer& offer, const Buffer& value
   const TransferRef transfer = known;
   const Window& window = gate_.window();
   transfer->link = caller.link();
-  transfer->heard = node_.loop.now();
+  transfer->heard = transfer->granted = node_.loop.now();
   transfer->waited = offer.waited_ms * 1ms + held;
   transfer->first_tried = transfer->heard - transfer->waited;
   const Duration least_gap = gate_.senders().is_slow(caller.principal().machine) ? 1s : 300ms;
@@ -83,7 +86,12 @@ void Transfers::grant(const RunRef& run, const Offer& offer, const Buffer& value
     node_.loop.post([this, unused = *permit] { gate_.release(unused); });
   }
   if (values.empty()) {
-    caller.reply(granted(*transfer, held));
+    OfferReply reply = granted(*transfer, held);
+    const bool blocks_for_all = node_.directory.crowd() > 1;
+    reply.sound_first = offer.can_sound && permit && blocks_for_all && gate_.wants_sounding(*permit);
+    transfer->sounding = reply.sound_first;
+    if (reply.sound_first) caller.expedite_next();
+    caller.reply(reply);
     if (is_new && transfer->builder.complete()) scope_.spawn(stage(transfer));  // An empty box.
     return;
   }
@@ -154,21 +162,25 @@ void Transfers::add_chunk(const TransferRef& transfer, const ChunkData& message,
     return end(transfer, added.error());
   transfer->heard = node_.loop.now();
   gate_.received(payload.size() + (transfer->builder.complete() ? kBlockOverheadBytes : 0));
+  if (transfer->sounding) transfer->changed.notify();
   if (!transfer->builder.complete()) return;
   scope_.spawn(stage(transfer));
   release_grant(*transfer);
 }
 
 void Transfers::release_grant(Transfer& transfer) {
-  if (const std::optional<Gate::Permit> permit = std::exchange(transfer.permit, std::nullopt))
-    gate_.release(*permit);
+  const std::optional<Gate::Permit> permit = std::exchange(transfer.permit, std::nullopt);
+  if (!permit) return;
+  if (!transfer.sounding) return gate_.release(*permit);
+  node_.count("grant_yielded");
+  gate_.take_back(*permit);
 }
 
 void Transfers::end(const TransferRef& transfer, const Error& why) {
   if (transfers_.erase(transfer->id) == 0) return;
   by_block_.erase({transfer->offer.block, transfer->offer.digest});
   if (!transfer->outcome) transfer->outcome = fail(why);
-  transfer->ended.notify();
+  transfer->changed.notify();
   release_grant(*transfer);
 }
 
@@ -209,12 +221,33 @@ Task<> Transfers::stage(TransferRef transfer) {
     }
     transfer->heard = node_.loop.now();
     transfer->outcome = std::move(holders);
-    transfer->ended.notify();
+    transfer->changed.notify();
   } else {
     node_.count("staging_failed");
     end(transfer, copied.error());
   }
   gate_.pump();
+}
+
+void Transfers::on_sound(const Sound& request, const Caller& caller) {
+  const TransferRef transfer = find_owned(request.transfer, caller);
+  if (!transfer) return caller.reply(false);
+  scope_.spawn(answer_sound(transfer, request, caller));
+}
+
+Task<> Transfers::answer_sound(TransferRef transfer, Sound request, Caller caller) {
+  const Heartbeat heartbeat(node_.loop, caller, std::max<Duration>(request.heartbeat_ms * 1ms, kHeartbeat));
+  const Instant granted = transfer->granted;
+  const auto is_current = [&] { return transfer->link != 0 && transfer->granted == granted; };
+  while (transfer->builder.received() < request.chunks && is_current() && !transfer->outcome &&
+         node_.loop.now() < granted + kLongestGap) {
+    co_await transfer->changed.until(granted + kLongestGap);
+  }
+  if (!is_current()) co_return caller.reply(false);
+  const bool clear = node_.loop.now() - granted <= request.clear_ms * 1ms;
+  if (!clear) release_grant(*transfer);
+  transfer->sounding = false;
+  caller.reply(clear);
 }
 
 void Transfers::on_await(const AwaitStaged& request, const Caller& caller) {
@@ -232,11 +265,12 @@ Task<> Transfers::answer_await(TransferRef transfer, Caller caller, Duration hea
   caller.reply(staged);
 }
 
-Task<Result<Staged>> Transfers::await_staged(TransferRef transfer) {
-  const LinkId link = transfer->link;
+Task<Result<Decision>> Transfers::prepare(TransferRef transfer) {
   const Offer& offer = transfer->offer;
   const Instant began = node_.loop.now();
   std::shared_ptr<void> round = rounds_;
+  Scope watching;
+  watching.spawn(jam_.watch_round(offer.block.run));
   const Result<Decision> decision =
       co_await proposer_.prepare(offer.block, offer.digest, began + kPrepareTime);
   round.reset();
@@ -245,6 +279,18 @@ Task<Result<Staged>> Transfers::await_staged(TransferRef transfer) {
     node_.pace.note_round(node_.loop.now() - began);
   }
   gate_.pump();
+  co_return decision;
+}
+
+Task<Result<Staged>> Transfers::await_staged(TransferRef transfer) {
+  const LinkId link = transfer->link;
+  const Offer& offer = transfer->offer;
+  if (jam_.is_shared()) co_await jam_.passed();
+  Result<Decision> decision = co_await prepare(transfer);
+  while (!decision && !decision.error().permanent() && jam_.is_shared() && transfer->link == link) {
+    co_await jam_.passed();
+    decision = co_await prepare(transfer);
+  }
   if (!decision) co_return fail(decision.error());
   if (decision->kind == Decision::Kind::kPublished) {
     end(transfer, {Code::kUnavailable, "the step is published"});
@@ -256,10 +302,11 @@ Task<Result<Staged>> Transfers::await_staged(TransferRef transfer) {
     co_return fail(conflict);
   }
   while (!transfer->outcome && transfer->link == link && node_.loop.now() < transfer->heard + kLongestGap) {
-    co_await transfer->ended.until(transfer->heard + kLongestGap);
+    co_await transfer->changed.until(transfer->heard + kLongestGap);
   }
   if (!transfer->outcome) co_return fail(Code::kUnavailable, "the transfer is slow");
   if (!*transfer->outcome) co_return fail(transfer->outcome->error());
+  co_await jam_.passed();
   co_return Staged{decision->binding, **transfer->outcome};
 }
 
@@ -292,7 +339,7 @@ void Transfers::forget_link(LinkId link) {
   }
   for (const TransferRef& transfer : orphans) {
     transfer->link = 0;
-    transfer->ended.notify();
+    transfer->changed.notify();
     release_grant(*transfer);
   }
 }

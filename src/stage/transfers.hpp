@@ -4,6 +4,7 @@
 #include "ledger/proposer.hpp"
 #include "stage/block_limit.hpp"
 #include "stage/gate.hpp"
+#include "stage/jam_watch.hpp"
 #include "stage/record_builder.hpp"
 #include "stage/write_back.hpp"
 
@@ -14,7 +15,7 @@ class Transfers {
   // It gives permits back to `gate`, and tells `limit` how long each prepare round took. `on_busy` hears why
   // a block that was granted could not be staged for now.
   Transfers(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_back, Proposer& proposer,
-            Gate& gate, BlockLimit& limit, std::function<void(std::string_view)> on_busy);
+            Gate& gate, BlockLimit& limit, JamWatch& jam, std::function<void(std::string_view)> on_busy);
 
   // What the offer needs a permit for, if it resumes a transfer: 0 if that has a permit, or all of its
   // chunks.
@@ -39,7 +40,7 @@ class Transfers {
   // Outlives its grant and its link, so that a retry resumes it.
   struct Transfer {
     Transfer(Loop& loop, uint64_t id, RunRef run, const Offer& offer)
-        : id(id), run(std::move(run)), offer(offer), builder(this->run->declaration, offer), ended(loop) {}
+        : id(id), run(std::move(run)), offer(offer), builder(this->run->declaration, offer), changed(loop) {}
     uint64_t id;
     RunRef run;
     Offer offer;
@@ -47,14 +48,18 @@ class Transfers {
     LinkId link = 0;
     std::optional<Gate::Permit> permit;
     Duration longest_gap{0};  // Between chunks, before it loses the permit.
+    bool sounding = false;    // Since its latest grant.
+    Instant granted;
     Instant heard;
     Instant first_tried;  // By its rank, here or elsewhere.
     Duration waited{0};   // From then until the latest grant.
     std::optional<Result<Holders>> outcome;
-    Signal ended;
+    Signal changed;
   };
   using TransferRef = std::shared_ptr<Transfer>;
 
+  void on_sound(const Sound& request, const Caller& caller);
+  Task<> answer_sound(TransferRef transfer, Sound request, Caller caller);
   void on_await(const AwaitStaged& request, const Caller& caller);
   void on_chunk(const ChunkData& message, const Caller& caller, const Buffer& payload);
   [[nodiscard]] OfferReply granted(const Transfer& transfer, Duration held) const;
@@ -66,6 +71,7 @@ class Transfers {
   void release_grant(Transfer& transfer);
   void end(const TransferRef& transfer, const Error& why);
   Task<> stage(TransferRef transfer);
+  Task<Result<Decision>> prepare(TransferRef transfer);
   Task<Result<Staged>> await_staged(TransferRef transfer);
   Task<> answer_await(TransferRef transfer, Caller caller, Duration heartbeat_period);
   Task<> expire_transfers();
@@ -77,6 +83,7 @@ class Transfers {
   Proposer& proposer_;
   Gate& gate_;
   BlockLimit& limit_;
+  JamWatch& jam_;
   std::function<void(std::string_view)> on_busy_;
   uint64_t last_id_ = node_.loop.random() >> 1U;  // A rank may still hold an id from an earlier life.
   std::map<uint64_t, TransferRef> transfers_;

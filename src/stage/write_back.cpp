@@ -68,7 +68,7 @@ void WriteBack::take_now(const HeldRef& held) {
 
 void WriteBack::flush_everything() {
   const Duration spread = drain_spread(node_.directory.helpers_on_host_of(node_.self.address));
-  drain_turn_ = node_.loop.now() + jittered(node_.loop, spread) - spread / 2;
+  drain_turn_ = node_.loop.now() + random_part(node_.loop, spread);
   std::vector<StepName> steps;
   for (const auto& [step, batch] : holdings_.batches()) {
     for (const auto& [id, held] : batch) {

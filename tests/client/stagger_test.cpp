@@ -3,47 +3,60 @@
 #include <gtest/gtest.h>
 
 #include <set>
+#include <tuple>
 
 namespace tp {
 namespace {
 
-constexpr uint64_t kLatest = 100;
+constexpr uint64_t kLatest = 1000;
 
-std::set<Duration> delays_after(Duration queued) {
-  std::set<Duration> delays;
-  for (uint64_t random = 0; random < 1000; ++random) {
-    Stagger stagger;
-    stagger.note_queued(queued);
-    delays.insert(stagger.take_delay(random));
-  }
-  return delays;
-}
-
-TEST(Stagger, AShortQueueCausesNoDelay) { EXPECT_EQ(delays_after(1400ms), std::set<Duration>{0ms}); }
-
-TEST(Stagger, RanksSpreadOverAPartOfTheirLastWait) {
-  const std::set<Duration> delays = delays_after(6s);
-  EXPECT_GT(delays.size(), 50);
-  EXPECT_EQ(*delays.begin(), 0s);
-  EXPECT_EQ(*delays.rbegin(), 4s);
-  EXPECT_EQ(*delays_after(1h).rbegin(), 5s);
-}
-
-TEST(Stagger, OneLongWaitDelaysOneStep) {
+TEST(Stagger, AShortQueueCausesNoDelay) {
   Stagger stagger;
-  stagger.note_queued(20s);
-  stagger.note_queued(10ms);
-  EXPECT_EQ(stagger.take_delay(kLatest), 5s);
+  stagger.note_queued(290ms);
   EXPECT_EQ(stagger.take_delay(kLatest), 0ms);
 }
 
+TEST(Stagger, ARankCallsALittleBeforeItsLastTurn) {
+  Stagger stagger;
+  stagger.note_queued(3s);
+  stagger.note_queued(1s);
+  EXPECT_EQ(stagger.take_delay(0), 3400ms);
+  stagger.note_queued(600ms);
+  EXPECT_EQ(stagger.take_delay(0), 3400ms);
+}
+
+TEST(Stagger, TheDelayEndsWithinFourStepsOfTheQueues) {
+  Stagger stagger;
+  stagger.note_queued(5s);
+  std::vector<int64_t> delays_ms(6);
+  for (int64_t& delay : delays_ms) delay = to_ms(stagger.take_delay(kLatest));
+  EXPECT_EQ(delays_ms, (std::vector<int64_t>{4250, 3613, 2168, 759, 76, 0}));
+}
+
+TEST(Stagger, RanksWithLateTurnsSpreadOverTheLongestDelay) {
+  for (const auto& [machines, most] : {std::pair(1, 5s), {64, 5s}, {4, 10s}, {2, 15s}}) {
+    std::set<Duration> delays;
+    for (uint64_t random = 0; random <= kLatest; ++random) {
+      Stagger stagger;
+      stagger.note_pool(160'000, machines);
+      stagger.note_queued(1h);
+      delays.insert(stagger.take_delay(random));
+    }
+    EXPECT_GT(delays.size(), 500);
+    EXPECT_EQ(*delays.begin(), 0s);
+    EXPECT_EQ(*delays.rbegin(), most) << machines;
+  }
+}
+
 TEST(Stagger, AFirstStepIsSpreadOnlyIfTheNewRunsAreVeryLarge) {
-  for (const auto& [blocks, delay] : {std::pair(29'999, 0ms), {40'000, 1500ms}, {160'000, 3000ms}}) {
-    Stagger stagger;
-    stagger.expect(blocks, 2000);
-    EXPECT_EQ(stagger.take_delay(kLatest), delay) << blocks;
-    stagger.expect(blocks, 199);
-    EXPECT_EQ(stagger.take_delay(kLatest), 0ms) << blocks;
+  for (const auto& [blocks, machines, delay] :
+       {std::tuple(29'999, 2, 0ms), {40'000, 1, 1500ms}, {160'000, 64, 3000ms}, {80'000, 4, 5000ms}}) {
+    Stagger large;
+    large.expect(blocks, 2000, machines);
+    EXPECT_EQ(large.take_delay(kLatest), delay) << blocks;
+    Stagger small;
+    small.expect(blocks, 199, machines);
+    EXPECT_EQ(small.take_delay(kLatest), 0ms) << blocks;
   }
 }
 

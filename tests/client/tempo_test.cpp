@@ -53,5 +53,14 @@ TEST(Tempo, ARankIsCalmUntilASecondHelperHoldsItUp) {
   EXPECT_TRUE(tempo.is_calm(start + 1h));
 }
 
+TEST(Tempo, AClearLinkIsJudgedByItsQuickestAnswerOnceThereAreSeveral) {
+  Tempo tempo;
+  tempo.note_answer(400ms);
+  EXPECT_EQ(tempo.clear_round_trip(0), 50ms);
+  for (const Duration took : {300ms, 80ms, 90ms, 200ms}) tempo.note_answer(took);
+  EXPECT_EQ(tempo.clear_round_trip(10), 130ms);
+  EXPECT_EQ(tempo.clear_round_trip(30), 330ms);
+}
+
 }  // namespace
 }  // namespace tp

@@ -12,10 +12,11 @@ add_test(NAME simulation.quick_share COMMAND simulate --seeds ${seeds} --jobs 2)
 add_test(NAME simulation.crowded COMMAND simulate --seeds ${seeds} --jobs 2 --crowded)
 add_test(NAME simulation.moved COMMAND simulate --seeds ${seeds} --jobs 2 --moved)
 add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 10 --jobs 2 --twice)
-if(NOT TIDEPOOL_SANITIZE)  # A seed has thousands of ranks.
+if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
   add_test(NAME simulation.burst COMMAND simulate --seeds 12 --jobs 2 --burst)
   add_test(NAME simulation.long_queue COMMAND simulate --first 10 --seeds 6 --jobs 2 --long-queue)
-  set_tests_properties(simulation.burst simulation.long_queue PROPERTIES LABELS unit TIMEOUT 600)
+  add_test(NAME simulation.wide COMMAND simulate --seeds 12 --jobs 2 --wide)
+  set_tests_properties(simulation.burst simulation.long_queue simulation.wide PROPERTIES LABELS unit TIMEOUT 600)
 endif()
 set_tests_properties(simulation.quick_share simulation.crowded simulation.moved simulation.seeds_replay
                      PROPERTIES LABELS unit TIMEOUT 600)

@@ -73,7 +73,7 @@ class Sweep {
                failures_.load(), to_seconds(simulated_), to_seconds(took));
     for (const auto& [stall, seed] : longest_stalls_)
       fmt::print("With one faulty helper, seed {} stalled for {} ms\n", seed, to_ms(stall));
-    const char* flag = std::array{"", " --crowded", " --burst", " --moved", " --long-queue"}.at(
+    const char* flag = std::array{"", " --crowded", " --burst", " --moved", " --long-queue", " --wide"}.at(
         static_cast<size_t>(options_.plot));
     if (failures_ > 0) fmt::print("Replay one with: simulate --first SEED --trace{}\n", flag);
     return covered && failures_ == 0;
@@ -122,9 +122,14 @@ int run(int argc, char** argv) {
   CLI::Option* long_queue = app.add_flag_callback(
       "--long-queue", [&] { options.plot = Plot::kLongQueue; },
       "Play only a burst that queues for seconds, with and without a helper on a slow link");
-  crowded->excludes(burst, moved, long_queue);
-  burst->excludes(moved, long_queue);
-  moved->excludes(long_queue);
+  CLI::Option* wide = app.add_flag_callback(
+      "--wide", [&] { options.plot = Plot::kWide; },
+      "Play only 320 ranks behind one narrow link, and a pool of 100 to 200");
+  for (CLI::Option* plot : {burst, moved, long_queue, wide}) {
+    for (CLI::Option* other : {crowded, burst, moved, long_queue}) {
+      if (other != plot) plot->excludes(other);
+    }
+  }
   app.add_flag("--twice", options.twice, "Run each seed twice, and compare");
   app.add_flag("--coverage", options.coverage, "Count the rare paths, and fail if one was never reached");
   CLI11_PARSE(app, argc, argv);

@@ -1,5 +1,7 @@
 #include "run_seed.hpp"
 
+#include <ranges>
+
 #include "checks/ending.hpp"
 #include "faults/faults.hpp"
 
@@ -140,10 +142,31 @@ Task<> play_moved(Scene& scene) {
   scene.scheduler.stop();
 }
 
+// No helper is faulty, but one sending machine has blocks for all of a large pool, and a narrow link. In some
+// seeds most of the pool leaves meanwhile.
+Task<> play_wide(Scene& scene) {
+  for (uint64_t left = scene.random.from_to(100, 200); left > 0; --left) scene.cluster.add();
+  co_await sleep(scene.loop, 2s);
+  const Duration on_the_wire = scene.random.around(4s, 16s);
+  scene.machine.link_bytes_per_second = kOneMachineBytes / to_seconds(on_the_wire);
+  scene.answers.most_stall = 2 * on_the_wire + 12s;  // The link is not always in use, and ranks back off.
+  for (RankPlan& plan : plan_one_machine(scene.history))
+    scene.add_rank(std::move(plan)).site.uplink = &scene.machine;
+  if (scene.random.chance(0.3)) {
+    co_await sleep(scene.loop, scene.random.around(1s, 3s));
+    for (Host& host : scene.cluster.hosts | std::views::drop(70)) scene.cluster.drain(host);
+  }
+  Ending ending(scene);
+  co_await ending.every_send_ends(60s);
+  co_await ending.drains_finish();
+  scene.scheduler.stop();
+}
+
 Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kBurst) return play_burst(scene);
   if (plot == Plot::kMoved) return play_moved(scene);
   if (plot == Plot::kLongQueue) return play_long_queue(scene, true);
+  if (plot == Plot::kWide) return play_wide(scene);
   return play(scene, aim, plot == Plot::kCrowded);
 }
 

@@ -38,6 +38,7 @@ struct Scene {
   LedgerChecks ledger{history};
   DataChecks data{history};
   AnswerChecks answers{history, data, regime == Regime::kOneFaultyHelper};
+  Site machine{"machine"};  // For ranks that share a link.
   Site desk{"operator"};
   Process loop{scheduler, desk};  // Never paused or killed.
   Endpoint network{world.fabric, loop};

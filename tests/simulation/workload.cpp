@@ -157,6 +157,27 @@ std::vector<RankPlan> plan_long_queue(History& history, Duration second_step) {
   return ranks;
 }
 
+std::vector<RankPlan> plan_one_machine(History& history) {
+  constexpr uint32_t kBlocks = 25'000;
+  constexpr uint32_t kSmall = 310;
+  constexpr uint32_t kLarge = 10;  // Of three chunks each.
+  static_assert((kSmall + 9 * kLarge) * (256 << 10) == kOneMachineBytes);
+  Random& random = history.world.random;
+  std::vector<RankPlan> plans;
+  const auto add_run = [&](const RunId& id, uint64_t planes, uint32_t blocks, uint32_t ranks) {
+    Declaration declaration{id, 0, 10};
+    declaration.fields.push_back({.name = "a", .shape = {planes * blocks, 64, 64}, .blocks = blocks});
+    history.runs[id].declaration = normalize(std::move(declaration)).value();
+    for (Slot rank = 0; rank < ranks; ++rank) {
+      const Errand errand{random.up_to(1s), 0, rank * (blocks / ranks)};
+      plans.push_back({id, Encode::kHelper, false, {{errand}}});
+    }
+  };
+  add_run({"wide", "0"}, 16, kBlocks, kSmall);
+  add_run({"wide", "1"}, 9 * 16, 2000, kLarge);
+  return plans;
+}
+
 std::vector<RankPlan> plan_latecomers(History& history, Duration second_step) {
   constexpr uint32_t kRanks = 60;
   Random& random = history.world.random;

@@ -37,6 +37,9 @@ RankPlan plan_large_run(History& history);
 std::vector<RankPlan> plan_burst(History& history, Duration second_step);
 // Thousands of ranks send a 4 KB block one by one, and then another all at once, at `second_step`.
 std::vector<RankPlan> plan_long_queue(History& history, Duration second_step);
+// 320 ranks of two large runs send a block each, all at once.
+constexpr uint64_t kOneMachineBytes = uint64_t{100} << 20;
+std::vector<RankPlan> plan_one_machine(History& history);
 // Half of its ranks open the run only for the second step.
 std::vector<RankPlan> plan_latecomers(History& history, Duration second_step);
 

@@ -200,6 +200,27 @@ TEST(Senders, OnlyALargePoolRestsASlowMachine) {
   EXPECT_TRUE(senders.has_room(1, kBlock));
 }
 
+TEST(Senders, InALargePoolLargeBlocksAndSlowMachinesSoundTheLink) {
+  Senders senders;
+  EXPECT_FALSE(senders.needs_sounding(1, kBlock, 64));
+  EXPECT_TRUE(senders.needs_sounding(1, kBlock, 65));
+  EXPECT_FALSE(senders.needs_sounding(1, 200'000, 512));
+  senders.open(1, 200'000);
+  senders.close(1, 200'000, 1s);
+  EXPECT_TRUE(senders.needs_sounding(1, 200'000, 512));
+}
+
+TEST(Senders, AFullLinkRestsItsMachineOnceAndLongerInALargerPool) {
+  Senders senders;
+  for (const uint64_t machine : {1, 1, 2}) senders.open(machine, kBlock);
+  EXPECT_EQ(senders.yield(1, kBlock, 100ms, 80, 50), 1001ms);
+  EXPECT_EQ(senders.yield(1, kBlock, 100ms, 80, 50), 0ms);
+  EXPECT_EQ(senders.yield(2, kBlock, 1s, 512, 50), 6001ms);
+  EXPECT_FALSE(senders.has_room(1, kBlock));
+  senders.wake(1);
+  EXPECT_TRUE(senders.has_room(1, kBlock));
+}
+
 TEST(Window, SlowRanksDoNotShrinkItBelowTwoLargeBlocks) {
   Window window;
   window.measure(kStart, false, 0);

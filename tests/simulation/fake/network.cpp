@@ -109,13 +109,13 @@ std::optional<Duration> Fabric::queue_on_wire(LinkId link, const Frame& frame) {
   const Endpoint* sender = end(link).owner;
   const Endpoint* receiver = end(far_end(link)).owner;
   if (sender == nullptr || receiver == nullptr || sender == receiver) return 0ms;
-  const Site& from = sender->process_.site;
-  const Site& to = receiver->process_.site;
+  const Site& from = sender->process_.site.wire();
+  const Site& to = receiver->process_.site.wire();
   const double loss = from.link_loss + to.link_loss;
   if (loss > 0 && scheduler_.random.chance(loss)) return std::nullopt;
   const Duration delay = from.link_delay + to.link_delay;
   const bool outbound = from.link_bytes_per_second > 0;
-  Site& site = (outbound ? sender : receiver)->process_.site;
+  Site& site = (outbound ? sender : receiver)->process_.site.wire();
   if (site.link_bytes_per_second == 0) return delay;
   Duration& busy_until = outbound ? site.sending_until : site.receiving_until;
   if (busy_until > scheduler_.now() + kLongestWireQueue) return std::nullopt;
