@@ -95,13 +95,15 @@ void Copier::note_answer(Incarnation partner, bool lagged) {
   if (partner != lagging_ && !lagged) return;
   if (std::exchange(lagging_, lagged ? partner : Incarnation{}) != partner) lagging_since_ = now;
   if (!lagged || now - lagging_since_ < kLongestLag) return;
-  shunned_until_[partner] = now + kShunTime;
+  slow_until_[partner] = now + kShunTime;
 }
 
 // The next helper round the ring, so that each has one usual partner and few connections.
 std::optional<Identity> Copier::next_peer(const std::vector<Identity>& tried, bool counts_here,
                                           const Address& avoid) {
-  std::erase_if(shunned_until_, [now = node_.loop.now()](const auto& item) { return item.second <= now; });
+  const auto has_ended = [now = node_.loop.now()](const auto& item) { return item.second <= now; };
+  std::erase_if(shunned_until_, has_ended);
+  std::erase_if(slow_until_, has_ended);
   std::set<std::string> used;
   if (counts_here) used.insert(node_.self.domain);
   for (const Identity& peer : tried) used.insert(peer.domain);
@@ -109,12 +111,13 @@ std::optional<Identity> Copier::next_peer(const std::vector<Identity>& tried, bo
   std::vector<const Identity*> willing;
   std::vector<const Identity*> doubtful;
   bool found = false;
+  const auto is_prompt = [this](const Identity* peer) { return !slow_until_.contains(peer->incarnation); };
   const auto consider = [&](const HelperEntry& helper, bool active) {
     const Identity& peer = helper.identity;
     if (peer.id == node_.self.id || std::ranges::count(tried, peer.id, &Identity::id) > 0) return;
     const bool fit = active && peer.address != avoid && !shunned_until_.contains(peer.incarnation);
     (fit ? willing : doubtful).push_back(&peer);
-    found = fit && (!used.contains(peer.domain) || node_.directory.domain_count() == 1);
+    found = fit && is_prompt(&peer) && (!used.contains(peer.domain) || node_.directory.domain_count() == 1);
   };
   const std::vector<const HelperEntry*>& ring = node_.directory.ring();
   const size_t here = node_.directory.ring_position(node_.self);
@@ -124,6 +127,7 @@ std::optional<Identity> Copier::next_peer(const std::vector<Identity>& tried, bo
       if (node_.directory.state_of(helper) == HelperState::kSilent) consider(helper, false);
     }
   }
+  std::ranges::stable_partition(willing, is_prompt);
   std::vector<Identity> chosen = spread_over_domains(willing.empty() ? doubtful : willing, 1, used);
   if (chosen.empty()) return std::nullopt;
   return std::move(chosen.front());

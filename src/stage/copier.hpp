@@ -31,7 +31,8 @@ class Copier {
   Node& node_;
   Holdings& holdings_;
   std::map<Incarnation, Instant> shunned_until_;
-  Incarnation lagging_{};  // With every answer since that time.
+  std::map<Incarnation, Instant> slow_until_;  // These are still better than a helper in a domain in use.
+  Incarnation lagging_{};                      // With every answer since that time.
   Instant lagging_since_;
 };
 
