@@ -9,6 +9,18 @@ namespace {
 constexpr Duration kPause = 150ms;
 constexpr Duration kPatience = 2s;
 
+// A ledger that is parked, or whose members are gone, is late for a reason of its own. Waiting for it would
+// only hold up the other runs.
+bool has_live_quorum(const Directory& directory, const LedgerConfig& ledger) {
+  const auto is_live = [&](const Identity& member) {
+    const HelperEntry* helper = directory.helper(member.incarnation);
+    if (helper == nullptr) return false;
+    const HelperState state = directory.state_of(*helper);
+    return state == HelperState::kActive || state == HelperState::kDraining;
+  };
+  return static_cast<size_t>(std::ranges::count_if(ledger.members, is_live)) >= kQuorum;
+}
+
 }  // namespace
 
 JamWatch::JamWatch(Node& node, std::function<void()> on_passed)
@@ -44,7 +56,7 @@ Task<> JamWatch::hold(RunId run) {
 // Gives the time until a quorum has answered or failed.
 Task<Duration> JamWatch::poll_members(RunId run) {
   const RunRef entry = node_.directory.run(run);
-  if (!entry || entry->ledger.parked()) co_return 0ms;
+  if (!entry || !has_live_quorum(node_.directory, entry->ledger)) co_return 0ms;
   const Instant asked = node_.loop.now();
   const Inbox<bool> answered(node_.loop);
   for (const Identity& member : entry->ledger.members) {
