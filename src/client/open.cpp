@@ -49,6 +49,7 @@ Task<Result<Opened>> open_run(Rank& rank, Open request, Duration timeout) {
     cause.message = blame(answer->from, cause);
     if (cause.code == Code::kTimeout && rank.tempo.in_crowd()) {
       resume = loop.now() + rank.retreat(silences++ / 2);
+      if (silences >= kSilencesToDoubtSeeds) rank.doubt_seeds();
     } else if (failures >= 2) {
       rank.doubt_view();
     }

@@ -139,6 +139,12 @@ Task<> Rank::reload_seeds() {
   if (seeds && !seeds->empty()) seeds_ = std::move(*seeds);
 }
 
+Task<> Rank::follow_new_seeds() {
+  const std::vector<Address> before = seeds_;
+  co_await reload_seeds();
+  if (seeds_ != before && !fetching_) co_await fetch_view(random_seed());
+}
+
 Task<> Rank::fetch_view(Address from) {
   fetching_ = true;
   if (config.view_delay > 0ms) co_await sleep(loop, config.view_delay);

@@ -9,6 +9,8 @@
 
 namespace tp {
 
+constexpr uint32_t kSilencesToDoubtSeeds = 3;
+
 class Rank {
  public:
   // A link that one call has to itself, so that no message waits behind another's block. It is closed, and
@@ -55,6 +57,8 @@ class Rank {
   void heard_of_crowd(uint64_t crowd, uint64_t helpers);
   // For when helpers in the view do not answer.
   void doubt_view();
+  // For the same in a crowd. It costs the pool a call only if the pool file has other seeds by now.
+  void doubt_seeds() { scope_.spawn(follow_new_seeds()); }
 
   // From grant to STAGED, as learned before the rank last turned to `helper`: a slow one must not set its own
   // standard. 0 until a block has been through another.
@@ -75,6 +79,7 @@ class Rank {
   [[nodiscard]] bool is_stranded() const;
   [[nodiscard]] bool shuns_on_machine_of(const Address& helper) const;
   Task<> reload_seeds();
+  Task<> follow_new_seeds();
   Task<> fetch_at_leisure(int64_t version, Address from);
   Task<> fetch_view(Address from);
 

@@ -31,7 +31,7 @@ Task<Result<Staged>> Staging::run(Instant last_offer, Instant cut_off, std::func
     if (*staged || is_final(staged->error())) co_return std::move(*staged);
     reason_ = blame(effort_.helper, staged->error());
     if (staged->error().code == Code::kTimeout) {
-      ++effort_.setbacks;
+      if (++effort_.setbacks >= kSilencesToDoubtSeeds && rank_.tempo.in_crowd()) rank_.doubt_seeds();
       effort_.note_hold_up(rank_);
     } else {
       ++effort_.refusals;
