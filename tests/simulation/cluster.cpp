@@ -44,11 +44,11 @@ Address Cluster::free_address() {
   }
 }
 
-Host& Cluster::add() {
+Host& Cluster::add(std::optional<size_t> domain) {
   HelperConfig config = shape_.limits;
   config.id = fmt::format("h{}", hosts.size());
   config.pool = {"simulated"};
-  config.domain = fmt::format("machine{}", hosts.size() % shape_.domains);
+  config.domain = fmt::format("machine{}", domain.value_or(hosts.size() % shape_.domains));
   Host& host = hosts.emplace_back(Host{{config.id}, config, Disk(records_), Disk(votes_)});
   start(host);
   return host;

@@ -55,7 +55,7 @@ class Cluster {
   ~Cluster();
 
   // Starts a helper with a new id, perhaps at the address of one that has drained.
-  Host& add();
+  Host& add(std::optional<size_t> domain = std::nullopt);
   // Does nothing unless the helper is down or has drained.
   void start(Host& host, const Address& at = {});
   // These two do nothing unless it runs. Without power, its peers see no connection close.

@@ -22,6 +22,23 @@ namespace {
 
 constexpr size_t kStallsShown = 5;
 
+struct PlotFlag {
+  Plot plot;
+  const char* name;
+  const char* help;
+};
+
+constexpr auto kPlotFlags = std::to_array<PlotFlag>({
+    {Plot::kCrowded, "--crowded", "Also open a large run, so that all are as patient as in a large burst"},
+    {Plot::kBurst, "--burst", "A burst of 3,000 small blocks, with one helper on a narrow link"},
+    {Plot::kMoved, "--moved", "A helper that is cut off, and restarts at another address that ranks know"},
+    {Plot::kLongQueue, "--long-queue", "A burst that queues for seconds, with and without a slow helper"},
+    {Plot::kWide, "--wide", "320 ranks behind one narrow link, and a pool of 100 to 200"},
+    {Plot::kSlowDomain, "--slow-domain", "Two failure domains, one of which has slower disks"},
+    {Plot::kNoQuorum, "--no-quorum", "One run's ledger loses two members, while another run sends"},
+    {Plot::kDark, "--dark", "The pool moves, and the machines that ranks know are switched off"},
+});
+
 struct Options {
   uint64_t first = 1;
   uint64_t seeds = 1;
@@ -73,9 +90,11 @@ class Sweep {
                failures_.load(), to_seconds(simulated_), to_seconds(took));
     for (const auto& [stall, seed] : longest_stalls_)
       fmt::print("With one faulty helper, seed {} stalled for {} ms\n", seed, to_ms(stall));
-    const char* flag = std::array{"", " --crowded", " --burst", " --moved", " --long-queue", " --wide"}.at(
-        static_cast<size_t>(options_.plot));
-    if (failures_ > 0) fmt::print("Replay one with: simulate --first SEED --trace{}\n", flag);
+    const auto* flag = std::ranges::find(kPlotFlags, options_.plot, &PlotFlag::plot);
+    if (failures_ > 0) {
+      fmt::print("Replay one with: simulate --first SEED --trace {}\n",
+                 flag == kPlotFlags.end() ? "" : flag->name);
+    }
     return covered && failures_ == 0;
   }
 
@@ -110,25 +129,11 @@ int run(int argc, char** argv) {
   app.add_option("--jobs", options.jobs, "Threads")->check(CLI::PositiveNumber);
   app.add_option("--most-failures", options.most_failures, "Stop after this many")->capture_default_str();
   app.add_flag("--trace", options.trace, "Print every fault, frame, write and answer");
-  CLI::Option* crowded = app.add_flag_callback(
-      "--crowded", [&] { options.plot = Plot::kCrowded; },
-      "Also open a large run, so that all are as patient as in a large burst");
-  CLI::Option* burst = app.add_flag_callback(
-      "--burst", [&] { options.plot = Plot::kBurst; },
-      "Play only a burst of 3,000 small blocks, with one helper on a narrow link");
-  CLI::Option* moved = app.add_flag_callback(
-      "--moved", [&] { options.plot = Plot::kMoved; },
-      "Play only a helper that is cut off, and restarts at another address that ranks know");
-  CLI::Option* long_queue = app.add_flag_callback(
-      "--long-queue", [&] { options.plot = Plot::kLongQueue; },
-      "Play only a burst that queues for seconds, with and without a helper on a slow link");
-  CLI::Option* wide = app.add_flag_callback(
-      "--wide", [&] { options.plot = Plot::kWide; },
-      "Play only 320 ranks behind one narrow link, and a pool of 100 to 200");
-  for (CLI::Option* plot : {burst, moved, long_queue, wide}) {
-    for (CLI::Option* other : {crowded, burst, moved, long_queue}) {
-      if (other != plot) plot->excludes(other);
-    }
+  CLI::Option_group* plots = app.add_option_group("Plots");
+  plots->require_option(0, 1);
+  for (const PlotFlag& flag : kPlotFlags) {
+    const auto choose = [&options, plot = flag.plot] { options.plot = plot; };
+    plots->add_flag_callback(flag.name, choose, flag.help);
   }
   app.add_flag("--twice", options.twice, "Run each seed twice, and compare");
   app.add_flag("--coverage", options.coverage, "Count the rare paths, and fail if one was never reached");

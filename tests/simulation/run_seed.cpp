@@ -4,6 +4,7 @@
 
 #include "checks/ending.hpp"
 #include "faults/faults.hpp"
+#include "wide_faults.hpp"
 
 namespace tp::sim {
 namespace {
@@ -167,6 +168,9 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kMoved) return play_moved(scene);
   if (plot == Plot::kLongQueue) return play_long_queue(scene, true);
   if (plot == Plot::kWide) return play_wide(scene);
+  if (plot == Plot::kSlowDomain) return play_slow_domain(scene);
+  if (plot == Plot::kNoQuorum) return play_no_quorum(scene);
+  if (plot == Plot::kDark) return play_dark(scene);
   return play(scene, aim, plot == Plot::kCrowded);
 }
 

@@ -12,7 +12,17 @@ struct SeedReport {
   Duration longest_stall{0};  // Where P6 is promised.
 };
 
-enum class Plot : uint8_t { kPlain, kCrowded, kBurst, kMoved, kLongQueue, kWide };
+enum class Plot : uint8_t {
+  kPlain,
+  kCrowded,
+  kBurst,
+  kMoved,
+  kLongQueue,
+  kWide,
+  kSlowDomain,
+  kNoQuorum,
+  kDark,
+};
 
 // Starts a pool, runs a workload on it through resizes and faults, ends them, and lets the pool settle.
 SeedReport run_seed(uint64_t seed, Plot plot, bool tracing);

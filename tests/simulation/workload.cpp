@@ -194,6 +194,22 @@ std::vector<RankPlan> plan_latecomers(History& history, Duration second_step) {
   return ranks;
 }
 
+std::vector<RankPlan> plan_steps(History& history, const RunId& id, uint32_t blocks, uint32_t ranks,
+                                 const std::vector<Duration>& times) {
+  Random& random = history.world.random;
+  Declaration declaration{id, 0, 10};
+  declaration.fields.push_back(plan_field(random, "a", blocks));
+  history.runs[id].declaration = normalize(std::move(declaration)).value();
+  std::vector<RankPlan> plans;
+  for (Slot rank = 0; rank < ranks; ++rank) {
+    std::vector<Errand> errands;
+    for (StepIndex step = 0; step < times.size(); ++step)
+      errands.push_back({times[step] + random.up_to(100ms), step, rank * (blocks / ranks)});
+    plans.push_back({id, Encode::kHelper, false, {std::move(errands)}});
+  }
+  return plans;
+}
+
 OutgoingBlock make_block(History& history, const BlockName& block, uint32_t variant) {
   const RunFacts& run = history.runs.at(block.run);
   const FieldBlock place = run.declaration.block_at(block.slot);

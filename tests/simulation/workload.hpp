@@ -42,6 +42,9 @@ constexpr uint64_t kOneMachineBytes = uint64_t{100} << 20;
 std::vector<RankPlan> plan_one_machine(History& history);
 // Half of its ranks open the run only for the second step.
 std::vector<RankPlan> plan_latecomers(History& history, Duration second_step);
+// The first `ranks` of a run with so many `blocks` send a tiny one at each of those times.
+std::vector<RankPlan> plan_steps(History& history, const RunId& id, uint32_t blocks, uint32_t ranks,
+                                 const std::vector<Duration>& times);
 
 // The same for the same arguments. Notes its version in the history.
 OutgoingBlock make_block(History& history, const BlockName& block, uint32_t variant);

@@ -25,8 +25,8 @@ void AnswerChecks::on_answer(const Process& rank, Version& version, Duration cal
       return;
     case Outcome::kInDoubt:
       version.in_doubt = true;
-      scheduler_.require(!one_faulty_helper_ || was_paused, "one_fault_leaves_no_doubt", "{}: {}", block,
-                         answer->reason);
+      scheduler_.require(!has_met_one_fault(version.block) || was_paused, "one_fault_leaves_no_doubt",
+                         "{}: {}", block, answer->reason);
   }
 }
 
@@ -45,7 +45,7 @@ void AnswerChecks::on_open_failed(const RunId& run, const Error& error) {
 }
 
 void AnswerChecks::stall_is_under_two_seconds(const Process& rank, const BlockName& block, Duration due) {
-  if (!one_faulty_helper_ || rank.paused_since(due)) return;
+  if (!has_met_one_fault(block) || rank.paused_since(due)) return;
   const Duration stall = scheduler_.now() - due - usual_stall;
   longest_stall_ = std::max(longest_stall_, stall);
   scheduler_.require(stall <= most_stall, "stall_is_under_two_seconds", "{} has waited {} ms with {}",

@@ -24,8 +24,12 @@ class AnswerChecks {
 
   Duration usual_stall{0};  // The longest of the same run without the faulty helper, if that queues.
   Duration most_stall = 2s;
+  std::optional<RunId> excused_run;  // It has met several faults, so it may stall or end in doubt.
 
  private:
+  [[nodiscard]] bool has_met_one_fault(const BlockName& block) const {
+    return one_faulty_helper_ && block.run != excused_run;
+  }
   void error_is_true(const Version& version, const Error& error);
 
   History& history_;
