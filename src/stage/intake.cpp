@@ -35,7 +35,8 @@ Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_
           [this] { return node_.directory.ring().size(); }),
       balancer_(node, gate_,
                 [this] { return !node_.draining && !holdings_.full() && !transfers_.disks_are_behind(); }),
-      transfers_(node, holdings, copier, write_back, proposer, gate_, limit_, jam_,
+      rounds_(node, proposer, gate_, limit_, jam_),
+      transfers_(node, holdings, copier, write_back, rounds_, gate_, jam_,
                  std::bind_front(&Intake::log_busy, this)),
       logged_(node.loop.now() - kLogPeriod) {
   node_.serve(this, &Intake::on_offer, Access::kAnyKey);

@@ -59,6 +59,7 @@ class Intake {
   JamWatch jam_;
   Gate gate_;
   Balancer balancer_;
+  PrepareRounds rounds_;
   Transfers transfers_;
   size_t commits_ = 0;
   Instant logged_;

@@ -5,26 +5,22 @@
 namespace tp {
 namespace {
 
-constexpr uint64_t kMostSyncingBytes = uint64_t{24} << 20;
-constexpr Duration kLongestSync = 400ms;
 constexpr uint64_t kMostIdleBytes = uint64_t{32} << 20;  // In transfers that wait to be resumed.
 constexpr Duration kLongestGap = 10s;  // Between the chunks of a rank that is still connected.
 constexpr Duration kResumeTime = 20s;
-constexpr Duration kPrepareTime = 1s;
 constexpr Duration kExpiryPeriod = 100ms;
 
 }  // namespace
 
 Transfers::Transfers(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_back,
-                     Proposer& proposer, Gate& gate, BlockLimit& limit, JamWatch& jam,
+                     PrepareRounds& rounds, Gate& gate, JamWatch& jam,
                      std::function<void(std::string_view)> on_busy)
     : node_(node),
       holdings_(holdings),
       copier_(copier),
       write_back_(write_back),
-      proposer_(proposer),
+      rounds_(rounds),
       gate_(gate),
-      limit_(limit),
       jam_(jam),
       on_busy_(std::move(on_busy)),
       first_transfer_(node.loop) {
@@ -35,7 +31,7 @@ Transfers::Transfers(Node& node, Holdings& holdings, Copier& copier, WriteBack& 
 }
 
 size_t Transfers::blocks_in_hand() const {
-  return std::max(gate_.window().grants() + syncing_.size(), static_cast<size_t>(rounds_.use_count() - 1));
+  return std::max(gate_.window().grants() + syncing_.records(), rounds_.in_progress());
 }
 
 bool Transfers::expect_commit() const {
@@ -44,16 +40,9 @@ bool Transfers::expect_commit() const {
       transfers_, [&](const auto& item) { return item.second->outcome && item.second->heard > recently; });
 }
 
-bool Transfers::disks_are_behind() const {
-  return syncing_bytes_ > kMostSyncingBytes ||
-         (!syncing_.empty() && node_.loop.now() - *syncing_.begin() > kLongestSync);
-}
-
 // A helper that is cut off from its peers cannot ask them for room either, so ranks must not wait for it.
 bool Transfers::is_stuck(Duration patience) const {
-  const Duration limit = std::max(kLongestSync, patience * 3 / 2);
-  return !jam_.is_shared() && !syncing_.empty() &&
-         node_.loop.now() - std::max(*syncing_.begin(), last_synced_) > limit;
+  return !jam_.is_shared() && syncing_.is_stuck(node_.loop.now(), patience);
 }
 
 std::optional<uint64_t> Transfers::bytes_to_resume(const Offer& offer) const {
@@ -205,14 +194,13 @@ Task<> Transfers::stage(TransferRef transfer) {
 
   const HeldRef held = holdings_.add(std::move(*record), Held::Role::kStaging);
   const uint64_t cost = held->size + kBlockOverheadBytes;
-  const auto place = syncing_.insert(node_.loop.now());
-  syncing_bytes_ += cost;
+  const Instant began = node_.loop.now();
+  syncing_.add(began, cost);
   const Result<> copied = co_await copier_.stage(held, transfer->offer.left);
-  syncing_.erase(place);
-  syncing_bytes_ -= cost;
+  syncing_.remove(began, cost);
   write_back_.take(held);
   if (copied) {
-    last_synced_ = node_.loop.now();
+    syncing_.note_synced(node_.loop.now());
     node_.traffic.staged(declaration.id, held->step.step, raw_bytes, encoded_bytes, transfer->first_tried,
                          transfer->waited, node_.loop.now());
     Holders holders{node_.self.incarnation};
@@ -265,32 +253,11 @@ Task<> Transfers::answer_await(TransferRef transfer, Caller caller, Duration hea
   caller.reply(staged);
 }
 
-Task<Result<Decision>> Transfers::prepare(TransferRef transfer) {
-  const Offer& offer = transfer->offer;
-  const Instant began = node_.loop.now();
-  std::shared_ptr<void> round = rounds_;
-  Scope watching;
-  watching.spawn(jam_.watch_round(offer.block.run));
-  const Result<Decision> decision =
-      co_await proposer_.prepare(offer.block, offer.digest, began + kPrepareTime);
-  round.reset();
-  if (decision) {
-    limit_.note_round(began, node_.loop.now(), gate_.waiting() > 0);
-    node_.pace.note_round(node_.loop.now() - began);
-  }
-  gate_.pump();
-  co_return decision;
-}
-
 Task<Result<Staged>> Transfers::await_staged(TransferRef transfer) {
   const LinkId link = transfer->link;
   const Offer& offer = transfer->offer;
-  if (jam_.is_shared()) co_await jam_.passed();
-  Result<Decision> decision = co_await prepare(transfer);
-  while (!decision && !decision.error().permanent() && jam_.is_shared() && transfer->link == link) {
-    co_await jam_.passed();
-    decision = co_await prepare(transfer);
-  }
+  const std::function<bool()> is_wanted = [&] { return transfer->link == link; };
+  const Result<Decision> decision = co_await rounds_.prepare(offer, is_wanted);
   if (!decision) co_return fail(decision.error());
   if (decision->kind == Decision::Kind::kPublished) {
     end(transfer, {Code::kUnavailable, "the step is published"});

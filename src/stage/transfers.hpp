@@ -1,21 +1,19 @@
 // A block's way from its grant to STAGED. Nothing here can save a block.
 #pragma once
 
-#include "ledger/proposer.hpp"
-#include "stage/block_limit.hpp"
-#include "stage/gate.hpp"
-#include "stage/jam_watch.hpp"
+#include "stage/prepare_rounds.hpp"
 #include "stage/record_builder.hpp"
+#include "stage/sync_backlog.hpp"
 #include "stage/write_back.hpp"
 
 namespace tp {
 
 class Transfers {
  public:
-  // It gives permits back to `gate`, and tells `limit` how long each prepare round took. `on_busy` hears why
-  // a block that was granted could not be staged for now.
-  Transfers(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_back, Proposer& proposer,
-            Gate& gate, BlockLimit& limit, JamWatch& jam, std::function<void(std::string_view)> on_busy);
+  // It gives permits back to `gate`. `on_busy` hears why a block that was granted could not be staged for
+  // now.
+  Transfers(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_back, PrepareRounds& rounds,
+            Gate& gate, JamWatch& jam, std::function<void(std::string_view)> on_busy);
 
   // What the offer needs a permit for, if it resumes a transfer: 0 if that has a permit, or all of its
   // chunks.
@@ -32,7 +30,7 @@ class Transfers {
   [[nodiscard]] size_t blocks_in_hand() const;
   // True if a block was staged so lately that its rank is likely to commit.
   [[nodiscard]] bool expect_commit() const;
-  [[nodiscard]] bool disks_are_behind() const;
+  [[nodiscard]] bool disks_are_behind() const { return syncing_.is_behind(node_.loop.now()); }
   // True if no copy has been made for longer than a rank with that patience should wait.
   [[nodiscard]] bool is_stuck(Duration patience) const;
 
@@ -71,7 +69,6 @@ class Transfers {
   void release_grant(Transfer& transfer);
   void end(const TransferRef& transfer, const Error& why);
   Task<> stage(TransferRef transfer);
-  Task<Result<Decision>> prepare(TransferRef transfer);
   Task<Result<Staged>> await_staged(TransferRef transfer);
   Task<> answer_await(TransferRef transfer, Caller caller, Duration heartbeat_period);
   Task<> expire_transfers();
@@ -80,18 +77,14 @@ class Transfers {
   Holdings& holdings_;
   Copier& copier_;
   WriteBack& write_back_;
-  Proposer& proposer_;
+  PrepareRounds& rounds_;
   Gate& gate_;
-  BlockLimit& limit_;
   JamWatch& jam_;
   std::function<void(std::string_view)> on_busy_;
   uint64_t last_id_ = node_.loop.random() >> 1U;  // A rank may still hold an id from an earlier life.
   std::map<uint64_t, TransferRef> transfers_;
   std::map<std::pair<BlockName, Digest>, TransferRef> by_block_;
-  std::multiset<Instant> syncing_;  // When each record that is not yet on two disks was finished.
-  uint64_t syncing_bytes_ = 0;
-  Instant last_synced_;
-  std::shared_ptr<void> rounds_ = std::make_shared<bool>();  // Each prepare round in progress holds a copy.
+  SyncBacklog syncing_;
   Bell first_transfer_;
   Scope scope_;
 };
