@@ -80,7 +80,6 @@ class Rpc final : private Network::Handler {
   [[nodiscard]] Duration silence(LinkId link) const { return loop_.now() - opened_.at(link); }
   // Calls that wait on the link fail with kUnavailable.
   void close(LinkId link);
-  void expedite(LinkId link) { network_.expedite(link); }
 
   // `done` gets the reply, the peer's error, kUnavailable or kTimeout: exactly once, and never inside call().
   template <class Request>

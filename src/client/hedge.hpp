@@ -22,7 +22,6 @@ class Hedge {
   void ask(Address helper, Duration patience) {
     if (calls_.size() == kMostCalls) calls_.pop_front();
     const LinkId link = calls_.emplace_back(rank_, std::move(helper)).link();
-    if constexpr (std::is_same_v<Request, Commit>) rank_.network.expedite(link);
     rank_.rpc.call(link, request_, {.patience = patience},
                    [answers = answers_, link](Result<typename Request::Reply> reply) {
                      answers.push({link, std::move(reply)});

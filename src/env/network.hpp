@@ -53,8 +53,7 @@ class Network {
   // Copies the unsent bytes, so that the buffers which they came in are never read again. A network that
   // copies in send() has nothing to do.
   virtual void copy_backlog(LinkId /*link*/) {}
-  // For a while, what arrives on this link is read before the backlog of others, and what is lost is resent
-  // sooner.
+  // For a while, what arrives on this accepted link is read before the backlog of others.
   virtual void expedite(LinkId /*link*/) {}
   // Drops unsent frames: their bytes are never read again. No callback follows for this link.
   virtual void close(LinkId link) = 0;

@@ -172,7 +172,6 @@ void Link::request_flush() {
 }
 
 void Link::flush() {
-  socket_->insist(reactor_.now() - expedited_at_ < kLongestPause);
   const Result<bool> took_all = outbox_.send_some(*socket_, kTurnBytes);
   if (!took_all) return abandon(took_all.error());
   if (!*took_all) return socket_->when_writable(step(&Link::flush));

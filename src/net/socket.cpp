@@ -76,10 +76,6 @@ Result<Socket> Socket::listen(Reactor& reactor, const Endpoint& endpoint) {
   return socket;
 }
 
-void Socket::insist(bool on) {
-  if (std::exchange(insists_, on) != on) set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, on ? 1 : 0);
-}
-
 Result<std::optional<Socket>> Socket::accept() {
   const int accepted = ::accept4(number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
   if (accepted < 0 && (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED)) return std::nullopt;

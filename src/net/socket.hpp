@@ -30,8 +30,6 @@ class Socket {
   void wake_at(size_t bytes);
   // Makes closing it discard what the kernel has not sent.
   void discard_on_close();
-  // While it is on, a few lost packets are sent again without the usual doubling of the delay.
-  void insist(bool on);
   Result<> connect_outcome();
   size_t unsent_bytes();
   uint16_t local_port();
@@ -49,7 +47,6 @@ class Socket {
   Reactor* reactor_;
   std::unique_ptr<Poller::Watch> watch_;
   size_t wake_at_ = 1;
-  bool insists_ = false;
 };
 
 }  // namespace tp::net

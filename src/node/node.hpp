@@ -63,7 +63,6 @@ class Node {
   void ask(const Address& address, const Request& request, Duration patience,
            const Inbox<Answer<typename Request::Reply>>& answers, size_t from = 0) {
     const LinkId link = peers.link(address);
-    rpc.expedite(link);
     rpc.call(link, request, {.patience = patience},
              [this, link, patience, answers, from](Result<typename Request::Reply> result) {
                if (!result && result.error().code == Code::kTimeout) peers.reset_if_dead(link, patience);

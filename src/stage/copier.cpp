@@ -137,7 +137,6 @@ void Copier::send(const Identity& peer, const HeldRef& held, const Buffers& enco
                   size_t from) {
   held->asked.push_back(peer);
   const LinkId link = node_.peers.link(peer.address, Traffic::kBulk);
-  node_.rpc.expedite(link);
   const Copy copy{peer.incarnation, {node_.self.incarnation, held->serial}};
   node_.rpc.call(link, copy, {.patience = kPatience + time_for(held->size, 1e7), .payload = encoded},
                  [this, link, to = peer.incarnation, held, answers, from](const Result<NoReply>& reply) {

@@ -61,7 +61,6 @@ Task<Duration> JamWatch::poll_members(RunId run) {
   const Inbox<bool> answered(node_.loop);
   for (const Identity& member : entry->ledger.members) {
     const LinkId link = node_.peers.link(member.address);
-    node_.rpc.expedite(link);
     node_.rpc.call(link, AreRoundsLate{}, {.patience = kPatience},
                    [this, answered, other = member.id != node_.self.id](const Result<bool>& late) {
                      if (other && late) jam_.note_word(node_.loop.now(), *late);
