@@ -28,6 +28,7 @@ class Senders {
   void close(uint64_t machine, uint64_t bytes, Duration took) {
     Share& share = shares_[machine];
     share.granted -= bytes;
+    if (took <= kTarget) share.yield_percent = kFirstYieldPercent;
     const uint64_t growth = took < kTarget / 4 ? 2 * bytes : bytes / 4;
     // Small blocks use little of the limit, so it falls from what was in use, and as far as one block.
     const uint64_t halved = std::min(share.limit, share.granted + bytes) / 2;
@@ -46,6 +47,14 @@ class Senders {
   [[nodiscard]] bool needs_sounding(uint64_t machine, uint64_t bytes, size_t pool_size) const {
     return pool_size > kLargestSmallPool && (bytes >= kLeastSounded || is_slow(machine));
   }
+  // What the helper's own link may add to a sounding: the other machines' transfers share it, and so do about
+  // as many for each helper beside this one.
+  [[nodiscard]] Duration own_delay(uint64_t machine, uint64_t bytes, size_t helpers_on_machine) const {
+    uint64_t others = 0;
+    for (const auto& [sender, share] : shares_) others += sender == machine ? 0 : share.granted;
+    const auto transfers = static_cast<int64_t>(others * helpers_on_machine / bytes);
+    return std::min<Duration>(5ms * transfers, kMostOwnDelay);
+  }
   // In place of close() and rest(), for a grant whose sounding `took` too long. With every helper resting
   // like this, only a few soundings cross the machine's link at once.
   Duration yield(uint64_t machine, uint64_t bytes, Duration took, size_t pool_size, uint64_t random) {
@@ -54,12 +63,16 @@ class Senders {
     if (std::exchange(share.rests, true)) return 0ms;
     const Duration mean =
         std::min<Duration>(took * static_cast<int64_t>(pool_size) / kSoundingsAtOnce, kLongestYield);
-    return 1ms + mean * static_cast<int64_t>(50 + random % 101) / 100;
+    const int64_t percent =
+        std::exchange(share.yield_percent, std::min<int64_t>(2 * share.yield_percent, 100));
+    return 1ms + mean * percent / 100 * static_cast<int64_t>(50 + random % 101) / 100;
   }
   void wake(uint64_t machine) { shares_[machine].rests = false; }
 
  private:
   static constexpr Duration kLongestRest = 2s;
+  static constexpr Duration kMostOwnDelay = 150ms;
+  static constexpr int64_t kFirstYieldPercent = 25;
   static constexpr Duration kLongestYield = 6s;
   static constexpr int64_t kSoundingsAtOnce = 8;
   static constexpr Duration kTarget = 300ms;
@@ -71,6 +84,7 @@ class Senders {
     uint64_t granted = 0;
     uint64_t limit = kFirstBytes;
     bool rests = false;
+    int64_t yield_percent = kFirstYieldPercent;  // One late sounding may be chance, so it costs less.
   };
   std::unordered_map<uint64_t, Share> shares_;
 };

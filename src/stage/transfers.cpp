@@ -232,7 +232,12 @@ Task<> Transfers::answer_sound(TransferRef transfer, Sound request, Caller calle
     co_await transfer->changed.until(granted + kLongestGap);
   }
   if (!is_current()) co_return caller.reply(false);
-  const bool clear = node_.loop.now() - granted <= request.clear_ms * 1ms;
+  Duration allowed = request.clear_ms * 1ms;
+  if (const std::optional<Gate::Permit>& permit = transfer->permit; permit && request.chunks > 0) {
+    allowed += gate_.senders().own_delay(permit->machine, permit->bytes,
+                                         node_.directory.helpers_on_host_of(node_.self.address));
+  }
+  const bool clear = node_.loop.now() - granted <= allowed;
   if (!clear) release_grant(*transfer);
   transfer->sounding = false;
   caller.reply(clear);

@@ -213,12 +213,33 @@ TEST(Senders, InALargePoolLargeBlocksAndSlowMachinesSoundTheLink) {
 TEST(Senders, AFullLinkRestsItsMachineOnceAndLongerInALargerPool) {
   Senders senders;
   for (const uint64_t machine : {1, 1, 2}) senders.open(machine, kBlock);
-  EXPECT_EQ(senders.yield(1, kBlock, 100ms, 80, 50), 1001ms);
+  EXPECT_EQ(senders.yield(1, kBlock, 100ms, 80, 50), 251ms);
   EXPECT_EQ(senders.yield(1, kBlock, 100ms, 80, 50), 0ms);
-  EXPECT_EQ(senders.yield(2, kBlock, 1s, 512, 50), 6001ms);
+  EXPECT_EQ(senders.yield(2, kBlock, 1s, 512, 50), 1501ms);
   EXPECT_FALSE(senders.has_room(1, kBlock));
   senders.wake(1);
   EXPECT_TRUE(senders.has_room(1, kBlock));
+}
+
+TEST(Senders, RestsGrowUntilATransferIsQuick) {
+  Senders senders;
+  for (const Duration rest : {1501ms, 3001ms, 6001ms, 6001ms}) {
+    senders.open(1, kBlock);
+    EXPECT_EQ(senders.yield(1, kBlock, 1s, 512, 50), rest);
+    senders.wake(1);
+  }
+  for (int i = 0; i < 2; ++i) senders.open(1, kBlock);
+  senders.close(1, kBlock, 100ms);
+  EXPECT_EQ(senders.yield(1, kBlock, 1s, 512, 50), 1501ms);
+}
+
+TEST(Senders, OnlyOtherMachinesTransfersExcuseALateSounding) {
+  Senders senders;
+  for (int i = 0; i < 3; ++i) senders.open(1, kBlock);
+  EXPECT_EQ(senders.own_delay(1, kBlock, 8), 0ms);
+  senders.open(2, kBlock);
+  EXPECT_EQ(senders.own_delay(1, kBlock, 8), 40ms);
+  EXPECT_EQ(senders.own_delay(2, kBlock, 128), 150ms);
 }
 
 TEST(Window, SlowRanksDoNotShrinkItBelowTwoLargeBlocks) {
