@@ -32,14 +32,19 @@ void Effort::leave_helper(Rank& rank) {
   turn_to({});
 }
 
-// A wait can outlast the rank's memory of the helpers before, and the next wait would be longer still.
 void Effort::note_hold_up(Rank& rank) {
+  keep_off_helper(rank);
+  if (!met_again() && ++hold_ups >= 2 && rank.tempo.in_crowd())
+    resume = rank.loop.now() + rank.retreat(hold_ups - 2);
+}
+
+// A wait can outlast the rank's memory of the helpers before, and the next wait would be longer still.
+void Effort::keep_off_helper(Rank& rank) {
   if (!met_again()) rank.tempo.note_hold_up(rank.loop.now(), helper);
   if (held_up_by.size() == kMostRemembered) held_up_by.erase(held_up_by.begin());
   for (const Address& earlier : held_up_by) rank.shun(earlier);
   if (met_again()) held_up_by.pop_back();
   held_up_by.push_back(helper);
-  if (held_up_by.size() >= 2 && rank.tempo.in_crowd()) resume = rank.loop.now() + rank.retreat(retreats++);
 }
 
 void Effort::begin_budget(Rank& rank, Duration budget) {

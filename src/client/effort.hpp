@@ -33,6 +33,8 @@ struct Effort {
   // The helper has been silent, stuck or slow, so this block does not come back to it. In a crowd, a second
   // such helper is a sign of overload, and the block stays away for a while.
   void note_hold_up(Rank& rank);
+  // The same for a helper that may only have had a queue, which is no such sign.
+  void keep_off_helper(Rank& rank);
   // Call it at the helper's first offer.
   void begin_budget(Rank& rank, Duration budget);
   // When to see whether the helper must be left.
@@ -42,8 +44,9 @@ struct Effort {
 
   Digest digest;
   Instant began;
-  Instant rested;  // When an attempt last stopped staging it.
-  Instant resume;  // It makes no offer before this.
+  Instant rested;      // When an attempt last stopped staging it.
+  Instant resume;      // It makes no offer before this.
+  Duration queued{0};  // In queues, while others were long too.
   uint64_t attempts = 0;
   uint64_t preference = 0;
   Address helper;
@@ -64,7 +67,7 @@ struct Effort {
   uint32_t refusals = 0;      // How many helpers were gone, or sent it away.
   uint32_t setbacks = 0;      // How many helpers it has left for being silent or stuck.
   uint32_t slow_helpers = 0;  // How many have used up their budget.
-  uint32_t retreats = 0;
+  uint32_t hold_ups = 0;
   uint32_t yields = 0;  // How many grants it has given back because the link was full.
 };
 

@@ -233,7 +233,7 @@ class Session::State {
         effort->replaces_staged = true;
         // A helper that was slow once would only use up the rest of its budget, and this attempt with it.
         if (effort->due && *effort->due - called < kBudget / 2 && effort->held_up_by.empty()) {
-          effort->note_hold_up(rank_);
+          effort->keep_off_helper(rank_);
           effort->leave_helper(rank_);
         }
       }

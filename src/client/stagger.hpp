@@ -25,7 +25,8 @@ class Stagger {
     const auto counted = static_cast<int64_t>(std::min(new_blocks, kMostExpected));
     first_span_ = std::max(kFirstSpan * counted / int64_t{kMostExpected}, links_need(new_blocks, machines));
   }
-  void note_queued(Duration held) { queued_ += held; }
+  // One block has queued for so long in all. A rank's blocks may queue side by side.
+  void note_queued(Duration held) { queued_ = std::max(queued_, held); }
 
   // For a new step. While the rank meets no queue, the delay falls ever faster.
   Duration take_delay(uint64_t random) {

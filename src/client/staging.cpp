@@ -243,7 +243,10 @@ Result<Grant> Staging::read_answer(Result<OfferReply> reply) {
   offer->lease.keep();
   // Calling later would not shorten a wait that is one helper's own.
   const bool pool_queued = effort_.told_to_wait && reply->grace_ms > 0;
-  if (pool_queued && rank_.tempo.in_crowd()) rank_.stagger.note_queued(reply->held_ms * 1ms);
+  if (pool_queued && rank_.tempo.in_crowd()) {
+    effort_.queued += reply->held_ms * 1ms;
+    rank_.stagger.note_queued(effort_.queued);
+  }
   const Duration took = rank_.loop.now() - offer->asked - reply->held_ms * 1ms;
   rank_.tempo.note_answer(took);
   effort_.met_delay = effort_.met_delay || took > kLeastPatience;

@@ -18,8 +18,8 @@ TEST(Stagger, AShortQueueCausesNoDelay) {
 
 TEST(Stagger, ARankCallsALittleBeforeItsLastTurn) {
   Stagger stagger;
-  stagger.note_queued(3s);
-  stagger.note_queued(1s);
+  stagger.note_queued(4s);
+  stagger.note_queued(3s);  // Another block, beside that one.
   EXPECT_EQ(stagger.take_delay(0), 3400ms);
   stagger.note_queued(600ms);
   EXPECT_EQ(stagger.take_delay(0), 3400ms);
