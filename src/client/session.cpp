@@ -27,6 +27,7 @@ struct RunState {
   std::map<BlockKey, std::shared_ptr<Effort>> efforts;
   StepIndex steps_begun = 0;
   Instant first_call;  // For the newest of those.
+  Instant last_saved;
 
   void note_published(StepIndex steps) {
     history.note_published(steps);
@@ -111,6 +112,7 @@ class Session::State {
                                                 state.run.group_of(block.slot), deadline);
     if (saved) {
       state.history.note_saved(block);
+      state.last_saved = rank_.loop.now();
       state.efforts.erase(block.key());
       state.note_published(saved->published);
     } else if (saved.error().code == Code::kConflict) {
@@ -141,7 +143,7 @@ class Session::State {
       state.steps_begun = block.step + 1;
       // A group's ranks call together, so that their blocks share messages.
       const uint64_t lot = mix(state.run.group_of(block.slot), block.step);
-      state.first_call = rank_.loop.now() + rank_.stagger.take_delay(lot);
+      state.first_call = rank_.loop.now() + rank_.stagger.take_delay(lot, rank_.loop.now() - state.last_saved);
     }
     return block.step + 1 == state.steps_begun && state.history.may_refuse(block) ? state.first_call
                                                                                   : Instant();

@@ -28,8 +28,9 @@ class Stagger {
   // One block has queued for so long in all. A rank's blocks may queue side by side.
   void note_queued(Duration held) { queued_ = std::max(queued_, held); }
 
-  // For a new step. While the rank meets no queue, the delay falls ever faster.
-  Duration take_delay(uint64_t random) {
+  // For a new step. While the rank meets no queue, the delay falls ever faster. It is no longer than the rank
+  // has been `idle`, since ranks that send without a pause are still spread out by their last turns.
+  Duration take_delay(uint64_t random, Duration idle = Duration::max()) {
     const auto part_of = [&](Duration span) { return span * static_cast<int64_t>(random % 1001) / 1000; };
     const Duration queued = std::exchange(queued_, 0ms);
     const Duration turn = delay_ + queued;
@@ -37,6 +38,7 @@ class Stagger {
     delay_ = turn < kLeastTurn ? 0ms : turn * kept_percent_ / 100;
     if (queued < kLeastQueued) kept_percent_ = std::max(kept_percent_ - 25, 0);
     if (delay_ > most_) delay_ = part_of(most_);
+    delay_ = std::min(delay_, idle);
     if (first_span_ > 0ms) {
       delay_ = part_of(std::exchange(first_span_, 0ms));
       kept_percent_ = kMostKeptPercent;

@@ -25,6 +25,12 @@ TEST(Stagger, ARankCallsALittleBeforeItsLastTurn) {
   EXPECT_EQ(stagger.take_delay(0), 3400ms);
 }
 
+TEST(Stagger, ARankThatSendsWithoutAPauseIsNotPutOff) {
+  Stagger stagger;
+  stagger.note_queued(4s);
+  EXPECT_EQ(stagger.take_delay(kLatest, 10ms), 10ms);
+}
+
 TEST(Stagger, TheDelayEndsWithinFourStepsOfTheQueues) {
   Stagger stagger;
   stagger.note_queued(5s);
