@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "env/loop.hpp"
+#include "protocol/patience.hpp"
 
 namespace tp {
 
@@ -21,7 +21,7 @@ class Stagger {
   // Before its first step a rank knows only how many blocks the new runs have. A small run is no part of
   // the flood, and passes the queues.
   void expect(uint64_t new_blocks, uint64_t own_blocks, size_t machines) {
-    if (new_blocks < kLeastExpected || own_blocks < kLeastOwn) return;
+    if (new_blocks < kLeastExpected || own_blocks < kLeastCrowdingRun) return;
     const auto counted = static_cast<int64_t>(std::min(new_blocks, kMostExpected));
     first_span_ = std::max(kFirstSpan * counted / int64_t{kMostExpected}, links_need(new_blocks, machines));
   }
@@ -53,7 +53,6 @@ class Stagger {
   static constexpr Duration kUsualMost = 5s;
   static constexpr Duration kLongestDelay = 15s;
   static constexpr uint64_t kLeastExpected = 30'000;
-  static constexpr uint64_t kLeastOwn = 200;
   static constexpr uint64_t kMostExpected = 80'000;
   static constexpr Duration kFirstSpan = 3s;
   static constexpr double kCallsPerSecond = 4000;  // What a poor link carries, each on a new connection.

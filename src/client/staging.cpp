@@ -242,7 +242,8 @@ Result<Grant> Staging::read_answer(Result<OfferReply> reply) {
   }
   offer->lease.keep();
   // Calling later would not shorten a wait that is one helper's own.
-  const bool pool_queued = effort_.told_to_wait && reply->grace_ms > 0;
+  const bool pool_queued =
+      effort_.told_to_wait && reply->grace_ms > 0 && reply->admission != Admission::kElsewhere;
   if (pool_queued && rank_.tempo.in_crowd()) {
     effort_.queued += reply->held_ms * 1ms;
     rank_.stagger.note_queued(effort_.queued);

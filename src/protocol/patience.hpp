@@ -20,6 +20,9 @@ constexpr Duration kBudget = 2 * kMostUsualPatience;
 // Above this, one block or call for each helper can fill a machine's link.
 constexpr size_t kLargestSmallPool = 64;
 
+// A run with fewer blocks in a step is no part of a flood, and need not wait for one.
+constexpr uint64_t kLeastCrowdingRun = 200;
+
 // For a burst of `crowd` blocks on each of so many helpers.
 inline Duration usual_patience(uint64_t crowd, uint64_t helpers) {
   const auto blocks = static_cast<int64_t>(std::min<uint64_t>(crowd, 1'000'000));

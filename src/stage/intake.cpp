@@ -90,7 +90,9 @@ Result<RunRef> Intake::screen(const Offer& offer, const Buffer& payload, const P
   if (!payload.empty() && payload.size() != raw)
     return fail(Code::kInvalid, "the offer has {} bytes of values, and its box needs {}", payload.size(),
                 raw);
-  if (refuses_all()) return fail(Code::kUnavailable, "the helper is draining");
+  const bool is_small_run = (*run)->declaration.slot_count() < kLeastCrowdingRun;
+  if (refuses_all() || (node_.draining && is_small_run))
+    return fail(Code::kUnavailable, "the helper is draining");
   if (holdings_.full())
     return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
   if (gate_.waiting() >= kMostWaiting) return fail(Code::kUnavailable, "too many offers are waiting");
