@@ -168,6 +168,7 @@ void Intake::queue(const RunRef& run, const Offer& offer, const Caller& caller, 
 }
 
 void Intake::report_wait(const Caller& caller, Instant since, Duration pause) {
+  if (jam_.is_alone()) gate_.peers.note_own_delay(node_.loop.now());
   if (jam_.is_shared() || closing_) {
     gate_.peers.note(node_.loop.now(), kJamAge, 2 * kJamAge);  // No other helper would do better.
     pause += kJamSlack;

@@ -40,6 +40,10 @@ class Jam {
   [[nodiscard]] bool is_late(Instant now) const { return now < late_until_; }
   // True if another helper's rounds are late too, so this is no single helper's fault.
   [[nodiscard]] bool is_shared(Instant now) const { return holds_ && now < shared_until_; }
+  // True if its rounds are late and other helpers' are not, so its own link is slow.
+  [[nodiscard]] bool is_alone(Instant now) const {
+    return is_late(now) && denials_ >= 2 && now >= shared_until_;
+  }
 
  private:
   static constexpr Duration kPrompt = 150ms;

@@ -17,6 +17,7 @@ class JamWatch {
 
   [[nodiscard]] bool holds() const { return jam_.holds(); }
   [[nodiscard]] bool is_shared() const { return jam_.is_shared(node_.loop.now()); }
+  [[nodiscard]] bool is_alone() const { return jam_.is_alone(node_.loop.now()); }
 
  private:
   Task<> hold(RunId run);

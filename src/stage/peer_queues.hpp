@@ -18,6 +18,8 @@ class PeerQueues {
     const Instant until = now + std::min({left, left / 2, queued});
     busy_until_ = std::max(busy_until_.value_or(until), until);
   }
+  // This helper's link is slow, so its news of queues and its word to ranks are both late.
+  void note_own_delay(Instant now) { slow_until_ = now + 2 * kGrace; }
   static bool is_long(Duration queued, Duration wait) {
     return queued + std::min(wait, 2 * queued) > kBudget / 2;
   }
@@ -28,7 +30,8 @@ class PeerQueues {
 
   // How much longer a rank should bear with this helper, whose next word is due after `pause` and a beat.
   [[nodiscard]] uint32_t grace_ms(Instant now, Duration pause) const {
-    return static_cast<uint32_t>(to_ms(pause + kGrace + std::clamp(busy_for(now), -kGrace, kGrace)));
+    const Duration spare = now < slow_until_ ? 0ms : kGrace;
+    return static_cast<uint32_t>(to_ms(pause + spare + std::clamp(busy_for(now), -spare, kGrace)));
   }
 
  private:
@@ -38,6 +41,7 @@ class PeerQueues {
   [[nodiscard]] Duration busy_for(Instant now) const { return busy_until_ ? *busy_until_ - now : -kBudget; }
 
   std::optional<Instant> busy_until_;
+  Instant slow_until_ = Instant::min();
 };
 
 }  // namespace tp

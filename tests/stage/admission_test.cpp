@@ -155,6 +155,16 @@ TEST(Pace, ACopyLagsOnlyIfNeitherDiskNorPoolNorSizeExplainsIt) {
   EXPECT_FALSE(pace.lags(110ms, 5ms, 4096));
 }
 
+TEST(PeerQueues, AHelperOnASlowLinkGivesNoGraceBeyondTheOthersQueues) {
+  const Instant now{1h};
+  PeerQueues peers;
+  peers.note(now, 2s, 1s);
+  EXPECT_EQ(peers.grace_ms(now, 0ms), 1250U);
+  peers.note_own_delay(now);
+  EXPECT_EQ(peers.grace_ms(now, 0ms), 500U);
+  EXPECT_EQ(peers.grace_ms(now + 600ms, 0ms), 0U);
+}
+
 TEST(WaitReport, ARankThatKnowsNoGraceStillReadsTheReason) {
   const uint64_t progress = WaitReport{Queued::kDisksBehind, 4500}.packed();
   EXPECT_EQ(static_cast<Queued>(progress), Queued::kDisksBehind);

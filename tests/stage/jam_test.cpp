@@ -41,6 +41,7 @@ TEST(Jam, AHelperThatAloneIsLateStopsHoldingForAWhile) {
   }
   jam.note_poll(kStart + 1s, 400ms);
   EXPECT_FALSE(jam.holds());
+  EXPECT_TRUE(jam.is_alone(kStart + 1s));
   EXPECT_FALSE(jam.note_late_round(kStart + 2s));
   EXPECT_TRUE(jam.note_late_round(kStart + 4s));
 }
@@ -55,6 +56,7 @@ TEST(Jam, APoolWhoseLinksAreAlwaysSlowIsNotHeldForEver) {
     jam.note_poll(now, 400ms);
   }
   EXPECT_EQ(now - kStart, 31s);
+  EXPECT_FALSE(jam.is_alone(now));
 }
 
 }  // namespace
