@@ -138,6 +138,33 @@ The other scenarios ran on another VM, at 7719c9f. Its virtual CPUs waited 13, 1
 
 With the old grid of means the last row was 2.77, 3.22 and 3.24, which does not show whether a14b2e2 is the cause there too. The cost of `rank` was not looked into.
 
+## Baseline against 447ac2b
+
+Timed as the last time, three times each. Every run was verified and passed. The virtual CPUs waited 20 to 22 s in the newer program's runs,
+ADIOS2 included, and 1 to 8 s in the baseline's.
+
+| | `baseline` | 447ac2b |
+|---|---|---|
+| `disk`, GB/s written, just before `peak` | 3.75, 3.54, 3.65 | 5.61, 3.12, 3.23 |
+| `peak`, GB/s | 5.05, 4.05, 4.53 | 6.13, 4.57, 4.49 |
+| `peak`, GB per CPU-s | 0.93, 0.95, 0.91 | 0.93, 0.97, 0.93 |
+| `peak`, worst lag in s | 0.32, 0.77, 0.36 | 0.24, 0.27, 0.31 |
+| `short`, GB/s | 3.77, 3.75, 3.84 | 4.47, 3.50, 3.95 |
+| `burst`, mean stall in s | 0.63, 0.77, 0.76 | 0.65, 0.68, 0.59 |
+| `burst`, worst stall in s | 0.89, 1.04, 1.18 | 1.33, 1.00, 0.85 |
+| `drain`, s | 1.06, 1.03, 1.06 | 0.58, 0.95, 0.86 |
+| `overload`, GB/s | 4.19, 3.93, 3.76 | 4.81, 4.37, 4.98 |
+| `overload`, worst stall in s | 5.97, 6.34, 7.20 | 6.59, 7.35, 6.35 |
+| `overload`, worst lag in s | 2.64, 2.40, 1.97 | 0.33, 0.31, 0.29 |
+| `overload`, helper MB | 257, 274, 268 | 171, 168, 174 |
+| `neighbour`, added stall in ms | 147, 145, 190 | 106, 122, 133 |
+| `analyses`, GB per CPU-s | 0.32, 0.30, 0.28 | **0.22, 0.18, 0.22** |
+| `analyses`, worst lag in s | 0.55, 0.52, 0.58 | **0.75, 1.09, 0.90** |
+
+`peak` has not moved: its fast first run met a fast disk. Four earlier pairs, at f945956, kept of `peak` only its multiples of SST: 7.9, 6.6, 6.0 and 6.2.
+They gave 3.50, 3.51, 4.59 and 4.19 GB/s in `overload`, with stalls of up to 9.3 s: a few blocks came seconds after the rest. The rules for putting a step off and for
+backing off changed between the two commits, and the runs do not show which was the cause.
+
 ## The profile
 
 `perf record` on the helpers during `peak` on a busy machine, as shares of their CPU:
