@@ -130,3 +130,23 @@ and 1,600 small ones came 2 s after. These are each run's worst stalls, in secon
 | Fields that were added to messages, and the grace in a progress report, break no released program | Ranks built at e522524 and f4dfb3d against helpers at 47046d3, and the reverse: every block saved and verified, none in doubt |
 
 The reading passed the second commit, as needing two faults to do harm. [Another check](commits-in-a-crowd.md) made those faults and got SAVED for a block with no copy.
+
+## Fourth reading: crowds on full links
+
+This one covered 3bd3f50 to 34f1ec3: soundings, jams, retreats, lagging partners, early packs and the options of sockets.
+
+| What was assumed | What is so | Fix, and its test |
+|---|---|---|
+| A partner that lags can be passed over like one that is late | Where all other domains have slower disks, each of their helpers lags in turn. With 40 ms more, saved blocks had both copies in one domain in 10 seeds of 10. | It only ranks after others in a free domain. `simulate --slow-domain` |
+| Rounds that are late at several helpers mean full links | So they are when one run's ledger has lost two members. Every helper with a block of that run held all runs back, 30 s at a time; another run stalled for 23 s. | A hold needs two members with leases. Until those expire, it still happens. `--no-quorum` |
+| In a crowd, silence means overload | Machines that are switched off are silent too. A large run's open never read the pool file again, and a send took 170 s to find a pool that had moved. | The file is read after three silences: 18 s. `--dark` |
+| `TCP_THIN_LINEAR_TIMEOUTS` stops the doubling of a resend's delay | Only once the slow-start threshold is set (`tcp_stream_is_thin`), which a loss under BBR does not do (`bbr_ssthresh`). With every packet dropped for 0.5 s, Linux 7.3 resent 3 times under BBR with or without it, and 7 against 3 under CUBIC and Reno. | The option is gone (368ff80) |
+
+| Found to agree | Checked against |
+|---|---|
+| `TCP_RTO_MIN_US` takes 2 ticks to 200 ms, so 50 ms is valid at every tick rate | `do_tcp_setsockopt`. It read back as 52 ms |
+| Accepted sockets inherit it and `TCP_QUICKACK`, which `listen` resets | Read back on Linux 7.3 |
+| Bytes that have arrived can be read after a reset. A peer that writes first gets the error, and a link then drops them | Tried on Linux 7.3. Between helpers, only hints go without an answer; a lost chunk is sent again |
+| No buffer of the user's is read after a sounding ends an attempt | Each way out copies the backlog or closes the link. The unit tests and every plot pass under ASan and UBSan |
+
+Not mended: if the seeds stay while most of a crowded pool's machines are switched off, a block meets up to eight silences before it asks for a view.

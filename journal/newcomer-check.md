@@ -101,3 +101,16 @@ The modules include each other one way, and the largest source file has 328 line
 
 `client/staging.cpp` has grown by the budget's arithmetic. That reads the block's size, the rank's patience and the effort's history, and changes the
 last, so a file of its own would share all of `Staging`'s state. It stays.
+
+## The fourth reading
+
+From a clean clone at f945956, `./run demo`, `./run build` and the README's first simulation worked as documented. The modules include each other one way, and no
+logic stands twice in `src`.
+
+| Found | Now |
+|---|---|
+| `stage/transfers.cpp` also ran prepare rounds through jams, and judged the disks' backlog | `PrepareRounds`, and `SyncBacklog` with unit tests. The simulation's counters were the same before and after, over 3,048 seeds of four plots. |
+| The simulation's flags were listed three times in `main.cpp` | One table. |
+| The README's example leaves `pool/`, with the pool's key, where `git add` takes it | It is ignored. |
+
+`client/staging.cpp` has given `Effort` its own file, and stays as it is.
