@@ -143,7 +143,8 @@ class Session::State {
       state.steps_begun = block.step + 1;
       // A group's ranks call together, so that their blocks share messages.
       const uint64_t lot = mix(state.run.group_of(block.slot), block.step);
-      state.first_call = rank_.loop.now() + rank_.stagger.take_delay(lot, rank_.loop.now() - state.last_saved);
+      state.first_call =
+          rank_.loop.now() + rank_.stagger.take_delay(lot, rank_.loop.now() - state.last_saved);
     }
     return block.step + 1 == state.steps_begun && state.history.may_refuse(block) ? state.first_call
                                                                                   : Instant();
