@@ -241,3 +241,51 @@ Every block was saved and published. The store's machine and the ranks' never lo
 
 `tools/swings.py` now compares stalls with the better of its first and last steps. On any one report that is at least as strict as the first alone. But ranks may put off their calls
 in both, which raises the limit; `4938d31` adds a last step that does not follow the shrink.
+
+## After the rules for full links, from `34f1ec3` to `23b2828`
+
+An independent check of P1 to P6, aimed at what had changed since `3bd3f50`. **At `23b2828` it found no breach. P6 held by only 0.02 s in the case of finding 5.**
+
+Its ranks and checker were new, and share no code with `tidepool verify` or `tests/faults/history`. They use the C interface and the reader, with one float32 field and an absolute bound. Usually 30% of refused
+blocks were retried with other bytes, and 2% of saves were followed by a resend. Every cell was compared. The checker rejected 15 forged records, a damaged pack and a deleted step.
+
+### On one machine
+
+Pools had 3 to 96 helpers, and up to 1,900 blocks a step of 4 KB to 8 MiB. Most were made crowded by an open run of 2,000 to 30,000 blocks, and some had links capped so that bursts queued for up to 4 s. One helper at a time was killed,
+paused, stuttering, cut off, given a slow, lossy or delayed link or a slow disk, or restarted with the same, an old or an empty disk. Many faults met a resize, up to a drain of 80 of 96. Ranks and helpers of `3bd3f50` were mixed in, both ways.
+
+"Added" is the worst wait during a fault, less the median worst wait of that run's steps without one, or less that of the same resize without one. Up to seven pools ran side by side.
+
+| Commit | Runs | Faults | Blocks | IN_DOUBT | Slowest answer | Most added | Found |
+|---|--:|--:|--:|--:|--:|--:|---|
+| `34f1ec3` | 25 | 140 | 638,836 | 0 | 1.15 s | 2.62 s | **P6:** 1 and 2 |
+| `5f6f027` | 23 | 130 | 628,572 | 0 | 1.34 s | 3.26 s | **P6:** 3, 4 and 5 |
+| `447ac2b` | 9 | 50 | 200,816 | 0 | 1.38 s | 1.64 s | Nothing. The scenario of 5 was not run |
+| `23b2828` | 40 | 222 | 1,009,346 | 0 | 1.42 s | 1.98 s | Nothing |
+
+Two drains with a kill are left out of "most added", since their runs had no drain to compare with. They took 2.95 s at `34f1ec3` and 2.19 s at `23b2828`, in the queues of healthy drainers: see 6. Repeated beside the same drain
+without a fault, a kill added 0 to 1.8 s, which is within the random turns that drainers take.
+
+### On 12 VMs, at `23b2828`
+
+Three had etcd, one the store, three the ranks, and five, then four, the helpers. In each run one helpers' machine was cut off for 13 s, one lost power for 9 s, all helpers' and etcd machines lost power, and one was destroyed.
+Blocks had 4 KB to 8 MiB. Beside them `tidepool generate` sent 57,600 and 200,000 blocks, which `tidepool verify` passed. Each was one trial, with no resize. The store's machine and the ranks' kept their power.
+
+| Helpers | Blocks | Slowest answer | Longest wait: no fault (median), one machine, all | IN_DOUBT | Breaches |
+|---|--:|--:|---|---|---|
+| 5, one on each machine | 34,272 | 1.90 s | 0.40, 1.28 and 11.1 s | 4, with all down | None |
+| 72, 18 on each, so that P6 and the ban on IN_DOUBT do not apply | 21,420 | 1.92 s | 1.26, 4.27 and 15.8 s | 227, with all down | None |
+
+In the second run the generator had 10,810 IN_DOUBT with all down, and one each at the cut and the destruction, after which a block waited 10.1 s.
+
+### Found
+
+1. **One slow helper made ranks put off each step further** (P6). Time at that helper counted as a queue, and the next step met it again: 2.63 s against 0.09 s, where `3bd3f50` had 1.23 s. Fixed in `cbaf987`.
+2. **The waits of a rank's concurrent blocks were summed** (P6). With six blocks a rank, one slow disk gave 3.43 s, after the disk was well again. `cbaf987` fixed that for a pool without queues.
+3. **The sum remained where the pool did queue** (P6): 4.93 s with no fault and 5.37 s with a paused helper, where `3bd3f50` had 1.9 and 2.51 s. Fixed in `447ac2b`.
+4. **A retry with other bytes made one fault count as two**, so the block backed off (P6): 4.47 s against 1.21 s. Fixed in `447ac2b`.
+5. **A helper whose link gained 200 to 400 ms each way, in a burst of 2.6 s, kept its queue after the others were idle** (P6). That added over 2 s in 7 of 14 faults at `3bd3f50`, and in 1 of 16 at `5f6f027` (2.29 s).
+   At `23b2828` it added at most 1.98 s in 16, so it may still pass 2 s now and then.
+6. While a large run is open in a pool of over 64, a large drain holds blocks for seconds even with no fault: 2.84 s from 72 helpers to 8, for a run of 8 ranks. That breaks no promise. Since `06a6576` small runs pass.
+
+Salvage, access control, faults of the store and the other kinds of bound were not checked again.
