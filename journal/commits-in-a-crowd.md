@@ -79,7 +79,7 @@ We took the promise over the stall of 4 KB blocks. `docs/scale.md` has the final
 
 On those 11 VMs, 128 helpers share each link, and 4 KB blocks gave 9,453 IN_DOUBT in one run of the swings. The links were full of packets, at a tenth of their bytes.
 The ceiling counts bytes, and lets such a machine keep 1,400 blocks in hand, each with about 25 messages; the limit cannot fall below one block for each helper.
-We did not test that explanation. Fewer messages for a block, such as one vote for a whole wave, look like the cure.
+That explanation turned out to be wrong: see [full-links.md](full-links.md).
 
 ## Wrong guesses
 

@@ -144,8 +144,14 @@ Spreading alone cut the dropped packets sevenfold and made things worse, since h
 |---|--:|--:|--:|--:|--:|--:|--:|
 | 3cbbb61 | 16.9, 0 | 17.7, 0 | 18.9, 56 | 21.0, 51 | 20.8, 49 | 24.0, 75 | 16.2, 0 |
 | b5a0332, six senders, of which one collapsed | 15.8, 0 | 16.3, 0 | 62.2, 787 | 89.0, 411 | 69.4, 134 | 41.0, 7 | 15.4, 0 |
+| 053de81 | 21.5, 0 | 19.6, 0 | 20.9, 0 | 20.5, 0 | 25.1, 0 | 45.2, 11 | 18.6, 0 |
 
-### Still open
+With 8 MiB blocks, 10,000 ranks and 64 helpers on eight machines took 3.1 to 3.5 GB/s, against 3.8 to 4.25 for plain TCP. Simulations of only 250 such blocks
+made 0.18 files a block.
+
+### Still open then
+
+[full-links.md](full-links.md) and [writing-early.md](writing-early.md) took these up.
 
 - **A slow sender collapses under 512 helpers.** It happened on two different VMs, each while its host took 0.3 to 1.1 cores from it. The first carried about 20 GB to deliver 12, and dropped
   10,000 to 37,000 packets a second. The likely cause is that every helper grants each machine at least one block: 256 MB in all, or a second of that link. Transfers are then given
@@ -157,11 +163,19 @@ Spreading alone cut the dropped packets sevenfold and made things worse, since h
 - **With every helper down**, each sender opened 23,000 refused connections a second.
 - **Lag on 512 helpers** was 7.3 s at 3cbbb61. The store stood idle through the first burst, and got its packs during the next, once the stragglers had come.
 
-## What was planned and not run
+## 132 and 183 VMs: the full volume
 
-The full volume needs about 150 such VMs: 72 for 512 helpers, 48 for the ranks and 28 for the store. Clusters of 151 (twice), 135, 75, 47 and 33 VMs could not be had.
-So 640 GB bursts remain open, as does throughput for each helper at 512 against 64 with eight on a machine. For 80 GB with `auto`, no pool between 3 helpers on three machines
-and 8 on four was tried.
+Clusters of 33 to 151 VMs could not be had at first. On 132, at 3bd3f50, plain TCP carried 20.4 GB/s from 48 senders, whose speeds differed by over 2x.
+
+| On 132 VMs | Raw GB/s | Worst stall, s | Worst lag, s | IN_DOUBT | Slowest answer, s |
+|---|--:|--:|--:|--:|--:|
+| 8 MiB on 64 helpers | 10.9 | 118 | 4.1 | 0 | 1.23 |
+| 8 MiB on 512 | 16.4 | | | 794 | 3.24 |
+| The swings with 2.5 MiB | | 14.3 to 16.8 | 2.5 to 8.7 | 0 | 1.48 |
+
+The doubts led to [full-links.md](full-links.md), the late answers to a change in [generator.md](generator.md), and the lag to [writing-early.md](writing-early.md).
+The next cluster had twice the senders with half the cores, and they were then even. `docs/scale.md` has its runs. One is left out there: its faults were timed
+wrongly and came between the bursts, so it tested little, though it verified.
 
 ## Seen and left
 

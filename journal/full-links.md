@@ -1,0 +1,79 @@
+# Full links
+
+## Problem
+
+At 3bd3f50 sends still ended IN_DOUBT with at most one faulty helper, which breaks P4. It happened in two ways:
+
+- With 128 helpers behind each link and 80,000 ranks of 4 KB: 9,453 times in one run of the swings, and 2,015 on faster VMs.
+- In the first run of the full volume, on 132 VMs: 794 times, nearly all on the slowest sending machine, which sent 59 GB to deliver 42.
+
+A commit cannot be taken back, so the only cure is that it never meets a full link. [commits-in-a-crowd.md](commits-in-a-crowd.md) had guessed that a block's votes
+filled the links. Figures here are single runs, and the VMs' speed drifted by half within an hour.
+
+## Calls
+
+We rebuilt the small cluster on one machine: nine network namespaces, joined by a user-space switch that carried 80,000 packets a second for each. Shaping with
+`tc` did not do, since its work ran on the senders' own cores. The votes were innocent. Ranks connected, timed out and connected again at a rate that nothing
+limited, and each failure also fetched a view. At 60,000 packets a second, opening 80,000 ranks never ended.
+
+| In that model, each added to the last | IN_DOUBT on 512 helpers, and in the shrink to 64 | Stall, s |
+|---|---|---|
+| Fewer packets (resets, late ACKs), and a random back-off after a second hold-up | 4,662 and 13,711; 437 | 20 to 23 |
+| A helper with a late prepare round withholds STAGED | 336 and 569; 273 | |
+| Ranks call near their last turn, and a stricter end to that hold | 0; 0 | 12.1, 13.5 |
+
+On 11 VMs the swings then had no IN_DOUBT, against 2,015 a few minutes before, and the shrink's stall fell from 10.7 s to 5.8. The first step rose from 3.1 s to 11.9,
+because it was spread for links of 1,700 calls a second. With no such spread and only three helpers' machines, one first step in three had doubts (7). We chose 4,000.
+
+## The shrink
+
+With 170 helpers on a machine, 448 drainers turned their ranks away at once. Connections rose from 7,000 a second to 60,000, and the commits that had begun in the half
+second before were lost among them.
+
+| Shrink from 512 to 64 on three machines | IN_DOUBT | Stall, s | Connections |
+|---|--:|--:|--:|
+| At once | 112 | 12.1 | 211,000 |
+| Each drainer serves on for a random 0 to 6 s | 31 | 12.2 | 130,000 |
+| **Each stops granting, keeps its ranks for 0.5 to 4.5 s, and names their new helper** | 9 | 8.1 | 115,000 |
+
+The loser was ten lines behind a switch, and was never committed. Ranks were still sent to helpers that were about to leave.
+
+## A slow sender
+
+Each of 512 helpers grants a machine at least one block. That is 4 GB, or 19 s of a link of 0.22 GB/s. A rest long enough to prevent it would be 18 s, and would tell
+a helper too late that the link was free. Ranks may not talk to each other, so they cannot share a count. They can only try the link.
+
+| 8,000 ranks of 8 MiB on five machines, 512 helpers | One link capped, so that it needs 60 s a step | No cap: stall, and GB sent for 67 |
+|---|---|---|
+| No sounding | Not done after 205 s, with 159 IN_DOUBT in two steps | 55.5 s, 129 |
+| An empty message, which must come within 50 ms | 162 s, with 5 in two steps | |
+| **A message and the first chunk, within 100 ms** | 89 s, with none | 42.1 s, 82 |
+| The same, and a block with a chunk here is never moved | | 60.2 s, 74 |
+
+The empty message did well in simulation, whose link queues 200 ms. The capped VM dropped packets and showed little delay, so it passed when the link was full.
+Keeping blocks with their first chunk saved bytes, but left the link idle while their helpers rested.
+
+On 64 helpers' machines the sounding then blamed senders for the helpers' own links. Half of the 3 MiB blocks lost a chunk, and a step on 512 helpers took up to 23.9 s
+against 14.6 on 64. Allowing for the other machines' transfers cut the waste from 16% to 2%. One straggler still took 20.9 s, going from one resting helper to the next,
+so a first rest is now a quarter as long. With 5 MiB blocks, 512 helpers then took 1.6 s longer than 64.
+
+## What the checks found in this work
+
+An independent check found four ways in which one faulty helper added over 2 s. The delay of a rank's next step grew with time spent at that helper, and with the sum
+over blocks that had queued side by side. A retry with new values counted as a first hold-up, so the faulty helper was the second and caused a back-off. And a helper
+whose link had just become slow kept its queue for too long. See [final-check.md](final-check.md). Each rule that waits needed the question: can one helper cause this?
+
+## Wrong guesses
+
+- That votes filled the links.
+- That linear TCP timeouts helped, for the second time. Under BBR the option does nothing, so no run on the VMs had tested it. It went out in 368ff80.
+- That sounding small blocks made 512 helpers slower, 15.4 s against 9.4. Without it they took 13.8 s and had 3 IN_DOUBT: the VMs had slowed.
+
+## Seen and left
+
+- Doubts are fewer, not gone. The last run of 4 KB swings on four helpers' machines had 81, all while 80,000 ranks moved to the new helpers of a growth. Their delays had by then
+  shrunk to about 3.5 s. Spreading a step anew when the view has changed is the next thing to try.
+- A sender at half the others' speed still wastes its link. Capped at 0.1 GB/s under 512 helpers, it took 135 s for 56 s of blocks and sent 15.8 GB for 5.6, with no IN_DOUBT.
+  Blocks hop between resting helpers and send their first chunk again. A smaller probe should help.
+- In an overload, slow helpers keep old steps while fast ones take new ones, since all queues are long. The first of three steps ended after 114 s, and all three after 125.
+- The 50 ms floor on TCP's resend delay was never measured alone.
