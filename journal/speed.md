@@ -165,6 +165,20 @@ ADIOS2 included, and 1 to 8 s in the baseline's.
 They gave 3.50, 3.51, 4.59 and 4.19 GB/s in `overload`, with stalls of up to 9.3 s: a few blocks came seconds after the rest. The rules for putting a step off and for
 backing off changed between the two commits, and the runs do not show which was the cause.
 
+Did the rules for crowds cost the main job anything? 3bd3f50 has none of the latest ones. Each row of pairs ran alternately on one VM, and every run was verified:
+
+| | First in each pair | 3bd3f50 | b249002 |
+|---|---|---|---|
+| `peak`, GB/s | 3bd3f50 | 5.06, 4.89, 4.41, 5.01 | 4.78, 4.54, 4.68, 4.32 |
+| | b249002 | 5.43, 5.10, 4.84, 5.30, 4.99, 4.80 | 5.50, 5.16, 4.85, 4.98, 4.63, 4.79 |
+| `burst`, worst stall in s | 3bd3f50 | 0.77, 0.81, 0.98, 0.91 | 0.94, 1.00, 0.77, 1.05 |
+| | b249002 | 0.89, 0.97, 1.03, 0.99, 0.78, 0.83 | 0.81, 0.89, 0.95, 0.90, 1.13, 0.97 |
+| `overload`, GB/s | 3bd3f50 | 6.10, 5.20, 4.89, 4.62 | 4.57, 5.08, 5.13, 4.85 |
+| `4kb`, MB/s | 3bd3f50 | 84, 39, 73, 74 | 70, 75, 73, 61 |
+| `256kb`, GB/s | 3bd3f50 | 2.44, 2.51, 2.74, 2.61 | 2.66, 2.47, 2.69, 2.42 |
+
+The median of `peak` is 7% lower in one order and 3% in the other. Both are inside the older program's range, so a loss of a few percent is neither shown nor ruled out.
+
 ## The profile
 
 `perf record` on the helpers during `peak` on a busy machine, as shares of their CPU:
