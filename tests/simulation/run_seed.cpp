@@ -16,7 +16,7 @@ Task<> start_pool(Scene& scene) {
 
 Task<> run_with_faults(Scene& scene, Aim& aim, Ending& ending) {
   Workload workload = plan_workload(scene.history);
-  for (RankPlan& plan : workload.ranks) scene.add_rank(std::move(plan));
+  scene.add_ranks(std::move(workload.ranks));
   const Faults faults(scene, aim, workload.span);
   co_await sleep(scene.loop, workload.span + scene.random.around(100ms, 20s));
   while (!faults.have_begun()) co_await sleep(scene.loop, 500ms);
@@ -68,7 +68,7 @@ Task<> play_burst(Scene& scene) {
   constexpr Duration kSecondStep = 3s;
   for (int i = 0; i < 8; ++i) scene.cluster.add();
   co_await sleep(scene.loop, 200ms);
-  for (RankPlan& plan : plan_burst(scene.history, kSecondStep)) scene.add_rank(std::move(plan));
+  scene.add_ranks(plan_burst(scene.history, kSecondStep));
   co_await sleep(scene.loop, kSecondStep - 100ms);
   Site& site = scene.random.pick(scene.cluster.hosts).site;
   site.link_bytes_per_second = 1e6 / to_seconds(scene.random.around(1s, 2700ms));
@@ -96,7 +96,7 @@ Task<> play_long_queue(Scene& scene, bool with_slow_helper) {
   constexpr Duration kSecondStep = 8s;
   for (int i = 0; i < (with_slow_helper ? 8 : 7); ++i) scene.cluster.add().site.sync_time = 60ms;
   co_await sleep(scene.loop, 200ms);
-  for (RankPlan& plan : plan_long_queue(scene.history, kSecondStep)) scene.add_rank(std::move(plan));
+  scene.add_ranks(plan_long_queue(scene.history, kSecondStep));
   co_await sleep(scene.loop, kSecondStep - 100ms);
   if (with_slow_helper) slow_a_link(scene);
   Ending ending(scene);
@@ -124,7 +124,7 @@ Task<> play_moved(Scene& scene) {
   constexpr Duration kSecondStep = 1s;
   co_await start_pool(scene);
   scene.add_rank(plan_large_run(scene.history));
-  for (RankPlan& plan : plan_latecomers(scene.history, kSecondStep)) scene.add_rank(std::move(plan));
+  scene.add_ranks(plan_latecomers(scene.history, kSecondStep));
   co_await sleep(scene.loop, kSecondStep - 10ms);
   Host& leaver = scene.cluster.hosts.front();
   Host& mover = scene.cluster.hosts.back();

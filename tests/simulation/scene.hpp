@@ -29,6 +29,9 @@ struct Scene {
   SimulatedRank& add_rank(RankPlan plan) {
     return ranks.emplace_back(history, answers, fmt::format("r{}", ranks.size()), std::move(plan));
   }
+  void add_ranks(std::vector<RankPlan> plans) {
+    for (RankPlan& plan : plans) add_rank(std::move(plan));
+  }
 
   World world;
   Scheduler& scheduler = world.scheduler;

@@ -15,10 +15,6 @@ std::vector<Duration> every(Duration period, int64_t steps) {
   return times;
 }
 
-void start_ranks(Scene& scene, std::vector<RankPlan> plans) {
-  for (RankPlan& plan : plans) scene.add_rank(std::move(plan));
-}
-
 void copies_are_in_two_domains(Scene& scene) {
   for (const Version& version : scene.history.versions) {
     if (!version.saved || !version.packs.empty()) continue;
@@ -38,7 +34,7 @@ Task<> play_slow_domain(Scene& scene) {
   for (size_t i = 0; i < 6; ++i) scene.cluster.add(i % 2).site.sync_time = i % 2 == 0 ? 0ms : 40ms;
   co_await sleep(scene.loop, 500ms);
   const RunId run{"steady", "0"};
-  start_ranks(scene, plan_steps(scene.history, run, 24, 12, every(150ms, 20)));
+  scene.add_ranks(plan_steps(scene.history, run, 24, 12, every(150ms, 20)));
   Ending ending(scene);
   co_await ending.every_send_ends(60s);
   copies_are_in_two_domains(scene);
@@ -50,7 +46,7 @@ Task<> play_no_quorum(Scene& scene) {
   const RunId other{"other", "0"};
   for (size_t i = 0; i < 12; ++i) scene.cluster.add(i);
   co_await sleep(scene.loop, 500ms);
-  start_ranks(scene, plan_steps(scene.history, stuck, kCrowd, 40, every(2s, 2)));
+  scene.add_ranks(plan_steps(scene.history, stuck, kCrowd, 40, every(2s, 2)));
   co_await sleep(scene.loop, 1500ms);
 
   std::list<Undo> pauses;
@@ -59,7 +55,7 @@ Task<> play_no_quorum(Scene& scene) {
   scene.answers.excused_run = stuck;
   co_await sleep(scene.loop, 10s);  // Their leases have expired, and a poll that began before has ended.
   scene.answers.most_stall = 3s;    // An open may meet both.
-  start_ranks(scene, plan_steps(scene.history, other, 12, 12, every(12s, 3)));
+  scene.add_ranks(plan_steps(scene.history, other, 12, 12, every(12s, 3)));
   co_await sleep(scene.loop, 30s);
   pauses.clear();
   Ending ending(scene);
@@ -76,8 +72,8 @@ Task<> play_dark(Scene& scene) {
   co_await sleep(scene.loop, 500ms);
   const std::vector<Duration> twice = every(kSecondStep, 2);
   const std::vector<Duration> once(1, kSecondStep);
-  start_ranks(scene, plan_steps(scene.history, early, kCrowd, 20, twice));
-  start_ranks(scene, plan_steps(scene.history, late, kCrowd, 20, once));
+  scene.add_ranks(plan_steps(scene.history, early, kCrowd, 20, twice));
+  scene.add_ranks(plan_steps(scene.history, late, kCrowd, 20, once));
   co_await sleep(scene.loop, 2s);
 
   const std::vector<Host*> old = scene.cluster.running();

@@ -27,6 +27,12 @@ Box box_of(const RunFacts& run, StepIndex step, const FieldBlock& place) {
           {cut(place.block + 1) - cut(place.block), field.shape[1], field.shape[2]}};
 }
 
+void declare(History& history, const RunId& id, FieldSpec field) {
+  Declaration declaration{id, 0, 10};
+  declaration.fields.push_back(std::move(field));
+  history.runs[id].declaration = normalize(std::move(declaration)).value();
+}
+
 class RunPlanner {
  public:
   RunPlanner(History& history, RunId id, Duration span) : random_(history.world.random), span_(span) {
@@ -113,20 +119,16 @@ Workload plan_workload(History& history) {
 }
 
 RankPlan plan_large_run(History& history) {
-  Declaration declaration{{"large", "0"}, 0, 10};
-  declaration.fields.push_back(plan_field(history.world.random, "a", 8000));
-  RunFacts& run = history.runs[declaration.id];
-  run.declaration = normalize(std::move(declaration)).value();
-  return {.run = run.declaration.id, .threads = {{Errand{}}}};
+  const RunId id{"large", "0"};
+  declare(history, id, plan_field(history.world.random, "a", 8000));
+  return {.run = id, .threads = {{Errand{}}}};
 }
 
 std::vector<RankPlan> plan_burst(History& history, Duration second_step) {
   Random& random = history.world.random;
   std::vector<RankPlan> ranks;
   const auto add_run = [&](const RunId& id, uint32_t blocks, StepIndex steps, Duration period) {
-    Declaration declaration{id, 0, 10};
-    declaration.fields.push_back({.name = "a", .shape = {2ULL * blocks, 16, 32}, .blocks = blocks});
-    history.runs[id].declaration = normalize(std::move(declaration)).value();
+    declare(history, id, {.name = "a", .shape = {2ULL * blocks, 16, 32}, .blocks = blocks});
     for (Slot slot = 0; slot < blocks; ++slot) {
       std::vector<Errand> errands;
       for (StepIndex step = 0; step < steps; ++step)
@@ -145,13 +147,12 @@ std::vector<RankPlan> plan_long_queue(History& history, Duration second_step) {
   Random& random = history.world.random;
   std::vector<RankPlan> ranks;
   for (uint32_t run = 0; run < kRuns; ++run) {
-    Declaration declaration{{"long", std::to_string(run)}, 0, 10};
-    declaration.fields.push_back({.name = "a", .shape = {2ULL * kRanks, 16, 32}, .blocks = kRanks});
-    history.runs[declaration.id].declaration = normalize(declaration).value();
+    const RunId id{"long", std::to_string(run)};
+    declare(history, id, {.name = "a", .shape = {2ULL * kRanks, 16, 32}, .blocks = kRanks});
     for (Slot slot = 0; slot < kRanks; ++slot) {
       const std::vector<Errand> errands{{random.up_to(second_step * 3 / 4), 0, slot},
                                         {second_step + random.up_to(100ms), 1, slot}};
-      ranks.push_back({declaration.id, Encode::kHelper, random.chance(0.3), {errands}});
+      ranks.push_back({id, Encode::kHelper, random.chance(0.3), {errands}});
     }
   }
   return ranks;
@@ -165,9 +166,7 @@ std::vector<RankPlan> plan_one_machine(History& history) {
   Random& random = history.world.random;
   std::vector<RankPlan> plans;
   const auto add_run = [&](const RunId& id, uint64_t planes, uint32_t blocks, uint32_t ranks) {
-    Declaration declaration{id, 0, 10};
-    declaration.fields.push_back({.name = "a", .shape = {planes * blocks, 64, 64}, .blocks = blocks});
-    history.runs[id].declaration = normalize(std::move(declaration)).value();
+    declare(history, id, {.name = "a", .shape = {planes * blocks, 64, 64}, .blocks = blocks});
     for (Slot rank = 0; rank < ranks; ++rank) {
       const Errand errand{random.up_to(1s), 0, rank * (blocks / ranks)};
       plans.push_back({id, Encode::kHelper, false, {{errand}}});
@@ -181,15 +180,14 @@ std::vector<RankPlan> plan_one_machine(History& history) {
 std::vector<RankPlan> plan_latecomers(History& history, Duration second_step) {
   constexpr uint32_t kRanks = 60;
   Random& random = history.world.random;
-  Declaration declaration{{"late", "0"}, 0, 10};
+  const RunId id{"late", "0"};
   const uint32_t stride = random.chance(0.5) ? 1 : 33;  // A large run is patient from its first call.
-  declaration.fields.push_back(plan_field(random, "a", kRanks * stride));
-  history.runs[declaration.id].declaration = normalize(declaration).value();
+  declare(history, id, plan_field(random, "a", kRanks * stride));
   std::vector<RankPlan> ranks;
   for (Slot slot = 0; slot < kRanks * stride; slot += stride) {
     std::vector<Errand> errands{{second_step + random.up_to(300ms), 1, slot}};
     if (random.chance(0.5)) errands.insert(errands.begin(), {0ms, 0, slot});
-    ranks.push_back({declaration.id, static_cast<Encode>(random.below(3)), random.chance(0.3), {errands}});
+    ranks.push_back({id, static_cast<Encode>(random.below(3)), random.chance(0.3), {errands}});
   }
   return ranks;
 }
@@ -197,9 +195,7 @@ std::vector<RankPlan> plan_latecomers(History& history, Duration second_step) {
 std::vector<RankPlan> plan_steps(History& history, const RunId& id, uint32_t blocks, uint32_t ranks,
                                  const std::vector<Duration>& times) {
   Random& random = history.world.random;
-  Declaration declaration{id, 0, 10};
-  declaration.fields.push_back(plan_field(random, "a", blocks));
-  history.runs[id].declaration = normalize(std::move(declaration)).value();
+  declare(history, id, plan_field(random, "a", blocks));
   std::vector<RankPlan> plans;
   for (Slot rank = 0; rank < ranks; ++rank) {
     std::vector<Errand> errands;
