@@ -57,6 +57,9 @@ On 64 helpers' machines the sounding then blamed senders for the helpers' own li
 against 14.6 on 64. Allowing for the other machines' transfers cut the waste from 16% to 2%. One straggler still took 20.9 s, going from one resting helper to the next,
 so a first rest is now a quarter as long. With 5 MiB blocks, 512 helpers then took 1.6 s longer than 64.
 
+The simulator's `--wide` plot guards the absence of doubts, and hardly the stall. Its first bound on the stall was 1.25 times the link's time and 2 s, which two seeds in 16
+missed. When larger blocks and a shrink were added, before it landed, the bound became twice that time and 12 s. Without sounding, all 16 seeds of its first form had doubts.
+
 ## What the checks found in this work
 
 An independent check found four ways in which one faulty helper added over 2 s. The delay of a rank's next step grew with time spent at that helper, and with the sum
@@ -76,4 +79,6 @@ whose link had just become slow kept its queue for too long. See [final-check.md
 - A sender at half the others' speed still wastes its link. Capped at 0.1 GB/s under 512 helpers, it took 135 s for 56 s of blocks and sent 15.8 GB for 5.6, with no IN_DOUBT.
   Blocks hop between resting helpers and send their first chunk again. A smaller probe should help.
 - In an overload, slow helpers keep old steps while fast ones take new ones, since all queues are long. The first of three steps ended after 114 s, and all three after 125.
+- On one machine, 160,000 ranks ran with a period of 36 s, not the earlier 24, because that VM was slower. Their stalls of 12 to 20 s do not compare with the earlier 9 to 12.
+- A link that has carried a copy is read ahead of others. That came with the linear timeouts, stayed for every run on the VMs, and was never measured alone.
 - The 50 ms floor on TCP's resend delay was never measured alone.
