@@ -52,28 +52,26 @@ void Gate::received(uint64_t bytes) {
 }
 
 void Gate::release(const Permit& permit) {
-  received(0);
-  window_.close(permit.bytes);
   const Duration took = loop_.now() - permit.given;
-  senders_.close(permit.machine, permit.bytes, took);
-  wake_after(permit.machine, senders_.rest(permit.machine, took, pool_size_()));
-  pump();
+  end_permit(permit, senders_.close(permit.machine, permit.bytes, took, pool_size_()));
 }
 
 void Gate::take_back(const Permit& permit) {
-  received(0);
-  window_.close(permit.bytes);
-  wake_after(permit.machine, senders_.yield(permit.machine, permit.bytes, loop_.now() - permit.given,
-                                            pool_size_(), loop_.random()));
-  pump();
+  const Duration took = loop_.now() - permit.given;
+  end_permit(permit, senders_.yield(permit.machine, permit.bytes, took, pool_size_(), loop_.random()));
 }
 
-void Gate::wake_after(uint64_t machine, Duration rest) {
-  if (rest == 0ms) return;
-  loop_.at(loop_.now() + rest, [this, machine] {
-    senders_.wake(machine);
-    pump();
-  });
+void Gate::end_permit(const Permit& permit, Duration rest) {
+  received(0);
+  window_.close(permit.bytes);
+  if (rest > 0ms) {
+    senders_.set_resting(permit.machine, true);
+    loop_.at(loop_.now() + rest, [this, machine = permit.machine] {
+      senders_.set_resting(machine, false);
+      pump();
+    });
+  }
+  pump();
 }
 
 void Gate::pump() {

@@ -80,7 +80,8 @@ class Gate {
     Loop::TimerId timer = 0;
   };
 
-  void wake_after(uint64_t machine, Duration rest);
+  // The permit's machine is then granted nothing for `rest`.
+  void end_permit(const Permit& permit, Duration rest);
   void wait_on(Waiting& waiting, Duration pause);
   void remind(Waiting& waiting);
   [[nodiscard]] Duration expected_wait(const Request& request);

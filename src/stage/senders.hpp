@@ -25,7 +25,8 @@ class Senders {
   }
 
   void open(uint64_t machine, uint64_t bytes) { shares_[machine].granted += bytes; }
-  void close(uint64_t machine, uint64_t bytes, Duration took) {
+  // Gives the rest that is due: in a large pool even one block for each helper can be seconds of a link.
+  [[nodiscard]] Duration close(uint64_t machine, uint64_t bytes, Duration took, size_t pool_size) {
     Share& share = shares_[machine];
     share.granted -= bytes;
     if (took <= kTarget) share.yield_percent = kFirstYieldPercent;
@@ -33,16 +34,10 @@ class Senders {
     // Small blocks use little of the limit, so it falls from what was in use, and as far as one block.
     const uint64_t halved = std::min(share.limit, share.granted + bytes) / 2;
     share.limit = std::min(took > kTarget ? halved : share.limit + growth, kMostBytes);
-  }
-
-  // In a large pool even one block for each helper can be seconds of a machine's link. Call it after close().
-  // Unless it gives 0, the machine gets nothing until wake(), which is due after that time.
-  Duration rest(uint64_t machine, Duration took, size_t pool_size) {
-    Share& share = shares_[machine];
     if (pool_size <= kLargestSmallPool || share.granted > 0 || took <= kTarget) return 0ms;
-    share.rests = true;
     return std::min(4 * (took - kTarget), kLongestRest);
   }
+
   // No rest that one helper can work out keeps hundreds from filling a link, but its ranks can try the link.
   [[nodiscard]] bool needs_sounding(uint64_t machine, uint64_t bytes, size_t pool_size) const {
     return pool_size > kLargestSmallPool && (bytes >= kLeastSounded || is_slow(machine));
@@ -55,19 +50,21 @@ class Senders {
     const auto transfers = static_cast<int64_t>(others * helpers_on_machine / bytes);
     return std::min<Duration>(5ms * transfers, kMostOwnDelay);
   }
-  // In place of close() and rest(), for a grant whose sounding `took` too long. With every helper resting
-  // like this, only a few soundings cross the machine's link at once.
-  Duration yield(uint64_t machine, uint64_t bytes, Duration took, size_t pool_size, uint64_t random) {
+  // In place of close(), for a grant whose sounding `took` too long. With every helper resting for as long as
+  // this gives, only a few soundings cross the machine's link at once.
+  [[nodiscard]] Duration yield(uint64_t machine, uint64_t bytes, Duration took, size_t pool_size,
+                               uint64_t random) {
     Share& share = shares_[machine];
     share.granted -= bytes;
-    if (std::exchange(share.rests, true)) return 0ms;
+    if (share.rests) return 0ms;
     const Duration mean =
         std::min<Duration>(took * static_cast<int64_t>(pool_size) / kSoundingsAtOnce, kLongestYield);
     const int64_t percent =
         std::exchange(share.yield_percent, std::min<int64_t>(2 * share.yield_percent, 100));
     return 1ms + mean * percent / 100 * static_cast<int64_t>(50 + random % 101) / 100;
   }
-  void wake(uint64_t machine) { shares_[machine].rests = false; }
+  // A machine that rests has no room.
+  void set_resting(uint64_t machine, bool rests) { shares_[machine].rests = rests; }
 
  private:
   static constexpr Duration kLongestRest = 2s;

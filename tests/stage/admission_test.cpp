@@ -175,8 +175,8 @@ TEST(Senders, ASlowMachineIsHeldToOneLargeBlockAndOthersAreNot) {
   Senders senders;
   for (int i = 0; i < 4; ++i) {
     for (const uint64_t machine : {1, 2}) senders.open(machine, kBlock);
-    senders.close(1, kBlock, 2s);
-    senders.close(2, kBlock, 10ms);
+    EXPECT_EQ(senders.close(1, kBlock, 2s, kPool), 0ms);
+    EXPECT_EQ(senders.close(2, kBlock, 10ms, kPool), 0ms);
   }
   EXPECT_TRUE(senders.has_room(1, kBlock));
   for (const uint64_t machine : {1, 2}) senders.open(machine, kBlock);
@@ -188,25 +188,35 @@ TEST(Senders, ASlowMachineIsHeldToOneSmallBlockUntilItIsQuickAgain) {
   constexpr uint64_t kSmall = 200'000;
   Senders senders;
   for (int i = 0; i < 4; ++i) senders.open(1, kSmall);
-  for (int i = 0; i < 4; ++i) senders.close(1, kSmall, 1s);
+  for (int i = 0; i < 4; ++i) EXPECT_EQ(senders.close(1, kSmall, 1s, kPool), 0ms);
   EXPECT_TRUE(senders.has_room(1, kSmall));
   senders.open(1, kSmall);
   EXPECT_FALSE(senders.has_room(1, kSmall));
-  senders.close(1, kSmall, 10ms);
+  EXPECT_EQ(senders.close(1, kSmall, 10ms, kPool), 0ms);
   senders.open(1, kSmall);
   EXPECT_TRUE(senders.has_room(1, kSmall));
 }
 
 TEST(Senders, OnlyALargePoolRestsASlowMachine) {
   Senders senders;
-  EXPECT_EQ(senders.rest(1, 5s, 64), 0ms);
-  EXPECT_EQ(senders.rest(1, 300ms, 512), 0ms);
-  EXPECT_TRUE(senders.has_room(1, kBlock));
-  EXPECT_EQ(senders.rest(1, 500ms, 512), 800ms);
-  EXPECT_EQ(senders.rest(2, 1min, 512), 2s);
+  const auto rest_after = [&senders](Duration took, size_t pool_size) {
+    senders.open(1, kBlock);
+    return senders.close(1, kBlock, took, pool_size);
+  };
+  EXPECT_EQ(rest_after(5s, 64), 0ms);
+  EXPECT_EQ(rest_after(300ms, 512), 0ms);
+  EXPECT_EQ(rest_after(500ms, 512), 800ms);
+  EXPECT_EQ(rest_after(1min, 512), 2s);
+  senders.open(1, kBlock);
+  EXPECT_EQ(rest_after(1min, 512), 0ms);  // It still holds a grant.
+}
+
+TEST(Senders, OnlyTheMachineThatRestsHasNoRoom) {
+  Senders senders;
+  senders.set_resting(1, true);
   EXPECT_FALSE(senders.has_room(1, kBlock));
   EXPECT_TRUE(senders.has_room(3, kBlock));
-  senders.wake(1);
+  senders.set_resting(1, false);
   EXPECT_TRUE(senders.has_room(1, kBlock));
 }
 
@@ -216,7 +226,7 @@ TEST(Senders, InALargePoolLargeBlocksAndSlowMachinesSoundTheLink) {
   EXPECT_TRUE(senders.needs_sounding(1, kBlock, 65));
   EXPECT_FALSE(senders.needs_sounding(1, 200'000, 512));
   senders.open(1, 200'000);
-  senders.close(1, 200'000, 1s);
+  EXPECT_EQ(senders.close(1, 200'000, 1s, 512), 2s);
   EXPECT_TRUE(senders.needs_sounding(1, 200'000, 512));
 }
 
@@ -224,11 +234,9 @@ TEST(Senders, AFullLinkRestsItsMachineOnceAndLongerInALargerPool) {
   Senders senders;
   for (const uint64_t machine : {1, 1, 2}) senders.open(machine, kBlock);
   EXPECT_EQ(senders.yield(1, kBlock, 100ms, 80, 50), 251ms);
+  senders.set_resting(1, true);
   EXPECT_EQ(senders.yield(1, kBlock, 100ms, 80, 50), 0ms);
   EXPECT_EQ(senders.yield(2, kBlock, 1s, 512, 50), 1501ms);
-  EXPECT_FALSE(senders.has_room(1, kBlock));
-  senders.wake(1);
-  EXPECT_TRUE(senders.has_room(1, kBlock));
 }
 
 TEST(Senders, RestsGrowUntilATransferIsQuick) {
@@ -236,10 +244,9 @@ TEST(Senders, RestsGrowUntilATransferIsQuick) {
   for (const Duration rest : {1501ms, 3001ms, 6001ms, 6001ms}) {
     senders.open(1, kBlock);
     EXPECT_EQ(senders.yield(1, kBlock, 1s, 512, 50), rest);
-    senders.wake(1);
   }
   for (int i = 0; i < 2; ++i) senders.open(1, kBlock);
-  senders.close(1, kBlock, 100ms);
+  EXPECT_EQ(senders.close(1, kBlock, 100ms, 512), 0ms);
   EXPECT_EQ(senders.yield(1, kBlock, 1s, 512, 50), 1501ms);
 }
 
