@@ -12,7 +12,6 @@ constexpr Duration kLongWait = 1s;  // A rank that waits longer is about to be t
 constexpr Duration kLongestSetUp = 300ms;
 constexpr Duration kQuietMoment = 500ms;
 constexpr Duration kLongestTurns = 4500ms;
-constexpr Duration kJamAge = 2s;
 constexpr Duration kJamSlack = 3s;  // In a jam a report may be lost a few times, and its rank should stay.
 constexpr size_t kMostWaiting = 20'000;
 constexpr size_t kMostWaitingWithValues = 2048;
@@ -170,7 +169,7 @@ void Intake::queue(const RunRef& run, const Offer& offer, const Caller& caller, 
 void Intake::report_wait(const Caller& caller, Instant since, Duration pause) {
   if (jam_.is_alone()) gate_.peers.note_own_delay(node_.loop.now());
   if (jam_.is_shared() || closing_) {
-    gate_.peers.note(node_.loop.now(), kJamAge, 2 * kJamAge);  // No other helper would do better.
+    gate_.peers.note_shared_hold(node_.loop.now());
     pause += kJamSlack;
   }
   caller.report_progress(WaitReport{why_offers_wait(), gate_.grace_ms(pause)}.packed(), pause);

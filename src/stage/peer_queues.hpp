@@ -15,9 +15,10 @@ class PeerQueues {
   void note(Instant now, Duration queued, Duration wait, Duration age = 0ms) {
     if (!is_long(queued, wait)) return;
     const Duration left = wait - age;
-    const Instant until = now + std::min({left, left / 2, queued});
-    busy_until_ = std::max(busy_until_.value_or(until), until);
+    note_busy_until(now + std::min({left, left / 2, queued}));
   }
+  // No other helper would do better for now, as in a jam or while a large pool drains.
+  void note_shared_hold(Instant now) { note_busy_until(now + kSharedHold); }
   // This helper's link is slow, so its news of queues and its word to ranks are both late.
   void note_own_delay(Instant now) { slow_until_ = now + 2 * kGrace; }
   static bool is_long(Duration queued, Duration wait) {
@@ -36,7 +37,9 @@ class PeerQueues {
 
  private:
   static constexpr Duration kGrace = 750ms;  // Two of a rank's longest beats.
+  static constexpr Duration kSharedHold = 2s;
 
+  void note_busy_until(Instant until) { busy_until_ = std::max(busy_until_.value_or(until), until); }
   // Negative if they have been free for so long.
   [[nodiscard]] Duration busy_for(Instant now) const { return busy_until_ ? *busy_until_ - now : -kBudget; }
 

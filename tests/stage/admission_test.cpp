@@ -132,6 +132,17 @@ TEST(PeerQueues, LateNewsCountsOnlyForWhatIsLeftOfItsQueue) {
   EXPECT_EQ(peers.grace_ms(kStart, 0ms), 950U);
 }
 
+TEST(PeerQueues, ASharedHoldEarnsGraceForTwoSecondsAndShortensNoLongerQueue) {
+  PeerQueues peers;
+  peers.note_shared_hold(kStart);
+  EXPECT_EQ(peers.grace_ms(kStart, 0ms), 1500U);
+  EXPECT_EQ(peers.grace_ms(kStart + 2s, 0ms), 750U);
+  EXPECT_EQ(peers.grace_ms(kStart + 3s, 0ms), 0U);
+  peers.note(kStart, 5s, 10s);
+  peers.note_shared_hold(kStart);
+  EXPECT_EQ(peers.grace_ms(kStart + 5s, 0ms), 750U);
+}
+
 TEST(Lateness, IsMeasuredFromEachSendersQuickestMessage) {
   Lateness lateness;
   EXPECT_EQ(lateness.measure(Incarnation{1}, 500h, kStart + 1s), 0ms);
