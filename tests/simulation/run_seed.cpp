@@ -4,7 +4,7 @@
 
 #include "checks/ending.hpp"
 #include "faults/faults.hpp"
-#include "wide_faults.hpp"
+#include "shared_faults.hpp"
 
 namespace tp::sim {
 namespace {

@@ -1,4 +1,4 @@
-#include "wide_faults.hpp"
+#include "shared_faults.hpp"
 
 #include <ranges>
 
