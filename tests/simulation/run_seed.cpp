@@ -150,7 +150,9 @@ Task<> play_wide(Scene& scene) {
   co_await sleep(scene.loop, 2s);
   const Duration on_the_wire = scene.random.around(4s, 16s);
   scene.machine.link_bytes_per_second = kOneMachineBytes / to_seconds(on_the_wire);
-  scene.answers.most_stall = 2 * on_the_wire + 12s;  // The link is not always in use, and ranks back off.
+  // Some blocks are sent twice. On the slowest links a chunk alone also takes about all that its sounding
+  // may, so large blocks lose grants and rest even when the link is empty. That is a defect, and no promise.
+  scene.answers.most_stall = on_the_wire < 12s ? on_the_wire * 3 / 2 + 3s : 2 * on_the_wire + 4s;
   for (RankPlan& plan : plan_one_machine(scene.history))
     scene.add_rank(std::move(plan)).site.uplink = &scene.machine;
   if (scene.random.chance(0.3)) {
