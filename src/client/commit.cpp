@@ -35,8 +35,10 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, Inst
       continue;
     }
     const Result<Saved>& saved = answer->reply;
-    if (saved) rank.heard_of_view(saved->view, answer->from);
-    if (saved) rank.heard_of_crowd(saved->crowd, saved->helpers);
+    if (saved) {
+      rank.heard_of_view(saved->view, answer->from);
+      rank.heard_of_crowd(saved->crowd, saved->helpers);
+    }
     if (saved || is_final(saved.error())) co_return saved;
     cause = {Code::kUnavailable, blame(answer->from, saved.error())};
     rank.shun(answer->from);

@@ -86,10 +86,7 @@ bool Rank::shuns_on_machine_of(const Address& helper) const {
 
 void Rank::adopt(View view) {
   // When every lease has expired at once, the helpers are most likely still there.
-  if (view.version() > view_.version() && view.size() > 0) {
-    view_ = std::move(view);
-    machines_ = view_.machines();
-  }
+  if (view.version() > view_.version() && view.size() > 0) view_ = std::move(view);
 }
 
 Duration Rank::retreat(uint32_t earlier) const {
@@ -98,9 +95,7 @@ Duration Rank::retreat(uint32_t earlier) const {
 }
 
 void Rank::heard_of_crowd(uint64_t crowd, uint64_t helpers) {
-  if (helpers == 0) helpers = pool_size();
-  tempo.expect(crowd, helpers);
-  stagger.note_pool(crowd * helpers, machines_);
+  tempo.expect(crowd, helpers == 0 ? pool_size() : helpers);
 }
 
 void Rank::heard_of_view(int64_t version, const Address& from) {

@@ -47,7 +47,7 @@ class Rank {
   // Keeps new blocks away from a helper for a while.
   void shun(const Address& helper);
   [[nodiscard]] bool shuns(const Address& helper) const;
-  [[nodiscard]] size_t machines() const { return machines_; }
+  [[nodiscard]] size_t machines() const { return view_.machines(); }
   [[nodiscard]] size_t pool_size() const { return view_.size(); }
 
   void adopt(View view);
@@ -85,7 +85,6 @@ class Rank {
 
   std::vector<Address> seeds_;
   View view_;
-  size_t machines_ = 0;  // In the view.
   bool means_to_fetch_ = false;
   bool fetching_ = false;
   Instant doubted_;

@@ -26,7 +26,8 @@ struct RunState {
   History history;
   std::map<BlockKey, std::shared_ptr<Effort>> efforts;
   StepIndex steps_begun = 0;
-  Instant first_call;  // For the newest of those.
+  Instant step_due;    // When the newest of those began.
+  Instant first_call;  // For that step.
   Instant last_saved;
 
   void note_published(StepIndex steps) {
@@ -91,6 +92,7 @@ class Session::State {
         co_return history.without_verdict(declaration, block, staged.error().message);
       }
     }
+    ready.commit.age_ms = as_ms(rank_.loop.now() - state.step_due);
     const Result<Saved> saved = co_await commit(state, block, ready, called + kAnswerBy);
     if (saved) co_return SendReport{Outcome::kSaved, {}};
     if (is_final(saved.error())) co_return fail(saved.error());
@@ -113,6 +115,8 @@ class Session::State {
     if (saved) {
       state.history.note_saved(block);
       state.last_saved = rank_.loop.now();
+      if (state.run.declaration.slot_count() >= kLeastCrowdingRun)
+        rank_.stagger.note_burst(saved->link_ms * 1ms, saved->aligned_percent);
       state.efforts.erase(block.key());
       state.note_published(saved->published);
     } else if (saved.error().code == Code::kConflict) {
@@ -143,8 +147,8 @@ class Session::State {
       state.steps_begun = block.step + 1;
       // A group's ranks call together, so that their blocks share messages.
       const uint64_t lot = mix(state.run.group_of(block.slot), block.step);
-      state.first_call =
-          rank_.loop.now() + rank_.stagger.take_delay(lot, rank_.loop.now() - state.last_saved);
+      state.step_due = rank_.loop.now();
+      state.first_call = state.step_due + rank_.stagger.take_delay(lot, state.step_due - state.last_saved);
     }
     return block.step + 1 == state.steps_begun && state.history.may_refuse(block) ? state.first_call
                                                                                   : Instant();

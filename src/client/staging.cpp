@@ -8,10 +8,6 @@ constexpr Duration kLongestBeat = 375ms;
 constexpr Duration kLeastBudget = 600ms;
 constexpr Duration kLookAgain = 150ms;
 
-uint32_t as_ms(Duration time) {
-  return static_cast<uint32_t>(std::clamp<int64_t>(to_ms(time), 0, UINT32_MAX));
-}
-
 }  // namespace
 
 Staging::Staging(Rank& rank, const OpenRun& run, const OutgoingBlock& block, Effort& effort)

@@ -81,6 +81,7 @@ Task<> FrontDesk::answer_commit(Commit request, Caller caller) {
 }
 
 Task<Result<Saved>> FrontDesk::commit(const Commit& request, Principal who) {
+  const Instant came = node_.loop.now();
   const BlockName& block = request.block;
   const std::optional<Binding>& binding = request.staged.binding;
   const Result<RunRef> found = node_.directory.run_for(block.run, who);
@@ -97,8 +98,7 @@ Task<Result<Saved>> FrontDesk::commit(const Commit& request, Principal who) {
   Result<Decision> decision = Decision{Decision::Kind::kPublished, {}, block.step + 1};
   if (binding) {
     if (run->ledger.parked()) opener_.wake(block.run);
-    decision =
-        co_await proposer_.commit(block, *binding, request.staged.holders, node_.loop.now() + kCommitTime);
+    decision = co_await proposer_.commit(block, *binding, request.staged.holders, came + kCommitTime);
     if (!decision) co_return fail(decision.error());
   }
   Result<Digest> saved = decision->binding.digest;
@@ -109,7 +109,24 @@ Task<Result<Saved>> FrontDesk::commit(const Commit& request, Principal who) {
   }
   if (*saved != request.digest) co_return fail(conflict_at(run->declaration, block.step, block.slot));
   const Directory& pool = node_.directory;
-  co_return Saved{pool.view_version(), decision->published, pool.crowd(), pool.ring().size()};
+  Saved answer{pool.view_version(), decision->published, pool.crowd(), pool.ring().size()};
+  describe_burst(request, run->declaration, came, answer);
+  co_return answer;
+}
+
+// The helpers beside this one are taken to have as much to do. A pool on one machine has its ranks there too.
+void FrontDesk::describe_burst(const Commit& request, const Declaration& declaration, Instant came,
+                               Saved& saved) {
+  const size_t here = node_.directory.helpers_on_host_of(node_.self.address);
+  const Duration need = link_need(saved.crowd * here);
+  if (here >= saved.helpers || need < kLeastLinkNeed || declaration.slot_count() < kLeastCrowdingRun) return;
+  saved.link_ms = as_ms(need);
+  if (std::ranges::count(request.staged.holders, node_.self.incarnation) == 0) return;
+  // A whole share, even if this helper gets only part of it while ranks have different views.
+  const uint64_t share =
+      std::max<uint64_t>(group_size(declaration), declaration.slot_count() / saved.helpers);
+  saved.aligned_percent = bursts_.note(
+      {declaration.id, request.block.step, came - request.age_ms * 1ms, link_need(share * here), need});
 }
 
 }  // namespace tp

@@ -32,7 +32,11 @@ Result<Socket> Socket::adopt(Reactor& reactor, int number) {
   if (number < 0) return system_failure();
   auto watch = reactor.poller().watch(number);
   if (!watch) return system_failure(watch.error().value());
-  return Socket(reactor, std::move(*watch));
+  Socket socket(reactor, std::move(*watch));
+  // The links that a burst leaves idle would otherwise all be probed at once, in the midst of a later one.
+  const auto later_s = static_cast<int>(reactor.random() % kProbeAfterIdleS);
+  socket.set_option(IPPROTO_TCP, TCP_KEEPIDLE, kProbeAfterIdleS + later_s);
+  return socket;
 }
 
 // Accepted sockets inherit these options from the listening one.
@@ -44,7 +48,6 @@ Result<Socket> Socket::open(Reactor& reactor, const Endpoint& endpoint) {
   socket->set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   socket->set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   socket->set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  socket->set_option(IPPROTO_TCP, TCP_KEEPIDLE, kProbeAfterIdleS);
   socket->set_option(IPPROTO_TCP, TCP_KEEPINTVL, kProbeIntervalS);
   socket->set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
   socket->set_option(IPPROTO_TCP, kTcpRtoMinUs, kLeastResendDelayUs);

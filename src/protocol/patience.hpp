@@ -23,6 +23,14 @@ constexpr size_t kLargestSmallPool = 64;
 // A run with fewer blocks in a step is no part of a flood, and need not wait for one.
 constexpr uint64_t kLeastCrowdingRun = 200;
 
+// How long a poor link needs for the messages of so many blocks, whatever their size, with room for a resize.
+inline Duration link_need(uint64_t blocks) {
+  return 400us * static_cast<int64_t>(std::min<uint64_t>(blocks, 1'000'000));
+}
+
+// A burst that needs less is over before a commit's time is.
+constexpr Duration kLeastLinkNeed = 1s;
+
 // For a burst of `crowd` blocks on each of so many helpers.
 inline Duration usual_patience(uint64_t crowd, uint64_t helpers) {
   const auto blocks = static_cast<int64_t>(std::min<uint64_t>(crowd, 1'000'000));

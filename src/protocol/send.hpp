@@ -11,6 +11,11 @@ namespace tp {
 // How often a helper tells a waiting caller that it is still at work.
 constexpr Duration kHeartbeat = 50ms;
 
+// For the fields that end in _ms.
+inline uint32_t as_ms(Duration time) {
+  return static_cast<uint32_t>(std::clamp<int64_t>(to_ms(time), 0, UINT32_MAX));
+}
+
 struct GetView {
   static constexpr uint16_t kType = 1;
   using Reply = View;
@@ -150,7 +155,9 @@ struct Saved {
   StepIndex published = 0;  // At least this many steps are.
   uint64_t crowd = 0;       // As in Opened.
   uint64_t helpers = 0;     // That share the crowd. The rank's own view may be old.
-  MSGPACK_DEFINE(view, published, crowd, helpers)
+  uint32_t link_ms = 0;     // What the crowd of all helpers on this one's machine needs of its link.
+  std::optional<uint8_t> aligned_percent;  // How much of that came with the run's last steps, if it knows.
+  MSGPACK_DEFINE(view, published, crowd, helpers, link_ms, aligned_percent)
 };
 
 // The only message that can save a block. Any helper takes it, any number of times. With no binding it only
@@ -161,8 +168,9 @@ struct Commit {
   BlockName block;
   Digest digest;
   Staged staged;
-  bool again = false;  // `staged` is old, so only one of its holders may take the commit.
-  MSGPACK_DEFINE(block, digest, staged, again)
+  bool again = false;   // `staged` is old, so only one of its holders may take the commit.
+  uint32_t age_ms = 0;  // Since the rank was first asked to send a block of this step.
+  MSGPACK_DEFINE(block, digest, staged, again, age_ms)
 };
 
 // A block has been held up at both addresses. The reply is true if one helper can be the cause.

@@ -1,0 +1,61 @@
+#include "helper/bursts.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tp {
+namespace {
+
+constexpr Instant kStart = Instant() + 1h;
+constexpr int kRuns = 40;
+
+// Forty runs with a period of 30 s, each of which needs the link for 0.2 s.
+std::optional<uint8_t> note(Bursts& bursts, int run, StepIndex step, Duration offset = 0ms) {
+  const Instant due = kStart + 30s * static_cast<int64_t>(step) + offset;
+  return bursts.note({{std::to_string(run), "a"}, step, due, 200ms, kRuns * 200ms});
+}
+
+void note_step(Bursts& bursts, StepIndex step, Duration between_runs, int runs = kRuns) {
+  for (int run = runs - 1; run >= 0; --run) note(bursts, run, step, run * between_runs);
+}
+
+TEST(Bursts, AHelperThatIsNewToARunDoesNotJudgeIt) {
+  Bursts bursts;
+  note_step(bursts, 0, 0ms);
+  EXPECT_EQ(note(bursts, 7, 0), std::nullopt);
+  EXPECT_EQ(note(bursts, kRuns, 1), std::nullopt);
+}
+
+TEST(Bursts, RunsAreAlignedIfTheyComeFasterThanTheLinkCarriesThem) {
+  for (const auto& [between_runs, percent] : {std::pair(0ms, 100), {150ms, 100}, {250ms, 2}, {750ms, 2}}) {
+    Bursts bursts;
+    note_step(bursts, 0, between_runs);
+    for (const int run : {0, 20, 39}) EXPECT_EQ(note(bursts, run, 1, run * between_runs), percent) << run;
+  }
+}
+
+TEST(Bursts, RunsThatHaveStoppedSendingAreForgottenAfterTwoSteps) {
+  Bursts bursts;
+  note_step(bursts, 0, 0ms);
+  note_step(bursts, 1, 0ms, 10);
+  EXPECT_EQ(note(bursts, 0, 2), 100);
+  EXPECT_EQ(note(bursts, 0, 3), 25);
+}
+
+TEST(Bursts, AStragglerDoesNotMoveItsStep) {
+  Bursts bursts;
+  note(bursts, 0, 0, 20s);
+  note_step(bursts, 0, 0ms);
+  note(bursts, 0, 0, 25s);
+  EXPECT_EQ(note(bursts, 0, 1), 100);
+}
+
+TEST(Bursts, AllBlocksOfAStepGetOneAnswer) {
+  Bursts bursts;
+  note_step(bursts, 0, 0ms, 20);
+  EXPECT_EQ(note(bursts, 0, 1), 50);
+  note_step(bursts, 0, 0ms);
+  EXPECT_EQ(note(bursts, 0, 1), 50);
+}
+
+}  // namespace
+}  // namespace tp
