@@ -61,15 +61,16 @@ Task<std::optional<Session::RunHandle>> SimulatedRank::open() {
 
 Task<bool> SimulatedRank::deliver(Session::RunHandle run, Errand errand, Duration due) {
   const BlockName block{plan_.run, errand.step, errand.slot};
+  OutgoingBlock outgoing = make_block(history_, block, errand.variant);
   for (;;) {
-    const Result<SendReport> answer = co_await send(run, make_block(history_, block, errand.variant));
+    const Result<SendReport> answer = co_await send(run, outgoing);
     if (errand.once) co_return true;
     checks_.stall_is_under_two_seconds(process(), block, due);
     if (!answer) co_return answer.error().code != Code::kClosed;
     if (answer->outcome == Outcome::kSaved) co_return true;
     if (answer->outcome == Outcome::kBusy && plan_.changes_refused_bytes && scheduler_.random.chance(0.7)) {
       scheduler_.count("refused_block_changed");
-      ++errand.variant;
+      outgoing = make_block(history_, block, ++errand.variant);
     }
   }
 }
