@@ -62,8 +62,9 @@ Task<std::optional<Result<Staged>>> Staging::try_helper(Instant last_offer, Inst
     reason_ = fmt::format("{}: the block is still on its way", effort_.helper);
     co_return std::nullopt;
   }
-  const std::unique_ptr<Transfer> ended = std::move(effort_.transfer);
+  std::unique_ptr<Transfer> ended = std::move(effort_.transfer);
   if (ended->has_yielded()) {
+    ended.reset();  // The next offer takes its link.
     ++effort_.yields;
     note_wait(staged->error().message);
     co_return co_await try_helper(last_offer, cut_off);

@@ -3,11 +3,6 @@
 #include "protocol/summarize.hpp"
 
 namespace tp {
-namespace {
-
-constexpr Duration kChunkTime = 50ms;  // On a link that is not full.
-
-}  // namespace
 
 Transfer::Transfer(Rank& rank, Address helper, Grant grant, Duration patience, Duration clear)
     : rank_(rank),
@@ -33,24 +28,36 @@ void Transfer::ask_for_staged() {
                  events_.sink());
 }
 
-// A link with a short queue shows no delay when it is full, so one of several chunks goes along.
 void Transfer::sound(const FieldSpec& field, const OutgoingBlock& block) {
   const std::vector<bool>& has_chunk = grant_.reply.has_chunk;
-  const bool with_chunk = has_chunk.size() > received_ + 1;
-  const Sound request{grant_.reply.transfer, heartbeat_ms(), received_ + (with_chunk ? 1 : 0),
-                      static_cast<uint32_t>(to_ms(clear_ + (with_chunk ? kChunkTime : 0ms)))};
-  rank_.rpc.call(lease_.link(), request, {.patience = heartbeat_ms() * 1ms + patience_},
-                 sounding_.emplace(rank_.loop).sink());
-  if (!with_chunk) return;
+  const std::vector<Chunk> chunks = chunks_of(block.box, field.dtype);
   const auto first = static_cast<uint32_t>(std::ranges::find(has_chunk, false) - has_chunk.begin());
-  send_chunk(field, block, first, chunks_of(block.box, field.dtype)[first]);
+  size_t missing = 0;
+  for (size_t i = first; i < chunks.size(); ++i) missing += has_chunk[i] ? 0 : chunks[i].size;
+  const size_t whole = missing > 0 ? chunks[first].size : 0;
+  probe_ = next_probe(probe_, missing, whole, grant_.reply.takes_lead);
+  Buffers lead;
+  if (probe_.bytes > 0) load(field, block, first, chunks[first]);
+  if (probe_.bytes > 0 && !probe_.is_chunk) {
+    const size_t end = piece_->payload.size() * probe_.bytes / whole;
+    lead.push_back(piece_->payload.slice(lead_bytes_, end - lead_bytes_));
+    lead_bytes_ = end;
+  }
+  const Sound request{grant_.reply.transfer, heartbeat_ms(), received_ + (probe_.is_chunk ? 1 : 0),
+                      static_cast<uint32_t>(to_ms(elapsed() + clear_ + probe_.time())), probe_.more};
+  rank_.rpc.call(lease_.link(), request,
+                 {.patience = heartbeat_ms() * 1ms + patience_, .payload = std::move(lead)},
+                 sounding_.emplace(rank_.loop).sink());
+  if (probe_.is_chunk) send_piece();
 }
 
 Result<> Transfer::read_sounding(const Result<bool>& clear) {
-  grant_.reply.sound_first = false;
+  sounding_.reset();
   if (!clear && clear.error().code == Code::kTimeout) rank_.tempo.note_silence();
   if (!clear) return fail(clear.error());
+  if (*clear && probe_.more) return {};
   if (*clear) {
+    grant_.reply.sound_first = false;
     received_ = std::ranges::count(grant_.reply.has_chunk, true);
     ask_for_staged();
     return {};
@@ -67,11 +74,11 @@ void Transfer::keep_link() {
 
 Task<std::optional<Result<Staged>>> Transfer::run(const FieldSpec& field, const OutgoingBlock& block,
                                                   Instant deadline, Instant due) {
-  if (grant_.reply.sound_first) {
+  while (grant_.reply.sound_first) {
     if (!sounding_) sound(field, block);
     const std::optional<Result<bool>> answer = co_await sounding_->until(deadline);
     if (!answer) {
-      rank_.network.copy_backlog(lease_.link());
+      let_go();
       co_return std::nullopt;
     }
     if (const Result<> clear = read_sounding(*answer); !clear) co_return fail(clear.error());
@@ -92,7 +99,7 @@ Task<std::optional<Result<Staged>>> Transfer::run(const FieldSpec& field, const 
     // fire.
     if (reported_ >= deadline && events_.empty()) break;
   }
-  rank_.network.copy_backlog(lease_.link());
+  let_go();
   co_return std::nullopt;
 }
 
@@ -103,21 +110,33 @@ Task<> Transfer::send_chunks(const FieldSpec& field, const OutgoingBlock& block)
     if (grant_.reply.has_chunk[i]) continue;
     // Lets the last chunk leave, and other ranks on this loop hear their answers.
     if (!std::exchange(first, false)) co_await sleep(rank_.loop, 0ms);
-    send_chunk(field, block, i, chunks[i]);
+    load(field, block, i, chunks[i]);
+    send_piece();
   }
 }
 
-void Transfer::send_chunk(const FieldSpec& field, const OutgoingBlock& block, uint32_t number,
-                          const Chunk& chunk) {
-  ChunkData message{grant_.reply.transfer, number, std::nullopt};
-  Buffer payload = block.values(chunk);
+void Transfer::load(const FieldSpec& field, const OutgoingBlock& block, uint32_t number, const Chunk& chunk) {
+  if (piece_) return;
+  Piece& piece = piece_.emplace(Piece{{grant_.reply.transfer, number, std::nullopt}, block.values(chunk)});
   if (grant_.encode) {
-    SummarizedChunk encoded = summarize(codec_settings(field, block.value_range), chunk, payload.span());
-    message.summary = std::move(encoded.summary);
-    payload = std::move(encoded.encoded);
+    SummarizedChunk encoded =
+        summarize(codec_settings(field, block.value_range), chunk, piece.payload.span());
+    piece.message.summary = std::move(encoded.summary);
+    piece.payload = std::move(encoded.encoded);
   }
-  rank_.rpc.tell(lease_.link(), message, {std::move(payload)});
-  grant_.reply.has_chunk[number] = true;
+}
+
+void Transfer::send_piece() {
+  Piece piece = *std::exchange(piece_, std::nullopt);
+  const size_t lead = piece.message.lead_bytes = std::exchange(lead_bytes_, 0);
+  rank_.rpc.tell(lease_.link(), piece.message, {piece.payload.slice(lead, piece.payload.size() - lead)});
+  grant_.reply.has_chunk[piece.message.chunk] = true;
+}
+
+// The next attempt has the same values, but perhaps elsewhere in the user's memory.
+void Transfer::let_go() {
+  if (!grant_.encode) piece_.reset();
+  rank_.network.copy_backlog(lease_.link());
 }
 
 bool Transfer::will_miss(Instant due) const {

@@ -2,6 +2,7 @@
 // byte is sent twice however slow the link.
 #pragma once
 
+#include "client/probe.hpp"
 #include "client/rank.hpp"
 
 namespace tp {
@@ -30,13 +31,21 @@ class Transfer {
   // A count of the chunks that have arrived, or the answer.
   using Event = std::variant<uint64_t, Result<Staged>>;
 
+  // A chunk as it travels.
+  struct Piece {
+    ChunkData message;
+    Buffer payload;
+  };
+
   [[nodiscard]] uint32_t heartbeat_ms() const;
   void ask_for_staged();
   void sound(const FieldSpec& field, const OutgoingBlock& block);
   Result<> read_sounding(const Result<bool>& clear);
   void keep_link();
   Task<> send_chunks(const FieldSpec& field, const OutgoingBlock& block);
-  void send_chunk(const FieldSpec& field, const OutgoingBlock& block, uint32_t number, const Chunk& chunk);
+  void load(const FieldSpec& field, const OutgoingBlock& block, uint32_t number, const Chunk& chunk);
+  void send_piece();
+  void let_go();
 
   Rank& rank_;
   Rank::Lease lease_;
@@ -46,6 +55,9 @@ class Transfer {
   Instant began_;
   Instant reported_;
   uint64_t received_ = 0;
+  std::optional<Piece> piece_;  // The next to be sent.
+  size_t lead_bytes_ = 0;       // Of that, sent with soundings.
+  Probe probe_;                 // Of the latest sounding.
   bool yielded_ = false;
   std::optional<Inbox<Result<bool>>> sounding_;
   Inbox<Event> events_;

@@ -63,8 +63,9 @@ struct OfferReply {
   bool stuck = false;            // kElsewhere: it has made no headway, which may hold for the others too.
   uint32_t grace_ms = 0;         // As in WaitReport.
   bool sound_first = false;      // kGranted: send at most one chunk until Sound has been answered with true.
+  bool takes_lead = false;       // A Sound may have a payload, and `more`. Older helpers know neither.
   MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms, move_to, staged, stuck,
-                 grace_ms, sound_first)
+                 grace_ms, sound_first, takes_lead)
 };
 
 // Why an offer stays queued.
@@ -113,7 +114,7 @@ struct Offer {
 
 // Tries the way that the block and its commit will take. It is answered once the helper has so many `chunks`:
 // with true if that was within `clear_ms` of the grant. Otherwise the grant is void, and the rank offers the
-// block again.
+// block again. The payloads of a grant's Sounds are its *lead*: the first bytes of the next chunk.
 struct Sound {
   static constexpr uint16_t kType = 8;
   using Reply = bool;
@@ -121,7 +122,8 @@ struct Sound {
   uint32_t heartbeat_ms = 0;
   uint64_t chunks = 0;
   uint32_t clear_ms = 0;
-  MSGPACK_DEFINE(transfer, heartbeat_ms, chunks, clear_ms)
+  bool more = false;  // If this one passes, a larger one follows.
+  MSGPACK_DEFINE(transfer, heartbeat_ms, chunks, clear_ms, more)
 };
 
 // Sent on a grant, ahead of the chunks. Progress reports count the chunks received.
@@ -147,7 +149,8 @@ struct ChunkData {
   uint64_t transfer = 0;
   uint32_t chunk = 0;
   std::optional<ChunkSummary> summary;
-  MSGPACK_DEFINE(transfer, chunk, summary)
+  uint64_t lead_bytes = 0;  // The payload lacks so many at its start, which came with Sounds.
+  MSGPACK_DEFINE(transfer, chunk, summary, lead_bytes)
 };
 
 struct Saved {

@@ -11,7 +11,18 @@ RecordBuilder::RecordBuilder(const Declaration& declaration, const Offer& offer)
   missing_bytes_ = declaration.raw_bytes(offer.block.slot, offer.box);
 }
 
+void RecordBuilder::add_lead(const Buffer& bytes) {
+  if (bytes.empty() || lead_.size() + bytes.size() > max_encoded_size(kMaxChunkBytes)) return;
+  lead_ = lead_.empty() ? bytes : join({lead_, bytes});
+}
+
 Result<> RecordBuilder::add(const ChunkData& message, const Buffer& payload) {
+  if (message.lead_bytes == 0) return add_whole(message, payload);
+  if (message.lead_bytes != lead_.size()) return {};  // It was sent under an earlier grant.
+  return add_whole(message, join({std::exchange(lead_, {}), payload}));
+}
+
+Result<> RecordBuilder::add_whole(const ChunkData& message, const Buffer& payload) {
   if (message.chunk >= chunks_.size())
     return fail(Code::kInvalid, "the block has no chunk {}", message.chunk);
   const Chunk& chunk = chunks_[message.chunk];

@@ -63,6 +63,7 @@ void Transfers::grant(const RunRef& run, const Offer& offer, const Buffer& value
   const TransferRef transfer = known;
   const Window& window = gate_.window();
   transfer->link = caller.link();
+  transfer->builder.drop_lead();
   transfer->heard = transfer->granted = node_.loop.now();
   transfer->waited = offer.waited_ms * 1ms + held;
   transfer->first_tried = transfer->heard - transfer->waited;
@@ -78,7 +79,7 @@ void Transfers::grant(const RunRef& run, const Offer& offer, const Buffer& value
     OfferReply reply = granted(*transfer, held);
     const bool blocks_for_all = node_.directory.crowd() > 1;
     reply.sound_first = offer.can_sound && permit && blocks_for_all && gate_.wants_sounding(*permit);
-    transfer->sounding = reply.sound_first;
+    transfer->sounding = reply.takes_lead = reply.sound_first;
     if (reply.sound_first) caller.expedite_next();
     caller.reply(reply);
     if (is_new && transfer->builder.complete()) scope_.spawn(stage(transfer));  // An empty box.
@@ -217,13 +218,15 @@ Task<> Transfers::stage(TransferRef transfer) {
   gate_.pump();
 }
 
-void Transfers::on_sound(const Sound& request, const Caller& caller) {
+void Transfers::on_sound(const Sound& request, const Caller& caller, const Buffer& lead) {
   const TransferRef transfer = find_owned(request.transfer, caller);
   if (!transfer) return caller.reply(false);
-  scope_.spawn(answer_sound(transfer, request, caller));
+  transfer->builder.add_lead(lead);
+  gate_.received(lead.size());
+  scope_.spawn(answer_sound(transfer, request, caller, request.chunks > 0 || !lead.empty()));
 }
 
-Task<> Transfers::answer_sound(TransferRef transfer, Sound request, Caller caller) {
+Task<> Transfers::answer_sound(TransferRef transfer, Sound request, Caller caller, bool has_bytes) {
   const Heartbeat heartbeat(node_.loop, caller, std::max<Duration>(request.heartbeat_ms * 1ms, kHeartbeat));
   const Instant granted = transfer->granted;
   const auto is_current = [&] { return transfer->link != 0 && transfer->granted == granted; };
@@ -233,13 +236,17 @@ Task<> Transfers::answer_sound(TransferRef transfer, Sound request, Caller calle
   }
   if (!is_current()) co_return caller.reply(false);
   Duration allowed = request.clear_ms * 1ms;
-  if (const std::optional<Gate::Permit>& permit = transfer->permit; permit && request.chunks > 0) {
+  if (const std::optional<Gate::Permit>& permit = transfer->permit; permit && has_bytes) {
     allowed += gate_.senders().own_delay(permit->machine, permit->bytes,
                                          node_.directory.helpers_on_host_of(node_.self.address));
   }
   const bool clear = node_.loop.now() - granted <= allowed;
-  if (!clear) release_grant(*transfer);
-  transfer->sounding = false;
+  if (!clear) {
+    transfer->builder.drop_lead();
+    release_grant(*transfer);
+  }
+  transfer->sounding = clear && request.more;
+  if (transfer->sounding) caller.expedite_next();
   caller.reply(clear);
 }
 

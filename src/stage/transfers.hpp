@@ -56,8 +56,8 @@ class Transfers {
   };
   using TransferRef = std::shared_ptr<Transfer>;
 
-  void on_sound(const Sound& request, const Caller& caller);
-  Task<> answer_sound(TransferRef transfer, Sound request, Caller caller);
+  void on_sound(const Sound& request, const Caller& caller, const Buffer& lead);
+  Task<> answer_sound(TransferRef transfer, Sound request, Caller caller, bool has_bytes);
   void on_await(const AwaitStaged& request, const Caller& caller);
   void on_chunk(const ChunkData& message, const Caller& caller, const Buffer& payload);
   [[nodiscard]] OfferReply granted(const Transfer& transfer, Duration held) const;

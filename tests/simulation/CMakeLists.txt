@@ -22,6 +22,10 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
   add_test(NAME simulation.long_queue COMMAND simulate --first 10 --seeds 6 --jobs 2 --long-queue)
   add_test(NAME simulation.wide COMMAND simulate --seeds 12 --jobs 2 --wide)
   set_tests_properties(simulation.burst simulation.long_queue simulation.wide PROPERTIES LABELS unit TIMEOUT 600)
+  foreach(seed 806 979 1006)  # These once ended in doubt.
+    add_test(NAME simulation.wide_${seed} COMMAND simulate --first ${seed} --wide)
+    set_tests_properties(simulation.wide_${seed} PROPERTIES LABELS unit TIMEOUT 600)
+  endforeach()
 endif()
 set_tests_properties(simulation.quick_share simulation.crowded simulation.moved simulation.seeds_replay
                      PROPERTIES LABELS unit TIMEOUT 600)

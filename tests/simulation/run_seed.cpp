@@ -162,6 +162,8 @@ Task<> play_wide(Scene& scene) {
   Ending ending(scene);
   co_await ending.every_send_ends(60s);
   co_await ending.drains_finish();
+  scene.add_ranks(plan_encoders(scene.history));  // On links of their own.
+  co_await ending.every_send_ends(10s);
   scene.scheduler.stop();
 }
 

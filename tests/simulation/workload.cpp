@@ -177,6 +177,20 @@ std::vector<RankPlan> plan_one_machine(History& history) {
   return plans;
 }
 
+std::vector<RankPlan> plan_encoders(History& history) {
+  constexpr uint32_t kBlocks = 100;
+  const RunId id{"wide", "2"};
+  const uint64_t planes = history.world.random.from_to(60, 600);  // From one chunk to ten.
+  FieldSpec field = plan_field(history.world.random, "a", kBlocks);
+  field.shape = {planes * kBlocks, 64, 64};
+  field.features_above.reset();
+  declare(history, id, std::move(field));
+  std::vector<RankPlan> plans;
+  for (const Encode encode : {Encode::kHelper, Encode::kRank})
+    plans.push_back({id, encode, false, {{Errand{0ms, 0, static_cast<Slot>(plans.size())}}}});
+  return plans;
+}
+
 std::vector<RankPlan> plan_latecomers(History& history, Duration second_step) {
   constexpr uint32_t kRanks = 60;
   Random& random = history.world.random;

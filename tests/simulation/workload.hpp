@@ -40,6 +40,8 @@ std::vector<RankPlan> plan_long_queue(History& history, Duration second_step);
 // 320 ranks of two large runs send a block each, all at once.
 constexpr uint64_t kOneMachineBytes = uint64_t{100} << 20;
 std::vector<RankPlan> plan_one_machine(History& history);
+// Two ranks of another run send a block of up to ten chunks: one raw, and one encoded.
+std::vector<RankPlan> plan_encoders(History& history);
 // Half of its ranks open the run only for the second step.
 std::vector<RankPlan> plan_latecomers(History& history, Duration second_step);
 // The first `ranks` of a run with so many `blocks` send a tiny one at each of those times.
