@@ -47,6 +47,12 @@ void Effort::keep_off_helper(Rank& rank) {
   held_up_by.push_back(helper);
 }
 
+void Effort::take_new_turn(Duration delay) {
+  if (delay == 0ms) return;
+  resume = std::max(resume, began + delay);
+  turn_to(helper);
+}
+
 void Effort::begin_budget(Rank& rank, Duration budget) {
   const Instant now = rank.loop.now();
   due = now + budget;

@@ -35,6 +35,8 @@ struct Effort {
   void note_hold_up(Rank& rank);
   // The same for a helper that may only have had a queue, which is no such sign.
   void keep_off_helper(Rank& rank);
+  // Unless `delay` is 0, it makes no offer until so long after it began, and the helper's budget starts then.
+  void take_new_turn(Duration delay);
   // Call it at the helper's first offer.
   void begin_budget(Rank& rank, Duration budget);
   // When to see whether the helper must be left.

@@ -47,8 +47,9 @@ class Rank {
   // Keeps new blocks away from a helper for a while.
   void shun(const Address& helper);
   [[nodiscard]] bool shuns(const Address& helper) const;
-  [[nodiscard]] size_t machines() const { return view_.machines(); }
   [[nodiscard]] size_t pool_size() const { return view_.size(); }
+
+  [[nodiscard]] bool has_view(int64_t version) const { return view_.version() >= version; }
 
   void adopt(View view);
   // Fetches the view in the background if `version` is newer.

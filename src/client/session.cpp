@@ -115,8 +115,8 @@ class Session::State {
     if (saved) {
       state.history.note_saved(block);
       state.last_saved = rank_.loop.now();
-      if (state.run.declaration.slot_count() >= kLeastCrowdingRun)
-        rank_.stagger.note_burst(saved->link_ms * 1ms, saved->aligned_percent);
+      if (saved->machines > 0)
+        rank_.stagger.note_burst(saved->burst, {saved->view, saved->machines}, rank_.has_view(saved->view));
       state.efforts.erase(block.key());
       state.note_published(saved->published);
     } else if (saved.error().code == Code::kConflict) {
@@ -145,10 +145,9 @@ class Session::State {
   Instant turn_of(RunState& state, const OutgoingBlock& block) {
     if (block.step >= state.steps_begun) {
       state.steps_begun = block.step + 1;
-      // A group's ranks call together, so that their blocks share messages.
-      const uint64_t lot = mix(state.run.group_of(block.slot), block.step);
       state.step_due = rank_.loop.now();
-      state.first_call = state.step_due + rank_.stagger.take_delay(lot, state.step_due - state.last_saved);
+      state.first_call = state.step_due +
+                         rank_.stagger.take_delay(state.run.lot_of(block), state.step_due - state.last_saved);
     }
     return block.step + 1 == state.steps_begun && state.history.may_refuse(block) ? state.first_call
                                                                                   : Instant();
@@ -216,9 +215,10 @@ class Session::State {
   }
 
   RunHandle add_run(const Declaration& declaration, Opened opened) {
+    rank_.stagger.expect(opened.new_blocks, declaration.slot_count(),
+                         {opened.view.version(), opened.view.machines()});
     rank_.adopt(std::move(opened.view));
     rank_.heard_of_crowd(opened.crowd, 0);
-    rank_.stagger.expect(opened.new_blocks, declaration.slot_count(), rank_.machines());
     rank_.tempo.expect_company(declaration.slot_count());
     const auto same = [&](const RunState& state) { return state.run.declaration.id == declaration.id; };
     const auto handle = static_cast<RunHandle>(std::ranges::find_if(runs_, same) - runs_.begin());

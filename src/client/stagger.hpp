@@ -15,20 +15,39 @@ namespace tp {
 
 class Stagger {
  public:
+  // The pool as one helper sees it. One that is behind must not make the pool seem small.
+  struct Pool {
+    int64_t view = 0;
+    size_t machines = 0;
+  };
+
   // Before its first step a rank knows only how many blocks the new runs have. A small run is no part of
   // the flood, and passes the queues.
-  void expect(uint64_t new_blocks, uint64_t own_blocks, size_t machines) {
+  void expect(uint64_t new_blocks, uint64_t own_blocks, Pool pool) {
     if (own_blocks < kLeastCrowdingRun) return;
-    if (machines > 1 && link_need(new_blocks / machines) >= kLeastLinkNeed)
-      note_burst(link_need(new_blocks / machines), 100);
+    note_burst(new_blocks, pool, true);
     if (new_blocks < kLeastExpected) return;
     first_span_ =
         kFirstSpan * static_cast<int64_t>(std::min(new_blocks, kMostExpected)) / int64_t{kMostExpected};
   }
-  // A step of all open runs would `need` so long, and so many `percent` of it come with this rank's.
-  void note_burst(Duration need, std::optional<uint8_t> percent) {
-    need_ = need;
-    percent_ = percent.value_or(percent_);
+  // A helper has said how many `blocks` come with this rank's, if it knows. New machines get none of them
+  // from a rank with an old view.
+  void note_burst(std::optional<uint64_t> blocks, Pool pool, bool has_view) {
+    blocks_ = blocks.value_or(blocks_);
+    if (pool.view < pool_.view) return;
+    pool_ = {pool.view, has_view ? pool.machines : std::min(pool_.machines, pool.machines)};
+  }
+  // How many its delays allow for, or 0 if the burst is too small for that to matter.
+  [[nodiscard]] size_t machines() const { return links_span(2) > 0ms ? pool_.machines : 0; }
+  // If the pool has far fewer, gives the time from this rank's first call until its new turn. The new turns
+  // begin once all the ranks have called and been told.
+  Duration take_new_delay(uint64_t random, Pool pool) {
+    if (pool.view < pool_.view || !are_far_fewer(pool.machines, pool_.machines)) return 0ms;
+    const Duration calls = links_span(std::exchange(pool_, pool).machines);
+    const Duration span = links_span(pool.machines);
+    if (span == 0ms) return 0ms;
+    return std::max<Duration>(std::max(calls, span / 4) + part_of(span, random) - std::exchange(delay_, 0ms),
+                              0ms);
   }
   // One block has queued for so long in all. A rank's blocks may queue side by side.
   void note_queued(Duration held) { queued_ = std::max(queued_, held); }
@@ -37,22 +56,21 @@ class Stagger {
   // left. It is no longer than the rank has been `idle`, since ranks that send without a pause are still
   // spread out by their last turns.
   Duration take_delay(uint64_t random, Duration idle = Duration::max()) {
-    const auto part_of = [&](Duration span) { return span * static_cast<int64_t>(random % 1001) / 1000; };
     const Duration queued = std::exchange(queued_, 0ms);
     const Duration turn = delay_ + queued;
     if (queued >= kLeastQueued) kept_percent_ = kMostKeptPercent;
     delay_ = turn < kLeastTurn ? 0ms : turn * kept_percent_ / 100;
     if (queued < kLeastQueued) kept_percent_ = std::max(kept_percent_ - 25, 0);
-    const Duration span = links_span();
+    const Duration span = links_span(pool_.machines);
     const Duration most = std::clamp(2 * span, kUsualMost, kLongestDelay);
     if (delay_ > most) {
-      delay_ = part_of(most);
+      delay_ = part_of(most, random);
     } else if (delay_ < span) {
-      delay_ = part_of(span);
+      delay_ = part_of(span, random);
     }
     delay_ = std::min(delay_, idle);
     if (first_span_ > 0ms) {
-      delay_ = part_of(std::max(std::exchange(first_span_, 0ms), span));
+      delay_ = part_of(std::max(std::exchange(first_span_, 0ms), span), random);
       kept_percent_ = kMostKeptPercent;
     }
     return delay_;
@@ -67,14 +85,18 @@ class Stagger {
   static constexpr uint64_t kLeastExpected = 30'000;
   static constexpr uint64_t kMostExpected = 80'000;
   static constexpr Duration kFirstSpan = 3s;
+  static constexpr Duration kLeastSpan = 1s;  // A shorter burst is over before a commit's time is.
 
-  [[nodiscard]] Duration links_span() const {
-    const Duration span = need_ * percent_ / 100;
-    return span < kLeastLinkNeed ? 0ms : std::min(span, kLongestDelay);
+  static Duration part_of(Duration span, uint64_t random) {
+    return span * static_cast<int64_t>(random % 1001) / 1000;
+  }
+  [[nodiscard]] Duration links_span(size_t machines) const {
+    const Duration span = links_need(blocks_, machines);
+    return span < kLeastSpan ? 0ms : std::min(span, kLongestDelay);
   }
 
-  Duration need_{0};
-  uint8_t percent_ = 0;
+  uint64_t blocks_ = 0;
+  Pool pool_;
   Duration first_span_{0};
   Duration delay_{0};
   Duration queued_{0};

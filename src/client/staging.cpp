@@ -77,8 +77,11 @@ Task<std::optional<Result<Staged>>> Staging::try_helper(Instant last_offer, Inst
 // Gives a grant from effort.helper or its failure, or nothing once it is too late for either.
 Task<std::optional<Result<Grant>>> Staging::wait_for_grant(Instant last_offer) {
   Loop& loop = rank_.loop;
-  if (effort_.resume > loop.now()) co_await sleep(loop, std::min(effort_.resume, last_offer) - loop.now());
   while (loop.now() < last_offer) {
+    if (effort_.resume > loop.now()) {
+      co_await sleep(loop, std::min(effort_.resume, last_offer) - loop.now());
+      continue;
+    }
     if (!effort_.offer) make_offer();
     const bool doubtful = rank_.shuns(effort_.helper);
     const Instant look_again = doubtful ? std::min(loop.now() + kLookAgain, last_offer) : last_offer;
@@ -221,7 +224,8 @@ void Staging::make_offer() {
       .left = effort_.held_up_by.size() == 1 ? effort_.held_up_by.front() : Address(),
       .group = run_.group_of(block_.slot),
       .lost = effort_.asks_the_way,
-      .can_sound = true};
+      .can_sound = true,
+      .machines = rank_.stagger.machines()};
   Buffers values;
   if (!request.encoded && raw_bytes_ <= kMostOfferedBytes) {
     for (const Chunk& chunk : chunks_of(block_.box, field_.dtype))
@@ -258,6 +262,7 @@ Result<Grant> Staging::read_answer(Result<OfferReply> reply) {
     effort_.note_hold_up(rank_);
   }
   extend_budget(reply->grace_ms);
+  effort_.take_new_turn(rank_.stagger.take_new_delay(run_.lot_of(block_), {reply->view, reply->machines}));
   if (!granted && !waits && may_follow(reply->move_to)) effort_.suggested = reply->move_to;
   if (!granted && !waits) return fail(Code::kUnavailable, "{}", reply->reason);
   return Grant{std::move(*reply), offer->encode};

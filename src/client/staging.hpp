@@ -9,6 +9,10 @@ struct OpenRun {
   Declaration declaration;
   uint64_t first_group = 0;
   [[nodiscard]] uint64_t group_of(Slot slot) const { return first_group + slot / group_size(declaration); }
+  // A group's ranks call together, so that their blocks share messages.
+  [[nodiscard]] uint64_t lot_of(const OutgoingBlock& block) const {
+    return mix(group_of(block.slot), block.step);
+  }
 };
 
 class Staging {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "protocol/patience.hpp"
+
 namespace tp {
 namespace {
 
@@ -11,45 +13,44 @@ constexpr int kStepsJudged = 2;
 
 }  // namespace
 
-std::optional<uint8_t> Bursts::note(Step step) {
+std::optional<uint64_t> Bursts::note(Step step, size_t machines) {
   const auto known = std::ranges::find_if(
       seen_, [&](const Seen& seen) { return seen.step.index == step.index && seen.step.run == step.run; });
   if (known != seen_.end()) {
     known->step.due = std::min(known->step.due, step.due);  // The first may have been a straggler.
-    return known->percent;
+    return known->burst;
   }
-  const std::optional<uint8_t> percent = judge(step.run);
+  const std::optional<uint64_t> burst = judge(step.run, machines);
   if (seen_.size() == kMostRemembered) seen_.pop_back();
-  seen_.push_front({std::move(step), percent});
-  return percent;
+  seen_.push_front({std::move(step), burst});
+  return burst;
 }
 
-std::optional<uint8_t> Bursts::judge(const RunId& run) const {
-  std::optional<uint8_t> most;
+std::optional<uint64_t> Bursts::judge(const RunId& run, size_t machines) const {
+  std::optional<uint64_t> most;
   int judged = 0;
   for (auto seen = seen_.begin(); seen != seen_.end() && judged < kStepsJudged; ++seen) {
     if (seen->step.run != run) continue;
     ++judged;
-    const Duration all = std::max<Duration>(seen->step.of_all, 1ms);
-    const auto percent = static_cast<uint8_t>(100 * std::min(burst_around(seen->step), all) / all);
-    most = std::max(most.value_or(0), percent);
+    most = std::max(most.value_or(0), burst_around(seen->step, machines));
   }
   return most;
 }
 
-Duration Bursts::burst_around(const Step& step) const {
-  std::multimap<Instant, Duration> needs;
-  for (const Seen& seen : seen_) needs.emplace(seen.step.due, seen.step.need);
-  Instant began = needs.begin()->first;
-  Instant ends = began;
-  for (const auto& [due, need] : needs) {
-    if (due > ends) {
+uint64_t Bursts::burst_around(const Step& step, size_t machines) const {
+  std::multimap<Instant, uint64_t> by_time;
+  for (const Seen& seen : seen_) by_time.emplace(seen.step.due, seen.step.blocks);
+  Instant began = by_time.begin()->first;
+  uint64_t burst = 0;
+  for (const auto& [due, blocks] : by_time) {
+    if (due > began + links_need(burst, machines)) {
       if (due > step.due) break;
-      began = ends = due;
+      began = due;
+      burst = 0;
     }
-    ends += need;
+    burst += blocks;
   }
-  return ends - began;
+  return burst;
 }
 
 }  // namespace tp

@@ -114,19 +114,17 @@ Task<Result<Saved>> FrontDesk::commit(const Commit& request, Principal who) {
   co_return answer;
 }
 
-// The helpers beside this one are taken to have as much to do. A pool on one machine has its ranks there too.
 void FrontDesk::describe_burst(const Commit& request, const Declaration& declaration, Instant came,
                                Saved& saved) {
-  const size_t here = node_.directory.helpers_on_host_of(node_.self.address);
-  const Duration need = link_need(saved.crowd * here);
-  if (here >= saved.helpers || need < kLeastLinkNeed || declaration.slot_count() < kLeastCrowdingRun) return;
-  saved.link_ms = as_ms(need);
+  if (declaration.slot_count() < kLeastCrowdingRun) return;
+  saved.machines = node_.directory.machines();
   if (std::ranges::count(request.staged.holders, node_.self.incarnation) == 0) return;
-  // A whole share, even if this helper gets only part of it while ranks have different views.
-  const uint64_t share =
-      std::max<uint64_t>(group_size(declaration), declaration.slot_count() / saved.helpers);
-  saved.aligned_percent = bursts_.note(
-      {declaration.id, request.block.step, came - request.age_ms * 1ms, link_need(share * here), need});
+  // A whole group, even if this helper gets only part of one while ranks have different views.
+  const uint64_t blocks =
+      std::max<uint64_t>(group_size(declaration) * saved.helpers, declaration.slot_count());
+  saved.burst =
+      bursts_.note({declaration.id, request.block.step, came - request.age_ms * 1ms, blocks}, saved.machines);
+  if (saved.burst) saved.burst = std::min(*saved.burst, (saved.crowd + 1) * saved.helpers);
 }
 
 }  // namespace tp

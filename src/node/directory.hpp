@@ -40,6 +40,8 @@ class Directory {
   [[nodiscard]] int64_t view_version() const { return view_version_; }
   [[nodiscard]] const View& view() const;
 
+  [[nodiscard]] size_t machines() const { return active_on_host_.size(); }
+
   [[nodiscard]] const std::map<RunId, RunRef>& runs() const { return runs_; }
   // How many blocks of one step of every open run fall to each helper.
   [[nodiscard]] uint64_t crowd() const;

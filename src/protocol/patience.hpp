@@ -23,13 +23,17 @@ constexpr size_t kLargestSmallPool = 64;
 // A run with fewer blocks in a step is no part of a flood, and need not wait for one.
 constexpr uint64_t kLeastCrowdingRun = 200;
 
-// How long a poor link needs for the messages of so many blocks, whatever their size, with room for a resize.
-inline Duration link_need(uint64_t blocks) {
-  return 400us * static_cast<int64_t>(std::min<uint64_t>(blocks, 1'000'000));
+// How long poor links need for the messages of so many blocks, whatever their size, with room for a resize.
+// A pool on one machine is taken to have its ranks there too.
+inline Duration links_need(uint64_t blocks, size_t machines) {
+  if (machines < 2) return 0ms;
+  return 400us * static_cast<int64_t>(std::min<uint64_t>(blocks / machines, 1'000'000));
 }
 
-// A burst that needs less is over before a commit's time is.
-constexpr Duration kLeastLinkNeed = 1s;
+// True if the machines that are left need much longer, which one machine's failure never causes.
+inline bool are_far_fewer(size_t machines, size_t before) {
+  return machines > 1 && machines + 1 < before && 3 * machines <= 2 * before;
+}
 
 // For a burst of `crowd` blocks on each of so many helpers.
 inline Duration usual_patience(uint64_t crowd, uint64_t helpers) {

@@ -64,8 +64,9 @@ struct OfferReply {
   uint32_t grace_ms = 0;         // As in WaitReport.
   bool sound_first = false;      // kGranted: send at most one chunk until Sound has been answered with true.
   bool takes_lead = false;       // A Sound may have a payload, and `more`. Older helpers know neither.
+  uint64_t machines = 0;         // Unless kGranted: that the pool is on.
   MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms, move_to, staged, stuck,
-                 grace_ms, sound_first, takes_lead)
+                 grace_ms, sound_first, takes_lead, machines)
 };
 
 // Why an offer stays queued.
@@ -108,8 +109,9 @@ struct Offer {
   uint64_t group = 0;
   bool lost = false;       // Much of the rank's view is gone, so it asks to be sent to the group's helper.
   bool can_sound = false;  // Older ranks cannot.
+  uint64_t machines = 0;   // That the rank's turn allows for. With far fewer, the offer is turned away.
   MSGPACK_DEFINE(block, digest, box, label, value_range, encoded, waited_ms, hold_ms, beat_ms, patience_ms,
-                 left, group, lost, can_sound)
+                 left, group, lost, can_sound, machines)
 };
 
 // Tries the way that the block and its commit will take. It is answered once the helper has so many `chunks`:
@@ -155,12 +157,12 @@ struct ChunkData {
 
 struct Saved {
   int64_t view = 0;
-  StepIndex published = 0;  // At least this many steps are.
-  uint64_t crowd = 0;       // As in Opened.
-  uint64_t helpers = 0;     // That share the crowd. The rank's own view may be old.
-  uint32_t link_ms = 0;     // What the crowd of all helpers on this one's machine needs of its link.
-  std::optional<uint8_t> aligned_percent;  // How much of that came with the run's last steps, if it knows.
-  MSGPACK_DEFINE(view, published, crowd, helpers, link_ms, aligned_percent)
+  StepIndex published = 0;        // At least this many steps are.
+  uint64_t crowd = 0;             // As in Opened.
+  uint64_t helpers = 0;           // That share the crowd. The rank's own view may be old.
+  uint64_t machines = 0;          // That those are on. 0 for a small run.
+  std::optional<uint64_t> burst;  // How many blocks came at once with the run's last steps, if it knows.
+  MSGPACK_DEFINE(view, published, crowd, helpers, machines, burst)
 };
 
 // The only message that can save a block. Any helper takes it, any number of times. With no binding it only

@@ -118,6 +118,8 @@ void Intake::on_offer(const Offer& offer, const Caller& caller, const Buffer& pa
     return turn_away(caller,
                      {.admission = Admission::kMove, .reason = "the pool has changed", .move_to = home});
   }
+  if (are_far_fewer(node_.directory.machines(), offer.machines))
+    return turn_away(caller, {.admission = Admission::kWait, .reason = "the pool has lost many machines"});
   const RunRef& run = *screened;
   if (run->ledger.parked()) {
     wake_ledger_(run->declaration.id);
@@ -144,7 +146,8 @@ void Intake::queue(const RunRef& run, const Offer& offer, const Caller& caller, 
   bytes = bytes / (offer.encoded ? kTypicalRatio : 1) + kBlockOverheadBytes;
   const Instant came = node_.loop.now();
   const Duration patience = offer.patience_ms * 1ms;
-  limit_.note_offer(came, bytes, node_.directory.helpers_on_host_of(node_.self.address));
+  limit_.note_offer(came, bytes, node_.directory.helpers_on_host_of(node_.self.address),
+                    node_.directory.machines());
   gate_.enter({caller.link(), caller.principal().machine, declaration.id,
                declaration.step_bytes() + 1.0 * kBlockOverheadBytes * declaration.slot_count(),
                offer.block.step, bytes, offer.waited_ms * 1ms,
@@ -202,6 +205,7 @@ void Intake::turn_away(const Caller& caller, OfferReply reply) {
                                       : "offers_moved");
   if (refused || reply.wait_ms * 1ms > kLongWait) log_busy(reply.reason);
   reply.view = node_.directory.view_version();
+  reply.machines = node_.directory.machines();
   caller.reply(reply);
 }
 

@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint64_t kLatest = 1000;
 
+Stagger::Pool on(size_t machines, int64_t view = 1) { return {view, machines}; }
+
 TEST(Stagger, AShortQueueCausesNoDelay) {
   Stagger stagger;
   stagger.note_queued(290ms);
@@ -40,45 +42,74 @@ TEST(Stagger, TheDelayEndsWithinFourStepsOfTheQueues) {
 }
 
 TEST(Stagger, RanksWithLateTurnsSpreadOverTheLongestDelay) {
-  for (const auto& [need, most] : {std::pair(0s, 5s), {2s, 5s}, {5s, 10s}, {30s, 15s}}) {
+  for (const auto& [machines, most] : {std::pair(1, 5s), {64, 5s}, {8, 10s}, {2, 15s}}) {
     std::set<Duration> delays;
     for (uint64_t random = 0; random <= kLatest; ++random) {
       Stagger stagger;
-      stagger.note_burst(need, 100);
+      stagger.note_burst(100'000, on(machines), true);
       stagger.note_queued(1h);
       delays.insert(stagger.take_delay(random));
     }
     EXPECT_GT(delays.size(), 500);
     EXPECT_EQ(*delays.begin(), 0s);
-    EXPECT_EQ(*delays.rbegin(), most) << to_ms(need);
+    EXPECT_EQ(*delays.rbegin(), most) << machines;
   }
 }
 
 TEST(Stagger, ABurstStaysSpreadOverTheLinksNeedThoughNoQueueForms) {
   Stagger stagger;
-  stagger.expect(80'000, 2000, 4);
+  stagger.expect(80'000, 2000, on(4));
   for (int step = 0; step < 10; ++step) {
     EXPECT_EQ(stagger.take_delay(kLatest), 8s);
     EXPECT_EQ(stagger.take_delay(kLatest / 4), 2s);
-    stagger.note_burst(8s, std::nullopt);  // From a helper that is new to the run.
+    stagger.note_burst(std::nullopt, on(4), true);  // From a helper that is new to the run.
   }
-  stagger.note_burst(12s, std::nullopt);
-  EXPECT_EQ(stagger.take_delay(kLatest), 12s);
-}
-
-TEST(Stagger, OnlyTheAlignedPartOfTheCrowdCounts) {
-  for (const auto& [percent, delay] : {std::pair(100, 8s), {50, 4s}, {12, 0s}}) {
-    Stagger stagger;
-    stagger.note_burst(8s, percent);
-    EXPECT_EQ(stagger.take_delay(kLatest), delay) << percent;
-  }
+  stagger.note_burst(40'000, on(4), true);
+  EXPECT_EQ(stagger.take_delay(kLatest), 4s);
 }
 
 TEST(Stagger, ATurnBeyondTheLinksNeedIsKept) {
   Stagger stagger;
-  stagger.note_burst(8s, 100);
+  stagger.note_burst(80'000, on(4), true);
   stagger.note_queued(10s);
   EXPECT_EQ(stagger.take_delay(0), 8500ms);
+}
+
+TEST(Stagger, NewMachinesCountOnceTheRankHasTheirView) {
+  Stagger stagger;
+  stagger.note_burst(80'000, on(4), true);
+  stagger.note_burst(80'000, on(16, 2), false);
+  EXPECT_EQ(stagger.machines(), 4U);
+  stagger.note_burst(80'000, on(16, 2), true);
+  EXPECT_EQ(stagger.take_delay(kLatest), 2s);
+}
+
+TEST(Stagger, AfterALargeShrinkTurnsAreDrawnAgainBehindTheFirstCalls) {
+  for (const auto& [random, turn] : {std::pair<uint64_t, Duration>(0, 2s), {kLatest, 10s}}) {
+    Stagger stagger;
+    stagger.note_burst(80'000, on(16), true);
+    const Duration first_call = stagger.take_delay(random);
+    EXPECT_EQ(first_call + stagger.take_new_delay(random, on(4, 2)), turn);
+    EXPECT_EQ(stagger.take_new_delay(random, on(4, 2)), 0ms);
+    EXPECT_EQ(stagger.machines(), 4U);
+  }
+}
+
+TEST(Stagger, OneHelperThatIsGoneOrBehindCausesNoNewTurn) {
+  Stagger stagger;
+  stagger.note_burst(20'000, on(3), true);
+  EXPECT_EQ(stagger.take_new_delay(kLatest, on(2, 2)), 0ms);
+  stagger.note_burst(80'000, on(16, 5), true);
+  EXPECT_EQ(stagger.take_new_delay(kLatest, on(4, 4)), 0ms);
+  stagger.note_burst(80'000, on(4, 4), true);
+  EXPECT_EQ(stagger.take_delay(kLatest), 2s);
+}
+
+TEST(Stagger, ASmallBurstIgnoresAShrink) {
+  Stagger stagger;
+  stagger.note_burst(2000, on(16), true);
+  EXPECT_EQ(stagger.machines(), 0U);
+  EXPECT_EQ(stagger.take_new_delay(kLatest, on(2, 2)), 0ms);
 }
 
 TEST(Stagger, AFirstStepIsSpreadOnlyIfTheNewRunsAreVeryLarge) {
@@ -89,10 +120,10 @@ TEST(Stagger, AFirstStepIsSpreadOnlyIfTheNewRunsAreVeryLarge) {
                                                 {160'000, 64, 3000ms},
                                                 {80'000, 4, 8000ms}}) {
     Stagger large;
-    large.expect(blocks, 2000, machines);
+    large.expect(blocks, 2000, on(machines));
     EXPECT_EQ(large.take_delay(kLatest), delay) << blocks;
     Stagger small;
-    small.expect(blocks, 199, machines);
+    small.expect(blocks, 199, on(machines));
     EXPECT_EQ(small.take_delay(kLatest), 0ms) << blocks;
   }
 }

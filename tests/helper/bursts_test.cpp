@@ -8,10 +8,10 @@ namespace {
 constexpr Instant kStart = Instant() + 1h;
 constexpr int kRuns = 40;
 
-// Forty runs with a period of 30 s, each of which needs the link for 0.2 s.
-std::optional<uint8_t> note(Bursts& bursts, int run, StepIndex step, Duration offset = 0ms) {
+// Forty runs with a period of 30 s, each of which needs the links of four machines for 0.2 s.
+std::optional<uint64_t> note(Bursts& bursts, int run, StepIndex step, Duration offset = 0ms) {
   const Instant due = kStart + 30s * static_cast<int64_t>(step) + offset;
-  return bursts.note({{std::to_string(run), "a"}, step, due, 200ms, kRuns * 200ms});
+  return bursts.note({{std::to_string(run), "a"}, step, due, 2000}, 4);
 }
 
 void note_step(Bursts& bursts, StepIndex step, Duration between_runs, int runs = kRuns) {
@@ -26,10 +26,11 @@ TEST(Bursts, AHelperThatIsNewToARunDoesNotJudgeIt) {
 }
 
 TEST(Bursts, RunsAreAlignedIfTheyComeFasterThanTheLinkCarriesThem) {
-  for (const auto& [between_runs, percent] : {std::pair(0ms, 100), {150ms, 100}, {250ms, 2}, {750ms, 2}}) {
+  for (const auto& [between_runs, blocks] :
+       {std::pair(0ms, 80'000), {150ms, 80'000}, {250ms, 2000}, {750ms, 2000}}) {
     Bursts bursts;
     note_step(bursts, 0, between_runs);
-    for (const int run : {0, 20, 39}) EXPECT_EQ(note(bursts, run, 1, run * between_runs), percent) << run;
+    for (const int run : {0, 20, 39}) EXPECT_EQ(note(bursts, run, 1, run * between_runs), blocks) << run;
   }
 }
 
@@ -37,8 +38,8 @@ TEST(Bursts, RunsThatHaveStoppedSendingAreForgottenAfterTwoSteps) {
   Bursts bursts;
   note_step(bursts, 0, 0ms);
   note_step(bursts, 1, 0ms, 10);
-  EXPECT_EQ(note(bursts, 0, 2), 100);
-  EXPECT_EQ(note(bursts, 0, 3), 25);
+  EXPECT_EQ(note(bursts, 0, 2), 80'000);
+  EXPECT_EQ(note(bursts, 0, 3), 20'000);
 }
 
 TEST(Bursts, AStragglerDoesNotMoveItsStep) {
@@ -46,15 +47,15 @@ TEST(Bursts, AStragglerDoesNotMoveItsStep) {
   note(bursts, 0, 0, 20s);
   note_step(bursts, 0, 0ms);
   note(bursts, 0, 0, 25s);
-  EXPECT_EQ(note(bursts, 0, 1), 100);
+  EXPECT_EQ(note(bursts, 0, 1), 80'000);
 }
 
 TEST(Bursts, AllBlocksOfAStepGetOneAnswer) {
   Bursts bursts;
   note_step(bursts, 0, 0ms, 20);
-  EXPECT_EQ(note(bursts, 0, 1), 50);
+  EXPECT_EQ(note(bursts, 0, 1), 40'000);
   note_step(bursts, 0, 0ms);
-  EXPECT_EQ(note(bursts, 0, 1), 50);
+  EXPECT_EQ(note(bursts, 0, 1), 40'000);
 }
 
 }  // namespace

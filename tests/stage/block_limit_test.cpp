@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <tuple>
+
 #include "stage/waves.hpp"
 
 namespace tp {
@@ -13,7 +15,7 @@ constexpr uint64_t kLarge = 8 << 20;
 
 BlockLimit after_quick_rounds(int rounds, size_t helpers_on_machine = 1, uint64_t block_bytes = kSmall) {
   BlockLimit limit;
-  limit.note_offer(kStart, block_bytes, helpers_on_machine);
+  limit.note_offer(kStart, block_bytes, helpers_on_machine, 1);
   for (int i = 0; i < rounds; ++i) limit.note_round(kStart, kStart + 1ms, true);
   return limit;
 }
@@ -35,9 +37,9 @@ TEST(BlockLimit, NeverFallsBelowOneBlock) {
 
 TEST(BlockLimit, StartsEachBurstLowAndDoublesWithEachQuickRound) {
   BlockLimit limit = after_quick_rounds(4);
-  limit.note_offer(kStart + 100ms, kSmall, 1);
+  limit.note_offer(kStart + 100ms, kSmall, 1, 1);
   EXPECT_EQ(limit.blocks(), 8U);
-  limit.note_offer(kStart + 10s, kSmall, 1);
+  limit.note_offer(kStart + 10s, kSmall, 1, 1);
   EXPECT_EQ(limit.blocks(), 4U);
 }
 
@@ -53,6 +55,19 @@ TEST(BlockLimit, TheHelpersOfAMachineShareOneCeiling) {
   EXPECT_EQ(after_quick_rounds(0, 64, kLarge).blocks(), 1U);
   EXPECT_EQ(after_quick_rounds(100, 64, kSmall).blocks(), 24U);
   EXPECT_EQ(after_quick_rounds(100, 1024, kSmall).blocks(), 2U);
+}
+
+TEST(BlockLimit, ManyHelpersBehindOneLinkKeepItsQueueShorter) {
+  for (const auto& [helpers, machines, most, least] :
+       {std::tuple(16, 4, 32.0, 32.0), {128, 1, 12.0, 12.0}, {128, 4, 6.0, 0.5}}) {
+    BlockLimit limit;
+    limit.note_offer(kStart, kSmall, helpers, machines);
+    for (int i = 0; i < 100; ++i) limit.note_round(kStart, kStart + 1ms, true);
+    EXPECT_EQ(limit.average(), most) << helpers << " on each of " << machines;
+    for (int i = 0; i < 20; ++i) limit.note_round(kStart + i * 1s, kStart + i * 1s + 100ms, true);
+    EXPECT_EQ(limit.average(), least) << helpers << " on each of " << machines;
+    EXPECT_GE(limit.blocks(), 1U);
+  }
 }
 
 TEST(BlockLimit, OnlySmallBlocksOnACrowdedMachineGoInWaves) {
@@ -83,9 +98,9 @@ TEST(Waves, AWaveThatEndsAmongLargeBlocksCostsTheNextBurstNothing) {
   BlockLimit limit = after_quick_rounds(100, 1024);
   Waves waves;
   EXPECT_EQ(waves.rest(kStart, 20, limit), 0ms);
-  limit.note_offer(kStart + 50ms, kLarge, 1024);
+  limit.note_offer(kStart + 50ms, kLarge, 1024, 1);
   EXPECT_EQ(waves.rest(kStart + 100ms, 0, limit), 0ms);
-  limit.note_offer(kStart + 30s, kSmall, 1024);
+  limit.note_offer(kStart + 30s, kSmall, 1024, 1);
   ASSERT_GT(limit.wave(), 0U);
   EXPECT_EQ(waves.rest(kStart + 30s, 0, limit), 0ms);
 }
@@ -94,7 +109,7 @@ TEST(Waves, TimeWithoutWavesEarnsNoRest) {
   BlockLimit limit = after_quick_rounds(100, 1024, kLarge);
   Waves waves;
   EXPECT_EQ(waves.rest(kStart, 20, limit), 0ms);
-  limit.note_offer(kStart + 200ms, kSmall, 1024);
+  limit.note_offer(kStart + 200ms, kSmall, 1024, 1);
   EXPECT_EQ(waves.rest(kStart + 200ms, 0, limit), 0ms);
 }
 
