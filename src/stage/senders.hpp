@@ -34,7 +34,7 @@ class Senders {
     // Small blocks use little of the limit, so it falls from what was in use, and as far as one block.
     const uint64_t halved = std::min(share.limit, share.granted + bytes) / 2;
     share.limit = std::min(took > kTarget ? halved : share.limit + growth, kMostBytes);
-    if (pool_size <= kLargestSmallPool || share.granted > 0 || took <= kTarget) return 0ms;
+    if (pool_size <= kLargestSmallPool || share.granted > 0 || share.rests || took <= kTarget) return 0ms;
     return std::min(4 * (took - kTarget), kLongestRest);
   }
 

@@ -83,5 +83,18 @@ TEST_F(GateTest, ALateSoundingDuringARestDoesNotChangeItsEnd) {
   EXPECT_EQ(ms_until_granted(1), 201);
 }
 
+TEST_F(GateTest, ASlowTransferThatEndsDuringARestCutsNoLaterRestShort) {
+  const Gate::Permit slow = granted(1);
+  loop.pass(400ms);
+  const Gate::Permit first = granted(1);
+  loop.pass(100ms);
+  gate.take_back(first);
+  gate.release(slow);  // By itself, a rest of 800 ms.
+  const Gate::Permit second = granted(1);
+  loop.pass(200ms);
+  gate.take_back(second);
+  EXPECT_EQ(ms_until_granted(1), 1001);
+}
+
 }  // namespace
 }  // namespace tp
