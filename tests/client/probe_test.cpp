@@ -22,12 +22,19 @@ std::vector<size_t> probes_for(size_t missing, bool takes_lead = true) {
   return sizes;
 }
 
-TEST(Probe, TheLastIsAnEighthOfTheBlockOrOneChunk) {
+TEST(Probe, TheLastIsAnEighthOfTheBlockUpToALimit) {
   EXPECT_THAT(probes_for(256 * kKiB), ElementsAre(1, 32));
-  EXPECT_THAT(probes_for(3 * kMaxChunkBytes), ElementsAre(12, 384));
-  EXPECT_THAT(probes_for(64 * kMaxChunkBytes), ElementsAre(256, 1024));
-  EXPECT_THAT(probes_for(256 * kMaxChunkBytes), ElementsAre(1024));
+  EXPECT_THAT(probes_for(kMaxChunkBytes), ElementsAre(4, 128));
+  EXPECT_THAT(probes_for(8 * kMaxChunkBytes), ElementsAre(32, 256));
+  EXPECT_THAT(probes_for(64 * kMaxChunkBytes), ElementsAre(256));
   EXPECT_THAT(probes_for(0), ElementsAre(0, 0));
+}
+
+TEST(Probe, ASmallChunkGoesWholeAndEndsTheSoundings) {
+  const Probe probe = next_probe({}, 8 * kMaxChunkBytes, 20 * kKiB, true);
+  EXPECT_EQ(probe.bytes, 20 * kKiB);
+  EXPECT_TRUE(probe.is_chunk);
+  EXPECT_FALSE(probe.more);
 }
 
 TEST(Probe, AnOlderHelperGetsOneWithAWholeChunkOrNothing) {
