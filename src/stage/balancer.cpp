@@ -60,7 +60,7 @@ void Balancer::on_ask(const AskForRoom& request, const Caller& caller) {
   const double rate = gate_.window().bytes_per_second();
   uint64_t share = fair_share(request, wait, rate, idle || (is_prompt && has_better_disks));
   if (share == 0 && is_prompt) share = share_of_lag(request, wait, rate);
-  if (!open_()) share = 0;
+  if (!open_() || gate_.senders().rests(request.machine)) share = 0;
   if (share > 0)
     promised_[now + (has_small_blocks(request) && !has_better_disks ? 10 : 1) * kTravelTime] += share;
   caller.reply(share);
@@ -90,7 +90,8 @@ AskForRoom Balancer::describe_queue() const {
           node_.pace.waits_for_disks(),
           static_cast<uint32_t>(to_ms(gate_.queued_time())),
           node_.self.incarnation,
-          to_ms(node_.loop.now().time_since_epoch())};
+          to_ms(node_.loop.now().time_since_epoch()),
+          gate_.last_machine()};
 }
 
 // Ranks with an old view can turn only to helpers that are as old, and few of those ask each other for room.

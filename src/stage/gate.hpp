@@ -64,6 +64,7 @@ class Gate {
   // Since an offer last waited or was granted.
   [[nodiscard]] Duration idle_time() const { return queue_.empty() ? loop_.now() - moved_ : 0ms; }
   [[nodiscard]] uint64_t backlog_bytes() const { return queue_.bytes(); }
+  [[nodiscard]] uint64_t last_machine() const { return queue_.empty() ? 0 : queue_.back().machine; }
   // How long the queue will take, or else how long it has stood still.
   [[nodiscard]] Duration backlog_time() const;
   // Since the queue was last empty.

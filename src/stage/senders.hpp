@@ -19,6 +19,10 @@ class Senders {
     const Share& share = found->second;
     return !share.rests && (share.granted == 0 || share.granted + bytes <= share.limit);
   }
+  [[nodiscard]] bool rests(uint64_t machine) const {
+    const auto found = shares_.find(machine);
+    return found != shares_.end() && found->second.rests;
+  }
   [[nodiscard]] bool is_slow(uint64_t machine) const {
     const auto found = shares_.find(machine);
     return found != shares_.end() && found->second.limit < kFirstBytes;
