@@ -100,7 +100,7 @@ struct AskForRoom {
   bool waits_for_disks = false;
   uint32_t queued_ms = 0;  // Since its queue was last empty.
   Incarnation from{};
-  int64_t sent_ms = 0;  // On the asker's steady clock. 0 from an older helper.
+  int64_t sent_ms = 0;   // On the asker's steady clock. 0 from an older helper.
   uint64_t machine = 0;  // That sent the last offer in the queue.
   MSGPACK_DEFINE(bytes, wait_ms, offers, waits_for_disks, queued_ms, from, sent_ms, machine)
 };

@@ -150,9 +150,8 @@ Task<> play_wide(Scene& scene) {
   co_await sleep(scene.loop, 2s);
   const Duration on_the_wire = scene.random.around(4s, 16s);
   scene.machine.link_bytes_per_second = kOneMachineBytes / to_seconds(on_the_wire);
-  // Some blocks are sent twice. On the slowest links a chunk alone also takes about all that its sounding
-  // may, so large blocks lose grants and rest even when the link is empty. That is a defect, and no promise.
-  scene.answers.most_stall = on_the_wire < 12s ? on_the_wire * 3 / 2 + 3s : 2 * on_the_wire + 4s;
+  // Late soundings waste some of the link, and the last blocks may wait out a helper's rest.
+  scene.answers.most_stall = on_the_wire * 3 / 2 + 3s;
   for (RankPlan& plan : plan_one_machine(scene.history))
     scene.add_rank(std::move(plan)).site.uplink = &scene.machine;
   if (scene.random.chance(0.3)) {

@@ -72,6 +72,16 @@ TEST_F(GateTest, ASlowTransferRestsOnlyItsOwnMachine) {
   EXPECT_EQ(ms_until_granted(1), 800);
 }
 
+TEST_F(GateTest, ItTellsWhoseOfferIsLastAndWhetherThatMachineRests) {
+  gate.take_back(granted(7));
+  gate.enter({.machine = 7, .bytes = 256 << 10, .hold = 1min, .grant = [](const Gate::Permit&) {}});
+  EXPECT_EQ(gate.last_machine(), 7U);
+  EXPECT_TRUE(gate.senders().rests(7));
+  EXPECT_FALSE(gate.senders().rests(8));
+  loop.pass(1s);
+  EXPECT_FALSE(gate.senders().rests(7));
+}
+
 TEST_F(GateTest, ALateSoundingDuringARestDoesNotChangeItsEnd) {
   const Gate::Permit first = granted(1);
   const Gate::Permit second = granted(1);
