@@ -4,7 +4,7 @@
 
 namespace tp {
 
-Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, Instant first_due, uint64_t group,
+Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, Instant first_due,
                                  Instant deadline) {
   Loop& loop = rank.loop;
   Hedge hedge(rank, request);
@@ -18,7 +18,7 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, Inst
     if (loop.now() >= next_call) {
       if (first.empty()) {
         first = asked++ % 2 == 0 ? rank.likely_survivor() : Address();
-        first = hedge.another(first.empty() ? rank.choose(group, ++preference) : first);
+        first = hedge.another(first.empty() ? rank.choose(request.group.value_or(0), ++preference) : first);
       }
       hedge.ask(std::exchange(first, {}), deadline - loop.now());
       // A second call doubles the work, but must have the time to get through.

@@ -92,6 +92,7 @@ class Session::State {
         co_return history.without_verdict(declaration, block, staged.error().message);
       }
     }
+    ready.commit.group = state.run.group_of(block.slot);
     ready.commit.age_ms = as_ms(rank_.loop.now() - state.step_due);
     const Result<Saved> saved = co_await commit(state, block, ready, called + kAnswerBy);
     if (saved) co_return SendReport{Outcome::kSaved, {}};
@@ -110,8 +111,7 @@ class Session::State {
     } else {
       state.note_published(block.step + 1);
     }
-    Result<Saved> saved = co_await commit_block(rank_, ready.commit, ready.helper, ready.due,
-                                                state.run.group_of(block.slot), deadline);
+    Result<Saved> saved = co_await commit_block(rank_, ready.commit, ready.helper, ready.due, deadline);
     if (saved) {
       state.history.note_saved(block);
       state.last_saved = rank_.loop.now();

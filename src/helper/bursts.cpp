@@ -11,35 +11,42 @@ namespace {
 constexpr size_t kMostRemembered = 1024;
 constexpr int kStepsJudged = 2;
 
+// A helper's other groups are a sample of the other runs. If it can expect none, they may all be aligned.
+uint64_t whole_burst(const Bursts::Step& step, uint64_t company, uint64_t open) {
+  if (2 * open < 3 * step.stands_for) return open;
+  const double part = static_cast<double>(company) / static_cast<double>(open - step.stands_for);
+  return step.blocks + static_cast<uint64_t>(std::min(part, 1.0) * static_cast<double>(open - step.blocks));
+}
+
 }  // namespace
 
-std::optional<uint64_t> Bursts::note(Step step, size_t machines) {
+std::optional<uint64_t> Bursts::note(Step step, uint64_t open, size_t machines) {
   const auto known = std::ranges::find_if(
       seen_, [&](const Seen& seen) { return seen.step.index == step.index && seen.step.run == step.run; });
   if (known != seen_.end()) {
     known->step.due = std::min(known->step.due, step.due);  // The first may have been a straggler.
     return known->burst;
   }
-  const std::optional<uint64_t> burst = judge(step.run, machines);
+  const std::optional<uint64_t> burst = judge(step.run, open, machines);
   if (seen_.size() == kMostRemembered) seen_.pop_back();
   seen_.push_front({std::move(step), burst});
   return burst;
 }
 
-std::optional<uint64_t> Bursts::judge(const RunId& run, size_t machines) const {
+std::optional<uint64_t> Bursts::judge(const RunId& run, uint64_t open, size_t machines) const {
   std::optional<uint64_t> most;
   int judged = 0;
   for (auto seen = seen_.begin(); seen != seen_.end() && judged < kStepsJudged; ++seen) {
     if (seen->step.run != run) continue;
     ++judged;
-    most = std::max(most.value_or(0), burst_around(seen->step, machines));
+    most = std::max(most.value_or(0), whole_burst(seen->step, company_of(seen->step, machines), open));
   }
   return most;
 }
 
-uint64_t Bursts::burst_around(const Step& step, size_t machines) const {
+uint64_t Bursts::company_of(const Step& step, size_t machines) const {
   std::multimap<Instant, uint64_t> by_time;
-  for (const Seen& seen : seen_) by_time.emplace(seen.step.due, seen.step.blocks);
+  for (const Seen& seen : seen_) by_time.emplace(seen.step.due, seen.step.stands_for);
   Instant began = by_time.begin()->first;
   uint64_t burst = 0;
   for (const auto& [due, blocks] : by_time) {
@@ -50,7 +57,7 @@ uint64_t Bursts::burst_around(const Step& step, size_t machines) const {
     }
     burst += blocks;
   }
-  return burst;
+  return burst - step.stands_for;
 }
 
 }  // namespace tp

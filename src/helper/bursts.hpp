@@ -14,13 +14,14 @@ class Bursts {
   struct Step {
     RunId run;
     StepIndex index = 0;
-    Instant due;          // When its ranks would have called, had they not taken turns.
-    uint64_t blocks = 0;  // That the pool would get, if every helper had this one's share.
+    Instant due;  // When its ranks would have called, had they not taken turns.
+    uint64_t blocks = 0;
+    uint64_t stands_for = 0;  // The blocks that the pool would get, if every helper had this one's share.
   };
 
-  // Call it for each block. Gives the blocks of the larger of the bursts that the run's last two steps were
-  // part of, or nothing if this helper has served no earlier one.
-  std::optional<uint64_t> note(Step step, size_t machines);
+  // Call it for each block of the helper's own groups. Of the `open` runs' blocks, it gives how many came in
+  // one burst with either of the run's last two steps, or nothing if this helper has served no earlier one.
+  std::optional<uint64_t> note(Step step, uint64_t open, size_t machines);
 
  private:
   struct Seen {
@@ -28,10 +29,9 @@ class Bursts {
     std::optional<uint64_t> burst;
   };
 
-  [[nodiscard]] std::optional<uint64_t> judge(const RunId& run, size_t machines) const;
-  // The blocks of all the steps that would have kept the links busy without a break, with this one among
-  // them.
-  [[nodiscard]] uint64_t burst_around(const Step& step, size_t machines) const;
+  [[nodiscard]] std::optional<uint64_t> judge(const RunId& run, uint64_t open, size_t machines) const;
+  // What the other steps stand for that would have kept the links busy without a break, with this one.
+  [[nodiscard]] uint64_t company_of(const Step& step, size_t machines) const;
 
   std::deque<Seen> seen_;  // Newest first.
 };

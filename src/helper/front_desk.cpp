@@ -116,15 +116,16 @@ Task<Result<Saved>> FrontDesk::commit(const Commit& request, Principal who) {
 
 void FrontDesk::describe_burst(const Commit& request, const Declaration& declaration, Instant came,
                                Saved& saved) {
-  if (declaration.slot_count() < kLeastCrowdingRun) return;
+  const uint64_t blocks = declaration.slot_count();
+  const View& view = node_.directory.view();
+  if (blocks < kLeastCrowdingRun || view.size() == 0) return;
   saved.machines = node_.directory.machines();
-  if (std::ranges::count(request.staged.holders, node_.self.incarnation) == 0) return;
-  // A whole group, even if this helper gets only part of one while ranks have different views.
-  const uint64_t blocks =
-      std::max<uint64_t>(group_size(declaration) * saved.helpers, declaration.slot_count());
+  // Ranks with an old view, or that have left another helper, would spoil the sample.
+  if (!request.group || view.choice(*request.group, 0) != node_.self.address) return;
+  const uint64_t stands_for = std::max<uint64_t>(group_size(declaration) * view.size(), blocks);
   saved.burst =
-      bursts_.note({declaration.id, request.block.step, came - request.age_ms * 1ms, blocks}, saved.machines);
-  if (saved.burst) saved.burst = std::min(*saved.burst, (saved.crowd + 1) * saved.helpers);
+      bursts_.note({declaration.id, request.block.step, came - request.age_ms * 1ms, blocks, stands_for},
+                   saved.crowd * saved.helpers, saved.machines);
 }
 
 }  // namespace tp

@@ -27,7 +27,7 @@ constexpr uint64_t kLeastCrowdingRun = 200;
 // A pool on one machine is taken to have its ranks there too.
 inline Duration links_need(uint64_t blocks, size_t machines) {
   if (machines < 2) return 0ms;
-  return 400us * static_cast<int64_t>(std::min<uint64_t>(blocks / machines, 1'000'000));
+  return 600us * static_cast<int64_t>(std::min<uint64_t>(blocks / machines, 1'000'000));
 }
 
 // True if the machines that are left need much longer, which one machine's failure never causes.

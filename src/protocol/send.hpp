@@ -173,9 +173,10 @@ struct Commit {
   BlockName block;
   Digest digest;
   Staged staged;
-  bool again = false;   // `staged` is old, so only one of its holders may take the commit.
-  uint32_t age_ms = 0;  // Since the rank was first asked to send a block of this step.
-  MSGPACK_DEFINE(block, digest, staged, again, age_ms)
+  bool again = false;             // `staged` is old, so only one of its holders may take the commit.
+  uint32_t age_ms = 0;            // Since the rank was first asked to send a block of this step.
+  std::optional<uint64_t> group;  // Older ranks give none.
+  MSGPACK_DEFINE(block, digest, staged, again, age_ms, group)
 };
 
 // A block has been held up at both addresses. The reply is true if one helper can be the cause.

@@ -42,7 +42,7 @@ TEST(Stagger, TheDelayEndsWithinFourStepsOfTheQueues) {
 }
 
 TEST(Stagger, RanksWithLateTurnsSpreadOverTheLongestDelay) {
-  for (const auto& [machines, most] : {std::pair(1, 5s), {64, 5s}, {8, 10s}, {2, 15s}}) {
+  for (const auto& [machines, most] : {std::pair(1, 5s), {64, 5s}, {12, 10s}, {2, 15s}}) {
     std::set<Duration> delays;
     for (uint64_t random = 0; random <= kLatest; ++random) {
       Stagger stagger;
@@ -60,19 +60,19 @@ TEST(Stagger, ABurstStaysSpreadOverTheLinksNeedThoughNoQueueForms) {
   Stagger stagger;
   stagger.expect(80'000, 2000, on(4));
   for (int step = 0; step < 10; ++step) {
-    EXPECT_EQ(stagger.take_delay(kLatest), 8s);
-    EXPECT_EQ(stagger.take_delay(kLatest / 4), 2s);
+    EXPECT_EQ(stagger.take_delay(kLatest), 12s);
+    EXPECT_EQ(stagger.take_delay(kLatest / 4), 3s);
     stagger.note_burst(std::nullopt, on(4), true);  // From a helper that is new to the run.
   }
   stagger.note_burst(40'000, on(4), true);
-  EXPECT_EQ(stagger.take_delay(kLatest), 4s);
+  EXPECT_EQ(stagger.take_delay(kLatest), 6s);
 }
 
 TEST(Stagger, ATurnBeyondTheLinksNeedIsKept) {
   Stagger stagger;
   stagger.note_burst(80'000, on(4), true);
-  stagger.note_queued(10s);
-  EXPECT_EQ(stagger.take_delay(0), 8500ms);
+  stagger.note_queued(16s);
+  EXPECT_EQ(stagger.take_delay(0), 13600ms);
 }
 
 TEST(Stagger, NewMachinesCountOnceTheRankHasTheirView) {
@@ -81,11 +81,11 @@ TEST(Stagger, NewMachinesCountOnceTheRankHasTheirView) {
   stagger.note_burst(80'000, on(16, 2), false);
   EXPECT_EQ(stagger.machines(), 4U);
   stagger.note_burst(80'000, on(16, 2), true);
-  EXPECT_EQ(stagger.take_delay(kLatest), 2s);
+  EXPECT_EQ(stagger.take_delay(kLatest), 3s);
 }
 
 TEST(Stagger, AfterALargeShrinkTurnsAreDrawnAgainBehindTheFirstCalls) {
-  for (const auto& [random, turn] : {std::pair<uint64_t, Duration>(0, 2s), {kLatest, 10s}}) {
+  for (const auto& [random, turn] : {std::pair<uint64_t, Duration>(0, 3s), {kLatest, 15s}}) {
     Stagger stagger;
     stagger.note_burst(80'000, on(16), true);
     const Duration first_call = stagger.take_delay(random);
@@ -102,7 +102,7 @@ TEST(Stagger, OneHelperThatIsGoneOrBehindCausesNoNewTurn) {
   stagger.note_burst(80'000, on(16, 5), true);
   EXPECT_EQ(stagger.take_new_delay(kLatest, on(4, 4)), 0ms);
   stagger.note_burst(80'000, on(4, 4), true);
-  EXPECT_EQ(stagger.take_delay(kLatest), 2s);
+  EXPECT_EQ(stagger.take_delay(kLatest), 3s);
 }
 
 TEST(Stagger, ASmallBurstIgnoresAShrink) {
@@ -114,11 +114,11 @@ TEST(Stagger, ASmallBurstIgnoresAShrink) {
 
 TEST(Stagger, AFirstStepIsSpreadOnlyIfTheNewRunsAreVeryLarge) {
   for (const auto& [blocks, machines, delay] : {std::tuple(29'999, 1, 0ms),
-                                                {9'999, 4, 0ms},
-                                                {10'000, 4, 1000ms},
+                                                {6'600, 4, 0ms},
+                                                {10'000, 4, 1500ms},
                                                 {40'000, 1, 1500ms},
                                                 {160'000, 64, 3000ms},
-                                                {80'000, 4, 8000ms}}) {
+                                                {80'000, 4, 12000ms}}) {
     Stagger large;
     large.expect(blocks, 2000, on(machines));
     EXPECT_EQ(large.take_delay(kLatest), delay) << blocks;

@@ -2,16 +2,18 @@
 
 #include <gtest/gtest.h>
 
+#include <tuple>
+
 namespace tp {
 namespace {
 
 constexpr Instant kStart = Instant() + 1h;
 constexpr int kRuns = 40;
 
-// Forty runs with a period of 30 s, each of which needs the links of four machines for 0.2 s.
+// Forty runs with a period of 30 s, each of which needs the links of six machines for 0.2 s.
 std::optional<uint64_t> note(Bursts& bursts, int run, StepIndex step, Duration offset = 0ms) {
   const Instant due = kStart + 30s * static_cast<int64_t>(step) + offset;
-  return bursts.note({{std::to_string(run), "a"}, step, due, 2000}, 4);
+  return bursts.note({{std::to_string(run), "a"}, step, due, 2000, 2000}, 80'000, 6);
 }
 
 void note_step(Bursts& bursts, StepIndex step, Duration between_runs, int runs = kRuns) {
@@ -31,6 +33,16 @@ TEST(Bursts, RunsAreAlignedIfTheyComeFasterThanTheLinkCarriesThem) {
     Bursts bursts;
     note_step(bursts, 0, between_runs);
     for (const int run : {0, 20, 39}) EXPECT_EQ(note(bursts, run, 1, run * between_runs), blocks) << run;
+  }
+}
+
+TEST(Bursts, AHelperWithFewGroupsTakesThemForASampleOfTheRuns) {
+  for (const auto& [open, aligned, blocks] :
+       {std::tuple(80'000, 4, 80'000), {80'000, 2, 28'000}, {80'000, 1, 2000}, {24'000, 1, 24'000}}) {
+    Bursts bursts;
+    for (int run = 0; run < aligned; ++run)
+      bursts.note({{std::to_string(run), "a"}, 0, kStart, 2000, 20'000}, open, 4);
+    EXPECT_EQ(bursts.note({{"0", "a"}, 1, kStart + 30s, 2000, 20'000}, open, 4), blocks) << aligned;
   }
 }
 
