@@ -42,11 +42,11 @@ TEST(Stagger, TheDelayEndsWithinFourStepsOfTheQueues) {
 }
 
 TEST(Stagger, RanksWithLateTurnsSpreadOverTheLongestDelay) {
-  for (const auto& [machines, most] : {std::pair(1, 5s), {64, 5s}, {12, 10s}, {2, 15s}}) {
+  for (const auto& [machines, most] : {std::pair(1, 5s), {64, 5s}, {12, 12s}, {2, 15s}}) {
     std::set<Duration> delays;
     for (uint64_t random = 0; random <= kLatest; ++random) {
       Stagger stagger;
-      stagger.note_burst(100'000, on(machines), true);
+      stagger.note_burst(120'000, on(machines), true);
       stagger.note_queued(1h);
       delays.insert(stagger.take_delay(random));
     }
