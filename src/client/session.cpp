@@ -117,6 +117,7 @@ class Session::State {
       state.last_saved = rank_.loop.now();
       if (saved->machines > 0)
         rank_.stagger.note_burst(saved->burst, {saved->view, saved->machines}, rank_.has_view(saved->view));
+      rank_.stagger.note_saved(state.efforts.size());
       state.efforts.erase(block.key());
       state.note_published(saved->published);
     } else if (saved.error().code == Code::kConflict) {

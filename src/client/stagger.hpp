@@ -49,6 +49,11 @@ class Stagger {
     return std::max<Duration>(std::max(calls, span / 4) + part_of(span, random) - std::exchange(delay_, 0ms),
                               0ms);
   }
+  // One of so many blocks in progress is saved. Blocks that go one after another are only one call at a time.
+  void note_saved(size_t in_progress) {
+    ++saved_;
+    most_in_progress_ = std::max(most_in_progress_, in_progress);
+  }
   // One block has queued for so long in all. A rank's blocks may queue side by side.
   void note_queued(Duration held) { queued_ = std::max(queued_, held); }
 
@@ -61,6 +66,8 @@ class Stagger {
     if (queued >= kLeastQueued) kept_percent_ = kMostKeptPercent;
     delay_ = turn < kLeastTurn ? 0ms : turn * kept_percent_ / 100;
     if (queued < kLeastQueued) kept_percent_ = std::max(kept_percent_ - 25, 0);
+    if (saved_ > 0)
+      in_a_row_ = std::max<size_t>(std::exchange(saved_, 0) / std::exchange(most_in_progress_, 1), 1);
     const Duration span = links_span(pool_.machines);
     const Duration most = std::clamp(2 * span, kUsualMost, kLongestDelay);
     if (delay_ > most) {
@@ -91,12 +98,15 @@ class Stagger {
     return span * static_cast<int64_t>(random % 1001) / 1000;
   }
   [[nodiscard]] Duration links_span(size_t machines) const {
-    const Duration span = links_need(blocks_, machines);
+    const Duration span = links_need(blocks_ / in_a_row_, machines);
     return span < kLeastSpan ? 0ms : std::min(span, kLongestDelay);
   }
 
   uint64_t blocks_ = 0;
   Pool pool_;
+  size_t saved_ = 0;  // In this step.
+  size_t most_in_progress_ = 1;
+  size_t in_a_row_ = 1;  // In the last.
   Duration first_span_{0};
   Duration delay_{0};
   Duration queued_{0};

@@ -68,6 +68,15 @@ TEST(Stagger, ABurstStaysSpreadOverTheLinksNeedThoughNoQueueForms) {
   EXPECT_EQ(stagger.take_delay(kLatest), 6s);
 }
 
+TEST(Stagger, BlocksThatARankSendsInARowCountAsOne) {
+  for (const auto& [in_progress, delay] : {std::pair(1, 0s), {4, 3s}, {16, 12s}}) {
+    Stagger stagger;
+    stagger.note_burst(80'000, on(4), true);
+    for (int block = 0; block < 16; ++block) stagger.note_saved(in_progress);
+    EXPECT_EQ(stagger.take_delay(kLatest), delay) << in_progress;
+  }
+}
+
 TEST(Stagger, ATurnBeyondTheLinksNeedIsKept) {
   Stagger stagger;
   stagger.note_burst(80'000, on(4), true);
