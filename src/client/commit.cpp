@@ -37,6 +37,7 @@ Task<Result<Saved>> commit_block(Rank& rank, Commit request, Address first, Inst
     const Result<Saved>& saved = answer->reply;
     if (saved) {
       rank.heard_of_view(saved->view, answer->from);
+      if (saved->members_view > saved->view) rank.heard_of_view(saved->members_view, rank.random_seed());
       rank.heard_of_crowd(saved->crowd, saved->helpers);
     }
     if (saved || is_final(saved.error())) co_return saved;

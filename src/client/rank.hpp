@@ -49,7 +49,7 @@ class Rank {
   [[nodiscard]] bool shuns(const Address& helper) const;
   [[nodiscard]] size_t pool_size() const { return view_.size(); }
 
-  [[nodiscard]] bool has_view(int64_t version) const { return view_.version() >= version; }
+  [[nodiscard]] const View& view() const { return view_; }
 
   void adopt(View view);
   // Fetches the view in the background if `version` is newer.

@@ -115,8 +115,7 @@ class Session::State {
     if (saved) {
       state.history.note_saved(block);
       state.last_saved = rank_.loop.now();
-      if (saved->machines > 0)
-        rank_.stagger.note_burst(saved->burst, {saved->view, saved->machines}, rank_.has_view(saved->view));
+      rank_.stagger.note_burst(*saved, rank_.view());
       rank_.stagger.note_saved(state.efforts.size());
       state.efforts.erase(block.key());
       state.note_published(saved->published);

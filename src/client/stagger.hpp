@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "protocol/patience.hpp"
+#include "protocol/send.hpp"
 
 namespace tp {
 
@@ -25,17 +26,25 @@ class Stagger {
   // the flood, and passes the queues.
   void expect(uint64_t new_blocks, uint64_t own_blocks, Pool pool) {
     if (own_blocks < kLeastCrowdingRun) return;
-    note_burst(new_blocks, pool, true);
+    blocks_ = new_blocks;
+    pool_ = pool;
+    steps_unheard_ = 0;
     if (new_blocks < kLeastExpected) return;
     first_span_ =
         kFirstSpan * static_cast<int64_t>(std::min(new_blocks, kMostExpected)) / int64_t{kMostExpected};
   }
-  // A helper has said how many `blocks` come with this rank's, if it knows. New machines get none of them
-  // from a rank with an old view.
-  void note_burst(std::optional<uint64_t> blocks, Pool pool, bool has_view) {
-    blocks_ = blocks.value_or(blocks_);
-    if (pool.view < pool_.view) return;
-    pool_ = {pool.view, has_view ? pool.machines : std::min(pool_.machines, pool.machines)};
+  // New machines get nothing from a rank whose `own` view lacks them.
+  void note_burst(const Saved& saved, const View& own) {
+    if (saved.machines == 0) return;
+    has_heard_ = has_heard_ || saved.burst;
+    if (saved.burst || (has_heard_ && saved.view > pool_.view))
+      steps_unheard_ = 0;  // A new view moves all ranks.
+    blocks_ = std::min(saved.burst.value_or(blocks_), (saved.crowd + 1) * saved.helpers);
+    if (saved.view < pool_.view) return;
+    size_t machines = saved.machines;
+    if (machines > pool_.machines && own.version() < saved.view)
+      machines = std::clamp(own.machines(), pool_.machines, machines);
+    pool_ = {saved.view, machines};
   }
   // How many its delays allow for, or 0 if the burst is too small for that to matter.
   [[nodiscard]] size_t machines() const { return links_span(2) > 0ms ? pool_.machines : 0; }
@@ -68,6 +77,7 @@ class Stagger {
     if (queued < kLeastQueued) kept_percent_ = std::max(kept_percent_ - 25, 0);
     if (saved_ > 0)
       in_a_row_ = std::max<size_t>(std::exchange(saved_, 0) / std::exchange(most_in_progress_, 1), 1);
+    if (++steps_unheard_ > kMostStepsUnheard) blocks_ = 0;
     const Duration span = links_span(pool_.machines);
     const Duration most = std::clamp(2 * span, kUsualMost, kLongestDelay);
     if (delay_ > most) {
@@ -92,6 +102,8 @@ class Stagger {
   static constexpr uint64_t kLeastExpected = 30'000;
   static constexpr uint64_t kMostExpected = 80'000;
   static constexpr Duration kFirstSpan = 3s;
+  // A helper that is new to the run needs one. More mean that the rank is away from a faulty one.
+  static constexpr uint64_t kMostStepsUnheard = 2;
   static constexpr Duration kLeastSpan = 1s;  // A shorter burst is over before a commit's time is.
 
   static Duration part_of(Duration span, uint64_t random) {
@@ -102,7 +114,9 @@ class Stagger {
     return span < kLeastSpan ? 0ms : std::min(span, kLongestDelay);
   }
 
-  uint64_t blocks_ = 0;
+  uint64_t blocks_ = 0;     // In the burst.
+  bool has_heard_ = false;  // Of that from a helper.
+  uint64_t steps_unheard_ = 0;
   Pool pool_;
   size_t saved_ = 0;  // In this step.
   size_t most_in_progress_ = 1;

@@ -9,7 +9,7 @@ namespace tp {
 namespace {
 
 constexpr size_t kMostRemembered = 1024;
-constexpr int kStepsJudged = 2;
+constexpr StepIndex kStepsJudged = 2;
 
 // A helper's other groups are a sample of the other runs. If it can expect none, they may all be aligned.
 uint64_t whole_burst(const Bursts::Step& step, uint64_t company, uint64_t open) {
@@ -27,19 +27,21 @@ std::optional<uint64_t> Bursts::note(Step step, uint64_t open, size_t machines) 
     known->step.due = std::min(known->step.due, step.due);  // The first may have been a straggler.
     return known->burst;
   }
-  const std::optional<uint64_t> burst = judge(step.run, open, machines);
+  const std::optional<uint64_t> burst = recall(step.run, step.index, open, machines);
+  std::erase_if(seen_, [&](const Seen& seen) {  // Or a quick run would push the others out.
+    return seen.step.index + 2 * kStepsJudged < step.index && seen.step.run == step.run;
+  });
   if (seen_.size() == kMostRemembered) seen_.pop_back();
   seen_.push_front({std::move(step), burst});
   return burst;
 }
 
-std::optional<uint64_t> Bursts::judge(const RunId& run, uint64_t open, size_t machines) const {
+std::optional<uint64_t> Bursts::recall(const RunId& run, StepIndex index, uint64_t open,
+                                       size_t machines) const {
   std::optional<uint64_t> most;
-  int judged = 0;
-  for (auto seen = seen_.begin(); seen != seen_.end() && judged < kStepsJudged; ++seen) {
-    if (seen->step.run != run) continue;
-    ++judged;
-    most = std::max(most.value_or(0), whole_burst(seen->step, company_of(seen->step, machines), open));
+  for (const auto& [step, burst] : seen_) {
+    if (step.index < index && index - step.index <= kStepsJudged && step.run == run)
+      most = std::max(most.value_or(0), whole_burst(step, company_of(step, machines), open));
   }
   return most;
 }

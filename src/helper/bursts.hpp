@@ -22,6 +22,9 @@ class Bursts {
   // Call it for each block of the helper's own groups. Of the `open` runs' blocks, it gives how many came in
   // one burst with either of the run's last two steps, or nothing if this helper has served no earlier one.
   std::optional<uint64_t> note(Step step, uint64_t open, size_t machines);
+  // The same for another helper's group, from the run's last two steps before `index`.
+  [[nodiscard]] std::optional<uint64_t> recall(const RunId& run, StepIndex index, uint64_t open,
+                                               size_t machines) const;
 
  private:
   struct Seen {
@@ -29,7 +32,6 @@ class Bursts {
     std::optional<uint64_t> burst;
   };
 
-  [[nodiscard]] std::optional<uint64_t> judge(const RunId& run, uint64_t open, size_t machines) const;
   // What the other steps stand for that would have kept the links busy without a break, with this one.
   [[nodiscard]] uint64_t company_of(const Step& step, size_t machines) const;
 

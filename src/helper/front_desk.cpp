@@ -110,6 +110,7 @@ Task<Result<Saved>> FrontDesk::commit(const Commit& request, Principal who) {
   if (*saved != request.digest) co_return fail(conflict_at(run->declaration, block.step, block.slot));
   const Directory& pool = node_.directory;
   Saved answer{pool.view_version(), decision->published, pool.crowd(), pool.ring().size()};
+  answer.members_view = proposer_.members_view();
   describe_burst(request, run->declaration, came, answer);
   co_return answer;
 }
@@ -120,12 +121,16 @@ void FrontDesk::describe_burst(const Commit& request, const Declaration& declara
   const View& view = node_.directory.view();
   if (blocks < kLeastCrowdingRun || view.size() == 0) return;
   saved.machines = node_.directory.machines();
+  const uint64_t open = saved.crowd * saved.helpers;
   // Ranks with an old view, or that have left another helper, would spoil the sample.
-  if (!request.group || view.choice(*request.group, 0) != node_.self.address) return;
+  if (!request.group || view.choice(*request.group, 0) != node_.self.address) {
+    saved.burst = bursts_.recall(declaration.id, request.block.step, open, saved.machines);
+    return;
+  }
   const uint64_t stands_for = std::max<uint64_t>(group_size(declaration) * view.size(), blocks);
   saved.burst =
       bursts_.note({declaration.id, request.block.step, came - request.age_ms * 1ms, blocks, stands_for},
-                   saved.crowd * saved.helpers, saved.machines);
+                   open, saved.machines);
 }
 
 }  // namespace tp

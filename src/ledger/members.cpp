@@ -12,7 +12,7 @@ Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) 
     const auto member = addressed(request.to);
     if (member) member->asked_to_vote = node_.loop.now();
     caller.expedite_next();  // The vote.
-    caller.reply(with_successor(member ? member->prepare(request) : VoteReply{}, request.to));
+    caller.reply(with_news(member ? member->prepare(request) : VoteReply{}, request.to));
   });
   node_.rpc.serve<Published>(Access::kPoolKey, [this](const Published& notice, const Caller& /*caller*/) {
     if (const auto member = addressed(notice.to)) member->advance(notice.published);
@@ -73,7 +73,8 @@ std::shared_ptr<Member> Members::addressed(const MemberRef& to) const {
   return recovered_ && to.member == node_.self.id ? find(to.run, to.config) : nullptr;
 }
 
-VoteReply Members::with_successor(VoteReply reply, const MemberRef& to) const {
+VoteReply Members::with_news(VoteReply reply, const MemberRef& to) const {
+  reply.view = node_.directory.view_version();
   if (reply.verdict != Verdict::kSealed) return reply;
   const RunRef run = node_.directory.run(to.run);
   if (run && run->ledger.id != to.config) {
@@ -86,11 +87,11 @@ VoteReply Members::with_successor(VoteReply reply, const MemberRef& to) const {
 
 void Members::on_accept(const Accept& request, const Caller& caller) {
   const auto member = addressed(request.to);
-  if (!member) return caller.reply(with_successor({}, request.to));
+  if (!member) return caller.reply(with_news({}, request.to));
   member->asked_to_vote = node_.loop.now();
   caller.expedite_next();
   member->accept(request.vote, [this, to = request.to, caller](const Result<VoteReply>& reply) {
-    if (reply) return caller.reply(with_successor(*reply, to));
+    if (reply) return caller.reply(with_news(*reply, to));
     node_.count("vote_write_failed");
     caller.refuse(reply.error());
     notify();

@@ -23,7 +23,7 @@ class Members {
   Task<> retry_writes();
   Member& add(const LedgerPart& part, Standing standing);
   [[nodiscard]] std::shared_ptr<Member> addressed(const MemberRef& to) const;
-  [[nodiscard]] VoteReply with_successor(VoteReply reply, const MemberRef& to) const;
+  [[nodiscard]] VoteReply with_news(VoteReply reply, const MemberRef& to) const;
   [[nodiscard]] Result<> check_target(Incarnation to) const;
   void on_accept(const Accept& request, const Caller& caller);
   void on_read(const ReadLedger& request, const Caller& caller);

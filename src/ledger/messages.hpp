@@ -43,7 +43,8 @@ struct VoteReply {
   std::optional<Vote> vote;     // kYes to a Prepare: what it has accepted, synced or not.
   StepIndex published = 0;
   std::optional<LedgerConfig> newest;  // kSealed: for a proposer that etcd does not reach.
-  MSGPACK_DEFINE(verdict, promised_round, vote, published, newest)
+  int64_t view = 0;                    // For the ranks of such a proposer.
+  MSGPACK_DEFINE(verdict, promised_round, vote, published, newest, view)
 };
 
 struct Prepare {

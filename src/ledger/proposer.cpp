@@ -118,6 +118,7 @@ Task<Proposer::Tally> Proposer::poll(Proposal& proposal, const LedgerConfig& con
 
 void Proposer::count_reply(const VoteReply& reply, Proposal& proposal, Tally& tally) {
   tally.published_steps = std::max(tally.published_steps, reply.published);
+  members_view_ = std::max(members_view_, reply.view);
   switch (reply.verdict) {
     case Verdict::kYes:
       ++tally.yes;

@@ -30,6 +30,8 @@ class Proposer {
   Task<Result<Decision>> commit(BlockName block, Binding binding, Holders holders, Instant deadline);
   // Decides a register that some member has a vote for, with no value of its own.
   Task<Result<Decision>> finish(BlockName block, Instant deadline);
+  // The newest that any member has had.
+  [[nodiscard]] int64_t members_view() const { return members_view_; }
 
  private:
   struct Proposal {
@@ -60,6 +62,7 @@ class Proposer {
 
   Node& node_;
   uint64_t last_serial_ = 0;
+  int64_t members_view_ = 0;
   std::map<RunId, LedgerConfig> heard_;  // Newer than the directory's.
 };
 

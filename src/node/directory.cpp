@@ -55,7 +55,10 @@ void Directory::apply(const KvUpdate& update) {
       apply_lease(change);
     }
   }
-  if (members_changed) view_.reset();
+  if (members_changed) {
+    view_.reset();
+    machines_.reset();
+  }
   crowd_.reset();
   loaded_ = true;
   revision_ = update.revision;
@@ -103,6 +106,22 @@ void Directory::set_active(const HelperEntry& entry, bool active) {
 size_t Directory::helpers_on_host_of(const Address& address) const {
   const auto found = active_on_host_.find(host_of(address));
   return found == active_on_host_.end() ? 0 : found->second;
+}
+
+size_t Directory::machines() const {
+  if (!machines_) {
+    std::map<std::string_view, size_t> silent;
+    if (helpers_.size() > ring().size()) {
+      for (const auto& [id, entry] : helpers_) {
+        const Address& address = entry.identity.address;
+        if (state_of(entry) == HelperState::kSilent && helpers_on_host_of(address) == 0)
+          ++silent[host_of(address)];
+      }
+    }
+    const bool one_is_alone = std::ranges::any_of(silent, [](const auto& host) { return host.second == 1; });
+    machines_ = active_on_host_.size() + (one_is_alone ? 1 : 0);
+  }
+  return *machines_;
 }
 
 bool Directory::is_vacant(const Address& address) const {

@@ -40,7 +40,9 @@ class Directory {
   [[nodiscard]] int64_t view_version() const { return view_version_; }
   [[nodiscard]] const View& view() const;
 
-  [[nodiscard]] size_t machines() const { return active_on_host_.size(); }
+  // Those of the active helpers. One more if a silent helper is alone on its own, so that one fault changes
+  // nothing.
+  [[nodiscard]] size_t machines() const;
 
   [[nodiscard]] const std::map<RunId, RunRef>& runs() const { return runs_; }
   // How many blocks of one step of every open run fall to each helper.
@@ -75,6 +77,7 @@ class Directory {
   // Made when asked for: a resize changes the pool hundreds of times.
   mutable std::optional<View> view_;
   mutable std::optional<uint64_t> crowd_;
+  mutable std::optional<size_t> machines_;
 };
 
 // kDenied unless `who` holds the pool's key or is the owner.

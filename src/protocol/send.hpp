@@ -162,7 +162,8 @@ struct Saved {
   uint64_t helpers = 0;           // That share the crowd. The rank's own view may be old.
   uint64_t machines = 0;          // That those are on. 0 for a small run.
   std::optional<uint64_t> burst;  // How many blocks came at once with the run's last steps, if it knows.
-  MSGPACK_DEFINE(view, published, crowd, helpers, machines, burst)
+  int64_t members_view = 0;       // Newer than `view` if the helper is behind.
+  MSGPACK_DEFINE(view, published, crowd, helpers, machines, burst, members_view)
 };
 
 // The only message that can save a block. Any helper takes it, any number of times. With no binding it only

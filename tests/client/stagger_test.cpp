@@ -12,6 +12,19 @@ constexpr uint64_t kLatest = 1000;
 
 Stagger::Pool on(size_t machines, int64_t view = 1) { return {view, machines}; }
 
+View view_of(Stagger::Pool pool) {
+  std::vector<Address> helpers(pool.machines);
+  for (size_t i = 0; i < helpers.size(); ++i) helpers[i] = fmt::format("machine{}:7400", i);
+  return {pool.view, helpers};
+}
+
+void hear(Stagger& stagger, std::optional<uint64_t> burst, Stagger::Pool pool,
+          const std::optional<View>& own = {}) {
+  stagger.note_burst(
+      {.view = pool.view, .crowd = 2000, .helpers = 64, .machines = pool.machines, .burst = burst},
+      own.value_or(view_of(pool)));
+}
+
 TEST(Stagger, AShortQueueCausesNoDelay) {
   Stagger stagger;
   stagger.note_queued(290ms);
@@ -46,7 +59,7 @@ TEST(Stagger, RanksWithLateTurnsSpreadOverTheLongestDelay) {
     std::set<Duration> delays;
     for (uint64_t random = 0; random <= kLatest; ++random) {
       Stagger stagger;
-      stagger.note_burst(120'000, on(machines), true);
+      hear(stagger, 120'000, on(machines));
       stagger.note_queued(1h);
       delays.insert(stagger.take_delay(random));
     }
@@ -58,20 +71,34 @@ TEST(Stagger, RanksWithLateTurnsSpreadOverTheLongestDelay) {
 
 TEST(Stagger, ABurstStaysSpreadOverTheLinksNeedThoughNoQueueForms) {
   Stagger stagger;
-  stagger.expect(80'000, 2000, on(4));
+  hear(stagger, 80'000, on(4));
   for (int step = 0; step < 10; ++step) {
     EXPECT_EQ(stagger.take_delay(kLatest), 12s);
-    EXPECT_EQ(stagger.take_delay(kLatest / 4), 3s);
-    stagger.note_burst(std::nullopt, on(4), true);  // From a helper that is new to the run.
+    hear(stagger, std::nullopt, on(4, 2 + step));  // Each view brings a helper that is new to the run.
   }
-  stagger.note_burst(40'000, on(4), true);
-  EXPECT_EQ(stagger.take_delay(kLatest), 6s);
+  hear(stagger, 40'000, on(4, 20));
+  EXPECT_EQ(stagger.take_delay(kLatest / 2), 3s);
+}
+
+TEST(Stagger, AGuessOrAnOldWordLastsTwoSteps) {
+  Stagger guessed;
+  guessed.expect(80'000, 2000, on(4));
+  Stagger heard;
+  hear(heard, 80'000, on(4));
+  for (int step = 0; step < 3; ++step) {
+    for (Stagger* stagger : {&guessed, &heard}) {
+      stagger->take_delay(0);
+      EXPECT_EQ(stagger->machines(), step < 2 ? 4U : 0U) << step;
+    }
+    hear(guessed, std::nullopt, on(4, 2 + step));
+    hear(heard, std::nullopt, on(4));
+  }
 }
 
 TEST(Stagger, BlocksThatARankSendsInARowCountAsOne) {
   for (const auto& [in_progress, delay] : {std::pair(1, 0s), {4, 3s}, {16, 12s}}) {
     Stagger stagger;
-    stagger.note_burst(80'000, on(4), true);
+    hear(stagger, 80'000, on(4));
     for (int block = 0; block < 16; ++block) stagger.note_saved(in_progress);
     EXPECT_EQ(stagger.take_delay(kLatest), delay) << in_progress;
   }
@@ -79,24 +106,24 @@ TEST(Stagger, BlocksThatARankSendsInARowCountAsOne) {
 
 TEST(Stagger, ATurnBeyondTheLinksNeedIsKept) {
   Stagger stagger;
-  stagger.note_burst(80'000, on(4), true);
+  hear(stagger, 80'000, on(4));
   stagger.note_queued(16s);
   EXPECT_EQ(stagger.take_delay(0), 13600ms);
 }
 
 TEST(Stagger, NewMachinesCountOnceTheRankHasTheirView) {
   Stagger stagger;
-  stagger.note_burst(80'000, on(4), true);
-  stagger.note_burst(80'000, on(16, 2), false);
+  hear(stagger, 80'000, on(4));
+  hear(stagger, 80'000, on(16, 2), view_of(on(4)));
   EXPECT_EQ(stagger.machines(), 4U);
-  stagger.note_burst(80'000, on(16, 2), true);
+  hear(stagger, 80'000, on(16, 3), view_of(on(16, 2)));  // One helper has restarted since.
   EXPECT_EQ(stagger.take_delay(kLatest), 3s);
 }
 
 TEST(Stagger, AfterALargeShrinkTurnsAreDrawnAgainBehindTheFirstCalls) {
   for (const auto& [random, turn] : {std::pair<uint64_t, Duration>(0, 3s), {kLatest, 15s}}) {
     Stagger stagger;
-    stagger.note_burst(80'000, on(16), true);
+    hear(stagger, 80'000, on(16));
     const Duration first_call = stagger.take_delay(random);
     EXPECT_EQ(first_call + stagger.take_new_delay(random, on(4, 2)), turn);
     EXPECT_EQ(stagger.take_new_delay(random, on(4, 2)), 0ms);
@@ -106,17 +133,17 @@ TEST(Stagger, AfterALargeShrinkTurnsAreDrawnAgainBehindTheFirstCalls) {
 
 TEST(Stagger, OneHelperThatIsGoneOrBehindCausesNoNewTurn) {
   Stagger stagger;
-  stagger.note_burst(20'000, on(3), true);
+  hear(stagger, 20'000, on(3));
   EXPECT_EQ(stagger.take_new_delay(kLatest, on(2, 2)), 0ms);
-  stagger.note_burst(80'000, on(16, 5), true);
+  hear(stagger, 80'000, on(16, 5));
   EXPECT_EQ(stagger.take_new_delay(kLatest, on(4, 4)), 0ms);
-  stagger.note_burst(80'000, on(4, 4), true);
+  hear(stagger, 80'000, on(4, 4));
   EXPECT_EQ(stagger.take_delay(kLatest), 3s);
 }
 
 TEST(Stagger, ASmallBurstIgnoresAShrink) {
   Stagger stagger;
-  stagger.note_burst(2000, on(16), true);
+  hear(stagger, 2000, on(16));
   EXPECT_EQ(stagger.machines(), 0U);
   EXPECT_EQ(stagger.take_new_delay(kLatest, on(2, 2)), 0ms);
 }

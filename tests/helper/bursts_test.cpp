@@ -54,6 +54,20 @@ TEST(Bursts, RunsThatHaveStoppedSendingAreForgottenAfterTwoSteps) {
   EXPECT_EQ(note(bursts, 0, 3), 20'000);
 }
 
+TEST(Bursts, AnotherHelpersGroupIsToldOnlyOfTheLastTwoSteps) {
+  Bursts bursts;
+  note_step(bursts, 0, 0ms);
+  EXPECT_EQ(bursts.recall({"0", "a"}, 2, 80'000, 6), 80'000);
+  EXPECT_EQ(bursts.recall({"0", "a"}, 3, 80'000, 6), std::nullopt);
+}
+
+TEST(Bursts, AQuickRunDoesNotPushTheOthersOut) {
+  Bursts bursts;
+  note_step(bursts, 0, 0ms);
+  for (StepIndex step = 1; step < 5000; ++step) note(bursts, kRuns, step);
+  EXPECT_EQ(note(bursts, 0, 1), 80'000);
+}
+
 TEST(Bursts, AStragglerDoesNotMoveItsStep) {
   Bursts bursts;
   note(bursts, 0, 0, 20s);
