@@ -198,9 +198,10 @@ class Session::State {
   }
 
   // A grant to a rank that is not there to use it would hold up others, unless the helper has the values.
+  // But in a crowd, ranks that are short of CPU must not each need a new connection for being a little late.
   Task<> withdraw_unless_retried(std::weak_ptr<Effort> watched) {
     const uint64_t attempts = watched.lock()->attempts;
-    const Duration grace = kRetryGrace + (watched.lock()->offer->has_values ? rank_.tempo.leisure() : 0ms);
+    const Duration grace = kRetryGrace + rank_.tempo.leisure() / (watched.lock()->offer->has_values ? 1 : 4);
     co_await sleep(rank_.loop, grace);
     const std::shared_ptr<Effort> effort = watched.lock();
     if (effort && effort->attempts == attempts) withdraw(*effort);
