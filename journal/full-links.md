@@ -56,10 +56,7 @@ whose link had just become slow kept its queue for too long. See [final-check.md
 
 ## Seen and left
 
-- Doubts are fewer, not gone. The last run of 4 KB swings on four helpers' machines had 81, all while 80,000 ranks moved to the new helpers of a growth. Their delays had by then
-  shrunk to about 3.5 s. Spreading a step anew when the view has changed is the next thing to try.
-- A sender at half the others' speed still wastes its link. Capped at 0.1 GB/s under 512 helpers, it took 135 s for 56 s of blocks and sent 15.8 GB for 5.6, with no IN_DOUBT.
-  Blocks hop between resting helpers and send their first chunk again. A smaller probe should help.
+- The last run of 4 KB swings on four helpers' machines still had 81 doubts. [spread-bursts.md](spread-bursts.md) goes on from there.
 - In an overload, slow helpers keep old steps while fast ones take new ones, since all queues are long. The first of three steps ended after 114 s, and all three after 125.
 - On one machine, 160,000 ranks ran with a period of 36 s, not the earlier 24, because that VM was slower. Their stalls of 12 to 20 s do not compare with the earlier 9 to 12.
 - A link that has carried a copy is read ahead of others. That came with the linear timeouts, stayed for every run on the VMs, and was never measured alone.
