@@ -42,6 +42,11 @@ Rank::Rank(Loop& loop, Network& network, SessionConfig config)
 
 Address Rank::random_seed() { return seeds_[loop.random() % seeds_.size()]; }
 
+Address Rank::seed_besides(const Address& last) {
+  const size_t drawn = loop.random() % seeds_.size();
+  return seeds_[seeds_[drawn] == last ? (drawn + 1) % seeds_.size() : drawn];
+}
+
 Address Rank::likely_survivor() {
   for (const auto& [helper, link] : idle_) {
     if (rpc.is_open(link) && !shuns(helper)) return helper;
@@ -107,7 +112,7 @@ Task<> Rank::fetch_at_leisure(int64_t version, Address from) {
   means_to_fetch_ = true;
   if (tempo.in_crowd()) co_await sleep(loop, jittered(loop, tempo.leisure()));
   means_to_fetch_ = false;
-  if (version > view_.version() && !fetching_) co_await fetch_view(std::move(from));
+  if (version > view_.version() && !fetching_) co_await fetch_view(std::move(from), version);
 }
 
 void Rank::doubt_view() {
@@ -140,12 +145,14 @@ Task<> Rank::follow_new_seeds() {
   if (seeds_ != before && !fetching_) co_await fetch_view(random_seed());
 }
 
-Task<> Rank::fetch_view(Address from) {
+// Goes on to seeds while the answer is older than `wanted`.
+Task<> Rank::fetch_view(Address from, int64_t wanted) {
   fetching_ = true;
   if (config.view_delay > 0ms) co_await sleep(loop, config.view_delay);
   const GetView request;
   bool answered = false;
-  for (int tries = 0; tries < 4 && (!answered || is_stranded()); ++tries, from = random_seed()) {
+  for (int tries = 0; tries < 4 && (!answered || is_stranded() || view_.version() < wanted);
+       ++tries, from = seed_besides(from)) {
     if (is_stranded()) {
       co_await reload_seeds();
       for (size_t draws = 0; draws < kMostShunned && shuns(from); ++draws) from = random_seed();

@@ -38,6 +38,8 @@ class Rank {
   // The group's helper of that preference, or the next that is not shunned. Updates `preference` to match.
   [[nodiscard]] Address choose(uint64_t group, uint64_t& preference);
   [[nodiscard]] Address random_seed();
+  // A random one, and not `last` if there is another.
+  [[nodiscard]] Address seed_besides(const Address& last);
   // A helper that it is connected to, or else a seed. Empty if it shuns those.
   [[nodiscard]] Address likely_survivor();
   [[nodiscard]] bool has_idle_link(const Address& helper) const;
@@ -82,7 +84,7 @@ class Rank {
   Task<> reload_seeds();
   Task<> follow_new_seeds();
   Task<> fetch_at_leisure(int64_t version, Address from);
-  Task<> fetch_view(Address from);
+  Task<> fetch_view(Address from, int64_t wanted = 0);
 
   std::vector<Address> seeds_;
   View view_;

@@ -57,6 +57,13 @@ TEST_F(RankChoices, OneHelpersManyRefusalsDoNotClearAnother) {
   EXPECT_THAT(choices(rank, 0), testing::ElementsAre("host1:7402"));
 }
 
+TEST_F(RankChoices, ASeedThatIsBehindIsNotAskedAgainAtOnce) {
+  Rank& rank = rank_with({"host1"});
+  std::set<Address> next;
+  for (int i = 0; i < 200; ++i) next.insert(rank.seed_besides("host1:7402"));
+  EXPECT_THAT(next, testing::ElementsAre("host1:7400", "host1:7401"));
+}
+
 TEST_F(RankChoices, InALargeBurstARankSoonPausesBetweenRefusals) {
   Rank& rank = rank_with({"a", "b", "c", "d", "e", "f", "g", "h"});
   EXPECT_EQ(pause_after(rank, 20), 0ms);
