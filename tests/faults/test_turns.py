@@ -37,6 +37,6 @@ def test_turns_are_drawn_anew_when_most_machines_leave(make_drill):
     site = make_drill(6).site
     with ThreadPoolExecutor() as threads:
         load = threads.submit(generate, site, 5)
-        wait_until(lambda: [run["published"] >= 2 for run in site.status()["simulations"]] == [True, True], 120)
+        wait_until(lambda: sum(run["published"] >= 2 for run in site.status()["simulations"]) == 2, 120)
         site.drain(site.running()[3:])
         assert any(reason.endswith(SHRUNK) for *_, reason in load.result())
