@@ -115,8 +115,7 @@ class Session::State {
     if (saved) {
       state.history.note_saved(block);
       state.last_saved = rank_.loop.now();
-      rank_.stagger.note_burst(*saved, rank_.view());
-      rank_.stagger.note_saved(state.efforts.size());
+      rank_.stagger.span.note_saved(*saved, state.efforts.size());
       state.efforts.erase(block.key());
       state.note_published(saved->published);
     } else if (saved.error().code == Code::kConflict) {
@@ -146,6 +145,7 @@ class Session::State {
     if (block.step >= state.steps_begun) {
       state.steps_begun = block.step + 1;
       state.step_due = rank_.loop.now();
+      rank_.stagger.span.begin_step(rank_.view());
       state.first_call = state.step_due +
                          rank_.stagger.take_delay(state.run.lot_of(block), state.step_due - state.last_saved);
     }

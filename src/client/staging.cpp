@@ -225,7 +225,7 @@ void Staging::make_offer() {
       .group = run_.group_of(block_.slot),
       .lost = effort_.asks_the_way,
       .can_sound = true,
-      .machines = rank_.stagger.machines()};
+      .machines = rank_.stagger.span.machines()};
   Buffers values;
   if (!request.encoded && raw_bytes_ <= kMostOfferedBytes) {
     for (const Chunk& chunk : chunks_of(block_.box, field_.dtype))

@@ -10,19 +10,20 @@ namespace {
 
 constexpr uint64_t kLatest = 1000;
 
-Stagger::Pool on(size_t machines, int64_t view = 1) { return {view, machines}; }
+BurstSpan::Pool on(size_t machines, int64_t view = 1) { return {view, machines}; }
 
-View view_of(Stagger::Pool pool) {
+View view_of(BurstSpan::Pool pool) {
   std::vector<Address> helpers(pool.machines);
   for (size_t i = 0; i < helpers.size(); ++i) helpers[i] = fmt::format("machine{}:7400", i);
   return {pool.view, helpers};
 }
 
-void hear(Stagger& stagger, std::optional<uint64_t> burst, Stagger::Pool pool,
+// Of the last step, and begins the next.
+void hear(Stagger& stagger, std::optional<uint64_t> burst, BurstSpan::Pool pool,
           const std::optional<View>& own = {}) {
-  stagger.note_burst(
-      {.view = pool.view, .crowd = 2000, .helpers = 64, .machines = pool.machines, .burst = burst},
-      own.value_or(view_of(pool)));
+  stagger.span.note_saved(
+      {.view = pool.view, .crowd = 2000, .helpers = 64, .machines = pool.machines, .burst = burst}, 1);
+  stagger.span.begin_step(own.value_or(view_of(pool)));
 }
 
 TEST(Stagger, AShortQueueCausesNoDelay) {
@@ -83,12 +84,12 @@ TEST(Stagger, ABurstStaysSpreadOverTheLinksNeedThoughNoQueueForms) {
 TEST(Stagger, AGuessOrAnOldWordLastsTwoSteps) {
   Stagger guessed;
   guessed.expect(80'000, 2000, on(4));
+  guessed.span.begin_step(view_of(on(4)));
   Stagger heard;
   hear(heard, 80'000, on(4));
   for (int step = 0; step < 3; ++step) {
     for (Stagger* stagger : {&guessed, &heard}) {
-      stagger->take_delay(0);
-      EXPECT_EQ(stagger->machines(), step < 2 ? 4U : 0U) << step;
+      EXPECT_EQ(stagger->span.machines(), step < 2 ? 4U : 0U) << step;
     }
     hear(guessed, std::nullopt, on(4, 2 + step));
     hear(heard, std::nullopt, on(4));
@@ -99,7 +100,8 @@ TEST(Stagger, BlocksThatARankSendsInARowCountAsOne) {
   for (const auto& [in_progress, delay] : {std::pair(1, 0s), {4, 3s}, {16, 12s}}) {
     Stagger stagger;
     hear(stagger, 80'000, on(4));
-    for (int block = 0; block < 16; ++block) stagger.note_saved(in_progress);
+    for (int block = 0; block < 16; ++block) stagger.span.note_saved({}, in_progress);
+    stagger.span.begin_step(view_of(on(4)));
     EXPECT_EQ(stagger.take_delay(kLatest), delay) << in_progress;
   }
 }
@@ -115,8 +117,9 @@ TEST(Stagger, NewMachinesCountOnceTheRankHasTheirView) {
   Stagger stagger;
   hear(stagger, 80'000, on(4));
   hear(stagger, 80'000, on(16, 2), view_of(on(4)));
-  EXPECT_EQ(stagger.machines(), 4U);
-  hear(stagger, 80'000, on(16, 3), view_of(on(16, 2)));  // One helper has restarted since.
+  EXPECT_EQ(stagger.span.machines(), 4U);
+  hear(stagger, 80'000, on(16, 3), view_of(on(4)));  // One helper has restarted since.
+  stagger.span.begin_step(view_of(on(16, 2)));
   EXPECT_EQ(stagger.take_delay(kLatest), 3s);
 }
 
@@ -127,7 +130,7 @@ TEST(Stagger, AfterALargeShrinkTurnsAreDrawnAgainBehindTheFirstCalls) {
     const Duration first_call = stagger.take_delay(random);
     EXPECT_EQ(first_call + stagger.take_new_delay(random, on(4, 2)), turn);
     EXPECT_EQ(stagger.take_new_delay(random, on(4, 2)), 0ms);
-    EXPECT_EQ(stagger.machines(), 4U);
+    EXPECT_EQ(stagger.span.machines(), 4U);
   }
 }
 
@@ -144,7 +147,7 @@ TEST(Stagger, OneHelperThatIsGoneOrBehindCausesNoNewTurn) {
 TEST(Stagger, ASmallBurstIgnoresAShrink) {
   Stagger stagger;
   hear(stagger, 2000, on(16));
-  EXPECT_EQ(stagger.machines(), 0U);
+  EXPECT_EQ(stagger.span.machines(), 0U);
   EXPECT_EQ(stagger.take_new_delay(kLatest, on(2, 2)), 0ms);
 }
 
