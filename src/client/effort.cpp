@@ -24,6 +24,7 @@ PendingOffer::PendingOffer(Rank& rank, Address helper, const Offer& request, Buf
 void Effort::turn_to(Address next) {
   helper = std::move(next);
   due.reset();
+  starts_over = false;
   inquiry.reset();
 }
 
@@ -36,6 +37,12 @@ void Effort::note_hold_up(Rank& rank) {
   keep_off_helper(rank);
   if (!met_again() && ++hold_ups >= 2 && rank.tempo.in_crowd())
     resume = rank.loop.now() + rank.retreat(hold_ups - 2);
+}
+
+void Effort::note_budget_used(Rank& rank) {
+  if (starts_over) return keep_off_helper(rank);
+  if (!met_again()) ++slow_helpers;
+  note_hold_up(rank);
 }
 
 // A wait can outlast the rank's memory of the helpers before, and the next wait would be longer still.

@@ -33,7 +33,9 @@ struct Effort {
   // The helper has been silent, stuck or slow, so this block does not come back to it. In a crowd, a second
   // such helper is a sign of overload, and the block stays away for a while.
   void note_hold_up(Rank& rank);
-  // The same for a helper that may only have had a queue, which is no such sign.
+  // That is a hold-up, and a sign that the rank's own link is slow, unless the block had to start over.
+  void note_budget_used(Rank& rank);
+  // Like a hold-up, for a helper that may only have had a queue, which is no such sign.
   void keep_off_helper(Rank& rank);
   // Unless `delay` is 0, it makes no offer until so long after it began, and the helper's budget starts then.
   void take_new_turn(Duration delay);
@@ -61,6 +63,7 @@ struct Effort {
   std::unique_ptr<Transfer> transfer;
   std::optional<Staged> staged;  // By `helper`, too late in an attempt to be committed.
   bool replaces_staged = false;  // The retry came late or with other values, and may do so each time.
+  bool starts_over = false;      // So part of this helper's budget went on a block that it did stage.
   bool was_committed = false;    // `staged` is from a commit that had no answer.
   bool asks_the_way = false;     // With its latest offer.
   bool told_to_wait = false;

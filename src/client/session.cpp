@@ -238,7 +238,7 @@ class Session::State {
       effort->digest = block.digest;
       effort->transfer.reset();
       if (std::exchange(effort->staged, std::nullopt)) {
-        effort->replaces_staged = true;
+        effort->replaces_staged = effort->starts_over = true;
         // A helper that was slow once would only use up the rest of its budget, and this attempt with it.
         if (effort->due && *effort->due - called < kBudget / 2 && effort->held_up_by.empty()) {
           effort->keep_off_helper(rank_);

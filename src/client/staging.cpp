@@ -186,8 +186,7 @@ bool Staging::is_overdue() {
 Error Staging::leave_as_slow() {
   effort_.offer.reset();
   effort_.transfer.reset();
-  if (!effort_.met_again()) ++effort_.slow_helpers;
-  effort_.note_hold_up(rank_);
+  effort_.note_budget_used(rank_);
   return {Code::kUnavailable, "the helper is slow"};
 }
 

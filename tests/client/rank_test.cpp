@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "client/effort.hpp"
 #include "net/real_loop.hpp"
 
 namespace tp {
@@ -62,6 +63,19 @@ TEST_F(RankChoices, ASeedThatIsBehindIsNotAskedAgainAtOnce) {
   std::set<Address> next;
   for (int i = 0; i < 200; ++i) next.insert(rank.seed_besides("host1:7402"));
   EXPECT_THAT(next, testing::ElementsAre("host1:7400", "host1:7401"));
+}
+
+TEST_F(RankChoices, StartingOverAndOneFaultyHelperAreNoOverload) {
+  for (const bool starts_over : {false, true}) {
+    Rank& rank = rank_with({"host1"});
+    rank.tempo.expect(80'000 / 3, 3);
+    Effort effort{.helper = "host1:7400", .starts_over = starts_over};
+    effort.note_budget_used(rank);
+    EXPECT_EQ(effort.slow_helpers, starts_over ? 0U : 1U);
+    effort.turn_to("host1:7401");
+    effort.note_budget_used(rank);
+    EXPECT_EQ(effort.resume == Instant(), starts_over);
+  }
 }
 
 TEST_F(RankChoices, InALargeBurstARankSoonPausesBetweenRefusals) {
