@@ -177,6 +177,9 @@ The doubts led to [full-links.md](full-links.md), the late answers to a change i
 The next cluster had twice the senders with half the cores, and they were then even. `docs/scale.md` has its runs. One is left out there: its faults were timed
 wrongly and came between the bursts, so it tested little, though it verified.
 
+The runs were repeated on another 183 VMs after [spread-bursts.md](spread-bursts.md). They were slower, so we ran ec468f2 there too: 28.0 and 28.6 s a step with 5 MiB on 64 helpers, against 27.9 and 29.2. No such
+comparison was made for `auto`, which fell from 30 GB/s to 21. A sender that misses its period keeps its share of each later burst and no more, which is why one took 117 s.
+
 ## Seen and left
 
 - **etcd's work in a resize grows with the square of the pool**, since every helper watches every key. 448 joins cost 24 CPU-s and 448 drains 18.

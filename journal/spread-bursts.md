@@ -60,7 +60,9 @@ while the first calls pass. Four such shrinks then dropped no packet, and took 2
 
 ## What the check found
 
-An independent check found five ways in which one faulty helper lengthened or prolonged the spread by over 2 s: see [final-check.md](final-check.md). We had asked whether a fault could start a wait, and not whether it could keep one from ending.
+An independent check found seven ways in which one faulty helper lengthened or prolonged the spread by over 2 s, of which six are fixed: see [final-check.md](final-check.md). We had asked whether a fault could start a wait, and not whether it could keep one from ending.
+
+On the VMs, the sounding of [slow-sender.md](slow-sender.md) and these limits together cut a capped sender's step from 70 s to 42, and 8 MiB on four uncapped machines from 84 and 45 s to 36 and 35. With 512 KiB they cost 0.7 to 1.4 s of 15.
 
 ## Wrong guesses
 
