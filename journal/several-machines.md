@@ -178,7 +178,7 @@ The next cluster had twice the senders with half the cores, and they were then e
 wrongly and came between the bursts, so it tested little, though it verified.
 
 The runs were repeated on another 183 VMs after [spread-bursts.md](spread-bursts.md). They were slower, so we ran ec468f2 there too: 28.0 and 28.6 s a step with 5 MiB on 64 helpers, against 27.9 and 29.2. No such
-comparison was made for `auto`, which fell from 30 GB/s to 21. A sender that misses its period keeps its share of each later burst and no more, which is why one took 117 s.
+comparison was made for `auto`, which fell from 30 GB/s to 21. One starved sender took 117 s for its first step, most likely because it got only its share of each later burst. That was not traced.
 
 ## Seen and left
 
