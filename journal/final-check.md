@@ -226,7 +226,7 @@ Every block was saved and published. The store's machine and the ranks' never lo
 | Run | Commit | Blocks | IN_DOUBT | Slowest answer |
 |---|---|--:|--:|--:|
 | 80,000 ranks of 128 KiB; 64, 256, 512 and 64 helpers, with a kill and a pause | `47046d3` | 560,000 | **1,467** | **2.19 s** |
-| The same, and then with 4 KB: see [`docs/scale.md`](../docs/scale.md#too-few-machines) | `b38c592` | 560,000 each | **1,727 and 9,453** | 1.99 s |
+| The same, and then with 4 KB: see [`docs/scale.md`](../docs/scale.md#few-machines) | `b38c592` | 560,000 each | **1,727 and 9,453** | 1.99 s |
 | 32 helpers: a machine cut off, power loss on one, then on all helpers and etcd, and a machine destroyed. IN_DOUBT is allowed | `47046d3` | 320,000 | 2,841 | **2.0004 s**, once, with all down |
 | The same | `f83df11` | 256,000 | 4,397 | 1.90 s |
 
@@ -289,3 +289,60 @@ In the second run the generator had 10,810 IN_DOUBT with all down, and one each 
 6. While a large run is open in a pool of over 64, a large drain holds blocks for seconds even with no fault: 2.84 s from 72 helpers to 8, for a run of 8 ranks. That breaks no promise. Since `06a6576` small runs pass.
 
 Salvage, access control, faults of the store and the other kinds of bound were not checked again.
+
+## After turns and the two soundings, from `cb886d5` to `5fdb610`
+
+An independent check of P1 to P6, aimed at what had changed since `ec468f2`. **At `5fdb610` it found no breach of P1 to P5. One faulty helper still added over 2 s in two cases, 7 and 9 below.**
+`docs/promises.md` excludes 7. It excludes 9 if the cause is overload, which is likely and was not proved.
+
+The ranks and checker were those of the check before, and rejected 15 kinds of forgery in a local record and in both from the VMs. Turns hide a fault's cost, so the runs aimed at them were each compared, step by step, with the same run
+without the fault. That counts turns as stall, which `docs/promises.md` no longer does. In many of those runs only 400 or 800 of 20,000 to 30,000 declared ranks sent, and nothing was published.
+
+### On one machine
+
+Pools had 3 to 72 helpers, up to 24 on an address. Blocks had 256 bytes to 8 MiB, with odd sizes from 192 KiB in all three encode modes, and some had two senders at once. Ranks and helpers of `ec468f2` were mixed in, both ways.
+One helper at a time was killed, restarted, paused, cut off from ranks, peers or etcd, or given a slow link or disk, often during a resize. Every published cell was compared. `tidepool verify` checked the blocks of `tidepool generate`.
+
+| Commit | Runs | Faults | Blocks: own, generated | IN_DOUBT | Slowest answer | Found |
+|---|--:|--:|---|--:|--:|---|
+| `cb886d5` | 48 | 95 | 293,456 and 1,404,000 | 0 | 1.27 s | **P6:** 1 to 5 |
+| `b6ea733` | 40 | 21 | 114,880 | 0 | 1.03 s | **P6:** 4, 6 and 7 |
+| `0d23881` | 7 | 24 | 94,778 and 112,000 | 0 | 1.15 s | **P6:** 6 |
+| `0cbda7f` | 57 | 144 | 306,698 and 1,292,000 | 0 | 1.18 s | **P6:** 7 and 8 |
+| `5fdb610` | 55 | 130 | 250,782 and 1,292,000 | 0 | 1.23 s | **P6:** 7 and 9. No other fault added over 1.36 s |
+
+The table leaves out 18 runs in which the machine ran out of process ids, six of a scenario whose slow link hit two helpers (it added 2.21 s), and the runs of 9 at a load average of 77 or more.
+
+### On 12 VMs, at `5fdb610`
+
+Four had the helpers, four the ranks, one the store and three etcd. In each run a ledger member was killed and another paused, a helpers' machine was cut off, one lost power, and then all helpers' and etcd machines did.
+Each was one trial, with no resize. Ranks took turns, and blocks had 4 KB to 8 MiB. **There was no breach.**
+
+| Helpers | Blocks: own, generated | Slowest answer | Longest wait: no fault, one helper, one machine, all | IN_DOUBT |
+|---|---|--:|---|---|
+| 72, 18 on each machine | 12,580 and 272,000 | 1.93 s | 2.6, 2.6, 3.4 and 21.4 s | 2 as the machine was cut off, and 2,657 with all down |
+| 4, one on each | 11,776 and 160,000 | 1.92 s | 1.6, 2.5, 2.5 and 15.2 s | 831, with all down |
+
+### Found
+
+All are of P6. The times are a step's worst wait with the fault, and without it.
+
+| | Case | Times | Now |
+|---|---|---|---|
+| 1 | After a growth, each restart or long pause made a newer view, so ranks never counted the new machines | 5.08 and 1.42 s | Fixed in `b6ea733` |
+| 2 | One machine drained and a lone helper died, which counted as many lost, so ranks took a second turn | 6.30 and 2.35 s | Fixed in `b6ea733` |
+| 3 | Ranks whose own helper was slow, cut off or restarted never heard that their burst was small | 6.89 and 0.14 s | Fixed in `b6ea733` |
+| 4 | A helper that was cut off from etcd kept its ranks from hearing of a growth | 5.58 and 1.42 s | Fixed in `0d23881` |
+| 5 | A dead helper that was alone on its machine lengthened the span | 8.69 and 5.79 s | Fixed in `b6ea733` |
+| 6 | A fault delayed a rank's fetch of the view past its next commit, which cost one more step of the old span | 4.93 and 1.79 s | Fixed in `0cbda7f` |
+| 7 | The second machine's only helper is paused as it is told to drain, so turns go on that would end on one machine | 5.79 and 0.52 s | **Stands**, and is documented |
+| 8 | A retry with other bytes used up a healthy helper's budget. The next helper was paused, so the block backed off | 5.83 and 1.2 s | Addressed in `5fdb610`. It was seen for one block, and not in 20 more pauses before the fix, so its absence since proves little |
+| 9 | One of three helpers was killed under 24,240 ranks, and the other two fell behind for the rest of the run | 12.8 and 4.9 s; for the generator 22.4 and 8.8 s | **Stands** |
+
+In 9 the load average was 24, and each of the two had up to 12,700 offers waiting. The same scenario added 1.3 s for the generator at `0cbda7f`. At load averages of 77 to 105 it had answers after 2 s, and above 90 also IN_DOUBT,
+but so had runs with no fault, one of them of `ec468f2`. It was not repeated on a quiet machine at `5fdb610`.
+
+Near misses: at `0cbda7f` a drain from 72 helpers to 8 took 3.29 s with a helper cut off, and 1.07 and 1.41 s without. Drainers hold blocks for random times, which P6 excludes. It was not run again. A link that gained 0.4 s each way in a long queue added 1.76 s at `cb886d5`.
+With no fault, ranks kept their first guess at the span for ever on helpers of `ec468f2`, until `b6ea733`.
+
+Not covered: pools of over 72 helpers, a resize on the VMs, power loss on the store's or the ranks' machines, salvage, access control, faults of the store and the other kinds of bound. Bad values in the new fields were checked only by reading the code.
