@@ -200,6 +200,20 @@ against 4.5 to 5.8 in the same runs), and `staging-or-straight.md` says why it l
 With 4 KB blocks the codec is under 1% and the kernel half, largely wake-ups; malloc is another 15%. Sending the data with
 the offer would save one of three round trips. It was not built.
 
+## Baseline against 5fdb610
+
+Timed alternately, three times each, with every run verified. The virtual CPUs waited under 2 s in a run. Throughput is the baseline's, so its rise since 447ac2b is this VM's disk and no gain.
+
+| | `baseline` | 5fdb610 |
+|---|---|---|
+| `disk`, GB/s written | 5.54, 3.95, 3.35 | 4.81, 3.86, 3.69 |
+| `peak`, GB/s | 5.73, 4.65, 5.35 | 5.40, 4.59, 5.45 |
+| `peak`, GB per CPU-s | 0.94, 0.93, 1.00 | 1.00, 0.96, 1.07 |
+| `burst`, worst stall in s | 0.77, 1.08, 0.90 | 0.85, 0.96, 1.00 |
+| `drain`, s | 0.84, 0.97, 1.01 | 0.69, 0.79, 0.63 |
+| `overload`, GB/s | 4.34, 4.13, 3.93 | 5.82, 4.87, 4.94 |
+| `overload`, worst lag in s | 1.69, 2.49, 3.38 | 0.18, 0.24, 0.23 |
+
 ## What helped
 
 - **Packs written before the cache overflows** (af52e04): see `pack-size.md`.
@@ -229,17 +243,3 @@ Each row adds to the one before. `peak` in GB/s, three runs:
 
 SST with four blocks a step gave 1.06 GB/s against 0.93 and 1.00 with one, on a busy machine. Its MPI data plane hung. Its UCX
 data plane is about 6% faster than TCP, with two blocks a step, and is reported too.
-
-## Baseline against 5fdb610
-
-Timed alternately, three times each, with every run verified. The virtual CPUs waited under 2 s in a run. Throughput is the baseline's, so its rise since 447ac2b is this VM's disk and no gain.
-
-| | `baseline` | 5fdb610 |
-|---|---|---|
-| `disk`, GB/s written | 5.54, 3.95, 3.35 | 4.81, 3.86, 3.69 |
-| `peak`, GB/s | 5.73, 4.65, 5.35 | 5.40, 4.59, 5.45 |
-| `peak`, GB per CPU-s | 0.94, 0.93, 1.00 | 1.00, 0.96, 1.07 |
-| `burst`, worst stall in s | 0.77, 1.08, 0.90 | 0.85, 0.96, 1.00 |
-| `drain`, s | 0.84, 0.97, 1.01 | 0.69, 0.79, 0.63 |
-| `overload`, GB/s | 4.34, 4.13, 3.93 | 5.82, 4.87, 4.94 |
-| `overload`, worst lag in s | 1.69, 2.49, 3.38 | 0.18, 0.24, 0.23 |
