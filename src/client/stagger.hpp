@@ -15,7 +15,7 @@ class Stagger {
   // the flood, and passes the queues.
   void expect(uint64_t new_blocks, uint64_t own_blocks, BurstSpan::Pool pool) {
     if (own_blocks < kLeastCrowdingRun) return;
-    span.expect(new_blocks, pool);
+    span.expect(new_blocks < kLeastExpected ? 0 : new_blocks, pool);
     if (new_blocks < kLeastExpected) return;
     first_span_ =
         kFirstSpan * static_cast<int64_t>(std::min(new_blocks, kMostExpected)) / int64_t{kMostExpected};

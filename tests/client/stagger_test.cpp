@@ -153,8 +153,8 @@ TEST(Stagger, ASmallBurstIgnoresAShrink) {
 
 TEST(Stagger, AFirstStepIsSpreadOnlyIfTheNewRunsAreVeryLarge) {
   for (const auto& [blocks, machines, delay] : {std::tuple(29'999, 1, 0ms),
-                                                {6'600, 4, 0ms},
-                                                {10'000, 4, 1500ms},
+                                                {29'999, 4, 0ms},
+                                                {30'000, 4, 4500ms},
                                                 {40'000, 1, 1500ms},
                                                 {160'000, 64, 3000ms},
                                                 {80'000, 4, 12000ms}}) {
