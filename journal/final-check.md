@@ -346,3 +346,6 @@ Near misses: at `0cbda7f` a drain from 72 helpers to 8 took 3.29 s with a helper
 With no fault, ranks kept their first guess at the span for ever on helpers of `ec468f2`, until `b6ea733`.
 
 Not covered: pools of over 72 helpers, a resize on the VMs, power loss on the store's or the ranks' machines, salvage, access control, faults of the store and the other kinds of bound. Bad values in the new fields were checked only by reading the code.
+
+After this check, fbbaf8e changed one line of the ranks' first guess at a span, and the check was not repeated. The code's author ran 9 once at that commit, at a load average of 5. With the helper dead, the worst wait was 4.89 s,
+against 4.86 to 4.96 without a fault at `0cbda7f`, and at most 0.09 s of it came after a rank's turn. That points to overload.

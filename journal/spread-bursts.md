@@ -47,6 +47,9 @@ We considered a helper that all ledgers report to, and sums in the relays. Both 
 The first estimate counted any rank. After a growth, old helpers still had ranks of 31 runs, took each for a 512th of the load, and made staggered runs wait 8 s. Counting only a helper's own groups
 brought those to 0.2 s. With 512 helpers each sees four runs, so a chance match still cost a few simulations 4.3 s in one step. Runs that open within a minute pay for the guess that they are aligned: 12, 12, 5 and 1.8 s.
 
+At first that guess applied from a span of 1 s on. A fault test then held a run of 1,000 ranks for 2.8 s beside an idle one of 20,000, so since fbbaf8e it needs 30,000 blocks, as before.
+A smaller burst is thus not spread in its first two steps. On four machines, 20,000 ranks had no doubts without any spread, but six commits took over 1 s in each of two steps.
+
 ## Losing machines
 
 A pool that went from 15 machines to 4 met ranks that were spread over 2 s and needed 8: 400 doubts, and five answers over 2 s. Survivors now turn such offers away, so that no commit is in flight
@@ -75,4 +78,6 @@ On the VMs, the sounding of [slow-sender.md](slow-sender.md) and these limits to
 - One helpers' VM lost 50 to 60% of its CPU to its host for two steps, which had 8 doubts. That is 128 slow helpers at once.
 - Any change of the view moves nearly every group, even the loss of one helper. The span absorbs it.
 - With 128 KiB, 512 helpers take 8 to 11 s longer than 64 on the same four machines, and once fell a period behind.
+- A pool on one machine has no span. So a paused drainer that is alone on the second machine keeps up turns that would have ended: 5.8 s against 0.5. Asking whether a rank is on its helper's machine,
+  instead of counting machines, should remove that step.
 - The simulator has one machine, so only unit tests, `tests/faults/test_turns.py` and the runs above reach these rules.
