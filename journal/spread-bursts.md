@@ -64,6 +64,9 @@ while the first calls pass. Four such shrinks then dropped no packet, and took 2
 ## What the check found
 
 An independent check found seven ways in which one faulty helper lengthened or prolonged the spread by over 2 s, of which six are fixed: see [final-check.md](final-check.md). We had asked whether a fault could start a wait, and not whether it could keep one from ending.
+A helper that is cut off from etcd does not know that it is behind, so votes now carry each member's view version, and its ranks ask a seed. Having ranks poll seeds instead would be another flood. The fault's added wait fell from 4.2 s to 0.01.
+
+Blocks that a rank sends in a row count as one, so that a few hundred ranks with many fields take no turns. That rule has a unit test, and no run on the VMs.
 
 On the VMs, the sounding of [slow-sender.md](slow-sender.md) and these limits together cut a capped sender's step from 70 s to 42, and 8 MiB on four uncapped machines from 84 and 45 s to 36 and 35. With 512 KiB they cost 0.7 to 1.4 s of 15.
 
@@ -77,7 +80,7 @@ On the VMs, the sounding of [slow-sender.md](slow-sender.md) and these limits to
 - The 0.6 ms is fitted to these VMs. A fast network needs less, and a slower one could still fill. Measuring it would bring back the probing that caused the trouble.
 - One helpers' VM lost 50 to 60% of its CPU to its host for two steps, which had 8 doubts. That is 128 slow helpers at once.
 - Any change of the view moves nearly every group, even the loss of one helper. The span absorbs it.
-- With 128 KiB, 512 helpers take 8 to 11 s longer than 64 on the same four machines, and once fell a period behind.
+- With 128 KiB, 512 helpers take 8 to 11 s longer than 64 on the same four machines, and once fell a period behind, with a stall of 48 s.
 - A pool on one machine has no span. So a paused drainer that is alone on the second machine keeps up turns that would have ended: 5.8 s against 0.5. Asking whether a rank is on its helper's machine,
   instead of counting machines, should remove that step.
 - The simulator has one machine, so only unit tests, `tests/faults/test_turns.py` and the runs above reach these rules.
