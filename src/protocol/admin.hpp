@@ -88,8 +88,11 @@ struct RunTraffic {
   uint64_t first_tried_ms = 0;  // When those attempts began, by HelperReport::clock_ms. Also summed.
   StepIndex newest_step = 0;
   StepIndex published_step = 0;  // The one that recent_lag_ms is about.
+  // As a sender has told this helper in the last few seconds: how long its oldest unsaved block has waited.
+  uint64_t blocked_ms = 0;
+  std::string blocked_by;
   MSGPACK_DEFINE(run, blocks, raw_bytes, encoded_bytes, recent_wait_ms, recent_lag_ms, steps_published,
-                 wait_ms, newest_step, published_step, first_tried_ms)
+                 wait_ms, newest_step, published_step, first_tried_ms, blocked_ms, blocked_by)
 };
 
 struct HelperReport {
