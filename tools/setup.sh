@@ -50,7 +50,7 @@ memory_jobs() {
 # The smaller of two numbers of jobs, and at least one.
 fewer_jobs() { echo $(($1 < 1 || $2 < 1 ? 1 : $1 < $2 ? $1 : $2)); }
 
-job_count() { echo "${TIDEPOOL_JOBS:-$(fewer_jobs "$(nproc)" "$(memory_jobs)")}"; }
+job_count() { echo $((10#${TIDEPOOL_JOBS:-$(fewer_jobs "$(nproc)" "$(memory_jobs)")})); }
 
 # configure FOLDER [CMAKE_OPTION...]
 configure() {

@@ -2,6 +2,7 @@
 #include <string_view>
 
 #include "cli/command.hpp"
+#include "cli/decimal.hpp"
 
 namespace tp::cli {
 namespace {
@@ -21,6 +22,7 @@ int run(int argc, char** argv) {
   for (const Command* command : commands()) {
     CLI::App* options = app.add_subcommand(command->name, command->summary);
     actions.emplace_back(options, command->define(*options));
+    read_numbers_as_decimal(*options);
   }
   CLI11_PARSE(app, argc, argv);
   if (app.get_subcommands().empty()) {
