@@ -1,26 +1,42 @@
 #!/bin/bash
 # Starts and drains the jobs of helper.sh, which lies beside this file. Run it as the helpers' user, through:
 #   LOCAL_DISK=/scratch tidepool autoscale POOL_FILE --min 64 --max 512 --hook autoscale-hook.sh
-# It is called again while the pool has another size than is wanted, so it counts the jobs that it has queued.
+# It is called again while the pool has another size than is wanted. So every job that Slurm has counts, queued or
+# running, whether or not its helper has joined the pool.
 set -euo pipefail
 
 pool=$1 wanted=$2 active=$3
 shift 3
 disk=${LOCAL_DISK:?set LOCAL_DISK to a folder on a disk of each node}
 
-listed=$(squeue --me --name=tidepool-helper --states=PENDING,CONFIGURING --array --noheader --format=%i)
-mapfile -t queued < <(printf '%s' "$listed")
-missing=$((wanted - active - ${#queued[@]}))
+# helper.sh names its helper job-JOB-RESTART_COUNT, with JOB as scancel takes it. Other helpers are not Slurm's.
+jobs_of() {
+  for helper; do
+    if [[ $helper =~ ^job-([0-9_]+)-[0-9]+$ ]]; then echo "${BASH_REMATCH[1]}"; fi
+  done
+}
 
+mapfile -t helpers < <(printf '%s' "${TIDEPOOL_ACTIVE_HELPERS:-}")
+declare -A serving
+for job in $(jobs_of "${helpers[@]}"); do serving[$job]=1; done
+
+listed=$(squeue --me --name=tidepool-helper --array --noheader --format='%i %T')
+queued=() unjoined=()
+while read -r job state; do
+  case $state in
+    '') ;;
+    PENDING) queued+=("$job") ;;
+    *) [ -n "${serving[$job]:-}" ] || unjoined+=("$job") ;;
+  esac
+done <<<"$listed"
+if [ ${#unjoined[@]} -gt 0 ]; then echo "jobs that have started, but have no active helper: ${unjoined[*]}" >&2; fi
+
+missing=$((wanted - active - ${#queued[@]} - ${#unjoined[@]}))
 if [ "$missing" -gt 0 ]; then
   sbatch --array="1-$missing" "$(dirname "$0")/helper.sh" "$pool" "$disk"
 elif [ "$missing" -lt 0 ] && [ ${#queued[@]} -gt 0 ]; then
   scancel --state=PENDING "${queued[@]:0:-missing}"
 fi
 
-# helper.sh names its helper job-JOB-RESTART_COUNT, with JOB as scancel takes it. Other helpers are not Slurm's to stop.
-leaving=()
-for helper in "$@"; do
-  if [[ $helper =~ ^job-([0-9_]+)-[0-9]+$ ]]; then leaving+=("${BASH_REMATCH[1]}"); fi
-done
+mapfile -t leaving < <(jobs_of "$@")
 if [ ${#leaving[@]} -gt 0 ]; then scancel --batch --signal=TERM "${leaving[@]}"; fi

@@ -5,18 +5,20 @@
 #include <algorithm>
 #include <future>
 
+#include "scaling/requests.hpp"
+
 namespace tp::scaling {
 namespace {
 
 constexpr Duration kSurveyPeriod = 1s;
-constexpr Duration kLongestReminder = 30s;
+constexpr Duration kFirstReminder = 30s;
 
 class Follower {
  public:
   Follower(const Limits& limits, const Resize& resize)
       : limits_(limits),
         resize_(resize),
-        reminder_(std::min(kLongestReminder, from_seconds(limits.hold_seconds))) {}
+        requests_(std::min(kFirstReminder, from_seconds(limits.hold_seconds))) {}
 
   void take(const Survey& survey) {
     const int active = count_active(survey.pool);
@@ -27,11 +29,8 @@ class Follower {
       spdlog::info(held ? "the store takes records again, and the pool has caught up"
                         : "keeping the size: helpers cannot get their records into the store");
     }
-    if (!resize_has_ended()) return;
-    const bool drifted = active != size && survey.when - ended_ >= reminder_;
-    if (size == asked_.value_or(active) && !drifted) return;
+    if (!resize_has_ended() || !requests_.due(size, active, survey.when - ended_)) return;
     spdlog::info("resizing from {} to {} helpers; the load needs {:.1f}", active, size, policy_->need());
-    asked_ = size;
     resizing_ = std::async(std::launch::async, resize_, size, survey.pool);
   }
 
@@ -46,10 +45,9 @@ class Follower {
 
   Limits limits_;
   const Resize& resize_;
-  Duration reminder_;
+  Requests requests_;
   Meter meter_;
   std::optional<Policy> policy_;
-  std::optional<int> asked_;
   Instant ended_ = Instant::clock::now();
   std::future<Result<>> resizing_;
 };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -14,8 +15,20 @@
 namespace tp::scaling {
 namespace {
 
-Result<pid_t> spawn(const std::vector<std::string>& command) {
-  return spawn_child(command).map_error([&](std::error_code error) {
+std::vector<std::string> environment_for(const PoolStatus& pool) {
+  const std::string start = "TIDEPOOL_ACTIVE_HELPERS=";
+  std::vector<std::string> variables{start};
+  for (const HelperStatus& helper : pool.helpers) {
+    if (helper.state == HelperState::kActive) variables.front() += helper.id + '\n';
+  }
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (!std::string_view(*variable).starts_with(start)) variables.emplace_back(*variable);
+  }
+  return variables;
+}
+
+Result<pid_t> spawn(const std::vector<std::string>& command, const PoolStatus& pool) {
+  return spawn_child(command, {.environment = environment_for(pool)}).map_error([&](std::error_code error) {
     return Error{Code::kUnavailable,
                  fmt::format("cannot start the hook {}: {}", command[0], error.message())};
   });
@@ -64,7 +77,7 @@ Result<> run_hook(const std::filesystem::path& program, const std::filesystem::p
     spdlog::warn("{} helpers stay, because the pool file names them as seeds", left);
   std::vector<std::string> command{program, pool_file, std::to_string(size), std::to_string(active)};
   command.insert(command.end(), leavers.begin(), leavers.end());
-  return spawn(command).and_then([&](pid_t pid) { return await(pid, limit); });
+  return spawn(command, pool).and_then([&](pid_t pid) { return await(pid, limit); });
 }
 
 }  // namespace tp::scaling

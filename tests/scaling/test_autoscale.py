@@ -144,10 +144,30 @@ def test_the_slurm_hook_follows_the_load(make_pool, tmp_path):
     ("3 5 job-7-0 job-8_3-1 other",
      ["scancel --state=PENDING 9_1 9_2", "scancel --batch --signal=TERM 7 8_3"])])
 def test_the_slurm_hook_counts_queued_jobs(tmp_path, arguments, calls):
-    slurm = write_commands(tmp_path, squeue="echo 9_1; echo 9_2", sbatch="echo sbatch $1",
+    slurm = write_commands(tmp_path, squeue="echo 9_1 PENDING; echo 9_2 PENDING", sbatch="echo sbatch $1",
                            scancel='echo scancel "$@"')
     output = subprocess.check_output([HOOK, "pool.toml", *arguments.split()], env=slurm, text=True)
     assert output.splitlines() == calls
+
+
+def test_the_slurm_hook_counts_a_running_job_once(tmp_path):
+    slurm = write_commands(tmp_path, squeue="echo 7 RUNNING; echo 8_1 RUNNING; echo 8_2 CONFIGURING",
+                           sbatch="echo sbatch $1")
+    slurm["TIDEPOOL_ACTIVE_HELPERS"] = "h0001\nh0002\njob-8_1-2\n"
+    done = subprocess.run([HOOK, "pool.toml", "10", "3"], env=slurm, text=True, capture_output=True)
+    assert done.stdout == "sbatch --array=1-5\n" and "no active helper: 7 8_2" in done.stderr
+
+
+def test_jobs_whose_helpers_never_join_are_not_submitted_again(make_pool, tmp_path):
+    pool = make_pool(3)
+    (tmp_path / "jobs").touch()
+    slurm = write_commands(
+        tmp_path, sbatch='seq -f "$$_%g RUNNING" "${1#--array=1-}" >>jobs',
+        squeue='echo "$TIDEPOOL_ACTIVE_HELPERS" >active; [[ $* = *PENDING* ]] || cat jobs')
+    with autoscaling(pool, tmp_path, "--min", 8, "--max", 10, "--hold", 1, "--hook", HOOK, env=slurm) as log:
+        wait_until(lambda: log.read_text().count("resizing") >= 3)
+    assert len((tmp_path / "jobs").read_text().splitlines()) == 5
+    assert (tmp_path / "active").read_text().split() == ["h0001", "h0002", "h0003"]
 
 
 def test_a_hook_that_fails_or_hangs_is_tried_again(make_pool, tmp_path):
