@@ -36,7 +36,8 @@ TIDEPOOL_API tidepool_status tidepool_results_runs(const tidepool_results* resul
 TIDEPOOL_API tidepool_status tidepool_results_timeline(const tidepool_results* results,
                                                        const char* simulation, const char*** runs,
                                                        int64_t** steps, size_t* count);
-/* JSON that lays out a run (null: the newest), or the timeline, as labelled arrays over shared axes. */
+/* JSON that lays out a run (null: the newest), or the timeline, as labelled arrays over shared axes.
+ * "left_out" has a sentence for each kind of step that it lacks, such as those before a restart. */
 TIDEPOOL_API tidepool_status tidepool_results_dataset_json(const tidepool_results* results,
                                                            const char* simulation, const char* run,
                                                            int timeline, char** json);
@@ -53,6 +54,14 @@ TIDEPOOL_API tidepool_status tidepool_results_run_steps(const tidepool_results_r
                                                         size_t* count);
 /* Whether the simulation has been closed, and so takes no more blocks. */
 TIDEPOOL_API tidepool_status tidepool_results_run_ended(const tidepool_results_run* run, int* ended);
+typedef enum tidepool_results_state {
+  TIDEPOOL_RUN_OPEN,     /* A pool is serving it, or was when it was killed. */
+  TIDEPOOL_RUN_IDLE,     /* Its writers fell silent without finishing, or its pool stopped. It may go on. */
+  TIDEPOOL_RUN_FINISHED, /* A writer declared it finished, which closed it. */
+  TIDEPOOL_RUN_CLOSED    /* Closed without that, as by `tidepool close`. */
+} tidepool_results_state;
+TIDEPOOL_API tidepool_status tidepool_results_run_state(const tidepool_results_run* run,
+                                                        tidepool_results_state* state);
 /* Waits for the first published step whose number is at least `from`. TIDEPOOL_CLOSED if the run has ended
  * without one, and TIDEPOOL_TIMEOUT if there is none in time. */
 TIDEPOOL_API tidepool_status tidepool_results_run_wait(const tidepool_results_run* run, int64_t from,

@@ -132,6 +132,12 @@ class Run {
     return ended != 0;
   }
 
+  [[nodiscard]] tidepool_results_state state() const {
+    tidepool_results_state state{};
+    check(tidepool_results_run_state(handle_.get(), &state));
+    return state;
+  }
+
   [[nodiscard]] std::string json() const {
     detail::HandedOut<char> text;
     check(tidepool_results_run_json(handle_.get(), &text.data));

@@ -1,5 +1,6 @@
 // The calls of <tidepool/results.h> on a store and its runs.
 #include "capi/reading.hpp"
+#include "reader/series.hpp"
 
 using tp::Result;
 using tp::capi::call;
@@ -84,9 +85,14 @@ tidepool_status tidepool_results_timeline(const tidepool_results* results, const
 tidepool_status tidepool_results_dataset_json(const tidepool_results* results, const char* simulation,
                                               const char* run, int timeline, char** json) {
   return call({results, simulation, json}, [&] {
-    return results->reader.series(simulation, optional_text(run), timeline != 0)
-        .and_then([](const std::vector<tp::TimelinePart>& parts) { return tp::make_dataset(parts, {}); })
-        .map([&](const tp::Dataset& dataset) { *json = hand_out(tp::describe(dataset)); });
+    const tp::SeriesChoice choice{simulation, optional_text(run), timeline != 0};
+    return tp::read_series(results->reader, choice).and_then([&](const tp::Series& series) {
+      return tp::make_dataset(series.parts, {}).map([&](const tp::Dataset& dataset) {
+        tp::Json described = tp::describe(dataset);
+        described["left_out"] = series.left_out;
+        *json = hand_out(described);
+      });
+    });
   });
 }
 
@@ -120,6 +126,13 @@ tidepool_status tidepool_results_run_steps(const tidepool_results_run* run, int6
 tidepool_status tidepool_results_run_ended(const tidepool_results_run* run, int* ended) {
   return call({run, ended},
               [&] { return run->run.closed().map([&](bool closed) { *ended = closed ? 1 : 0; }); });
+}
+
+tidepool_status tidepool_results_run_state(const tidepool_results_run* run, tidepool_results_state* state) {
+  return call({run, state}, [&] {
+    return run->run.state().map(
+        [&](tp::RunState found) { *state = static_cast<tidepool_results_state>(found); });
+  });
 }
 
 tidepool_status tidepool_results_run_wait(const tidepool_results_run* run, int64_t from, uint32_t timeout_ms,

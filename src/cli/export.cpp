@@ -1,6 +1,7 @@
 #include "cli/results_options.hpp"
 #include "export/vtk.hpp"
 #include "export/zarr.hpp"
+#include "reader/series.hpp"
 
 namespace tp::cli {
 namespace {
@@ -12,32 +13,46 @@ struct Options : RunOptions {
   std::vector<std::string> fields;
   int64_t from = INT64_MIN;
   int64_t to = INT64_MAX;
+  uint32_t wait_s = 30;
 };
 
-Result<Dataset> choose(const Options& options) {
-  Result<std::vector<TimelinePart>> parts = Reader::open(options.store).and_then([&](const Reader& reader) {
-    return reader.series(options.name, options.run, options.timeline);
+Result<Series> choose(const Options& options) {
+  const Result<Reader> reader = Reader::open(options.store);
+  if (!reader) return fail(reader.error());
+  const SeriesChoice choice{options.name, options.run, options.timeline, options.from, options.to};
+  const auto waiting = [told = false](int64_t step) mutable {
+    if (!std::exchange(told, true))
+      fmt::print(stderr, "Waiting for the pool, which has just published step {}; --wait 0 does not\n", step);
+  };
+  return await_publishing(*reader, choice, std::chrono::seconds(options.wait_s), waiting).and_then([&] {
+    return read_series(*reader, choice);
   });
-  if (!parts) return fail(parts.error());
-  for (TimelinePart& part : *parts) {
-    std::erase_if(part.steps, [&](int64_t step) { return step < options.from || step > options.to; });
-  }
-  std::erase_if(*parts, [](const TimelinePart& part) { return part.steps.empty(); });
-  if (parts->empty()) return fail(Code::kNotFound, "'{}' has no published step to export", options.name);
-  return make_dataset(*parts, options.fields);
+}
+
+Result<> write(const Options& options, const std::vector<TimelinePart>& parts) {
+  if (parts.front().steps.empty())
+    return fail(Code::kNotFound, "'{}' has no published step to export", options.name);
+  const Result<Dataset> dataset = make_dataset(parts, options.fields);
+  if (!dataset) return fail(dataset.error());
+  const std::string& folder = options.zarr.empty() ? options.vtk : options.zarr;
+  const auto write_format = options.zarr.empty() ? export_vtk : export_zarr;
+  return write_format(*dataset, folder, step_progress()).map([&] {
+    fmt::print("Wrote {} steps of {} fields to {}\n", dataset->steps.size(), dataset->variables.size(),
+               folder);
+    for (const TimelinePart& part : parts)
+      fmt::print("  steps {} of run {}\n", steps_text(part.steps), part.run.id().run);
+  });
 }
 
 Result<> export_steps(const Options& options) {
   if (options.zarr.empty() == options.vtk.empty()) {
     return fail(Code::kInvalid, "give one of --zarr FOLDER and --vtk FOLDER");
   }
-  const Result<Dataset> dataset = choose(options);
-  if (!dataset) return fail(dataset.error());
-  const std::string& folder = options.zarr.empty() ? options.vtk : options.zarr;
-  const auto write = options.zarr.empty() ? export_vtk : export_zarr;
-  return write(*dataset, folder, step_progress()).map([&] {
-    fmt::print("Wrote {} steps of {} fields to {}\n", dataset->steps.size(), dataset->variables.size(),
-               folder);
+  return choose(options).and_then([&](const Series& series) {
+    Result<> done = write(options, series.parts);
+    std::fflush(stdout);
+    for (const std::string& note : series.left_out) fmt::print(stderr, "{}.\n", note);
+    return done;
   });
 }
 
@@ -50,6 +65,8 @@ Action define(CLI::App& app) {
   app.add_option("--field", options->fields, "Only this field; may be repeated")->allow_extra_args(false);
   app.add_option("--from", options->from, "The first step to export");
   app.add_option("--to", options->to, "The last step to export");
+  app.add_option("--wait", options->wait_s, "Most seconds to wait while an open run goes on publishing")
+      ->capture_default_str();
   return [options] { return export_steps(*options); };
 }
 

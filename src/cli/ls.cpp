@@ -17,15 +17,19 @@ Result<> list_simulation(const Reader& reader, const std::string& name, Listing&
   const Result<std::vector<Run>> runs = reader.runs(name);
   if (!runs) return fail(runs.error());
   for (const Run& run : *runs) {
-    const Result<bool> closed = run.closed();
-    if (!closed) return fail(closed.error());
+    const Result<RunState> state = run.state();
+    if (!state) return fail(state.error());
     const Result<std::vector<int64_t>> steps = run.steps();
     if (!steps) return fail(steps.error());
     std::vector<std::string> fields;
     for (const FieldSpec& field : run.declaration().fields) fields.push_back(field.name);
-    listing.json.push_back(
-        {{"name", name}, {"run", run.id().run}, {"closed", *closed}, {"steps", *steps}, {"fields", fields}});
-    listing.rows.push_back({name, run.id().run, *closed ? "closed" : "open", steps_text(*steps),
+    listing.json.push_back({{"name", name},
+                            {"run", run.id().run},
+                            {"closed", is_closed(*state)},
+                            {"state", name_of(*state)},
+                            {"steps", *steps},
+                            {"fields", fields}});
+    listing.rows.push_back({name, run.id().run, name_of(*state), steps_text(*steps),
                             fmt::format("{}", fmt::join(fields, ", "))});
   }
   return {};

@@ -51,7 +51,7 @@ void print_published(const FieldResult& field, const Json& described) {
 
 void print_text(const Run& run, const Json& json, const std::optional<Step>& step) {
   fmt::print("{}, run {}: {}\npublished steps: {}\n", run.id().name, run.id().run,
-             json["closed"].get<bool>() ? "closed" : "open", steps_text(json["steps"]));
+             json["state"].get<std::string>(), steps_text(json["steps"]));
   if (step) {
     const StepLabel& label = step->manifest().label;
     fmt::print("step {}{}{}\n", step->number(), label.cycle ? fmt::format(", cycle {}", *label.cycle) : "",
@@ -88,8 +88,8 @@ Result<> write_attachments(const Step& step, const std::filesystem::path& folder
 Result<> show(const Options& options) {
   const Result<Run> run = options.open();
   if (!run) return fail(run.error());
-  const Result<bool> closed = run->closed();
-  if (!closed) return fail(closed.error());
+  const Result<RunState> state = run->state();
+  if (!state) return fail(state.error());
   const Result<std::vector<int64_t>> steps = run->steps();
   if (!steps) return fail(steps.error());
 
@@ -100,7 +100,10 @@ Result<> show(const Options& options) {
     step = *found;
   }
   Json json = describe(run->info());
-  json.update({{"closed", *closed}, {"steps", *steps}, {"step", step ? describe(*step) : Json()}});
+  json.update({{"closed", is_closed(*state)},
+               {"state", name_of(*state)},
+               {"steps", *steps},
+               {"step", step ? describe(*step) : Json()}});
   if (options.json) {
     fmt::print("{}\n", json_text(json));
   } else {

@@ -10,6 +10,7 @@
 #include "base/parallel.hpp"
 #include "export/arrays.hpp"
 #include "reader/describe.hpp"
+#include "reader/units.hpp"
 
 namespace tp {
 namespace {
@@ -140,7 +141,8 @@ class ZarrWriter {
   void declare_variable(const Variable& variable) {
     const FieldSpec& field = variable.field;
     Json attributes = Json::object();
-    if (!field.units.empty()) attributes["units"] = field.units;
+    if (!field.units.empty()) attributes["units"] = cf_units(field.units);
+    if (is_undated(field.units)) attributes["declared_units"] = field.units;
     if (file_name_for(field.name) != field.name) attributes["long_name"] = field.name;
     std::vector<std::string> labels{dataset_.time_name, dataset_.cycle_name};
     std::erase(labels, "");

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "reader/figures.hpp"
+#include "reader/units.hpp"
 
 namespace tp {
 namespace {
@@ -123,6 +124,7 @@ Json describe(const Dataset& dataset) {
   for (const Variable& variable : dataset.variables) {
     Json& json = variables[variable.field.name] = describe(variable.field);
     json["axes"] = variable.axes;
+    json["undated"] = is_undated(variable.field.units);
     json["tile"] = own_axes(variable.field, variable.tile);
   }
   const Json names{{"step", dataset.step_name}, {"time", dataset.time_name}, {"cycle", dataset.cycle_name}};

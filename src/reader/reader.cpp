@@ -84,35 +84,27 @@ Result<Run> Reader::run(const std::string& name, const std::optional<std::string
 }
 
 Result<std::vector<TimelinePart>> Reader::timeline(const std::string& name) const {
-  const Result<std::vector<Run>> all = runs(name);
-  if (!all) return fail(all.error());
-  std::vector<TimelinePart> parts;
-  for (const Run& run : *all) {
-    const Result<std::vector<bool>> present = list_published(*store_, run.id());
-    if (!present) return fail(present.error());
-    if (present->empty()) continue;
-    // Deleted steps count as published: deleting them must not bring an abandoned run's steps back.
-    const int64_t first = run.declaration().first_step;
-    for (TimelinePart& older : parts) std::erase_if(older.steps, [&](int64_t step) { return step >= first; });
-    parts.push_back({run, step_numbers(run.declaration(), *present)});
-  }
-  std::erase_if(parts, [](const TimelinePart& part) { return part.steps.empty(); });
-  return parts;
+  return runs(name).and_then([this](const std::vector<Run>& all) { return timeline(all); });
 }
 
-Result<std::vector<TimelinePart>> Reader::series(const std::string& name,
-                                                 const std::optional<std::string>& id,
-                                                 bool across_runs) const {
-  if (across_runs && id) return fail(Code::kInvalid, "ask for one run or for the timeline, not for both");
-  if (across_runs) {
-    Result<std::vector<TimelinePart>> found = timeline(name);
-    if (!found || !found->empty()) return found;
+Result<std::vector<TimelinePart>> Reader::timeline(const std::vector<Run>& runs) const {
+  std::vector<TimelinePart> parts;
+  std::optional<int64_t> replaced_from;
+  const auto replaced = [&](int64_t step) { return replaced_from && step >= *replaced_from; };
+  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
+    const int64_t first = run->declaration().first_step;
+    if (replaced(first)) continue;
+    const Result<std::vector<bool>> present = list_published(*store_, run->id());
+    if (!present) return fail(present.error());
+    // Deleted steps count as published: deleting them must not bring an abandoned run's steps back.
+    if (present->empty()) continue;
+    std::vector<int64_t> steps = step_numbers(run->declaration(), *present);
+    std::erase_if(steps, replaced);
+    if (!steps.empty()) parts.push_back({*run, std::move(steps)});
+    replaced_from = first;
   }
-  return run(name, id).and_then([](const Run& only) {
-    return only.steps().map([&](const std::vector<int64_t>& steps) {
-      return std::vector<TimelinePart>{{only, steps}};
-    });
-  });
+  std::ranges::reverse(parts);
+  return parts;
 }
 
 }  // namespace tp

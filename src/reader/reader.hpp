@@ -36,10 +36,8 @@ class Reader {
   // One ascending sequence of steps across the runs of a job that restarted from checkpoints. Once a run
   // has published, it replaces every older run from its first step on. No part is empty.
   [[nodiscard]] Result<std::vector<TimelinePart>> timeline(const std::string& name) const;
-  // The timeline if `across_runs`, or else the steps of run(name, id). Has at least one part, even if empty.
-  [[nodiscard]] Result<std::vector<TimelinePart>> series(const std::string& name,
-                                                         const std::optional<std::string>& id,
-                                                         bool across_runs) const;
+  // The same, from what runs() returned.
+  [[nodiscard]] Result<std::vector<TimelinePart>> timeline(const std::vector<Run>& runs) const;
 
  private:
   std::shared_ptr<Store> store_;

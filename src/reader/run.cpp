@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "format/layout.hpp"
+#include "store/claims.hpp"
 
 namespace tp {
 namespace {
@@ -17,6 +18,10 @@ StepIndex index_from(const Declaration& declaration, int64_t from) {
 }
 
 }  // namespace
+
+const char* name_of(RunState state) {
+  return std::array{"open", "idle", "finished", "closed"}.at(static_cast<size_t>(state));
+}
 
 std::string deleted_marker(const RunId& run) { return layout::run_folder(run) + "/deleted"; }
 
@@ -50,9 +55,25 @@ Result<Step> Run::step(int64_t number) const {
   return Step(store_, info_, std::move(*present));
 }
 
-Result<bool> Run::closed() const { return exists(layout::closed(id())); }
+Result<bool> Run::closed() const { return has_file(*store_, layout::closed(id())); }
 
-Result<bool> Run::deleted() const { return exists(deleted_marker(id())); }
+Result<bool> Run::deleted() const { return has_file(*store_, deleted_marker(id())); }
+
+Result<RunState> Run::state() const {
+  const Result<bool> ended = closed();
+  if (!ended) return fail(ended.error());
+  if (*ended) {
+    return has_file(*store_, layout::run_folder(id()) + "/finished").map([](bool finished) {
+      return finished ? RunState::kFinished : RunState::kClosed;
+    });
+  }
+  const Result<StoredSnapshot> newest = read_newest_snapshot(*store_, id());
+  if (!newest) return fail(newest.error());
+  if (newest->generation == 0) return RunState::kOpen;
+  return currency_of(*store_, id(), *newest).map([](Currency currency) {
+    return currency == Currency::kCurrent ? RunState::kIdle : RunState::kOpen;
+  });
+}
 
 Result<int64_t> Run::wait(int64_t from, std::chrono::milliseconds timeout) const {
   using std::chrono::milliseconds;
@@ -72,12 +93,6 @@ Result<int64_t> Run::wait(int64_t from, std::chrono::milliseconds timeout) const
     }
     std::this_thread::sleep_for(std::min(left, kPollInterval));
   }
-}
-
-Result<bool> Run::exists(const std::string& key) const {
-  const Result<Buffer> file = store_->read_all(key);
-  if (!file && file.error().code != Code::kNotFound) return fail(file.error());
-  return file.has_value();
 }
 
 // Polling looks at one manifest's first byte, however long the run is. Only a tombstone calls for a listing.

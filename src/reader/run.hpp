@@ -8,6 +8,17 @@
 
 namespace tp {
 
+// The values are those of tidepool_results_state.
+enum class RunState : uint8_t {
+  kOpen,      // A pool is serving it, or was when it was killed.
+  kIdle,      // No pool is: its writers fell silent without finishing, or the pool stopped. It may go on.
+  kFinished,  // A writer declared it finished, which closed it.
+  kClosed,    // Closed by someone else.
+};
+
+const char* name_of(RunState state);
+inline bool is_closed(RunState state) { return state == RunState::kFinished || state == RunState::kClosed; }
+
 class Run {
  public:
   Run(std::shared_ptr<Store> store, RunInfo info);
@@ -24,6 +35,7 @@ class Run {
 
   // True once the run takes no more blocks.
   [[nodiscard]] Result<bool> closed() const;
+  [[nodiscard]] Result<RunState> state() const;
   // True once the whole run has been deleted.
   [[nodiscard]] Result<bool> deleted() const;
 
@@ -32,7 +44,6 @@ class Run {
   [[nodiscard]] Result<int64_t> wait(int64_t from, std::chrono::milliseconds timeout) const;
 
  private:
-  [[nodiscard]] Result<bool> exists(const std::string& key) const;
   [[nodiscard]] Result<std::optional<int64_t>> first_published(int64_t from) const;
 
   std::shared_ptr<Store> store_;

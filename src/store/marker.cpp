@@ -1,7 +1,6 @@
 #include "store/marker.hpp"
 
 #include <algorithm>
-#include <functional>
 
 #include "format/layout.hpp"
 #include "store/results.hpp"
@@ -12,12 +11,33 @@
 namespace tp {
 namespace {
 
-// Version 0.1.0 left no marker in a bucket. What cannot be read counts as a store, and reports its own error.
-bool shows_store(Store& store, const StoreEntry& entry) {
-  const std::optional<std::string> name = layout::unescape(entry.name);
-  if (!entry.is_folder || !name) return entry.name == kStoreMarker || entry.name == kShardMarker;
-  const Result<std::vector<RunInfo>> runs = list_runs(store, *name);
-  return !runs || !runs->empty();
+// What cannot be read counts as a run, and reports its own error.
+bool shows_run(Store& store, const std::string& folder) {
+  return has_file(store, folder + "/declaration").value_or(true);
+}
+
+// Version 0.1.0 left no marker in a bucket, so a simulation counts too. Each look is a request, and a
+// simulation's own folder can have thousands of runs: the first one settles either question.
+bool shows_store(Store& store, const std::vector<StoreEntry>& entries) {
+  const auto is_marker = [](const StoreEntry& entry) {
+    return entry.name == kStoreMarker || entry.name == kShardMarker;
+  };
+  const auto is_named = [](const StoreEntry& entry) {
+    return entry.is_folder && layout::unescape(entry.name);
+  };
+  if (std::ranges::any_of(entries, is_marker)) return true;
+  for (const StoreEntry& entry : entries) {
+    if (!is_named(entry)) continue;
+    const Result<std::vector<StoreEntry>> inside = store.list(entry.name);
+    if (!inside) return true;
+    for (const StoreEntry& child : *inside) {
+      if (!child.is_folder && child.name == "declaration") return false;
+    }
+    for (const StoreEntry& child : *inside) {
+      if (is_named(child) && shows_run(store, entry.name + '/' + child.name)) return true;
+    }
+  }
+  return false;
 }
 
 bool is_whole_bucket(const std::string& location) {
@@ -43,7 +63,7 @@ Result<> check_holds_store(Store& store, const std::string& location) {
   const Result<std::vector<StoreEntry>> entries = store.list("");
   // A policy may let a reader list only its own simulation.
   if (!entries || (entries->empty() && is_whole_bucket(location))) return {};
-  if (std::ranges::any_of(*entries, std::bind_front(shows_store, std::ref(store)))) return {};
+  if (shows_store(store, *entries)) return {};
   return fail(Code::kNotFound,
               "there is no store at '{}': it has neither a simulation nor the file {}; is the prefix right?",
               location, kStoreMarker);

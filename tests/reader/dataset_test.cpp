@@ -1,6 +1,7 @@
 #include "reader/dataset.hpp"
 
 #include "fixture.hpp"
+#include "reader/series.hpp"
 
 namespace tp::testing {
 namespace {
@@ -10,7 +11,7 @@ using ::testing::HasSubstr;
 class Layout : public WithStore {
  protected:
   Result<Dataset> timeline(const std::vector<std::string>& fields = {}) {
-    return make_dataset(reader.series("sim", {}, true).value(), fields);
+    return make_dataset(read_series(reader, {.name = "sim", .timeline = true})->parts, fields);
   }
 };
 

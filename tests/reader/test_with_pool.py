@@ -157,3 +157,23 @@ def test_a_pool_with_no_run_is_empty_and_a_bare_mount_point_is_an_error(pool):
         xarray.open_dataset(pool.store / "jet", engine="tidepool")
     for command in ["ls"], ["verify", "--record", "unread"]:
         assert "is it mounted" in pool.refusal(*command)
+
+
+def test_units_that_only_look_like_a_date_do_not_break_an_export(shared_pool, client, tmp_path):
+    units = {"age": "s since ignition", "date": "days since 2000-01-01", "wait": "seconds"}
+    sim = client.open("timed", fields={name: tidepool.Field((2,), "float64", 1, lossless=True, units=text)
+                                       for name, text in units.items()})
+    for name in units:
+        sim.put(0, name, 0, (0,), np.array([1.0, 2.0]))
+    sim.flush(60)
+    shared_pool.run("close", "timed")
+    shared_pool.run("export", "timed", "--zarr", tmp_path)
+    exported = xarray.open_zarr(tmp_path)
+    assert exported["age"].attrs == {"units": "s after ignition", "declared_units": "s since ignition"}
+    plain, decoded = (xarray.open_dataset(shared_pool.store / "timed", engine="tidepool", **options)
+                      for options in ({}, {"decode_times": True, "decode_timedelta": True}))
+    assert {name: field.attrs["units"] for name, field in plain.items()} == units
+    assert decoded["age"].attrs["units"] == units["age"] and decoded["wait"][0, 1] == np.timedelta64(2, "s")
+    for dataset in exported, decoded:
+        assert_array_equal(dataset["age"], [[1, 2]])
+        assert dataset["date"][0, 0] == np.datetime64("2000-01-02")

@@ -1,4 +1,5 @@
 import pickle
+import shutil
 
 import numpy as np
 import pytest
@@ -7,6 +8,8 @@ from numpy.testing import assert_array_equal
 
 import tidepool
 from reader import sample
+
+pytestmark = pytest.mark.filterwarnings("ignore::tidepool.LeftOutWarning")
 
 
 def open_jet(store, **options):
@@ -77,3 +80,26 @@ def test_fields_keep_names_that_axes_would_take(store):
     awkward = xarray.open_dataset(folder, engine="tidepool")
     assert sorted(awkward.data_vars) == sorted(sample.AWKWARD_FIELDS)
     assert awkward["x"].dims == ("step_", "z", "y", "x_")
+
+
+@pytest.mark.parametrize("lazily", [{"chunks": {}}, {}])
+def test_dask_tells_apart_runs_that_the_same_arguments_opened(own_store, tmp_path, lazily):
+    def newest():
+        jet = xarray.open_dataset(own_store, engine="tidepool", simulation="jet", **lazily)
+        return jet.chunk()["rho"].isel(step=0, drop=True)
+
+    (own_store / "jet/first/manifests/000000000003").unlink()  # So that both runs have one shape.
+    shutil.move(own_store / "jet/again", tmp_path)
+    old = newest()
+    shutil.move(tmp_path / "again", own_store / "jet")
+    assert_array_equal(newest() - old, sample.jet("rho", 100) - sample.jet("rho", 0, "first"))
+
+
+@pytest.mark.parametrize("keyword", ["decode_cf", "decode_times", "decode_timedelta", "decode_coords",
+                                     "concat_characters", "use_cftime"])
+@pytest.mark.parametrize("value", [True, False])
+def test_the_usual_keywords(store, keyword, value):
+    sea = open_jet(store, timeline=True, **{keyword: value})["sea"]
+    raw = (keyword, value) == ("decode_cf", False)
+    assert_array_equal(sea, sample.jet_timeline("sea", 1e20 if raw else np.nan))
+    assert "time" in sea.coords

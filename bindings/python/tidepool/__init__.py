@@ -3,13 +3,13 @@
 from ._declaration import Field
 from ._library import VERSION as __version__, last_error
 from ._writing import Outcome, Pool, Simulation, connect
-from .errors import (Closed, Conflict, Corrupt, Denied, Error, Invalid, InvalidBlock, NotFound, Timeout,
-                     Unavailable)
+from .errors import (Closed, Conflict, Corrupt, Denied, Error, Invalid, InvalidBlock, LeftOutWarning,
+                     NotFound, Timeout, Unavailable)
 from .reading import FieldArray, FieldInfo, Results, Run, Step, Timeline, results
 
 __all__ = [
     "Field", "Outcome", "Pool", "Simulation", "connect", "last_error",
     "Closed", "Conflict", "Corrupt", "Denied", "Error", "Invalid", "InvalidBlock", "NotFound", "Timeout",
-    "Unavailable", "__version__",
+    "Unavailable", "LeftOutWarning", "__version__",
     "FieldArray", "FieldInfo", "Results", "Run", "Step", "Timeline", "results",
 ]

@@ -39,3 +39,7 @@ class Unavailable(Error):
 
 class Timeout(Error, TimeoutError):
     """The time given ran out."""
+
+
+class LeftOutWarning(UserWarning):
+    """A dataset lacks steps of its simulation. The message says which, and how to get them."""

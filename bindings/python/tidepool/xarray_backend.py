@@ -4,7 +4,9 @@ import functools
 import math
 import os
 import urllib.parse
-from collections.abc import Iterable, Mapping
+import uuid
+import warnings
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -13,7 +15,7 @@ from numpy.typing import NDArray
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
-from .errors import Unavailable
+from .errors import LeftOutWarning, Unavailable
 from .reading import FieldInfo
 from .reading._indexing import split_index
 from .reading._native import Missing, RunHandle, StepHandle, StoreHandle
@@ -81,21 +83,54 @@ def _split(path: str) -> tuple[str, str]:
     return other_shards + bar + parent + mark + query, urllib.parse.unquote(last)
 
 
-def _find(path: str) -> tuple[StoreHandle, str, str | None]:
-    """The store, simulation and run that STORE/NAME or STORE/NAME/RUN stands for."""
+def _find(path: str, run: str | None, timeline: bool) -> tuple[StoreHandle, Any]:
+    """The store and the layout that STORE/NAME or STORE/NAME/RUN stands for. A named run costs no others."""
     parent, last = _split(path)
     try:
         store = StoreHandle(parent)
-        store.runs(last)
-        return store, last, None
-    except _NO_SIMULATION as not_a_simulation:
-        location, name = _split(parent)
-        try:
-            store = StoreHandle(location)
-            store.runs(name)
-        except _NO_SIMULATION:
-            raise not_a_simulation from None
-        return store, name, last
+        return store, store.dataset(last, run, timeline)
+    except _NO_SIMULATION as error:
+        as_simulation = error
+    location, name = _split(parent)
+    try:
+        store = StoreHandle(location)
+    except _NO_SIMULATION:
+        raise as_simulation from None
+    try:
+        if run not in (None, last):
+            raise ValueError(f"the path names run {last!r}, but `run` is {run!r}")
+        return store, store.dataset(name, last, timeline)
+    except _NO_SIMULATION:
+        if name in store.simulations():
+            raise
+        raise as_simulation from None
+
+
+class _Field(xarray.Variable):
+    """xarray names dask's chunks after the arguments of open_dataset, and dask takes equal names for equal
+    values. But the same arguments open another run as soon as there is one. So each gets a name of its own.
+    """
+
+    __slots__ = ()
+
+    def chunk(self, *args: Any, **options: Any) -> Any:
+        naming = options.get("from_array_kwargs") or options  # Where the name goes depends on the version.
+        naming["name"] = f"tidepool-{uuid.uuid4().hex}"
+        return xarray.Variable(self.dims, self._data, self.attrs, self.encoding).chunk(*args, **options)
+
+
+def _decode(dataset: xarray.Dataset, **options: Any) -> xarray.Dataset:
+    """Applies the CF conventions, except to units that only look like a date's."""
+    labels = list(dataset.coords)
+    undated = {name: variable.attrs.pop("units") for name, variable in dataset.variables.items()
+               if variable.encoding.pop("undated", False)}
+    decoded = xarray.decode_cf(dataset, **options)
+    decoded = decoded.set_coords([label for label in labels if label in decoded.variables])
+    for name in undated.keys() & decoded.variables.keys():
+        decoded.variables[name].attrs["units"] = undated[name]
+    fields = {name: _Field(field.dims, field.variable._data, field.attrs, field.encoding)
+              for name, field in decoded.data_vars.items()}
+    return decoded.assign(fields)
 
 
 def _coordinates(layout: Mapping[str, Any]) -> dict[str, Any]:
@@ -118,35 +153,39 @@ def _variable(steps: _Steps, name: str, described: Mapping[str, Any], step_axis:
         attributes["_FillValue"] = info.dtype.type(info.fill_value)
     values = indexing.LazilyIndexedArray(_FieldOverSteps(steps, name, info))
     chunks = dict(zip(axes, (1, *described["tile"])))
-    return xarray.Variable(axes, values, attributes, {"preferred_chunks": chunks})
+    encoding = {"preferred_chunks": chunks, "undated": described["undated"]}
+    return xarray.Variable(axes, values, attributes, encoding)
 
 
 class TidepoolBackend(BackendEntrypoint):
     """Opens the newest run, the one that `run` or STORE/NAME/RUN names, or the `timeline` across runs.
 
     With `simulation`, the path is the store's own.
-    As elsewhere in xarray, fill values read as NaN unless `mask_and_scale` is False.
+    As elsewhere in xarray, fill values read as NaN unless `mask_and_scale` is False. Values with units of
+    time stay numbers unless `decode_times` or `decode_timedelta` is given.
     """
 
     description = "Open the results of a simulation in a Tidepool store"
-    open_dataset_parameters = ("filename_or_obj", "drop_variables", "mask_and_scale", "simulation", "run",
-                               "timeline")
+    open_dataset_parameters = ("filename_or_obj", "drop_variables", "mask_and_scale", "decode_times",
+                               "decode_timedelta", "decode_coords", "concat_characters", "use_cftime",
+                               "simulation", "run", "timeline")
 
     def open_dataset(  # type: ignore[override]
-        self, filename_or_obj: str | os.PathLike[str], *, drop_variables: str | Iterable[str] | None = None,
-        mask_and_scale: bool = True, simulation: str | None = None, run: str | int | None = None,
-        timeline: bool = False,
+        self, filename_or_obj: str | os.PathLike[str], *, simulation: str | None = None,
+        run: str | int | None = None, timeline: bool = False, decode_times: Any = False,
+        decode_timedelta: Any = False, **decoding: Any,
     ) -> xarray.Dataset:
-        path = os.fspath(filename_or_obj)
-        store, name, run_in_path = (StoreHandle(path), simulation, None) if simulation else _find(path)
-        if run is not None and run_in_path not in (None, str(run)):
-            raise ValueError(f"the path names run {run_in_path!r}, but `run` is {run!r}")
-        layout = store.dataset(name, run_in_path if run is None else str(run), timeline)
+        path, run = os.fspath(filename_or_obj), None if run is None else str(run)
+        if simulation:
+            store = StoreHandle(os.path.expanduser(path))
+            layout = store.dataset(simulation, run, timeline)
+        else:
+            store, layout = _find(path, run, timeline)
+        name = layout["name"]
+        for note in layout["left_out"]:
+            warnings.warn(note, LeftOutWarning, stacklevel=3)
         steps = _Steps(store, name, [(step["run"], step["step"]) for step in layout["steps"]])
         variables = {field: _variable(steps, field, described, layout["names"]["step"])
                      for field, described in layout["variables"].items()}
         dataset = xarray.Dataset(variables, _coordinates(layout), {"simulation": name})
-        labels = list(dataset.coords)
-        decoded = xarray.decode_cf(dataset, mask_and_scale=mask_and_scale, drop_variables=drop_variables,
-                                   decode_times=False, decode_timedelta=False)
-        return decoded.set_coords([label for label in labels if label in decoded.variables])
+        return _decode(dataset, decode_times=decode_times, decode_timedelta=decode_timedelta, **decoding)

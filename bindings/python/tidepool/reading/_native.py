@@ -46,6 +46,7 @@ _run_open = _bind("run_open", _P, c_char_p, c_char_p, _P)
 _run_json = _bind("run_json", _P, _P)
 _run_steps = _bind("run_steps", _P, _P, _P)
 _run_ended = _bind("run_ended", _P, _P)
+_run_state = _bind("run_state", _P, _P)
 _run_wait = _bind("run_wait", _P, c_int64, c_uint32, _P)
 _step_open = _bind("step_open", _P, c_int64, _P)
 _step_json = _bind("step_json", _P, _P)
@@ -125,6 +126,9 @@ class RunHandle:
 
     def ended(self) -> bool:
         return bool(_out(c_int, _run_ended, self.pointer))
+
+    def state(self) -> str:
+        return ("open", "idle", "finished", "closed")[int(_out(c_int, _run_state, self.pointer))]
 
     def wait(self, first: int, timeout_ms: int) -> int:
         return int(_out(c_int64, _run_wait, self.pointer, first, timeout_ms))

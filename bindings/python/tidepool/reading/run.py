@@ -31,6 +31,14 @@ class Run(Series):
         """Whether the run has been closed, and so takes no more blocks."""
         return self._handle.ended()
 
+    def state(self) -> str:
+        """How the run stands.
+
+        "open": a pool is serving it. "idle": its writers fell silent without finishing, or its pool stopped.
+        "finished": a writer declared it finished. "closed": it was closed without that.
+        """
+        return self._handle.state()
+
     def __getitem__(self, number: int) -> Step:
         return Step(StepHandle(self._handle, step_number(number)))
 

@@ -1,0 +1,77 @@
+"""What opening costs on S3, where each look is a request."""
+
+import http.server
+import shutil
+import threading
+import urllib.parse
+
+import pytest
+import xarray
+from numpy.testing import assert_array_equal
+
+from reader import sample
+
+
+class FolderAsBucket(http.server.BaseHTTPRequestHandler):
+    """Answers GET of a key or a listing from `server.folder`, and notes it in `server.asked`."""
+
+    def do_GET(self):
+        self.server.asked.append(self.path)
+        url = urllib.parse.urlsplit(self.path)
+        query = dict(urllib.parse.parse_qsl(url.query))
+        file = self.server.folder / urllib.parse.unquote(url.path).lstrip("/")
+        if "list-type" in query:
+            prefix = query.get("prefix", "")
+            entries = "".join(
+                f"<CommonPrefixes><Prefix>{prefix}{path.name}/</Prefix></CommonPrefixes>" if path.is_dir()
+                else f"<Contents><Key>{prefix}{path.name}</Key><Size>{path.stat().st_size}</Size></Contents>"
+                for path in sorted((file / prefix).glob("*")))
+            self.answer(200, f"<ListBucketResult><IsTruncated>false</IsTruncated>{entries}"
+                             "</ListBucketResult>".encode())
+        elif not file.is_file():
+            self.answer(404, b"<Error><Code>NoSuchKey</Code></Error>")
+        elif "Range" in self.headers:
+            first, last = self.headers["Range"].removeprefix("bytes=").split("-")
+            self.answer(206, file.read_bytes()[int(first):int(last) + 1 if last else None])
+        else:
+            self.answer(200, file.read_bytes())
+
+    def answer(self, status, body):
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture(scope="module")
+def bucket(store, tmp_path_factory):
+    """The store `bucket/store`, in which `jet` has 300 runs."""
+    folder = tmp_path_factory.mktemp("s3")
+    shutil.copytree(store / "jet/again", folder / "bucket/store/jet/again")
+    for run in range(299):
+        (folder / f"bucket/store/jet/{run}").symlink_to(store / "jet/first")
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), FolderAsBucket) as server:
+        server.folder = folder
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.mark.parametrize("marked", [True, False])
+@pytest.mark.parametrize("path, options", [
+    ("/jet/again", {}), ("/jet", {"run": "again"}), ("", {"simulation": "jet", "run": "again"})])
+def test_a_named_run_opens_without_a_look_at_the_others(bucket, monkeypatch, path, options, marked):
+    for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
+        monkeypatch.setenv(name, "test")
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    marker = bucket.folder / "bucket/store/.tidepool-store"
+    marker.touch() if marked else marker.unlink(missing_ok=True)
+    bucket.asked = []
+    location = f"s3://bucket/store{path}?endpoint=http://127.0.0.1:{bucket.server_port}"
+    jet = xarray.open_dataset(location, engine="tidepool", **options)
+    others = [request for request in bucket.asked if "/manifests/" not in request]
+    assert len(others) <= (12 if marked else 15), others
+    assert_array_equal(jet["rho"][-1], sample.jet("rho", 200))
