@@ -44,7 +44,7 @@ Result<PoolFile> read_operator_file(const std::filesystem::path& path) {
 }
 
 EtcdConfig etcd_config(const PoolFile& pool) {
-  return {pool.etcd_endpoints, pool.etcd_prefix, pool.etcd_ca_file, pool.etcd_cert_file, pool.etcd_key_file};
+  return {pool.etcd_endpoints, pool.etcd_prefix, pool.etcd_ca_file, pool.etcd_cert_file, pool.etcd_key_file, pool.etcd_user, pool.etcd_password_file};
 }
 
 Result<> check_etcd(const PoolFile& pool) {
@@ -52,8 +52,8 @@ Result<> check_etcd(const PoolFile& pool) {
   const std::unique_ptr<EventLoop> loop = EventLoop::create();
   const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
   Result<> answered;
-  kv->transact({.deletes = {"probe"}}, [&](const Result<KvOutcome>& outcome) {
-    if (!outcome) answered = fail(outcome.error().code, "etcd does not answer: {}", outcome.error().message);
+  kv->transact(write_probe(), [&](const Result<KvOutcome>& outcome) {
+    if (!outcome) answered = fail(outcome.error().code, "cannot use etcd: {}", outcome.error().message);
     loop->stop();
   });
   loop->run();

@@ -12,7 +12,7 @@ Result<PoolFile> read_operator_file(const std::filesystem::path& path);
 
 EtcdConfig etcd_config(const PoolFile& pool);
 
-// Succeeds if etcd has a quorum and accepts the pool's certificate. Blocks for about two seconds at most.
+// Succeeds if etcd has a quorum and space, and lets the pool write. Blocks for about two seconds at most.
 Result<> check_etcd(const PoolFile& pool);
 
 // Succeeds if the store can be written, and creates files exclusively. Leaves its marker. Blocks.

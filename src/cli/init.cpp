@@ -25,7 +25,7 @@ Result<PoolFile> complete(PoolFile pool) {
   }
   if (pool.store.empty()) return fail(Code::kInvalid, "--store is empty");
   pool.store = absolute_store(pool.store, fs::current_path());
-  for (std::string* file : {&pool.etcd_ca_file, &pool.etcd_cert_file, &pool.etcd_key_file}) {
+  for (std::string* file : {&pool.etcd_ca_file, &pool.etcd_cert_file, &pool.etcd_key_file, &pool.etcd_password_file}) {
     if (!file->empty()) *file = fs::absolute(*file);
   }
   if (pool.etcd_prefix.empty()) pool.etcd_prefix = "/tidepool-" + key_to_hex(random_key()).substr(0, 12);
@@ -47,9 +47,10 @@ Result<> run(const Options& options) {
   }
   fs::create_directories(options.dir);
   if (Result<> written = write_pool_file(file, *pool); !written) return written;
-  if (pool->etcd_cert_file.empty())
+  if (pool->etcd_cert_file.empty() && pool->etcd_user.empty()) {
     fmt::print(stderr,
-               "Warning: etcd takes no client certificate, so anyone who reaches it controls the pool.\n");
+               "Warning: etcd takes no client certificate or password, so anyone who reaches it controls the pool.\n");
+  }
   fmt::print("Wrote {0}. On each machine, start helpers with:\n  tidepool helper {0} --dir LOCAL_FOLDER\n",
              file.string());
   return {};
@@ -69,6 +70,11 @@ Action define(CLI::App& app) {
   CLI::Option* key = app.add_option("--etcd-key", pool.etcd_key_file, "PEM file of its key");
   cert->check(CLI::ExistingFile)->needs(key);
   key->check(CLI::ExistingFile)->needs(cert);
+  CLI::Option* user = app.add_option("--etcd-user", pool.etcd_user, "If etcd has authentication on");
+  CLI::Option* password =
+      app.add_option("--etcd-password-file", pool.etcd_password_file, "A file whose first line is the password");
+  user->needs(password);
+  password->check(CLI::ExistingFile)->needs(user);
   app.add_option("--etcd-prefix", pool.etcd_prefix, "Where the pool's keys go in etcd [a fresh one]");
   app.add_flag("--offline", options->offline, "Do not try etcd and the store from this machine");
   return [options] { return run(*options); };

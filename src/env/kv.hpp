@@ -39,6 +39,9 @@ struct KvTransaction {
   std::vector<std::string> deletes;
 };
 
+// Changes nothing, since its condition never holds, but etcd refuses it whenever it would refuse a write.
+inline KvTransaction write_probe() { return {.unchanged = {{"probe", -1}}, .puts = {{"probe", ""}}}; }
+
 struct KvOutcome {
   bool won = false;
   Revision revision = 0;  // The store's revision after the transaction.

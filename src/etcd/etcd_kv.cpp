@@ -37,9 +37,11 @@ class EtcdKv final : public Kv {
     Task call = gateway_.call(std::move(request), kTransactionLimit);
     const Result<Reply> reply = co_await call;
     if (reply && watcher_) watcher_->expect(reply->revision);
-    const Result<KvOutcome> outcome = reply.map([](const Reply& one) {
+    Result<KvOutcome> outcome = reply.map([](const Reply& one) {
       return KvOutcome{one.succeeded, one.revision};
     });
+    // etcd's operator can mend that, so it is no verdict on the rank or operator whose request this serves.
+    if (!outcome && outcome.error().code == Code::kDenied) outcome.error().code = Code::kUnavailable;
     courier_.deliver([done = std::move(done), outcome] { done(outcome); });
   }
 

@@ -14,6 +14,8 @@ struct EtcdConfig {
   std::string ca_file;  // PEM files, for https endpoints.
   std::string cert_file;
   std::string key_file;
+  std::string user;  // For an etcd with authentication on.
+  std::string password_file;
 };
 
 // Returns at once, and connects in the background. `loop.post()` must be thread-safe.

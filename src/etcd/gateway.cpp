@@ -18,29 +18,54 @@ Gateway::Gateway(Loop& loop, const EtcdConfig& config)
       endpoints_(config.endpoints),
       messages_(config.prefix),
       http_(loop, config),
-      epoch_(static_cast<uint32_t>(loop.random())) {
+      epoch_(static_cast<uint32_t>(loop.random())),
+      login_(loop, config, [this](Request login) { return send(std::move(login), loop_.now() + 2 * patience(), ""); }) {
   if (endpoints_.empty()) endpoints_.emplace_back();  // Every call then fails, and says so.
   for (std::string& url : endpoints_) {
     while (url.ends_with('/')) url.pop_back();
   }
 }
 
-HttpRequest Gateway::addressed(const Request& request, Duration timeout) const {
-  return {endpoint().empty() ? "" : endpoint() + request.path, request.body, timeout, request.at_most_once,
-          patience() * 9 / 10};
+HttpRequest Gateway::addressed(const Request& request, Duration timeout, std::string token) const {
+  return {.url = endpoint().empty() ? "" : endpoint() + request.path,
+          .body = request.body,
+          .timeout = timeout,
+          .at_most_once = request.at_most_once,
+          .connect_timeout = patience() * 9 / 10,
+          .authorization = std::move(token)};
 }
 
 Task<Result<Reply>> Gateway::call(Request request, Duration timeout) {
   const Instant deadline = loop_.now() + timeout;
+  for (bool first = true;; first = false) {
+    const Result<> ready = co_await login_.ready(deadline);
+    Result<Reply> reply = ready.map([] { return Reply(); });
+    if (ready) {
+      const std::string token = login_.token();
+      Task sending = send(request, deadline, token);
+      reply = co_await sending;
+      if (!reply && needs_new_token(reply.error()) && login_.drop(token) && first) continue;
+    }
+    if (!reply && reply.error().code == Code::kDenied &&
+        std::exchange(refusal_, reply.error().message) != reply.error().message) {
+      spdlog::warn("{}", refusal_);
+    }
+    co_return reply;
+  }
+}
+
+Task<Result<Reply>> Gateway::send(Request request, Instant deadline, std::string token) {
   for (size_t attempt = 1;; ++attempt) {
     const uint64_t epoch = epoch_;
     const std::string url = endpoint();
     const Inbox<HttpReply> answer(loop_);
-    HttpRequest post = addressed(request, std::max(deadline - loop_.now(), kShortestAttempt));
+    HttpRequest post = addressed(request, std::max(deadline - loop_.now(), kShortestAttempt), token);
     post.done = answer.sink();
     http_.start(std::move(post));
     const HttpReply http = co_await answer;
 
+    // Some releases of etcd hang up on a token that they do not know.
+    if (http.failure && http.failure->code == Code::kUnavailable && http.sent) login_.drop(token);
     Result<Reply> reply = http.failure ? fail(*http.failure) : messages_.parse(http.body);
     if (reply) {
       if (std::exchange(failing_, false)) spdlog::info("etcd at {} answers", url);
@@ -48,7 +73,7 @@ Task<Result<Reply>> Gateway::call(Request request, Duration timeout) {
       if (observer_) observer_(reply->revision);
       co_return reply;
     }
-    const bool permanent = reply.error().permanent();
+    const bool permanent = reply.error().permanent() || needs_no_token(reply.error());
     if (!permanent) blame(epoch, reply.error());
     if (permanent || (http.sent && request.at_most_once) || attempt >= endpoints_.size() ||
         loop_.now() + kShortestAttempt > deadline) {
@@ -65,21 +90,27 @@ Duration Gateway::patience() const {
 void Gateway::call_and_wait(const Request& request, Duration timeout) {
   const Instant deadline = loop_.now() + timeout;
   for (size_t attempt = 0; attempt < endpoints_.size() && loop_.now() < deadline; ++attempt, ++epoch_) {
-    if (!http_.perform(addressed(request, std::max<Duration>(deadline - loop_.now(), 1ms))).failure) return;
+    const Duration left = std::max<Duration>(deadline - loop_.now(), 1ms);
+    if (!http_.perform(addressed(request, left, login_.token())).failure) return;
   }
 }
 
 Http::Id Gateway::stream(const Request& request, const std::function<void(Result<Reply>)>& on_reply) {
-  HttpRequest post = addressed(request, 0s);
-  post.on_lines = [this, on_reply](const std::string& text) {
+  HttpRequest post = addressed(request, 0s, login_.token());
+  const auto take = [this, on_reply, token = post.authorization](std::string_view line) {
+    Result<Reply> reply = messages_.parse(line);
+    if (!reply && needs_new_token(reply.error())) login_.drop(token);
+    on_reply(std::move(reply));
+  };
+  post.on_lines = [take](const std::string& text) {
     for (size_t start = 0; start < text.size();) {
       const size_t end = text.find('\n', start);
-      on_reply(messages_.parse(std::string_view(text).substr(start, end - start)));
+      take(std::string_view(text).substr(start, end - start));
       start = end + 1;
     }
   };
-  post.done = [this, on_reply](const HttpReply& http) {
-    if (!http.failure && !http.body.empty()) on_reply(messages_.parse(http.body));
+  post.done = [take, on_reply](const HttpReply& http) {
+    if (!http.failure && !http.body.empty()) take(http.body);
     on_reply(fail(http.failure.value_or(Error{Code::kUnavailable, "the watch was ended"})));
   };
   return http_.start(std::move(post));

@@ -4,7 +4,7 @@
 #include "async/inbox.hpp"
 #include "async/task.hpp"
 #include "etcd/http.hpp"
-#include "etcd/messages.hpp"
+#include "etcd/login.hpp"
 
 namespace tp::etcd {
 
@@ -21,6 +21,8 @@ class Gateway {
   // Blocks, and ignores the outcome.
   void call_and_wait(const Request& request, Duration timeout);
 
+  // A stream cannot wait for a login, so this comes before it.
+  Task<Result<>> log_in() { return login_.ready(loop_.now() + 2 * patience()); }
   // `on_reply` gets each reply of a stream, and an error when the stream ends.
   Http::Id stream(const Request& request, const std::function<void(Result<Reply>)>& on_reply);
   void cancel(Http::Id stream) { http_.cancel(stream); }
@@ -38,7 +40,8 @@ class Gateway {
 
  private:
   [[nodiscard]] const std::string& endpoint() const { return endpoints_[epoch_ % endpoints_.size()]; }
-  [[nodiscard]] HttpRequest addressed(const Request& request, Duration timeout) const;
+  [[nodiscard]] HttpRequest addressed(const Request& request, Duration timeout, std::string token) const;
+  Task<Result<Reply>> send(Request request, Instant deadline, std::string token);
 
   Loop& loop_;
   std::vector<std::string> endpoints_;
@@ -46,10 +49,12 @@ class Gateway {
   Http http_;
   uint64_t epoch_;
   bool failing_ = false;
+  std::string refusal_;  // The last that was logged.
   Instant wary_until_;
   Duration wary_patience_{};
   Revision newest_revision_ = 0;
   std::function<void(Revision)> observer_;
+  Login login_;
 };
 
 // Waits that grow after each failure, with jitter, so that a thousand helpers do not swamp a recovering etcd.

@@ -30,6 +30,8 @@ class Http::Transfer {
     invariant(easy_ && headers_, "libcurl has memory for a request");
     curl_slist_append(headers_.get(), "Content-Type: application/json");
     curl_slist_append(headers_.get(), "Expect:");
+    if (!request_.authorization.empty())
+      curl_slist_append(headers_.get(), ("Authorization: " + request_.authorization).c_str());
     set(CURLOPT_HTTPHEADER, headers_.get());
     set(CURLOPT_URL, request_.url.c_str());
     set(CURLOPT_PROTOCOLS_STR, "http,https");

@@ -29,6 +29,7 @@ struct HttpRequest {
   // If set, it gets the body as it comes, whole lines at a time.
   std::function<void(std::string)> on_lines;
   std::function<void(HttpReply)> done;
+  std::string authorization;
 };
 
 // Callbacks run on the loop. None follows its destruction.

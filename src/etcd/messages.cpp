@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 namespace tp::etcd {
@@ -12,6 +13,36 @@ using Json = nlohmann::json;
 constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
 constexpr int kGrpcInvalidArgument = 3;
 constexpr size_t kMaxQuotedBytes = 200;
+
+// What only etcd's operator can mend. The codes of these differ between versions, and the words do not.
+struct Refusal {
+  std::string_view words;
+  std::string_view advice;
+  bool about_token = false;
+};
+
+constexpr std::array<Refusal, 8> kRefusals{{
+    {"user name is empty", "authentication is on, so the pool needs a user and a password", true},
+    {"invalid auth token", "the login has expired", true},
+    {"revision of auth store is old", "users or roles have changed since the login", true},
+    {"revision in header is old", "users or roles have changed since the login", true},
+    {"authentication failed", "check the pool's user and password"},
+    {"permission denied", "the user's role must allow reading and writing under the pool's prefix"},
+    {"CommonName of client", "with authentication on, the client certificate must have no common name"},
+    {"database space exceeded", "compact and defragment etcd, then disarm its NOSPACE alarm"},
+}};
+
+const Refusal* refusal_in(std::string_view message) {
+  const auto* found = std::ranges::find_if(
+      kRefusals, [&](const Refusal& known) { return message.find(known.words) != std::string_view::npos; });
+  return found == kRefusals.end() ? nullptr : found;
+}
+
+Error explained(Code code, std::string_view message) {
+  const Refusal* refusal = refusal_in(message);
+  if (refusal == nullptr) return {code, std::string(message)};
+  return {Code::kDenied, fmt::format("{}; {}", message, refusal->advice)};
+}
 
 std::string to_base64(const std::string& bytes) {
   std::string text(sodium_base64_encoded_len(bytes.size(), kBase64), '\0');
@@ -50,7 +81,8 @@ Reply reply_from(const Json& json, size_t prefix_size) {
               .lease = number_at(json, "ID"),
               .ttl_s = number_at(json, "TTL"),
               .canceled = json.value("canceled", false),
-              .compacted = number_at(json, "compact_revision")};
+              .compacted = number_at(json, "compact_revision"),
+              .token = json.value("token", "")};
   if (const auto kvs = json.find("kvs"); kvs != json.end()) {
     for (const Json& kv : *kvs) reply.keys.push_back(stored_key(kv, prefix_size));
   }
@@ -63,11 +95,17 @@ Reply reply_from(const Json& json, size_t prefix_size) {
   return reply;
 }
 
-// A stream's error is an object; a plain call's is a string, with the same fields beside it.
-Error error_from(const Json& json) {
-  const Json& error = json.at("error").is_object() ? json.at("error") : json;
-  return {error.value("code", 0) == kGrpcInvalidArgument ? Code::kInvalid : Code::kUnavailable,
-          error.value("message", "an unnamed error")};
+// A stream's error is an object under "error". A plain call's is the whole reply, which before etcd 3.6 also
+// had its message under "error". A watch that is refused is no error to etcd, but ends with a reason.
+std::optional<Error> error_in(const Json& json) {
+  if (json.contains("result")) {
+    const std::string reason = json.at("result").value("cancel_reason", "");
+    return refusal_in(reason) != nullptr ? std::optional(explained(Code::kDenied, reason)) : std::nullopt;
+  }
+  const Json& error = json.contains("error") && json.at("error").is_object() ? json.at("error") : json;
+  if (!json.contains("error") && !json.contains("code")) return std::nullopt;
+  return explained(error.value("code", 0) == kGrpcInvalidArgument ? Code::kInvalid : Code::kUnavailable,
+                   error.value("message", "an unnamed error"));
 }
 
 Json range_under(std::string prefix) {
@@ -136,15 +174,33 @@ Request Messages::revoke(LeaseId lease) {
   return {"/v3/lease/revoke", Json{{"ID", std::to_string(lease)}}.dump()};
 }
 
+Request Messages::authenticate(const std::string& user, const std::string& password) {
+  const Json login{{"name", user}, {"password", password}};
+  return {"/v3/auth/authenticate", login.dump(-1, ' ', false, Json::error_handler_t::replace)};
+}
+
 Result<Reply> Messages::parse(std::string_view text) const {
   try {
     const Json json = Json::parse(text);
-    if (json.contains("error")) return fail(error_from(json));
+    if (const std::optional<Error> error = error_in(json)) return fail(*error);
     return reply_from(json.contains("result") ? json.at("result") : json, prefix_.size());
   } catch (const std::exception&) {
-    return fail(Code::kUnavailable, "unexpected reply: {}",
-                text.substr(0, std::min(kMaxQuotedBytes, text.find('\n'))));
+    const std::string_view line = text.substr(0, std::min(kMaxQuotedBytes, text.find('\n')));
+    if (refusal_in(line) != nullptr) return fail(explained(Code::kDenied, line));
+    if (line.starts_with("404 ")) {
+      return fail(Code::kUnavailable,
+                  "there is no JSON gateway here; it takes a client URL of etcd 3.4 or later, started with "
+                  "--enable-grpc-gateway, or with `enable-grpc-gateway: true` in its configuration file");
+    }
+    return fail(Code::kUnavailable, "unexpected reply: {}", line);
   }
 }
+
+bool needs_new_token(const Error& error) {
+  const Refusal* refusal = refusal_in(error.message);
+  return refusal != nullptr && refusal->about_token;
+}
+
+bool needs_no_token(const Error& error) { return error.message.ends_with("authentication is not enabled"); }
 
 }  // namespace tp::etcd

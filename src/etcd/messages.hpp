@@ -27,6 +27,7 @@ struct Reply {
   int64_t ttl_s = 0;
   bool canceled = false;
   Revision compacted = 0;
+  std::string token;
 };
 
 // Writes and reads keys relative to one prefix.
@@ -43,12 +44,19 @@ class Messages {
   static Request grant(int64_t ttl_s);
   static Request keep_alive(LeaseId lease);
   static Request revoke(LeaseId lease);
+  static Request authenticate(const std::string& user, const std::string& password);
 
-  // An error if the text reports one, or is not a reply of etcd.
+  // An error if the text reports one, or is not a reply of etcd. kDenied if every member would refuse until
+  // etcd's operator acts: it has no space, or does not accept the user.
   [[nodiscard]] Result<Reply> parse(std::string_view text) const;
 
  private:
   std::string prefix_;
 };
+
+// The request was refused, unapplied, because its token is absent or has expired.
+bool needs_new_token(const Error& error);
+// A login was refused because authentication is off.
+bool needs_no_token(const Error& error);
 
 }  // namespace tp::etcd

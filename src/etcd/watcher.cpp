@@ -104,6 +104,8 @@ Task<> Watcher::list() {
 // It repeats the last revision: etcd 3.4 omits deletions from a watch that starts exactly at a compaction,
 // without an error.
 Task<> Watcher::stream() {
+  const Result<> logged_in = co_await gateway_.log_in();
+  if (!logged_in) co_return;
   const Inbox<Result<Reply>> replies = replies_.emplace(loop_);
   stream_epoch_ = gateway_.epoch();
   stream_ = gateway_.stream(gateway_.messages().watch(prefix_, revision_), replies.sink());

@@ -98,8 +98,8 @@ Launcher::~Launcher() {
 int Launcher::start_leader() {
   std::vector<char*> environment;
   for (char** variable = environ; *variable != nullptr; ++variable) {
-    // Settings meant for another etcd would override, or clash with, those of the pool's own.
-    if (!std::string_view(*variable).starts_with("ETCD_")) environment.push_back(*variable);
+    const std::string_view setting = *variable;
+    if (hides_ == nullptr || !hides_(setting.substr(0, setting.find('=')))) environment.push_back(*variable);
   }
   environment.push_back(nullptr);
   std::array<int, 2> ends{};

@@ -23,7 +23,8 @@ struct Launch {
 // divide the cores equally between sessions, and with one each, a thousand helpers would starve their etcd.
 class Launcher {
  public:
-  Launcher() = default;
+  // `hides` picks, by name, the variables of this process's environment that its processes do not get.
+  explicit Launcher(bool (*hides)(std::string_view name) = nullptr) : hides_(hides) {}
   Launcher(const Launcher&) = delete;
   Launcher& operator=(const Launcher&) = delete;
   ~Launcher();
@@ -35,6 +36,7 @@ class Launcher {
   int start_leader();
   int ask_leader(const Launch& launch);
 
+  bool (*hides_)(std::string_view);
   pid_t leader_ = -1;
   int channel_ = -1;
 };

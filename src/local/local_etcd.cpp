@@ -29,6 +29,12 @@ Result<std::string> find_etcd() {
   return fail(Code::kNotFound, "there is no etcd on the PATH; Debian's package is etcd-server");
 }
 
+// Settings meant for another etcd would override, or clash with, those of the pool's own. And members would
+// look for each other through a proxy, since their sockets' names are not known to be local.
+bool misleads_etcd(std::string_view variable) {
+  return variable.starts_with("ETCD_") || variable.ends_with("_proxy") || variable.ends_with("_PROXY");
+}
+
 // Members reach each other through sockets in their private folder. etcd records these addresses for good,
 // and unlike a port they can never be taken.
 std::string peer_url(const std::string& name) { return fmt::format("unix://{}:1", name); }
@@ -72,7 +78,7 @@ Result<> launch_stopped(PoolFolder& folder, std::map<std::string, int>& starts) 
       return fail(Code::kUnavailable, "{} does not start: {}", name, last_line(folder.log(name)));
     fs::create_directories(home);
     Result<> launched = folder.assign_ports({name}).and_then(find_etcd).and_then(
-        [&](const std::string& program) { return Launcher().launch(launch_of(folder, program, name)); });
+        [&](const std::string& program) { return Launcher(misleads_etcd).launch(launch_of(folder, program, name)); });
     if (!launched) return launched;
   }
   return {};

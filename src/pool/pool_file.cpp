@@ -57,13 +57,15 @@ std::string resolve(const std::string& path, const fs::path& base) {
 }
 
 void read_etcd(Settings etcd, const fs::path& base, PoolFile& pool) {
-  etcd.allow_only({"endpoints", "prefix", "ca_file", "cert_file", "key_file"});
+  etcd.allow_only({"endpoints", "prefix", "ca_file", "cert_file", "key_file", "user", "password_file"});
   pool.etcd_endpoints = etcd.list("endpoints");
   pool.etcd_prefix = etcd.text("prefix");
   if (pool.etcd_prefix.empty()) pool.etcd_prefix = "/tidepool/";
   pool.etcd_ca_file = resolve(etcd.text("ca_file"), base);
   pool.etcd_cert_file = resolve(etcd.text("cert_file"), base);
   pool.etcd_key_file = resolve(etcd.text("key_file"), base);
+  pool.etcd_user = etcd.text("user");
+  pool.etcd_password_file = resolve(etcd.text("password_file"), base);
 }
 
 Result<PoolFile> interpret(const toml::table& table, const fs::path& base) {
@@ -81,6 +83,8 @@ Result<PoolFile> interpret(const toml::table& table, const fs::path& base) {
     return fail(Code::kInvalid, "\"etcd\" must be a table, under the heading [etcd]");
   }
   if (!problem.empty()) return fail(Code::kInvalid, "{}", problem);
+  if (pool.etcd_user.empty() != pool.etcd_password_file.empty())
+    return fail(Code::kInvalid, R"(under [etcd], "user" and "password_file" go together)");
   if (!key) return fail(Code::kInvalid, "\"key\" must be 64 hexadecimal digits");
   pool.credentials.key = *key;
   if (pool.store.empty()) return fail(Code::kInvalid, "\"store\" is missing");
@@ -168,6 +172,8 @@ Result<> write_pool_file(const fs::path& file, const PoolFile& pool) {
     set_unless_empty(etcd, "ca_file", pool.etcd_ca_file);
     set_unless_empty(etcd, "cert_file", pool.etcd_cert_file);
     set_unless_empty(etcd, "key_file", pool.etcd_key_file);
+    set_unless_empty(etcd, "user", pool.etcd_user);
+    set_unless_empty(etcd, "password_file", pool.etcd_password_file);
     table.insert("etcd", std::move(etcd));
   }
   return write_table(file, table);

@@ -19,6 +19,8 @@ struct PoolFile {
   std::string etcd_ca_file;
   std::string etcd_cert_file;
   std::string etcd_key_file;
+  std::string etcd_user;
+  std::string etcd_password_file;
 };
 
 // `path` is a pool file, or a folder with a pool.toml. kInvalid or kNotFound names the file and the cause.

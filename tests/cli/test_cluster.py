@@ -137,5 +137,5 @@ def test_init_checks_what_it_is_given(tmp_path, etcd_options):
 
     assert "host:port" in init(*etcd_options, "--seeds", "host-a").stderr
     assert "etcd URL" in init("--etcd", "host-a:2379", "--seeds", "host-a:1", "--offline").stderr
-    assert "etcd does not answer" in init(*etcd_options[:4], "--seeds", "127.0.0.1:1").stderr
+    assert "cannot use etcd" in init(*etcd_options[:4], "--seeds", "127.0.0.1:1").stderr
     assert not (tmp_path / "site").exists()
