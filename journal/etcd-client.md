@@ -45,3 +45,31 @@ a load average of 110 to 160. One run:
 Eleven leases expired and were replaced. About 1,500 slow watches were taken for silent, so that wait now grows
 with the limits too, and the idle check of a held key is rarer; the run was not repeated. Each join is one message
 to every helper, so the cost of a mass start is quadratic: it is the first thing to break as pools grow.
+
+## Authentication
+
+A trial on an etcd with users switched on failed at the first write, though the manual implied that a client
+certificate would do. [The gateway does not take a user from a certificate](https://etcd.io/docs/latest/dev-guide/api_grpc_gateway),
+so it has to be a password and a token. Tried on etcd 3.4.23:
+
+| Request | With no token, or an expired one |
+|---|---|
+| Range, transaction | Refused unapplied: "user name is empty" (code 3), "invalid auth token" (16). |
+| Lease renewal | Accepted. So renewals do not reveal that a token has expired. |
+| Watch | Status 200, "created" and "canceled" together, and the reason as text. |
+| Login | Refused if it carries the expired token. Takes 0.10 s. |
+
+| When to log in | Why not |
+|---|---|
+| For each request | 1,000 helpers that renew every 1.5 s would keep 67 of etcd's cores busy. |
+| By the clock | The token's life is etcd's setting, and a new password ends it at once. |
+| Only after a refusal | [Some releases hang up](https://github.com/etcd-io/etcd/issues/15256) instead of refusing. |
+
+Chosen: before the first request, and again after a refusal of the token or a hang-up. A timeout keeps the token, or a
+busy etcd would be sent a login for each. Refusals are known by their words, because code 3 also means a bad request.
+
+etcd 3.6 [leaves out the `error` field](https://github.com/etcd-io/etcd/issues/21100). That form is tested on the
+replies quoted there; no 3.6 server was run.
+
+`init` used to try a deletion, which an etcd that is out of space still accepts. It now tries a put under a condition
+that never holds: etcd checks space and permission first, and no revision is made.

@@ -61,3 +61,18 @@ the cost of a first touch varies widely on virtual machines.
 
 `scale` leaves a paused helper alone if it stays, and counts it: a replacement would make the pool too large once it
 wakes. One that has to leave gets SIGCONT with its SIGTERM, since otherwise `scale` could never finish.
+
+## A deleted folder
+
+Processes are known by the locks in their folders, so after `rm -rf` of a pool its helpers ran on and `down` could not
+find them. etcd ended by itself within a minute.
+
+| Option | Why not |
+|---|---|
+| A list of pids outside the folder | A second place to clean, and pids are reused. |
+| A supervising process | One more process to keep alive, for a rare slip. |
+| Drain when the folder goes | `rm -rf pool; tidepool up pool` would have the old helpers write into the new store. |
+| inotify | A user gets 128 instances by default, and a pool may have 4,096 helpers. |
+
+Chosen: each of Tidepool's processes looks once a second whether its lock and the pool's have been unlinked. The first to
+notice kills all that hold a deleted lock of that folder, which `/proc` shows. `down` and `up` do the same.

@@ -44,7 +44,8 @@ Result<PoolFile> read_operator_file(const std::filesystem::path& path) {
 }
 
 EtcdConfig etcd_config(const PoolFile& pool) {
-  return {pool.etcd_endpoints, pool.etcd_prefix, pool.etcd_ca_file, pool.etcd_cert_file, pool.etcd_key_file, pool.etcd_user, pool.etcd_password_file};
+  return {pool.etcd_endpoints, pool.etcd_prefix, pool.etcd_ca_file,      pool.etcd_cert_file,
+          pool.etcd_key_file,  pool.etcd_user,   pool.etcd_password_file};
 }
 
 Result<> check_etcd(const PoolFile& pool) {

@@ -4,6 +4,7 @@
 #include "cli/pool_options.hpp"
 #include "cli/scaling_options.hpp"
 #include "daemon/stop_signals.hpp"
+#include "local/orphans.hpp"
 #include "scaling/follower.hpp"
 #include "scaling/hook.hpp"
 
@@ -26,7 +27,10 @@ Result<> run(const Options& options) {
   scaling::Resize resize = [&](int size, const PoolStatus& /*pool*/) {
     return local::follow_load(file, size);
   };
-  if (!options.local) {
+  if (options.local) {
+    const local::PoolFolder folder(file);
+    local::end_with_folder(folder, folder.autoscaler());
+  } else {
     if (options.hook.empty())
       return fail(Code::kInvalid, "--hook is required; for a local pool, use `tidepool up --min N --max M`");
     if (access(options.hook.c_str(), X_OK) != 0)

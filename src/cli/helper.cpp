@@ -2,6 +2,7 @@
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
 #include "daemon/helper_process.hpp"
+#include "local/orphans.hpp"
 
 namespace tp::cli {
 namespace {
@@ -18,6 +19,7 @@ Result<> run(const Options& options) {
   process.config.analysis.plugin_dir = options.tuning.plugin_dir;
   return read_operator_file(options.pool).and_then([&](const PoolFile& pool) {
     process.config.pool = local::name_of_pool(pool, options.pool);
+    local::end_with_folder(local::PoolFolder(options.pool), process.config.dir);
     return run_helper_process(pool, process);
   });
 }

@@ -25,7 +25,8 @@ Result<PoolFile> complete(PoolFile pool) {
   }
   if (pool.store.empty()) return fail(Code::kInvalid, "--store is empty");
   pool.store = absolute_store(pool.store, fs::current_path());
-  for (std::string* file : {&pool.etcd_ca_file, &pool.etcd_cert_file, &pool.etcd_key_file, &pool.etcd_password_file}) {
+  for (std::string* file :
+       {&pool.etcd_ca_file, &pool.etcd_cert_file, &pool.etcd_key_file, &pool.etcd_password_file}) {
     if (!file->empty()) *file = fs::absolute(*file);
   }
   if (pool.etcd_prefix.empty()) pool.etcd_prefix = "/tidepool-" + key_to_hex(random_key()).substr(0, 12);
@@ -49,7 +50,8 @@ Result<> run(const Options& options) {
   if (Result<> written = write_pool_file(file, *pool); !written) return written;
   if (pool->etcd_cert_file.empty() && pool->etcd_user.empty()) {
     fmt::print(stderr,
-               "Warning: etcd takes no client certificate or password, so anyone who reaches it controls the pool.\n");
+               "Warning: etcd takes no client certificate or password, so anyone who reaches it controls the "
+               "pool.\n");
   }
   fmt::print("Wrote {0}. On each machine, start helpers with:\n  tidepool helper {0} --dir LOCAL_FOLDER\n",
              file.string());
@@ -71,8 +73,8 @@ Action define(CLI::App& app) {
   cert->check(CLI::ExistingFile)->needs(key);
   key->check(CLI::ExistingFile)->needs(cert);
   CLI::Option* user = app.add_option("--etcd-user", pool.etcd_user, "If etcd has authentication on");
-  CLI::Option* password =
-      app.add_option("--etcd-password-file", pool.etcd_password_file, "A file whose first line is the password");
+  CLI::Option* password = app.add_option("--etcd-password-file", pool.etcd_password_file,
+                                         "A file whose first line is the password");
   user->needs(password);
   password->check(CLI::ExistingFile)->needs(user);
   app.add_option("--etcd-prefix", pool.etcd_prefix, "Where the pool's keys go in etcd [a fresh one]");

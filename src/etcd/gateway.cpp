@@ -19,7 +19,8 @@ Gateway::Gateway(Loop& loop, const EtcdConfig& config)
       messages_(config.prefix),
       http_(loop, config),
       epoch_(static_cast<uint32_t>(loop.random())),
-      login_(loop, config, [this](Request login) { return send(std::move(login), loop_.now() + 2 * patience(), ""); }) {
+      login_(loop, config,
+             [this](Request login) { return send(std::move(login), loop_.now() + 2 * patience(), ""); }) {
   if (endpoints_.empty()) endpoints_.emplace_back();  // Every call then fails, and says so.
   for (std::string& url : endpoints_) {
     while (url.ends_with('/')) url.pop_back();

@@ -77,8 +77,10 @@ Result<> launch_stopped(PoolFolder& folder, std::map<std::string, int>& starts) 
     if (++starts[name] > kMaxStarts)
       return fail(Code::kUnavailable, "{} does not start: {}", name, last_line(folder.log(name)));
     fs::create_directories(home);
-    Result<> launched = folder.assign_ports({name}).and_then(find_etcd).and_then(
-        [&](const std::string& program) { return Launcher(misleads_etcd).launch(launch_of(folder, program, name)); });
+    Result<> launched =
+        folder.assign_ports({name}).and_then(find_etcd).and_then([&](const std::string& program) {
+          return Launcher(misleads_etcd).launch(launch_of(folder, program, name));
+        });
     if (!launched) return launched;
   }
   return {};

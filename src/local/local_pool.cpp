@@ -14,6 +14,7 @@
 #include "local/local_autoscaler.hpp"
 #include "local/local_etcd.hpp"
 #include "local/local_helpers.hpp"
+#include "local/orphans.hpp"
 #include "local/process.hpp"
 #include "local/resize_plan.hpp"
 
@@ -25,7 +26,7 @@ namespace fs = std::filesystem;
 // Runs `command` while no other runs on this folder.
 Result<> exclusively(const PoolFolder& folder, const Waiting& waiting,
                      const std::function<Result<>()>& command) {
-  const fs::path file = folder.root() / "command.lock";
+  const fs::path file = folder.command_lock();
   const std::unique_ptr<FILE, int (*)(FILE*)> lock(std::fopen(file.c_str(), "ae"), std::fclose);
   if (!lock)
     return fail(Code::kInvalid, "cannot open {}: {}", file.string(), std::generic_category().message(errno));
@@ -213,6 +214,13 @@ int starting_size(const Settings& settings, bool running) {
   return std::clamp(running ? settings.helpers : 0, settings.limits.least, settings.limits.most);
 }
 
+// False if there were none.
+bool stop_orphans(const PoolFolder& folder, const Waiting& waiting) {
+  const size_t count = kill_orphans(folder);
+  if (count > 0) waiting.progress(fmt::format("Killed {} processes whose folders were deleted.", count));
+  return count > 0;
+}
+
 Result<> check_running(const PoolFolder& folder) {
   if (!running_in(folder).empty()) return {};
   return fail(Code::kUnavailable, "the pool in {} is not running; `tidepool up` starts it",
@@ -224,6 +232,8 @@ Result<> check_running(const PoolFolder& folder) {
 Result<int> up(const fs::path& dir, const UpOptions& options, const Waiting& waiting) {
   if (Result<> valid = check_sizes(options); !valid) return fail(valid.error());
   PoolFolder folder(dir);
+  if (!fs::exists(folder.settings_file()))
+    stop_orphans(folder, waiting);  // They would write to the new pool.
   std::error_code error;
   fs::create_directories(folder.root(), error);
   if (error) return fail(Code::kInvalid, "cannot make {}: {}", folder.root().string(), error.message());
@@ -276,12 +286,14 @@ Result<> down(const fs::path& dir, const Waiting& waiting) {
     const Result<> drained = folder.load_settings().and_then([&] { return drain_all(folder, waiting); });
     kill_holders(folder.helper_folders());
     stop_etcd(folder);
+    stop_orphans(folder, waiting);
     if (drained) return {};
     return fail(drained.error().code,
                 "{}\nThe pool is stopped. Keep the folders in {}: they may hold acknowledged blocks, which "
                 "the next `tidepool up` or `tidepool down` saves.",
                 drained.error().message, (folder.root() / "helpers").string());
   };
+  if (!fs::exists(folder.settings_file()) && stop_orphans(folder, waiting)) return {};
   return folder.load_settings().and_then([&] {
     stop_autoscaler(folder);  // It may hold the turn for long.
     return exclusively(folder, waiting, command);

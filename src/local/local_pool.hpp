@@ -43,6 +43,7 @@ Result<> scale(const std::filesystem::path& dir, int helpers, const Waiting& wai
 Result<> follow_load(const std::filesystem::path& dir, int helpers);
 
 // Afterwards nothing runs, even on failure: a helper that cannot drain is killed, and its folder is kept.
+// If `dir` has been deleted, this kills what still runs.
 Result<> down(const std::filesystem::path& dir, const Waiting& waiting = {});
 
 // Corrects `status` by what this machine knows sooner than the pool does: a helper whose process is gone or

@@ -23,7 +23,8 @@ constexpr Duration kLookPeriod = 1s;
 std::vector<fs::path> entries_of(const fs::path& folder) {
   std::vector<fs::path> entries;
   std::error_code gone;
-  for (fs::directory_iterator entry(folder, gone); !gone && entry != fs::directory_iterator(); entry.increment(gone))
+  for (fs::directory_iterator entry(folder, gone); !gone && entry != fs::directory_iterator();
+       entry.increment(gone))
     entries.push_back(entry->path());
   return entries;
 }
@@ -52,7 +53,8 @@ size_t kill_orphans(const PoolFolder& folder) {
     signal_if(pid, SIGKILL, [&] { return is_orphan(folder, process); });
     orphans.push_back(process);
   }
-  poll_until(10s, [&] { return std::ranges::none_of(orphans, std::bind_front(is_orphan, std::cref(folder))); });
+  poll_until(10s,
+             [&] { return std::ranges::none_of(orphans, std::bind_front(is_orphan, std::cref(folder))); });
   return orphans.size();
 }
 

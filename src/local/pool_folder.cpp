@@ -92,6 +92,11 @@ std::vector<fs::path> PoolFolder::process_folders() const {
   return folders;
 }
 
+bool PoolFolder::is_home(const fs::path& folder) const {
+  return folder == autoscaler() || folder.parent_path() == etcd_root() ||
+         folder.parent_path() == root_ / "helpers";
+}
+
 void PoolFolder::make_subfolders() const {
   for (const fs::path& folder : {tls(), etcd_root(), root_ / "helpers", root_ / "logs"}) {
     if (fs::create_directory(folder)) fs::permissions(folder, fs::perms::owner_all);

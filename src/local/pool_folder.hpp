@@ -37,6 +37,7 @@ class PoolFolder {
   [[nodiscard]] const std::filesystem::path& root() const { return root_; }
   [[nodiscard]] std::filesystem::path pool_file() const { return root_ / "pool.toml"; }
   [[nodiscard]] std::filesystem::path settings_file() const { return root_ / "local.json"; }
+  [[nodiscard]] std::filesystem::path command_lock() const { return root_ / "command.lock"; }
   [[nodiscard]] std::filesystem::path tls() const { return root_ / "tls"; }
   [[nodiscard]] std::filesystem::path etcd_root() const { return root_ / "etcd"; }
   [[nodiscard]] std::filesystem::path autoscaler() const { return root_ / "autoscaler"; }
@@ -49,6 +50,8 @@ class PoolFolder {
   [[nodiscard]] std::vector<std::filesystem::path> helper_folders() const;
   // Both of those.
   [[nodiscard]] std::vector<std::filesystem::path> process_folders() const;
+  // True if a process that `up` starts may have this folder.
+  [[nodiscard]] bool is_home(const std::filesystem::path& folder) const;
   void make_subfolders() const;
 
   // kNotFound if `up` has never run here.

@@ -70,15 +70,18 @@ std::optional<pid_t> folder_holder(const fs::path& folder) {
   return pid;
 }
 
+void signal_if(pid_t pid, int signal, const std::function<bool()>& is_meant) {
+  // The handle pins the process, so the pid cannot pass to another between the look and the signal.
+  const int handle = static_cast<int>(syscall(SYS_pidfd_open, pid, 0));
+  if (is_meant())
+    handle >= 0 ? syscall(SYS_pidfd_send_signal, handle, signal, nullptr, 0) : kill(pid, signal);
+  if (handle >= 0) close(handle);
+}
+
 void signal_holder(const fs::path& folder, int signal) {
   const std::optional<pid_t> pid = folder_holder(folder);
   if (!pid || *pid <= 0) return;  // A holder in another pid namespace has no number here.
-  // The handle pins the process, so the pid cannot pass to another between the second look and the signal.
-  const int handle = static_cast<int>(syscall(SYS_pidfd_open, *pid, 0));
-  if (lock_holder(folder / kLockName) == pid) {
-    handle >= 0 ? syscall(SYS_pidfd_send_signal, handle, signal, nullptr, 0) : kill(*pid, signal);
-  }
-  if (handle >= 0) close(handle);
+  signal_if(*pid, signal, [&] { return lock_holder(folder / kLockName) == pid; });
 }
 
 void kill_holders(const std::vector<fs::path>& folders) {

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -23,6 +24,9 @@ Result<> lock_folder(const std::filesystem::path& folder);
 // Empty if no process has the lock. One that has been killed is waited for. The holder itself must not ask:
 // that would release it.
 std::optional<pid_t> folder_holder(const std::filesystem::path& folder);
+
+// Signals the process if `is_meant` then holds, so that one which has taken over the pid is left alone.
+void signal_if(pid_t pid, int signal, const std::function<bool()>& is_meant);
 
 // Does nothing if no process has the lock.
 void signal_holder(const std::filesystem::path& folder, int signal);

@@ -40,12 +40,13 @@ def login(etcd, password_file, prefix="/pool/"):
 
 
 def certificate(tls, name="client"):
-    return ["--etcd-ca", tls / "ca.pem", "--etcd-cert", tls / f"{name}.pem", "--etcd-key", tls / f"{name}.key"]
+    return ["--etcd-ca", tls / "ca.pem", "--etcd-cert", tls / f"{name}.pem",
+            "--etcd-key", tls / f"{name}.key"]
 
 
 def refusal_of_init(folder, *options):
-    done = run_tidepool("init", folder / "site", "--store", folder / "store", "--seeds", "127.0.0.1:1", *options,
-                        check=False)
+    done = run_tidepool("init", folder / "site", "--store", folder / "store", "--seeds", "127.0.0.1:1",
+                        *options, check=False)
     assert done.returncode > 0 and not (folder / "site").exists()
     return done.stderr
 
@@ -60,7 +61,8 @@ def assert_takes_a_new_run(site, name):
 def test_a_pool_outlasts_expired_tokens_a_new_password_and_a_restart(
         make_etcd, make_site, password_file, shared_pool, tmp_path, tokens):
     (tmp_path / "secret").write_text("what etcd signs its tokens with")
-    flag = {"simple": "--auth-token-ttl=1", "jwt": f"--auth-token=jwt,priv-key={tmp_path}/secret,sign-method=HS256,ttl=2s"}
+    flag = {"simple": "--auth-token-ttl=1",
+            "jwt": f"--auth-token=jwt,priv-key={tmp_path}/secret,sign-method=HS256,ttl=2s"}
     tls = shared_pool.dir / "tls"
     etcd = make_etcd(flag[tokens], tls=tls)
     etcd.require_login("tidepool", PASSWORD, "/pool/")
@@ -104,7 +106,8 @@ def test_init_says_what_is_wrong_with_a_login(make_etcd, password_file, tmp_path
     assert "cannot read etcd's password" in refusal_of_init(tmp_path, *login(etcd, password_file))
 
 
-def test_init_explains_a_certificate_that_the_gateway_refuses(make_etcd, password_file, shared_pool, tmp_path):
+def test_init_explains_a_certificate_that_the_gateway_refuses(
+        make_etcd, password_file, shared_pool, tmp_path):
     for name in "server.pem", "server.key", "client.pem", "client.key":
         (tmp_path / name).write_bytes((shared_pool.dir / "tls" / name).read_bytes())
     run_program("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=tidepool",
@@ -113,7 +116,8 @@ def test_init_explains_a_certificate_that_the_gateway_refuses(make_etcd, passwor
     (tmp_path / "ca.pem").write_text("".join(file.read_text() for file in trusted))
     etcd = make_etcd(tls=tmp_path)
     etcd.require_login("tidepool", PASSWORD, "/pool/")
-    assert "no common name" in refusal_of_init(tmp_path, *login(etcd, password_file), *certificate(tmp_path, "named"))
+    options = login(etcd, password_file) + certificate(tmp_path, "named")
+    assert "no common name" in refusal_of_init(tmp_path, *options)
 
 
 def test_init_refuses_an_etcd_that_is_out_of_space(make_etcd, tmp_path):

@@ -1,6 +1,7 @@
 """`up` and `down`: starting, stopping, and resuming after any kill."""
 
 import os
+import shutil
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from support.processes import is_running, kill_and_wait
+from support.local_pool import LocalPool
+from support.processes import is_running, kill_and_wait, wait_until
 from support.small_run import assert_published, open_run, save
 
 
@@ -107,6 +109,49 @@ def test_a_failed_up_says_why_and_leaves_nothing_running(pool):
     (pool.dir / "helpers/h0002/id").write_text("stranger")
     assert "belongs to helper stranger" in pool.refusal("up")
     assert pool.pids() == []
+
+
+def test_three_etcd_members_find_each_other_though_a_proxy_is_set(make_pool):
+    pool = make_pool(0)
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        proxy = f"http://127.0.0.1:{deaf.getsockname()[1]}"
+        proxies = dict.fromkeys(["http_proxy", "HTTP_PROXY", "https_proxy", "HTTPS_PROXY"], proxy)
+        pool.run("up", "--etcd-members", 3, env={**os.environ, **proxies, "no_proxy": "", "NO_PROXY": ""})
+    assert len(pool.status()["etcd_pids"]) == 3
+
+
+@pytest.fixture
+def doomed(make_pool):
+    """A pool that follows its load, and its processes, which cannot be found once it is deleted."""
+    pool = make_pool(3, "--min", 3, "--max", 4)
+    pids = pool.pids()
+    assert len(pids) == 5
+    yield pool, pids
+    kill_and_wait(list(filter(is_running, pids)))
+
+
+def test_a_pool_ends_when_its_folder_is_deleted_and_its_neighbour_does_not(doomed):
+    pool, pids = doomed
+    neighbour = LocalPool(f"{pool.dir}2")
+    try:
+        before = neighbour.up().pids()
+        shutil.rmtree(pool.dir)
+        wait_until(lambda: not any(map(is_running, pids)), what="the pool's processes to end")
+        assert not pool.dir.exists() and neighbour.pids() == before
+    finally:
+        neighbour.kill()
+
+
+@pytest.mark.parametrize("command", ["down", "up"])
+def test_down_and_up_kill_what_is_left_of_a_deleted_pool(doomed, command):
+    pool, pids = doomed
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    shutil.rmtree(pool.dir)
+    assert "Killed 5 processes" in pool.run(command).stderr
+    wait_until(lambda: not any(map(is_running, pids)), what="the pool's processes to end")
+    assert len(pool.pids()) == {"down": 0, "up": 5}[command]
 
 
 def test_a_missing_etcd_is_named(make_pool):

@@ -38,7 +38,8 @@ TEST(EtcdMessages, ErrorsMeanTheSameInEveryVersion) {
 TEST(EtcdMessages, AWatchThatEndsIsAnErrorOnlyIfItWasRefused) {
   const std::string ended = R"({"result":{"header":{"revision":"2"},"canceled":true,)";
   EXPECT_TRUE(needs_new_token(error_of(
-      ended + R"("cancel_reason":"rpc error: code = Unauthenticated desc = etcdserver: invalid auth token"}})")));
+      ended +
+      R"("cancel_reason":"rpc error: code = Unauthenticated desc = etcdserver: invalid auth token"}})")));
   EXPECT_EQ(Messages("/").parse(ended + R"("compact_revision":"2"}})").value().compacted, 2);
 }
 

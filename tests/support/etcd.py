@@ -34,7 +34,8 @@ def tls_context(folder):
 def set_space_alarm(call, on):
     """Raises or clears the alarm of an etcd whose quota is used up. `call` takes a path and a body."""
     member = call("maintenance/status", {})["header"]["member_id"]
-    call("maintenance/alarm", {"action": "ACTIVATE" if on else "DEACTIVATE", "memberID": member, "alarm": "NOSPACE"})
+    action = "ACTIVATE" if on else "DEACTIVATE"
+    call("maintenance/alarm", {"action": action, "memberID": member, "alarm": "NOSPACE"})
 
 
 class Etcd:
@@ -44,8 +45,8 @@ class Etcd:
         self.secured = False
         self.log = folder / "etcd.log"
         self.command = ["etcd", f"--data-dir={folder / 'etcd'}", f"--listen-client-urls={self.url}",
-                        f"--advertise-client-urls={self.url}", f"--listen-peer-urls=http://127.0.0.1:{free_port()}",
-                        "--bcrypt-cost=4", *flags]
+                        f"--advertise-client-urls={self.url}", "--bcrypt-cost=4",
+                        f"--listen-peer-urls=http://127.0.0.1:{free_port()}", *flags]
         if tls:
             self.command += ["--client-cert-auth", f"--trusted-ca-file={tls / 'ca.pem'}",
                              f"--cert-file={tls / 'server.pem'}", f"--key-file={tls / 'server.key'}"]
@@ -73,6 +74,7 @@ class Etcd:
             self.call("auth/role/add", {"name": name})
             self.call("auth/user/grant", {"user": name, "role": name})
         first, end = (base64.b64encode(key.encode()).decode() for key in (prefix, prefix[:-1] + "0"))
-        self.call("auth/role/grant", {"name": user, "perm": {"permType": "READWRITE", "key": first, "range_end": end}})
+        permission = {"permType": "READWRITE", "key": first, "range_end": end}
+        self.call("auth/role/grant", {"name": user, "perm": permission})
         self.call("auth/enable", {})
         self.secured = True
