@@ -16,9 +16,9 @@ namespace {
 constexpr uint64_t kMaxGroupBytes = uint64_t{8} << 20;
 
 struct Append {
-  Buffers entry;
-  uint64_t size = 0;
-  std::function<void(Result<Journal::EntryId>)> done;
+  std::vector<Buffers> entries;
+  uint64_t size = 0;  // As stored.
+  std::function<void(Result<Journal::EntryIds>)> done;
 };
 
 Salt random_salt() {
@@ -36,7 +36,7 @@ class SegmentJournal final : public Journal {
 
   Result<> recover();
   std::vector<EntryId> recovered() override { return recovered_; }
-  void append(Buffers entry, std::function<void(Result<EntryId>)> done) override;
+  void append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) override;
   void read(EntryId entry, std::function<void(Result<Buffer>)> done) override;
   void release(EntryId entry) override { catalog_.release(entry); }
 
@@ -103,10 +103,11 @@ Result<> SegmentJournal::recover() {
   return {};
 }
 
-void SegmentJournal::append(Buffers entry, std::function<void(Result<EntryId>)> done) {
-  const uint64_t size = total_size(entry);
+void SegmentJournal::append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) {
+  uint64_t size = 0;
+  for (const Buffers& entry : entries) size += stored_size(total_size(entry));
   std::unique_lock lock(mutex_);
-  waiting_.push_back({std::move(entry), size, std::move(done)});
+  waiting_.push_back({std::move(entries), size, std::move(done)});
   if (std::exchange(group_due_, true)) return;
   lock.unlock();
   writer_thread_.add([this] { write_next_group(); });
@@ -125,11 +126,16 @@ void SegmentJournal::write_next_group() {
   std::vector<Append> group = take_group();
   const Result<std::vector<Place>> places = write(group);
   // One delivery each, since a callback may destroy the journal.
-  for (size_t i = 0; i < group.size(); ++i) {
-    Result<EntryId> entry = places.map([&](const std::vector<Place>& all) { return catalog_.add(all[i]); });
-    courier_.deliver([append = std::move(group[i]), entry = std::move(entry)]() mutable {
-      append.entry.clear();
-      append.done(std::move(entry));
+  size_t next = 0;
+  for (Append& append : group) {
+    Result<EntryIds> ids = places.map([&](const std::vector<Place>& all) {
+      EntryIds added(append.entries.size());
+      for (EntryId& id : added) id = catalog_.add(all[next++]);
+      return added;
+    });
+    courier_.deliver([append = std::move(append), ids = std::move(ids)]() mutable {
+      append.entries.clear();
+      append.done(std::move(ids));
     });
   }
   const std::lock_guard lock(mutex_);
@@ -142,7 +148,7 @@ std::vector<Append> SegmentJournal::take_group() {
   const std::lock_guard lock(mutex_);
   std::vector<Append> group;
   for (uint64_t total = 0; !waiting_.empty(); waiting_.pop_front()) {
-    total += stored_size(waiting_.front().size);
+    total += waiting_.front().size;
     if (total > limit && !group.empty()) break;
     group.push_back(std::move(waiting_.front()));
   }
@@ -151,15 +157,18 @@ std::vector<Append> SegmentJournal::take_group() {
 
 Result<std::vector<Place>> SegmentJournal::write(const std::vector<Append>& group) {
   uint64_t size = 0;
-  for (const Append& append : group) size += stored_size(append.size);
+  for (const Append& append : group) size += append.size;
+  if (size == 0) return {};
   if (size > stored_size(kMaxEntryBytes)) {
     return fail(Code::kInvalid, "a journal entry may have at most {} bytes", kMaxEntryBytes);
   }
   SystemResult<> outcome = make_room(size);
   std::vector<Place> places;
-  for (auto append = group.begin(); outcome && append != group.end(); ++append) {
-    places.push_back({{generation_, writer_->offset(), append->size}, *segment_});
-    outcome = writer_->add(append->entry);
+  for (const Append& append : group) {
+    for (auto entry = append.entries.begin(); outcome && entry != append.entries.end(); ++entry) {
+      places.push_back({{generation_, writer_->offset(), total_size(*entry)}, *segment_});
+      outcome = writer_->add(*entry);
+    }
   }
   if (outcome) outcome = writer_->commit();
   if (outcome) return places;

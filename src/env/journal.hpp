@@ -11,13 +11,21 @@ namespace tp {
 class Journal {
  public:
   using EntryId = uint64_t;
+  using EntryIds = std::vector<EntryId>;
   virtual ~Journal() = default;
 
   // What the disk held at start, less torn and corrupt entries. Entries that were released, or whose append
   // failed, may be among them.
   virtual std::vector<EntryId> recovered() = 0;
-  // Succeeds only once the entry is synced. Appends complete in order.
-  virtual void append(Buffers entry, std::function<void(Result<EntryId>)> done) = 0;
+  // Succeeds only once the entries are synced, all by one sync. Appends complete in order, even empty ones.
+  virtual void append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) = 0;
+  void append(Buffers entry, std::function<void(Result<EntryId>)> done) {
+    std::vector<Buffers> entries;
+    entries.push_back(std::move(entry));
+    append_all(std::move(entries), [done = std::move(done)](const Result<EntryIds>& ids) {
+      done(ids.map([](const EntryIds& all) { return all.front(); }));
+    });
+  }
   // kCorrupt if the entry is damaged; kUnavailable if the disk failed this time.
   virtual void read(EntryId entry, std::function<void(Result<Buffer>)> done) = 0;
   // Lets the entry's space be reused. A read that was started before still completes.

@@ -1,1 +1,1 @@
-tidepool_module(helper tp_publish tp_relay)
+tidepool_module(helper tp_publish tp_stage tp_relay)

@@ -6,7 +6,6 @@
 #include "helper/membership.hpp"
 #include "helper/operator_desk.hpp"
 #include "relay/feed.hpp"
-#include "stage/backups.hpp"
 
 namespace tp {
 
@@ -17,16 +16,17 @@ class Helper::Parts {
               env.network, env.kv, env.workers, env.store),
         members_(node_, env.votes),
         proposer_(node_),
-        holdings_(node_, env.records, config.staging_bytes, config.cache_bytes),
-        copier_(node_, holdings_),
-        write_back_(node_, holdings_, copier_, config.free_packs),
-        backups_(node_, holdings_, write_back_),
+        depot_(node_, env.records, config.staging_bytes, config.cache_bytes,
+               {[this](std::vector<Record> records, size_t copies, const Holders& /*besides*/, bool keeps) {
+                  return copier_.spread(std::move(records), copies, keeps);
+                },
+                [] { return false; }}),
+        copier_(node_, depot_),
         analyst_(node_, std::move(config.analysis)),
-        assembler_(node_, analyst_, config.free_packs),
+        assembler_(node_, analyst_, config.least_early_flush),
         keeper_(node_, members_, proposer_, assembler_),
         opener_(node_, keeper_),
-        intake_(node_, holdings_, copier_, write_back_, proposer_,
-                [this](const RunId& run) { opener_.wake(run); }),
+        intake_(node_, depot_, copier_, proposer_, [this](const RunId& run) { opener_.wake(run); }),
         front_desk_(node_, opener_, proposer_, intake_),
         operator_desk_(node_),
         feed_(node_, env.kv, config.feed),
@@ -54,10 +54,10 @@ class Helper::Parts {
                      {"block_limit", intake_.block_limit()},
                      {"intake_bytes_per_second", window.bytes_per_second()},
                      {"busy_seconds", to_seconds(window.busy_time())},
-                     {"staged_bytes", holdings_.held_bytes()},
-                     {"cached_bytes", holdings_.cached_bytes()},
-                     {"staging_full", holdings_.full()},
-                     {"store_failing", write_back_.store_failing()},
+                     {"staged_bytes", depot_.held_bytes()},
+                     {"cached_bytes", depot_.cached_bytes()},
+                     {"staging_full", depot_.full()},
+                     {"store_failing", depot_.store_failing()},
                      {"ledgers", members_.size()},
                      {"watches_etcd", feed_.watches_etcd()}};
     return report;
@@ -66,10 +66,9 @@ class Helper::Parts {
  private:
   // What keeps a draining helper from leaving, if anything does.
   [[nodiscard]] const char* drain_obstacle() const {
-    if (!holdings_.recovered() || !members_.recovered()) return "it is reading its disk";
+    if (!members_.recovered()) return "it is reading its disk";
     if (intake_.busy()) return "ranks are in mid-send";
-    if (!holdings_.batches().empty()) return "neither the store nor other helpers have taken its records";
-    if (write_back_.writing()) return "it is writing to the store";
+    if (const char* obstacle = depot_.drain_obstacle()) return obstacle;
     if (membership_.displaced()) return nullptr;
     if (!membership_.in_effect()) return "etcd does not answer";
     if (!keeper_.is_free()) return "it has ledgers to hand over";
@@ -80,7 +79,7 @@ class Helper::Parts {
     constexpr Duration kCheckPeriod = 20ms;
     constexpr Duration kLogPeriod = 5s;
     membership_.update();
-    write_back_.flush_everything();
+    depot_.drain();
     co_await intake_.close();
     Instant logged = node_.loop.now();
     while (const char* obstacle = drain_obstacle()) {
@@ -99,10 +98,8 @@ class Helper::Parts {
   Node node_;
   Members members_;
   Proposer proposer_;
-  Holdings holdings_;
+  Depot depot_;
   Copier copier_;
-  WriteBack write_back_;
-  Backups backups_;
   Analyst analyst_;
   Assembler assembler_;
   Keeper keeper_;

@@ -23,7 +23,7 @@ struct HelperConfig {
   std::string dir;
   uint64_t staging_bytes = uint64_t{4} << 30;  // Most that it keeps on its disk before it answers busy.
   uint64_t cache_bytes = uint64_t{80} << 20;   // Most of that which it also keeps in memory.
-  size_t free_packs = 8;  // The holders of a step share packs only if they are more than this.
+  size_t least_early_flush = 160;  // Blocks that are worth a round of packs while their step fills.
   AnalysisOptions analysis;
   FeedOptions feed;
 };

@@ -26,6 +26,14 @@ struct BlockName {
   MSGPACK_DEFINE(run, step, slot)
 };
 
+// Names a record within its step.
+struct RecordKey {
+  Slot slot = 0;
+  Digest digest;
+  auto operator<=>(const RecordKey&) const = default;
+  MSGPACK_DEFINE(slot, digest)
+};
+
 // "block 3 of field 'rho' in step 50", for messages.
 inline std::string describe_block(const Declaration& declaration, StepIndex step, Slot slot) {
   const FieldBlock place = declaration.block_at(slot);

@@ -1,1 +1,1 @@
-tidepool_module(publish tp_stage tp_analysis)
+tidepool_module(publish tp_hold tp_analysis)

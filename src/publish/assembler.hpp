@@ -23,8 +23,8 @@ struct Publication {
 
 class Assembler {
  public:
-  Assembler(Node& node, Analyst& analyst, size_t free_packs)
-      : node_(node), analyst_(analyst), flusher_(node, free_packs) {}
+  Assembler(Node& node, Analyst& analyst, size_t least_early_flush)
+      : node_(node), analyst_(analyst), flusher_(node, least_early_flush) {}
 
   // The step before must be visible. `votes` must be decided, in slot order, and the step's full declared
   // set.

@@ -33,7 +33,7 @@ Collector::Collector(Node& node, Flusher& flusher, const Declaration& declaratio
 Task<Result<Collection>> Collector::collect() {
   static constexpr std::array kRounds{Round::kPackers, Round::kOtherHolders, Round::kAllHolders,
                                       Round::kEveryone, Round::kEveryoneAgain};
-  if (flusher_.scattered(missing_votes())) {  // Teams are formed by what is not in the store yet.
+  if (missing_.size() >= flusher_.least_for_a_round()) {  // Much of it may have been written early.
     const Result<> scanned = co_await scan();
     if (!scanned) co_return fail(scanned.error());
   }
@@ -77,8 +77,7 @@ std::vector<Slot> Collector::missing_slots() const {
 }
 
 std::vector<FlushOrder> Collector::orders_for(Round round) const {
-  if (round <= Round::kOtherHolders)
-    return flusher_.plan(declaration_, step_.step, missing_votes(), scanned_.size(), failed_);
+  if (round <= Round::kOtherHolders) return flusher_.plan(step_, missing_votes(), failed_);
   std::set<Incarnation> holders;
   for (const auto& [slot, vote] : missing_) holders.insert(vote->holders.begin(), vote->holders.end());
   const std::vector<Slot> slots = missing_slots();

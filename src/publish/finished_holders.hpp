@@ -1,7 +1,7 @@
 // Which records of a step that is not yet complete to have written now. No I/O.
 //
-// A holder with less than a full group cannot tell whether more will come, or whom to share a pack with. The
-// votes show both. Without this, most of a scattered step would reach the store only after its last block.
+// A holder cannot tell whether more will come, but the votes show it. Without this, most of a step would
+// reach the store only after its last block.
 #pragma once
 
 #include <map>

@@ -124,8 +124,7 @@ void Publisher::flush_ahead(StepIndex step) {
 // Nobody waits for the outcome: the assembler asks for whatever it does not find.
 void Publisher::flush(StepIndex step, std::span<const Vote* const> votes) {
   Flusher& flusher = assembler_.flusher();
-  const size_t packs = blocks_in(run_->declaration, step);  // At worst: the step's folder has not been read.
-  scope_.spawn(send(flusher.plan(run_->declaration, step, votes, packs, {})));
+  scope_.spawn(send(flusher.plan({run_->declaration.id, step}, votes, {})));
 }
 
 Task<> Publisher::send(std::vector<FlushOrder> orders) {

@@ -1,1 +1,1 @@
-tidepool_module(stage tp_ledger)
+tidepool_module(stage tp_hold)

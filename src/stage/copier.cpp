@@ -16,35 +16,90 @@ Duration time_for(uint64_t bytes, double bytes_per_second) {
   return from_seconds(static_cast<double>(bytes) / bytes_per_second);
 }
 
+Placed placed_of(const std::vector<Record>& records) {
+  Placed placed{{records.front().run, records.front().header.step}};
+  for (const Record& record : records) placed.keys.push_back({record.header.slot, record.header.digest});
+  return placed;
+}
+
 }  // namespace
 
-Task<Result<>> Copier::stage(HeldRef held, const Address& avoid) {
-  invariant(held->cached.has_value(), "a staging record is in memory");
-  Buffers encoded = encode_record(*held->cached);
-  return replicate(std::move(held), std::move(encoded), kCopies, true, avoid);
+Copier::Copier(Node& node, Depot& depot) : node_(node), depot_(depot) {
+  node_.serve(this, &Copier::on_copy);
+  node_.rpc.serve<Placed>(Access::kPoolKey, [this](const Placed& placed, const Caller& /*caller*/) {
+    depot_.placed(placed.step, placed.keys, placed.holders);
+  });
 }
 
-Task<Result<>> Copier::spread(HeldRef held, size_t copies) {
-  const Result<Record> record = co_await holdings_.load(held);
-  if (!record) co_return fail(record.error());
-  co_return co_await replicate(held, encode_record(*record), copies, false);
+void Copier::on_copy(const Copy& request, const Caller& caller, const Buffer& payload) {
+  if (request.to != node_.self.incarnation)
+    return caller.refuse({Code::kUnavailable, "the helper has restarted"});
+  if (depot_.full()) return caller.refuse({Code::kUnavailable, "the helper's staging space is full"});
+  caller.expedite_next();
+  std::vector<Record> records;
+  uint64_t offset = 0;
+  for (const uint64_t size : request.sizes) {
+    if (size > payload.size() - offset) return caller.refuse({Code::kInvalid, "the records are cut short"});
+    Result<Record> record = decode_record(payload.slice(std::exchange(offset, offset + size), size));
+    if (!record) return caller.refuse({Code::kUnavailable, record.error().message});
+    records.push_back(std::move(*record));
+  }
+  depot_.hold(std::move(records),
+              [caller](const Result<>& held) { caller.reply(held.map([] { return NoReply{}; })); });
 }
 
-Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, bool write_here,
-                                 Address avoid) {
+void Copier::announce(const Placed& placed) {
+  for (const Incarnation holder : placed.holders) {
+    if (holder == node_.self.incarnation) {
+      depot_.placed(placed.step, placed.keys, placed.holders);
+    } else if (const HelperEntry* helper = node_.directory.helper(holder)) {
+      node_.rpc.tell(node_.peers.link(helper->identity.address), placed);
+    }
+  }
+}
+
+Task<Result<Holders>> Copier::stage(Record record, Address avoid) {
+  std::vector<Record> records;
+  records.push_back(std::move(record));
+  Placed placed = placed_of(records);
+  const Result<Holders> holders = co_await replicate(std::move(records), kCopies, true, avoid);
+  if (!holders) co_return holders;
+  placed.holders = *holders;
+  announce(placed);
+  co_return holders;
+}
+
+Task<Result<Holders>> Copier::spread(std::vector<Record> records, size_t copies, bool keeps) {
+  Placed placed = placed_of(records);
+  const Address nobody;
+  const Result<Holders> holders = co_await replicate(std::move(records), copies, false, nobody);
+  if (!holders) co_return holders;
+  placed.holders = *holders;
+  if (keeps) placed.holders.insert(placed.holders.begin(), node_.self.incarnation);
+  announce(placed);
+  co_return holders;
+}
+
+Task<Result<Holders>> Copier::replicate(std::vector<Record> records, size_t copies, bool write_here,
+                                        Address avoid) {
+  Buffers encoded;
+  std::vector<uint64_t> sizes;
+  for (const Record& record : records) {
+    const Buffers pieces = encode_record(record);
+    sizes.push_back(total_size(pieces));
+    encoded.insert(encoded.end(), pieces.begin(), pieces.end());
+  }
+  const uint64_t bytes = total_size(encoded);
+  Holders holders;
   const Answers answers(node_.loop);
   const Instant began = node_.loop.now();
-  const Duration hedge = node_.pace.hedge_time() + time_for(held->size, 1e8);
+  const Duration hedge = node_.pace.hedge_time() + time_for(bytes, 1e8);
   std::vector<Identity> tried;
-  for (const Incarnation partner : held->partners) {  // Another copy there would be no more than the one.
-    const HelperEntry* helper = node_.directory.helper(partner);
-    if (helper != nullptr && !node_.draining) tried.push_back(helper->identity);
-  }
   std::set<size_t> in_flight;
   size_t spares = 0;  // How many of those are late, and so not counted on.
   if (write_here) {
     in_flight.insert(kHere);
-    holdings_.write(held, encoded, [answers](const Result<>& written) {
+    depot_.hold(std::move(records), [answers](const Result<>& written) {
       answers.push({kHere, written.map([] { return NoReply{}; })});
     });
   }
@@ -55,7 +110,7 @@ Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, b
       const std::optional<Identity> peer = next_peer(tried, !node_.draining, avoid);
       if (!peer) break;
       in_flight.insert(tried.size());
-      send(*peer, held, encoded, answers, tried.size());
+      send(*peer, sizes, encoded, answers, tried.size());
       tried.push_back(*peer);
     }
     if (in_flight.size() < copies) co_return fail(Code::kUnavailable, "no second copy: {}", cause.message);
@@ -76,8 +131,10 @@ Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, b
       const Duration took = node_.loop.now() - began;
       if (answer->from == kHere) {
         own_write = took;
+        holders.insert(holders.begin(), node_.self.incarnation);
       } else {
-        note_answer(tried[answer->from].incarnation, node_.pace.lags(took, own_write, held->size));
+        holders.push_back(tried[answer->from].incarnation);
+        note_answer(tried[answer->from].incarnation, node_.pace.lags(took, own_write, bytes));
       }
       --copies;
     } else {
@@ -85,7 +142,7 @@ Task<Result<>> Copier::replicate(HeldRef held, Buffers encoded, size_t copies, b
     }
   }
   node_.pace.note_copy(node_.loop.now() - began);
-  co_return Result<>();
+  co_return holders;
 }
 
 // The hedge time follows recent copies, so a partner that is steadily slow would never be passed over, and
@@ -133,16 +190,13 @@ std::optional<Identity> Copier::next_peer(const std::vector<Identity>& tried, bo
   return std::move(chosen.front());
 }
 
-void Copier::send(const Identity& peer, const HeldRef& held, const Buffers& encoded, const Answers& answers,
-                  size_t from) {
-  held->asked.push_back(peer);
+void Copier::send(const Identity& peer, const std::vector<uint64_t>& sizes, const Buffers& encoded,
+                  const Answers& answers, size_t from) {
   const LinkId link = node_.peers.link(peer.address, Traffic::kBulk);
-  const Copy copy{peer.incarnation, {node_.self.incarnation, held->serial}};
-  node_.rpc.call(link, copy, {.patience = kPatience + time_for(held->size, 1e7), .payload = encoded},
-                 [this, link, to = peer.incarnation, held, answers, from](const Result<NoReply>& reply) {
-                   if (reply) {
-                     held->partners.push_back(to);
-                   } else {
+  const Copy copy{peer.incarnation, sizes};
+  node_.rpc.call(link, copy, {.patience = kPatience + time_for(total_size(encoded), 1e7), .payload = encoded},
+                 [this, link, to = peer.incarnation, answers, from](const Result<NoReply>& reply) {
+                   if (!reply) {
                      shunned_until_[to] = node_.loop.now() + kShunTime;
                      if (reply.error().code == Code::kTimeout) node_.peers.reset(link);
                    }

@@ -20,10 +20,10 @@ constexpr size_t kLongestAddress = 512;  // A host name has at most 253 bytes.
 
 }  // namespace
 
-Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_back, Proposer& proposer,
+Intake::Intake(Node& node, const Depot& depot, Copier& copier, Proposer& proposer,
                std::function<void(const RunId&)> wake_ledger)
     : node_(node),
-      holdings_(holdings),
+      depot_(depot),
       wake_ledger_(std::move(wake_ledger)),
       jam_(node, [this] { gate_.pump(); }),
       gate_(
@@ -33,10 +33,9 @@ Intake::Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_
           },
           [this] { return node_.directory.ring().size(); }),
       balancer_(node, gate_,
-                [this] { return !node_.draining && !holdings_.full() && !transfers_.disks_are_behind(); }),
+                [this] { return !node_.draining && !depot_.full() && !transfers_.disks_are_behind(); }),
       rounds_(node, proposer, gate_, limit_, jam_),
-      transfers_(node, holdings, copier, write_back, rounds_, gate_, jam_,
-                 std::bind_front(&Intake::log_busy, this)),
+      transfers_(node, copier, rounds_, gate_, jam_, std::bind_front(&Intake::log_busy, this)),
       logged_(node.loop.now() - kLogPeriod) {
   node_.serve(this, &Intake::on_offer, Access::kAnyKey);
   node_.rpc.on_link_lost([this](LinkId link) {
@@ -92,7 +91,7 @@ Result<RunRef> Intake::screen(const Offer& offer, const Buffer& payload, const P
   const bool is_small_run = (*run)->declaration.slot_count() < kLeastCrowdingRun;
   if (refuses_all() || (node_.draining && is_small_run))
     return fail(Code::kUnavailable, "the helper is draining");
-  if (holdings_.full())
+  if (depot_.full())
     return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
   if (gate_.waiting() >= kMostWaiting) return fail(Code::kUnavailable, "too many offers are waiting");
   return run;

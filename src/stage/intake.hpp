@@ -10,7 +10,7 @@ namespace tp {
 class Intake {
  public:
   // `wake_ledger` is called for a run whose ledger is parked.
-  Intake(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_back, Proposer& proposer,
+  Intake(Node& node, const Depot& depot, Copier& copier, Proposer& proposer,
          std::function<void(const RunId&)> wake_ledger);
 
   // Forgets a block that is saved, so that sending it again makes a new record.
@@ -50,7 +50,7 @@ class Intake {
   [[nodiscard]] size_t blocks_in_hand() const { return transfers_.blocks_in_hand() + commits_; }
 
   Node& node_;
-  Holdings& holdings_;
+  const Depot& depot_;
   std::function<void(const RunId&)> wake_ledger_;
   BlockLimit limit_;
   Waves waves_;

@@ -1,4 +1,4 @@
-// What the holders of records say to each other, and the assembler to them. Types 48 to 55, and 58.
+// What helpers say to each other about staging. Types 48, 52, 53 and 58.
 #pragma once
 
 #include "async/rpc.hpp"
@@ -7,79 +7,22 @@
 
 namespace tp {
 
-// Names a record among its holders: the helper that sent the copies, and its own number for the record.
-struct CopyId {
-  Incarnation origin{};
-  uint64_t serial = 0;
-  auto operator<=>(const CopyId&) const = default;
-  MSGPACK_DEFINE(origin, serial)
-};
-
-// The payload is an encoded record. Answered once it is synced.
+// The payload is encoded records of one step, end to end. Answered once they are synced.
 struct Copy {
   static constexpr uint16_t kType = 48;
   using Reply = NoReply;
   Incarnation to{};
-  CopyId id;
-  MSGPACK_DEFINE(to, id)
-};
-
-// These records are durable in the store, or their step is published.
-struct Stored {
-  static constexpr uint16_t kType = 49;
-  StepName step;
-  std::vector<CopyId> ids;
-  MSGPACK_DEFINE(step, ids)
-};
-
-// The reply has those of the steps whose records the origin still means to pack, if its writes to the store
-// succeed. Type 50 asked this of one step, and is not to be used again.
-struct StillPacking {
-  static constexpr uint16_t kType = 55;
-  using Reply = std::vector<StepName>;
-  Incarnation to{};
-  std::vector<StepName> steps;
-  MSGPACK_DEFINE(to, steps)
-};
-
-// Holders whose records go into one pack, and the one that writes it.
-struct PackTeam {
-  Address address;
-  Incarnation writer{};
-  uint64_t holders = 0;  // Or 0 if nobody knows how many will come.
-  MSGPACK_DEFINE(address, writer, holders)
-};
-
-// Write now what you would pack of this step, and your copies of `slots`. Answered once they are durable.
-struct Flush {
-  static constexpr uint16_t kType = 51;
-  using Reply = NoReply;
-  StepName step;
-  std::vector<Slot> slots;  // Ascending.
-  HelperId to;              // Another helper at its address must not answer that it has nothing.
-  std::optional<PackTeam> team;
-  MSGPACK_DEFINE(step, slots, to, team)
-};
-
-// Asks for room in a shared pack. The reply is the pack's number, once the writer has the memory.
-struct JoinPack {
-  static constexpr uint16_t kType = 53;
-  using Reply = uint64_t;
-  Incarnation to{};
-  StepName step;
-  uint64_t holders = 0;  // PackTeam's.
-  uint64_t bytes = 0;
-  MSGPACK_DEFINE(to, step, holders, bytes)
-};
-
-// The payload is encoded records, end to end. Answered once they are durable in the store.
-struct AddToPack {
-  static constexpr uint16_t kType = 54;
-  using Reply = NoReply;
-  Incarnation to{};
-  uint64_t pack = 0;
   std::vector<uint64_t> sizes;
-  MSGPACK_DEFINE(to, pack, sizes)
+  MSGPACK_DEFINE(to, sizes)
+};
+
+// For Depot::placed().
+struct Placed {
+  static constexpr uint16_t kType = 53;
+  StepName step;
+  std::vector<RecordKey> keys;
+  Holders holders;
+  MSGPACK_DEFINE(step, keys, holders)
 };
 
 // The reply is true if the helper's own prepare rounds are late.

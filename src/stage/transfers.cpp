@@ -12,13 +12,10 @@ constexpr Duration kExpiryPeriod = 100ms;
 
 }  // namespace
 
-Transfers::Transfers(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_back,
-                     PrepareRounds& rounds, Gate& gate, JamWatch& jam,
+Transfers::Transfers(Node& node, Copier& copier, PrepareRounds& rounds, Gate& gate, JamWatch& jam,
                      std::function<void(std::string_view)> on_busy)
     : node_(node),
-      holdings_(holdings),
       copier_(copier),
-      write_back_(write_back),
       rounds_(rounds),
       gate_(gate),
       jam_(jam),
@@ -193,23 +190,17 @@ Task<> Transfers::stage(TransferRef transfer) {
   const uint64_t raw_bytes = declaration.raw_bytes(record->header.slot, record->header.box);
   const uint64_t encoded_bytes = record->header.body_size();
 
-  const HeldRef held = holdings_.add(std::move(*record), Held::Role::kStaging);
-  const uint64_t cost = held->size + kBlockOverheadBytes;
+  const uint64_t cost = encoded_bytes + kHeaderBytes + kBlockOverheadBytes;
   const Instant began = node_.loop.now();
   syncing_.add(began, cost);
-  const Result<> copied = co_await copier_.stage(held, transfer->offer.left);
+  const Result<Holders> copied = co_await copier_.stage(std::move(*record), transfer->offer.left);
   syncing_.remove(began, cost);
-  write_back_.take(held);
   if (copied) {
     syncing_.note_synced(node_.loop.now());
-    node_.traffic.staged(declaration.id, held->step.step, raw_bytes, encoded_bytes, transfer->first_tried,
-                         transfer->waited, node_.loop.now());
-    Holders holders{node_.self.incarnation};
-    for (const Incarnation partner : held->partners) {
-      if (holders.size() < kMaxHolders) holders.push_back(partner);
-    }
+    node_.traffic.staged(declaration.id, transfer->offer.block.step, raw_bytes, encoded_bytes,
+                         transfer->first_tried, transfer->waited, node_.loop.now());
     transfer->heard = node_.loop.now();
-    transfer->outcome = std::move(holders);
+    transfer->outcome = *copied;
     transfer->changed.notify();
   } else {
     node_.count("staging_failed");

@@ -1,10 +1,10 @@
 // A block's way from its grant to STAGED. Nothing here can save a block.
 #pragma once
 
+#include "stage/copier.hpp"
 #include "stage/prepare_rounds.hpp"
 #include "stage/record_builder.hpp"
 #include "stage/sync_backlog.hpp"
-#include "stage/write_back.hpp"
 
 namespace tp {
 
@@ -12,8 +12,8 @@ class Transfers {
  public:
   // It gives permits back to `gate`. `on_busy` hears why a block that was granted could not be staged for
   // now.
-  Transfers(Node& node, Holdings& holdings, Copier& copier, WriteBack& write_back, PrepareRounds& rounds,
-            Gate& gate, JamWatch& jam, std::function<void(std::string_view)> on_busy);
+  Transfers(Node& node, Copier& copier, PrepareRounds& rounds, Gate& gate, JamWatch& jam,
+            std::function<void(std::string_view)> on_busy);
 
   // What the offer needs a permit for, if it resumes a transfer: 0 if that has a permit, or all of its
   // chunks.
@@ -74,9 +74,7 @@ class Transfers {
   Task<> expire_transfers();
 
   Node& node_;
-  Holdings& holdings_;
   Copier& copier_;
-  WriteBack& write_back_;
   PrepareRounds& rounds_;
   Gate& gate_;
   JamWatch& jam_;

@@ -1,7 +1,7 @@
 // Checks a store against the record of a load test, promise by promise.
 #pragma once
 
-#include "stage/pack_rules.hpp"
+#include "hold/pack_rules.hpp"
 #include "store/store.hpp"
 #include "verify/history.hpp"
 

@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "hold/pack_rules.hpp"
 #include "load/forged_run.hpp"
-#include "stage/pack_rules.hpp"
 #include "verify/exact.hpp"
 
 namespace tp::verify {

@@ -4,8 +4,8 @@
 #include "fake/etcd.hpp"
 #include "fake/network.hpp"
 #include "fake/store_workers.hpp"
+#include "hold/depot.hpp"
 #include "publish/unobserved.hpp"
-#include "stage/backups.hpp"
 
 namespace tp::testing {
 
@@ -39,10 +39,8 @@ struct Holder {
   sim::Disk disk;
   sim::FakeJournal journal{disk, process};
   Node node;
-  Holdings holdings{node, journal, 1024 * kMiB, 80 * kMiB};
-  Copier copier{node, holdings};
-  WriteBack write_back{node, holdings, copier, 0};
-  Backups backups{node, holdings, write_back};
+  bool intake_is_busy = false;
+  Depot depot{node, journal, 1024 * kMiB, 80 * kMiB, {{}, [this] { return intake_is_busy; }}};
 };
 
 }  // namespace tp::testing

@@ -69,7 +69,9 @@ class Offering : public ::testing::Test {
   Holder rank{world, 3};
   sim::Undo paused = silent.process.pause();
   Proposer proposer{helper.node};
-  Intake intake{helper.node, helper.holdings, helper.copier, helper.write_back, proposer, {}};
+  Copier copier{helper.node, helper.depot};
+  Copier partners_copier{partner.node, partner.depot};
+  Intake intake{helper.node, helper.depot, copier, proposer, {}};
 };
 
 TEST_F(Offering, TheQueueMovesOnWhenPrepareRoundsAreGivenUpAndTheirRanksSayNoMore) {

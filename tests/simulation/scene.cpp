@@ -14,7 +14,7 @@ Cluster::Shape choose_shape(Random& random, Regime regime) {
   Cluster::Shape shape{random.pick(kDomains), {}};
   if (random.chance(0.7)) shape.limits.feed.relays = random.from_to(2, 4);  // Or else all watch etcd.
   if (random.chance(0.3)) shape.limits.feed.logged_changes = random.from_to(1, 4);
-  if (random.chance(0.6)) shape.limits.free_packs = 0;  // Even these few holders then form teams.
+  if (random.chance(0.6)) shape.limits.least_early_flush = 1;
   if (regime != Regime::kChaos) return shape;
   if (random.chance(0.15)) shape.limits.staging_bytes = random.from_to(3, 20) * kRecordBytes;
   if (random.chance(0.3)) shape.limits.cache_bytes = random.from_to(1, 4) * kRecordBytes;

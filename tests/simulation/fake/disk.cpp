@@ -49,18 +49,23 @@ FakeJournal::FakeJournal(Disk& disk, Process& process)
   }
 }
 
-void FakeJournal::append(Buffers entry, std::function<void(Result<EntryId>)> done) {
-  const EntryId id = ++disk_.last_id_;
-  const Buffer bytes = join(entry);
-  disk_.entries_[id] = {bytes, disk_.observer_.on_write(process_.site, bytes)};
-  enqueue([this, id, done = std::move(done)] {
+void FakeJournal::append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) {
+  EntryIds ids;
+  for (const Buffers& entry : entries) {
+    const Buffer bytes = join(entry);
+    disk_.entries_[ids.emplace_back(++disk_.last_id_)] = {bytes,
+                                                          disk_.observer_.on_write(process_.site, bytes)};
+  }
+  enqueue([this, ids, done = std::move(done)] {
     const Site& site = process_.site;
     if (site.full_disk || (site.failing_disk && random_.chance(0.5)))
       return process_.post([done] { done(fail(Code::kUnavailable, "the disk cannot write")); });
-    Disk::Entry& written = disk_.entries_.at(id);
-    written.state = State::kSynced;
-    disk_.observer_.on_synced(site, written.label);
-    process_.post([done, id] { done(id); });
+    for (const EntryId id : ids) {
+      Disk::Entry& written = disk_.entries_.at(id);
+      written.state = State::kSynced;
+      disk_.observer_.on_synced(site, written.label);
+    }
+    process_.post([done, ids] { done(ids); });
   });
 }
 

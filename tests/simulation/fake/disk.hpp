@@ -60,7 +60,7 @@ class FakeJournal final : public Journal {
   FakeJournal(Disk& disk, Process& process);
 
   std::vector<EntryId> recovered() override { return recovered_; }
-  void append(Buffers entry, std::function<void(Result<EntryId>)> done) override;
+  void append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) override;
   void read(EntryId entry, std::function<void(Result<Buffer>)> done) override;
   void release(EntryId entry) override;
 

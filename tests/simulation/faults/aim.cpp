@@ -1,6 +1,7 @@
 #include "faults/aim.hpp"
 
 #include "helper/opener.hpp"
+#include "hold/messages.hpp"
 #include "protocol/send.hpp"
 #include "publish/analyst.hpp"
 #include "relay/messages.hpp"
@@ -13,7 +14,7 @@ Aim::Aim(Scene& scene) : scene_(scene) {
 }
 
 Task<Host*> Aim::at_anyone(Duration patience, Host* only) {
-  static constexpr std::array<Trigger, 21> kTriggers{{{Open::kType},
+  static constexpr std::array<Trigger, 19> kTriggers{{{Open::kType},
                                                       {Offer::kType},
                                                       {ChunkData::kType},
                                                       {Commit::kType},
@@ -23,9 +24,7 @@ Task<Host*> Aim::at_anyone(Duration patience, Host* only) {
                                                       {Copy::kType},
                                                       {Flush::kType},
                                                       {Flush::kType, true},
-                                                      {JoinPack::kType},
-                                                      {AddToPack::kType},
-                                                      {AddToPack::kType, true},
+                                                      {Placed::kType},
                                                       {Stored::kType},
                                                       {MapShare::kType},
                                                       {Probe::kType, true},

@@ -4,34 +4,28 @@
 // pool is slow. So the silence that is borne grows with how late others have been heard.
 #pragma once
 
-#include "async/rpc.hpp"
 #include "async/task.hpp"
+#include "hold/messages.hpp"
 
 namespace tp {
-
-constexpr Duration kWritingHeartbeat = 100ms;
 
 class WritingPatience {
  public:
   WritingPatience(Loop& loop, Rpc& rpc) : loop_(loop), rpc_(rpc) {}
 
   [[nodiscard]] Duration now() const { return std::min(kLeast + 6 * *lateness_, kMost); }
-  // How much longer a message takes to arrive, at worst, if it has this payload.
-  static Duration time_for(uint64_t bytes) { return from_seconds(static_cast<double>(bytes) / 5e7); }
 
   template <class Request>
-  Task<Result<typename Request::Reply>> ask(LinkId link, Request request, Buffers payload = {},
-                                            std::function<void()> on_progress = {}) {
+  Task<Result<typename Request::Reply>> ask(LinkId link, Request request) {
     using Outcome = Result<typename Request::Reply>;
     const Inbox<std::optional<Outcome>> news(loop_);
-    const Duration sending = time_for(total_size(payload));
-    const auto heard = std::make_shared<Instant>(loop_.now() + sending);
+    const auto heard = std::make_shared<Instant>(loop_.now());
     // An answer that comes after this task has given up still tells of the pool.
     const auto hear = [&loop = loop_, lateness = lateness_, heard] {
       const Duration late = loop.now() - std::exchange(*heard, loop.now()) - kWritingHeartbeat;
       *lateness += (std::max<Duration>(late, 0s) - *lateness) / 8;
     };
-    CallOptions options{kMost + sending, std::move(payload), [hear, news](uint64_t /*progress*/) {
+    CallOptions options{kMost, {}, [hear, news](uint64_t /*progress*/) {
                           hear();
                           news.push(std::nullopt);
                         }};
@@ -42,7 +36,6 @@ class WritingPatience {
     for (Instant due = *heard + now(); loop_.now() < due;) {
       std::optional<std::optional<Outcome>> item = co_await news.until(due);
       if (item && *item) co_return std::move(**item);
-      if (item && on_progress) on_progress();
       // A loop that runs late may not have read the answer yet.
       const bool held_up = loop_.now() - due > kLeast / 8;
       due = std::max(*heard + now(), held_up ? loop_.now() + kWritingHeartbeat : Instant::min());

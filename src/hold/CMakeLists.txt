@@ -1,0 +1,1 @@
+tidepool_module(hold tp_ledger)

@@ -1,0 +1,59 @@
+#include "hold/depot.hpp"
+
+namespace tp {
+
+Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes, DepotHooks hooks)
+    : node_(node),
+      holdings_(node, journal, disk_bytes, cache_bytes),
+      write_back_(node, holdings_, std::move(hooks)),
+      watch_(node, holdings_, write_back_) {}
+
+void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done) {
+  const Error draining{Code::kUnavailable, "the helper is draining"};
+  if (node_.draining) return node_.loop.post([draining, done = std::move(done)] { done(fail(draining)); });
+  holdings_.add(std::move(records), [this, draining, done = std::move(done)](const Result<>& synced) {
+    done(node_.draining ? fail(draining) : synced);
+  });
+  watch_.start();
+}
+
+void Depot::placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders) {
+  Holders partners = holders;
+  if (holders.size() > kMaxHolders || std::erase(partners, node_.self.incarnation) == 0) return;
+  const bool packs = holders.front() == node_.self.incarnation;
+  std::vector<HeldRef> records = holdings_.find(step, keys);
+  std::erase_if(records, [](const HeldRef& held) { return !held->entry; });
+  if (records.empty()) return;
+  for (const HeldRef& held : records) {
+    held->add_partners(partners);
+    if (held->role == Held::Role::kPacker) continue;
+    if (packs) {
+      held->fresh = held->role == Held::Role::kUnplaced;
+    } else {
+      held->role = Held::Role::kBackup;
+      held->packer = holders.front();
+      holdings_.uncache(*held);
+    }
+  }
+  if (packs) write_back_.take(step, records);
+  watch_.watch(partners);
+}
+
+void Depot::drain() {
+  for (const StepName& step : holdings_.steps()) {
+    const std::vector<HeldRef> records = holdings_.of(step);
+    for (const HeldRef& held : records) {
+      if (!held->entry) holdings_.drop(held);  // Nobody counts on it, and its disk may be stuck.
+    }
+    write_back_.take_now(step, records);
+  }
+}
+
+const char* Depot::drain_obstacle() const {
+  if (!holdings_.recovered()) return "it is reading its disk";
+  if (!holdings_.batches().empty()) return "neither the store nor other helpers have taken its records";
+  if (write_back_.writing()) return "it is writing to the store";
+  return nullptr;
+}
+
+}  // namespace tp

@@ -1,0 +1,37 @@
+// Keeps records from their arrival until they are in the store.
+#pragma once
+
+#include "hold/partner_watch.hpp"
+
+namespace tp {
+
+class Depot {
+ public:
+  Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes, DepotHooks hooks);
+
+  // Records of one step, with one sync for all. `done` runs later, once every one is synced here, or with an
+  // error. One that is held already counts once it is synced. A helper that drains takes none.
+  void hold(std::vector<Record> records, std::function<void(Result<>)> done);
+  // The sender's word on who has synced these records; the first packs. It may come twice, be wrong or never
+  // come, so it decides only who writes them first. The caller checks that the sender may write to the run.
+  void placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders);
+  // hold() does not check this: a sender that was given room may use it.
+  [[nodiscard]] bool full() const { return holdings_.full(); }
+
+  // Writes all that it holds. Call it once node.draining is set.
+  void drain();
+  // What keeps a draining helper from leaving, or null.
+  [[nodiscard]] const char* drain_obstacle() const;
+
+  [[nodiscard]] uint64_t held_bytes() const { return holdings_.held_bytes(); }
+  [[nodiscard]] uint64_t cached_bytes() const { return holdings_.cached_bytes(); }
+  [[nodiscard]] bool store_failing() const { return write_back_.store_failing(); }
+
+ private:
+  Node& node_;
+  Holdings holdings_;
+  WriteBack write_back_;
+  PartnerWatch watch_;
+};
+
+}  // namespace tp

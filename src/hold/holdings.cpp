@@ -1,0 +1,158 @@
+#include "hold/holdings.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "node/read_entry.hpp"
+
+namespace tp {
+
+void Held::add_partners(const Holders& others) {
+  for (const Incarnation other : others) {
+    std::erase(partners, other);
+    if (partners.size() == 2 * kMaxHolders) partners.erase(partners.begin());
+    partners.push_back(other);
+  }
+}
+
+std::pair<HeldRef, bool> Holdings::emplace(const Record& record) {
+  const StepName step{record.run, record.header.step};
+  const RecordKey key{record.header.slot, record.header.digest};
+  HeldRef& held = batches_[step][key];
+  if (held) return {held, false};
+  held = std::make_shared<Held>(Held{step, key, record.header.body_size() + kHeaderBytes, node_.loop.now()});
+  held_bytes_ += held->size;
+  return {held, true};
+}
+
+void Holdings::add(std::vector<Record> records, std::function<void(Result<>)> done) {
+  std::vector<HeldRef> awaited;
+  std::vector<HeldRef> added;
+  std::vector<Buffers> entries;
+  for (Record& record : records) {
+    const auto [held, is_new] = emplace(record);
+    if (!held->entry) awaited.push_back(held);
+    if (!is_new) continue;
+    added.push_back(held);
+    entries.push_back(encode_record(record));
+    held->cached = std::move(record);
+    cached_bytes_ += held->size;
+  }
+  if (awaited.empty()) return node_.loop.post([done = std::move(done)] { done({}); });
+  // Appends complete in order, so this also waits for those that an earlier call is writing.
+  journal_.append_all(std::move(entries), [this, awaited = std::move(awaited), added = std::move(added),
+                                           done = std::move(done)](const Result<Journal::EntryIds>& ids) {
+    if (!ids) node_.count("record_write_failed");
+    for (size_t i = 0; i < added.size(); ++i) {
+      if (ids) {
+        note_synced(added[i], (*ids)[i]);
+      } else if (!added[i]->entry) {
+        drop(added[i]);
+      }
+    }
+    if (!ids) return done(fail(ids.error()));
+    if (std::ranges::all_of(awaited, [](const HeldRef& held) { return held->entry || held->stored; }))
+      return done({});
+    done(fail(Code::kUnavailable, "an earlier write of the record failed"));
+  });
+}
+
+void Holdings::note_synced(const HeldRef& held, Journal::EntryId entry) {
+  if (is_gone(held) || held->entry) return journal_.release(entry);
+  held->entry = entry;
+  if (cached_bytes_ > cache_limit_) uncache(*held);
+}
+
+Task<Loaded> Holdings::load(std::vector<HeldRef> records) {
+  Loaded loaded;
+  const Inbox<Answer<Buffer>> reads(node_.loop);
+  size_t awaited = 0;
+  for (size_t i = 0; i < records.size(); ++i) {
+    const HeldRef& held = records[i];
+    if (held->cached) {
+      loaded.held.push_back(held);
+      loaded.records.push_back(*held->cached);
+    } else if (held->entry) {
+      node_.count("record_read_back");
+      ++awaited;
+      journal_.read(*held->entry, [reads, i](Result<Buffer> bytes) { reads.push({i, std::move(bytes)}); });
+    }
+  }
+  for (; awaited > 0; --awaited) {
+    const Answer<Buffer> read = co_await reads;
+    const HeldRef& held = records[read.from];
+    if (Result<Record> record = read.result.and_then(decode_record)) {
+      loaded.held.push_back(held);
+      loaded.records.push_back(std::move(*record));
+    } else if (record.error().code == Code::kCorrupt) {
+      spdlog::error("a record of {} is damaged on this disk: {}", to_string(held->step.run),
+                    record.error().message);
+      node_.count("record_damaged");
+      drop(held);
+    } else {
+      loaded.unreadable.push_back(held);
+    }
+  }
+  co_return loaded;
+}
+
+void Holdings::uncache(Held& held) {
+  if (held.cached) cached_bytes_ -= held.size;
+  held.cached.reset();
+}
+
+void Holdings::drop(const HeldRef& held) {
+  if (std::exchange(held->role, Held::Role::kGone) == Held::Role::kGone) return;
+  uncache(*held);
+  if (held->entry) journal_.release(*std::exchange(held->entry, std::nullopt));
+  held_bytes_ -= held->size;
+  const auto batch = batches_.find(held->step);
+  batch->second.erase(held->key);
+  if (batch->second.empty()) batches_.erase(batch);
+}
+
+Task<> Holdings::recover(std::function<void(const HeldRef&)> found) {
+  const std::vector<Journal::EntryId> entries = journal_.recovered();
+  for (const Journal::EntryId entry : entries) {
+    const Result<Buffer> bytes = co_await read_entry(node_.loop, journal_, entry);
+    const Result<Record> record = bytes.and_then(decode_record);
+    if (!record) {
+      spdlog::error("skipping a damaged record: {}", record.error().message);
+      node_.count("record_damaged");
+      journal_.release(entry);
+      continue;
+    }
+    const HeldRef held = emplace(*record).first;
+    note_synced(held, entry);
+    node_.count("records_recovered");
+    found(held);
+  }
+  recovered_ = true;
+}
+
+std::vector<StepName> Holdings::steps() const {
+  std::vector<StepName> steps;
+  steps.reserve(batches_.size());
+  for (const auto& [step, batch] : batches_) steps.push_back(step);
+  return steps;
+}
+
+std::vector<HeldRef> Holdings::of(const StepName& step) const {
+  std::vector<HeldRef> records;
+  if (const auto batch = batches_.find(step); batch != batches_.end()) {
+    for (const auto& [key, held] : batch->second) records.push_back(held);
+  }
+  return records;
+}
+
+std::vector<HeldRef> Holdings::find(const StepName& step, std::span<const RecordKey> keys) const {
+  std::vector<HeldRef> records;
+  const auto batch = batches_.find(step);
+  if (batch == batches_.end()) return records;
+  for (const RecordKey& key : keys) {
+    if (const auto held = batch->second.find(key); held != batch->second.end())
+      records.push_back(held->second);
+  }
+  return records;
+}
+
+}  // namespace tp

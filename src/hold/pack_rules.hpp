@@ -1,0 +1,24 @@
+// When a pack is written, and how large it may be. No I/O.
+#pragma once
+
+#include "env/loop.hpp"
+
+namespace tp {
+
+constexpr size_t kWorthAFile = 20;  // Records. The margin over 16 pays for manifests and remainders.
+constexpr uint64_t kMostPackBytes = uint64_t{48} << 20;
+constexpr Duration kLongestWait = 90s;  // Longer than a slow burst and its stragglers.
+
+// A helper's unwritten records of one step.
+struct Unwritten {
+  size_t records = 0;
+  uint64_t bytes = 0;
+};
+
+// How long they may wait for more records, or for the assembler.
+Duration wait_for_more(const Unwritten& unwritten, size_t step_blocks, bool cache_crowded);
+
+// Records that are read back for a pack take memory on top of the cache, which is full by then.
+uint64_t most_read_back_bytes(size_t step_blocks);
+
+}  // namespace tp

@@ -1,0 +1,111 @@
+#include "hold/partner_watch.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kLookInterval = 100ms;
+constexpr int kLooksForEachSurvey = 20;
+constexpr Duration kPatience = 5s;  // A silent packer still has its copy, and may only be short of CPU.
+constexpr Duration kLeastTrust = 1s;
+constexpr Duration kLongestTrust = kLongestWait + 10s;
+constexpr Duration kStrayAfter = 3s;
+constexpr Duration kStraysWait =
+    5s;  // For each other, for a pack that is written anyway, or for the manifest.
+
+}  // namespace
+
+void PartnerWatch::start() {
+  if (!std::exchange(running_, true)) scope_.spawn(run());
+}
+
+void PartnerWatch::watch(const Holders& partners) {
+  for (const Incarnation partner : partners) {
+    const auto [link, is_new] = links_.try_emplace(partner);
+    if (const HelperEntry* helper = is_new ? if_up(partner) : nullptr)
+      link->second = node_.peers.link(helper->identity.address);
+  }
+  start();
+}
+
+const HelperEntry* PartnerWatch::if_up(Incarnation partner) const {
+  const HelperEntry* helper = node_.directory.helper(partner);
+  if (helper == nullptr) return nullptr;
+  const HelperState state = node_.directory.state_of(*helper);
+  return state != HelperState::kSilent && state != HelperState::kLost ? helper : nullptr;
+}
+
+Task<> PartnerWatch::run() {
+  for (int looks = 1; !holdings_.batches().empty(); ++looks) {
+    co_await sleep(node_.loop, kLookInterval);
+    look_for_lost_partners();
+    if (looks % kLooksForEachSurvey == 0) survey();
+  }
+  links_.clear();
+  running_ = false;
+}
+
+// Until such a record is stored, one more fault loses it.
+void PartnerWatch::look_for_lost_partners() {
+  std::set<Incarnation> lost;
+  for (const auto& [partner, link] : links_) {
+    if (!link || !node_.rpc.is_open(*link) || if_up(partner) == nullptr) lost.insert(partner);
+  }
+  if (lost.empty()) return;
+  const auto is_lost = [&](Incarnation partner) { return lost.contains(partner); };
+  std::erase_if(links_, [&](const auto& item) { return is_lost(item.first); });
+  for (const auto& [step, batch] : holdings_.batches()) {
+    std::vector<HeldRef> alone;
+    for (const auto& [key, held] : batch) {
+      if (std::ranges::any_of(held->partners, is_lost)) alone.push_back(held);
+    }
+    if (alone.empty()) continue;
+    node_.count("record_packed_for_lost_partner", alone.size());
+    write_back_.take_now(step, alone);
+  }
+}
+
+void PartnerWatch::survey() {
+  const Instant now = node_.loop.now();
+  std::set<Incarnation> partners;
+  std::map<Incarnation, ByStep> backups;
+  for (const auto& [step, batch] : holdings_.batches()) {
+    std::vector<HeldRef> strays;
+    for (const auto& [key, held] : batch) {
+      partners.insert(held->partners.begin(), held->partners.end());
+      const Duration age = now - held->since;
+      if (held->role == Held::Role::kBackup && age >= kLeastTrust)
+        backups[held->packer][step].push_back(held);
+      if (held->role == Held::Role::kUnplaced && held->entry && age >= kStrayAfter) strays.push_back(held);
+    }
+    if (strays.empty()) continue;
+    node_.count("records_never_placed", strays.size());
+    write_back_.take(step, strays, kStraysWait);
+  }
+  std::erase_if(links_, [&](const auto& item) { return !partners.contains(item.first); });
+  for (auto& [packer, records] : backups) {
+    if (being_asked_.insert(packer).second) scope_.spawn(check_packer(packer, std::move(records)));
+  }
+}
+
+// Asking, rather than a bare timer, keeps a slow store from getting every record twice.
+Task<> PartnerWatch::check_packer(Incarnation packer, ByStep backups) {
+  StillPacking question{packer, {}};
+  for (const auto& [step, records] : backups) question.steps.push_back(step);
+  Result<std::vector<StepName>> answer;
+  if (const HelperEntry* helper = node_.directory.helper(packer))
+    answer = co_await node_.rpc.ask(node_.peers.link(helper->identity.address), question, kPatience);
+  being_asked_.erase(packer);
+  std::set<StepName> packing;
+  if (answer) packing.insert(answer->begin(), answer->end());
+  for (auto& [step, records] : backups) {
+    const Instant trusted_since = packing.contains(step) ? node_.loop.now() - kLongestTrust : Instant::max();
+    std::erase_if(records, [&](const HeldRef& held) {
+      return held->role != Held::Role::kBackup || held->since > trusted_since;
+    });
+    if (records.empty()) continue;
+    node_.count("backup_promoted", records.size());
+    write_back_.take_now(step, records);
+  }
+}
+
+}  // namespace tp

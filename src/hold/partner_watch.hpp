@@ -1,0 +1,37 @@
+// Has records written that no other helper will see to: their partner has gone, their packer does not pack
+// them, or their sender never said who has them. A false alarm costs only a second copy in the store.
+#pragma once
+
+#include "hold/write_back.hpp"
+
+namespace tp {
+
+class PartnerWatch {
+ public:
+  PartnerWatch(Node& node, const Holdings& holdings, WriteBack& write_back)
+      : node_(node), holdings_(holdings), write_back_(write_back) {}
+
+  // It runs until nothing is held.
+  void start();
+  // Sends nothing: a dead process closes its links, and a paused or cut-off one is left to its lease.
+  void watch(const Holders& partners);
+
+ private:
+  using ByStep = std::map<StepName, std::vector<HeldRef>>;
+
+  Task<> run();
+  void look_for_lost_partners();
+  void survey();
+  Task<> check_packer(Incarnation packer, ByStep backups);
+  [[nodiscard]] const HelperEntry* if_up(Incarnation partner) const;
+
+  Node& node_;
+  const Holdings& holdings_;
+  WriteBack& write_back_;
+  bool running_ = false;
+  std::map<Incarnation, std::optional<LinkId>> links_;
+  std::set<Incarnation> being_asked_;
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,1 @@
+tidepool_test(hold tp_hold)

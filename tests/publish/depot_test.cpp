@@ -1,0 +1,165 @@
+// Depots on the simulation's clock, network and store.
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "ledger/parked.hpp"
+#include "publish/holder.hpp"
+#include "reader/run_writer.hpp"
+
+namespace tp::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class Holding : public ::testing::Test {
+ protected:
+  Holding() {
+    KvUpdate update{.reset = true, .revision = 1};
+    for (const Identity& one : {first.node.self, second.node.self}) {
+      update.changes.push_back({keys::helper(one.id), serialize(HelperEntry{one})});
+      update.changes.push_back({keys::alive(one.incarnation), one.id});
+    }
+    first.node.directory.apply(update);
+    second.node.directory.apply(update);
+  }
+
+  // Or the nodes that are destroyed last would still send to the others.
+  void TearDown() override { world.scheduler.stop(); }
+
+  // Gives the keys, once the records are synced.
+  std::vector<RecordKey> hold(Holder& holder, Slot begin, Slot end) {
+    std::vector<Record> records;
+    std::vector<RecordKey> held;
+    for (Slot slot = begin; slot < end; ++slot)
+      held.push_back({slot, records.emplace_back(writer.record(0, slot, 1)).header.digest});
+    holder.depot.hold(std::move(records), [](const Result<>& synced) { EXPECT_TRUE(synced); });
+    world.scheduler.run_for(50ms);
+    return held;
+  }
+
+  void stage(Slot begin, Slot end) {
+    for (Holder* holder : {&first, &second}) holder->depot.placed(step, hold(*holder, begin, end), both);
+  }
+
+  void flush() {
+    second.node.rpc.call(second.node.peers.link(first.node.self.address), Flush{step, {}, first.node.self.id},
+                         {}, [](const Result<NoReply>& answer) { EXPECT_TRUE(answer); });
+    world.scheduler.run_for(1s);
+  }
+
+  // How many records each pack has.
+  std::vector<size_t> packs() {
+    const std::vector<StoreEntry> files = world.files.list(layout::step_folder(declaration.id, 0)).value();
+    std::vector<size_t> sizes;
+    sizes.reserve(files.size());
+    for (const StoreEntry& file : files)
+      sizes.push_back(read_pack_index(world.files, layout::step_file(declaration.id, 0, file.name))->size());
+    return sizes;
+  }
+
+  Surroundings world;
+  Declaration declaration =
+      normalize({{"sim", "0"}, 0, 1, {{.name = "f", .shape = {64, 5, 10}, .blocks = 64}}}).value();
+  RunWriter writer{world.files, declaration};
+  const StepName step{declaration.id, 0};
+  Holder first{world, 0};
+  Holder second{world, 1};
+  const Holders both{first.node.self.incarnation, second.node.self.incarnation};
+};
+
+TEST_F(Holding, ThePackerCachesAndWritesAndBothAreFreed) {
+  stage(0, 4);
+  EXPECT_EQ(first.depot.cached_bytes(), first.depot.held_bytes());
+  EXPECT_EQ(second.depot.cached_bytes(), 0);
+  world.scheduler.run_for(30s);
+  EXPECT_THAT(packs(), IsEmpty());
+  flush();
+  EXPECT_THAT(packs(), ElementsAre(4));
+  EXPECT_EQ(first.depot.held_bytes() + second.depot.held_bytes(), 0);
+}
+
+TEST_F(Holding, ARecordThatComesTwiceIsWrittenOnceAndCountsOnlyWhenSynced) {
+  int answers = 0;
+  {
+    const sim::Undo stuck = first.site.stuck_disk.impose();
+    for (int i = 0; i < 2; ++i)
+      first.depot.hold({writer.record(0, 0, 1)},
+                       [&](const Result<>& synced) { answers += synced ? 1 : 100; });
+    world.scheduler.run_for(1s);
+    EXPECT_EQ(answers, 0);
+  }
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(answers, 2);
+  EXPECT_THAT(first.disk.held(), ::testing::SizeIs(1));
+}
+
+TEST_F(Holding, AFailedWriteFailsEveryCallThatWaitsForIt) {
+  const sim::Undo full = first.site.full_disk.impose();
+  int failures = 0;
+  for (int i = 0; i < 2; ++i)
+    first.depot.hold({writer.record(0, 0, 1)}, [&](const Result<>& synced) { failures += synced ? 0 : 1; });
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(failures, 2);
+  EXPECT_EQ(first.depot.held_bytes(), 0);
+}
+
+TEST_F(Holding, StraysShareAFile) {
+  for (Slot slot = 0; slot < 20; ++slot) hold(first, slot, slot + 1);
+  world.scheduler.run_for(15s);
+  EXPECT_THAT(packs(), ElementsAre(20));
+}
+
+TEST_F(Holding, AStrayOfAPublishedStepGoesWithoutAWrite) {
+  hold(first, 0, 4);
+  ASSERT_TRUE(world.files.put(layout::manifest(step.run, step.step), {}));
+  world.scheduler.run_for(15s);
+  EXPECT_EQ(first.depot.held_bytes(), 0);
+  EXPECT_EQ(first.node.counters["packs_written"], 0);
+}
+
+TEST_F(Holding, RecordsReachTheStoreWhateverTheirSenderSays) {
+  const Holders reversed{both[1], both[0]};
+  first.depot.placed(step, hold(first, 0, 1), reversed);  // Each is told that the other packs.
+  second.depot.placed(step, hold(second, 0, 1), both);
+  first.depot.placed(step, hold(first, 1, 2), {Incarnation{77}, both[0]});
+  first.depot.placed(step, hold(first, 2, 3), {});
+  first.depot.placed(step, hold(first, 3, 4), {both[1]});
+  first.depot.placed(step, {{9, {}}}, both);
+  world.scheduler.run_for(15s);
+  EXPECT_EQ(first.depot.held_bytes() + second.depot.held_bytes(), 0);
+  const std::vector<size_t> sizes = packs();
+  EXPECT_GE(std::reduce(sizes.begin(), sizes.end()), 4);
+}
+
+TEST_F(Holding, ALatePackIsRemovedThoughItsWriteFailedAndAnotherHolderHasStoredItsRecords) {
+  Holder& late = first;
+  const std::vector<RecordKey> held = hold(late, 0, 1);
+  late.depot.placed(step, held, both);
+  ASSERT_TRUE(world.files.put(layout::manifest(step.run, step.step), {}));
+  second.node.rpc.call(second.node.peers.link(late.node.self.address), Flush{step, {}, late.node.self.id}, {},
+                       [](const Result<NoReply>& /*answer*/) {});
+  const auto is_pack = [](const StoreEntry& file) { return file.name.ends_with(layout::kPackSuffix); };
+  while (std::ranges::none_of(world.files.list(layout::step_folder(step.run, step.step)).value(), is_pack))
+    world.scheduler.run_for(50us);
+  {
+    const sim::Undo outage = late.site.no_store.impose();
+    second.node.rpc.tell(second.node.peers.link(late.node.self.address), Stored{step, held});
+    world.scheduler.run_for(10s);
+  }
+  world.scheduler.run_for(10s);
+  EXPECT_THAT(packs(), IsEmpty());
+  EXPECT_EQ(late.depot.held_bytes(), 0);
+}
+
+TEST_F(Holding, ALedgerThatCatchesUpWithTheStoreRemovesThePacksThatTheLastManifestDoesNotName) {
+  writer.publish(0, 1);
+  const std::vector<size_t> named = packs();
+  writer.pack("stray.pack", {writer.record(0, 0, 1)});
+  EXPECT_EQ(catch_up(world.files, declaration.id, {}).value().ledger.published, 1);
+  EXPECT_EQ(packs(), named);
+}
+
+}  // namespace
+}  // namespace tp::testing
