@@ -4,14 +4,10 @@
 #include <algorithm>
 #include <array>
 
+#include "base/dtype.hpp"
 #include "base/serial.hpp"
 
 namespace tp {
-
-enum class Dtype : uint8_t { kFloat32 = 0, kFloat64 = 1 };
-
-constexpr size_t size_of(Dtype dtype) { return dtype == Dtype::kFloat32 ? 4 : 8; }
-constexpr const char* name_of(Dtype dtype) { return dtype == Dtype::kFloat32 ? "float32" : "float64"; }
 
 using Extent = std::array<uint64_t, 3>;
 

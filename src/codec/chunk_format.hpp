@@ -12,9 +12,8 @@ namespace tp::codec {
 static_assert(std::endian::native == std::endian::little, "the format is little-endian");
 
 constexpr uint8_t kFormatVersion = 1;
-constexpr size_t kMaxChunkCells = kMaxChunkBytes / sizeof(float);
 
-// A raw or uniform chunk has only the version and the method.
+// A chunk without codes has only the version and the method.
 constexpr size_t kRawHeaderBytes = 2;
 
 struct ChunkHeader {
@@ -34,12 +33,18 @@ static_assert(std::has_unique_object_representations_v<ChunkHeader> && sizeof(Ch
 constexpr Strides kRunStrides{{2}, 1};
 constexpr Strides kPatternStrides{{1}, 1};
 
+// The predictor has no 8-bit codes.
+template <class T>
+using IntegerCode = std::conditional_t<sizeof(T) <= 2, uint16_t, Bits<T>>;
+
 struct Workspace {
   Scratch codes{kMaxChunkBytes, kMaxChunkBytes};  // The strides add up to less than the chunk.
   Scratch bitmap{kMaxChunkCells / 8};
   Scratch runs{(kMaxChunkCells + 1) * sizeof(uint32_t)};
   Scratch patterns{kMaxChunkBytes};
   Scratch output{sizeof(ChunkHeader) + kMaxBodyBytes};
+  Scratch levels{kMaxChunkCells * sizeof(double)};
+  Scratch component{kMaxChunkBytes / 2};
 
   static Workspace& of_this_thread() {
     thread_local Workspace workspace;
@@ -51,7 +56,8 @@ struct Workspace {
 inline bool is_chunk(Dtype dtype, const Extent& extent, size_t bytes) {
   return std::ranges::all_of(extent,
                              [](uint64_t length) { return length >= 1 && length <= kMaxChunkCells; }) &&
-         bytes <= kMaxChunkBytes && cells_in(extent) * size_of(dtype) == bytes;
+         cells_in(extent) <= kMaxChunkCells && cells_in(extent) * counted_size(dtype) <= kMaxChunkBytes &&
+         cells_in(extent) * size_of(dtype) == bytes;
 }
 
 }  // namespace tp::codec

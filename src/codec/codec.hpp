@@ -7,16 +7,22 @@
 namespace tp {
 
 constexpr size_t kMaxChunkBytes = size_t{1} << 20;
+constexpr size_t kMaxChunkCells = kMaxChunkBytes / sizeof(float);
+
+// What a cell counts as in the limits on chunks and blocks. Work and working memory go with the number of
+// cells, so narrow ones get no more to a chunk than float32 does.
+constexpr size_t counted_size(Dtype dtype) { return std::max(size_of(dtype), sizeof(float)); }
 
 enum class CodecMode : uint8_t { kFast = 0, kSmall = 1 };
 
 struct CodecSettings {
   Dtype dtype = Dtype::kFloat32;
   CodecMode mode = CodecMode::kFast;
-  // |decoded - v| <= error for every valid cell, exactly; times |v| if `pointwise`. Zero is lossless.
+  // |decoded - v| <= error for every valid cell, exactly; times |v| if `pointwise`. Zero is lossless,
+  // as integers always are. Each component keeps the bound by itself.
   double error = 0;
   bool pointwise = false;
-  std::optional<double> fill_value;  // Compared after rounding to dtype.
+  std::optional<double> fill_value;  // Compared after rounding to dtype. An integer type must hold it.
 };
 
 struct EncodedChunk {
@@ -24,8 +30,8 @@ struct EncodedChunk {
   Stats stats;
 };
 
-// `values` is a C-order array of `extent`: at least one cell, at most kMaxChunkBytes.
-// NaN, Inf and the fill value come back bit for bit.
+// `values` is a C-order array of `extent`: at least one cell, at most kMaxChunkBytes as counted_size() has
+// it. NaN, Inf and the fill value come back bit for bit.
 EncodedChunk encode_chunk(const CodecSettings& settings, const Extent& extent, ByteSpan values);
 
 // No encoding of `raw_bytes` is longer than this.

@@ -1,5 +1,6 @@
 #include "codec/bit_planes.hpp"
 #include "codec/chunk_format.hpp"
+#include "codec/components.hpp"
 #include "codec/entropy.hpp"
 #include "codec/escapes.hpp"
 #include "codec/integers.hpp"
@@ -31,9 +32,21 @@ bool decode_as(const ChunkHeader& header, const Extent& extent, PlaneReader& rea
          restore_escapes<Bits<T>>(runs, patterns, values);
 }
 
-template <class T>
+template <std::integral T>
 bool decode_with(const ChunkHeader& header, const Extent& extent, PlaneReader& reader,
                  std::span<std::byte> values) {
+  const std::span codes(Workspace::of_this_thread().codes.as<IntegerCode<T>>(), header.cells);
+  const auto to_values = [codes, cells = values.data()](size_t first, size_t count) {
+    for (size_t i = first; i < first + count; ++i) store(cells + i * sizeof(T), static_cast<T>(codes[i]));
+  };
+  return header.method == Method::kIntegers && read_integers(reader, Strides::of(extent), codes, to_values) &&
+         reader.at_end();
+}
+
+template <std::floating_point T>
+bool decode_with(const ChunkHeader& header, const Extent& extent, PlaneReader& reader,
+                 std::span<std::byte> values) {
+  if (header.method > Method::kMantissa) return false;
   return header.method == Method::kNarrowGrid ? decode_as<T, uint16_t>(header, extent, reader, values)
                                               : decode_as<T, Bits<T>>(header, extent, reader, values);
 }
@@ -54,15 +67,19 @@ bool decode(Dtype dtype, const Extent& extent, std::span<const uint8_t> encoded,
     repeat(verbatim, values);
     return true;
   }
+  if (components_of(dtype) > 1) {
+    return Method{encoded[1]} == Method::kComponents &&
+           decode_components(dtype, extent, std::as_bytes(verbatim), values);
+  }
   if (encoded.size() < sizeof(ChunkHeader)) return false;
   const auto header = load<ChunkHeader>(encoded.data());
-  if (header.method > Method::kMantissa || header.mode > CodecMode::kSmall ||
-      header.cells != cells_in(extent) || header.escapes > header.cells || header.runs > header.cells + 1) {
+  if (header.mode > CodecMode::kSmall || header.cells != cells_in(extent) || header.escapes > header.cells ||
+      header.runs > header.cells + 1) {
     return false;
   }
   const auto read = [&](PlaneReader&& reader) {
-    return dtype == Dtype::kFloat32 ? decode_with<float>(header, extent, reader, values)
-                                    : decode_with<double>(header, extent, reader, values);
+    return with_scalar(dtype,
+                       [&]<class T>(T /*zero*/) { return decode_with<T>(header, extent, reader, values); });
   };
   const auto body = encoded.subspan(sizeof header);
   return header.mode == CodecMode::kSmall ? read(EntropyReader(body)) : read(BitPlaneReader(body));

@@ -1,8 +1,10 @@
 #include "codec/bit_planes.hpp"
 #include "codec/chunk_format.hpp"
+#include "codec/components.hpp"
 #include "codec/entropy.hpp"
 #include "codec/escapes.hpp"
 #include "codec/integers.hpp"
+#include "codec/levels.hpp"
 #include "codec/quantise.hpp"
 
 namespace tp {
@@ -19,6 +21,25 @@ struct Attempt {
   size_t escapes = 0;
 };
 
+CodecMode mode_for(const CodecSettings& settings, const Extent& extent) {
+  return cells_in(extent) < kLeastSmallCells ? CodecMode::kFast : settings.mode;
+}
+
+// The header, and then the arrays that `write_arrays(writer, search)` writes. In the thread's workspace.
+template <class WriteArrays>
+ByteSpan write_chunk(const ChunkHeader& header, WriteArrays write_arrays) {
+  auto* output = Workspace::of_this_thread().output.as<uint8_t>();
+  store(output, header);
+  const auto write = [&](PlaneWriter&& writer, Search search) {
+    write_arrays(writer, search);
+    return writer.finish();
+  };
+  uint8_t* body = output + sizeof(ChunkHeader);
+  uint8_t* end = header.mode == CodecMode::kSmall ? write(EntropyWriter({body, kMaxBodyBytes}), kSmallSearch)
+                                                  : write(BitPlaneWriter(body), kFastSearch);
+  return std::as_bytes(std::span(output, end));
+}
+
 template <class T, class Code>
 Attempt encode_as(const Quantiser<T>& quantiser, CodecMode mode, const Extent& extent, ByteSpan values) {
   const Workspace& space = Workspace::of_this_thread();
@@ -28,25 +49,20 @@ Attempt encode_as(const Quantiser<T>& quantiser, CodecMode mode, const Extent& e
   auto* taken = space.patterns.as<Bits<T>>();
   const std::span patterns(taken, take_escapes(runs, values, codes.data(), taken));
 
-  auto* output = space.output.as<uint8_t>();
-  store(output, ChunkHeader{.method = quantiser.method,
-                            .mode = mode,
-                            .shift = quantiser.shift,
-                            .runs = static_cast<uint32_t>(runs.size()),
-                            .step_bits = std::bit_cast<Bits<T>>(quantiser.step),
-                            .base = quantiser.base,
-                            .escapes = static_cast<uint32_t>(patterns.size()),
-                            .cells = static_cast<uint32_t>(codes.size())});
-  const auto write = [&](PlaneWriter&& writer, Search search) {
+  const ChunkHeader header{.method = quantiser.method,
+                           .mode = mode,
+                           .shift = quantiser.shift,
+                           .runs = static_cast<uint32_t>(runs.size()),
+                           .step_bits = std::bit_cast<Bits<T>>(quantiser.step),
+                           .base = quantiser.base,
+                           .escapes = static_cast<uint32_t>(patterns.size()),
+                           .cells = static_cast<uint32_t>(codes.size())};
+  const auto write = [&](PlaneWriter& writer, Search search) {
     write_integers<Code>(codes, Strides::of(extent), search, writer);
     write_integers<uint32_t>(runs, kRunStrides, search, writer);
     write_integers<Bits<T>>(patterns, kPatternStrides, search, writer);
-    return writer.finish();
   };
-  uint8_t* body = output + sizeof(ChunkHeader);
-  uint8_t* end = mode == CodecMode::kSmall ? write(EntropyWriter({body, kMaxBodyBytes}), kSmallSearch)
-                                           : write(BitPlaneWriter(body), kFastSearch);
-  return {std::as_bytes(std::span(output, end)), patterns.size()};
+  return {write_chunk(header, write), patterns.size()};
 }
 
 template <class T>
@@ -69,6 +85,10 @@ Buffer keep(ByteSpan encoded, ByteSpan values) {
                                                           : verbatim(Method::kRaw, values);
 }
 
+bool is_uniform(ByteSpan values, size_t cell_bytes) {
+  return std::memcmp(values.data(), values.data() + cell_bytes, values.size() - cell_bytes) == 0;
+}
+
 // Land, or fluid still at rest.
 template <class T>
 EncodedChunk encode_uniform(ByteSpan cell, size_t copies, T fill) {
@@ -79,16 +99,15 @@ EncodedChunk encode_uniform(ByteSpan cell, size_t copies, T fill) {
   return {verbatim(Method::kUniform, cell), std::move(stats)};
 }
 
-// Not inlined, so that no arithmetic moves out from under the caller's DefaultFloatMode.
 template <class T>
-[[gnu::noinline]] EncodedChunk encode(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
+EncodedChunk encode_floats(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
   const T fill = fill_as<T>(settings.fill_value);
-  if (std::memcmp(values.data(), values.data() + sizeof(T), values.size() - sizeof(T)) == 0) {
+  if (is_uniform(values, sizeof(T))) {
     return encode_uniform(values.first(sizeof(T)), cells_in(extent), fill);
   }
   const Survey<T> found = survey(values, fill);
   EncodedChunk chunk{.stats = measure(values, fill, found)};
-  const CodecMode mode = cells_in(extent) < kLeastSmallCells ? CodecMode::kFast : settings.mode;
+  const CodecMode mode = mode_for(settings, extent);
   const Attempt first = encode_with(choose_quantiser(settings, fill, found), mode, extent, values);
   chunk.bytes = keep(first.bytes, values);
 
@@ -102,6 +121,50 @@ template <class T>
   return chunk;
 }
 
+Stats measure_levels(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
+  const std::span levels(Workspace::of_this_thread().levels.as<double>(), cells_in(extent));
+  const size_t filled = find_levels(settings.dtype, settings.fill_value, values, levels);
+  const auto none = fill_as<double>(std::nullopt);
+  Stats stats = measure(std::as_bytes(levels), none, survey(std::as_bytes(levels), none));
+  stats.nan_count -= filled;
+  stats.fill_count = filled;
+  return stats;
+}
+
+template <class T>
+Buffer encode_integers(CodecMode mode, const Extent& extent, ByteSpan values) {
+  if (is_uniform(values, sizeof(T))) return verbatim(Method::kUniform, values.first(sizeof(T)));
+  using Code = IntegerCode<T>;
+  const std::span codes(Workspace::of_this_thread().codes.as<Code>(), cells_in(extent));
+  const T* cells = cells_of<T>(values);
+  // NOLINTNEXTLINE(bugprone-signed-char-misuse,cert-str34-c): extending the sign keeps -1 next to 0.
+  for (size_t i = 0; i < codes.size(); ++i) codes[i] = static_cast<Code>(load<T>(cells + i));
+  const ChunkHeader header{
+      .method = Method::kIntegers, .mode = mode, .cells = static_cast<uint32_t>(codes.size())};
+  const auto write = [&](PlaneWriter& writer, Search search) {
+    write_integers<Code>(codes, Strides::of(extent), search, writer);
+  };
+  return keep(write_chunk(header, write), values);
+}
+
+// Not inlined, so that no arithmetic moves out from under the caller's DefaultFloatMode.
+[[gnu::noinline]] EncodedChunk encode(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
+  if (components_of(settings.dtype) > 1) {
+    EncodedChunk chunk = encode_components(settings, extent, values);
+    if (chunk.bytes.size() > kRawHeaderBytes + values.size()) chunk.bytes = verbatim(Method::kRaw, values);
+    chunk.stats.parts.push_back(measure_levels(settings, extent, values));
+    return chunk;
+  }
+  return with_scalar(settings.dtype, [&]<class T>(T /*zero*/) -> EncodedChunk {
+    if constexpr (std::is_integral_v<T>) {
+      return {encode_integers<T>(mode_for(settings, extent), extent, values),
+              measure_levels(settings, extent, values)};
+    } else {
+      return encode_floats<T>(settings, extent, values);
+    }
+  });
+}
+
 }  // namespace
 }  // namespace codec
 
@@ -109,8 +172,7 @@ EncodedChunk encode_chunk(const CodecSettings& settings, const Extent& extent, B
   invariant(codec::is_chunk(settings.dtype, extent, values.size()),
             "the values are not a chunk of that extent");
   const codec::DefaultFloatMode float_mode;
-  return settings.dtype == Dtype::kFloat32 ? codec::encode<float>(settings, extent, values)
-                                           : codec::encode<double>(settings, extent, values);
+  return codec::encode(settings, extent, values);
 }
 
 }  // namespace tp

@@ -13,6 +13,8 @@ enum class Method : uint8_t {
   kWideGrid = 2,    // The same in codes as wide as the values.
   kMantissa = 3,    // The bit pattern, rounded to drop `shift` bits: pointwise bounds, and lossless.
   kUniform = 4,     // No codes: the one bit pattern that every cell has.
+  kIntegers = 5,    // The cells of an integer type are their own codes.
+  kComponents = 6,  // No codes: a chunk for each component.
 };
 
 // Which tests the cells on a grid need, given their survey. Each includes those before it.

@@ -60,35 +60,52 @@ std::optional<ValueRange> range_as(ByteSpan values, std::optional<double> fill_v
   return ValueRange{found.min, found.max};
 }
 
+// These two leave the parts aside.
+void merge_figures(Stats& into, const Stats& other) {
+  into.nan_count += other.nan_count;
+  into.inf_count += other.inf_count;
+  into.fill_count += other.fill_count;
+  if (other.count == 0) return;
+  if (into.count > 0) return merge_valid(into, other);
+  into.count = other.count;
+  into.min = other.min;
+  into.max = other.max;
+  into.mean = other.mean;
+  into.squared_deviations = other.squared_deviations;
+  into.histogram = other.histogram;
+}
+
+bool plausible_figures(const Stats& stats, uint64_t values) {
+  if (!add_up_to(std::array{stats.count, stats.nan_count, stats.inf_count, stats.fill_count}, values)) {
+    return false;
+  }
+  if (stats.count == 0) return stats.histogram.counts.empty();
+  return stats.min <= stats.mean && stats.mean <= stats.max && stats.squared_deviations >= 0 &&
+         spans(stats.histogram, {stats.min, stats.max}) && add_up_to(stats.histogram.counts, stats.count);
+}
+
 }  // namespace
 
 void Stats::merge(const Stats& other) {
   const codec::DefaultFloatMode float_mode;
-  nan_count += other.nan_count;
-  inf_count += other.inf_count;
-  fill_count += other.fill_count;
-  if (other.count == 0) return;
-  if (count > 0) return merge_valid(*this, other);
-  count = other.count;
-  min = other.min;
-  max = other.max;
-  mean = other.mean;
-  squared_deviations = other.squared_deviations;
-  histogram = other.histogram;
+  merge_figures(*this, other);
+  if (parts.size() < other.parts.size()) parts.resize(other.parts.size());
+  for (size_t part = 0; part < other.parts.size(); ++part) merge_figures(parts[part], other.parts[part]);
 }
 
 bool Stats::plausible(uint64_t cells) const {
   const codec::DefaultFloatMode float_mode;
-  if (!add_up_to(std::array{count, nan_count, inf_count, fill_count}, cells)) return false;
-  if (count == 0) return histogram.counts.empty();
-  return min <= mean && mean <= max && squared_deviations >= 0 && spans(histogram, {min, max}) &&
-         add_up_to(histogram.counts, count);
+  if (!parts.empty() && (components() < 2 || components() > kMaxComponents)) return false;
+  return plausible_figures(*this, cells * components()) && std::ranges::all_of(parts, [&](const Stats& part) {
+           return part.parts.empty() && plausible_figures(part, cells);
+         });
 }
 
 std::optional<ValueRange> value_range(Dtype dtype, ByteSpan values, std::optional<double> fill_value) {
+  invariant(!is_integer(dtype), "only a lossy bound needs a range");
   const codec::DefaultFloatMode float_mode;
-  return dtype == Dtype::kFloat32 ? range_as<float>(values, fill_value)
-                                  : range_as<double>(values, fill_value);
+  return scalar_of(dtype) == Dtype::kFloat32 ? range_as<float>(values, fill_value)
+                                             : range_as<double>(values, fill_value);
 }
 
 }  // namespace tp

@@ -31,11 +31,19 @@ struct Stats {
   uint64_t inf_count = 0;
   uint64_t fill_count = 0;  // A fill value that is NaN or Inf is counted as that.
   Histogram histogram;
+  // Only for cells with components: the statistics of each, and last those of the magnitude. The figures
+  // above are then of all the components' values together.
+  std::vector<Stats> parts;
+
+  [[nodiscard]] size_t components() const { return parts.empty() ? 1 : parts.size() - 1; }
+  // Of what find_levels() makes of the cells.
+  [[nodiscard]] const Stats& levels() const { return parts.empty() ? *this : parts.back(); }
 
   void merge(const Stats& other);
   // False if statistics that came from a peer could not be those of `cells` cells, or are unsafe to merge.
   [[nodiscard]] bool plausible(uint64_t cells) const;
-  MSGPACK_DEFINE(count, min, max, mean, squared_deviations, nan_count, inf_count, fill_count, histogram)
+  MSGPACK_DEFINE(count, min, max, mean, squared_deviations, nan_count, inf_count, fill_count, histogram,
+                 parts)
 };
 
 struct ValueRange {
@@ -43,7 +51,7 @@ struct ValueRange {
   double max = 0;
 };
 
-// The range of the valid cells, if there are any.
+// The range of the valid values, if there are any, over all components. The type is not an integer one.
 std::optional<ValueRange> value_range(Dtype dtype, ByteSpan values, std::optional<double> fill_value);
 
 }  // namespace tp

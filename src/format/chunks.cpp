@@ -7,16 +7,16 @@ namespace tp {
 namespace {
 
 // Appends near-equal cuts of `slab` along `axis`. Its extent is 1 on the axes before that one.
-void cut_evenly(const Box& slab, size_t axis, size_t unit_bytes, std::vector<Chunk>& chunks) {
+void cut_evenly(const Box& slab, size_t axis, uint64_t unit_cells, Dtype dtype, std::vector<Chunk>& chunks) {
   const uint64_t units = slab.extent[axis];
-  const uint64_t most = kMaxChunkBytes / unit_bytes;
+  const uint64_t most = kMaxChunkBytes / counted_size(dtype) / unit_cells;
   const uint64_t count = (units + most - 1) / most;
   for (uint64_t cut = 0; cut < count; ++cut) {
     const uint64_t first = units * cut / count;
     Chunk chunk{.box = slab, .offset = chunks.empty() ? 0 : chunks.back().offset + chunks.back().size};
     chunk.box.start[axis] += first;
     chunk.box.extent[axis] = units * (cut + 1) / count - first;
-    chunk.size = chunk.box.extent[axis] * unit_bytes;
+    chunk.size = chunk.box.cells() * size_of(dtype);
     chunks.push_back(chunk);
   }
 }
@@ -33,21 +33,20 @@ double share_of_range(double fraction, double range) {
 std::vector<Chunk> chunks_of(const Box& box, Dtype dtype) {
   std::vector<Chunk> chunks;
   if (box.cells() == 0) return chunks;
-  const size_t row_bytes = box.extent[2] * size_of(dtype);
-  const std::array<size_t, 3> unit_bytes{box.extent[1] * row_bytes, row_bytes, size_of(dtype)};
+  const Extent unit_cells{box.extent[1] * box.extent[2], box.extent[2], 1};
   size_t axis = 0;
   Box slab = box;
-  while (unit_bytes[axis] > kMaxChunkBytes) slab.extent[axis++] = 1;
+  while (unit_cells[axis] * counted_size(dtype) > kMaxChunkBytes) slab.extent[axis++] = 1;
   for (slab.start[0] = box.start[0]; slab.start[0] < box.end(0); slab.start[0] += slab.extent[0]) {
     for (slab.start[1] = box.start[1]; slab.start[1] < box.end(1); slab.start[1] += slab.extent[1]) {
-      cut_evenly(slab, axis, unit_bytes[axis], chunks);
+      cut_evenly(slab, axis, unit_cells[axis], dtype, chunks);
     }
   }
   return chunks;
 }
 
 bool is_block_sized(const Box& box, Dtype dtype) {
-  double bytes = static_cast<double>(size_of(dtype));  // Exact near the limit, and cannot overflow.
+  double bytes = static_cast<double>(counted_size(dtype));  // Exact near the limit, and cannot overflow.
   for (size_t axis = 0; axis < 3; ++axis) {
     if (box.start[axis] > kMaxFieldCells || box.extent[axis] > kMaxFieldCells) return false;
     bytes *= static_cast<double>(box.extent[axis]);

@@ -18,7 +18,7 @@ struct Chunk {
 std::vector<Chunk> chunks_of(const Box& box, Dtype dtype);
 
 // False for an untrusted box that no field of this type can have as a block: its coordinates would
-// overflow, or it is larger than kMaxBlockBytes. chunks_of() needs a box that passes.
+// overflow, or it is over kMaxBlockBytes as counted_size() has it. chunks_of() needs a box that passes.
 bool is_block_sized(const Box& box, Dtype dtype);
 
 // Identifies a block's values and box, given digest_of() each chunk's raw bytes.

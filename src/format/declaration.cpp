@@ -19,6 +19,10 @@ Result<> check_due(const Declaration& declaration, StepIndex index, uint32_t fie
   }
   if (declaration.has_field(index, field)) return {};
   const FieldSpec& spec = declaration.fields[field];
+  if (spec.is_static) {
+    return fail(Code::kInvalid, "field '{}' is static: send it in step {} alone, not in step {}", spec.name,
+                declaration.first_step, declaration.step_number(index));
+  }
   return fail(Code::kInvalid,
               "field '{}' is not due in step {}: it is declared for one step in {}, from step {}", spec.name,
               declaration.step_number(index), spec.every, declaration.first_step);
@@ -37,8 +41,8 @@ Result<> check_box(const FieldSpec& field, uint32_t block, const Box& box) {
                 block, field.name, box_text(field, box), axes_text(field, field.shape));
   }
   if (is_block_sized(box, field.dtype)) return {};
-  return fail(Code::kInvalid, "block {} of field '{}' has {} bytes, and the limit is {} MiB: use more blocks",
-              block, field.name, box.cells() * size_of(field.dtype), kMaxBlockBytes >> 20);
+  return fail(Code::kInvalid, "block {} of field '{}' has {} bytes, and the limit is {}: use more blocks",
+              block, field.name, box.cells() * size_of(field.dtype), block_limit_text(field.dtype));
 }
 
 }  // namespace
@@ -124,6 +128,14 @@ Result<> Declaration::check_block(StepIndex index, Slot slot, const Box& box) co
   const FieldBlock place = block_at(slot);
   if (auto due = check_due(*this, index, place.field); !due) return due;
   return check_box(fields[place.field], place.block, box);
+}
+
+uint16_t RunInfo::format_version() const {
+  const auto is_plain = [](const FieldSpec& field) {
+    return field.dtype <= Dtype::kFloat64 && !field.is_static && field.axis_names[2].empty() &&
+           field.attributes.empty();
+  };
+  return std::ranges::all_of(declaration.fields, is_plain) ? 1 : 2;
 }
 
 }  // namespace tp

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "codec/codec.hpp"
+#include "format/attributes.hpp"
 
 namespace tp {
 
@@ -21,6 +22,8 @@ constexpr size_t kMaxPlugins = 16;  // For each field.
 // kInvalid unless `name` is 1 to kMaxNameBytes of UTF-8 without control characters. `what` starts the
 // message, as in "the simulation's name".
 Result<> check_name(std::string_view what, std::string_view name);
+// The same for text of any length, which may have the control characters in `allowed`.
+Result<> check_text(std::string_view what, std::string_view text, std::string_view allowed = {});
 
 struct RunId {
   std::string name;
@@ -52,8 +55,14 @@ struct FieldSpec {
   std::optional<double> features_above;
   bool pictures = false;
   std::vector<std::string> plugins;
+  bool is_static = false;  // The field is sent in the first step alone, and readers find it in every step.
+  std::array<std::string, 3> axis_names{};  // Empty if none were given: see axis_name().
+  // Set by normalize(): the axes whose coordinates are the values of the field that has the axis's name.
+  std::array<bool, 3> stretched{};
+  Attributes attributes;
   MSGPACK_DEFINE(name, dimensions, shape, dtype, blocks, every, bound, error, codec, fill_value, holes, units,
-                 origin, spacing, features_above, pictures, plugins)
+                 origin, spacing, features_above, pictures, plugins, is_static, axis_names, stretched,
+                 attributes)
 };
 
 // Users name a step by its number: first_step, first_step + step_stride, ... The pool and the store name it
@@ -72,7 +81,8 @@ struct Declaration {
   int64_t first_step = 0;
   int64_t step_stride = 1;
   std::vector<FieldSpec> fields;  // Sorted by name: see normalize().
-  MSGPACK_DEFINE(id, first_step, step_stride, fields)
+  Attributes attributes;
+  MSGPACK_DEFINE(id, first_step, step_stride, fields, attributes)
 
   // kInvalid, naming the cause, for a step, field or block that was not declared.
   [[nodiscard]] Result<StepIndex> index_of(int64_t step) const;
@@ -80,9 +90,11 @@ struct Declaration {
   [[nodiscard]] Result<Slot> slot_of(StepIndex index, uint32_t field, int64_t block) const;
 
   [[nodiscard]] int64_t step_number(StepIndex index) const;
+  // Whether the field is sent in this step.
   [[nodiscard]] bool has_field(StepIndex index, uint32_t field) const {
-    return index % fields[field].every == 0;
+    return fields[field].is_static ? index == 0 : index % fields[field].every == 0;
   }
+  [[nodiscard]] bool has_static_fields() const { return std::ranges::any_of(fields, &FieldSpec::is_static); }
   [[nodiscard]] Slot slot_count() const;               // Over all fields.
   [[nodiscard]] FieldBlock block_at(Slot slot) const;  // Requires slot < slot_count().
   [[nodiscard]] const FieldSpec& field_at(Slot slot) const { return fields[block_at(slot).field]; }
@@ -110,6 +122,9 @@ struct RunInfo {
   std::string owner;      // The user whose key declared it; empty for the pool's own key.
   uint64_t sequence = 0;  // Greater than that of every run of this name that existed then.
   MSGPACK_DEFINE(declaration, owner, sequence)
+
+  // 2 if a reader of version 1 would misread the run, and otherwise 1.
+  [[nodiscard]] uint16_t format_version() const;
 };
 
 }  // namespace tp

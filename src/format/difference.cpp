@@ -1,6 +1,7 @@
 // Two declarations agree when every property reads the same. Numbers print exactly, and every NaN alike.
 #include <cmath>
 
+#include "format/axes.hpp"
 #include "format/text.hpp"
 
 namespace tp {
@@ -24,16 +25,24 @@ std::string point_text(const FieldSpec& field, std::array<double, 3> point) {
   return axes_text(field, point);
 }
 
+std::string names_text(const FieldSpec& field) {
+  std::array<std::string, 3> names;
+  for (size_t axis = 0; axis < 3; ++axis) names[axis] = quoted_text(axis_name(field, axis));
+  return axes_text(field, names);
+}
+
 Properties properties_of(const FieldSpec& field) {
   return {{"shape", axes_text(field, field.shape)},
-          {"dtype", name_of(field.dtype)},
+          {"dtype", type_text(field.dtype)},
           {"blocks", fmt::to_string(field.blocks)},
           {"every", fmt::to_string(field.every)},
+          {"static", fmt::to_string(field.is_static)},
           {"error bound", bound_text(field)},
           {"codec", field.codec == CodecMode::kFast ? "fast" : "small"},
           {"fill_value", number_text(field.fill_value)},
           {"holes", fmt::to_string(field.holes)},
           {"units", quoted_text(field.units)},
+          {"axes", names_text(field)},
           {"origin", point_text(field, field.origin)},
           {"spacing", point_text(field, field.spacing)},
           {"features_above", number_text(field.features_above)},
@@ -57,6 +66,21 @@ void compare(std::string_view subject, const Properties& existing, const Propert
   }
 }
 
+void compare(std::string_view subject, const Attributes& existing, const Attributes& offered,
+             std::vector<std::string>& differences) {
+  Attributes both = existing;
+  both.insert(offered.begin(), offered.end());
+  for (const auto& entry : both) {
+    const auto text_in = [&](const Attributes& attributes) {
+      const auto found = attributes.find(entry.first);
+      return found == attributes.end() ? "none" : to_string(found->second);
+    };
+    if (text_in(existing) == text_in(offered)) continue;
+    differences.push_back(fmt::format("{}attribute '{}' is declared as {:.200}, not {:.200}", subject,
+                                      entry.first, text_in(existing), text_in(offered)));
+  }
+}
+
 const FieldSpec* find_field(const Declaration& declaration, const std::string& name) {
   const auto found = std::ranges::find(declaration.fields, name, &FieldSpec::name);
   return found == declaration.fields.end() ? nullptr : &*found;
@@ -68,10 +92,12 @@ std::string describe_difference(const Declaration& existing, const Declaration& 
   if (serialize(existing) == serialize(offered)) return {};  // The usual case, once for every rank.
   std::vector<std::string> differences;
   compare("", properties_of(existing), properties_of(offered), differences);
+  compare("", existing.attributes, offered.attributes, differences);
   for (const FieldSpec& field : existing.fields) {
     if (const FieldSpec* other = find_field(offered, field.name)) {
-      compare(fmt::format("field '{}': ", field.name), properties_of(field), properties_of(*other),
-              differences);
+      const std::string subject = fmt::format("field '{}': ", field.name);
+      compare(subject, properties_of(field), properties_of(*other), differences);
+      compare(subject, field.attributes, other->attributes, differences);
     } else {
       differences.push_back(fmt::format("field '{}' is declared, but missing here", field.name));
     }

@@ -9,13 +9,12 @@ namespace tp {
 namespace {
 
 constexpr std::array<char, 4> kMagic{'T', 'I', 'D', 'E'};
-constexpr uint16_t kVersion = 1;
 constexpr uint64_t kMaxContentBytes = uint64_t{1} << 30;
 
 struct Header {
   std::array<char, 4> magic = kMagic;
   uint16_t kind = 0;
-  uint16_t version = kVersion;
+  uint16_t version = 1;
   uint64_t length = 0;
   uint64_t checksum = 0;
 };
@@ -42,9 +41,10 @@ Result<Header> read_header(FileKind kind, ByteSpan bytes) {
   }
   std::memcpy(&header, bytes.data(), sizeof header);
   if (header.magic != kMagic) return fail(Code::kCorrupt, "not a Tidepool {}", wanted);
-  if (header.version != kVersion) {
-    return fail(Code::kCorrupt, "the {} has format version {}, and this Tidepool reads version {}", wanted,
-                header.version, kVersion);
+  const uint16_t newest = kind == FileKind::kRunInfo ? 2 : 1;
+  if (header.version == 0 || header.version > newest) {
+    return fail(Code::kCorrupt, "the {} has format version {}, and this Tidepool reads up to version {}",
+                wanted, header.version, newest);
   }
   if (header.kind != static_cast<uint16_t>(kind)) {
     return fail(Code::kCorrupt, "expected a {}, found a {}", wanted, kind_name(header.kind));
@@ -57,8 +57,8 @@ Result<Header> read_header(FileKind kind, ByteSpan bytes) {
 
 }  // namespace
 
-Buffer wrap_bytes(FileKind kind, std::string_view contents) {
-  Header header{.kind = static_cast<uint16_t>(kind), .length = contents.size()};
+Buffer wrap_bytes(FileKind kind, std::string_view contents, uint16_t version) {
+  Header header{.kind = static_cast<uint16_t>(kind), .version = version, .length = contents.size()};
   header.checksum = checksum_under(header, bytes_of(contents));
   const FreshBuffer fresh(sizeof header + contents.size());
   std::memcpy(fresh.bytes.data(), &header, sizeof header);

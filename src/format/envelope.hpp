@@ -20,7 +20,7 @@ enum class FileKind : uint8_t {
 
 constexpr size_t kEnvelopeHeaderBytes = 24;
 
-Buffer wrap_bytes(FileKind kind, std::string_view contents);
+Buffer wrap_bytes(FileKind kind, std::string_view contents, uint16_t version = 1);
 // The size of the envelope that `bytes` starts, header included. Needs only the first kEnvelopeHeaderBytes.
 Result<size_t> envelope_size(FileKind kind, ByteSpan bytes);
 // kCorrupt names the cause: another kind, a newer version, a short file or a wrong checksum.
@@ -28,7 +28,11 @@ Result<ByteSpan> unwrap_bytes(FileKind kind, ByteSpan bytes);
 
 template <class T>
 Buffer wrap(FileKind kind, const T& value) {
-  return wrap_bytes(kind, serialize(value));
+  if constexpr (requires { value.format_version(); }) {
+    return wrap_bytes(kind, serialize(value), value.format_version());
+  } else {
+    return wrap_bytes(kind, serialize(value));
+  }
 }
 
 template <class T>

@@ -38,7 +38,7 @@ Result<> check_blocks(const Declaration& declaration, const Manifest& manifest, 
 Result<> check_analyses(const Manifest& manifest, const FieldSpec& field, const FieldResult& result) {
   uint64_t cells = 0;
   for (const StoredBlock& block : result.blocks) cells += block.box.cells();
-  if (!std::isfinite(result.error) || result.error < 0 || !result.stats.plausible(cells)) {
+  if (!std::isfinite(result.error) || result.error < 0 || !stats_fit(result.stats, field.dtype, cells)) {
     return fail(Code::kCorrupt, "field '{}' has impossible statistics", field.name);
   }
   for (const Attachment& attachment : result.attachments) {

@@ -2,6 +2,7 @@
 #include <bit>
 #include <cmath>
 
+#include "format/axes.hpp"
 #include "format/text.hpp"
 
 namespace tp {
@@ -25,11 +26,17 @@ std::optional<char32_t> take_character(std::string_view& text) {
   return code;
 }
 
+Result<> check_type(const FieldSpec& field) {
+  if (is_known(field.dtype)) return {};
+  return fail(Code::kInvalid, "its type is unknown, or has over {} components", kMaxComponents);
+}
+
 Result<> check_shape(const FieldSpec& field) {
   if (field.dimensions < 1 || field.dimensions > 3) {
     return fail(Code::kInvalid, "it has {} dimensions, and must have 1 to 3", field.dimensions);
   }
   const std::string shape = axes_text(field, field.shape);
+  const uint64_t most = kMaxFieldCells / components_of(field.dtype);
   uint64_t cells = 1;
   for (size_t axis = 0; axis < 3; ++axis) {
     const uint64_t length = field.shape[axis];
@@ -37,8 +44,8 @@ Result<> check_shape(const FieldSpec& field) {
       return fail(Code::kInvalid, "its shape has more than its {} dimensions", field.dimensions);
     }
     if (length == 0) return fail(Code::kInvalid, "its shape {} has no cells", shape);
-    if (length > kMaxFieldCells / cells) {
-      return fail(Code::kInvalid, "its shape {} is past the limit of {} cells", shape, kMaxFieldCells);
+    if (length > most / cells) {
+      return fail(Code::kInvalid, "its shape {} is past the limit of {} cells", shape, most);
     }
     cells *= length;
   }
@@ -46,14 +53,39 @@ Result<> check_shape(const FieldSpec& field) {
 }
 
 Result<> check_blocks(const FieldSpec& field) {
-  if (field.dtype > Dtype::kFloat64) return fail(Code::kInvalid, "its type must be float32 or float64");
   if (field.blocks == 0) return fail(Code::kInvalid, "blocks must be at least 1");
   if (field.every == 0) return fail(Code::kInvalid, "every must be at least 1");
-  if (!field.holes && cells_in(field.shape) * size_of(field.dtype) > field.blocks * kMaxBlockBytes) {
-    return fail(Code::kInvalid, "{} blocks cannot cover shape {}, since the limit for a block is {} MiB",
-                field.blocks, axes_text(field, field.shape), kMaxBlockBytes >> 20);
+  if (field.is_static && field.every != 1) {
+    return fail(Code::kInvalid, "a static field is sent once, so it cannot have every = {}", field.every);
+  }
+  if (!field.holes && cells_in(field.shape) * counted_size(field.dtype) > field.blocks * kMaxBlockBytes) {
+    return fail(Code::kInvalid, "{} blocks cannot cover shape {}, since the limit for a block is {}",
+                field.blocks, axes_text(field, field.shape), block_limit_text(field.dtype));
   }
   return {};
+}
+
+// Beyond 2^53, a fill value may have been rounded on its way into a double.
+ValueRange range_of_fill_values(Dtype dtype) {
+  return with_scalar(dtype, []<class T>(T /*zero*/) {
+    return ValueRange{std::max<double>(std::numeric_limits<T>::lowest(), -0x1p53 + 1),
+                      std::min<double>(static_cast<double>(std::numeric_limits<T>::max()), 0x1p53 - 1)};
+  });
+}
+
+Result<> check_integers(const FieldSpec& field) {
+  if (!is_integer(field.dtype)) return {};
+  if (field.bound != BoundKind::kLossless && field.error != 0) {
+    return fail(Code::kInvalid, "integers are always lossless, so it cannot have an error bound");
+  }
+  if (field.holes && !field.fill_value) {
+    return fail(Code::kInvalid, "integers have no NaN, so its holes need a fill value");
+  }
+  const double fill = field.fill_value.value_or(0);
+  const ValueRange range = range_of_fill_values(field.dtype);
+  if (fill == std::floor(fill) && fill >= range.min && fill <= range.max) return {};
+  return fail(Code::kInvalid, "its fill value is {}, but for {} must be an integer from {:.0f} to {:.0f}",
+              fill, name_of(field.dtype), range.min, range.max);
 }
 
 Result<> check_encoding(const FieldSpec& field) {
@@ -68,7 +100,8 @@ Result<> check_encoding(const FieldSpec& field) {
   // Halfway from the largest float32 to the next power of two: 3.4028235e38, as people type it, is below.
   constexpr double kRoundsToInfinity = 0x1.ffffffp127;
   const double fill = field.fill_value.value_or(0);
-  if (field.dtype == Dtype::kFloat32 && std::isfinite(fill) && std::abs(fill) >= kRoundsToInfinity) {
+  if (scalar_of(field.dtype) == Dtype::kFloat32 && std::isfinite(fill) &&
+      std::abs(fill) >= kRoundsToInfinity) {
     return fail(Code::kInvalid, "its fill value {} does not fit in float32", fill);
   }
   return {};
@@ -90,12 +123,14 @@ Result<> check_description(const FieldSpec& field) {
   for (const std::string& plugin : field.plugins) {
     if (auto named = check_name("a plugin's name", plugin); !named) return named;
   }
+  if (auto checked = check_attributes(field.attributes); !checked) return checked;
   return field.units.empty() ? Result<>() : check_name("the text of its units", field.units);
 }
 
 Result<> normalize_field(FieldSpec& field) {
   if (auto named = check_name("a field's name", field.name); !named) return named;
-  for (const auto check : {check_shape, check_blocks, check_encoding, check_description}) {
+  for (const auto check : {check_type, check_shape, check_blocks, check_encoding, check_integers,
+                           check_axis_names, check_description}) {
     if (auto checked = check(field); !checked) {
       return fail(Code::kInvalid, "field '{}': {}", field.name, checked.error().message);
     }
@@ -108,6 +143,15 @@ Result<> normalize_field(FieldSpec& field) {
   return {};
 }
 
+Result<> check_size_of_attributes(const Declaration& declaration) {
+  size_t bytes = size_in_bytes(declaration.attributes);
+  for (const FieldSpec& field : declaration.fields) bytes += size_in_bytes(field.attributes);
+  if (bytes <= kMaxAttributeBytes) return {};
+  return fail(Code::kInvalid,
+              "the attributes have {} bytes in all, and the limit is {}: send large tables as static fields",
+              bytes, kMaxAttributeBytes);
+}
+
 }  // namespace
 
 Result<> check_name(std::string_view what, std::string_view name) {
@@ -116,11 +160,16 @@ Result<> check_name(std::string_view what, std::string_view name) {
     return fail(Code::kInvalid, "{} is too long: {} has {} bytes, and the limit is {}", what,
                 quoted_text(name), name.size(), kMaxNameBytes);
   }
-  for (std::string_view rest = name; !rest.empty();) {
+  return check_text(what, name);
+}
+
+Result<> check_text(std::string_view what, std::string_view text, std::string_view allowed) {
+  for (std::string_view rest = text; !rest.empty();) {
+    const bool is_allowed = allowed.find(rest.front()) != std::string_view::npos;
     const auto code = take_character(rest);
-    if (!code) return fail(Code::kInvalid, "{} is not valid UTF-8: {}", what, quoted_text(name));
-    if (*code < 0x20 || (*code >= 0x7F && *code < 0xA0)) {
-      return fail(Code::kInvalid, "{} has a control character: {}", what, quoted_text(name));
+    if (!code) return fail(Code::kInvalid, "{} is not valid UTF-8: {}", what, quoted_text(text));
+    if (!is_allowed && (*code < 0x20 || (*code >= 0x7F && *code < 0xA0))) {
+      return fail(Code::kInvalid, "{} has a control character: {}", what, quoted_text(text));
     }
   }
   return {};
@@ -138,6 +187,10 @@ Result<Declaration> normalize(Declaration declaration) {
     return fail(Code::kInvalid, "a simulation must have 1 to {} fields, but has {}", kMaxFields,
                 fields.size());
   }
+  const Result<> described = check_size_of_attributes(declaration).and_then([&] {
+    return check_attributes(declaration.attributes);
+  });
+  if (!described) return fail(described.error());
   uint64_t blocks = 0;
   for (FieldSpec& field : fields) {
     if (auto checked = normalize_field(field); !checked) return fail(checked.error());
@@ -151,7 +204,7 @@ Result<Declaration> normalize(Declaration declaration) {
   if (const auto twin = std::ranges::adjacent_find(fields, {}, &FieldSpec::name); twin != fields.end()) {
     return fail(Code::kInvalid, "field '{}' is declared twice", twin->name);
   }
-  return declaration;
+  return link_coordinates(fields).map([&] { return std::move(declaration); });
 }
 
 }  // namespace tp

@@ -4,6 +4,7 @@
 
 #include "format/chunks.hpp"
 #include "format/envelope.hpp"
+#include "format/text.hpp"
 
 namespace tp {
 namespace {
@@ -23,10 +24,17 @@ bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks
   return is_block_sized(box, dtype) && std::ranges::equal(chunks, chunks_of(box, dtype), fits);
 }
 
+bool stats_fit(const Stats& stats, Dtype dtype, uint64_t cells) {
+  return stats.components() == (cells == 0 ? 1 : components_of(dtype)) && stats.plausible(cells);
+}
+
 Result<> check_header(const RecordHeader& header) {
-  // A record does not say its type: the declaration does.
-  if (!chunks_fit(header.box, Dtype::kFloat32, header.chunks) &&
-      !chunks_fit(header.box, Dtype::kFloat64, header.chunks)) {
+  // A record does not say its type: the declaration does. One type of each width stands for all.
+  const auto fits = [&](Dtype scalar) {
+    const size_t components = std::min(header.stats.components(), kMaxComponents);
+    return chunks_fit(header.box, with_components(scalar, components), header.chunks);
+  };
+  if (std::ranges::none_of(std::array{Dtype::kFloat32, Dtype::kFloat64, Dtype::kInt16, Dtype::kInt8}, fits)) {
     return fail(Code::kCorrupt, "a record's chunks do not fit its box");
   }
   if (!std::isfinite(header.error) || header.error < 0 || !header.stats.plausible(header.box.cells())) {
@@ -39,9 +47,11 @@ Result<> check_declared(const Declaration& declaration, const RecordHeader& head
   if (auto declared = declaration.check_block(header.step, header.slot, header.box); !declared)
     return declared;
   const FieldSpec& field = declaration.field_at(header.slot);
-  if (chunks_fit(header.box, field.dtype, header.chunks)) return {};
+  if (chunks_fit(header.box, field.dtype, header.chunks) &&
+      stats_fit(header.stats, field.dtype, header.box.cells()))
+    return {};
   return fail(Code::kInvalid, "a record of field '{}' does not hold {} values", field.name,
-              name_of(field.dtype));
+              type_text(field.dtype));
 }
 
 Buffers encode_record(const Record& record) {

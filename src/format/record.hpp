@@ -45,6 +45,8 @@ struct Record {
 
 // True if an untrusted box can be a block, and `chunks` can be its encoded chunks.
 bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks);
+// True if untrusted statistics can be those of so many cells of this type.
+bool stats_fit(const Stats& stats, Dtype dtype, uint64_t cells);
 // kCorrupt unless the box, the chunk sizes and the statistics of an untrusted header are safe to compute
 // with.
 Result<> check_header(const RecordHeader& header);

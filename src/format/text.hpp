@@ -18,6 +18,17 @@ inline std::string box_text(const FieldSpec& field, const Box& box) {
   return fmt::format("start {}, shape {}", axes_text(field, box.start), axes_text(field, box.extent));
 }
 
+// "float32", or "float32 x 3".
+inline std::string type_text(Dtype dtype) {
+  return components_of(dtype) == 1 ? name_of(dtype)
+                                   : fmt::format("{} x {}", name_of(dtype), components_of(dtype));
+}
+
+// "128 MiB", or less for cells of under four bytes.
+inline std::string block_limit_text(Dtype dtype) {
+  return fmt::format("{} MiB", (kMaxBlockBytes >> 20U) * size_of(dtype) / counted_size(dtype));
+}
+
 // Any bytes, in quotes, shortened, and with nothing that a terminal would interpret.
 inline std::string quoted_text(std::string_view text) {
   return fmt::format("{:?}{}", text.substr(0, kMaxNameBytes), text.size() > kMaxNameBytes ? "..." : "");

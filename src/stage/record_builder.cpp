@@ -34,7 +34,7 @@ Result<> RecordBuilder::add_whole(const ChunkData& message, const Buffer& payloa
     }
     piece = summarize(settings_, chunk, payload.span());
   } else if (payload.size() > max_encoded_size(chunk.size) ||
-             !message.summary->stats.plausible(chunk.box.cells())) {
+             !stats_fit(message.summary->stats, settings_.dtype, chunk.box.cells())) {
     return fail(Code::kInvalid, "encoded chunk {} does not fit its box", message.chunk);
   } else if (checksum(payload.span()) != message.summary->checksum) {
     return fail(Code::kUnavailable, "chunk {} was damaged on its way", message.chunk);

@@ -11,7 +11,8 @@ namespace {
 TEST(Chunks, CoverTheBlockInMemoryOrderAndEvenly) {
   for (const Extent& extent : {Extent{1, 1, 1}, Extent{128, 128, 128}, Extent{129, 128, 128},
                                Extent{3, 513, 512}, Extent{2, 2, 262'145}, Extent{300'000, 1, 1}}) {
-    for (const Dtype dtype : {Dtype::kFloat32, Dtype::kFloat64}) {
+    for (const Dtype dtype :
+         {Dtype::kFloat32, Dtype::kFloat64, Dtype::kUint8, with_components(Dtype::kInt16, 3)}) {
       const Box box{{5, 6, 7}, extent};
       const std::vector<Chunk> chunks = chunks_of(box, dtype);
       uint64_t cells = 0;

@@ -80,7 +80,7 @@ TEST(Normalize, RefusesBadDeclarations) {
            {"limit for a step", [](auto&, auto&rho) { rho.blocks = UINT32_MAX; }},
            {"blocks must", [](auto&, auto&rho) { rho.blocks = 0; }},
            {"every must", [](auto&, auto&rho) { rho.every = 0; }},
-           {"float32 or float64", [](auto&, auto&rho) { rho.dtype = Dtype{2}; }},
+           {"type is unknown", [](auto&, auto&rho) { rho.dtype = Dtype{10}; }},
            {"kind of error bound", [](auto&, auto&rho) { rho.bound = BoundKind{4}; }},
            {"fast or small", [](auto&, auto&rho) { rho.codec = CodecMode{2}; }},
            {"field 'rho': its error bound", [](auto&, auto&rho) { rho.error = NAN; }},

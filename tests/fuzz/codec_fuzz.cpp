@@ -7,7 +7,7 @@
 namespace {
 
 void encode_and_damage(const tp::CodecSettings& settings, tp::ByteSpan input, size_t row, size_t damage_at) {
-  const size_t rows = std::min(input.size(), tp::kMaxChunkBytes) / tp::size_of(settings.dtype) / row;
+  const size_t rows = std::min(input.size(), tp::kMaxChunkCells) / tp::size_of(settings.dtype) / row;
   if (rows == 0) return;
   const tp::Extent extent{1, rows, row};
   std::vector<std::byte> values(rows * row * tp::size_of(settings.dtype));
@@ -27,7 +27,8 @@ void encode_and_damage(const tp::CodecSettings& settings, tp::ByteSpan input, si
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size < 4) return 0;
-  const tp::CodecSettings settings{.dtype = static_cast<tp::Dtype>(data[0] & 1),
+  const auto scalar = static_cast<tp::Dtype>(data[1] / 4U % 5 * 2 + (data[0] & 1));
+  const tp::CodecSettings settings{.dtype = tp::with_components(scalar, data[2] / 64U + 1),
                                    .mode = static_cast<tp::CodecMode>(data[0] >> 1 & 1),
                                    .error = (data[0] >> 3) * 1e-3,
                                    .pointwise = (data[0] & 4) != 0};

@@ -21,6 +21,12 @@ int main(int count, char** arguments) {
   Declaration huge = sample_declaration();
   huge.fields.front().origin[0] = 0x1p64;  // See unchecked.txt.
   write("declaration", serialize(huge));
+  Declaration rich = sample_declaration();
+  rich.attributes = {{"title", {"jet"}}, {"grid", {.integers = {4, 6}}}};
+  rich.fields.back().dtype = with_components(Dtype::kInt16, 3);
+  rich.fields.back().axis_names = {"", "lat", "lon"};
+  rich.fields.push_back({.name = "lon", .dimensions = 1, .shape = {1, 1, 6}, .is_static = true});
+  write("declaration", serialize(rich));
   write("envelope", encode_manifest(sample_manifest()).text());
   write("manifest", serialize(sample_manifest()));
   write("pack", contents(encode_pack(sample_records()).front()));

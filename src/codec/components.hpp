@@ -1,0 +1,14 @@
+// A chunk whose cells have components is coded as one chunk for each, so that like is predicted from like.
+#pragma once
+
+#include "codec/codec.hpp"
+
+namespace tp::codec {
+
+// The result may be longer than the raw values. Its statistics lack those of the magnitude.
+EncodedChunk encode_components(const CodecSettings& settings, const Extent& extent, ByteSpan values);
+
+// `body` is what follows the version and the method.
+bool decode_components(Dtype dtype, const Extent& extent, ByteSpan body, std::span<std::byte> values);
+
+}  // namespace tp::codec

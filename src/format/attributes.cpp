@@ -1,0 +1,61 @@
+#include "format/attributes.hpp"
+
+#include <cmath>
+
+#include "format/text.hpp"
+
+namespace tp {
+namespace {
+
+// Tidepool sets these itself in xarray and Zarr.
+constexpr std::array<std::string_view, 3> kReserved{"coordinates", "simulation", "units"};
+// xarray computes with these.
+constexpr std::array<std::string_view, 3> kNumeric{"add_offset", "missing_value", "scale_factor"};
+
+Result<> check_attribute(const std::string& name, const Attribute& attribute) {
+  const size_t numbers = attribute.integers.size() + attribute.reals.size();
+  if (name.starts_with('_') || std::ranges::count(kReserved, name) > 0) {
+    return fail(Code::kInvalid, "its name is reserved, as are '{}' and all that start with '_'",
+                fmt::join(kReserved, "', '"));
+  }
+  if ((numbers > 0 && !attribute.text.empty()) || (!attribute.integers.empty() && !attribute.reals.empty())) {
+    return fail(Code::kInvalid, "it must have only one of text, integers and reals");
+  }
+  if (numbers != 1 && std::ranges::count(kNumeric, name) > 0) {
+    return fail(Code::kInvalid, "it must be one number");
+  }
+  if (!std::ranges::all_of(attribute.reals, [](double real) { return std::isfinite(real); })) {
+    return fail(Code::kInvalid, "its numbers must be finite");
+  }
+  return check_text("its text", attribute.text, "\t\n\r");
+}
+
+}  // namespace
+
+size_t size_in_bytes(const Attributes& attributes) {
+  size_t bytes = 0;
+  for (const auto& [name, attribute] : attributes) {
+    bytes += name.size() + attribute.text.size() + 8 * (attribute.integers.size() + attribute.reals.size());
+  }
+  return bytes;
+}
+
+Result<> check_attributes(const Attributes& attributes) {
+  for (const auto& [name, attribute] : attributes) {
+    if (auto named = check_name("an attribute's name", name); !named) return named;
+    if (auto checked = check_attribute(name, attribute); !checked) {
+      return fail(Code::kInvalid, "attribute '{}': {}", name, checked.error().message);
+    }
+  }
+  return {};
+}
+
+std::string to_string(const Attribute& attribute) {
+  if (!attribute.integers.empty()) return fmt::to_string(fmt::join(attribute.integers, ", "));
+  if (attribute.reals.empty()) return fmt::format("{:?}", attribute.text);
+  std::vector<double> reals = attribute.reals;
+  for (double& real : reals) real += 0.0;  // Serializing drops the sign of a zero.
+  return fmt::format("{:#}", fmt::join(reals, ", "));
+}
+
+}  // namespace tp
