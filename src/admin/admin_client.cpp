@@ -153,6 +153,26 @@ std::vector<Result<HelperReport>> AdminClient::helper_reports(const std::vector<
   return reports;
 }
 
+HelperReports AdminClient::reports_of(const PoolStatus& pool) {
+  std::vector<size_t> asked;
+  std::vector<Address> addresses;
+  for (size_t i = 0; i < pool.helpers.size(); ++i) {
+    if (pool.helpers[i].state > HelperState::kDraining) continue;
+    asked.push_back(i);
+    addresses.push_back(pool.helpers[i].address);
+  }
+  std::vector<Result<HelperReport>> answers = helper_reports(addresses, 500ms);
+  HelperReports reports(pool.helpers.size());
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (answers[i]) reports[asked[i]] = std::move(*answers[i]);
+  }
+  return reports;
+}
+
+Result<ServiceHealth> AdminClient::check_services() {
+  return std::move(ask_all<CheckServices>({CheckServices{}}, {500ms, 3s}).front());
+}
+
 Result<> AdminClient::close_run(const RunId& run, const std::function<void()>& on_progress) {
   return ask_all<CloseRun>({CloseRun{run}}, {3s, 20s, on_progress}).front().map([](NoReply) {});
 }

@@ -1,6 +1,7 @@
 // An operator's questions and orders to a running pool.
 #pragma once
 
+#include "admin/health.hpp"
 #include "async/task.hpp"
 #include "net/event_loop.hpp"
 #include "pool/pool_file.hpp"
@@ -21,6 +22,10 @@ class AdminClient {
   // One answer from each of these helpers, in order. A silent one costs `patience`, and gives kTimeout.
   std::vector<Result<HelperReport>> helper_reports(const std::vector<Address>& helpers,
                                                    Duration patience = 1s);
+  // The same of a pool's helpers. Those known to be silent are not asked, and others cost half a second at
+  // most.
+  HelperReports reports_of(const PoolStatus& pool);
+  Result<ServiceHealth> check_services();
 
   // `on_progress` is called whenever a helper says that it is still at work.
   Result<> close_run(const RunId& run, const std::function<void()>& on_progress = {});

@@ -115,7 +115,61 @@ std::string headline(const RunSummary& run) {
                                     : fmt::format(", ledger on {}", fmt::join(run.ledger, " ")));
 }
 
+Json or_null(std::optional<double> value) { return value ? Json(*value) : Json(); }
+
+struct Verdict {
+  std::vector<std::string> alerts;
+  std::vector<std::pair<RunFigures, RunHealth>> runs;
+};
+
+Verdict verdict_of(const StatusReport& report) {
+  if (!report.checkup) return {};
+  Verdict verdict{pool_alerts(report.pool, report.checkup->reports, report.checkup->services)};
+  std::map<RunId, RunFigures> figures = figures_of(report.checkup->reports);
+  for (size_t i = 0; i < report.runs.size(); ++i) {
+    const RunSummary& run = report.pool.runs[i];
+    verdict.runs.emplace_back(figures[run.id], judge(run, figures[run.id], &report.runs[i]));
+    add_alerts(verdict.alerts, run.id, verdict.runs.back().second);
+  }
+  return verdict;
+}
+
+// "  behind; stall 0.012 s; lag 31.4 s; backlog 30"
+std::string health_line(const RunFigures& figures, const RunHealth& health) {
+  std::string line = fmt::format("  {}", state_name(health.state));
+  if (const auto stall = figures.stall()) line += fmt::format("; stall {:.3f} s", *stall);
+  if (const auto lag = figures.lag()) line += fmt::format("; lag {:.3f} s", *lag);
+  if (figures.backlog.complete_steps > 0) line += fmt::format("; backlog {}", figures.backlog.complete_steps);
+  return line;
+}
+
+void add_health(Json& json, const StatusReport& report) {
+  if (!report.checkup) return;
+  const Verdict verdict = verdict_of(report);
+  json["healthy"] = verdict.alerts.empty();
+  json["alerts"] = verdict.alerts;
+  json["etcd"] = service_json(report.checkup->services, &ServiceHealth::etcd_error);
+  json["store"] = service_json(report.checkup->services, &ServiceHealth::store_error);
+  for (size_t i = 0; i < verdict.runs.size(); ++i)
+    json["simulations"][i].update(std::apply(health_json, verdict.runs[i]));
+}
+
 }  // namespace
+
+Json service_json(const Result<ServiceHealth>& services, std::string ServiceHealth::*error) {
+  const std::string& text = services ? (*services).*error : services.error().message;
+  return {{"ok", text.empty()}, {"error", text.empty() ? Json() : Json(text)}};
+}
+
+Json health_json(const RunFigures& figures, const RunHealth& health) {
+  return {{"state", state_name(health.state)},
+          {"troubles", health.troubles},
+          {"stall_s", or_null(figures.stall())},
+          {"blocked_s", figures.blocked},
+          {"blocked_by", figures.blocked > 0 ? Json(figures.blocked_by) : Json()},
+          {"lag_s", or_null(figures.lag())},
+          {"backlog", figures.backlog.complete_steps}};
+}
 
 std::string_view state_name(HelperState state) {
   constexpr std::array<std::string_view, 4> kNames = {"active", "draining", "silent", "lost"};
@@ -152,18 +206,22 @@ Json status_json(const StatusReport& report) {
       simulation["error"] = report.runs[i].error().message;
     }
   }
-  return {{"view", report.pool.view},
-          {"etcd_pids", report.etcd_pids},
-          {"helpers", std::move(helpers)},
-          {"simulations", std::move(simulations)}};
+  Json json{{"view", report.pool.view},
+            {"etcd_pids", report.etcd_pids},
+            {"helpers", std::move(helpers)},
+            {"simulations", std::move(simulations)}};
+  add_health(json, report);
+  return json;
 }
 
 std::string status_text(const StatusReport& report) {
+  const Verdict verdict = verdict_of(report);
   std::vector<std::string> lines;
   add_helpers(lines, report.pool);
   if (report.pool.runs.empty()) lines.emplace_back("No simulations.");
   for (size_t i = 0; i < report.pool.runs.size(); ++i) {
     lines.push_back(headline(report.pool.runs[i]));
+    if (report.checkup) lines.push_back(std::apply(health_line, verdict.runs[i]));
     if (report.runs.empty()) continue;
     if (report.runs[i]) {
       add_progress(lines, *report.runs[i]);
@@ -171,6 +229,10 @@ std::string status_text(const StatusReport& report) {
       lines.push_back("  its steps are unknown: " + report.runs[i].error().message);
     }
   }
+  if (report.checkup && verdict.alerts.empty())
+    lines.emplace_back("Healthy. etcd and the store take writes.");
+  if (!verdict.alerts.empty()) lines.emplace_back("NOT HEALTHY:");
+  for (const std::string& alert : verdict.alerts) lines.push_back("  " + alert);
   std::string text;
   for (const std::string& line : lines) text += printable(line) + '\n';
   return text;

@@ -3,12 +3,18 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "protocol/admin.hpp"
+#include "admin/health.hpp"
 
 namespace tp {
 
+struct Checkup {
+  HelperReports reports;
+  Result<ServiceHealth> services;
+};
+
 struct StatusReport {
   PoolStatus pool;
+  std::optional<Checkup> checkup;       // Needs `runs`, and the pool's key.
   std::vector<int64_t> etcd_pids;       // Known only for a local pool.
   std::vector<Result<RunStatus>> runs;  // One for each of pool.runs, or none if they were not asked for.
 };
@@ -18,6 +24,11 @@ std::string_view state_name(HelperState state);
 
 // "rho 0-3, 7; u 2", cut short if it is long.
 std::string describe_blocks(const Declaration& declaration, const std::vector<Slot>& slots);
+
+// {"ok", "error"}, for etcd or the store.
+nlohmann::ordered_json service_json(const Result<ServiceHealth>& services, std::string ServiceHealth::*error);
+// "state", "troubles" and the figures.
+nlohmann::ordered_json health_json(const RunFigures& figures, const RunHealth& health);
 
 nlohmann::ordered_json status_json(const StatusReport& report);
 std::string status_text(const StatusReport& report);

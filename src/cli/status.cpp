@@ -36,6 +36,10 @@ Result<StatusReport> gather(const PoolFile& pool, const Options& options) {
     report.runs = client.run_statuses(runs);
   }
   report.etcd_pids = local::observe(options.pool, report.pool);
+  if (!options.brief && pool.credentials.user.empty()) {
+    Result<ServiceHealth> services = client.check_services();
+    report.checkup = {client.reports_of(report.pool), std::move(services)};
+  }
   return report;
 }
 
@@ -57,7 +61,7 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("status", "Show helpers, simulations and missing blocks", define);
+const Command command("status", "Show the pool's health, helpers, simulations and missing blocks", define);
 
 }  // namespace
 }  // namespace tp::cli

@@ -6,9 +6,11 @@
 namespace tp::dashboard {
 namespace {
 
-constexpr size_t kStepsKept = 40;
+constexpr size_t kStepsKept = 16;
 constexpr size_t kChecksAtOnce = 16;
 constexpr Duration kQuietCheckPeriod = 60s;
+constexpr Duration kRecent = 60s;
+constexpr Duration kKeptAfterLeaving = 600s;
 
 char mark_of(HelperState state, const std::optional<HelperReport>& report, double busy_share) {
   if (state == HelperState::kLost) return kLost;
@@ -25,12 +27,24 @@ void add(scaling::RunActivity& totals, const auto& more) {
   totals.encoded_bytes += more.encoded_bytes;
 }
 
+std::string outage_of(const Result<ServiceHealth>& services) {
+  if (!services) return "etcd and the store could not be checked";
+  if (services->etcd_error.empty()) return services->store_error.empty() ? "" : "the store took no writes";
+  return services->store_error.empty() ? "etcd took no writes" : "etcd and the store took no writes";
+}
+
 }  // namespace
 
-std::optional<double> RunBoard::latest(std::optional<double> StepTimes::*figure) const {
-  const auto step = std::find_if(steps.rbegin(), steps.rend(),
-                                 [&](const auto& step) { return (step.second.*figure).has_value(); });
-  return step == steps.rend() ? std::nullopt : step->second.*figure;
+double RunBoard::worst_recent_stall() const {
+  double worst = 0;
+  for (const auto& [when, stall] : recent_stalls) worst = std::max(worst, stall);
+  return worst;
+}
+
+RunHealth RunBoard::health() const {
+  if (!status && !status_error) return judge(summary, figures, nullptr);
+  const Result<RunStatus> read = status_error ? fail(*status_error) : Result<RunStatus>(*status);
+  return judge(summary, figures, &read);
 }
 
 void Board::take(scaling::Survey survey, int64_t unix_ms) {
@@ -38,18 +52,39 @@ void Board::take(scaling::Survey survey, int64_t unix_ms) {
   survey_ = std::move(survey);
   const scaling::Activity activity = meter_.advance(survey_);
   update_runs(activity);
-  Sample& sample = samples_.emplace_back(Sample{unix_ms, scaling::count_active(survey_.pool)});
+  Sample sample{
+      .unix_ms = unix_ms, .active = scaling::count_active(survey_.pool), .outage = outage_of(services_)};
   for (const auto& [id, run] : activity.runs)
     sample.raw_bytes_per_second += static_cast<double>(run.raw_bytes) / to_seconds(activity.interval);
-  if (samples_.size() > kSamplesKept) samples_.pop_front();
+  std::map<RunId, RunFigures> figures = figures_of(survey_.reports);
+  for (auto& [id, run] : runs_) take_figures(run, std::move(figures[id]), sample);
+  add_sample(std::move(sample));
   mark_helpers(activity);
+  surveyed_ = true;
 }
 
-void Board::mark_helpers(const scaling::Activity& activity) {
+void Board::take_failure(const Error& error, int64_t unix_ms) {
+  error_ = error.message;
+  add_sample({.unix_ms = unix_ms, .outage = "the pool did not answer"});
+}
+
+std::vector<std::string> Board::alerts() const {
+  if (!error_.empty()) return {"The pool does not answer, so this is how it last was: " + error_};
+  std::vector<std::string> alerts = pool_alerts(survey_.pool, survey_.reports, services_);
+  for (const auto& [id, run] : runs_) add_alerts(alerts, id, run.health());
+  return alerts;
+}
+
+void Board::add_sample(Sample sample) {
+  samples_.push_back(std::move(sample));
+  if (samples_.size() > kSamplesKept) samples_.pop_front();
   for (auto& [id, marks] : marks_) {
     marks.push_back(kAbsent);
     marks.erase(0, marks.size() - samples_.size());
   }
+}
+
+void Board::mark_helpers(const scaling::Activity& activity) {
   for (size_t i = 0; i < survey_.reports.size(); ++i) {
     const HelperStatus& helper = survey_.pool.helpers[i];
     const auto busy = activity.busy_seconds.find(helper.id);
@@ -65,7 +100,8 @@ void Board::mark_helpers(const scaling::Activity& activity) {
 
 RunBoard& Board::entry(const RunId& id) {
   const auto [found, is_new] = runs_.try_emplace(id);
-  if (is_new && !samples_.empty()) found->second.volume.emplace();
+  if (is_new && surveyed_) found->second.volume.emplace();
+  found->second.listed = survey_.when;
   return found->second;
 }
 
@@ -80,29 +116,50 @@ void Board::update_runs(const scaling::Activity& activity) {
     RunBoard& run = entry(id);
     run.summary.id = id;
     add(run.totals, more);
-    run.last_active = survey_.when;
     run.changed_since_check = true;
   }
-  for (const std::optional<HelperReport>& report : survey_.reports) {
+  // A run that is finished or idle leaves the pool's list, and stays on the page for a while.
+  for (auto& [id, run] : runs_) {
+    if (run.listed != survey_.when && !std::exchange(run.summary.ledger, {}).empty())
+      run.changed_since_check = true;
+  }
+  std::erase_if(runs_, [&](const auto& run) { return survey_.when - run.second.listed > kKeptAfterLeaving; });
+  if (surveyed_) return;
+  for (const std::optional<HelperReport>& report : survey_.reports) {  // The meter counts from here on.
     if (!report) continue;
-    for (const RunTraffic& traffic : report->runs) take_traffic(traffic);
+    for (const RunTraffic& traffic : report->runs) {
+      if (const auto run = runs_.find(traffic.run); run != runs_.end()) add(run->second.totals, traffic);
+    }
   }
 }
 
-void Board::take_traffic(const RunTraffic& traffic) {
-  const auto found = runs_.find(traffic.run);
-  if (found == runs_.end()) return;
-  RunBoard& run = found->second;
-  if (samples_.empty()) add(run.totals, traffic);  // The meter counts from here on.
-  if (traffic.blocks > 0) {
-    std::optional<double>& stall = run.steps[traffic.newest_step].stall_seconds;
-    stall = std::max(stall.value_or(0), static_cast<double>(traffic.recent_wait_ms) / 1e3);
+void Board::take_figures(RunBoard& run, RunFigures now, Sample& sample) {
+  const RunFigures& before = run.figures;
+  // Helpers that have left took their part of the figures with them.
+  const auto stall_of = [](const RunFigures& one) { return std::pair(one.newest_step, one.newest_stall); };
+  const auto lag_of = [](const RunFigures& one) { return std::pair(one.published_step, one.published_lag); };
+  if (stall_of(now) < stall_of(before)) std::tie(now.newest_step, now.newest_stall) = stall_of(before);
+  if (lag_of(now) < lag_of(before)) std::tie(now.published_step, now.published_lag) = lag_of(before);
+  const bool is_news = surveyed_ || now.running();
+  const double ended = is_news && stall_of(now) != stall_of(before) ? now.newest_stall.value_or(0) : 0;
+  const double lagged = is_news && lag_of(now) != lag_of(before) ? now.published_lag.value_or(0) : 0;
+
+  const double stall = std::max(ended, now.blocked);
+  if (stall > sample.stall_seconds) {
+    const std::string& cause = now.blocked > 0 ? now.blocked_by : before.blocked_by;
+    sample.stall_seconds = stall;
+    sample.stall_cause = run.summary.id.name + (cause.empty() ? "" : ": " + cause);
   }
-  if (traffic.steps_published > 0) {
-    run.steps[traffic.published_step].lag_seconds = static_cast<double>(traffic.recent_lag_ms) / 1e3;
-    run.changed_since_check |= run.status && run.status->published <= traffic.published_step;
-  }
-  while (run.steps.size() > kStepsKept) run.steps.erase(run.steps.begin());
+  sample.lag_seconds =
+      std::max({sample.lag_seconds, lagged, static_cast<double>(now.backlog.complete_ms) / 1e3});
+  sample.backlog += now.backlog.complete_steps;
+
+  if (stall > 0) run.recent_stalls.emplace_back(survey_.when, stall);
+  std::erase_if(run.recent_stalls, [&](const auto& seen) { return survey_.when - seen.first > kRecent; });
+  if (now.newest_stall) run.stalls[now.newest_step] = *now.newest_stall;
+  if (run.stalls.size() > kStepsKept) run.stalls.erase(run.stalls.begin());
+  run.changed_since_check |= run.status && now.published_lag && run.status->published <= now.published_step;
+  run.figures = std::move(now);
 }
 
 // Runs in motion go first, and among equals the one that has waited longest.
@@ -110,9 +167,9 @@ std::vector<RunId> Board::runs_to_check() const {
   std::vector<std::tuple<bool, std::optional<Instant>, RunId>> due;
   for (const auto& [id, run] : runs_) {
     const bool wanted = run.changed_since_check || (run.has_open_step() && !run.summary.closed);
-    const bool may_change = !run.summary.closed || run.has_open_step() || !run.status_error.empty();
+    const bool may_change = !run.summary.closed || run.has_open_step() || run.status_error;
     if (!wanted && !(may_change && survey_.when - *run.checked >= kQuietCheckPeriod)) continue;
-    const bool moving = run.changed_since_check && run.last_active;
+    const bool moving = run.changed_since_check && run.totals.blocks > 0;
     const bool first = wanted && !run.summary.closed && (moving || !run.summary.ledger.empty());
     due.emplace_back(!first, run.checked, id);
   }
@@ -129,7 +186,7 @@ void Board::take(const RunId& id, Result<RunStatus> status) {
   RunBoard& run = runs_.at(id);
   run.checked = survey_.when;
   run.changed_since_check = !status && !run.summary.closed;
-  run.status_error = status ? "" : status.error().message;
+  run.status_error = status ? std::nullopt : std::optional(status.error());
   if (!status) return;
   if (!run.has_open_step() || run.status->published != status->published)
     run.oldest_open_since = survey_.when;

@@ -14,41 +14,46 @@ struct Sample {
   int64_t unix_ms = 0;
   int active = 0;
   double raw_bytes_per_second = 0;
+  // The worst of any run, among those that are going on or have ended since the sample before.
+  double stall_seconds = 0;
+  std::string stall_cause;
+  double lag_seconds = 0;
+  uint64_t backlog = 0;  // Of all runs.
+  std::string outage;    // What did not work: the pool, etcd or the store.
 };
 
 // A helper's state in one sample. An active helper has a digit instead: the tenths of the time that it was
 // busy.
 enum Mark : char { kAbsent = ' ', kDraining = 'd', kSilent = 's', kLost = 'l', kMute = 'm', kBlocked = 'b' };
 
-struct StepTimes {
-  std::optional<double> stall_seconds;
-  std::optional<double> lag_seconds;
-};
-
 struct RunBoard {
   RunSummary summary;
   scaling::RunActivity totals;  // What helpers have reported as staged, which may not be all.
   // From step 0 for a run that appears later than the first survey, and otherwise from its first status.
   std::optional<Volume> volume;
-  std::map<StepIndex, StepTimes> steps;  // The most recent.
-  std::optional<Instant> last_active;
+  RunFigures figures;
+  std::map<StepIndex, double> stalls;                    // Of the most recent steps.
+  std::deque<std::pair<Instant, double>> recent_stalls;  // Those seen in the last minute.
+  Instant listed;                                        // When the pool last named it.
 
   std::optional<RunStatus> status;
-  std::string status_error;
+  std::optional<Error> status_error;
   std::optional<Instant> checked;
   bool changed_since_check = true;
   Instant oldest_open_since;
 
-  // Of the newest step that has this figure.
-  [[nodiscard]] std::optional<double> latest(std::optional<double> StepTimes::*figure) const;
   [[nodiscard]] bool has_open_step() const { return status && !status->open_steps.empty(); }
+  [[nodiscard]] double worst_recent_stall() const;
+  [[nodiscard]] RunHealth health() const;
 };
 
 class Board {
  public:
   void take(scaling::Survey survey, int64_t unix_ms);
   // Keeps what it knows, and marks it as out of date.
-  void take_failure(const Error& error) { error_ = error.message; }
+  void take_failure(const Error& error, int64_t unix_ms);
+  // It counts from the next survey on.
+  void take(Result<ServiceHealth> services) { services_ = std::move(services); }
 
   // The few runs whose ledgers are most worth reading now. That costs the pool far more than a survey.
   [[nodiscard]] std::vector<RunId> runs_to_check() const;
@@ -56,9 +61,14 @@ class Board {
 
   // The open runs that have published steps which their volumes lack.
   [[nodiscard]] std::vector<RunBoard> runs_to_count() const;
-  void take(const RunId& id, const Volume& volume) { runs_.at(id).volume = volume; }
+  void take(const RunId& id, const Volume& volume) {
+    if (const auto run = runs_.find(id); run != runs_.end()) run->second.volume = volume;
+  }
 
   [[nodiscard]] const std::string& error() const { return error_; }
+  [[nodiscard]] const Result<ServiceHealth>& services() const { return services_; }
+  // All that is wrong, in words.
+  [[nodiscard]] std::vector<std::string> alerts() const;
   [[nodiscard]] const scaling::Survey& survey() const { return survey_; }
   [[nodiscard]] const std::deque<Sample>& samples() const { return samples_; }
   // A Mark for each sample, for each helper that is in one.
@@ -68,14 +78,17 @@ class Board {
   [[nodiscard]] static double waiting_seconds(const RunBoard& run);
 
  private:
+  void add_sample(Sample sample);
   void mark_helpers(const scaling::Activity& activity);
   void update_runs(const scaling::Activity& activity);
   RunBoard& entry(const RunId& id);
-  void take_traffic(const RunTraffic& traffic);
+  void take_figures(RunBoard& run, RunFigures now, Sample& sample);
 
   scaling::Meter meter_;
   scaling::Survey survey_;
   std::string error_ = "it has not been asked yet";
+  Result<ServiceHealth> services_;
+  bool surveyed_ = false;
   std::deque<Sample> samples_;
   std::map<HelperId, std::string> marks_;
   std::map<RunId, RunBoard> runs_;

@@ -11,6 +11,8 @@
 namespace tp::dashboard {
 namespace {
 
+constexpr int kLooksBetweenChecks = 2;  // Each writes to etcd and the store.
+
 int64_t unix_ms() { return to_ms(std::chrono::system_clock::now().time_since_epoch()); }
 
 // One thread refreshes the board, and another reads manifests, so that a slow store delays only the volumes.
@@ -19,8 +21,15 @@ class Watcher {
  public:
   void refresh(scaling::Surveyor& surveyor) {
     Result<scaling::Survey> survey = surveyor.take();
+    std::optional<Result<ServiceHealth>> services;
+    if (survey && looks_until_check_-- == 0) {
+      services = surveyor.client().check_services();
+      const bool well = *services && (*services)->etcd_error.empty() && (*services)->store_error.empty();
+      looks_until_check_ = well ? kLooksBetweenChecks : 0;
+    }
     std::unique_lock lock(mutex_);
-    if (!survey) return board_.take_failure(survey.error());
+    if (!survey) return board_.take_failure(survey.error(), unix_ms());
+    if (services) board_.take(std::move(*services));
     board_.take(std::move(*survey), unix_ms());
     const std::vector<RunId> runs = board_.runs_to_check();
     lock.unlock();
@@ -63,6 +72,7 @@ class Watcher {
     }
   }
 
+  int looks_until_check_ = 0;
   std::mutex mutex_;
   std::condition_variable_any refreshed_;
   Board board_;

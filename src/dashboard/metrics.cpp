@@ -46,10 +46,9 @@ struct HelperGauge {
   const char* help;
 };
 
-constexpr std::array<HelperGauge, 8> kHelperGauges{{
-    {"busy_seconds", "helper_busy_seconds_total", "Time with a block in transfer or an offer waiting."},
-    {"offers_waiting", "helper_offers_waiting", "Offers that wait for a grant."},
-    {"grants", "helper_grants", "Blocks in transfer."},
+constexpr std::array<HelperGauge, 7> kHelperGauges{{
+    {"busy_seconds", "helper_busy_seconds_total", "Time with data in transfer or waiting."},
+    {"pieces_waiting", "helper_pieces_waiting", "Pieces that senders wait to send to it."},
     {"staged_bytes", "helper_staged_bytes", "Records that are not yet known to be in the store."},
     {"cached_bytes", "helper_cached_bytes", "The part of those records that is also in memory."},
     {"staging_full", "helper_staging_full", "1 if it refuses blocks for lack of staging space."},
@@ -69,8 +68,8 @@ void add_helpers(Families& families, const scaling::Survey& survey) {
     const std::optional<HelperReport>& report = survey.reports[i];
     families.add("helper_up", "1 if the helper answered.", helper, report.has_value());
     if (!report) continue;
-    for (const HelperGauge& gauge : kHelperGauges)
-      families.add(gauge.name, gauge.help, helper, scaling::gauge(*report, gauge.key));
+    for (const HelperGauge& known : kHelperGauges)
+      families.add(known.name, known.help, helper, gauge(*report, known.key));
     for (const auto& [event, count] : report->counters) {
       families.add("helper_events_total", "Events since the helper started.",
                    helper + ',' + label("event", event), count);
@@ -89,10 +88,19 @@ void add_run(Families& families, const RunBoard& run) {
     add("raw_bytes_total", "Raw size of those blocks.", run.volume->raw_bytes);
     add("encoded_bytes_total", "Compressed size of those blocks.", run.volume->encoded_bytes);
   }
-  add("stall_seconds", "The newest step's longest time from a first attempt to two synced copies.",
-      run.latest(&StepTimes::stall_seconds));
-  add("lag_seconds", "The newest published step's time from complete to visible.",
-      run.latest(&StepTimes::lag_seconds));
+  const RunFigures& figures = run.figures;
+  families.add("run_state", "1, with the state as a label.",
+               labels + ',' + label("state", state_name(run.health().state)), 1);
+  add("stall_seconds", "The longest that a rank waited in the newest step, or has waited so far.",
+      figures.stall());
+  add("worst_stall_seconds", "The longest such wait seen in the last minute.", run.worst_recent_stall());
+  if (figures.blocked > 0) {
+    families.add("run_blocked_seconds", "How long the oldest unsaved block has waited, and why.",
+                 labels + ',' + label("cause", figures.blocked_by), figures.blocked);
+  }
+  add("lag_seconds", "From a step's last block until it was visible, or until now if that is longer.",
+      figures.lag());
+  add("backlog_steps", "Steps that are complete and not published.", figures.backlog.complete_steps);
   if (!run.status) return;
   const OpenStep none;
   const OpenStep& oldest = run.has_open_step() ? run.status->open_steps.front() : none;
@@ -108,7 +116,12 @@ void add_run(Families& families, const RunBoard& run) {
 std::string metrics_text(const Board& board) {
   Families families;
   families.add("up", "1 if the pool answered.", "", board.error().empty());
+  families.add("healthy", "1 if nothing needs attention.", "", board.alerts().empty());
   if (!board.error().empty()) return families.text();
+  const Result<ServiceHealth>& services = board.services();
+  families.add("etcd_up", "1 if a helper could write to etcd.", "", services && services->etcd_error.empty());
+  families.add("store_up", "1 if a helper could write to the store.", "",
+               services && services->store_error.empty());
   add_helpers(families, board.survey());
   for (const auto& [id, run] : board.runs()) {
     if (!run.summary.closed) add_run(families, run);

@@ -10,8 +10,6 @@ namespace {
 constexpr size_t kRunsShown = 500;
 constexpr size_t kMapCells = 128;
 
-Json or_null(std::optional<double> value) { return value ? Json(*value) : Json(); }
-
 // A cell for each block, or for each stretch of many: 1 if one is missing, and 2 if one is at fault.
 std::string block_map(const Declaration& declaration, const OpenStep& step) {
   const size_t slots = declaration.slot_count();
@@ -31,7 +29,6 @@ void add_progress(Json& json, const RunBoard& run) {
   const Declaration& declaration = status.declaration;
   json["published"] = status.published;
   json["open_count"] = status.open_step_count;
-  json["waiting_s"] = Board::waiting_seconds(run);
   for (const OpenStep& step : status.open_steps) {
     json["open"].push_back({{"step", std::to_string(declaration.step_number(step.step))},
                             {"saved", step.saved},
@@ -43,23 +40,21 @@ void add_progress(Json& json, const RunBoard& run) {
   }
 }
 
-Json run_json(const RunBoard& run, Instant now) {
+Json run_json(const RunBoard& run) {
+  const RunHealth health = run.health();
   Json json{{"name", run.summary.id.name},
             {"run", run.summary.id.run},
             {"owner", run.summary.owner},
-            {"closed", run.summary.closed},
             {"ledger", run.summary.ledger},
-            {"quiet_s", run.last_active ? Json(to_seconds(now - *run.last_active)) : Json()},
+            {"rank", health.state},
+            {"running", !run.summary.closed && run.figures.running()},
+            {"lacking_s", static_cast<double>(run.figures.backlog.lacking_ms) / 1e3},
             {"raw_bytes", run.totals.raw_bytes},
             {"encoded_bytes", run.totals.encoded_bytes},
-            {"stall_s", or_null(run.latest(&StepTimes::stall_seconds))},
-            {"lag_s", or_null(run.latest(&StepTimes::lag_seconds))},
             {"stalls_s", Json::array()},
-            {"error", run.status_error},
             {"open", Json::array()}};
-  for (const auto& [step, times] : run.steps) {
-    if (times.stall_seconds) json["stalls_s"].push_back(*times.stall_seconds);
-  }
+  json.update(health_json(run.figures, health));
+  for (const auto& [step, stall] : run.stalls) json["stalls_s"].push_back(stall);
   if (run.status) add_progress(json, run);
   return json;
 }
@@ -69,11 +64,11 @@ Json runs_json(const Board& board) {
   std::vector<const RunBoard*> runs;
   for (const auto& [id, run] : board.runs()) runs.push_back(&run);
   std::ranges::stable_sort(runs, std::greater(), [](const RunBoard* run) {
-    return std::tuple(!run->summary.closed, run->has_open_step(), run->last_active);
+    return std::tuple(!run->summary.closed, run->has_open_step(), run->figures.running(), run->listed);
   });
   runs.resize(std::min(runs.size(), kRunsShown));
   Json json = Json::array();
-  for (const RunBoard* run : runs) json.push_back(run_json(*run, board.survey().when));
+  for (const RunBoard* run : runs) json.push_back(run_json(*run));
   return json;
 }
 
@@ -85,7 +80,7 @@ Json helpers_json(const Board& board) {
     const HelperStatus& helper = survey.pool.helpers[i];
     Json& json = helpers[helper.id];
     json.update({{"address", helper.address}, {"domain", helper.domain}});
-    if (survey.reports[i]) json["staged_bytes"] = scaling::gauge(*survey.reports[i], "staged_bytes");
+    if (survey.reports[i]) json["staged_bytes"] = gauge(*survey.reports[i], "staged_bytes");
   }
   Json list = Json::array();
   for (auto& [id, json] : helpers) list.push_back(std::move(json));
@@ -99,9 +94,17 @@ std::string pool_json(const Board& board) {
   for (const Sample& sample : board.samples()) {
     samples.push_back({{"unix_ms", sample.unix_ms},
                        {"active", sample.active},
-                       {"bytes_per_s", static_cast<uint64_t>(sample.raw_bytes_per_second)}});
+                       {"bytes_per_s", static_cast<uint64_t>(sample.raw_bytes_per_second)},
+                       {"stall_s", sample.stall_seconds},
+                       {"stall_cause", sample.stall_cause},
+                       {"lag_s", sample.lag_seconds},
+                       {"backlog", sample.backlog},
+                       {"outage", sample.outage}});
   }
   const Json json{{"error", board.error()},
+                  {"alerts", board.alerts()},
+                  {"etcd", service_json(board.services(), &ServiceHealth::etcd_error)},
+                  {"store", service_json(board.services(), &ServiceHealth::store_error)},
                   {"samples", std::move(samples)},
                   {"helpers", helpers_json(board)},
                   {"run_count", board.runs().size()},

@@ -5,6 +5,7 @@
 #include "helper/front_desk.hpp"
 #include "helper/membership.hpp"
 #include "helper/operator_desk.hpp"
+#include "helper/service_check.hpp"
 #include "relay/feed.hpp"
 
 namespace tp {
@@ -29,6 +30,7 @@ class Helper::Parts {
         intake_(node_, depot_, copier_, proposer_, [this](const RunId& run) { opener_.wake(run); }),
         front_desk_(node_, opener_, proposer_, intake_),
         operator_desk_(node_),
+        service_check_(node_),
         feed_(node_, env.kv, config.feed),
         membership_(node_, env.kv, config.pid, std::move(config.dir)) {
     node_.pool = std::move(config.pool);
@@ -47,6 +49,7 @@ class Helper::Parts {
 
   [[nodiscard]] HelperReport report() const {
     HelperReport report{.runs = node_.traffic.totals(), .clock_ms = TrafficLog::clock_ms(node_.loop.now())};
+    report.backlogs = node_.traffic.backlogs(node_.loop.now());
     for (const auto& [event, count] : node_.counters) report.counters.emplace(event, count);
     const Window& window = intake_.gate().window();
     report.gauges = {{"offers_waiting", intake_.gate().waiting()},
@@ -107,6 +110,7 @@ class Helper::Parts {
   Intake intake_;
   FrontDesk front_desk_;
   OperatorDesk operator_desk_;
+  ServiceCheck service_check_;
   Feed feed_;
   Membership membership_;
   Scope scope_;

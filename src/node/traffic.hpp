@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
+#include "node/step_clock.hpp"
 #include "protocol/admin.hpp"
 
 namespace tp {
@@ -40,6 +42,18 @@ class TrafficLog {
     return all;
   }
 
+  // A clock is reported on from add() until remove().
+  void add(const StepClock& clock) { clocks_.insert(&clock); }
+  void remove(const StepClock& clock) { clocks_.erase(&clock); }
+
+  [[nodiscard]] std::vector<RunBacklog> backlogs(Instant now) const {
+    std::vector<RunBacklog> all;
+    all.reserve(clocks_.size());
+    for (const StepClock* clock : clocks_) all.push_back(clock->backlog(now));
+    std::ranges::sort(all, {}, &RunBacklog::run);
+    return all;
+  }
+
  private:
   static constexpr size_t kMostRuns = 256;
 
@@ -59,6 +73,7 @@ class TrafficLog {
 
   std::map<RunId, Entry> entries_;
   uint64_t touches_ = 0;
+  std::set<const StepClock*> clocks_;
 };
 
 }  // namespace tp

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "async/rpc.hpp"
 #include "format/declaration.hpp"
@@ -82,7 +83,8 @@ struct RunTraffic {
   uint64_t raw_bytes = 0;
   uint64_t encoded_bytes = 0;
   uint64_t recent_wait_ms = 0;  // The longest that a block of the newest step here waited to be staged.
-  uint64_t recent_lag_ms = 0;   // From complete to visible, for the last step that this helper published.
+  uint64_t recent_lag_ms =
+      0;  // From its last block until visible, for the last step that this helper published.
   uint64_t steps_published = 0;
   uint64_t wait_ms = 0;         // From first attempt to grant, summed over the blocks.
   uint64_t first_tried_ms = 0;  // When those attempts began, by HelperReport::clock_ms. Also summed.
@@ -95,18 +97,46 @@ struct RunTraffic {
                  wait_ms, newest_step, published_step, first_tried_ms, blocked_ms, blocked_by)
 };
 
+// A run's unpublished steps, as one member of its ledger has them. Times count from when it became a member
+// at the earliest.
+struct RunBacklog {
+  RunId run;
+  StepIndex published = 0;
+  uint64_t complete_steps = 0;
+  int64_t complete_ms = 0;          // The longest that one of those has been complete.
+  int64_t lacking_ms = 0;           // If the oldest step lacks blocks: how long it has had none.
+  int64_t fill_ms = 0;              // From the first block to the last, of the newest published step.
+  std::optional<int64_t> quiet_ms;  // Since the last block of any step.
+  MSGPACK_DEFINE(run, published, complete_steps, complete_ms, lacking_ms, fill_ms, quiet_ms)
+};
+
 struct HelperReport {
   std::map<std::string, uint64_t> counters;  // Events since the helper started.
   std::map<std::string, double> gauges;      // Queue and memory now.
   std::vector<RunTraffic> runs;
   uint64_t clock_ms = 0;  // The helper's monotonic clock.
-  MSGPACK_DEFINE(counters, gauges, runs, clock_ms)
+  std::vector<RunBacklog> backlogs;
+  MSGPACK_DEFINE(counters, gauges, runs, clock_ms, backlogs)
 };
 
 // About the helper that is asked.
 struct GetHelperReport {
   static constexpr uint16_t kType = 66;
   using Reply = HelperReport;
+  MSGPACK_DEFINE()
+};
+
+// Each is empty if a write has just succeeded.
+struct ServiceHealth {
+  std::string etcd_error;
+  std::string store_error;
+  MSGPACK_DEFINE(etcd_error, store_error)
+};
+
+// Answers within about 2 s.
+struct CheckServices {
+  static constexpr uint16_t kType = 79;
+  using Reply = ServiceHealth;
   MSGPACK_DEFINE()
 };
 

@@ -44,14 +44,12 @@ Publication without_records(const Declaration& declaration, StepIndex step, Coll
 
 Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::vector<Vote> votes) {
   const StepName name{run->declaration.id, step};
-  const Instant began = node_.loop.now();
   Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, name);
   if (!published) co_return fail(published.error());
   if (!*published) {
     Result<Publication> publication = co_await assemble(run, name, std::move(votes));
     if (publication && publication->kind == Publication::Kind::kByThisHelper) {
       node_.count("steps_published");
-      node_.traffic.published(name.run, step, node_.loop.now() - began);
       co_return publication;
     }
     // Whatever stopped this assembler may have been a rival's work.

@@ -51,9 +51,16 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
                 run_->ledger.members.begin()),
       leading_(position_ == 0),
       oldest_(member_->acceptor().published()),
+      clock_(member_->run(), oldest_),
       news_(node.loop.now()),
       not_before_(news_),
       changed_(node.loop) {
+  const Acceptor& acceptor = member_->acceptor();
+  for (StepIndex step = oldest_, left = acceptor.open_steps(); left > 0; ++step) {
+    clock_.note(step, acceptor.votes_in(step), is_full(step), news_);
+    if (acceptor.votes_in(step) > 0) --left;
+  }
+  node_.traffic.add(clock_);
   member_->on_change = [this](StepIndex step) { on_change(step); };
   scope_.spawn(this->run());
   if (leading_ && !is_full(oldest_))
@@ -61,6 +68,7 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
 }
 
 Publisher::~Publisher() {
+  node_.traffic.remove(clock_);
   member_->on_change = nullptr;
   member_->assembling = false;
 }
@@ -71,6 +79,8 @@ bool Publisher::is_full(StepIndex step) const {
 
 void Publisher::on_change(StepIndex step) {
   const StepIndex published = member_->acceptor().published();
+  clock_.advance(published);
+  clock_.note(step, member_->acceptor().votes_in(step), is_full(step), node_.loop.now());
   if (std::exchange(oldest_, published) != published) {
     stuck_ = false;
     member_->assembling = false;  // It may hang in an older step, which must not make the others defer.
@@ -155,12 +165,15 @@ Task<> Publisher::run() {
 Task<> Publisher::try_step(StepIndex step) {
   std::optional<std::vector<Vote>> votes = co_await learn(step);
   if (!votes || step != oldest_) co_return;
+  clock_.found_complete(step);
+  const Instant completed = node_.loop.now() - clock_.since_last_block(step, node_.loop.now());
   member_->assembling = true;
   Result<Publication> publication = co_await assembler_.publish(run_, step, std::move(*votes));
   member_->assembling = false;
   if (publication && publication->visible()) {
     announce(step + 1);
     if (publication->kind != Publication::Kind::kByThisHelper) co_return;
+    node_.traffic.published(member_->run(), step, node_.loop.now() - completed);
     if (position_ != 0) node_.count("step_published_by_backup");
     leading_ = true;
   } else if (step == oldest_) {

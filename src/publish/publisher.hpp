@@ -51,6 +51,7 @@ class Publisher {
   bool leading_ = false;  // The first member, or whichever published the last step.
   bool stuck_ = false;    // The oldest step can never publish.
   StepIndex oldest_ = 0;
+  StepClock clock_;
   std::set<StepIndex> flushed_ahead_;
   std::map<StepIndex, Filling> filling_;
   Instant news_;  // The last about the oldest step.

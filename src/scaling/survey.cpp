@@ -7,8 +7,6 @@
 namespace tp::scaling {
 namespace {
 
-constexpr Duration kPatience = 500ms;
-
 void add_difference(std::map<RunId, RunActivity>& runs, const RunTraffic& now, RunTraffic before,
                     uint64_t clock_ms) {
   if (now.blocks < before.blocks) before = {};  // The helper forgot the run, and has counted afresh.
@@ -42,28 +40,12 @@ Result<Survey> Surveyor::take() {
     return fail(pool.error());
   }
   Survey survey{Instant::clock::now(), std::move(*pool)};
-  std::vector<size_t> asked;
-  std::vector<Address> addresses;
-  for (size_t i = 0; i < survey.pool.helpers.size(); ++i) {
-    if (survey.pool.helpers[i].state > HelperState::kDraining) continue;
-    asked.push_back(i);
-    addresses.push_back(survey.pool.helpers[i].address);
-  }
-  std::vector<Result<HelperReport>> reports = client_->helper_reports(addresses, kPatience);
-  survey.reports.resize(survey.pool.helpers.size());
-  for (size_t i = 0; i < asked.size(); ++i) {
-    if (reports[i]) survey.reports[asked[i]] = std::move(*reports[i]);
-  }
+  survey.reports = client_->reports_of(survey.pool);
   return survey;
 }
 
 int count_active(const PoolStatus& pool) {
   return static_cast<int>(std::ranges::count(pool.helpers, HelperState::kActive, &HelperStatus::state));
-}
-
-double gauge(const HelperReport& report, const std::string& name) {
-  const auto found = report.gauges.find(name);
-  return found == report.gauges.end() ? 0 : found->second;
 }
 
 bool is_blocked(const HelperReport& report) {

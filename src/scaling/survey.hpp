@@ -10,7 +10,7 @@ namespace tp::scaling {
 struct Survey {
   Instant when;
   PoolStatus pool;
-  std::vector<std::optional<HelperReport>> reports;  // One for each of pool.helpers; empty if it gave none.
+  HelperReports reports;
 };
 
 class Surveyor {
@@ -18,8 +18,7 @@ class Surveyor {
   // Fails if the file is bad, or the pool refuses its key. A pool that is down is no failure.
   static Result<Surveyor> open(const std::filesystem::path& pool_file);
 
-  // Blocks. Helpers that the pool knows to be silent are not asked, and others cost half a second at most.
-  // After a failure it reads the pool file again, for its seeds.
+  // Blocks. After a failure it reads the pool file again, for its seeds.
   Result<Survey> take();
   [[nodiscard]] AdminClient& client() const { return *client_; }
 
@@ -30,8 +29,6 @@ class Surveyor {
 
 int count_active(const PoolStatus& pool);
 
-// 0 if the report has none of that name.
-double gauge(const HelperReport& report, const std::string& name);
 // True if the helper cannot get rid of its records.
 bool is_blocked(const HelperReport& report);
 

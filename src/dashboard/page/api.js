@@ -5,6 +5,8 @@ export function keepKey(key) {
   sessionStorage.setItem("key", key.replace(/^.*key=/, "").replace(/[^0-9a-f]/gi, ""));
 }
 
+export const hasKey = () => sessionStorage.getItem("key") !== null;
+
 export function takeKeyFromAddress() {
   if (!location.hash.startsWith("#key=")) return;
   keepKey(location.hash);

@@ -32,6 +32,13 @@ export function figure(value, digits = 4) {
   return plain ? String(rounded) : rounded.toExponential();
 }
 
+// How many digits tell apart the values from `low` to `high`.
+export function digitsFor(low, high) {
+  const power = (value) => Math.floor(Math.log10(value));
+  const more = power(Math.max(Math.abs(low), Math.abs(high))) - power(high - low);
+  return Number.isFinite(more) ? Math.min(Math.max(more + 3, 4), 17) : 8;
+}
+
 export function bytes(count) {
   const power = Math.min(5, Math.floor(Math.log10(Math.max(count, 1)) / 3));
   return `${figure(count / 1000 ** power, 3)} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
@@ -39,9 +46,14 @@ export function bytes(count) {
 
 export function seconds(time) {
   if (typeof time !== "number") return "–";
+  if (time === 0) return "0";
   if (time < 1) return `${Math.round(time * 1000)} ms`;
-  return time < 120 ? `${figure(time, 2)} s` : `${Math.round(time / 60)} min`;
+  return time < 120 ? `${figure(time, time < 100 ? 2 : 3)} s` : `${figure(time / 60, 3)} min`;
 }
+
+// What the viewer has chosen, kept for this tab through a reload.
+export const recall = (name) => JSON.parse(sessionStorage.getItem(`chosen ${name}`));
+export const remember = (name, value) => sessionStorage.setItem(`chosen ${name}`, JSON.stringify(value));
 
 export const ratio = (raw, stored) => (stored > 0 ? `${(raw / stored).toFixed(1)}×` : "–");
 export const clock = (unixMs) => new Date(unixMs).toLocaleTimeString("en-GB");

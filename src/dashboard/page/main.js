@@ -1,28 +1,37 @@
-import { getJson, keepKey, takeKeyFromAddress } from "./api.js";
-import { byId, bytes, fact, seconds } from "./elements.js";
-import { showPool } from "./pool.js";
-import { LONG_STALL_S, inOrder, isRunning, keyOf, needsAttention, showChosenRun, showRuns } from "./runs.js";
+import { getJson, hasKey, keepKey, takeKeyFromAddress } from "./api.js";
+import { LONG_STALL_S, showCharts } from "./charts.js";
+import { byId, bytes, element, fact, recall, remember, seconds } from "./elements.js";
+import { showHelpers } from "./helpers.js";
+import { inOrder, keyOf, needsAttention, showChosenRun, showRuns } from "./runs.js";
 import { showSteps } from "./steps.js";
 
 const REFRESH_MS = 2000;
-const INTAKE_MS = 60000;
+const RECENT_MS = 60000;
 let pool = null;
-let chosenKey = null;
+let chosenKey = recall("run");
 
-function showTiles({ samples, helpers, runs }) {
-  const running = runs.filter(isRunning);
-  const stall = running.length ? Math.max(...running.map((run) => run.stall_s)) : null;
-  const stuck = runs.filter(needsAttention).length;
-  const recent = samples.filter((sample) => sample.unix_ms > samples.at(-1).unix_ms - INTAKE_MS);
+function showTiles({ samples, helpers, runs, etcd, store }) {
+  const troubled = runs.filter(needsAttention).length;
+  const recent = samples.filter((sample) => sample.unix_ms > samples.at(-1).unix_ms - RECENT_MS);
+  const stall = Math.max(0, ...recent.map((sample) => sample.stall_s));
   const sum = (list, key) => list.reduce((total, item) => total + (item[key] ?? 0), 0);
+  const service = (name, { ok }) => fact(name, ok ? "ok" : "failing", ok ? "good" : "bad");
   byId("tiles").replaceChildren(
-    fact("Active helpers", samples.at(-1)?.active ?? "–"),
-    fact("Running", running.length),
-    fact("Held up", stuck, stuck ? "warning" : ""),
-    fact("Intake, last minute", `${bytes(sum(recent, "bytes_per_s") / (recent.length || 1))}/s`),
-    fact("Worst stall", seconds(stall), stall > LONG_STALL_S ? "warning" : ""),
+    service("etcd", etcd),
+    service("Store", store),
+    fact("Active helpers", samples.at(-1).active),
+    fact("Running", runs.filter((run) => run.running).length),
+    fact("In trouble", troubled, troubled ? "warning" : ""),
+    fact("Worst stall, last minute", stall ? seconds(stall) : "–", stall > LONG_STALL_S ? "warning" : ""),
+    fact("Backlog, steps", samples.at(-1).backlog),
+    fact("Intake, last minute", `${bytes(sum(recent, "bytes_per_s") / recent.length)}/s`),
     fact("Staged", bytes(sum(helpers, "staged_bytes"))),
   );
+}
+
+function showPictures() {
+  showCharts(pool.samples);
+  showHelpers(pool);
 }
 
 function showSimulations() {
@@ -34,12 +43,19 @@ function showSimulations() {
   });
   if (!chosen) return;
   chosenKey = keyOf(chosen);
+  remember("run", chosenKey);
   showChosenRun(chosen);
   showSteps(chosen);
 }
 
-function showNotice(text) {
-  Object.assign(byId("notice"), { textContent: text, hidden: !text });
+// While `stale`, nothing is known of the present, so the tiles claim nothing and the tables are dimmed.
+function showAlerts(alerts, stale) {
+  const notice = byId("notice");
+  const same = alerts.length === notice.children.length && alerts.every((text, i) => text === notice.children[i].textContent);
+  if (!same) notice.replaceChildren(...alerts.map((text) => element("li", "", text)));
+  notice.hidden = alerts.length === 0;
+  document.body.classList.toggle("stale", stale);
+  if (stale) byId("tiles").replaceChildren();
 }
 
 async function refresh() {
@@ -50,13 +66,14 @@ async function refresh() {
     const locked = error.status === 401;
     byId("sign-in").hidden = !locked;
     document.querySelector("main").hidden ||= locked;
-    return showNotice(locked ? "" : `The dashboard does not answer: ${error.message}`);
+    const wrongKey = hasKey() ? ["That key is wrong. A dashboard has a new one at each start, unless it is given --key-file."] : [];
+    return showAlerts(locked ? wrongKey : [`The dashboard does not answer: ${error.message}`], true);
   }
   byId("sign-in").hidden = true;
   document.querySelector("main").hidden = false;
-  showNotice(pool.error && `The pool does not answer, so this is how it last was: ${pool.error}`);
-  showTiles(pool);
-  showPool(pool);
+  showAlerts(pool.alerts, Boolean(pool.error));
+  if (!pool.error) showTiles(pool);
+  showPictures();
   showSimulations();
 }
 
@@ -73,7 +90,11 @@ byId("sign-in").onsubmit = (event) => {
   keepKey(byId("key").value);
   refresh();
 };
-byId("filter").oninput = showSimulations;
+byId("filter").value = recall("filter") ?? "";
+byId("filter").oninput = () => {
+  remember("filter", byId("filter").value);
+  showSimulations();
+};
 addEventListener("hashchange", refresh);
-addEventListener("resize", () => pool && showPool(pool));
+addEventListener("resize", () => pool && showPictures());
 keepRefreshing();

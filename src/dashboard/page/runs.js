@@ -1,40 +1,32 @@
 // The table of simulations, and the steps that the chosen one waits for.
 
+import { LONG_STALL_S } from "./charts.js";
 import { bars, byId, bytes, element, ratio, seconds } from "./elements.js";
 
-export const LONG_STALL_S = 2;
-const LONG_WAIT_S = 5;
-const QUIET_S = 120;
+const LULL_S = 5;
+const TONES = {
+  blocked: "bad", problem: "bad", unknown: "bad", "held up": "warning", behind: "warning", slow: "warning",
+  incomplete: "warning", running: "good",
+};
 
 export const keyOf = (run) => JSON.stringify([run.name, run.run]);
-export const isRunning = (run) => !run.closed && run.quiet_s !== null && run.quiet_s < QUIET_S;
-
-// [rank in the table, tone, text]
-function stateOf(run) {
-  const [oldest] = run.open;
-  if (run.closed) return [3, "quiet", oldest ? "closed, incomplete" : "closed"];
-  if (oldest?.problem) return [0, "bad", "problem"];
-  if (run.error) return [0, "bad", "unknown"];
-  if (oldest && run.waiting_s >= LONG_WAIT_S) return [0, "warning", `waiting ${seconds(run.waiting_s)}`];
-  return isRunning(run) ? [1, "good", "running"] : [2, "quiet", "idle"];
-}
-
-export const needsAttention = (run) => stateOf(run)[0] === 0;
+export const needsAttention = (run) => run.troubles.length > 0;
 
 export function inOrder(runs) {
   const { compare } = new Intl.Collator("en", { numeric: true });
-  return [...runs].sort((a, b) => stateOf(a)[0] - stateOf(b)[0] || compare(a.name, b.name) || compare(b.run, a.run));
+  return [...runs].sort((a, b) => a.rank - b.rank || compare(a.name, b.name) || compare(b.run, a.run));
 }
 
 function cellsOf(run) {
-  const [, tone, state] = stateOf(run);
+  const state = run.state === "closed" && run.open.length ? "closed, incomplete" : run.state;
   return [
-    element("td", "", run.name, element("span", "dim", run.run)),
-    element("td", "", element("span", `chip ${tone}`, state)),
+    element("td", "", run.name, " ", element("span", "dim", run.run)),
+    element("td", "", element("span", `chip ${TONES[run.state] ?? "quiet"}`, state)),
     element("td", "number", run.published ?? "–"),
     element("td", run.stall_s > LONG_STALL_S ? "number warning" : "number", seconds(run.stall_s)),
-    element("td", "", bars(run.stalls_s.slice(-16), 16)),
+    element("td", "", bars(run.stalls_s, 16)),
     element("td", "number", seconds(run.lag_s)),
+    element("td", "number", run.backlog),
     element("td", "number", ratio(run.raw_bytes, run.encoded_bytes)),
   ];
 }
@@ -46,7 +38,7 @@ export function showRuns(runs, total, chosen, choose) {
   const old = new Map([...body.children].map((row) => [row.dataset.key, row]));
   shown.forEach((run, i) => {
     const row = old.get(keyOf(run)) ?? element("tr");
-    Object.assign(row, { tabIndex: 0, title: run.name, ariaSelected: run === chosen });
+    Object.assign(row, { tabIndex: 0, ariaSelected: run === chosen });
     row.dataset.key = keyOf(run);
     row.onpointerdown = () => choose(run);
     row.onkeydown = (event) => event.key === "Enter" && choose(run);
@@ -73,10 +65,10 @@ export function showChosenRun(run) {
   byId("run-name").textContent = run.name;
   byId("run-facts").textContent = facts.filter(Boolean).join(" · ");
   // Steps that are merely on their way would make the pictures jump about.
-  const parts = needsAttention(run) || run.closed ? run.open.map(openStep) : [];
+  const parts = needsAttention(run) || run.lacking_s > LULL_S || !run.running ? run.open.map(openStep) : [];
   if (parts.length && run.open_count > run.open.length) {
     parts.push(element("p", "dim", `${run.open_count} steps are unpublished in all.`));
   }
-  if (run.error) parts.unshift(element("p", "bad", `Its ledger cannot be read: ${run.error}`));
+  byId("troubles").replaceChildren(...run.troubles.map((text) => element("li", "", text)));
   byId("open-steps").replaceChildren(...parts);
 }

@@ -1,0 +1,173 @@
+#include "admin/health.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tp {
+namespace {
+
+constexpr double kLongStall = 2;  // The promise to ranks.
+constexpr int64_t kQuietMs = 120'000;
+constexpr int64_t kLongLagMs = 10'000;         // Analyses of one large step may take seconds.
+constexpr int64_t kLongLagOfSeveralMs = 2000;  // When steps queue, publishing does not keep up.
+constexpr int64_t kLeastHoldUpMs = 30'000;
+
+double seconds_in(auto ms) { return static_cast<double>(ms) / 1e3; }
+
+void add_traffic(RunFigures& run, const RunTraffic& traffic) {
+  if (traffic.recent_wait_ms > 0 && (!run.newest_stall || traffic.newest_step >= run.newest_step)) {
+    if (std::exchange(run.newest_step, traffic.newest_step) != traffic.newest_step) run.newest_stall.reset();
+    run.newest_stall = std::max(run.newest_stall.value_or(0), seconds_in(traffic.recent_wait_ms));
+  }
+  if (seconds_in(traffic.blocked_ms) > run.blocked) {
+    run.blocked = seconds_in(traffic.blocked_ms);
+    run.blocked_by = traffic.blocked_by;
+  }
+  if (traffic.steps_published > 0 && traffic.published_step >= run.published_step) {
+    run.published_step = traffic.published_step;
+    run.published_lag = seconds_in(traffic.recent_lag_ms);
+  }
+}
+
+// A member may have missed a publication, or some votes. It cannot have made any up.
+RunBacklog merge(RunBacklog one, const RunBacklog& other) {
+  if (one.published != other.published) return one.published > other.published ? one : other;
+  one.complete_steps = std::max(one.complete_steps, other.complete_steps);
+  one.complete_ms = std::max(one.complete_ms, other.complete_ms);
+  one.fill_ms = std::max(one.fill_ms, other.fill_ms);
+  if (!one.quiet_ms || !other.quiet_ms) {
+    one.lacking_ms = std::max(one.lacking_ms, other.lacking_ms);
+    one.quiet_ms = std::max(one.quiet_ms, other.quiet_ms);
+  } else {
+    one.lacking_ms = std::min(one.lacking_ms, other.lacking_ms);
+    one.quiet_ms = std::min(one.quiet_ms, other.quiet_ms);
+  }
+  return one;
+}
+
+bool is_behind(const RunBacklog& backlog) {
+  return backlog.complete_ms > (backlog.complete_steps > 1 ? kLongLagOfSeveralMs : kLongLagMs);
+}
+
+// Ranks may take their time over a step. It is held up only when they have stopped, or have gone on without
+// it.
+bool is_held_up(const RunBacklog& backlog) {
+  return backlog.lacking_ms >
+         (is_behind(backlog) ? kLongLagOfSeveralMs : std::max(kLeastHoldUpMs, 2 * backlog.fill_ms));
+}
+
+std::string counted(size_t count, std::string_view thing) {
+  return fmt::format("{} {}{}", count, thing, count == 1 ? "" : "s");
+}
+
+void add_helpers(std::vector<std::string>& alerts, std::vector<HelperId> ids, std::string_view what) {
+  constexpr size_t kNamed = 8;
+  if (ids.empty()) return;
+  const size_t count = ids.size();
+  if (count > kNamed) {
+    ids.resize(kNamed);
+    ids.emplace_back("...");
+  }
+  alerts.push_back(fmt::format("{} {}: {}", counted(count, "helper"), what, fmt::join(ids, " ")));
+}
+
+}  // namespace
+
+std::optional<double> RunFigures::stall() const {
+  return blocked > 0 ? std::max(newest_stall, std::optional(blocked)) : newest_stall;
+}
+
+std::optional<double> RunFigures::lag() const {
+  if (backlog.complete_steps == 0) return published_lag;
+  return std::max(published_lag.value_or(0), seconds_in(backlog.complete_ms));
+}
+
+bool RunFigures::running() const { return blocked > 0 || backlog.quiet_ms.value_or(kQuietMs) < kQuietMs; }
+
+std::map<RunId, RunFigures> figures_of(const HelperReports& reports) {
+  std::map<RunId, RunFigures> runs;
+  for (const std::optional<HelperReport>& report : reports) {
+    if (!report) continue;
+    for (const RunTraffic& traffic : report->runs) add_traffic(runs[traffic.run], traffic);
+    for (const RunBacklog& backlog : report->backlogs)
+      runs[backlog.run].backlog = merge(backlog, runs[backlog.run].backlog);
+  }
+  return runs;
+}
+
+std::string_view state_name(Condition state) {
+  constexpr std::array<std::string_view, 10> kNames{"blocked", "problem", "held up",    "behind", "unknown",
+                                                    "slow",    "running", "incomplete", "idle",   "closed"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<RunStatus>* status) {
+  if (run.closed && run.ledger.empty()) return {Condition::kClosed};
+  const RunBacklog& backlog = figures.backlog;
+  const bool has_open_step = status != nullptr && *status && !(*status)->open_steps.empty();
+  RunHealth health{figures.running() ? Condition::kRunning : Condition::kIdle};
+  if (has_open_step && run.ledger.empty()) health.state = Condition::kIncomplete;
+  if (run.closed) health.state = Condition::kClosed;
+  const auto add = [&](Condition state, std::string trouble) {
+    health.state = std::min(health.state, state);
+    health.troubles.push_back(std::move(trouble));
+  };
+  if (figures.blocked > kLongStall)
+    add(Condition::kBlocked,
+        fmt::format("ranks have waited {:.0f} s: {}", figures.blocked, figures.blocked_by));
+  if (has_open_step && !(*status)->open_steps.front().problem.empty())
+    add(Condition::kProblem, "a step cannot be published: " + (*status)->open_steps.front().problem);
+  if (is_held_up(backlog)) {
+    add(Condition::kHeldUp,
+        fmt::format("its oldest unpublished step lacks blocks, and has had none for {:.0f} s",
+                    seconds_in(backlog.lacking_ms)));
+  }
+  if (is_behind(backlog)) {
+    add(Condition::kBehind,
+        fmt::format("publishing is {} and {:.0f} s behind", counted(backlog.complete_steps, "step"),
+                    seconds_in(backlog.complete_ms)));
+  }
+  if (status != nullptr && !*status)
+    add(Condition::kUnknown, "its ledger cannot be read: " + status->error().message);
+  if (figures.running() && figures.blocked <= kLongStall && figures.newest_stall > kLongStall)
+    add(Condition::kSlow, fmt::format("ranks waited {:.1f} s in its newest step", *figures.newest_stall));
+  return health;
+}
+
+std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports& reports,
+                                     const Result<ServiceHealth>& services) {
+  std::vector<std::string> alerts;
+  if (!services) alerts.push_back("etcd and the store could not be checked: " + services.error().message);
+  if (services && !services->etcd_error.empty())
+    alerts.push_back("etcd takes no writes, so new runs and resizes wait: " + services->etcd_error);
+  if (services && !services->store_error.empty())
+    alerts.push_back("The store takes no writes, so publishing waits: " + services->store_error);
+  std::vector<HelperId> silent;
+  std::vector<HelperId> failing;
+  std::vector<HelperId> full;
+  for (size_t i = 0; i < reports.size(); ++i) {
+    const HelperStatus& helper = pool.helpers[i];
+    // One that drains may have left since the pool's status was read.
+    const bool missed = helper.state == HelperState::kActive && !reports[i];
+    if (missed || helper.state == HelperState::kSilent) silent.push_back(helper.id);
+    if (reports[i] && gauge(*reports[i], "store_failing") > 0) failing.push_back(helper.id);
+    if (reports[i] && gauge(*reports[i], "staging_full") > 0) full.push_back(helper.id);
+  }
+  add_helpers(alerts, std::move(silent), "not answering");
+  add_helpers(alerts, std::move(failing), "unable to write to the store");
+  add_helpers(alerts, std::move(full), "out of staging space");
+  return alerts;
+}
+
+void add_alerts(std::vector<std::string>& alerts, const RunId& run, const RunHealth& health) {
+  for (const std::string& trouble : health.troubles)
+    alerts.push_back(fmt::format("{}, run {}: {}", run.name, run.run, trouble));
+}
+
+double gauge(const HelperReport& report, const std::string& name) {
+  const auto found = report.gauges.find(name);
+  return found == report.gauges.end() ? 0 : found->second;
+}
+
+}  // namespace tp

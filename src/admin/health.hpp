@@ -1,0 +1,62 @@
+// Whether a pool and its runs are well, from one look. `status`, the page and the metrics all judge by this.
+// No I/O.
+#pragma once
+
+#include <optional>
+
+#include "protocol/admin.hpp"
+
+namespace tp {
+
+// One for each of a PoolStatus's helpers; empty if it gave none.
+using HelperReports = std::vector<std::optional<HelperReport>>;
+
+// What all the helpers together say of a run. Times are in seconds.
+struct RunFigures {
+  StepIndex newest_step = 0;
+  std::optional<double> newest_stall;  // The longest wait among that step's saved blocks.
+  double blocked = 0;                  // The longest among blocks that are not saved yet.
+  std::string blocked_by;
+  StepIndex published_step = 0;
+  std::optional<double> published_lag;  // From that step's last block until it was visible.
+  RunBacklog backlog;
+
+  [[nodiscard]] std::optional<double> stall() const;
+  [[nodiscard]] std::optional<double> lag() const;
+  [[nodiscard]] bool running() const;
+};
+
+std::map<RunId, RunFigures> figures_of(const HelperReports& reports);
+
+// The worst first. Those before kRunning need attention.
+enum class Condition : uint8_t {
+  kBlocked,
+  kProblem,
+  kHeldUp,
+  kBehind,
+  kUnknown,
+  kSlow,
+  kRunning,
+  kIncomplete,
+  kIdle,
+  kClosed
+};
+std::string_view state_name(Condition state);
+
+struct RunHealth {
+  Condition state = Condition::kIdle;
+  std::vector<std::string> troubles;  // In words. The first is the reason for the state.
+};
+
+// `status` is null if the run's ledger has not been read.
+RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<RunStatus>* status);
+
+// What is wrong with etcd, the store and the helpers, in words.
+std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports& reports,
+                                     const Result<ServiceHealth>& services);
+void add_alerts(std::vector<std::string>& alerts, const RunId& run, const RunHealth& health);
+
+// 0 if the report has none of that name.
+double gauge(const HelperReport& report, const std::string& name);
+
+}  // namespace tp
