@@ -1,1 +1,1 @@
-tidepool_test(admin tp_admin)
+tidepool_test(admin tp_admin tp_node)

@@ -28,13 +28,39 @@ TEST(Board, MarksFollowHelpersAndFadeOnceTheyHaveLeft) {
   EXPECT_EQ(board.runs().at(kJet).totals.blocks, 8);
 }
 
-TEST(Board, TheStallIsTheNewestStepsWorstOnAnyHelper) {
-  const auto seen = [](StepIndex step, uint64_t ms) {
-    return HelperReport{.runs = {{.run = kJet, .blocks = 1, .recent_wait_ms = ms, .newest_step = step}}};
-  };
+TEST(Board, AStallIsChartedWhileItLastsAndRememberedForAMinute) {
   Board board;
-  board.take(survey_at(0s, {seen(6, 9000), seen(7, 250), seen(7, 100)}), 0);
-  EXPECT_EQ(board.runs().at(kJet).latest(&StepTimes::stall_seconds), 0.25);
+  const auto look = [&](Duration time, RunTraffic traffic) {
+    traffic.run = kJet;
+    board.take(survey_at(time, {HelperReport{.runs = {traffic}}}), 0);
+    return board.samples().back().stall_seconds;
+  };
+  EXPECT_EQ(look(0s, {.recent_wait_ms = 9000, .newest_step = 1}), 0)
+      << "that ended before the dashboard began";
+  EXPECT_EQ(look(2s, {.recent_wait_ms = 32, .newest_step = 2, .blocked_ms = 44000, .blocked_by = "full"}),
+            44);
+  EXPECT_THAT(metrics_text(board),
+              HasSubstr(R"(run_blocked_seconds{simulation="jet",run="0",cause="full"} 44)"));
+  EXPECT_EQ(look(4s, {.recent_wait_ms = 45000, .newest_step = 3}), 45);
+  EXPECT_EQ(board.samples().back().stall_cause, "jet: full");
+  EXPECT_EQ(look(6s, {.recent_wait_ms = 45000, .newest_step = 3}), 0);
+  EXPECT_EQ(look(8s, {.recent_wait_ms = 250, .newest_step = 4}), 0.25);
+  EXPECT_EQ(board.runs().at(kJet).worst_recent_stall(), 45);
+  EXPECT_EQ(look(66s, {.recent_wait_ms = 45000, .newest_step = 3}), 0) << "the helper of step 4 has left";
+  EXPECT_EQ(board.runs().at(kJet).worst_recent_stall(), 0.25);
+}
+
+TEST(Board, ARunThatHasLeftThePoolStaysForTenMinutes) {
+  Board board;
+  scaling::Survey survey = survey_at(0s, {});
+  board.take(survey, 0);
+  survey.pool.runs.clear();
+  survey.when += 590s;
+  board.take(survey, 0);
+  EXPECT_TRUE(board.runs().contains(kJet));
+  survey.when += 20s;
+  board.take(survey, 0);
+  EXPECT_THAT(board.runs(), testing::IsEmpty());
 }
 
 TEST(Board, LedgersAreReadAFewAtATimeAndQuietOnesSeldom) {
@@ -85,12 +111,13 @@ TEST(Board, APoolThatDoesNotAnswerKeepsItsPageAndLosesItsMetrics) {
   Board board;
   board.take(survey_at(0s, {report_of(0, 1)}), 0);
   EXPECT_THAT(metrics_text(board), HasSubstr("tidepool_helper_up{helper=\"h0\"} 1\n"));
-  board.take_failure({Code::kTimeout, "no answer"});
+  board.take_failure({Code::kTimeout, "no answer"}, 0);
   EXPECT_THAT(metrics_text(board),
               testing::AllOf(HasSubstr("tidepool_up 0\n"), testing::Not(HasSubstr("h0"))));
   const auto json = nlohmann::json::parse(pool_json(board));
   EXPECT_EQ(json["error"], "no answer");
-  EXPECT_EQ(json["helpers"].size(), 1);
+  EXPECT_EQ(json["helpers"][0]["marks"], "0 ");
+  EXPECT_EQ(json["samples"][1]["outage"], "the pool did not answer");
 }
 
 }  // namespace

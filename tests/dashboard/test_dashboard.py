@@ -1,14 +1,16 @@
 """The dashboard of a live pool: in a browser, as Prometheus reads it, and its guards."""
 
+import itertools
 import os
 import signal
 
 import numpy as np
 import pytest
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
 
 import tidepool
-from support.dashboard import running_browser, running_dashboard
+from support.dashboard import await_text, running_dashboard, text_of
 from support.processes import wait_until
 from support.small_run import BLOCKS, assert_published, field_at, open_run, save
 from support.writing import noise
@@ -46,20 +48,6 @@ def dashboard(pool):
         yield dashboard
 
 
-@pytest.fixture
-def browser():
-    with running_browser() as browser:
-        yield browser
-
-
-def text_of(browser, selector):
-    return browser.execute_script("return document.querySelector(arguments[0]).innerText", selector)
-
-
-def await_text(browser, selector, text):
-    wait_until(lambda: text in text_of(browser, selector), what=f"{text!r} in {selector}")
-
-
 def choose(browser, name):
     search = browser.find_element(By.ID, "filter")
     wait_until(search.is_displayed)
@@ -92,10 +80,46 @@ def test_the_page_shows_steps_pictures_and_what_is_missing(dashboard, browser):
     assert browser.get_log("browser") == []
 
 
+def test_close_values_long_names_and_the_choice_after_a_reload(make_pool, browser):
+    pool = make_pool(3)
+    name, run = "pressure-" + "n" * 60, "r" * 60 + "-end"
+    fields = {field: tidepool.Field((8, 8), "float64", 1, lossless=True, pictures=True, units="Pa")
+              for field in ("a", "p")}
+    with tidepool.connect(pool.file) as client:
+        for sim in client.open("first", fields=fields), client.open(name, run=run, fields=fields):
+            for step, field in itertools.product(range(2), fields):
+                sim.put(step, field, 0, (0, 0), np.linspace(101325.15, 101325.35, 64).reshape(8, 8))
+            sim.flush()
+    with running_dashboard(pool.file, "--interval", 0.3) as dashboard:
+        browser.get(dashboard.url)
+        await_text(browser, "#runs", name)
+        cell = browser.find_elements(By.CSS_SELECTOR, "#runs td:first-child")[1]
+        assert run in cell.text and cell.get_property("scrollWidth") <= cell.get_property("clientWidth")
+        cell.click()
+        await_text(browser, "#run-name", name)
+        await_text(browser, "#step-name", "Step 1")
+        for text in "Minimum\n101325.15 Pa", "Mean\n101325.25 Pa", "101325.15 to 101325.35 Pa":
+            await_text(browser, "#step", text)
+
+        browser.refresh()
+        await_text(browser, "#step-name", "Step 1")
+        Select(browser.find_element(By.ID, "field")).select_by_value("p")
+        browser.find_element(By.ID, "previous").click()
+        await_text(browser, "#step-name", "Step 0")
+        browser.refresh()
+        await_text(browser, "#step-name", "Step 0")
+        assert text_of(browser, "#run-name") == name
+        assert browser.find_element(By.ID, "field").get_property("value") == "p"
+
+
 def test_the_page_asks_for_the_key(dashboard, browser):
     browser.get(f"http://{dashboard.address}/")
     wait_until(browser.find_element(By.ID, "key").is_displayed)
     assert "overlap" not in browser.page_source
+    assert text_of(browser, "#notice") == ""
+    browser.find_element(By.ID, "key").send_keys(dashboard.key[::-1] + "\n")
+    await_text(browser, "#notice", "That key is wrong")
+    browser.find_element(By.ID, "key").clear()
     browser.find_element(By.ID, "key").send_keys(dashboard.key + "\n")
     await_text(browser, "#runs", "overlap")
 
@@ -116,7 +140,7 @@ def test_the_page_follows_a_resize_a_paused_helper_and_a_stopped_pool(make_pool,
         wait_until(lambda: not text_of(browser, "#unwell"))
         pool.down()
         await_text(browser, "#notice", "The pool does not answer")
-        assert dashboard.metric("up") == [0]
+        assert dashboard.metric("up") == [0] and text_of(browser, "#tiles") == ""
         pool.up(3)
         wait_until(lambda: dashboard.metric("helpers", state="active") == [3])
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import os
 import shutil
 import subprocess
@@ -13,6 +14,7 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
 from support.build import TIDEPOOL
+from support.processes import wait_until
 
 
 class Dashboard:
@@ -28,6 +30,10 @@ class Dashboard:
             response = connection.getresponse()
             response.body = response.read()
             return response
+
+    def pool(self):
+        """What the page is drawn from."""
+        return json.loads(self.request("/api/pool").body)
 
     def metric(self, name, **labels):
         """The values of the samples that have this name and these labels."""
@@ -60,3 +66,11 @@ def running_browser(size="1440,900"):
             options.add_argument(f"--{flag}")
         with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as browser:
             yield browser
+
+
+def text_of(browser, selector):
+    return browser.execute_script("return document.querySelector(arguments[0]).innerText", selector)
+
+
+def await_text(browser, selector, text):
+    wait_until(lambda: text in text_of(browser, selector), what=f"{text!r} in {selector}")

@@ -1,0 +1,141 @@
+"""Under faults, the page, the metrics and `status` say what `generate` measured at the ranks."""
+
+import contextlib
+import functools
+import json
+import os
+import subprocess
+import time
+
+import pytest
+
+from faults.rig.shim import Call, Shim
+from support.build import TIDEPOOL
+from support.dashboard import await_text, running_dashboard, text_of
+from support.etcd import call_etcd, set_space_alarm, tls_context
+from support.processes import kill_and_wait, wait_until
+from support.small_run import open_run, save
+
+LOOK_S = 0.2
+RED_PIXELS = """
+    const canvas = document.getElementById(arguments[0]);
+    const { data } = canvas.getContext("2d").getImageData(0, 1, canvas.width, 1);
+    return data.filter((red, i) => i % 4 === 0 && red > 200).length;"""
+
+
+@contextlib.contextmanager
+def generating(pool, *options):
+    """Gives a function that waits for the end of the load, and returns its figures."""
+    command = [TIDEPOOL, "generate", pool.dir, "--json", "--simulations", 1, "--ranks", 4, *options]
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as process:
+        try:
+            yield lambda: json.loads(process.communicate(timeout=120)[0])
+        finally:
+            process.kill()
+
+
+def run_in(status):
+    return status["simulations"][0] if status["simulations"] else {}
+
+
+def status_when(pool, condition):
+    """The first status whose run meets the condition, and the times between which it was taken."""
+    def take():
+        before, status = time.monotonic(), pool.status()
+        return run_in(status) and condition(run_in(status)) and (status, before, time.monotonic())
+    return wait_until(take, timeout=60)
+
+
+def worst(dashboard, figure):
+    return max(sample[figure] for sample in dashboard.pool()["samples"])
+
+
+def assert_marked_in_every_chart(browser):
+    for chart in "stall-chart", "lag-chart", "chart", "timeline":
+        assert browser.execute_script(RED_PIXELS, chart) > 0, chart
+
+
+def await_health(pool, dashboard, browser):
+    wait_until(lambda: pool.status()["healthy"] and dashboard.metric("healthy") == [1], what="health")
+    wait_until(lambda: not browser.find_element("id", "notice").is_displayed(), what="the alerts to go")
+    assert "Healthy" in pool.run("status").stdout
+
+
+def test_a_slow_store_shows_as_backlog_and_lag(make_pool, browser, tmp_path):
+    pool, shim = make_pool(0), Shim(tmp_path / "rule")
+    pool.run("up", "--helpers", 3, env=os.environ | shim.variables)
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
+        browser.get(dashboard.url)
+        shim.set(Call.SYNC, pool.store / "sim-0", delay_s=0.3)
+        with generating(pool, "--block", "8x8x8", "--steps", 40, "--period", 0.05) as figures:
+            status, *_ = status_when(pool, lambda run: run["backlog"] >= 30 and run["lag_s"] > 4)
+            run = run_in(status)
+            assert run["state"] == "behind" and not status["healthy"]
+            assert 0 <= run["unpublished_count"] - run["backlog"] <= 2
+            await_text(browser, "#runs", "behind")
+            assert "publishing is" in text_of(browser, "#notice")
+            assert dashboard.metric("run_backlog_steps")[0] >= 20 and dashboard.metric("healthy") == [0]
+            assert dashboard.metric("run_state", state="behind") == [1]
+            lag_in_metrics, = dashboard.metric("run_lag_seconds")
+            shim.clear()
+            measured = figures()
+        await_health(pool, dashboard, browser)
+        longest = measured["publish_lag"]["max_s"]
+        assert 3 < lag_in_metrics < longest + 0.5 and run["lag_s"] < longest + 0.5
+        assert longest - 2 < worst(dashboard, "lag_s") < longest + 0.5
+        last = pytest.approx(measured["steps"][-1]["lag_s"], abs=0.5)
+        assert run_in(pool.status())["lag_s"] == last and dashboard.metric("run_lag_seconds") == [last]
+        assert dashboard.metric("run_backlog_steps") == [0]
+
+
+def test_a_store_that_is_away_shows_even_if_nothing_runs(pool, browser):
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
+        browser.get(dashboard.url)
+        await_text(browser, "#tiles", "Store\nok")
+        assert browser.execute_script(RED_PIXELS, "chart") == 0
+        aside = pool.store.rename(pool.dir / "aside")
+        status = pool.status()
+        assert "is it mounted" in status["store"]["error"] and status["etcd"]["ok"] and not status["healthy"]
+        await_text(browser, "#tiles", "Store\nfailing")
+        assert dashboard.metric("store_up") + dashboard.metric("etcd_up") == [0, 1]
+        aside.rename(pool.store)
+        await_health(pool, dashboard, browser)
+        assert_marked_in_every_chart(browser)
+    assert os.listdir(pool.store) == [".tidepool-store"]
+
+
+@pytest.mark.parametrize("fault, words", [("dead", "etcd at"), ("out of space", "NOSPACE")])
+def test_etcd_shows_as_failing_while_runs_go_on(pool, browser, fault, words):
+    call = functools.partial(call_etcd, pool.settings()["etcd"]["endpoints"][0],
+                             context=tls_context(pool.dir / "tls"))
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
+        browser.get(dashboard.url)
+        with generating(pool, "--block", "8x8x8", "--steps", 20, "--period", 0.2) as figures:
+            status, *_ = status_when(pool, lambda run: run.get("published", 0) > 0)
+            kill_and_wait(status["etcd_pids"]) if fault == "dead" else set_space_alarm(call, True)
+            measured = figures()
+        status = pool.status()
+        assert words in status["etcd"]["error"] and status["store"]["ok"] and not status["healthy"]
+        assert "NOT HEALTHY" in pool.run("status").stdout
+        assert run_in(status)["published"] == measured["publish_lag"]["count"] == 20
+        await_text(browser, "#tiles", "etcd\nfailing")
+        assert words in text_of(browser, "#notice")
+        assert dashboard.metric("etcd_up") + dashboard.metric("healthy") == [0, 0]
+        assert worst(dashboard, "stall_s") < measured["stall"]["max_s"] + 0.1
+        pool.run("up") if fault == "dead" else set_space_alarm(call, False)
+        await_health(pool, dashboard, browser)
+        assert_marked_in_every_chart(browser)
+
+
+def test_a_new_dashboard_sees_a_run_whose_ranks_take_their_time_as_running(pool):
+    run = open_run(pool.file)
+    save(run, 0, [0])
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
+        for block in 1, 2:
+            until = time.monotonic() + 6
+            while time.monotonic() < until:
+                shown, = dashboard.pool()["runs"]
+                assert shown["state"] == "running" and not shown["troubles"]
+                time.sleep(LOOK_S)
+            save(run, 0, [block])
+        assert run_in(pool.status())["state"] == "running"
