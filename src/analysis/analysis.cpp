@@ -93,7 +93,7 @@ Result<> map_blocks(Store& store, const AnalysisShare& share, std::vector<Attemp
       const std::span<std::byte> values = memory.bytes.first(chunk.size);
       Result<> read = read_block(store, share.keys[block.file], block, dtype, chunk.box, values);
       if (!read) return read;
-      for (Attempt<Mapper>& mapper : mappers) mapper.add(Cells{chunk.box, values});
+      for (Attempt<Mapper>& mapper : mappers) mapper.add(Cells{chunk.box, values, block.box});
     }
   }
   return {};

@@ -35,13 +35,25 @@ using RunPair = std::array<uint32_t, 2>;
 void find_contacts(const MarkedRuns& runs, uint32_t begin, uint32_t end, uint32_t distance,
                    std::vector<RunPair>& contacts);
 
-// For each valid cell i, adds its value times `scale` to sums[i], and one to counts[i].
-void add_valid(std::span<const float> cells, float fill, double scale, double* sums, double* counts);
-void add_valid(std::span<const double> cells, double fill, double scale, double* sums, double* counts);
+// Rows of a C-order array, whose columns fall into bins.
+struct BinnedRows {
+  Extent extent{};  // Planes, rows in each, and columns.
+  size_t plane_stride = 0;
+  size_t row_stride = 0;
+  size_t first_bin_columns = 0;
+  size_t bin_columns = 0;  // Of every later bin.
+  double fill = 0;
+  double scale = 1;
+  bool plain = false;  // Every cell is known to be valid, and the scale is 1.
+};
+
+// Adds each valid cell's value times `scale` to its bin's sum, and one to its count.
+void add_to_bins(const float* first, const BinnedRows& rows, double* sums, double* counts);
+void add_to_bins(const double* first, const BinnedRows& rows, double* sums, double* counts);
 
 // In a fixed order, with four chains so that the additions overlap.
 template <class T>
-double sum_of(const T* values, size_t size) {
+[[gnu::always_inline]] inline double sum_of(const T* values, size_t size) {
   std::array<double, 4> chains{};
   size_t i = 0;
   for (; i + 4 <= size; i += 4) {

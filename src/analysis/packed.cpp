@@ -4,10 +4,10 @@
 
 namespace tp::analysis {
 
-std::string compress(ByteSpan bytes) {
+std::string compress(ByteSpan bytes, Effort effort) {
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
   invariant(context != nullptr, "zstd has memory for a context");
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, static_cast<int>(effort));
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
   const FreshBuffer frame(ZSTD_compressBound(bytes.size()));
   const size_t size =

@@ -12,7 +12,10 @@ namespace tp::analysis {
 
 static_assert(std::endian::native == std::endian::little, "partial results hold little-endian structs");
 
-std::string compress(ByteSpan bytes);
+// zstd's levels. kLeast is little more than a copy with a checksum, for bytes that would hardly shrink.
+enum class Effort : int16_t { kLeast = -2000, kUsual = 1 };
+
+std::string compress(ByteSpan bytes, Effort effort = Effort::kUsual);
 // kCorrupt if the frame does not say, or holds more than `max_bytes`.
 Result<size_t> decompressed_size(std::string_view frame, size_t max_bytes);
 Result<> decompress(std::string_view frame, std::span<std::byte> bytes);

@@ -9,7 +9,7 @@
 
 namespace tp::analysis {
 
-constexpr uint32_t kPartialVersion = 1;
+constexpr uint32_t kPartialVersion = 2;
 
 struct Part {
   std::optional<std::string> failure;

@@ -10,10 +10,12 @@ namespace tp::analysis {
 using Json = nlohmann::ordered_json;
 using Attachments = decltype(FieldAnalysis::attachments);
 
-// The decoded values of one chunk, in C order and aligned for their type.
+// The decoded values of one chunk, in C order and aligned for their type. A block's chunks come together, in
+// order.
 struct Cells {
   Box box;
   ByteSpan bytes;
+  Box block;
 
   template <class T>
   [[nodiscard]] const T* values() const {

@@ -79,7 +79,7 @@ void expect_preview(const json& preview, const Buffer& file, const Extent& shape
 
 TEST(Pictures, ShowTheMeansOfValidCellsForAnySharing) {
   std::mt19937_64 random(1);
-  for (const Extent& shape : {Extent{9, 20, 31}, {70, 5, 1100}, {600, 530, 3}}) {
+  for (const Extent& shape : {Extent{9, 20, 31}, {70, 5, 1100}, {600, 530, 3}, {3, 2, 4500}}) {
     FieldSpec field = field_of(shape, Dtype::kFloat64);
     field.pictures = true;
     field.fill_value = kFill;
@@ -100,6 +100,27 @@ TEST(Pictures, ShowTheMeansOfValidCellsForAnySharing) {
       EXPECT_TRUE(attachment(shared_out, name).text() == bytes.text()) << name;
     }
   }
+}
+
+// Such a field is summed with no checks, and thin blocks make a share add its blocks up itself.
+TEST(Pictures, ShowAFieldWithNoInvalidCellInThinBlocks) {
+  const Extent shape{12, 40, 150};
+  FieldSpec field = field_of(shape, Dtype::kFloat64);
+  field.pictures = true;
+  std::mt19937_64 random(1);
+  std::vector<double> values(cells_in(shape));
+  std::ranges::generate(values, [&] { return std::normal_distribution<>()(random); });
+  std::vector<Box> planes(shape[0]);
+  for (uint64_t z = 0; z < shape[0]; ++z) planes[z] = {{z, 0, 0}, {1, shape[1], shape[2]}};
+  const StoredField stored(field, values, planes);
+  const FieldAnalysis result = stored.merge(stored.map(1));
+  const json pictures = json::parse(result.json)["pictures"];
+  ASSERT_EQ(pictures["images"].size(), 6) << pictures;
+  for (const json& image : pictures["images"]) {
+    expect_picture(image, attachment(result, image["name"]), shape, values);
+  }
+  expect_preview(pictures["preview"], attachment(result, "preview.npy"), shape, values);
+  for (const size_t shares : {3, 12}) EXPECT_EQ(stored.merge(stored.map(shares)).json, result.json);
 }
 
 TEST(Pictures, CopeWithEmptyConstantAndExtremeFields) {

@@ -176,7 +176,18 @@ def test_pictures_show_the_published_array(plugin_pool):
 
     preview = np.load(io.BytesIO(attachments["preview.npy"]))
     assert preview.dtype == array.dtype
-    np.testing.assert_allclose(preview, cells.reshape(40, 60, 64, 2).mean(3).filled(np.nan), atol=1e-7)
+    assert step.analysis["rho"]["pictures"]["preview"]["cells_per_voxel"] == [5, 7, 8]
+    padded = np.ma.concatenate([cells, np.ma.masked_all((40, 3, 128))], axis=1)
+    means = padded.reshape(8, 5, 9, 7, 16, 8).mean((1, 3, 5))
+    np.testing.assert_allclose(preview, means.filled(np.nan), atol=1e-7)
+
+
+def test_pictures_are_a_small_share_of_the_store(plugin_pool):
+    plugin_pool.run("generate", *"--prefix small --simulations 1 --ranks 1 --block 64x64x64 --steps 1".split(),
+                    "--pictures")
+    field, = tidepool.results(plugin_pool.store)["small-0"].wait(0, timeout=60).values()
+    assert len(field.attachments) == 7
+    assert sum(map(len, field.attachments.values())) < field.stored_bytes / 5
 
 
 def test_a_step_with_faulty_plugins_still_publishes(plugin_pool):

@@ -17,10 +17,15 @@ struct View {
   MeanGrid grid;
 };
 
+// A preview with a voxel for every cell or two would outweigh the compressed field.
 GridShape preview_shape(const FieldSpec& field) {
+  constexpr uint64_t kVoxelCells = 8;
+  constexpr uint64_t kLeastVoxels = 8;
   GridShape shape{{{}, field.shape}, {}};
-  for (size_t axis = 0; axis < 3; ++axis)
-    shape.bin_size[axis] = (field.shape[axis] - 1) / kMaxPreviewSide + 1;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    shape.bin_size[axis] = std::max((field.shape[axis] - 1) / kMaxPreviewSide + 1,
+                                    std::min(field.shape[axis] / kLeastVoxels, kVoxelCells));
+  }
   return shape;
 }
 
@@ -57,18 +62,16 @@ std::vector<View> views_of(const FieldSpec& field, const Stats& stats) {
   return views;
 }
 
-Result<Json> attach_picture(const View& view, Attachments& attachments) {
+Json attach_picture(const View& view, Attachments& attachments) {
   const size_t up = view.axis == 0 ? 1 : 0;
   const size_t right = view.axis == 2 ? 1 : 2;
   const Extent bins = view.shape.bins();
   const std::vector<double> means = view.grid.means();
   const auto range = value_range(Dtype::kFloat64, std::as_bytes(std::span(means)), std::nullopt);
-  Result<Buffer> png = encode_png(means, bins[right], range.value_or(ValueRange{}));
-  if (!png) return fail(png.error());
 
   const char* kind = view.kind == Kind::kSlice ? "slice" : "projection";
   const std::string name = fmt::format("{}-{}.png", kind, kAxisNames[view.axis]);
-  attachments.emplace_back(name, std::move(*png));
+  attachments.emplace_back(name, encode_png(means, bins[right], range.value_or(ValueRange{})));
   Json json{{"name", name}, {"kind", kind}, {"axis", kAxisNames[view.axis]}};
   if (view.kind == Kind::kSlice) json["index"] = view.shape.window.start[view.axis];
   json["width"] = bins[right];
@@ -98,10 +101,9 @@ class PictureMapper final : public Mapper {
   }
 
   Result<std::string> finish() override {
-    std::vector<std::string> grids;
-    grids.reserve(views_.size());
-    for (const View& view : views_) grids.push_back(view.grid.pack());
-    return serialize(grids);
+    std::vector<std::string> arrays;
+    for (View& view : views_) view.grid.pack(arrays);
+    return serialize(arrays);
   }
 
  private:
@@ -114,11 +116,14 @@ class PictureReducer final : public Reducer {
       : field_(field), views_(views_of(field, stats)) {}
 
   Result<> add(std::string_view part) override {
-    const auto grids = deserialize<std::vector<std::string>>(bytes_of(part));
-    if (!grids) return fail(grids.error());
-    if (grids->size() != views_.size()) return fail(Code::kCorrupt, "malformed data: other pictures");
+    constexpr size_t kEach = MeanGrid::kPackedArrays;
+    const auto arrays = deserialize<std::vector<std::string>>(bytes_of(part));
+    if (!arrays) return fail(arrays.error());
+    if (arrays->size() != kEach * views_.size())
+      return fail(Code::kCorrupt, "malformed data: other pictures");
     for (size_t i = 0; i < views_.size(); ++i) {
-      if (Result<> merged = views_[i].grid.merge((*grids)[i]); !merged) return merged;
+      Result<> merged = views_[i].grid.merge(std::span(*arrays).subspan(i * kEach).first<kEach>());
+      if (!merged) return merged;
     }
     return {};
   }
@@ -128,11 +133,9 @@ class PictureReducer final : public Reducer {
     for (const View& view : views_) {
       if (view.kind == Kind::kPreview) {
         json["preview"] = attach_preview(field_, view, attachments);
-        continue;
+      } else {
+        json["images"].push_back(attach_picture(view, attachments));
       }
-      Result<Json> picture = attach_picture(view, attachments);
-      if (!picture) return picture;
-      json["images"].push_back(std::move(*picture));
     }
     return json;
   }
