@@ -183,8 +183,8 @@ def test_pictures_show_the_published_array(plugin_pool):
 
 
 def test_pictures_are_a_small_share_of_the_store(plugin_pool):
-    plugin_pool.run("generate", *"--prefix small --simulations 1 --ranks 1 --block 64x64x64 --steps 1".split(),
-                    "--pictures")
+    workload = "--prefix small --simulations 1 --ranks 1 --block 64x64x64 --steps 1 --pictures"
+    plugin_pool.run("generate", *workload.split())
     field, = tidepool.results(plugin_pool.store)["small-0"].wait(0, timeout=60).values()
     assert len(field.attachments) == 7
     assert sum(map(len, field.attachments.values())) < field.stored_bytes / 5
