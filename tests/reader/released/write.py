@@ -1,7 +1,7 @@
 """write.py FOLDER makes store.tar.xz there, with the `tidepool` program and package that it finds.
 
-The archive beside this file is from commit e6803db, and must keep opening as it is. It holds the store, and in
-values.npz what that version read from it.
+The archive beside this file is from commit e6803db, and must keep opening as it is. It holds the store, and
+in values.npz what that version read from it.
 """
 
 import subprocess

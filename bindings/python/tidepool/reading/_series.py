@@ -3,12 +3,13 @@
 import abc
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from .. import errors
 from .step import Step
 
 POLL_SECONDS = 0.1
+IDLE_POLL_SECONDS = 1.0  # A look at the state is several requests.
 
 
 def polls(timeout: float | None, what: str) -> Iterator[float]:
@@ -22,6 +23,20 @@ def polls(timeout: float | None, what: str) -> Iterator[float]:
         yield min(max(left, 0), POLL_SECONDS)
         if left <= 0:
             raise errors.Timeout(f"waited {timeout} s for {what}")
+
+
+def idle_check(state: Callable[[], str]) -> Callable[[], bool]:
+    """A function to call while waiting for a step, which is True once it finds the run idle."""
+    due = time.monotonic() + IDLE_POLL_SECONDS
+
+    def is_idle() -> bool:
+        nonlocal due
+        if time.monotonic() < due:
+            return False
+        due = time.monotonic() + IDLE_POLL_SECONDS
+        return state() == "idle"
+
+    return is_idle
 
 
 class Series(abc.ABC):

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from .. import errors
 from ._indexing import step_number
 from ._native import STEP_NUMBERS, Missing, RunHandle, StepHandle
-from ._series import Series, polls
+from ._series import Series, idle_check, polls
 from .field import FieldInfo
 from .step import Step
 
@@ -49,27 +49,37 @@ class Run(Series):
         """
         if step is None:
             step = max(self.steps(), default=self.first_step - 1) + 1
-        first = min(max(step_number(step), STEP_NUMBERS[0]), STEP_NUMBERS[-1])
-        waits = polls(timeout, f"step {first} of {self.name!r}")
-        while True:
-            seconds = next(waits)
-            # Missing: the step was deleted between being seen and being opened.
-            with contextlib.suppress(errors.Timeout, Missing):
-                return self[self._handle.wait(first, math.ceil(seconds * 1000))]
+        return self._wait(step, timeout, until_idle=False)
 
-    def follow(self, start: int | None = None, timeout: float | None = None) -> Iterator[Step]:
-        """Yields each step from `start` on as it is published, and ends when the run is closed.
+    def follow(self, start: int | None = None, timeout: float | None = None, *,
+               until_idle: bool = False) -> Iterator[Step]:
+        """Yields each step from `start` on as it is published, and ends when the run is finished or closed.
 
-        Raises Timeout if no step comes for `timeout` seconds.
+        With `until_idle` it also ends when the run is idle, as it becomes if its writers die. `state()` then
+        tells which it was. Raises Timeout if no step comes for `timeout` seconds.
         """
         first = self.first_step if start is None else start
         while True:
             try:
-                step = self.wait(first, timeout)
+                step = self._wait(first, timeout, until_idle)
             except errors.Closed:
                 return
             yield step
             first = step.number + 1
+
+    def _wait(self, step: int, timeout: float | None, until_idle: bool) -> Step:
+        first = min(max(step_number(step), STEP_NUMBERS[0]), STEP_NUMBERS[-1])
+        waits = polls(timeout, f"step {first} of {self.name!r}")
+        is_idle = idle_check(self.state)
+        while True:
+            seconds = next(waits)
+            # In this order, so that a step published just before the run fell idle is not missed.
+            idle = until_idle and is_idle()
+            # Missing: the step was deleted between being seen and being opened.
+            with contextlib.suppress(errors.Timeout, Missing):
+                return self[self._handle.wait(first, math.ceil(seconds * 1000))]
+            if idle:
+                raise errors.Closed(f"run {self.run!r} of {self.name!r} is idle")
 
     def __repr__(self) -> str:
         return f"<tidepool simulation {self.name!r}, run {self.run!r}: {', '.join(self.fields)}>"

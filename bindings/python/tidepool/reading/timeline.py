@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from ._indexing import step_number
 from ._native import Missing, RunHandle, StepHandle, StoreHandle
-from ._series import Series, polls
+from ._series import Series, idle_check, polls
 from .step import Step
 
 
@@ -27,6 +27,10 @@ class Timeline(Series):
     def steps(self) -> list[int]:
         return list(self.sources())
 
+    def state(self) -> str:
+        """The `Run.state()` of the newest run."""
+        return RunHandle(self._store, self.name, None).state()
+
     def __getitem__(self, number: int) -> Step:
         number = step_number(number)
         run = self.sources().get(number)
@@ -34,17 +38,19 @@ class Timeline(Series):
             raise Missing(f"step {number} is not in the timeline of {self.name!r}")
         return self._open(number, run)
 
-    def follow(self, start: int | None = None, timeout: float | None = None) -> Iterator[Step]:
+    def follow(self, start: int | None = None, timeout: float | None = None, *,
+               until_idle: bool = False) -> Iterator[Step]:
         """Yields each step from `start` on as it enters the timeline, and ends when the newest run is closed.
 
         After a restart it goes back to the new run's first step. Raises Timeout if no step comes for
-        `timeout` seconds.
+        `timeout` seconds. With `until_idle` it also ends when the newest run is idle.
         """
         seen: set[tuple[int, str]] = set()
+        is_idle = idle_check(self.state)
         while True:
             for seconds in polls(timeout, f"a step of {self.name!r}"):
                 # In this order, so that a step published just before the close is not missed.
-                ended = RunHandle(self._store, self.name, None).ended()
+                ended = RunHandle(self._store, self.name, None).ended() or (until_idle and is_idle())
                 fresh = [source for source in self.sources().items()
                          if source not in seen and (start is None or source[0] >= start)]
                 if fresh or ended:
