@@ -1,6 +1,7 @@
 """Under faults, the page, the metrics and `status` say what `generate` measured at the ranks."""
 
 import contextlib
+import errno
 import functools
 import json
 import os
@@ -102,6 +103,19 @@ def test_a_store_that_is_away_shows_even_if_nothing_runs(pool, browser):
         await_health(pool, dashboard, browser)
         assert_marked_in_every_chart(browser)
     assert os.listdir(pool.store) == [".tidepool-store"]
+
+
+@pytest.mark.parametrize("fault, words",
+                         [({"error": errno.ENOSPC}, "No space"), ({"delay_s": 600}, "over 2 s")],
+                         ids=["full", "hung"])
+def test_status_finds_a_store_that_can_be_seen_and_not_written(make_pool, tmp_path, fault, words):
+    pool, shim = make_pool(0), Shim(tmp_path / "rule")
+    pool.run("up", "--helpers", 3, env=os.environ | shim.variables)
+    shim.set(Call.WRITE, pool.store, **fault)
+    for _ in range(2):
+        status = pool.status()
+        assert words in status["store"]["error"] and not status["healthy"]
+    assert "healthy" not in json.loads(pool.run("status", "--json", "--brief").stdout)
 
 
 @pytest.mark.parametrize("fault, words", [("dead", "etcd at"), ("out of space", "NOSPACE")])
