@@ -53,7 +53,7 @@ doubles serve there. Across chunks there were three choices.
   mass. Used for pictures at first, to keep 1.8 million bins small, and
   [then dropped](dependency-check.md#caveats-in-the-manual).
 - *Digits at fixed binary places, keeping the top three:* 32 bytes, and relative to the region's own largest term.
-  Kept for mass and pictures.
+  Kept for mass, and for pictures between blocks.
 
 The SIMD loops only add lane by lane, and sums across a row use four fixed chains, so helpers with different vector
 widths agree too.
@@ -62,11 +62,62 @@ widths agree too.
 
 Slices, projections and the preview are one thing, a grid of means, with different windows and bins. That costs four
 passes over a chunk while it is in cache, where a fused loop would make one; at over 2 GB/s it was not worth a second
-piece of logic. A share sends only the 16-bin tiles that it touched. The colour map is a spiral in Oklab with linear
+piece of logic. The colour map is a spiral in Oklab with linear
 lightness, so there is no table to license.
 
 At first each side was scaled down to 512 pixels on its own. Every test passed, and a look at a 2560 x 1280 slice showed it
 squashed to 427 x 512. Both sides now share one factor.
+
+## Pictures block by block
+
+With features and pictures on, the pool published 0.21 GB for each CPU-second, against 0.8 to 0.9 without. The profile put
+most of the difference in pictures, and little of that in reading cells. Every chunk made a 32-byte order-independent term for each
+pixel that it touched, and each share then packed 40 bytes a pixel with zstd.
+
+A block is never split between shares, so its sums can be plain doubles. A share now sends those, 16 bytes a pixel, and the merger makes one
+term for each block and pixel. Only a share whose blocks would outweigh the whole grid, as thin slabs do, adds them up itself.
+Either way gives the same bits.
+
+The workload is `analyses` of the benchmark suite: 8 simulations of 16 blocks of 128³ cells, five steps, on 8 helpers. Runs alternated, with a load average
+of 25 to 33 from other work on 32 cores, which makes every figure worse than on a quiet machine.
+
+| Raw GB for each CPU-second of the helpers | Three runs |
+|---|---|
+| e6803db | 0.21, 0.21, 0.20 |
+| Now | 0.42, 0.41, 0.38 |
+| Now, and the ranks encode | 0.52, 0.49, 0.48 |
+| Now, with no features or pictures | 0.91, 0.81, 0.74 |
+
+The aim was 0.5, and it is missed while helpers encode: sending alone then takes 1.1 to 1.4 of the 2 s that a GB may have. The analysis
+threads take 1.1 to 1.2 s, and no part of it stands out any more:
+
+| Part | CPU-s a GB |
+|---|---|
+| Labelling features | 0.2 |
+| Summing cells into bins, in four passes | 0.19 |
+| Adding the blocks' sums, and taking means | 0.15 |
+| Decoding | 0.14 |
+| Packing and unpacking partial results | 0.11 |
+| PNG files | 0.1 |
+| Reading, copies and the rest | 0.25 |
+
+Leaving out the checks of each cell where the statistics show none invalid took summing from about 0.3 to 0.2. These gained nothing that could be told from noise, and were
+taken out: passing 256 KiB at a time to keep it in the cache, and prefetching. zstd at level -20 still spent 0.23 s a GB on sums and counts, so the sums now go at its fastest
+level. That raises the partial results of the 17 GB benchmark from 9 to 58 MB, whose repeated blocks flattered the first figure.
+
+## The preview's size
+
+A preview of up to 64³ voxels is the whole of a 64³ field, uncompressed: 200 steps stored 26.9 MiB of values and 205.8 MiB of attachments.
+
+| Option | Attachments, as a share of the values | |
+|---|---|---|
+| Encode the preview as the field is | About 120%, by reckoning | It is the field a second time, and needs a decoder to read |
+| Size it by the bytes that the step stored | Any | Its shape would change from step to step |
+| Let the reader compute it for small fields | About 20%, by reckoning | Every reader would need the analysis code, and attachments that are in no file |
+| **A voxel spans 8 cells, down to 8 voxels an axis** | 16%, or 4.2 MiB | Whoever wants more of so small a field can read it |
+
+What is left is nearly all PNG. A Paeth filter, run-length deflate and no transparency table for a picture with no gaps took the six from 30 to
+20 kB. Their palettes are a quarter of that.
 
 ## Plug-ins
 

@@ -56,3 +56,10 @@ that a pool on a saturated machine grows without gain.
   when the last is saved.
 - A test expected no change at all once a steady load was met. With the size just at the need, noise caused one late step up,
   35 to 44. The size never stepped back, and the test now asserts that.
+
+## Jobs that run and never join
+
+With `--max 10`, the Slurm hook submitted 20 jobs in 95 s when helpers started but could not join: it counted queued jobs, and took a running one for
+an active helper. Counting all jobs against the wanted size bounds that, but overshoots by the helpers that are not Slurm's, such as the seeds. So the hook is told which helpers
+are active, and counts the other jobs. That leaves jobs which fail at once, of which Slurm shows nothing. For those, and for hooks of other schedulers, `autoscale` doubles the
+time between requests that change nothing.

@@ -41,3 +41,15 @@ every write.
 
 `salvage` first defaulted to the newest run. That run is usually the restarted job, still open, so the error would have told the
 user to close the wrong one. Like `rm`, it now wants `--run` when there are several.
+
+## What an export leaves out
+
+An export straight after a job had 16 of its 200 steps, because publishing was behind. A reader has only the store, where a step that helpers still hold leaves no trace,
+so it cannot know how many are to come. Asking the pool would need a key, and refusing open runs would end exports of running jobs. So `export` waits while steps keep
+appearing, for 30 s at most, and then names what it may lack. Making the timeline the default for a restart was rejected too: it fails when runs disagree on a grid, and changes what existing programs get.
+
+## Names of dask's chunks
+
+xarray derives them from the arguments of `open_dataset` and the path's time of change, and a backend has no say. Two runs of one shape behind the same arguments
+therefore shared their chunks. Returning dask arrays from the backend would make dask a requirement. The backend's variables instead override `chunk` and take a
+random name, so two opens of the same run share no work, which is the safe side.
