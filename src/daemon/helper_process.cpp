@@ -25,6 +25,7 @@ namespace fs = std::filesystem;
 using local::Phase;
 
 constexpr uint64_t kRecordSegmentBytes = uint64_t{16} << 20;
+constexpr uint64_t kLeastSegments = 32;  // In the staging space, so that the last few fit in its margin.
 constexpr uint64_t kVoteSegmentBytes = uint64_t{1} << 20;
 
 void tune_process() {
@@ -128,7 +129,9 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   const Result<std::unique_ptr<Store>> store = await_store(pool);
   if (!store) return fail(store.error());
   const std::unique_ptr<EventLoop> loop = EventLoop::create();
-  const auto records = open_segment_journal(*loop, fs::path(config.dir) / "records", kRecordSegmentBytes);
+  const auto records =
+      open_segment_journal(*loop, fs::path(config.dir) / "records",
+                           std::min(kRecordSegmentBytes, config.staging_bytes / kLeastSegments));
   if (!records) return fail(records.error());
   const auto votes = open_segment_journal(*loop, fs::path(config.dir) / "votes", kVoteSegmentBytes);
   if (!votes) return fail(votes.error());

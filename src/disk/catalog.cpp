@@ -1,5 +1,8 @@
 #include "disk/catalog.hpp"
 
+#include <algorithm>
+#include <utility>
+
 namespace tp::disk {
 
 void Catalog::hold(Salt segment) {
@@ -47,7 +50,11 @@ std::set<Salt> Catalog::segments_with_entries() const {
 
 Journal::EntryId Catalog::add(const Place& place) {
   const std::lock_guard lock(mutex_);
-  ++segments_.at(place.segment).holds;
+  Segment& segment = segments_.at(place.segment);
+  ++segment.holds;
+  ++segment.entries;
+  const uint64_t bytes = std::max({segment.bytes, segment_bytes_, place.offset + stored_size(place.size)});
+  footprint_ += bytes - std::exchange(segment.bytes, bytes);
   entries_[++last_entry_] = place;
   return last_entry_;
 }
@@ -62,7 +69,11 @@ std::optional<Place> Catalog::begin_read(Journal::EntryId entry) {
 
 void Catalog::release(Journal::EntryId entry) {
   const std::lock_guard lock(mutex_);
-  if (const auto node = entries_.extract(entry)) let_go_locked(node.mapped().segment);
+  const auto node = entries_.extract(entry);
+  if (!node) return;
+  Segment& segment = segments_.at(node.mapped().segment);
+  if (--segment.entries == 0) footprint_ -= std::exchange(segment.bytes, 0);
+  let_go_locked(node.mapped().segment);
 }
 
 }  // namespace tp::disk

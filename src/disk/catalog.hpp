@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
@@ -16,13 +17,14 @@ struct Place : FoundEntry {
 
 // Where each entry is, and which segments are still needed. No I/O; thread-safe.
 //
-// A segment is kept by holds: one for each of its entries, each read in progress, and its writer.
+// A segment is kept by holds: one for each of its entries, each read in progress, and its open file.
 class Catalog {
  public:
   static constexpr size_t kMaxSpares = 4;
 
   // `discard` gets each segment whose file should be deleted.
-  explicit Catalog(std::function<void(Salt)> discard) : discard_(std::move(discard)) {}
+  Catalog(uint64_t segment_bytes, std::function<void(Salt)> discard)
+      : segment_bytes_(segment_bytes), discard_(std::move(discard)) {}
 
   void hold(Salt segment);
   void let_go(Salt segment);
@@ -31,6 +33,8 @@ class Catalog {
   [[nodiscard]] bool has_one_hold(Salt segment) const;
   std::optional<Salt> take_spare();
   [[nodiscard]] std::set<Salt> segments_with_entries() const;
+  // The size of those.
+  [[nodiscard]] uint64_t footprint() const { return footprint_; }
 
   Journal::EntryId add(const Place& place);
   // Also holds the entry's segment.
@@ -40,11 +44,15 @@ class Catalog {
  private:
   struct Segment {
     size_t holds = 0;
+    size_t entries = 0;
+    uint64_t bytes = 0;  // Its part of the footprint.
     bool condemned = false;
   };
   void let_go_locked(Salt segment);
 
+  const uint64_t segment_bytes_;
   std::function<void(Salt)> discard_;
+  std::atomic<uint64_t> footprint_ = 0;
   mutable std::mutex mutex_;
   std::map<Salt, Segment> segments_;
   std::vector<Salt> spares_;

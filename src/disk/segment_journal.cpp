@@ -15,10 +15,39 @@ namespace {
 // Beyond this, the first entries of a group would wait long for the last.
 constexpr uint64_t kMaxGroupBytes = uint64_t{8} << 20;
 
+// Less waits for the sync that is under way, to share a write with what comes meanwhile.
+constexpr uint64_t kWorthAWriteBytes = uint64_t{1} << 20;
+
 struct Append {
   std::vector<Buffers> entries;
   uint64_t size = 0;  // As stored.
   std::function<void(Result<Journal::EntryIds>)> done;
+  Journal::EntryIds ids;
+};
+
+// A segment that is being written or synced.
+struct OpenSegment {
+  OpenSegment(Catalog& owner, Salt name) : catalog(owner), salt(name) { catalog.hold(salt); }
+  OpenSegment(const OpenSegment&) = delete;
+  OpenSegment& operator=(const OpenSegment&) = delete;
+  ~OpenSegment() { catalog.let_go(salt); }
+
+  Catalog& catalog;
+  const Salt salt;
+  std::optional<SegmentWriter> writer;
+  // After a failed sync, a later one may succeed with the failed pages still missing.
+  std::atomic<bool> broken = false;
+};
+
+// Appends that succeed or fail together. Their files are synced side by side, and only after the last
+// round's.
+struct Round {
+  std::vector<Append> appends;
+  std::vector<std::shared_ptr<OpenSegment>> segments;
+  bool has_new_file = false;
+  std::mutex mutex;  // For the next two, once its syncs have begun.
+  size_t syncs_left = 0;
+  std::optional<Error> error;
 };
 
 Salt random_salt() {
@@ -39,40 +68,50 @@ class SegmentJournal final : public Journal {
   void append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) override;
   void read(EntryId entry, std::function<void(Result<Buffer>)> done) override;
   void release(EntryId entry) override { catalog_.release(entry); }
+  [[nodiscard]] uint64_t footprint() const override { return catalog_.footprint() + waiting_bytes_; }
 
  private:
+  // With the mutex held.
+  void wake_writer();
   // On the writer's thread.
   void write_next_group();
   std::vector<Append> take_group();
-  Result<std::vector<Place>> write(const std::vector<Append>& group);
+  SystemResult<> write(std::vector<Append>& group);
   SystemResult<> make_room(uint64_t size);
-  void leave_segment();
+  void start_syncs();
+  // On a syncer's.
+  void end_sync(Round& round, const SystemResult<>& outcome);
 
   Courier courier_;
   const SegmentFolder folder_;
   const uint64_t segment_bytes_;
-  Catalog catalog_{
-      [this](Salt segment) { reader_thread_.add([this, segment] { folder_.remove(segment); }); }};
+  Crew readers_{"tp-journal-read", 2};  // They delete files too.
+  Catalog catalog_{segment_bytes_,
+                   [this](Salt segment) { readers_.add([this, segment] { folder_.remove(segment); }); }};
   std::vector<EntryId> recovered_;
   bool opened_ = false;
 
   std::mutex mutex_;
   std::deque<Append> waiting_;
-  bool group_due_ = false;
+  std::atomic<uint64_t> waiting_bytes_ = 0;
+  bool writer_due_ = false;
+  bool syncing_ = false;
+  bool unsynced_ = false;  // The next round has appends.
 
   // Only the writer's thread uses these.
   DirectBuffer stage_ = SegmentWriter::stage_for(segment_bytes_);
-  std::optional<Salt> segment_;
-  std::optional<SegmentWriter> writer_;
+  std::shared_ptr<OpenSegment> segment_;
+  std::shared_ptr<Round> round_ = std::make_shared<Round>();
   Generation generation_ = 0;
 
-  Crew reader_thread_{"tp-journal-read", 1};  // Deletes files too.
+  Crew syncers_{"tp-journal-sync", 8};
   Crew writer_thread_{"tp-journal", 1};
 };
 
 SegmentJournal::~SegmentJournal() {
   writer_thread_.stop();
-  reader_thread_.stop();
+  syncers_.stop();
+  readers_.stop();
   if (!opened_) return;
   // So that the next start does not find released entries in them.
   const std::set<Salt> needed = catalog_.segments_with_entries();
@@ -106,15 +145,24 @@ Result<> SegmentJournal::recover() {
 void SegmentJournal::append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) {
   uint64_t size = 0;
   for (const Buffers& entry : entries) size += stored_size(total_size(entry));
-  std::unique_lock lock(mutex_);
+  if (size > stored_size(kMaxEntryBytes)) {
+    return courier_.deliver([done = std::move(done)] {
+      done(fail(Code::kInvalid, "an append to a journal may have at most {} bytes", kMaxEntryBytes));
+    });
+  }
+  const std::lock_guard lock(mutex_);
   waiting_.push_back({std::move(entries), size, std::move(done)});
-  if (std::exchange(group_due_, true)) return;
-  lock.unlock();
-  writer_thread_.add([this] { write_next_group(); });
+  waiting_bytes_ += size;
+  wake_writer();
+}
+
+void SegmentJournal::wake_writer() {
+  const bool has_work = syncing_ ? waiting_bytes_ >= kWorthAWriteBytes : unsynced_ || !waiting_.empty();
+  if (has_work && !std::exchange(writer_due_, true)) writer_thread_.add([this] { write_next_group(); });
 }
 
 void SegmentJournal::read(EntryId entry, std::function<void(Result<Buffer>)> done) {
-  reader_thread_.add([this, place = catalog_.begin_read(entry), done = std::move(done)]() mutable {
+  readers_.add([this, place = catalog_.begin_read(entry), done = std::move(done)]() mutable {
     Result<Buffer> bytes =
         place ? folder_.read(*place) : fail(Code::kNotFound, "the journal has no such entry");
     if (place) catalog_.let_go(place->segment);
@@ -124,80 +172,104 @@ void SegmentJournal::read(EntryId entry, std::function<void(Result<Buffer>)> don
 
 void SegmentJournal::write_next_group() {
   std::vector<Append> group = take_group();
-  const Result<std::vector<Place>> places = write(group);
-  // One delivery each, since a callback may destroy the journal.
-  size_t next = 0;
+  if (const SystemResult<> written = write(group); !written) {
+    round_->error = folder_.failure("write", segment_->salt, written.error()).value();
+    catalog_.condemn(segment_->salt);
+    segment_.reset();
+  }
   for (Append& append : group) {
-    Result<EntryIds> ids = places.map([&](const std::vector<Place>& all) {
-      EntryIds added(append.entries.size());
-      for (EntryId& id : added) id = catalog_.add(all[next++]);
-      return added;
+    waiting_bytes_ -= append.size;
+    round_->appends.push_back(std::move(append));
+  }
+  const std::lock_guard lock(mutex_);
+  if (!syncing_ && !round_->appends.empty()) start_syncs();
+  unsynced_ = !round_->appends.empty();
+  writer_due_ = false;
+  wake_writer();
+}
+
+std::vector<Append> SegmentJournal::take_group() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Append> group;
+  for (uint64_t total = 0; !waiting_.empty() && total < kMaxGroupBytes; waiting_.pop_front()) {
+    total += waiting_.front().size;
+    group.push_back(std::move(waiting_.front()));
+  }
+  return group;
+}
+
+SystemResult<> SegmentJournal::write(std::vector<Append>& group) {
+  if (segment_ && segment_->broken) segment_.reset();
+  if (segment_ && catalog_.has_one_hold(segment_->salt)) segment_->writer->rewind(++generation_);
+  for (Append& append : group) {
+    for (const Buffers& entry : append.entries) {
+      const uint64_t size = total_size(entry);
+      if (const SystemResult<> room = make_room(stored_size(size)); !room) return room;
+      if (round_->segments.empty() || round_->segments.back() != segment_)
+        round_->segments.push_back(segment_);
+      append.ids.push_back(catalog_.add({{generation_, segment_->writer->offset(), size}, segment_->salt}));
+      if (const SystemResult<> added = segment_->writer->add(entry); !added) return added;
+    }
+  }
+  return segment_ ? segment_->writer->end_group(segment_bytes_) : SystemResult<>();
+}
+
+SystemResult<> SegmentJournal::make_room(uint64_t size) {
+  if (segment_) {
+    if (segment_->writer->offset() + size <= segment_bytes_) return {};
+    if (const SystemResult<> ended = segment_->writer->end_group(0); !ended) return ended;
+    segment_.reset();
+  }
+  const std::optional<Salt> spare = catalog_.take_spare();
+  round_->has_new_file |= !spare;
+  segment_ = std::make_shared<OpenSegment>(catalog_, spare ? *spare : random_salt());
+  if (size > segment_bytes_) catalog_.condemn(segment_->salt);  // Too large to keep as a spare.
+  return SegmentWriter::open(folder_.descriptor(), segment_->salt, ++generation_, stage_)
+      .map([this](SegmentWriter writer) { segment_->writer.emplace(std::move(writer)); });
+}
+
+void SegmentJournal::start_syncs() {
+  syncing_ = true;
+  const std::shared_ptr<Round> round = std::exchange(round_, std::make_shared<Round>());
+  std::vector<std::function<SystemResult<>()>> syncs;
+  for (const std::shared_ptr<OpenSegment>& segment : round->segments) {
+    syncs.emplace_back([&open = *segment] {
+      return open.broken ? tl::unexpected(std::make_error_code(std::errc::io_error)) : open.writer->sync();
     });
+  }
+  if (round->has_new_file) syncs.emplace_back([this] { return sync_folder(folder_.descriptor()); });
+  if (syncs.empty()) syncs.emplace_back([] { return SystemResult<>(); });
+  round->syncs_left = syncs.size();
+  for (auto& sync : syncs) syncers_.add([this, round, sync = std::move(sync)] { end_sync(*round, sync()); });
+}
+
+void SegmentJournal::end_sync(Round& round, const SystemResult<>& outcome) {
+  {
+    const std::lock_guard lock(round.mutex);
+    if (!outcome && !round.error)
+      round.error = folder_.failure("sync", round.segments.front()->salt, outcome.error()).value();
+    if (--round.syncs_left > 0) return;
+  }
+  for (const std::shared_ptr<OpenSegment>& segment : std::exchange(round.segments, {})) {
+    if (!round.error) continue;
+    segment->broken = true;
+    catalog_.condemn(segment->salt);
+  }
+  // One delivery each, since a callback may destroy the journal.
+  for (Append& append : round.appends) {
+    Result<EntryIds> ids = std::move(append.ids);
+    if (round.error) {
+      for (const EntryId id : *ids) catalog_.release(id);
+      ids = fail(*round.error);
+    }
     courier_.deliver([append = std::move(append), ids = std::move(ids)]() mutable {
       append.entries.clear();
       append.done(std::move(ids));
     });
   }
   const std::lock_guard lock(mutex_);
-  group_due_ = !waiting_.empty();
-  if (group_due_) writer_thread_.add([this] { write_next_group(); });
-}
-
-std::vector<Append> SegmentJournal::take_group() {
-  const uint64_t limit = std::min(kMaxGroupBytes, segment_bytes_ / 2);
-  const std::lock_guard lock(mutex_);
-  std::vector<Append> group;
-  for (uint64_t total = 0; !waiting_.empty(); waiting_.pop_front()) {
-    total += waiting_.front().size;
-    if (total > limit && !group.empty()) break;
-    group.push_back(std::move(waiting_.front()));
-  }
-  return group;
-}
-
-Result<std::vector<Place>> SegmentJournal::write(const std::vector<Append>& group) {
-  uint64_t size = 0;
-  for (const Append& append : group) size += append.size;
-  if (size == 0) return {};
-  if (size > stored_size(kMaxEntryBytes)) {
-    return fail(Code::kInvalid, "a journal entry may have at most {} bytes", kMaxEntryBytes);
-  }
-  SystemResult<> outcome = make_room(size);
-  std::vector<Place> places;
-  for (const Append& append : group) {
-    for (auto entry = append.entries.begin(); outcome && entry != append.entries.end(); ++entry) {
-      places.push_back({{generation_, writer_->offset(), total_size(*entry)}, *segment_});
-      outcome = writer_->add(*entry);
-    }
-  }
-  if (outcome) outcome = writer_->commit();
-  if (outcome) return places;
-
-  // After a failed sync, a later one may succeed with the failed pages still missing.
-  catalog_.condemn(*segment_);
-  const auto failure = folder_.failure("write", *segment_, outcome.error());
-  leave_segment();
-  return failure;
-}
-
-SystemResult<> SegmentJournal::make_room(uint64_t size) {
-  if (writer_ && writer_->offset() + size <= segment_bytes_) {
-    if (catalog_.has_one_hold(*segment_)) writer_->rewind(++generation_);
-    return {};
-  }
-  leave_segment();
-  segment_ = size > segment_bytes_ ? std::nullopt : catalog_.take_spare();
-  if (!segment_) segment_ = random_salt();
-  catalog_.hold(*segment_);
-  if (size > segment_bytes_) catalog_.condemn(*segment_);  // Too large to keep as a spare.
-  return SegmentWriter::open(folder_.descriptor(), *segment_, ++generation_, stage_)
-      .map([this](SegmentWriter writer) { writer_.emplace(std::move(writer)); });
-}
-
-void SegmentJournal::leave_segment() {
-  writer_.reset();
-  if (segment_) catalog_.let_go(*segment_);
-  segment_.reset();
+  syncing_ = false;
+  wake_writer();
 }
 
 }  // namespace

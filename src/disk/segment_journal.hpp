@@ -1,4 +1,4 @@
-// The real Journal: a folder of segment files, written by one thread that syncs appends in groups.
+// The real Journal: a folder of segment files, written by one thread while others sync what it wrote before.
 #pragma once
 
 #include <filesystem>

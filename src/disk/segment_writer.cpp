@@ -5,8 +5,6 @@
 
 #include <algorithm>
 
-#include "store/durable_folders.hpp"
-
 namespace tp::disk {
 namespace {
 
@@ -30,9 +28,6 @@ SystemResult<SegmentWriter> SegmentWriter::open(const Descriptor& folder, Salt s
   ::fcntl(file->number(), F_SETFL, O_DIRECT);  // Where that is refused, the same writes go through the cache.
   struct stat status {};
   if (::fstat(file->number(), &status) < 0) return last_error();
-  if (status.st_size == 0) {
-    if (const SystemResult<> synced = sync_folder(folder); !synced) return tl::unexpected(synced.error());
-  }
   return SegmentWriter(std::move(*file), salt, generation, status.st_size, stage);
 }
 
@@ -45,15 +40,17 @@ SystemResult<> SegmentWriter::add(const Buffers& entry) {
   return outcome;
 }
 
-SystemResult<> SegmentWriter::commit() {
+SystemResult<> SegmentWriter::end_group(uint64_t capacity) {
   pad_to(kPageBytes);
   size_t size = staged_;
-  if (offset() > file_size_ && size <= kSmallGroupBytes) {
-    size = kWriteAheadBytes;
+  if (offset() > file_size_ && size <= kSmallGroupBytes && offset() < capacity) {
+    size = std::min<size_t>(kWriteAheadBytes, round_up(capacity - written_, kPageBytes));
     std::fill(stage_.data() + staged_, stage_.data() + size, std::byte{0});
   }
-  return write_stage(size).and_then([&] { return outcome_of(::fdatasync(file_.number())); });
+  return write_stage(size);
 }
+
+SystemResult<> SegmentWriter::sync() const { return outcome_of(::fdatasync(file_.number())); }
 
 void SegmentWriter::rewind(Generation generation) {
   generation_ = generation;

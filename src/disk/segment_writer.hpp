@@ -14,15 +14,17 @@ class SegmentWriter {
   // Memory for direct writes, shared by one writer after another.
   static DirectBuffer stage_for(uint64_t segment_bytes);
 
-  // Creates the file if need be, and makes its name durable.
+  // Creates the file if need be. Its name is durable only once the folder is synced.
   static SystemResult<SegmentWriter> open(const Descriptor& folder, Salt salt, Generation generation,
                                           const DirectBuffer& stage);
 
   // Where the next entry goes.
   [[nodiscard]] uint64_t offset() const { return written_ + staged_; }
   SystemResult<> add(const Buffers& entry);
-  // Ends the group, and syncs it.
-  SystemResult<> commit();
+  // Writes the rest of the group. It makes the file no larger than `capacity` for the sake of later ones.
+  SystemResult<> end_group(uint64_t capacity);
+  // Covers the groups that have ended. Another thread may call it while more are added.
+  [[nodiscard]] SystemResult<> sync() const;
   // Goes back to the start. Only between groups.
   void rewind(Generation generation);
 

@@ -30,6 +30,9 @@ class Journal {
   virtual void read(EntryId entry, std::function<void(Result<Buffer>)> done) = 0;
   // Lets the entry's space be reused. A read that was started before still completes.
   virtual void release(EntryId entry) = 0;
+  // Bytes of the disk that its entries keep from reuse, or will once they are written. A few small entries
+  // may keep much. Its files never take more than the most that this has been, and one segment.
+  [[nodiscard]] virtual uint64_t footprint() const = 0;
 };
 
 }  // namespace tp

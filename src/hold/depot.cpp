@@ -9,12 +9,18 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
       watch_(node, holdings_, write_back_) {}
 
 void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done) {
-  const Error draining{Code::kUnavailable, "the helper is draining"};
-  if (node_.draining) return node_.loop.post([draining, done = std::move(done)] { done(fail(draining)); });
-  holdings_.add(std::move(records), [this, draining, done = std::move(done)](const Result<>& synced) {
-    done(node_.draining ? fail(draining) : synced);
-  });
-  watch_.start();
+  const auto refusal = [](const char* why) {
+    return Result<>(fail(Code::kUnavailable, "the helper {}", why));
+  };
+  if (node_.draining || holdings_.disk_full()) {
+    const Result<> refused = refusal(node_.draining ? "is draining" : "has no staging space left");
+    return node_.loop.post([refused, done = std::move(done)] { done(refused); });
+  }
+  watch_.await_placing(
+      holdings_.add(std::move(records), [this, refusal, done = std::move(done)](const Result<>& synced) {
+        done(node_.draining ? refusal("is draining") : synced);
+      }));
+  if (holdings_.crowded()) write_back_.wake();
 }
 
 void Depot::placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders) {
@@ -29,6 +35,7 @@ void Depot::placed(const StepName& step, const std::vector<RecordKey>& keys, con
     if (held->role == Held::Role::kPacker) continue;
     if (packs) {
       held->fresh = held->role == Held::Role::kUnplaced;
+      held->packer = {};
     } else {
       held->role = Held::Role::kBackup;
       held->packer = holders.front();

@@ -10,12 +10,13 @@ class Depot {
   Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes, DepotHooks hooks);
 
   // Records of one step, with one sync for all. `done` runs later, once every one is synced here, or with an
-  // error. One that is held already counts once it is synced. A helper that drains takes none.
+  // error. One that is held already counts once it is synced. A helper that drains, or whose disk is full,
+  // takes none.
   void hold(std::vector<Record> records, std::function<void(Result<>)> done);
   // The sender's word on who has synced these records; the first packs. It may come twice, be wrong or never
   // come, so it decides only who writes them first. The caller checks that the sender may write to the run.
   void placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders);
-  // hold() does not check this: a sender that was given room may use it.
+  // Then senders should get no more room.
   [[nodiscard]] bool full() const { return holdings_.full(); }
 
   // Writes all that it holds. Call it once node.draining is set.

@@ -24,7 +24,7 @@ std::pair<HeldRef, bool> Holdings::emplace(const Record& record) {
   return {held, true};
 }
 
-void Holdings::add(std::vector<Record> records, std::function<void(Result<>)> done) {
+std::vector<HeldRef> Holdings::add(std::vector<Record> records, std::function<void(Result<>)> done) {
   std::vector<HeldRef> awaited;
   std::vector<HeldRef> added;
   std::vector<Buffers> entries;
@@ -37,9 +37,12 @@ void Holdings::add(std::vector<Record> records, std::function<void(Result<>)> do
     held->cached = std::move(record);
     cached_bytes_ += held->size;
   }
-  if (awaited.empty()) return node_.loop.post([done = std::move(done)] { done({}); });
+  if (awaited.empty()) {
+    node_.loop.post([done = std::move(done)] { done({}); });
+    return added;
+  }
   // Appends complete in order, so this also waits for those that an earlier call is writing.
-  journal_.append_all(std::move(entries), [this, awaited = std::move(awaited), added = std::move(added),
+  journal_.append_all(std::move(entries), [this, awaited = std::move(awaited), added,
                                            done = std::move(done)](const Result<Journal::EntryIds>& ids) {
     if (!ids) node_.count("record_write_failed");
     for (size_t i = 0; i < added.size(); ++i) {
@@ -54,6 +57,7 @@ void Holdings::add(std::vector<Record> records, std::function<void(Result<>)> do
       return done({});
     done(fail(Code::kUnavailable, "an earlier write of the record failed"));
   });
+  return added;
 }
 
 void Holdings::note_synced(const HeldRef& held, Journal::EntryId entry) {

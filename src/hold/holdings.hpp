@@ -29,8 +29,8 @@ struct Held {
   bool owes_tidying = false;
   std::optional<Record> cached;
   std::optional<Journal::EntryId> entry;
-  Incarnation packer{};
-  Holders partners;  // Other helpers that are said to have synced it, the latest last.
+  Incarnation packer{};  // If its sender chose another helper.
+  Holders partners;      // Other helpers that are said to have synced it, the latest last.
 
   void add_partners(const Holders& others);
 };
@@ -51,8 +51,9 @@ class Holdings {
   Holdings(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes)
       : node_(node), journal_(journal), disk_limit_(disk_bytes), cache_limit_(cache_bytes) {}
 
-  // Starts to hold those that it does not. `done` runs later, and succeeds if all are synced or stored.
-  void add(std::vector<Record> records, std::function<void(Result<>)> done);
+  // Starts to hold those that it does not, and gives them. `done` runs later, and succeeds if all are synced
+  // or stored.
+  std::vector<HeldRef> add(std::vector<Record> records, std::function<void(Result<>)> done);
   // From memory or disk. A record that is damaged on disk is dropped: another helper has a copy.
   Task<Loaded> load(std::vector<HeldRef> records);
   // Only if the record is synced.
@@ -68,14 +69,17 @@ class Holdings {
   [[nodiscard]] std::vector<HeldRef> of(const StepName& step) const;
   // Those that it holds.
   [[nodiscard]] std::vector<HeldRef> find(const StepName& step, std::span<const RecordKey> keys) const;
-  [[nodiscard]] bool crowded() const { return held_bytes_ > disk_limit_ / 2; }
+  [[nodiscard]] bool crowded() const { return disk_bytes() > disk_limit_ / 2; }
+  // The margin is for the last records that it takes.
+  [[nodiscard]] bool disk_full() const { return disk_bytes() > disk_limit_ - disk_limit_ / 8; }
   [[nodiscard]] bool cache_crowded() const { return cached_bytes_ > cache_limit_ / 2; }
   // Records that are not synced yet cannot leave the cache.
-  [[nodiscard]] bool full() const { return held_bytes_ > disk_limit_ || cached_bytes_ > 2 * cache_limit_; }
+  [[nodiscard]] bool full() const { return disk_full() || cached_bytes_ > 2 * cache_limit_; }
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
   [[nodiscard]] uint64_t cached_bytes() const { return cached_bytes_; }
 
  private:
+  [[nodiscard]] uint64_t disk_bytes() const { return std::max(held_bytes_, journal_.footprint()); }
   // The second is true if it was not held before.
   std::pair<HeldRef, bool> emplace(const Record& record);
   void note_synced(const HeldRef& held, Journal::EntryId entry);

@@ -1,4 +1,4 @@
-// What the holders of records say to each other, and the assembler to them. Types 49, 51 and 55.
+// What the holders of records say to each other, and the assembler to them. Types 49, 51, 55 and 59.
 #pragma once
 
 #include "async/rpc.hpp"
@@ -21,19 +21,38 @@ struct StillPacking {
   using Reply = std::vector<StepName>;
   Incarnation to{};
   std::vector<StepName> steps;
-  MSGPACK_DEFINE(to, steps)
+  bool hurry = false;  // The asker is short of space.
+  MSGPACK_DEFINE(to, steps, hurry)
 };
 
 constexpr Duration kWritingHeartbeat = 100ms;
 
-// Write now what you would pack of this step, and your copies of `slots`. Answered once they are durable.
+enum class Need : uint8_t {
+  kFilling,   // The step is not complete.
+  kComplete,  // It waits for an earlier one.
+  kAwaited,   // The asker cannot go on without it.
+};
+
+// Write what you would pack of this step, and your copies of `slots`. If they are awaited, the answer comes
+// once they are durable, and otherwise at once.
 struct Flush {
   static constexpr uint16_t kType = 51;
   using Reply = NoReply;
   StepName step;
   std::vector<Slot> slots;  // Ascending.
   HelperId to;              // Another helper at its address must not answer that it has nothing.
-  MSGPACK_DEFINE(step, slots, to)
+  Need need = Need::kAwaited;
+  MSGPACK_DEFINE(step, slots, to, need)
+};
+
+// The reply is the step of the run that the helper is trying to publish, or soon will.
+struct WhichStepIsNext {
+  static constexpr uint16_t kType = 59;
+  using Reply = std::optional<StepIndex>;
+  RunId run;
+  MSGPACK_DEFINE(run)
 };
 
 }  // namespace tp
+
+MSGPACK_ADD_ENUM(tp::Need)

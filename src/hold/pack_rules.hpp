@@ -18,6 +18,9 @@ struct Unwritten {
 // How long they may wait for more records, or for the assembler.
 Duration wait_for_more(const Unwritten& unwritten, size_t step_blocks, bool cache_crowded);
 
+// Packs that nobody waits for leave the link to intake, until their oldest record has this age.
+constexpr Duration kLongestYield = 30s;
+
 // Records that are read back for a pack take memory on top of the cache, which is full by then.
 uint64_t most_read_back_bytes(size_t step_blocks);
 

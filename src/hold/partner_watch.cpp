@@ -1,10 +1,13 @@
 #include "hold/partner_watch.hpp"
 
+#include "hold/if_up.hpp"
+
 namespace tp {
 namespace {
 
 constexpr Duration kLookInterval = 100ms;
-constexpr int kLooksForEachSurvey = 20;
+constexpr Duration kSurveyInterval = 2s;
+constexpr Duration kCrowdedSurveyInterval = 500ms;
 constexpr Duration kPatience = 5s;  // A silent packer still has its copy, and may only be short of CPU.
 constexpr Duration kLeastTrust = 1s;
 constexpr Duration kLongestTrust = kLongestWait + 10s;
@@ -14,6 +17,11 @@ constexpr Duration kStraysWait =
 
 }  // namespace
 
+void PartnerWatch::await_placing(std::span<const HeldRef> records) {
+  arrivals_.insert(arrivals_.end(), records.begin(), records.end());
+  start();
+}
+
 void PartnerWatch::start() {
   if (!std::exchange(running_, true)) scope_.spawn(run());
 }
@@ -21,34 +29,46 @@ void PartnerWatch::start() {
 void PartnerWatch::watch(const Holders& partners) {
   for (const Incarnation partner : partners) {
     const auto [link, is_new] = links_.try_emplace(partner);
-    if (const HelperEntry* helper = is_new ? if_up(partner) : nullptr)
+    if (const HelperEntry* helper = is_new ? if_up(node_.directory, partner) : nullptr)
       link->second = node_.peers.link(helper->identity.address);
   }
   start();
 }
 
-const HelperEntry* PartnerWatch::if_up(Incarnation partner) const {
-  const HelperEntry* helper = node_.directory.helper(partner);
-  if (helper == nullptr) return nullptr;
-  const HelperState state = node_.directory.state_of(*helper);
-  return state != HelperState::kSilent && state != HelperState::kLost ? helper : nullptr;
-}
-
 Task<> PartnerWatch::run() {
-  for (int looks = 1; !holdings_.batches().empty(); ++looks) {
+  for (Instant surveyed = node_.loop.now(); !holdings_.batches().empty();) {
     co_await sleep(node_.loop, kLookInterval);
+    look_for_strays();
     look_for_lost_partners();
-    if (looks % kLooksForEachSurvey == 0) survey();
+    if (node_.loop.now() - surveyed < (holdings_.crowded() ? kCrowdedSurveyInterval : kSurveyInterval))
+      continue;
+    surveyed = node_.loop.now();
+    survey();
   }
+  arrivals_.clear();
   links_.clear();
   running_ = false;
+}
+
+// A full helper does not wait for word of them. They may be there because other helpers were full too, and if
+// all waited, no two might ever have room at once.
+void PartnerWatch::look_for_strays() {
+  const Instant overdue = node_.loop.now() - (holdings_.full() ? kLookInterval : kStrayAfter);
+  for (; !arrivals_.empty(); arrivals_.pop_front()) {
+    const HeldRef& held = arrivals_.front();
+    if (held->role != Held::Role::kUnplaced) continue;
+    if (!held->entry || held->since > overdue) break;
+    node_.count("records_never_placed");
+    write_back_.take(held->step, {&held, 1}, kStraysWait);
+  }
 }
 
 // Until such a record is stored, one more fault loses it.
 void PartnerWatch::look_for_lost_partners() {
   std::set<Incarnation> lost;
   for (const auto& [partner, link] : links_) {
-    if (!link || !node_.rpc.is_open(*link) || if_up(partner) == nullptr) lost.insert(partner);
+    if (!link || !node_.rpc.is_open(*link) || if_up(node_.directory, partner) == nullptr)
+      lost.insert(partner);
   }
   if (lost.empty()) return;
   const auto is_lost = [&](Incarnation partner) { return lost.contains(partner); };
@@ -69,17 +89,11 @@ void PartnerWatch::survey() {
   std::set<Incarnation> partners;
   std::map<Incarnation, ByStep> backups;
   for (const auto& [step, batch] : holdings_.batches()) {
-    std::vector<HeldRef> strays;
     for (const auto& [key, held] : batch) {
       partners.insert(held->partners.begin(), held->partners.end());
-      const Duration age = now - held->since;
-      if (held->role == Held::Role::kBackup && age >= kLeastTrust)
+      if (held->role == Held::Role::kBackup && now - held->since >= kLeastTrust)
         backups[held->packer][step].push_back(held);
-      if (held->role == Held::Role::kUnplaced && held->entry && age >= kStrayAfter) strays.push_back(held);
     }
-    if (strays.empty()) continue;
-    node_.count("records_never_placed", strays.size());
-    write_back_.take(step, strays, kStraysWait);
   }
   std::erase_if(links_, [&](const auto& item) { return !partners.contains(item.first); });
   for (auto& [packer, records] : backups) {
@@ -89,7 +103,7 @@ void PartnerWatch::survey() {
 
 // Asking, rather than a bare timer, keeps a slow store from getting every record twice.
 Task<> PartnerWatch::check_packer(Incarnation packer, ByStep backups) {
-  StillPacking question{packer, {}};
+  StillPacking question{packer, {}, holdings_.crowded()};
   for (const auto& [step, records] : backups) question.steps.push_back(step);
   Result<std::vector<StepName>> answer;
   if (const HelperEntry* helper = node_.directory.helper(packer))

@@ -11,24 +11,25 @@ class PartnerWatch {
   PartnerWatch(Node& node, const Holdings& holdings, WriteBack& write_back)
       : node_(node), holdings_(holdings), write_back_(write_back) {}
 
-  // It runs until nothing is held.
-  void start();
+  void await_placing(std::span<const HeldRef> records);
   // Sends nothing: a dead process closes its links, and a paused or cut-off one is left to its lease.
   void watch(const Holders& partners);
 
  private:
   using ByStep = std::map<StepName, std::vector<HeldRef>>;
 
+  void start();
   Task<> run();
+  void look_for_strays();
   void look_for_lost_partners();
   void survey();
   Task<> check_packer(Incarnation packer, ByStep backups);
-  [[nodiscard]] const HelperEntry* if_up(Incarnation partner) const;
 
   Node& node_;
   const Holdings& holdings_;
   WriteBack& write_back_;
   bool running_ = false;
+  std::deque<HeldRef> arrivals_;  // Oldest first.
   std::map<Incarnation, std::optional<LinkId>> links_;
   std::set<Incarnation> being_asked_;
   Scope scope_;

@@ -10,7 +10,8 @@
 namespace tp {
 namespace {
 
-constexpr int kWriters = 2;
+constexpr int kWriters = 4;  // While some read records back, the others write.
+constexpr Duration kIntakePoll = 20ms;
 constexpr Duration kMayBePublished = 5s;  // The step of a record of this age.
 constexpr Duration kRetryPause = 500ms;
 constexpr Duration kRecoveryWait = 200ms;  // For the step's other records to be read.
@@ -35,14 +36,20 @@ Result<> put_pack(Store& store, const StepName& step, const std::string& name,
 }  // namespace
 
 WriteBack::WriteBack(Node& node, Holdings& holdings, DepotHooks hooks)
-    : node_(node), holdings_(holdings), hooks_(std::move(hooks)), work_(node.loop), written_(node.loop) {
+    : node_(node),
+      holdings_(holdings),
+      hooks_(std::move(hooks)),
+      room_(node, holdings),
+      work_(node.loop),
+      written_(node.loop) {
   node_.serve(this, &WriteBack::on_flush);
   node_.serve(this, &WriteBack::on_stored);
   node_.serve(this, &WriteBack::on_still_packing);
-  for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer());
+  for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer(i == 0));
   scope_.spawn(holdings_.recover([this](const HeldRef& held) {
     take(held->step, {&held, 1}, kRecoveryWait);
-    pending_[held->step].urgent = true;
+    Pending& pending = pending_[held->step];
+    pending.whole = pending.urgent = true;
   }));
 }
 
@@ -57,7 +64,9 @@ void WriteBack::take(const StepName& step, std::span<const HeldRef> records, Dur
 
 void WriteBack::take_now(const StepName& step, std::span<const HeldRef> records) {
   take(step, records, 0s);
-  pending_[step].urgent = true;
+  Pending& pending = pending_[step];
+  pending.whole = pending.urgent = true;
+  work_.notify();
 }
 
 void WriteBack::enqueue(Pending& pending, const HeldRef& held) {
@@ -72,41 +81,90 @@ void WriteBack::schedule(Pending& pending, Instant due) {
 }
 
 Duration WriteBack::wait_of(const StepName& step, const Pending& pending) const {
-  if (holdings_.crowded()) return 0s;
   return wait_for_more({pending.queue.size(), pending.bytes}, blocks_in(node_, step),
                        holdings_.cache_crowded());
 }
 
-Task<> WriteBack::run_writer() {
-  const auto turn = [](const auto& item) { return item.second.resting ? Instant::max() : item.second.due; };
+Instant WriteBack::turn_of(const Pending& pending, bool crowded, bool yielding) const {
+  if (pending.resting || pending.due == Instant::max()) return Instant::max();
+  if (crowded) return std::min(pending.due, node_.loop.now());
+  if (!yielding || pending.urgent || pending.queue.empty()) return pending.due;
+  return std::max(pending.due, pending.queue.front()->since + kLongestYield);
+}
+
+// One writer is kept for assemblers, so that they never wait behind a backlog or its retries.
+Task<> WriteBack::run_writer(bool only_awaited) {
   for (;;) {
+    const bool crowded = holdings_.crowded();
+    const bool yielding = !pending_.empty() && !crowded && !node_.draining && hooks_.intake_is_busy();
+    const auto turn = [&](const auto& item) {
+      return only_awaited && !item.second.awaited ? Instant::max() : turn_of(item.second, crowded, yielding);
+    };
     const auto next = std::ranges::min_element(pending_, {}, turn);
     const Instant due = next == pending_.end() ? Instant::max() : turn(*next);
     if (due > node_.loop.now()) {
-      co_await work_.until(due);
+      co_await work_.until(yielding && !only_awaited ? std::min(due, node_.loop.now() + kIntakePoll) : due);
       continue;
     }
-    const StepName step = next->first;
     Pending& pending = next->second;
-    const bool asked = pending.asked;
-    const std::vector<HeldRef> mine = next_pack(step, pending);
-    if (!mine.empty()) {
-      ++pending.writers;
-      if (writes_++ == 0) last_move_ = node_.loop.now();
-      const Result<> written = co_await write_pack(step, mine, asked);
-      --writes_;
-      last_move_ = node_.loop.now();
-      if (!written && !store_error_) spdlog::warn("cannot write to the store: {}", written.error().message);
-      if (!written) node_.count("pack_write_failed");
-      store_error_ = written ? std::nullopt : std::optional(written.error());
-      written_.notify();
-      if (!std::ranges::all_of(mine, is_gone)) {
-        for (const HeldRef& held : mine) enqueue(pending, held);
-        co_await rest_after_failure(step, pending);
-      }
-      --pending.writers;
+    ++pending.writers;
+    co_await see_to(next->first, pending);
+    if (--pending.writers == 0 && pending.queue.empty()) pending_.erase(next);
+  }
+}
+
+// Writes the step's next pack, or else keeps its records safe and rests.
+Task<> WriteBack::see_to(StepName step, Pending& pending) {
+  const bool awaited = pending.awaited;
+  const std::vector<HeldRef> mine = next_pack(step, pending);
+  if (mine.empty()) co_return;
+  if (writes_++ == 0) last_move_ = node_.loop.now();
+  bool put_off = false;
+  if (!awaited && !node_.draining) put_off = co_await room_.is_needed_before(step);
+  if (put_off) {
+    node_.count("pack_put_off");
+  } else {
+    const Result<> written = co_await write_pack(step, mine, awaited);
+    note_outcome(written);
+  }
+  --writes_;
+  if (std::ranges::all_of(mine, is_gone)) co_return;
+  put_back(pending, mine);
+  pending.awaited |= awaited;
+  if (std::exchange(pending.resting, true)) co_return;
+  if (put_off || store_error_) co_await keep_safe(node_, holdings_, hooks_, step);
+  co_await sleep(node_.loop, kRetryPause);
+  pending.resting = false;
+  pending.whole = pending.urgent = true;
+  pending.due = node_.loop.now();
+  work_.notify();
+}
+
+void WriteBack::note_outcome(const Result<>& written) {
+  last_move_ = node_.loop.now();
+  written_.notify();
+  if (written) return store_error_.reset();
+  if (!store_error_) spdlog::warn("cannot write to the store: {}", written.error().message);
+  store_error_ = written.error();
+  ++failures_;
+  node_.count("pack_write_failed");
+  room_.note_failure();
+}
+
+// A second holder that cannot write either leaves records to their packer again. If both tried, a store that
+// has been full would need room for both.
+void WriteBack::put_back(Pending& pending, std::span<const HeldRef> records) {
+  std::vector<HeldRef> left(records.begin(), records.end());
+  left.insert(left.end(), pending.queue.begin(), pending.queue.end());
+  pending.queue.clear();
+  pending.bytes = 0;
+  for (const HeldRef& held : left) {
+    if (is_gone(held)) continue;
+    if (!node_.draining && node_.directory.is_active(held->packer)) {
+      held->role = Held::Role::kBackup;
+    } else {
+      enqueue(pending, held);
     }
-    if (pending.writers == 0 && pending.queue.empty()) pending_.erase(next);
   }
 }
 
@@ -127,17 +185,17 @@ std::vector<HeldRef> WriteBack::next_pack(const StepName& step, Pending& pending
   }
   if (pending.queue.empty()) {
     pending.due = Instant::max();
-    pending.urgent = pending.asked = false;
-  } else if (!pending.urgent && !pending.asked) {
+    pending.whole = pending.urgent = pending.awaited = false;
+  } else if (!pending.whole) {
     pending.due = node_.loop.now() + wait_of(step, pending);
   }
   return mine;
 }
 
-Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, bool asked) {
+Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, bool awaited) {
   const Instant stale = node_.loop.now() - kMayBePublished;
   const auto is_old = [&](const HeldRef& held) { return !held->fresh || held->since < stale; };
-  if (!asked && std::ranges::any_of(mine, is_old)) {
+  if (!awaited && std::ranges::any_of(mine, is_old)) {
     const Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, step);
     if (!published) co_return fail(published.error());
     if (*published) {
@@ -161,17 +219,6 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   node_.count("pack_bytes_written", bytes);
   release(step, pack.held);
   co_return written;
-}
-
-// The store or this helper's disk has failed. Of a step's writers, the first to fail sees to it.
-Task<> WriteBack::rest_after_failure(StepName step, Pending& pending) {
-  if (std::exchange(pending.resting, true)) co_return;
-  if (store_error_) co_await keep_safe(node_, holdings_, hooks_, step);
-  co_await sleep(node_.loop, kRetryPause);
-  pending.resting = false;
-  pending.urgent = true;
-  pending.due = std::min(pending.due, node_.loop.now());
-  work_.notify();
 }
 
 // Drops records that are durable in the store or published, and tells their other holders.
@@ -199,8 +246,10 @@ void WriteBack::on_stored(const Stored& notice, const Caller& /*caller*/) {
 void WriteBack::on_still_packing(const StillPacking& question, const Caller& caller) {
   std::vector<StepName> steps;
   for (const StepName& step : question.steps) {
-    if (question.to == node_.self.incarnation && !store_error_ && pending_.contains(step))
-      steps.push_back(step);
+    const auto pending = pending_.find(step);
+    if (question.to != node_.self.incarnation || store_error_ || pending == pending_.end()) continue;
+    steps.push_back(step);
+    if (question.hurry) take_now(step, {});
   }
   caller.reply(steps);
 }
@@ -216,8 +265,13 @@ void WriteBack::on_flush(const Flush& request, const Caller& caller) {
     if (wanted || held->role == Held::Role::kPacker) awaited.push_back(held);
   }
   if (awaited.empty()) return caller.reply(NoReply{});
-  take(request.step, awaited, -kHeadStart);
-  pending_[request.step].asked = true;
+  take(request.step, awaited, request.need == Need::kAwaited ? -kHeadStart : 0s);
+  Pending& pending = pending_[request.step];
+  pending.whole = true;
+  pending.urgent |= request.need != Need::kFilling;
+  pending.awaited |= request.need == Need::kAwaited;
+  work_.notify();
+  if (request.need != Need::kAwaited) return caller.reply(NoReply{});
   scope_.spawn(answer_flush(request.step, std::move(awaited), caller));
 }
 
@@ -225,15 +279,15 @@ Task<> WriteBack::answer_flush(StepName step, std::vector<HeldRef> awaited, Call
   const Heartbeat heartbeat(node_.loop, caller, kWritingHeartbeat);
   // Writes that hang must not cost each later step the whole limit again.
   Instant moved = writes_ > 0 ? last_move_ : node_.loop.now();
-  for (;;) {
+  for (const uint64_t failures = failures_;;) {
     co_await written_.until(moved + kFlushLimit);
     const size_t done = std::erase_if(awaited, is_gone);
     if (awaited.empty()) break;
     // Second holders would only add to the queue for a store that is slow but working.
     const auto pending = pending_.find(step);
-    if (done > 0 || (pending != pending_.end() && pending->second.asked && !pending->second.resting))
+    if (done > 0 || (pending != pending_.end() && pending->second.awaited && !pending->second.resting))
       moved = std::max(moved, last_move_);
-    if (store_error_ || node_.loop.now() >= moved + kFlushLimit)
+    if (failures_ > failures || node_.loop.now() >= moved + kFlushLimit)
       co_return caller.refuse(store_error_.value_or(Error{Code::kUnavailable, "the store is slow"}));
   }
   caller.reply(NoReply{});

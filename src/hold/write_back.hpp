@@ -1,5 +1,5 @@
 // Moves held records to the store in packs. It waits for a large pack until a ledger member asks for the
-// step.
+// step, and leaves the link to intake while it can.
 #pragma once
 
 #include <deque>
@@ -8,6 +8,7 @@
 #include "hold/hooks.hpp"
 #include "hold/messages.hpp"
 #include "hold/pack_rules.hpp"
+#include "hold/store_room.hpp"
 
 namespace tp {
 
@@ -19,6 +20,8 @@ class WriteBack {
   void take(const StepName& step, std::span<const HeldRef> records, Duration longest = kLongestWait);
   // The same, and writes all that it has to pack of the step.
   void take_now(const StepName& step, std::span<const HeldRef> records);
+  // Call it when the holdings have become crowded.
+  void wake() { work_.notify(); }
   // True while a pack is on its way, whose writer may have to remove it again.
   [[nodiscard]] bool writing() const { return writes_ > 0; }
   [[nodiscard]] bool store_failing() const { return store_error_ && holdings_.held_bytes() > 0; }
@@ -29,19 +32,23 @@ class WriteBack {
     std::deque<HeldRef> queue;  // In no pack yet. Some may be gone.
     uint64_t bytes = 0;         // Of those.
     Instant due = Instant::max();
-    bool urgent = false;   // Something has failed or is leaving, so no remainder waits for more.
-    bool asked = false;    // The same, since an assembler waits.
-    bool resting = false;  // After a failed write.
+    bool whole = false;    // No remainder waits for more.
+    bool urgent = false;   // It does not yield to intake.
+    bool awaited = false;  // By an assembler.
+    bool resting = false;  // After a write that failed or was put off.
     int writers = 0;
   };
 
   void enqueue(Pending& pending, const HeldRef& held);
   void schedule(Pending& pending, Instant due);
   [[nodiscard]] Duration wait_of(const StepName& step, const Pending& pending) const;
-  Task<> run_writer();
+  [[nodiscard]] Instant turn_of(const Pending& pending, bool crowded, bool yielding) const;
+  Task<> run_writer(bool only_awaited);
   std::vector<HeldRef> next_pack(const StepName& step, Pending& pending);
-  Task<Result<>> write_pack(StepName step, std::vector<HeldRef> mine, bool asked);
-  Task<> rest_after_failure(StepName step, Pending& pending);
+  Task<> see_to(StepName step, Pending& pending);
+  Task<Result<>> write_pack(StepName step, std::vector<HeldRef> mine, bool awaited);
+  void note_outcome(const Result<>& written);
+  void put_back(Pending& pending, std::span<const HeldRef> records);
   void release(const StepName& step, std::span<const HeldRef> records);
   void on_stored(const Stored& notice, const Caller& caller);
   void on_still_packing(const StillPacking& question, const Caller& caller);
@@ -51,9 +58,11 @@ class WriteBack {
   Node& node_;
   Holdings& holdings_;
   DepotHooks hooks_;
+  StoreRoom room_;
   std::map<StepName, Pending> pending_;
   std::optional<Error> store_error_;  // Of the last write.
   int writes_ = 0;                    // In progress.
+  uint64_t failures_ = 0;
   uint64_t last_name_ = 0;
   Instant last_move_;  // When a write last ended, or began with none in progress.
   Signal work_;

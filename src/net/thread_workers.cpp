@@ -24,7 +24,7 @@ class ThreadWorkers final : public Workers {
  private:
   Courier courier_;
   std::array<Crew, 4> crews_{
-      {{"tp-control", 16}, {"tp-bulk", 2}, {"tp-analysis", 1, 10}, {"tp-plugin", 4, 10}}};
+      {{"tp-control", 16}, {"tp-bulk", 4}, {"tp-analysis", 1, 10}, {"tp-plugin", 4, 10}}};
 };
 
 }  // namespace

@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kSweepDelay = 30s;
 constexpr int kMostSweeps = 10;
 constexpr Duration kSlow = 1s;
+constexpr Duration kNextStepWithin = 1s;  // If it is complete.
+constexpr Duration kRetryWithin = 7s;
+constexpr Duration kLongestAttempt = 30s;  // One that is abandoned leaves no word.
 
 // True if this call created the manifest.
 Result<bool> create_manifest(Store& store, const StepName& step, const Manifest& manifest) {
@@ -42,7 +45,31 @@ Publication without_records(const Declaration& declaration, StepIndex step, Coll
 
 }  // namespace
 
+Assembler::Assembler(Node& node, Analyst& analyst, size_t least_early_flush)
+    : node_(node), analyst_(analyst), flusher_(node, least_early_flush) {
+  node_.rpc.serve<WhichStepIsNext>(
+      Access::kPoolKey, [this](const WhichStepIsNext& question, const Caller& caller) {
+        const auto next = next_.find(question.run);
+        const bool known = next != next_.end() && next->second.until > node_.loop.now();
+        caller.reply(known ? std::optional(next->second.step) : std::nullopt);
+      });
+}
+
 Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::vector<Vote> votes) {
+  next_[run->declaration.id] = {step, node_.loop.now() + kLongestAttempt};
+  Result<Publication> outcome = co_await attempt(run, step, std::move(votes));
+  const Instant now = node_.loop.now();
+  NextStep& next = next_[run->declaration.id];
+  if (outcome && outcome->visible()) {
+    next = {step + 1, now + kNextStepWithin};
+  } else {
+    next = {step, !outcome || outcome->kind == Publication::Kind::kWaiting ? now + kRetryWithin : now};
+  }
+  std::erase_if(next_, [&](const auto& item) { return item.second.until <= now; });
+  co_return outcome;
+}
+
+Task<Result<Publication>> Assembler::attempt(RunRef run, StepIndex step, std::vector<Vote> votes) {
   const StepName name{run->declaration.id, step};
   Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, name);
   if (!published) co_return fail(published.error());

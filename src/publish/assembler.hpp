@@ -23,8 +23,7 @@ struct Publication {
 
 class Assembler {
  public:
-  Assembler(Node& node, Analyst& analyst, size_t least_early_flush)
-      : node_(node), analyst_(analyst), flusher_(node, least_early_flush) {}
+  Assembler(Node& node, Analyst& analyst, size_t least_early_flush);
 
   // The step before must be visible. `votes` must be decided, in slot order, and the step's full declared
   // set.
@@ -32,12 +31,19 @@ class Assembler {
   Flusher& flusher() { return flusher_; }
 
  private:
+  struct NextStep {
+    StepIndex step = 0;
+    Instant until;  // Then this helper is no longer taken to be at it.
+  };
+
+  Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes);
   Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes);
   Task<> sweep_later(StepName step);
 
   Node& node_;
   Analyst& analyst_;
   Flusher flusher_;
+  std::map<RunId, NextStep> next_;
   Scope scope_;
 };
 

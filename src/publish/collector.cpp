@@ -77,7 +77,7 @@ std::vector<Slot> Collector::missing_slots() const {
 }
 
 std::vector<FlushOrder> Collector::orders_for(Round round) const {
-  if (round <= Round::kOtherHolders) return flusher_.plan(step_, missing_votes(), failed_);
+  if (round <= Round::kOtherHolders) return flusher_.plan(step_, missing_votes(), failed_, Need::kAwaited);
   std::set<Incarnation> holders;
   for (const auto& [slot, vote] : missing_) holders.insert(vote->holders.begin(), vote->holders.end());
   const std::vector<Slot> slots = missing_slots();

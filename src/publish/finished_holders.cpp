@@ -1,5 +1,7 @@
 #include "publish/finished_holders.hpp"
 
+#include "hold/pack_rules.hpp"
+
 namespace tp {
 namespace {
 
@@ -17,7 +19,9 @@ std::vector<const Vote*> FinishedHolders::take(std::span<const Vote> votes) {
   for (const Vote* vote : left) ++waiting_[packer_of(*vote)];
   std::vector<const Vote*> finished;
   for (const Vote* vote : left) {
-    if (waiting_[packer_of(*vote)] == before[packer_of(*vote)]) finished.push_back(vote);
+    const size_t waiting = waiting_[packer_of(*vote)];
+    if (waiting == before[packer_of(*vote)] && waiting >= std::min(least_, kWorthAFile))
+      finished.push_back(vote);
   }
   // While nearly all holders are still getting blocks, a lull at a few is likely to be chance.
   if (finished.size() < least_ || finished.size() * kLeastPart < left.size()) return {};

@@ -21,7 +21,7 @@ class FinishedHolders {
   explicit FinishedHolders(size_t least) : least_(least) {}
 
   // Call it every kLull with all of the step's votes. Gives those whose holder has had none since the last
-  // call, if they are enough. No vote is given twice.
+  // call and has enough for a file, if they are enough in all. No vote is given twice.
   std::vector<const Vote*> take(std::span<const Vote> votes);
   // Those that take() has not given.
   [[nodiscard]] std::vector<const Vote*> rest(std::span<const Vote> votes) const;

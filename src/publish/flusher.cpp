@@ -1,14 +1,15 @@
 #include "publish/flusher.hpp"
 
+#include "hold/if_up.hpp"
+
 namespace tp {
 
 const HelperEntry* Flusher::holder(Incarnation incarnation) const {
-  const HelperEntry* helper = node_.directory.helper(incarnation);
-  return helper != nullptr && node_.directory.state_of(*helper) != HelperState::kSilent ? helper : nullptr;
+  return if_up(node_.directory, incarnation);
 }
 
 std::vector<FlushOrder> Flusher::plan(const StepName& step, std::span<const Vote* const> votes,
-                                      const std::set<HelperId>& failed) const {
+                                      const std::set<HelperId>& failed, Need need) const {
   std::map<Incarnation, std::vector<Slot>> slots;
   for (const Vote* vote : votes) {
     for (const Incarnation incarnation : vote->holders) {
@@ -21,7 +22,7 @@ std::vector<FlushOrder> Flusher::plan(const StepName& step, std::span<const Vote
   std::vector<FlushOrder> orders;
   for (auto& [incarnation, held] : slots) {
     const Identity& helper = holder(incarnation)->identity;
-    orders.push_back({helper.address, {step, std::move(held), helper.id}});
+    orders.push_back({helper.address, {step, std::move(held), helper.id, need}});
   }
   return orders;
 }

@@ -22,10 +22,10 @@ class Flusher {
   // Asks for each block from the first of its holders that is neither known to be away nor in `failed`.
   // `votes` are in slot order.
   [[nodiscard]] std::vector<FlushOrder> plan(const StepName& step, std::span<const Vote* const> votes,
-                                             const std::set<HelperId>& failed) const;
+                                             const std::set<HelperId>& failed, Need need) const;
   // Gives the helpers that refused or were silent.
   Task<std::vector<HelperId>> flush(std::vector<FlushOrder> orders);
-  // Null if it has left, restarted or lost its lease.
+  // Null if it has left, restarted, lost its lease or been forgotten.
   [[nodiscard]] const HelperEntry* holder(Incarnation incarnation) const;
 
  private:

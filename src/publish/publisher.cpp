@@ -134,7 +134,8 @@ void Publisher::flush_ahead(StepIndex step) {
 // Nobody waits for the outcome: the assembler asks for whatever it does not find.
 void Publisher::flush(StepIndex step, std::span<const Vote* const> votes) {
   Flusher& flusher = assembler_.flusher();
-  scope_.spawn(send(flusher.plan({run_->declaration.id, step}, votes, {})));
+  scope_.spawn(send(flusher.plan({run_->declaration.id, step}, votes, {},
+                                 is_full(step) ? Need::kComplete : Need::kFilling)));
 }
 
 Task<> Publisher::send(std::vector<FlushOrder> orders) {

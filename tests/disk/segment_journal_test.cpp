@@ -13,6 +13,7 @@ namespace {
 std::atomic<int> sync_error = 0;
 std::atomic<int> write_error = 0;
 std::atomic<int> syncs = 0;
+std::atomic<bool> syncs_hang = false;
 std::atomic<bool> refuse_direct_writes = false;
 }  // namespace
 
@@ -21,8 +22,10 @@ int __real_fdatasync(int file);
 ssize_t __real_pwrite(int file, const void* bytes, size_t size, off_t offset);
 
 int __wrap_fdatasync(int file) {
+  const int error = sync_error;
   ++syncs;
-  errno = sync_error;
+  syncs_hang.wait(true);
+  errno = error;
   return errno != 0 ? -1 : __real_fdatasync(file);
 }
 
@@ -135,6 +138,48 @@ TEST_F(SegmentJournalTest, AppendsShareSyncsAndCompleteInOrder) {
   ASSERT_TRUE(run_until([&] { return order.size() == 5000; }));
   for (int i = 0; i < 5000; ++i) ASSERT_EQ(order[i], i);
   EXPECT_LT(syncs - before, 5000);
+}
+
+TEST_F(SegmentJournalTest, ABatchTakesOneSyncAndAnEmptyOneWaitsItsTurn) {
+  const int before = syncs;
+  std::vector<size_t> sizes;
+  const auto note = [&](const Result<Journal::EntryIds>& ids) { sizes.push_back(ids.value().size()); };
+  journal->append_all(std::vector<Buffers>(1000, {Buffer("entry")}), note);
+  journal->append_all({}, note);
+  ASSERT_TRUE(run_until([&] { return sizes.size() == 2; }));
+  EXPECT_THAT(sizes, ElementsAre(1000, 0));
+  EXPECT_EQ(syncs - before, 1);
+}
+
+TEST_F(SegmentJournalTest, WritesGoOnDuringASyncAndFailWithItIfTheyShareItsFile) {
+  std::vector<bool> outcomes;
+  const auto note = [&](const Result<Id>& id) { outcomes.push_back(id.has_value()); };
+  const int before = syncs;
+  syncs_hang = true;
+  sync_error = EIO;
+  journal->append({Buffer("first")}, note);
+  EXPECT_TRUE(run_until([&] { return syncs > before; }));
+  sync_error = 0;
+  journal->append_all(std::vector<Buffers>(12, {Buffer(noise(300'000))}),
+                      [&](const Result<Journal::EntryIds>& ids) { outcomes.push_back(ids.has_value()); });
+  EXPECT_TRUE(run_until([&] { return files().size() == 4; }));
+  syncs_hang = false;
+  syncs_hang.notify_all();
+  ASSERT_TRUE(run_until([&] { return outcomes.size() == 2; }));
+  EXPECT_THAT(outcomes, ElementsAre(false, false));
+  EXPECT_EQ(journal->footprint(), 0);
+  EXPECT_TRUE(append("after"));
+}
+
+TEST_F(SegmentJournalTest, ASmallEntryCountsAsTheSegmentThatItKeeps) {
+  std::vector<Id> small;
+  for (int i = 0; i < 5; ++i) {
+    small.push_back(append("small").value());
+    journal->release(append(noise(kSegmentBytes - 8192)).value());
+  }
+  EXPECT_GE(journal->footprint(), 3 * kSegmentBytes);
+  for (const Id entry : small) journal->release(entry);
+  EXPECT_EQ(journal->footprint(), 0);
 }
 
 TEST_F(SegmentJournalTest, DamageToAnyByteCostsAtMostThatEntry) {

@@ -1,5 +1,5 @@
 /* One step's records, from staging to the manifest: copies, packs, Stored notices, drains, racing assemblers, late
- * pack writers, tidying and deletion. Follows src/stage and src/publish. The ledger is taken as right. */
+ * pack writers, tidying and deletion. Follows src/hold and src/publish. The ledger is taken as right. */
 #include "promises.pml"
 
 #define TWO_COPIES 1
@@ -14,6 +14,7 @@
 #define TOMBSTONE 10
 #define LATE_WRITER_TIDIES 11
 #define BACKUP_PACKS_ITSELF 12
+#define UNPLACED_IS_KEPT 13
 
 #ifndef RECORDS /* Record 0 is block 0. Record 1 is other bytes for it, which were refused. Record 2 is block 1. */
 #define RECORDS 2
@@ -45,7 +46,7 @@
 #define DELETED 2
 
 /* Sets of records. */
-byte packing[HELPERS], backing[HELPERS]; /* On each disk, by role. */
+byte packing[HELPERS], backing[HELPERS]; /* On each disk, by role. An unplaced record behaves as a backup. */
 byte writing[HELPERS];                   /* In a pack on its way to the store. */
 byte notices;                            /* Stored notices, which may arrive at any time. */
 byte staged, saved;
@@ -73,18 +74,29 @@ inline tidy(kept) {
   }
 }
 
-/* Transfers::stage, and then the rank's COMMIT. The first holder packs even if the second copy fails. */
+/* Depot::hold. A record is held once, however often it comes. */
+#define hold(h, r) backing[h] = backing[h] | (only(r) & ~packing[h])
+#define take(h, r) packing[h] = packing[h] | (backing[h] & only(r)); backing[h] = without(backing[h], r)
+
+/* The sender places two copies, one after the other, and may die at any point. The rank may commit without
+ * Depot::placed ever being called. */
 proctype stager(byte r) {
   byte h, peer;
   atomic {
     pick(h, only(r + 1) - 1); /* Helpers are alike. */
-    if :: has(draining | gone, h) -> h = 0; goto done :: else fi;
+    if :: takes_copies(h) -> hold(h, r) :: else -> h = 0; goto done fi
+  }
+  atomic {
     pick(peer, without(EVERYONE, h));
-    packing[h] = packing[h] | only(r);
     if
-    :: takes_copies(peer) && keeps(TWO_COPIES) -> backing[peer] = backing[peer] | only(r); staged = staged | only(r)
+    :: takes_copies(peer) && keeps(TWO_COPIES) -> hold(peer, r); staged = staged | only(r)
     :: drops(TWO_COPIES) -> staged = staged | only(r)
-    :: else
+    :: true
+    fi;
+    if
+    :: take(h, r)
+    :: keeps(UNPLACED_IS_KEPT)
+    :: drops(UNPLACED_IS_KEPT) -> backing[h] = without(backing[h], r)
     fi;
     h = 0; peer = 0
   }
@@ -121,19 +133,26 @@ proctype helper(byte h) {
        packing[h] != 0 && writing[h] == 0 && (manifest != ABSENT || drops(DROP_ONLY_IF_PUBLISHED)) ->
        notices = notices | packing[h]; packing[h] = 0
      }
-  :: atomic { (backing[h] & notices) != 0 -> pick(r, backing[h] & notices); backing[h] = without(backing[h], r); r = 0 }
-  :: atomic { /* Backups::watch_origin, a Flush, or a drain. */
-       backing[h] != 0 && keeps(BACKUP_PACKS_ITSELF) -> pick(r, backing[h]);
-       backing[h] = without(backing[h], r); packing[h] = packing[h] | only(r); r = 0
+  :: atomic { /* WriteBack::on_stored */
+       ((backing[h] | packing[h] & ~writing[h]) & notices) != 0 ->
+       pick(r, (backing[h] | packing[h] & ~writing[h]) & notices);
+       backing[h] = without(backing[h], r); packing[h] = without(packing[h], r); r = 0
      }
-  :: atomic { /* WriteBack::keep_safe: the store is down, so a drainer passes a record to two others. */
+  :: atomic { /* PartnerWatch, a Flush, or a drain. */
+       backing[h] != 0 && keeps(BACKUP_PACKS_ITSELF) -> pick(r, backing[h]); take(h, r); r = 0
+     }
+  :: atomic { /* WriteBack::put_back: the write has failed, or was put off. */
+       writing[h] != 0 && !put && !has(draining, h) && keeps(BACKUP_PACKS_ITSELF) ->
+       backing[h] = backing[h] | writing[h]; packing[h] = packing[h] & ~writing[h]; writing[h] = 0
+     }
+  :: atomic { /* keep_safe: the store is down, so a drainer passes a record to two others. */
        has(draining, h) && packing[h] != 0 && writing[h] == 0 && passes < DRAINS -> passes++;
        pick(r, packing[h]); pick(first, without(EVERYONE, h));
        second = (keeps(DRAINER_MAKES_TWO_COPIES) -> without(without(EVERYONE, h), first) : only(first));
        pick(second, second & EVERYONE);
        if
        :: takes_copies(first) && takes_copies(second) ->
-          backing[first] = backing[first] | only(r); backing[second] = backing[second] | only(r);
+          hold(first, r); hold(second, r);
           packing[h] = without(packing[h], r)
        :: else
        fi;

@@ -15,14 +15,17 @@ using ::testing::IsEmpty;
 
 class Holding : public ::testing::Test {
  protected:
-  Holding() {
+  Holding() { introduce(second); }
+
+  // To `first`.
+  void introduce(Holder& other) {
     KvUpdate update{.reset = true, .revision = 1};
-    for (const Identity& one : {first.node.self, second.node.self}) {
+    for (const Identity& one : {first.node.self, other.node.self}) {
       update.changes.push_back({keys::helper(one.id), serialize(HelperEntry{one})});
       update.changes.push_back({keys::alive(one.incarnation), one.id});
     }
     first.node.directory.apply(update);
-    second.node.directory.apply(update);
+    other.node.directory.apply(update);
   }
 
   // Or the nodes that are destroyed last would still send to the others.
@@ -43,9 +46,10 @@ class Holding : public ::testing::Test {
     for (Holder* holder : {&first, &second}) holder->depot.placed(step, hold(*holder, begin, end), both);
   }
 
-  void flush() {
-    second.node.rpc.call(second.node.peers.link(first.node.self.address), Flush{step, {}, first.node.self.id},
-                         {}, [](const Result<NoReply>& answer) { EXPECT_TRUE(answer); });
+  void flush(Need need = Need::kAwaited) {
+    second.node.rpc.call(second.node.peers.link(first.node.self.address),
+                         Flush{step, {}, first.node.self.id, need}, {},
+                         [](const Result<NoReply>& answer) { EXPECT_TRUE(answer); });
     world.scheduler.run_for(1s);
   }
 
@@ -61,7 +65,7 @@ class Holding : public ::testing::Test {
 
   Surroundings world;
   Declaration declaration =
-      normalize({{"sim", "0"}, 0, 1, {{.name = "f", .shape = {64, 5, 10}, .blocks = 64}}}).value();
+      normalize({{"sim", "0"}, 0, 1, {{.name = "f", .shape = {3, 5, 10}, .blocks = 8}}}).value();
   RunWriter writer{world.files, declaration};
   const StepName step{declaration.id, 0};
   Holder first{world, 0};
@@ -106,9 +110,9 @@ TEST_F(Holding, AFailedWriteFailsEveryCallThatWaitsForIt) {
 }
 
 TEST_F(Holding, StraysShareAFile) {
-  for (Slot slot = 0; slot < 20; ++slot) hold(first, slot, slot + 1);
+  for (Slot slot = 0; slot < 8; ++slot) hold(first, slot, slot + 1);
   world.scheduler.run_for(15s);
-  EXPECT_THAT(packs(), ElementsAre(20));
+  EXPECT_THAT(packs(), ElementsAre(8));
 }
 
 TEST_F(Holding, AStrayOfAPublishedStepGoesWithoutAWrite) {
@@ -131,6 +135,77 @@ TEST_F(Holding, RecordsReachTheStoreWhateverTheirSenderSays) {
   EXPECT_EQ(first.depot.held_bytes() + second.depot.held_bytes(), 0);
   const std::vector<size_t> sizes = packs();
   EXPECT_GE(std::reduce(sizes.begin(), sizes.end()), 4);
+}
+
+TEST_F(Holding, AFillingStepYieldsToIntakeAndIsWrittenAsSoonAsThatEnds) {
+  stage(0, 4);
+  first.intake_is_busy = true;
+  flush(Need::kFilling);
+  world.scheduler.run_for(10s);
+  EXPECT_THAT(packs(), IsEmpty());
+  first.intake_is_busy = false;
+  world.scheduler.run_for(200ms);
+  EXPECT_THAT(packs(), ElementsAre(4));
+}
+
+TEST_F(Holding, IntakeThatNeverPausesHoldsAPackForOnlySoLong) {
+  stage(0, 4);
+  first.intake_is_busy = true;
+  flush(Need::kFilling);
+  world.scheduler.run_for(kLongestYield);
+  EXPECT_THAT(packs(), ElementsAre(4));
+}
+
+TEST_F(Holding, ACompleteStepDoesNotYield) {
+  first.intake_is_busy = true;
+  stage(0, 4);
+  flush(Need::kComplete);
+  EXPECT_THAT(packs(), ElementsAre(4));
+  stage(4, 8);
+  flush(Need::kAwaited);
+  EXPECT_THAT(packs(), ElementsAre(4, 4));
+}
+
+TEST_F(Holding, ADrainDoesNotYield) {
+  first.intake_is_busy = true;
+  stage(0, 4);
+  first.node.draining = true;
+  first.depot.drain();
+  world.scheduler.run_for(1s);
+  EXPECT_THAT(packs(), ElementsAre(4));
+  EXPECT_EQ(first.depot.drain_obstacle(), nullptr);
+}
+
+TEST_F(Holding, RepairDoesNotYield) {
+  second.intake_is_busy = true;
+  stage(0, 4);
+  second.node.directory.apply({.revision = 2, .changes = {{keys::alive(both[0]), std::nullopt}}});
+  world.scheduler.run_for(1s);
+  EXPECT_THAT(packs(), ElementsAre(4));
+}
+
+TEST_F(Holding, AHolderThatIsShortOfSpaceHurriesItsPacker) {
+  Holder small{world, 2, 6 * kHeaderBytes};
+  introduce(small);
+  first.intake_is_busy = true;
+  const Holders holders{both[0], small.node.self.incarnation};
+  for (Holder* holder : {&first, &small}) holder->depot.placed(step, hold(*holder, 0, 4), holders);
+  world.scheduler.run_for(2s);
+  EXPECT_EQ(small.depot.held_bytes(), 0);
+  EXPECT_EQ(small.node.counters["packs_written"], 0);
+  world.scheduler.stop();
+}
+
+TEST_F(Holding, AFullHolderTakesNoMoreAndDoesNotWaitForWordOfItsStrays) {
+  Holder small{world, 2, 4 * kHeaderBytes};
+  hold(small, 0, 4);
+  ASSERT_TRUE(small.depot.full());
+  std::optional<Result<>> outcome;
+  small.depot.hold({writer.record(0, 4, 1)}, [&](const Result<>& synced) { outcome = synced; });
+  world.scheduler.run_for(500ms);
+  EXPECT_FALSE(outcome.value());
+  EXPECT_EQ(small.depot.held_bytes(), 0);
+  world.scheduler.stop();
 }
 
 TEST_F(Holding, ALatePackIsRemovedThoughItsWriteFailedAndAnotherHolderHasStoredItsRecords) {

@@ -24,10 +24,10 @@ class AFillingStep : public ::testing::Test {
 };
 
 TEST_F(AFillingStep, IsWrittenOnceAfterALull) {
-  save(1, 15);
-  save(2, 15);
+  save(1, 20);
+  save(2, 20);
   EXPECT_THAT(holders.take(votes), IsEmpty());
-  EXPECT_THAT(holders.take(votes), SizeIs(30));
+  EXPECT_THAT(holders.take(votes), SizeIs(40));
   EXPECT_THAT(holders.take(votes), IsEmpty());
   EXPECT_THAT(holders.rest(votes), IsEmpty());
 }
@@ -56,9 +56,15 @@ TEST_F(AFillingStep, LeavesTooFewBlocksUntilMoreHaveCome) {
   save(1, 19);
   holders.take(votes);
   EXPECT_THAT(holders.take(votes), IsEmpty());
-  save(2, 1);
+  save(1, 1);
   EXPECT_THAT(holders.take(votes), IsEmpty());
   EXPECT_THAT(holders.take(votes), SizeIs(20));
+}
+
+TEST_F(AFillingStep, LeavesHoldersWithTooFewBlocksForAFile) {
+  for (uint64_t holder = 1; holder < 60; ++holder) save(holder, 3);
+  holders.take(votes);
+  EXPECT_THAT(holders.take(votes), IsEmpty());
 }
 
 TEST_F(AFillingStep, DoesNotTakeAsManyNewBlocksForALull) {

@@ -20,14 +20,15 @@ struct Surroundings {
 };
 
 struct Holder {
-  Holder(Surroundings& world, uint64_t number)
+  Holder(Surroundings& world, uint64_t number, uint64_t disk_bytes = 1024 * kMiB)
       : process(world.scheduler, site),
         network(world.fabric, process),
         kv(world.etcd, process),
         workers(world.files, process),
         disk(world.unobserved),
         node({fmt::format("h{}", number), Incarnation{number + 1}, fmt::format("node:{}", number), ""},
-             process, network, kv, workers, workers) {
+             process, network, kv, workers, workers),
+        depot(node, journal, disk_bytes, 80 * kMiB, {{}, [this] { return intake_is_busy; }}) {
     world.fabric.listen(node.self.address, network);
   }
 
@@ -40,7 +41,7 @@ struct Holder {
   sim::FakeJournal journal{disk, process};
   Node node;
   bool intake_is_busy = false;
-  Depot depot{node, journal, 1024 * kMiB, 80 * kMiB, {{}, [this] { return intake_is_busy; }}};
+  Depot depot;
 };
 
 }  // namespace tp::testing

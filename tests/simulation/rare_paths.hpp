@@ -15,7 +15,7 @@ constexpr std::array kRarePaths{
     "handover_read_wiped_member", "handover_target_replaced", "handover_waits_for_member",
     "handover_without_forgotten_member", "handover_won", "ledger_entry_damaged", "ledger_of_two",
     "ledger_parked", "ledger_unparked", "ledgers_recovered", "member_sealed", "offers_moved",
-    "offers_sent_elsewhere", "offers_told_to_wait", "opening_passed_on", "pack_write_failed",
+    "offers_sent_elsewhere", "offers_told_to_wait", "opening_passed_on", "pack_put_off", "pack_write_failed",
     "proposal_retried", "queue_shared", "record_damaged", "record_packed_for_lost_partner",
     "record_passed_to_peers", "record_read_back", "record_repaired", "record_write_failed",
     "records_dropped_as_published", "records_never_placed", "records_recovered", "relay_failed",

@@ -63,6 +63,7 @@ class FakeJournal final : public Journal {
   void append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) override;
   void read(EntryId entry, std::function<void(Result<Buffer>)> done) override;
   void release(EntryId entry) override;
+  [[nodiscard]] uint64_t footprint() const override { return 0; }  // It wastes no space.
 
  private:
   void enqueue(std::function<void()> operation);

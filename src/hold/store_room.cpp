@@ -1,0 +1,33 @@
+#include "hold/store_room.hpp"
+
+#include "hold/messages.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kPatience = 1s;
+
+}  // namespace
+
+bool StoreRoom::has_backlog(const RunId& run) const {
+  const auto oldest = holdings_.batches().lower_bound({run, 0});
+  return failed_ && oldest != holdings_.batches().end() && oldest->first.run == run &&
+         std::ranges::any_of(oldest->second,
+                             [this](const auto& item) { return item.second->since <= *failed_; });
+}
+
+Task<bool> StoreRoom::is_needed_before(StepName step) {
+  const RunRef entry = node_.directory.run(step.run);
+  if (!entry || !has_backlog(step.run)) co_return false;
+  const Inbox<Answer<WhichStepIsNext::Reply>> answers(node_.loop);
+  const WhichStepIsNext question{step.run};
+  for (const Identity& member : entry->ledger.members)
+    node_.ask(member.address, question, kPatience, answers);
+  for (size_t awaited = entry->ledger.members.size(); awaited > 0; --awaited) {
+    const Answer<WhichStepIsNext::Reply> answer = co_await answers;
+    if (answer.result && *answer.result && **answer.result < step.step) co_return true;
+  }
+  co_return false;
+}
+
+}  // namespace tp
