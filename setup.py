@@ -18,7 +18,8 @@ class BuildWithCMake(build_py):
         subprocess.run(["cmake", "-S.", "-B", BUILD, "-GNinja", "-DTIDEPOOL_TESTS=OFF"], check=True)
         subprocess.run(["ninja", "-C", BUILD, "-j", jobs, "tidepool_python", *PROGRAMS], check=True)
         super().run()
-        self.copy_file(str(BUILD / "python/tidepool/libtidepool.so"), f"{self.build_lib}/tidepool")
+        for name in ("libtidepool.so", "tidepool-uplink"):
+            self.copy_file(str(BUILD / "python/tidepool" / name), f"{self.build_lib}/tidepool")
 
 
 class NativeDistribution(setuptools.Distribution):

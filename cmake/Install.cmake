@@ -13,6 +13,7 @@ function(tidepool_install_pkg_config name)
 endfunction()
 
 install(TARGETS tidepool tidepool-plugin-host)
+install(TARGETS tidepool-uplink DESTINATION ${CMAKE_INSTALL_LIBDIR})
 install(TARGETS tidepool_library EXPORT Tidepool INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/ TYPE INCLUDE)
 tidepool_install_pkg_config(tidepool)
@@ -23,7 +24,8 @@ if(TARGET tidepool_fortran)
     FILES_MATCHING PATTERN *.mod PATTERN *.f90 PATTERN *.inc)
   tidepool_install_pkg_config(tidepool-fortran)
 endif()
-install(DIRECTORY ${PROJECT_BINARY_DIR}/python/ DESTINATION ${TIDEPOOL_INSTALL_PYTHONDIR} PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ${PROJECT_BINARY_DIR}/python/ DESTINATION ${TIDEPOOL_INSTALL_PYTHONDIR} USE_SOURCE_PERMISSIONS
+  PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY docs examples DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/tidepool USE_SOURCE_PERMISSIONS
   PATTERN __pycache__ EXCLUDE)
 

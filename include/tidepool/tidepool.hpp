@@ -227,7 +227,7 @@ class Simulation {
 
 // See tidepool_options. Zero is the default.
 struct Options {
-  tidepool_encode encode = TIDEPOOL_ENCODE_HELPER;
+  tidepool_encode encode = TIDEPOOL_ENCODE_AUTO;
   uint64_t buffer_bytes = 0;
   double open_timeout = 0;
   double exit_timeout = 0;

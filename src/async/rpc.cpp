@@ -20,15 +20,10 @@ void Caller::refuse(const Error& error) const {
   send(FrameKind::kError, serialize(WireError{error.code, error.message}));
 }
 
-// The pause travels in the frame's type, in milliseconds.
-void Caller::report_progress(uint64_t progress, Duration pause) const {
-  send(FrameKind::kProgress, serialize(progress),
-       static_cast<uint16_t>(to_ms(std::min<Duration>(pause, 60s))));
-}
+void Caller::report_progress(uint64_t progress) const { send(FrameKind::kProgress, serialize(progress)); }
 
-void Caller::send(FrameKind kind, std::string head, uint16_t type) const {
-  if (call_ != 0)
-    network_->send(link_, {static_cast<uint8_t>(kind), type, call_, Buffer(std::move(head)), {}});
+void Caller::send(FrameKind kind, std::string head) const {
+  if (call_ != 0) network_->send(link_, {static_cast<uint8_t>(kind), 0, call_, Buffer(std::move(head)), {}});
 }
 
 Rpc::Rpc(Loop& loop, Network& network) : loop_(loop), network_(network) { network_.set_handler(this); }
@@ -48,7 +43,7 @@ void Rpc::close(LinkId link) {
   fail_calls(link, {Code::kUnavailable, "the connection was closed"});
 }
 
-void Rpc::start(LinkId link, uint16_t type, std::string head, CallOptions options, Done done) {
+void Rpc::call_raw(LinkId link, uint16_t type, std::string head, CallOptions options, Done done) {
   const CallKey key{link, ++last_call_};
   Pending& pending = pending_[key] = {options.patience, std::move(options.on_progress), std::move(done)};
   if (!is_open(link)) return fail_calls(link, {Code::kUnavailable, "the connection is closed"});
@@ -57,13 +52,12 @@ void Rpc::start(LinkId link, uint16_t type, std::string head, CallOptions option
                        std::move(options.payload)});
 }
 
-void Rpc::arm(CallKey key, Pending& pending, Duration pause, int extensions) {
+void Rpc::arm(CallKey key, Pending& pending, int extensions) {
   if (pending.timer != 0) loop_.cancel(pending.timer);
-  const Instant due = loop_.now() + pause + pending.patience;
+  const Instant due = loop_.now() + pending.patience;
   pending.timer = loop_.at(due, [this, key, due, extensions, &pending] {
     // A loop that runs late may not even have sent the request yet, so the silence says little of the peer.
-    if (extensions > 0 && loop_.now() - due > pending.patience / 8)
-      return arm(key, pending, 0ms, extensions - 1);
+    if (extensions > 0 && loop_.now() - due > pending.patience / 8) return arm(key, pending, extensions - 1);
     finish(key, fail(Code::kTimeout, "no answer within {} ms", to_ms(pending.patience)));
   });
 }
@@ -114,7 +108,7 @@ void Rpc::on_frame(LinkId link, const Principal& peer, Frame frame) {
       const auto pending = pending_.find(key);
       const Result<uint64_t> progress = deserialize<uint64_t>(frame.head.span());
       if (pending == pending_.end() || !progress) return;
-      arm(key, pending->second, frame.type * 1ms);
+      arm(key, pending->second);
       if (pending->second.on_progress) pending->second.on_progress(*progress);
     }
   }

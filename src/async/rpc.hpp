@@ -39,8 +39,8 @@ class Caller {
     result ? reply(*result) : refuse(result.error());
   }
   void refuse(const Error& error) const;
-  // Restarts the caller's patience, and adds `pause` to it this once: up to a minute.
-  void report_progress(uint64_t progress, Duration pause = 0ms) const;
+  // Restarts the caller's patience.
+  void report_progress(uint64_t progress) const;
 
   // Lets this caller's next request pass those of others.
   void expedite_next() const { network_->expedite(link_); }
@@ -49,7 +49,7 @@ class Caller {
   [[nodiscard]] const Principal& principal() const { return principal_; }
 
  private:
-  void send(FrameKind kind, std::string head, uint16_t type = 0) const;
+  void send(FrameKind kind, std::string head) const;
   Network* network_;
   LinkId link_;
   uint64_t call_;
@@ -85,12 +85,16 @@ class Rpc final : private Network::Handler {
   template <class Request>
   void call(LinkId link, const Request& request, CallOptions options,
             std::function<void(Result<typename Request::Reply>)> done) {
-    start(link, Request::kType, serialize(request), std::move(options),
-          [done = std::move(done)](const Result<Buffer>& head) {
-            if (!head) return done(fail(head.error()));
-            done(deserialize<typename Request::Reply>(head->span()));
-          });
+    call_raw(link, Request::kType, serialize(request), std::move(options),
+             [done = std::move(done)](const Result<Buffer>& head) {
+               if (!head) return done(fail(head.error()));
+               done(deserialize<typename Request::Reply>(head->span()));
+             });
   }
+
+  // The same, for a request and a reply that stay serialized.
+  void call_raw(LinkId link, uint16_t type, std::string head, CallOptions options,
+                std::function<void(const Result<Buffer>&)> done);
 
   // The same, to be awaited.
   template <class Request>
@@ -139,8 +143,7 @@ class Rpc final : private Network::Handler {
   };
   using CallKey = std::pair<LinkId, uint64_t>;
 
-  void start(LinkId link, uint16_t type, std::string head, CallOptions options, Done done);
-  void arm(CallKey key, Pending& pending, Duration pause = 0ms, int extensions = 3);
+  void arm(CallKey key, Pending& pending, int extensions = 3);
   void finish(CallKey key, const Result<Buffer>& result);
   void fail_calls(LinkId link, const Error& why);
   void dispatch(LinkId link, const Principal& peer, const Frame& frame);

@@ -28,6 +28,8 @@ class Buffer {
   [[nodiscard]] size_t size() const { return bytes_.size(); }
   [[nodiscard]] bool empty() const { return bytes_.empty(); }
   [[nodiscard]] std::string_view text() const { return {reinterpret_cast<const char*>(data()), size()}; }
+  // A copy if it is borrowed.
+  [[nodiscard]] Buffer owned() const { return owner_ || empty() ? *this : copy_of(bytes_); }
   // The range must lie inside this buffer.
   [[nodiscard]] Buffer slice(size_t offset, size_t size) const;
 

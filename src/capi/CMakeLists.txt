@@ -12,3 +12,4 @@ target_link_options(tidepool_library PRIVATE LINKER:--version-script=${exports} 
 # Its threads and its exit handler would outlive a dlclose.
 target_link_options(tidepool_library PRIVATE LINKER:-z,nodelete)
 target_link_libraries(tidepool_library PRIVATE tp_reader tp_writer)
+add_dependencies(tidepool_library tidepool-uplink)

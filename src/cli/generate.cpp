@@ -100,7 +100,7 @@ void add_timing_options(CLI::App& app, load::Workload& workload) {
               "Each simulation starts and ends this long after the last");
   app.add_option("--stragglers", workload.stragglers, "This many ranks of each simulation run late");
   add_seconds(app, "--straggler-delay", workload.straggler_delay_s, "How late");
-  add_seconds(app, "--view-delay", workload.view_delay_s, "Each rank learns of new views up to this late");
+  add_seconds(app, "--view-delay", workload.view_delay_s, "Each uplink learns of new views up to this late");
   app.add_flag("--cold", workload.cold, "Open when the first block is due, so that opening counts as stall");
   app.add_option("--change-refused", workload.change_refused,
                  "Share of refused blocks retried with other bytes")
@@ -115,6 +115,8 @@ void add_running_options(CLI::App& app, load::GenerateOptions& options) {
           ->check(between(1e9, 9e9));
   add_part_option(app, options.part, "Run this share of the ranks; give every part the same workload")
       ->needs(start);
+  add_choice(app, "--uplink", options.uplink,
+             "Up to 128 ranks of a simulation share one, or each has its own");
   app.add_option("--processes", options.processes, "By default one a core, or more if descriptors need it");
   app.add_option("--memory-mb", options.memory_mb,
                  "Make blocks ahead if they fit in this; by default RAM / 4")

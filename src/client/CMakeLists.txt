@@ -1,1 +1,1 @@
-tidepool_module(client tp_protocol)
+tidepool_module(client tp_uplink)

@@ -1,5 +1,7 @@
 #include "client/block.hpp"
 
+#include "protocol/record_builder.hpp"
+
 namespace tp {
 
 Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step, uint32_t field,
@@ -26,6 +28,12 @@ Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step
   return OutgoingBlock{
       *index,           *slot, box, label, block_digest(box, digests), range ? range->max - range->min : 0,
       std::move(values)};
+}
+
+Result<> compress(const Declaration& declaration, OutgoingBlock& block) {
+  RecordBuilder builder(declaration, block.step, block.raw());
+  while (const Chunk* chunk = builder.next_chunk()) builder.add(block.values(*chunk).owned().span());
+  return builder.finish().map([&](const Record& record) { block.record = encode_record(record); });
 }
 
 }  // namespace tp

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "format/chunks.hpp"
-#include "format/record.hpp"
+#include "protocol/send.hpp"
 
 namespace tp {
 
@@ -21,8 +21,10 @@ struct OutgoingBlock {
   Digest digest;
   double value_range = 0;  // Measured only under a range-relative bound.
   ChunkSource values;
+  Buffers record;  // Optional: the block compressed ahead, by compress().
 
   [[nodiscard]] BlockKey key() const { return {step, slot}; }
+  [[nodiscard]] RawBlock raw() const { return {slot, digest, box, label, value_range}; }
 };
 
 // Checks a block against the declaration (kInvalid names the cause) and reads it once for its digest.
@@ -30,6 +32,9 @@ struct OutgoingBlock {
 Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step, uint32_t field,
                                     int64_t block, const Box& box, const StepLabel& label,
                                     ChunkSource values);
+
+// Sets block.record. Runs on any thread.
+Result<> compress(const Declaration& declaration, OutgoingBlock& block);
 
 // A source for a block that lies contiguous in memory.
 inline ChunkSource chunks_from(Buffer values) {

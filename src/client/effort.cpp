@@ -1,71 +1,73 @@
 #include "client/effort.hpp"
 
 namespace tp {
-namespace {
 
-constexpr size_t kMostRemembered = 4;
-
-}  // namespace
-
-PendingOffer::PendingOffer(Rank& rank, Address helper, const Offer& request, Buffers values,
-                           Duration patience)
-    : lease(rank, std::move(helper)),
-      asked(rank.loop.now()),
-      hold(request.hold_ms * 1ms),
-      beat(request.beat_ms * 1ms),
-      encode(request.encoded),
-      has_values(!values.empty()),
-      events(rank.loop) {
-  rank.rpc.call(lease.link(), request,
-                {.patience = beat + patience, .payload = std::move(values), .on_progress = events.sink()},
-                events.sink());
+Effort::~Effort() {
+  if (submitted_) submitted_->rpc->tell(submitted_->link, Withdraw{ticket_});
 }
 
-void Effort::turn_to(Address next) {
-  helper = std::move(next);
-  due.reset();
-  starts_over = false;
-  inquiry.reset();
+Task<Result<Staged>> Effort::stage(const OutgoingBlock& block, bool prefers_raw, Instant deadline) {
+  if (record_.empty()) record_ = block.record;
+  for (uint32_t failures = 0; loop_.now() < deadline;) {
+    if (answer_ && (*answer_ || is_final(answer_->error()))) co_return *answer_;
+    if (answer_) {
+      reason_ = std::exchange(answer_, std::nullopt)->error().message;
+      co_await sleep(loop_, std::min(pause_after(failures++), deadline - loop_.now()));
+    } else if (submitted_) {
+      if (std::exchange(is_fetched_, false))
+        submitted_->rpc->tell(submitted_->link, Supply{ticket_}, raw_values(block));
+      co_await changed_.until(deadline);
+    } else if (const bool is_raw = prefers_raw && !line_.falls_back(); is_raw || !record_.empty()) {
+      submit(block, is_raw);
+    } else if (const Result<> encoded = encode_some(block); !encoded) {
+      co_return fail(encoded.error());
+    } else if (record_.empty()) {
+      co_await sleep(loop_, 0ms);  // Other calls on this loop must hear their answers.
+    }
+  }
+  co_return fail(Error{Code::kUnavailable, reason_});
 }
 
-void Effort::leave_helper(Rank& rank) {
-  rank.shun(helper);
-  turn_to({});
+// Another thread may write to the user's array, and the codec reads a chunk more than once.
+Result<> Effort::encode_some(const OutgoingBlock& block) {
+  if (!builder_) builder_.emplace(run_, block.step, block.raw());
+  if (const Chunk* chunk = builder_->next_chunk()) builder_->add(block.values(*chunk).owned().span());
+  if (builder_->next_chunk() != nullptr) return {};
+  return std::exchange(builder_, std::nullopt)->finish().map([this](const Record& record) {
+    record_ = encode_record(record);
+  });
 }
 
-void Effort::note_hold_up(Rank& rank) {
-  keep_off_helper(rank);
-  if (!met_again() && ++hold_ups >= 2 && rank.tempo.in_crowd())
-    resume = rank.loop.now() + rank.retreat(hold_ups - 2);
+Buffers Effort::raw_values(const OutgoingBlock& block) const {
+  Buffers values;
+  for (const Chunk& chunk : chunks_of(block.box, run_.field_at(block.slot).dtype))
+    values.push_back(block.values(chunk));
+  return values;
 }
 
-void Effort::note_budget_used(Rank& rank) {
-  if (starts_over) return keep_off_helper(rank);
-  if (!met_again()) ++slow_helpers;
-  note_hold_up(rank);
+void Effort::submit(const OutgoingBlock& block, bool is_raw) {
+  is_raw_ = is_raw;
+  is_fetched_ = false;
+  const uint64_t bytes = is_raw ? run_.raw_bytes(block.slot, block.box) : total_size(record_);
+  const Submit request{ticket_, {run_.id, block.step},      block.raw(), is_raw,
+                       bytes,   as_ms(loop_.now() - since_)};
+  Buffers payload;
+  if (bytes <= kChunkBytes) payload = is_raw ? raw_values(block) : record_;
+  submitted_ =
+      line_.call(run_, request, std::move(payload), [weak = weak_from_this()](Result<Staged> answer) {
+        const std::shared_ptr<Effort> effort = weak.lock();
+        if (!effort) return;
+        effort->submitted_.reset();
+        effort->answer_ = std::move(answer);
+        effort->changed_.ring();
+      });
 }
 
-// A wait can outlast the rank's memory of the helpers before, and the next wait would be longer still.
-void Effort::keep_off_helper(Rank& rank) {
-  if (!met_again()) rank.tempo.note_hold_up(rank.loop.now(), helper);
-  if (held_up_by.size() == kMostRemembered) held_up_by.erase(held_up_by.begin());
-  for (const Address& earlier : held_up_by) rank.shun(earlier);
-  if (met_again()) held_up_by.pop_back();
-  held_up_by.push_back(helper);
-}
-
-void Effort::take_new_turn(Duration delay) {
-  if (delay == 0ms) return;
-  resume = std::max(resume, began + delay);
-  turn_to(helper);
-}
-
-void Effort::begin_budget(Rank& rank, Duration budget) {
-  const Instant now = rank.loop.now();
-  due = now + budget;
-  if (held_up_by.size() == 1 && held_up_by.front() != helper)
-    inquiry =
-        std::make_unique<Inquiry>(rank, IsOneFault{held_up_by.front(), helper}, rank.tempo.is_calm(now));
+void Effort::on_fetch() {
+  if (!submitted_) return;
+  if (!is_raw_) return submitted_->rpc->tell(submitted_->link, Supply{ticket_}, record_);
+  is_fetched_ = true;
+  changed_.ring();
 }
 
 }  // namespace tp

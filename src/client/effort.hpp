@@ -1,79 +1,59 @@
-// Where a block stands with the helpers that it has tried.
+// One version of a block on its way to STAGED. It outlives an attempt, so a retry keeps its place in the
+// uplink, its compressed bytes and a STAGED that came late. Nothing here can save a block.
 #pragma once
 
-#include "client/inquiry.hpp"
-#include "client/transfer.hpp"
+#include "client/block.hpp"
+#include "client/line.hpp"
+#include "protocol/record_builder.hpp"
 
 namespace tp {
 
-// An offer that a helper has not answered yet. It stays in the helper's queue from one attempt to the next.
-struct PendingOffer {
-  PendingOffer(Rank& rank, Address helper, const Offer& request, Buffers values, Duration patience);
-  // True if the helper's first word is overdue by that much.
-  [[nodiscard]] bool is_ignored(Instant now, Duration by) const {
-    return !heard && events.empty() && now >= asked + beat + by;
-  }
+class Effort : public std::enable_shared_from_this<Effort> {
+ public:
+  // The line and the declaration must outlive it. `since` is when the user first sent any version.
+  Effort(Loop& loop, Line& line, const Declaration& run, uint64_t ticket, const Digest& digest, Instant since)
+      : loop_(loop),
+        line_(line),
+        run_(run),
+        ticket_(ticket),
+        digest_(digest),
+        since_(since),
+        changed_(loop) {}
+  Effort(const Effort&) = delete;
+  Effort& operator=(const Effort&) = delete;
+  ~Effort();
 
-  Rank::Lease lease;
-  Instant asked;
-  Duration hold;
-  Duration beat;
-  bool encode;
-  bool has_values;
-  bool heard = false;
-  Inbox<std::variant<uint64_t, Result<OfferReply>>> events;  // A packed WaitReport, or the answer.
-};
+  // One attempt. An error that is not final says why the block waits. The block is read only meanwhile.
+  Task<Result<Staged>> stage(const OutgoingBlock& block, bool prefers_raw, Instant deadline);
 
-// What one attempt at a block leaves for the next.
-struct Effort {
-  // The next helper has a budget of its own. Empty: choose one.
-  void turn_to(Address next);
-  // The rank's other blocks keep away from it too.
-  void leave_helper(Rank& rank);
-  // The helper has been silent, stuck or slow, so this block does not come back to it. In a crowd, a second
-  // such helper is a sign of overload, and the block stays away for a while.
-  void note_hold_up(Rank& rank);
-  // That is a hold-up, and a sign that the rank's own link is slow, unless the block had to start over.
-  void note_budget_used(Rank& rank);
-  // Like a hold-up, for a helper that may only have had a queue, which is no such sign.
-  void keep_off_helper(Rank& rank);
-  // Unless `delay` is 0, it makes no offer until so long after it began, and the helper's budget starts then.
-  void take_new_turn(Duration delay);
-  // Call it at the helper's first offer.
-  void begin_budget(Rank& rank, Duration budget);
-  // When to see whether the helper must be left.
-  [[nodiscard]] Instant next_look() const { return inquiry ? std::min(*due, inquiry->next_look()) : *due; }
-  // True if the helper is the one that the block has left before.
-  [[nodiscard]] bool met_again() const { return inquiry && inquiry->found_one_fault(); }
+  void on_fetch();
+  void note_reason(std::string reason) { reason_ = std::move(reason); }
 
-  Digest digest;
-  Instant began;
-  Instant rested;      // When an attempt last stopped staging it.
-  Instant resume;      // It makes no offer before this.
-  Duration queued{0};  // In queues, while others were long too.
-  uint64_t attempts = 0;
-  uint64_t preference = 0;
-  Address helper;
-  std::optional<Instant> due;  // When its budget ends, once it has had an offer.
-  std::vector<Address> held_up_by;
-  std::unique_ptr<Inquiry> inquiry;  // Into `helper`, if one other has held the block up.
-  Address suggested;                 // By the helper before.
-  // At most one of these is in progress with `helper`.
-  std::unique_ptr<PendingOffer> offer;
-  std::unique_ptr<Transfer> transfer;
-  std::optional<Staged> staged;  // By `helper`, too late in an attempt to be committed.
-  bool replaces_staged = false;  // The retry came late or with other values, and may do so each time.
-  bool starts_over = false;      // So part of this helper's budget went on a block that it did stage.
-  bool was_committed = false;    // `staged` is from a commit that had no answer.
-  bool asks_the_way = false;     // With its latest offer.
-  bool told_to_wait = false;
-  bool met_delay = false;     // The pool was slow to answer, or an attempt has ended.
-  uint32_t failures = 0;      // Since the last answer.
-  uint32_t refusals = 0;      // How many helpers were gone, or sent it away.
-  uint32_t setbacks = 0;      // How many helpers it has left for being silent or stuck.
-  uint32_t slow_helpers = 0;  // How many have used up their budget.
-  uint32_t hold_ups = 0;
-  uint32_t yields = 0;  // How many grants it has given back because the link was full.
+  [[nodiscard]] uint64_t ticket() const { return ticket_; }
+  [[nodiscard]] const Digest& digest() const { return digest_; }
+  [[nodiscard]] Instant since() const { return since_; }
+
+  Instant rested;  // When its last attempt ended.
+
+ private:
+  Result<> encode_some(const OutgoingBlock& block);
+  void submit(const OutgoingBlock& block, bool is_raw);
+  [[nodiscard]] Buffers raw_values(const OutgoingBlock& block) const;
+
+  Loop& loop_;
+  Line& line_;
+  const Declaration& run_;
+  uint64_t ticket_;
+  Digest digest_;
+  Instant since_;
+  std::optional<RecordBuilder> builder_;
+  Buffers record_;
+  std::optional<Line::End> submitted_;
+  bool is_raw_ = false;
+  bool is_fetched_ = false;  // And the raw values have yet to be sent.
+  std::optional<Result<Staged>> answer_;
+  std::string reason_ = "the block is on its way";
+  Bell changed_;
 };
 
 }  // namespace tp

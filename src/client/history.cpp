@@ -17,11 +17,6 @@ bool History::may_refuse(const OutgoingBlock& block) const {
   return block.step >= published_ && !committed_.contains(block.key());
 }
 
-bool History::is_in_doubt(const OutgoingBlock& block) const {
-  const auto earlier = committed_.find(block.key());
-  return earlier != committed_.end() && earlier->second.rejected && earlier->second.rejected != block.digest;
-}
-
 bool History::is_committing(const OutgoingBlock& block) const {
   const auto earlier = committed_.find(block.key());
   return earlier != committed_.end() && earlier->second.calls.use_count() > 1;

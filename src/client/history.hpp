@@ -20,8 +20,6 @@ class History {
 
   // BUSY promises that the block is not saved.
   [[nodiscard]] bool may_refuse(const OutgoingBlock& block) const;
-  // The pool has refused other values for this block, so these may be the ones that it has saved.
-  [[nodiscard]] bool is_in_doubt(const OutgoingBlock& block) const;
   [[nodiscard]] bool is_committing(const OutgoingBlock& block) const;
   // The answer to an attempt that got no verdict from the pool.
   [[nodiscard]] Result<SendReport> without_verdict(const Declaration& declaration, const OutgoingBlock& block,

@@ -98,24 +98,26 @@ bool BitPlaneReader::get_tag(uint8_t& tag) {
   return true;
 }
 
-bool BitPlaneReader::get_plane(Plane& plane, size_t words) {
-  if (rest_.size() < words) return false;
-  const auto widths = rest_.first(words);
-  rest_ = rest_.subspan(words);
-  if (!are_widths(widths)) return false;
+bool BitPlaneReader::skip_plane(Plane& /*plane*/, size_t words) {
+  if (rest_.size() < words || !are_widths(rest_.first(words))) return false;
   size_t size = 0;
-  for (const size_t both : widths) size += (both & 15) + (both >> 4);
-  size *= kGroupCells / 8;
+  for (const size_t both : rest_.first(words)) size += (both & 15) + (both >> 4);
+  size = words + size * (kGroupCells / 8);
   if (rest_.size() < size) return false;
+  rest_ = rest_.subspan(size);
+  return true;
+}
 
-  const uint8_t* packed = rest_.data();
+bool BitPlaneReader::get_plane(Plane& plane, size_t words) {
+  const uint8_t* widths = rest_.data();
+  if (!skip_plane(plane, words)) return false;
+  const uint8_t* packed = widths + words;
   std::array<uint8_t, kTileCells + 8> padded;
-  if (rest_.size() < size + 8) {
-    std::fill_n(std::copy_n(packed, size, padded.begin()), 8, 0);
+  if (rest_.size() < 8) {
+    std::fill_n(std::copy(packed, rest_.data(), padded.begin()), 8, 0);
     packed = padded.data();
   }
-  HWY_DYNAMIC_DISPATCH(unpack_plane)(widths.data(), packed, words, plane);
-  rest_ = rest_.subspan(size);
+  HWY_DYNAMIC_DISPATCH(unpack_plane)(widths, packed, words, plane);
   return true;
 }
 

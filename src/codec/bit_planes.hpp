@@ -21,6 +21,7 @@ class BitPlaneReader final : public PlaneReader {
   explicit BitPlaneReader(std::span<const uint8_t> input) : rest_(input) {}
   bool get_tag(uint8_t& tag) override;
   bool get_plane(Plane& plane, size_t words) override;
+  bool skip_plane(Plane& plane, size_t words) override;
   [[nodiscard]] bool at_end() const override { return rest_.empty(); }
 
  private:

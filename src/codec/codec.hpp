@@ -40,4 +40,7 @@ constexpr size_t max_encoded_size(size_t raw_bytes) { return raw_bytes + 64; }
 // Fills `values`, which has the size of the array. Safe on any bytes: returns kCorrupt if it cannot decode.
 Result<> decode_chunk(Dtype dtype, const Extent& extent, ByteSpan encoded, std::span<std::byte> values);
 
+// Succeeds exactly if decode_chunk() would. It leaves out the arithmetic, which cannot fail.
+Result<> check_chunk(Dtype dtype, const Extent& extent, ByteSpan encoded);
+
 }  // namespace tp

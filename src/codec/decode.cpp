@@ -12,7 +12,7 @@ namespace {
 
 template <class T, class Code>
 bool decode_as(const ChunkHeader& header, const Extent& extent, PlaneReader& reader,
-               std::span<std::byte> values) {
+               std::span<std::byte> values, bool skims) {
   if (header.shift > kMantissaBits<T>) return false;
   const Quantiser<T> quantiser{.method = header.method,
                                .shift = header.shift,
@@ -26,7 +26,7 @@ bool decode_as(const ChunkHeader& header, const Extent& extent, PlaneReader& rea
     dequantise(quantiser, &codes[first], values.subspan(first * sizeof(T), count * sizeof(T)));
   };
   const auto leave = [](size_t /*first*/, size_t /*count*/) {};
-  return read_integers(reader, Strides::of(extent), codes, to_values) &&
+  return read_integers(reader, Strides::of(extent), codes, to_values, skims) &&
          read_integers(reader, kRunStrides, runs, leave) &&
          read_integers(reader, kPatternStrides, patterns, leave) && reader.at_end() &&
          restore_escapes<Bits<T>>(runs, patterns, values);
@@ -34,21 +34,21 @@ bool decode_as(const ChunkHeader& header, const Extent& extent, PlaneReader& rea
 
 template <std::integral T>
 bool decode_with(const ChunkHeader& header, const Extent& extent, PlaneReader& reader,
-                 std::span<std::byte> values) {
+                 std::span<std::byte> values, bool skims) {
   const std::span codes(Workspace::of_this_thread().codes.as<IntegerCode<T>>(), header.cells);
   const auto to_values = [codes, cells = values.data()](size_t first, size_t count) {
     for (size_t i = first; i < first + count; ++i) store(cells + i * sizeof(T), static_cast<T>(codes[i]));
   };
-  return header.method == Method::kIntegers && read_integers(reader, Strides::of(extent), codes, to_values) &&
-         reader.at_end();
+  return header.method == Method::kIntegers &&
+         read_integers(reader, Strides::of(extent), codes, to_values, skims) && reader.at_end();
 }
 
 template <std::floating_point T>
 bool decode_with(const ChunkHeader& header, const Extent& extent, PlaneReader& reader,
-                 std::span<std::byte> values) {
+                 std::span<std::byte> values, bool skims) {
   if (header.method > Method::kMantissa) return false;
-  return header.method == Method::kNarrowGrid ? decode_as<T, uint16_t>(header, extent, reader, values)
-                                              : decode_as<T, Bits<T>>(header, extent, reader, values);
+  return header.method == Method::kNarrowGrid ? decode_as<T, uint16_t>(header, extent, reader, values, skims)
+                                              : decode_as<T, Bits<T>>(header, extent, reader, values, skims);
 }
 
 // Fills `values` with copies of `bytes`.
@@ -59,12 +59,12 @@ void repeat(std::span<const uint8_t> bytes, std::span<std::byte> values) {
   }
 }
 
-bool decode(Dtype dtype, const Extent& extent, std::span<const uint8_t> encoded,
-            std::span<std::byte> values) {
+bool decode(Dtype dtype, const Extent& extent, std::span<const uint8_t> encoded, std::span<std::byte> values,
+            bool skims) {
   const auto verbatim = encoded.subspan(kRawHeaderBytes);
   if (const Method method{encoded[1]}; method == Method::kRaw || method == Method::kUniform) {
     if (verbatim.size() != (method == Method::kRaw ? values.size() : size_of(dtype))) return false;
-    repeat(verbatim, values);
+    if (!skims) repeat(verbatim, values);
     return true;
   }
   if (components_of(dtype) > 1) {
@@ -78,31 +78,42 @@ bool decode(Dtype dtype, const Extent& extent, std::span<const uint8_t> encoded,
     return false;
   }
   const auto read = [&](PlaneReader&& reader) {
-    return with_scalar(dtype,
-                       [&]<class T>(T /*zero*/) { return decode_with<T>(header, extent, reader, values); });
+    return with_scalar(
+        dtype, [&]<class T>(T /*zero*/) { return decode_with<T>(header, extent, reader, values, skims); });
   };
   const auto body = encoded.subspan(sizeof header);
   return header.mode == CodecMode::kSmall ? read(EntropyReader(body)) : read(BitPlaneReader(body));
+}
+
+Result<> read_chunk(Dtype dtype, const Extent& extent, ByteSpan encoded, std::span<std::byte> values,
+                    bool skims) {
+  if (!is_chunk(dtype, extent, values.size())) {
+    return fail(Code::kCorrupt, "{}x{}x{} {} cells are not a chunk of {} bytes", extent[0], extent[1],
+                extent[2], name_of(dtype), values.size());
+  }
+  const std::span bytes(cells_of<uint8_t>(encoded), encoded.size());
+  if (bytes.size() < kRawHeaderBytes) return fail(Code::kCorrupt, "an encoded chunk is cut short");
+  if (bytes[0] != kFormatVersion) {
+    return fail(Code::kCorrupt, "a chunk has codec format {}, and this build reads format {}", bytes[0],
+                kFormatVersion);
+  }
+  const DefaultFloatMode float_mode;
+  if (!decode(dtype, extent, bytes, values, skims))
+    return fail(Code::kCorrupt, "an encoded chunk is damaged");
+  return {};
 }
 
 }  // namespace
 }  // namespace codec
 
 Result<> decode_chunk(Dtype dtype, const Extent& extent, ByteSpan encoded, std::span<std::byte> values) {
-  if (!codec::is_chunk(dtype, extent, values.size())) {
-    return fail(Code::kCorrupt, "{}x{}x{} {} cells are not a chunk of {} bytes", extent[0], extent[1],
-                extent[2], name_of(dtype), values.size());
-  }
-  const std::span bytes(codec::cells_of<uint8_t>(encoded), encoded.size());
-  if (bytes.size() < codec::kRawHeaderBytes) return fail(Code::kCorrupt, "an encoded chunk is cut short");
-  if (bytes[0] != codec::kFormatVersion) {
-    return fail(Code::kCorrupt, "a chunk has codec format {}, and this build reads format {}", bytes[0],
-                codec::kFormatVersion);
-  }
-  const codec::DefaultFloatMode float_mode;
-  if (!codec::decode(dtype, extent, bytes, values))
-    return fail(Code::kCorrupt, "an encoded chunk is damaged");
-  return {};
+  return codec::read_chunk(dtype, extent, encoded, values, false);
+}
+
+Result<> check_chunk(Dtype dtype, const Extent& extent, ByteSpan encoded) {
+  thread_local const FreshBuffer scratch(kMaxChunkBytes);  // For the escapes.
+  const size_t size = std::min<uint64_t>(cells_in(extent) * size_of(dtype), kMaxChunkBytes);
+  return codec::read_chunk(dtype, extent, encoded, scratch.bytes.first(size), true);
 }
 
 }  // namespace tp

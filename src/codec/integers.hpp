@@ -34,10 +34,10 @@ void write_integers(std::span<const Code> codes, const Strides& strides, Search 
   }
 }
 
-// Calls `tile_done(first, count)` while each tile is still in cache.
+// Calls `tile_done(first, count)` while each tile is still in cache. If it `skims`, it only checks the input.
 template <class Code, class TileDone>
 [[nodiscard]] bool read_integers(PlaneReader& reader, const Strides& strides, std::span<Code> codes,
-                                 TileDone tile_done) {
+                                 TileDone tile_done, bool skims = false) {
   const Lorenzo<Code> predictor = lorenzo<Code>();
   Planes planes;
   for (size_t at = 0; at < codes.size(); at += kTileCells) {
@@ -48,8 +48,11 @@ template <class Code, class TileDone>
     const size_t used = tag >> kAxisBits;
     if (axes >> strides.count != 0 || used > sizeof(Code)) return false;
     for (size_t plane = 0; plane < used; ++plane) {
-      if (!reader.get_plane(planes[plane], divide_up(count, kWordCells))) return false;
+      const size_t words = divide_up(count, kWordCells);
+      if (!(skims ? reader.skip_plane(planes[plane], words) : reader.get_plane(planes[plane], words)))
+        return false;
     }
+    if (skims) continue;
     predictor.from_planes(planes, used, strides.only(axes), count, &codes[at]);
     tile_done(at, count);
   }

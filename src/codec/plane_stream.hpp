@@ -37,6 +37,8 @@ class PlaneReader {
   virtual ~PlaneReader() = default;
   [[nodiscard]] virtual bool get_tag(uint8_t& tag) = 0;
   [[nodiscard]] virtual bool get_plane(Plane& plane, size_t words) = 0;
+  // Fails as get_plane() would, and may leave the plane as it is.
+  [[nodiscard]] virtual bool skip_plane(Plane& plane, size_t words) { return get_plane(plane, words); }
   [[nodiscard]] virtual bool at_end() const = 0;
 };
 

@@ -12,8 +12,8 @@ using LinkId = uint64_t;  // Never 0, and never reused.
 
 // Whose key opened a link. The pool's key makes a helper or operator; a token makes one user.
 struct Principal {
-  std::string user;      // Empty for the pool's key.
-  uint64_t machine = 0;  // The same for all links from one address.
+  std::string user;  // Empty for the pool's key.
+
   [[nodiscard]] bool is_pool() const { return user.empty(); }
 };
 

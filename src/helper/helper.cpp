@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "helper/commit_desk.hpp"
 #include "helper/front_desk.hpp"
 #include "helper/membership.hpp"
 #include "helper/operator_desk.hpp"
 #include "helper/service_check.hpp"
 #include "relay/feed.hpp"
+#include "stage/intake.hpp"
 
 namespace tp {
 
@@ -17,18 +19,18 @@ class Helper::Parts {
               env.network, env.kv, env.workers, env.store),
         members_(node_, env.votes),
         proposer_(node_),
+        copier_(node_),
         depot_(node_, env.records, config.staging_bytes, config.cache_bytes,
-               {[this](std::vector<Record> records, size_t copies, const Holders& /*besides*/, bool keeps) {
-                  return copier_.spread(std::move(records), copies, keeps);
-                },
-                [] { return false; }}),
-        copier_(node_, depot_),
+               {std::bind_front(&Copier::copy_elsewhere, &copier_),
+                [this] { return intake_.credit().is_busy(); }}),
         analyst_(node_, std::move(config.analysis)),
         assembler_(node_, analyst_, config.least_early_flush),
         keeper_(node_, members_, proposer_, assembler_),
         opener_(node_, keeper_),
-        intake_(node_, depot_, copier_, proposer_, [this](const RunId& run) { opener_.wake(run); }),
-        front_desk_(node_, opener_, proposer_, intake_),
+        seals_(config.seal_key),
+        intake_(node_, depot_, copier_, seals_, std::bind_front(&Opener::wake, &opener_)),
+        commit_desk_(node_, proposer_, seals_, std::bind_front(&Opener::wake, &opener_)),
+        front_desk_(node_, opener_),
         operator_desk_(node_),
         service_check_(node_),
         feed_(node_, env.kv, config.feed),
@@ -48,21 +50,15 @@ class Helper::Parts {
   }
 
   [[nodiscard]] HelperReport report() const {
-    HelperReport report{.runs = node_.traffic.totals(), .clock_ms = TrafficLog::clock_ms(node_.loop.now())};
-    report.backlogs = node_.traffic.backlogs(node_.loop.now());
+    const Instant now = node_.loop.now();
+    HelperReport report{.runs = node_.traffic.totals(now), .clock_ms = TrafficLog::clock_ms(now)};
+    report.backlogs = node_.traffic.backlogs(now);
     for (const auto& [event, count] : node_.counters) report.counters.emplace(event, count);
-    const Window& window = intake_.gate().window();
-    report.gauges = {{"offers_waiting", intake_.gate().waiting()},
-                     {"grants", window.grants()},
-                     {"block_limit", intake_.block_limit()},
-                     {"intake_bytes_per_second", window.bytes_per_second()},
-                     {"busy_seconds", to_seconds(window.busy_time())},
-                     {"staged_bytes", depot_.held_bytes()},
-                     {"cached_bytes", depot_.cached_bytes()},
-                     {"staging_full", depot_.full()},
-                     {"store_failing", depot_.store_failing()},
-                     {"ledgers", members_.size()},
-                     {"watches_etcd", feed_.watches_etcd()}};
+    const Credit& credit = intake_.credit();
+    report.gauges = {{"pieces_waiting", credit.waiting()},  {"busy_seconds", to_seconds(credit.busy_time())},
+                     {"staged_bytes", depot_.held_bytes()}, {"cached_bytes", depot_.cached_bytes()},
+                     {"staging_full", depot_.full()},       {"store_failing", depot_.store_failing()},
+                     {"ledgers", members_.size()},          {"watches_etcd", feed_.watches_etcd()}};
     return report;
   }
 
@@ -70,7 +66,7 @@ class Helper::Parts {
   // What keeps a draining helper from leaving, if anything does.
   [[nodiscard]] const char* drain_obstacle() const {
     if (!members_.recovered()) return "it is reading its disk";
-    if (intake_.busy()) return "ranks are in mid-send";
+    if (intake_.has_pieces()) return "it is syncing blocks";
     if (const char* obstacle = depot_.drain_obstacle()) return obstacle;
     if (membership_.displaced()) return nullptr;
     if (!membership_.in_effect()) return "etcd does not answer";
@@ -83,7 +79,7 @@ class Helper::Parts {
     constexpr Duration kLogPeriod = 5s;
     membership_.update();
     depot_.drain();
-    co_await intake_.close();
+    intake_.close();
     Instant logged = node_.loop.now();
     while (const char* obstacle = drain_obstacle()) {
       if (node_.loop.now() - logged >= kLogPeriod) {
@@ -92,7 +88,6 @@ class Helper::Parts {
       }
       co_await sleep(node_.loop, kCheckPeriod);
     }
-    intake_.end_transfers();
     co_await membership_.leave();
     node_.count("drained");
     node_.loop.post(std::move(done));
@@ -101,13 +96,15 @@ class Helper::Parts {
   Node node_;
   Members members_;
   Proposer proposer_;
-  Depot depot_;
   Copier copier_;
+  Depot depot_;
   Analyst analyst_;
   Assembler assembler_;
   Keeper keeper_;
   Opener opener_;
+  Seals seals_;
   Intake intake_;
+  CommitDesk commit_desk_;
   FrontDesk front_desk_;
   OperatorDesk operator_desk_;
   ServiceCheck service_check_;

@@ -9,6 +9,7 @@
 #include "env/workers.hpp"
 #include "format/ledger_snapshot.hpp"
 #include "protocol/admin.hpp"
+#include "protocol/seals.hpp"
 #include "relay/options.hpp"
 #include "store/store.hpp"
 
@@ -19,6 +20,7 @@ struct HelperConfig {
   Address address;     // Where others reach it. Its Network must already listen there.
   std::string domain;  // Failure domain.
   PoolName pool;
+  SealKey seal_key{};
   int64_t pid = 0;  // These two are only shown to operators.
   std::string dir;
   uint64_t staging_bytes = uint64_t{4} << 30;  // Most that it keeps on its disk before it answers busy.

@@ -120,10 +120,10 @@ std::optional<Keeper::Duty> Keeper::parked_duty(const RunEntry& run) const {
 Instant Keeper::next_lull(const RunEntry& run) const {
   const std::shared_ptr<Member> member = members_.find(run.declaration.id, run.ledger.id);
   const bool works = member && !member->acceptor().sealed() && !member->ailing();
-  return works ? member->asked_to_vote + node_.patience() : Instant();
+  return works ? member->asked_to_vote + 150ms : Instant();
 }
 
-Duration Keeper::longest_wait_for_lull() const { return 3 * leisure_for(node_.patience()); }
+Duration Keeper::longest_wait_for_lull() const { return 0ms; }
 
 Task<> Keeper::tend(RunId id, Tending& tending) {
   std::optional<std::pair<Revision, Duty>> task;
@@ -148,8 +148,8 @@ Task<> Keeper::tend(RunId id, Tending& tending) {
     }
     if (duty->sealed) node_.count("handover_driven_by_sealed_member");
     // Patience starts again now and then, so that a silent helper does not cost ever more.
-    const Duration least = run->ledger.parked() ? kLeastPatience : node_.patience() / 2;
-    Handover handover(node_, run, duty->sealed, std::max(least, kLeastPatience * (1 << (failures % 5))));
+    const Duration least = run->ledger.parked() ? Duration(150ms) : 150ms / 2;
+    Handover handover(node_, run, duty->sealed, std::max(least, Duration(150ms) * (1 << (failures % 5))));
     const std::function<bool()> may_seal = [&] {
       return node_.loop.now() >= std::min(next_lull(*run), last_start);
     };

@@ -7,8 +7,6 @@
 
 namespace tp {
 
-constexpr size_t kCopies = 2;
-
 struct DepotHooks {
   // Syncs these records of one step on `copies` helpers other than this one and `besides`, within a few
   // seconds, and tells them placed(): with this helper as packer if `keeps`, or else one of them. Gives the

@@ -8,6 +8,15 @@ uint64_t open_step_limit(const Declaration& declaration) {
   return std::clamp<uint64_t>(kMostRegisters / declaration.slot_count(), 2, kMostSteps);
 }
 
+namespace {
+
+void note_outbid(VoteReply& reply, Slot slot, const Ballot& promised) {
+  reply.outbid.push_back(slot);
+  reply.promised_round = std::max(reply.promised_round, promised.round);
+}
+
+}  // namespace
+
 VoteReply Acceptor::screen(StepIndex step) const {
   VoteReply reply{.verdict = Verdict::kYes, .published = published_};
   if (step < published_) {
@@ -20,34 +29,38 @@ VoteReply Acceptor::screen(StepIndex step) const {
   return reply;
 }
 
-VoteReply Acceptor::prepare(StepIndex step, Slot slot, const Ballot& ballot) {
+VoteReply Acceptor::prepare(StepIndex step, std::span<const Slot> slots, const Ballot& ballot) {
   VoteReply reply = screen(step);
   if (reply.verdict != Verdict::kYes) return reply;
-  Register& held = steps_[step].registers[slot];
-  if (ballot < held.promised) {
-    reply.verdict = Verdict::kOutbid;
-    reply.promised_round = held.promised.round;
-    return reply;
+  for (const Slot slot : slots) {
+    Register& held = steps_[step].registers[slot];
+    if (ballot < held.promised) {
+      note_outbid(reply, slot, held.promised);
+      continue;
+    }
+    held.promised = ballot;
+    if (held.vote) reply.votes.push_back(*held.vote);
   }
-  held.promised = ballot;
-  reply.vote = held.vote;
   return reply;
 }
 
-VoteReply Acceptor::accept(const Vote& vote) {
-  VoteReply reply = screen(vote.step);
+VoteReply Acceptor::accept(StepIndex step, std::span<const Vote> votes) {
+  VoteReply reply = screen(step);
   if (reply.verdict != Verdict::kYes) return reply;
-  Register& held = steps_[vote.step].registers[vote.slot];
-  const bool decided = held.vote && held.vote->ballot == kDecided;
-  if (decided ? held.vote->digest != vote.digest : vote.ballot < held.promised) {
-    reply.verdict = Verdict::kOutbid;
-    reply.promised_round = held.promised.round;
-  } else if (decided) {
-    held.vote->holders = vote.holders;
-  } else if (!held.vote || held.vote->ballot != vote.ballot) {
-    held.promised = vote.ballot;
-    record(vote);
-    held.vote->synced = false;
+  for (const Vote& vote : votes) {
+    Register& held = steps_[step].registers[vote.slot];
+    const bool decided = held.vote && held.vote->ballot == kDecided;
+    const bool repeated = held.vote && held.vote->ballot == vote.ballot;
+    const bool contradicts = (decided || repeated) && held.vote->digest != vote.digest;
+    if (vote.step != step || contradicts || (!decided && vote.ballot < held.promised)) {
+      note_outbid(reply, vote.slot, held.promised);
+    } else if (decided) {
+      held.vote->holders = vote.holders;
+    } else if (!repeated) {
+      held.promised = vote.ballot;
+      record(vote);
+      held.vote->synced = false;
+    }
   }
   return reply;
 }

@@ -14,9 +14,9 @@ class Acceptor {
  public:
   explicit Acceptor(uint64_t window) : window_(window) {}
 
-  VoteReply prepare(StepIndex step, Slot slot, const Ballot& ballot);
-  // After kYes the caller must sync the vote, and call mark_synced(), before it replies.
-  VoteReply accept(const Vote& vote);
+  VoteReply prepare(StepIndex step, std::span<const Slot> slots, const Ballot& ballot);
+  // After kYes the caller must sync the votes that are not outbid, and call mark_synced(), before it replies.
+  VoteReply accept(StepIndex step, std::span<const Vote> votes);
   void mark_synced(const Vote& vote);
   // Takes in votes that are on this member's disk.
   void load(const LedgerPart& part);

@@ -19,17 +19,19 @@ void Member::load(const LedgerPart& part, Journal::EntryId entry) {
 }
 
 VoteReply Member::prepare(const Prepare& request) {
-  return acceptor_.prepare(request.step, request.slot, request.ballot);
+  return acceptor_.prepare(request.step, request.slots, request.ballot);
 }
 
-void Member::accept(const Vote& vote, std::function<void(Result<VoteReply>)> done) {
-  VoteReply reply = acceptor_.accept(vote);
-  if (reply.verdict != Verdict::kYes) return done(std::move(reply));
-  write({vote}, [this, vote, reply, done = std::move(done)](const Result<>& written) {
+void Member::accept(const Accept& request, std::function<void(Result<VoteReply>)> done) {
+  VoteReply reply = acceptor_.accept(request.step, request.votes);
+  std::vector<Vote> votes = request.votes;
+  std::erase_if(votes, [&](const Vote& vote) { return std::ranges::binary_search(reply.outbid, vote.slot); });
+  if (reply.verdict != Verdict::kYes || votes.empty()) return done(std::move(reply));
+  write(votes, [this, votes, reply, done = std::move(done)](const Result<>& written) {
     if (!written) return done(fail(written.error()));
-    acceptor_.mark_synced(vote);
+    for (const Vote& vote : votes) acceptor_.mark_synced(vote);
     done(reply);
-    if (on_change) on_change(vote.step);
+    if (on_change) on_change(votes.front().step);
   });
 }
 

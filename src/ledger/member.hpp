@@ -14,8 +14,8 @@ class Member : public std::enable_shared_from_this<Member> {
   // Takes in an entry that is in the journal.
   void load(const LedgerPart& part, Journal::EntryId entry);
   VoteReply prepare(const Prepare& request);
-  // `done` runs at once on a refusal, and otherwise once the vote is synced or the disk has failed.
-  void accept(const Vote& vote, std::function<void(Result<VoteReply>)> done);
+  // `done` runs at once on a refusal, and otherwise once the votes are synced or the disk has failed.
+  void accept(const Accept& request, std::function<void(Result<VoteReply>)> done);
   void seal() { acceptor_.seal(); }
   // Call it only when the manifests of the first `published` steps are durable.
   void advance(StepIndex published);

@@ -90,7 +90,7 @@ void Members::on_accept(const Accept& request, const Caller& caller) {
   if (!member) return caller.reply(with_news({}, request.to));
   member->asked_to_vote = node_.loop.now();
   caller.expedite_next();
-  member->accept(request.vote, [this, to = request.to, caller](const Result<VoteReply>& reply) {
+  member->accept(request, [this, to = request.to, caller](const Result<VoteReply>& reply) {
     if (reply) return caller.reply(with_news(*reply, to));
     node_.count("vote_write_failed");
     caller.refuse(reply.error());

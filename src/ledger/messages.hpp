@@ -29,22 +29,23 @@ struct MemberRef {
   MSGPACK_DEFINE(run, config, member)
 };
 
+// On a whole batch.
 enum class Verdict : uint8_t {
-  kYes = 0,
-  kOutbid = 1,       // It has promised a higher ballot.
-  kSealed = 2,       // It no longer votes in this configuration.
-  kPublished = 3,    // The register is gone: ask the manifest.
-  kTooFarAhead = 4,  // The run has too many open steps.
+  kYes = 0,          // But for the slots that are outbid.
+  kSealed = 1,       // It no longer votes in this configuration.
+  kPublished = 2,    // The registers are gone: ask the manifest.
+  kTooFarAhead = 3,  // The run has too many open steps.
 };
 
 struct VoteReply {
   Verdict verdict = Verdict::kSealed;
-  uint64_t promised_round = 0;  // kOutbid.
-  std::optional<Vote> vote;     // kYes to a Prepare: what it has accepted, synced or not.
+  std::vector<Slot> outbid;     // It has promised a higher ballot for these. In the request's order.
+  uint64_t promised_round = 0;  // The highest of those.
+  std::vector<Vote> votes;      // To a Prepare: what it has accepted for the others, synced or not.
   StepIndex published = 0;
   std::optional<LedgerConfig> newest;  // kSealed: for a proposer that etcd does not reach.
-  int64_t view = 0;                    // For the ranks of such a proposer.
-  MSGPACK_DEFINE(verdict, promised_round, vote, published, newest, view)
+  int64_t view = 0;                    // For the senders of such a proposer.
+  MSGPACK_DEFINE(verdict, outbid, promised_round, votes, published, newest, view)
 };
 
 struct Prepare {
@@ -52,18 +53,19 @@ struct Prepare {
   using Reply = VoteReply;
   MemberRef to;
   StepIndex step = 0;
-  Slot slot = 0;
+  std::vector<Slot> slots;  // Ascending.
   Ballot ballot;
-  MSGPACK_DEFINE(to, step, slot, ballot)
+  MSGPACK_DEFINE(to, step, slots, ballot)
 };
 
-// kYes comes only after the vote is synced.
+// kYes comes only after the votes are synced.
 struct Accept {
   static constexpr uint16_t kType = 33;
   using Reply = VoteReply;
   MemberRef to;
-  Vote vote;
-  MSGPACK_DEFINE(to, vote)
+  StepIndex step = 0;
+  std::vector<Vote> votes;  // Of that step, by slot.
+  MSGPACK_DEFINE(to, step, votes)
 };
 
 enum class Standing : uint8_t {

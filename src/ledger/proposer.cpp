@@ -1,25 +1,50 @@
 #include "ledger/proposer.hpp"
 
 #include "ledger/parked.hpp"
+#include "protocol/tuning.hpp"
 
 namespace tp {
-namespace {
 
-constexpr Duration kConfigCheck = 25ms;
-constexpr Duration kIdleCheck = 400ms;  // While no member has failed or refused, the rest are only slow.
+using Kind = Decision::Kind;
 
-}  // namespace
-
-Task<Result<Decision>> Proposer::prepare(BlockName block, Digest digest, Instant deadline) {
-  return drive({.block = std::move(block), .own = digest, .deadline = deadline});
+void Proposer::Batch::settle(Slot slot, Result<Decision> decision) {
+  if (decision) decision->published = published;
+  decisions[open.extract(slot).mapped().position] = std::move(decision);
 }
 
-Task<Result<Decision>> Proposer::commit(BlockName block, Binding binding, Holders holders, Instant deadline) {
-  return drive({std::move(block), binding.digest, true, std::move(holders), binding, 1, deadline});
+void Proposer::Batch::settle_all(const Result<Decision>& decision) {
+  while (!open.empty()) settle(open.begin()->first, decision);
+}
+
+Task<Decisions> Proposer::propose(StepName step, std::vector<Proposal> proposals, Instant deadline) {
+  Batch batch{.step = std::move(step), .deadline = deadline, .decisions = Decisions(proposals.size())};
+  for (size_t i = 0; i < proposals.size(); ++i)
+    batch.open[proposals[i].slot] = {proposals[i], i, proposals[i].holders};
+  for (uint32_t attempt = 0; !batch.open.empty(); ++attempt) {
+    if (attempt > 0) node_.count("proposal_retried");
+    if (attempt > 1)
+      co_await sleep(node_.loop, jittered(node_.loop, std::min(pause_after(attempt * attempt), kQueueSlack)));
+    const LedgerConfig config = newest_config(batch.step.run);
+    const RunRef run = node_.directory.run(batch.step.run);
+    if (attempt > 0 && node_.loop.now() >= deadline) {
+      batch.settle_all(fail(batch.cause));
+    } else if (!config.parked()) {
+      co_await prepare(batch, config);
+      co_await accept(batch, config);
+    } else if (run && run->closed) {
+      co_await look_up_closed(batch, config.generation);
+    } else {
+      batch.cause.message = "the run's ledger is being set up";
+    }
+  }
+  co_return std::move(batch.decisions);
 }
 
 Task<Result<Decision>> Proposer::finish(BlockName block, Instant deadline) {
-  return drive({.block = std::move(block), .deadline = deadline});
+  const StepName step{block.run, block.step};
+  const std::vector<Proposal> one{{.slot = block.slot}};
+  const Decisions decisions = co_await propose(step, one, deadline);
+  co_return decisions.front();
 }
 
 LedgerConfig Proposer::newest_config(const RunId& run) {
@@ -32,120 +57,142 @@ LedgerConfig Proposer::newest_config(const RunId& run) {
   return known;
 }
 
-Task<Result<Decision>> Proposer::drive(Proposal proposal) {
-  for (int attempt = 0;; ++attempt) {
-    Result<Decision> decision = co_await try_once(proposal, newest_config(proposal.block.run));
-    if (decision || decision.error().permanent()) co_return decision;
-    proposal.binding.reset();
-    if (attempt > 0)
-      co_await sleep(node_.loop, jittered(node_.loop, node_.patience() / 15 * std::min(attempt, 5)));
-    if (node_.loop.now() >= proposal.deadline) co_return decision;
-    node_.count("proposal_retried");
+// Gives a binding to each proposal that lacks one, if a quorum promises.
+Task<> Proposer::prepare(Batch& batch, LedgerConfig config) {
+  Prepare request{{batch.step.run, config.id, {}},
+                  batch.step.step,
+                  {},
+                  {batch.round, node_.self.incarnation, ++last_serial_}};
+  for (auto& [slot, open] : batch.open) {
+    std::optional<Binding>& binding = open.proposal.binding;
+    if (binding && binding->config != config.id) binding.reset();
+    if (!binding) request.slots.push_back(slot);
   }
-}
-
-Task<Result<Decision>> Proposer::try_once(Proposal& proposal, LedgerConfig config) {
-  using Kind = Decision::Kind;
-  const BlockName& block = proposal.block;
-  if (config.parked()) {
-    const RunRef run = node_.directory.run(block.run);
-    if (!run || !run->closed) co_return fail(Code::kUnavailable, "the run's ledger is being set up");
-    co_return co_await look_up_closed(proposal, config.generation);
-  }
-  const MemberRef to{block.run, config.id, {}};
-  if (!proposal.binding || proposal.binding->config != config.id) {
-    const Prepare prepare{
-        to, block.step, block.slot, {proposal.round, node_.self.incarnation, ++last_serial_}};
-    const Tally promises = co_await poll(proposal, config, prepare);
-    if (promises.published) co_return Decision{Kind::kPublished, {}, promises.published_steps};
-    if (promises.yes < kQuorum) co_return fail(promises.cause);
-    if (!promises.highest && !proposal.own) co_return Decision{Kind::kEmpty, {}, promises.published_steps};
-    const Digest digest = promises.highest ? promises.highest->digest : *proposal.own;
-    proposal.binding = Binding{config.id, prepare.ballot, digest};
-    if (digest != proposal.own) {
-      node_.count("earlier_commit_finished");
-      proposal.holders = promises.highest->holders;
-    } else if (!proposal.may_accept_own) {
-      co_return Decision{Kind::kBound, *proposal.binding, promises.published_steps};
+  if (request.slots.empty()) co_return;
+  co_await poll(batch, config, request, request.slots);
+  if (batch.open.empty()) co_return;
+  for (const Slot slot : request.slots) {
+    Open& open = batch.open.at(slot);
+    Proposal& proposal = open.proposal;
+    if (open.yes < kQuorum) continue;
+    if (!open.highest && !proposal.own) {
+      batch.settle(slot, Decision{Kind::kEmpty});
+      continue;
     }
+    const Binding binding{config.id, request.ballot, open.highest ? open.highest->digest : *proposal.own};
+    const bool is_own = binding.digest == proposal.own;
+    if (!is_own) node_.count("earlier_commit_finished");
+    proposal.binding = binding;
+    open.holders = is_own ? proposal.holders : open.highest->holders;
+    if (is_own && !proposal.is_committed) batch.settle(slot, Decision{Kind::kBound, binding});
   }
-  const Binding binding = *proposal.binding;
-  const Accept accept{to, {block.step, block.slot, binding.ballot, binding.digest, proposal.holders}};
-  const Tally votes = co_await poll(proposal, config, accept);
-  if (votes.yes >= kQuorum) co_return Decision{Kind::kChosen, binding, votes.published_steps};
-  if (votes.published) co_return Decision{Kind::kPublished, {}, votes.published_steps};
-  co_return fail(votes.cause);
 }
 
-Task<Result<Decision>> Proposer::look_up_closed(Proposal& proposal, uint64_t generation) {
-  const BlockName& block = proposal.block;
+// Uses up every binding.
+Task<> Proposer::accept(Batch& batch, LedgerConfig config) {
+  Accept request{{batch.step.run, config.id, {}}, batch.step.step, {}};
+  std::vector<Slot> slots;
+  for (auto& [slot, open] : batch.open) {
+    const std::optional<Binding> binding = std::exchange(open.proposal.binding, std::nullopt);
+    if (!binding) continue;
+    request.votes.push_back({batch.step.step, slot, binding->ballot, binding->digest, open.holders});
+    slots.push_back(slot);
+  }
+  if (slots.empty()) co_return;
+  co_await poll(batch, config, request, slots);
+  if (batch.open.empty()) co_return;
+  for (const Vote& vote : request.votes) {
+    if (batch.open.at(vote.slot).yes >= kQuorum)
+      batch.settle(vote.slot, Decision{Kind::kChosen, {config.id, vote.ballot, vote.digest}});
+  }
+}
+
+Task<> Proposer::look_up_closed(Batch& batch, uint64_t generation) {
   const Result<ParkedLedger> parked =
-      co_await node_.in_store(Lane::kControl, read_parked, block.run, generation);
-  if (!parked) co_return fail(Code::kUnavailable, "{}", parked.error().message);
-  const StepIndex published = parked->ledger.published;
-  if (block.step < published) co_return Decision{Decision::Kind::kPublished, {}, published};
-  for (const Vote& vote : votes_in_step(parked->ledger, block.step)) {
-    if (vote.slot == block.slot)
-      co_return Decision{Decision::Kind::kChosen, {{}, {}, vote.digest}, published};
+      co_await node_.in_store(Lane::kControl, read_parked, batch.step.run, generation);
+  if (!parked) {
+    batch.cause.message = parked.error().message;
+    co_return;
   }
-  co_return fail(closed_error(block.run));
+  batch.published = parked->ledger.published;
+  if (batch.step.step < batch.published) co_return batch.settle_all(Decision{Kind::kPublished});
+  for (const Vote& vote : votes_in_step(parked->ledger, batch.step.step)) {
+    if (batch.open.contains(vote.slot))
+      batch.settle(vote.slot, Decision{Kind::kChosen, {{}, {}, vote.digest}});
+  }
+  batch.settle_all(fail(closed_error(batch.step.run)));
 }
 
-// Returns as soon as a quorum agrees or waiting is of no more use.
+// Returns as soon as a quorum agrees on each slot, or waiting is of no more use. It settles either the whole
+// batch or none of it.
 template <class Request>
-Task<Proposer::Tally> Proposer::poll(Proposal& proposal, const LedgerConfig& config, Request request) {
+Task<> Proposer::poll(Batch& batch, const LedgerConfig& config, Request request,
+                      const std::vector<Slot>& slots) {
   const Inbox<Answer<VoteReply>> answers(node_.loop);
-  const Duration patience = std::max<Duration>(proposal.deadline - node_.loop.now(), kConfigCheck);
+  const Duration patience = std::max<Duration>(batch.deadline - node_.loop.now(), kQueueSlack);
   for (const Identity& member : config.members) {
     request.to.member = member.id;
     node_.ask(member.address, request, patience, answers);
   }
+  for (const Slot slot : slots) {
+    Open& open = batch.open.at(slot);
+    open.yes = 0;
+    open.highest.reset();
+  }
   Tally tally;
   size_t awaited = config.members.size();
-  while (tally.yes < kQuorum && tally.yes + awaited >= kQuorum && !tally.published) {
-    const bool doubtful = tally.yes + awaited < config.members.size();
-    const std::optional<Answer<VoteReply>> answer =
-        co_await answers.within(doubtful ? kConfigCheck : kIdleCheck);
+  const auto is_undecided = [&](Slot slot) {
+    const size_t yes = batch.open.at(slot).yes;
+    return yes < kQuorum && yes + awaited >= kQuorum;
+  };
+  while (batch.published <= batch.step.step && std::ranges::any_of(slots, is_undecided)) {
+    const std::optional<Answer<VoteReply>> answer = co_await answers.within(kQueueSlack / 2);
     if (answer) {
       --awaited;
-      if (answer->result) count_reply(*answer->result, proposal, tally);
-    } else if (tally.outbid || newest_config(proposal.block.run).id != config.id) {
+      if (answer->result) count_reply(*answer->result, batch, slots, tally);
+    } else if (tally.outbid || tally.too_far > 0 || newest_config(batch.step.run).id != config.id) {
       break;  // The missing answer may be a paused member's.
     }
   }
-  co_return tally;
+  const auto lacks_quorum = [&](Slot slot) { return batch.open.at(slot).yes < kQuorum; };
+  if (!std::ranges::any_of(slots, lacks_quorum)) co_return;
+  if (batch.published > batch.step.step) {
+    batch.settle_all(Decision{Kind::kPublished});
+  } else if (tally.too_far > 0) {
+    node_.count("too_far_ahead");
+    batch.settle_all(fail(Code::kUnavailable,
+                          "the run has too many open steps; `tidepool status` shows what the oldest lacks"));
+  }
 }
 
-void Proposer::count_reply(const VoteReply& reply, Proposal& proposal, Tally& tally) {
-  tally.published_steps = std::max(tally.published_steps, reply.published);
+void Proposer::count_reply(const VoteReply& reply, Batch& batch, const std::vector<Slot>& slots,
+                           Tally& tally) {
+  batch.published = std::max(batch.published, reply.published);
   members_view_ = std::max(members_view_, reply.view);
-  switch (reply.verdict) {
-    case Verdict::kYes:
-      ++tally.yes;
-      if (reply.vote && (!tally.highest || tally.highest->ballot < reply.vote->ballot))
-        tally.highest = reply.vote;
-      break;
-    case Verdict::kOutbid:
-      node_.count("ballot_outbid");
-      tally.outbid = true;
-      proposal.round = std::max(proposal.round, reply.promised_round + 1);
-      tally.cause.message = "another helper is proposing the same block";
-      break;
-    case Verdict::kSealed:
-      node_.count("member_sealed");
-      if (reply.newest && reply.newest->generation > newest_config(proposal.block.run).generation) {
-        node_.count("config_heard_from_member");
-        heard_[proposal.block.run] = *reply.newest;
-      }
-      tally.cause.message = "the run's ledger is being handed over";
-      break;
-    case Verdict::kPublished:
-      tally.published = true;
-      break;
-    case Verdict::kTooFarAhead:
-      node_.count("too_far_ahead");
-      tally.cause.message = "the run has too many open steps; `tidepool status` shows what the oldest lacks";
-      break;
+  if (reply.verdict == Verdict::kTooFarAhead) ++tally.too_far;
+  if (reply.verdict == Verdict::kSealed) {
+    node_.count("member_sealed");
+    if (reply.newest && reply.newest->generation > newest_config(batch.step.run).generation) {
+      node_.count("config_heard_from_member");
+      heard_[batch.step.run] = *reply.newest;
+    }
+    batch.cause.message = "the run's ledger is being handed over";
+  }
+  if (reply.verdict != Verdict::kYes) return;
+
+  if (!reply.outbid.empty()) {
+    node_.count("ballot_outbid");
+    tally.outbid = true;
+    batch.round = std::max(batch.round, reply.promised_round + 1);
+    batch.cause.message = "another helper is proposing the same block";
+  }
+  for (const Slot slot : slots)
+    batch.open.at(slot).yes += std::ranges::binary_search(reply.outbid, slot) ? 0 : 1;
+  for (const Vote& vote : reply.votes) {
+    const auto open = batch.open.find(vote.slot);
+    if (open == batch.open.end()) continue;
+    std::optional<Vote>& highest = open->second.highest;
+    if (!highest || highest->ballot < vote.ballot) highest = vote;
   }
 }
 

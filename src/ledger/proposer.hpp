@@ -1,10 +1,22 @@
-// The proposer of Paxos. Any helper plays it, for any block, so a paused member costs nothing.
+// The proposer of Paxos, for some blocks of one step at a time. Any helper plays it, so a paused member costs
+// nothing.
 #pragma once
 
 #include "ledger/messages.hpp"
 #include "node/node.hpp"
 
 namespace tp {
+
+// With `own` alone it runs phase 1, which can save nothing: kBound, unless another digest was committed
+// before, which is then driven to a decision. With `is_committed` it gives kChosen, perhaps with another
+// digest. With neither it decides a register that some member has a vote for.
+struct Proposal {
+  Slot slot = 0;
+  std::optional<Digest> own;
+  bool is_committed = false;
+  Holders holders;
+  std::optional<Binding> binding;  // Prepared, and not yet refused.
+};
 
 struct Decision {
   enum class Kind : uint8_t {
@@ -18,46 +30,51 @@ struct Decision {
   StepIndex published = 0;
 };
 
-// Its tasks retry through rival ballots and handovers until the deadline, and then fail with the last cause.
+using Decisions = std::vector<Result<Decision>>;
+
 class Proposer {
  public:
   explicit Proposer(Node& node) : node_(node) {}
 
-  // Phase 1 alone, which can save nothing. Gives kBound for `digest`, unless another was committed before:
-  // that one is then driven to a decision, and is kChosen.
-  Task<Result<Decision>> prepare(BlockName block, Digest digest, Instant deadline);
-  // Accepts a rank's commit. Gives kChosen, perhaps with another digest, or kPublished.
-  Task<Result<Decision>> commit(BlockName block, Binding binding, Holders holders, Instant deadline);
-  // Decides a register that some member has a vote for, with no value of its own.
+  // Each slot once. It retries through rival ballots and handovers until the deadline, and then gives
+  // kTimeout with the last cause. kUnavailable: the members say that the step is too far ahead.
+  Task<Decisions> propose(StepName step, std::vector<Proposal> proposals, Instant deadline);
   Task<Result<Decision>> finish(BlockName block, Instant deadline);
+
   // The newest that any member has had.
   [[nodiscard]] int64_t members_view() const { return members_view_; }
 
  private:
-  struct Proposal {
-    BlockName block;
-    std::optional<Digest> own;
-    bool may_accept_own = false;
-    Holders holders;
-    std::optional<Binding> binding;  // Prepared, and not yet refused.
-    uint64_t round = 1;
+  struct Open {
+    Proposal proposal;
+    size_t position = 0;
+    Holders holders;  // Of the digest in its binding.
+    size_t yes = 0;   // In the last poll.
+    std::optional<Vote> highest;
+  };
+  struct Batch {
+    StepName step;
     Instant deadline;
+    std::map<Slot, Open> open;
+    Decisions decisions;
+    uint64_t round = 1;
+    StepIndex published = 0;
+    Error cause{Code::kTimeout, "the run's ledger did not answer"};
+
+    void settle(Slot slot, Result<Decision> decision);
+    void settle_all(const Result<Decision>& decision);
   };
   struct Tally {
-    size_t yes = 0;
+    size_t too_far = 0;
     bool outbid = false;
-    bool published = false;
-    StepIndex published_steps = 0;
-    std::optional<Vote> highest;
-    Error cause{Code::kUnavailable, "the run's ledger did not answer"};
   };
 
-  Task<Result<Decision>> drive(Proposal proposal);
-  Task<Result<Decision>> try_once(Proposal& proposal, LedgerConfig config);
-  Task<Result<Decision>> look_up_closed(Proposal& proposal, uint64_t generation);
+  Task<> prepare(Batch& batch, LedgerConfig config);
+  Task<> accept(Batch& batch, LedgerConfig config);
+  Task<> look_up_closed(Batch& batch, uint64_t generation);
   template <class Request>
-  Task<Tally> poll(Proposal& proposal, const LedgerConfig& config, Request request);
-  void count_reply(const VoteReply& reply, Proposal& proposal, Tally& tally);
+  Task<> poll(Batch& batch, const LedgerConfig& config, Request request, const std::vector<Slot>& slots);
+  void count_reply(const VoteReply& reply, Batch& batch, const std::vector<Slot>& slots, Tally& tally);
   [[nodiscard]] LedgerConfig newest_config(const RunId& run);
 
   Node& node_;

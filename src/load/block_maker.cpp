@@ -15,14 +15,21 @@ ChunkSource computed_chunks(const FieldSource& field, const FieldKey& key) {
 // Without a period, ranks wait for the blocks being made.
 Lane lane_for(const Workload& workload) { return workload.period_s > 0 ? Lane::kAnalysis : Lane::kBulk; }
 
+Micros thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1'000'000 + time.tv_nsec / 1000;
+}
+
 }  // namespace
 
-BlockMaker::BlockMaker(const Workload& workload, const FieldSource& field, Workers& workers, bool hold)
-    : workload_(workload), field_(field), workers_(workers), hold_(hold) {}
+BlockMaker::BlockMaker(const Workload& workload, const FieldSource& field, Workers& workers, bool hold,
+                       Scoreboard& board)
+    : workload_(workload), field_(field), workers_(workers), hold_(hold), board_(board) {}
 
 void BlockMaker::make(const RankId& id, StepIndex step, const Inbox<MadeBlock>& made) {
   std::optional<FreshBuffer> held;
-  if (hold_) {
+  if (hold_ && workload_.encode == Encode::kHelper) {
     if (spare_.empty()) spare_.emplace_back(workload_.block_bytes());
     held = std::move(spare_.back());
     spare_.pop_back();
@@ -49,11 +56,24 @@ void BlockMaker::recycle(MadeBlock& made) {
 MadeBlock BlockMaker::build(const RankId& id, const FieldKey& key, std::optional<FreshBuffer> held) const {
   const Instant began = Instant::clock::now();
   const Box box = workload_.box_of(id);
-  if (held) field_.fill(key, box, held->bytes);
+  const Declaration declaration = workload_.declaration_of(id.simulation);
+  ChunkSource values = computed_chunks(field_, key);
+  const bool compresses = hold_ && workload_.encode != Encode::kHelper;
+  thread_local std::vector<std::byte> array;  // Lent, as a solver's is.
+  if (compresses) array.resize(workload_.block_bytes());
+  if (held || compresses) {
+    field_.fill(key, box, held ? held->bytes : array);
+    values = chunks_from(held ? held->buffer : Buffer::borrow(array));
+  }
+  const Micros filled = thread_cpu_time();
   Result<OutgoingBlock> block =
-      prepare_block(workload_.declaration_of(id.simulation), static_cast<int64_t>(key.step), 0, id.rank, box,
-                    {}, held ? chunks_from(held->buffer) : computed_chunks(field_, key));
-  invariant(block.has_value(), "a checked workload has only valid blocks");
+      prepare_block(declaration, static_cast<int64_t>(key.step), 0, id.rank, box, {}, values);
+  invariant(block && (!compresses || compress(declaration, *block)),
+            "a checked workload has only valid blocks");
+  if (compresses) {
+    block->values = computed_chunks(field_, key);
+    board_.compressing += thread_cpu_time() - filled;
+  }
   const Instant ready = Instant::clock::now();
   return {std::move(*block), std::move(held), ready, ready - began};
 }

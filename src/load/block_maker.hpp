@@ -2,7 +2,7 @@
 #pragma once
 
 #include "async/inbox.hpp"
-#include "load/workload.hpp"
+#include "load/scoreboard.hpp"
 
 namespace tp::load {
 
@@ -16,8 +16,10 @@ struct MadeBlock {
 // Use it only on the loop's thread. The workload and the field must outlive the workers.
 class BlockMaker {
  public:
-  // Unless it may `hold` values, each chunk is computed again whenever it is read.
-  BlockMaker(const Workload& workload, const FieldSource& field, Workers& workers, bool hold);
+  // If it may `hold` blocks, it keeps them as they will be sent: raw, or compressed. Otherwise each chunk is
+  // computed again whenever it is read.
+  BlockMaker(const Workload& workload, const FieldSource& field, Workers& workers, bool hold,
+             Scoreboard& board);
 
   // A block in its first variant. If the workload has a period, it is made at low priority.
   void make(const RankId& id, StepIndex step, const Inbox<MadeBlock>& made);
@@ -33,6 +35,7 @@ class BlockMaker {
   const FieldSource& field_;
   Workers& workers_;
   bool hold_;
+  Scoreboard& board_;
   std::vector<FreshBuffer> spare_;  // The first touch of fresh memory costs more than filling it.
 };
 

@@ -8,6 +8,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/poll.hpp"
+
 namespace tp::load {
 namespace {
 
@@ -31,6 +33,7 @@ Children::~Children() {
 }
 
 Result<> Children::start(const std::function<Result<>()>& work) {
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);  // For collect_orphans().
   const pid_t parent = ::getpid();
   const pid_t pid = ::fork();
   if (pid < 0) return fail(Code::kUnavailable, "cannot start a process: {}", std::strerror(errno));
@@ -54,6 +57,18 @@ Result<> Children::collect() {
     return true;
   });
   return result;
+}
+
+double collect_orphans(std::chrono::nanoseconds patience) {
+  double cpu_seconds = 0;
+  poll_until(patience, [&] {
+    rusage usage{};
+    pid_t pid = 0;
+    while ((pid = ::wait4(-1, nullptr, WNOHANG, &usage)) > 0)
+      cpu_seconds += seconds_of(usage.ru_utime) + seconds_of(usage.ru_stime);
+    return pid < 0;
+  });
+  return cpu_seconds;
 }
 
 }  // namespace tp::load

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <functional>
 #include <vector>
 
@@ -30,5 +31,9 @@ class Children {
   std::vector<pid_t> pids_;
   double cpu_seconds_ = 0;
 };
+
+// Waits for the processes that children have left behind, and gives the CPU seconds of those that end in
+// time.
+double collect_orphans(std::chrono::nanoseconds patience);
 
 }  // namespace tp::load

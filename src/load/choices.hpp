@@ -5,8 +5,8 @@
 #include <optional>
 #include <string_view>
 
-#include "client/session.hpp"
 #include "load/field/field.hpp"
+#include "sharing/rank_links.hpp"
 
 namespace tp::load {
 
@@ -15,6 +15,7 @@ constexpr auto choice_names(Dtype /*tag*/) { return std::array{"float32", "float
 constexpr auto choice_names(FieldKind /*tag*/) { return std::array{"turbulence", "fill", "noise"}; }
 constexpr auto choice_names(BoundKind /*tag*/) { return std::array{"lossless", "abs", "rel", "pointwise"}; }
 constexpr auto choice_names(CodecMode /*tag*/) { return std::array{"fast", "small"}; }
+constexpr auto choice_names(UplinkChoice /*tag*/) { return std::array{"shared", "private"}; }
 constexpr auto choice_names(Encode /*tag*/) { return std::array{"helper", "rank", "auto"}; }
 
 template <class Choice>

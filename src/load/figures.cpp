@@ -142,6 +142,8 @@ json figures_of(const LoadRecord& record) {
                   {"raw_gb_per_s", rate(raw_gb, time_sending(record))},
                   {"overall_gb_per_s", rate(raw_gb, end - record.start)},
                   {"ranks_cpu_s", record.ranks_cpu_s},
+                  {"compressing_cpu_s", record.compressing_cpu_s},
+                  {"uplinks_cpu_s", record.uplinks_cpu_s},
                   {"steps", steps}});
   return figures;
 }
@@ -159,6 +161,8 @@ std::string describe_figures(const json& figures) {
                      real("raw_gb_per_s"), real("overall_gb_per_s")) +
          fmt::format("Ranks         {:.2f} CPU-s, making the data included; none began over {:.3f} s late\n",
                      real("ranks_cpu_s"), real("latest_start_s")) +
+         fmt::format("              {:.2f} of them compressing ahead; shared uplinks took {:.2f} more\n",
+                     real("compressing_cpu_s"), real("uplinks_cpu_s")) +
          fmt::format("Publish lag   {}\n", describe_times(figures.at("publish_lag")));
 }
 

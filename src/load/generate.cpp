@@ -13,7 +13,9 @@ namespace {
 
 constexpr uint64_t kMaxDescriptors = 20'000;
 constexpr uint64_t kSpareDescriptors = 64;
-constexpr uint64_t kDescriptorsPerRank = 4;  // Three links, and one that replaces another.
+constexpr uint64_t kDescriptorsPerRank = 12;  // With a private uplink: two for each helper that it uses.
+constexpr size_t kRanksOnAMachine = 128;
+constexpr Duration kUplinksEndWithin = 2s;
 constexpr Duration kPoll = 10ms;
 constexpr Duration kProgressInterval = 2s;
 constexpr Micros kStartMargin = 100'000;  // For every process to learn the start time.
@@ -30,11 +32,29 @@ Result<uint32_t> process_count(uint64_t ranks, uint32_t wanted) {
   return std::min(ranks, std::max<uint64_t>(needed, wanted != 0 ? wanted : usable_cores()));
 }
 
-// A rank holds two blocks at most: the one that it sends, and the next.
+// A simulation's ranks share uplinks evenly, and no more of them than a real machine has.
+std::vector<PlacedRank> place_ranks(std::span<const RankId> ids) {
+  std::vector<PlacedRank> placed;
+  while (!ids.empty()) {
+    const auto ranks =
+        static_cast<size_t>(std::ranges::count(ids, ids.front().simulation, &RankId::simulation));
+    const size_t uplinks = (ranks + kRanksOnAMachine - 1) / kRanksOnAMachine;
+    const size_t each = (ranks + uplinks - 1) / uplinks;
+    for (size_t i = 0; i < ranks; ++i) placed.push_back({ids[i], ids[i / each * each]});
+    ids = ids.subspan(ranks);
+  }
+  return placed;
+}
+
+// A rank holds two blocks at most: the one that it sends, and the next. Compressed, most take under a
+// quarter.
 bool blocks_fit(const Workload& workload, uint64_t ranks, const GenerateOptions& options) {
   const double budget =
       options.memory_mb ? *options.memory_mb * 1e6 : static_cast<double>(physical_memory_bytes()) / 4;
-  return static_cast<double>(std::min(workload.steps, 2U) * ranks * workload.block_bytes()) <= budget;
+  const bool shrinks = workload.encode != Encode::kHelper && workload.kind != FieldKind::kNoise &&
+                       workload.bound != BoundKind::kLossless;
+  return static_cast<double>(std::min(workload.steps, 2U) * ranks * workload.block_bytes()) <=
+         (shrinks ? 4 : 1) * budget;
 }
 
 // The parent process's side of a run.
@@ -58,9 +78,11 @@ class Generator {
     if (!count) return fail(count.error());
     fmt::print(stderr, "Run {}: {} ranks in {} processes, {}\n", job_.workload.run, ids_.size(), *count,
                job_.hold_blocks ? "with blocks made ahead" : "with chunks made as they are sent");
-    for (uint32_t process = 0; process < *count; ++process) {
-      std::vector<RankId> share;
-      for (size_t i = process; i < ids_.size(); i += *count) share.push_back(ids_[i]);
+    const std::vector<PlacedRank> placed = place_ranks(ids_);
+    for (size_t process = 0; process < *count; ++process) {
+      const size_t first = process * placed.size() / *count;
+      const std::span share =
+          std::span(placed).subspan(first, (process + 1) * placed.size() / *count - first);
       if (auto started = children_.start([&] { return run_ranks(job_, share); }); !started) return started;
     }
     return {};
@@ -102,7 +124,11 @@ class Generator {
       generated.watch_problem = watcher_->last_problem();
       watcher_.reset();
     }
-    return job_.record.append(end_line(children_.cpu_seconds())).map([&] { return generated; });
+    const double uplinks_cpu_s = collect_orphans(kUplinksEndWithin);
+    return job_.record
+        .append(spent_line(uplinks_cpu_s, seconds_in(job_.board.compressing)) +
+                end_line(children_.cpu_seconds()))
+        .map([&] { return generated; });
   }
 
   void wait_for_steps(const Watcher& watcher) {
@@ -152,10 +178,11 @@ class Generator {
 
 }  // namespace
 
-Result<Generated> generate(Workload workload, const std::filesystem::path& pool_path,
+Result<Generated> generate(Workload workload, const std::filesystem::path& given_path,
                            const std::filesystem::path& record, const GenerateOptions& options) {
   if (auto valid = check_workload(workload); !valid) return fail(valid.error());
-  const Result<PoolFile> pool = read_pool_file(pool_path);
+  const std::filesystem::path pool_path = std::filesystem::absolute(given_path);
+  const Result<PoolFile> pool = read_pool_file(given_path);
   if (!pool) return fail(pool.error());
   const auto field = open_field(workload);
   if (!field) return fail(field.error());
@@ -172,7 +199,8 @@ Result<Generated> generate(Workload workload, const std::filesystem::path& pool_
                 .record = **file,
                 .board = **board,
                 .timeout = from_seconds(options.timeout_s),
-                .hold_blocks = blocks_fit(workload, ids.size(), options)};
+                .hold_blocks = blocks_fit(workload, ids.size(), options),
+                .uplink = options.uplink};
   return Generator(job, options, std::move(ids)).run();
 }
 

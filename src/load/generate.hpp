@@ -4,11 +4,13 @@
 #include <filesystem>
 
 #include "load/workload.hpp"
+#include "sharing/rank_links.hpp"
 
 namespace tp::load {
 
 struct GenerateOptions {
   Part part;
+  UplinkChoice uplink = UplinkChoice::kShared;
   uint32_t processes = 0;           // 0: one for each core, or more if descriptors need it.
   std::optional<double> memory_mb;  // For blocks that are made ahead. By default a quarter of the RAM.
   std::optional<double> start_at;   // Unix time. By default, as soon as every rank is ready.
@@ -25,7 +27,7 @@ struct Generated {
 
 // Writes the record, and shows progress on stderr. It forks, so call it before starting any thread. On
 // success the record is finished, even if blocks were not saved.
-Result<Generated> generate(Workload workload, const std::filesystem::path& pool_path,
+Result<Generated> generate(Workload workload, const std::filesystem::path& given_path,
                            const std::filesystem::path& record, const GenerateOptions& options);
 
 }  // namespace tp::load

@@ -16,11 +16,12 @@ auto sleep_until(Loop& loop, Instant when) { return sleep(loop, when - loop.now(
 
 }  // namespace
 
-Rank::Rank(RankContext& context, RankId id, std::unique_ptr<Network> network, SessionConfig config)
+Rank::Rank(RankContext& context, RankId id, RankLinks links, Seeds seeds)
     : context_(context),
       id_(id),
-      network_(std::move(network)),
-      session_(context.loop, *network_, std::move(config)),
+      links_(std::move(links)),
+      session_(context.loop, links_.to_helpers(),
+               {std::move(seeds), context.workload.encode, links_.shared()}),
       next_(context.loop) {}
 
 Task<Result<>> Rank::get_ready() {

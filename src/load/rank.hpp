@@ -1,4 +1,4 @@
-// One synthetic rank, with its own connections and its own view of the pool.
+// One synthetic rank, which sends as a user's does.
 #pragma once
 
 #include <set>
@@ -8,6 +8,7 @@
 #include "load/record_file.hpp"
 #include "load/scoreboard.hpp"
 #include "load/turnstile.hpp"
+#include "sharing/rank_links.hpp"
 
 namespace tp::load {
 
@@ -27,7 +28,7 @@ struct RankContext {
 
 class Rank {
  public:
-  Rank(RankContext& context, RankId id, std::unique_ptr<Network> network, SessionConfig config);
+  Rank(RankContext& context, RankId id, RankLinks links, Seeds seeds);
 
   // Makes the first block, and opens the run unless the rank starts cold or late.
   Task<Result<>> get_ready();
@@ -43,7 +44,7 @@ class Rank {
 
   RankContext& context_;
   RankId id_;
-  std::unique_ptr<Network> network_;
+  RankLinks links_;
   Session session_;
   std::optional<Session::RunHandle> run_;
   Inbox<MadeBlock> next_;

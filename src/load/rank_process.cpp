@@ -1,6 +1,7 @@
 #include "load/rank_process.hpp"
 
 #include <malloc.h>
+#include <unistd.h>
 
 #include "load/rank.hpp"
 #include "net/event_loop.hpp"
@@ -12,20 +13,24 @@ constexpr Duration kStartPoll = 10ms;
 constexpr Duration kWriteInterval = 100ms;
 constexpr Duration kSeedsLifetime = 500ms;
 
+std::optional<Sharing> sharing_of(const Job& job, const RankId& first) {
+  if (job.uplink == UplinkChoice::kPrivate) return std::nullopt;
+  const std::string delay = fmt::format("--view-delay={}", to_seconds(job.workload.view_delay_of(first)));
+  return Sharing{fmt::format("generate {} {} {}", ::getppid(), first.simulation, first.rank),
+                 {std::filesystem::read_symlink("/proc/self/exe"), "uplink", delay}};
+}
+
 class RankProcess {
  public:
-  RankProcess(const Job& job, std::span<const RankId> ids)
+  RankProcess(const Job& job, std::span<const PlacedRank> ranks)
       : job_(job),
-        ids_(ids),
-        maker_(job.workload, job.field, *workers_, job.hold_blocks),
+        placed_(ranks),
+        maker_(job.workload, job.field, *workers_, job.hold_blocks, job.board),
         context_{job.workload, job.clock, job.board, *loop_, maker_, job.timeout} {
-    for (const RankId& id : ids) {
-      SessionConfig config{.seeds = seeds_,
-                           .encode = job.workload.encode,
-                           .view_delay = job.workload.view_delay_of(id),
-                           .reload_seeds = [this](const auto& done) { done(newest_seeds()); }};
-      ranks_.push_back(std::make_unique<Rank>(context_, id, loop_->client_network(job.pool.credentials),
-                                              std::move(config)));
+    for (const auto& [id, first] : ranks) {
+      Seeds seeds{seeds_, [this](const auto& done) { done(newest_seeds()); }, job.workload.view_delay_of(id)};
+      RankLinks links(*loop_, *workers_, job.pool_path, job.pool, sharing_of(job, first));
+      ranks_.push_back(std::make_unique<Rank>(context_, id, std::move(links), std::move(seeds)));
     }
   }
   RankProcess(const RankProcess&) = delete;
@@ -70,8 +75,8 @@ class RankProcess {
   }
 
   [[nodiscard]] std::string describe(size_t i, const Error& error) const {
-    return fmt::format("{} rank {}: {}", to_string(job_.workload.run_of(ids_[i].simulation)), ids_[i].rank,
-                       error.message);
+    return fmt::format("{} rank {}: {}", to_string(job_.workload.run_of(placed_[i].id.simulation)),
+                       placed_[i].id.rank, error.message);
   }
 
   // Thousands of ranks may ask at once, so one reading of the pool file serves them all.
@@ -88,7 +93,7 @@ class RankProcess {
   }
 
   const Job& job_;
-  std::span<const RankId> ids_;
+  std::span<const PlacedRank> placed_;
   std::unique_ptr<EventLoop> loop_ = EventLoop::create();
   std::unique_ptr<Workers> workers_ = loop_->workers();
   BlockMaker maker_;
@@ -104,11 +109,11 @@ class RankProcess {
 
 }  // namespace
 
-Result<> run_ranks(const Job& job, std::span<const RankId> ids) {
+Result<> run_ranks(const Job& job, std::span<const PlacedRank> ranks) {
   // Chunks come and go by the thousand. Keep their memory, instead of faulting it in again each time.
   ::mallopt(M_MMAP_THRESHOLD, 32 << 20);
   ::mallopt(M_TRIM_THRESHOLD, 512 << 20);
-  return RankProcess(job, ids).run();
+  return RankProcess(job, ranks).run();
 }
 
 }  // namespace tp::load

@@ -4,6 +4,7 @@
 #include "load/record_file.hpp"
 #include "load/scoreboard.hpp"
 #include "pool/pool_file.hpp"
+#include "sharing/rank_links.hpp"
 
 namespace tp::load {
 
@@ -18,11 +19,17 @@ struct Job {
   RecordClock clock;
   Duration timeout{0};
   bool hold_blocks = false;
+  UplinkChoice uplink = UplinkChoice::kShared;
+};
+
+struct PlacedRank {
+  RankId id;
+  RankId first;  // Of those that share its uplink.
 };
 
 // Reports each rank ready on the scoreboard, waits for the start time there, and returns when every rank has
 // ended. A rank that gives up is reported on stderr and shows in the record. It fails only if a rank could
 // not get ready, or the record could not be written.
-Result<> run_ranks(const Job& job, std::span<const RankId> ids);
+Result<> run_ranks(const Job& job, std::span<const PlacedRank> ranks);
 
 }  // namespace tp::load

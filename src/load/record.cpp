@@ -97,6 +97,9 @@ void parse_line(Columns& columns, uint32_t part, LoadRecord& record) {
     record.sightings.push_back({columns.below(record.workload.simulations),
                                 columns.below(record.workload.steps), columns.number<Micros>(),
                                 parse_number<uint64_t>(columns.text(), 16)});
+  } else if (kind == "spent") {
+    record.uplinks_cpu_s += columns.number<double>();
+    record.compressing_cpu_s += columns.number<double>();
   } else if (kind == "start") {
     record.start = columns.number<Micros>();
   } else {
@@ -169,6 +172,10 @@ std::string attempt_line(const Attempt& attempt) {
 std::string sighting_line(const Sighting& sighting) {
   return fmt::format("visible\t{}\t{}\t{}\t{:016x}\n", sighting.simulation, sighting.step, sighting.time,
                      sighting.fingerprint);
+}
+
+std::string spent_line(double uplinks_cpu_s, double compressing_cpu_s) {
+  return fmt::format("spent\t{:.3f}\t{:.3f}\n", uplinks_cpu_s, compressing_cpu_s);
 }
 
 std::string end_line(double ranks_cpu_s) { return fmt::format("end\t{:.3f}\n", ranks_cpu_s); }

@@ -44,6 +44,8 @@ struct LoadRecord {
   std::vector<uint32_t> finished_parts;
   Micros start = 0;
   double ranks_cpu_s = 0;
+  double compressing_cpu_s = 0;  // The part of that for blocks that were compressed ahead.
+  double uplinks_cpu_s = 0;
   std::vector<Attempt> attempts;    // By simulation, step and rank, then in the order made.
   std::vector<Sighting> sightings;  // Those of one simulation are in the order seen.
 };
@@ -52,6 +54,7 @@ std::string header_line(const Workload& workload, const Part& part);
 std::string start_line(Micros start);
 std::string attempt_line(const Attempt& attempt);
 std::string sighting_line(const Sighting& sighting);
+std::string spent_line(double uplinks_cpu_s, double compressing_cpu_s);
 std::string end_line(double ranks_cpu_s);
 
 // Merges the records of some parts of one workload. kInvalid names the file, the line and the cause.

@@ -41,7 +41,7 @@ struct Workload {
   BoundKind bound = BoundKind::kAbsolute;
   double error = 1e-3;
   CodecMode codec = CodecMode::kFast;
-  Encode encode = Encode::kHelper;
+  Encode encode = Encode::kAuto;
   std::optional<double> features_above;
   bool pictures = false;
 

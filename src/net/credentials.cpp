@@ -18,6 +18,8 @@ Credentials derive_user_credentials(const Key& pool_key, const std::string& user
   return {user, net::authenticate(pool_key, net::Purpose::kUserKey, user)};
 }
 
+Key derive_seal_key(const Key& pool_key) { return net::authenticate(pool_key, net::Purpose::kSeals, {}); }
+
 std::string derive_pool_id(const Key& pool_key, std::string_view detail) {
   return key_to_hex(net::authenticate(pool_key, net::Purpose::kPoolId, detail));
 }

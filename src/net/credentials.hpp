@@ -17,6 +17,8 @@ struct Credentials {
 
 Key random_key();
 Credentials derive_user_credentials(const Key& pool_key, const std::string& user);
+// What helpers seal receipts and ballots with. No token reveals it.
+Key derive_seal_key(const Key& pool_key);
 // May be shown to anyone. `detail` tells apart pools that have one key.
 std::string derive_pool_id(const Key& pool_key, std::string_view detail);
 

@@ -7,7 +7,13 @@
 namespace tp::net {
 
 // Every use of a key has its own purpose, so a value shown for one is worthless for another.
-enum class Purpose : uint8_t { kUserKey = 1, kAcceptorProof = 2, kConnectorProof = 3, kPoolId = 4 };
+enum class Purpose : uint8_t {
+  kUserKey = 1,
+  kAcceptorProof = 2,
+  kConnectorProof = 3,
+  kPoolId = 4,
+  kSeals = 5
+};
 
 // HMAC-SHA-512-256 of the purpose's byte and then `message`.
 Key authenticate(const Key& key, Purpose purpose, std::string_view message);

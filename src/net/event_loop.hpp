@@ -33,6 +33,10 @@ class EventLoop : public Loop {
   // one.
   virtual Result<Listening> listen(const Address& address, const Key& pool_key) = 0;
 
+  // A network that accepts on a listening Unix socket, which it takes over, from this user's holders of
+  // `key`.
+  virtual Result<std::unique_ptr<Network>> accept_local(int socket, const Key& key) = 0;
+
   // Starts its few threads when they are first needed.
   virtual std::unique_ptr<Workers> workers() = 0;
 };

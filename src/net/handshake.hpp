@@ -7,7 +7,7 @@
 
 namespace tp::net {
 
-constexpr uint8_t kWireVersion = 1;
+constexpr uint8_t kWireVersion = 2;
 constexpr size_t kMaxUserNameBytes = 255;
 
 class Handshake {

@@ -1,5 +1,7 @@
 #include "net/link.hpp"
 
+#include "net/local_socket.hpp"
+
 namespace tp::net {
 namespace {
 
@@ -30,7 +32,10 @@ void Link::connect(const Address& address, const Credentials& credentials) {
     return abandon({Code::kDenied, fmt::format("a user's name has at most {} bytes", kMaxUserNameBytes)});
   }
   begin(Handshake::connecting(credentials, random_key()));
-  reactor_.resolver().resolve(address, step(&Link::resolved));
+  if (!is_local(address)) return reactor_.resolver().resolve(address, step(&Link::resolved));
+  Result<Socket> socket = Socket::adopt(reactor_, connect_local(address));
+  if (!socket) return abandon(socket.error());
+  socket_.emplace(std::move(*socket)).when_writable(step(&Link::connected));
 }
 
 void Link::accept(Socket socket, const Key& pool_key, bool admits_users) {
@@ -83,8 +88,9 @@ Result<> Link::shake_hands(ByteSpan& input) {
     return outcome;
   }
   if (opening_->handshake.done()) {
+    if (!peer_is_this_user(socket_->number())) return fail(Code::kDenied, "the socket is another user's");
     peer_ = opening_->handshake.principal();
-    peer_.machine = socket_->remote_machine();
+
     if (faces_user() && !opening_->admits_users) return fail(Code::kUnavailable, "too many connections");
     decoder_ = FrameDecoder(faces_user() ? kMaxUserFrameBytes : kMaxPoolFrameBytes);
     outbox_.append(std::move(opening_->held));

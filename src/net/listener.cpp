@@ -22,16 +22,19 @@ rlimit descriptor_limit() {
 
 }  // namespace
 
-Result<std::shared_ptr<Listener>> Listener::open(Reactor& reactor, const Address& address,
-                                                 Accepted accepted) {
-  raise_descriptor_limit();
+Result<Socket> Listener::bind(Reactor& reactor, const Address& address) {
   const Result<Endpoints> endpoints = Resolver::resolve_now(address);
   if (!endpoints) return fail(endpoints.error());
   // A name like localhost often has an IPv6 address too, on machines where that is switched off.
   const auto v4 = std::ranges::find_if(*endpoints, [](const Endpoint& one) { return one.address().is_v4(); });
   Result<Socket> socket = Socket::listen(reactor, v4 == endpoints->end() ? endpoints->front() : *v4);
   if (!socket) return fail(Code::kUnavailable, "cannot listen on {}: {}", address, socket.error().message);
-  auto listener = std::make_shared<Listener>(reactor, std::move(*socket), std::move(accepted));
+  return socket;
+}
+
+std::shared_ptr<Listener> Listener::open(Reactor& reactor, Socket socket, Accepted accepted) {
+  raise_descriptor_limit();
+  auto listener = std::make_shared<Listener>(reactor, std::move(socket), std::move(accepted));
   listener->socket_.when_readable(listener->next_batch());
   return listener;
 }

@@ -10,12 +10,13 @@ class Listener : public std::enable_shared_from_this<Listener> {
  public:
   using Accepted = std::function<void(Socket, bool admits_users)>;
 
-  // Raises the process's soft limit on descriptors to the hard one. Blocks to look up a host name.
-  static Result<std::shared_ptr<Listener>> open(Reactor& reactor, const Address& address, Accepted accepted);
+  // Blocks to look up a host name.
+  static Result<Socket> bind(Reactor& reactor, const Address& address);
+  // Raises the process's soft limit on descriptors to the hard one.
+  static std::shared_ptr<Listener> open(Reactor& reactor, Socket socket, Accepted accepted);
+
   Listener(Reactor& reactor, Socket socket, Accepted accepted)
       : reactor_(reactor), socket_(std::move(socket)), accepted_(std::move(accepted)) {}
-
-  uint16_t port() { return socket_.local_port(); }
 
  private:
   Reactor::Work next_batch();

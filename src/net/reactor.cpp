@@ -155,10 +155,16 @@ std::unique_ptr<Network> Reactor::client_network(const Credentials& credentials)
 }
 
 Result<EventLoop::Listening> Reactor::listen(const Address& address, const Key& pool_key) {
-  auto network = std::make_unique<TcpNetwork>(*this, Credentials{"", pool_key});
-  const Result<uint16_t> port = network->listen(address);
-  if (!port) return fail(port.error());
-  return Listening{std::move(network), *port};
+  return Listener::bind(*this, address).map([&](Socket socket) {
+    const uint16_t port = socket.local_port();
+    return Listening{std::make_unique<TcpNetwork>(*this, pool_key, std::move(socket)), port};
+  });
+}
+
+Result<std::unique_ptr<Network>> Reactor::accept_local(int socket, const Key& key) {
+  return Socket::adopt(*this, socket).map([&](Socket listening) -> std::unique_ptr<Network> {
+    return std::make_unique<TcpNetwork>(*this, key, std::move(listening));
+  });
 }
 
 std::unique_ptr<Workers> Reactor::workers() { return make_thread_workers(*this); }

@@ -124,13 +124,6 @@ size_t Socket::unsent_bytes() {
   return static_cast<size_t>(bytes);
 }
 
-uint64_t Socket::remote_machine() {
-  Endpoint endpoint;
-  auto size = static_cast<socklen_t>(endpoint.capacity());
-  if (::getpeername(number(), endpoint.data(), &size) != 0) return 0;
-  return std::hash<asio::ip::address>()(endpoint.address());
-}
-
 uint16_t Socket::local_port() {
   Endpoint endpoint;
   auto size = static_cast<socklen_t>(endpoint.capacity());

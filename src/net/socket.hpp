@@ -15,6 +15,8 @@ class Socket {
   // The connection is made, or has failed, once the socket is writable.
   static Result<Socket> connect(Reactor& reactor, const Endpoint& endpoint);
   static Result<Socket> listen(Reactor& reactor, const Endpoint& endpoint);
+  // Takes a descriptor over, or reports errno if it is negative.
+  static Result<Socket> adopt(Reactor& reactor, int number);
   // Nothing if no connection waits.
   Result<std::optional<Socket>> accept();
 
@@ -33,14 +35,11 @@ class Socket {
   Result<> connect_outcome();
   size_t unsent_bytes();
   uint16_t local_port();
-  // A hash of the peer's address without its port; 0 if the connection has gone.
-  uint64_t remote_machine();
   int number() { return watch_->number(); }
 
  private:
   Socket(Reactor& reactor, std::unique_ptr<Poller::Watch> watch)
       : reactor_(&reactor), watch_(std::move(watch)) {}
-  static Result<Socket> adopt(Reactor& reactor, int number);
   static Result<Socket> open(Reactor& reactor, const Endpoint& endpoint);
   void set_option(int level, int name, int value);
 

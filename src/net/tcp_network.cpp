@@ -6,14 +6,12 @@ TcpNetwork::~TcpNetwork() {
   for (const auto& [id, link] : std::exchange(links_, {})) link->close();
 }
 
-Result<uint16_t> TcpNetwork::listen(const Address& address) {
-  auto listener = Listener::open(reactor_, address, [this](Socket socket, bool admits_users) {
-    add_link().accept(std::move(socket), credentials_.key, admits_users);
-  });
-  if (!listener) return fail(listener.error());
-  listener_ = std::move(*listener);
-  return listener_->port();
-}
+TcpNetwork::TcpNetwork(Reactor& reactor, const Key& pool_key, Socket listening)
+    : reactor_(reactor),
+      credentials_{"", pool_key},
+      listener_(Listener::open(reactor, std::move(listening), [this](Socket socket, bool admits_users) {
+        add_link().accept(std::move(socket), credentials_.key, admits_users);
+      })) {}
 
 Link& TcpNetwork::add_link() {
   const auto link = std::make_shared<Link>(reactor_, static_cast<Network::Handler&>(*this));

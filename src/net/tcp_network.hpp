@@ -12,12 +12,11 @@ class TcpNetwork final : public Network, private Network::Handler {
  public:
   TcpNetwork(Reactor& reactor, Credentials credentials)
       : reactor_(reactor), credentials_(std::move(credentials)) {}
+  // One that also accepts.
+  TcpNetwork(Reactor& reactor, const Key& pool_key, Socket listening);
   TcpNetwork(const TcpNetwork&) = delete;
   TcpNetwork& operator=(const TcpNetwork&) = delete;
   ~TcpNetwork() override;
-
-  // Returns the port. The credentials must be the pool's.
-  Result<uint16_t> listen(const Address& address);
 
   void set_handler(Network::Handler* handler) override { handler_ = handler; }
   LinkId connect(const Address& address) override;

@@ -172,9 +172,9 @@ size_t Directory::ring_position(const Identity& helper) const {
 
 const View& Directory::view() const {
   if (!view_) {
-    std::vector<Address> addresses;
-    for (const HelperEntry* entry : ring()) addresses.push_back(entry->identity.address);
-    view_.emplace(view_version_, addresses);
+    view_ = View{view_version_, {}};
+    for (const HelperEntry* entry : ring())
+      view_->helpers.push_back(view_entry(entry->identity.address, entry->identity.domain));
   }
   return *view_;
 }
@@ -195,7 +195,7 @@ RunRef Directory::run(const RunId& id) const {
 
 Result<RunRef> Directory::run_for(const RunId& id, const Principal& who) const {
   RunRef entry = run(id);
-  if (!entry) return fail(Code::kUnavailable, "this helper has not heard of the run");
+  if (!entry) return fail(Code::kNotFound, "this helper has not heard of the run");
   return check_owner(id.name, entry->owner, who).map([&] { return entry; });
 }
 

@@ -48,7 +48,7 @@ class Directory {
   // How many blocks of one step of every open run fall to each helper.
   [[nodiscard]] uint64_t crowd() const;
   [[nodiscard]] RunRef run(const RunId& id) const;  // Null if unknown.
-  // The run, if `who` may write to it. kUnavailable if it is unknown, since this copy may lag.
+  // The run, if `who` may write to it. kNotFound if it is unknown, but this copy may lag.
   [[nodiscard]] Result<RunRef> run_for(const RunId& id, const Principal& who) const;
   // The same, and kClosed if it takes no more blocks.
   [[nodiscard]] Result<RunRef> writable_run(const RunId& id, const Principal& who) const;

@@ -1,13 +1,11 @@
 // What all the parts of a helper share.
 #pragma once
 
+#include "async/peers.hpp"
 #include "async/task.hpp"
 #include "format/ledger_snapshot.hpp"
 #include "node/directory.hpp"
-#include "node/pace.hpp"
-#include "node/peers.hpp"
 #include "node/traffic.hpp"
-#include "protocol/patience.hpp"
 #include "store/store.hpp"
 
 namespace tp {
@@ -77,12 +75,6 @@ class Node {
     rpc.serve<Message>(access, std::bind_front(method, part));
   }
 
-  // How late a peer's word may be, with the runs that are open now.
-  [[nodiscard]] Duration patience() const {
-    return usual_patience(directory.crowd(), directory.ring().size());
-  }
-  [[nodiscard]] bool in_crowd() const { return leisure_for(patience()) > 0ms; }
-
   // Counts an event, for metrics and for tests that a rare path was reached. `event` is a literal.
   void count(std::string_view event, uint64_t amount = 1) { counters[event] += amount; }
 
@@ -95,7 +87,6 @@ class Node {
   bool draining = false;
   std::map<std::string_view, uint64_t> counters;
   TrafficLog traffic;
-  Pace pace;
   std::function<void(Revision)> on_written;  // Hears of each of this helper's writes to a watched key.
 
  private:

@@ -7,6 +7,7 @@
 
 #include "node/step_clock.hpp"
 #include "protocol/admin.hpp"
+#include "protocol/send.hpp"
 
 namespace tp {
 
@@ -14,18 +15,31 @@ class TrafficLog {
  public:
   static uint64_t clock_ms(Instant time) { return to_ms(time.time_since_epoch()); }
 
-  // The block is `now` on two disks. `wait` ran from its rank's first attempt until the grant.
+  // A block's first copy has come. `wait` ran from its rank's first attempt until the grant.
   void staged(const RunId& run, StepIndex step, uint64_t raw_bytes, uint64_t encoded_bytes,
-              Instant first_tried, Duration wait, Instant now) {
-    RunTraffic& totals = touch(run);
-    if (step > totals.newest_step) totals.recent_wait_ms = 0;
-    totals.newest_step = std::max(totals.newest_step, step);
+              Instant first_tried, Duration wait) {
+    RunTraffic& totals = touch(run, step);
     ++totals.blocks;
     totals.raw_bytes += raw_bytes;
     totals.encoded_bytes += encoded_bytes;
     totals.wait_ms += std::chrono::round<std::chrono::milliseconds>(wait).count();
-    totals.recent_wait_ms = std::max<uint64_t>(totals.recent_wait_ms, to_ms(now - first_tried));
     totals.first_tried_ms += clock_ms(first_tried);
+  }
+
+  void saved(const RunId& run, StepIndex step, Duration stall) {
+    RunTraffic& totals = touch(run, step);
+    totals.recent_wait_ms = std::max<uint64_t>(totals.recent_wait_ms, to_ms(stall));
+  }
+
+  // Of what senders say, the longest wait counts, until it has not been confirmed for a while.
+  void held_up(const RunId& run, const Holdup& holdup, Instant now) {
+    constexpr size_t kLongestCause = 512;
+    RunTraffic& totals = touch(run);
+    Instant& heard = entries_.at(run).heard_of_holdup;
+    if (holdup.waited_ms < totals.blocked_ms && now - heard < kHoldupLasts) return;
+    totals.blocked_ms = holdup.waited_ms;
+    totals.blocked_by = holdup.cause.substr(0, kLongestCause);
+    heard = now;
   }
 
   void published(const RunId& run, StepIndex step, Duration lag) {
@@ -35,10 +49,16 @@ class TrafficLog {
     totals.recent_lag_ms = to_ms(lag);
   }
 
-  [[nodiscard]] std::vector<RunTraffic> totals() const {
+  [[nodiscard]] std::vector<RunTraffic> totals(Instant now) const {
     std::vector<RunTraffic> all;
     all.reserve(entries_.size());
-    for (const auto& [run, entry] : entries_) all.emplace_back(entry.totals).run = run;
+    for (const auto& [run, entry] : entries_) {
+      RunTraffic& totals = all.emplace_back(entry.totals);
+      totals.run = run;
+      if (now - entry.heard_of_holdup < kHoldupLasts) continue;
+      totals.blocked_ms = 0;
+      totals.blocked_by.clear();
+    }
     return all;
   }
 
@@ -56,10 +76,12 @@ class TrafficLog {
 
  private:
   static constexpr size_t kMostRuns = 256;
+  static constexpr Duration kHoldupLasts = 3s;
 
   struct Entry {
     RunTraffic totals;
     uint64_t touched = 0;
+    Instant heard_of_holdup;
   };
 
   RunTraffic& touch(const RunId& run) {
@@ -69,6 +91,13 @@ class TrafficLog {
       entries_.erase(
           std::ranges::min_element(entries_, {}, [](const auto& other) { return other.second.touched; }));
     return entry.totals;
+  }
+
+  RunTraffic& touch(const RunId& run, StepIndex step) {
+    RunTraffic& totals = touch(run);
+    if (step > totals.newest_step) totals.recent_wait_ms = 0;
+    totals.newest_step = std::max(totals.newest_step, step);
+    return totals;
   }
 
   std::map<RunId, Entry> entries_;

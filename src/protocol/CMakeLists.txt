@@ -1,1 +1,1 @@
-tidepool_module(protocol tp_async tp_format)
+tidepool_module(protocol tp_async tp_format PkgConfig::sodium)

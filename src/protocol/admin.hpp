@@ -82,9 +82,8 @@ struct RunTraffic {
   uint64_t blocks = 0;  // Staged here.
   uint64_t raw_bytes = 0;
   uint64_t encoded_bytes = 0;
-  uint64_t recent_wait_ms = 0;  // The longest that a block of the newest step here waited to be staged.
-  uint64_t recent_lag_ms =
-      0;  // From its last block until visible, for the last step that this helper published.
+  uint64_t recent_wait_ms = 0;  // The longest that a block of the newest step here took to be saved.
+  uint64_t recent_lag_ms = 0;   // From its last block until visible, for the last step published here.
   uint64_t steps_published = 0;
   uint64_t wait_ms = 0;         // From first attempt to grant, summed over the blocks.
   uint64_t first_tried_ms = 0;  // When those attempts began, by HelperReport::clock_ms. Also summed.

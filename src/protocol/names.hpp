@@ -69,6 +69,7 @@ struct Binding {
 
 // Who held a block's record when it was staged, the one that will pack it first. Only a hint.
 using Holders = std::vector<Incarnation>;
+constexpr size_t kCopies = 2;
 constexpr size_t kMaxHolders = 4;
 
 }  // namespace tp

@@ -1,4 +1,4 @@
-// What a rank and a helper say to each other. Types 1 to 31. docs/protocol.md tells the order.
+// What senders and helpers say to each other. Types 1 to 15. docs/protocol.md tells the order.
 #pragma once
 
 #include "async/rpc.hpp"
@@ -8,13 +8,35 @@
 
 namespace tp {
 
-// How often a helper tells a waiting caller that it is still at work.
-constexpr Duration kHeartbeat = 50ms;
+constexpr size_t kMaxBatchBlocks = 512;  // In one piece, prepare or commit.
 
 // For the fields that end in _ms.
 inline uint32_t as_ms(Duration time) {
   return static_cast<uint32_t>(std::clamp<int64_t>(to_ms(time), 0, UINT32_MAX));
 }
+
+// True if retrying cannot help. A denial may come from a stranger that has taken over a helper's address.
+inline bool is_final(const Error& error) { return error.permanent() && error.code != Code::kDenied; }
+
+// The error's message, naming the helper once.
+inline std::string blame(const Address& helper, const Error& error) {
+  return error.message.starts_with(helper) ? error.message : fmt::format("{}: {}", helper, error.message);
+}
+
+// What became of one block of a batch.
+template <class T>
+struct PerBlock {
+  T value{};
+  std::optional<Code> error;
+  std::string message;
+  MSGPACK_DEFINE(value, error, message)
+
+  static PerBlock of(Result<T> result) {
+    if (result) return {std::move(*result), {}, {}};
+    return {{}, result.error().code, std::move(result.error().message)};
+  }
+  [[nodiscard]] Result<T> result() const { return error ? Result<T>(fail(Error{*error, message})) : value; }
+};
 
 struct GetView {
   static constexpr uint16_t kType = 1;
@@ -22,171 +44,140 @@ struct GetView {
   MSGPACK_DEFINE()
 };
 
-struct Opened {
-  View view;
-  uint64_t first_group = 0;  // Follows the groups of earlier runs, so that runs share the pool evenly.
-  uint64_t crowd = 0;        // How many blocks of one step of every open run fall to each helper.
-  uint64_t new_blocks = 0;   // In one step of all the runs that were declared in the last minute.
-  MSGPACK_DEFINE(view, first_group, crowd, new_blocks)
-};
-
 struct Open {
   static constexpr uint16_t kType = 2;
-  using Reply = Opened;
+  using Reply = View;
   Declaration declaration;
   MSGPACK_DEFINE(declaration)
 };
 
-enum class Admission : uint8_t {
-  kGranted = 0,
-  kWait = 1,       // Others are ahead. Ask again.
-  kElsewhere = 2,  // This helper takes no such block now.
-  kMove = 3,       // Another helper has a shorter queue, or the block's neighbours.
+// The oldest block of a run that a sender has not saved, for the pool's metrics.
+struct Holdup {
+  uint32_t waited_ms = 0;
+  std::string cause;
+  MSGPACK_DEFINE(waited_ms, cause)
 };
 
-struct Staged {
-  std::optional<Binding> binding;  // Empty if the step is published already.
-  Holders holders;
-  MSGPACK_DEFINE(binding, holders)
-};
-
-struct OfferReply {
-  int64_t view = 0;
-  Admission admission = Admission::kWait;
-  uint32_t wait_ms = 0;  // kWait: until its turn, roughly.
-  std::string reason;
-  uint64_t transfer = 0;
-  std::vector<bool> has_chunk;   // kGranted: from an earlier attempt.
-  uint32_t held_ms = 0;          // How long the offer was queued.
-  Address move_to;               // kMove, and perhaps kElsewhere.
-  std::optional<Staged> staged;  // kGranted: the values came with the offer, and staging was quick.
-  bool stuck = false;            // kElsewhere: it has made no headway, which may hold for the others too.
-  uint32_t grace_ms = 0;         // As in WaitReport.
-  bool sound_first = false;      // kGranted: send at most one chunk until Sound has been answered with true.
-  bool takes_lead = false;       // A Sound may have a payload, and `more`. Older helpers know neither.
-  uint64_t machines = 0;         // Unless kGranted: that the pool is on.
-  MSGPACK_DEFINE(view, admission, wait_ms, reason, transfer, has_chunk, held_ms, move_to, staged, stuck,
-                 grace_ms, sound_first, takes_lead, machines)
-};
-
-// Why an offer stays queued.
-enum class Queued : uint8_t { kBehindOthers = 0, kDisksBehind = 1 };
-
-inline const char* describe(Queued why) {
-  return why == Queued::kDisksBehind ? "the helper's disks are behind" : "other blocks are ahead";
-}
-
-// The progress that a helper reports on a queued offer. Older ranks read only its lowest byte.
-struct WaitReport {
-  Queued why = Queued::kBehindOthers;
-  uint32_t grace_ms = 0;  // The helper may keep the block for so much longer, since others are busy too.
-
-  [[nodiscard]] uint64_t packed() const { return uint64_t{grace_ms} << 8U | static_cast<uint64_t>(why); }
-  static WaitReport unpacked(uint64_t progress) {
-    return {static_cast<Queued>(progress & 0xffU), static_cast<uint32_t>(progress >> 8U)};
-  }
-};
-
-// Raw values up to this size cost less to send than to ask about, so they are the offer's payload.
-constexpr size_t kMostOfferedBytes = size_t{16} << 10;
-
-constexpr Duration kLongestHold = 60s;  // That a helper queues an offer without answering it.
-
-struct Offer {
-  static constexpr uint16_t kType = 3;
-  using Reply = OfferReply;
-  BlockName block;
+// All but the values of a block that has yet to be compressed.
+struct RawBlock {
+  Slot slot = 0;
   Digest digest;
   Box box;
   StepLabel label;
   double value_range = 0;
-  bool encoded = false;      // The rank will compress.
-  uint32_t waited_ms = 0;    // Since its first attempt.
-  uint32_t hold_ms = 0;      // How long the helper may queue the offer before it answers.
-  uint32_t beat_ms = 0;      // How often it shows meanwhile that it lives. 0: never.
-  uint32_t patience_ms = 0;  // How long the rank bears with a helper that makes no headway.
-  Address left;              // A helper that has held this block up, and should not get its second copy.
-  uint64_t group = 0;
-  bool lost = false;       // Much of the rank's view is gone, so it asks to be sent to the group's helper.
-  bool can_sound = false;  // Older ranks cannot.
-  uint64_t machines = 0;   // That the rank's turn allows for. With far fewer, the offer is turned away.
-  MSGPACK_DEFINE(block, digest, box, label, value_range, encoded, waited_ms, hold_ms, beat_ms, patience_ms,
-                 left, group, lost, can_sound, machines)
+  MSGPACK_DEFINE(slot, digest, box, label, value_range)
 };
 
-// Tries the way that the block and its commit will take. It is answered once the helper has so many `chunks`:
-// with true if that was within `clear_ms` of the grant. Otherwise the grant is void, and the rank offers the
-// block again. The payloads of a grant's Sounds are its *lead*: the first bytes of the next chunk.
-struct Sound {
-  static constexpr uint16_t kType = 8;
-  using Reply = bool;
-  uint64_t transfer = 0;
-  uint32_t heartbeat_ms = 0;
-  uint64_t chunks = 0;
-  uint32_t clear_ms = 0;
-  bool more = false;  // If this one passes, a larger one follows.
-  MSGPACK_DEFINE(transfer, heartbeat_ms, chunks, clear_ms, more)
+// A helper's word that a block's record decodes, and is synced on its disk.
+struct Receipt {
+  Incarnation holder{};
+  uint64_t disk = 0;  // A hash of its id: two addresses or incarnations can be one helper.
+  uint64_t seal = 0;
+  MSGPACK_DEFINE(holder, disk, seal)
+};
+using Receipts = std::vector<Receipt>;  // The first is the packer's.
+
+struct PieceAnswer {
+  int64_t view = 0;
+  uint32_t not_now_ms = 0;  // Unless it is 0, the helper has taken nothing, and expects to be busy so long.
+  std::vector<PerBlock<Receipts>> blocks;
+  MSGPACK_DEFINE(view, not_now_ms, blocks)
 };
 
-// Sent on a grant, ahead of the chunks. Progress reports count the chunks received.
-struct AwaitStaged {
+// Asks a helper to hold a piece: some blocks of one step, as records or raw. A piece of up to kChunkBytes is
+// the payload. For a larger one, the first progress report is the credit, and each counts the bytes that have
+// arrived. The helper compresses raw blocks and places their second copy, so they get two receipts.
+// kNotFound: the helper does not know the run, which may need opening again.
+struct OfferPiece {
+  static constexpr uint16_t kType = 3;
+  using Reply = PieceAnswer;
+  uint64_t piece = 0;  // Random.
+  StepName step;
+  std::vector<uint64_t> records;  // Their sizes.
+  std::vector<RawBlock> raw;      // Instead of records.
+  uint32_t waited_ms = 0;         // Since a rank first sent one of them.
+  bool counts = false;            // In the run's traffic, as one copy of each block does.
+  bool from_helper = false;       // Its records are checked, and the sender's own credit may depend on them.
+  Holdup holdup;
+  MSGPACK_DEFINE(piece, step, records, raw, waited_ms, counts, from_helper, holdup)
+};
+
+// On the bulk link. The payload is the piece's next bytes.
+struct PiecePart {
   static constexpr uint16_t kType = 4;
-  using Reply = Staged;
-  uint64_t transfer = 0;
-  uint32_t heartbeat_ms = 0;
-  MSGPACK_DEFINE(transfer, heartbeat_ms)
+  uint64_t piece = 0;
+  uint64_t offset = 0;
+  MSGPACK_DEFINE(piece, offset)
 };
 
-// What the helper would have learned from the raw values of a chunk that the rank compressed.
-struct ChunkSummary {
-  Digest digest;
-  Stats stats;
-  uint64_t checksum = 0;  // Of the encoded bytes.
-  MSGPACK_DEFINE(digest, stats, checksum)
-};
-
-// The payload is the chunk: raw, or encoded if there is a summary.
-struct ChunkData {
+struct CancelPiece {
   static constexpr uint16_t kType = 5;
-  uint64_t transfer = 0;
-  uint32_t chunk = 0;
-  std::optional<ChunkSummary> summary;
-  uint64_t lead_bytes = 0;  // The payload lacks so many at its start, which came with Sounds.
-  MSGPACK_DEFINE(transfer, chunk, summary, lead_bytes)
+  uint64_t piece = 0;
+  MSGPACK_DEFINE(piece)
+};
+
+// Tells each holder of these records who the others are.
+struct Placed {
+  static constexpr uint16_t kType = 6;
+  StepName step;
+  std::vector<RecordKey> keys;
+  Holders holders;
+  MSGPACK_DEFINE(step, keys, holders)
+};
+
+// All that a commit needs, through any uplink and any helper.
+struct Staged {
+  std::optional<Binding> binding;  // Empty if the step is published already.
+  Holders holders;
+  uint64_t seal = 0;  // The proposer's, on all of this and the block's name.
+  MSGPACK_DEFINE(binding, holders, seal)
+};
+
+template <class T>
+struct BatchAnswer {
+  int64_t view = 0;
+  int64_t members_view = 0;  // Newer than `view` if the helper is behind.
+  std::vector<PerBlock<T>> blocks;
+  MSGPACK_DEFINE(view, members_view, blocks)
+};
+
+// Has a ballot bound to each block's digest, which saves nothing. Any helper takes it. kNotFound as above.
+struct PrepareBlocks {
+  static constexpr uint16_t kType = 7;
+  struct Block {
+    RecordKey key;
+    Receipts receipts;
+    MSGPACK_DEFINE(key, receipts)
+  };
+  using Outcome = Staged;
+  using Reply = BatchAnswer<Staged>;
+  StepName step;
+  std::vector<Block> blocks;  // Each slot once.
+  Holdup holdup;
+  MSGPACK_DEFINE(step, blocks, holdup)
 };
 
 struct Saved {
-  int64_t view = 0;
-  StepIndex published = 0;        // At least this many steps are.
-  uint64_t crowd = 0;             // As in Opened.
-  uint64_t helpers = 0;           // That share the crowd. The rank's own view may be old.
-  uint64_t machines = 0;          // That those are on. 0 for a small run.
-  std::optional<uint64_t> burst;  // How many blocks came at once with the run's last steps, if it knows.
-  int64_t members_view = 0;       // Newer than `view` if the helper is behind.
-  MSGPACK_DEFINE(view, published, crowd, helpers, machines, burst, members_view)
+  StepIndex published = 0;  // At least this many steps are.
+  MSGPACK_DEFINE(published)
 };
 
-// The only message that can save a block. Any helper takes it, any number of times. With no binding it only
-// compares the digest with the published step's.
-struct Commit {
-  static constexpr uint16_t kType = 6;
-  using Reply = Saved;
-  BlockName block;
-  Digest digest;
-  Staged staged;
-  bool again = false;             // `staged` is old, so only one of its holders may take the commit.
-  uint32_t age_ms = 0;            // Since the rank was first asked to send a block of this step.
-  std::optional<uint64_t> group;  // Older ranks give none.
-  MSGPACK_DEFINE(block, digest, staged, again, age_ms, group)
-};
-
-// A block has been held up at both addresses. The reply is true if one helper can be the cause.
-struct IsOneFault {
-  static constexpr uint16_t kType = 7;
-  using Reply = bool;
-  Address first;
-  Address second;
-  MSGPACK_DEFINE(first, second)
+// The only message that can save a block, and only a rank can cause it. Any helper takes it, any number of
+// times. With no binding it only compares the digest with the published step's.
+struct CommitBlocks {
+  static constexpr uint16_t kType = 8;
+  struct Block {
+    RecordKey key;
+    Staged staged;
+    uint32_t waited_ms = 0;  // Since its rank first sent it.
+    MSGPACK_DEFINE(key, staged, waited_ms)
+  };
+  using Outcome = Saved;
+  using Reply = BatchAnswer<Saved>;
+  StepName step;
+  std::vector<Block> blocks;  // Each slot once.
+  Holdup holdup;
+  MSGPACK_DEFINE(step, blocks, holdup)
 };
 
 }  // namespace tp

@@ -85,7 +85,7 @@ Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, co
                                               const FieldResult& field, const FieldSpec& pass) {
   Turns& turns = pass.plugins.empty() ? merges_ : plugin_merges_;
   const Turns::Turn turn = co_await turns.take();
-  const View pool = node_.directory.view();
+  const std::vector<ViewEntry> pool = node_.directory.view().helpers;
   const size_t helpers = std::clamp<size_t>(pool.size(), 1, kMostHelpers);
   std::vector<AnalysisShare> shares = share_out(declaration, manifest, field, helpers);
   for (AnalysisShare& share : shares) share.field = pass;
@@ -95,7 +95,8 @@ Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, co
   size_t next = 0;
   Scope mappers;
   for (size_t i = 0; i < helpers; ++i) {
-    mappers.spawn(map_in_turn(shares, next, pool.size() == 0 ? node_.self.address : pool.choice(first + i, 0),
+    mappers.spawn(map_in_turn(shares, next,
+                              pool.empty() ? node_.self.address : pool[(first + i) % pool.size()].address,
                               merger, done));
   }
   for (size_t awaited = helpers; awaited > 0; --awaited) {
@@ -126,9 +127,9 @@ Task<Result<std::string>> Analyst::map_somewhere(const AnalysisShare& share, Add
         co_await node_.rpc.ask(node_.peers.link(helper, Traffic::kAnalysis), request, kPatience);
     if (partial || tries == kMostTries) co_return partial;
     node_.count("analysis_share_moved");
-    const View& pool = node_.directory.view();
-    helper = tries + 1 == kMostTries || pool.size() == 0 ? node_.self.address
-                                                         : pool.choice(node_.loop.random() >> 1U, 0);
+    const std::vector<ViewEntry>& pool = node_.directory.view().helpers;
+    helper = tries + 1 == kMostTries || pool.empty() ? node_.self.address
+                                                     : pool[node_.loop.random() % pool.size()].address;
   }
 }
 

@@ -1,1 +1,1 @@
-tidepool_module(stage tp_hold)
+tidepool_module(stage tp_hold tp_place)

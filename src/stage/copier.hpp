@@ -1,40 +1,33 @@
-// Gets a record onto enough disks. Any helper will do, so a slow one is passed over.
+// Copies a helper's own records to other helpers, as an uplink would.
 #pragma once
 
-#include "hold/depot.hpp"
-#include "stage/messages.hpp"
+#include "node/node.hpp"
+#include "place/placer.hpp"
 
 namespace tp {
 
 class Copier {
  public:
-  Copier(Node& node, Depot& depot);
+  explicit Copier(Node& node);
 
-  // Syncs a new record on two disks: this helper's and a peer's, or two peers' if this one is slow or
-  // failing.
-  // The helper at `avoid` is asked last.
-  Task<Result<Holders>> stage(Record record, Address avoid);
-  // For DepotHooks::copy_elsewhere.
-  Task<Result<Holders>> spread(std::vector<Record> records, size_t copies, bool keeps);
+  // One more copy of records of one step, which this helper packs. As Placer::place().
+  Placer::Ticket copy(const std::vector<Record>& records, Instant since,
+                      std::function<void(PieceReceipts)> done, std::function<void()> on_headway);
+  // As DepotHooks::copy_elsewhere.
+  Task<Result<Holders>> copy_elsewhere(std::vector<Record> records, size_t copies, Holders besides,
+                                       bool keeps);
+
+  [[nodiscard]] bool is_behind() const { return placer_.waiting_bytes() > kLeastCredit; }
+
+  std::function<void()> on_room;  // Hears that is_behind() may have changed.
 
  private:
-  using Answers = Inbox<Answer<NoReply>>;
-
-  Task<Result<Holders>> replicate(std::vector<Record> records, size_t copies, bool write_here, Address avoid);
-  void announce(const Placed& placed);
-  void on_copy(const Copy& request, const Caller& caller, const Buffer& payload);
-  void note_answer(Incarnation partner, bool lagged);
-  [[nodiscard]] std::optional<Identity> next_peer(const std::vector<Identity>& tried, bool counts_here,
-                                                  const Address& avoid);
-  void send(const Identity& peer, const std::vector<uint64_t>& sizes, const Buffers& encoded,
-            const Answers& answers, size_t from);
+  Piece piece_of(std::span<const Record> records);
+  void refresh_view();
 
   Node& node_;
-  Depot& depot_;
-  std::map<Incarnation, Instant> shunned_until_;
-  std::map<Incarnation, Instant> slow_until_;  // These are still better than a helper in a domain in use.
-  Incarnation lagging_{};                      // With every answer since that time.
-  Instant lagging_since_;
+  Routes routes_;
+  Placer placer_;
 };
 
 }  // namespace tp

@@ -1,219 +1,229 @@
 #include "stage/intake.hpp"
 
-#include <spdlog/spdlog.h>
-
-#include "async/heartbeat.hpp"
-
 namespace tp {
-namespace {
 
-constexpr Duration kLogPeriod = 5s;
-constexpr Duration kLongWait = 1s;  // A rank that waits longer is about to be told that the pool is busy.
-constexpr Duration kLongestSetUp = 300ms;
-constexpr Duration kQuietMoment = 500ms;
-constexpr Duration kLongestTurns = 4500ms;
-constexpr Duration kJamSlack = 3s;  // In a jam a report may be lost a few times, and its rank should stay.
-constexpr size_t kMostWaiting = 20'000;
-constexpr size_t kMostWaitingWithValues = 2048;
-constexpr uint64_t kTypicalRatio = 4;
-constexpr size_t kLongestAddress = 512;  // A host name has at most 253 bytes.
-
-}  // namespace
-
-Intake::Intake(Node& node, const Depot& depot, Copier& copier, Proposer& proposer,
-               std::function<void(const RunId&)> wake_ledger)
+Intake::Intake(Node& node, Depot& depot, Copier& copier, const Seals& seals,
+               std::function<void(const RunId&)> wake_run)
     : node_(node),
       depot_(depot),
-      wake_ledger_(std::move(wake_ledger)),
-      jam_(node, [this] { gate_.pump(); }),
-      gate_(
-          node.loop,
-          [this] {
-            return has_enough_in_hand() || transfers_.disks_are_behind() || jam_.holds() || closing_;
-          },
-          [this] { return node_.directory.ring().size(); }),
-      balancer_(node, gate_,
-                [this] { return !node_.draining && !depot_.full() && !transfers_.disks_are_behind(); }),
-      rounds_(node, proposer, gate_, limit_, jam_),
-      transfers_(node, copier, rounds_, gate_, jam_, std::bind_front(&Intake::log_busy, this)),
-      logged_(node.loop.now() - kLogPeriod) {
+      copier_(copier),
+      seals_(seals),
+      wake_run_(std::move(wake_run)),
+      disk_(checksum(bytes_of(node.self.id))),
+      credit_(node.loop,
+              {std::bind_front(&Intake::on_granted, this), std::bind_front(&Intake::on_refused, this),
+               [this] { return !copier_.is_behind(); }}),
+      first_piece_(node.loop) {
+  copier_.on_room = [this] { credit_.pump(); };
   node_.serve(this, &Intake::on_offer, Access::kAnyKey);
+  node_.serve(this, &Intake::on_part, Access::kAnyKey);
+  node_.serve(this, &Intake::on_cancel, Access::kAnyKey);
+  node_.serve(this, &Intake::on_placed, Access::kAnyKey);
   node_.rpc.on_link_lost([this](LinkId link) {
-    gate_.forget_link(link);
-    transfers_.forget_link(link);
+    end_if([link](const Incoming& piece) { return piece.caller.link() == link; }, {});
   });
+  scope_.spawn(end_idle_pieces());
 }
 
-// If most of a large pool sent its ranks on at once, their new connections would drown the commits in flight
-// and the ledgers' handovers. So those get a quiet moment, and then the drainers take turns.
-Task<> Intake::close() {
-  const size_t before = node_.directory.ring().size();
-  if (before > kLargestSmallPool && node_.in_crowd()) {
-    closing_ = true;
-    co_await sleep(node_.loop, kQuietMoment);
-    const size_t leavers = before - std::min(before, node_.directory.ring().size());
-    const Duration turns = kLongestTurns * static_cast<int64_t>(leavers) / static_cast<int64_t>(before);
-    co_await sleep(node_.loop, random_part(node_.loop, turns));
-    closing_ = false;
+Result<std::shared_ptr<const Declaration>> Intake::screen(const OfferPiece& offer, const Principal& who) {
+  std::shared_ptr<const Declaration> declaration;
+  if (!offer.from_helper || !who.is_pool()) {
+    const Result<RunRef> run = node_.directory.writable_run(offer.step.run, who);
+    if (run ? (*run)->ledger.parked() : run.error().code == Code::kNotFound) wake_run_(offer.step.run);
+    if (!run) return fail(run.error());
+    node_.traffic.held_up(offer.step.run, offer.holdup, node_.loop.now());
+    declaration = {*run, &(*run)->declaration};
   }
-  gate_.turn_all_away();
-}
-
-bool Intake::has_enough_in_hand() {
-  const size_t in_hand = blocks_in_hand();
-  const Duration rest = waves_.rest(node_.loop.now(), in_hand, limit_);
-  if (rest > 0ms && !std::exchange(resting_, true)) scope_.spawn(pump_after(rest));
-  return rest > 0ms || in_hand >= (limit_.wave() > 0 ? limit_.wave() : limit_.blocks());
-}
-
-Task<> Intake::pump_after(Duration rest) {
-  co_await sleep(node_.loop, rest);
-  resting_ = false;
-  gate_.pump();
-}
-
-Queued Intake::why_offers_wait() const {
-  return transfers_.disks_are_behind() ? Queued::kDisksBehind : Queued::kBehindOthers;
-}
-
-Result<RunRef> Intake::screen(const Offer& offer, const Buffer& payload, const Principal& who) const {
-  Result<RunRef> run = node_.directory.writable_run(offer.block.run, who);
-  if (!run) return run;
-  const Result<> valid = (*run)->declaration.check_block(offer.block.step, offer.block.slot, offer.box);
-  if (!valid) return fail(valid.error());
-  if (!(offer.value_range >= 0)) return fail(Code::kInvalid, "the block's range is negative or NaN");
-  if (offer.left.size() > kLongestAddress)
-    return fail(Code::kInvalid, "the offer names an address of over {} bytes", kLongestAddress);
-  const uint64_t raw = (*run)->declaration.raw_bytes(offer.block.slot, offer.box);
-  if (!payload.empty() && payload.size() != raw)
-    return fail(Code::kInvalid, "the offer has {} bytes of values, and its box needs {}", payload.size(),
-                raw);
-  const bool is_small_run = (*run)->declaration.slot_count() < kLeastCrowdingRun;
-  if (refuses_all() || (node_.draining && is_small_run))
-    return fail(Code::kUnavailable, "the helper is draining");
+  if (node_.draining) return fail(Code::kUnavailable, "the helper is draining");
   if (depot_.full())
     return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
-  if (gate_.waiting() >= kMostWaiting) return fail(Code::kUnavailable, "too many offers are waiting");
-  return run;
+  return declaration;
 }
 
-// The best choice for an offer's group in this helper's view, if that is another helper.
-Address Intake::other_home(uint64_t group, const Address& left) const {
-  const View& view = node_.directory.view();
-  if (view.size() == 0) return {};
-  const Address home = view.choice(group, view.choice(group, 0) == left ? 1 : 0);
-  return home == node_.self.address ? Address() : home;
+void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffer& payload) {
+  caller.expedite_next();
+  if (id_of(offer.piece, caller)) return;
+  const auto run = screen(offer, caller.principal());
+  Result<Arrival> arrival =
+      run.and_then([&](const auto& declaration) { return Arrival::begin(declaration, offer); });
+  if (!arrival) node_.count("pieces_refused");
+  if (!arrival) return caller.refuse(arrival.error());
+  const bool is_whole = arrival->size() <= kChunkBytes;
+  if (payload.size() != (is_whole ? arrival->size() : 0))
+    return caller.refuse({Code::kInvalid, "the offer's payload is not its piece"});
+
+  const Instant now = node_.loop.now();
+  const uint64_t id = ids_[{offer.piece, caller.principal().user}] = ++last_id_;
+  Credit::Request request{.run = offer.step.run,
+                          .step = offer.step.step,
+                          .since = now - offer.waited_ms * 1ms,
+                          .bytes = arrival->size() + kMessageBytes,
+                          .is_raw = !offer.raw.empty(),
+                          .goes_first = !*run};
+  if (*run) request.step_bytes = (*run)->step_bytes() + 1.0 * kMessageBytes * (*run)->slot_count();
+  pieces_.emplace(id, Incoming{std::move(*arrival), caller, *run,
+                               is_whole ? std::optional(payload) : std::nullopt, request.since, now});
+  first_piece_.ring();
+  // Senders that are slow have more on its way than credit shows.
+  if (arriving_bytes_ > 2 * kMostHeldBytes) return on_refused(id, kMostLate);
+  credit_.ask(id, std::move(request));
 }
 
-void Intake::on_offer(const Offer& offer, const Caller& caller, const Buffer& payload) {
-  const Result<RunRef> screened = screen(offer, payload, caller.principal());
-  if (!screened && screened.error().permanent()) return caller.refuse(screened.error());
-  if (!screened) {
-    return turn_away(caller, {.admission = Admission::kElsewhere,
-                              .reason = screened.error().message,
-                              .move_to = node_.draining ? other_home(offer.group, offer.left) : Address()});
+void Intake::on_granted(uint64_t id) {
+  Incoming& piece = pieces_.at(id);
+  piece.granted = node_.loop.now();
+  if (piece.payload) return add_bytes(id, piece, *std::exchange(piece.payload, std::nullopt));
+  piece.caller.report_progress(0);
+}
+
+void Intake::on_refused(uint64_t id, Duration busy_for) {
+  node_.count("pieces_put_off");
+  pieces_.at(id).caller.reply(PieceAnswer{node_.directory.view_version(), as_ms(busy_for), {}});
+  forget(id);
+}
+
+std::optional<uint64_t> Intake::id_of(uint64_t number, const Caller& caller) const {
+  const auto found = ids_.find({number, caller.principal().user});
+  return found == ids_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void Intake::on_part(const PiecePart& part, const Caller& caller, const Buffer& payload) {
+  const std::optional<uint64_t> id = id_of(part.piece, caller);
+  if (!id) return;
+  Incoming& piece = pieces_.at(*id);
+  const uint64_t received = piece.arrival.received();
+  if (!piece.granted || part.offset < received || piece.arrival.is_complete()) return;
+  if (part.offset > received || payload.size() > piece.arrival.size() - received)
+    return end(*id, {Code::kUnavailable, "a part of the piece was lost"});
+  piece.caller.report_progress(received + payload.size());
+  add_bytes(*id, piece, payload);
+}
+
+void Intake::add_bytes(uint64_t id, Incoming& piece, Buffer bytes) {
+  piece.heard = node_.loop.now();
+  arriving_bytes_ += bytes.size();
+  piece.arrival.add(std::move(bytes));
+  if (!piece.arrival.is_complete()) return;
+  arriving_bytes_ -= piece.arrival.size();
+  credit_.note_arrived(id);
+  hold(id, piece);
+}
+
+void Intake::hold(uint64_t id, Incoming& piece) {
+  const OfferPiece& offer = piece.arrival.offer();
+  std::vector<Record> records;
+  for (Result<Record>& record : piece.arrival.take_records()) {
+    piece.blocks.push_back(record.map([](const Record& sound) {
+      return RecordKey{sound.header.slot, sound.header.digest};
+    }));
+    if (!record) node_.count("records_refused");
+    if (!record) continue;
+    const RecordHeader& header = records.emplace_back(std::move(*record)).header;
+    if (!offer.counts || !piece.run) continue;
+    node_.traffic.staged(offer.step.run, header.step, piece.run->raw_bytes(header.slot, header.box),
+                         header.body_size(), piece.first_tried, *piece.granted - piece.first_tried);
   }
-  if (const Address home = offer.lost ? other_home(offer.group, offer.left) : Address(); !home.empty()) {
-    return turn_away(caller,
-                     {.admission = Admission::kMove, .reason = "the pool has changed", .move_to = home});
+  if (records.empty() || offer.raw.empty()) {
+    piece.copied.emplace(records.size(), Receipts());
+  } else {
+    piece.copying = copier_.copy(
+        records, piece.first_tried,
+        [this, id](PieceReceipts receipts) {
+          pieces_.at(id).copied = std::move(receipts);
+          answer_if_done(id);
+        },
+        [this, &piece] {
+          piece.heard = node_.loop.now();
+          piece.caller.report_progress(piece.arrival.size());
+        });
   }
-  if (are_far_fewer(node_.directory.machines(), offer.machines))
-    return turn_away(caller, {.admission = Admission::kWait, .reason = "the pool has lost many machines"});
-  const RunRef& run = *screened;
-  if (run->ledger.parked()) {
-    wake_ledger_(run->declaration.id);
-    if (offer.waited_ms * 1ms > kLongWait) log_busy("a ledger waits for etcd, the store or helpers");
-    // After so long, it may be only this helper that has not heard of the new members.
-    const Admission admission =
-        offer.waited_ms * 1ms < kLongestSetUp ? Admission::kWait : Admission::kElsewhere;
-    return turn_away(caller,
-                     {.admission = admission, .wait_ms = 50, .reason = "the run's ledger is being set up"});
-  }
-  queue(run, offer, caller, payload);
+  const auto on_synced = [this, id](const Result<>& synced) {
+    if (!synced) node_.count("staging_failed");
+    if (!synced) end(id, {Code::kUnavailable, synced.error().message});
+    synced ? credit_.note_synced(id) : credit_.drop(id);
+    if (const auto waiting = pieces_.find(id); waiting != pieces_.end()) waiting->second.is_synced = true;
+    answer_if_done(id);
+  };
+  records.empty() ? on_synced({}) : depot_.hold(std::move(records), on_synced);
 }
 
-void Intake::queue(const RunRef& run, const Offer& offer, const Caller& caller, const Buffer& payload) {
-  const Declaration& declaration = run->declaration;
-  uint64_t bytes = declaration.raw_bytes(offer.block.slot, offer.box);
-  const bool keeps_values = payload.size() <= kMostOfferedBytes && gate_.waiting() < kMostWaitingWithValues;
-  const Buffer values = keeps_values ? payload : Buffer();
-  if (const std::optional<uint64_t> missing = transfers_.bytes_to_resume(offer)) {
-    node_.count("transfer_resumed");
-    if (*missing == 0) return transfers_.grant(run, offer, values, caller, std::nullopt, 0ms);
-    bytes = *missing;
+void Intake::answer_if_done(uint64_t id) {
+  const auto found = pieces_.find(id);
+  if (found == pieces_.end() || !found->second.is_synced || !found->second.copied) return;
+  const Incoming& piece = found->second;
+  const StepName& step = piece.arrival.offer().step;
+  PieceAnswer answer{.view = node_.directory.view_version()};
+  std::vector<RecordKey> copied_keys;
+  Holders holders{node_.self.incarnation};
+  auto copied = piece.copied->begin();
+  for (const Result<RecordKey>& key : piece.blocks) {
+    Result<Receipts> receipts = key.and_then([&](const RecordKey& /*sound*/) { return *copied++; });
+    if (receipts && !receipts->empty()) {
+      holders = {node_.self.incarnation, receipts->front().holder};
+      copied_keys.push_back(*key);
+    }
+    if (receipts)
+      receipts->insert(receipts->begin(), seals_.receipt(step, *key, node_.self.incarnation, disk_));
+    answer.blocks.push_back(PerBlock<Receipts>::of(std::move(receipts)));
   }
-  bytes = bytes / (offer.encoded ? kTypicalRatio : 1) + kBlockOverheadBytes;
-  const Instant came = node_.loop.now();
-  const Duration patience = offer.patience_ms * 1ms;
-  limit_.note_offer(came, bytes, node_.directory.helpers_on_host_of(node_.self.address),
-                    node_.directory.machines());
-  gate_.enter({caller.link(), caller.principal().machine, declaration.id,
-               declaration.step_bytes() + 1.0 * kBlockOverheadBytes * declaration.slot_count(),
-               offer.block.step, bytes, offer.waited_ms * 1ms,
-               std::min<Duration>(offer.hold_ms * 1ms, kLongestHold),
-               offer.beat_ms == 0 ? 0ms : std::max<Duration>(offer.beat_ms * 1ms, kHeartbeat),
-               [this, caller, patience, since = came - offer.waited_ms * 1ms](Duration pause) {
-                 if (transfers_.is_stuck(patience)) return false;
-                 report_wait(caller, since, pause);
-                 return true;
-               },
-               [this, run, offer, values, caller, came](const Gate::Permit& permit) {
-                 transfers_.grant(run, offer, values, caller, permit, node_.loop.now() - came);
-               },
-               [this, caller, came, patience, group = offer.group, left = offer.left](
-                   Duration wait, const Address& move_to) {
-                 on_turned_away(caller, wait, refuses_all() ? other_home(group, left) : move_to,
-                                node_.loop.now() - came, patience);
-               }});
-  if (gate_.waiting() > 0) balancer_.wake();
+  if (!copied_keys.empty()) depot_.placed(step, copied_keys, holders);
+  node_.count("pieces_held");
+  piece.caller.reply(answer);
+  forget(id);
 }
 
-void Intake::report_wait(const Caller& caller, Instant since, Duration pause) {
-  if (jam_.is_alone()) gate_.peers.note_own_delay(node_.loop.now());
-  if (jam_.is_shared() || closing_) {
-    gate_.peers.note_shared_hold(node_.loop.now());
-    pause += kJamSlack;
+void Intake::on_cancel(const CancelPiece& request, const Caller& caller) {
+  const std::optional<uint64_t> id = id_of(request.piece, caller);
+  if (id) node_.count("pieces_cancelled");
+  if (id) end(*id, {Code::kUnavailable, "the piece was cancelled"});
+}
+
+void Intake::on_placed(const Placed& notice, const Caller& caller) {
+  const bool may_write =
+      caller.principal().is_pool() || node_.directory.run_for(notice.step.run, caller.principal());
+  if (may_write && !notice.holders.empty() && notice.holders.size() <= kMaxHolders)
+    depot_.placed(notice.step, notice.keys, notice.holders);
+}
+
+void Intake::end(uint64_t id, const Error& why) {
+  const auto found = pieces_.find(id);
+  if (found == pieces_.end()) return;
+  found->second.caller.refuse(why);
+  forget(id);
+}
+
+// A piece that has reached the disk keeps its credit until it is synced.
+void Intake::forget(uint64_t id) {
+  const auto node = pieces_.extract(id);
+  const Incoming& piece = node.mapped();
+  ids_.erase({piece.arrival.offer().piece, piece.caller.principal().user});
+  if (!piece.blocks.empty()) return;
+  arriving_bytes_ -= piece.arrival.received();
+  credit_.drop(id);
+}
+
+// Newest first, so that none of them is granted the credit of another.
+void Intake::end_if(const std::function<bool(const Incoming&)>& is_over, const Error& why) {
+  std::vector<uint64_t> over;
+  for (const auto& [id, piece] : pieces_) {
+    if (is_over(piece)) over.push_back(id);
   }
-  caller.report_progress(WaitReport{why_offers_wait(), gate_.grace_ms(pause)}.packed(), pause);
-  if (node_.loop.now() - since > kLongWait) log_busy(describe(why_offers_wait()));
+  for (; !over.empty(); over.pop_back()) end(over.back(), why);
 }
 
-void Intake::on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held,
-                            Duration patience) {
-  OfferReply reply{.admission = move_to.empty() ? Admission::kWait : Admission::kMove,
-                   .wait_ms = static_cast<uint32_t>(to_ms(wait)),
-                   .reason = describe(why_offers_wait()),
-                   .held_ms = static_cast<uint32_t>(to_ms(held)),
-                   .move_to = move_to,
-                   .grace_ms = gate_.grace_ms()};
-  if (refuses_all()) {
-    reply.admission = Admission::kElsewhere;
-    reply.reason = "the helper is draining";
-  } else if (transfers_.is_stuck(patience)) {
-    reply.stuck = true;
-    reply.admission = Admission::kElsewhere;
-    reply.reason = "the helper cannot make copies";
+void Intake::close() {
+  end_if([](const Incoming& piece) { return !piece.copied; }, {Code::kUnavailable, "the helper is draining"});
+}
+
+Task<> Intake::end_idle_pieces() {
+  for (;;) {
+    if (pieces_.empty()) co_await first_piece_;
+    co_await sleep(node_.loop, kIdleTime);
+    // Short of memory, it waits less for a sender that has paused.
+    const Instant since = node_.loop.now() - (arriving_bytes_ > kMostHeldBytes ? kIdleTime : kLongestRest);
+    end_if([since](const Incoming& piece) { return piece.heard < since; },
+           {Code::kUnavailable, "the piece is overdue"});
   }
-  turn_away(caller, std::move(reply));
-}
-
-void Intake::turn_away(const Caller& caller, OfferReply reply) {
-  const bool refused = reply.admission == Admission::kElsewhere;
-  node_.count(refused                 ? "offers_sent_elsewhere"
-              : reply.move_to.empty() ? "offers_told_to_wait"
-                                      : "offers_moved");
-  if (refused || reply.wait_ms * 1ms > kLongWait) log_busy(reply.reason);
-  reply.view = node_.directory.view_version();
-  reply.machines = node_.directory.machines();
-  caller.reply(reply);
-}
-
-void Intake::log_busy(std::string_view reason) {
-  if (node_.loop.now() - logged_ < kLogPeriod) return;
-  logged_ = node_.loop.now();
-  spdlog::info("busy: {} ({} offers wait, {} ms of work at {:.0f} MB/s, {} blocks at once)", reason,
-               gate_.waiting(), to_ms(gate_.backlog_time()), gate_.window().bytes_per_second() / 1e6,
-               limit_.blocks());
 }
 
 }  // namespace tp

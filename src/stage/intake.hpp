@@ -1,68 +1,69 @@
-// Answers offers: a block is refused, sent to another helper, told to wait, or granted and left to Transfers.
+// A piece's way from its offer to its receipts. Nothing here can save a block.
 #pragma once
 
-#include "stage/balancer.hpp"
-#include "stage/transfers.hpp"
-#include "stage/waves.hpp"
+#include "hold/depot.hpp"
+#include "protocol/seals.hpp"
+#include "stage/arrival.hpp"
+#include "stage/copier.hpp"
+#include "stage/credit.hpp"
 
 namespace tp {
 
 class Intake {
  public:
-  // `wake_ledger` is called for a run whose ledger is parked.
-  Intake(Node& node, const Depot& depot, Copier& copier, Proposer& proposer,
-         std::function<void(const RunId&)> wake_ledger);
+  // `wake_run` is called for a run that is unknown here, or whose ledger is parked.
+  Intake(Node& node, Depot& depot, Copier& copier, const Seals& seals,
+         std::function<void(const RunId&)> wake_run);
 
-  // Forgets a block that is saved, so that sending it again makes a new record.
-  void forget(const BlockName& block, const Digest& digest) { transfers_.forget(block, digest); }
-  // Call it once node.draining is set. It grants nothing more, and ends once every offer has been sent away.
-  Task<> close();
-  // Commits count as work in hand, so that new grants never crowd them out.
-  void commit_began() {
-    ++commits_;
-    gate_.pump();
-  }
-  void commit_ended() {
-    --commits_;
-    gate_.pump();
-  }
-  // Call it before leaving. A transfer whose grant has expired could otherwise still be staged.
-  void end_transfers() { transfers_.end_all(); }
-  // True while a rank is sending, waiting for an answer, or likely to commit.
-  [[nodiscard]] bool busy() const { return blocks_in_hand() > 0 || transfers_.expect_commit(); }
-  [[nodiscard]] size_t block_limit() const { return limit_.blocks(); }
-  [[nodiscard]] const Gate& gate() const { return gate_; }
+  // Call it once node.draining is set. Only pieces that are being synced go on.
+  void close();
+  [[nodiscard]] bool has_pieces() const { return !pieces_.empty(); }
+  [[nodiscard]] const Credit& credit() const { return credit_; }
 
  private:
-  void on_offer(const Offer& offer, const Caller& caller, const Buffer& payload);
-  [[nodiscard]] Result<RunRef> screen(const Offer& offer, const Buffer& payload, const Principal& who) const;
-  [[nodiscard]] Address other_home(uint64_t group, const Address& left) const;
-  void queue(const RunRef& run, const Offer& offer, const Caller& caller, const Buffer& payload);
-  void turn_away(const Caller& caller, OfferReply reply);
-  void log_busy(std::string_view reason);
-  [[nodiscard]] bool refuses_all() const { return node_.draining && !closing_; }
-  bool has_enough_in_hand();
-  Task<> pump_after(Duration rest);
-  [[nodiscard]] Queued why_offers_wait() const;
-  void report_wait(const Caller& caller, Instant since, Duration pause);
-  void on_turned_away(const Caller& caller, Duration wait, const Address& move_to, Duration held,
-                      Duration patience);
-  [[nodiscard]] size_t blocks_in_hand() const { return transfers_.blocks_in_hand() + commits_; }
+  struct Incoming {
+    Arrival arrival;
+    Caller caller;
+    std::shared_ptr<const Declaration> run;
+    std::optional<Buffer> payload;  // That came with the offer, until it is granted.
+    Instant first_tried;
+    Instant heard;
+    std::optional<Instant> granted;
+    std::vector<Result<RecordKey>> blocks;  // Once it is complete.
+    bool is_synced = false;
+    Placer::Ticket copying;
+    std::optional<PieceReceipts> copied;
+  };
+
+  [[nodiscard]] Result<std::shared_ptr<const Declaration>> screen(const OfferPiece& offer,
+                                                                  const Principal& who);
+  void on_offer(const OfferPiece& offer, const Caller& caller, const Buffer& payload);
+  void on_part(const PiecePart& part, const Caller& caller, const Buffer& payload);
+  void on_cancel(const CancelPiece& request, const Caller& caller);
+  void on_placed(const Placed& notice, const Caller& caller);
+  void on_granted(uint64_t id);
+  void on_refused(uint64_t id, Duration busy_for);
+  void add_bytes(uint64_t id, Incoming& piece, Buffer bytes);
+  void hold(uint64_t id, Incoming& piece);
+  void answer_if_done(uint64_t id);
+  void end(uint64_t id, const Error& why);
+  void forget(uint64_t id);
+  void end_if(const std::function<bool(const Incoming&)>& is_over, const Error& why);
+  [[nodiscard]] std::optional<uint64_t> id_of(uint64_t number, const Caller& caller) const;
+  Task<> end_idle_pieces();
 
   Node& node_;
-  const Depot& depot_;
-  std::function<void(const RunId&)> wake_ledger_;
-  BlockLimit limit_;
-  Waves waves_;
-  bool resting_ = false;
-  bool closing_ = false;  // It is draining, and still lets offers wait.
-  JamWatch jam_;
-  Gate gate_;
-  Balancer balancer_;
-  PrepareRounds rounds_;
-  Transfers transfers_;
-  size_t commits_ = 0;
-  Instant logged_;
+  Depot& depot_;
+  Copier& copier_;
+  const Seals& seals_;
+  std::function<void(const RunId&)> wake_run_;
+  uint64_t disk_;
+  Credit credit_;
+  uint64_t last_id_ = 0;
+  std::map<uint64_t, Incoming> pieces_;
+  std::map<std::pair<uint64_t, std::string>, uint64_t> ids_;  // By the sender's number and user.
+  uint64_t arriving_bytes_ = 0;
+  Bell first_piece_;
   Scope scope_;
 };
 

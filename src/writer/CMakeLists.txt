@@ -1,2 +1,2 @@
 find_package(hwy REQUIRED)
-tidepool_module(writer tp_client tp_net tp_pool hwy::hwy)
+tidepool_module(writer tp_sharing hwy::hwy)

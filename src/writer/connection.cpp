@@ -4,16 +4,15 @@
 
 namespace tp {
 
-Connection::Connection(const std::filesystem::path& path, const PoolFile& pool, Encode encode)
-    : path_(std::filesystem::absolute(path)),
-      loop_(EventLoop::create()),
+Connection::Connection(const std::filesystem::path& path, const PoolFile& pool, Encode encode,
+                       const std::optional<Sharing>& sharing)
+    : loop_(EventLoop::create()),
       workers_(loop_->workers()),
-      network_(loop_->client_network(pool.credentials)),
-      session_(std::make_unique<Session>(
-          *loop_, *network_,
-          SessionConfig{.seeds = pool.seeds,
-                        .encode = encode,
-                        .reload_seeds = std::bind_front(&Connection::reload_seeds, this)})),
+      links_(std::in_place, *loop_, *workers_, std::filesystem::absolute(path), pool, sharing),
+      session_(
+          std::make_unique<Session>(*loop_, links_->to_helpers(),
+                                    SessionConfig{seeds_of(pool, std::filesystem::absolute(path), *workers_),
+                                                  encode, links_->shared()})),
       thread_(start_background_thread("tidepool-net", [this] { serve(); })) {}
 
 void Connection::open(Declaration declaration, Duration timeout, Done<Session::RunHandle> done) {
@@ -59,13 +58,6 @@ void Connection::call(std::function<void(Done<T>)> start, Done<T> done) {
   loop_->post([start = std::move(start), answer = std::move(answer)]() mutable { start(std::move(answer)); });
 }
 
-// Off the loop, since the file may be on a slow shared file system.
-void Connection::reload_seeds(std::function<void(std::vector<Address>)> done) {
-  const auto seeds = std::make_shared<std::vector<Address>>();
-  const auto read = [seeds, path = path_] { *seeds = read_pool_file(path).value_or(PoolFile{}).seeds; };
-  workers_->run(Lane::kControl, read, [seeds, done = std::move(done)] { done(*seeds); });
-}
-
 void Connection::serve() {
   Error why{Code::kClosed, "the connection was closed before the pool answered"};
   try {
@@ -75,7 +67,7 @@ void Connection::serve() {
   }
   // These go first: a caller that has its answer may free the values that they were reading.
   session_.reset();
-  network_.reset();
+  links_.reset();
   std::unique_lock lock(mutex_);
   stopped_ = why;
   const auto abandoned = std::exchange(unanswered_, {});

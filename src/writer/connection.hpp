@@ -6,9 +6,7 @@
 #include <optional>
 #include <thread>
 
-#include "client/session.hpp"
-#include "net/event_loop.hpp"
-#include "pool/pool_file.hpp"
+#include "sharing/rank_links.hpp"
 
 namespace tp {
 
@@ -18,7 +16,8 @@ class Connection {
   using Done = std::function<void(Result<T>)>;
 
   // `pool` is what `path` held. If no seed answers, the file is read again.
-  Connection(const std::filesystem::path& path, const PoolFile& pool, Encode encode);
+  Connection(const std::filesystem::path& path, const PoolFile& pool, Encode encode,
+             const std::optional<Sharing>& sharing);
   ~Connection() { stop(); }
 
   // As in Session, but `done` is always called, once: on the loop's thread, or with kClosed on the caller's
@@ -33,12 +32,10 @@ class Connection {
   template <class T>
   void call(std::function<void(Done<T>)> start, Done<T> done);
   void serve();
-  void reload_seeds(std::function<void(std::vector<Address>)> done);
 
-  const std::filesystem::path path_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Workers> workers_;
-  std::unique_ptr<Network> network_;
+  std::optional<RankLinks> links_;
   std::unique_ptr<Session> session_;
 
   std::mutex mutex_;

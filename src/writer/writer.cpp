@@ -23,7 +23,7 @@ Result<T> wait_for_answer(Start start) {
 Writer::Writer(const std::filesystem::path& path, const PoolFile& pool, const WriterOptions& options)
     : options_(options),
       slabs_(options.buffer_bytes),
-      connection_(path, pool, options.encode),
+      connection_(path, pool, options.encode, options.sharing),
       preparer_(start_background_thread("tidepool-put", [this] { prepare_copies(); })) {}
 
 Result<Writer::Run*> Writer::open(Declaration declaration) {

@@ -12,7 +12,8 @@
 namespace tp {
 
 struct WriterOptions {
-  Encode encode = Encode::kHelper;
+  Encode encode = Encode::kAuto;
+  std::optional<Sharing> sharing = Sharing{{}, uplink_beside_library()};
   size_t buffer_bytes = size_t{256} << 20;
   Duration open_timeout = 30s;
 };

@@ -50,12 +50,9 @@ TEST_F(RankHistory, SavedValuesStaySavedAndOthersConflict) {
 
 TEST_F(RankHistory, RejectedValuesConflictAndLeaveOthersInDoubt) {
   commit(first);
-  EXPECT_FALSE(history.is_in_doubt(other));
   history.note_rejected(first);
   ASSERT_FALSE(answer(first));
   EXPECT_EQ(answer(first).error().code, Code::kConflict);
-  EXPECT_FALSE(history.is_in_doubt(first));
-  EXPECT_TRUE(history.is_in_doubt(other));
   EXPECT_EQ(answer(other).value().outcome, Outcome::kInDoubt);
 }
 

@@ -42,23 +42,48 @@ TEST(Rules, AVoteIsChosenOnlyWhenTwoMembersHaveSyncedOneBallot) {
   EXPECT_EQ(highest.digest, (Digest{2, 2}));
 }
 
+constexpr std::array<Slot, 1> kFirstSlot{0};
+
+bool accepts(Acceptor& acceptor, const Vote& vote) {
+  const VoteReply reply = acceptor.accept(vote.step, {&vote, 1});
+  return reply.verdict == Verdict::kYes && reply.outbid.empty();
+}
+
 TEST(Acceptor, KeepsItsPromisesAndAnInstalledValue) {
   Acceptor acceptor(4);
   acceptor.load({.votes = {{0, 1, kDecided, {7, 7}}}});
-  EXPECT_EQ(acceptor.accept({0, 1, kHigh, {8, 8}}).verdict, Verdict::kOutbid);
-  EXPECT_EQ(acceptor.accept({0, 1, kHigh, {7, 7}}).verdict, Verdict::kYes);
-  EXPECT_EQ(acceptor.prepare(0, 0, kHigh).verdict, Verdict::kYes);
-  EXPECT_EQ(acceptor.accept({0, 0, kLow, {1, 1}}).verdict, Verdict::kOutbid);
+  EXPECT_FALSE(accepts(acceptor, {0, 1, kHigh, {8, 8}}));
+  EXPECT_TRUE(accepts(acceptor, {0, 1, kHigh, {7, 7}}));
+  EXPECT_EQ(acceptor.prepare(0, kFirstSlot, kHigh).verdict, Verdict::kYes);
+  EXPECT_FALSE(accepts(acceptor, {0, 0, kLow, {1, 1}}));
+}
+
+TEST(Acceptor, OneBallotTakesOneDigest) {
+  Acceptor acceptor(4);
+  EXPECT_TRUE(accepts(acceptor, {0, 0, kLow, {1, 1}}));
+  EXPECT_FALSE(accepts(acceptor, {0, 0, kLow, {2, 2}}));
+  EXPECT_TRUE(accepts(acceptor, {0, 0, kLow, {1, 1}}));
+}
+
+TEST(Acceptor, ASlotThatIsOutbidFailsAlone) {
+  Acceptor acceptor(4);
+  acceptor.prepare(0, kFirstSlot, kHigh);
+  const std::vector<Vote> votes{{0, 0, kLow, {1, 1}}, {0, 1, kLow, {2, 2}}};
+  const VoteReply reply = acceptor.accept(0, votes);
+  EXPECT_EQ(reply.outbid, std::vector<Slot>{0});
+  EXPECT_EQ(reply.promised_round, kHigh.round);
+  EXPECT_EQ(acceptor.vote_at(0, 0), nullptr);
+  EXPECT_NE(acceptor.vote_at(0, 1), nullptr);
 }
 
 TEST(Acceptor, ItsWindowFollowsTheOldestUnpublishedStep) {
   Acceptor acceptor(4);
-  EXPECT_EQ(acceptor.prepare(4, 0, kLow).verdict, Verdict::kTooFarAhead);
+  EXPECT_EQ(acceptor.prepare(4, kFirstSlot, kLow).verdict, Verdict::kTooFarAhead);
   acceptor.advance(1);
-  EXPECT_EQ(acceptor.prepare(4, 0, kLow).verdict, Verdict::kYes);
-  EXPECT_EQ(acceptor.prepare(0, 0, kLow).verdict, Verdict::kPublished);
+  EXPECT_EQ(acceptor.prepare(4, kFirstSlot, kLow).verdict, Verdict::kYes);
+  EXPECT_EQ(acceptor.prepare(0, kFirstSlot, kLow).verdict, Verdict::kPublished);
   acceptor.seal();
-  EXPECT_EQ(acceptor.prepare(1, 0, kLow).verdict, Verdict::kSealed);
+  EXPECT_EQ(acceptor.prepare(1, kFirstSlot, kLow).verdict, Verdict::kSealed);
 }
 
 }  // namespace

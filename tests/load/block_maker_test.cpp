@@ -30,7 +30,8 @@ class BlockMakerTest : public RealLoopTest {
   NicenessProbe field;
   Inbox<MadeBlock> made{*loop};
   std::unique_ptr<Workers> workers = loop->workers();
-  BlockMaker maker{workload, field, *workers, false};
+  Scoreboard board{};
+  BlockMaker maker{workload, field, *workers, false, board};
 };
 
 TEST_F(BlockMakerTest, ABlockThatIsDueLaterYieldsToTheLoop) {

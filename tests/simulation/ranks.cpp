@@ -17,8 +17,8 @@ void SimulatedRank::start() {
   scheduler_.trace("{} starts", site.name);
   Process& process = processes_.emplace_back(scheduler_, site);
   Endpoint& network = networks_.emplace_back(history_.world.fabric, process, Principal{"user"});
-  SessionConfig config{history_.cluster->seeds(), plan_.encode};
-  config.reload_seeds = [this, &process](const std::function<void(std::vector<Address>)>& reply) {
+  SessionConfig config{{history_.cluster->seeds()}, plan_.encode};
+  config.seeds.reload = [this, &process](const std::function<void(std::vector<Address>)>& reply) {
     process.post([this, reply] { reply(history_.cluster->seeds()); });
   };
   session_ = std::make_unique<Session>(process, network, std::move(config));

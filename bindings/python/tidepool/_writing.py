@@ -207,11 +207,11 @@ def _c_timeout(what: str, seconds: Optional[float]) -> float:
     return -1 if seconds is None else seconds
 
 
-def connect(path: Union[str, "os.PathLike[str]"], *, encode: str = "helper", buffer_bytes: int = 256 << 20,
+def connect(path: Union[str, "os.PathLike[str]"], *, encode: str = "auto", buffer_bytes: int = 256 << 20,
             open_timeout: Optional[float] = 30, exit_timeout: Optional[float] = 60) -> Pool:
     """Reads a pool file, or the pool.toml in a folder. It does not wait for the pool.
 
-    encode        who compresses: "helper", "rank", or "auto" (the rank, once it has been told to wait)
+    encode        who compresses: "rank", "helper", or "auto" (at present the rank)
     buffer_bytes  the most that unsaved puts may hold
     open_timeout  seconds that Pool.open() keeps trying
     exit_timeout  seconds that a pool which was never closed waits for its puts, before it names the unsaved

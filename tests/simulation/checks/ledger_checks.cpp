@@ -74,10 +74,14 @@ void LedgerChecks::decide(const BlockName& block, const Digest& digest) {
 
 void LedgerChecks::on_reply(const Site& from, const Frame& request, const Frame& reply) {
   if (request.type == Prepare::kType) {
-    if (deserialize<VoteReply>(reply.head.span())->verdict != Verdict::kYes) return;
+    const VoteReply answer = deserialize<VoteReply>(reply.head.span()).value();
+    if (answer.verdict != Verdict::kYes) return;
     const Prepare prepare = deserialize<Prepare>(request.head.span()).value();
-    Ballot& promised = conduct_[{from.name, prepare.to.config}].promised[{prepare.step, prepare.slot}];
-    promised = std::max(promised, prepare.ballot);
+    for (const Slot slot : prepare.slots) {
+      if (std::ranges::count(answer.outbid, slot) > 0) continue;
+      Ballot& promised = conduct_[{from.name, prepare.to.config}].promised[{prepare.step, slot}];
+      promised = std::max(promised, prepare.ballot);
+    }
   } else if (request.type == ReadLedger::kType) {
     const ReadLedger read = deserialize<ReadLedger>(request.head.span()).value();
     const LedgerState state = deserialize<LedgerState>(reply.head.span()).value();

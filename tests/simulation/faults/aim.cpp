@@ -5,7 +5,6 @@
 #include "protocol/send.hpp"
 #include "publish/analyst.hpp"
 #include "relay/messages.hpp"
-#include "stage/messages.hpp"
 
 namespace tp::sim {
 
@@ -15,13 +14,13 @@ Aim::Aim(Scene& scene) : scene_(scene) {
 
 Task<Host*> Aim::at_anyone(Duration patience, Host* only) {
   static constexpr std::array<Trigger, 19> kTriggers{{{Open::kType},
-                                                      {Offer::kType},
-                                                      {ChunkData::kType},
-                                                      {Commit::kType},
+                                                      {OfferPiece::kType},
+                                                      {PiecePart::kType},
+                                                      {CommitBlocks::kType},
                                                       {Prepare::kType},
                                                       {Accept::kType},
                                                       {Accept::kType, true},
-                                                      {Copy::kType},
+                                                      {PrepareBlocks::kType},
                                                       {Flush::kType},
                                                       {Flush::kType, true},
                                                       {Placed::kType},
@@ -62,9 +61,9 @@ Task<SimulatedRank*> Aim::at_rank(Duration patience) {
 
 void Aim::on_request(const Site& from, const Site* to, const Frame& request) {
   if (to == nullptr || &from == &scene_.desk) return;
-  if (request.type >= Commit::kType && request.type != GetChanges::kType)
+  if (request.type >= Placed::kType && request.type != GetChanges::kType)
     sent_to_[to->name].push_back(request);
-  const bool in_mid_send = request.type >= Offer::kType && request.type <= Commit::kType;
+  const bool in_mid_send = request.type >= OfferPiece::kType && request.type <= CommitBlocks::kType;
   if (in_mid_send && !rank_ambushes_.empty() && scene_.random.chance(0.3)) {
     rank_ambushes_.back().push(&from);
     rank_ambushes_.pop_back();

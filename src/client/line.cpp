@@ -1,0 +1,76 @@
+#include "client/line.hpp"
+
+namespace tp {
+
+Line::Line(Loop& loop, Network& pool, Seeds seeds, std::optional<SharedUplink> shared)
+    : loop_(loop), pool_(pool), seeds_(std::move(seeds)), shared_(std::move(shared)) {
+  if (!shared_) return;
+  shared_rpc_ = std::make_unique<Rpc>(loop_, *shared_->network);
+  listen_to(*shared_rpc_);
+}
+
+void Line::listen_to(Rpc& rpc) {
+  rpc.serve<Fetch>(Access::kAnyKey,
+                   [this](const Fetch& fetch, const Caller& /*caller*/) { on_fetch(fetch); });
+  rpc.serve<Beat>(Access::kAnyKey, [this](const Beat& beat, const Caller& /*caller*/) { on_beat(beat); });
+}
+
+// An uplink that worked and has died is started again at once. One that never answered is left for a while.
+bool Line::falls_back() {
+  if (shared_link_ != 0 && !shared_rpc_->is_open(shared_link_)) {
+    if (!has_answered_) private_until_ = loop_.now() + kMemory;
+    shared_link_ = 0;
+    is_first_link_ = false;
+  }
+  return shared_ && loop_.now() < private_until_;
+}
+
+Line::End Line::attach(const Declaration& run) {
+  const bool is_private = !shared_ || falls_back();
+  if (is_private && !private_) {
+    private_ = std::make_unique<Private>(loop_, pool_, seeds_);
+    listen_to(private_->rpc);
+  } else if (!is_private && shared_link_ == 0) {
+    shared_->start();
+    shared_link_ = shared_rpc_->open(shared_->address);
+    attached_.clear();
+    has_answered_ = false;
+  }
+  const End end = is_private ? End{&private_->rpc, private_->link} : End{shared_rpc_.get(), shared_link_};
+  if ((is_private ? private_->attached : attached_).insert(run.id).second)
+    end.rpc->tell(end.link, Attach{run});
+  return end;
+}
+
+void Line::detach(const RunId& run) {
+  attached_.erase(run);
+  if (private_) private_->attached.erase(run);
+}
+
+void Line::return_buffers() const {
+  if (shared_link_ != 0) shared_->network->copy_backlog(shared_link_);
+}
+
+std::shared_ptr<void> Line::watched_call() {
+  if (!std::exchange(watching_, true)) scope_.spawn(watch());
+  return calls_;
+}
+
+// It counts beats rather than time, so a rank that was itself held up does not blame the uplink.
+Task<> Line::watch() {
+  int silent = 0;
+  do {
+    const Instant looked = loop_.now();
+    const LinkId link = shared_link_;
+    co_await sleep(loop_, kBeat);
+    const bool is_silent = shared_rpc_->is_open(link) && shared_rpc_->silence(link) >= loop_.now() - looked;
+    silent = is_silent ? silent + 1 : 0;
+    const bool may_be_starting = is_first_link_ && !has_answered_;
+    if (silent < (may_be_starting ? 2 : 1) * kSilentBeats || calls_.use_count() == 1) continue;
+    has_answered_ = false;
+    shared_rpc_->close(link);
+  } while (calls_.use_count() > 1);
+  watching_ = false;
+}
+
+}  // namespace tp

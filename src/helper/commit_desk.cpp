@@ -1,0 +1,143 @@
+#include "helper/commit_desk.hpp"
+
+#include "protocol/tuning.hpp"
+#include "store/results.hpp"
+
+namespace tp {
+namespace {
+
+using Digests = std::map<Slot, Digest>;
+
+Result<Digests> published_digests(Store& store, const RunRef& run, StepIndex step) {
+  const Declaration& declaration = run->declaration;
+  const Result<std::optional<Manifest>> manifest = read_manifest(store, declaration, step);
+  if (!manifest)
+    return fail(Code::kUnavailable, "cannot read the published step: {}", manifest.error().message);
+  if (!*manifest)
+    return fail(Code::kConflict, "step {} was published and then deleted", declaration.step_number(step));
+  Digests digests;
+  for (const FieldResult& field : (*manifest)->fields) {
+    for (const StoredBlock& block : field.blocks) {
+      if (const Result<Slot> slot = declaration.slot_of(step, field.field, block.block))
+        digests[*slot] = block.digest;
+    }
+  }
+  return digests;
+}
+
+}  // namespace
+
+CommitDesk::CommitDesk(Node& node, Proposer& proposer, const Seals& seals,
+                       std::function<void(const RunId&)> wake_run)
+    : node_(node), proposer_(proposer), seals_(seals), wake_run_(std::move(wake_run)) {
+  node_.rpc.serve<PrepareBlocks>(Access::kAnyKey, [this](PrepareBlocks request, const Caller& caller) {
+    scope_.spawn(answer(std::move(request), caller));
+  });
+  node_.rpc.serve<CommitBlocks>(Access::kAnyKey, [this](CommitBlocks request, const Caller& caller) {
+    scope_.spawn(answer(std::move(request), caller));
+  });
+}
+
+template <class Request>
+Result<RunRef> CommitDesk::screen(const Request& request, const Principal& who) {
+  const RunId& id = request.step.run;
+  Result<RunRef> run = node_.directory.run_for(id, who);
+  if (run ? (*run)->ledger.parked() && !(*run)->closed : run.error().code == Code::kNotFound) wake_run_(id);
+  if (!run) return run;
+  if (request.blocks.size() > kMaxBatchBlocks)
+    return fail(Code::kInvalid, "a batch has at most {} blocks", kMaxBatchBlocks);
+  std::set<Slot> slots;
+  for (const auto& block : request.blocks) {
+    if (const Result<> valid = (*run)->declaration.check_block(request.step.step, block.key.slot, {}); !valid)
+      return fail(valid.error());
+    if (!slots.insert(block.key.slot).second) return fail(Code::kInvalid, "a batch names a block twice");
+  }
+  node_.traffic.held_up(id, request.holdup, node_.loop.now());
+  return run;
+}
+
+template <class Request>
+Task<> CommitDesk::answer(Request request, Caller caller) {
+  caller.expedite_next();
+  const Result<RunRef> run = screen(request, caller.principal());
+  if (!run) co_return caller.refuse(run.error());
+  Outcomes<Request> outcomes = co_await decide(request, *run);
+  // Another helper may do better.
+  const auto is_undecided = [](const auto& outcome) {
+    return !outcome && outcome.error().code == Code::kTimeout;
+  };
+  if (!outcomes.empty() && std::ranges::all_of(outcomes, is_undecided))
+    co_return caller.refuse({Code::kUnavailable, outcomes.front().error().message});
+  typename Request::Reply reply{node_.directory.view_version(), proposer_.members_view(), {}};
+  for (auto& outcome : outcomes)
+    reply.blocks.push_back(PerBlock<typename Request::Outcome>::of(std::move(outcome)));
+  caller.reply(reply);
+}
+
+Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks& request, RunRef run) {
+  const StepName& step = request.step;
+  std::vector<Proposal> proposals;
+  for (const PrepareBlocks::Block& block : request.blocks) {
+    if (std::optional<Holders> holders = seals_.holders_of(step, block.key, block.receipts))
+      proposals.push_back({block.key.slot, block.key.digest, false, std::move(*holders), {}});
+  }
+  const Decisions decisions =
+      co_await proposer_.propose(step, proposals, node_.loop.now() + kAnswerBy - kQueueSlack);
+
+  Outcomes<PrepareBlocks> outcomes;
+  size_t next = 0;
+  for (const PrepareBlocks::Block& block : request.blocks) {
+    Result<Staged>& outcome =
+        outcomes.emplace_back(fail(Code::kInvalid, "the receipts do not show two copies"));
+    if (next == proposals.size() || proposals[next].slot != block.key.slot) continue;
+    const Holders& holders = proposals[next].holders;
+    outcome = decisions[next++].and_then([&](const Decision& decision) -> Result<Staged> {
+      if (decision.kind == Decision::Kind::kPublished) return Staged();
+      if (decision.binding.digest != block.key.digest)
+        return fail(conflict_at(run->declaration, step.step, block.key.slot));
+      return seals_.staged(step, block.key.slot, decision.binding, holders);
+    });
+  }
+  co_return outcomes;
+}
+
+Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& request, RunRef run) {
+  const StepName& step = request.step;
+  const Instant came = node_.loop.now();
+  std::vector<Proposal> proposals;
+  for (const auto& [key, staged, waited_ms] : request.blocks) {
+    if (staged.binding && seals_.is_genuine(step, key, staged))
+      proposals.push_back({key.slot, key.digest, true, staged.holders, staged.binding});
+  }
+  const Decisions decisions = co_await proposer_.propose(step, proposals, came + kAnswerBy - kQueueSlack);
+
+  Outcomes<CommitBlocks> outcomes;
+  std::optional<Result<Digests>> published;
+  size_t next = 0;
+  for (const CommitBlocks::Block& block : request.blocks) {
+    const Slot slot = block.key.slot;
+    Result<Decision> decision = Decision{Decision::Kind::kPublished, {}, step.step + 1};
+    if (next < proposals.size() && proposals[next].slot == slot) {
+      decision = decisions[next++];
+    } else if (block.staged.binding) {
+      decision = fail(Code::kInvalid, "the commit does not match what was staged");
+    }
+    if (decision && decision->kind == Decision::Kind::kPublished) {
+      node_.count("commit_answered_from_manifest");
+      if (!published) published = co_await node_.in_store(Lane::kControl, published_digests, run, step.step);
+      if (!*published)
+        decision = fail(Error{published->error().permanent() ? published->error().code : Code::kTimeout,
+                              published->error().message});
+      if (decision) decision->binding.digest = (**published)[slot];
+    }
+    if (decision && decision->binding.digest != block.key.digest)
+      decision = fail(conflict_at(run->declaration, step.step, slot));
+    outcomes.push_back(decision.map([](const Decision& chosen) { return Saved{chosen.published}; }));
+    if (!decision) continue;
+    node_.count("commits_saved");
+    node_.traffic.saved(step.run, step.step, block.waited_ms * 1ms + node_.loop.now() - came);
+  }
+  co_return outcomes;
+}
+
+}  // namespace tp

@@ -1,0 +1,32 @@
+// Answers senders' prepares and commits. It proposes only what other helpers have sealed.
+#pragma once
+
+#include "ledger/proposer.hpp"
+#include "protocol/seals.hpp"
+
+namespace tp {
+
+class CommitDesk {
+ public:
+  // `wake_run` is called for a run that is unknown here, or whose ledger is parked.
+  CommitDesk(Node& node, Proposer& proposer, const Seals& seals, std::function<void(const RunId&)> wake_run);
+
+ private:
+  template <class Request>
+  using Outcomes = std::vector<Result<typename Request::Outcome>>;
+
+  template <class Request>
+  Task<> answer(Request request, Caller caller);
+  template <class Request>
+  [[nodiscard]] Result<RunRef> screen(const Request& request, const Principal& who);
+  Task<Outcomes<PrepareBlocks>> decide(const PrepareBlocks& request, RunRef run);
+  Task<Outcomes<CommitBlocks>> decide(const CommitBlocks& request, RunRef run);
+
+  Node& node_;
+  Proposer& proposer_;
+  const Seals& seals_;
+  std::function<void(const RunId&)> wake_run_;
+  Scope scope_;
+};
+
+}  // namespace tp

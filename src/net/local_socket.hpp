@@ -1,0 +1,17 @@
+// Abstract Unix sockets, whose addresses are "@name". They leave nothing behind, and have no permissions.
+#pragma once
+
+#include "env/address.hpp"
+
+namespace tp::net {
+
+inline bool is_local(std::string_view address) { return address.starts_with('@'); }
+
+// These give a non-blocking descriptor, or -1 with errno set. Listening fails if another has the name.
+int listen_local(const Address& address);
+int connect_local(const Address& address);
+
+// True unless it is a Unix socket whose peer is another user.
+bool peer_is_this_user(int socket);
+
+}  // namespace tp::net

@@ -1,0 +1,1 @@
+tidepool_module(place tp_protocol)

@@ -1,0 +1,76 @@
+#include "place/flight.hpp"
+
+namespace tp {
+
+Flight::Flight(const Buffers& bytes, Instant now)
+    : bytes_(bytes), size_(total_size(bytes)), began_(now), heard_(now) {
+  if (!goes_with_offer()) return;
+  sent_ = size_;
+  parts_.emplace_back(size_, now);
+}
+
+Buffers Flight::next_part(uint64_t room, Instant now) {
+  const uint64_t left = size_ - sent_;
+  if (!granted_ || left == 0 || (on_wire() > 0 && room < std::min(left, kChunkBytes))) return {};
+  // A part ends where a raw chunk is likely to, so that the helper need not copy it together.
+  uint64_t most = std::min(std::max(room, kChunkBytes), kPieceBytes - sent_ % kPieceBytes);
+  if (left <= most + kChunkBytes) most = left;  // So that no crumb is left over.
+  Buffers part;
+  for (uint64_t taken = 0; taken < most;) {
+    const Buffer& buffer = bytes_[buffer_];
+    const size_t size = std::min<uint64_t>(buffer.size() - offset_, most - taken);
+    part.push_back(buffer.slice(offset_, size));
+    taken += size;
+    offset_ += size;
+    if (offset_ < buffer.size()) continue;
+    ++buffer_;
+    offset_ = 0;
+  }
+  sent_ += total_size(part);
+  parts_.emplace_back(sent_, now);
+  return part;
+}
+
+std::optional<Flight::Delivery> Flight::note_arrived(uint64_t bytes, Instant now) {
+  bytes = std::min(bytes, sent_);
+  if (granted_ && bytes <= arrived_ && !has_arrived()) return std::nullopt;
+  longest_wait_ = longest_wait(now);
+  heard_ = now;
+  if (!granted_) granted_ = now;
+  std::optional<Delivery> delivery;
+  for (; !parts_.empty() && parts_.front().first <= bytes; parts_.pop_front()) {
+    const auto [end, left] = parts_.front();
+    if (!delivery) delivery.emplace();
+    delivery->bytes += end - std::exchange(arrived_, end) + (end == size_ ? kMessageBytes : 0);
+    delivery->latency = now - left;
+    on_its_way_ = now - *granted_;
+  }
+  return delivery;
+}
+
+// A large piece takes longer to check and sync.
+double Flight::allowance() const {
+  return has_arrived() ? 1 + static_cast<double>(size_) / static_cast<double>(kLongSyncBytes) : 1;
+}
+
+Instant Flight::due(Duration late_after) const {
+  return waits_since() + from_seconds(to_seconds(late_after) * allowance());
+}
+
+bool Flight::crawls(Duration late_after, Duration usual, Instant now) const {
+  if (!granted_ || has_arrived() || now - *granted_ < late_after) return false;
+  const double rest = *seconds_per_byte(now) * static_cast<double>(size_ - arrived_);
+  return rest > to_seconds(late_after + kLateFactor * usual);
+}
+
+Duration Flight::longest_wait(Instant now) const {
+  return std::max(longest_wait_, from_seconds(to_seconds(now - waits_since()) / allowance()));
+}
+
+std::optional<double> Flight::seconds_per_byte(Instant now) const {
+  if (goes_with_offer() || !granted_) return std::nullopt;
+  return to_seconds(has_arrived() ? on_its_way_ : now - *granted_) /
+         static_cast<double>(std::max(arrived_, kChunkBytes));
+}
+
+}  // namespace tp

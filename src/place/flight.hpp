@@ -1,0 +1,65 @@
+// One copy of a piece on its way to one helper: what has been sent, what has arrived, and whether it is
+// late. No I/O.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <utility>
+
+#include "base/buffer.hpp"
+#include "protocol/tuning.hpp"
+
+namespace tp {
+
+class Flight {
+ public:
+  // The piece's bytes must outlive it. A small piece goes with its offer, and so counts as sent.
+  Flight(const Buffers& bytes, Instant now);
+
+  [[nodiscard]] bool goes_with_offer() const { return size_ <= kChunkBytes; }
+  [[nodiscard]] uint64_t size() const { return size_; }
+  [[nodiscard]] uint64_t sent() const { return sent_; }
+  [[nodiscard]] uint64_t on_wire() const { return sent_ - arrived_; }
+  [[nodiscard]] uint64_t owed() const { return has_arrived() ? 0 : size_ - arrived_ + kMessageBytes; }
+  [[nodiscard]] bool has_arrived() const { return granted_ && arrived_ == size_; }
+
+  // The bytes to send now, if the window has so much room. Each copy may have one chunk on the wire whatever
+  // the room, so that a slow helper cannot starve the others.
+  Buffers next_part(uint64_t room, Instant now);
+
+  struct Delivery {
+    uint64_t bytes = 0;
+    Duration latency{0};
+  };
+  // The helper has granted credit, and has so many bytes.
+  std::optional<Delivery> note_arrived(uint64_t bytes, Instant now);
+
+  // When the helper is late with the credit, the oldest part or the receipt.
+  [[nodiscard]] Instant due(Duration late_after) const;
+  // True if it makes headway, but the rest would take too long. Others take `usual` for as many bytes.
+  [[nodiscard]] bool crawls(Duration late_after, Duration usual, Instant now) const;
+  // The longest of those waits, up to now.
+  [[nodiscard]] Duration longest_wait(Instant now) const;
+  [[nodiscard]] Duration wait_for_credit(Instant now) const { return granted_.value_or(now) - began_; }
+  // Nothing for a piece that is too small to tell.
+  [[nodiscard]] std::optional<double> seconds_per_byte(Instant now) const;
+
+ private:
+  [[nodiscard]] Instant waits_since() const { return parts_.empty() ? heard_ : parts_.front().second; }
+  [[nodiscard]] double allowance() const;
+
+  const Buffers& bytes_;
+  uint64_t size_;
+  uint64_t sent_ = 0;
+  uint64_t arrived_ = 0;
+  size_t buffer_ = 0;  // With the next byte to send, which is at `offset_`.
+  size_t offset_ = 0;
+  std::deque<std::pair<uint64_t, Instant>> parts_;  // On the wire: where each ends, and when it left.
+  Instant began_;
+  Instant heard_;
+  std::optional<Instant> granted_;
+  Duration on_its_way_{0};  // From the grant until the last bytes that arrived.
+  Duration longest_wait_{0};
+};
+
+}  // namespace tp

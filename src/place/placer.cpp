@@ -1,0 +1,308 @@
+#include "place/placer.hpp"
+
+#include "async/inbox.hpp"
+
+namespace tp {
+
+Placer::Placer(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Hooks hooks)
+    : loop_(loop),
+      rpc_(rpc),
+      peers_(peers),
+      routes_(routes),
+      hooks_(std::move(hooks)),
+      last_copy_(loop.random() >> 1U) {}
+
+Placer::~Placer() {
+  loop_.cancel(wake_timer_);
+  for (const auto& [number, copy] : copies_) loop_.cancel(copy.timer);
+}
+
+Placer::Ticket Placer::place(Piece piece, std::function<void(PieceReceipts)> done,
+                             std::function<void()> on_headway) {
+  const uint64_t serial = ++last_job_;
+  Job& job = jobs_[serial] = {serial, std::move(piece), 0, std::move(done), std::move(on_headway)};
+  held_bytes_ += job.size = total_size(job.piece.bytes);
+  job.receipts.resize(job.piece.keys.size());
+  start_copies();
+  return {nullptr, [this, serial](void* /*nothing*/) { drop(serial); }};
+}
+
+// Two copies may always be under way, so that one slow helper never has the whole window.
+bool Placer::has_room() {
+  uint64_t owed = 0;
+  size_t under_way = 0;
+  for (const auto& [number, copy] : copies_) {
+    owed += copy.flight.owed();
+    under_way += copy.flight.has_arrived() ? 0 : 1;
+  }
+  return under_way < kCopies || owed < window();
+}
+
+bool Placer::wants(const RunId& run) {
+  const auto waits = [&](const auto& item) {
+    return item.second.lacks_a_copy() && item.second.piece.run.id == run;
+  };
+  return has_room() && std::ranges::none_of(jobs_, waits);
+}
+
+uint64_t Placer::waiting_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [serial, job] : jobs_) bytes += job.lacks_a_copy() ? job.size : 0;
+  return bytes;
+}
+
+std::string Placer::trouble(const RunId& run) const {
+  for (const auto& [serial, job] : jobs_) {
+    if (job.piece.run.id == run && !job.trouble.empty()) return job.trouble;
+  }
+  return {};
+}
+
+void Placer::wake_at(Instant when) {
+  if (when >= wakes_at_) return;
+  loop_.cancel(wake_timer_);
+  wakes_at_ = when;
+  wake_timer_ = loop_.at(when, [this] {
+    wakes_at_ = Instant::max();
+    pump();
+  });
+}
+
+void Placer::pump() {
+  send_parts();
+  start_copies();
+  hooks_.on_room();
+}
+
+void Placer::start_copies() {
+  for (auto& [serial, job] : jobs_) {
+    while (job.lacks_a_copy() && job.not_before <= loop_.now() && has_room()) start_copy(job);
+    if (job.lacks_a_copy() && job.not_before > loop_.now()) wake_at(job.not_before);
+  }
+}
+
+void Placer::start_copy(Job& job) {
+  Piece& piece = job.piece;
+  const Instant now = loop_.now();
+  const size_t width = std::min<uint64_t>(kCopies + 1 + piece.bytes_behind / kPieceBytes, kMostUsed);
+  const std::optional<ViewEntry> to = routes_.for_copy(piece.run, width, piece.taken, now);
+  if (!to) return note_failure(job, "the pool has no other helper for a second copy");
+  piece.taken.push_back(*to);
+  ++job.in_flight;
+  routes_.note_begun(to->address, job.size + kMessageBytes);
+
+  const uint64_t number = ++last_copy_;
+  const bool counts = !piece.from_helper && !std::exchange(job.counted, true);
+  Copy& copy =
+      copies_.emplace(number, Copy{job, to->address, peers_.link(to->address), 0, counts, {piece.bytes, now}})
+          .first->second;
+  const bool whole = copy.flight.goes_with_offer();
+  if (!whole) copy.bulk = peers_.link(copy.to, Traffic::kBulk);
+  const OfferPiece offer{number,
+                         {piece.run.id, piece.step},
+                         piece.records,
+                         piece.raw,
+                         as_ms(now - piece.since),
+                         counts,
+                         piece.from_helper,
+                         hooks_.holdup(piece.run.id)};
+  rpc_.call(
+      copy.control, offer,
+      {kLongestRest, whole ? piece.bytes : Buffers(), std::bind_front(&Placer::on_progress, this, number)},
+      std::bind_front(&Placer::on_answer, this, number));
+  watch(number, copy);
+}
+
+void Placer::send_parts() {
+  uint64_t on_wire = 0;
+  for (const auto& [number, copy] : copies_) on_wire += copy.flight.on_wire();
+  const uint64_t limit = window();
+  for (auto& [number, copy] : copies_) {
+    for (;;) {
+      const PiecePart part{number, copy.flight.sent()};
+      Buffers bytes = copy.flight.next_part(limit - std::min(limit, on_wire), loop_.now());
+      if (bytes.empty()) break;
+      on_wire += total_size(bytes);
+      rpc_.tell(copy.bulk, part, std::move(bytes));
+    }
+  }
+}
+
+void Placer::on_progress(uint64_t number, uint64_t bytes) {
+  const auto found = copies_.find(number);
+  if (found == copies_.end()) return;
+  Copy& copy = found->second;
+  const Instant now = loop_.now();
+  if (const auto delivery = copy.flight.note_arrived(bytes, now))
+    window_.note_delivered(now, delivery->bytes, delivery->latency);
+  if (bytes == 0) routes_.note_busy(copy.to, now + copy.flight.wait_for_credit(now) - kRetryPause);
+  if (copy.job.on_headway) copy.job.on_headway();
+  pump();
+}
+
+void Placer::on_answer(uint64_t number, Result<PieceAnswer> answer) {
+  const auto copy = copies_.find(number);
+  if (copy == copies_.end()) return;
+  Job& job = copy->second.job;
+  if (answer) hooks_.on_view(answer->view, copy->second.to);
+  if (answer && answer->not_now_ms > 0) {
+    put_off(copy, answer->not_now_ms * 1ms, "the helpers are busy with other blocks");
+  } else if (answer) {
+    take_receipts(copy, *answer);
+  } else if (answer.error().code == Code::kNotFound) {
+    hooks_.on_unknown_run(job.piece.run.id);
+    put_off(copy, kQueueSlack, answer.error().message);
+  } else if (is_final(answer.error())) {
+    finish(job, PieceReceipts(job.receipts.size(), fail(answer.error())));
+  } else {
+    give_up(copy, answer.error());
+  }
+  pump();
+}
+
+void Placer::take_receipts(Copies::iterator copy, const PieceAnswer& answer) {
+  Job& job = copy->second.job;
+  if (answer.blocks.size() != job.receipts.size())
+    return give_up(copy, {Code::kCorrupt, "its answer is malformed"});
+  std::optional<uint64_t> disk;
+  for (const PerBlock<Receipts>& block : answer.blocks) {
+    const Result<Receipts> receipts = block.result();
+    if (!receipts && !is_final(receipts.error())) return give_up(copy, receipts.error());
+    if (receipts && !receipts->empty()) disk = receipts->front().disk;
+  }
+  if (disk && std::ranges::count(job.disks, *disk) > 0)
+    return give_up(copy, {Code::kUnavailable, "it has the first copy, from another address"});
+  if (disk) job.disks.push_back(*disk);
+  for (size_t i = 0; i < job.receipts.size(); ++i) {
+    const Result<Receipts> more = answer.blocks[i].result();
+    Result<Receipts>& all = job.receipts[i];
+    if (!more) all = more;
+    if (all) all->insert(all->end(), more->begin(), more->end());
+  }
+
+  const Instant now = loop_.now();
+  if (const auto delivery = copy->second.flight.note_arrived(job.size, now))
+    window_.note_delivered(now, delivery->bytes, delivery->latency);
+  note_speed(copy->second);
+  routes_.note_well(copy->second.to);
+  job.holders.push_back(copy->second.to);
+  end_copy(copy, true);
+  if (job.holders.size() < job.piece.copies) return;
+
+  Placed notice{{job.piece.run.id, job.piece.step}, job.piece.keys, {}};
+  if (job.piece.packer) notice.holders.push_back(*job.piece.packer);
+  const auto good = std::ranges::find_if(job.receipts, [](const auto& block) { return block.has_value(); });
+  if (good != job.receipts.end() && job.piece.raw.empty()) {
+    for (const Receipt& receipt : **good) notice.holders.push_back(receipt.holder);
+    for (const Address& holder : job.holders) rpc_.tell(peers_.link(holder), notice);
+  }
+  finish(job, std::move(job.receipts));
+}
+
+// One busy helper means trying another. Two are no single fault, so the run waits for the first to be free.
+void Placer::put_off(Copies::iterator copy, Duration busy_for, std::string reason) {
+  Job& job = copy->second.job;
+  const Instant free = loop_.now() + jittered(loop_, std::min(busy_for, kMostLate));
+  routes_.note_busy(copy->second.to, free);
+  end_copy(copy, false);
+  job.trouble = std::move(reason);
+  if (job.first_refusal_ends) job.not_before = std::min(free, *job.first_refusal_ends);
+  job.first_refusal_ends = job.first_refusal_ends ? std::nullopt : std::optional(free);
+}
+
+void Placer::give_up(Copies::iterator copy, const Error& why) {
+  Job& job = copy->second.job;
+  routes_.note_failed(copy->second.to, loop_.now());
+  std::string reason = blame(copy->second.to, why);
+  end_copy(copy, false);
+  note_failure(job, std::move(reason));
+}
+
+void Placer::note_failure(Job& job, std::string reason) {
+  job.trouble = std::move(reason);
+  job.not_before = loop_.now() + pause_after(++job.failures);
+  hooks_.on_failure();
+}
+
+void Placer::note_speed(const Copy& copy) {
+  const Instant now = loop_.now();
+  routes_.note_wait(Routes::Wait::kBytes, copy.to, copy.flight.longest_wait(now), now);
+  if (const std::optional<double> pace = copy.flight.seconds_per_byte(now))
+    routes_.note_pace(copy.to, *pace, now);
+}
+
+// A piece that has been late twice gets twice as long each time, so it gets through however slow the link.
+Duration Placer::late_after(const Copy& copy) const {
+  Duration limit = routes_.late_after(Routes::Wait::kBytes, copy.to, loop_.now());
+  for (uint32_t hedge = 1; hedge < copy.job.hedges && 2 * limit < kLongestRest; ++hedge) limit *= 2;
+  return limit;
+}
+
+void Placer::watch(uint64_t number, Copy& copy) {
+  const Instant when =
+      std::clamp(copy.flight.due(late_after(copy)), loop_.now() + kQueueSlack / 2, loop_.now() + kLeastLate);
+  copy.timer = loop_.at(when, [this, number, when] { check(number, when); });
+}
+
+void Placer::check(uint64_t number, Instant meant_for) {
+  const auto found = copies_.find(number);
+  Copy& copy = found->second;
+  Job& job = copy.job;
+  const Instant now = loop_.now();
+  const Duration limit = late_after(copy);
+  const bool is_late = now >= copy.flight.due(limit) ||
+                       copy.flight.crawls(limit, routes_.usual_time(job.size, copy.to, now), now);
+  // A process that has itself been held up may not even have sent what it waits for.
+  if (!is_late || (now - meant_for > kQueueSlack / 2 && !std::exchange(copy.excused, true)))
+    return watch(number, copy);
+
+  note_speed(copy);
+  // TCP would take many seconds to notice that a cut has healed.
+  if (rpc_.is_open(copy.control) && rpc_.silence(copy.control) >= limit) peers_.reset(copy.control);
+  recall(number, copy);
+  if (job.hedges++ == 0 && job.on_headway) job.on_headway();
+  give_up(found, {Code::kTimeout, fmt::format("it was over {} ms late", to_ms(limit))});
+  job.not_before = now;
+  pump();
+}
+
+// Closing the bulk link is the only way to take back bytes that have not arrived. The helper's other copies
+// lose theirs too, and are late in their turn.
+void Placer::recall(uint64_t number, const Copy& copy) {
+  rpc_.tell(copy.control, CancelPiece{number});
+  if (copy.bulk != 0 && copy.flight.on_wire() > 0) peers_.reset(copy.bulk);
+}
+
+void Placer::end_copy(Copies::iterator copy, bool holds) {
+  Job& job = copy->second.job;
+  const Address& to = copy->second.to;
+  loop_.cancel(copy->second.timer);
+  routes_.note_ended(to, job.size + kMessageBytes);
+  --job.in_flight;
+  if (!holds) std::erase_if(job.piece.taken, [&](const ViewEntry& helper) { return helper.address == to; });
+  if (!holds && copy->second.counts) job.counted = false;
+  copies_.erase(copy);
+}
+
+void Placer::finish(Job& job, PieceReceipts receipts) {
+  const std::function<void(PieceReceipts)> done = std::move(job.done);
+  drop(job.serial);
+  done(std::move(receipts));
+}
+
+void Placer::drop(uint64_t serial) {
+  const auto job = jobs_.find(serial);
+  if (job == jobs_.end()) return;
+  for (auto next = copies_.begin(); next != copies_.end();) {
+    const auto copy = next++;
+    if (&copy->second.job != &job->second) continue;
+    rpc_.tell(copy->second.control, CancelPiece{copy->first});
+    end_copy(copy, false);
+    wake_at(loop_.now());
+  }
+  if (job->second.lacks_a_copy()) wake_at(loop_.now());
+  held_bytes_ -= job->second.size;
+  jobs_.erase(job);
+}
+
+}  // namespace tp

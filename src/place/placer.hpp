@@ -1,0 +1,129 @@
+// Gets pieces onto enough helpers' disks: for an uplink, and for a helper that has compressed blocks or lost
+// a partner. A copy is bound to a helper only when the window has room for it, and goes to another if it is
+// late.
+#pragma once
+
+#include "async/peers.hpp"
+#include "place/flight.hpp"
+#include "place/routes.hpp"
+#include "protocol/window.hpp"
+
+namespace tp {
+
+// Blocks of one step.
+struct Piece {
+  RunShape run;
+  StepIndex step = 0;
+  std::vector<RecordKey> keys;
+  std::vector<uint64_t> records;  // As in OfferPiece.
+  std::vector<RawBlock> raw;
+  Buffers bytes;
+  Instant since;              // When a rank first sent one of them.
+  uint64_t bytes_behind = 0;  // That wait for it. The more there are, the more helpers it may choose from.
+  size_t copies = kCopies;
+  // For a helper's own records.
+  bool from_helper = false;
+  std::optional<Incarnation> packer;  // A holder that is not to be told.
+  std::vector<ViewEntry> taken;       // Helpers that have a copy already.
+};
+
+using PieceReceipts = std::vector<Result<Receipts>>;  // For each block. An error is permanent.
+
+class Placer {
+ public:
+  struct Hooks {
+    std::function<void()> on_room;                         // wants() may have become true.
+    std::function<void(int64_t, const Address&)> on_view;  // A helper has this version.
+    std::function<void()> on_failure;                      // The view may be stale.
+    std::function<void(const RunId&)> on_unknown_run;
+    std::function<Holdup(const RunId&)> holdup;
+  };
+  // The piece is given up, with no callback, when the last copy of this goes. That must precede the Placer.
+  using Ticket = std::shared_ptr<void>;
+
+  Placer(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Hooks hooks);
+  Placer(const Placer&) = delete;
+  Placer& operator=(const Placer&) = delete;
+  ~Placer();
+
+  // Tries for as long as it takes. `on_headway` hears that a copy has moved on, or been hedged the first
+  // time.
+  [[nodiscard]] Ticket place(Piece piece, std::function<void(PieceReceipts)> done,
+                             std::function<void()> on_headway = {});
+  // True if a new piece of this run would leave at once.
+  [[nodiscard]] bool wants(const RunId& run);
+  [[nodiscard]] uint64_t window() { return window_.limit(loop_.now()); }
+  [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
+  [[nodiscard]] uint64_t waiting_bytes() const;  // Of pieces with a copy that has not left.
+  // Why the run's oldest piece is not placed, if a helper has refused or failed it.
+  [[nodiscard]] std::string trouble(const RunId& run) const;
+
+ private:
+  struct Job {
+    uint64_t serial = 0;
+    Piece piece;
+    uint64_t size = 0;
+    std::function<void(PieceReceipts)> done;
+    std::function<void()> on_headway;
+    PieceReceipts receipts;
+    std::vector<Address> holders;
+    std::vector<uint64_t> disks;
+    size_t in_flight = 0;
+    bool counted = false;
+    uint32_t hedges = 0;
+    uint32_t failures = 0;
+    std::optional<Instant> first_refusal_ends;
+    Instant not_before;
+    std::string trouble;
+
+    [[nodiscard]] bool lacks_a_copy() const { return holders.size() + in_flight < piece.copies; }
+  };
+  struct Copy {
+    Job& job;
+    Address to;
+    LinkId control = 0;
+    LinkId bulk = 0;
+    bool counts = false;
+    Flight flight;
+    Loop::TimerId timer = 0;
+    bool excused = false;  // Once, for this process's own lateness.
+  };
+  using Copies = std::map<uint64_t, Copy>;  // By the piece's number on the wire, so oldest first.
+
+  void wake_at(Instant when);
+  void pump();
+  void start_copies();
+  [[nodiscard]] bool has_room();
+  void start_copy(Job& job);
+  void send_parts();
+  void on_progress(uint64_t number, uint64_t bytes);
+  void on_answer(uint64_t number, Result<PieceAnswer> answer);
+  void take_receipts(Copies::iterator copy, const PieceAnswer& answer);
+  void put_off(Copies::iterator copy, Duration busy_for, std::string reason);
+  void give_up(Copies::iterator copy, const Error& why);
+  void note_failure(Job& job, std::string reason);
+  void note_speed(const Copy& copy);
+  [[nodiscard]] Duration late_after(const Copy& copy) const;
+  void watch(uint64_t number, Copy& copy);
+  void check(uint64_t number, Instant meant_for);
+  void recall(uint64_t number, const Copy& copy);
+  void end_copy(Copies::iterator copy, bool holds);
+  void finish(Job& job, PieceReceipts receipts);
+  void drop(uint64_t serial);
+
+  Loop& loop_;
+  Rpc& rpc_;
+  Peers& peers_;
+  Routes& routes_;
+  Hooks hooks_;
+  Window window_{kChunkBytes};
+  std::map<uint64_t, Job> jobs_;  // Oldest first.
+  Copies copies_;
+  uint64_t last_job_ = 0;
+  uint64_t last_copy_;
+  uint64_t held_bytes_ = 0;
+  Loop::TimerId wake_timer_ = 0;
+  Instant wakes_at_ = Instant::max();
+};
+
+}  // namespace tp

@@ -1,0 +1,83 @@
+// What one sender knows of the helpers: which to use next, and when one is late. No I/O.
+#pragma once
+
+#include <map>
+
+#include "protocol/send.hpp"
+#include "protocol/tuning.hpp"
+
+namespace tp {
+
+// A run, as far as the choice of its helpers goes.
+struct RunShape {
+  RunId id;
+  size_t blocks = 0;  // In a step.
+};
+
+// A run's set: the helpers that rank highest for it, spread over the failure domains. The rest follow it.
+std::vector<uint32_t> rank_helpers(const View& view, const RunId& run);
+size_t set_size(size_t blocks);
+
+class Routes {
+ public:
+  // Each kind is judged against its like.
+  enum class Wait : uint8_t { kBytes, kVotes };
+
+  // The seed gives this sender its own order within each run's set.
+  explicit Routes(uint64_t seed) : seed_(seed) {}
+
+  void adopt(View view);
+  [[nodiscard]] const View& view() const { return view_; }
+
+  // The least loaded of the first `width` that are free, in a domain that `taken` lacks if one will serve.
+  [[nodiscard]] std::optional<ViewEntry> for_copy(const RunShape& run, size_t width,
+                                                  const std::vector<ViewEntry>& taken, Instant now);
+  // Passes over `skip` of those that are well and not among `asked`. Empty if all are among them.
+  [[nodiscard]] Address for_call(const RunShape& run, size_t skip, const std::vector<Address>& asked,
+                                 Instant now);
+  [[nodiscard]] bool is_resting(const Address& helper, Instant now) const;
+  [[nodiscard]] bool all_are_resting(Instant now) const;
+
+  void note_begun(const Address& helper, uint64_t bytes);
+  void note_ended(const Address& helper, uint64_t bytes) { known_[helper].bytes -= bytes; }
+  void note_busy(const Address& helper, Instant until) { known_[helper].busy_until = until; }
+  // It is used only for want of others, for twice as long after each failure in a row.
+  void note_failed(const Address& helper, Instant now);
+  void note_well(const Address& helper);
+
+  void note_wait(Wait kind, const Address& helper, Duration took, Instant now);
+  void note_pace(const Address& helper, double seconds_per_byte, Instant now);
+  // These two go by other helpers, so that a slow one never sets its own standard.
+  [[nodiscard]] Duration late_after(Wait kind, const Address& helper, Instant now) const;
+  [[nodiscard]] Duration usual_time(uint64_t bytes, const Address& helper, Instant now) const;
+
+ private:
+  struct Sample {
+    double seconds = 0;
+    std::optional<Instant> taken;
+  };
+  struct Known {
+    uint64_t bytes = 0;  // Of this sender's, that it has not answered for.
+    uint64_t last_use = 0;
+    Instant busy_until;
+    Instant rests_until;
+    Duration rest{0};
+    std::array<Sample, 3> samples;  // The newest of each Wait, and then of its pace.
+  };
+  struct Usual {
+    double seconds = 0;
+    size_t fresh = 0;  // How many recent samples it comes from. With none, it comes from old ones.
+  };
+
+  const std::vector<uint32_t>& order(const RunShape& run);
+  [[nodiscard]] const Known& known(const Address& helper) const;
+  [[nodiscard]] std::optional<Usual> usual(size_t sample, const Address& besides, Instant now) const;
+
+  uint64_t seed_;
+  uint64_t uses_ = 0;
+  View view_;
+  std::map<RunId, std::vector<uint32_t>> orders_;  // Positions in the view.
+  std::map<Address, Known> known_;
+};
+
+}  // namespace tp

@@ -1,0 +1,28 @@
+// Turns a block's raw chunks into a record, each while it is in cache: in a rank, or in a helper. No I/O.
+#pragma once
+
+#include "format/chunks.hpp"
+#include "protocol/send.hpp"
+
+namespace tp {
+
+class RecordBuilder {
+ public:
+  // The block must have passed Declaration::check_block().
+  RecordBuilder(const Declaration& declaration, StepIndex step, const RawBlock& block);
+
+  // Null once it has them all.
+  [[nodiscard]] const Chunk* next_chunk() const;
+  // The values must not change during the call, or the record may contradict its own statistics.
+  void add(ByteSpan values);
+  // Requires all chunks. kUnavailable if they do not match the digest.
+  Result<Record> finish();
+
+ private:
+  CodecSettings settings_;
+  std::vector<Chunk> chunks_;
+  std::vector<Digest> digests_;
+  Record record_;
+};
+
+}  // namespace tp

@@ -1,0 +1,47 @@
+#include "protocol/seals.hpp"
+
+#include <sodium.h>
+
+#include <set>
+
+namespace tp {
+
+// SipHash-2-4. A forger would have to try its 64 bits one call at a time.
+template <class... Fields>
+uint64_t Seals::seal(uint16_t type, const Fields&... fields) const {
+  const std::string text = serialize(std::tie(type, fields...));
+  std::array<unsigned char, crypto_shorthash_BYTES> code{};
+  crypto_shorthash(code.data(), reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+                   key_.data());
+  return std::bit_cast<uint64_t>(code);
+}
+
+Receipt Seals::receipt(const StepName& step, const RecordKey& key, Incarnation holder, uint64_t disk) const {
+  return {holder, disk, seal(OfferPiece::kType, step, key, holder, disk)};
+}
+
+std::optional<Holders> Seals::holders_of(const StepName& step, const RecordKey& key,
+                                         const Receipts& receipts) const {
+  if (receipts.size() > kMaxHolders) return std::nullopt;
+  Holders holders;
+  std::set<uint64_t> disks;
+  for (const Receipt& shown : receipts) {
+    if (shown.seal != receipt(step, key, shown.holder, shown.disk).seal) return std::nullopt;
+    holders.push_back(shown.holder);
+    disks.insert(shown.disk);
+  }
+  if (disks.size() < kCopies) return std::nullopt;
+  return holders;
+}
+
+Staged Seals::staged(const StepName& step, Slot slot, const Binding& binding, Holders holders) const {
+  const uint64_t code = seal(PrepareBlocks::kType, step, slot, binding, holders);
+  return {binding, std::move(holders), code};
+}
+
+bool Seals::is_genuine(const StepName& step, const RecordKey& key, const Staged& staged) const {
+  return staged.binding->digest == key.digest &&
+         staged.seal == seal(PrepareBlocks::kType, step, key.slot, *staged.binding, staged.holders);
+}
+
+}  // namespace tp

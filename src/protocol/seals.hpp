@@ -1,0 +1,34 @@
+// What only helpers can say, in a form that a sender carries to another helper. So no client gets a vote for
+// bytes that are not staged, or uses one ballot with two digests.
+#pragma once
+
+#include <array>
+
+#include "protocol/send.hpp"
+
+namespace tp {
+
+using SealKey = std::array<unsigned char, 32>;  // The same for all of a pool's helpers.
+
+class Seals {
+ public:
+  explicit Seals(const SealKey& key) : key_(key) {}
+
+  [[nodiscard]] Receipt receipt(const StepName& step, const RecordKey& key, Incarnation holder,
+                                uint64_t disk) const;
+  // Nothing unless the receipts are all genuine, and from enough disks.
+  [[nodiscard]] std::optional<Holders> holders_of(const StepName& step, const RecordKey& key,
+                                                  const Receipts& receipts) const;
+
+  [[nodiscard]] Staged staged(const StepName& step, Slot slot, const Binding& binding, Holders holders) const;
+  // Requires a binding.
+  [[nodiscard]] bool is_genuine(const StepName& step, const RecordKey& key, const Staged& staged) const;
+
+ private:
+  template <class... Fields>
+  [[nodiscard]] uint64_t seal(uint16_t type, const Fields&... fields) const;
+
+  SealKey key_;
+};
+
+}  // namespace tp

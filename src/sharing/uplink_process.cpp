@@ -1,0 +1,57 @@
+#include "sharing/uplink_process.hpp"
+
+#include <malloc.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include "base/spawn.hpp"
+#include "sharing/rank_links.hpp"
+#include "uplink/uplink.hpp"
+
+namespace tp {
+namespace {
+
+Result<> detach() {
+  const pid_t child = ::fork();
+  if (child < 0) return fail(Code::kUnavailable, "cannot fork");
+  if (child > 0) ::_exit(0);
+  ::setsid();
+  cpu_set_t all_cores;
+  std::memset(&all_cores, 0xff, sizeof all_cores);
+  ::sched_setaffinity(0, sizeof all_cores, &all_cores);  // Its first rank may be pinned, and busy.
+  const sched_param no_priority{};
+  ::sched_setscheduler(0, SCHED_OTHER, &no_priority);
+  // The first touch of fresh memory costs more than a block's copy.
+  ::mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  ::mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  if (::chdir("/") != 0) return fail(Code::kUnavailable, "cannot leave the job's folder");
+  return {};
+}
+
+Task<> stop_after_last_rank(EventLoop& loop, const Uplink& uplink) {
+  for (int idle = 0; idle < kSilentBeats; idle = uplink.has_ranks() ? 0 : idle + 1)
+    co_await sleep(loop, kBeat);
+  loop.stop();
+}
+
+}  // namespace
+
+Result<> run_uplink_process(const std::filesystem::path& pool_path, Duration view_delay) {
+  if (Result<> detached = detach(); !detached) return detached;
+  const Result<PoolFile> pool = read_pool_file(pool_path);
+  if (!pool) return fail(pool.error());
+  const std::unique_ptr<EventLoop> loop = EventLoop::create();
+  const std::unique_ptr<Workers> workers = loop->workers();
+  const Result<std::unique_ptr<Network>> ranks = loop->accept_local(kChildChannel, pool->credentials.key);
+  if (!ranks) return fail(ranks.error());
+  const std::unique_ptr<Network> helpers = loop->client_network(pool->credentials);
+  Seeds seeds = seeds_of(*pool, pool_path, *workers);
+  seeds.view_delay = view_delay;
+  const Uplink uplink(*loop, **ranks, *helpers, std::move(seeds));
+  Scope scope;
+  scope.spawn(stop_after_last_rank(*loop, uplink));
+  loop->run();
+  return {};
+}
+
+}  // namespace tp

@@ -1,0 +1,59 @@
+// The order in which requests for credit are served. No I/O.
+//
+// It is fair queueing in which the packet is a whole timestep. Runs get equal shares of bytes over time, so a
+// small run passes a large one. Runs that are alike are served one step after another, in an order that every
+// helper derives from their names, so the first steps of an aligned burst finish early.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "env/loop.hpp"
+#include "format/declaration.hpp"
+
+namespace tp {
+
+class FairQueue {
+ public:
+  struct Entry {
+    StepIndex step = 0;
+    Instant since;  // The rank's first attempt.
+    uint64_t id = 0;
+    uint64_t bytes = 0;
+    auto operator<=>(const Entry&) const = default;
+  };
+
+  void add(const RunId& run, double step_bytes, const Entry& entry, Instant now);
+  void remove(const RunId& run, const Entry& entry);
+  // Moves time on for a grant.
+  void charge(const RunId& run, double bytes, Instant now);
+
+  [[nodiscard]] bool empty() const { return waiting_.empty(); }
+  // The first in line that is `ready`, looking only so far. Null if there is none.
+  [[nodiscard]] const Entry* first(const std::function<bool(const Entry&)>& ready) const;
+  // The last to be served. Requires a queue that is not empty.
+  [[nodiscard]] const Entry& back() const { return *lanes_.at(waiting_.rbegin()->second).entries.rbegin(); }
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
+
+ private:
+  struct Lane {
+    std::set<Entry> entries;
+    double step_cost = 0;
+    std::optional<StepIndex> step;  // The newest that has had a turn.
+    double start = 0;               // That turn, in virtual time.
+    double finish = 0;
+  };
+
+  void schedule(const RunId& run, Lane& lane);
+  [[nodiscard]] double virtual_time_at(Instant when) const;
+
+  std::map<RunId, Lane> lanes_;
+  std::set<std::pair<double, RunId>> waiting_;  // Lanes with entries, by finish.
+  double virtual_time_ = 0;
+  // Its recent past. A rank that comes late from another helper takes the place that it would have had here.
+  std::deque<std::pair<Instant, double>> history_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace tp

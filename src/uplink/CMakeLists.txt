@@ -1,0 +1,1 @@
+tidepool_module(uplink tp_place)

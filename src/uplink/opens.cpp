@@ -1,0 +1,42 @@
+#include "uplink/opens.hpp"
+
+namespace tp {
+
+Task<Result<>> Opens::open(std::shared_ptr<const Declaration> declaration, Duration timeout) {
+  const Instant deadline = loop_.now() + timeout;
+  std::string cause = "no answer";
+  while (loop_.now() < deadline) {
+    const Inbox<Result<>> shared = share_call(*declaration, deadline - loop_.now());
+    const std::optional<Result<>> outcome = co_await shared.until(deadline + kQueueSlack);
+    if (outcome && (*outcome || outcome->error().permanent())) co_return *outcome;
+    if (outcome) cause = outcome->error().message;
+  }
+  co_return fail(Code::kUnavailable, "cannot open {} within {:.3g} s; is the pool up? Last error: {}",
+                 to_string(declaration->id), to_seconds(timeout), cause);
+}
+
+Inbox<Result<>> Opens::share_call(const Declaration& declaration, Duration timeout) {
+  const Inbox<Result<>> outcome(loop_);
+  const auto [waiting, is_new] = waiting_.try_emplace(serialize(Open{declaration}));
+  waiting->second.push_back(outcome);
+  if (is_new) {
+    scope_.spawn(call({{declaration.id, declaration.slot_count()},
+                       Open::kType,
+                       waiting->first,
+                       loop_.now() + timeout,
+                       false,
+                       {}}));
+  }
+  return outcome;
+}
+
+Task<> Opens::call(Question question) {
+  const Result<PoolCalls::Answer> answer = co_await calls_.ask(question);
+  const Result<> outcome =
+      answer.and_then([](const PoolCalls::Answer& got) { return deserialize<View>(got.reply.span()); })
+          .map([this](View view) { calls_.adopt(std::move(view)); });
+  const auto waiting = waiting_.extract(question.request);
+  for (const Inbox<Result<>>& inbox : waiting.mapped()) inbox.push(outcome);
+}
+
+}  // namespace tp

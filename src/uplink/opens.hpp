@@ -1,0 +1,27 @@
+// Opens runs in the pool. Ranks that ask at the same time, with the same declaration, share one call.
+#pragma once
+
+#include "uplink/pool_calls.hpp"
+
+namespace tp {
+
+class Opens {
+ public:
+  Opens(Loop& loop, PoolCalls& calls) : loop_(loop), calls_(calls) {}
+
+  // Retries until the timeout, unless the pool refuses the run for good.
+  Task<Result<>> open(std::shared_ptr<const Declaration> declaration, Duration timeout);
+  // For a run that a helper no longer knows. Nobody waits for it.
+  void reopen(const Declaration& declaration) { share_call(declaration, kMemory); }
+
+ private:
+  Inbox<Result<>> share_call(const Declaration& declaration, Duration timeout);
+  Task<> call(Question question);
+
+  Loop& loop_;
+  PoolCalls& calls_;
+  std::map<std::string, std::vector<Inbox<Result<>>>> waiting_;  // By request.
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,129 @@
+#include "uplink/pool_calls.hpp"
+
+namespace tp {
+
+PoolCalls::PoolCalls(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Seeds seeds)
+    : loop_(loop), rpc_(rpc), peers_(peers), routes_(routes), seeds_(std::move(seeds)) {}
+
+Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
+  const Inbox<Heard> answers(loop_);
+  const Race race = std::make_shared<std::optional<Instant>>();
+  std::vector<Call> calls;
+  Error cause{Code::kTimeout, "no helper answers"};
+  Instant next_call = loop_.now();
+  uint32_t tries = 0;
+  uint32_t failures = 0;
+  size_t denials = 0;  // One address may now be a stranger's.
+  while (loop_.now() < question.deadline) {
+    if (loop_.now() >= next_call) {
+      const Address to = calls.size() < kCallsAtOnce ? choose(question, calls, tries++, failures) : Address();
+      if (!to.empty()) calls.push_back({to, loop_.now()});
+      if (!to.empty()) call(question, to, race, answers);
+      const Duration late = routes_.late_after(Routes::Wait::kVotes, to, loop_.now());
+      next_call = loop_.now() + late * std::max<int64_t>(std::ssize(calls), 1);
+      if (tries >= kCallsAtOnce) reload_seeds();
+      if (tries >= kCallsAtOnce && question.is_vote) doubt_view();
+    }
+    std::optional<Heard> heard = co_await answers.until(std::min(next_call, question.deadline));
+    if (!heard) continue;
+    const auto ended = std::ranges::find(calls, heard->from, &Call::to);
+    const Instant now = loop_.now();
+    if (heard->reply) {
+      *race = now;
+      if (question.is_vote) routes_.note_wait(Routes::Wait::kVotes, ended->to, now - ended->began, now);
+      for (const Call& overtaken : std::span(calls.begin(), ended)) routes_.note_failed(overtaken.to, now);
+      co_return Answer{std::move(heard->from), std::move(*heard->reply)};
+    }
+    calls.erase(ended);
+    cause = heard->reply.error();
+    if (is_final(cause) || (cause.code == Code::kDenied && ++denials == kCallsAtOnce)) co_return fail(cause);
+    if (cause.code == Code::kNotFound && question.is_vote) on_unknown_run(question.run.id);
+    cause = {Code::kUnavailable, blame(heard->from, cause)};
+    next_call = now + pause_after(failures++);
+  }
+  co_return fail(cause);
+}
+
+// From the third try on, every other one goes to a seed, since the whole view may be gone.
+Address PoolCalls::choose(const Question& question, const std::vector<Call>& calls, uint32_t tries,
+                          uint32_t failures) {
+  if (tries == 0 && !question.first.empty()) return question.first;
+  std::vector<Address> asked;
+  asked.reserve(calls.size());
+  for (const Call& call : calls) asked.push_back(call.to);
+  const Instant now = loop_.now();
+  Address helper = routes_.for_call(question.run, failures, asked, now);
+  if (!helper.empty() && (tries < kCopies || tries % 2 == 1)) return helper;
+
+  const std::vector<Address>& seeds = seeds_.addresses;
+  const size_t start = loop_.random() >> 1U;
+  for (size_t i = 0; i < seeds.size(); ++i) {
+    const Address& seed = seeds[(start + i) % seeds.size()];
+    if (std::ranges::count(asked, seed) > 0) continue;
+    if (!routes_.is_resting(seed, now)) return seed;
+    if (helper.empty()) helper = seed;
+  }
+  return helper;
+}
+
+void PoolCalls::call(const Question& question, const Address& to, const Race& race,
+                     const Inbox<Heard>& answers) {
+  const LinkId link = peers_.link(to);
+  const bool was_resting = routes_.is_resting(to, loop_.now());
+  rpc_.call_raw(link, question.type, question.request, {.patience = kAnswerBy},
+                [this, link, to, was_resting, race, answers](const Result<Buffer>& reply) {
+                  const Instant now = loop_.now();
+                  if (!reply && reply.error().code == Code::kTimeout) peers_.reset_if_dead(link, kAnswerBy);
+                  if (!rpc_.is_open(link)) routes_.note_failed(to, now);
+                  // It waited for the same thing as the winner did.
+                  if (reply && *race && now - **race < kQueueSlack && !was_resting) routes_.note_well(to);
+                  answers.push({to, reply});
+                });
+}
+
+void PoolCalls::reload_seeds() {
+  if (!seeds_.reload || loop_.now() - reloaded_ < kIdleTime) return;
+  reloaded_ = loop_.now();
+  seeds_.reload([this, alive = std::weak_ptr(alive_)](std::vector<Address> addresses) {
+    if (!alive.expired() && !addresses.empty()) seeds_.addresses = std::move(addresses);
+  });
+}
+
+// When nearly every lease has expired at once, the helpers are most likely still there. And versions start
+// again with a new etcd.
+void PoolCalls::adopt(View view) {
+  const bool is_newer = view.version > routes_.view().version;
+  if (view.helpers.size() < kCopies || !(is_newer || routes_.all_are_resting(loop_.now()))) return;
+  routes_.adopt(std::move(view));
+  on_view();
+}
+
+// A resize brings a new view every few milliseconds, and one that still works is in no hurry.
+void PoolCalls::heard_of_view(int64_t version, const Address& from) {
+  if (version > routes_.view().version && !fetching_ && loop_.now() - fetched_ >= kIdleTime)
+    scope_.spawn(fetch_view(from));
+}
+
+void PoolCalls::doubt_view() {
+  if (!fetching_) scope_.spawn(fetch_view({}));
+}
+
+Address PoolCalls::besides(const Address& helper) {
+  const Address other = routes_.for_call({}, 0, {helper}, loop_.now());
+  return other.empty() ? helper : other;
+}
+
+Task<> PoolCalls::fetch_view(Address from) {
+  fetching_ = true;
+  co_await sleep(loop_, from.empty() ? fetched_ + kLeastLate - loop_.now() : seeds_.view_delay);
+  const Question question{.type = GetView::kType,
+                          .request = serialize(GetView()),
+                          .deadline = loop_.now() + kMemory,
+                          .first = from};
+  const Result<Answer> answer = co_await ask(question);
+  fetching_ = false;
+  fetched_ = loop_.now();
+  if (answer) adopt(deserialize<View>(answer->reply.span()).value_or(View()));
+}
+
+}  // namespace tp

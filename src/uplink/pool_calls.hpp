@@ -1,0 +1,72 @@
+// An uplink's calls that any helper can answer, and the upkeep of its view.
+#pragma once
+
+#include "async/inbox.hpp"
+#include "async/peers.hpp"
+#include "async/task.hpp"
+#include "place/routes.hpp"
+#include "uplink/seeds.hpp"
+
+namespace tp {
+
+struct Question {
+  RunShape run;
+  uint16_t type = 0;
+  std::string request;
+  Instant deadline;
+  bool is_vote = false;  // Its time tells of the helper, and not of etcd or the store.
+  Address first;         // Optional.
+};
+
+class PoolCalls {
+ public:
+  struct Answer {
+    Address from;
+    Buffer reply;
+  };
+
+  PoolCalls(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Seeds seeds);
+
+  // Asks one helper, and others too when it is late or fails, until one answers or the deadline passes.
+  Task<Result<Answer>> ask(Question question);
+
+  void adopt(View view);
+  // These two fetch the view in the background.
+  void heard_of_view(int64_t version, const Address& from);
+  void doubt_view();
+  // Another helper, or else this one.
+  [[nodiscard]] Address besides(const Address& helper);
+
+  std::function<void()> on_view;
+  std::function<void(const RunId&)> on_unknown_run;
+
+ private:
+  struct Call {
+    Address to;
+    Instant began;
+  };
+  struct Heard {
+    Address from;
+    Result<Buffer> reply;
+  };
+  using Race = std::shared_ptr<std::optional<Instant>>;  // When it was won.
+
+  [[nodiscard]] Address choose(const Question& question, const std::vector<Call>& calls, uint32_t tries,
+                               uint32_t failures);
+  void call(const Question& question, const Address& to, const Race& race, const Inbox<Heard>& answers);
+  void reload_seeds();
+  Task<> fetch_view(Address from);
+
+  Loop& loop_;
+  Rpc& rpc_;
+  Peers& peers_;
+  Routes& routes_;
+  Seeds seeds_;
+  Instant reloaded_;
+  Instant fetched_;
+  bool fetching_ = false;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  Scope scope_;
+};
+
+}  // namespace tp

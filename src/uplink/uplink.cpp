@@ -1,0 +1,228 @@
+#include "uplink/uplink.hpp"
+
+namespace tp {
+namespace {
+
+RunShape shape_of(const Declaration& declaration) { return {declaration.id, declaration.slot_count()}; }
+
+Error unattached() { return {Code::kInvalid, "the run is not attached to this uplink"}; }
+
+}  // namespace
+
+Uplink::Submitted::Submitted(Uplink& owner, Waitlist::Block waiting, Caller from)
+    : uplink(owner), block(std::move(waiting)), caller(std::move(from)) {
+  uplink.by_age_[{block.run.id, block.since, block.serial}] = this;
+}
+
+Uplink::Submitted::~Submitted() {
+  uplink.by_age_.erase({block.run.id, block.since, block.serial});
+  uplink.waitlist_.remove(block);
+}
+
+Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds)
+    : loop_(loop),
+      to_ranks_(loop, ranks),
+      to_pool_(loop, pool),
+      routes_(loop.random()),
+      calls_(loop, to_pool_, peers_, routes_, std::move(seeds)),
+      placer_(loop, to_pool_, peers_, routes_,
+              {.on_room = [this] { room_.ring(); },
+               .on_view = std::bind_front(&PoolCalls::heard_of_view, &calls_),
+               .on_failure = std::bind_front(&PoolCalls::doubt_view, &calls_),
+               .on_unknown_run = std::bind_front(&Uplink::reopen, this),
+               .holdup = std::bind_front(&Uplink::holdup, this)}),
+      prepares_(loop, calls_, std::bind_front(&Uplink::holdup, this)),
+      commits_(loop, calls_, std::bind_front(&Uplink::holdup, this)) {
+  calls_.on_view = [this] { room_.ring(); };
+  calls_.on_unknown_run = std::bind_front(&Uplink::reopen, this);
+  to_ranks_.serve<Attach>(Access::kAnyKey, std::bind_front(&Uplink::on_attach, this));
+  to_ranks_.serve<Submit>(Access::kAnyKey, std::bind_front(&Uplink::on_submit, this));
+  to_ranks_.serve<Supply>(Access::kAnyKey, std::bind_front(&Uplink::on_supply, this));
+  to_ranks_.serve<Withdraw>(Access::kAnyKey, std::bind_front(&Uplink::on_withdraw, this));
+  serve<Commit>([](const Commit& request) -> const RunId& { return request.step.run; }, &Uplink::commit);
+  serve<Join>([](const Join& request) -> const RunId& { return request.run; }, &Uplink::join);
+  serve<Forward>([](const Forward& request) -> const RunId& { return request.run; }, &Uplink::forward);
+  to_ranks_.on_link_lost([this](LinkId link) {
+    ranks_.erase(link);
+    room_.ring();
+  });
+  scope_.spawn(beat());
+  scope_.spawn(pump());
+}
+
+template <class Request, class Start>
+void Uplink::serve(const RunId& (*run_of)(const Request&), Start start) {
+  to_ranks_.serve<Request>(Access::kAnyKey, [this, run_of, start](Request request, const Caller& caller) {
+    const DeclarationRef run = attached(caller.link(), run_of(request));
+    if (!run) return caller.refuse(unattached());
+    scope_.spawn(answer((this->*start)(std::move(request), run), caller));
+  });
+}
+
+template <class Reply>
+Task<> Uplink::answer(Task<Result<Reply>> work, Caller caller) {
+  ++ranks_.at(caller.link()).other_calls;
+  called_.ring();
+  const Result<Reply> reply = co_await work;
+  if (const auto rank = ranks_.find(caller.link()); rank != ranks_.end()) --rank->second.other_calls;
+  caller.reply(reply);
+}
+
+void Uplink::on_attach(Attach request, const Caller& caller) {
+  Result<Declaration> declaration = normalize(std::move(request.declaration));
+  if (!declaration) return;
+  DeclarationRef& run = ranks_[caller.link()].runs[declaration->id];
+  run = std::make_shared<const Declaration>(std::move(*declaration));
+}
+
+Uplink::DeclarationRef Uplink::attached(LinkId link, const RunId& run) const {
+  const auto rank = ranks_.find(link);
+  if (rank == ranks_.end()) return nullptr;
+  const auto declaration = rank->second.runs.find(run);
+  return declaration == rank->second.runs.end() ? nullptr : declaration->second;
+}
+
+void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer& payload) {
+  const DeclarationRef run = attached(caller.link(), request.step.run);
+  if (!run) return caller.refuse(unattached());
+  // Here, so that a piece is never refused whole for one rank's sake.
+  const Result<> fits = run->check_block(request.step.step, request.block.slot, request.block.box);
+  if (!fits) return caller.refuse(fits.error());
+  Waitlist::Block block{.run = shape_of(*run),
+                        .step = request.step.step,
+                        .raw = request.block,
+                        .is_raw = request.is_raw,
+                        .size = request.bytes,
+                        .since = loop_.now() - request.waited_ms * 1ms,
+                        .serial = ++last_serial_,
+                        .fetch = [this, link = caller.link(), ticket = request.ticket] {
+                          to_ranks_.tell(link, Fetch{ticket});
+                        }};
+  const auto [place, is_new] =
+      ranks_.at(caller.link()).blocks.try_emplace(request.ticket, *this, std::move(block), caller);
+  if (!is_new) return caller.refuse({Code::kInvalid, "the ticket is in use"});
+  Submitted& submitted = place->second;
+  submitted.scope.spawn(stage(submitted, request.ticket));
+  waitlist_.supply(submitted.block, payload);
+  room_.ring();
+  called_.ring();
+}
+
+void Uplink::on_supply(const Supply& request, const Caller& caller, const Buffer& payload) {
+  const auto rank = ranks_.find(caller.link());
+  if (rank == ranks_.end()) return;
+  const auto submitted = rank->second.blocks.find(request.ticket);
+  if (submitted != rank->second.blocks.end()) waitlist_.supply(submitted->second.block, payload);
+  room_.ring();
+}
+
+void Uplink::on_withdraw(const Withdraw& request, const Caller& caller) {
+  const auto rank = ranks_.find(caller.link());
+  if (rank == ranks_.end()) return;
+  const auto withdrawn = rank->second.blocks.extract(request.ticket);
+  if (withdrawn) withdrawn.mapped().caller.refuse({Code::kUnavailable, "the block was withdrawn"});
+  room_.ring();
+}
+
+Task<> Uplink::stage(Submitted& submitted, uint64_t ticket) {
+  const Result<Staged> staged = co_await place_and_prepare(submitted);
+  submitted.caller.reply(staged);
+  // A task must not destroy its own scope.
+  const auto forget = [](Uplink& uplink, LinkId link, uint64_t ticket) -> Task<> {
+    const Bell later(uplink.loop_);
+    uplink.loop_.post([later] { later.ring(); });
+    co_await later;
+    if (const auto rank = uplink.ranks_.find(link); rank != uplink.ranks_.end())
+      rank->second.blocks.erase(ticket);
+  };
+  scope_.spawn(forget(*this, submitted.caller.link(), ticket));
+}
+
+Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
+  Waitlist::Block& block = submitted.block;
+  for (;; room_.ring()) {
+    submitted.ledger_trouble.clear();
+    const Inbox<Result<Receipts>> placing = waitlist_.add(block);
+    const Result<Receipts> receipts = co_await placing;
+    if (!receipts) co_return fail(receipts.error());
+    const Instant placed = loop_.now();
+    const PrepareBlocks::Block claim{{block.raw.slot, block.raw.digest}, *receipts};
+    submitted.ledger_trouble = "the run's ledger has not answered yet";
+    for (;;) {
+      const Duration age = loop_.now() - placed;
+      const Inbox<Result<Staged>> preparing = prepares_.ask(block.run, block.step, claim);
+      const Result<Staged> staged = co_await preparing;
+      if (staged && staged->binding && age > kStagedLasts) break;  // Both holders may have gone since.
+      if (staged || is_final(staged.error())) co_return staged;
+      submitted.ledger_trouble = staged.error().message;
+      co_await sleep(loop_, jittered(loop_, std::clamp(age / kLateFactor, kRetryPause, kMostLate)));
+    }
+  }
+}
+
+Task<Result<Saved>> Uplink::commit(Commit request, DeclarationRef run) {
+  const Inbox<Result<Saved>> committing = commits_.ask(shape_of(*run), request.step.step, request.block);
+  co_return co_await committing;
+}
+
+Task<Result<NoReply>> Uplink::join(Join request, DeclarationRef run) {
+  const Result<> opened = co_await opens_.open(std::move(run), request.timeout_ms * 1ms);
+  co_return opened.map([] { return NoReply(); });
+}
+
+Task<Result<std::string>> Uplink::forward(Forward request, DeclarationRef run) {
+  const Question question{shape_of(*run),
+                          request.type,
+                          std::move(request.request),
+                          loop_.now() + request.timeout_ms * 1ms,
+                          false,
+                          {}};
+  const Result<PoolCalls::Answer> answer = co_await calls_.ask(question);
+  co_return answer.map([](const PoolCalls::Answer& got) { return std::string(got.reply.text()); });
+}
+
+void Uplink::reopen(const RunId& run) {
+  for (const auto& [link, rank] : ranks_) {
+    if (const DeclarationRef declaration = attached(link, run)) return opens_.reopen(*declaration);
+  }
+}
+
+Task<> Uplink::pump() {
+  for (;;) {
+    co_await room_;
+    const bool has_view = !routes_.view().helpers.empty();
+    if (!has_view && !by_age_.empty()) calls_.doubt_view();
+    waitlist_.pump(has_view);
+  }
+}
+
+Task<> Uplink::beat() {
+  for (bool any_waits = false;;) {
+    if (!std::exchange(any_waits, false)) co_await called_;
+    co_await sleep(loop_, kBeat);
+    for (const auto& [link, rank] : ranks_) {
+      if (rank.blocks.empty() && rank.other_calls == 0) continue;
+      any_waits = true;
+      Beat beat;
+      for (const auto& [ticket, submitted] : rank.blocks) beat.reasons[ticket] = reason(submitted);
+      to_ranks_.tell(link, beat);
+    }
+    room_.ring();
+  }
+}
+
+std::string Uplink::reason(const Submitted& submitted) const {
+  if (!submitted.ledger_trouble.empty()) return submitted.ledger_trouble;
+  if (routes_.view().helpers.empty()) return "fewer than two helpers are known to be active";
+  if (std::string trouble = placer_.trouble(submitted.block.run.id); !trouble.empty()) return trouble;
+  if (waitlist_.awaits_bytes(submitted.block)) return "its rank has yet to hand the block over";
+  return "the link to the helpers is full";
+}
+
+Holdup Uplink::holdup(const RunId& run) const {
+  const auto oldest = by_age_.lower_bound({run, Instant::min(), 0});
+  if (oldest == by_age_.end() || std::get<RunId>(oldest->first) != run) return {};
+  return {as_ms(loop_.now() - oldest->second->block.since), reason(*oldest->second)};
+}
+
+}  // namespace tp

@@ -1,0 +1,125 @@
+#include "uplink/waitlist.hpp"
+
+namespace tp {
+
+Inbox<Result<Receipts>> Waitlist::add(Block& block) {
+  block.piece.reset();
+  Run& run = runs_[block.run.id];
+  run.unfetched.insert(&block);
+  run.bytes += block.size;
+  return block.placed.emplace(loop_);
+}
+
+bool Waitlist::awaits_bytes(const Block& block) const {
+  const auto run = runs_.find(block.run.id);
+  return run != runs_.end() && run->second.fetching.contains(&block);
+}
+
+void Waitlist::supply(Block& block, Buffer bytes) {
+  const auto found = runs_.find(block.run.id);
+  if (found == runs_.end() || bytes.size() != block.size) return;
+  Run& run = found->second;
+  if (run.unfetched.erase(&block) + run.fetching.erase(&block) == 0) return;
+  if (held_bytes() >= kMostHeldBytes) {  // It came unasked, or after its room had lapsed.
+    run.unfetched.insert(&block);
+    return;
+  }
+  block.bytes = std::move(bytes);
+  run.ready.insert(&block);
+  run.ready_bytes += block.size;
+}
+
+void Waitlist::take_out(Run& run, Block& block) {
+  const bool was_ready = run.ready.erase(&block) > 0;
+  if (was_ready) run.ready_bytes -= block.size;
+  if (was_ready || run.unfetched.erase(&block) + run.fetching.erase(&block) > 0) run.bytes -= block.size;
+}
+
+void Waitlist::remove(Block& block) {
+  if (const auto run = runs_.find(block.run.id); run != runs_.end()) take_out(run->second, block);
+  block.piece.reset();
+}
+
+uint64_t Waitlist::held_bytes() const {
+  uint64_t bytes = placer_.held_bytes();
+  for (const auto& [id, run] : runs_) bytes += run.ready_bytes;
+  return bytes;
+}
+
+// Room that a rank does not use lapses, as a helper's credit does.
+uint64_t Waitlist::promised_bytes(const Run& run) const {
+  uint64_t bytes = 0;
+  for (const Block* block : run.fetching)
+    bytes += loop_.now() - *block->fetched < kCreditLife ? block->size : 0;
+  return bytes;
+}
+
+void Waitlist::pump(bool may_send) {
+  std::erase_if(runs_, [](const auto& item) {
+    return item.second.unfetched.empty() && item.second.fetching.empty() && item.second.ready.empty();
+  });
+  while (may_send) {
+    Run* next = nullptr;
+    for (auto& [id, run] : runs_) {
+      if (!run.ready.empty() && (next == nullptr || run.last_turn < next->last_turn) && placer_.wants(id))
+        next = &run;
+    }
+    if (next == nullptr) break;
+    send_piece(*next);
+  }
+  std::vector<Run*> in_turn;
+  uint64_t held = held_bytes();
+  for (auto& [id, run] : runs_) {
+    in_turn.push_back(&run);
+    held += promised_bytes(run);
+  }
+  std::ranges::stable_sort(in_turn, {}, &Run::last_turn);
+  for (Run* run : in_turn) fetch_ahead(*run, held);
+}
+
+void Waitlist::send_piece(Run& run) {
+  const Block& first = **run.ready.begin();
+  Piece piece{
+      .run = first.run, .step = first.step, .since = first.since, .copies = first.is_raw ? 1 : kCopies};
+  std::vector<Block*> blocks;
+  std::vector<Inbox<Result<Receipts>>> answers;
+  std::set<Slot> slots;
+  uint64_t size = 0;
+  for (Block* block : run.ready) {
+    if (block->step != piece.step || blocks.size() == kMaxBatchBlocks) break;
+    if (!blocks.empty() && size + block->size > kPieceBytes) break;
+    if (block->is_raw != first.is_raw || !slots.insert(block->raw.slot).second) continue;
+    size += block->size;
+    blocks.push_back(block);
+  }
+  for (Block* block : blocks) {
+    take_out(run, *block);
+    piece.keys.push_back({block->raw.slot, block->raw.digest});
+    block->is_raw ? piece.raw.push_back(block->raw) : piece.records.push_back(block->size);
+    piece.bytes.push_back(std::exchange(block->bytes, {}));
+    answers.push_back(*block->placed);
+  }
+  piece.bytes_behind = run.bytes;
+  run.last_turn = ++turns_;
+  const Placer::Ticket ticket = placer_.place(std::move(piece), [answers](PieceReceipts receipts) {
+    for (size_t i = 0; i < answers.size(); ++i) answers[i].push(std::move(receipts[i]));
+  });
+  for (Block* block : blocks) block->piece = ticket;
+}
+
+void Waitlist::fetch_ahead(Run& run, uint64_t& held) {
+  const uint64_t enough = placer_.window() + kLeastCredit;
+  for (uint64_t ahead = run.ready_bytes + promised_bytes(run); !run.unfetched.empty();) {
+    Block& block = **run.unfetched.begin();
+    // A lower step must not wait for room that later ones have taken.
+    const bool is_first = run.ready.empty() ? ahead == 0 : block.step < (*run.ready.begin())->step;
+    if ((ahead >= enough && !is_first) || held >= kMostHeldBytes) break;
+    run.fetching.insert(run.unfetched.extract(run.unfetched.begin()));
+    block.fetched = loop_.now();
+    ahead += block.size;
+    held += block.size;
+    block.fetch();
+  }
+}
+
+}  // namespace tp

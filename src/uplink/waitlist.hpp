@@ -1,0 +1,71 @@
+// The blocks that wait in an uplink, tied to no helper. It fetches their bytes a little ahead of the window,
+// and makes a piece of whatever is ready when there is room: lowest step first, and the runs in turn.
+#pragma once
+
+#include <set>
+
+#include "async/inbox.hpp"
+#include "place/placer.hpp"
+
+namespace tp {
+
+class Waitlist {
+ public:
+  // Its owner keeps it in place, and calls remove() before destroying it.
+  struct Block {
+    RunShape run;
+    StepIndex step = 0;
+    RawBlock raw;
+    bool is_raw = false;
+    uint64_t size = 0;
+    Instant since;
+    uint64_t serial = 0;
+    std::function<void()> fetch;  // Asks its rank for the bytes.
+
+    // The Waitlist's own.
+    std::optional<Inbox<Result<Receipts>>> placed;
+    std::optional<Instant> fetched;
+    Buffer bytes;
+    Placer::Ticket piece;
+  };
+
+  Waitlist(Loop& loop, Placer& placer) : loop_(loop), placer_(placer) {}
+
+  Inbox<Result<Receipts>> add(Block& block);
+  void supply(Block& block, Buffer bytes);
+  void remove(Block& block);
+  // Call it when there may be room, and now and then, since a rank may not answer a fetch.
+  void pump(bool may_send);
+
+  [[nodiscard]] bool awaits_bytes(const Block& block) const;
+
+ private:
+  struct Earlier {
+    using is_transparent = void;
+    bool operator()(const Block* a, const Block* b) const {
+      return std::tie(a->step, a->since, a->serial) < std::tie(b->step, b->since, b->serial);
+    }
+  };
+  using Blocks = std::set<Block*, Earlier>;
+  struct Run {
+    Blocks unfetched;
+    Blocks fetching;
+    Blocks ready;
+    uint64_t bytes = 0;  // Of all three.
+    uint64_t ready_bytes = 0;
+    uint64_t last_turn = 0;
+  };
+
+  void send_piece(Run& run);
+  void fetch_ahead(Run& run, uint64_t& held);
+  void take_out(Run& run, Block& block);
+  [[nodiscard]] uint64_t held_bytes() const;
+  [[nodiscard]] uint64_t promised_bytes(const Run& run) const;
+
+  Loop& loop_;
+  Placer& placer_;
+  std::map<RunId, Run> runs_;
+  uint64_t turns_ = 0;
+};
+
+}  // namespace tp

@@ -1,0 +1,49 @@
+#include "protocol/seals.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tp {
+namespace {
+
+class Sealing : public ::testing::Test {
+ protected:
+  [[nodiscard]] Receipt receipt(uint64_t disk) const {
+    return seals.receipt(step, key, Incarnation{disk}, disk);
+  }
+
+  Seals seals{SealKey{1}};
+  StepName step{{"jet", "0"}, 4};
+  RecordKey key{7, {1, 2}};
+};
+
+TEST_F(Sealing, ReceiptsCountOnlyForTheirOwnBlockAndPool) {
+  const Receipts both{receipt(1), receipt(2)};
+  EXPECT_EQ(seals.holders_of(step, key, both), (Holders{Incarnation{1}, Incarnation{2}}));
+  EXPECT_FALSE(seals.holders_of(step, {7, {1, 3}}, both));
+  EXPECT_FALSE(seals.holders_of(step, {8, key.digest}, both));
+  EXPECT_FALSE(seals.holders_of({step.run, 5}, key, both));
+  EXPECT_FALSE(seals.holders_of({{"jet", "1"}, 4}, key, both));
+  EXPECT_FALSE(Seals(SealKey{2}).holders_of(step, key, both));
+}
+
+TEST_F(Sealing, OneDiskIsNotTwoCopies) {
+  EXPECT_FALSE(seals.holders_of(step, key, {receipt(1)}));
+  EXPECT_FALSE(seals.holders_of(step, key, {receipt(1), seals.receipt(step, key, Incarnation{9}, 1)}));
+  Receipt renamed = receipt(1);
+  renamed.disk = 2;
+  EXPECT_FALSE(seals.holders_of(step, key, {receipt(1), renamed}));
+}
+
+TEST_F(Sealing, ABallotCannotBeUsedWithAnotherDigestOrSlot) {
+  Staged staged =
+      seals.staged(step, key.slot, {ConfigId{3}, {1, Incarnation{1}, 1}, key.digest}, {Incarnation{1}});
+  EXPECT_TRUE(seals.is_genuine(step, key, staged));
+  EXPECT_FALSE(seals.is_genuine(step, {8, key.digest}, staged));
+  const RecordKey other{key.slot, {5, 6}};
+  EXPECT_FALSE(seals.is_genuine(step, other, staged));
+  staged.binding->digest = other.digest;
+  EXPECT_FALSE(seals.is_genuine(step, other, staged));
+}
+
+}  // namespace
+}  // namespace tp
