@@ -78,19 +78,22 @@ typedef struct tidepool_results_field {
   int dimensions;    /* 1 to 3. */
   uint64_t shape[3]; /* In C order. The entries from `dimensions` on are 1. */
   tidepool_dtype dtype;
-  uint64_t count; /* Cells that are not NaN, Inf or the fill value. With none, the figures below are NaN. */
+  int components; /* Values in a cell. The figures below are of all of them together. */
+  uint64_t count; /* Values that are not NaN, Inf or the fill value. With none, the figures below are NaN. */
   double min;
   double max;
   double mean;
   double variance;
 } tidepool_results_field;
 
-/* TIDEPOOL_NOT_FOUND, here and below, if the field is not declared, or not due in this step. */
+/* TIDEPOOL_NOT_FOUND, here and below, if the field is not declared, or not due in this step. A
+ * static field is in every step. */
 TIDEPOOL_API tidepool_status tidepool_results_step_field(const tidepool_results_step* step, const char* field,
                                                          tidepool_results_field* info);
-/* Fills `values`, a C-order array of `count` in the field's type, which must have exactly `size_bytes`.
- * `start`, `count` and `stride` have one entry for each dimension; null means from 0, to the end and every
- * cell. Reads only the chunks it needs, on up to `threads` threads (0: as many as are useful). */
+/* Fills `values`, a C-order array of `count` cells in the field's type, which must have exactly `size_bytes`.
+ * A cell's components lie next to each other. `start`, `count` and `stride` have one entry for each
+ * dimension; null means from 0, to the end and every cell. Reads only the chunks it needs, on up to `threads`
+ * threads (0: as many as are useful). */
 TIDEPOOL_API tidepool_status tidepool_results_step_read(const tidepool_results_step* step, const char* field,
                                                         const uint64_t* start, const uint64_t* count,
                                                         const uint64_t* stride, void* values,

@@ -7,6 +7,7 @@
 #include "analysis/partial.hpp"
 #include "analysis/pictures/pictures.hpp"
 #include "analysis/plugins/plugins.hpp"
+#include "codec/levels.hpp"
 #include "format/chunks.hpp"
 #include "store/results.hpp"
 
@@ -21,7 +22,15 @@ struct Wanted {
   std::function<std::unique_ptr<Reducer>()> reducer;
 };
 
-std::vector<Wanted> wanted_by(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options) {
+// Analyses know only plain floats. They see integers and cells with components as find_levels() does.
+bool needs_levels(const FieldSpec& field) { return field.dtype > Dtype::kFloat64; }
+
+std::vector<Wanted> wanted_by(FieldSpec field, const Stats& all, const AnalysisOptions& options) {
+  const Stats& stats = all.levels();
+  if (needs_levels(field)) {
+    field.dtype = Dtype::kFloat64;
+    field.fill_value.reset();
+  }
   std::vector<Wanted> wanted;
   if (field.features_above) {
     wanted.push_back(
@@ -88,12 +97,19 @@ Result<> map_blocks(Store& store, const AnalysisShare& share, std::vector<Attemp
   std::ranges::sort(blocks, {}, [](const StoredBlock& block) { return block.box.start; });
   const Dtype dtype = share.field.dtype;
   const FreshBuffer memory(kMaxChunkBytes);
+  std::vector<double> levels;
   for (const StoredBlock& block : blocks) {
     for (const Chunk& chunk : chunks_of(block.box, dtype)) {
       const std::span<std::byte> values = memory.bytes.first(chunk.size);
       Result<> read = read_block(store, share.keys[block.file], block, dtype, chunk.box, values);
       if (!read) return read;
-      for (Attempt<Mapper>& mapper : mappers) mapper.add(Cells{chunk.box, values, block.box});
+      Cells cells{chunk.box, values, block.box};
+      if (needs_levels(share.field)) {
+        levels.resize(chunk.box.cells());
+        find_levels(dtype, share.field.fill_value, values, levels);
+        cells.bytes = std::as_bytes(std::span(levels));
+      }
+      for (Attempt<Mapper>& mapper : mappers) mapper.add(cells);
     }
   }
   return {};
@@ -155,7 +171,8 @@ Result<std::string> map_share(Store& store, const AnalysisShare& share, const An
 class AnalysisMerger::State {
  public:
   State(const FieldSpec& field, const Stats& stats, const AnalysisOptions& options)
-      : step_cells_(stats.count + stats.nan_count + stats.inf_count + stats.fill_count) {
+      : step_cells_((stats.count + stats.nan_count + stats.inf_count + stats.fill_count) /
+                    stats.components()) {
     for (const auto& wanted : analysis::wanted_by(field, stats, options)) {
       places_.push_back(wanted.place);
       reducers_.emplace_back(wanted.reducer());

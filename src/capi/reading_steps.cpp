@@ -9,6 +9,9 @@ using tp::Result;
 using tp::capi::call;
 using tp::capi::hand_out;
 
+// Callers that were built without `components` have padding there.
+static_assert(offsetof(tidepool_results_field, count) == 40 && sizeof(tidepool_results_field) == 80);
+
 namespace {
 
 template <class Body>
@@ -61,9 +64,15 @@ tidepool_status tidepool_results_step_field(const tidepool_results_step* step, c
     const tp::FieldSpec& spec = step->step.spec(result);
     const tp::Stats& stats = result.stats;
     const auto figure = [&](double value) { return stats.count > 0 ? value : std::nan(""); };
-    *info = {spec.dimensions,    {1, 1, 1},          static_cast<tidepool_dtype>(spec.dtype),
-             stats.count,        figure(stats.min),  figure(stats.max),
-             figure(stats.mean), tp::variance(stats)};
+    *info = {spec.dimensions,
+             {1, 1, 1},
+             static_cast<tidepool_dtype>(tp::scalar_of(spec.dtype)),
+             static_cast<int>(tp::components_of(spec.dtype)),
+             stats.count,
+             figure(stats.min),
+             figure(stats.max),
+             figure(stats.mean),
+             tp::variance(stats)};
     std::ranges::copy(tp::own_axes(spec, spec.shape), info->shape);
     return Result<>();
   });

@@ -2,6 +2,7 @@
 
 #include "cli/results_options.hpp"
 #include "export/output.hpp"
+#include "format/text.hpp"
 #include "reader/describe.hpp"
 #include "reader/figures.hpp"
 
@@ -14,14 +15,21 @@ struct Options : RunOptions {
   std::string attachments;
 };
 
+void print_attributes(const Attributes& attributes) {
+  for (const auto& [name, attribute] : attributes) fmt::print("  {} = {}\n", name, to_string(attribute));
+}
+
 void print_declared(const FieldSpec& field) {
   fmt::print("{}: {} {} in {} blocks, {}", field.name, fmt::join(own_axes(field, field.shape), "x"),
-             name_of(field.dtype), field.blocks, describe(field)["bound"].get<std::string>());
+             type_text(field.dtype), field.blocks, describe(field)["bound"].get<std::string>());
   if (field.bound != BoundKind::kLossless) fmt::print(" error {}", field.error);
   if (!field.units.empty()) fmt::print(", in {}", field.units);
   if (field.fill_value) fmt::print(", fill value {}", *field.fill_value);
   if (field.every > 1) fmt::print(", in one step out of {}", field.every);
+  if (field.is_static) fmt::print(", static");
+  if (!field.axis_names[2].empty()) fmt::print(", along {}", axes_text(field, field.axis_names));
   fmt::print("\n");
+  print_attributes(field.attributes);
 }
 
 void print_published(const FieldResult& field, const Json& described) {
@@ -36,6 +44,9 @@ void print_published(const FieldResult& field, const Json& described) {
                stats.mean, variance(stats));
     fmt::print("  quartiles  {:g}, {:g}, {:g} (each within {:g})\n", quantile(stats, 0.25),
                quantile(stats, 0.5), quantile(stats, 0.75), quantile_error(stats));
+  }
+  if (const Stats& levels = stats.levels(); stats.components() > 1 && levels.count > 0) {
+    fmt::print("  magnitude  min {:g}, max {:g}, mean {:g}\n", levels.min, levels.max, levels.mean);
   }
   constexpr size_t kLongestLine = 200;
   const Json analyses = whole_field_analyses(field);
@@ -52,6 +63,7 @@ void print_published(const FieldResult& field, const Json& described) {
 void print_text(const Run& run, const Json& json, const std::optional<Step>& step) {
   fmt::print("{}, run {}: {}\npublished steps: {}\n", run.id().name, run.id().run,
              json["state"].get<std::string>(), steps_text(json["steps"]));
+  print_attributes(run.declaration().attributes);
   if (step) {
     const StepLabel& label = step->manifest().label;
     fmt::print("step {}{}{}\n", step->number(), label.cycle ? fmt::format(", cycle {}", *label.cycle) : "",
@@ -71,10 +83,10 @@ void print_text(const Run& run, const Json& json, const std::optional<Step>& ste
 
 Result<> write_attachments(const Step& step, const std::filesystem::path& folder) {
   return fill_new_folder(folder, [&]() -> Result<> {
-    for (const FieldResult& field : step.manifest().fields) {
-      for (const Attachment& attachment : field.attachments) {
-        const auto path = folder / file_name_for(step.spec(field).name) / file_name_for(attachment.name);
-        Result<> done = step.attachment(field, attachment.name).and_then([&](const Buffer& bytes) {
+    for (const FieldResult* field : step.fields()) {
+      for (const Attachment& attachment : field->attachments) {
+        const auto path = folder / file_name_for(step.spec(*field).name) / file_name_for(attachment.name);
+        Result<> done = step.attachment(*field, attachment.name).and_then([&](const Buffer& bytes) {
           return write_new_file(path, {bytes.span()});
         });
         if (!done) return done;

@@ -9,8 +9,18 @@ namespace tp {
 
 static_assert(std::endian::native == std::endian::little, "exports declare their values little-endian");
 
-// The type as NumPy and Zarr spell it.
-constexpr const char* numpy_type(Dtype dtype) { return dtype == Dtype::kFloat32 ? "<f4" : "<f8"; }
+// The components' type as NumPy and Zarr spell it, such as "<f4".
+inline std::string numpy_type(Dtype dtype) {
+  const size_t size = size_of(scalar_of(dtype));
+  return fmt::format("{}{}{}", size == 1 ? '|' : '<', name_of(dtype)[0], size);
+}
+
+// Adds an entry for the axis of the components, if the type has several.
+template <class T>
+std::vector<T> with_component_axis(Dtype dtype, std::vector<T> entries, T entry) {
+  if (components_of(dtype) > 1) entries.push_back(std::move(entry));
+  return entries;
+}
 
 // An array cut into equal tiles, numbered in C order. Those at the far edges are cut short.
 class Tiles {

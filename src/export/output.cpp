@@ -47,7 +47,15 @@ Result<OutputFile> OutputFile::create(const fs::path& path) {
 Result<> OutputFile::append(ByteSpan bytes) {
   if (!bytes.empty() && std::fwrite(bytes.data(), bytes.size(), 1, file_.get()) != 1)
     return cannot_write(path_);
+  position_ += bytes.size();
   return {};
+}
+
+Result<> OutputFile::write_at(uint64_t offset, ByteSpan bytes) {
+  if (offset != position_ && fseeko(file_.get(), static_cast<off_t>(offset), SEEK_SET) != 0)
+    return cannot_write(path_);
+  position_ = offset;
+  return append(bytes);
 }
 
 Result<> OutputFile::close() {

@@ -26,7 +26,9 @@ class OutputFile {
   // Makes the folders above it too. Fails if the file exists.
   static Result<OutputFile> create(const std::filesystem::path& path);
 
+  // Goes on from the end of the last write.
   Result<> append(ByteSpan bytes);
+  Result<> write_at(uint64_t offset, ByteSpan bytes);
   // The file is complete only if this succeeds.
   Result<> close();
 
@@ -36,6 +38,7 @@ class OutputFile {
 
   std::filesystem::path path_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
+  uint64_t position_ = 0;
 };
 
 Result<> write_new_file(const std::filesystem::path& path, std::initializer_list<ByteSpan> pieces);

@@ -14,8 +14,9 @@ namespace fs = std::filesystem;
 // Version 1.0 of NumPy's format: magic, a 16-bit length, and a dictionary padded to a multiple of 64 bytes.
 std::string npy_header(Dtype dtype, const std::vector<uint64_t>& shape) {
   constexpr std::string_view kMagic("\x93NUMPY\x01\x00", 8);
-  std::string text = fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({},)}}",
-                                 numpy_type(dtype), fmt::join(shape, ", "));
+  std::string text =
+      fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({},)}}", numpy_type(dtype),
+                  fmt::join(with_component_axis<uint64_t>(dtype, shape, components_of(dtype)), ", "));
   text.append(63 - (kMagic.size() + 2 + text.size()) % 64, ' ').push_back('\n');
   return std::string(kMagic) + static_cast<char>(text.size() % 256) + static_cast<char>(text.size() / 256) +
          text;

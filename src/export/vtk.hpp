@@ -1,5 +1,4 @@
-// A dataset as ParaView time series: one .vti image for each step, and a .pvd file that lists them.
-// An array's last axis is VTK's x, so the values keep their order. They are point data.
+// A dataset as ParaView time series: one file of point data for each step, and a .pvd file that lists them.
 #pragma once
 
 #include "export/output.hpp"

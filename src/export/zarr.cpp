@@ -8,7 +8,9 @@
 
 #include "base/machine.hpp"
 #include "base/parallel.hpp"
+#include "codec/levels.hpp"
 #include "export/arrays.hpp"
+#include "format/axes.hpp"
 #include "reader/describe.hpp"
 #include "reader/units.hpp"
 
@@ -26,14 +28,29 @@ struct ArrayLayout {
   std::vector<std::string> axes;
   std::vector<uint64_t> shape;
   std::vector<uint64_t> chunk;
-  const char* type;
+  std::string type;
   Json fill_value;
 };
 
+// An entry for each axis of the variable's array.
 template <class T>
-std::vector<T> prepend(T first, std::vector<T> rest) {
-  rest.insert(rest.begin(), std::move(first));
-  return rest;
+std::vector<T> on_all_axes(const Variable& variable, T step, std::vector<T> own, T component) {
+  if (!variable.only_step) own.insert(own.begin(), std::move(step));
+  return with_component_axis(variable.dtype, std::move(own), std::move(component));
+}
+
+Json fill_value_of(const Variable& variable) {
+  if (!is_integer(variable.dtype)) return json_number(variable.field.fill_value.value_or(kNaN));
+  return variable.field.fill_value ? Json(static_cast<int64_t>(*variable.field.fill_value)) : Json();
+}
+
+// From the field's type to the variable's.
+Buffer converted(const Variable& variable, const Buffer& values) {
+  const Dtype stored = scalar_of(variable.field.dtype);
+  if (variable.dtype == variable.field.dtype) return values;
+  const auto wide = std::make_shared<std::vector<double>>(values.size() / size_of(stored));
+  find_levels(stored, std::nullopt, values.span(), *wide);
+  return {wide, std::as_bytes(std::span(*wide))};
 }
 
 class ZarrWriter {
@@ -46,6 +63,7 @@ class ZarrWriter {
       progress(position + 1, dataset_.steps.size());
     }
     for (const Axis& axis : dataset_.axes) {
+      if (!axis.even) continue;
       const auto at = [&](uint64_t cell) { return axis.origin + axis.spacing * static_cast<double>(cell); };
       if (Result<> done = write_coordinate(axis.name, axis.name, axis.size, at); !done) return done;
     }
@@ -60,15 +78,17 @@ class ZarrWriter {
     const Result<Step> step = entry.run.step(entry.number);
     if (!step) return fail(step.error());
     for (const Variable& variable : dataset_.variables) {
-      if (!entry.has(variable.field)) continue;
+      if (!entry.has(variable.field) || variable.only_step.value_or(position) != position) continue;
       const Result<const FieldResult*> field = step->field(variable.field.name);
       if (!field) return fail(field.error());
       const Tiles tiles(variable.field.shape, variable.tile);
       const auto write_tile = [&](size_t tile) {
-        const auto index = prepend<uint64_t>(position, own_axes(variable.field, tiles.position(tile)));
+        const auto index =
+            on_all_axes<uint64_t>(variable, position, own_axes(variable.field, tiles.position(tile)), 0);
         return read_padded(*step, **field, tiles.box(tile), variable.tile)
-            .and_then(
-                [&](const Buffer& values) { return write_chunk(variable.field.name, index, values.span()); });
+            .and_then([&](const Buffer& values) {
+              return write_chunk(variable.field.name, index, converted(variable, values).span());
+            });
       };
       Result<> done = for_each_in_parallel(tiles.size(), std::min(usable_cores(), kMaxThreads), write_tile);
       if (!done) return done;
@@ -140,18 +160,20 @@ class ZarrWriter {
 
   void declare_variable(const Variable& variable) {
     const FieldSpec& field = variable.field;
-    Json attributes = Json::object();
+    Json attributes = describe(field.attributes);
     if (!field.units.empty()) attributes["units"] = cf_units(field.units);
     if (is_undated(field.units)) attributes["declared_units"] = field.units;
-    if (file_name_for(field.name) != field.name) attributes["long_name"] = field.name;
+    if (file_name_for(field.name) != field.name) attributes.emplace("long_name", field.name);
     std::vector<std::string> labels{dataset_.time_name, dataset_.cycle_name};
     std::erase(labels, "");
-    if (!labels.empty()) attributes["coordinates"] = fmt::format("{}", fmt::join(labels, " "));
+    if (!labels.empty() && !holds_coordinates(field))
+      attributes["coordinates"] = fmt::format("{}", fmt::join(labels, " "));
+    const uint64_t components = components_of(field.dtype);
     declare(field.name,
-            {prepend(dataset_.step_name, variable.axes),
-             prepend<uint64_t>(dataset_.steps.size(), own_axes(field, field.shape)),
-             prepend<uint64_t>(1, own_axes(field, variable.tile)), numpy_type(field.dtype),
-             json_number(hole_value(field))},
+            {on_all_axes(variable, dataset_.step_name, variable.axes, variable.component_axis),
+             on_all_axes<uint64_t>(variable, dataset_.steps.size(), own_axes(field, field.shape), components),
+             on_all_axes<uint64_t>(variable, 1, own_axes(field, variable.tile), components),
+             numpy_type(variable.dtype), fill_value_of(variable)},
             attributes);
   }
 
@@ -171,7 +193,8 @@ class ZarrWriter {
   }
 
   Result<> write_metadata() {
-    metadata_[".zattrs"] = {{"simulation", dataset_.name}};
+    metadata_[".zattrs"] = describe(dataset_.attributes);
+    metadata_[".zattrs"]["simulation"] = dataset_.name;
     metadata_[".zgroup"] = {{"zarr_format", 2}};
     Json files = metadata_;
     files[".zmetadata"] = {{"zarr_consolidated_format", 1}, {"metadata", metadata_}};

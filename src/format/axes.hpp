@@ -12,6 +12,8 @@ std::string axis_name(const FieldSpec& field, size_t axis);
 // coordinates of every axis of that name, so that no declaration has to carry them.
 bool holds_coordinates(const FieldSpec& field);
 
+inline bool is_stretched(const FieldSpec& field) { return std::ranges::count(field.stretched, true) > 0; }
+
 // kInvalid unless all or none of the field's own axes have names, and they differ.
 Result<> check_axis_names(const FieldSpec& field);
 

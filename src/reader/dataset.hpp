@@ -6,18 +6,25 @@
 
 namespace tp {
 
-// Fields share an axis if they agree on its size, origin and spacing.
+// Fields share an axis if they agree on its name, size and coordinates.
 struct Axis {
-  std::string name;  // "z", "y" or "x". A staggered field's own axis is such as "x_u".
+  std::string name;  // As declared. A staggered field's own axis is such as "x_u".
   uint64_t size = 0;
   double origin = 0;
   double spacing = 1;
+  // If not, the variable of this name has the coordinates. Without steps, and for components, none has.
+  bool even = true;
 };
 
 struct Variable {
   FieldSpec field;
   std::vector<std::string> axes;  // One for each of field.dimensions.
   Extent tile{};                  // A size to read it in: a few MiB, made of whole blocks where they allow.
+  std::string component_axis;     // It comes last. Empty for a field of plain numbers.
+  // The field's type, except that integers become float64 if a step lacks them and no fill value can say so.
+  Dtype dtype = Dtype::kFloat32;
+  // Set if the array has no axis of steps, since it is the same in all: the position of a step that has it.
+  std::optional<size_t> only_step;
 };
 
 struct DatasetStep {
@@ -25,7 +32,7 @@ struct DatasetStep {
   int64_t number = 0;
   StepLabel label;
 
-  // False if the run does not declare the field, or it is not due in this step.
+  // False if the run does not declare the field, or it is neither due in this step nor static.
   [[nodiscard]] bool has(const FieldSpec& field) const;
 };
 
@@ -34,20 +41,22 @@ struct Dataset {
   std::vector<DatasetStep> steps;
   std::vector<Axis> axes;
   std::vector<Variable> variables;
-  // No axis or coordinate has a field's name: it takes underscores at its end until it differs.
+  Attributes attributes;  // Of the newest run.
+  // No even axis or label has a field's name: it takes underscores at its end until it differs.
   std::string step_name;
   std::string time_name;   // Empty if no step has a time.
   std::string cycle_name;  // Empty if no step has a cycle.
 };
 
-// Takes the fields named, or all if none is. `parts` is not empty. Reads every step's manifest.
-// kNotFound for an unknown field, and kInvalid if two runs disagree on a field's type, grid or meaning.
+// Takes the fields named, or all if none is, with their coordinates. `parts` is not empty. Reads every step's
+// manifest. kNotFound for an unknown field, and kInvalid if two runs disagree on a field's type, grid or
+// meaning.
 Result<Dataset> make_dataset(const std::vector<TimelinePart>& parts, const std::vector<std::string>& fields);
 
 // The entries of a three-axis array that belong to the field's own dimensions.
 template <class T>
 std::vector<T> own_axes(const FieldSpec& field, const std::array<T, 3>& values) {
-  return {values.end() - field.dimensions, values.end()};
+  return std::vector<T>(values.end() - field.dimensions, values.end());
 }
 
 }  // namespace tp

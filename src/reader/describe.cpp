@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "format/axes.hpp"
 #include "reader/figures.hpp"
 #include "reader/units.hpp"
 
@@ -20,24 +21,34 @@ Json describe_histogram(const Stats& stats) {
   return {{"edges", edges}, {"counts", counts}};
 }
 
-Json describe_analysis(const FieldResult& field) {
-  const Stats& stats = field.stats;
+Json describe_figures(const Stats& stats) {
   const auto figure = [&](double value) { return stats.count > 0 ? json_number(value) : Json(); };
   Json quantiles;
   for (const double probability : kProbabilities) {
     quantiles[fmt::format("{}", probability)] = figure(quantile(stats, probability));
   }
-  Json analysis{{"count", stats.count},
-                {"min", figure(stats.min)},
-                {"max", figure(stats.max)},
-                {"mean", figure(stats.mean)},
-                {"variance", figure(variance(stats))},
-                {"nan_count", stats.nan_count},
-                {"inf_count", stats.inf_count},
-                {"fill_count", stats.fill_count},
-                {"quantiles", quantiles},
-                {"quantile_error", figure(quantile_error(stats))},
-                {"histogram", describe_histogram(stats)}};
+  return {{"count", stats.count},
+          {"min", figure(stats.min)},
+          {"max", figure(stats.max)},
+          {"mean", figure(stats.mean)},
+          {"variance", figure(variance(stats))},
+          {"nan_count", stats.nan_count},
+          {"inf_count", stats.inf_count},
+          {"fill_count", stats.fill_count},
+          {"quantiles", quantiles},
+          {"quantile_error", figure(quantile_error(stats))},
+          {"histogram", describe_histogram(stats)}};
+}
+
+Json describe_analysis(const FieldSpec& spec, const FieldResult& field) {
+  Json analysis = describe_figures(field.stats);
+  if (const size_t components = components_of(spec.dtype); components > 1) {
+    std::vector<Stats> parts = field.stats.parts;
+    parts.resize(components + 1);  // It has none if all its blocks are empty.
+    for (size_t part = 0; part < components; ++part)
+      analysis["components"].push_back(describe_figures(parts[part]));
+    analysis["magnitude"] = describe_figures(parts.back());
+  }
   const Json more = whole_field_analyses(field);
   for (const auto& [name, value] : more.items()) analysis.emplace(name, Json(value));
   return analysis;
@@ -49,7 +60,7 @@ Json describe_result(const FieldSpec& spec, const FieldResult& field) {
   return {{"raw_bytes", raw_bytes(field, spec.dtype)},
           {"stored_bytes", stored_bytes(field)},
           {"max_error", field.error},
-          {"analysis", describe_analysis(field)},
+          {"analysis", describe_analysis(spec, field)},
           {"attachments", attachments}};
 }
 
@@ -67,18 +78,35 @@ Json whole_field_analyses(const FieldResult& field) {
   return field.analysis_json.empty() ? Json::object() : Json::parse(field.analysis_json);
 }
 
+Json describe(const Attributes& attributes) {
+  const auto numbers = [](const auto& values) { return values.size() == 1 ? Json(values[0]) : Json(values); };
+  Json json = Json::object();
+  for (const auto& [name, attribute] : attributes) {
+    json[name] = attribute.text;
+    if (!attribute.integers.empty()) json[name] = numbers(attribute.integers);
+    if (!attribute.reals.empty()) json[name] = numbers(attribute.reals);
+  }
+  return json;
+}
+
 Json describe(const FieldSpec& field) {
+  const std::array names{axis_name(field, 0), axis_name(field, 1), axis_name(field, 2)};
   return {{"shape", own_axes(field, field.shape)},
           {"dtype", name_of(field.dtype)},
+          {"components", components_of(field.dtype)},
           {"blocks", field.blocks},
           {"every", field.every},
+          {"static", field.is_static},
           {"bound", kBoundNames.at(static_cast<size_t>(field.bound))},
           {"error", field.error},
           {"fill_value", field.fill_value ? json_number(*field.fill_value) : Json()},
           {"holes", field.holes},
           {"units", field.units},
+          {"axes", own_axes(field, names)},
+          {"stretched", own_axes(field, field.stretched)},
           {"origin", own_axes(field, field.origin)},
-          {"spacing", own_axes(field, field.spacing)}};
+          {"spacing", own_axes(field, field.spacing)},
+          {"attributes", describe(field.attributes)}};
 }
 
 Json describe(const RunInfo& run) {
@@ -90,6 +118,7 @@ Json describe(const RunInfo& run) {
           {"owner", run.owner},
           {"first_step", declaration.first_step},
           {"step_stride", declaration.step_stride},
+          {"attributes", describe(declaration.attributes)},
           {"fields", fields}};
 }
 
@@ -104,8 +133,8 @@ Json describe(const Step& step) {
   json.update(describe(step.manifest().label));
   json["published_unix_ms"] = step.manifest().published_unix_ms;
   Json& fields = json["fields"] = Json::object();
-  for (const FieldResult& field : step.manifest().fields) {
-    fields[step.spec(field).name] = describe_result(step.spec(field), field);
+  for (const FieldResult* field : step.fields()) {
+    fields[step.spec(*field).name] = describe_result(step.spec(*field), *field);
   }
   return json;
 }
@@ -118,18 +147,23 @@ Json describe(const Dataset& dataset) {
   }
   Json axes = Json::object();
   for (const Axis& axis : dataset.axes) {
+    if (!axis.even) continue;
     axes[axis.name] = {{"size", axis.size}, {"origin", axis.origin}, {"spacing", axis.spacing}};
   }
   Json variables = Json::object();
   for (const Variable& variable : dataset.variables) {
     Json& json = variables[variable.field.name] = describe(variable.field);
     json["axes"] = variable.axes;
+    json["component_axis"] = variable.component_axis;
+    json["array_dtype"] = name_of(variable.dtype);
+    json["only_step"] = variable.only_step ? Json(*variable.only_step) : Json();
     json["undated"] = is_undated(variable.field.units);
     json["tile"] = own_axes(variable.field, variable.tile);
   }
   const Json names{{"step", dataset.step_name}, {"time", dataset.time_name}, {"cycle", dataset.cycle_name}};
-  return {
-      {"name", dataset.name}, {"names", names}, {"steps", steps}, {"axes", axes}, {"variables", variables}};
+  return {{"name", dataset.name}, {"attributes", describe(dataset.attributes)},
+          {"names", names},       {"steps", steps},
+          {"axes", axes},         {"variables", variables}};
 }
 
 }  // namespace tp

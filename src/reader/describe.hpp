@@ -18,6 +18,7 @@ std::string json_text(const Json& value);
 // Features, plug-ins and the like, by name.
 Json whole_field_analyses(const FieldResult& field);
 
+Json describe(const Attributes& attributes);
 Json describe(const FieldSpec& field);
 Json describe(const RunInfo& run);
 Json describe(const StepLabel& label);

@@ -16,11 +16,12 @@ Result<> remove_files(Store& store, const RunId& run, StepIndex step, Removed& r
   return {};
 }
 
-// `present` is the start of list_published(). Files go from the steps whose index is below `files_before`.
-Result<Removed> remove(const Run& run, const std::vector<bool>& present, StepIndex files_before) {
+// `present` is the start of list_published(). Steps go from index `from` on, and files from those of them
+// whose index is below `files_before`.
+Result<> remove(const Run& run, const std::vector<bool>& present, StepIndex from, StepIndex files_before,
+                Removed& removed) {
   Store& store = run.store();
-  Removed removed;
-  for (StepIndex step = 0; step < present.size(); ++step) {
+  for (StepIndex step = from; step < present.size(); ++step) {
     if (!present[step]) continue;
     if (Result<> done = store.put(layout::manifest(run.id(), step), {}); !done) return fail(done.error());
     ++removed.steps;
@@ -32,11 +33,14 @@ Result<Removed> remove(const Run& run, const std::vector<bool>& present, StepInd
   if (!folders) return fail(folders.error());
   for (const StoreEntry& folder : *folders) {
     const std::optional<StepIndex> step = layout::number_in(folder.name);
-    if (!step || *step >= files_before) continue;
+    if (!step || *step < from || *step >= files_before) continue;
     if (Result<> done = remove_files(store, run.id(), *step, removed); !done) return fail(done.error());
   }
-  return removed;
+  return {};
 }
+
+// Every step reads its static fields from the first, which therefore goes last.
+StepIndex first_unneeded(const Run& run) { return run.declaration().has_static_fields() ? 1 : 0; }
 
 }  // namespace
 
@@ -45,7 +49,8 @@ Result<Removed> remove_steps(const Run& run, int64_t before) {
   if (!present) return fail(present.error());
   while (!present->empty() && run.declaration().step_number(present->size() - 1) >= before)
     present->pop_back();
-  return remove(run, *present, present->size());
+  Removed removed{.kept_first = !present->empty() && first_unneeded(run) > 0};
+  return remove(run, *present, first_unneeded(run), present->size(), removed).map([&] { return removed; });
 }
 
 Result<Removed> remove_run(const Run& run) {
@@ -55,12 +60,15 @@ Result<Removed> remove_run(const Run& run) {
     return fail(Code::kInvalid, "{} is still open: close it with `tidepool close` first",
                 to_string(run.id()));
   }
-  Result<Removed> removed = list_published(run.store(), run.id()).and_then([&](const std::vector<bool>& all) {
-    return remove(run, all, UINT64_MAX);
-  });
-  if (!removed) return removed;
+  const Result<std::vector<bool>> all = list_published(run.store(), run.id());
+  if (!all) return fail(all.error());
+  Removed removed;
+  Result<> done = remove(run, *all, first_unneeded(run), UINT64_MAX, removed);
+  if (done && first_unneeded(run) > 0) done = remove(run, {!all->empty() && all->front()}, 0, 1, removed);
   // Last, so that a run stays listed for as long as it takes up room.
-  return run.store().put(deleted_marker(run.id()), {}).map([&] { return *removed; });
+  return done.and_then([&] { return run.store().put(deleted_marker(run.id()), {}); }).map([&] {
+    return removed;
+  });
 }
 
 }  // namespace tp

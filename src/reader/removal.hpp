@@ -10,9 +10,11 @@ namespace tp {
 struct Removed {
   uint64_t steps = 0;
   uint64_t bytes = 0;
+  bool kept_first = false;  // It was asked for, but holds static fields.
 };
 
-// Deletes the published steps whose numbers are below `before`. Safe while the run goes on.
+// Deletes the published steps whose numbers are below `before`, except a first step that holds static
+// fields. Safe while the run goes on.
 Result<Removed> remove_steps(const Run& run, int64_t before);
 
 // Deletes every step, published or not, and hides the run. Its declaration, tombstones and marks stay, so

@@ -45,14 +45,28 @@ Result<std::vector<int64_t>> Run::steps() const {
 Result<Step> Run::step(int64_t number) const {
   const Result<StepIndex> index = declaration().index_of(number);
   if (!index) return fail(Code::kNotFound, "{}", index.error().message);
-  Result<std::optional<Manifest>> manifest = read_manifest(*store_, declaration(), *index);
-  if (!manifest) {
-    if (manifest.error().code != Code::kNotFound) return fail(manifest.error());
+  return manifest(*index).and_then([this](const SharedManifest& own) {
+    return manifest_of_static_fields().map(
+        [&](const SharedManifest& first) { return Step(store_, info_, own, first); });
+  });
+}
+
+Result<Run::SharedManifest> Run::manifest(StepIndex index) const {
+  const int64_t number = declaration().step_number(index);
+  Result<std::optional<Manifest>> stored = read_manifest(*store_, declaration(), index);
+  if (!stored) {
+    if (stored.error().code != Code::kNotFound) return fail(stored.error());
     return fail(Code::kNotFound, "step {} of {} is not published", number, to_string(id()));
   }
-  std::optional<Manifest>& present = *manifest;
+  std::optional<Manifest>& present = *stored;
   if (!present) return fail(Code::kNotFound, "step {} of {} has been deleted", number, to_string(id()));
-  return Step(store_, info_, std::move(*present));
+  return std::make_shared<const Manifest>(std::move(*present));
+}
+
+Result<Run::SharedManifest> Run::manifest_of_static_fields() const {
+  const std::lock_guard lock(first_->mutex);
+  if (first_->manifest || !declaration().has_static_fields()) return first_->manifest;
+  return manifest(0).map([this](const SharedManifest& first) { return first_->manifest = first; });
 }
 
 Result<bool> Run::closed() const { return has_file(*store_, layout::closed(id())); }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <mutex>
 
 #include "reader/step.hpp"
 
@@ -44,10 +45,20 @@ class Run {
   [[nodiscard]] Result<int64_t> wait(int64_t from, std::chrono::milliseconds timeout) const;
 
  private:
+  using SharedManifest = std::shared_ptr<const Manifest>;
+  // The first step's manifest, once it has been read for its static fields.
+  struct First {
+    std::mutex mutex;
+    SharedManifest manifest;
+  };
+
+  [[nodiscard]] Result<SharedManifest> manifest(StepIndex index) const;
+  [[nodiscard]] Result<SharedManifest> manifest_of_static_fields() const;
   [[nodiscard]] Result<std::optional<int64_t>> first_published(int64_t from) const;
 
   std::shared_ptr<Store> store_;
   std::shared_ptr<const RunInfo> info_;
+  std::shared_ptr<First> first_ = std::make_shared<First>();
 };
 
 // The numbers of the steps that list_published() shows as present.

@@ -5,8 +5,10 @@
 namespace tp {
 namespace {
 
-template <class T>
-void gather_cells(const Selection& cells, const Box& box, const std::byte* source, std::byte* selected) {
+// A `Size` that is a constant makes each copy one instruction.
+template <class Size>
+void gather_cells(const Selection& cells, Size size, const Box& box, const std::byte* source,
+                  std::byte* selected) {
   const Box part = cells.positions_in(box);
   const auto in_box = [&](size_t axis, uint64_t position) {
     return cells.start[axis] + position * cells.stride[axis] - box.start[axis];
@@ -16,7 +18,7 @@ void gather_cells(const Selection& cells, const Box& box, const std::byte* sourc
       const uint64_t from = (in_box(0, i) * box.extent[1] + in_box(1, j)) * box.extent[2];
       const uint64_t to = (i * cells.count[1] + j) * cells.count[2];
       for (uint64_t k = part.start[2]; k < part.end(2); ++k) {
-        std::memcpy(selected + (to + k) * sizeof(T), source + (from + in_box(2, k)) * sizeof(T), sizeof(T));
+        std::memcpy(selected + (to + k) * size, source + (from + in_box(2, k)) * size, size);
       }
     }
   }
@@ -59,16 +61,15 @@ Box Selection::positions_in(const Box& box) const {
 }
 
 void Selection::gather(Dtype dtype, const Box& box, ByteSpan source, std::span<std::byte> selected) const {
-  const auto copy = dtype == Dtype::kFloat32 ? gather_cells<float> : gather_cells<double>;
-  copy(*this, box, source.data(), selected.data());
+  if (components_of(dtype) > 1)
+    return gather_cells(*this, size_of(dtype), box, source.data(), selected.data());
+  with_scalar(dtype, [&](auto zero) {
+    gather_cells(*this, std::integral_constant<size_t, sizeof zero>(), box, source.data(), selected.data());
+  });
 }
 
 void fill_cells(Dtype dtype, double value, std::span<std::byte> values) {
-  if (dtype == Dtype::kFloat32) {
-    fill_with(static_cast<float>(value), values);
-  } else {
-    fill_with(value, values);
-  }
+  with_scalar(dtype, [&]<class T>(T /*zero*/) { fill_with(static_cast<T>(value), values); });
 }
 
 }  // namespace tp

@@ -21,7 +21,7 @@ struct Selection {
   void gather(Dtype dtype, const Box& box, ByteSpan source, std::span<std::byte> selected) const;
 };
 
-// Sets every cell of an array.
+// Sets every component of every cell of an array. The type must hold the value.
 void fill_cells(Dtype dtype, double value, std::span<std::byte> values);
 
 }  // namespace tp

@@ -6,8 +6,11 @@
 
 #include "base/machine.hpp"
 #include "base/parallel.hpp"
+#include "codec/levels.hpp"
+#include "format/axes.hpp"
 #include "format/chunks.hpp"
 #include "format/layout.hpp"
+#include "format/text.hpp"
 
 namespace tp {
 namespace {
@@ -50,7 +53,7 @@ Result<> check_request(const FieldSpec& field, const Selection& cells, size_t si
   const uint64_t needed = cells_in(cells.count) * size_of(field.dtype);
   if (size_bytes != needed) {
     return fail(Code::kInvalid, "{} cells of {} take {} bytes, but the array has {}",
-                fmt::join(cells.count, "x"), name_of(field.dtype), needed, size_bytes);
+                fmt::join(cells.count, "x"), type_text(field.dtype), needed, size_bytes);
   }
   return {};
 }
@@ -58,23 +61,30 @@ Result<> check_request(const FieldSpec& field, const Selection& cells, size_t si
 }  // namespace
 
 double hole_value(const FieldSpec& field) {
-  return field.fill_value.value_or(std::numeric_limits<double>::quiet_NaN());
+  return field.fill_value.value_or(is_integer(field.dtype) ? 0 : std::numeric_limits<double>::quiet_NaN());
 }
 
-Step::Step(std::shared_ptr<Store> store, std::shared_ptr<const RunInfo> info, Manifest manifest)
+Step::Step(std::shared_ptr<Store> store, std::shared_ptr<const RunInfo> info,
+           std::shared_ptr<const Manifest> manifest, std::shared_ptr<const Manifest> first)
     : store_(std::move(store)),
       info_(std::move(info)),
-      manifest_(std::make_shared<const Manifest>(std::move(manifest))) {}
+      manifest_(std::move(manifest)),
+      first_(std::move(first)) {}
+
+std::vector<const FieldResult*> Step::fields() const {
+  std::vector<const FieldResult*> found;
+  for (uint32_t field = 0; field < declaration().fields.size(); ++field) {
+    if (const FieldResult* result = find(field)) found.push_back(result);
+  }
+  return found;
+}
 
 Result<const FieldResult*> Step::field(std::string_view name) const {
   const Result<uint32_t> position = declaration().field_named(name);
   if (!position) return fail(Code::kNotFound, "{}", position.error().message);
-  const auto found = std::ranges::find(manifest_->fields, *position, &FieldResult::field);
-  if (found == manifest_->fields.end()) {
-    return fail(Code::kNotFound, "field '{}' is not in step {} of {}: it is in one step out of every {}",
-                name, number(), to_string(declaration().id), declaration().fields[*position].every);
-  }
-  return &*found;
+  if (const FieldResult* result = find(*position)) return result;
+  return fail(Code::kNotFound, "field '{}' is not in step {} of {}: it is in one step out of every {}", name,
+              number(), to_string(declaration().id), declaration().fields[*position].every);
 }
 
 Result<> Step::read(const FieldResult& field, const Selection& cells, std::span<std::byte> values,
@@ -101,12 +111,29 @@ Result<> Step::read(const FieldResult& field, const Selection& cells, std::span<
   blocks = spread_out(std::move(blocks), threads);
   const auto read_one = [&](size_t item) {
     const StoredBlock& block = *blocks[item];
-    const std::string key = key_of(block.file);
+    const std::string key = key_of(field, block.file);
     return cells.dense() ? read_block(*store_, key, block, dtype, {cells.start, cells.count}, values)
                          : read_strided(*store_, key, block, dtype, cells, values);
   };
-  return for_each_in_parallel(blocks.size(), threads, read_one).map_error([this](const Error& error) {
-    return explain(error);
+  return for_each_in_parallel(blocks.size(), threads, read_one).map_error([&](const Error& error) {
+    return explain(field, error);
+  });
+}
+
+Result<std::vector<double>> Step::coordinates(const FieldSpec& field, size_t axis) const {
+  std::vector<double> values(field.shape[axis]);
+  if (!field.stretched[axis]) {
+    for (size_t i = 0; i < values.size(); ++i)
+      values[i] = field.origin[axis] + field.spacing[axis] * static_cast<double>(i);
+    return values;
+  }
+  const Result<const FieldResult*> holder = this->field(axis_name(field, axis));
+  if (!holder) return fail(holder.error());
+  const FieldSpec& line = spec(**holder);
+  const FreshBuffer stored(values.size() * size_of(line.dtype));
+  return read(**holder, Box{{}, line.shape}, stored.bytes).map([&] {
+    find_levels(line.dtype, std::nullopt, stored.bytes, values);
+    return std::move(values);
   });
 }
 
@@ -116,23 +143,36 @@ Result<Buffer> Step::attachment(const FieldResult& field, std::string_view name)
     return fail(Code::kNotFound, "field '{}' has no attachment '{}' in step {}", spec(field).name, name,
                 number());
   }
-  Result<Buffer> bytes = store_->read(key_of(found->file), found->offset, found->size);
-  if (!bytes) return fail(explain(bytes.error()));
+  Result<Buffer> bytes = store_->read(key_of(field, found->file), found->offset, found->size);
+  if (!bytes) return fail(explain(field, bytes.error()));
   if (bytes->size() != found->size || checksum(bytes->span()) != found->checksum) {
-    return fail(Code::kCorrupt, "attachment '{}' in {} is damaged", name, key_of(found->file));
+    return fail(Code::kCorrupt, "attachment '{}' in {} is damaged", name, key_of(field, found->file));
   }
   return bytes;
 }
 
-std::string Step::key_of(uint32_t file) const {
-  return layout::step_file(declaration().id, manifest_->step, manifest_->files[file]);
+const Manifest& Step::manifest_with(uint32_t field) const {
+  return declaration().fields[field].is_static ? *first_ : *manifest_;
+}
+
+const FieldResult* Step::find(uint32_t field) const {
+  const std::vector<FieldResult>& results = manifest_with(field).fields;
+  const auto found = std::ranges::find(results, field, &FieldResult::field);
+  return found == results.end() ? nullptr : &*found;
+}
+
+std::string Step::key_of(const FieldResult& field, uint32_t file) const {
+  const Manifest& holder = manifest_with(field.field);
+  return layout::step_file(declaration().id, holder.step, holder.files[file]);
 }
 
 // A missing file is either a deletion that overtook this reader, or damage to the store.
-Error Step::explain(const Error& error) const {
+Error Step::explain(const FieldResult& field, const Error& error) const {
   if (error.code != Code::kNotFound) return error;
-  const std::string step = fmt::format("step {} of {}", number(), to_string(declaration().id));
-  const auto now = read_manifest(*store_, declaration(), manifest_->step);
+  const StepIndex index = manifest_with(field.field).step;
+  const std::string step =
+      fmt::format("step {} of {}", declaration().step_number(index), to_string(declaration().id));
+  const auto now = read_manifest(*store_, declaration(), index);
   if (now && !*now) return {Code::kNotFound, step + " has been deleted"};
   return {Code::kCorrupt, fmt::format("a file of {} is missing: {}", step, error.message)};
 }

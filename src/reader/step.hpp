@@ -6,18 +6,22 @@
 
 namespace tp {
 
-// What a cell that no block covers reads as: the fill value, or NaN.
+// What a cell that no block covers reads as: the fill value, or NaN. Integers with neither have no holes.
 double hole_value(const FieldSpec& field);
 
 class Step {
  public:
-  Step(std::shared_ptr<Store> store, std::shared_ptr<const RunInfo> info, Manifest manifest);
+  // `first` is the manifest of the run's first step, and needed only if the run has static fields.
+  Step(std::shared_ptr<Store> store, std::shared_ptr<const RunInfo> info,
+       std::shared_ptr<const Manifest> manifest, std::shared_ptr<const Manifest> first);
 
   [[nodiscard]] const Declaration& declaration() const { return info_->declaration; }
   [[nodiscard]] const Manifest& manifest() const { return *manifest_; }
   [[nodiscard]] int64_t number() const { return declaration().step_number(manifest_->step); }
 
-  // kNotFound if the field is not declared, or not due in this step. Valid while a copy of the step lives.
+  // Those that are due in this step, and the static ones. Valid while a copy of the step lives, as below.
+  [[nodiscard]] std::vector<const FieldResult*> fields() const;
+  // kNotFound if the field is not declared, or not one of those.
   [[nodiscard]] Result<const FieldResult*> field(std::string_view name) const;
   // `field` is one of this step's, here and below.
   [[nodiscard]] const FieldSpec& spec(const FieldResult& field) const {
@@ -34,16 +38,22 @@ class Step {
     return read(field, Selection{box.start, box.extent}, values, threads);
   }
 
+  // Where the cells lie along one of a field's three axes. Blocks.
+  [[nodiscard]] Result<std::vector<double>> coordinates(const FieldSpec& field, size_t axis) const;
+
   // Checked against its checksum. kNotFound if the field has none of this name. Blocks.
   [[nodiscard]] Result<Buffer> attachment(const FieldResult& field, std::string_view name) const;
 
  private:
-  [[nodiscard]] std::string key_of(uint32_t file) const;
-  [[nodiscard]] Error explain(const Error& error) const;
+  [[nodiscard]] const Manifest& manifest_with(uint32_t field) const;
+  [[nodiscard]] const FieldResult* find(uint32_t field) const;
+  [[nodiscard]] std::string key_of(const FieldResult& field, uint32_t file) const;
+  [[nodiscard]] Error explain(const FieldResult& field, const Error& error) const;
 
   std::shared_ptr<Store> store_;
   std::shared_ptr<const RunInfo> info_;
   std::shared_ptr<const Manifest> manifest_;
+  std::shared_ptr<const Manifest> first_;
 };
 
 }  // namespace tp

@@ -43,33 +43,41 @@ def _is_due(field: str, step: StepHandle) -> bool:
 
 
 class _FieldOverSteps(BackendArray):
-    """A step in which the field is not due reads as a hole does."""
+    """A step in which the field is not due reads as a hole does. With `only_step`, steps are not an axis."""
 
-    def __init__(self, steps: _Steps, name: str, info: FieldInfo):
+    def __init__(self, steps: _Steps, name: str, info: FieldInfo, dtype: str, only_step: int | None):
         self._steps = steps
         self._name = name
-        self._hole = math.nan if info.fill_value is None else info.fill_value
-        self.shape = (steps.count, *info.shape)
-        self.dtype = info.dtype
+        self._info = info
+        self._only_step = only_step
+        self.shape = (steps.count, *info.array_shape) if only_step is None else info.array_shape
+        self.dtype = np.dtype(dtype)
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER, self._read)
 
     def _read(self, key: tuple[Any, ...]) -> NDArray[Any]:
         """Each entry of `key` indexes its own axis, whatever the others are."""
-        positions = np.arange(self.shape[0])[key[0]]
-        axes = [split_index(item, (size,)) for item, size in zip(key[1:], self.shape[1:])]
+        if self._only_step is not None:
+            key = (self._only_step, *key)
+        positions = np.arange(self._steps.count)[key[0]]
+        axes = [split_index(item, (size,)) for item, size in zip(key[1:], self._info.array_shape)]
         cells = [spans[0] for spans, _ in axes]
         values = np.empty((positions.size, *map(len, cells)), self.dtype)
         for row, position in zip(values, positions.flat):
-            step = self._steps.open(position)
-            if _is_due(self._name, step):
-                step.read(self._name, cells, row, 0)
-            else:
-                row.fill(self._hole)
+            self._read_step(self._steps.open(position), cells, row)
         for axis, (_, rest) in reversed(list(enumerate(axes, start=1))):
             values = values[(slice(None),) * axis + rest]
         return values.reshape(positions.shape + values.shape[1:])
+
+    def _read_step(self, step: StepHandle, cells: list[range], row: NDArray[Any]) -> None:
+        info = self._info
+        if not _is_due(self._name, step):
+            row.fill(math.nan if info.fill_value is None else info.fill_value)
+        elif row.dtype == info.dtype and (info.components == 1 or row.shape[-1] == info.components):
+            step.read(self._name, cells, into=row)
+        else:
+            row[...] = step.read(self._name, cells)
 
 
 def _split(path: str) -> tuple[str, str]:
@@ -147,14 +155,17 @@ def _coordinates(layout: Mapping[str, Any]) -> dict[str, Any]:
 
 def _variable(steps: _Steps, name: str, described: Mapping[str, Any], step_axis: str) -> xarray.Variable:
     info = FieldInfo.from_json(described)
-    axes = (step_axis, *described["axes"])
-    attributes: dict[str, Any] = {"units": info.units} if info.units else {}
+    chunks = {step_axis: 1} if described["only_step"] is None else {}
+    chunks.update(zip(described["axes"], described["tile"]))
+    if info.components > 1:
+        chunks[described["component_axis"]] = info.components
+    attributes = {**info.attributes, **({"units": info.units} if info.units else {})}
     if info.fill_value is not None:
         attributes["_FillValue"] = info.dtype.type(info.fill_value)
-    values = indexing.LazilyIndexedArray(_FieldOverSteps(steps, name, info))
-    chunks = dict(zip(axes, (1, *described["tile"])))
+    values = indexing.LazilyIndexedArray(
+        _FieldOverSteps(steps, name, info, described["array_dtype"], described["only_step"]))
     encoding = {"preferred_chunks": chunks, "undated": described["undated"]}
-    return xarray.Variable(axes, values, attributes, encoding)
+    return xarray.Variable(tuple(chunks), values, attributes, encoding)
 
 
 class TidepoolBackend(BackendEntrypoint):
@@ -187,5 +198,5 @@ class TidepoolBackend(BackendEntrypoint):
         steps = _Steps(store, name, [(step["run"], step["step"]) for step in layout["steps"]])
         variables = {field: _variable(steps, field, described, layout["names"]["step"])
                      for field, described in layout["variables"].items()}
-        dataset = xarray.Dataset(variables, _coordinates(layout), {"simulation": name})
+        dataset = xarray.Dataset(variables, _coordinates(layout), {**layout["attributes"], "simulation": name})
         return _decode(dataset, decode_times=decode_times, decode_timedelta=decode_timedelta, **decoding)

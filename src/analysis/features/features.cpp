@@ -5,6 +5,7 @@
 #include "analysis/features/labeller.hpp"
 #include "analysis/features/stitcher.hpp"
 #include "analysis/packed.hpp"
+#include "format/axes.hpp"
 
 namespace tp::analysis {
 namespace {
@@ -91,6 +92,7 @@ class FeatureReducer final : public Reducer {
 
  private:
   [[nodiscard]] Json amounts(const Region& region) const {
+    if (is_stretched(field_)) return {{"cells", region.cells}};  // Their sizes are not known here.
     double cell_volume = 1;
     for (size_t axis = 3 - field_.dimensions; axis < 3; ++axis) cell_volume *= std::abs(field_.spacing[axis]);
     return {{"cells", region.cells},
@@ -103,11 +105,11 @@ class FeatureReducer final : public Reducer {
     Extent stop{};
     for (size_t axis = 0; axis < 3; ++axis) {
       const double index = static_cast<double>(region.index_sums[axis]) / static_cast<double>(region.cells);
-      centroid[axis] = field_.origin[axis] + index * field_.spacing[axis];
+      centroid[axis] = is_stretched(field_) ? index : field_.origin[axis] + index * field_.spacing[axis];
       stop[axis] = uint64_t{region.last[axis]} + 1;
     }
     Json json = amounts(region);
-    json["centroid"] = json_axes(field_, centroid);
+    json[is_stretched(field_) ? "mean_index" : "centroid"] = json_axes(field_, centroid);
     json["bounding_box"] = {{"start", json_axes(field_, region.first)}, {"stop", json_axes(field_, stop)}};
     return json;
   }

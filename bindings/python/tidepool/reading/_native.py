@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from ctypes import byref, c_char_p, c_double, c_int, c_int64, c_size_t, c_uint, c_uint32, c_uint64, c_void_p
 from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 from .. import errors
@@ -148,11 +149,20 @@ class StepHandle:
     def describe(self) -> Any:
         return _json(_step_json, self.pointer)
 
-    def read(self, field: str, cells: Sequence[range], values: NDArray[Any], threads: int) -> None:
-        """`cells` has an ascending range for each dimension, and `values` is a C-order array of them."""
+    def read(self, field: str, cells: Sequence[range], threads: int = 0,
+             into: NDArray[Any] | None = None) -> NDArray[Any]:
+        """`cells` has an ascending range for each dimension, and may have one more for the components.
+
+        `into` is a C-order array of those cells in the field's type, with all their components.
+        """
+        declared = self.run.declared["fields"][field]
+        cells, components = cells[:len(declared["shape"])], cells[len(declared["shape"]):]
+        shape = [*map(len, cells), *(declared["components"] for _ in components)]
+        values = np.empty(shape, declared["dtype"]) if into is None else into
         extent = c_uint64 * len(cells)
         start, count, stride = (extent(*axes) for axes in zip(*((r.start, len(r), r.step) for r in cells)))
         _step_read(self.pointer, field, start, count, stride, values.ctypes.data, values.nbytes, threads)
+        return values[(..., *(slice(span.start, span.stop, span.step) for span in components))]
 
     def quantile(self, field: str, probability: float) -> float:
         return float(_out(c_double, _step_quantile, self.pointer, field, probability))

@@ -28,11 +28,21 @@ class FieldInfo:
     units: str
     origin: tuple[float, ...]
     spacing: tuple[float, ...]
+    components: int
+    static: bool
+    axes: tuple[str, ...]
+    stretched: tuple[bool, ...]  # Whether the field that has the axis's name holds its coordinates.
+    attributes: dict[str, Any] = dataclasses.field(hash=False)
+
+    @property
+    def array_shape(self) -> tuple[int, ...]:
+        """`shape`, and then the number of components if there are several."""
+        return self.shape if self.components == 1 else (*self.shape, self.components)
 
     @classmethod
     def from_json(cls, declared: Mapping[str, Any]) -> "FieldInfo":
         values = {field.name: declared[field.name] for field in dataclasses.fields(cls)}
-        values.update({key: tuple(values[key]) for key in ("shape", "origin", "spacing")})
+        values.update({key: tuple(values[key]) for key in ("shape", "origin", "spacing", "axes", "stretched")})
         values["dtype"] = np.dtype(values["dtype"])
         if values["fill_value"] is not None:
             values["fill_value"] = float(values["fill_value"])
@@ -45,8 +55,11 @@ def _number(value: float | str | None) -> float:
 
 def _analysis(described: Mapping[str, Any]) -> dict[str, Any]:
     histogram = described["histogram"]
+    parts = {"components": list(map(_analysis, described["components"])),
+             "magnitude": _analysis(described["magnitude"])} if "components" in described else {}
     return {
         **described,
+        **parts,
         **{key: _number(described[key]) for key in ("min", "max", "mean", "variance", "quantile_error")},
         "quantiles": {float(share): _number(value) for share, value in described["quantiles"].items()},
         "histogram": {"edges": np.array([float(edge) for edge in histogram["edges"]]),
@@ -75,20 +88,23 @@ class _Attachments(Mapping[str, bytes]):
 class FieldArray:
     """Index it as a NumPy array: `field[...]`, `field[-1, ::4]`. Only the chunks it needs are read.
 
-    Cells that no block covers read as the fill value, or NaN. `described` is the step's JSON for the field.
+    Components are the last axis. Cells that no block covers read as the fill value, or NaN.
+    `described` is the step's JSON for the field.
     """
 
     def __init__(self, step: StepHandle, name: str, described: Mapping[str, Any]):
         self._step = step
         self.name = name
         self.info = FieldInfo.from_json(step.run.declared["fields"][name])
-        self.shape = self.info.shape
+        self.shape = self.info.array_shape
         self.dtype = self.info.dtype
         self.ndim = len(self.shape)
         self.size = math.prod(self.shape)
         self.units = self.info.units
         self.origin = self.info.origin
         self.spacing = self.info.spacing
+        self.axes = self.info.axes
+        self.attributes = self.info.attributes
         self.stored_bytes: int = described["stored_bytes"]
         self.analysis = _analysis(described["analysis"])
         self.attachments: Mapping[str, bytes] = _Attachments(described["attachments"],
@@ -99,9 +115,14 @@ class FieldArray:
         if threads < 0:
             raise ValueError(f"threads must not be negative, but is {threads}")
         cells, rest = split_index(key, self.shape)
-        values = np.empty([len(span) for span in cells], self.dtype)
-        self._step.read(self.name, cells, values, threads)
-        return values[rest]
+        return self._step.read(self.name, cells, threads)[rest]
+
+    def coordinates(self) -> dict[str, NDArray[Any]]:
+        """Where the cells lie along each axis, by its name."""
+        info = self.info
+        return {name: self._step.read(name, [range(size)]) if stretched else start + gap * np.arange(size)
+                for name, size, stretched, start, gap
+                in zip(info.axes, info.shape, info.stretched, info.origin, info.spacing)}
 
     def quantile(self, probability: float) -> float:
         """Estimates numpy.quantile() of the valid raw values, within analysis["quantile_error"]."""

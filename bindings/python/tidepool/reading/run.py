@@ -3,6 +3,7 @@
 import contextlib
 import math
 from collections.abc import Iterator
+from typing import Any
 
 from .. import errors
 from ._indexing import step_number
@@ -22,6 +23,7 @@ class Run(Series):
         self.run: str = declared["run"]
         self.first_step: int = declared["first_step"]
         self.step_stride: int = declared["step_stride"]
+        self.attributes: dict[str, Any] = declared["attributes"]
         self.fields = {name: FieldInfo.from_json(field) for name, field in declared["fields"].items()}
 
     def steps(self) -> list[int]:

@@ -8,7 +8,7 @@ from .field import FieldArray
 
 
 class Step(Mapping[str, FieldArray]):
-    """The fields that are due in a step, by name. It never changes.
+    """The fields that are due in a step and the static ones, by name. It never changes.
 
     `cycle` and `time` are the solver's labels, or None. `analysis` has a dict for each field.
     """

@@ -1,0 +1,177 @@
+#include "export/vtk_file.hpp"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+#include "export/vtk_values.hpp"
+#include "format/axes.hpp"
+
+namespace tp {
+namespace {
+
+using Fields = std::vector<const FieldResult*>;
+
+const char* vtk_type(Dtype dtype) {
+  constexpr std::array kNames{"Float32", "Float64", "Int8",   "UInt8", "Int16",
+                              "UInt16",  "Int32",   "UInt32", "Int64", "UInt64"};
+  return kNames.at(static_cast<size_t>(scalar_of(dtype)));
+}
+
+template <class T>
+std::string xyz(const FieldSpec& grid, const std::array<T, 3>& values) {
+  const auto [z, y, x] = vtk_order(grid);
+  return fmt::format("{} {} {}", values[x], values[y], values[z]);
+}
+
+// Arrays that are small enough to hold. They too go after the XML, where no name can disturb VTK's parser.
+class SmallArrays {
+ public:
+  template <class Values>
+  void add(pugi::xml_node parent, const std::string& name, const char* type, size_t tuples,
+           const Values& values) {
+    add_element(parent, "DataArray",
+                {{"type", type},
+                 {"Name", name},
+                 {"NumberOfTuples", std::to_string(tuples)},
+                 {"format", "appended"},
+                 {"offset", std::to_string(bytes_.size())}});
+    const ByteSpan raw = std::as_bytes(std::span(values));
+    const uint64_t size = raw.size();
+    bytes_.append(Buffer::borrow(std::as_bytes(std::span(&size, 1))).text())
+        .append(Buffer::borrow(raw).text());
+  }
+
+  void add(pugi::xml_node parent, const std::string& name, const Attribute& note) {
+    if (!note.integers.empty()) return add(parent, name, "Int64", note.integers.size(), note.integers);
+    if (!note.reals.empty()) return add(parent, name, "Float64", note.reals.size(), note.reals);
+    add(parent, name, "String", 1, note.text + '\0');
+  }
+
+  [[nodiscard]] const std::string& bytes() const { return bytes_; }
+
+ private:
+  std::string bytes_;
+};
+
+// Attributes, units and labels. A field's are named FIELD.NAME.
+Attributes notes_on(const Step& step, const Fields& fields) {
+  Attributes notes = step.declaration().attributes;
+  const auto add_those_of = [&](const FieldSpec& field) {
+    for (const auto& [name, attribute] : field.attributes) notes[field.name + "." + name] = attribute;
+    if (!field.units.empty()) notes[field.name + ".units"] = {field.units};
+  };
+  for (const FieldResult* field : fields) add_those_of(step.spec(*field));
+  const FieldSpec& grid = step.spec(*fields[0]);
+  for (size_t place = 0; place < 3; ++place) {
+    const size_t axis = vtk_order(grid)[place];
+    if (!grid.axis_names[axis].empty())
+      notes[fmt::format("AxisTitleFor{}", "ZYX"[place])] = {grid.axis_names[axis]};
+    if (!grid.stretched[axis]) continue;
+    add_those_of(step.declaration().fields[step.declaration().field_named(axis_name(grid, axis)).value()]);
+  }
+  const StepLabel& label = step.manifest().label;
+  notes["step"] = {.integers = {step.number()}};
+  if (label.cycle) notes["cycle"] = {.integers = {*label.cycle}};
+  if (label.time) notes["time"] = {.reals = {*label.time}};
+  return notes;
+}
+
+void add_point_data(pugi::xml_node piece, const Step& step, const Fields& fields, uint64_t offset) {
+  pugi::xml_node points = add_element(piece, "PointData");
+  for (const FieldResult* field : fields) {
+    const FieldSpec& spec = step.spec(*field);
+    const size_t components = vtk_components(spec);
+    const char* role = components == 1 ? "Scalars" : "Vectors";
+    if (components <= 3 && points.attribute(role).empty()) points.append_attribute(role) = spec.name.c_str();
+    add_element(points, "DataArray",
+                {{"type", vtk_type(spec.dtype)},
+                 {"Name", spec.name},
+                 {"NumberOfComponents", std::to_string(components)},
+                 {"format", "appended"},
+                 {"offset", std::to_string(offset)}});
+    offset += sizeof(uint64_t) + vtk_bytes(spec);
+  }
+}
+
+Result<> add_coordinates(pugi::xml_node piece, const Step& step, const FieldSpec& grid, SmallArrays& arrays) {
+  const pugi::xml_node list = add_element(piece, "Coordinates");
+  for (const size_t place : {2, 1, 0}) {
+    const size_t axis = vtk_order(grid)[place];
+    const Result<std::vector<double>> values = step.coordinates(grid, axis);
+    if (!values) return fail(values.error());
+    arrays.add(list, axis_name(grid, axis), "Float64", values->size(), *values);
+  }
+  return {};
+}
+
+// All that comes before the fields' values. Those are raw bytes, so the outer elements cannot come from an
+// XML library.
+Result<std::string> head_of(const Step& step, const Fields& fields) {
+  const FieldSpec& grid = step.spec(*fields[0]);
+  std::array<std::string, 3> spans;
+  for (size_t axis = 0; axis < 3; ++axis) spans[axis] = fmt::format("0 {}", grid.shape[axis] - 1);
+  const char* kind = is_stretched(grid) ? "RectilinearGrid" : "ImageData";
+  pugi::xml_document document;
+  pugi::xml_node root = add_element(document, kind, {{"WholeExtent", xyz(grid, spans)}});
+  const pugi::xml_node notes = add_element(root, "FieldData");
+  SmallArrays arrays;
+  for (const auto& [name, note] : notes_on(step, fields)) arrays.add(notes, name, note);
+  const pugi::xml_node piece = add_element(root, "Piece", {{"Extent", xyz(grid, spans)}});
+  if (is_stretched(grid)) {
+    if (const Result<> added = add_coordinates(piece, step, grid, arrays); !added) return fail(added.error());
+  } else {
+    root.append_attribute("Origin") = xyz(grid, grid.origin).c_str();
+    root.append_attribute("Spacing") = xyz(grid, grid.spacing).c_str();
+  }
+  add_point_data(piece, step, fields, arrays.bytes().size());
+  return fmt::format(
+      "<VTKFile type=\"{}\" version=\"1.0\" byte_order=\"LittleEndian\" header_type=\"UInt64\">\n"
+      "{}<AppendedData encoding=\"raw\">\n_{}",
+      kind, xml_text(root), arrays.bytes());
+}
+
+}  // namespace
+
+const char* vtk_suffix(const FieldSpec& field) { return is_stretched(field) ? "vtr" : "vti"; }
+
+Result<> write_vtk_file(const std::filesystem::path& path, const DatasetStep& entry,
+                        std::span<const std::string> fields) {
+  const Result<Step> step = entry.run.step(entry.number);
+  if (!step) return fail(step.error());
+  Fields results;
+  for (const std::string& name : fields) {
+    const Result<const FieldResult*> field = step->field(name);
+    if (!field) return fail(field.error());
+    results.push_back(*field);
+  }
+  const Result<std::string> head = head_of(*step, results);
+  if (!head) return fail(head.error());
+  Result<OutputFile> file = OutputFile::create(path);
+  if (!file) return fail(file.error());
+  Result<> done = file->append(bytes_of(*head));
+  uint64_t offset = head->size();
+  for (const FieldResult* field : results) {
+    const uint64_t size = vtk_bytes(step->spec(*field));
+    done = done.and_then([&] { return file->write_at(offset, std::as_bytes(std::span(&size, 1))); })
+               .and_then([&] { return write_vtk_values(*file, offset + sizeof size, *step, *field); });
+    offset += sizeof size + size;
+  }
+  return done.and_then([&] { return file->write_at(offset, bytes_of("\n</AppendedData>\n</VTKFile>\n")); })
+      .and_then([&] { return file->close(); });
+}
+
+pugi::xml_node add_element(pugi::xml_node parent, const char* name,
+                           std::initializer_list<std::pair<const char*, std::string>> attributes) {
+  pugi::xml_node node = parent.append_child(name);
+  for (const auto& [key, value] : attributes) node.append_attribute(key) = value.c_str();
+  return node;
+}
+
+std::string xml_text(const pugi::xml_node& node) {
+  std::ostringstream text;
+  node.print(text, "  ");
+  return std::move(text).str();
+}
+
+}  // namespace tp
