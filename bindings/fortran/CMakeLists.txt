@@ -2,7 +2,8 @@
 if(NOT CMAKE_Fortran_COMPILER_LOADED)
   return()
 endif()
-add_library(tidepool_fortran STATIC tidepool_c.f90 tidepool_blocks.f90 tidepool_fields.f90 tidepool.f90)
+add_library(tidepool_fortran STATIC tidepool_c.f90 tidepool_blocks.f90 tidepool_fields.f90
+  tidepool_attributes.f90 tidepool.f90)
 add_library(Tidepool::fortran ALIAS tidepool_fortran)
 set(modules ${PROJECT_BINARY_DIR}/fortran)
 file(MAKE_DIRECTORY ${modules})

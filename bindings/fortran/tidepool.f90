@@ -1,23 +1,24 @@
 ! Writing to a pool from Fortran 2018. <tidepool/tidepool.h> states what each call promises.
 !
-! Give shapes, starts, origins and spacings in Fortran's order, as for a(nx, ny, nz), with starts from 1.
+! Give shapes, starts, origins, spacings and axes in Fortran's order, as for a(nx, ny, nz), with starts from 1.
 ! The axes are stored reversed, so nothing is transposed: other languages see (nz, ny, nx).
 ! Each function returns a status, and tidepool_last_error() says why it was not TIDEPOOL_OK.
 module tidepool
   use, intrinsic :: iso_c_binding
-  use, intrinsic :: iso_fortran_env, only: int64, real32, real64
+  use, intrinsic :: iso_fortran_env, only: int8, int16, int32, int64, real32, real64
   use tidepool_c
   use tidepool_blocks
   use tidepool_fields
+  use tidepool_attributes
   implicit none
   private
-  public :: tidepool_field, tidepool_last_error
+  public :: tidepool_field, tidepool_attribute, tidepool_last_error
+  public :: TIDEPOOL_FLOAT32, TIDEPOOL_FLOAT64, TIDEPOOL_INT8, TIDEPOOL_INT16, TIDEPOOL_INT32, TIDEPOOL_INT64
 
   integer, parameter, public :: TIDEPOOL_OK = 0, TIDEPOOL_INVALID = 1, TIDEPOOL_CONFLICT = 2, &
     TIDEPOOL_DENIED = 3, TIDEPOOL_CLOSED = 4, TIDEPOOL_NOT_FOUND = 5, TIDEPOOL_CORRUPT = 6, &
     TIDEPOOL_UNAVAILABLE = 7, TIDEPOOL_TIMEOUT = 8, TIDEPOOL_NO_MEMORY = 9, TIDEPOOL_INTERNAL = 10, &
     TIDEPOOL_BUSY = 11, TIDEPOOL_IN_DOUBT = 12
-  integer, parameter, public :: TIDEPOOL_FLOAT32 = 0, TIDEPOOL_FLOAT64 = 1
   integer, parameter, public :: TIDEPOOL_CODEC_FAST = 0, TIDEPOOL_CODEC_SMALL = 1
   integer, parameter, public :: TIDEPOOL_ENCODE_HELPER = 0, TIDEPOOL_ENCODE_RANK = 1, TIDEPOOL_ENCODE_AUTO = 2
 
@@ -25,9 +26,10 @@ module tidepool
     type(c_ptr), private :: handle = c_null_ptr
   contains
     procedure :: run => sim_run
-    procedure, private :: send32, send64, put32, put64
-    generic :: send => send32, send64
-    generic :: put => put32, put64
+    procedure, private :: send_real32, send_real64, send_int8, send_int16, send_int32, send_int64
+    procedure, private :: put_real32, put_real64, put_int8, put_int16, put_int32, put_int64
+    generic :: send => send_real32, send_real64, send_int8, send_int16, send_int32, send_int64
+    generic :: put => put_real32, put_real64, put_int8, put_int16, put_int32, put_int64
     procedure :: flush => sim_flush
   end type
 
@@ -63,13 +65,15 @@ contains
   end function
 
   ! `first_step` and `step_stride` are integers of 32 or 64 bits.
-  integer function pool_open(pool, sim, name, fields, run, first_step, step_stride) result(status)
+  integer function pool_open(pool, sim, name, fields, run, first_step, step_stride, attributes) result(status)
     class(tidepool_pool), intent(in) :: pool
     type(tidepool_sim), intent(out) :: sim
     character(*), intent(in) :: name
     type(tidepool_field), intent(in), target :: fields(:)
     character(*), intent(in), optional :: run
     class(*), intent(in), optional :: first_step, step_stride
+    type(tidepool_attribute), intent(in), optional, target :: attributes(:)
+    type(c_attribute), allocatable, target :: described(:)
     character(text_length + 1, kind=c_char), target :: c_name, c_run_name
     type(field_referents), allocatable, target :: referents(:)
     type(c_field), allocatable, target :: converted(:)
@@ -81,6 +85,10 @@ contains
     do i = 1, size(fields)
       call describe_field(fields(i), referents(i), converted(i), status)
     end do
+    if (present(attributes)) then
+      allocate (described(size(attributes)))
+      call describe_attributes(attributes, field_name(fields), described, converted, declaration, status)
+    end if
     declaration%struct_size = c_sizeof(declaration)
     declaration%name = stored(name, c_name)
     if (present(run)) declaration%run = stored(run, c_run_name)
@@ -113,50 +121,65 @@ contains
 
   ! `data` is an array or a section, such as u(1:nx, 1:ny, 1:nz). `block` counts from 0, as MPI ranks do.
   ! `step`, `start` and `cycle` are integers of 32 or 64 bits.
-  integer function send32(sim, step, field, block, start, data, cycle, time) result(status)
-    class(tidepool_sim), intent(in) :: sim
-    class(*), intent(in) :: step, start(:)
-    character(*), intent(in) :: field
-    integer, intent(in) :: block
+  ! Components are the first dimension, as in v(3, nx, ny, nz), or else the one that `component_axis` numbers.
+  integer function send_real32(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
     real(real32), intent(in), target :: data(..)
-    class(*), intent(in), optional :: cycle
-    real(real64), intent(in), optional :: time
-    status = submit(sim%handle, step, field, block, start, values32(data), cycle, time)
+    include "tidepool_send.inc"
   end function
 
-  integer function send64(sim, step, field, block, start, data, cycle, time) result(status)
-    class(tidepool_sim), intent(in) :: sim
-    class(*), intent(in) :: step, start(:)
-    character(*), intent(in) :: field
-    integer, intent(in) :: block
+  integer function send_real64(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
     real(real64), intent(in), target :: data(..)
-    class(*), intent(in), optional :: cycle
-    real(real64), intent(in), optional :: time
-    status = submit(sim%handle, step, field, block, start, values64(data), cycle, time)
+    include "tidepool_send.inc"
   end function
 
-  integer function put32(sim, step, field, block, start, data, cycle, time, timeout) result(status)
-    class(tidepool_sim), intent(in) :: sim
-    class(*), intent(in) :: step, start(:)
-    character(*), intent(in) :: field
-    integer, intent(in) :: block
+  integer function send_int8(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int8), intent(in), target :: data(..)
+    include "tidepool_send.inc"
+  end function
+
+  integer function send_int16(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int16), intent(in), target :: data(..)
+    include "tidepool_send.inc"
+  end function
+
+  integer function send_int32(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int32), intent(in), target :: data(..)
+    include "tidepool_send.inc"
+  end function
+
+  integer function send_int64(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int64), intent(in), target :: data(..)
+    include "tidepool_send.inc"
+  end function
+
+  integer function put_real32(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
     real(real32), intent(in), target :: data(..)
-    class(*), intent(in), optional :: cycle
-    real(real64), intent(in), optional :: time
-    real, intent(in), optional :: timeout
-    status = submit(sim%handle, step, field, block, start, values32(data), cycle, time, seconds(timeout))
+    include "tidepool_put.inc"
   end function
 
-  integer function put64(sim, step, field, block, start, data, cycle, time, timeout) result(status)
-    class(tidepool_sim), intent(in) :: sim
-    class(*), intent(in) :: step, start(:)
-    character(*), intent(in) :: field
-    integer, intent(in) :: block
+  integer function put_real64(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
     real(real64), intent(in), target :: data(..)
-    class(*), intent(in), optional :: cycle
-    real(real64), intent(in), optional :: time
-    real, intent(in), optional :: timeout
-    status = submit(sim%handle, step, field, block, start, values64(data), cycle, time, seconds(timeout))
+    include "tidepool_put.inc"
+  end function
+
+  integer function put_int8(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int8), intent(in), target :: data(..)
+    include "tidepool_put.inc"
+  end function
+
+  integer function put_int16(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int16), intent(in), target :: data(..)
+    include "tidepool_put.inc"
+  end function
+
+  integer function put_int32(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int32), intent(in), target :: data(..)
+    include "tidepool_put.inc"
+  end function
+
+  integer function put_int64(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int64), intent(in), target :: data(..)
+    include "tidepool_put.inc"
   end function
 
   integer function sim_flush(sim, timeout) result(status)

@@ -1,39 +1,65 @@
 ! Describes a Fortran array or section to the C interface, without copying it.
 module tidepool_blocks
   use, intrinsic :: iso_c_binding
-  use, intrinsic :: iso_fortran_env, only: int32, int64, real32, real64
+  use, intrinsic :: iso_fortran_env, only: int8, int16, int32, int64, real32, real64
   use tidepool_c
   implicit none
   private
-  public :: values32, values64, submit, widen
+  public :: locate, submit, widen
+
+  type :: located
+    integer :: dtype = 0, rank = 0
+    integer(int64) :: extent(4) = 1
+    type(c_ptr) :: places(0:4) = c_null_ptr  ! Of the first value, and of its neighbour along each axis.
+  end type
+
+  interface locate
+    module procedure locate_real32, locate_real64, locate_int8, locate_int16, locate_int32, locate_int64
+  end interface
 
 contains
 
-  type(c_block) function values32(data) result(block)
-    real(real32), intent(in), target :: data(..)
-    type(c_ptr) :: cells(0:3)
-    call locate32(data, cells)
-    block = layout(shape(data, int64), cells)
-    block%float32 = cells(0)
+  type(located) function locate_real32(array) result(found)
+    implicit real(real32) (a)
+    real(real32), intent(in), target :: array(..)
+    integer, parameter :: dtype = TIDEPOOL_FLOAT32
+    include "tidepool_locate.inc"
   end function
 
-  type(c_block) function values64(data) result(block)
-    real(real64), intent(in), target :: data(..)
-    type(c_ptr) :: cells(0:3)
-    call locate64(data, cells)
-    block = layout(shape(data, int64), cells)
-    block%float64 = cells(0)
+  type(located) function locate_real64(array) result(found)
+    implicit real(real64) (a)
+    real(real64), intent(in), target :: array(..)
+    integer, parameter :: dtype = TIDEPOOL_FLOAT64
+    include "tidepool_locate.inc"
   end function
 
-  subroutine locate32(data, cells)
-    integer, parameter :: wp = real32
+  type(located) function locate_int8(array) result(found)
+    implicit integer(int8) (a)
+    integer(int8), intent(in), target :: array(..)
+    integer, parameter :: dtype = TIDEPOOL_INT8
     include "tidepool_locate.inc"
-  end subroutine
+  end function
 
-  subroutine locate64(data, cells)
-    integer, parameter :: wp = real64
+  type(located) function locate_int16(array) result(found)
+    implicit integer(int16) (a)
+    integer(int16), intent(in), target :: array(..)
+    integer, parameter :: dtype = TIDEPOOL_INT16
     include "tidepool_locate.inc"
-  end subroutine
+  end function
+
+  type(located) function locate_int32(array) result(found)
+    implicit integer(int32) (a)
+    integer(int32), intent(in), target :: array(..)
+    integer, parameter :: dtype = TIDEPOOL_INT32
+    include "tidepool_locate.inc"
+  end function
+
+  type(located) function locate_int64(array) result(found)
+    implicit integer(int64) (a)
+    integer(int64), intent(in), target :: array(..)
+    integer, parameter :: dtype = TIDEPOOL_INT64
+    include "tidepool_locate.inc"
+  end function
 
   ! The index of an axis's second cell, or of its only one.
   pure integer function second(array, axis)
@@ -42,36 +68,62 @@ contains
     second = int(min(size(array, axis, int64), 2_int64))
   end function
 
-  ! `cells` holds the addresses of the first cell and of its neighbour along each axis.
-  type(c_block) function layout(extent, cells) result(block)
-    integer(int64), intent(in) :: extent(:)
-    type(c_ptr), intent(in) :: cells(0:3)
-    integer(c_intptr_t) :: addresses(0:3)
-    integer :: axes
-    axes = size(extent)
-    block = c_block(struct_size=c_sizeof(block), dimensions=axes)
-    if (axes > 3) return  ! The library refuses it.
-    addresses = transfer(cells, addresses)
-    block%shape(axes:1:-1) = extent
-    block%strides(axes:1:-1) = addresses(1:axes) - addresses(0)
-  end function
+  ! An array with one dimension more than `axes` has its components along `component_axis`, or else the first.
+  ! Changes `status` only to an error.
+  subroutine set_values(array, axes, component_axis, block, status)
+    type(located), intent(in) :: array
+    integer, intent(in) :: axes
+    integer, intent(in), optional :: component_axis
+    type(c_block), intent(inout) :: block
+    integer, intent(inout) :: status
+    integer(c_intptr_t) :: addresses(0:4)
+    integer :: along, axis, place
+
+    along = 1
+    if (present(component_axis)) along = component_axis
+    if (axes < 1 .or. axes > 3 .or. (array%rank /= axes .and. array%rank /= axes + 1)) then
+      status = c_refuse(to_c("start needs one number for each of the data's 1 to 3 dimensions, components aside"))
+      return
+    else if (along < 1 .or. along > array%rank .or. (array%rank == axes .and. present(component_axis))) then
+      status = c_refuse(to_c("component_axis must be the one of the data's dimensions that start has no number for"))
+      return
+    end if
+    addresses = transfer(array%places, addresses)
+    block%values = array%places(0)
+    block%dtype = array%dtype
+    block%dimensions = axes
+    place = axes
+    do axis = 1, array%rank
+      if (array%rank > axes .and. axis == along) then
+        block%components = array%extent(axis)
+        block%component_stride = addresses(axis) - addresses(0)
+      else
+        block%shape(place) = array%extent(axis)
+        block%strides(place) = addresses(axis) - addresses(0)
+        place = place - 1
+      end if
+    end do
+  end subroutine
 
   ! Puts the block if `seconds` is present, and otherwise sends it.
-  integer function submit(sim, step, field, number, start, values, cycle, time, seconds) result(status)
+  integer function submit(sim, step, field, number, start, array, cycle, time, component_axis, seconds) result(status)
     type(c_ptr), intent(in) :: sim
     class(*), intent(in) :: step, start(:)
     character(*), intent(in) :: field
     integer, intent(in) :: number
-    type(c_block), intent(in) :: values
+    type(located), intent(in) :: array
     class(*), intent(in), optional :: cycle
     real(real64), intent(in), optional, target :: time
+    integer, intent(in), optional :: component_axis
     real(c_double), intent(in), optional :: seconds
     character(text_length + 1, kind=c_char), target :: name
     integer(c_int64_t), target :: wide_cycle
     type(c_block) :: block
 
     status = 0
-    block = values
+    block%struct_size = c_sizeof(block)
+    call set_values(array, size(start), component_axis, block, status)
+    if (status /= 0) return
     block%field = stored(field, name)
     block%block = number
     call widen(step, block%step, status)
@@ -93,9 +145,7 @@ contains
     class(*), intent(in) :: start(:)
     type(c_block), intent(inout) :: block
     integer, intent(inout) :: status
-    if (size(start) /= block%dimensions .or. size(start) > 3) then
-      status = c_refuse(to_c("start needs one number for each of the data's 1 to 3 dimensions"))
-    else if (.not. reversed_integers(start, block%start)) then
+    if (.not. reversed_integers(start, block%start)) then
       status = c_refuse(to_c("start must hold integers of 32 or 64 bits"))
     else if (any(block%start(:size(start)) < 1)) then
       status = c_refuse(to_c("start lies outside the domain: cells count from 1"))

@@ -5,10 +5,18 @@ module tidepool_c
 
   integer, parameter :: text_length = 511  ! Above the library's limits, so that it refuses what is cut here.
 
+  integer, parameter :: TIDEPOOL_FLOAT32 = 0, TIDEPOOL_FLOAT64 = 1, TIDEPOOL_INT8 = 2, TIDEPOOL_INT16 = 4, &
+    TIDEPOOL_INT32 = 6, TIDEPOOL_INT64 = 8
+
   type, bind(c) :: c_options
     integer(c_size_t) :: struct_size = 0
     integer(c_int64_t) :: encode = 0, buffer_bytes = 0
     real(c_double) :: open_timeout = 0, exit_timeout = 0
+  end type
+
+  type, bind(c) :: c_attribute
+    type(c_ptr) :: name = c_null_ptr, text = c_null_ptr, integers = c_null_ptr, reals = c_null_ptr
+    integer(c_size_t) :: count = 0
   end type
 
   type, bind(c) :: c_field
@@ -24,6 +32,9 @@ module tidepool_c
     type(c_ptr) :: units = c_null_ptr
     real(c_double) :: origin(3) = 0, spacing(3) = 0
     type(c_ptr) :: features_above = c_null_ptr, plugins = c_null_ptr
+    integer(c_int32_t) :: components = 0, is_static = 0
+    type(c_ptr) :: axes(3) = c_null_ptr, attributes = c_null_ptr
+    integer(c_size_t) :: attribute_count = 0
   end type
 
   type, bind(c) :: c_declaration
@@ -32,6 +43,8 @@ module tidepool_c
     integer(c_int64_t) :: first_step = 0, step_stride = 0
     type(c_ptr) :: fields = c_null_ptr
     integer(c_size_t) :: field_count = 0
+    type(c_ptr) :: attributes = c_null_ptr
+    integer(c_size_t) :: attribute_count = 0
   end type
 
   type, bind(c) :: c_block
@@ -41,7 +54,8 @@ module tidepool_c
     integer(c_int64_t) :: block = 0, dimensions = 0, start(3) = 0, shape(3) = 0
     type(c_ptr) :: float32 = c_null_ptr, float64 = c_null_ptr
     integer(c_int64_t) :: strides(3) = 0
-    type(c_ptr) :: cycle = c_null_ptr, time = c_null_ptr
+    type(c_ptr) :: cycle = c_null_ptr, time = c_null_ptr, values = c_null_ptr
+    integer(c_int64_t) :: dtype = 0, components = 0, component_stride = 0
   end type
 
   interface

@@ -47,11 +47,12 @@ class Step {
     return info;
   }
 
-  // Into a C-order array with exactly the selected number of cells. T must be the field's type.
+  // Into a C-order array with exactly the selected number of cells, each with all its components. T must be
+  // the field's type.
   template <Value T>
   void read(const std::string& name, const Cells& cells, std::span<T> values, unsigned threads = 0) const {
     const tidepool_results_field info = field(name);
-    if (info.dtype != (std::same_as<T, float> ? TIDEPOOL_FLOAT32 : TIDEPOOL_FLOAT64)) {
+    if (info.dtype != dtype_of<T>()) {
       throw Error(TIDEPOOL_INVALID, "field '" + name + "' has another type");
     }
     const auto axes = [&](const std::vector<uint64_t>& given) {
@@ -68,7 +69,7 @@ class Step {
   template <Value T>
   [[nodiscard]] std::vector<T> read(const std::string& name) const {
     const tidepool_results_field info = field(name);
-    std::vector<T> values(info.shape[0] * info.shape[1] * info.shape[2]);
+    std::vector<T> values(info.shape[0] * info.shape[1] * info.shape[2] * info.components);
     read<T>(name, {}, values);
     return values;
   }

@@ -35,7 +35,18 @@ typedef enum tidepool_status {
   TIDEPOOL_IN_DOUBT = 12  /* Only from tidepool_send(): the block may be saved. Send it again. */
 } tidepool_status;
 
-typedef enum tidepool_dtype { TIDEPOOL_FLOAT32 = 0, TIDEPOOL_FLOAT64 = 1 } tidepool_dtype;
+typedef enum tidepool_dtype {
+  TIDEPOOL_FLOAT32 = 0,
+  TIDEPOOL_FLOAT64 = 1,
+  TIDEPOOL_INT8 = 2,
+  TIDEPOOL_UINT8 = 3,
+  TIDEPOOL_INT16 = 4,
+  TIDEPOOL_UINT16 = 5,
+  TIDEPOOL_INT32 = 6,
+  TIDEPOOL_UINT32 = 7,
+  TIDEPOOL_INT64 = 8,
+  TIDEPOOL_UINT64 = 9
+} tidepool_dtype;
 
 /* Why the calling thread's latest failed call failed. Never null; valid until that thread's next call. */
 TIDEPOOL_API const char* tidepool_last_error(void);
@@ -71,6 +82,16 @@ typedef struct tidepool_options {
   double exit_timeout;   /* Seconds that an unclosed pool waits for its puts: see tidepool_free(). */
 } tidepool_options;
 
+/* A note on a run or a field, for readers and exports. Set one of `text`, `integers` and `reals`. It has no
+ * struct_size, and will not grow. */
+typedef struct tidepool_attribute {
+  const char* name;
+  const char* text;
+  const int64_t* integers;
+  const double* reals;
+  size_t count; /* How many numbers (1). */
+} tidepool_attribute;
+
 /* Axes are in C order, the last varying fastest. Only the first `dimensions` entries of an array count. */
 typedef struct tidepool_field {
   size_t struct_size;
@@ -80,7 +101,7 @@ typedef struct tidepool_field {
   int64_t shape[3];
   int64_t blocks; /* How many blocks make up one step of this field. */
 
-  /* Set exactly one of these four. */
+  /* Set exactly one of these four. Integers are always lossless, and need none. */
   double abs_error;       /* |stored - value| <= abs_error */
   double rel_error;       /* |stored - value| <= rel_error * (max - min) of the step's valid cells */
   double pointwise_error; /* |stored - value| <= pointwise_error * |value| */
@@ -96,6 +117,13 @@ typedef struct tidepool_field {
   double spacing[3];            /* All zero stands for all one. */
   const double* features_above; /* Find the connected regions above this value. */
   const char* const* plugins;   /* Analyses to run, by name. Ends with a null. */
+
+  int32_t components; /* Values in a cell, up to 64: 3 for a velocity (1). */
+  int32_t is_static;  /* Whether it is sent in the first step alone, and read in every step. */
+  /* The axes' names ("z", "y", "x"). A static 1D field that has an axis's name holds its coordinates. */
+  const char* axes[3];
+  const tidepool_attribute* attributes;
+  size_t attribute_count;
 } tidepool_field;
 
 /* Every rank of a run gives the same one. */
@@ -107,6 +135,8 @@ typedef struct tidepool_declaration {
   int64_t step_stride; /* (1) */
   const tidepool_field* fields;
   size_t field_count;
+  const tidepool_attribute* attributes;
+  size_t attribute_count;
 } tidepool_declaration;
 
 /* A box of one field at one step. The same values in any layout are the same block. */
@@ -119,15 +149,22 @@ typedef struct tidepool_block {
   int64_t start[3]; /* The box's first cell in the field, from 0. */
   int64_t shape[3]; /* A zero makes the box empty. */
 
-  /* The box's first cell, in the member for the field's dtype. An empty box needs neither. */
+  /* The box's first cell, in the member for the field's dtype or else in `values`. An empty box needs none.
+   */
   const float* float32;
   const double* float64;
-  /* Bytes from a cell to the next along each axis, of any sign. All zero stands for contiguous C order. */
+  /* Bytes from a cell to the next along each axis, of any sign. All zero stands for contiguous C order: of
+   * cells, or of each component's values if those are not adjacent. */
   int64_t strides[3];
 
   /* The solver's own labels for the step. */
   const int64_t* cycle;
   const double* time;
+
+  const void* values;       /* The box's first cell, of any type. */
+  int64_t dtype;            /* The tidepool_dtype of `values`. */
+  int64_t components;       /* Values in a cell, as the field declares (1). */
+  int64_t component_stride; /* Bytes from a component to the next, of any sign. Zero stands for adjacent. */
 } tidepool_block;
 
 /* Reads a pool file, or the pool.toml in a folder. It does not wait for the pool. `options` may be null. */

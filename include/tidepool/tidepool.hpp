@@ -6,7 +6,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <concepts>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stdexcept>
@@ -50,7 +52,15 @@ class Axes {
 };
 
 template <class T>
-concept Value = std::same_as<T, float> || std::same_as<T, double>;
+concept Value = std::same_as<T, float> || std::same_as<T, double> ||
+    (std::integral<T> && !std::same_as<T, bool> && sizeof(T) <= 8);
+
+template <Value T>
+constexpr tidepool_dtype dtype_of() {
+  if (std::floating_point<T>) return sizeof(T) == 4 ? TIDEPOOL_FLOAT32 : TIDEPOOL_FLOAT64;
+  return static_cast<tidepool_dtype>((std::is_signed_v<T> ? TIDEPOOL_INT8 : TIDEPOOL_UINT8) +
+                                     2 * std::countr_zero(sizeof(T)));
+}
 
 // A view of a solver's array.
 template <Value T>
@@ -73,6 +83,23 @@ class Array {
     return {data, shape, strides};
   }
 
+  // Each cell is `count` values that lie next to each other, as in u[nz][ny][nx][3]. Call it before
+  // interior().
+  [[nodiscard]] Array interleaved(int64_t count) const {
+    Array cells = components(count, 1);
+    for (int axis = 0; axis < shape_.size(); ++axis) cells.strides_[axis] *= count;
+    return cells;
+  }
+  // This is the first of `count` components, which lie `stride` values apart: nz * ny * nx in
+  // u[3][nz][ny][nx].
+  [[nodiscard]] Array components(int64_t count, int64_t stride) const {
+    if (count < 1 || stride == 0) throw Error(TIDEPOOL_INVALID, "components need a count and a stride");
+    Array cells = *this;
+    cells.components_ = count;
+    cells.component_stride_ = stride;
+    return cells;
+  }
+
   // Without `ghosts` layers of cells on every side.
   [[nodiscard]] Array interior(int64_t ghosts) const {
     Array inner = *this;
@@ -92,20 +119,47 @@ class Array {
       block.shape[axis] = shape_[axis];
       block.strides[axis] = strides_[axis] * static_cast<int64_t>(sizeof(T));
     }
-    if constexpr (std::same_as<T, float>) {
-      block.float32 = data_;
-    } else {
-      block.float64 = data_;
-    }
+    block.values = data_;
+    block.dtype = dtype_of<T>();
+    block.components = components_;
+    block.component_stride = component_stride_ * static_cast<int64_t>(sizeof(T));
   }
 
  private:
   const T* data_;
   Axes shape_;
   Axes strides_;
+  int64_t components_ = 1;
+  int64_t component_stride_ = 1;
 };
 
-// See tidepool_field. Set exactly one of the three errors, or `lossless`.
+// Text, a number or several numbers. See tidepool_attribute.
+class Attribute {
+ public:
+  Attribute(std::string text) : text_(std::move(text)) {}
+  Attribute(const char* text) : text_(text) {}
+  Attribute(std::integral auto number) : integers_{static_cast<int64_t>(number)} {}
+  Attribute(std::floating_point auto number) : reals_{static_cast<double>(number)} {}
+  template <std::integral T>
+  Attribute(const std::vector<T>& numbers) : integers_(numbers.begin(), numbers.end()) {}
+  template <std::floating_point T>
+  Attribute(const std::vector<T>& numbers) : reals_(numbers.begin(), numbers.end()) {}
+
+  // The result points into this and `name`.
+  [[nodiscard]] tidepool_attribute describe(const std::string& name) const {
+    return {name.c_str(), text_ ? text_->c_str() : nullptr, integers_.empty() ? nullptr : integers_.data(),
+            reals_.empty() ? nullptr : reals_.data(), integers_.size() + reals_.size()};
+  }
+
+ private:
+  std::optional<std::string> text_;
+  std::vector<int64_t> integers_;
+  std::vector<double> reals_;
+};
+
+using Attributes = std::map<std::string, Attribute>;
+
+// See tidepool_field. Set exactly one of the three errors, or `lossless`. Integers need none.
 struct Field {
   std::string name;
   Axes shape;
@@ -125,6 +179,10 @@ struct Field {
   std::optional<double> features_above{};
   bool pictures = false;
   std::vector<std::string> plugins{};
+  int32_t components = 1;
+  bool is_static = false;
+  std::array<std::string, 3> axes{};
+  Attributes attributes{};
 };
 
 struct Declaration {
@@ -133,6 +191,7 @@ struct Declaration {
   int64_t first_step = 0;
   int64_t step_stride = 1;
   std::vector<Field> fields;
+  Attributes attributes{};
 };
 
 // The solver's own names for a step.
@@ -166,8 +225,21 @@ tidepool_block c_block(int64_t step, const std::string& field, int64_t number, A
   return block;
 }
 
+inline std::vector<tidepool_attribute> c_attributes(const Attributes& given) {
+  std::vector<tidepool_attribute> described;
+  for (const auto& [name, attribute] : given) described.push_back(attribute.describe(name));
+  return described;
+}
+
+struct FieldLists {
+  std::vector<const char*> plugins;
+  std::vector<tidepool_attribute> attributes;
+};
+
 // The result points into both arguments.
-inline tidepool_field c_field(const Field& given, std::vector<const char*>& plugins) {
+inline tidepool_field c_field(const Field& given, FieldLists& lists) {
+  auto& [plugins, attributes] = lists;
+  attributes = c_attributes(given.attributes);
   for (const std::string& plugin : given.plugins) plugins.push_back(plugin.c_str());
   plugins.push_back(nullptr);
   return {.struct_size = sizeof(tidepool_field),
@@ -189,7 +261,12 @@ inline tidepool_field c_field(const Field& given, std::vector<const char*>& plug
           .origin = {given.origin[0], given.origin[1], given.origin[2]},
           .spacing = {given.spacing[0], given.spacing[1], given.spacing[2]},
           .features_above = address_of(given.features_above),
-          .plugins = plugins.data()};
+          .plugins = plugins.data(),
+          .components = given.components,
+          .is_static = given.is_static ? 1 : 0,
+          .axes = {given.axes[0].c_str(), given.axes[1].c_str(), given.axes[2].c_str()},
+          .attributes = attributes.data(),
+          .attribute_count = attributes.size()};
 }
 
 }  // namespace detail
@@ -245,16 +322,19 @@ class Pool {
   }
 
   [[nodiscard]] Simulation open(const Declaration& given) const {
-    std::vector<std::vector<const char*>> plugins(given.fields.size());
+    std::vector<detail::FieldLists> lists(given.fields.size());
     std::vector<tidepool_field> fields(given.fields.size());
-    std::ranges::transform(given.fields, plugins, fields.begin(), detail::c_field);
+    std::ranges::transform(given.fields, lists, fields.begin(), detail::c_field);
+    const std::vector<tidepool_attribute> attributes = detail::c_attributes(given.attributes);
     const tidepool_declaration declaration{sizeof(tidepool_declaration),
                                            given.name.c_str(),
                                            given.run ? given.run->c_str() : nullptr,
                                            given.first_step,
                                            given.step_stride,
                                            fields.data(),
-                                           fields.size()};
+                                           fields.size(),
+                                           attributes.data(),
+                                           attributes.size()};
     tidepool_sim* sim = nullptr;
     check(tidepool_open(handle_.get(), &declaration, &sim));
     return Simulation({handle_, sim});

@@ -1,6 +1,7 @@
 #include "capi/arguments.hpp"
 
 #include <cstdlib>
+#include <cstring>
 
 #include "capi/boundary.hpp"
 #include "format/text.hpp"
@@ -9,21 +10,34 @@
 namespace tp::capi {
 namespace {
 
-// A caller built with a later header passes a longer struct, which is fine while it uses nothing new. When a
-// struct here grows, this is where a shorter one gets its defaults.
+// The size that each struct had in the first release.
+constexpr size_t first_size(const tidepool_options* /*tag*/) {
+  return offsetof(tidepool_options, exit_timeout) + sizeof(double);
+}
+constexpr size_t first_size(const tidepool_field* /*tag*/) { return offsetof(tidepool_field, components); }
+constexpr size_t first_size(const tidepool_declaration* /*tag*/) {
+  return offsetof(tidepool_declaration, attributes);
+}
+constexpr size_t first_size(const tidepool_block* /*tag*/) { return offsetof(tidepool_block, values); }
+
+// A caller built with an earlier header passes a shorter struct, whose missing members are zero. One built
+// with a later header passes a longer one, which is fine while it uses nothing new.
 template <class Struct>
-Result<> check_struct(const Struct* given, const char* name) {
+Result<Struct> read_struct(const Struct* given, const char* name) {
   constexpr size_t kMaxStructBytes = 4096;
   if (given == nullptr) return null_argument(name);
   const size_t size = given->struct_size;
-  if (size < sizeof(Struct) || size > kMaxStructBytes) {
+  if (size < first_size(given) || size > kMaxStructBytes || size % alignof(Struct) != 0) {
     return fail(Code::kInvalid, "struct_size is {}: set it to sizeof({})", size, name);
   }
-  const ByteSpan unknown = ByteSpan(reinterpret_cast<const std::byte*>(given), size).subspan(sizeof(Struct));
+  const size_t known = std::min(size, sizeof(Struct));
+  const ByteSpan unknown = ByteSpan(reinterpret_cast<const std::byte*>(given), size).subspan(known);
   if (std::ranges::any_of(unknown, [](std::byte byte) { return byte != std::byte{0}; })) {
     return fail(Code::kInvalid, "{} uses a member that Tidepool {} does not have", name, tidepool_version());
   }
-  return {};
+  Struct whole{};
+  std::memcpy(&whole, given, known);
+  return whole;
 }
 
 Result<> check_range(std::string_view what, int64_t value, int64_t low, int64_t high) {
@@ -36,6 +50,36 @@ std::optional<T> optional_at(const T* pointer) {
   return pointer == nullptr ? std::nullopt : std::optional(*pointer);
 }
 
+Result<Dtype> convert_type(int64_t dtype, int64_t components) {
+  if (components == 0) components = 1;
+  return check_range("dtype", dtype, TIDEPOOL_FLOAT32, TIDEPOOL_UINT64)
+      .and_then([&] { return check_range("the number of components", components, 1, kMaxComponents); })
+      .map([&] { return with_components(static_cast<Dtype>(dtype), components); });
+}
+
+Result<> set_attributes(const tidepool_attribute* given, size_t count, Attributes& attributes) {
+  if (given == nullptr && count > 0) return null_argument("attributes");
+  for (const tidepool_attribute& note : std::span(given, count)) {
+    if (note.name == nullptr) return null_argument("an attribute's name");
+    const auto refuse = [&](const char* cause) {
+      return fail(Code::kInvalid, "attribute {} {}", quoted_text(note.name), cause);
+    };
+    const std::array<const void*, 3> values{note.text, note.integers, note.reals};
+    if (std::ranges::count(values, nullptr) != 2)
+      return refuse("needs exactly one of text, integers and reals");
+    const size_t numbers = std::max<size_t>(note.count, 1);
+    if (note.text == nullptr && numbers > kMaxAttributeBytes / sizeof(double)) {
+      return refuse("has too many numbers: send large tables as static fields");
+    }
+    const auto [entry, is_new] = attributes.try_emplace(note.name);
+    if (!is_new) return refuse("is given twice");
+    if (note.text != nullptr) entry->second.text = note.text;
+    if (note.integers != nullptr) entry->second.integers.assign(note.integers, note.integers + numbers);
+    if (note.reals != nullptr) entry->second.reals.assign(note.reals, note.reals + numbers);
+  }
+  return {};
+}
+
 Result<> set_bound(const tidepool_field& given, FieldSpec& field) {
   int stated = given.lossless != 0 ? 1 : 0;
   for (const auto& [kind, error] : {std::pair(BoundKind::kAbsolute, given.abs_error),
@@ -46,7 +90,7 @@ Result<> set_bound(const tidepool_field& given, FieldSpec& field) {
     field.bound = kind;
     field.error = error;
   }
-  if (stated == 1) return {};
+  if (stated == 1 || (stated == 0 && is_integer(field.dtype))) return {};
   return fail(Code::kInvalid,
               "give exactly one of abs_error, rel_error, pointwise_error and lossless, not {}", stated);
 }
@@ -61,14 +105,17 @@ Result<> set_grid(const tidepool_field& given, FieldSpec& field) {
     const size_t axis = 3 - given.dimensions + index;
     field.shape[axis] = given.shape[index];
     field.origin[axis] = given.origin[index];
+    if (given.axes[index] != nullptr) field.axis_names[axis] = given.axes[index];
     if (spaced) field.spacing[axis] = given.spacing[index];
   }
   return {};
 }
 
 Result<FieldSpec> convert_field(const tidepool_field& given) {
+  const Result<Dtype> dtype = convert_type(given.dtype, given.components);
+  if (!dtype) return fail(dtype.error());
   FieldSpec field{.name = given.name,
-                  .dtype = static_cast<Dtype>(given.dtype),
+                  .dtype = *dtype,
                   .blocks = static_cast<uint32_t>(given.blocks),
                   .every = given.every == 0 ? 1 : static_cast<uint32_t>(given.every),
                   .codec = static_cast<CodecMode>(given.codec),
@@ -76,16 +123,17 @@ Result<FieldSpec> convert_field(const tidepool_field& given) {
                   .holes = given.holes != 0,
                   .units = given.units == nullptr ? "" : given.units,
                   .features_above = optional_at(given.features_above),
-                  .pictures = given.pictures != 0};
+                  .pictures = given.pictures != 0,
+                  .is_static = given.is_static != 0};
   for (const char* const* plugin = given.plugins; plugin != nullptr && *plugin != nullptr; ++plugin) {
     field.plugins.emplace_back(*plugin);
   }
   for (const Result<>& checked :
        {check_range("the number of dimensions", given.dimensions, 1, 3),
-        check_range("dtype", given.dtype, TIDEPOOL_FLOAT32, TIDEPOOL_FLOAT64),
         check_range("codec", given.codec, TIDEPOOL_CODEC_FAST, TIDEPOOL_CODEC_SMALL),
         check_range("blocks", given.blocks, 1, kMaxBlocksPerStep),
-        check_range("every", given.every == 0 ? 1 : given.every, 1, UINT32_MAX), set_bound(given, field)}) {
+        check_range("every", given.every == 0 ? 1 : given.every, 1, UINT32_MAX), set_bound(given, field),
+        set_attributes(given.attributes, given.attribute_count, field.attributes)}) {
     if (!checked) return fail(checked.error());
   }
   return set_grid(given, field).map([&] { return std::move(field); });
@@ -93,11 +141,12 @@ Result<FieldSpec> convert_field(const tidepool_field& given) {
 
 }  // namespace
 
-Result<PoolOptions> convert(const tidepool_options* given) {
+Result<PoolOptions> convert(const tidepool_options* raw) {
   PoolOptions options;
-  if (given == nullptr) return options;
-  const Result<> checked = check_struct(given, "tidepool_options").and_then([&] {
-    return check_range("encode", given->encode, TIDEPOOL_ENCODE_HELPER, TIDEPOOL_ENCODE_AUTO);
+  if (raw == nullptr) return options;
+  const auto given = read_struct(raw, "tidepool_options");
+  const Result<> checked = given.and_then([](const tidepool_options& whole) {
+    return check_range("encode", whole.encode, TIDEPOOL_ENCODE_HELPER, TIDEPOOL_ENCODE_AUTO);
   });
   if (!checked) return fail(checked.error());
   options.writer.encode = static_cast<Encode>(given->encode);
@@ -107,33 +156,49 @@ Result<PoolOptions> convert(const tidepool_options* given) {
   return options;
 }
 
-Result<Declaration> convert(const tidepool_declaration* given) {
-  if (auto checked = check_struct(given, "tidepool_declaration"); !checked) return fail(checked.error());
+Result<Declaration> convert(const tidepool_declaration* raw) {
+  const auto given = read_struct(raw, "tidepool_declaration");
+  if (!given) return fail(given.error());
   if (given->name == nullptr) return null_argument("the simulation's name");
   Declaration declaration{.id = {given->name, given->run == nullptr ? default_run(std::getenv) : given->run},
                           .first_step = given->first_step,
                           .step_stride = given->step_stride == 0 ? 1 : given->step_stride};
   const tidepool_field* next = given->fields;
   while (declaration.fields.size() < given->field_count) {
-    if (auto checked = check_struct(next, "tidepool_field"); !checked) return fail(checked.error());
+    const auto whole = read_struct(next, "tidepool_field");
+    if (!whole) return fail(whole.error());
     if (next->name == nullptr) return null_argument("a field's name");
-    auto field = convert_field(*next);
+    auto field = convert_field(*whole);
     if (!field) return fail(Code::kInvalid, "field {}: {}", quoted_text(next->name), field.error().message);
     declaration.fields.push_back(std::move(*field));
     next =
         reinterpret_cast<const tidepool_field*>(reinterpret_cast<const std::byte*>(next) + next->struct_size);
   }
-  return declaration;
+  return set_attributes(given->attributes, given->attribute_count, declaration.attributes).map([&] {
+    return std::move(declaration);
+  });
 }
 
-Result<UserBlock> convert(const tidepool_block* given) {
-  const Result<> checked = check_struct(given, "tidepool_block").and_then([&] {
-    return check_range("the block's number of dimensions", given->dimensions, 1, 3);
+Result<UserBlock> convert(const tidepool_block* raw) {
+  const auto given = read_struct(raw, "tidepool_block");
+  const Result<> checked = given.and_then([](const tidepool_block& whole) {
+    return check_range("the block's number of dimensions", whole.dimensions, 1, 3);
   });
   if (!checked) return fail(checked.error());
   if (given->field == nullptr) return null_argument("the block's field");
-  const bool wide = given->float64 != nullptr;
-  if (wide && given->float32 != nullptr) return fail(Code::kInvalid, "set only one of float32 and float64");
+  const void* data = nullptr;
+  int64_t scalar = TIDEPOOL_FLOAT32;
+  using Member = std::pair<const void*, int64_t>;
+  for (const Member& member :
+       {Member(given->float32, TIDEPOOL_FLOAT32), Member(given->float64, TIDEPOOL_FLOAT64),
+        Member(given->values, given->dtype)}) {
+    if (member.first == nullptr) continue;
+    if (data != nullptr) return fail(Code::kInvalid, "set only one of float32, float64 and values");
+    std::tie(data, scalar) = member;
+  }
+  // An empty box's type does not count.
+  const Result<Dtype> dtype = convert_type(scalar, data == nullptr ? 1 : given->components);
+  if (!dtype) return fail(dtype.error());
   return UserBlock{.step = given->step,
                    .field = given->field,
                    .block = given->block,
@@ -142,9 +207,9 @@ Result<UserBlock> convert(const tidepool_block* given) {
                    .start = std::to_array(given->start),
                    .shape = std::to_array(given->shape),
                    .strides = std::to_array(given->strides),
-                   .dtype = wide ? Dtype::kFloat64 : Dtype::kFloat32,
-                   .data = wide ? reinterpret_cast<const std::byte*>(given->float64)
-                                : reinterpret_cast<const std::byte*>(given->float32)};
+                   .dtype = *dtype,
+                   .data = static_cast<const std::byte*>(data),
+                   .component_stride = given->component_stride};
 }
 
 Duration timeout_of(double seconds) {

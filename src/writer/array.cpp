@@ -12,7 +12,7 @@ namespace {
 // that continues the next one is joined to it.
 ArrayView with_long_rows(const ArrayView& array) {
   const auto cell = static_cast<int64_t>(size_of(array.dtype));
-  ArrayView joined{array.data, array.dtype, {1, 1, 1}, {0, 0, cell}};
+  ArrayView joined{array.data, array.dtype, {1, 1, 1}, {0, 0, cell}, array.component_stride};
   size_t last = 2;
   for (const size_t axis : {2, 1, 0}) {
     if (array.extent[axis] == 1) continue;
@@ -24,20 +24,27 @@ ArrayView with_long_rows(const ArrayView& array) {
   return joined;
 }
 
-template <int64_t kCellBytes>
+template <int64_t kValueBytes>
 void copy_rows(const ArrayView& source, std::byte* target) {
   const auto [planes, rows, cells] = source.extent;
   const auto [plane_stride, row_stride, cell_stride] = source.strides;
+  const auto cell_bytes = static_cast<int64_t>(size_of(source.dtype));
+  const int64_t component_stride = source.interleaved() ? kValueBytes : source.component_stride;
+  const bool contiguous = cell_stride == cell_bytes && component_stride == kValueBytes;
   for (int64_t plane = 0; plane < static_cast<int64_t>(planes); ++plane) {
-    for (int64_t row = 0; row < static_cast<int64_t>(rows); ++row, target += cells * kCellBytes) {
+    for (int64_t row = 0; row < static_cast<int64_t>(rows); ++row, target += cells * cell_bytes) {
       const std::byte* first = source.data + plane * plane_stride + row * row_stride;
-      if (cell_stride == kCellBytes) {
-        std::memcpy(target, first, cells * kCellBytes);
+      if (contiguous) {
+        std::memcpy(target, first, cells * cell_bytes);
         continue;
       }
+      for (int64_t component = 0; component < cell_bytes / kValueBytes; ++component) {
+        const std::byte* from = first + component * component_stride;
+        std::byte* to = target + component * kValueBytes;
 #pragma GCC unroll 4
-      for (int64_t cell = 0; cell < static_cast<int64_t>(cells); ++cell) {
-        std::memcpy(target + cell * kCellBytes, first + cell * cell_stride, kCellBytes);
+        for (int64_t cell = 0; cell < static_cast<int64_t>(cells); ++cell) {
+          std::memcpy(to + cell * cell_bytes, from + cell * cell_stride, kValueBytes);
+        }
       }
     }
   }
@@ -45,21 +52,30 @@ void copy_rows(const ArrayView& source, std::byte* target) {
 
 void copy_cells(const ArrayView& source, std::byte* target) {
   const auto cell = static_cast<int64_t>(size_of(source.dtype));
+  const bool tiles_fit = source.interleaved() && (cell == 4 || cell == 8);
   for (const size_t axis : {1, 0}) {
-    if (source.strides[2] != cell && source.strides[axis] == cell) return transpose(source, axis, target);
+    if (tiles_fit && source.strides[2] != cell && source.strides[axis] == cell)
+      return transpose(source, axis, target);
   }
   // Streaming pays only where it fills whole cache lines, or nearly.
   const size_t row_bytes = source.extent[2] * cell;
   const bool whole_lines = row_bytes % 64 == 0 || row_bytes >= 4096;
-  if (source.strides[2] == cell && whole_lines && source.size_bytes() >= kLeastStreamedBytes) {
+  if (source.interleaved() && source.strides[2] == cell && whole_lines &&
+      source.size_bytes() >= kLeastStreamedBytes) {
     return stream_rows(source, target);
   }
-  return source.dtype == Dtype::kFloat32 ? copy_rows<4>(source, target) : copy_rows<8>(source, target);
+  with_scalar(source.dtype, [&](auto zero) { copy_rows<sizeof zero>(source, target); });
 }
 
 }  // namespace
 
+bool ArrayView::interleaved() const {
+  return components_of(dtype) == 1 || component_stride == 0 ||
+         component_stride == static_cast<int64_t>(size_of(scalar_of(dtype)));
+}
+
 bool ArrayView::in_c_order() const {
+  if (!interleaved()) return size_bytes() == 0;
   const Strides expected = c_order_strides(extent, dtype);
   for (size_t axis = 0; axis < 3; ++axis) {
     if (extent[axis] > 1 && strides[axis] != expected[axis]) return size_bytes() == 0;

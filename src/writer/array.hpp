@@ -15,8 +15,11 @@ struct ArrayView {
   Dtype dtype = Dtype::kFloat32;
   Extent extent{};
   Strides strides{};
+  int64_t component_stride = 0;  // Bytes from a cell's component to the next. Zero stands for adjacent.
 
   [[nodiscard]] size_t size_bytes() const { return cells_in(extent) * size_of(dtype); }
+  // Whether each cell's components lie next to each other, in order.
+  [[nodiscard]] bool interleaved() const;
   [[nodiscard]] bool in_c_order() const;
 };
 
@@ -25,6 +28,7 @@ Strides c_order_strides(const Extent& extent, Dtype dtype);
 // Both fill size_bytes() bytes at `target`, and return a view of the copy.
 ArrayView copy_in_c_order(const ArrayView& source, std::byte* target);
 // Closes the gaps but keeps the order that the axes have in memory, so it never has to transpose.
+// It interleaves the components.
 ArrayView copy_in_own_order(const ArrayView& source, std::byte* target);
 
 }  // namespace tp

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "format/text.hpp"
+
 namespace tp {
 namespace {
 
@@ -11,8 +13,8 @@ Result<> check_type(const FieldSpec& field, const UserBlock& block) {
                 field.dimensions, block.dimensions);
   }
   if (block.data != nullptr && block.dtype != field.dtype) {
-    return fail(Code::kInvalid, "field '{}' is {}, but the block is {}", field.name, name_of(field.dtype),
-                name_of(block.dtype));
+    return fail(Code::kInvalid, "field '{}' is {}, but the block is {}", field.name, type_text(field.dtype),
+                type_text(block.dtype));
   }
   if (block.label.time && !std::isfinite(*block.label.time)) {
     return fail(Code::kInvalid, "the time of step {} is {}, but must be finite", block.step,
@@ -36,8 +38,10 @@ Result<> set_geometry(const UserBlock& block, Placement& placement) {
     placement.values.strides[axis] = block.strides[given];
   }
   placement.values.extent = placement.box.extent;
+  placement.values.component_stride = block.component_stride;
   if (placement.values.strides == Strides{}) {
-    placement.values.strides = c_order_strides(placement.box.extent, block.dtype);
+    placement.values.strides = c_order_strides(
+        placement.box.extent, placement.values.interleaved() ? block.dtype : scalar_of(block.dtype));
   }
   return {};
 }

@@ -18,6 +18,7 @@ struct UserBlock {
   Strides strides{};  // All zero stands for C order.
   Dtype dtype = Dtype::kFloat32;
   const std::byte* data = nullptr;  // May be null if the box is empty.
+  int64_t component_stride = 0;
 };
 
 struct Placement {

@@ -187,8 +187,8 @@ void stream_array(const ArrayView& array, std::byte* target) {
 }
 
 void transpose_array(const ArrayView& array, size_t adjacent_axis, std::byte* target) {
-  return array.dtype == Dtype::kFloat32 ? transpose_tiles<uint32_t>(array, adjacent_axis, target)
-                                        : transpose_tiles<uint64_t>(array, adjacent_axis, target);
+  return size_of(array.dtype) == 4 ? transpose_tiles<uint32_t>(array, adjacent_axis, target)
+                                   : transpose_tiles<uint64_t>(array, adjacent_axis, target);
 }
 
 }  // namespace tp::HWY_NAMESPACE

@@ -13,13 +13,16 @@ namespace {
 // A view with its axes in any order in memory, each perhaps padded, reversed or skipping cells.
 ArrayView random_view(std::mt19937& random, std::vector<std::byte>& memory) {
   constexpr std::array<uint64_t, 9> kSizes{1, 2, 3, 7, 8, 16, 37, 130, 300};
-  ArrayView view{.dtype = random() % 2 == 0 ? Dtype::kFloat32 : Dtype::kFloat64};
+  constexpr std::array kTypes{Dtype::kFloat32, Dtype::kFloat64, Dtype::kUint8, Dtype::kInt16};
+  const Dtype scalar = kTypes[random() % kTypes.size()];
+  ArrayView view{.dtype = with_components(scalar, random() % 2 == 0 ? 1 : 2 + random() % 2)};
+  const bool planar = random() % 3 == 0;
   do {
     for (uint64_t& size : view.extent) size = kSizes[random() % kSizes.size()];
   } while (cells_in(view.extent) > 200'000);
   std::array<size_t, 3> order{0, 1, 2};
   std::ranges::shuffle(order, random);
-  auto stride = static_cast<int64_t>(size_of(view.dtype) * (random() % 5 == 0 ? 3 : 1));
+  auto stride = static_cast<int64_t>(size_of(planar ? scalar : view.dtype) * (random() % 5 == 0 ? 3 : 1));
   auto first = static_cast<int64_t>(random() % 8);
   for (const size_t axis : order) {
     const auto size = static_cast<int64_t>(view.extent[axis]);
@@ -28,7 +31,8 @@ ArrayView random_view(std::mt19937& random, std::vector<std::byte>& memory) {
     if (reversed) first += (size - 1) * stride;
     stride *= size + static_cast<int64_t>(random() % 2 * 2);
   }
-  memory.resize(stride + 8);
+  if (planar) view.component_stride = stride;
+  memory.resize(stride + view.component_stride * (components_of(view.dtype) - 1) + 8);
   for (std::byte& byte : memory) byte = static_cast<std::byte>(random());
   view.data = memory.data() + first;
   return view;
@@ -36,11 +40,15 @@ ArrayView random_view(std::mt19937& random, std::vector<std::byte>& memory) {
 
 std::vector<std::byte> cell_by_cell(const ArrayView& view) {
   std::vector<std::byte> values;
+  const auto size = static_cast<int64_t>(size_of(scalar_of(view.dtype)));
+  const int64_t gap = view.component_stride == 0 ? size : view.component_stride;
   for (int64_t i = 0; i < static_cast<int64_t>(view.extent[0]); ++i) {
     for (int64_t j = 0; j < static_cast<int64_t>(view.extent[1]); ++j) {
       for (int64_t k = 0; k < static_cast<int64_t>(view.extent[2]); ++k) {
         const std::byte* cell = view.data + i * view.strides[0] + j * view.strides[1] + k * view.strides[2];
-        values.insert(values.end(), cell, cell + size_of(view.dtype));
+        for (size_t left = components_of(view.dtype); left > 0; --left, cell += gap) {
+          values.insert(values.end(), cell, cell + size);
+        }
       }
     }
   }
@@ -50,7 +58,7 @@ std::vector<std::byte> cell_by_cell(const ArrayView& view) {
 TEST(Array, AnyLayoutIsCopiedExactlyOnEveryInstructionSet) {
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
-    for (unsigned seed = 0; seed < 200; ++seed) {
+    for (unsigned seed = 0; seed < 400; ++seed) {
       SCOPED_TRACE(testing::Message() << hwy::TargetName(target) << ", seed " << seed);
       std::mt19937 random(seed);
       std::vector<std::byte> memory;

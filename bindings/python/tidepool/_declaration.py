@@ -12,15 +12,17 @@ from . import _writing_abi as abi
 from ._library import c_string
 from .errors import Invalid
 
-DTYPES: dict[Any, int] = {np.dtype("float32"): 0, np.dtype("float64"): 1}
+DTYPES: dict[Any, int] = {np.dtype(name): number for number, name in enumerate(
+    ["float32", "float64", "int8", "uint8", "int16", "uint16", "int32", "uint32", "int64", "uint64"])}
+MAX_COMPONENTS = 64
 
 
 @dataclasses.dataclass(frozen=True)
 class Field:
-    """One field of a simulation. Give exactly one of the three errors, or lossless=True.
+    """One field of a simulation. Give exactly one of the three errors, or lossless=True. Integers need none.
 
     shape            the whole field, with one to three axes
-    dtype            "float32" or "float64"
+    dtype            "float32", "float64", or an integer type from "int8" to "uint64"
     blocks           how many blocks make up one step
     abs_error        |stored - value| <= abs_error
     fill_value       marks cells with no data, which come back exactly and are not analysed
@@ -33,6 +35,10 @@ class Field:
     origin, spacing  the grid, with one number for each axis
     pictures         whether to draw each step
     plugins          analyses to run, by name
+    components       values in a cell, such as 3 for a velocity; a block has them as its last axis
+    static           whether it is sent in the first step alone, and read in every step
+    axes             a name for each axis; a static 1D field that has an axis's name holds its coordinates
+    attributes       text, numbers or lists of numbers by name, for readers and exports
     """
 
     shape: Sequence[int]
@@ -53,6 +59,10 @@ class Field:
     spacing: Optional[Sequence[float]] = None
     pictures: bool = False
     plugins: Sequence[str] = ()
+    components: int = 1
+    static: bool = False
+    axes: Optional[Sequence[str]] = None
+    attributes: Optional[Mapping[str, Any]] = dataclasses.field(default=None, hash=False)
 
 
 def integer(what: str, value: int, lowest: int = -2**63) -> int:
@@ -68,11 +78,11 @@ def choice(what: str, value: Any, choices: Mapping[Any, int]) -> int:
     return choices[value]
 
 
-def _per_axis(what: str, values: Optional[Sequence[float]], field: Field, default: int) -> tuple[float, ...]:
+def _per_axis(what: str, values: Optional[Sequence[Any]], field: Field, default: Any) -> tuple[Any, ...]:
     if values is None:
         return (default,) * len(field.shape)
     if len(values) != len(field.shape):
-        raise Invalid(f"{what} has {len(values)} numbers, but the shape has {len(field.shape)} axes")
+        raise Invalid(f"{what} has {len(values)} entries, but the shape has {len(field.shape)} axes")
     return tuple(values)
 
 
@@ -87,11 +97,31 @@ def _bound(field: Field) -> dict[str, float]:
     return {"lossless": lossless, **{name: error for name, error in errors.items() if error is not None}}
 
 
+def _c_attribute(name: str, value: Any) -> abi.Attribute:
+    if isinstance(value, str):
+        return abi.Attribute(c_string(name), text=c_string(value))
+    numbers = np.atleast_1d(np.asarray(value, object))
+    flat = [number.item() if isinstance(number, np.generic) else number for number in numbers]
+    if not flat or not all(isinstance(number, (int, float)) for number in flat):
+        raise Invalid(f"attribute {name!r} must be text, a number or a list of numbers, but is {value!r:.80}")
+    if any(isinstance(number, float) for number in flat):
+        return abi.Attribute(c_string(name), reals=(ctypes.c_double * len(flat))(*flat), count=len(flat))
+    integers = (ctypes.c_int64 * len(flat))(*(integer(f"attribute {name!r}", number) for number in flat))
+    return abi.Attribute(c_string(name), integers=integers, count=len(flat))
+
+
+def _attributes(given: Optional[Mapping[str, Any]]) -> dict[str, Any]:
+    described = [_c_attribute(name, value) for name, value in (given or {}).items()]
+    return {"attributes": (abi.Attribute * len(described))(*described), "attribute_count": len(described)}
+
+
 def _c_field(name: str, field: Field) -> abi.Field:
     if not 1 <= len(field.shape) <= 3:
         raise Invalid(f"the shape has {len(field.shape)} dimensions, but must have 1 to 3")
-    if isinstance(field.plugins, str):
-        raise Invalid("plugins must be a list of names")
+    if isinstance(field.plugins, str) or isinstance(field.axes, str):
+        raise Invalid("plugins and axes must be lists of names")
+    if integer("components", field.components, 1) > MAX_COMPONENTS:
+        raise Invalid(f"it has {field.components} components, and the limit is {MAX_COMPONENTS}")
     spacing = _per_axis("spacing", field.spacing, field, 1)
     if not all(spacing):
         raise Invalid("a spacing is zero")
@@ -104,11 +134,14 @@ def _c_field(name: str, field: Field) -> abi.Field:
         holes=bool(field.holes), pictures=bool(field.pictures), units=c_string(field.units),
         origin=_per_axis("origin", field.origin, field, 0), spacing=spacing,
         features_above=_optional(field.features_above),
-        plugins=(ctypes.c_char_p * (len(field.plugins) + 1))(*map(c_string, field.plugins)), **_bound(field))
+        plugins=(ctypes.c_char_p * (len(field.plugins) + 1))(*map(c_string, field.plugins)),
+        components=field.components, is_static=bool(field.static),
+        axes=tuple(map(c_string, _per_axis("axes", field.axes, field, ""))),
+        **_attributes(field.attributes), **_bound(field))
 
 
 def c_declaration(name: str, run: Optional[str], first_step: int, step_stride: int,
-                  fields: Mapping[str, Field]) -> abi.Declaration:
+                  fields: Mapping[str, Field], attributes: Optional[Mapping[str, Any]]) -> abi.Declaration:
     converted = (abi.Field * len(fields))()
     for index, (field_name, field) in enumerate(fields.items()):
         try:
@@ -118,4 +151,5 @@ def c_declaration(name: str, run: Optional[str], first_step: int, step_stride: i
     return abi.Declaration(
         struct_size=ctypes.sizeof(abi.Declaration), name=c_string(name),
         run=None if run is None else c_string(str(run)), first_step=integer("first_step", first_step),
-        step_stride=integer("step_stride", step_stride, 1), fields=converted, field_count=len(fields))
+        step_stride=integer("step_stride", step_stride, 1), fields=converted, field_count=len(fields),
+        **_attributes(attributes))

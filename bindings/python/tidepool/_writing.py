@@ -23,7 +23,6 @@ from .errors import Invalid, InvalidBlock
 
 # Python handles Ctrl-C only between calls into C, so long waits are cut into slices.
 _SLICE_SECONDS = 0.2
-_FLOAT32 = np.dtype("float32")
 
 
 class Outcome(enum.Enum):
@@ -82,7 +81,8 @@ class Simulation:
              cycle: Optional[int] = None, time: Optional[float] = None) -> Outcome:
         """One attempt to save `data` as the box at `start`, answered within 2 s.
 
-        `data` may have any layout. Its masked cells become the field's fill value, or else NaN.
+        `data` may have any layout, and has the components, if any, as its last axis. Its masked cells become
+        the field's fill value, or else NaN.
         `cycle` and `time` are the solver's own labels for the step.
         """
         packed, _referents = self._pack(step, field, block, start, data, cycle, time)
@@ -118,19 +118,20 @@ class Simulation:
         if field not in self._fields:
             raise InvalidBlock(f"field {field!r} was not declared: {self.name} has {', '.join(self._fields)}")
         array = self._array(field, data)
-        address = array.ctypes.data
-        values = (address, 0) if array.dtype == _FLOAT32 else (0, address)
-        unused = (0,) * (3 - array.ndim)
+        axes = len(self._fields[field].shape)
+        components = (array.shape[axes], array.strides[axes]) if array.ndim > axes else (1, 0)
+        unused = (0,) * (3 - axes)
         try:
-            if len(start) != array.ndim:
-                raise InvalidBlock(f"start has {len(start)} numbers, but the data has {array.ndim} axes")
+            if len(start) != axes:
+                raise InvalidBlock(f"start has {len(start)} numbers, but the field has {axes} axes")
             c_cycle = None if cycle is None else ctypes.c_int64.from_buffer_copy(struct.pack("q", cycle))
             c_time = None if time is None else ctypes.c_double(time)
             return abi.BLOCK.pack(
-                abi.BLOCK.size, step, ctypes.addressof(self._c_names[field]), block, array.ndim,
-                *start, *unused, *array.shape, *unused, *values, *array.strides, *unused,
+                abi.BLOCK.size, step, ctypes.addressof(self._c_names[field]), block, axes,
+                *start, *unused, *array.shape[:axes], *unused, *array.strides[:axes], *unused,
                 0 if c_cycle is None else ctypes.addressof(c_cycle),
-                0 if c_time is None else ctypes.addressof(c_time)), (array, c_cycle, c_time)
+                0 if c_time is None else ctypes.addressof(c_time),
+                array.ctypes.data, DTYPES[array.dtype], *components), (array, c_cycle, c_time)
         except (struct.error, TypeError) as error:
             raise InvalidBlock(f"step {step!r}, block {block!r}, start {start!r} and cycle {cycle!r} must be "
                                f"64-bit integers, and time {time!r} a number: {error}") from None
@@ -142,14 +143,23 @@ class Simulation:
             order = "" if array.dtype.isnative else " in a foreign byte order"
             raise InvalidBlock(
                 f'field "{field}" is {np.dtype(declared.dtype)}, but the block is {array.dtype.name}{order}')
-        if array.ndim != len(declared.shape):
+        if declared.components > 1:
+            if array.shape[len(declared.shape):] != (declared.components,):
+                raise InvalidBlock(
+                    f'field "{field}" has {len(declared.shape)} dimensions and then {declared.components} '
+                    f"components, but the block has shape {array.shape}")
+        elif array.ndim != len(declared.shape):
             raise InvalidBlock(
                 f'field "{field}" has {len(declared.shape)} dimensions, but the block has {array.ndim}')
-        if isinstance(array, np.ma.MaskedArray):
+        if isinstance(array, np.ma.MaskedArray) and np.ma.is_masked(array):
+            if declared.fill_value is None and array.dtype.kind != "f":
+                raise InvalidBlock(f'field "{field}" has no fill value for the masked cells of integers')
             array = np.ma.filled(array, math.nan if declared.fill_value is None else declared.fill_value)
+        # To the library, zero strides between all cells, or between components, mean that they are adjacent.
+        if declared.components > 1:
+            return array if any(array.strides[:-1]) and array.strides[-1] else array.copy()
         if any(array.strides) or array.size == 0:
             return array
-        # To the library, all strides being zero means C order. Repeating a whole row says what is meant.
         row = np.full(array.shape[-1], array.flat[0], array.dtype)
         return np.ndarray(array.shape, array.dtype, row, strides=(0,) * (array.ndim - 1) + row.strides)
 
@@ -164,12 +174,12 @@ class Pool:
         multiprocessing.util.Finalize(self, _close_or_report, (handle, exit_timeout), exitpriority=0)
 
     def open(self, name: str, run: Optional[str] = None, first_step: int = 0, step_stride: int = 1, *,
-             fields: Mapping[str, Field]) -> Simulation:
+             fields: Mapping[str, Field], attributes: Optional[Mapping[str, Any]] = None) -> Simulation:
         """Declares a run, or joins it. Every rank gives the same arguments, or Conflict shows the difference.
 
         The run's name defaults to one from the batch system's job, or else "0".
         """
-        declaration = c_declaration(name, run, first_step, step_stride, fields)
+        declaration = c_declaration(name, run, first_step, step_stride, fields, attributes)
         opened: concurrent.futures.Future[Simulation] = concurrent.futures.Future()
 
         def open_run() -> None:

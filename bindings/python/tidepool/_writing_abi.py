@@ -14,6 +14,11 @@ class Options(Structure):
                 ("open_timeout", c_double), ("exit_timeout", c_double)]
 
 
+class Attribute(Structure):
+    _fields_ = [("name", c_char_p), ("text", c_char_p), ("integers", POINTER(c_int64)),
+                ("reals", POINTER(c_double)), ("count", c_size_t)]
+
+
 class Field(Structure):
     _fields_ = [("struct_size", c_size_t), ("name", c_char_p), ("dtype", c_int32), ("dimensions", c_int32),
                 ("shape", c_int64 * 3), ("blocks", c_int64),
@@ -21,16 +26,20 @@ class Field(Structure):
                 ("lossless", c_int32), ("codec", c_int32), ("every", c_int64),
                 ("fill_value", POINTER(c_double)), ("holes", c_int32), ("pictures", c_int32),
                 ("units", c_char_p), ("origin", c_double * 3), ("spacing", c_double * 3),
-                ("features_above", POINTER(c_double)), ("plugins", POINTER(c_char_p))]
+                ("features_above", POINTER(c_double)), ("plugins", POINTER(c_char_p)),
+                ("components", c_int32), ("is_static", c_int32), ("axes", c_char_p * 3),
+                ("attributes", POINTER(Attribute)), ("attribute_count", c_size_t)]
 
 
 class Declaration(Structure):
     _fields_ = [("struct_size", c_size_t), ("name", c_char_p), ("run", c_char_p), ("first_step", c_int64),
-                ("step_stride", c_int64), ("fields", POINTER(Field)), ("field_count", c_size_t)]
+                ("step_stride", c_int64), ("fields", POINTER(Field)), ("field_count", c_size_t),
+                ("attributes", POINTER(Attribute)), ("attribute_count", c_size_t)]
 
 
 # tidepool_block. Packing is faster than a Structure, and refuses integers that do not fit.
-BLOCK = struct.Struct("N q P q q 3q 3q P P 3q P P")
+# The members float32 and float64 stay null.
+BLOCK = struct.Struct("N q P q q 3q 3q 16x 3q P P P q q q")
 
 connect = function("tidepool_connect", c_char_p, POINTER(Options), POINTER(c_void_p))
 open_run = function("tidepool_open", c_void_p, POINTER(Declaration), POINTER(c_void_p))
