@@ -1,31 +1,14 @@
 from urllib.parse import unquote
-from xml.etree import ElementTree
 
 import numpy as np
 import pytest
 import xarray
 import zarr
 from numpy.testing import assert_array_equal
-from vtkmodules.util.numpy_support import vtk_to_numpy
-from vtkmodules.vtkIOXML import vtkXMLImageDataReader
 
 from reader import sample
 from support.build import run_tidepool
-
-
-def read_series(pvd):
-    """The images of a .pvd file, by time."""
-    images = {}
-    for entry in ElementTree.parse(pvd).iter("DataSet"):
-        reader = vtkXMLImageDataReader()
-        reader.SetFileName(str(pvd.parent / entry.get("file")))
-        reader.Update()
-        images[float(entry.get("timestep"))] = reader.GetOutput()
-    return images
-
-
-def values_of(image, name):
-    return vtk_to_numpy(image.GetPointData().GetArray(name)).reshape(image.GetDimensions()[::-1])
+from support.exports import read_series, values_of
 
 
 @pytest.mark.parametrize("consolidated", [True, False])

@@ -2,11 +2,11 @@
 
 #include "analysis/pictures/files.hpp"
 #include "analysis/pictures/mean_grid.hpp"
+#include "format/axes.hpp"
+#include "format/layout.hpp"
 
 namespace tp::analysis {
 namespace {
-
-constexpr std::array<const char*, 3> kAxisNames{"z", "y", "x"};
 
 enum class Kind : uint8_t { kSlice, kProjection, kPreview };
 
@@ -62,7 +62,15 @@ std::vector<View> views_of(const FieldSpec& field, const Stats& stats) {
   return views;
 }
 
-Json attach_picture(const View& view, Attachments& attachments) {
+// A field of fewer than three dimensions is seen along an axis that it does not have.
+std::string line_of_sight(const FieldSpec& field, size_t axis) {
+  if (field.dimensions == 3) return axis_name(field, axis);
+  const std::array names{"z", "y", "x"};
+  return *std::ranges::find_if(
+      names, [&](const char* name) { return std::ranges::count(field.axis_names, name) == 0; });
+}
+
+Json attach_picture(const FieldSpec& field, const View& view, Attachments& attachments) {
   const size_t up = view.axis == 0 ? 1 : 0;
   const size_t right = view.axis == 2 ? 1 : 2;
   const Extent bins = view.shape.bins();
@@ -70,9 +78,10 @@ Json attach_picture(const View& view, Attachments& attachments) {
   const auto range = value_range(Dtype::kFloat64, std::as_bytes(std::span(means)), std::nullopt);
 
   const char* kind = view.kind == Kind::kSlice ? "slice" : "projection";
-  const std::string name = fmt::format("{}-{}.png", kind, kAxisNames[view.axis]);
+  const std::string along = line_of_sight(field, view.axis);
+  const std::string name = fmt::format("{}-{}.png", kind, layout::escape(along));
   attachments.emplace_back(name, encode_png(means, bins[right], range.value_or(ValueRange{})));
-  Json json{{"name", name}, {"kind", kind}, {"axis", kAxisNames[view.axis]}};
+  Json json{{"name", name}, {"kind", kind}, {"axis", along}};
   if (view.kind == Kind::kSlice) json["index"] = view.shape.window.start[view.axis];
   json["width"] = bins[right];
   json["height"] = bins[up];
@@ -134,7 +143,7 @@ class PictureReducer final : public Reducer {
       if (view.kind == Kind::kPreview) {
         json["preview"] = attach_preview(field_, view, attachments);
       } else {
-        json["images"].push_back(attach_picture(view, attachments));
+        json["images"].push_back(attach_picture(field_, view, attachments));
       }
     }
     return json;
