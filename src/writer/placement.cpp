@@ -9,8 +9,9 @@ namespace {
 
 Result<> check_type(const FieldSpec& field, const UserBlock& block) {
   if (block.dimensions != field.dimensions) {
-    return fail(Code::kInvalid, "field '{}' has {} dimensions, but the block has {}", field.name,
-                field.dimensions, block.dimensions);
+    return fail(Code::kInvalid, "field '{}' has {} dimensions, but the block has {}{}", field.name,
+                field.dimensions, block.dimensions,
+                components_of(block.dtype) > 1 ? ", as its start does, and components" : "");
   }
   if (block.data != nullptr && block.dtype != field.dtype) {
     return fail(Code::kInvalid, "field '{}' is {}, but the block is {}", field.name, type_text(field.dtype),

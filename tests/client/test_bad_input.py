@@ -64,7 +64,7 @@ def test_an_oversized_block_is_refused_before_it_is_copied(client):
     (dict(lossless=True), "exactly one of"),
     (dict(abs_error=-1.0), "negative"),
     (dict(abs_error=float("nan")), "finite"),
-    (dict(dtype="int32"), "int32"),
+    (dict(dtype="float16"), "float16"),
     (dict(dtype=None), "dtype"),
     (dict(shape=(4, 0, 4)), "size is 0"),
     (dict(shape=(2, 2, 2, 2)), "4 dimensions"),
