@@ -44,7 +44,7 @@ struct Workspace {
   Scratch patterns{kMaxChunkBytes};
   Scratch output{sizeof(ChunkHeader) + kMaxBodyBytes};
   Scratch levels{kMaxChunkCells * sizeof(double)};
-  Scratch component{kMaxChunkBytes / 2};
+  Scratch planes{kMaxChunkBytes};
 
   static Workspace& of_this_thread() {
     thread_local Workspace workspace;

@@ -1,24 +1,39 @@
 #include "codec/components.hpp"
 
 #include "codec/chunk_format.hpp"
+#include "codec/triples.hpp"
 
 namespace tp::codec {
 namespace {
 
-// Strides count values.
-void copy_values(Dtype dtype, size_t count, const std::byte* from, size_t from_stride, std::byte* to,
-                 size_t to_stride) {
-  with_scalar(dtype, [=](auto zero) {
-#pragma GCC unroll 4
-    for (size_t i = 0; i < count; ++i) {
-      std::memcpy(to + i * to_stride * sizeof zero, from + i * from_stride * sizeof zero, sizeof zero);
-    }
-  });
+// Each component's values, one component after the other.
+std::byte* planes() { return Workspace::of_this_thread().planes.as<std::byte>(); }
+
+std::span<std::byte> plane(Dtype dtype, const Extent& extent, size_t component) {
+  const size_t bytes = cells_in(extent) * size_of(scalar_of(dtype));
+  return {planes() + component * bytes, bytes};
 }
 
-std::span<std::byte> room_for_component(Dtype dtype, const Extent& extent) {
-  return {Workspace::of_this_thread().component.as<std::byte>(),
-          cells_in(extent) * size_of(scalar_of(dtype))};
+// From cells to planes if `kSplit`, and otherwise back.
+template <bool kSplit>
+void rearrange(Dtype dtype, size_t count, const std::byte* source, std::byte* target) {
+  with_scalar(dtype, [=]<class T>(T /*zero*/) {
+    const size_t components = components_of(dtype);
+    const auto* from = reinterpret_cast<const T*>(source);
+    auto* to = reinterpret_cast<T*>(target);
+    size_t done = 0;
+    if constexpr (std::is_floating_point_v<T>) {
+      if (components == 3) done = (kSplit ? triples<T>().split : triples<T>().join)(from, count, to);
+    }
+    for (size_t component = 0; component < components; ++component) {
+#pragma GCC unroll 4
+      for (size_t i = done; i < count; ++i) {
+        const size_t in_cells = i * components + component;
+        const size_t in_planes = component * count + i;
+        std::memcpy(to + (kSplit ? in_planes : in_cells), from + (kSplit ? in_cells : in_planes), sizeof(T));
+      }
+    }
+  });
 }
 
 }  // namespace
@@ -27,16 +42,14 @@ EncodedChunk encode_components(const CodecSettings& settings, const Extent& exte
   const size_t components = components_of(settings.dtype);
   CodecSettings scalar = settings;
   scalar.dtype = scalar_of(settings.dtype);
-  const std::span<std::byte> plain = room_for_component(settings.dtype, extent);
+  rearrange<true>(settings.dtype, cells_in(extent), values.data(), planes());
   const ChunkHeader header{.method = Method::kComponents};
   std::vector<uint32_t> sizes(components);
   Buffers pieces{Buffer::borrow(std::as_bytes(std::span(&header, 1)).first(kRawHeaderBytes)),
                  Buffer::borrow(std::as_bytes(std::span(sizes)))};
   Stats stats;
   for (size_t component = 0; component < components; ++component) {
-    copy_values(scalar.dtype, cells_in(extent), &values[component * size_of(scalar.dtype)], components,
-                plain.data(), 1);
-    EncodedChunk part = encode_chunk(scalar, extent, plain);
+    EncodedChunk part = encode_chunk(scalar, extent, plane(settings.dtype, extent, component));
     sizes[component] = part.bytes.size();
     pieces.push_back(std::move(part.bytes));
     stats.merge(part.stats);
@@ -49,14 +62,15 @@ bool decode_components(Dtype dtype, const Extent& extent, ByteSpan body, std::sp
   const size_t components = components_of(dtype);
   const Dtype scalar = scalar_of(dtype);
   if (body.size() < components * sizeof(uint32_t)) return false;
-  const std::span<std::byte> plain = room_for_component(dtype, extent);
   ByteSpan rest = body.subspan(components * sizeof(uint32_t));
   for (size_t component = 0; component < components; ++component) {
     const auto size = load<uint32_t>(&body[component * sizeof(uint32_t)]);
-    if (size > rest.size() || !decode_chunk(scalar, extent, rest.first(size), plain)) return false;
+    if (size > rest.size() ||
+        !decode_chunk(scalar, extent, rest.first(size), plane(dtype, extent, component)))
+      return false;
     rest = rest.subspan(size);
-    copy_values(scalar, cells_in(extent), plain.data(), 1, &values[component * size_of(scalar)], components);
   }
+  rearrange<false>(dtype, cells_in(extent), planes(), values.data());
   return rest.empty();
 }
 

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "codec/cells.hpp"
+#include "codec/triples.hpp"
 
 namespace tp {
 namespace {
@@ -19,15 +20,21 @@ Sum sum_of_squares(const T* cell, size_t components) {
 }
 
 template <class T>
-double magnitude(const T* cell, size_t components) {
-  const auto sum = sum_of_squares<double>(cell, components);
+void find_magnitudes(const T* values, size_t components, std::span<double> levels) {
+  size_t done = 0;
+  if constexpr (std::is_floating_point_v<T>) {
+    if (components == 3) done = codec::triples<T>().magnitudes(values, levels.size(), levels.data());
+  }
+  for (size_t i = done; i < levels.size(); ++i)
+    levels[i] = std::sqrt(sum_of_squares<double>(values + i * components, components));
   if constexpr (std::is_same_v<T, double>) {
-    // The squares may have left the range of a double.
-    if (!(sum > 1e-280 && sum < 1e280)) {
-      return static_cast<double>(std::sqrt(sum_of_squares<long double>(cell, components)));
+    for (size_t i = 0; i < levels.size(); ++i) {
+      if (levels[i] > 1e-140 && levels[i] < 1e140) continue;
+      // The squares may have left the range of a double.
+      levels[i] =
+          static_cast<double>(std::sqrt(sum_of_squares<long double>(values + i * components, components)));
     }
   }
-  return std::sqrt(sum);
 }
 
 template <class T>
@@ -36,7 +43,7 @@ size_t find_levels_as(const T* values, size_t components, std::optional<double> 
   if (components == 1) {
     for (size_t i = 0; i < levels.size(); ++i) levels[i] = static_cast<double>(codec::load<T>(values + i));
   } else {
-    for (size_t i = 0; i < levels.size(); ++i) levels[i] = magnitude(values + i * components, components);
+    find_magnitudes(values, components, levels);
   }
   if (!fill_value) return 0;
   const auto fill = static_cast<T>(*fill_value);

@@ -1,8 +1,10 @@
 // Integers, and cells with several components.
 #include <gmock/gmock.h>
+#include <hwy/targets.h>
 
 #include <cstring>
 
+#include "codec/levels.hpp"
 #include "codec/samples.hpp"
 
 namespace tp {
@@ -110,6 +112,35 @@ TEST(Components, HaveStatisticsOfEachOfAllAndOfTheMagnitude) {
   EXPECT_THAT((std::array{magnitude.min, magnitude.max}), testing::ElementsAre(5, DoubleEq(5e200)));
   stats.parts[1].parts.resize(3);
   EXPECT_FALSE(stats.plausible(4));
+}
+
+template <class T>
+void triples_are_alike_on_every_target() {
+  const Extent extent{3, 7, 11};
+  test::Sample<T> sample = test::smooth_sample<T>({3, 7, 33}, 0);
+  sample.settings.dtype = with_components(sample.settings.dtype, 3);
+  sample.values[5] = std::numeric_limits<T>::signaling_NaN();
+  std::vector<double> expected;
+  for (size_t i = 0; i < sample.values.size(); i += 3) {
+    const auto square = [&](size_t at) { return static_cast<double>(sample.values[at]) * sample.values[at]; };
+    expected.push_back(std::sqrt(square(i) + square(i + 1) + square(i + 2)));
+  }
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    const EncodedChunk chunk = encode_chunk(sample.settings, extent, sample.bytes());
+    EXPECT_TRUE(
+        std::ranges::equal(bytes_in(decoded<T>(sample.settings.dtype, extent, chunk)), sample.bytes()));
+    std::vector<double> levels(expected.size());
+    find_levels(sample.settings.dtype, std::nullopt, sample.bytes(), levels);
+    EXPECT_THAT(levels, testing::Pointwise(testing::NanSensitiveDoubleNear(0), expected))
+        << hwy::TargetName(target);
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(Components, AreAlikeOnEveryInstructionSet) {
+  triples_are_alike_on_every_target<float>();
+  triples_are_alike_on_every_target<double>();
 }
 
 TEST(CellTypes, AreNotMistakenForEachOther) {
