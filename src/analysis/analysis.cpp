@@ -26,10 +26,11 @@ struct Wanted {
 bool needs_levels(const FieldSpec& field) { return field.dtype > Dtype::kFloat64; }
 
 std::vector<Wanted> wanted_by(FieldSpec field, const Stats& all, const AnalysisOptions& options) {
-  const Stats& stats = all.levels();
+  Stats stats = all.levels();
   if (needs_levels(field)) {
     field.dtype = Dtype::kFloat64;
     field.fill_value.reset();
+    stats.nan_count += std::exchange(stats.fill_count, 0);
   }
   std::vector<Wanted> wanted;
   if (field.features_above) {

@@ -1,5 +1,6 @@
 """Integer, vector and static fields, axes and attributes, on a real pool."""
 
+import io
 import json
 
 import numpy as np
@@ -93,6 +94,11 @@ def test_analyses_see_integers_and_magnitudes(shared_pool):
     step = write(shared_pool, "analysed", fields, [{"labels": labels, "flow": flow}])[0]
     found = {name: [step.analysis[name]["features"][key] for key in ("count", "mass")] for name in fields}
     assert found == {"labels": [2, 1820], "flow": [1, 1000]}
+    preview = np.load(io.BytesIO(step["labels"].attachments["preview.npy"]))
+    assert np.isnan(preview[7]).all() and np.isfinite(preview[:7]).all()
+    along_x, = (image for image in step.analysis["labels"]["pictures"]["images"]
+                if image["name"] == "projection-x.png")
+    assert along_x["range"] == pytest.approx([0, 18 / 7])
     slices = [image for image in step.analysis["flow"]["pictures"]["images"] if image["kind"] == "slice"]
     assert [(image["axis"], image["index"]) for image in slices] == [("x", 4), ("y", 150), ("z/m", 150)]
     assert step["flow"].attachments["slice-x.png"].startswith(b"\x89PNG")
