@@ -1,6 +1,7 @@
 #include "reader/reader.hpp"
 
 #include <filesystem>
+#include <ranges>
 
 #include "format/layout.hpp"
 #include "pool/pool_file.hpp"
@@ -91,16 +92,16 @@ Result<std::vector<TimelinePart>> Reader::timeline(const std::vector<Run>& runs)
   std::vector<TimelinePart> parts;
   std::optional<int64_t> replaced_from;
   const auto replaced = [&](int64_t step) { return replaced_from && step >= *replaced_from; };
-  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
-    const int64_t first = run->declaration().first_step;
+  for (const Run& run : std::views::reverse(runs)) {
+    const int64_t first = run.declaration().first_step;
     if (replaced(first)) continue;
-    const Result<std::vector<bool>> present = list_published(*store_, run->id());
+    const Result<std::vector<bool>> present = list_published(*store_, run.id());
     if (!present) return fail(present.error());
     // Deleted steps count as published: deleting them must not bring an abandoned run's steps back.
     if (present->empty()) continue;
-    std::vector<int64_t> steps = step_numbers(run->declaration(), *present);
+    std::vector<int64_t> steps = step_numbers(run.declaration(), *present);
     std::erase_if(steps, replaced);
-    if (!steps.empty()) parts.push_back({*run, std::move(steps)});
+    if (!steps.empty()) parts.push_back({run, std::move(steps)});
     replaced_from = first;
   }
   std::ranges::reverse(parts);
