@@ -209,7 +209,8 @@ Json status_json(const StatusReport& report) {
   Json json{{"view", report.pool.view},
             {"etcd_pids", report.etcd_pids},
             {"helpers", std::move(helpers)},
-            {"simulations", std::move(simulations)}};
+            {"simulations", std::move(simulations)},
+            {"unlisted_runs", report.unlisted_runs ? Json(*report.unlisted_runs) : Json()}};
   add_health(json, report);
   return json;
 }
@@ -228,6 +229,11 @@ std::string status_text(const StatusReport& report) {
     } else {
       lines.push_back("  its steps are unknown: " + report.runs[i].error().message);
     }
+  }
+  if (!report.unlisted_runs) {
+    lines.push_back("Runs that have left the pool are unknown: " + report.unlisted_runs.error().message);
+  } else if (*report.unlisted_runs > 0) {
+    lines.push_back(fmt::format("... and {} more runs that have left the pool", *report.unlisted_runs));
   }
   if (report.checkup && verdict.alerts.empty())
     lines.emplace_back("Healthy. etcd and the store take writes.");

@@ -17,6 +17,7 @@ struct StatusReport {
   std::optional<Checkup> checkup;       // Needs `runs`, and the pool's key.
   std::vector<int64_t> etcd_pids;       // Known only for a local pool.
   std::vector<Result<RunStatus>> runs;  // One for each of pool.runs, or none if they were not asked for.
+  Result<uint64_t> unlisted_runs = 0;   // That have left etcd, and that pool.runs should have too.
 };
 
 // "active", "draining", "silent" or "lost".

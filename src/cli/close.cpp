@@ -15,10 +15,15 @@ struct Options {
 };
 
 // Never guesses between open runs: one of them is usually a restarted job that is still sending.
-Result<RunId> choose_run(const PoolStatus& status, const std::string& name) {
+Result<RunId> choose_run(AdminClient& client, const std::string& name) {
+  Result<PoolStatus> status = client.pool_status();
+  if (!status) return fail(status.error());
+  const Result<uint64_t> unlisted = client.add_left_runs(status->runs, name);
+  if (!unlisted) return fail(unlisted.error());
+  if (*unlisted > 0) return fail(Code::kInvalid, "\"{}\" has many runs; choose one with --run", name);
   std::vector<std::string> open;
   std::vector<std::string> closed;
-  for (const RunSummary& run : status.runs) {
+  for (const RunSummary& run : status->runs) {
     if (run.id.name == name) (run.closed ? closed : open).push_back(run.id.run);
   }
   if (open.size() > 1) {
@@ -31,10 +36,8 @@ Result<RunId> choose_run(const PoolStatus& status, const std::string& name) {
 
 Result<> close_run(const PoolFile& pool, const Options& options) {
   AdminClient client(pool);
-  Result<RunId> run = RunId{options.name, options.run};
-  if (options.run.empty())
-    run = client.pool_status().and_then(
-        [&](const PoolStatus& status) { return choose_run(status, options.name); });
+  const Result<RunId> run =
+      options.run.empty() ? choose_run(client, options.name) : RunId{options.name, options.run};
   if (!run) return fail(run.error());
   const local::Progress progress = local::throttled(show_progress);
   Result<> closed = client.close_run(*run, [&] { progress("closing " + to_string(*run)); });
@@ -54,7 +57,7 @@ Action define(CLI::App& app) {
   app.add_option("NAME", options->name, "The simulation")->required();
   app.add_option("--run", options->run, "Needed if it has several open runs");
   return [options] {
-    return read_operator_file(options->pool).and_then([&](const PoolFile& pool) {
+    return read_pool_file(options->pool).and_then([&](const PoolFile& pool) {
       return close_run(pool, *options);
     });
   };

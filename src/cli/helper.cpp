@@ -16,6 +16,7 @@ struct Options {
 Result<> run(const Options& options) {
   HelperProcessOptions process = options.process;
   if (options.tuning.staging_bytes != 0) process.config.staging_bytes = options.tuning.staging_bytes;
+  if (options.tuning.idle_s != 0) process.config.ledger.idle_time = from_seconds(options.tuning.idle_s);
   process.config.analysis.plugin_dir = options.tuning.plugin_dir;
   return read_operator_file(options.pool).and_then([&](const PoolFile& pool) {
     process.config.pool = local::name_of_pool(pool, options.pool);

@@ -33,12 +33,16 @@ struct LocalPoolOptions {
 struct HelperTuning {
   uint64_t staging_bytes = 0;
   std::string plugin_dir;
+  double idle_s = 0;
 
   void add_to(CLI::App& app) {
     app.add_option("--staging-limit", staging_bytes,
                    "Most that a helper keeps on its disk before it answers busy [4GiB]")
         ->transform(CLI::AsSizeValue(true))
         ->check(CLI::Range(uint64_t{1} << 20, uint64_t{1} << 50).description(""));
+    app.add_option("--idle-time", idle_s,
+                   "Seconds without a sender after which a run is put in the store [60]")
+        ->check(CLI::Range(0.5, 31536000.0).description(""));
     app.add_option("--plugin-dir", plugin_dir, "Folder of analysis plug-ins")->check(CLI::ExistingDirectory);
   }
 };

@@ -24,11 +24,10 @@ Result<StatusReport> gather(const PoolFile& pool, const Options& options) {
     return fail(status.error().code, "{}. Is the pool running?", status.error().message);
   }
   StatusReport report{std::move(*status)};
-  if (!options.simulation.empty()) {
-    std::erase_if(report.pool.runs, [&](const RunSummary& run) { return run.id.name != options.simulation; });
-    if (report.pool.runs.empty())
-      return fail(Code::kNotFound, "the pool has no simulation \"{}\"", options.simulation);
-  }
+  if (!options.brief || !options.simulation.empty())
+    report.unlisted_runs = client.add_left_runs(report.pool.runs, options.simulation);
+  if (!options.simulation.empty() && report.pool.runs.empty() && report.unlisted_runs)
+    return fail(Code::kNotFound, "the pool has no simulation \"{}\"", options.simulation);
   if (!options.brief) {
     std::vector<RunId> runs;
     runs.reserve(report.pool.runs.size());
@@ -53,9 +52,10 @@ Action define(CLI::App& app) {
   add_pool_argument(app, options->pool);
   app.add_flag("--json", options->json, "Print one JSON object");
   app.add_option("--simulation", options->simulation, "Show only this simulation's runs");
-  app.add_flag("--brief", options->brief, "Leave out steps, which is quicker");
+  app.add_flag("--brief", options->brief,
+               "Leave out steps, and runs that have left the pool, which is quicker");
   return [options] {
-    return read_operator_file(options->pool)
+    return read_pool_file(options->pool)
         .and_then([&](const PoolFile& pool) { return gather(pool, *options); })
         .map([&](const StatusReport& report) { show(report, options->json); });
   };

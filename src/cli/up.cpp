@@ -19,6 +19,7 @@ Result<> run(const Options& options) {
   if (options.limits.most > 0) up.limits = options.limits;
   const HelperTuning& tuning = options.tuning;
   if (tuning.staging_bytes != 0) up.helper_options["--staging-limit"] = std::to_string(tuning.staging_bytes);
+  if (tuning.idle_s != 0) up.helper_options["--idle-time"] = std::to_string(tuning.idle_s);
   if (!tuning.plugin_dir.empty())
     up.helper_options["--plugin-dir"] = std::filesystem::absolute(tuning.plugin_dir);
   return local::up(options.pool.dir, up, options.pool.waiting()).map([&](int helpers) {

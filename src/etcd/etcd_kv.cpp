@@ -1,5 +1,6 @@
 #include "etcd/etcd_kv.hpp"
 
+#include "async/turns.hpp"
 #include "etcd/lease_holder.hpp"
 #include "etcd/watcher.hpp"
 
@@ -8,6 +9,8 @@ namespace etcd {
 namespace {
 
 constexpr Duration kTransactionLimit = 1900ms;
+// Fewer than the connections to a member, so that the watch and the lease's renewals never wait for one.
+constexpr size_t kTransactionsAtOnce = 5;
 
 class EtcdKv final : public Kv {
  public:
@@ -33,9 +36,17 @@ class EtcdKv final : public Kv {
   void hold(const std::string& key, const std::string& value) override { holder_.hold(key, value); }
 
  private:
+  Task<Result<Reply>> call_in_turn(Request request) {
+    const Instant deadline = loop_.now() + kTransactionLimit;
+    const Turns::Turn turn = co_await turns_.take();
+    // One that is sent with little time left would time out, and a sound member be left for it.
+    if (loop_.now() > deadline - kTransactionLimit / 4)
+      co_return fail(Code::kTimeout, "earlier transactions still wait for etcd");
+    co_return co_await gateway_.call(std::move(request), deadline - loop_.now());
+  }
+
   Task<> apply(Request request, std::function<void(Result<KvOutcome>)> done) {
-    Task call = gateway_.call(std::move(request), kTransactionLimit);
-    const Result<Reply> reply = co_await call;
+    const Result<Reply> reply = co_await call_in_turn(std::move(request));
     if (reply && watcher_) watcher_->expect(reply->revision);
     Result<KvOutcome> outcome = reply.map([](const Reply& one) {
       return KvOutcome{one.succeeded, one.revision};
@@ -49,6 +60,7 @@ class EtcdKv final : public Kv {
   Courier courier_;
   Gateway gateway_;
   LeaseHolder holder_{loop_, gateway_};
+  Turns turns_{loop_, kTransactionsAtOnce};
   std::optional<Watcher> watcher_;
   Scope scope_;
 };

@@ -127,8 +127,11 @@ Request Messages::get(const std::string& key) const {
   return {"/v3/kv/range", Json{{"key", to_base64(prefix_ + key)}}.dump()};
 }
 
-Request Messages::list(const std::string& prefix) const {
-  return {"/v3/kv/range", range_under(prefix_ + prefix).dump()};
+Request Messages::list(const std::string& prefix, const std::string& from, size_t limit, Revision at) const {
+  Json range = range_under(prefix_ + prefix);
+  if (from > prefix) range["key"] = to_base64(prefix_ + from);
+  range.update({{"limit", limit}, {"revision", at}});
+  return {"/v3/kv/range", range.dump()};
 }
 
 Request Messages::any_newer(const std::string& prefix, Revision revision) const {

@@ -36,7 +36,10 @@ class Messages {
   explicit Messages(std::string prefix) : prefix_(std::move(prefix)) {}
 
   [[nodiscard]] Request get(const std::string& key) const;
-  [[nodiscard]] Request list(const std::string& prefix) const;
+  // The first `limit` keys under `prefix` from the key `from` on, as they were at revision `at`, or are now
+  // if 0.
+  [[nodiscard]] Request list(const std::string& prefix, const std::string& from, size_t limit,
+                             Revision at) const;
   // One of the keys modified after `revision`, if there is any.
   [[nodiscard]] Request any_newer(const std::string& prefix, Revision revision) const;
   [[nodiscard]] Request watch(const std::string& prefix, Revision from) const;

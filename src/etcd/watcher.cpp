@@ -7,6 +7,9 @@ constexpr Duration kBatchWindow = 10ms;  // The least time between two updates.
 // A listing that is given up has still cost etcd its work, so these are patient.
 constexpr Duration kShortestListing = 4s;
 constexpr Duration kLongestListing = 16s;
+constexpr size_t kFirstPageKeys = 16;
+constexpr size_t kMostKeysInPage = 512;
+constexpr size_t kPageBytes = size_t{1} << 20;
 constexpr Duration kHeartbeat = 2s;  // A helper's lease renewals stand in for it.
 // How long the stream may say nothing of a revision that someone waits for.
 constexpr Duration kGraceWhenExpected = 250ms;
@@ -86,18 +89,39 @@ Task<> Watcher::follow() {
 
 Task<> Watcher::list() {
   Backoff backoff(loop_, 50ms, 1s);
+  size_t most_keys = kMostKeysInPage;
   for (Duration limit = kShortestListing; true;) {
-    Task call = gateway_.call(gateway_.messages().list(prefix_), limit);
-    const Result<Reply> listing = co_await call;
+    Result<KvUpdate> listing = co_await read_pages(most_keys, limit);
     if (listing && listing->revision >= revision_) {
-      undelivered_ = KvUpdate{.reset = true, .changes = {listing->keys.begin(), listing->keys.end()}};
-      key_count_ = std::ssize(listing->keys);
-      advance(listing->revision);
+      key_count_ = std::ssize(listing->changes);
+      undelivered_ = std::move(*listing);
+      advance(undelivered_->revision);
       listed_ = true;
       co_return;
     }
     if (!listing && listing.error().code == Code::kTimeout) limit = std::min(2 * limit, kLongestListing);
+    // Small keys may have been followed by huge ones.
+    most_keys = most_keys == kMostKeysInPage ? kFirstPageKeys : kMostKeysInPage;
     co_await sleep(loop_, backoff.next());
+  }
+}
+
+// All at the revision of the first page. Each page's size follows from the keys of the last.
+Task<Result<KvUpdate>> Watcher::read_pages(size_t most_keys, Duration limit) {
+  KvUpdate whole{.reset = true};
+  for (size_t wanted = kFirstPageKeys;;) {
+    const std::string from = whole.changes.empty() ? "" : whole.changes.back().key + '\0';
+    Task call = gateway_.call(gateway_.messages().list(prefix_, from, wanted, whole.revision), limit);
+    Result<Reply> page = co_await call;
+    if (!page) co_return fail(page.error());
+    if (whole.revision == 0) whole.revision = page->revision;
+    size_t bytes = 1;
+    for (StoredKey& key : page->keys) {
+      bytes += key.value.value_or("").size();
+      whole.changes.push_back(std::move(key));
+    }
+    if (std::ssize(page->keys) >= page->count) co_return whole;
+    wanted = std::clamp<size_t>(kPageBytes * wanted / bytes, 1, most_keys);
   }
 }
 

@@ -25,6 +25,7 @@ class Watcher {
   Task<> audit();
   Task<> deliver();
   Task<> list();
+  Task<Result<KvUpdate>> read_pages(size_t most_keys, Duration limit);
   Task<> stream();
   Task<> verify();
   void apply(const std::vector<StoredKey>& events);

@@ -16,6 +16,8 @@ enum class FileKind : uint8_t {
   kOwner = 7,
   kShardMarker = 8,
   kClaim = 9,
+  kSuccessor = 10,
+  kLeftRun = 11,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

@@ -68,6 +68,14 @@ std::string claim(const RunId& run, uint64_t generation) {
 
 std::string free(const RunId& run, uint64_t generation) { return claim(run, generation) + ".free"; }
 
+std::string successor(const RunId& run, uint64_t config) {
+  return fmt::format("{}/successors/{:016x}", run_folder(run), config);
+}
+
+std::string finished(const RunId& run) { return run_folder(run) + "/finished"; }
+std::string deleted(const RunId& run) { return run_folder(run) + "/deleted"; }
+std::string unfinished_folder(std::string_view pool) { return ".unfinished/" + escape(pool); }
+
 std::optional<uint64_t> number_in(std::string_view file_name) {
   uint64_t number = 0;
   std::from_chars(file_name.data(), file_name.data() + file_name.size(), number);

@@ -8,6 +8,10 @@
 //   NAME/RUN/ledgers/GENERATION     (12 digits)
 //   NAME/RUN/claims/GENERATION      (the pool that went on from that snapshot)
 //   NAME/RUN/claims/GENERATION.free (empty; the ledger was parked at that snapshot)
+//   NAME/RUN/successors/CONFIG      (16 hexadecimal digits; the ledger's configuration that replaced that
+//   one) NAME/RUN/finished               (empty; its writers ended it) NAME/RUN/deleted (empty; present once
+//   the whole run is deleted) .unfinished/POOL/NOTE           (names a run that has left that pool with
+//   unpublished blocks)
 #pragma once
 
 #include "format/declaration.hpp"
@@ -33,6 +37,10 @@ std::string ledger_folder(const RunId& run);
 std::string ledger(const RunId& run, uint64_t generation);
 std::string claim(const RunId& run, uint64_t generation);
 std::string free(const RunId& run, uint64_t generation);
+std::string successor(const RunId& run, uint64_t config);
+std::string finished(const RunId& run);
+std::string deleted(const RunId& run);
+std::string unfinished_folder(std::string_view pool);
 
 // The number in the name of a manifest, step folder or ledger snapshot. Empty for any other name.
 std::optional<uint64_t> number_in(std::string_view file_name);

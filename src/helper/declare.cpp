@@ -1,13 +1,19 @@
 #include "helper/declare.hpp"
 
+#include "ledger/left_runs.hpp"
 #include "node/directory.hpp"
 #include "store/claims.hpp"
 
 namespace tp {
 
-Result<Declared> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
+Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
                                   const PoolName& pool) {
   const RunId& id = declaration.id;
+  // Any other run's first opener may have died before its files were durable.
+  if (Result<RunEntry> left = recall_run(store, id, pool);
+      left && (left->closed || left->ledger.generation > 0))
+    return check_owner(id.name, left->owner, who).map([&] { return std::move(*left); });
+
   const Result<std::string> owner = first_of(store, layout::owner(id.name), FileKind::kOwner, who.user);
   if (!owner) return fail(owner.error());
   if (const Result<> allowed = check_owner(id.name, *owner, who); !allowed) return fail(allowed.error());
@@ -26,7 +32,7 @@ Result<Declared> declare_in_store(Store& store, const Declaration& declaration, 
     if (const Result<Claimable> claimed = claim_run(store, id, pool, 0); !claimed)
       return fail(claimed.error());
   }
-  return Declared{std::move(*info), *closed};
+  return RunEntry{.declaration = std::move(info->declaration), .owner = info->owner, .closed = *closed};
 }
 
 }  // namespace tp

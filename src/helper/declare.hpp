@@ -1,19 +1,15 @@
 #pragma once
 
-#include "env/network.hpp"
 #include "format/ledger_snapshot.hpp"
+#include "node/entries.hpp"
 #include "store/store.hpp"
 
 namespace tp {
 
-struct Declared {
-  RunInfo info;  // The store's, which may be another's.
-  bool closed = false;
-};
-
-// Claims the simulation's name for `who`, and declares the run in the store, unless someone has. Then
-// claims it for the pool, unless it is closed or declared otherwise. Blocks.
-Result<Declared> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
+// A parked entry for the run, with the store's declaration, which may be another's. Unless someone has, it
+// claims the simulation's name for `who`, and declares the run in the store. It claims a new run for the
+// pool, unless that is declared otherwise. Blocks.
+Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
                                   const PoolName& pool);
 
 }  // namespace tp

@@ -8,8 +8,8 @@ constexpr int kClosuresOfTheGone = 2;  // The link that was open, and then a new
 
 }  // namespace
 
-FellowWatch::FellowWatch(Node& node, Bell changed)
-    : node_(node), changed_(std::move(changed)), directory_changed_(node.loop) {
+FellowWatch::FellowWatch(Node& node, std::function<void()> on_gone)
+    : node_(node), on_gone_(std::move(on_gone)), directory_changed_(node.loop) {
   node_.directory.observe([bell = directory_changed_] { bell.ring(); });
   scope_.spawn(watch());
 }
@@ -36,11 +36,12 @@ void FellowWatch::look() {
     if (std::ranges::count(members, node_.self.incarnation, &Identity::incarnation) == 0) continue;
     for (const Identity& member : members) {
       if (member.id == node_.self.id || !node_.directory.is_active(member.incarnation)) continue;
+      if (fellows_.contains(member.incarnation)) continue;
       const auto known = before.find(member.incarnation);
       const bool closed = known != before.end() && !node_.rpc.is_open(known->second.link);
       const int closures = closed ? known->second.closures + 1 : 0;
       fellows_[member.incarnation] = {node_.peers.link(member.address), closures};
-      if (closures == kClosuresOfTheGone) changed_.ring();
+      if (closures == kClosuresOfTheGone) on_gone_();
     }
   }
 }

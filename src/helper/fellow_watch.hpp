@@ -9,8 +9,8 @@ namespace tp {
 
 class FellowWatch {
  public:
-  // `changed` is rung when a member is found gone.
-  FellowWatch(Node& node, Bell changed);
+  // `on_gone` runs when a member is found gone.
+  FellowWatch(Node& node, std::function<void()> on_gone);
 
   // Only a hint: a handover probes the members itself.
   [[nodiscard]] bool has_gone_member(const RunEntry& run) const;
@@ -25,7 +25,7 @@ class FellowWatch {
   void look();
 
   Node& node_;
-  Bell changed_;
+  std::function<void()> on_gone_;
   Bell directory_changed_;
   std::map<Incarnation, Fellow> fellows_;
   Scope scope_;

@@ -25,7 +25,7 @@ class Helper::Parts {
                 [this] { return intake_.credit().is_busy(); }}),
         analyst_(node_, std::move(config.analysis)),
         assembler_(node_, analyst_, config.least_early_flush),
-        keeper_(node_, members_, proposer_, assembler_),
+        keeper_(node_, members_, proposer_, assembler_, config.ledger),
         opener_(node_, keeper_),
         seals_(config.seal_key),
         intake_(node_, depot_, copier_, seals_, std::bind_front(&Opener::wake, &opener_)),

@@ -8,6 +8,7 @@
 #include "env/kv.hpp"
 #include "env/workers.hpp"
 #include "format/ledger_snapshot.hpp"
+#include "ledger/options.hpp"
 #include "protocol/admin.hpp"
 #include "protocol/seals.hpp"
 #include "relay/options.hpp"
@@ -28,6 +29,7 @@ struct HelperConfig {
   size_t least_early_flush = 160;  // Blocks that are worth a round of packs while their step fills.
   AnalysisOptions analysis;
   FeedOptions feed;
+  LedgerOptions ledger;
 };
 
 // All of it must outlive the Helper. Once the Helper is destroyed, the loop must run nothing more of its.

@@ -2,43 +2,56 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ledger/handover.hpp"
-#include "ledger/placement.hpp"
+#include "ledger/left_runs.hpp"
+#include "ledger/succession.hpp"
 #include "publish/settle.hpp"
 
 namespace tp {
 namespace {
 
+using Kind = Duty::Kind;
+
 constexpr Duration kReviewPause = 10ms;
-constexpr Duration kSealedWait = 200ms;
-constexpr Duration kTurn = 100ms;
-constexpr Duration kLongTurn = 1s;
-constexpr Duration kLastResortWait = 4s;
+constexpr Duration kLookForSenders = 50ms;
+constexpr Duration kPatience = 150ms;
+constexpr Duration kPauseAfterSuccess = 1s;
 constexpr Duration kLongestPause = 2s;
 constexpr Duration kWishTime = 5s;
-
-template <class Range, class... Projection>
-std::optional<int64_t> position_in(const Range& range, const HelperId& id, Projection... projection) {
-  const auto found = std::ranges::find(range, id, projection...);
-  if (found == range.end()) return std::nullopt;
-  return found - range.begin();
-}
+constexpr Duration kSendingTime = 1s;  // A run counts as sending for this long after a vote.
+constexpr size_t kUrgentMoves = 32;
+constexpr size_t kOtherMoves = 4;
+constexpr size_t kUrgentStoreWork = 8;
+constexpr size_t kOtherStoreWork = 4;
 
 }  // namespace
 
-Keeper::Keeper(Node& node, Members& members, Proposer& proposer, Assembler& assembler)
-    : node_(node), members_(members), proposer_(proposer), assembler_(assembler), review_(node.loop) {
-  node_.directory.observe([this] { review_.ring(); });
-  members_.observe([this] { review_.ring(); });
+Keeper::Keeper(Node& node, Members& members, Proposer& proposer, Assembler& assembler, LedgerOptions options)
+    : node_(node),
+      members_(members),
+      proposer_(proposer),
+      assembler_(assembler),
+      options_(options),
+      review_(node.loop),
+      moves_(node.loop, kUrgentMoves, kOtherMoves),
+      store_work_(node.loop, kUrgentStoreWork, kOtherStoreWork) {
+  node_.directory.observe([this] {
+    if (node_.directory.helpers_changed()) review_all_soon();
+    for (const RunId& run : node_.directory.changed_runs()) review_soon(run);
+  });
+  members_.observe([this](const RunId& run) { review_soon(run); });
   scope_.spawn(review_runs());
 }
 
 void Keeper::wake(const RunId& run) {
   wished_until_[run] = node_.loop.now() + kWishTime;
-  review_.ring();
+  review_soon(run);
 }
 
 bool Keeper::is_free() const {
+  const auto is_swapping = [](const auto& item) {
+    return item.second.handover && item.second.handover->may_win();
+  };
+  if (unrecorded_ > 0 || std::ranges::any_of(tending_, is_swapping)) return false;
   return std::ranges::none_of(node_.directory.runs(), [this](const auto& item) {
     const RunEntry& run = *item.second;
     if (position_in(run.ledger.members, node_.self.id, &Identity::id)) return true;
@@ -48,87 +61,83 @@ bool Keeper::is_free() const {
   });
 }
 
+void Keeper::review_soon(const RunId& run) {
+  to_review_.insert(run);
+  review_.ring();
+}
+
+void Keeper::review_all_soon() {
+  review_all_ = true;
+  review_.ring();
+}
+
 Task<> Keeper::review_runs() {
   for (;;) {
     co_await review_;
     if (!members_.recovered()) continue;
     std::erase_if(wished_until_, [now = node_.loop.now()](const auto& item) { return item.second <= now; });
-    for (const auto& [id, run] : node_.directory.runs()) {
-      update_publisher(run);
-      if (const auto tending = tending_.find(id); tending != tending_.end()) {
-        tending->second.changed.ring();
-      } else if (duty(*run)) {
-        scope_.spawn(tend(id, tending_.try_emplace(id, node_.loop).first->second));
-      }
+    for (const RunId& id : std::exchange(to_review_, {})) review(id);
+    if (std::exchange(review_all_, false)) {
+      for (const auto& [id, run] : node_.directory.runs()) review(id);
     }
     co_await sleep(node_.loop, kReviewPause);
   }
 }
 
-void Keeper::update_publisher(const RunRef& run) {
-  const RunId& id = run->declaration.id;
+void Keeper::review(const RunId& id) {
+  const RunRef run = node_.directory.run(id);
+  update_publisher(id, run);
+  if (const auto tending = tending_.find(id); tending != tending_.end()) {
+    tending->second.changed.ring();
+  } else if (run && duty(*run)) {
+    scope_.spawn(tend(id, tending_.try_emplace(id, node_.loop).first->second));
+  }
+}
+
+void Keeper::update_publisher(const RunId& id, const RunRef& run) {
   const auto running = publishers_.find(id);
   if (running != publishers_.end()) {
-    if (running->second->config() == run->ledger.id) return;
+    if (run && running->second->config() == run->ledger.id) return;
     publishers_.erase(running);
   }
-  std::shared_ptr<Member> member = members_.find(id, run->ledger.id);
+  std::shared_ptr<Member> member = run ? members_.find(id, run->ledger.id) : nullptr;
   if (!member || member->standing() != Standing::kIntact) return;
   publishers_[id] = std::make_unique<Publisher>(node_, proposer_, assembler_, run, std::move(member));
 }
 
-// One helper stands by for ledgers whose own helpers are all gone.
-bool Keeper::is_last_resort() const {
-  const auto& ring = node_.directory.ring();
-  return !ring.empty() && ring.front()->identity.incarnation == node_.self.incarnation;
-}
-
-std::optional<Keeper::Duty> Keeper::duty(const RunEntry& run) const {
-  if (run.ledger.parked()) return parked_duty(run);
-  const Directory& directory = node_.directory;
-  const std::optional<int64_t> position = position_in(run.ledger.members, node_.self.id, &Identity::id);
-  if (!position) {
-    if (!is_last_resort() || !(must_move(directory, run) || could_improve(directory, run)))
-      return std::nullopt;
-    return Duty{.delay = kLastResortWait + longest_wait_for_lull()};
-  }
-  const std::shared_ptr<Member> member = members_.find(run.declaration.id, run.ledger.id);
-  if (!member || member->standing() != Standing::kIntact) return Duty{};
-  if (member->acceptor().sealed()) return Duty{.sealed = true, .delay = kSealedWait + *position * kTurn};
-  if (node_.draining || member->ailing()) return Duty{.delay = *position * kTurn / 4};
-  if (run.closed) return Duty{.delay = *position * kLongTurn};
-  if (must_move(directory, run)) return Duty{.delay = kLongTurn + *position * kLongTurn};
-  if (could_improve(directory, run) || fellows_.has_gone_member(run)) {
-    return Duty{.delay = kTurn + *position * kLongTurn / 2};
-  }
-  return std::nullopt;
-}
-
-std::optional<Keeper::Duty> Keeper::parked_duty(const RunEntry& run) const {
+bool Keeper::is_wished(const RunEntry& run) const {
   const auto wish = wished_until_.find(run.declaration.id);
-  if (wish != wished_until_.end() && wish->second > node_.loop.now() && !run.closed && !node_.draining)
-    return Duty{};
-  if (const std::optional<int64_t> position = position_in(run.settlers, node_.self.id)) {
-    return Duty{.settle = true, .delay = *position * kLongTurn};
+  return wish != wished_until_.end() && wish->second > node_.loop.now() && !run.closed && !node_.draining;
+}
+
+std::optional<Duty> Keeper::duty(const RunEntry& run) const {
+  if (run.ledger.parked() && is_wished(run)) return Duty{Kind::kResume};
+  return duties_.of(run);
+}
+
+Instant Keeper::earliest_start(const RunEntry& run, const Duty& duty) const {
+  if (duty.kind != Kind::kPark) return {};
+  return members_.find(run.declaration.id, run.ledger.id)->asked_to_vote + duty.delay;
+}
+
+// Resuming has no queue: each is a sender's call, like the opening of a new run.
+void Keeper::queue(std::optional<WorkQueue::Ticket>& ticket, const RunEntry& run, const Duty& duty,
+                   Tending& tending) {
+  if (duty.kind == Kind::kMove && !run.closed) {
+    ticket.emplace(moves_, tending.changed,
+                   [this, member = members_.find(run.declaration.id, run.ledger.id)] {
+                     return member && node_.loop.now() < member->asked_to_vote + kSendingTime;
+                   });
+  } else if (duty.kind != Kind::kResume) {
+    const bool awaited = duty.kind != Kind::kLeave && (run.closed || node_.draining);
+    ticket.emplace(store_work_, tending.changed, [awaited] { return awaited; });
   }
-  if (!run.settlers.empty() && is_last_resort()) return Duty{.settle = true, .delay = kLastResortWait};
-  return std::nullopt;
 }
-
-// A seal holds up the commits in flight, and in a large burst they have little time to spare. So a ledger
-// that still works moves between the run's blocks, if that moment comes soon.
-Instant Keeper::next_lull(const RunEntry& run) const {
-  const std::shared_ptr<Member> member = members_.find(run.declaration.id, run.ledger.id);
-  const bool works = member && !member->acceptor().sealed() && !member->ailing();
-  return works ? member->asked_to_vote + 150ms : Instant();
-}
-
-Duration Keeper::longest_wait_for_lull() const { return 0ms; }
 
 Task<> Keeper::tend(RunId id, Tending& tending) {
   std::optional<std::pair<Revision, Duty>> task;
+  std::optional<WorkQueue::Ticket> ticket;
   Instant due;
-  Instant last_start;
   int failures = 0;
   std::string last_error;
   for (;;) {
@@ -137,33 +146,94 @@ Task<> Keeper::tend(RunId id, Tending& tending) {
     if (!duty) break;
     if (task != std::pair(run->modified, *duty)) {
       task.emplace(run->modified, *duty);
-      due = node_.loop.now() + duty->delay;
-      last_start = due + longest_wait_for_lull();
+      due = node_.loop.now() + (duty->kind == Kind::kPark ? 0ms : duty->delay);
       failures = 0;
+      ticket.reset();
     }
-    const Instant start = std::clamp(next_lull(*run) + duty->delay, due, std::max(due, last_start));
-    if (node_.loop.now() < start) {
-      co_await tending.changed.until(start);
+    const Instant start = std::max(due, earliest_start(*run, *duty));
+    const bool is_due = node_.loop.now() >= start;
+    if (!is_due) ticket.reset();
+    if (is_due && !ticket) queue(ticket, *run, *duty, tending);
+    if (!is_due || (ticket && !ticket->has_turn())) {
+      const Instant look = duty->until_wanted ? node_.loop.now() + kLookForSenders : Instant::max();
+      co_await tending.changed.until(is_due ? look : std::min(start, look));
       continue;
     }
-    if (duty->sealed) node_.count("handover_driven_by_sealed_member");
-    // Patience starts again now and then, so that a silent helper does not cost ever more.
-    const Duration least = run->ledger.parked() ? Duration(150ms) : 150ms / 2;
-    Handover handover(node_, run, duty->sealed, std::max(least, Duration(150ms) * (1 << (failures % 5))));
-    const std::function<bool()> may_seal = [&] {
-      return node_.loop.now() >= std::min(next_lull(*run), last_start);
-    };
-    Task<Result<>> work = duty->settle ? settle(node_, assembler_, run) : handover.attempt(may_seal);
-    const Result<> done = co_await work;
-    if (duty->settle) tending.settle_tried = run->modified;
+    const Result<> done = co_await perform(run, *duty, failures, tending);
+    ticket.reset();
     if (!done && failures > 1 && std::exchange(last_error, done.error().message) != done.error().message) {
       spdlog::warn("the ledger of {} waits: {}", to_string(id), last_error);
     }
     const Duration pause =
-        done ? kLongTurn : std::min(25ms * (1 << std::min(failures++, 8)) + 0ns, kLongestPause);
-    due = node_.loop.now() + jittered(node_.loop, pause);
+        done ? kPauseAfterSuccess : std::min(25ms * (1 << std::min(failures++, 8)) + 0ns, kLongestPause);
+    const bool can_wait = duty->kind == Kind::kPark || duty->kind == Kind::kLeave;
+    due = node_.loop.now() + jittered(node_.loop, can_wait ? std::max(pause, duty->delay / 4) : pause);
   }
   tending_.erase(id);
+}
+
+Task<Result<>> Keeper::perform(RunRef run, Duty duty, int failures, Tending& tending) {
+  if (duty.kind == Kind::kLeave) co_return co_await unless_wished(run, leave(run), tending);
+  if (duty.kind == Kind::kSettle) {
+    const Result<> settled = co_await unless_wished(run, settle(node_, assembler_, run), tending);
+    tending.settle_tried = run->modified;
+    co_return settled;
+  }
+  // An idle ledger that finds no members to go to can still go to the store.
+  const std::shared_ptr<Member> member = members_.find(run->declaration.id, run->ledger.id);
+  const bool park = duty.kind == Kind::kPark || (failures % 2 == 1 && member && !idle_.is_wanted(*member));
+  if (park) {
+    const Result<> idle = co_await idle_.confirm_idle(run);
+    if (!idle) co_return idle;
+  }
+  if (duty.sealed) node_.count("handover_driven_by_sealed_member");
+  // Patience starts again now and then, so that a silent helper does not cost ever more.
+  const Handover::Terms terms{duty.sealed, park, kPatience * (1 << (failures % 5)), options_.page_votes};
+  Handover& handover = tending.handover.emplace(node_, run, terms);
+  const Result<> done = co_await handover.attempt();
+  if (const std::optional<LedgerConfig>& next = handover.successor()) {
+    if (park) node_.count("idle_ledger_parked");
+    if (run->ledger.id != ConfigId{}) scope_.spawn(record(run->declaration.id, run->ledger.id, *next));
+  }
+  tending.handover.reset();
+  co_return done;
+}
+
+// Settling can take long, and a sender that comes meanwhile must not wait for it.
+Task<Result<>> Keeper::unless_wished(RunRef run, Task<Result<>> work, Tending& tending) {
+  std::optional<Result<>> done;
+  const auto finish = [&](Task<Result<>> task) -> Task<> {
+    done = co_await task;
+    tending.changed.ring();
+  };
+  Scope working;
+  working.spawn(finish(std::move(work)));
+  while (!done && !is_wished(*run)) co_await tending.changed;
+  co_return done.value_or(fail(Code::kUnavailable, "a sender wants it"));
+}
+
+Task<Result<>> Keeper::leave(RunRef run) {
+  const Result<> noted = co_await node_.in_store(Lane::kControl, note_leaving, *run, node_.pool);
+  if (!noted) co_return noted;
+  const Result<KvOutcome> outcome = co_await node_.transact(removal_of(*run));
+  if (outcome && outcome->won) node_.count("run_left");
+  co_return outcome.map([](const KvOutcome& /*won_or_superseded*/) {});
+}
+
+// Nothing waits for this but a drain, briefly: a ledger must be able to move while the store is down.
+Task<> Keeper::record(RunId run, ConfigId old, LedgerConfig next) {
+  constexpr Duration kDrainWaits = 1s;
+  constexpr Duration kRetryPause = 10s;
+  constexpr int kMostRetries = 360;
+  const auto writing = node_.in_store(Lane::kControl, record_successor, run, old, next);
+  ++unrecorded_;
+  std::optional<Result<>> written = co_await writing.within(kDrainWaits);
+  --unrecorded_;
+  if (!written) written = co_await writing;
+  for (int retries = 0; !*written && retries < kMostRetries; ++retries) {
+    co_await sleep(node_.loop, jittered(node_.loop, kRetryPause));
+    written = co_await node_.in_store(Lane::kControl, record_successor, run, old, next);
+  }
 }
 
 }  // namespace tp

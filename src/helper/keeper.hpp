@@ -1,53 +1,68 @@
 // Follows etcd, and does what each run's ledger needs of this helper: a publisher where it is a member, and
-// in its turn a handover, or the settling of a parked ledger.
+// its other duties in their turn, a bounded number at once.
 #pragma once
 
-#include "helper/fellow_watch.hpp"
-#include "ledger/members.hpp"
+#include "helper/duties.hpp"
+#include "helper/work_queue.hpp"
+#include "ledger/handover.hpp"
+#include "ledger/options.hpp"
 #include "publish/publisher.hpp"
 
 namespace tp {
 
 class Keeper {
  public:
-  Keeper(Node& node, Members& members, Proposer& proposer, Assembler& assembler);
+  Keeper(Node& node, Members& members, Proposer& proposer, Assembler& assembler, LedgerOptions options);
 
   // Has this helper try, for a few seconds, to give a parked ledger members.
   void wake(const RunId& run);
+  // Puts off the parking of a ledger that has members.
+  void keep(const RunId& run) { idle_.keep(run); }
   // True if no ledger depends on this helper.
   [[nodiscard]] bool is_free() const;
 
  private:
-  struct Duty {
-    bool settle = false;  // Otherwise a handover.
-    bool sealed = false;
-    Duration delay{0};  // Those that should act first get the time to.
-    bool operator==(const Duty&) const = default;
-  };
   struct Tending {
     explicit Tending(Loop& loop) : changed(loop) {}
     Bell changed;
     std::optional<Revision> settle_tried;
+    std::optional<Handover> handover;  // In progress.
   };
 
+  void review_soon(const RunId& run);
+  void review_all_soon();
   Task<> review_runs();
-  void update_publisher(const RunRef& run);
+  void review(const RunId& id);
+  void update_publisher(const RunId& id, const RunRef& run);
+  [[nodiscard]] bool is_wished(const RunEntry& run) const;
   [[nodiscard]] std::optional<Duty> duty(const RunEntry& run) const;
-  [[nodiscard]] std::optional<Duty> parked_duty(const RunEntry& run) const;
-  [[nodiscard]] bool is_last_resort() const;
-  [[nodiscard]] Instant next_lull(const RunEntry& run) const;
-  [[nodiscard]] Duration longest_wait_for_lull() const;
+  [[nodiscard]] Instant earliest_start(const RunEntry& run, const Duty& duty) const;
+  void queue(std::optional<WorkQueue::Ticket>& ticket, const RunEntry& run, const Duty& duty,
+             Tending& tending);
   Task<> tend(RunId id, Tending& tending);
+  Task<Result<>> perform(RunRef run, Duty duty, int failures, Tending& tending);
+  Task<Result<>> unless_wished(RunRef run, Task<Result<>> work, Tending& tending);
+  Task<Result<>> leave(RunRef run);
+  Task<> record(RunId run, ConfigId old, LedgerConfig next);
 
   Node& node_;
   Members& members_;
   Proposer& proposer_;
   Assembler& assembler_;
+  LedgerOptions options_;
   std::map<RunId, Instant> wished_until_;
   std::map<RunId, Tending> tending_;
   std::map<RunId, std::unique_ptr<Publisher>> publishers_;
+  std::set<RunId> to_review_;
+  bool review_all_ = false;
   Bell review_;
-  FellowWatch fellows_{node_, review_};
+  size_t unrecorded_ = 0;  // Handovers that it has won a moment ago.
+  FellowWatch fellows_{node_, [this] { review_all_soon(); }};
+  IdleWatch idle_{node_, members_, options_.idle_time};
+  Duties duties_{node_, members_, fellows_, idle_, options_.idle_time};
+  // Two queues, because ledgers must be able to move while the store hangs.
+  WorkQueue moves_;
+  WorkQueue store_work_;
   Scope scope_;
 };
 

@@ -11,16 +11,6 @@ HelperState wanted_state(const Node& node) {
   return node.draining ? HelperState::kDraining : HelperState::kActive;
 }
 
-std::vector<Address> moved_from(const HelperEntry* earlier, const Address& address) {
-  constexpr size_t kMostKept = 4;
-  if (earlier == nullptr) return {};
-  std::vector<Address> addresses = earlier->moved_from;
-  addresses.push_back(earlier->identity.address);
-  std::erase(addresses, address);
-  if (addresses.size() > kMostKept) addresses.erase(addresses.begin());
-  return addresses;
-}
-
 }  // namespace
 
 Membership::Membership(Node& node, Kv& kv, int64_t pid, std::string dir)
@@ -52,8 +42,7 @@ Task<> Membership::maintain() {
       displaced_ = true;
       co_return;
     }
-    const HelperEntry entry{node_.self, wanted_state(node_), pid_,
-                            dir_,       modified(),          moved_from(now, node_.self.address)};
+    const HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified()};
     const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
     // The watch brings the outcome, or the entry that won instead.
     const Instant retry = node_.loop.now() + (outcome ? 10 : 1) * jittered(node_.loop, kRetryPause);

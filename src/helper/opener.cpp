@@ -1,6 +1,7 @@
 #include "helper/opener.hpp"
 
 #include "helper/declare.hpp"
+#include "ledger/left_runs.hpp"
 #include "ledger/placement.hpp"
 #include "store/claims.hpp"
 
@@ -9,18 +10,18 @@ namespace {
 
 constexpr Duration kOpenTime = 3s;
 constexpr Duration kFirstTurn = 400ms;  // The second is twice as long, and the third three times.
-constexpr size_t kMostRuns = 100'000;
 
-Result<> check_same(const Declaration& existing, const Declaration& offered) {
-  const std::string difference = describe_difference(existing, offered);
+Result<> check_same(const Declaration& existing, const std::optional<Declaration>& offered) {
+  const std::string difference = offered ? describe_difference(existing, *offered) : "";
   if (difference.empty()) return {};
-  return fail(Code::kConflict, "run {} is already declared otherwise: {}", to_string(offered.id), difference);
+  return fail(Code::kConflict, "run {} is already declared otherwise: {}", to_string(existing.id),
+              difference);
 }
 
 // The members that a new ledger would get, and last this helper.
-std::vector<Address> in_turn(const Node& node, const Declaration& declaration) {
+std::vector<Address> in_turn(const Node& node, const RunId& run) {
   std::vector<Address> order;
-  for (const Identity& helper : choose_members(node.directory, {.declaration = declaration}, {}))
+  for (const Identity& helper : choose_members(node.directory, {.declaration = {.id = run}}, {}))
     order.push_back(helper.address);
   if (std::ranges::count(order, node.self.address) == 0) order.push_back(node.self.address);
   return order;
@@ -35,26 +36,31 @@ Opener::Opener(Node& node, Keeper& keeper) : node_(node), keeper_(keeper), chang
   });
 }
 
-Opener::Verdict Opener::verdict(const Declaration& declaration, const Principal& who,
-                                Instant deadline) const {
+Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) const {
   const bool late = node_.loop.now() >= deadline;
-  const Result<RunRef> run = node_.directory.writable_run(declaration.id, who);
+  const Result<RunRef> run = node_.directory.writable_run(request.run, Principal{request.user});
   if (!run) return run.error().permanent() || late ? Verdict(run) : std::nullopt;
-  if (const Result<> same = check_same((*run)->declaration, declaration); !same) return fail(same.error());
+  if (const Result<> same = check_same((*run)->declaration, request.declaration); !same)
+    return fail(same.error());
   return !(*run)->ledger.parked() || late ? Verdict(run) : std::nullopt;
 }
 
 Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
+  keeper_.keep(declaration.id);
+  RunId run = declaration.id;
+  return pursue({std::move(run), std::move(declaration), std::move(who.user)});
+}
+
+Task<Result<RunRef>> Opener::pursue(ArrangeRun request) {
   const Instant deadline = node_.loop.now() + kOpenTime;
   for (;;) {
-    if (Verdict reached = verdict(declaration, who, deadline)) co_return std::move(*reached);
+    if (Verdict reached = verdict(request, deadline)) co_return std::move(*reached);
     if (!node_.directory.loaded()) {
       co_await changed_.until(deadline);
-    } else if (const auto [work, mine] = delegated_.try_emplace(declaration.id, node_.loop); !mine) {
+    } else if (const auto [work, mine] = delegated_.try_emplace(request.run, node_.loop); !mine) {
       co_await work->second.until(deadline);
     } else {
-      const ArrangeRun request{declaration, who.user};
-      const Result<> done = co_await delegate(request, who, deadline);
+      const Result<> done = co_await delegate(request, deadline);
       delegated_.extract(work).mapped().notify();
       if (!done) co_return fail(done.error());
     }
@@ -62,24 +68,24 @@ Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
 }
 
 void Opener::wake(const RunId& run) {
-  const RunRef entry = node_.directory.run(run);
-  if (entry && !node_.draining && !delegated_.contains(run)) scope_.spawn(reopen(entry));
+  if (node_.draining || !node_.directory.loaded() || delegated_.contains(run)) return;
+  if (check_name("a name", run.name) && run.run.size() <= kMaxNameBytes) scope_.spawn(reopen(run));
 }
 
-Task<> Opener::reopen(RunRef run) {
-  const Principal pool;
-  co_await open(run->declaration, pool);
+Task<> Opener::reopen(RunId run) {
+  const ArrangeRun request{.run = std::move(run)};
+  co_await pursue(request);
 }
 
 // Succeeds once there is a verdict, whichever it is.
-Task<Result<>> Opener::delegate(const ArrangeRun& request, const Principal& who, Instant deadline) {
-  const std::vector<Address> order = in_turn(node_, request.declaration);
+Task<Result<>> Opener::delegate(const ArrangeRun& request, Instant deadline) {
+  const std::vector<Address> order = in_turn(node_, request.run);
   const auto answers = std::make_shared<std::vector<Result<Arranged>>>();
   Instant turn_ends = node_.loop.now();
   Result<> outcome;
   size_t asked = 0;
   size_t failed = 0;
-  while (!verdict(request.declaration, who, deadline)) {
+  while (!verdict(request, deadline)) {
     if (asked < order.size() && node_.loop.now() >= turn_ends) {
       if (asked > 0) node_.count("opening_passed_on");
       node_.rpc.call(node_.peers.link(order[asked]), request, {.patience = 2 * kOpenTime},
@@ -98,26 +104,29 @@ Task<Result<>> Opener::delegate(const ArrangeRun& request, const Principal& who,
       turn_ends = node_.loop.now();
     }
   }
-  co_return node_.directory.run(request.declaration.id) ? Result<>() : outcome;
+  co_return node_.directory.run(request.run) ? Result<>() : outcome;
 }
 
 Task<> Opener::answer(ArrangeRun request, Caller caller) {
-  Result<Declaration> declaration = normalize(std::move(request.declaration));
-  if (!declaration) co_return caller.refuse(declaration.error());
+  if (request.declaration) {
+    Result<Declaration> declaration = normalize(std::move(*request.declaration));
+    if (!declaration) co_return caller.refuse(declaration.error());
+    request.run = declaration->id;
+    request.declaration = std::move(*declaration);
+  }
   if (node_.draining) co_return caller.refuse({Code::kUnavailable, "the helper is draining"});
-  const Principal who{request.user};
-  const Result<RunRef> run = co_await arrange(std::move(*declaration), who);
+  const Result<RunRef> run = co_await arrange(std::move(request));
   caller.reply(run ? Arranged{} : Arranged{run.error().code, run.error().message});
 }
 
-Task<Result<RunRef>> Opener::arrange(Declaration declaration, Principal who) {
+Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
   const Instant deadline = node_.loop.now() + kOpenTime;
-  const RunId& id = declaration.id;
-  for (bool declared = false, checked = false;;) {
-    if (Verdict reached = verdict(declaration, who, deadline)) co_return std::move(*reached);
+  const RunId& id = request.run;
+  for (bool checked = false;;) {
+    if (Verdict reached = verdict(request, deadline)) co_return std::move(*reached);
     if (const RunRef run = node_.directory.run(id)) {
       keeper_.wake(id);
-      if (!declared && !std::exchange(checked, true)) {
+      if (!std::exchange(checked, true)) {
         // The handover would fail likewise, but only the log would say why.
         const auto checking =
             node_.in_store(Lane::kControl, check_claim, id, node_.pool, run->ledger.generation);
@@ -125,9 +134,9 @@ Task<Result<RunRef>> Opener::arrange(Declaration declaration, Principal who) {
         if (claim && !*claim && claim->error().code == Code::kConflict) co_return fail(claim->error());
         continue;
       }
-    } else if (node_.directory.loaded() && !declared && declaring_.insert(id).second) {
-      declared = true;
-      const Result<> done = co_await declare(declaration, who);
+    } else if (node_.directory.loaded() && declaring_.insert(id).second) {
+      checked = true;
+      const Result<> done = co_await enter(request);
       // Whoever else waits would only declare it again.
       while (done && !node_.directory.run(id) && node_.loop.now() < deadline)
         co_await changed_.until(deadline);
@@ -141,18 +150,22 @@ Task<Result<RunRef>> Opener::arrange(Declaration declaration, Principal who) {
 }
 
 // The store decides which declaration counts. etcd then tells every helper.
-Task<Result<>> Opener::declare(Declaration declaration, Principal who) {
-  if (node_.directory.runs().size() >= kMostRuns)
-    co_return fail(Code::kInvalid, "the pool has reached its limit of {} runs", kMostRuns);
-  const auto declaring = node_.in_store(Lane::kControl, declare_in_store, declaration, who, node_.pool);
-  const std::optional<Result<Declared>> declared = co_await declaring.within(kOpenTime);
-  if (!declared) co_return fail(Code::kUnavailable, "the store does not answer");
-  if (!*declared) co_return fail(declared->error());
-  if ((*declared)->closed) co_return fail(closed_error(declaration.id));
-  if (const Result<> same = check_same((*declared)->info.declaration, declaration); !same) co_return same;
-  const RunEntry entry{.declaration = declaration, .owner = (*declared)->info.owner};
+Task<Result<>> Opener::enter(ArrangeRun request) {
+  const Principal who{request.user};
+  const auto reading =
+      request.declaration
+          ? node_.in_store(Lane::kControl, declare_in_store, *request.declaration, who, node_.pool)
+          : node_.in_store(Lane::kControl, recall_run, request.run, node_.pool);
+  const std::optional<Result<RunEntry>> found = co_await reading.within(kOpenTime);
+  if (!found) co_return fail(Code::kUnavailable, "the store does not answer");
+  if (!*found) co_return fail(found->error());
+  const RunEntry& entry = **found;
+  if (entry.closed && request.declaration) co_return fail(closed_error(request.run));
+  if (const Result<> same = check_same(entry.declaration, request.declaration); !same) co_return same;
   const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
-  if (!outcome) co_return fail(Code::kUnavailable, "a new run needs etcd: {}", outcome.error().message);
+  if (!outcome)
+    co_return fail(Code::kUnavailable, "a new or idle run needs etcd: {}", outcome.error().message);
+  if (outcome->won && entry.ledger.generation > 0) node_.count("run_brought_back");
   co_return Result<>();
 }
 

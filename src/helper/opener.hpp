@@ -1,6 +1,6 @@
-// Gets a run declared, and its ledger given members. Many helpers may be asked for that at once, so each
-// hands the work to the same one, which the run's name picks, and to others only when that one has had its
-// turn. Helpers that work at once do no harm: the store and etcd pick the winner.
+// Gets a run declared or brought back, and its ledger given members. Many helpers may be asked for that at
+// once, so each hands the work to the same one, which the run's name picks, and to others only when that one
+// has had its turn. Helpers that work at once do no harm: the store and etcd pick the winner.
 #pragma once
 
 #include "helper/keeper.hpp"
@@ -16,9 +16,10 @@ struct Arranged {
 struct ArrangeRun {
   static constexpr uint16_t kType = 81;
   using Reply = Arranged;
-  Declaration declaration;
+  RunId run;
+  std::optional<Declaration> declaration;  // Without one, only a run that the store has can be arranged.
   std::string user;
-  MSGPACK_DEFINE(declaration, user)
+  MSGPACK_DEFINE(run, declaration, user)
 };
 
 class Opener {
@@ -27,19 +28,21 @@ class Opener {
 
   // The run, once it takes blocks. If its ledger is still parked after a few seconds, the run as it is.
   Task<Result<RunRef>> open(Declaration declaration, Principal who);
-  // Asks for a parked ledger to be given members, since a rank wants it.
+  // Brings back a run that has left the pool, and has a parked ledger given members, since a sender wants it.
+  // A closed run comes back closed.
   void wake(const RunId& run);
 
  private:
   using Verdict = std::optional<Result<RunRef>>;
 
   // Nothing while there is work to do, or to wait for.
-  [[nodiscard]] Verdict verdict(const Declaration& declaration, const Principal& who, Instant deadline) const;
-  Task<Result<>> delegate(const ArrangeRun& request, const Principal& who, Instant deadline);
-  Task<> reopen(RunRef run);
+  [[nodiscard]] Verdict verdict(const ArrangeRun& request, Instant deadline) const;
+  Task<Result<RunRef>> pursue(ArrangeRun request);
+  Task<Result<>> delegate(const ArrangeRun& request, Instant deadline);
+  Task<> reopen(RunId run);
   Task<> answer(ArrangeRun request, Caller caller);
-  Task<Result<RunRef>> arrange(Declaration declaration, Principal who);
-  Task<Result<>> declare(Declaration declaration, Principal who);
+  Task<Result<RunRef>> arrange(ArrangeRun request);
+  Task<Result<>> enter(ArrangeRun request);
 
   Node& node_;
   Keeper& keeper_;

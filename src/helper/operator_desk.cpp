@@ -1,6 +1,8 @@
 #include "helper/operator_desk.hpp"
 
 #include "async/heartbeat.hpp"
+#include "helper/left_listing.hpp"
+#include "ledger/left_runs.hpp"
 #include "ledger/parked.hpp"
 #include "store/claims.hpp"
 
@@ -55,25 +57,23 @@ RunStatus describe_run(const Declaration& declaration, const MemberStates& state
   return status;
 }
 
-tl::unexpected<Error> unknown(const RunId& run) {
-  return fail(Code::kNotFound, "the pool has no run {}", to_string(run));
-}
-
 }  // namespace
 
 OperatorDesk::OperatorDesk(Node& node) : node_(node) {
-  serve(&OperatorDesk::pool_status);
-  serve(&OperatorDesk::run_status);
-  serve(&OperatorDesk::close);
-  serve(&OperatorDesk::forget);
+  serve(Access::kAnyKey, &OperatorDesk::pool_status);
+  serve(Access::kAnyKey, &OperatorDesk::left_runs);
+  serve(Access::kAnyKey, &OperatorDesk::run_status);
+  serve(Access::kAnyKey, &OperatorDesk::close);
+  serve(Access::kPoolKey, &OperatorDesk::forget);
 }
 
 template <class Request>
-void OperatorDesk::serve(Task<Result<typename Request::Reply>> (OperatorDesk::*method)(Request)) {
-  node_.rpc.serve<Request>(Access::kPoolKey, [this, method](Request request, const Caller& caller) {
+void OperatorDesk::serve(Access access,
+                         Task<Result<typename Request::Reply>> (OperatorDesk::*method)(Request, Principal)) {
+  node_.rpc.serve<Request>(access, [this, method](Request request, const Caller& caller) {
     if (!node_.directory.loaded())
       return caller.refuse({Code::kUnavailable, "the helper has not reached etcd yet"});
-    scope_.spawn(answer((this->*method)(std::move(request)), caller));
+    scope_.spawn(answer((this->*method)(std::move(request), caller.principal()), caller));
   });
 }
 
@@ -84,27 +84,44 @@ Task<> OperatorDesk::answer(Task<Result<Reply>> work, Caller caller) {
   caller.reply(reply);
 }
 
-Task<Result<PoolStatus>> OperatorDesk::pool_status(GetPoolStatus /*request*/) {
+Task<Result<PoolStatus>> OperatorDesk::pool_status(GetPoolStatus /*request*/, Principal who) {
   const Directory& directory = node_.directory;
   PoolStatus status{.view = directory.view_version()};
   for (const auto& [id, helper] : directory.helpers()) {
     const Identity& identity = helper.identity;
-    status.helpers.push_back(
-        {id, identity.address, identity.domain, directory.state_of(helper), helper.pid, helper.dir});
+    status.helpers.push_back({id, identity.address, identity.domain, directory.state_of(helper),
+                              who.is_pool() ? helper.pid : 0, who.is_pool() ? helper.dir : ""});
   }
   for (const auto& [id, run] : directory.runs()) {
+    if (!check_owner(id.name, run->owner, who)) continue;
     RunSummary& summary = status.runs.emplace_back(RunSummary{id, run->owner, {}, run->closed});
     for (const Identity& member : run->ledger.members) summary.ledger.push_back(member.id);
   }
   co_return status;
 }
 
-Task<Result<RunStatus>> OperatorDesk::run_status(GetRunStatus request) {
-  const RunRef run = node_.directory.run(request.run);
-  if (!run) co_return unknown(request.run);
-  const Result<MemberStates> states = co_await read_members(run);
+Task<Result<LeftRuns>> OperatorDesk::left_runs(ListLeftRuns request, Principal who) {
+  return list_left_runs(node_, std::move(request.name), std::move(who));
+}
+
+Task<Result<RunRef>> OperatorDesk::find(RunId id, Principal who) {
+  if (node_.directory.run(id)) co_return node_.directory.run_for(id, who);
+  const auto reading = node_.in_store(Lane::kControl, recall_run, id, node_.pool);
+  std::optional<Result<RunEntry>> left = co_await reading.within(kStoreTime);
+  if (node_.directory.run(id)) co_return node_.directory.run_for(id, who);
+  if (!left) co_return fail(Code::kUnavailable, "the store does not answer");
+  if (!*left) co_return fail(left->error());
+  if (const Result<> allowed = check_owner(id.name, (*left)->owner, who); !allowed)
+    co_return fail(allowed.error());
+  co_return std::make_shared<const RunEntry>(std::move(**left));
+}
+
+Task<Result<RunStatus>> OperatorDesk::run_status(GetRunStatus request, Principal who) {
+  const Result<RunRef> run = co_await find(request.run, who);
+  if (!run) co_return fail(run.error());
+  const Result<MemberStates> states = co_await read_members(*run);
   if (!states) co_return fail(states.error());
-  co_return describe_run(run->declaration, *states);
+  co_return describe_run((*run)->declaration, *states);
 }
 
 Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {
@@ -130,13 +147,17 @@ Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {
   co_return states;
 }
 
-Task<Result<NoReply>> OperatorDesk::close(CloseRun request) {
+Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
   const Instant deadline = node_.loop.now() + kCloseTime;
   while (node_.loop.now() < deadline) {
-    const RunRef run = node_.directory.run(request.run);
-    if (!run) co_return unknown(request.run);
+    const Result<RunRef> found = co_await find(request.run, who);
+    if (!found) co_return fail(found.error());
+    const RunRef& run = *found;
     if (run->closed && run->ledger.parked() && run->settlers.empty()) co_return NoReply{};
-    if (!run->closed) {
+    if (run->modified == 0) {  // Its snapshot is claimed only once etcd can tell whether anything changes.
+      const Result<KvOutcome> outcome = co_await node_.transact(replace(*run));
+      if (!outcome) co_return fail(outcome.error());
+    } else if (!run->closed) {
       RunEntry closed = *run;
       closed.closed = true;
       if (closed.ledger.parked()) {
@@ -146,6 +167,7 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request) {
         const std::optional<Result<Claimable>> claim = co_await claiming.until(deadline);
         if (!claim) co_return fail(Code::kUnavailable, "the store does not answer");
         if (!*claim) co_return fail(claim->error());
+        if (closed.ledger.generation > 0) closed.ledger.generation = (*claim)->newest.generation;
         closed.settlers = {node_.self.id};
       }
       const Result<KvOutcome> outcome = co_await node_.transact(replace(closed));
@@ -158,7 +180,7 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request) {
                  "the store; see `tidepool status`");
 }
 
-Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request) {
+Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request, Principal /*who*/) {
   const HelperEntry* known = node_.directory.helper(request.helper);
   if (known == nullptr) co_return fail(Code::kNotFound, "the pool has no helper '{}'", request.helper);
   if (known->state == HelperState::kLost) co_return NoReply{};

@@ -1,4 +1,4 @@
-// Answers the operator's requests about the pool and its runs.
+// Answers the requests of operators, and of runs' owners, about the pool and its runs.
 #pragma once
 
 #include "ledger/rules.hpp"
@@ -12,15 +12,19 @@ class OperatorDesk {
 
  private:
   template <class Request>
-  void serve(Task<Result<typename Request::Reply>> (OperatorDesk::*method)(Request));
+  void serve(Access access,
+             Task<Result<typename Request::Reply>> (OperatorDesk::*method)(Request, Principal));
   template <class Reply>
   Task<> answer(Task<Result<Reply>> work, Caller caller);
 
-  Task<Result<PoolStatus>> pool_status(GetPoolStatus request);
-  Task<Result<RunStatus>> run_status(GetRunStatus request);
+  Task<Result<PoolStatus>> pool_status(GetPoolStatus request, Principal who);
+  Task<Result<LeftRuns>> left_runs(ListLeftRuns request, Principal who);
+  // With `modified` 0 if it is not in etcd.
+  Task<Result<RunRef>> find(RunId id, Principal who);
+  Task<Result<RunStatus>> run_status(GetRunStatus request, Principal who);
   Task<Result<MemberStates>> read_members(RunRef run);
-  Task<Result<NoReply>> close(CloseRun request);
-  Task<Result<NoReply>> forget(ForgetHelper request);
+  Task<Result<NoReply>> close(CloseRun request, Principal who);
+  Task<Result<NoReply>> forget(ForgetHelper request, Principal who);
 
   Node& node_;
   Scope scope_;

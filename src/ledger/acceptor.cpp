@@ -2,12 +2,6 @@
 
 namespace tp {
 
-uint64_t open_step_limit(const Declaration& declaration) {
-  constexpr uint64_t kMostRegisters = uint64_t{1} << 19;
-  constexpr uint64_t kMostSteps = 100'000;
-  return std::clamp<uint64_t>(kMostRegisters / declaration.slot_count(), 2, kMostSteps);
-}
-
 namespace {
 
 void note_outbid(VoteReply& reply, Slot slot, const Ballot& promised) {
@@ -103,6 +97,12 @@ uint64_t Acceptor::open_steps() const {
   return std::ranges::count_if(steps_, [](const auto& step) { return step.second.votes > 0; });
 }
 
+uint64_t Acceptor::vote_count() const {
+  uint64_t count = 0;
+  for (const auto& [index, step] : steps_) count += step.votes;
+  return count;
+}
+
 bool Acceptor::has_votes() const {
   return std::ranges::any_of(steps_, [](const auto& step) { return step.second.votes > 0; });
 }
@@ -129,6 +129,19 @@ std::vector<Vote> Acceptor::votes(uint64_t most_steps) const {
     if (step.votes == 0) continue;
     if (most_steps-- == 0) break;
     std::ranges::move(votes_of(index), std::back_inserter(found));
+  }
+  return found;
+}
+
+std::vector<Vote> Acceptor::votes(const VotePage& page) const {
+  std::vector<Vote> found;
+  for (auto step = steps_.lower_bound(page.step); step != steps_.end(); ++step) {
+    const std::map<Slot, Register>& registers = step->second.registers;
+    for (auto it = registers.lower_bound(step->first == page.step ? page.slot : 0); it != registers.end();
+         ++it) {
+      if (found.size() == page.most) return found;
+      if (const std::optional<Vote>& vote = it->second.vote; vote) found.push_back(*vote);
+    }
   }
   return found;
 }

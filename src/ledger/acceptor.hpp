@@ -7,9 +7,6 @@
 
 namespace tp {
 
-// How many steps of a run may be open at once, counted from the oldest unpublished one.
-uint64_t open_step_limit(const Declaration& declaration);
-
 class Acceptor {
  public:
   explicit Acceptor(uint64_t window) : window_(window) {}
@@ -29,9 +26,11 @@ class Acceptor {
   [[nodiscard]] StepIndex published() const { return published_; }
   [[nodiscard]] size_t votes_in(StepIndex step) const;
   [[nodiscard]] uint64_t open_steps() const;
+  [[nodiscard]] uint64_t vote_count() const;
   [[nodiscard]] bool has_votes() const;
   // Includes votes whose sync is in flight.
   [[nodiscard]] std::vector<Vote> votes(uint64_t most_steps) const;
+  [[nodiscard]] std::vector<Vote> votes(const VotePage& page) const;
   [[nodiscard]] std::vector<Vote> votes_of(StepIndex step) const;
   [[nodiscard]] const Vote* vote_at(StepIndex step, Slot slot) const;  // Or null.
 

@@ -2,26 +2,29 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ledger/acceptor.hpp"
+#include "async/side_by_side.hpp"
 #include "ledger/placement.hpp"
+#include "ledger/succession.hpp"
 #include "store/claims.hpp"
 
 namespace tp {
 namespace {
 
 constexpr int kMostRounds = 6;
+constexpr size_t kPagesAtOnce = 8;  // Of an install. They share a sync.
 constexpr Duration kDeference = 1s;
 constexpr Duration kPatiencePerVote = 10us;
-constexpr Duration kSealPatience = 3s;  // For a large ledger. It ends early once the answers suffice.
+constexpr Duration kSealPatience = 3s;  // It ends early once the answers suffice.
 
 }  // namespace
 
-Task<Result<>> Handover::attempt(std::function<bool()> may_seal) {
-  const bool forced = sealed_ || run_->ledger.parked() || must_move(node_.directory, *run_);
+Task<Result<>> Handover::attempt() {
+  const bool forced =
+      terms_.sealed || terms_.idle || run_->ledger.parked() || must_move(node_.directory, *run_);
   std::vector<Identity> targets;
-  if (!run_->closed) targets = co_await find_targets();
+  if (!run_->closed && !terms_.idle) targets = co_await find_targets();
   const bool pool_is_stopping = node_.draining && node_.directory.ring().size() < kQuorum;
-  const bool parking = run_->closed || (pool_is_stopping && !run_->ledger.parked());
+  const bool parking = run_->closed || terms_.idle || (pool_is_stopping && !run_->ledger.parked());
   if (targets.size() < kQuorum && !parking) co_return fail(Code::kUnavailable, "too few helpers answer");
   if (!parking && targets.size() < kLedgerMembers && node_.directory.ring().size() > kLedgerMembers) {
     // It may be this driver that is half cut off, and two members must both vote. So others get their turn.
@@ -30,17 +33,18 @@ Task<Result<>> Handover::attempt(std::function<bool()> may_seal) {
   if (!forced && !improves(node_.directory, *run_, targets, unfit_)) {
     co_return fail(Code::kUnavailable, "no better members are to be had");
   }
-  if (!sealed_ && !run_->ledger.parked()) {
+  if (!terms_.sealed && !run_->ledger.parked()) {
     const RunId& id = run_->declaration.id;
     const KvTransaction intent{{{keys::run(id), run_->modified}}, {{keys::intent(id), node_.self.id}}, {}};
     const Result<KvOutcome> written = co_await node_.transact(intent);
     if (!written) co_return fail(written.error());
     if (!written->won) co_return Result<>();
-    if (!may_seal()) co_return fail(Code::kUnavailable, "its run is sending");
   }
-  Result<ParkedLedger> old = co_await read_ledger();
+  Task<Reading> reading = run_->ledger.parked() ? take_from_store() : take_from_members();
+  Reading old = co_await reading;
   if (!old) co_return fail(old.error());
-  Task<Result<LedgerConfig>> placing = parking ? park(std::move(*old)) : install(std::move(*old), targets);
+  if (!*old) co_return Result<>();
+  Task<Result<LedgerConfig>> placing = parking ? park(std::move(**old)) : install(std::move(**old), targets);
   const Result<LedgerConfig> config = co_await placing;
   if (!config) co_return fail(config.error());
   co_return co_await switch_to(*config);
@@ -66,27 +70,77 @@ Task<bool> Handover::ask_targets(const std::vector<Identity>& targets, Request r
 
 Task<std::vector<Identity>> Handover::find_targets() {
   // A helper that refuses at once costs little, and in a large shrink most do.
-  const Instant give_up = node_.loop.now() + kMostRounds * patience_;
+  const Instant give_up = node_.loop.now() + kMostRounds * terms_.patience;
   const Probe probe;
   while (node_.loop.now() < give_up) {
     std::vector<Identity> targets = choose_members(node_.directory, *run_, unfit_);
-    const bool fit = co_await ask_targets(targets, probe, patience_);
+    const bool fit = co_await ask_targets(targets, probe, terms_.patience);
     if (fit) co_return targets;
   }
   co_return std::vector<Identity>();
 }
 
-Task<Result<ParkedLedger>> Handover::read_ledger() {
-  if (!run_->ledger.parked()) co_return co_await seal_members();
-  node_.count("ledger_unparked");
-  co_return co_await node_.in_store(Lane::kControl, take_parked, run_->declaration.id,
-                                    run_->ledger.generation, node_.pool);
+bool Handover::is_overtaken() const {
+  const RunRef now = node_.directory.run(run_->declaration.id);
+  return !now || now->modified != run_->modified;
 }
 
-Task<Result<ParkedLedger>> Handover::seal_members() {
+Task<Handover::Reading> Handover::take_from_store() {
+  node_.count("ledger_unparked");
+  Result<ParkedLedger> parked = co_await node_.in_store(Lane::kControl, take_parked, run_->declaration.id,
+                                                        run_->ledger.generation, node_.pool);
+  if (parked || parked.error().code != Code::kClosed) co_return parked;
+  const Result<bool> corrected = co_await correct_entry();
+  co_return corrected.map([](bool /*corrected*/) { return std::optional<ParkedLedger>(); });
+}
+
+Task<Handover::Reading> Handover::take_from_members() {
+  const MemberStates states = co_await seal_members();
+  // Every helper restarts when etcd is restored. So without an intact member, only the store can be believed.
+  const bool doubtful = !has_intact_member(states);
+  if (doubtful) {
+    const Result<bool> corrected = co_await correct_entry();
+    if (!corrected) co_return fail(corrected.error());
+    if (*corrected) co_return std::nullopt;
+  }
+  if (!may_hand_over(states)) {
+    node_.count("handover_waits_for_member");
+    co_return fail(Code::kUnavailable,
+                   "too few of its members answer with their disks; bring them back, or "
+                   "declare them lost with `tidepool forget`");
+  }
+  ParkedLedger sealed{run_->ledger.generation, merge_states(states)};
+  if (!doubtful && !lost_a_quorum(states)) co_return sealed;
+  co_return co_await node_.in_store(Lane::kControl, catch_up, run_->declaration.id, std::move(sealed));
+}
+
+// True if the entry was out of date: in etcd, or only in this helper's copy.
+Task<Result<bool>> Handover::correct_entry() {
+  Result<std::optional<RunEntry>> newer = co_await node_.in_store(Lane::kControl, newer_in_store, *run_);
+  if (!newer) co_return fail(newer.error());
+  if (!*newer) co_return false;
+  RunEntry& entry = **newer;
+  if (entry.ledger.parked()) entry.settlers = {node_.self.id};
+  const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
+  if (!outcome) co_return fail(outcome.error());
+  if (outcome->won) {
+    node_.count("entry_corrected_from_store");
+    spdlog::warn("etcd had generation {} of the ledger of {}, and the store has {}; going by the store",
+                 run_->ledger.generation, to_string(entry.declaration.id), entry.ledger.generation);
+  }
+  co_return true;
+}
+
+// Ends once the answers suffice, or no more can come.
+Task<MemberStates> Handover::seal_members() {
   const std::vector<Identity>& members = run_->ledger.members;
   MemberStates states(members.size());
   const Inbox<Answer<LedgerState>> answers(node_.loop);
+  const auto read = [&](size_t index) -> Task<> {
+    Result<LedgerState> state = co_await read_sealed(members[index]);
+    answers.push({index, std::move(state)});
+  };
+  Scope readers;
   size_t awaited = 0;
   for (size_t i = 0; i < members.size(); ++i) {
     const HelperEntry* now = node_.directory.helper(members[i].id);
@@ -95,52 +149,77 @@ Task<Result<ParkedLedger>> Handover::seal_members() {
       states[i] = LedgerState{.standing = Standing::kForgotten};
       continue;
     }
-    const ReadLedger seal{.to = {run_->declaration.id, run_->ledger.id, members[i].id}, .seal = true};
-    node_.ask(now != nullptr ? now->identity.address : members[i].address, seal, kSealPatience, answers, i);
+    readers.spawn(read(i));
     ++awaited;
   }
-  for (; !may_hand_over(states); --awaited) {
-    if (awaited == 0) {
-      node_.count("handover_waits_for_member");
-      co_return fail(Code::kUnavailable,
-                     "too few of its members answer with their disks; bring them back, or "
-                     "declare them lost with `tidepool forget`");
-    }
+  for (; awaited > 0 && !may_hand_over(states); --awaited) {
     Answer<LedgerState> answer = co_await answers;
     if (!answer.result) continue;
     if (answer.result->standing == Standing::kRestarted) node_.count("handover_read_restarted_member");
     if (answer.result->standing == Standing::kWiped) node_.count("handover_read_wiped_member");
     states[answer.from] = std::move(*answer.result);
   }
-  ParkedLedger sealed{run_->ledger.generation, merge_states(states)};
-  if (!lost_a_quorum(states)) co_return sealed;
-  co_return co_await node_.in_store(Lane::kControl, catch_up, run_->declaration.id, std::move(sealed));
+  co_return states;
+}
+
+// A sealed member gains no votes, and drops only those of published steps. So its pages make one answer.
+Task<Result<LedgerState>> Handover::read_sealed(Identity member) {
+  if (const HelperEntry* now = node_.directory.helper(member.id)) member.address = now->identity.address;
+  ReadLedger request{{run_->declaration.id, run_->ledger.id, member.id}, VotePage{.most = terms_.page_votes}};
+  const Inbox<Answer<LedgerState>> pages(node_.loop);
+  for (LedgerState whole;;) {
+    node_.ask(member.address, request, kSealPatience, pages);
+    Answer<LedgerState> answer = co_await pages;
+    if (!answer.result) co_return fail(answer.result.error());
+    LedgerState& page = *answer.result;
+    if (!whole.votes.empty() && page.standing != whole.standing)
+      co_return fail(Code::kUnavailable, "member {} has restarted meanwhile", member.id);
+    whole.standing = page.standing;
+    whole.published = std::max(whole.published, page.published);
+    std::ranges::move(page.votes, std::back_inserter(whole.votes));
+    if (page.votes.size() < terms_.page_votes) co_return whole;
+    node_.count("ledger_read_in_pages");
+    request.seal = VotePage{whole.votes.back().step, whole.votes.back().slot + 1, terms_.page_votes};
+  }
 }
 
 Task<Result<LedgerConfig>> Handover::install(ParkedLedger old, std::vector<Identity> targets) {
-  Install install{.ledger = {run_->declaration.id,
-                             {},
-                             run_->modified,
-                             open_step_limit(run_->declaration),
-                             old.ledger.published,
-                             std::move(old.ledger.votes)}};
-  std::erase_if(install.ledger.votes, [&](const Vote& vote) { return vote.step < install.ledger.published; });
-  for (Vote& vote : install.ledger.votes) vote.ballot = kDecided;
-  const Duration patience =
-      2 * patience_ + kPatiencePerVote * static_cast<int64_t>(install.ledger.votes.size());
-  for (int round = 0; round < kMostRounds && targets.size() >= kQuorum; ++round) {
-    install.ledger.config = ConfigId{node_.loop.random()};
-    const bool installed = co_await ask_targets(targets, install, patience);
-    if (installed) co_return LedgerConfig{install.ledger.config, old.generation + 1, std::move(targets)};
+  std::erase_if(old.ledger.votes, [&](const Vote& vote) { return vote.step < old.ledger.published; });
+  for (Vote& vote : old.ledger.votes) vote.ballot = kDecided;
+  for (int round = 0; round < kMostRounds && targets.size() >= kQuorum && !is_overtaken(); ++round) {
+    const ConfigId config{node_.loop.random()};
+    const bool installed = co_await install_pages(old.ledger, config, targets);
+    if (installed) co_return LedgerConfig{config, old.generation + 1, std::move(targets)};
     targets = choose_members(node_.directory, *run_, unfit_);
   }
   co_return fail(Code::kUnavailable, "too few helpers took the ledger");
 }
 
+Task<bool> Handover::install_pages(const MergedLedger& ledger, ConfigId config,
+                                   const std::vector<Identity>& targets) {
+  const LedgerPart empty{run_->declaration.id, config, run_->modified, open_step_limit(run_->declaration),
+                         ledger.published};
+  bool taken = true;
+  const auto install_page = [&](size_t index) -> Task<> {
+    taken = taken && !is_overtaken();
+    if (!taken) co_return;
+    const std::span<const Vote> rest = std::span(ledger.votes).subspan(index * terms_.page_votes);
+    const std::span<const Vote> page = rest.first(std::min(rest.size(), terms_.page_votes));
+    Install install{.ledger = empty};
+    install.ledger.votes.assign(page.begin(), page.end());
+    const Duration patience =
+        2 * terms_.patience + kPatiencePerVote * std::ssize(page) * int64_t{kPagesAtOnce};
+    const bool all_took_it = co_await ask_targets(targets, std::move(install), patience);
+    taken = taken && all_took_it;
+  };
+  co_await side_by_side(node_.loop, ledger.votes.size() / terms_.page_votes + 1, kPagesAtOnce, install_page);
+  co_return taken;
+}
+
 Task<Result<LedgerConfig>> Handover::park(ParkedLedger old) {
   const uint64_t generation = old.generation + 1;
   const Result<> written = co_await node_.in_store(Lane::kControl, write_parked, run_->declaration.id,
-                                                   generation, old.ledger, node_.pool);
+                                                   generation, std::move(old.ledger), node_.pool);
   if (!written) co_return fail(written.error());
   node_.count("ledger_parked");
   co_return LedgerConfig{ConfigId{node_.loop.random()}, generation, {}};
@@ -167,10 +246,12 @@ Task<Result<>> Handover::switch_to(LedgerConfig config) {
     }
     change.unchanged.emplace_back(keys::helper(member.id), now->modified);
   }
+  may_win_ = true;
   const Result<KvOutcome> outcome = co_await node_.transact(change);
   if (!outcome) co_return fail(outcome.error());
   node_.count(outcome->won ? "handover_won" : "handover_lost");
   if (!outcome->won) co_return fail(Code::kUnavailable, "the run or a new member changed meanwhile");
+  successor_ = next.ledger;
   // Not waited for: a ledger must be able to move while the store is down.
   if (!next.claimed && !next.ledger.parked())
     node_.in_store(Lane::kControl, claim_live_run, next.declaration.id, node_.pool, next.ledger.generation);

@@ -34,7 +34,7 @@ class Member : public std::enable_shared_from_this<Member> {
   // True if its last write failed.
   [[nodiscard]] bool ailing() const { return ailing_; }
 
-  Instant asked_to_vote;                  // When a proposer last called.
+  Instant asked_to_vote;                  // When a proposer last called, or a sender showed life.
   std::optional<LedgerConfig> successor;  // If the driver of its handover has named one.
 
   // The publisher's part. It hears of each synced vote, and of each advance, by the step concerned.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "async/side_by_side.hpp"
 #include "format/envelope.hpp"
 #include "node/read_entry.hpp"
 
@@ -24,43 +25,51 @@ Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) 
   node_.serve(this, &Members::on_read);
   node_.serve(this, &Members::on_probe);
   node_.serve(this, &Members::on_install);
-  node_.directory.observe([this] { drop_superseded(); });
+  node_.directory.observe([this] {
+    for (const RunId& run : node_.directory.changed_runs()) drop_superseded(run);
+  });
   scope_.spawn(recover());
   scope_.spawn(retry_writes());
 }
 
-// In an idle run nothing else would show that a disk works again.
+// In an idle run nothing else would show that a disk works again. Nor does etcd say that a run is absent.
 Task<> Members::retry_writes() {
   constexpr Duration kPeriod = 5s;
   for (;;) {
     co_await sleep(node_.loop, kPeriod);
     for (const auto& [name, member] : members_) member->retry_write();
+    drop_superseded();
   }
 }
 
 Task<> Members::recover() {
+  constexpr size_t kReadsAtOnce = 256;  // Each is a round trip to the disk's thread.
   const std::vector<Journal::EntryId> entries = journal_.recovered();
-  for (const Journal::EntryId entry : entries) {
-    const Result<Buffer> bytes = co_await read_entry(node_.loop, journal_, entry);
-    const Result<LedgerPart> part = bytes.and_then(
-        [](const Buffer& read) { return unwrap<LedgerPart>(FileKind::kLedgerEntry, read.span()); });
-    if (part) {
-      add(*part, Standing::kRestarted).load(*part, entry);
-    } else {  // A restarted copy is never trusted to be whole.
-      spdlog::warn("skipping a damaged ledger entry: {}", part.error().message);
-      node_.count("ledger_entry_damaged");
-      journal_.release(entry);
-    }
-  }
+  const auto recover_one = [&](size_t index) { return recover_entry(entries[index]); };
+  co_await side_by_side(node_.loop, entries.size(), kReadsAtOnce, recover_one);
   node_.count("ledgers_recovered", members_.size());
   recovered_ = true;
   drop_superseded();
-  notify();
+  for (const auto& [id, run] : node_.directory.runs()) notify(id);
+}
+
+Task<> Members::recover_entry(Journal::EntryId entry) {
+  const Result<Buffer> bytes = co_await read_entry(node_.loop, journal_, entry);
+  const Result<LedgerPart> part = bytes.and_then(
+      [](const Buffer& read) { return unwrap<LedgerPart>(FileKind::kLedgerEntry, read.span()); });
+  if (part) {
+    add(*part, Standing::kRestarted).load(*part, entry);
+  } else {  // A restarted copy is never trusted to be whole.
+    spdlog::warn("skipping a damaged ledger entry: {}", part.error().message);
+    node_.count("ledger_entry_damaged");
+    journal_.release(entry);
+  }
 }
 
 Member& Members::add(const LedgerPart& part, Standing standing) {
   std::shared_ptr<Member>& member = members_[{part.run, part.config}];
   if (!member) member = std::make_shared<Member>(journal_, part, standing);
+  if (standing == Standing::kIntact) member->asked_to_vote = node_.loop.now();
   return *member;
 }
 
@@ -94,7 +103,7 @@ void Members::on_accept(const Accept& request, const Caller& caller) {
     if (reply) return caller.reply(with_news(*reply, to));
     node_.count("vote_write_failed");
     caller.refuse(reply.error());
-    notify();
+    notify(to.run);
   });
 }
 
@@ -105,9 +114,13 @@ void Members::on_read(const ReadLedger& request, const Caller& caller) {
   }
   const auto member = addressed(request.to);
   if (!member) return caller.reply(LedgerState{.standing = Standing::kWiped});
-  if (request.seal) member->seal();
-  caller.reply(request.only ? member->state(*request.only) : member->state(request.most_steps));
-  if (request.seal) notify();
+  if (!request.seal)
+    return caller.reply(request.only ? member->state(*request.only) : member->state(request.most_steps));
+  member->seal();
+  LedgerState state = member->state(0);
+  state.votes = member->acceptor().votes(*request.seal);
+  caller.reply(state);
+  notify(member->run());
 }
 
 Result<> Members::check_target(Incarnation to) const {
@@ -133,25 +146,30 @@ void Members::on_install(const Install& request, const Caller& caller) {
                     if (!entry) return caller.refuse(entry.error());
                     add(part, Standing::kIntact).load(part, *entry);
                     caller.reply(NoReply{});
-                    drop_superseded();
-                    notify();
+                    drop_superseded(part.run);
+                    notify(part.run);
                   });
 }
 
-void Members::drop_superseded() {
-  if (!recovered_) return;
-  std::erase_if(members_, [this](const auto& item) {
-    Member& member = *item.second;
-    const RunRef run = node_.directory.run(member.run());
-    const bool probe = member.run().name.empty();
-    if (!probe && (!run || run->modified <= member.base() || run->ledger.id == member.config())) return false;
-    member.discard();
-    return true;
-  });
+bool Members::is_superseded(const Member& member) const {
+  if (member.run().name.empty()) return true;  // A probe.
+  const RunRef run = node_.directory.run(member.run());
+  if (!run) return node_.directory.revision() > member.base();
+  return run->modified > member.base() && run->ledger.id != member.config();
 }
 
-void Members::notify() const {
-  for (const auto& observer : observers_) observer();
+void Members::drop_superseded(const std::optional<RunId>& only) {
+  if (!recovered_) return;
+  auto it = only ? members_.lower_bound({*only, ConfigId{}}) : members_.begin();
+  while (it != members_.end() && (!only || it->first.first == *only)) {
+    const bool superseded = is_superseded(*it->second);
+    if (superseded) it->second->discard();
+    it = superseded ? members_.erase(it) : std::next(it);
+  }
+}
+
+void Members::notify(const RunId& run) const {
+  for (const auto& observer : observers_) observer(run);
 }
 
 }  // namespace tp

@@ -15,11 +15,12 @@ class Members {
   // Null if it has no copy in that configuration.
   [[nodiscard]] std::shared_ptr<Member> find(const RunId& run, ConfigId config) const;
   [[nodiscard]] size_t size() const { return members_.size(); }
-  // `observer` runs when a copy is installed, sealed or fails to write.
-  void observe(std::function<void()> observer) { observers_.push_back(std::move(observer)); }
+  // `observer` runs when a copy is installed, sealed or fails to write, and for every run after recovery.
+  void observe(std::function<void(const RunId&)> observer) { observers_.push_back(std::move(observer)); }
 
  private:
   Task<> recover();
+  Task<> recover_entry(Journal::EntryId entry);
   Task<> retry_writes();
   Member& add(const LedgerPart& part, Standing standing);
   [[nodiscard]] std::shared_ptr<Member> addressed(const MemberRef& to) const;
@@ -29,14 +30,15 @@ class Members {
   void on_read(const ReadLedger& request, const Caller& caller);
   void on_probe(const Probe& request, const Caller& caller);
   void on_install(const Install& request, const Caller& caller);
-  void drop_superseded();
-  void notify() const;
+  [[nodiscard]] bool is_superseded(const Member& member) const;
+  void drop_superseded(const std::optional<RunId>& only = {});
+  void notify(const RunId& run) const;
 
   Node& node_;
   Journal& journal_;
   bool recovered_ = false;
   std::map<std::pair<RunId, ConfigId>, std::shared_ptr<Member>> members_;
-  std::vector<std::function<void()>> observers_;
+  std::vector<std::function<void(const RunId&)>> observers_;
   Scope scope_;
 };
 

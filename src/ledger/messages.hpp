@@ -85,6 +85,14 @@ struct LedgerState {
   MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem)
 };
 
+// The first `most` votes from this block on. A large ledger in one message would hold up every other run.
+struct VotePage {
+  StepIndex step = 0;
+  Slot slot = 0;
+  uint64_t most = 0;
+  MSGPACK_DEFINE(step, slot, most)
+};
+
 struct SomeBlocks {
   StepIndex step = 0;
   std::vector<Slot> slots;  // Ascending.
@@ -95,7 +103,7 @@ struct ReadLedger {
   static constexpr uint16_t kType = 34;
   using Reply = LedgerState;
   MemberRef to;
-  bool seal = false;
+  std::optional<VotePage> seal;      // Seals the member, and asks for this page.
   uint64_t most_steps = UINT64_MAX;  // The oldest that have votes.
   std::optional<SomeBlocks> only;    // Their votes will do instead.
   MSGPACK_DEFINE(to, seal, most_steps, only)
@@ -120,8 +128,8 @@ struct LedgerPart {
   MSGPACK_DEFINE(run, config, base, window, published, votes)
 };
 
-// Answered once synced. Nobody else learns the configuration's id unless its CAS wins, so until then it is
-// inert.
+// Answered once synced. A large ledger takes several. Nobody else learns the configuration's id unless its
+// CAS wins, so until then it is inert.
 struct Install {
   static constexpr uint16_t kType = 36;
   using Reply = NoReply;

@@ -51,6 +51,9 @@ Result<ParkedLedger> read_parked(Store& store, const RunId& run, uint64_t genera
 }
 
 Result<ParkedLedger> take_parked(Store& store, const RunId& run, uint64_t generation, const PoolName& pool) {
+  const Result<bool> closed = has_file(store, layout::closed(run));
+  if (!closed) return fail(closed.error());
+  if (*closed) return fail(closed_error(run));
   const Result<Claimable> claim = claim_run(store, run, pool, generation);
   if (!claim) return fail(claim.error());
   ParkedLedger parked{claim->newest.generation, from_snapshot(claim->newest.snapshot)};

@@ -23,7 +23,7 @@ Result<> write_parked(Store& store, const RunId& run, uint64_t generation, const
 Result<ParkedLedger> read_parked(Store& store, const RunId& run, uint64_t generation);
 
 // Claims the run for `pool`, and reads its newest snapshot: another pool may have parked it after
-// `generation`.
+// `generation`. kClosed if the store has the run closed.
 Result<ParkedLedger> take_parked(Store& store, const RunId& run, uint64_t generation, const PoolName& pool);
 
 }  // namespace tp

@@ -1,6 +1,6 @@
 #include "ledger/rules.hpp"
 
-#include <map>
+#include <ranges>
 
 namespace tp {
 namespace {
@@ -11,6 +11,25 @@ size_t count(const MemberStates& states, Standing standing) {
 }
 
 }  // namespace
+
+uint64_t open_step_limit(const Declaration& declaration) {
+  constexpr uint64_t kMostRegisters = uint64_t{1} << 19;
+  constexpr uint64_t kMostOutputs = 100'000;
+  const auto fits = [&](uint64_t steps) {
+    uint64_t blocks = 0;
+    for (const FieldSpec& field : declaration.fields)
+      blocks += (field.is_static ? 1 : (steps + field.every - 1) / field.every) * field.blocks;
+    return blocks <= kMostRegisters;
+  };
+  const auto rarity = [](const FieldSpec& field) { return std::pair(field.is_static, field.every); };
+  const uint64_t stride = std::ranges::min_element(declaration.fields, {}, rarity)->every;
+  const auto outputs = std::views::iota(uint32_t{3}, uint32_t{kMostOutputs + 1});
+  const auto too_many =
+      std::ranges::partition_point(outputs, [&](uint32_t count) { return fits(count * stride); });
+  return stride * (2 + (too_many - outputs.begin()));
+}
+
+bool has_intact_member(const MemberStates& states) { return count(states, Standing::kIntact) > 0; }
 
 bool may_hand_over(const MemberStates& states) {
   // Intact members that are sealed meet every quorum, past and future.
@@ -25,13 +44,23 @@ bool lost_a_quorum(const MemberStates& states) { return count(states, Standing::
 
 MergedLedger merge_states(const MemberStates& states) {
   MergedLedger merged;
-  std::map<std::pair<StepIndex, Slot>, std::vector<const Vote*>> by_block;
+  std::vector<std::span<const Vote>> unread;
   for (const auto& state : states) {
     if (!state) continue;
     merged.published = std::max(merged.published, state->published);
-    for (const Vote& vote : state->votes) by_block[{vote.step, vote.slot}].push_back(&vote);
+    unread.emplace_back(state->votes);
+    merged.votes.reserve(state->votes.size());
   }
-  for (const auto& [block, votes] : by_block) {
+  const auto next_block = [](std::span<const Vote> rest) { return std::pair(rest[0].step, rest[0].slot); };
+  for (std::vector<const Vote*> votes;; votes.clear()) {
+    std::erase_if(unread, [](std::span<const Vote> rest) { return rest.empty(); });
+    if (unread.empty()) break;
+    const auto block = next_block(std::ranges::min(unread, {}, next_block));
+    for (std::span<const Vote>& rest : unread) {
+      if (next_block(rest) != block) continue;
+      votes.push_back(rest.data());
+      rest = rest.subspan(1);
+    }
     if (block.first < merged.published) continue;
     Vote highest = **std::ranges::max_element(votes, {}, &Vote::ballot);
     const size_t synced = std::ranges::count_if(

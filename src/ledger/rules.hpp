@@ -6,6 +6,10 @@
 
 namespace tp {
 
+// How many steps of a run may be open at once, counted from the oldest unpublished one. The limit is on their
+// blocks, so steps in which few fields are due, or none, count for less.
+uint64_t open_step_limit(const Declaration& declaration);
+
 // One place for each member of a configuration; empty while it has not answered.
 using MemberStates = std::vector<std::optional<LedgerState>>;
 
@@ -23,6 +27,9 @@ struct MergedLedger {
 
 // The highest ballot's vote for each block. Its `synced` says whether the answers prove it chosen.
 MergedLedger merge_states(const MemberStates& states);
+
+// True if a member has answered from the incarnation that was installed.
+bool has_intact_member(const MemberStates& states);
 
 LedgerSnapshot to_snapshot(const MergedLedger& ledger);
 MergedLedger from_snapshot(const LedgerSnapshot& snapshot);

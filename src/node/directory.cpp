@@ -15,6 +15,13 @@ Incarnation incarnation_in(std::string_view key) {
   return Incarnation{number};
 }
 
+RunId run_in(std::string_view key) {
+  key.remove_prefix(keys::kRuns.size());
+  const size_t slash = key.find('/');
+  return {layout::unescape(key.substr(0, slash)).value_or(""),
+          layout::unescape(key.substr(slash + 1)).value_or("")};
+}
+
 template <class Entry>
 std::optional<Entry> parse(const KvChange& change) {
   if (!change.value) return std::nullopt;
@@ -30,23 +37,24 @@ std::optional<Entry> parse(const KvChange& change) {
 }  // namespace
 
 void Directory::apply(const KvUpdate& update) {
+  changed_runs_.clear();
   if (update.reset) {
+    for (const auto& [id, run] : runs_) changed_runs_.push_back(id);
     helpers_.clear();
     by_incarnation_.clear();
     ring_ = by_age_ = {};
     active_in_domain_.clear();
-    active_on_host_.clear();
     alive_.clear();
     runs_.clear();
   }
-  bool members_changed = update.reset;
+  helpers_changed_ = update.reset;
   for (const KvChange& change : update.changes) {
     if (change.key == keys::kBarrier) continue;
     if (change.key.starts_with(keys::kRuns)) {
       apply_run(change);
       continue;
     }
-    members_changed = true;
+    helpers_changed_ = true;
     // Not the update's revision, so that helpers which batch changes differently still name one view alike.
     view_version_ = std::max(view_version_, change.modified);
     if (change.key.starts_with(keys::kHelpers)) {
@@ -55,11 +63,7 @@ void Directory::apply(const KvUpdate& update) {
       apply_lease(change);
     }
   }
-  if (members_changed) {
-    view_.reset();
-    machines_.reset();
-  }
-  crowd_.reset();
+  if (helpers_changed_) view_.reset();
   loaded_ = true;
   revision_ = update.revision;
   for (const auto& observer : observers_) observer();
@@ -92,57 +96,20 @@ void Directory::apply_lease(const KvChange& change) {
 void Directory::set_active(const HelperEntry& entry, bool active) {
   if (!ring_.set(ring_place(entry.identity), entry, active)) return;
   by_age_.set(entry.modified, entry, active);
-  const auto tally = [active](Tally& counts, const std::string& name) {
-    if (active) {
-      ++counts[name];
-    } else if (--counts[name] == 0) {
-      counts.erase(name);
-    }
-  };
-  tally(active_in_domain_, entry.identity.domain);
-  tally(active_on_host_, std::string(host_of(entry.identity.address)));
-}
-
-size_t Directory::helpers_on_host_of(const Address& address) const {
-  const auto found = active_on_host_.find(host_of(address));
-  return found == active_on_host_.end() ? 0 : found->second;
-}
-
-size_t Directory::machines() const {
-  if (!machines_) {
-    std::map<std::string_view, size_t> silent;
-    if (helpers_.size() > ring().size()) {
-      for (const auto& [id, entry] : helpers_) {
-        const Address& address = entry.identity.address;
-        if (state_of(entry) == HelperState::kSilent && helpers_on_host_of(address) == 0)
-          ++silent[host_of(address)];
-      }
-    }
-    const bool one_is_alone = std::ranges::any_of(silent, [](const auto& host) { return host.second == 1; });
-    machines_ = active_on_host_.size() + (one_is_alone ? 1 : 0);
+  if (active) {
+    ++active_in_domain_[entry.identity.domain];
+  } else if (--active_in_domain_[entry.identity.domain] == 0) {
+    active_in_domain_.erase(entry.identity.domain);
   }
-  return *machines_;
-}
-
-bool Directory::is_vacant(const Address& address) const {
-  const auto is_there = [&](const auto& item) { return item.second.identity.address == address; };
-  return loaded_ && std::ranges::none_of(helpers_, is_there);
-}
-
-bool Directory::one_helper_has_had(const Address& first, const Address& second) const {
-  const auto has_had = [](const HelperEntry& entry, const Address& address) {
-    return entry.identity.address == address || std::ranges::count(entry.moved_from, address) > 0;
-  };
-  return std::ranges::any_of(helpers_, [&](const auto& item) {
-    return has_had(item.second, first) && has_had(item.second, second);
-  });
 }
 
 void Directory::apply_run(const KvChange& change) {
   if (std::optional<RunEntry> entry = parse<RunEntry>(change)) {
     entry->created = change.created;
-    RunRef& known = runs_[entry->declaration.id];
-    known = std::make_shared<const RunEntry>(std::move(*entry));
+    const RunId& id = changed_runs_.emplace_back(entry->declaration.id);
+    runs_[id] = std::make_shared<const RunEntry>(std::move(*entry));
+  } else if (!change.value) {
+    runs_.erase(changed_runs_.emplace_back(run_in(change.key)));
   }
 }
 
@@ -177,15 +144,6 @@ const View& Directory::view() const {
       view_->helpers.push_back(view_entry(entry->identity.address, entry->identity.domain));
   }
   return *view_;
-}
-
-uint64_t Directory::crowd() const {
-  if (!crowd_) {
-    uint64_t blocks = 0;
-    for (const auto& [id, run] : runs_) blocks += run->ledger.parked() ? 0 : run->declaration.slot_count();
-    crowd_ = blocks / std::max<size_t>(ring().size(), 1);
-  }
-  return *crowd_;
 }
 
 RunRef Directory::run(const RunId& id) const {

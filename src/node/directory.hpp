@@ -21,6 +21,10 @@ class Directory {
   [[nodiscard]] bool loaded() const { return loaded_; }
   [[nodiscard]] Revision revision() const { return revision_; }
 
+  // What the last update did, for observers.
+  [[nodiscard]] const std::vector<RunId>& changed_runs() const { return changed_runs_; }
+  [[nodiscard]] bool helpers_changed() const { return helpers_changed_; }
+
   [[nodiscard]] const std::map<HelperId, HelperEntry>& helpers() const { return helpers_; }
   [[nodiscard]] const HelperEntry* helper(const HelperId& id) const;
   [[nodiscard]] const HelperEntry* helper(Incarnation incarnation) const;
@@ -33,29 +37,17 @@ class Directory {
   // Where a helper stands in the ring, or would stand if it were active.
   [[nodiscard]] size_t ring_position(const Identity& helper) const;
   [[nodiscard]] size_t domain_count() const { return active_in_domain_.size(); }  // Of the active helpers.
-  [[nodiscard]] size_t helpers_on_host_of(const Address& address) const;          // Likewise.
-  // False while this copy is not loaded.
-  [[nodiscard]] bool is_vacant(const Address& address) const;
-  [[nodiscard]] bool one_helper_has_had(const Address& first, const Address& second) const;
   [[nodiscard]] int64_t view_version() const { return view_version_; }
   [[nodiscard]] const View& view() const;
 
-  // Those of the active helpers. One more if a silent helper is alone on its own, so that one fault changes
-  // nothing.
-  [[nodiscard]] size_t machines() const;
-
   [[nodiscard]] const std::map<RunId, RunRef>& runs() const { return runs_; }
-  // How many blocks of one step of every open run fall to each helper.
-  [[nodiscard]] uint64_t crowd() const;
-  [[nodiscard]] RunRef run(const RunId& id) const;  // Null if unknown.
-  // The run, if `who` may write to it. kNotFound if it is unknown, but this copy may lag.
+  [[nodiscard]] RunRef run(const RunId& id) const;  // Null if unknown, or if it has left the pool.
+  // The run, if `who` may write to it. kNotFound if it is unknown: this copy may lag, or the run have left.
   [[nodiscard]] Result<RunRef> run_for(const RunId& id, const Principal& who) const;
   // The same, and kClosed if it takes no more blocks.
   [[nodiscard]] Result<RunRef> writable_run(const RunId& id, const Principal& who) const;
 
  private:
-  using Tally = std::map<std::string, size_t, std::less<>>;
-
   void apply_helper(const KvChange& change);
   void apply_lease(const KvChange& change);
   void set_active(const HelperEntry& entry, bool active);
@@ -69,15 +61,14 @@ class Directory {
   std::set<Incarnation> alive_;
   HelperOrder ring_;
   HelperOrder by_age_;
-  Tally active_in_domain_;
-  Tally active_on_host_;
+  std::map<std::string, size_t> active_in_domain_;
   std::map<RunId, RunRef> runs_;
+  std::vector<RunId> changed_runs_;
+  bool helpers_changed_ = false;
   std::vector<std::function<void()>> observers_;
 
   // Made when asked for: a resize changes the pool hundreds of times.
   mutable std::optional<View> view_;
-  mutable std::optional<uint64_t> crowd_;
-  mutable std::optional<size_t> machines_;
 };
 
 // kDenied unless `who` holds the pool's key or is the owner.

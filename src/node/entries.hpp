@@ -2,7 +2,7 @@
 //
 //   pool/helpers/ID            HelperEntry, from joining until drained
 //   pool/alive/INCARNATION     under the helper's lease
-//   pool/runs/NAME/RUN         RunEntry, never deleted
+//   pool/runs/NAME/RUN         RunEntry, until the run has been parked for a while
 //   pool/barrier               written by a helper that must know that its watch has caught up
 //   intents/NAME/RUN           written before a handover seals anything; nobody watches it
 #pragma once
@@ -27,9 +27,8 @@ struct HelperEntry {
   HelperState state = HelperState::kActive;  // Never kSilent: that follows from the lease.
   int64_t pid = 0;
   std::string dir;
-  Revision modified = 0;            // Not stored: etcd's.
-  std::vector<Address> moved_from;  // The last few other addresses that it has had, oldest first.
-  MSGPACK_DEFINE(identity, state, pid, dir, moved_from)
+  Revision modified = 0;  // Not stored: etcd's.
+  MSGPACK_DEFINE(identity, state, pid, dir)
 };
 
 struct LedgerConfig {
@@ -83,6 +82,11 @@ inline std::string intent(const RunId& id) { return "intents/" + layout::run_fol
 inline KvTransaction replace(const RunEntry& entry) {
   const std::string key = keys::run(entry.declaration.id);
   return {.unchanged = {{key, entry.modified}}, .puts = {{key, serialize(entry)}}};
+}
+
+inline KvTransaction removal_of(const RunEntry& entry) {
+  const RunId& id = entry.declaration.id;
+  return {.unchanged = {{keys::run(id), entry.modified}}, .deletes = {keys::run(id), keys::intent(id)}};
 }
 
 inline KvTransaction replace(const HelperEntry& entry) {

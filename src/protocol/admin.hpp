@@ -1,4 +1,5 @@
-// What operators ask of any helper. All of it needs the pool's key. Types 64 to 95.
+// What operators ask of any helper. Types 64 to 79. A token serves for the calls about runs, and shows and
+// closes only its user's.
 #pragma once
 
 #include <map>
@@ -39,7 +40,7 @@ struct RunSummary {
 struct PoolStatus {
   int64_t view = 0;
   std::vector<HelperStatus> helpers;  // A helper that has finished draining is not listed.
-  std::vector<RunSummary> runs;
+  std::vector<RunSummary> runs;       // Those that are in etcd: in use, or idle or closed a moment ago.
   MSGPACK_DEFINE(view, helpers, runs)
 };
 
@@ -48,6 +49,21 @@ struct GetPoolStatus {
   static constexpr uint16_t kType = 64;
   using Reply = PoolStatus;
   MSGPACK_DEFINE()
+};
+
+struct LeftRuns {
+  std::vector<RunSummary> runs;
+  uint64_t more = 0;  // That were not looked at, to keep the answer quick.
+  MSGPACK_DEFINE(runs, more)
+};
+
+// From the store: one simulation's runs, or else all that have left etcd with unpublished blocks. Some may be
+// in etcd too, which then knows better.
+struct ListLeftRuns {
+  static constexpr uint16_t kType = 75;
+  using Reply = LeftRuns;
+  std::string name;
+  MSGPACK_DEFINE(name)
 };
 
 // A step that has saved blocks and is not published.

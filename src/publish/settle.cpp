@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kSecondLook = 2s;
 
-// Salvage reads the store alone, so holders must not keep a closed run's records waiting for fuller packs.
+// Salvage reads the store alone, so holders must not keep a parked run's records waiting for fuller packs.
 // A record that nobody can flush does not hold up the close: salvage names it.
 Task<Result<>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, std::span<const Vote> votes) {
   while (!votes.empty()) {
@@ -23,21 +23,10 @@ Task<Result<>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, std::
   co_return Result<>();
 }
 
-}  // namespace
-
-Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
+// Returns the first step that is not published. `problem` gets the reason, if that step is complete.
+Task<Result<StepIndex>> publish_complete(Node& node, Assembler& assembler, RunRef run,
+                                         const MergedLedger& ledger, StepProblem& problem) {
   const Declaration& declaration = run->declaration;
-  const Result<ParkedLedger> parked =
-      co_await node.in_store(Lane::kControl, read_parked, declaration.id, run->ledger.generation);
-  if (!parked) co_return fail(parked.error());
-  if (!run->closed) {
-    const Result<> freed =
-        co_await node.in_store(Lane::kControl, free_run, declaration.id, run->ledger.generation);
-    if (!freed) co_return freed;
-  }
-  const MergedLedger& ledger = parked->ledger;
-  RunEntry settled = *run;
-  settled.settlers.clear();
   StepIndex step = ledger.published;
   for (; !ledger.votes.empty() && step <= ledger.votes.back().step; ++step) {
     const std::span<const Vote> saved = votes_in_step(ledger, step);
@@ -53,16 +42,38 @@ Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
     if (publication->kind == Publication::Kind::kWaiting)
       co_return fail(Code::kUnavailable, "{}", publication->problem.message);
     if (!publication->visible()) {
-      settled.problem = publication->problem;
+      problem = publication->problem;
       break;
     }
     node.count("step_published_from_parked_ledger");
   }
-  if (run->closed) {
-    const std::span<const Vote> unpublished(std::ranges::lower_bound(ledger.votes, step, {}, &Vote::step),
+  co_return step;
+}
+
+}  // namespace
+
+Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
+  const Declaration& declaration = run->declaration;
+  const Result<ParkedLedger> parked =
+      co_await node.in_store(Lane::kControl, read_parked, declaration.id, run->ledger.generation);
+  if (!parked) co_return fail(parked.error());
+  const MergedLedger& ledger = parked->ledger;
+  RunEntry settled = *run;
+  settled.settlers.clear();
+  const Result<StepIndex> step = co_await publish_complete(node, assembler, run, ledger, settled.problem);
+  if (!run->closed) {  // Only now, since readers stop waiting for the steps of a run that is marked so.
+    const Result<> freed =
+        co_await node.in_store(Lane::kControl, free_run, declaration.id, run->ledger.generation);
+    if (!freed) co_return freed;
+  }
+  if (!step) co_return fail(step.error());
+  if (run->closed || !node.draining) {  // When the pool stops, every helper writes all that it holds.
+    const std::span<const Vote> unpublished(std::ranges::lower_bound(ledger.votes, *step, {}, &Vote::step),
                                             ledger.votes.end());
     const Result<> flushed = co_await flush_unpublished(node, assembler.flusher(), run, unpublished);
     if (!flushed) co_return flushed;
+  }
+  if (run->closed) {
     const Buffers nothing;
     const Result<> marked =
         co_await node.in_store(Lane::kControl, &Store::put, layout::closed(declaration.id), nothing);

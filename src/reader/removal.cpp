@@ -66,7 +66,7 @@ Result<Removed> remove_run(const Run& run) {
   Result<> done = remove(run, *all, first_unneeded(run), UINT64_MAX, removed);
   if (done && first_unneeded(run) > 0) done = remove(run, {!all->empty() && all->front()}, 0, 1, removed);
   // Last, so that a run stays listed for as long as it takes up room.
-  return done.and_then([&] { return run.store().put(deleted_marker(run.id()), {}); }).map([&] {
+  return done.and_then([&] { return run.store().put(layout::deleted(run.id()), {}); }).map([&] {
     return removed;
   });
 }

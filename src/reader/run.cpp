@@ -23,8 +23,6 @@ const char* name_of(RunState state) {
   return std::array{"open", "idle", "finished", "closed"}.at(static_cast<size_t>(state));
 }
 
-std::string deleted_marker(const RunId& run) { return layout::run_folder(run) + "/deleted"; }
-
 std::vector<int64_t> step_numbers(const Declaration& declaration, const std::vector<bool>& present) {
   std::vector<int64_t> numbers;
   for (StepIndex index = 0; index < present.size(); ++index) {
@@ -71,13 +69,13 @@ Result<Run::SharedManifest> Run::manifest_of_static_fields() const {
 
 Result<bool> Run::closed() const { return has_file(*store_, layout::closed(id())); }
 
-Result<bool> Run::deleted() const { return has_file(*store_, deleted_marker(id())); }
+Result<bool> Run::deleted() const { return has_file(*store_, layout::deleted(id())); }
 
 Result<RunState> Run::state() const {
   const Result<bool> ended = closed();
   if (!ended) return fail(ended.error());
   if (*ended) {
-    return has_file(*store_, layout::run_folder(id()) + "/finished").map([](bool finished) {
+    return has_file(*store_, layout::finished(id())).map([](bool finished) {
       return finished ? RunState::kFinished : RunState::kClosed;
     });
   }

@@ -64,7 +64,4 @@ class Run {
 // The numbers of the steps that list_published() shows as present.
 std::vector<int64_t> step_numbers(const Declaration& declaration, const std::vector<bool>& present);
 
-// The empty file that marks a run as deleted.
-std::string deleted_marker(const RunId& run);
-
 }  // namespace tp

@@ -113,18 +113,23 @@ Result<std::vector<PackEntry>> read_pack_index(Store& store, const std::string& 
   return entries;
 }
 
+Result<uint64_t> newest_generation(Store& store, const RunId& run) {
+  return list_numbered(store, layout::ledger_folder(run)).map([](const auto& sizes) {
+    return sizes.empty() ? 0 : sizes.rbegin()->first;
+  });
+}
+
 Result<StoredSnapshot> read_newest_snapshot(Store& store, const RunId& run) {
   std::optional<uint64_t> vanished;
   while (true) {
-    const auto sizes = list_numbered(store, layout::ledger_folder(run));
-    if (!sizes) return fail(sizes.error());
-    if (sizes->empty()) return StoredSnapshot{};
-    const uint64_t newest = sizes->rbegin()->first;
+    const Result<uint64_t> newest = newest_generation(store, run);
+    if (!newest) return fail(newest.error());
+    if (*newest == 0) return StoredSnapshot{};
     auto snapshot =
-        read_wrapped<LedgerSnapshot>(store, layout::ledger(run, newest), FileKind::kLedgerSnapshot);
-    if (snapshot) return StoredSnapshot{newest, std::move(*snapshot)};
-    if (snapshot.error().code != Code::kNotFound || vanished >= newest) return fail(snapshot.error());
-    vanished = newest;  // A newer one has taken its place since the listing.
+        read_wrapped<LedgerSnapshot>(store, layout::ledger(run, *newest), FileKind::kLedgerSnapshot);
+    if (snapshot) return StoredSnapshot{*newest, std::move(*snapshot)};
+    if (snapshot.error().code != Code::kNotFound || vanished >= *newest) return fail(snapshot.error());
+    vanished = *newest;  // A newer one has taken its place since the listing.
   }
 }
 

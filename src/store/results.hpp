@@ -34,6 +34,8 @@ struct StoredSnapshot {
   uint64_t generation = 0;
   LedgerSnapshot snapshot;
 };
+// Of the newest one, or 0.
+Result<uint64_t> newest_generation(Store& store, const RunId& run);
 // The newest one, or an empty one of generation 0.
 Result<StoredSnapshot> read_newest_snapshot(Store& store, const RunId& run);
 

@@ -48,6 +48,7 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds)
   });
   scope_.spawn(beat());
   scope_.spawn(pump());
+  scope_.spawn(keep_runs_open(loop_, calls_, std::bind_front(&Uplink::runs_in_use, this)));
 }
 
 template <class Request, class Start>
@@ -71,6 +72,7 @@ Task<> Uplink::answer(Task<Result<Reply>> work, Caller caller) {
 void Uplink::on_attach(Attach request, const Caller& caller) {
   Result<Declaration> declaration = normalize(std::move(request.declaration));
   if (!declaration) return;
+  ranks_[caller.link()].recent.note_use(declaration->id);
   DeclarationRef& run = ranks_[caller.link()].runs[declaration->id];
   run = std::make_shared<const Declaration>(std::move(*declaration));
 }
@@ -88,6 +90,7 @@ void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer
   // Here, so that a piece is never refused whole for one rank's sake.
   const Result<> fits = run->check_block(request.step.step, request.block.slot, request.block.box);
   if (!fits) return caller.refuse(fits.error());
+  ranks_.at(caller.link()).recent.note_use(run->id);
   Waitlist::Block block{.run = shape_of(*run),
                         .step = request.step.step,
                         .raw = request.block,
@@ -179,6 +182,12 @@ Task<Result<std::string>> Uplink::forward(Forward request, DeclarationRef run) {
                           {}};
   const Result<PoolCalls::Answer> answer = co_await calls_.ask(question);
   co_return answer.map([](const PoolCalls::Answer& got) { return std::string(got.reply.text()); });
+}
+
+std::set<RunId> Uplink::runs_in_use() const {
+  std::set<RunId> runs;
+  for (const auto& [link, rank] : ranks_) runs.insert(rank.recent.runs().begin(), rank.recent.runs().end());
+  return runs;
 }
 
 void Uplink::reopen(const RunId& run) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "uplink/batches.hpp"
+#include "uplink/keep_open.hpp"
 #include "uplink/messages.hpp"
 #include "uplink/opens.hpp"
 #include "uplink/waitlist.hpp"
@@ -35,6 +36,7 @@ class Uplink {
     std::map<RunId, DeclarationRef> runs;
     std::map<uint64_t, Submitted> blocks;  // By ticket.
     size_t other_calls = 0;
+    RecentRuns recent;
   };
 
   void on_attach(Attach request, const Caller& caller);
@@ -58,6 +60,7 @@ class Uplink {
   [[nodiscard]] DeclarationRef attached(LinkId link, const RunId& run) const;
   [[nodiscard]] std::string reason(const Submitted& submitted) const;
   [[nodiscard]] Holdup holdup(const RunId& run) const;
+  [[nodiscard]] std::set<RunId> runs_in_use() const;
   void reopen(const RunId& run);
 
   Loop& loop_;

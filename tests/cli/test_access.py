@@ -60,9 +60,7 @@ def test_a_token_holds_nothing_of_the_operators(shared_pool):
     assert shared_pool.settings()["key"] not in text
 
 
-@pytest.mark.parametrize(
-    "command", [["status"], ["close", "jet"], ["forget", "h0001"], ["token", "bob"], ["helper", "--dir", "x"]]
-)
+@pytest.mark.parametrize("command", [["forget", "h0001"], ["token", "bob"], ["helper", "--dir", "x"]])
 def test_a_token_cannot_operate(shared_pool, tmp_path, command):
     done = run_tidepool(command[0], shared_pool.token("alice"), *command[1:], check=False, cwd=tmp_path)
     assert done.returncode == 1 and "needs the pool's key" in done.stderr

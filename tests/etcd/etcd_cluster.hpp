@@ -52,8 +52,9 @@ class Process {
 };
 
 struct Follower {
-  Follower(Loop& loop, const EtcdConfig& config) : kv(open_etcd(loop, config)) {
-    kv->watch("", [this](const KvUpdate& update) {
+  Follower(Loop& loop, const EtcdConfig& config, const std::string& prefix = "")
+      : kv(open_etcd(loop, config)) {
+    kv->watch(prefix, [this](const KvUpdate& update) {
       EXPECT_GE(update.revision, revision);
       if (update.reset) keys.clear();
       for (const KvChange& change : update.changes) {

@@ -38,6 +38,47 @@ TEST_F(EtcdTest, ListsMoreThanGrpcsUsualLimitOfFourMegabytes) {
   EXPECT_TRUE(run_until([&] { return follower.keys.size() == 12; }));
 }
 
+TEST_F(EtcdTest, AListingInPagesShowsOneRevision) {
+  start_cluster(1);
+  const std::unique_ptr<Kv> kv = open_etcd(*loop, config);
+  constexpr int kKeys = 3000;
+  for (int first = 0; first < kKeys; first += 100) {
+    KvTransaction some;
+    for (int key = first; key < first + 100; ++key)
+      some.puts.emplace_back(fmt::format("k{}", key), noise(2000));
+    ASSERT_TRUE(run_until([&] { return transact(*kv, some).has_value(); }));
+  }
+  const Follower follower(*loop, config);
+  for (int round = 0; follower.updates.empty(); ++round) {
+    ASSERT_LT(round, 100'000);
+    const std::string value = std::to_string(round);
+    (void)transact(*kv, {.puts = {{"k0", value}, {"k999", value}}});  // The first key and the last.
+  }
+  const std::vector<KvChange>& listing = follower.updates.front().changes;
+  ASSERT_GE(listing.size(), kKeys);
+  EXPECT_EQ(listing[kKeys - 1].key, "k999");
+  EXPECT_EQ(listing[0].modified, listing[kKeys - 1].modified);
+}
+
+TEST_F(EtcdTest, ALeaseIsRenewedUnderAFloodOfTransactions) {
+  start_cluster(1);
+  const std::unique_ptr<Kv> kv = open_etcd(*loop, config);
+  kv->hold("alive/me", "yes");
+  const Follower follower(*loop, config, "alive/");
+  ASSERT_TRUE(run_until([&] { return follower.keys.size() == 1; }));
+  const size_t updates = follower.updates.size();
+  const Instant end = loop->now() + 8s;  // Well over a lease.
+  size_t in_flight = 0;
+  const auto top_up = [&] {
+    for (; in_flight < 4000 && loop->now() < end; ++in_flight)
+      kv->transact({.puts = {{"intent", "x"}}}, [&](const Result<KvOutcome>&) { --in_flight; });
+    return in_flight == 0;
+  };
+  ASSERT_TRUE(run_until(top_up));
+  for (const KvUpdate& update : std::span(follower.updates).subspan(updates))
+    EXPECT_TRUE(update.changes.empty());
+}
+
 TEST_F(EtcdTest, ARequestTimesOutWhileItWaitsForAConnection) {
   start_cluster(1);
   members[0]->signal(SIGSTOP);

@@ -1,1 +1,1 @@
-tidepool_test(helper tp_helper)
+tidepool_test(helper tp_helper tp_net)

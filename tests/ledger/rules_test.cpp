@@ -42,6 +42,38 @@ TEST(Rules, AVoteIsChosenOnlyWhenTwoMembersHaveSyncedOneBallot) {
   EXPECT_EQ(highest.digest, (Digest{2, 2}));
 }
 
+TEST(Rules, MergesMembersThatEachLackSomeVotes) {
+  const auto vote = [](StepIndex step, Slot slot) { return Vote{step, slot, kLow, {1, 1}, {}, true}; };
+  const MergedLedger merged =
+      merge_states({LedgerState{.votes = {vote(0, 0), vote(1, 2), vote(2, 0)}}, std::nullopt,
+                    LedgerState{.published = 1, .votes = {vote(1, 1), vote(1, 2)}}});
+  std::vector<std::tuple<StepIndex, Slot, bool>> found;
+  for (const Vote& one : merged.votes) found.emplace_back(one.step, one.slot, one.synced);
+  EXPECT_EQ(found, (decltype(found){{1, 1, false}, {1, 2, true}, {2, 0, false}}));
+}
+
+TEST(Rules, TheLimitOnOpenStepsCountsTheBlocksThatAreDue) {
+  const auto limit = [](std::vector<FieldSpec> fields) {
+    return open_step_limit({.fields = std::move(fields)});
+  };
+  EXPECT_EQ(limit({{.blocks = 2000}}), 262);
+  EXPECT_EQ(limit({{.blocks = 1}}), 100'000);
+  EXPECT_EQ(limit({{.blocks = kMaxBlocksPerStep}}), 2);
+  EXPECT_EQ(limit({{.blocks = 2000, .every = 300}}), 262 * 300);
+  EXPECT_EQ(limit({{.blocks = kMaxBlocksPerStep, .every = UINT32_MAX}}), uint64_t{2} * UINT32_MAX);
+  EXPECT_EQ(limit({{.blocks = 1}, {.blocks = 2000, .every = 300}}), 68'288);
+  EXPECT_EQ(limit({{.blocks = 288, .is_static = true}, {.blocks = 2000, .every = 300}}), 262 * 300);
+}
+
+TEST(Acceptor, GivesItsVotesInPages) {
+  Acceptor acceptor(4);
+  acceptor.load({.votes = {{0, 1, kLow}, {0, 5, kLow}, {2, 0, kLow}, {2, 3, kLow}}});
+  const std::vector<Vote> page = acceptor.votes(VotePage{0, 2, 2});
+  ASSERT_EQ(page.size(), 2);
+  EXPECT_EQ(std::tuple(page[0].slot, page[1].step, page[1].slot), std::tuple(5, 2, 0));
+  EXPECT_TRUE(acceptor.votes(VotePage{2, 4, 2}).empty());
+}
+
 constexpr std::array<Slot, 1> kFirstSlot{0};
 
 bool accepts(Acceptor& acceptor, const Vote& vote) {

@@ -29,6 +29,8 @@ struct PlotFlag {
 };
 
 constexpr auto kPlotFlags = std::to_array<PlotFlag>({
+    {Plot::kIdle, "--idle", "One job sends seldom and another dies, and then its run is needed again"},
+    {Plot::kRestored, "--restored", "etcd is restored from a backup, after ledgers have moved and closed"},
     {Plot::kCrowded, "--crowded", "Also open a large run, so that all are as patient as in a large burst"},
     {Plot::kBurst, "--burst", "A burst of 3,000 small blocks, with one helper on a narrow link"},
     {Plot::kMoved, "--moved", "A helper that is cut off, and restarts at another address that ranks know"},

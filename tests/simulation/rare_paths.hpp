@@ -23,6 +23,8 @@ constexpr std::array kRarePaths{
     "step_published_by_another", "step_published_by_backup", "step_published_from_parked_ledger",
     "step_waits_for_holder", "surplus_record_ignored", "too_far_ahead", "transfer_resumed",
     "vote_write_failed",
+    // As runs go idle, leave and come back.
+    "idle_ledger_parked", "ledger_read_in_pages", "run_brought_back", "run_left",
     // Counted by the simulation.
     "answer_busy", "answer_closed", "answer_conflict", "answer_in_doubt", "fault_aimed_by_frame",
     "frames_replayed", "lost_block_sent_again", "refused_block_changed", "released_entry_came_back",

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "ageing.hpp"
 #include "checks/ending.hpp"
 #include "faults/faults.hpp"
 #include "shared_faults.hpp"
@@ -167,6 +168,8 @@ Task<> play_wide(Scene& scene) {
 }
 
 Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
+  if (plot == Plot::kIdle) return play_idle(scene);
+  if (plot == Plot::kRestored) return play_restored(scene);
   if (plot == Plot::kBurst) return play_burst(scene);
   if (plot == Plot::kMoved) return play_moved(scene);
   if (plot == Plot::kLongQueue) return play_long_queue(scene, true);

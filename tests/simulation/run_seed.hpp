@@ -14,6 +14,8 @@ struct SeedReport {
 
 enum class Plot : uint8_t {
   kPlain,
+  kIdle,
+  kRestored,
   kCrowded,
   kBurst,
   kMoved,

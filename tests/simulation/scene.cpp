@@ -15,7 +15,10 @@ Cluster::Shape choose_shape(Random& random, Regime regime) {
   if (random.chance(0.7)) shape.limits.feed.relays = random.from_to(2, 4);  // Or else all watch etcd.
   if (random.chance(0.3)) shape.limits.feed.logged_changes = random.from_to(1, 4);
   if (random.chance(0.6)) shape.limits.least_early_flush = 1;
+  if (random.chance(0.5)) shape.limits.ledger.page_votes = random.from_to(1, 8);
   if (regime != Regime::kChaos) return shape;
+  // So short that runs are parked and leave in the middle of their work.
+  if (random.chance(0.4)) shape.limits.ledger.idle_time = random.around(300ms, 10s);
   if (random.chance(0.15)) shape.limits.staging_bytes = random.from_to(3, 20) * kRecordBytes;
   if (random.chance(0.3)) shape.limits.cache_bytes = random.from_to(1, 4) * kRecordBytes;
   return shape;

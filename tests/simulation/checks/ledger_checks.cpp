@@ -1,6 +1,7 @@
 #include "checks/ledger_checks.hpp"
 
 #include "format/envelope.hpp"
+#include "ledger/left_runs.hpp"
 #include "ledger/parked.hpp"
 
 namespace tp::sim {
@@ -10,6 +11,7 @@ LedgerChecks::LedgerChecks(History& history) : history_(history), scheduler_(his
   history.world.etcd.on_change = [this](const KvChange& change) {
     scheduler_.trace("etcd {} {}", change.value ? "puts" : "deletes", change.key);
     if (!change.key.starts_with(keys::kRuns)) return;
+    if (!change.value) return on_run_left(change);
     RunEntry entry = deserialize<RunEntry>(bytes_of(change.value.value())).value();
     entry.modified = change.modified;
     on_run_changed(std::move(entry));
@@ -89,14 +91,18 @@ void LedgerChecks::on_reply(const Site& from, const Frame& request, const Frame&
     if (!read.seal) return;
     Conduct& conduct = conduct_[{from.name, read.to.config}];
     conduct.sealed = true;
-    if (state.standing == Standing::kIntact) seal_shows_every_vote(from, conduct, state);
+    if (state.standing == Standing::kIntact) seal_shows_every_vote(from, conduct, *read.seal, state);
   }
 }
 
-void LedgerChecks::seal_shows_every_vote(const Site& site, const Conduct& conduct, const LedgerState& state) {
+void LedgerChecks::seal_shows_every_vote(const Site& site, const Conduct& conduct, const VotePage& page,
+                                         const LedgerState& state) {
   std::map<Register, Ballot> shown;
   for (const Vote& vote : state.votes) shown[{vote.step, vote.slot}] = vote.ballot;
   for (const auto& [place, ballot] : conduct.voted) {
+    if (place < Register{page.step, page.slot}) continue;
+    if (state.votes.size() == page.most && place > Register{state.votes.back().step, state.votes.back().slot})
+      break;
     scheduler_.require(place.first < state.published || shown[place] >= ballot, "seal_shows_every_vote",
                        "{} calls itself intact, and leaves out step {} slot {}", site.name, place.first,
                        place.second);
@@ -116,7 +122,10 @@ void LedgerChecks::only_destroyed_blocks_are_lost(const RunId& run, StepIndex st
 
 void LedgerChecks::on_run_changed(RunEntry entry) {
   RunFacts& run = history_.runs.at(entry.declaration.id);
-  const bool moved = entry.ledger.generation != run.entry.ledger.generation;
+  const bool comes_back = std::exchange(run.has_left, false);
+  const bool moved = !comes_back && entry.ledger.generation != run.entry.ledger.generation;
+  scheduler_.require(entry.ledger.parked() || !history_.world.files.has(layout::closed(entry.declaration.id)),
+                     "closed_run_stays_closed", "{} has members again", to_string(entry.declaration.id));
   run.entry = std::move(entry);
   only_destroyed_blocks_are_lost(run.declaration.id, run.durable_steps, run.entry.problem);
   if (!moved) return;
@@ -126,6 +135,29 @@ void LedgerChecks::on_run_changed(RunEntry entry) {
     for (const Vote& vote : start.votes) decide({start.run, vote.step, vote.slot}, vote.digest);
   }
   for (const LedgerPart& start : starts) handover_keeps_decisions(start);
+}
+
+// The store is then all that there is, and listings must still find what was never published.
+void LedgerChecks::on_run_left(const KvChange& change) {
+  for (auto& [id, run] : history_.runs) {
+    if (keys::run(id) != change.key) continue;
+    run.has_left = true;
+    run.entry.modified = change.modified;
+    Files& files = history_.world.files;
+    scheduler_.require(run.entry.ledger.parked() && run.entry.settlers.empty() &&
+                           (!run.entry.closed || files.is_durable(layout::closed(id))),
+                       "only_a_stored_run_leaves", "{} leaves before it is put away", to_string(id));
+    const auto is_unpublished = [&, &id = id](const auto& item) {
+      return item.first.run == id && !history_.is_published(item.first);
+    };
+    const PoolName& pool = history_.cluster->hosts.front().config.pool;
+    const auto is_about_it = [&, &id = id](const std::string& note) {
+      return read_note(files, pool, note).value_or(RunId()) == id;
+    };
+    scheduler_.require(std::ranges::none_of(history_.decided, is_unpublished) ||
+                           std::ranges::any_of(list_notes(files, pool, {}).value(), is_about_it),
+                       "unfinished_run_stays_listed", "{} leaves no note", to_string(id));
+  }
 }
 
 // What each new member, or else the store, durably holds of the ledger.

@@ -33,8 +33,10 @@ class LedgerChecks final : public DiskObserver {
   void on_synced(const Site& site, Label label) override;
   void on_reply(const Site& from, const Frame& request, const Frame& reply);
   void on_run_changed(RunEntry entry);
+  void on_run_left(const KvChange& change);
   void member_keeps_its_word(const Site& site, const LedgerPart& part, const Vote& vote);
-  void seal_shows_every_vote(const Site& site, const Conduct& conduct, const LedgerState& state);
+  void seal_shows_every_vote(const Site& site, const Conduct& conduct, const VotePage& page,
+                             const LedgerState& state);
   [[nodiscard]] std::vector<LedgerPart> successors(const RunEntry& entry);
   void handover_keeps_decisions(const LedgerPart& start);
   void only_destroyed_blocks_are_lost(const RunId& run, StepIndex step, const StepProblem& problem);

@@ -34,6 +34,17 @@ void Etcd::expire_all_leases() {
   for (EtcdClient* client : clients_) client->end_lease();
 }
 
+void Etcd::restore(Revision revision) {
+  revision_ = revision;
+  std::erase_if(log_, [&](const KvChange& change) { return change.modified > revision; });
+  rows_.clear();
+  for (const KvChange& change : log_) {
+    rows_[change.key] = change;
+    if (!change.value) rows_.erase(change.key);
+  }
+  expire_all_leases();
+}
+
 EtcdClient::EtcdClient(Etcd& etcd, Process& process)
     : etcd_(etcd), process_(process), scheduler_(process.scheduler) {
   etcd_.clients_.push_back(this);

@@ -12,6 +12,9 @@ class Etcd {
  public:
   KvOutcome apply(const KvTransaction& transaction);
   void expire_all_leases();
+  // Goes back to what it held at that revision. Call it only while no client's process lives.
+  void restore(Revision revision);
+  [[nodiscard]] Revision revision() const { return revision_; }
   [[nodiscard]] const std::map<std::string, KvChange>& rows() const { return rows_; }
 
   Condition down;

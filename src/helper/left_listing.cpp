@@ -1,0 +1,66 @@
+#include "helper/left_listing.hpp"
+
+#include "async/side_by_side.hpp"
+#include "ledger/left_runs.hpp"
+#include "store/results.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kMostListed = 200;
+constexpr size_t kReadsAtOnce = 8;
+constexpr Duration kStoreTime = 2s;  // For each answer.
+
+// Notes if `name` is empty, and otherwise that simulation's runs.
+Result<std::vector<std::string>> list_candidates(Store& store, const PoolName& pool, const std::string& name,
+                                                 const Principal& who) {
+  if (name.empty()) return list_notes(store, pool, who);
+  std::vector<std::string> runs;
+  if (!check_name("a name", name)) return runs;
+  return store.list(layout::name_folder(name)).map([&](const std::vector<StoreEntry>& entries) {
+    for (const StoreEntry& entry : entries) {
+      if (std::optional<std::string> run = layout::unescape(entry.name); run && entry.is_folder)
+        runs.push_back(std::move(*run));
+    }
+    return std::move(runs);
+  });
+}
+
+Result<RunEntry> read_candidate(Store& store, const PoolName& pool, const std::string& name,
+                                const std::string& candidate) {
+  const Result<RunId> run = name.empty() ? read_note(store, pool, candidate) : RunId{name, candidate};
+  if (!run) return fail(run.error());
+  const Result<bool> deleted = has_file(store, layout::deleted(*run));
+  if (!deleted) return fail(deleted.error());
+  if (*deleted) return fail(Code::kNotFound, "{} is deleted", to_string(*run));
+  return recall_run(store, *run, pool);
+}
+
+tl::unexpected<Error> silent_store() { return fail(Code::kUnavailable, "the store does not answer"); }
+
+}  // namespace
+
+Task<Result<LeftRuns>> list_left_runs(Node& node, std::string name, Principal who) {
+  const auto listing = node.in_store(Lane::kControl, list_candidates, node.pool, name, who);
+  std::optional<Result<std::vector<std::string>>> listed = co_await listing.within(kStoreTime);
+  if (!listed) co_return silent_store();
+  if (!*listed) co_return fail(listed->error());
+  std::vector<std::string>& candidates = **listed;
+  LeftRuns left{.more = candidates.size() - std::min(candidates.size(), kMostListed)};
+  Result<> outcome;
+  const auto read = [&](size_t index) -> Task<> {
+    if (!outcome) co_return;
+    const auto reading =
+        node.in_store(Lane::kControl, read_candidate, node.pool, name, candidates[left.more + index]);
+    const std::optional<Result<RunEntry>> found = co_await reading.within(kStoreTime);
+    const Result<RunEntry> run = found.value_or(silent_store());
+    if (run && check_owner(name, run->owner, who))
+      left.runs.push_back({run->declaration.id, run->owner, {}, run->closed});
+    if (!run && run.error().code >= Code::kUnavailable) outcome = fail(run.error());
+  };
+  co_await side_by_side(node.loop, candidates.size() - left.more, kReadsAtOnce, read);
+  std::ranges::sort(left.runs, {}, &RunSummary::id);
+  co_return outcome.map([&] { return std::move(left); });
+}
+
+}  // namespace tp

@@ -1,0 +1,26 @@
+// Runs that have left the pool: etcd has no entry for them, and the store has all that is needed to make one.
+// These calls block.
+#pragma once
+
+#include "format/ledger_snapshot.hpp"
+#include "node/entries.hpp"
+#include "store/store.hpp"
+
+namespace tp {
+
+// Call it before a parked run's entry is removed. If the run has saved blocks that are not published, it
+// leaves a note, so that listings find such runs without looking at all the others.
+Result<> note_leaving(Store& store, const RunEntry& run, const PoolName& pool);
+
+// A parked entry for the run. It may be out of date by the time that etcd has it, so whoever gives the ledger
+// members must look at the store again. kNotFound if the run was never declared, and kConflict if another
+// pool has it.
+Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool);
+
+// The names of the notes about the runs that `who` may see.
+Result<std::vector<std::string>> list_notes(Store& store, const PoolName& pool, const Principal& who);
+// The run that a note is about. kNotFound if it has gone on or been deleted since, and the note is then
+// removed.
+Result<RunId> read_note(Store& store, const PoolName& pool, const std::string& note);
+
+}  // namespace tp
