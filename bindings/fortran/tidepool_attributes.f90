@@ -35,13 +35,13 @@ contains
     type is (character(*))
       call set(attribute, text, transfer(to_c(value(:min(len(value), 8*most_words)))//repeat(c_null_char, 7), [0_int64]))
     type is (integer(int32))
-      call set(attribute, integers, [int(value, int64)])
+      attribute = several_values(name, [value], field)
     type is (integer(int64))
-      call set(attribute, integers, [value])
+      attribute = several_values(name, [value], field)
     type is (real(real32))
-      call set(attribute, reals, transfer(real(value, real64), [0_int64]))
+      attribute = several_values(name, [value], field)
     type is (real(real64))
-      call set(attribute, reals, transfer(value, [0_int64]))
+      attribute = several_values(name, [value], field)
     end select
   end function
 

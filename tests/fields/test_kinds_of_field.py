@@ -40,7 +40,8 @@ def write(pool, name, fields, steps, run="0", first_step=0, encode="helper"):
 def datasets(pool, name, folder, timeline=False):
     """From the backend, and from an export to Zarr."""
     run_tidepool("export", pool.store, name, "--zarr", folder, *["--timeline"] * timeline)
-    return xarray.open_dataset(pool.store / name, engine="tidepool", timeline=timeline), xarray.open_zarr(folder)
+    direct = xarray.open_dataset(pool.store / name, engine="tidepool", timeline=timeline)
+    return direct, xarray.open_zarr(folder)
 
 
 @pytest.mark.parametrize("encode", ["helper", "rank"])
@@ -153,7 +154,8 @@ def test_each_run_of_a_timeline_has_its_own_static_fields(shared_pool, tmp_path)
     for dataset in datasets(shared_pool, "restarted", tmp_path / "both", timeline=True):
         assert_array_equal(dataset["mask"].sel(x=5), [0, 0, 1, 1])
         assert dataset["x"].attrs == {"units": "km"}
-    run_tidepool("export", shared_pool.store, "restarted", "--field", "u", "--from", 3, "--zarr", tmp_path / "u")
+    run_tidepool("export", shared_pool.store, "restarted", "--field", "u", "--from", 3,
+                 "--zarr", tmp_path / "u")
     assert list(xarray.open_zarr(tmp_path / "u")["x"]) == [0, 1, 5]
     restart(2, [0, 1, 6])
     with pytest.raises(ValueError, match="run2 changes the coordinates of 'x'"):

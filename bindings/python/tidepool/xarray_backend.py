@@ -198,5 +198,6 @@ class TidepoolBackend(BackendEntrypoint):
         steps = _Steps(store, name, [(step["run"], step["step"]) for step in layout["steps"]])
         variables = {field: _variable(steps, field, described, layout["names"]["step"])
                      for field, described in layout["variables"].items()}
-        dataset = xarray.Dataset(variables, _coordinates(layout), {**layout["attributes"], "simulation": name})
+        attributes = {**layout["attributes"], "simulation": name}
+        dataset = xarray.Dataset(variables, _coordinates(layout), attributes)
         return _decode(dataset, decode_times=decode_times, decode_timedelta=decode_timedelta, **decoding)

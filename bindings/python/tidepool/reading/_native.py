@@ -162,7 +162,9 @@ class StepHandle:
         extent = c_uint64 * len(cells)
         start, count, stride = (extent(*axes) for axes in zip(*((r.start, len(r), r.step) for r in cells)))
         _step_read(self.pointer, field, start, count, stride, values.ctypes.data, values.nbytes, threads)
-        return values[(..., *(slice(span.start, span.stop, span.step) for span in components))]
+        if not components:
+            return values
+        return values[..., components[0].start:components[0].stop:components[0].step]
 
     def quantile(self, field: str, probability: float) -> float:
         return float(_out(c_double, _step_quantile, self.pointer, field, probability))

@@ -42,7 +42,7 @@ class FieldInfo:
     @classmethod
     def from_json(cls, declared: Mapping[str, Any]) -> "FieldInfo":
         values = {field.name: declared[field.name] for field in dataclasses.fields(cls)}
-        values.update({key: tuple(values[key]) for key in ("shape", "origin", "spacing", "axes", "stretched")})
+        values.update({key: tuple(value) for key, value in values.items() if isinstance(value, list)})
         values["dtype"] = np.dtype(values["dtype"])
         if values["fill_value"] is not None:
             values["fill_value"] = float(values["fill_value"])
