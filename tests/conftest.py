@@ -12,6 +12,7 @@ from support.local_pool import LocalPool
 
 sys.path.insert(0, str(BUILD / "python"))
 os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [sys.path[0], os.environ.get("PYTHONPATH")]))
+os.environ["TIDEPOOL_RUN"] = "0"  # A test and the programs that it starts share their runs.
 
 
 def _pools(tmp_path_factory):

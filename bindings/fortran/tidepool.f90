@@ -31,6 +31,7 @@ module tidepool
     generic :: send => send_real32, send_real64, send_int8, send_int16, send_int32, send_int64
     generic :: put => put_real32, put_real64, put_int8, put_int16, put_int32, put_int64
     procedure :: flush => sim_flush
+    procedure :: finish => sim_finish
   end type
 
   type, public :: tidepool_pool
@@ -186,6 +187,17 @@ contains
     class(tidepool_sim), intent(in) :: sim
     real, intent(in), optional :: timeout
     status = c_flush(sim%handle, seconds(timeout))
+  end function
+
+  ! Flushes, and declares that the run ends with `last_step`, an integer of 32 or 64 bits.
+  integer function sim_finish(sim, last_step, timeout) result(status)
+    class(tidepool_sim), intent(in) :: sim
+    class(*), intent(in) :: last_step
+    real, intent(in), optional :: timeout
+    integer(c_int64_t) :: last
+    status = TIDEPOOL_OK
+    call widen(last_step, last, status)
+    if (status == TIDEPOOL_OK) status = c_finish(sim%handle, last, seconds(timeout))
   end function
 
   real(c_double) function seconds(timeout)

@@ -97,6 +97,13 @@ module tidepool_c
       real(c_double), value :: seconds
     end function
 
+    integer(c_int) function c_finish(sim, last_step, seconds) bind(c, name="tidepool_finish")
+      import
+      type(c_ptr), value :: sim
+      integer(c_int64_t), value :: last_step
+      real(c_double), value :: seconds
+    end function
+
     integer(c_int) function c_close(pool, seconds) bind(c, name="tidepool_close")
       import
       type(c_ptr), value :: pool

@@ -25,6 +25,7 @@ int main(int argc, char** argv) {
                                   .dimensions = 3, .start = {0, 0, 0}, .shape = {2, 3, 4}, .float32 = values};
     check(tidepool_put(sim, &block));
   }
+  check(tidepool_finish(sim, 2, TIDEPOOL_FOREVER));
   check(tidepool_close(pool, TIDEPOOL_FOREVER));
   tidepool_free(pool);
   return 0;

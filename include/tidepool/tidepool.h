@@ -130,7 +130,9 @@ typedef struct tidepool_field {
 typedef struct tidepool_declaration {
   size_t struct_size;
   const char* name;
-  const char* run; /* By default from the batch system's job, or else "0". */
+  /* By default $TIDEPOOL_RUN, or else a name that only the ranks of this srun or mpirun share. A process that
+   * no launcher started gets a run of its own. */
+  const char* run;
   int64_t first_step;
   int64_t step_stride; /* (1) */
   const tidepool_field* fields;
@@ -167,7 +169,8 @@ typedef struct tidepool_block {
   int64_t component_stride; /* Bytes from a component to the next, of any sign. Zero stands for adjacent. */
 } tidepool_block;
 
-/* Reads a pool file, or the pool.toml in a folder. It does not wait for the pool. `options` may be null. */
+/* Reads a pool file, or the pool.toml in a folder. A leading ~ is expanded. It does not wait for the pool.
+ * `options` may be null. */
 TIDEPOOL_API tidepool_status tidepool_connect(const char* path, const tidepool_options* options,
                                               tidepool_pool** pool);
 
@@ -179,7 +182,10 @@ TIDEPOOL_API tidepool_status tidepool_open(tidepool_pool* pool, const tidepool_d
 TIDEPOOL_API const char* tidepool_run(const tidepool_sim* sim);
 
 /* One attempt to save a block, answered within 2 s. TIDEPOOL_OK means saved. Repeat the call after
- * TIDEPOOL_BUSY or TIDEPOOL_IN_DOUBT. The values must not change during the call. */
+ * TIDEPOOL_BUSY or TIDEPOOL_IN_DOUBT. The values must not change during the call.
+ *
+ * Once the pool knows that the run cannot be published, or that ranks disagree on a step's time or cycle, the
+ * next send or put is refused with the cause, and so is the next flush or close. */
 TIDEPOOL_API tidepool_status tidepool_send(tidepool_sim* sim, const tidepool_block* block);
 
 /* Copies a block, and sends it in the background until it is saved. Waits while the buffer is full.
@@ -194,17 +200,30 @@ TIDEPOOL_API tidepool_status tidepool_put_within(tidepool_sim* sim, const tidepo
  * good since the last flush, or with TIDEPOOL_TIMEOUT those that are still being retried. */
 TIDEPOOL_API tidepool_status tidepool_flush(tidepool_sim* sim, double seconds);
 
+/* Flushes the run, and declares that it ends with `last_step`. The pool closes it as finished once that step
+ * is published, so slower ranks still save their blocks. Every rank calls it, with the same step. It waits
+ * for no other rank, and checks the run as tidepool_leave() does. After TIDEPOOL_TIMEOUT, call it again to
+ * wait on. */
+TIDEPOOL_API tidepool_status tidepool_finish(tidepool_sim* sim, int64_t last_step, double seconds);
+
 /* Waits until no put to any run is still being tried, or TIDEPOOL_TIMEOUT. It reports no failed puts. */
 TIDEPOOL_API tidepool_status tidepool_wait(tidepool_pool* pool, double seconds);
 
-/* Flushes every run for up to `seconds`, and hangs up whatever the outcome. An error names the blocks that
- * were not saved. Calls in progress, and later ones, end with TIDEPOOL_CLOSED. Closing again does nothing. */
+/* The waiting that tidepool_close() does, for callers that must do it in slices. After tidepool_wait(), it
+ * tells the pool that this connection is done, and waits while the pool publishes those of its steps that are
+ * complete: never for another rank, and for 60 s at most, or 10 s without headway. It reports only
+ * TIDEPOOL_TIMEOUT. */
+TIDEPOOL_API tidepool_status tidepool_leave(tidepool_pool* pool, double seconds);
+
+/* Flushes and checks every run for up to `seconds`, and hangs up whatever the outcome. An error names the
+ * blocks that were not saved, or why a step cannot be published. Calls in progress, and later ones, end with
+ * TIDEPOOL_CLOSED. Closing again does nothing. */
 TIDEPOOL_API tidepool_status tidepool_close(tidepool_pool* pool, double seconds);
 
 /* Frees the pool and its runs. Null is allowed. If the pool is still open, here or when the process exits,
  * its puts get `exit_timeout` to finish. By default that is no limit, or 60 s if the program is failing: its
- * exit status is not 0, an exception is unwinding, or its latest call timed out. Puts that were not saved are
- * named on standard error, and turn an exit status of 0 into 120. To handle them yourself, close first. */
+ * exit status is not 0, an exception is unwinding, or its latest call timed out. What closing would report is
+ * named on standard error, and turns an exit status of 0 into 120. To handle it yourself, close first. */
 TIDEPOOL_API void tidepool_free(tidepool_pool* pool);
 
 #ifdef __cplusplus

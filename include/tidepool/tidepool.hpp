@@ -298,6 +298,11 @@ class Simulation {
 
   void flush(double seconds = TIDEPOOL_FOREVER) const { check(tidepool_flush(handle_.get(), seconds)); }
 
+  // Flushes, and declares that the run ends with this step. It waits for no other rank.
+  void finish(int64_t last_step, double seconds = TIDEPOOL_FOREVER) const {
+    check(tidepool_finish(handle_.get(), last_step, seconds));
+  }
+
  private:
   std::shared_ptr<tidepool_sim> handle_;
 };
@@ -340,7 +345,7 @@ class Pool {
     return Simulation({handle_, sim});
   }
 
-  // Flushes every run and hangs up. The error names the blocks that were not saved.
+  // Flushes every run and hangs up. The error names what was not saved, or cannot be published.
   void close(double seconds = TIDEPOOL_FOREVER) const { check(tidepool_close(handle_.get(), seconds)); }
 
  private:

@@ -1,11 +1,9 @@
 #include "capi/arguments.hpp"
 
-#include <cstdlib>
 #include <cstring>
 
 #include "capi/boundary.hpp"
 #include "format/text.hpp"
-#include "writer/launcher.hpp"
 
 namespace tp::capi {
 namespace {
@@ -160,7 +158,7 @@ Result<Declaration> convert(const tidepool_declaration* raw) {
   const auto given = read_struct(raw, "tidepool_declaration");
   if (!given) return fail(given.error());
   if (given->name == nullptr) return null_argument("the simulation's name");
-  Declaration declaration{.id = {given->name, given->run == nullptr ? default_run(std::getenv) : given->run},
+  Declaration declaration{.id = {given->name, {}},
                           .first_step = given->first_step,
                           .step_stride = given->step_stride == 0 ? 1 : given->step_stride};
   const tidepool_field* next = given->fields;

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <set>
 
+#include "base/home.hpp"
 #include "capi/arguments.hpp"
 #include "capi/boundary.hpp"
 
@@ -15,7 +16,7 @@ struct tidepool_sim {
 };
 
 struct tidepool_pool {
-  tidepool_pool(const char* path, const tp::PoolFile& file, const tp::capi::PoolOptions& options)
+  tidepool_pool(const std::string& path, const tp::PoolFile& file, const tp::capi::PoolOptions& options)
       : exit_timeout(options.exit_timeout), writer(path, file, options.writer) {}
 
   // A forked child has the memory, but not the threads.
@@ -38,15 +39,12 @@ constexpr int kStatusAfterLoss = 120;
 // For a pool that was never closed. By default only a program that knows of a failure gives up.
 Result<> await_puts(tidepool_pool& pool, bool failing) {
   constexpr Duration kLimitWhenFailing = 60s;
-  constexpr Duration kFirstNotice = 3s;
-  constexpr Duration kNoticePeriod = 5min;
-  if (pool.exit_timeout || failing || pool.latest_status == TIDEPOOL_TIMEOUT) {
-    return pool.writer.flush_all(pool.exit_timeout.value_or(kLimitWhenFailing));
-  }
-  for (Result<> saved = pool.writer.wait(kFirstNotice); !saved; saved = pool.writer.wait(kNoticePeriod)) {
-    (void)std::fprintf(stderr, "tidepool: still waiting for %s\n", saved.error().message.c_str());
-  }
-  return pool.writer.flush_all(0s);
+  const bool gives_up = failing || pool.latest_status == TIDEPOOL_TIMEOUT;
+  const Duration limit =
+      pool.exit_timeout.value_or(gives_up ? kLimitWhenFailing : timeout_of(TIDEPOOL_FOREVER));
+  // That a failing program leaves its last step incomplete is no news.
+  (void)(failing ? pool.writer.wait(limit) : pool.writer.leave(limit));
+  return pool.writer.take_losses();
 }
 
 // The same, for when no caller is left to return an error to.
@@ -146,11 +144,13 @@ tidepool_status tidepool_connect(const char* path, const tidepool_options* optio
     if (pool == nullptr) return null_argument("pool");
     *pool = nullptr;
     if (path == nullptr) return null_argument("path");
-    const auto settings = convert(options);
+    auto settings = convert(options);
     if (!settings) return tp::fail(settings.error());
-    const auto file = tp::read_pool_file(path);
+    if (settings->writer.sharing) settings->writer.sharing->job = tp::find_job({});
+    const std::string expanded = tp::expand_home(path);
+    const auto file = tp::read_pool_file(expanded);
     if (!file) return tp::fail(file.error());
-    auto made = std::make_unique<tidepool_pool>(path, *file, *settings);
+    auto made = std::make_unique<tidepool_pool>(expanded, *file, *settings);
     ExitGuard::instance().add(made.get());
     *pool = made.release();
     return {};
@@ -163,7 +163,11 @@ tidepool_status tidepool_open(tidepool_pool* pool, const tidepool_declaration* d
   return with_writer(pool, [&](Writer& writer) -> Result<> {
     if (sim == nullptr) return null_argument("sim");
     return convert(declaration)
-        .and_then([&](tp::Declaration declared) { return writer.open(std::move(declared)); })
+        .and_then([&](tp::Declaration declared) {
+          return tp::choose_run(declaration->run, {}).and_then([&](tp::Launch launch) {
+            return writer.open(std::move(declared), std::move(launch));
+          });
+        })
         .map([&](Writer::Run* run) {
           const std::lock_guard lock(pool->sims_mutex);
           *sim = &pool->sims.emplace(run, tidepool_sim{*pool, *run}).first->second;
@@ -197,9 +201,19 @@ tidepool_status tidepool_flush(tidepool_sim* sim, double seconds) {
   return with_writer(sim, [&](Writer& writer) { return writer.flush(sim->run, timeout_of(seconds)); });
 }
 
+tidepool_status tidepool_finish(tidepool_sim* sim, int64_t last_step, double seconds) {
+  return with_writer(sim,
+                     [&](Writer& writer) { return writer.finish(sim->run, last_step, timeout_of(seconds)); });
+}
+
 tidepool_status tidepool_wait(tidepool_pool* pool, double seconds) {
   if (pool != nullptr && pool->inherited()) return TIDEPOOL_OK;  // Its puts are the parent's.
   return with_writer(pool, [&](Writer& writer) { return writer.wait(timeout_of(seconds)); });
+}
+
+tidepool_status tidepool_leave(tidepool_pool* pool, double seconds) {
+  if (pool != nullptr && pool->inherited()) return TIDEPOOL_OK;
+  return with_writer(pool, [&](Writer& writer) { return writer.leave(timeout_of(seconds)); });
 }
 
 tidepool_status tidepool_close(tidepool_pool* pool, double seconds) {

@@ -113,6 +113,14 @@ std::vector<Slot> Declaration::slots_in(StepIndex index) const {
   return slots;
 }
 
+size_t Declaration::blocks_in(StepIndex index) const {
+  size_t blocks = 0;
+  for (uint32_t field = 0; field < fields.size(); ++field) {
+    if (has_field(index, field)) blocks += fields[field].blocks;
+  }
+  return blocks;
+}
+
 double Declaration::step_bytes() const {
   double bytes = 0;
   for (const FieldSpec& field : fields) {

@@ -103,6 +103,7 @@ struct Declaration {
   }
   // The step's full declared set, ascending. Empty if no field is due in it.
   [[nodiscard]] std::vector<Slot> slots_in(StepIndex index) const;
+  [[nodiscard]] size_t blocks_in(StepIndex index) const;  // How many those are.
   // Raw size of all fields.
   [[nodiscard]] double step_bytes() const;
   // kInvalid unless the step has this slot, and the box lies in the domain and within kMaxBlockBytes.

@@ -7,6 +7,7 @@
 #include "helper/membership.hpp"
 #include "helper/operator_desk.hpp"
 #include "helper/service_check.hpp"
+#include "helper/writers_desk.hpp"
 #include "relay/feed.hpp"
 #include "stage/intake.hpp"
 
@@ -33,6 +34,7 @@ class Helper::Parts {
         front_desk_(node_, opener_),
         operator_desk_(node_),
         service_check_(node_),
+        writers_desk_(node_, members_),
         feed_(node_, env.kv, config.feed),
         membership_(node_, env.kv, config.pid, std::move(config.dir)) {
     node_.pool = std::move(config.pool);
@@ -108,6 +110,7 @@ class Helper::Parts {
   FrontDesk front_desk_;
   OperatorDesk operator_desk_;
   ServiceCheck service_check_;
+  WritersDesk writers_desk_;
   Feed feed_;
   Membership membership_;
   Scope scope_;

@@ -41,6 +41,7 @@ class Member : public std::enable_shared_from_this<Member> {
   std::function<void(StepIndex)> on_change;
   bool assembling = false;
   StepProblem problem;
+  StepRemark remark;  // The latest, for the run's writers.
 
  private:
   void write(std::vector<Vote> votes, std::function<void(Result<>)> done);

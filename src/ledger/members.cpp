@@ -16,7 +16,9 @@ Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) 
     caller.reply(with_news(member ? member->prepare(request) : VoteReply{}, request.to));
   });
   node_.rpc.serve<Published>(Access::kPoolKey, [this](const Published& notice, const Caller& /*caller*/) {
-    if (const auto member = addressed(notice.to)) member->advance(notice.published);
+    const auto member = addressed(notice.to);
+    if (member && !notice.remark.message.empty()) member->remark = notice.remark;
+    if (member) member->advance(notice.published);
   });
   node_.rpc.serve<Superseded>(Access::kPoolKey, [this](const Superseded& notice, const Caller& /*caller*/) {
     if (const auto member = addressed(notice.to)) member->successor = notice.by;

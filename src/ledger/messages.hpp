@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/entries.hpp"
+#include "protocol/check.hpp"
 
 namespace tp {
 
@@ -151,7 +152,8 @@ struct Published {
   static constexpr uint16_t kType = 37;
   MemberRef to;
   StepIndex published = 0;
-  MSGPACK_DEFINE(to, published)
+  StepRemark remark;
+  MSGPACK_DEFINE(to, published, remark)
 };
 
 }  // namespace tp

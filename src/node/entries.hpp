@@ -44,7 +44,8 @@ struct LedgerConfig {
 struct StepProblem {
   std::string message;
   std::vector<Slot> at_fault;
-  MSGPACK_DEFINE(message, at_fault)
+  bool permanent = false;
+  MSGPACK_DEFINE(message, at_fault, permanent)
 };
 
 struct RunEntry {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "format/labels.hpp"
 #include "node/tidy.hpp"
 #include "publish/collector.hpp"
 
@@ -73,6 +74,7 @@ Task<Result<Publication>> Assembler::attempt(RunRef run, StepIndex step, std::ve
   const StepName name{run->declaration.id, step};
   Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, name);
   if (!published) co_return fail(published.error());
+  std::string remark;
   if (!*published) {
     Result<Publication> publication = co_await assemble(run, name, std::move(votes));
     if (publication && publication->kind == Publication::Kind::kByThisHelper) {
@@ -86,9 +88,10 @@ Task<Result<Publication>> Assembler::attempt(RunRef run, StepIndex step, std::ve
         co_return fail(Code::kUnavailable, "cannot read the manifest back");
       co_return publication;
     }
+    if (publication && publication->visible()) remark = std::move(publication->remark);
   }
   node_.count("step_published_by_another");
-  co_return Publication{Publication::Kind::kByAnother, {}};
+  co_return Publication{Publication::Kind::kByAnother, {}, std::move(remark)};
 }
 
 Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::vector<Vote> votes) {
@@ -104,11 +107,12 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   const Instant collected = node_.loop.now();
   node_.count("blocks_flushed_at_publication", collection->asked_for);
   Manifest manifest = build_manifest(declaration, step.step, collection->records);
+  std::string remark = describe_label_clash(declaration, collection->records);
   collection->records.clear();
   if (std::optional<TilingFault> fault = check_tiling(declaration, manifest)) {
     node_.count("step_badly_tiled");
     co_return Publication{Publication::Kind::kBadTiling,
-                          {std::move(fault->message), std::move(fault->slots)}};
+                          {std::move(fault->message), std::move(fault->slots), true}};
   }
   const Result<> analysed = co_await analyst_.analyse(declaration, manifest);
   if (!analysed) co_return fail(analysed.error());
@@ -123,7 +127,10 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
         declaration.step_number(step.step), to_string(step.run), to_ms(collected - began),
         collection->asked_for, votes.size(), to_ms(now - collected));
   }
-  co_return Publication{*created ? Publication::Kind::kByThisHelper : Publication::Kind::kByAnother, {}};
+  if (!remark.empty())
+    spdlog::warn("in step {} of {}, {}", declaration.step_number(step.step), to_string(step.run), remark);
+  co_return Publication{
+      *created ? Publication::Kind::kByThisHelper : Publication::Kind::kByAnother, {}, std::move(remark)};
 }
 
 // Catches the file of a late writer that died before it could look for the manifest.

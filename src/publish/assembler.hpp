@@ -17,6 +17,7 @@ struct Publication {
   };
   Kind kind = Kind::kWaiting;
   StepProblem problem;
+  std::string remark{};  // What its writers did wrong, though it is published.
   // If so, its manifest is durable and its folder is tidy.
   [[nodiscard]] bool visible() const { return kind <= Kind::kByAnother; }
 };

@@ -15,14 +15,6 @@ constexpr int kPollsBeforeFinishing = 5;
 constexpr size_t kFinishers = 64;
 constexpr size_t kSampleBlocks = 32;
 
-size_t blocks_in(const Declaration& declaration, StepIndex step) {
-  size_t blocks = 0;
-  for (uint32_t field = 0; field < declaration.fields.size(); ++field) {
-    if (declaration.has_field(step, field)) blocks += declaration.fields[field].blocks;
-  }
-  return blocks;
-}
-
 // A plug-in that hangs holds up any assembler for its time limit, so a second one would gain nothing.
 Duration longest_deference(const Declaration& declaration) {
   int64_t plugins = 0;
@@ -74,7 +66,7 @@ Publisher::~Publisher() {
 }
 
 bool Publisher::is_full(StepIndex step) const {
-  return member_->acceptor().votes_in(step) == blocks_in(run_->declaration, step);
+  return member_->acceptor().votes_in(step) == run_->declaration.blocks_in(step);
 }
 
 void Publisher::on_change(StepIndex step) {
@@ -172,6 +164,7 @@ Task<> Publisher::try_step(StepIndex step) {
   Result<Publication> publication = co_await assembler_.publish(run_, step, std::move(*votes));
   member_->assembling = false;
   if (publication && publication->visible()) {
+    if (!publication->remark.empty()) member_->remark = {step, std::move(publication->remark)};
     announce(step + 1);
     if (publication->kind != Publication::Kind::kByThisHelper) co_return;
     node_.traffic.published(member_->run(), step, node_.loop.now() - completed);
@@ -184,8 +177,8 @@ Task<> Publisher::try_step(StepIndex step) {
       spdlog::warn("step {} of {} cannot be published: {}", run_->declaration.step_number(step),
                    to_string(member_->run()), problem.message);
     }
+    stuck_ = problem.permanent;
     member_->problem = std::move(problem);
-    stuck_ = publication && publication->kind == Publication::Kind::kBadTiling;
   }
 }
 
@@ -193,7 +186,7 @@ void Publisher::announce(StepIndex published) {
   for (const Identity& other : run_->ledger.members) {
     if (other.id == node_.self.id) continue;
     node_.rpc.tell(node_.peers.link(other.address),
-                   Published{{member_->run(), config(), other.id}, published});
+                   Published{{member_->run(), config(), other.id}, published, member_->remark});
   }
   member_->advance(published);
 }
@@ -206,7 +199,7 @@ Task<std::optional<std::vector<Vote>>> Publisher::learn(StepIndex step) {
     if (!seen || seen->size() < sample.slots.size()) co_return std::nullopt;
   }
   std::optional<std::vector<Vote>> votes = co_await look(step, std::nullopt);
-  if (!votes || votes->size() < blocks_in(run_->declaration, step)) co_return std::nullopt;
+  if (!votes || votes->size() < run_->declaration.blocks_in(step)) co_return std::nullopt;
   for (int polls = 1;; ++polls) {
     const SomeBlocks undecided = not_chosen(step, *votes);
     if (undecided.slots.empty()) co_return votes;

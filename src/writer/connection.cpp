@@ -1,5 +1,6 @@
 #include "writer/connection.hpp"
 
+#include "protocol/check.hpp"
 #include "writer/thread.hpp"
 
 namespace tp {
@@ -30,6 +31,17 @@ void Connection::send(Session::RunHandle run, OutgoingBlock block, Instant calle
       },
       std::move(done));
 }
+
+template <class Request>
+void Connection::ask(Session::RunHandle run, Request request, Duration timeout,
+                     Done<typename Request::Reply> done) {
+  call<typename Request::Reply>(
+      [this, run, request = std::move(request), timeout](auto answer) mutable {
+        session_->ask(run, request, timeout, std::move(answer));
+      },
+      std::move(done));
+}
+template void Connection::ask(Session::RunHandle, CheckRun, Duration, Done<RunProgress>);
 
 void Connection::stop() {
   std::call_once(joined_, [this] {

@@ -24,6 +24,8 @@ class Connection {
   // if the connection has stopped.
   void open(Declaration declaration, Duration timeout, Done<Session::RunHandle> done);
   void send(Session::RunHandle run, OutgoingBlock block, Instant called, Done<SendReport> done);
+  template <class Request>
+  void ask(Session::RunHandle run, Request request, Duration timeout, Done<typename Request::Reply> done);
 
   // Hangs up, ends the calls in progress with kClosed, and waits for the thread. Not for use in a callback.
   void stop();

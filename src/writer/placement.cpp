@@ -59,6 +59,7 @@ Result<Placement> place(const Declaration& declaration, const UserBlock& block) 
 
   Placement placement{.step = block.step,
                       .position = {*field, static_cast<uint32_t>(block.block)},
+                      .key = {*index, *slot},
                       .label = block.label,
                       .values = {block.data, block.dtype}};
   const Result<> checked =

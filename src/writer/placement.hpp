@@ -1,7 +1,7 @@
 // A block as the user describes it, and its place in the declaration.
 #pragma once
 
-#include "format/record.hpp"
+#include "client/block.hpp"
 #include "writer/array.hpp"
 
 namespace tp {
@@ -24,6 +24,7 @@ struct UserBlock {
 struct Placement {
   int64_t step = 0;
   FieldBlock position;
+  BlockKey key{};
   Box box;
   StepLabel label;
   ArrayView values;

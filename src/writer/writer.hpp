@@ -8,6 +8,7 @@
 #include "writer/backlog.hpp"
 #include "writer/connection.hpp"
 #include "writer/slabs.hpp"
+#include "writer/watch.hpp"
 
 namespace tp {
 
@@ -22,25 +23,34 @@ class Writer {
  public:
   // Lives as long as its Writer.
   struct Run {
-    Run(Declaration declared, Session::RunHandle opened) : declaration(std::move(declared)), handle(opened) {}
+    Run(Declaration declared, Session::RunHandle opened, Launch launch, const Digest& pool);
+    // The puts that have failed, and what is wrong with the run, unless that has been taken already.
+    Result<> take_failure();
+
     const Declaration declaration;
     const Session::RunHandle handle;
-    Backlog backlog{declaration};  // Guarded by the Writer's mutex.
+    Backlog backlog{declaration};  // These two are guarded by the Writer's mutex.
+    Watch watch;
   };
 
   Writer(const std::filesystem::path& path, const PoolFile& pool, const WriterOptions& options);
   ~Writer() { stop(); }
 
-  Result<Run*> open(Declaration declaration);
+  // `launch` names the run.
+  Result<Run*> open(Declaration declaration, Launch launch);
   Result<SendReport> send(Run& run, const UserBlock& block);
   Result<> put(Run& run, const UserBlock& block, Duration timeout);
   Result<> flush(Run& run, Duration timeout);
+  Result<> finish(Run& run, int64_t last_step, Duration timeout);
 
   // kTimeout unless, in every run, each put is saved or has failed for good by then.
   Result<> wait(Duration timeout);
-  // Flushes every run, and names all that was not saved.
-  Result<> flush_all(Duration timeout);
-  // The same, and then refuses all further work.
+  // The same, and unless the pool has also heard that this connection is done, and said what it can of each
+  // run.
+  Result<> leave(Duration timeout);
+  // Names all that is not saved, or is known not to be published.
+  Result<> take_losses();
+  // Leaves, does the same, and then refuses all further work.
   Result<> close(Duration timeout);
 
  private:
@@ -54,21 +64,32 @@ class Writer {
 
   Result<OutgoingBlock> prepare(const Run& run, const Placement& placement, Slab slab);
   Result<> reserve(Run& run, size_t bytes, Duration timeout);
-  void prepare_copies();
+  void work_in_background();
+  void prepare_copy(Lock lock);
+  void ask_about(Run& run, Lock lock);
+  void reopen(Run& run);
   void advance(Run& run, Lock lock);
+  // Follows every change to a watch.
+  void attend(Run& run, Lock lock);
+  // Waits for `done`, and meanwhile lets the watches say what holds it up.
+  bool await(Lock& lock, Instant deadline, const std::function<bool()>& done);
   void stop();
 
   // These require the mutex.
+  Result<> admit(Run& run);
+  void begin_leaving(Run& run, std::optional<StepIndex> last);
   [[nodiscard]] size_t held_bytes() const;
   [[nodiscard]] std::string describe_unsaved() const;
-  Result<> take_losses();
+  Result<> collect_losses();
 
   const WriterOptions options_;
+  const Digest pool_;  // Tells this pool from others.
   SlabCache slabs_;
 
   std::mutex mutex_;
   std::condition_variable progress_;
-  std::condition_variable copied_;
+  std::condition_variable work_;
+  Instant work_due_ = Instant::max();  // When the background thread wakes by itself.
   std::list<Run> runs_;
   std::list<size_t> waiting_for_room_;  // First come, first served.
   size_t copying_bytes_ = 0;
@@ -77,7 +98,7 @@ class Writer {
 
   Connection connection_;
   std::once_flag stopped_;
-  std::thread preparer_;
+  std::thread background_;
 };
 
 }  // namespace tp

@@ -224,6 +224,7 @@ def test_a_hanging_plugin_costs_one_time_limit_and_holds_up_no_other_simulation(
         hung = client.open("hung", fields={"hang in map": field})
         for block in range(100):
             save(hung, 0, "hang in map", block, (8 * block, 0, 0), zeros)
+        client.close(timeout=0)  # Or it would wait for the step.
     wait_until(lambda: len(plugin_hosts(plugin_pool)) == 3, what="the plug-in to hang on every helper")
     hanging = plugin_hosts(plugin_pool)
 

@@ -7,6 +7,7 @@ import signal
 import numpy as np
 import pytest
 
+import tidepool
 from support.processes import kill_and_wait, wait_until
 from support.small_run import EDGE, assert_published, open_run, save
 
@@ -32,7 +33,8 @@ def test_status_names_the_blocks_that_overlap(shared_pool):
     run = open_run(shared_pool.file, "overlap")
     save(run, 0, [0, 1, 2])
     run.put(0, "rho", block=3, start=(2 * EDGE, 0, 0), data=np.zeros((EDGE,) * 3, np.float32))
-    run.flush()
+    with pytest.raises(tidepool.InvalidBlock, match="overlap"):
+        run.finish(0)
     wait_until(lambda: simulation(shared_pool, "overlap")["unpublished"][0]["problem"])
     assert simulation(shared_pool, "overlap")["unpublished"][0]["at_fault"] == {"rho": [2, 3]}
 

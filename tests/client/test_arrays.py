@@ -85,12 +85,3 @@ def test_declared_holes_and_counts_beyond_32_bits(shared_pool):
     field = published(shared_pool, "sparse", step)["u"]
     np.testing.assert_array_equal(field[:, far:], values)
     assert (field[:, far - 5:far] == -1).all()
-
-
-def test_the_run_comes_from_the_launcher(shared_pool, monkeypatch):
-    fields = {"u": Field((1,), "float32", 1, lossless=True)}
-    client = tidepool.connect(shared_pool.file)
-    for variable, value in ("SLURM_JOB_ID", "41"), ("SLURM_STEP_ID", "2"), ("SLURM_RESTART_COUNT", "1"):
-        monkeypatch.setenv(variable, value)
-    assert client.open("launched", fields=fields).run == "41.2.1"
-    assert client.open("launched", "mine", fields=fields).run == "mine"

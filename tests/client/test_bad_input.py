@@ -126,3 +126,5 @@ def test_boxes_that_do_not_tile_are_reported_not_published(shared_pool, client, 
         assert step["at_fault"] == {"rho": [0, 1]}
     assert step["problem"] in shared_pool.run("status").stdout
     assert tidepool.results(shared_pool.store)[name].steps() == []
+    with pytest.raises(tidepool.InvalidBlock, match=name):
+        client.close()

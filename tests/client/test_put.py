@@ -151,7 +151,7 @@ def test_a_compiled_program_outwaits_an_outage_before_it_succeeds(pool, ending):
             assert rank.stdout.readline() == "open\n"
             with paused(pool):
                 print(file=rank.stdin, flush=True)
-                assert rank.stderr.readline().startswith("tidepool: still waiting for 1 block")
+                assert rank.stderr.readline().startswith("tidepool: still waiting, after")
             assert rank.wait(timeout=60) == 0
         finally:
             rank.kill()

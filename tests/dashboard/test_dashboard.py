@@ -37,7 +37,8 @@ def pool(make_module_pool):
         overlap = client.open("overlap", fields={"u": tidepool.Field((8,), "float32", 2, lossless=True)})
         for block in range(2):
             overlap.put(0, "u", block, (3 * block,), np.ones(5, "float32"))
-        overlap.flush()
+        with pytest.raises(tidepool.InvalidBlock, match="overlap"):
+            client.close()
     tidepool.results(pool.store)[MARKUP].wait(110, timeout=60)
     return pool
 

@@ -30,7 +30,8 @@ class Session:
     def __init__(self, folder):
         self.dir = folder.resolve()
         self.pool = LocalPool(self.dir / "pool")
-        self.variables = {"HOME": str(self.dir), "PATH": f"{BUILD}/bin:/usr/bin:/bin"}
+        self.variables = {"HOME": str(self.dir), "PATH": f"{BUILD}/bin:/usr/bin:/bin",
+                          "TIDEPOOL_RUN": PLACEHOLDERS["RUN"]}
         self.stand_ins = {}
         self._unused = set()
         self._services = {}

@@ -10,14 +10,9 @@ import pytest
 
 import tidepool
 from support.build import ROOT, run_program
+from support.launchers import OPEN_MPI
 from support.processes import kill_and_wait, pids_working_in
 from support.writing import published
-
-# Everything stays on this machine, and waiting ranks leave the cores to the pool.
-MPIRUN = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none",
-          "--mca", "plm", "isolated", "--mca", "pml", "ob1", "--mca", "btl", "self,tcp",
-          "--mca", "btl_tcp_if_include", "lo", "--mca", "oob_tcp_if_include", "lo",
-          "--mca", "mpi_yield_when_idle", "1", "--mca", "sharedfp", "^sm,lockedfile"]
 
 
 @pytest.fixture(scope="module")
@@ -52,7 +47,8 @@ def test_a_solver_survives_a_resize_and_restarts_on_other_ranks(programs, make_p
     pool = make_pool(3)
     results = tidepool.results(pool.store)
     solver = [*programs[language], pool.file, tmp_path]
-    with subprocess.Popen([*MPIRUN, "-n", "3", *solver, "first", "1000000", "100"], cwd=tmp_path) as mpirun:
+    with subprocess.Popen([*OPEN_MPI, "-n", "3", *solver, "first", "1000000", "100"],
+                          cwd=tmp_path) as mpirun:
         try:
             first = results.wait("heat", timeout=60)
             for helpers in 5, 3:
@@ -67,7 +63,7 @@ def test_a_solver_survives_a_resize_and_restarts_on_other_ranks(programs, make_p
     checkpoint = int(np.fromfile(tmp_path / "checkpoint", np.int32)[0])
     assert checkpoint >= 50
     last = checkpoint + 80
-    run_program(*MPIRUN, "-n", 2, *solver, "second", last, 0, cwd=tmp_path)
+    run_program(*OPEN_MPI, "-n", 2, *solver, "second", last, 0, cwd=tmp_path)
     pool.down()
 
     assert results["heat"].steps() == list(range(checkpoint, last + 1, 10))

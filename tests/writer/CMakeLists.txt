@@ -1,1 +1,9 @@
 tidepool_test(writer tp_writer)
+
+# Ranks in the compiled languages. They need a pool, so test_unpublishable.py runs them.
+add_executable(careless_rank careless_rank.cpp)
+target_link_libraries(careless_rank PRIVATE Tidepool::tidepool)
+if(TARGET tidepool_fortran)
+  add_executable(careless_fortran_rank careless_fortran_rank.f90)
+  target_link_libraries(careless_fortran_rank PRIVATE Tidepool::fortran)
+endif()

@@ -56,7 +56,9 @@ class _Handle(ctypes.c_void_p):
 def _close_or_report(handle: _Handle, timeout: Optional[float], raising: Optional[type] = None) -> None:
     """Closes where no exception can be raised. A loss fails the process, unless it is `raising` it."""
     try:
-        _in_slices(timeout, abi.wait, handle)
+        # That a failing program leaves its last step incomplete is no news.
+        failing = raising is not None or (hasattr(sys, "last_value") and not hasattr(sys, "ps1"))
+        _in_slices(timeout, abi.wait if failing else abi.leave, handle)
     finally:
         try:
             check(abi.close(handle, 0), InvalidBlock)
@@ -111,6 +113,14 @@ class Simulation:
         After Timeout, which names the unsaved blocks, they are still being retried.
         """
         check(_in_slices(timeout, abi.flush, self._handle), InvalidBlock)
+
+    def finish(self, last_step: int, timeout: Optional[float] = None) -> None:
+        """Flushes, and declares that the run ends with `last_step`. Every rank gives the same step.
+
+        It waits for no other rank. The pool closes the run as finished once that step is published.
+        """
+        last = integer("last_step", last_step)
+        check(_in_slices(timeout, abi.finish, self._handle, last), InvalidBlock)
 
     def _pack(self, step: int, field: str, block: int, start: Sequence[int], data: Any, cycle: Optional[int],
               time: Optional[float]) -> tuple[bytes, object]:
@@ -177,7 +187,8 @@ class Pool:
              fields: Mapping[str, Field], attributes: Optional[Mapping[str, Any]] = None) -> Simulation:
         """Declares a run, or joins it. Every rank gives the same arguments, or Conflict shows the difference.
 
-        The run's name defaults to one from the batch system's job, or else "0".
+        The run defaults to $TIDEPOOL_RUN, or else to one that only the ranks of this srun or mpirun share.
+        A process that no launcher started gets a run of its own.
         """
         declaration = c_declaration(name, run, first_step, step_stride, fields, attributes)
         opened: concurrent.futures.Future[Simulation] = concurrent.futures.Future()
@@ -197,8 +208,8 @@ class Pool:
         return opened.result()
 
     def close(self, timeout: Optional[float] = None) -> None:
-        """Flushes every run and hangs up. An exception names the blocks that were not saved."""
-        _in_slices(timeout, abi.wait, self._handle)
+        """Flushes every run and hangs up. An exception names what was not saved, or cannot be published."""
+        _in_slices(timeout, abi.leave, self._handle)
         check(abi.close(self._handle, 0), InvalidBlock)
 
     def __enter__(self) -> "Pool":

@@ -10,7 +10,7 @@ class Invalid(Error, ValueError):
 
 
 class InvalidBlock(Invalid):
-    """A block does not fit the declaration. Permanent."""
+    """A block does not fit the declaration, or the run's other blocks. Permanent."""
 
 
 class Conflict(Error):

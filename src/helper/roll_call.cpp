@@ -1,0 +1,149 @@
+#include "helper/roll_call.hpp"
+
+#include "ledger/rules.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kPatience = 1s;
+constexpr Duration kWaitForLast = 50ms;
+constexpr Duration kSweepPeriod = 60s;
+constexpr int kMostRounds = 64;
+constexpr int kStepsLookedAhead = 1024;
+
+// The first step from `from` on in which a field is due, or kMaxSteps.
+StepIndex next_due(const Declaration& declaration, StepIndex from) {
+  StepIndex next = kMaxSteps;
+  for (const FieldSpec& field : declaration.fields) {
+    if (field.is_static && from > 0) continue;
+    next = std::min(next, (from + field.every - 1) / field.every * field.every);
+  }
+  return next;
+}
+
+RunProgress read_member(const Declaration& declaration, const Member& member, const Survey& survey) {
+  const Acceptor& ledger = member.acceptor();
+  const auto is_full = [&](StepIndex step) {
+    const size_t votes = ledger.votes_in(step);
+    return votes > 0 && votes == declaration.blocks_in(step);
+  };
+  RunProgress progress{.published = ledger.published(),
+                       .problem = member.problem.message,
+                       .problem_is_permanent = member.problem.permanent,
+                       .remark = member.remark,
+                       .has_open_steps = ledger.has_votes()};
+  StepIndex step = next_due(declaration, std::max(survey.from, ledger.published()));
+  while (is_full(step)) step = next_due(declaration, step + 1);
+  progress.incomplete = step;
+  for (const Slot slot : declaration.slots_in(step)) {
+    if (ledger.vote_at(step, slot) == nullptr) progress.lacking.insert(slot);
+  }
+  for (int looks = 0; looks < kStepsLookedAhead && progress.has_open_steps && !progress.overtaken; ++looks) {
+    step = next_due(declaration, step + 1);
+    progress.overtaken = is_full(step);
+  }
+  return progress;
+}
+
+// Of the answers about the latest step. Two of them hold each of its saved blocks between them.
+RunProgress merge(const std::vector<RunProgress>& answers) {
+  RunProgress merged = *std::ranges::max_element(answers, {}, &RunProgress::incomplete);
+  const RunProgress& newest = *std::ranges::max_element(answers, {}, [](const RunProgress& answer) {
+    return std::tuple(answer.published, answer.problem_is_permanent, !answer.problem.empty());
+  });
+  merged.published = newest.published;
+  merged.problem = newest.problem;
+  merged.problem_is_permanent = newest.problem_is_permanent;
+  merged.has_open_steps = false;
+  for (const RunProgress& answer : answers) {
+    merged.has_open_steps |= answer.has_open_steps && answer.published == merged.published;
+    if (!answer.remark.message.empty() && answer.remark.step >= merged.remark.step)
+      merged.remark = answer.remark;
+    if (answer.incomplete != merged.incomplete) continue;
+    merged.lacking.keep_only(answer.lacking);
+    merged.overtaken |= answer.overtaken;
+  }
+  return merged;
+}
+
+}  // namespace
+
+RollCall::RollCall(Node& node, Members& members, std::function<void(const RunId&, StepIndex)> on_end)
+    : node_(node), members_(members), on_end_(std::move(on_end)) {
+  node_.serve(this, &RollCall::answer);
+  scope_.spawn(drop_old_books());
+}
+
+void RollCall::answer(const Survey& survey, const Caller& caller) {
+  const RunRef run = node_.directory.run(survey.to.run);
+  const std::shared_ptr<Member> member = members_.find(survey.to.run, survey.to.config);
+  // A sealed member may have a successor that has saved more.
+  if (!run || !member || member->acceptor().sealed() || survey.from > kMaxSteps)
+    return caller.refuse({Code::kUnavailable, "the run's ledger is being handed over"});
+  Book& book = books_[survey.to.run];
+  for (const Visit& visit : survey.visits) {
+    book.roster.note(visit);
+    if (visit.last && !std::exchange(book.ends, true)) on_end_(survey.to.run, *visit.last);
+  }
+  RunProgress progress = read_member(run->declaration, *member, survey);
+  progress.roll = book.roster.roll();
+  caller.reply(progress);
+}
+
+Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
+  std::vector<Identity> members = run->ledger.members;
+  survey.to = {run->declaration.id, run->ledger.id, {}};
+  Roll roll;
+  for (int round = 0; round < kMostRounds; ++round) {
+    const std::vector<RunProgress> answers = co_await ask(members, survey);
+    if (answers.size() < kQuorum) break;
+    // One member's word, since writers that leave at once reach the members in different orders.
+    if (round == 0) {
+      roll = std::ranges::max_element(answers, {}, [](const auto& answer) { return answer.roll.seen; })->roll;
+      survey.visits.clear();
+    }
+    RunProgress merged = merge(answers);
+    const bool complete = merged.lacking.size() == 0 && merged.incomplete < kMaxSteps;
+    const size_t witnesses = std::ranges::count(answers, merged.incomplete, &RunProgress::incomplete);
+    survey.from = merged.incomplete + (complete ? 1 : 0);
+    // Another member may have answered before the last writer's last vote reached it.
+    const bool too_early = round == 0 && roll.present == 0;
+    if (complete || witnesses < kQuorum || too_early) continue;
+    merged.roll = std::move(roll);
+    merged.refused_from = merged.published + open_step_limit(run->declaration);
+    co_return merged;
+  }
+  co_return fail(Code::kUnavailable, "the run's ledger did not answer");
+}
+
+Task<std::vector<RunProgress>> RollCall::ask(std::vector<Identity>& members, Survey survey) {
+  const Inbox<Answer<RunProgress>> inbox(node_.loop);
+  for (size_t i = 0; i < members.size(); ++i) node_.ask(members[i].address, survey, kPatience, inbox, i);
+  std::map<size_t, RunProgress> heard;
+  Instant deadline = Instant::max();
+  for (size_t awaited = members.size(); awaited > 0; --awaited) {
+    std::optional<Answer<RunProgress>> answer = co_await inbox.until(deadline);
+    if (!answer) break;
+    if (answer->result) heard.emplace(answer->from, std::move(*answer->result));
+    if (heard.size() >= kQuorum) deadline = std::min(deadline, node_.loop.now() + kWaitForLast);
+  }
+  const std::vector<Identity> asked = std::exchange(members, {});
+  std::vector<RunProgress> answers;
+  for (auto& [position, progress] : heard) {
+    members.push_back(asked[position]);
+    answers.push_back(std::move(progress));
+  }
+  co_return answers;
+}
+
+Task<> RollCall::drop_old_books() {
+  for (;;) {
+    co_await sleep(node_.loop, kSweepPeriod);
+    std::erase_if(books_, [this](const auto& book) {
+      const RunRef run = node_.directory.run(book.first);
+      return !run || !members_.find(book.first, run->ledger.id);
+    });
+  }
+}
+
+}  // namespace tp

@@ -1,0 +1,115 @@
+// How a writer learns whether its run can be published, and says that it is done. Type 82.
+#pragma once
+
+#include <bit>
+
+#include "format/declaration.hpp"
+
+namespace tp {
+
+class SlotSet {
+ public:
+  void insert(Slot slot) {
+    words_.resize(std::max<size_t>(words_.size(), slot / 64 + 1));
+    words_[slot / 64] |= uint64_t{1} << (slot % 64);
+  }
+  void keep_only(const SlotSet& other) {
+    words_.resize(std::min(words_.size(), other.words_.size()));
+    for (size_t i = 0; i < words_.size(); ++i) words_[i] &= other.words_[i];
+  }
+  [[nodiscard]] bool contains(Slot slot) const {
+    return slot / 64 < words_.size() && (words_[slot / 64] >> (slot % 64) & 1U) != 0;
+  }
+  [[nodiscard]] size_t size() const {
+    size_t count = 0;
+    for (const uint64_t word : words_) count += std::popcount(word);
+    return count;
+  }
+  MSGPACK_DEFINE(words_)
+
+ private:
+  std::vector<uint64_t> words_;
+};
+
+using StepSlot = std::pair<StepIndex, Slot>;
+
+// A rank's place in the launch that a default run belongs to. Nobody else writes to such a run.
+struct Seat {
+  uint32_t rank = 0;
+  uint32_t ranks = 1;
+  StepIndex end = 0;      // One past the last step that it has begun.
+  bool returned = false;  // It has connected more than once, and so may again.
+  MSGPACK_DEFINE(rank, ranks, end, returned)
+};
+
+// What a process says of itself.
+struct Visit {
+  uint64_t writer = 0;  // Random, for each process.
+  uint64_t serial = 0;  // The highest counts.
+  bool leaving = false;
+  std::optional<Seat> seat;
+  std::optional<StepSlot> slip;   // A block that it seems to have left out by mistake.
+  std::optional<StepIndex> last;  // The run ends with this step.
+  MSGPACK_DEFINE(writer, serial, leaving, seat, slip, last)
+};
+
+// What the visits add up to. It is kept only in memory, so it may lack writers.
+struct Roll {
+  uint64_t seen = 0;
+  uint64_t present = 0;
+  StepIndex abandoned_before = 0;  // The whole launch has left, so these steps get no more blocks.
+  std::vector<StepSlot> slips;     // Of those who have left.
+  MSGPACK_DEFINE(seen, present, abandoned_before, slips)
+};
+
+// Something wrong with a step that was published all the same.
+struct StepRemark {
+  StepIndex step = 0;
+  std::string message;
+  MSGPACK_DEFINE(step, message)
+};
+
+struct RunProgress {
+  enum class State : uint8_t {
+    kOpen = 0,
+    kAsleep = 1,  // Its ledger has no members until it is opened again.
+    kClosed = 2,
+    kRemoved = 3,  // From the store, behind the pool's back.
+  };
+  State state = State::kOpen;
+  StepIndex published = 0;
+  std::string problem;  // Why step `published`, which is complete, is not published.
+  bool problem_is_permanent = false;
+  StepRemark remark;  // The latest.
+
+  StepIndex incomplete = 0;  // The first step that lacks a block.
+  SlotSet lacking;
+  bool overtaken = false;  // A later step is complete.
+  bool has_open_steps = false;
+  StepIndex refused_from = 0;  // Steps this far ahead cannot be saved yet.
+  Roll roll;
+  MSGPACK_DEFINE(state, published, problem, problem_is_permanent, remark, incomplete, lacking, overtaken,
+                 has_open_steps, refused_from, roll)
+
+  // True while the pool has complete steps before `end` to check and publish.
+  [[nodiscard]] bool is_working_before(StepIndex end) const {
+    return state == State::kOpen && !problem_is_permanent && has_open_steps &&
+           published < std::min(end, incomplete);
+  }
+  // True if a run that ends with step `last` needs no more blocks, and so is about to be closed.
+  [[nodiscard]] bool is_complete_through(StepIndex last) const {
+    return state == State::kOpen && !problem_is_permanent && incomplete > last;
+  }
+};
+
+// Any helper answers at once, with what the ledger's members know. It is safe to repeat.
+struct CheckRun {
+  static constexpr uint16_t kType = 82;
+  using Reply = RunProgress;
+  RunId run;
+  Visit visit;
+  bool look_in_store = false;
+  MSGPACK_DEFINE(run, visit, look_in_store)
+};
+
+}  // namespace tp

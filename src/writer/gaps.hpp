@@ -1,0 +1,34 @@
+// Whether the first incomplete step of a run will stay so, and how to say it. Any rank may send any block at
+// any time, so a missing block alone proves nothing. No I/O.
+#pragma once
+
+#include "writer/launcher.hpp"
+#include "writer/trail.hpp"
+
+namespace tp {
+
+struct Gap {
+  const Declaration& declaration;
+  const Launch& launch;
+  const Trail& trail;
+  const RunProgress& progress;
+
+  // This process has passed the step by.
+  [[nodiscard]] bool was_skipped() const;
+  // For a process that has left the run. `seated`: it has vouched for its seat in the launch.
+  [[nodiscard]] bool is_final_after_leaving(bool seated) const;
+  // For one that waits to save a step which lies too far beyond this one.
+  [[nodiscard]] bool is_deadlock() const;
+
+  // Such as: step 2 of jet/7 has no blocks, and this process went on with step 3.
+  [[nodiscard]] std::string describe() const;
+  // The same, with the consequence and the remedy.
+  [[nodiscard]] Error error() const;
+
+ private:
+  [[nodiscard]] bool is_empty() const;
+  [[nodiscard]] bool is_lacking(const StepSlot& block) const;
+  [[nodiscard]] bool all_have_skipped_it(bool launch_is_all) const;
+};
+
+}  // namespace tp

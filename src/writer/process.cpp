@@ -1,0 +1,56 @@
+#include "writer/process.hpp"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <fstream>
+#include <iterator>
+#include <random>
+#include <sstream>
+
+#include "base/digest.hpp"
+
+namespace tp {
+namespace {
+
+std::vector<std::string> read_pieces(const std::string& file, char separator) {
+  std::ifstream stream(file);
+  std::vector<std::string> pieces;
+  for (std::string piece; std::getline(stream, piece, separator);) pieces.push_back(piece);
+  return pieces;
+}
+
+}  // namespace
+
+uint64_t process_token() {
+  static std::atomic<uint64_t> token = 0;
+  [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { token = 0; });
+  if (uint64_t unset = 0; token == unset) {
+    std::random_device device("/dev/urandom");
+    token.compare_exchange_strong(unset, uint64_t{device()} << 32U | device() | 1U);
+  }
+  return token;
+}
+
+std::vector<ProcessInfo> ancestors() {
+  constexpr size_t kMostAncestors = 64;
+  constexpr size_t kParent = 1;  // Among the fields of `stat` that follow the program's name.
+  constexpr size_t kStartTime = 19;
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  std::vector<ProcessInfo> found;
+  for (std::string pid = std::to_string(getppid()); found.size() < kMostAncestors;) {
+    const std::string folder = fmt::format("/proc/{}/", pid);
+    const std::vector<std::string> stat = read_pieces(folder + "stat", ')');
+    std::istringstream rest(stat.empty() ? "" : stat.back());
+    const std::vector<std::string> fields(std::istream_iterator<std::string>(rest), {});
+    if (fields.size() <= kStartTime) break;
+    found.push_back({read_pieces(folder + "cmdline", '\0'),
+                     checksum(bytes_of(fmt::format("{} {} {}", boot, pid, fields[kStartTime])))});
+    pid = fields[kParent];
+  }
+  return found;
+}
+
+}  // namespace tp

@@ -1,0 +1,21 @@
+// What tells this process, and those that started it, from all others.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace tp {
+
+struct ProcessInfo {
+  std::vector<std::string> arguments;
+  uint64_t identity = 0;  // A hash of the machine's boot, the process's number and the moment of its start.
+};
+
+// Random. A forked child gets another.
+uint64_t process_token();
+
+// The parent, its parent and so on, as far as /proc shows them.
+std::vector<ProcessInfo> ancestors();
+
+}  // namespace tp

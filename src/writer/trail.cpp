@@ -1,0 +1,133 @@
+#include "writer/trail.hpp"
+
+#include <pthread.h>
+
+#include <mutex>
+
+#include "writer/process.hpp"
+
+namespace tp {
+namespace {
+
+// Never destroyed, since a static pool may be freed at any stage of exit. One lock serves all trails, so that
+// fork() can take it.
+struct Trails {
+  static Trails& all() {
+    static auto& trails = *new Trails;
+    return trails;
+  }
+  Trails() {
+    const auto start_afresh = [] {
+      all().by_run.clear();
+      all().mutex.unlock();
+    };
+    if (pthread_atfork([] { all().mutex.lock(); }, [] { all().mutex.unlock(); }, start_afresh) != 0)
+      throw std::bad_alloc();
+  }
+
+  std::mutex mutex;
+  std::map<std::pair<Digest, Digest>, std::shared_ptr<Trail>> by_run;
+};
+
+std::unique_lock<std::mutex> lock_trails() { return std::unique_lock(Trails::all().mutex); }
+
+}  // namespace
+
+std::shared_ptr<Trail> Trail::of(const Digest& pool, const Declaration& declaration) {
+  const Digest run = digest_of(bytes_of(serialize(declaration)));
+  const auto lock = lock_trails();
+  std::shared_ptr<Trail>& trail = Trails::all().by_run[{pool, run}];
+  if (!trail) trail = std::make_shared<Trail>();
+  return trail;
+}
+
+bool Trail::Series::contains(uint64_t output) const {
+  const auto next = ranges.upper_bound(output);
+  return next != ranges.begin() && std::prev(next)->second > output;
+}
+
+std::optional<uint64_t> Trail::Series::slip() const {
+  constexpr uint64_t kLeastSentForEachHole = 4;
+  std::optional<uint64_t> first;
+  uint64_t holes = 0;
+  uint64_t end = 0;
+  for (const auto& [from, to] : ranges) {
+    if (from > end + 1) return std::nullopt;
+    if (from > end && holes++ == 0) first = end;
+    end = to;
+  }
+  const uint64_t sent = end - holes;
+  const bool steady = sent > ranges.size() && (holes == 1 || sent >= kLeastSentForEachHole * holes);
+  return steady ? first : std::nullopt;
+}
+
+void Trail::note(StepIndex step, Slot slot, uint32_t every) {
+  const auto lock = lock_trails();
+  end_ = std::max(end_, step + 1);
+  Series& series = series_.try_emplace(slot, Series{every, {}}).first->second;
+  const uint64_t output = step / every;
+  if (series.contains(output)) return;
+  const auto next = series.ranges.extract(output + 1);
+  const auto later = series.ranges.upper_bound(output);
+  const bool extends = later != series.ranges.begin() && std::prev(later)->second == output;
+  series.ranges[extends ? std::prev(later)->first : output] = next ? next.mapped() : output + 1;
+}
+
+void Trail::join() {
+  const auto lock = lock_trails();
+  ++joins_;
+  ++connections_;
+}
+
+void Trail::leave() {
+  const auto lock = lock_trails();
+  --connections_;
+}
+
+Visit Trail::next_visit(std::optional<Seat> seat) {
+  const auto lock = lock_trails();
+  if (seat) {
+    seat->end = std::max(seat->end, end_);
+    seat->returned = joins_ > 1;
+  }
+  return {.writer = process_token(), .serial = ++visits_, .leaving = connections_ == 0, .seat = seat};
+}
+
+StepIndex Trail::end() const {
+  const auto lock = lock_trails();
+  return end_;
+}
+
+size_t Trail::slots() const {
+  const auto lock = lock_trails();
+  return series_.size();
+}
+
+bool Trail::has_step(StepIndex step) const {
+  const auto lock = lock_trails();
+  return std::ranges::any_of(series_, [&](const auto& item) {
+    return step % item.second.every == 0 && item.second.contains(step / item.second.every);
+  });
+}
+
+std::optional<StepIndex> Trail::resumed_after(StepIndex step, const SlotSet& among) const {
+  const auto lock = lock_trails();
+  for (const auto& [slot, series] : series_) {
+    if (!among.contains(slot) || series.contains(step / series.every)) continue;
+    const auto next = series.ranges.upper_bound(step / series.every);
+    if (next != series.ranges.end()) return next->first * series.every;
+  }
+  return std::nullopt;
+}
+
+std::optional<StepSlot> Trail::slip() const {
+  const auto lock = lock_trails();
+  std::optional<StepSlot> first;
+  for (const auto& [slot, series] : series_) {
+    const std::optional<uint64_t> output = series.slip();
+    if (output && (!first || *output * series.every < first->first)) first = {*output * series.every, slot};
+  }
+  return first;
+}
+
+}  // namespace tp

@@ -1,0 +1,99 @@
+// One connection's watch on whether a run gets published: when to ask the pool, and what to tell the user. No
+// threads or I/O.
+#pragma once
+
+#include "client/session.hpp"
+#include "writer/gaps.hpp"
+
+namespace tp {
+
+class Watch {
+ public:
+  struct Leave {
+    // False if another thread of the process may be about to connect, and send more.
+    bool speaks_for_process = true;
+    std::optional<StepIndex> last;  // The run ends with this step.
+  };
+
+  // `lot` is random, and spreads the calls and notices of a job's ranks.
+  Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Trail> trail, uint64_t lot,
+        Instant now);
+  Watch(const Watch&) = delete;
+  Watch& operator=(const Watch&) = delete;
+  ~Watch() { hang_up(); }
+
+  // The user has handed over a block.
+  void took(const BlockKey& block);
+  // The answer to an attempt, or the error that ends the block's attempts if it can never be saved.
+  Result<SendReport> attempted(StepIndex step, Result<SendReport> answer, Instant now);
+  // A caller is waiting for blocks to be saved, or has just been refused.
+  void caller_waits(Instant now);
+  // Requires that no block is being tried. It lasts until settled(), and a new block undoes it.
+  void leave(const Leave& how, Instant now);
+  [[nodiscard]] bool settled() const { return phase_ != Phase::kLeaving; }
+  void hang_up();
+
+  [[nodiscard]] Instant next_question() const { return due_; }
+  // Call it once that time has come.
+  CheckRun question();
+  // True if the run must be opened again, which is followed by reopened().
+  [[nodiscard]] bool answered(const CheckRun& question, const Result<RunProgress>& answer, Instant now);
+  void reopened(const Result<>& outcome, Instant now);
+
+  // What is wrong with the run is an error of one take_warning(), and of one take_failure() as well.
+  Result<> take_warning();
+  Result<> take_failure();
+  // Lines for standard error.
+  std::vector<std::string> take_notices() { return std::exchange(notices_, {}); }
+  [[nodiscard]] std::optional<StepIndex> last_step() const { return leave_.last; }
+  [[nodiscard]] StepIndex end() const { return trail_->end(); }  // Of the steps that the process has begun.
+
+ private:
+  enum class Phase : uint8_t { kWriting, kLeaving, kLeft };
+  struct Blockage {
+    Instant since;
+    Instant refused;  // Last.
+    StepIndex step = 0;
+    std::string reason;
+    Instant next_notice;
+    Instant next_question;
+    bool has_caller = false;
+    std::string gap;  // What the run waits for, if that is the cause.
+  };
+
+  void judge(const CheckRun& question, const RunProgress& progress, Instant now);
+  void judge_gap(const CheckRun& question, const RunProgress& progress, Instant now);
+  void go_on_leaving(const Result<RunProgress>& answer, Instant now);
+  void found(Error error);
+  [[nodiscard]] Duration share_of(Duration time) const;
+  [[nodiscard]] Duration notice_period() const;
+  [[nodiscard]] Duration leaving_pause(Instant now) const;
+
+  const Declaration& declaration_;
+  const Launch launch_;
+  const std::shared_ptr<Trail> trail_;
+  const uint64_t lot_;
+  bool sentry_ = false;  // It is one of the few ranks of the run that keep asking.
+
+  Phase phase_ = Phase::kWriting;
+  Leave leave_;
+  Instant due_;
+  Duration pause_{0};
+  uint64_t awaited_serial_ = 0;   // Of the question that is out, if one is.
+  bool asks_for_caller_ = false;  // That question is on behalf of a caller who is blocked.
+  StepIndex saved_before_ = 0;
+  StepIndex published_ = 0;
+  Instant last_saved_;
+  Instant left_;
+  Instant last_headway_;
+  std::optional<Blockage> blockage_;
+  std::optional<std::pair<StepIndex, Instant>> skipped_since_;
+
+  std::optional<Error> doom_;  // The run can never be published.
+  bool remarked_ = false;
+  std::optional<Error> warning_;
+  std::optional<Error> failure_;
+  std::vector<std::string> notices_;
+};
+
+}  // namespace tp

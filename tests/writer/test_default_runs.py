@@ -1,0 +1,69 @@
+"""A default run takes the blocks of one launch, and of no other."""
+
+import pytest
+
+import tidepool
+from support.launchers import MPICH, MPICH_ON_TWO_HOSTS, OPEN_MPI
+from support.writing import published
+from writer.ranks import assert_quiet, launch, run, under_srun
+
+
+def test_a_job_does_not_complete_the_step_of_one_that_died(shared_pool):
+    run(shared_pool, "plain", "start(2); put([0], 0, value=1); sim.flush(); os._exit(1)")
+    assert_quiet(run(shared_pool, "plain", "start(2); put([0], 1, value=2); put([0], 0, value=2); pool.close()"))
+    assert published(shared_pool, "plain", 0)["u"][...].tolist() == [2] * 8
+    assert [each.steps() for each in tidepool.results(shared_pool.store).runs("plain")] == [[], [0]]
+
+
+@pytest.mark.parametrize("name, launcher", [("open-mpi", OPEN_MPI), ("mpich", MPICH),
+                                            ("mpich-on-two", MPICH_ON_TWO_HOSTS)])
+def test_the_ranks_of_an_mpirun_share_a_run_and_the_next_gets_another(shared_pool, name, launcher):
+    launch(launcher, 2, shared_pool, name, "start(2); put([0] * rank, 1, value=1); sim.flush(); os._exit(0)")
+    assert_quiet(launch(launcher, 2, shared_pool, name, "start(2); put([0], rank, value=2); pool.close()"))
+    assert published(shared_pool, name, 0)["u"][...].tolist() == [2] * 8
+    assert [each.steps() for each in tidepool.results(shared_pool.store).runs(name)] == [[], [0]]
+
+
+def test_programs_in_one_batch_job_have_runs_of_their_own(shared_pool):
+    def run_of(**variables):
+        return run(shared_pool, "batch", "start(); print(sim.run)", **variables).stdout.strip()
+
+    assert run_of(**under_srun(0, 2, step=3)) == run_of(**under_srun(1, 2, step=3)) == "41.3.0"
+    assert run_of(SLURM_JOB_ID=41, RANK=0) != run_of(SLURM_JOB_ID=41, RANK=0)
+
+
+@pytest.mark.parametrize("ending", ["pool.close()", "sim.flush()"])
+def test_plain_processes_that_forget_to_name_their_run_are_told(shared_pool, ending):
+    for rank in 0, 1:
+        forgetful = run(shared_pool, "forgetful", f"start(2); put([0], rank); {ending}", RANK=rank)
+        assert forgetful.returncode != 0
+        assert f"block {1 - rank} of field 'u'" in forgetful.stderr
+        assert "must name it: pass run=NAME, or set TIDEPOOL_RUN" in forgetful.stderr
+
+
+def test_plain_processes_share_a_run_that_they_name(shared_pool):
+    assert_quiet(run(shared_pool, "named", "start(2); put([0], 0)", RANK=0, TIDEPOOL_RUN="ours"))
+    assert_quiet(run(shared_pool, "named", "start(2, run='ours'); put([0], 1)", RANK=0, TIDEPOOL_RUN="other"))
+    assert tidepool.results(shared_pool.store)["named"].steps() == [0]
+
+
+def test_threads_share_their_process_s_run_and_a_forked_child_does_not(shared_pool):
+    assert_quiet(run(shared_pool, "threads", """
+import threading
+def write(block):
+    start(2); put([0], block); pool.close()
+for block in 0, 1:
+    thread = threading.Thread(target=write, args=[block]); thread.start(); thread.join()
+parents = sim.run
+if os.fork() == 0:
+    start(2)
+    os._exit(sim.run == parents)
+assert os.wait()[1] == 0
+"""))
+    assert [each.steps() for each in tidepool.results(shared_pool.store).runs("threads")] == [[0], []]
+
+
+def test_connect_expands_a_tilde(shared_pool, monkeypatch):
+    monkeypatch.setenv("HOME", str(shared_pool.dir.parent))
+    with tidepool.connect("~/pool") as client:
+        assert client.open("home", "h", fields={"u": tidepool.Field((1,), "float32", 1, lossless=True)}).run == "h"

@@ -1,0 +1,172 @@
+"""A job whose steps can never be published is told why, and a correct one never is."""
+
+import re
+import shutil
+import subprocess
+
+import numpy as np
+import pytest
+
+import tidepool
+from support.build import BUILD, run_program
+from support.launchers import MPICH, OPEN_MPI
+from support.processes import wait_until
+from support.writing import paused, published
+from writer.ranks import assert_quiet, command, environment, launch, run, slow_rank, under_srun
+
+# What each of two ranks does, and what one of them must hear.
+MISTAKES = {
+    "from-one": ("put([1, 2, 3], rank)", "step 0 of .* has no blocks.*skipped to step 1.*first_step, which is 0"),
+    "skip": ("put([0, 1, 3], rank)", "step 2 of .* has no blocks.*skipped to step 3"),
+    "one-skips": ("put([0, 1, 2, 3] if rank else [0, 1, 3], rank)", "step 2 of .*block 0 of field 'u'"),
+    "overlap": ("put([0, 1], rank, shift=-rank, cells=4 + rank)", "step 0 of .*blocks 0 and 1 overlap"),
+    "late-hole": ("put(range(9), rank); put([9], rank, cells=3 + rank)", r"step 9 of .*hole at start \(3\)"),
+    "time": ("put([0], rank, time=0.5 + rank)", "disagree on the time: .* has 0.5, but .* has 1.5"),
+    "cycle": ("put([0], rank, cycle=7 + rank)", "disagree on the cycle: .* has 7, but .* has 8"),
+}
+
+
+def assert_told(rank, cause):
+    assert rank.returncode != 0 and re.search(cause, rank.stderr), rank.stderr
+
+
+def steps(pool, name):
+    return tidepool.results(pool.store)[name].steps()
+
+
+@pytest.mark.parametrize("mistake", MISTAKES)
+def test_a_mistake_fails_the_job_however_it_is_started(shared_pool, mistake):
+    text, cause = MISTAKES[mistake]
+    name = f"mistake {mistake}"
+    assert_told(run(shared_pool, name, f"start(2)\nfor rank in 0, 1: {text}\npool.close()"), cause)
+    assert_told(launch(OPEN_MPI, 2, shared_pool, name, f"start(2); {text}; pool.close()"), cause)
+    assert_told(launch(MPICH, 2, shared_pool, name, f"start(2, run='given'); {text}"), cause)
+    plain = [run(shared_pool, name, f"start(2, run='plain'); {text}; pool.close()", RANK=rank) for rank in (0, 1)]
+    assert_told(plain[1], cause)
+
+
+@pytest.mark.parametrize("name, text, cause", [
+    ("stride", "start(2); put([0, 50, 100], rank)", "step 1 of .* has no blocks.*step_stride, which is 1"),
+    ("restart", "start(2); put([700], rank)", "step 0 of .* has no blocks.*skipped to step 700"),
+    ("too-few-ranks", "start(3); put([0], rank)", "missing 1 of its 3 blocks, the first being block 2"),
+    ("unsent-field", "start(2, 'uv'); put([0, 1], rank)", "block 0 of field 'v'")])
+def test_the_last_rank_of_a_launch_learns_of_any_missing_block(shared_pool, name, text, cause):
+    assert run(shared_pool, name, text, **under_srun(0, 2)).returncode == 0
+    assert_told(run(shared_pool, name, text, **under_srun(1, 2)), cause)
+
+
+def test_the_only_rank_that_writes_is_told(shared_pool):
+    assert_told(run(shared_pool, "gathered", "start(); put([1, 2]); pool.close()", **under_srun(0, 64)),
+                "step 0 of .* has no blocks")
+
+
+def test_a_rank_is_told_while_its_peer_still_has_the_run_open(shared_pool):
+    with slow_rank(shared_pool, "open", "start(2); put([1, 2], rank); sim.flush(); pause(); os._exit(0)",
+                   **under_srun(0, 2)):
+        assert_told(run(shared_pool, "open", "start(2); put([1, 2], rank)", **under_srun(1, 2)), "step 0 of")
+
+
+def test_a_rank_is_told_though_a_ledger_member_is_dead(make_pool):
+    pool = make_pool(3)
+    victim = next(iter(pool.helper_pids().values()))
+    assert_told(run(pool, "jet", f"start(); put([1]); sim.flush(); os.kill({victim}, 9); pool.close()"), "step 0 of")
+
+
+@pytest.mark.parametrize("language, program", [("c", "careless_rank"), ("cpp", "careless_rank"),
+                                               ("fortran", "careless_fortran_rank")])
+def test_compiled_programs_are_told_and_can_finish(shared_pool, language, program):
+    def write(name, first_step, cells):
+        return run_program(BUILD / "bin" / program, shared_pool.file, f"{language}-{name}", first_step, cells,
+                           language, env=environment(), check=False)
+
+    assert_told(write("from one", 1, 4), "step 0 of .* has no blocks")
+    assert_told(write("hole", 0, 3), "no block covers the hole")
+    assert_quiet(write("right", 0, 4))
+    assert steps(shared_pool, f"{language}-right") == [0, 1, 2]
+    assert len(list(shared_pool.store.glob(f"{language}-right/*/finished"))) == 1
+
+
+@pytest.mark.parametrize("verb", ["put", "send"])
+def test_the_next_call_fails_once_the_pool_knows(shared_pool, verb):
+    with tidepool.connect(shared_pool.file) as client:
+        sim = client.open(f"next {verb}", fields={"u": tidepool.Field((8,), "float32", 2, lossless=True)})
+        block = np.ones(4, "float32")
+        sim.put(0, "u", 0, (0,), block)
+        sim.put(0, "u", 1, (3,), block)
+        with pytest.raises(tidepool.InvalidBlock, match="not taken, because step 0 .* overlap"):
+            wait_until(lambda: getattr(sim, verb)(0, "u", 0, (0,), block) is False)
+        with pytest.raises(tidepool.InvalidBlock, match="overlap"):
+            client.close()
+
+
+def test_a_step_with_two_times_is_published_with_the_first(shared_pool):
+    assert_told(run(shared_pool, "two times", "start(2); put([0], 1, time=2); put([0], 0, time=1)"), "disagree")
+    assert published(shared_pool, "two times", 0).time == 1
+
+
+# The first rank is slow, so the second leaves while the run has a gap.
+CORRECT = {
+    "slow-peer": ("start(2)", "put([0, 1, 2], 0)", "put([2, 0, 1], 1, time=0.3)", 3),
+    "fields": ("start(1, 'uv')", "put([0, 1], name='u', time=0.1 + 0.2)", "put([0, 1], name='v', time=0.3)", 2),
+    "turns": ("start()", "put([0, 2, 4])", "put([1, 3, 5])", 6),
+    "ranges": ("start()", "put([0, 1, 2])", "put([3, 4, 5])", 6),
+    "first-step": ("start()", "put([0])", "put([1, 2, 3])", 4),
+    "work-queue": ("start()", "put([2])", "put([0, 1, 3, 4])", 5),
+    "initial-state": ("start(2)", "put([0, 1, 2], 0); put([0], 1)", "put([1, 2], 1)", 3),
+}
+
+
+@pytest.mark.parametrize("how", ["launched", "named"])
+@pytest.mark.parametrize("case", CORRECT)
+def test_a_correct_job_gets_no_error_and_no_rank_waits(shared_pool, case, how):
+    start, slow, quick, count = CORRECT[case]
+    name = f"{case} {how}"
+    variables = [under_srun(rank, 2) if how == "launched" else dict(RANK=rank, TIDEPOOL_RUN="r") for rank in (0, 1)]
+    with slow_rank(shared_pool, name, f"{start}; pause(); {slow}; pool.close()", **variables[0]):
+        assert_quiet(run(shared_pool, name, f"{start}; {quick}; pool.close()", **variables[1]))
+    assert published(shared_pool, name, count - 1)
+
+
+@pytest.mark.parametrize("case", ["slow-peer", "fields", "turns", "ranges"])
+def test_nor_does_one_whose_slow_rank_has_not_even_started(shared_pool, case):
+    start, slow, quick, count = CORRECT[case]
+    for text in quick, slow:
+        rank = run(shared_pool, f"late {case}", f"{start}; {text}; pool.close()", RANK=0, TIDEPOOL_RUN="r")
+        assert rank.returncode == 0, rank.stderr
+    assert published(shared_pool, f"late {case}", count - 1)
+
+
+def test_nor_do_ranks_that_connect_for_each_output(shared_pool):
+    text = "for step in 0, 1, 2:\n    start(2); put([step], rank); pool.close()\n    if (rank, step) == (0, 0): pause()"
+    with slow_rank(shared_pool, "each output", text, **under_srun(0, 2)):
+        assert_quiet(run(shared_pool, "each output", text, **under_srun(1, 2)))
+    assert steps(shared_pool, "each output") == [0, 1, 2]
+
+
+def test_a_job_that_is_too_far_past_a_skipped_step_fails_instead_of_hanging(shared_pool):
+    assert_told(run(shared_pool, "far", "start(2**18); put([1, 2]); sim.flush()"),
+                "InvalidBlock.*step 0 of .* has no blocks")
+
+
+def test_a_rerun_after_its_folder_was_removed_fails_instead_of_hanging(pool):
+    text = "start(run='r'); put([0, 1]); pool.close()"
+    assert_quiet(run(pool, "jet", text))
+    shutil.rmtree(pool.store / "jet")
+    assert_told(run(pool, "jet", text), "jet/r has been removed from the store.*another run name")
+    assert_quiet(run(pool, "jet", "start(); put([0, 1]); pool.close()"))
+    assert steps(pool, "jet") == [0, 1]
+
+
+def test_a_blocked_writer_says_why(pool):
+    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    text = "start(); pause(); put([0]); pool.close()"
+    with subprocess.Popen(command(pool, "jet", text), env=environment(RANK=0), **pipes) as rank:
+        try:
+            rank.stdout.readline()
+            with paused(pool):
+                print(file=rank.stdin, flush=True)
+                assert re.match(r"tidepool: still waiting, after \d+ s, to save step 0 of jet/\w+: \S",
+                                rank.stderr.readline())
+            assert (rank.stderr.read(), rank.wait(timeout=60)) == ("", 0)
+        finally:
+            rank.kill()
