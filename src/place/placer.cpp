@@ -202,7 +202,9 @@ void Placer::take_receipts(Copies::iterator copy, const PieceAnswer& answer) {
 // One busy helper means trying another. Two are no single fault, so the run waits for the first to be free.
 void Placer::put_off(Copies::iterator copy, Duration busy_for, std::string reason) {
   Job& job = copy->second.job;
-  const Instant free = loop_.now() + jittered(loop_, std::min(busy_for, kMostLate));
+  // A helper's guess is poor early in a burst, so a sender waits at most a part of what it has waited.
+  const Duration most = std::clamp((loop_.now() - job.piece.since) / kLateFactor, kRetryPause, kMostLate);
+  const Instant free = loop_.now() + jittered(loop_, std::min(busy_for, most));
   routes_.note_busy(copy->second.to, free);
   end_copy(copy, false);
   job.trouble = std::move(reason);
