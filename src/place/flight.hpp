@@ -40,6 +40,7 @@ class Flight {
   [[nodiscard]] bool crawls(Duration late_after, Duration usual, Instant now) const;
   // The longest of those waits, up to now.
   [[nodiscard]] Duration longest_wait(Instant now) const;
+  [[nodiscard]] Duration age(Instant now) const { return now - began_; }
   [[nodiscard]] Duration wait_for_credit(Instant now) const { return granted_.value_or(now) - began_; }
   // Nothing for a piece that is too small to tell.
   [[nodiscard]] std::optional<double> seconds_per_byte(Instant now) const;

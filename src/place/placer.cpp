@@ -279,7 +279,7 @@ void Placer::end_copy(Copies::iterator copy, bool holds) {
   Job& job = copy->second.job;
   const Address& to = copy->second.to;
   loop_.cancel(copy->second.timer);
-  routes_.note_ended(to, job.size + kMessageBytes);
+  routes_.note_ended(to, job.size + kMessageBytes, copy->second.flight.age(loop_.now()));
   --job.in_flight;
   if (!holds) std::erase_if(job.piece.taken, [&](const ViewEntry& helper) { return helper.address == to; });
   if (!holds && copy->second.counts) job.counted = false;

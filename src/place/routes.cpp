@@ -58,7 +58,7 @@ std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
   enum Tier : uint8_t { kOtherDomain, kSameDomain, kResting };
   struct Best {
     const ViewEntry* helper = nullptr;
-    std::tuple<Instant, uint64_t, uint64_t> load;
+    std::tuple<Instant, uint64_t, Duration> load;
     size_t seen = 0;
     size_t free = 0;
   };
@@ -77,7 +77,7 @@ std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
     if (tier.free == width) continue;
     ++tier.seen;
     if (!rests && state.busy_until <= now) ++tier.free;
-    const std::tuple load{rests ? Instant() : std::max(state.busy_until, now), state.bytes, state.last_use};
+    const std::tuple load{rests ? Instant() : std::max(state.busy_until, now), state.bytes, state.time_given};
     if (tier.helper == nullptr || load < tier.load)
       std::tie(tier.helper, tier.load) = std::pair(&helper, load);
     if (best[kOtherDomain].free == width) break;
@@ -115,7 +115,13 @@ bool Routes::all_are_resting(Instant now) const {
 void Routes::note_begun(const Address& helper, uint64_t bytes) {
   Known& state = known_[helper];
   state.bytes += bytes;
-  state.last_use = ++uses_;
+  time_given_ = state.time_given = std::max(state.time_given, time_given_);
+}
+
+void Routes::note_ended(const Address& helper, uint64_t bytes, Duration took) {
+  Known& state = known_[helper];
+  state.bytes -= bytes;
+  state.time_given += took;
 }
 
 void Routes::note_failed(const Address& helper, Instant now) {
@@ -157,9 +163,11 @@ std::optional<Routes::Usual> Routes::usual(size_t sample, const Address& besides
 Duration Routes::late_after(Wait kind, const Address& helper, Instant now) const {
   const std::optional<Usual> others = usual(static_cast<size_t>(kind), helper, now);
   if (!others) return (kLeastLate + kMostLate) / 2;
+  const Duration usual_wait = from_seconds(others->seconds);
+  const Duration limit = std::clamp(2 * kLateFactor * usual_wait, kLeastLate, kMostLate);
   // Two that are slow are no single fault, and hedging would only add to the load.
-  const Duration most = others->fresh >= 2 && kind == Wait::kBytes ? 2 * kMostLate : kMostLate;
-  return std::clamp(kLateFactor * from_seconds(others->seconds), kLeastLate, most);
+  if (others->fresh < 2 || kind != Wait::kBytes) return limit;
+  return std::clamp(kLateFactor * usual_wait, limit, 2 * kMostLate);
 }
 
 Duration Routes::usual_time(uint64_t bytes, const Address& helper, Instant now) const {

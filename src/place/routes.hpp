@@ -30,6 +30,7 @@ class Routes {
   [[nodiscard]] const View& view() const { return view_; }
 
   // The least loaded of the first `width` that are free, in a domain that `taken` lacks if one will serve.
+  // Each gets an equal share of this sender's time, so one that takes twice as long gets half the copies.
   [[nodiscard]] std::optional<ViewEntry> for_copy(const RunShape& run, size_t width,
                                                   const std::vector<ViewEntry>& taken, Instant now);
   // Passes over `skip` of those that are well and not among `asked`. Empty if all are among them.
@@ -39,7 +40,7 @@ class Routes {
   [[nodiscard]] bool all_are_resting(Instant now) const;
 
   void note_begun(const Address& helper, uint64_t bytes);
-  void note_ended(const Address& helper, uint64_t bytes) { known_[helper].bytes -= bytes; }
+  void note_ended(const Address& helper, uint64_t bytes, Duration took);
   void note_busy(const Address& helper, Instant until) { known_[helper].busy_until = until; }
   // It is used only for want of others, for twice as long after each failure in a row.
   void note_failed(const Address& helper, Instant now);
@@ -57,8 +58,8 @@ class Routes {
     std::optional<Instant> taken;
   };
   struct Known {
-    uint64_t bytes = 0;  // Of this sender's, that it has not answered for.
-    uint64_t last_use = 0;
+    uint64_t bytes = 0;      // Of this sender's, that it has not answered for.
+    Duration time_given{0};  // Its copies have taken so long in all, counted from where the others stood.
     Instant busy_until;
     Instant rests_until;
     Duration rest{0};
@@ -74,7 +75,7 @@ class Routes {
   [[nodiscard]] std::optional<Usual> usual(size_t sample, const Address& besides, Instant now) const;
 
   uint64_t seed_;
-  uint64_t uses_ = 0;
+  Duration time_given_{0};  // Of the last one chosen.
   View view_;
   std::map<RunId, std::vector<uint32_t>> orders_;  // Positions in the view.
   std::map<Address, Known> known_;
