@@ -167,7 +167,8 @@ void Placer::take_receipts(Copies::iterator copy, const PieceAnswer& answer) {
   std::optional<uint64_t> disk;
   for (const PerBlock<Receipts>& block : answer.blocks) {
     const Result<Receipts> receipts = block.result();
-    if (!receipts && !is_final(receipts.error())) return give_up(copy, receipts.error());
+    if (!receipts && !is_final(receipts.error()) && job.piece.from_helper)
+      return give_up(copy, receipts.error());
     if (receipts && !receipts->empty()) disk = receipts->front().disk;
   }
   if (disk && std::ranges::count(job.disks, *disk) > 0)
@@ -189,7 +190,10 @@ void Placer::take_receipts(Copies::iterator copy, const PieceAnswer& answer) {
   end_copy(copy, true);
   if (job.holders.size() < job.piece.copies) return;
 
-  Placed notice{{job.piece.run.id, job.piece.step}, job.piece.keys, {}};
+  Placed notice{{job.piece.run.id, job.piece.step}, {}, {}};
+  for (size_t i = 0; i < job.receipts.size(); ++i) {
+    if (job.receipts[i]) notice.keys.push_back(job.piece.keys[i]);
+  }
   if (job.piece.packer) notice.holders.push_back(*job.piece.packer);
   const auto good = std::ranges::find_if(job.receipts, [](const auto& block) { return block.has_value(); });
   if (good != job.receipts.end() && job.piece.raw.empty()) {

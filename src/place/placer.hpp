@@ -27,7 +27,9 @@ struct Piece {
   std::vector<ViewEntry> taken;       // Helpers that have a copy already.
 };
 
-using PieceReceipts = std::vector<Result<Receipts>>;  // For each block. An error is permanent.
+// For each block. One that arrives damaged may have been so at its rank, so it fails alone, and the rank
+// tries again. For a helper's own records an error is permanent.
+using PieceReceipts = std::vector<Result<Receipts>>;
 
 class Placer {
  public:

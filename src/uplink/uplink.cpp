@@ -98,6 +98,7 @@ void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer
                         .size = request.bytes,
                         .since = loop_.now() - request.waited_ms * 1ms,
                         .serial = ++last_serial_,
+                        .rank = caller.link(),
                         .fetch = [this, link = caller.link(), ticket = request.ticket] {
                           to_ranks_.tell(link, Fetch{ticket});
                         }};

@@ -47,10 +47,11 @@ uint64_t Waitlist::held_bytes() const {
 }
 
 // Room that a rank does not use lapses, as a helper's credit does.
+bool Waitlist::has_lapsed(const Block& block) const { return loop_.now() - *block.fetched >= kCreditLife; }
+
 uint64_t Waitlist::promised_bytes(const Run& run) const {
   uint64_t bytes = 0;
-  for (const Block* block : run.fetching)
-    bytes += loop_.now() - *block->fetched < kCreditLife ? block->size : 0;
+  for (const Block* block : run.fetching) bytes += has_lapsed(*block) ? 0 : block->size;
   return bytes;
 }
 
@@ -109,15 +110,21 @@ void Waitlist::send_piece(Run& run) {
 
 void Waitlist::fetch_ahead(Run& run, uint64_t& held) {
   const uint64_t enough = placer_.window() + kLeastCredit;
+  // A rank that has let room lapse is still asked for its other blocks, but no room is kept for them.
+  std::set<LinkId> silent;
+  for (const Block* block : run.fetching) {
+    if (has_lapsed(*block)) silent.insert(block->rank);
+  }
   for (uint64_t ahead = run.ready_bytes + promised_bytes(run); !run.unfetched.empty();) {
     Block& block = **run.unfetched.begin();
     // A lower step must not wait for room that later ones have taken.
     const bool is_first = run.ready.empty() ? ahead == 0 : block.step < (*run.ready.begin())->step;
     if ((ahead >= enough && !is_first) || held >= kMostHeldBytes) break;
     run.fetching.insert(run.unfetched.extract(run.unfetched.begin()));
-    block.fetched = loop_.now();
-    ahead += block.size;
-    held += block.size;
+    block.fetched = loop_.now() - (silent.contains(block.rank) ? kCreditLife : 0ms);
+    const uint64_t room = has_lapsed(block) ? 0 : block.size;
+    ahead += room;
+    held += room;
     block.fetch();
   }
 }

@@ -20,6 +20,7 @@ class Waitlist {
     uint64_t size = 0;
     Instant since;
     uint64_t serial = 0;
+    LinkId rank = 0;
     std::function<void()> fetch;  // Asks its rank for the bytes.
 
     // The Waitlist's own.
@@ -60,6 +61,7 @@ class Waitlist {
   void fetch_ahead(Run& run, uint64_t& held);
   void take_out(Run& run, Block& block);
   [[nodiscard]] uint64_t held_bytes() const;
+  [[nodiscard]] bool has_lapsed(const Block& block) const;
   [[nodiscard]] uint64_t promised_bytes(const Run& run) const;
 
   Loop& loop_;

@@ -13,3 +13,6 @@ if(TARGET tidepool_fortran)
     target_link_libraries(${rank} PRIVATE Tidepool::fortran)
   endforeach()
 endif()
+
+add_executable(forging_rank forging_rank.cpp)
+target_link_libraries(forging_rank PRIVATE tp_sharing)
