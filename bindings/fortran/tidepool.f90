@@ -20,7 +20,8 @@ module tidepool
     TIDEPOOL_UNAVAILABLE = 7, TIDEPOOL_TIMEOUT = 8, TIDEPOOL_NO_MEMORY = 9, TIDEPOOL_INTERNAL = 10, &
     TIDEPOOL_BUSY = 11, TIDEPOOL_IN_DOUBT = 12
   integer, parameter, public :: TIDEPOOL_CODEC_FAST = 0, TIDEPOOL_CODEC_SMALL = 1
-  integer, parameter, public :: TIDEPOOL_ENCODE_HELPER = 0, TIDEPOOL_ENCODE_RANK = 1, TIDEPOOL_ENCODE_AUTO = 2
+  integer, parameter, public :: TIDEPOOL_ENCODE_RANK = 1, TIDEPOOL_ENCODE_AUTO = 2, TIDEPOOL_ENCODE_HELPER = 3
+  integer, parameter, public :: TIDEPOOL_UPLINK_SHARED = 0, TIDEPOOL_UPLINK_PRIVATE = 1
 
   type, public :: tidepool_sim
     type(c_ptr), private :: handle = c_null_ptr
@@ -50,10 +51,11 @@ contains
     text = from_c(c_last_error())
   end function
 
-  integer function pool_connect(pool, path, encode, buffer_bytes, open_timeout, exit_timeout) result(status)
+  integer function pool_connect(pool, path, encode, buffer_bytes, open_timeout, exit_timeout, uplink) &
+    result(status)
     class(tidepool_pool), intent(out) :: pool
     character(*), intent(in) :: path
-    integer, intent(in), optional :: encode
+    integer, intent(in), optional :: encode, uplink
     integer(int64), intent(in), optional :: buffer_bytes
     real, intent(in), optional :: open_timeout, exit_timeout
     type(c_options) :: options
@@ -62,6 +64,7 @@ contains
     if (present(buffer_bytes)) options%buffer_bytes = buffer_bytes
     if (present(open_timeout)) options%open_timeout = open_timeout
     if (present(exit_timeout)) options%exit_timeout = exit_timeout
+    if (present(uplink)) options%uplink = uplink
     status = c_connect(to_c(path), options, pool%handle)
   end function
 

@@ -65,12 +65,16 @@ typedef struct tidepool_pool tidepool_pool;
 /* An open run of a simulation. It belongs to its tidepool_pool. */
 typedef struct tidepool_sim tidepool_sim;
 
-/* Who compresses a block. Under TIDEPOOL_ENCODE_AUTO the rank does, once it has been told to wait. */
+/* Who compresses a block. Zero stands for TIDEPOOL_ENCODE_AUTO, under which the rank does at present. */
 typedef enum tidepool_encode {
-  TIDEPOOL_ENCODE_HELPER = 0,
   TIDEPOOL_ENCODE_RANK = 1,
-  TIDEPOOL_ENCODE_AUTO = 2
+  TIDEPOOL_ENCODE_AUTO = 2,
+  TIDEPOOL_ENCODE_HELPER = 3
 } tidepool_encode;
+
+/* What carries a rank's blocks to the pool. The ranks of one job on one machine share a process, which the
+ * library starts and which ends after the last of them. A private uplink is within the rank. */
+typedef enum tidepool_uplink { TIDEPOOL_UPLINK_SHARED = 0, TIDEPOOL_UPLINK_PRIVATE = 1 } tidepool_uplink;
 
 typedef enum tidepool_codec { TIDEPOOL_CODEC_FAST = 0, TIDEPOOL_CODEC_SMALL = 1 } tidepool_codec;
 
@@ -80,6 +84,7 @@ typedef struct tidepool_options {
   uint64_t buffer_bytes; /* The most that unsaved puts may hold (256 MiB). One larger block is taken alone. */
   double open_timeout;   /* Seconds that tidepool_open() keeps trying (30). */
   double exit_timeout;   /* Seconds that an unclosed pool waits for its puts: see tidepool_free(). */
+  int64_t uplink;        /* A tidepool_uplink. */
 } tidepool_options;
 
 /* A note on a run or a field, for readers and exports. Set one of `text`, `integers` and `reals`. It has no

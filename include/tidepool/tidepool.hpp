@@ -200,6 +200,7 @@ struct Label {
   std::optional<double> time{};
 };
 
+// After the last two, tidepool_last_error() says why.
 enum class Outcome { kSaved = TIDEPOOL_OK, kBusy = TIDEPOOL_BUSY, kInDoubt = TIDEPOOL_IN_DOUBT };
 
 namespace detail {
@@ -313,14 +314,15 @@ struct Options {
   uint64_t buffer_bytes = 0;
   double open_timeout = 0;
   double exit_timeout = 0;
+  tidepool_uplink uplink = TIDEPOOL_UPLINK_SHARED;
 };
 
 // One rank's connection. The last copy of it or of its simulations calls tidepool_free().
 class Pool {
  public:
   explicit Pool(const std::string& path, const Options& options = {}) {
-    const tidepool_options given{sizeof(tidepool_options), options.encode, options.buffer_bytes,
-                                 options.open_timeout, options.exit_timeout};
+    const tidepool_options given{sizeof(tidepool_options), options.encode,       options.buffer_bytes,
+                                 options.open_timeout,     options.exit_timeout, options.uplink};
     tidepool_pool* pool = nullptr;
     check(tidepool_connect(path.c_str(), &given, &pool));
     handle_.reset(pool, tidepool_free);

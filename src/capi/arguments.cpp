@@ -9,9 +9,7 @@ namespace tp::capi {
 namespace {
 
 // The size that each struct had in the first release.
-constexpr size_t first_size(const tidepool_options* /*tag*/) {
-  return offsetof(tidepool_options, exit_timeout) + sizeof(double);
-}
+constexpr size_t first_size(const tidepool_options* /*tag*/) { return offsetof(tidepool_options, uplink); }
 constexpr size_t first_size(const tidepool_field* /*tag*/) { return offsetof(tidepool_field, components); }
 constexpr size_t first_size(const tidepool_declaration* /*tag*/) {
   return offsetof(tidepool_declaration, attributes);
@@ -144,10 +142,14 @@ Result<PoolOptions> convert(const tidepool_options* raw) {
   if (raw == nullptr) return options;
   const auto given = read_struct(raw, "tidepool_options");
   const Result<> checked = given.and_then([](const tidepool_options& whole) {
-    return check_range("encode", whole.encode, TIDEPOOL_ENCODE_HELPER, TIDEPOOL_ENCODE_AUTO);
+    return check_range("encode", whole.encode, 0, TIDEPOOL_ENCODE_HELPER).and_then([&] {
+      return check_range("uplink", whole.uplink, TIDEPOOL_UPLINK_SHARED, TIDEPOOL_UPLINK_PRIVATE);
+    });
   });
   if (!checked) return fail(checked.error());
-  options.writer.encode = static_cast<Encode>(given->encode);
+  if (given->encode == TIDEPOOL_ENCODE_RANK) options.writer.encode = Encode::kRank;
+  if (given->encode == TIDEPOOL_ENCODE_HELPER) options.writer.encode = Encode::kHelper;
+  if (given->uplink == TIDEPOOL_UPLINK_PRIVATE) options.writer.sharing.reset();
   if (given->buffer_bytes != 0) options.writer.buffer_bytes = given->buffer_bytes;
   if (given->open_timeout != 0) options.writer.open_timeout = timeout_of(given->open_timeout);
   if (given->exit_timeout != 0) options.exit_timeout = timeout_of(given->exit_timeout);

@@ -168,6 +168,7 @@ void Intake::answer_if_done(uint64_t id) {
   }
   if (!copied_keys.empty()) depot_.placed(step, copied_keys, holders);
   node_.count("pieces_held");
+  if (!piece.arrival.offer().raw.empty()) node_.count("pieces_compressed");
   piece.caller.reply(answer);
   forget(id);
 }

@@ -36,25 +36,22 @@ std::vector<Backlog::Attempt> Backlog::start_attempts() {
     const Entry& entry = entries_.at(ticket);
     if (must_wait(entry)) break;
     started.push_back({ticket, entry.block});
-    attempts_.insert(ticket);
+    attempts_.insert(entry.block.key());
+    attempt_bytes_ += entry.placement.values.size_bytes();
     ready_.erase(ready_.begin());
   }
   return started;
 }
 
+// Of two puts under one identifier, the earlier must be the one that is saved.
 bool Backlog::must_wait(const Entry& entry) const {
-  size_t bytes = 0;
-  for (const Ticket ticket : attempts_) {
-    const Entry& other = entries_.at(ticket);
-    // Of two puts under one identifier, the earlier must be the one that is saved.
-    if (other.block.step == entry.block.step && other.block.slot == entry.block.slot) return true;
-    bytes += other.placement.values.size_bytes();
-  }
-  return attempts_.size() >= kMaxAttempts || bytes >= kMaxAttemptBytes;
+  return attempts_.contains(entry.block.key()) || attempts_.size() >= kMaxAttempts ||
+         attempt_bytes_ >= kMaxAttemptBytes;
 }
 
 void Backlog::answered(Ticket ticket, const Result<SendReport>& answer) {
-  attempts_.erase(ticket);
+  attempts_.erase(entries_.at(ticket).block.key());
+  attempt_bytes_ -= entries_.at(ticket).placement.values.size_bytes();
   if (!answer) return give_up(ticket, answer.error());
   if (answer->outcome == Outcome::kSaved) {
     last_refusal_.clear();

@@ -18,8 +18,8 @@ class Backlog {
     OutgoingBlock block;
   };
 
-  // Each attempt takes a connection, and a helper has thousands of ranks to serve.
-  static constexpr size_t kMaxAttempts = 3;
+  // Enough to fill the uplink's batches.
+  static constexpr size_t kMaxAttempts = kMaxBatchBlocks;
   static constexpr size_t kMaxAttemptBytes = size_t{32} << 20;
 
   explicit Backlog(const Declaration& declaration) : declaration_(declaration) {}
@@ -56,7 +56,8 @@ class Backlog {
   Ticket next_ticket_ = 0;
   std::map<Ticket, Entry> entries_;
   std::set<std::pair<StepIndex, Ticket>> ready_;
-  std::set<Ticket> attempts_;
+  std::set<BlockKey> attempts_;
+  size_t attempt_bytes_ = 0;
   size_t held_bytes_ = 0;
   std::string last_refusal_;
 

@@ -8,14 +8,19 @@ import sys
 import pytest
 
 from support.build import BUILD, ROOT, run_program
+from support.uplinks import await_no_uplink
 from support.writing import published
 
 WRITE_AND_READ = """
 import sys, numpy, tidepool, xarray
 assert tidepool.__file__.startswith(sys.argv[1]), tidepool.__file__
-with tidepool.connect(sys.argv[2]) as pool:
+with tidepool.connect(sys.argv[2] + "/pool.toml") as pool:
     sim = pool.open("jet", fields={"rho": tidepool.Field((2, 3, 4), "float32", 1, lossless=True)})
     sim.put(0, "rho", 0, (0, 0, 0), numpy.ones((2, 3, 4), "float32"))
+    sys.path.append(sys.argv[3])
+    from support.uplinks import uplinks
+    programs = [open(f"/proc/{pid}/cmdline").read() for pid in uplinks(sys.argv[2] + "/pool.toml")]
+    assert [program.startswith(sys.argv[1]) for program in programs] == [True], programs
 tidepool.results(sys.argv[2] + "/store")["jet"].wait(0, timeout=60)
 assert xarray.open_dataset(sys.argv[2] + "/store/jet", engine="tidepool")["rho"].sum() == 24
 """
@@ -32,7 +37,8 @@ def main_job(make_pool, tmp_path):
         run_program(program, "up", pool.dir, "--helpers", 3, **away)
         run_program(program, "generate", pool.dir, "--simulations", 2, "--ranks", 4, "--block", "32x32x32",
                     "--steps", 2, "--period", 0.2, "--record", record, **away)
-        run_program(python, "-c", WRITE_AND_READ, prefix, pool.dir, **away)
+        run_program(python, "-c", WRITE_AND_READ, prefix, pool.dir, ROOT / "tests", **away)
+        await_no_uplink(pool.dir)
         run_program(program, "verify", pool.dir, "--record", record, **away)
         run_program(program, "down", pool.dir, **away)
 
@@ -73,6 +79,8 @@ def test_debian_package(main_job, tmp_path):
     depends = run_program("dpkg-deb", "--field", package, "Depends").stdout
     assert all(name in depends for name in ("libzstd1", "libhwy1", "libsodium23", "python3-numpy")), depends
     run_program("dpkg-deb", "--extract", package, tmp_path / "root")
+    [library] = (tmp_path / "root").rglob("libtidepool.so.?")
+    assert os.access(library.with_name("tidepool-uplink"), os.X_OK)
     main_job(tmp_path / "root/usr")
 
 

@@ -26,7 +26,10 @@ _SLICE_SECONDS = 0.2
 
 
 class Outcome(enum.Enum):
-    """The answer to Simulation.send(). Only SAVED is true; after the others, send the block again."""
+    """The answer to Simulation.send(). Only SAVED is true.
+
+    After the others, last_error() says why. Send the block again.
+    """
 
     SAVED = int(Status.OK)
     BUSY = int(Status.BUSY)
@@ -229,7 +232,8 @@ def _c_timeout(what: str, seconds: Optional[float]) -> float:
 
 
 def connect(path: Union[str, "os.PathLike[str]"], *, encode: str = "auto", buffer_bytes: int = 256 << 20,
-            open_timeout: Optional[float] = 30, exit_timeout: Optional[float] = 60) -> Pool:
+            open_timeout: Optional[float] = 30, exit_timeout: Optional[float] = 60,
+            uplink: str = "shared") -> Pool:
     """Reads a pool file, or the pool.toml in a folder. It does not wait for the pool.
 
     encode        who compresses: "rank", "helper", or "auto" (at present the rank)
@@ -237,11 +241,12 @@ def connect(path: Union[str, "os.PathLike[str]"], *, encode: str = "auto", buffe
     open_timeout  seconds that Pool.open() keeps trying
     exit_timeout  seconds that a pool which was never closed waits for its puts, before it names the unsaved
                   ones on standard error and makes the exit status 120
+    uplink        "shared", a process for the job's ranks on this machine, or "private", within this one
     """
     options = abi.Options(
         ctypes.sizeof(abi.Options), choice("encode", encode, abi.ENCODERS),
         integer("buffer_bytes", buffer_bytes, 1), _c_timeout("open_timeout", open_timeout),
-        _c_timeout("exit_timeout", exit_timeout))
+        _c_timeout("exit_timeout", exit_timeout), choice("uplink", uplink, abi.UPLINKS))
     handle = _Handle()
     check(abi.connect(c_string(os.fsdecode(path)), options, handle))
     return Pool(handle, exit_timeout)

@@ -5,13 +5,14 @@ from ctypes import (POINTER, Structure, c_char_p, c_double, c_int32, c_int64, c_
 
 from ._library import function
 
-ENCODERS = {"helper": 0, "rank": 1, "auto": 2}
+ENCODERS = {"rank": 1, "auto": 2, "helper": 3}
+UPLINKS = {"shared": 0, "private": 1}
 CODECS = {"fast": 0, "small": 1}
 
 
 class Options(Structure):
     _fields_ = [("struct_size", c_size_t), ("encode", c_int64), ("buffer_bytes", c_uint64),
-                ("open_timeout", c_double), ("exit_timeout", c_double)]
+                ("open_timeout", c_double), ("exit_timeout", c_double), ("uplink", c_int64)]
 
 
 class Attribute(Structure):
