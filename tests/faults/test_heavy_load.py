@@ -44,10 +44,12 @@ def slow_disk(site, victim):
     victim.shim.set(Call.SYNC, f"{victim.dir}/", delay_s=0.3)
 
 
+@pytest.mark.parametrize("encode, uplink", [
+    ("auto", "shared"), ("helper", "shared"), pytest.param("rank", "private", marks=pytest.mark.slow)])
 @pytest.mark.parametrize("fault", [
     pause, *(pytest.param(fault, marks=pytest.mark.slow) for fault in (slow_link, cut_from_peers, slow_disk)),
 ])
-def test_bursts_while_the_pool_is_resized_and_a_member_is_faulty(make_drill, fault):
+def test_bursts_while_the_pool_is_resized_and_a_member_is_faulty(make_drill, fault, encode, uplink):
     drill = make_drill(namespaces=fault in (slow_link, cut_from_peers)).start_usual_load()
     site = drill.site
     record = site.dir / "record.tsv"
@@ -57,7 +59,8 @@ def test_bursts_while_the_pool_is_resized_and_a_member_is_faulty(make_drill, fau
 
     options = f"--simulations 2 --ranks {RANKS} --block 64x128x128 --steps {STEPS} --period 2 --resend 0.1"
     generator = subprocess.Popen([*site.network.on(0), TIDEPOOL, "generate", site.dir, "--record", record,
-                                  "--change-refused", "0.5", *options.split()])
+                                  "--change-refused", "0.5", "--encode", encode, "--uplink", uplink,
+                                  *options.split()])
     try:
         await_step(0)
         victim, leaver, _ = site.ledger_members("sim-0")

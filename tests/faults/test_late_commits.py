@@ -1,4 +1,4 @@
-"""Commits that wait for the retry: of a block that was staged slowly in a large burst, or is in doubt."""
+"""Commits that wait for the retry: of a block that was staged too late, or is in doubt."""
 
 import signal
 import time
@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-import tidepool
 from faults.history.ranks import Rank
 from faults.history.reader import Watcher
 from faults.history.record import BUSY, IN_DOUBT
@@ -15,13 +14,7 @@ from faults.rig.drill import assert_kept
 from faults.rig.shim import Call
 
 SMALL = Load("small", ranks=20, block_shape=(2, 16, 16), period_s=1)  # Its values ride with the offer.
-SLOW_SYNC_S = 0.41
-
-
-def open_large_run(site):
-    field = tidepool.Field(shape=(20_000, 2, 2), dtype="float32", blocks=20_000, abs_error=1e-3)
-    with tidepool.connect(site.file) as pool:
-        pool.open("crowd", "first", 0, fields={"u": field})
+SLOW_SYNC_S = 1.1  # Just beyond a rank's cut-off for commits.
 
 
 def together(function, *columns):
@@ -41,7 +34,6 @@ def refused(make_drill):
     """A drill, a simulation, and its ranks, whose blocks of step 0 were refused while syncs were slow."""
     drill = make_drill(12)
     site = drill.site
-    open_large_run(site)
     simulation = drill.simulation(SMALL)
     with open(simulation.record, "ab", buffering=0) as record:
         ranks = together(lambda block: Rank(site.file, SMALL, block, record), range(SMALL.ranks))
@@ -50,6 +42,7 @@ def refused(make_drill):
             helper.shim.set(Call.SYNC, f"{helper.dir}/", delay_s=SLOW_SYNC_S)
         assert set(together(lambda rank: rank.attempt(0, 0), ranks)) == {BUSY}
         site.mend_files()
+        time.sleep(0.2)  # For STAGED to reach the ranks.
         yield drill, simulation, ranks
 
 

@@ -105,11 +105,21 @@ def test_a_block_that_loses_both_copies_is_reported_and_a_resend_repairs_it(make
     drill = make_drill(3)
     site = drill.site
     simulation = drill.simulation(BRISK)
-    simulation.spawn(last_step=0)
-    site.break_store(Call.NAME, "/brisk/first/steps/", error=errno.ENOSPC)
+    *victims, survivor = site.running()
+    doomed, others = [0, 1, 2, 3], [4, 5, 6, 7]
+
+    def await_saved(blocks):
+        wait_until(lambda: {*blocks} <= {one.block for one in simulation.attempts() if one.outcome == SAVED})
+
+    survivor.shim.set(Call.WRITE, f"{survivor.dir}/records/", error=errno.ENOSPC)
+    simulation.spawn(doomed, last_step=0)
     drill.start()
+    await_saved(doomed)
+    site.break_store(Call.NAME, "/brisk/first/steps/", error=errno.ENOSPC)
+    with victims[0].paused():
+        simulation.join(others, last_step=0)
+        await_saved(others)
     wait_until(lambda: [step["saved"] for step in unpublished(site)] == [BRISK.ranks])
-    victims = site.running()[:2]
     with site.paused():
         for helper in victims:
             helper.kill()
@@ -121,8 +131,7 @@ def test_a_block_that_loses_both_copies_is_reported_and_a_resend_repairs_it(make
     def steps_reported():
         return [step for step in unpublished(site) if str(step["problem"]).startswith("lost")]
     [step] = wait_until(steps_reported, what="the loss to be reported")
-    lost = step["at_fault"]["u"]
-    assert 0 < len(lost) < BRISK.ranks and simulation.watcher.steps() == ()
-    simulation.join(lost, last_step=0)
+    assert step["at_fault"]["u"] == doomed and simulation.watcher.steps() == ()
+    simulation.join(doomed, last_step=0)
     drill.await_published(simulation, 0)
     assert_kept(simulation.history(), one_fault=False)

@@ -45,7 +45,7 @@ def test_paused_until_replaced_and_then_for(drill, seconds):
 
 
 def test_stuttering(drill):
-    """The pauses are below, near and above the 150 ms after which a rank leaves a silent helper."""
+    """The pauses are below, near and above the 150 ms after which a helper can be late."""
     victim = drill.site.in_role("assembler", "wide")
     for seconds in [0.05] * 20 + [0.14] * 10 + [0.4] * 4:
         with victim.paused():

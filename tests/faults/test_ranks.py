@@ -13,40 +13,45 @@ from faults.rig.drill import assert_kept
 from faults.rig.shim import Call, Shim
 from support.processes import wait_until
 
-WRITES_OF_A_SEND = 4  # At most: the offer, two chunks and the commit.
+# A rank, and how many of its writes pass before the blow. To a shared uplink a send takes about four. A
+# private one offers two copies, sends their parts, prepares and commits.
+POINTS = pytest.mark.parametrize("block, points", [(0, range(4)), (2, range(1, 15, 3))],
+                                 ids=["shared", "private"])
 
 
-def start_with_shimmed_rank(drill, load):
-    """Rank 0 has a process to itself."""
+def start_with_shimmed_rank(drill, load, block):
+    """That rank has a process to itself."""
     shim = Shim(drill.site.dir / "rank.rule")
     simulation = drill.simulation(load)
-    rank = simulation.spawn([0], shim.variables)
-    simulation.spawn(range(1, load.ranks))
+    rank = simulation.spawn([block], shim.variables)
+    simulation.spawn(set(range(load.ranks)) - {block})
     drill.start()
     drill.await_progress()
     return simulation, rank, shim
 
 
-def test_a_rank_pauses_at_each_point_of_a_send(make_drill):
+@POINTS
+def test_a_rank_pauses_at_each_point_of_a_send(make_drill, block, points):
     drill = make_drill()
-    _, rank, shim = start_with_shimmed_rank(drill, WIDE)
-    for writes in range(WRITES_OF_A_SEND):
+    _, rank, shim = start_with_shimmed_rank(drill, WIDE, block)
+    for writes in points:
         shim.set(Call.SEND, "", skipped=writes, signal=signal.SIGSTOP)
         shim.await_strike()
         time.sleep(1.3)
         rank.send_signal(signal.SIGCONT)
         drill.await_progress()
-    drill.finish(paused_ranks=[0])
+    drill.finish(paused_ranks=[block])
 
 
-def test_a_rank_dies_at_each_point_of_a_send_and_starts_over(make_drill):
+@POINTS
+def test_a_rank_dies_at_each_point_of_a_send_and_starts_over(make_drill, block, points):
     drill = make_drill()
-    simulation, rank, shim = start_with_shimmed_rank(drill, WIDE)
-    for writes in range(WRITES_OF_A_SEND):
+    simulation, rank, shim = start_with_shimmed_rank(drill, WIDE, block)
+    for writes in points:
         shim.set(Call.SEND, "", skipped=writes, signal=signal.SIGKILL)
         assert rank.wait(30) == -signal.SIGKILL
         shim.clear()
-        rank = simulation.join([0], shim.variables)
+        rank = simulation.join([block], shim.variables)
         drill.await_progress()
     [history] = drill.finish()
     assert any(attempt.outcome == UNANSWERED for attempt in history.attempts)

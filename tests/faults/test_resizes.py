@@ -54,7 +54,11 @@ def test_drainer_struck_while_it_drives_handovers(make_drill, earlier_writes, bl
     drill.finish()
 
 
-def test_drainer_killed_before_its_last_packs(drill):
+def test_drainer_killed_before_its_last_packs(make_drill):
+    """In a pool that was of three, it is sure to hold blocks of every run."""
+    drill = make_drill(3).start_usual_load()
+    drill.await_progress()
+    drill.site.grow(2)
     victim = drill.site.in_role("assembler", "lagging")
     victim.shim.set(Call.NAME, "/lagging/first/steps/", signal=signal.SIGKILL)
     victim.signal(signal.SIGTERM)

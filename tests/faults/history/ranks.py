@@ -5,6 +5,7 @@ It says "ready" once the run is open. Its input is then the time of the first bu
 
 import json
 import math
+import os
 import sys
 import threading
 import time
@@ -23,7 +24,7 @@ class Rank:
     def __init__(self, pool_file, load, block, record):
         self.load, self.block, self.record = load, block, record
         declared = tidepool.Field(shape=load.shape, dtype="float32", blocks=load.ranks, abs_error=BOUND)
-        pool = tidepool.connect(pool_file)
+        pool = tidepool.connect(pool_file, **load.way(block))
         self.run = pool.open(load.name, load.run, load.first_step, fields={FIELD: declared})
         self.saved = {}  # The variant of each step.
 
@@ -70,6 +71,7 @@ class Rank:
 
 def main(pool_file, load, blocks, record_file, last_step=math.inf):
     load = Load(**load)
+    os.environ.pop("LD_PRELOAD", None)  # A shim is for these ranks, and not for an uplink that they start.
     with open(record_file, "ab", buffering=0) as record, ThreadPoolExecutor(len(blocks)) as threads:
         ranks = list(threads.map(lambda block: Rank(pool_file, load, block, record), blocks))
         print("ready", flush=True)

@@ -7,6 +7,10 @@ import numpy as np
 
 FIELD = "u"
 BOUND = 1e-3
+# Rank n connects in the n-th of these ways, so every fault meets them all.
+WAYS = [{"encode": encode, "uplink": uplink} for encode, uplink in [
+    ("auto", "shared"), ("helper", "shared"), ("auto", "private"), ("helper", "private"), ("rank", "shared"),
+    ("rank", "private")]]
 
 
 @dataclass(frozen=True)
@@ -19,6 +23,10 @@ class Load:
     period_s: float
     run: str = "first"
     first_step: int = 0
+    only_shared: bool = False
+
+    def way(self, block):
+        return WAYS[block % len(WAYS)] | ({"uplink": "shared"} if self.only_shared else {})
 
     @property
     def shape(self):

@@ -81,7 +81,7 @@ class Site(LocalPool):
         return [self.members[member] for member in wait_until(ask, what="the ledger to have members")]
 
     def in_role(self, role, name):
-        """A helper that is this to the simulation. All of them hold data."""
+        """A helper that is this to the simulation. Under the usual load all of them hold data."""
         members = self.ledger_members(name)
         others = [helper for helper in self.running() if helper not in members]
         return {"assembler": members, "member": members[1:], "holder": others}[role][0]
