@@ -52,24 +52,29 @@ void Line::return_buffers() const {
 }
 
 std::shared_ptr<void> Line::watched_call() {
+  if (calls_.use_count() == 1) waits_since_ = loop_.now();
   if (!std::exchange(watching_, true)) scope_.spawn(watch());
   return calls_;
 }
 
-// It counts beats rather than time, so a rank that was itself held up does not blame the uplink.
+// How much longer the shared uplink may be silent.
+Duration Line::patience_left() const {
+  const Duration limit = is_first_link_ && !has_answered_ ? kIdleTime : kMostLate;  // It may be starting.
+  if (calls_.use_count() == 1 || !shared_rpc_->is_open(shared_link_)) return limit;
+  return limit - std::min(shared_rpc_->silence(shared_link_), loop_.now() - waits_since_);
+}
+
+// It looks twice, so a rank that was itself held up does not blame the uplink.
 Task<> Line::watch() {
-  int silent = 0;
-  do {
-    const Instant looked = loop_.now();
-    const LinkId link = shared_link_;
-    co_await sleep(loop_, kBeat);
-    const bool is_silent = shared_rpc_->is_open(link) && shared_rpc_->silence(link) >= loop_.now() - looked;
-    silent = is_silent ? silent + 1 : 0;
-    const bool may_be_starting = is_first_link_ && !has_answered_;
-    if (silent < (may_be_starting ? 2 : 1) * kSilentBeats || calls_.use_count() == 1) continue;
-    has_answered_ = false;
-    shared_rpc_->close(link);
-  } while (calls_.use_count() > 1);
+  for (Duration left = kMostLate - kLongestHold; left > 0ms;) {
+    co_await sleep(loop_, left);
+    if (patience_left() <= kLongestHold) co_await sleep(loop_, kLongestHold);
+    if (patience_left() <= 0ms) {
+      has_answered_ = false;
+      shared_rpc_->close(shared_link_);
+    }
+    left = calls_.use_count() == 1 ? 0ms : std::max(patience_left() - kLongestHold, kRetryPause);
+  }
   watching_ = false;
 }
 

@@ -59,6 +59,7 @@ class Line {
   End attach(const Declaration& run);
   void listen_to(Rpc& rpc);
   std::shared_ptr<void> watched_call();
+  [[nodiscard]] Duration patience_left() const;
   Task<> watch();
 
   Loop& loop_;
@@ -74,6 +75,7 @@ class Line {
   std::unique_ptr<Private> private_;
   std::shared_ptr<bool> calls_ =
       std::make_shared<bool>();  // Each that waits on the shared link holds a copy.
+  Instant waits_since_;
   bool watching_ = false;
   Scope scope_;
 };

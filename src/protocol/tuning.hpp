@@ -40,9 +40,8 @@ constexpr Duration kCommitBy = 1s;
 constexpr Duration kAnswerBy = 1900ms;
 constexpr Duration kStagedLasts = 2s;  // A commit does not ask whether the holders are still there.
 
-// A shared uplink's signs of life.
-constexpr Duration kBeat = 100ms;
-constexpr int kSilentBeats = 4;
+// A shared uplink's signs of life. A rank leaves it after kMostLate without one.
+constexpr Duration kBeat = 200ms;
 
 inline Duration pause_after(uint32_t failures) {
   return std::min<Duration>(kRetryPause * failures, kMostLate);

@@ -29,8 +29,10 @@ Result<> detach() {
 }
 
 Task<> stop_after_last_rank(EventLoop& loop, const Uplink& uplink) {
-  for (int idle = 0; idle < kSilentBeats; idle = uplink.has_ranks() ? 0 : idle + 1)
+  for (Instant used = loop.now(); loop.now() - used < kMostLate;) {
     co_await sleep(loop, kBeat);
+    if (uplink.has_ranks()) used = loop.now();
+  }
   loop.stop();
 }
 
