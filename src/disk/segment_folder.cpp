@@ -7,6 +7,28 @@ namespace tp::disk {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+// Smaller entries share pages, which the cache then reads once.
+constexpr uint64_t kLeastDirectBytes = uint64_t{64} << 10;
+
+// Past the page cache, which would cost a copy and fresh memory for bytes that are read once. Nothing if the
+// file system refuses, or the file is short.
+std::optional<Buffer> read_direct(const Descriptor& file, uint64_t offset, uint64_t size) {
+  if (size < kLeastDirectBytes || ::fcntl(file.number(), F_SETFL, O_DIRECT) != 0) return std::nullopt;
+  const uint64_t lead = offset % kPageBytes;
+  const uint64_t length = round_up(lead + size, kPageBytes);
+  const FreshBuffer fresh(length + kPageBytes);
+  const auto address = reinterpret_cast<uintptr_t>(fresh.bytes.data());
+  const size_t skip = round_up(address, kPageBytes) - address;
+  const ssize_t got = ::pread(file.number(), &fresh.bytes[skip], length, static_cast<off_t>(offset - lead));
+  if (got >= static_cast<ssize_t>(lead + size)) return fresh.buffer.slice(skip + lead, size);
+  ::fcntl(file.number(), F_SETFL, 0);
+  return std::nullopt;
+}
+
+}  // namespace
+
 Result<SegmentFolder> SegmentFolder::open(const fs::path& path) {
   std::error_code error;
   const fs::path absolute = fs::absolute(path, error);
@@ -45,7 +67,8 @@ Result<std::vector<FoundEntry>> SegmentFolder::recover(Salt segment) const {
 Result<Buffer> SegmentFolder::read(const Place& place) const {
   const SystemResult<Buffer> bytes =
       Descriptor::open(folder_->number(), segment_name(place.segment), O_RDONLY)
-          .and_then([&](const Descriptor& file) {
+          .and_then([&](const Descriptor& file) -> SystemResult<Buffer> {
+            if (auto direct = read_direct(file, place.offset, kEntryHeaderBytes + place.size)) return *direct;
             // Reading ahead could cache pages that a direct write is about to change.
             ::posix_fadvise(file.number(), 0, 0, POSIX_FADV_RANDOM);
             return read_range(file, place.offset, kEntryHeaderBytes + place.size);

@@ -10,6 +10,7 @@
 namespace tp::disk {
 
 constexpr size_t kEntryHeaderBytes = 32;  // Entries start at multiples of it.
+constexpr size_t kPageBytes = 4096;       // Groups of entries start at multiples of it.
 constexpr uint64_t kMaxEntryBytes = uint64_t{1} << 30;
 
 // A segment's random number. It seeds the checksums, so an entry's contents cannot pass for another entry.

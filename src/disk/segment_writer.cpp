@@ -8,7 +8,6 @@
 namespace tp::disk {
 namespace {
 
-constexpr size_t kPageBytes = 4096;
 constexpr size_t kStageBytes = size_t{2} << 20;
 // A sync that grows the file also waits for the file system's own journal. So a small group that grows it
 // writes zeros ahead, and the next ones overwrite those.
