@@ -31,7 +31,7 @@ bool Membership::in_effect() const {
 // Every write is conditional, so one that an earlier incarnation left in flight cannot undo a later one.
 Task<> Membership::maintain() {
   while (!leaving_) {
-    if (!node_.directory.loaded() || in_effect()) {
+    if (!node_.directory.loaded() || in_effect() || pool_is_foreign()) {
       co_await changed_;
       continue;
     }
@@ -42,12 +42,19 @@ Task<> Membership::maintain() {
       displaced_ = true;
       co_return;
     }
-    const HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified()};
+    const HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified(), kWireVersion};
     const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
     // The watch brings the outcome, or the entry that won instead.
     const Instant retry = node_.loop.now() + (outcome ? 10 : 1) * jittered(node_.loop, kRetryPause);
     while (node_.loop.now() < retry && modified() == entry.modified) co_await changed_.until(retry);
   }
+}
+
+// Its helpers would send this one work, and be refused.
+bool Membership::pool_is_foreign() const {
+  const Directory& directory = node_.directory;
+  const auto is_foreign = [&](const auto& item) { return directory.is_foreign(item.second); };
+  return !joined_ && directory.ring().empty() && std::ranges::any_of(directory.helpers(), is_foreign);
 }
 
 Revision Membership::modified() const {

@@ -19,6 +19,7 @@ class Membership {
 
  private:
   Task<> maintain();
+  [[nodiscard]] bool pool_is_foreign() const;
   [[nodiscard]] Revision modified() const;  // Of the entry under its id.
 
   Node& node_;

@@ -3,11 +3,11 @@
 
 #include "base/buffer.hpp"
 #include "env/network.hpp"
+#include "env/wire_version.hpp"
 #include "net/credentials.hpp"
 
 namespace tp::net {
 
-constexpr uint8_t kWireVersion = 2;
 constexpr size_t kMaxUserNameBytes = 255;
 
 class Handshake {

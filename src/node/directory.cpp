@@ -79,7 +79,7 @@ void Directory::apply_helper(const KvChange& change) {
   if (std::optional<HelperEntry> parsed = parse<HelperEntry>(change)) {
     const HelperEntry& entry = helpers_[id] = std::move(*parsed);
     by_incarnation_[entry.identity.incarnation] = &entry;
-    set_active(entry, state_of(entry) == HelperState::kActive);
+    take_in(entry);
   }
 }
 
@@ -90,7 +90,16 @@ void Directory::apply_lease(const KvChange& change) {
   } else {
     alive_.erase(incarnation);
   }
-  if (const HelperEntry* entry = helper(incarnation)) set_active(*entry, is_active(incarnation));
+  if (const HelperEntry* entry = helper(incarnation)) take_in(*entry);
+}
+
+void Directory::take_in(const HelperEntry& entry) {
+  set_active(entry, state_of(entry) == HelperState::kActive);
+  if (!is_foreign(entry)) return;
+  spdlog::error(
+      "helper '{}' at {} speaks wire version {} and this one version {}; stop it, and start it from the same "
+      "release as the others",
+      entry.identity.id, entry.identity.address, entry.wire_version, kWireVersion);
 }
 
 void Directory::set_active(const HelperEntry& entry, bool active) {
@@ -124,8 +133,12 @@ const HelperEntry* Directory::helper(Incarnation incarnation) const {
 }
 
 HelperState Directory::state_of(const HelperEntry& entry) const {
-  if (entry.state == HelperState::kLost || alive_.contains(entry.identity.incarnation)) return entry.state;
-  return HelperState::kSilent;
+  const bool is_heard = alive_.contains(entry.identity.incarnation) && entry.wire_version == kWireVersion;
+  return is_heard || entry.state == HelperState::kLost ? entry.state : HelperState::kSilent;
+}
+
+bool Directory::is_foreign(const HelperEntry& entry) const {
+  return entry.wire_version != kWireVersion && alive_.contains(entry.identity.incarnation);
 }
 
 bool Directory::is_active(Incarnation incarnation) const {

@@ -29,6 +29,8 @@ class Directory {
   [[nodiscard]] const HelperEntry* helper(const HelperId& id) const;
   [[nodiscard]] const HelperEntry* helper(Incarnation incarnation) const;
   [[nodiscard]] HelperState state_of(const HelperEntry& entry) const;
+  // True if it runs, but speaks another wire version. It counts as silent.
+  [[nodiscard]] bool is_foreign(const HelperEntry& entry) const;
   [[nodiscard]] bool is_active(Incarnation incarnation) const;
   // The active helpers, in an order that mixes failure domains and that every node derives alike.
   [[nodiscard]] const std::vector<const HelperEntry*>& ring() const { return ring_.helpers(); }
@@ -50,6 +52,7 @@ class Directory {
  private:
   void apply_helper(const KvChange& change);
   void apply_lease(const KvChange& change);
+  void take_in(const HelperEntry& entry);
   void set_active(const HelperEntry& entry, bool active);
   void apply_run(const KvChange& change);
 

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "env/kv.hpp"
+#include "env/wire_version.hpp"
 #include "format/layout.hpp"
 #include "protocol/admin.hpp"
 #include "protocol/names.hpp"
@@ -27,8 +28,9 @@ struct HelperEntry {
   HelperState state = HelperState::kActive;  // Never kSilent: that follows from the lease.
   int64_t pid = 0;
   std::string dir;
-  Revision modified = 0;  // Not stored: etcd's.
-  MSGPACK_DEFINE(identity, state, pid, dir)
+  Revision modified = 0;     // Not stored: etcd's.
+  uint8_t wire_version = 1;  // Version 0.1.0 stored none.
+  MSGPACK_DEFINE(identity, state, pid, dir, wire_version)
 };
 
 struct LedgerConfig {

@@ -5,7 +5,7 @@
 #include <unistd.h>
 
 #include "base/spawn.hpp"
-#include "net/handshake.hpp"
+#include "env/wire_version.hpp"
 #include "net/local_socket.hpp"
 
 namespace tp {
@@ -48,8 +48,8 @@ RankLinks::RankLinks(EventLoop& loop, Workers& workers, const std::filesystem::p
   if (!sharing) return;
   to_uplink_ = loop.client_network({"", pool.credentials.key});
   const std::string detail = serialize(std::tuple(::geteuid(), sharing->job, pool_file_path(path).string()));
-  const Address address = fmt::format("@tidepool-uplink-{}-{:.32}", net::kWireVersion,
-                                      derive_pool_id(pool.credentials.key, detail));
+  const Address address =
+      fmt::format("@tidepool-uplink-{}-{:.32}", kWireVersion, derive_pool_id(pool.credentials.key, detail));
   std::vector<std::string> command = sharing->command;
   command.push_back(path);
   shared_ = {to_uplink_.get(), address,

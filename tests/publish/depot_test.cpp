@@ -21,7 +21,8 @@ class Holding : public ::testing::Test {
   void introduce(Holder& other) {
     KvUpdate update{.reset = true, .revision = 1};
     for (const Identity& one : {first.node.self, other.node.self}) {
-      update.changes.push_back({keys::helper(one.id), serialize(HelperEntry{one})});
+      update.changes.push_back(
+          {keys::helper(one.id), serialize(HelperEntry{.identity = one, .wire_version = kWireVersion})});
       update.changes.push_back({keys::alive(one.incarnation), one.id});
     }
     first.node.directory.apply(update);

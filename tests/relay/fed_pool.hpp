@@ -53,7 +53,7 @@ class FedPool {
     Member& member = members.emplace_back(*this, its_etcd, self);
     fabric.listen(self.address, member.network);
     member.kv.hold(keys::alive(self.incarnation), self.id);
-    its_etcd.apply(replace(HelperEntry{self}));
+    its_etcd.apply(replace(HelperEntry{.identity = self, .wire_version = kWireVersion}));
     return member;
   }
 
