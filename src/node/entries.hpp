@@ -28,9 +28,10 @@ struct HelperEntry {
   HelperState state = HelperState::kActive;  // Never kSilent: that follows from the lease.
   int64_t pid = 0;
   std::string dir;
-  Revision modified = 0;     // Not stored: etcd's.
-  uint8_t wire_version = 1;  // Version 0.1.0 stored none.
-  MSGPACK_DEFINE(identity, state, pid, dir, wire_version)
+  Revision modified = 0;        // Not stored: etcd's.
+  uint8_t wire_version = 1;     // Version 0.1.0 stored none.
+  std::vector<Address> unused;  // It stored former addresses in this place.
+  MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version)
 };
 
 struct LedgerConfig {
