@@ -73,7 +73,7 @@ Task<Result<RunProgress>> WritersDesk::look(RunId id, Survey survey, bool in_sto
 Task<> WritersDesk::close_as_finished(RunId id) {
   if (!closing_.insert(id).second) co_return;
   const Buffers nothing;
-  const std::string mark = layout::run_folder(id) + "/finished";
+  const std::string mark = layout::finished(id);
   const Result<bool> marked = co_await node_.in_store(Lane::kControl, &Store::create, mark, nothing);
   if (marked) {
     const Inbox<Answer<NoReply>> closed(node_.loop);
