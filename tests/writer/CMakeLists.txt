@@ -1,4 +1,4 @@
-tidepool_test(writer tp_writer)
+tidepool_test(writer tp_writer tp_helper)
 
 # Ranks in the compiled languages. They need a pool, so test_unpublishable.py runs them.
 add_executable(careless_rank careless_rank.cpp)

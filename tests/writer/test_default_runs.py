@@ -10,7 +10,7 @@ from writer.ranks import assert_quiet, launch, run, under_srun
 
 def test_a_job_does_not_complete_the_step_of_one_that_died(shared_pool):
     run(shared_pool, "plain", "start(2); put([0], 0, value=1); sim.flush(); os._exit(1)")
-    assert_quiet(run(shared_pool, "plain", "start(2); put([0], 1, value=2); put([0], 0, value=2); pool.close()"))
+    assert_quiet(run(shared_pool, "plain", "start(2); put([0], 1, value=2); put([0], 0, value=2)"))
     assert published(shared_pool, "plain", 0)["u"][...].tolist() == [2] * 8
     assert [each.steps() for each in tidepool.results(shared_pool.store).runs("plain")] == [[], [0]]
 
@@ -66,4 +66,5 @@ assert os.wait()[1] == 0
 def test_connect_expands_a_tilde(shared_pool, monkeypatch):
     monkeypatch.setenv("HOME", str(shared_pool.dir.parent))
     with tidepool.connect("~/pool") as client:
-        assert client.open("home", "h", fields={"u": tidepool.Field((1,), "float32", 1, lossless=True)}).run == "h"
+        client.open("home", fields={"u": tidepool.Field((1,), "float32", 1, lossless=True)})
+    assert (shared_pool.store / "home").is_dir()

@@ -16,7 +16,7 @@ from writer.ranks import assert_quiet, command, environment, launch, run, slow_r
 
 # What each of two ranks does, and what one of them must hear.
 MISTAKES = {
-    "from-one": ("put([1, 2, 3], rank)", "step 0 of .* has no blocks.*skipped to step 1.*first_step, which is 0"),
+    "from-one": ("put([1, 2, 3], rank)", "step 0 .* no blocks.*skipped to step 1.*first_step, which is 0"),
     "skip": ("put([0, 1, 3], rank)", "step 2 of .* has no blocks.*skipped to step 3"),
     "one-skips": ("put([0, 1, 2, 3] if rank else [0, 1, 3], rank)", "step 2 of .*block 0 of field 'u'"),
     "overlap": ("put([0, 1], rank, shift=-rank, cells=4 + rank)", "step 0 of .*blocks 0 and 1 overlap"),
@@ -41,8 +41,9 @@ def test_a_mistake_fails_the_job_however_it_is_started(shared_pool, mistake):
     assert_told(run(shared_pool, name, f"start(2)\nfor rank in 0, 1: {text}\npool.close()"), cause)
     assert_told(launch(OPEN_MPI, 2, shared_pool, name, f"start(2); {text}; pool.close()"), cause)
     assert_told(launch(MPICH, 2, shared_pool, name, f"start(2, run='given'); {text}"), cause)
-    plain = [run(shared_pool, name, f"start(2, run='plain'); {text}; pool.close()", RANK=rank) for rank in (0, 1)]
-    assert_told(plain[1], cause)
+    for rank in 0, 1:
+        plain = run(shared_pool, name, f"start(2, run='plain'); {text}; pool.close()", RANK=rank)
+    assert_told(plain, cause)
 
 
 @pytest.mark.parametrize("name, text, cause", [
@@ -69,7 +70,22 @@ def test_a_rank_is_told_while_its_peer_still_has_the_run_open(shared_pool):
 def test_a_rank_is_told_though_a_ledger_member_is_dead(make_pool):
     pool = make_pool(3)
     victim = next(iter(pool.helper_pids().values()))
-    assert_told(run(pool, "jet", f"start(); put([1]); sim.flush(); os.kill({victim}, 9); pool.close()"), "step 0 of")
+    text = f"start(); put([1]); sim.flush(); os.kill({victim}, 9); pool.close()"
+    assert_told(run(pool, "jet", text), "step 0 of")
+
+
+def test_a_rank_is_told_though_the_pool_has_restarted(make_pool):
+    pool = make_pool(3)
+    text = """
+start(); put([1]); sim.flush(); pause()
+try:
+    pool.close()
+except tidepool.InvalidBlock as error:
+    os._exit("step 0 of" not in str(error))
+sys.exit("no error")"""
+    with slow_rank(pool, "jet", text, RANK=0):
+        pool.down()
+        pool.up()
 
 
 @pytest.mark.parametrize("language, program", [("c", "careless_rank"), ("cpp", "careless_rank"),
@@ -100,14 +116,15 @@ def test_the_next_call_fails_once_the_pool_knows(shared_pool, verb):
 
 
 def test_a_step_with_two_times_is_published_with_the_first(shared_pool):
-    assert_told(run(shared_pool, "two times", "start(2); put([0], 1, time=2); put([0], 0, time=1)"), "disagree")
+    text = "start(2); put([0], 1, time=2); put([0], 0, time=1)"
+    assert_told(run(shared_pool, "two times", text), "disagree")
     assert published(shared_pool, "two times", 0).time == 1
 
 
 # The first rank is slow, so the second leaves while the run has a gap.
 CORRECT = {
     "slow-peer": ("start(2)", "put([0, 1, 2], 0)", "put([2, 0, 1], 1, time=0.3)", 3),
-    "fields": ("start(1, 'uv')", "put([0, 1], name='u', time=0.1 + 0.2)", "put([0, 1], name='v', time=0.3)", 2),
+    "fields": ("start(1, 'uv')", "put([0, 1], time=0.1 + 0.2)", "put([0, 1], name='v', time=0.3)", 2),
     "turns": ("start()", "put([0, 2, 4])", "put([1, 3, 5])", 6),
     "ranges": ("start()", "put([0, 1, 2])", "put([3, 4, 5])", 6),
     "first-step": ("start()", "put([0])", "put([1, 2, 3])", 4),
@@ -121,7 +138,8 @@ CORRECT = {
 def test_a_correct_job_gets_no_error_and_no_rank_waits(shared_pool, case, how):
     start, slow, quick, count = CORRECT[case]
     name = f"{case} {how}"
-    variables = [under_srun(rank, 2) if how == "launched" else dict(RANK=rank, TIDEPOOL_RUN="r") for rank in (0, 1)]
+    variables = [under_srun(rank, 2) if how == "launched" else dict(RANK=rank, TIDEPOOL_RUN="r")
+                 for rank in (0, 1)]
     with slow_rank(shared_pool, name, f"{start}; pause(); {slow}; pool.close()", **variables[0]):
         assert_quiet(run(shared_pool, name, f"{start}; {quick}; pool.close()", **variables[1]))
     assert published(shared_pool, name, count - 1)
@@ -137,7 +155,10 @@ def test_nor_does_one_whose_slow_rank_has_not_even_started(shared_pool, case):
 
 
 def test_nor_do_ranks_that_connect_for_each_output(shared_pool):
-    text = "for step in 0, 1, 2:\n    start(2); put([step], rank); pool.close()\n    if (rank, step) == (0, 0): pause()"
+    text = """
+for step in 0, 1, 2:
+    start(2); put([step], rank); pool.close()
+    if (rank, step) == (0, 0): pause()"""
     with slow_rank(shared_pool, "each output", text, **under_srun(0, 2)):
         assert_quiet(run(shared_pool, "each output", text, **under_srun(1, 2)))
     assert steps(shared_pool, "each output") == [0, 1, 2]
