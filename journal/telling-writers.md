@@ -25,7 +25,7 @@ the time of the start was rejected, because machines on either side of any bound
 that is older than the launch, which needs the time of each declaration.
 
 A launch of one task counts as a plain process, because `srun --pty bash` gives every program of the shell one step number. `srun` itself
-was not at hand: its tests set the variables.
+was not run: the variables were checked against Slurm 22.05, and the tests set them.
 
 ## Knowing that a step will stay incomplete
 
