@@ -22,7 +22,8 @@ class FellowWatch {
   };
 
   Task<> watch();
-  void look();
+  void add_fellows_of(const RunEntry& run);
+  void look_at(const HelperEntry& helper, Fellow& fellow);
 
   Node& node_;
   std::function<void()> on_gone_;

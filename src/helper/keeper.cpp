@@ -21,7 +21,7 @@ constexpr Duration kSendingTime = 1s;  // A run counts as sending for this long 
 constexpr size_t kUrgentMoves = 32;
 constexpr size_t kOtherMoves = 4;
 constexpr size_t kUrgentStoreWork = 8;
-constexpr size_t kOtherStoreWork = 4;
+constexpr size_t kOtherStoreWork = 8;
 
 }  // namespace
 
