@@ -39,13 +39,14 @@ std::optional<Duty> Duties::of(const RunEntry& run) const {
 std::optional<Duty> Duties::as_member(const RunEntry& run, int64_t position) const {
   const Directory& directory = node_.directory;
   const std::shared_ptr<Member> member = members_.find(run.declaration.id, run.ledger.id);
-  if (!member || member->standing() != Standing::kIntact) return Duty{};
+  const Duration copying = kSealedWaitPerVote * static_cast<int64_t>(member ? member->acceptor().vote_count() : 0);
+  if (!member || member->standing() != Standing::kIntact)
+    return members_.recovered() ? std::optional(Duty{.delay = copying}) : std::nullopt;
   const bool cannot_stay = node_.draining || member->ailing();
   if (member->acceptor().sealed()) {
     // Most likely it is being parked, which takes as long as the store does.
     if (!idle_.is_wanted(*member) && !cannot_stay && !must_move(directory, run))
       return Duty{.delay = idle_time_ / 2 + position * kLongTurn, .sealed = true, .until_wanted = true};
-    const Duration copying = kSealedWaitPerVote * static_cast<int64_t>(member->acceptor().vote_count());
     return Duty{.delay = kSealedWait + copying + position * kTurn, .sealed = true};
   }
   if (cannot_stay) return Duty{.delay = position * kTurn / 4};

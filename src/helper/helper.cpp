@@ -44,7 +44,7 @@ class Helper::Parts {
   }
 
   [[nodiscard]] bool serving() const {
-    return members_.recovered() && node_.directory.is_active(node_.self.incarnation) && !node_.draining;
+    return node_.directory.is_active(node_.self.incarnation) && !node_.draining;
   }
 
   void drain(std::function<void()> done) {

@@ -74,7 +74,6 @@ void Keeper::review_all_soon() {
 Task<> Keeper::review_runs() {
   for (;;) {
     co_await review_;
-    if (!members_.recovered()) continue;
     std::erase_if(wished_until_, [now = node_.loop.now()](const auto& item) { return item.second <= now; });
     for (const RunId& id : std::exchange(to_review_, {})) review(id);
     if (std::exchange(review_all_, false)) {
@@ -115,9 +114,11 @@ std::optional<Duty> Keeper::duty(const RunEntry& run) const {
   return duties_.of(run);
 }
 
+// A second driver would only slow down one that is copying a large ledger.
 Instant Keeper::earliest_start(const RunEntry& run, const Duty& duty) const {
-  if (duty.kind != Kind::kPark) return {};
-  return members_.find(run.declaration.id, run.ledger.id)->asked_to_vote + duty.delay;
+  const std::shared_ptr<Member> member = members_.find(run.declaration.id, run.ledger.id);
+  if (!member) return {};
+  return (duty.kind == Kind::kPark ? member->asked_to_vote : member->copied) + duty.delay;
 }
 
 // Resuming has no queue: each is a sender's call, like the opening of a new run.

@@ -45,7 +45,7 @@ Task<> Members::retry_writes() {
 }
 
 Task<> Members::recover() {
-  constexpr size_t kReadsAtOnce = 256;  // Each is a round trip to the disk's thread.
+  constexpr size_t kReadsAtOnce = 16;  // Each is a round trip to the disk's thread.
   const std::vector<Journal::EntryId> entries = journal_.recovered();
   const auto recover_one = [&](size_t index) { return recover_entry(entries[index]); };
   co_await side_by_side(node_.loop, entries.size(), kReadsAtOnce, recover_one);
@@ -81,7 +81,8 @@ std::shared_ptr<Member> Members::find(const RunId& run, ConfigId config) const {
 }
 
 std::shared_ptr<Member> Members::addressed(const MemberRef& to) const {
-  return recovered_ && to.member == node_.self.id ? find(to.run, to.config) : nullptr;
+  std::shared_ptr<Member> member = to.member == node_.self.id ? find(to.run, to.config) : nullptr;
+  return member && (recovered_ || member->standing() == Standing::kIntact) ? member : nullptr;
 }
 
 VoteReply Members::with_news(VoteReply reply, const MemberRef& to) const {
@@ -110,24 +111,25 @@ void Members::on_accept(const Accept& request, const Caller& caller) {
 }
 
 void Members::on_read(const ReadLedger& request, const Caller& caller) {
-  if (!recovered_ || request.to.member != node_.self.id) {
+  const auto member = addressed(request.to);
+  if (!member && (!recovered_ || request.to.member != node_.self.id)) {
     return caller.refuse(
         {Code::kUnavailable, fmt::format("helper {} is not serving here", request.to.member)});
   }
-  const auto member = addressed(request.to);
   if (!member) return caller.reply(LedgerState{.standing = Standing::kWiped});
   if (!request.seal)
     return caller.reply(request.only ? member->state(*request.only) : member->state(request.most_steps));
   member->seal();
   LedgerState state = member->state(0);
   state.votes = member->acceptor().votes(*request.seal);
+  note_copying(member->run(), state.votes.size());
   caller.reply(state);
   notify(member->run());
 }
 
 Result<> Members::check_target(Incarnation to) const {
   if (to != node_.self.incarnation) return fail(Code::kUnavailable, "the helper has restarted");
-  if (!recovered_ || node_.draining) return fail(Code::kUnavailable, "the helper is starting or draining");
+  if (node_.draining) return fail(Code::kUnavailable, "the helper is draining");
   return {};
 }
 
@@ -147,10 +149,18 @@ void Members::on_install(const Install& request, const Caller& caller) {
                   [this, part = request.ledger, caller](const Result<Journal::EntryId>& entry) {
                     if (!entry) return caller.refuse(entry.error());
                     add(part, Standing::kIntact).load(part, *entry);
+                    note_copying(part.run, part.votes.size());
                     caller.reply(NoReply{});
                     drop_superseded(part.run);
                     notify(part.run);
                   });
+}
+
+void Members::note_copying(const RunId& run, size_t votes) {
+  constexpr size_t kLargePage = 1024;
+  const RunRef entry = node_.directory.run(run);
+  if (!entry || votes < kLargePage) return;
+  if (const auto member = find(run, entry->ledger.id)) member->copied = node_.loop.now();
 }
 
 bool Members::is_superseded(const Member& member) const {
@@ -161,7 +171,6 @@ bool Members::is_superseded(const Member& member) const {
 }
 
 void Members::drop_superseded(const std::optional<RunId>& only) {
-  if (!recovered_) return;
   auto it = only ? members_.lower_bound({*only, ConfigId{}}) : members_.begin();
   while (it != members_.end() && (!only || it->first.first == *only)) {
     const bool superseded = is_superseded(*it->second);

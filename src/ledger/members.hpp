@@ -10,7 +10,8 @@ class Members {
  public:
   Members(Node& node, Journal& journal);
 
-  // Until then it answers no seal, since it could not tell a restarted ledger from a wiped one.
+  // Until then it answers only for ledgers that it has been given since it started, since it could not tell a
+  // restarted one from a wiped one.
   [[nodiscard]] bool recovered() const { return recovered_; }
   // Null if it has no copy in that configuration.
   [[nodiscard]] std::shared_ptr<Member> find(const RunId& run, ConfigId config) const;
@@ -30,6 +31,7 @@ class Members {
   void on_read(const ReadLedger& request, const Caller& caller);
   void on_probe(const Probe& request, const Caller& caller);
   void on_install(const Install& request, const Caller& caller);
+  void note_copying(const RunId& run, size_t votes);
   [[nodiscard]] bool is_superseded(const Member& member) const;
   void drop_superseded(const std::optional<RunId>& only = {});
   void notify(const RunId& run) const;
