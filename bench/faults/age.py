@@ -1,4 +1,4 @@
-"""What finished and abandoned runs cost a pool when a helper is killed and restarted: see docs/promises.md."""
+"""What finished and abandoned runs cost when a helper is killed and restarted: see docs/promises.md."""
 
 import argparse
 import json
@@ -24,7 +24,7 @@ import tidepool  # noqa: E402
 from harness.load import running_generator  # noqa: E402
 from harness.service import RunFailed, Service, running_service  # noqa: E402
 
-MOST_ADDED_STALL_S = 1
+MOST_STALL_S = 1
 MOST_ADDED_START_S = 2
 WATCH_S = 8  # After the kill: its lease ends meanwhile. The helper is then restarted.
 LONGEST_AGEING_S = 900
@@ -56,16 +56,16 @@ def finish_runs(pool_file: Path, numbers: range) -> None:
 
 def abandon_runs(service: Service, options: argparse.Namespace) -> None:
     """One rank of each never sends, and the job is killed once the others have."""
-    workload = {"prefix": "abandoned", "simulations": options.abandoned, "ranks": options.blocks, "block": "2x2x2",
-                "steps": options.steps, "period": 0, "stragglers": 1, "straggler_delay": 86400,
-                "processes": 2 * options.abandoned}
+    workload = {"prefix": "abandoned", "simulations": options.abandoned, "ranks": options.blocks,
+                "block": "2x2x2", "steps": options.steps, "period": 0, "stragglers": 1,
+                "straggler_delay": 86400, "processes": 2 * options.abandoned}
     record = service.folder.parent / "record.tsv"
     with running_generator(service, record, workload) as generator:
         began, size = generator.start_time(), -1
         while size != (size := record.stat().st_size):
             time.sleep(5)
         saved = sum("saved" in line for line in generator.lines("attempt"))
-    print(f"{saved} blocks of {options.abandoned} runs abandoned after {time.time() - began:.0f} s", flush=True)
+    print(f"{saved} blocks abandoned after {time.time() - began:.0f} s", flush=True)
     if saved < options.abandoned * options.steps * (options.blocks - 1):
         raise RunFailed("the runs to be abandoned stopped early")
 
@@ -78,7 +78,9 @@ def send_steps(pool_file: Path, name: str, opened: Event, stop: Event) -> tuple[
         opened.set()
         while not stop.wait(0.02):
             began = time.monotonic()
-            while (outcome := run.send(step, "rho", block=0, start=(0, 0, 0), data=CELL)) != tidepool.Outcome.SAVED:
+            outcome = None
+            while outcome != tidepool.Outcome.SAVED:
+                outcome = run.send(step, "rho", block=0, start=(0, 0, 0), data=CELL)
                 in_doubt += outcome == tidepool.Outcome.IN_DOUBT
             worst = max(worst, time.monotonic() - began)
             step += 1
@@ -102,7 +104,8 @@ def run_trial(service: Service, case: str, number: int) -> Trial:
             ledgers = {run["name"]: run["ledger"] for run in status["simulations"]}
             heavy = [member for run, members in ledgers.items() if "abandoned" in run for member in members]
             victim = max(ledgers[name], key=heavy.count)
-            os.kill(next(helper["pid"] for helper in status["helpers"] if helper["id"] == victim), signal.SIGKILL)
+            pids = {helper["id"]: helper["pid"] for helper in status["helpers"]}
+            os.kill(pids[victim], signal.SIGKILL)
             time.sleep(WATCH_S)
             began = time.monotonic()
             service.run("up", "--helpers", len(status["helpers"]))
@@ -150,16 +153,16 @@ def run_trials(service: Service, options: argparse.Namespace) -> list[Trial]:
 
 
 def report(trials: list[Trial]) -> bool:
-    """Prints a table. True if every trial met both targets, against the best of the empty pool."""
+    """Prints a table. True if every trial met both targets."""
     print("| Pool | Runs in etcd | Worst stall | Slowest start | IN_DOUBT | Load |\n|---|--:|--:|--:|--:|--:|")
     for case in dict.fromkeys(trial.case for trial in trials):
         own = [trial for trial in trials if trial.case == case]
         print(f"| {case} | {max(t.runs_in_etcd for t in own)} | {max(t.worst_stall_s for t in own):.2f} s "
               f"| {max(t.start_s for t in own):.2f} s | {sum(t.in_doubt for t in own)} "
               f"| {max(t.load_average for t in own):.0f} |")
-    empty_start_s = min(trial.start_s for trial in trials if trial.case == "empty")
-    return all(trial.worst_stall_s < MOST_ADDED_STALL_S and trial.start_s < empty_start_s + MOST_ADDED_START_S
-               and trial.in_doubt == 0 for trial in trials)
+    most_start_s = MOST_ADDED_START_S + min(trial.start_s for trial in trials if trial.case == "empty")
+    return all(trial.worst_stall_s < MOST_STALL_S and trial.start_s < most_start_s and trial.in_doubt == 0
+               for trial in trials)
 
 
 def main() -> int:

@@ -39,7 +39,8 @@ std::optional<Duty> Duties::of(const RunEntry& run) const {
 std::optional<Duty> Duties::as_member(const RunEntry& run, int64_t position) const {
   const Directory& directory = node_.directory;
   const std::shared_ptr<Member> member = members_.find(run.declaration.id, run.ledger.id);
-  const Duration copying = kSealedWaitPerVote * static_cast<int64_t>(member ? member->acceptor().vote_count() : 0);
+  const Duration copying =
+      kSealedWaitPerVote * static_cast<int64_t>(member ? member->acceptor().vote_count() : 0);
   if (!member || member->standing() != Standing::kIntact)
     return members_.recovered() ? std::optional(Duty{.delay = copying}) : std::nullopt;
   const bool cannot_stay = node_.draining || member->ailing();

@@ -37,7 +37,8 @@ void FellowWatch::add_fellows_of(const RunEntry& run) {
 // A fellow stays one until it leaves the pool. Its link is there anyway, and so no look depends on the runs.
 Task<> FellowWatch::watch() {
   for (;;) {
-    std::erase_if(fellows_, [this](const auto& item) { return node_.directory.helper(item.first) == nullptr; });
+    std::erase_if(fellows_,
+                  [this](const auto& item) { return node_.directory.helper(item.first) == nullptr; });
     for (auto& [incarnation, fellow] : fellows_) look_at(*node_.directory.helper(incarnation), fellow);
     if (fellows_.empty()) co_await directory_changed_;
     co_await sleep(node_.loop, kLookInterval);

@@ -35,7 +35,7 @@ class Member : public std::enable_shared_from_this<Member> {
   [[nodiscard]] bool ailing() const { return ailing_; }
 
   Instant asked_to_vote;                  // When a proposer last called, or a sender showed life.
-  Instant copied;  // When a driver last got on with a large handover.
+  Instant copied;                         // When a driver last got on with a large handover.
   std::optional<LedgerConfig> successor;  // If the driver of its handover has named one.
 
   // The publisher's part. It hears of each synced vote, and of each advance, by the step concerned.

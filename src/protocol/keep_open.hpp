@@ -11,7 +11,7 @@ constexpr Duration kKeepOpenPeriod = 15s;  // On average.
 
 // To any helper.
 struct KeepOpen {
-  static constexpr uint16_t kType = 82;
+  static constexpr uint16_t kType = 85;
   using Reply = NoReply;
   static constexpr size_t kMostRuns = 1024;
   std::vector<RunId> runs;

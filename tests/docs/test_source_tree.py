@@ -20,3 +20,8 @@ def test_a_module_includes_only_those_after_it():
               for used in re.findall(r'^#include "(\w+)/', file.read_text(), re.MULTILINE)
               if used in MODULES[:place]]
     assert not upward
+
+
+def test_no_two_messages_have_one_type():
+    types = re.findall(r"kType = (\d+);", "".join(file.read_text() for file in SOURCES.rglob("*.hpp")))
+    assert types and not {number for number in types if types.count(number) > 1}
