@@ -18,6 +18,7 @@ enum class FileKind : uint8_t {
   kClaim = 9,
   kSuccessor = 10,
   kLeftRun = 11,
+  kStripe = 12,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

@@ -60,24 +60,33 @@ Buffers encode_record(const Record& record) {
   return pieces;
 }
 
-Result<Record> decode_record(const Buffer& bytes) {
-  auto head = unwrap<Head>(FileKind::kRecord, bytes.span());
+Result<Record> decode_record_head(ByteSpan bytes) {
+  auto head = unwrap<Head>(FileKind::kRecord, bytes);
   if (!head) return fail(head.error());
-  if (auto checked = check_header(head->header); !checked) return fail(checked.error());
-  const size_t head_size = *envelope_size(FileKind::kRecord, bytes.span());
-  const Buffer body = bytes.slice(head_size, bytes.size() - head_size);
-  if (body.size() != head->header.body_size()) {
+  return check_header(head->header).map([&] {
+    return Record{std::move(head->run), std::move(head->header), {}};
+  });
+}
+
+Result<> check_body(const RecordHeader& header, ByteSpan body) {
+  if (body.size() != header.body_size())
     return fail(Code::kCorrupt, "a record's body has {} bytes instead of {}", body.size(),
-                head->header.body_size());
-  }
+                header.body_size());
   size_t offset = 0;
-  for (const StoredChunk& chunk : head->header.chunks) {
-    if (checksum(body.span().subspan(offset, chunk.size)) != chunk.checksum) {
+  for (const StoredChunk& chunk : header.chunks) {
+    if (checksum(body.subspan(offset, chunk.size)) != chunk.checksum)
       return fail(Code::kCorrupt, "a record is damaged: a chunk's checksum is wrong");
-    }
     offset += chunk.size;
   }
-  return Record{std::move(head->run), std::move(head->header), {body}};
+  return {};
+}
+
+Result<Record> decode_record(const Buffer& bytes) {
+  Result<Record> record = decode_record_head(bytes.span());
+  if (!record) return record;
+  const size_t head_size = *envelope_size(FileKind::kRecord, bytes.span());
+  record->body = {bytes.slice(head_size, bytes.size() - head_size)};
+  return check_body(record->header, record->body.front().span()).map([&] { return std::move(*record); });
 }
 
 }  // namespace tp

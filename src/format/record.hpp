@@ -57,6 +57,10 @@ Result<> check_declared(const Declaration& declaration, const RecordHeader& head
 
 // A record as a helper's journal holds it. The body is not copied.
 Buffers encode_record(const Record& record);
+// What precedes the body, as a record with none. The header is checked.
+Result<Record> decode_record_head(ByteSpan bytes);
+// kCorrupt unless `body` has the header's size and checksums.
+Result<> check_body(const RecordHeader& header, ByteSpan body);
 // Checks the header and every chunk's checksum. kCorrupt otherwise. The body is a slice of `bytes`.
 Result<Record> decode_record(const Buffer& bytes);
 

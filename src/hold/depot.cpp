@@ -5,21 +5,36 @@ namespace tp {
 Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes, DepotHooks hooks)
     : node_(node),
       holdings_(node, journal, disk_bytes, cache_bytes),
-      write_back_(node, holdings_, std::move(hooks)),
+      stripes_(node, journal),
+      write_back_(node, holdings_, stripes_, std::move(hooks)),
       watch_(node, holdings_, write_back_) {}
 
-void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done) {
+std::function<void(Result<>)> Depot::admit(std::function<void(Result<>)> done) {
   const auto refusal = [](const char* why) {
     return Result<>(fail(Code::kUnavailable, "the helper {}", why));
   };
   if (node_.draining || holdings_.disk_full()) {
     const Result<> refused = refusal(node_.draining ? "is draining" : "has no staging space left");
-    return node_.loop.post([refused, done = std::move(done)] { done(refused); });
+    node_.loop.post([refused, done = std::move(done)] { done(refused); });
+    return nullptr;
   }
-  watch_.await_placing(
-      holdings_.add(std::move(records), [this, refusal, done = std::move(done)](const Result<>& synced) {
-        done(node_.draining ? refusal("is draining") : synced);
-      }));
+  return [this, refusal, done = std::move(done)](const Result<>& synced) {
+    done(node_.draining ? refusal("is draining") : synced);
+  };
+}
+
+void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done) {
+  auto on_synced = admit(std::move(done));
+  if (!on_synced) return;
+  watch_.await_placing(holdings_.add(std::move(records), std::move(on_synced)));
+  if (holdings_.crowded()) write_back_.wake();
+}
+
+void Depot::hold(const Stripe& stripe, std::function<void(Result<>)> done) {
+  auto on_synced = admit(std::move(done));
+  if (!on_synced) return;
+  node_.count("stripes_held");
+  stripes_.add(stripe, std::move(on_synced));
   if (holdings_.crowded()) write_back_.wake();
 }
 

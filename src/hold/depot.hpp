@@ -13,6 +13,8 @@ class Depot {
   // error. One that is held already counts once it is synced. A helper that drains, or whose disk is full,
   // takes none.
   void hold(std::vector<Record> records, std::function<void(Result<>)> done);
+  // The same for a stripe's parity.
+  void hold(const Stripe& stripe, std::function<void(Result<>)> done);
   // The sender's word on who has synced these records; the first packs. It may come twice, be wrong or never
   // come, so it decides only who writes them first. The caller checks that the sender may write to the run.
   void placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders);
@@ -24,13 +26,17 @@ class Depot {
   // What keeps a draining helper from leaving, or null.
   [[nodiscard]] const char* drain_obstacle() const;
 
-  [[nodiscard]] uint64_t held_bytes() const { return holdings_.held_bytes(); }
+  [[nodiscard]] uint64_t held_bytes() const { return holdings_.held_bytes() + stripes_.held_bytes(); }
   [[nodiscard]] uint64_t cached_bytes() const { return holdings_.cached_bytes(); }
   [[nodiscard]] bool store_failing() const { return write_back_.store_failing(); }
 
  private:
+  // Empty if it has refused. Otherwise what to call once the bytes are synced.
+  std::function<void(Result<>)> admit(std::function<void(Result<>)> done);
+
   Node& node_;
   Holdings holdings_;
+  Stripes stripes_;
   WriteBack write_back_;
   PartnerWatch watch_;
 };

@@ -16,10 +16,11 @@ void Held::add_partners(const Holders& others) {
 
 std::pair<HeldRef, bool> Holdings::emplace(const Record& record) {
   const StepName step{record.run, record.header.step};
-  const RecordKey key{record.header.slot, record.header.digest};
-  HeldRef& held = batches_[step][key];
+  const RecordVersion version = version_of(record.header);
+  HeldRef& held = batches_[step][version];
   if (held) return {held, false};
-  held = std::make_shared<Held>(Held{step, key, record.header.body_size() + kHeaderBytes, node_.loop.now()});
+  held =
+      std::make_shared<Held>(Held{step, version, record.header.body_size() + kHeaderBytes, node_.loop.now()});
   held_bytes_ += held->size;
   return {held, true};
 }
@@ -110,14 +111,18 @@ void Holdings::drop(const HeldRef& held) {
   if (held->entry) journal_.release(*std::exchange(held->entry, std::nullopt));
   held_bytes_ -= held->size;
   const auto batch = batches_.find(held->step);
-  batch->second.erase(held->key);
+  batch->second.erase(held->version);
   if (batch->second.empty()) batches_.erase(batch);
 }
 
-Task<> Holdings::recover(std::function<void(const HeldRef&)> found) {
+Task<> Holdings::recover(Stripes& stripes, std::function<void(const HeldRef&)> found) {
   const std::vector<Journal::EntryId> entries = journal_.recovered();
   for (const Journal::EntryId entry : entries) {
     const Result<Buffer> bytes = co_await read_entry(node_.loop, journal_, entry);
+    if (bytes && is_stripe(bytes->span())) {
+      stripes.recover(entry, *bytes);
+      continue;
+    }
     const Result<Record> record = bytes.and_then(decode_record);
     if (!record) {
       spdlog::error("skipping a damaged record: {}", record.error().message);
@@ -148,12 +153,20 @@ std::vector<HeldRef> Holdings::of(const StepName& step) const {
   return records;
 }
 
+HeldRef Holdings::find(const StepName& step, const RecordVersion& version) const {
+  for (const HeldRef& held : find(step, {&version.key, 1})) {
+    if (held->version == version) return held;
+  }
+  return nullptr;
+}
+
 std::vector<HeldRef> Holdings::find(const StepName& step, std::span<const RecordKey> keys) const {
   std::vector<HeldRef> records;
   const auto batch = batches_.find(step);
   if (batch == batches_.end()) return records;
   for (const RecordKey& key : keys) {
-    if (const auto held = batch->second.find(key); held != batch->second.end())
+    for (auto held = batch->second.lower_bound({key, 0});
+         held != batch->second.end() && held->first.key == key; ++held)
       records.push_back(held->second);
   }
   return records;

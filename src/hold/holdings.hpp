@@ -4,6 +4,7 @@
 
 #include "env/journal.hpp"
 #include "format/record.hpp"
+#include "hold/stripes.hpp"
 #include "node/node.hpp"
 
 namespace tp {
@@ -18,7 +19,7 @@ struct Held {
     kGone,
   };
   StepName step;
-  RecordKey key;
+  RecordVersion version;
   uint64_t size = 0;
   Instant since;
   Role role = Role::kUnplaced;
@@ -46,7 +47,7 @@ struct Loaded {
 
 class Holdings {
  public:
-  using Batch = std::map<RecordKey, HeldRef>;
+  using Batch = std::map<RecordVersion, HeldRef>;
 
   Holdings(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes)
       : node_(node), journal_(journal), disk_limit_(disk_bytes), cache_limit_(cache_bytes) {}
@@ -61,13 +62,15 @@ class Holdings {
   // Only if the record is durable elsewhere, its step is published, or nobody was told that it is synced.
   void drop(const HeldRef& held);
   // Reads the journal back, and hands each record to `found`.
-  Task<> recover(std::function<void(const HeldRef&)> found);
+  Task<> recover(Stripes& stripes, std::function<void(const HeldRef&)> found);
 
   [[nodiscard]] bool recovered() const { return recovered_; }
   [[nodiscard]] const std::map<StepName, Batch>& batches() const { return batches_; }
   [[nodiscard]] std::vector<StepName> steps() const;
   [[nodiscard]] std::vector<HeldRef> of(const StepName& step) const;
-  // Those that it holds.
+  // Null unless it holds it.
+  [[nodiscard]] HeldRef find(const StepName& step, const RecordVersion& version) const;
+  // Those that it holds, in every version.
   [[nodiscard]] std::vector<HeldRef> find(const StepName& step, std::span<const RecordKey> keys) const;
   [[nodiscard]] bool crowded() const { return disk_bytes() > disk_limit_ / 2; }
   // The margin is for the last records that it takes.

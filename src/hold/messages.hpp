@@ -2,17 +2,31 @@
 #pragma once
 
 #include "async/rpc.hpp"
+#include "format/record.hpp"
 #include "protocol/admin.hpp"
 #include "protocol/names.hpp"
 
 namespace tp {
 
+// Names a record's very bytes. One block can be encoded in several ways, and a stripe needs the one that its
+// parity was made of.
+struct RecordVersion {
+  RecordKey key;
+  uint64_t bytes = 0;  // A hash of its chunks' sizes and checksums.
+  auto operator<=>(const RecordVersion&) const = default;
+  MSGPACK_DEFINE(key, bytes)
+};
+
+inline RecordVersion version_of(const RecordHeader& header) {
+  return {{header.slot, header.digest}, checksum(bytes_of(serialize(header.chunks)))};
+}
+
 // These records are durable in the store, or their step is published.
 struct Stored {
   static constexpr uint16_t kType = 49;
   StepName step;
-  std::vector<RecordKey> keys;
-  MSGPACK_DEFINE(step, keys)
+  std::vector<RecordVersion> records;
+  MSGPACK_DEFINE(step, records)
 };
 
 // The reply has those of the steps that the helper still means to pack, if its writes to the store succeed.

@@ -35,9 +35,10 @@ Result<> put_pack(Store& store, const StepName& step, const std::string& name,
 
 }  // namespace
 
-WriteBack::WriteBack(Node& node, Holdings& holdings, DepotHooks hooks)
+WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, DepotHooks hooks)
     : node_(node),
       holdings_(holdings),
+      stripes_(stripes),
       hooks_(std::move(hooks)),
       room_(node, holdings),
       work_(node.loop),
@@ -46,7 +47,7 @@ WriteBack::WriteBack(Node& node, Holdings& holdings, DepotHooks hooks)
   node_.serve(this, &WriteBack::on_stored);
   node_.serve(this, &WriteBack::on_still_packing);
   for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer(i == 0));
-  scope_.spawn(holdings_.recover([this](const HeldRef& held) {
+  scope_.spawn(holdings_.recover(stripes_, [this](const HeldRef& held) {
     take(held->step, {&held, 1}, kRecoveryWait);
     Pending& pending = pending_[held->step];
     pending.whole = pending.urgent = true;
@@ -223,9 +224,9 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
 
 // Drops records that are durable in the store or published, and tells their other holders.
 void WriteBack::release(const StepName& step, std::span<const HeldRef> records) {
-  std::map<Incarnation, std::vector<RecordKey>> notices;
+  std::map<Incarnation, std::vector<RecordVersion>> notices;
   for (const HeldRef& held : records) {
-    for (const Incarnation partner : held->partners) notices[partner].push_back(held->key);
+    for (const Incarnation partner : held->partners) notices[partner].push_back(held->version);
     holdings_.drop(held);
   }
   for (auto& [partner, keys] : notices) {
@@ -235,8 +236,10 @@ void WriteBack::release(const StepName& step, std::span<const HeldRef> records) 
 }
 
 void WriteBack::on_stored(const Stored& notice, const Caller& /*caller*/) {
-  for (const HeldRef& held : holdings_.find(notice.step, notice.keys)) {
-    if (held->owes_tidying) continue;
+  stripes_.note_safe(notice.step, notice.records);
+  for (const RecordVersion& version : notice.records) {
+    const HeldRef held = holdings_.find(notice.step, version);
+    if (!held || held->owes_tidying) continue;
     held->stored = true;
     holdings_.drop(held);
   }
@@ -260,7 +263,7 @@ void WriteBack::on_flush(const Flush& request, const Caller& caller) {
   if (!holdings_.recovered()) return caller.refuse({Code::kUnavailable, "the helper is reading its disk"});
   std::vector<HeldRef> awaited;
   for (const HeldRef& held : holdings_.of(request.step)) {
-    const bool wanted = held->entry && std::ranges::binary_search(request.slots, held->key.slot);
+    const bool wanted = held->entry && std::ranges::binary_search(request.slots, held->version.key.slot);
     if (wanted && held->role == Held::Role::kBackup) node_.count("backup_flushed_on_request");
     if (wanted || held->role == Held::Role::kPacker) awaited.push_back(held);
   }

@@ -14,7 +14,7 @@ namespace tp {
 
 class WriteBack {
  public:
-  WriteBack(Node& node, Holdings& holdings, DepotHooks hooks);
+  WriteBack(Node& node, Holdings& holdings, Stripes& stripes, DepotHooks hooks);
 
   // Makes this helper the packer of those that are synced. They wait for more for at most `longest`.
   void take(const StepName& step, std::span<const HeldRef> records, Duration longest = kLongestWait);
@@ -57,6 +57,7 @@ class WriteBack {
 
   Node& node_;
   Holdings& holdings_;
+  Stripes& stripes_;
   DepotHooks hooks_;
   StoreRoom room_;
   std::map<StepName, Pending> pending_;

@@ -20,13 +20,17 @@ Receipt Seals::receipt(const StepName& step, const RecordKey& key, Incarnation h
   return {holder, disk, seal(OfferPiece::kType, step, key, holder, disk)};
 }
 
+bool Seals::is_genuine(const StepName& step, const RecordKey& key, const Receipt& shown) const {
+  return shown.seal == receipt(step, key, shown.holder, shown.disk).seal;
+}
+
 std::optional<Holders> Seals::holders_of(const StepName& step, const RecordKey& key,
                                          const Receipts& receipts) const {
   if (receipts.size() > kMaxHolders) return std::nullopt;
   Holders holders;
   std::set<uint64_t> disks;
   for (const Receipt& shown : receipts) {
-    if (shown.seal != receipt(step, key, shown.holder, shown.disk).seal) return std::nullopt;
+    if (!is_genuine(step, key, shown)) return std::nullopt;
     holders.push_back(shown.holder);
     disks.insert(shown.disk);
   }

@@ -16,6 +16,7 @@ class Seals {
 
   [[nodiscard]] Receipt receipt(const StepName& step, const RecordKey& key, Incarnation holder,
                                 uint64_t disk) const;
+  [[nodiscard]] bool is_genuine(const StepName& step, const RecordKey& key, const Receipt& shown) const;
   // Nothing unless the receipts are all genuine, and from enough disks.
   [[nodiscard]] std::optional<Holders> holders_of(const StepName& step, const RecordKey& key,
                                                   const Receipts& receipts) const;

@@ -99,7 +99,12 @@ struct OfferPiece {
   bool counts = false;            // In the run's traffic, as one copy of each block does.
   bool from_helper = false;       // Its records are checked, and the sender's own credit may depend on them.
   Holdup holdup;
-  MSGPACK_DEFINE(piece, step, records, raw, waited_ms, counts, from_helper, holdup)
+  // Makes the piece a stripe's parity. These are the receipts of its records' holders, which were sent the
+  // very bytes that it is made of. `records` then has the size of each one's envelope, and last the parity's.
+  // The answer has a receipt for each record; the stripe is taken or refused as a whole.
+  std::vector<Receipt> stripe;
+  uint64_t parity_checksum = 0;
+  MSGPACK_DEFINE(piece, step, records, raw, waited_ms, counts, from_helper, holdup, stripe, parity_checksum)
 };
 
 // On the bulk link. The payload is the piece's next bytes.

@@ -42,6 +42,8 @@ Result<Arrival> Arrival::begin(std::shared_ptr<const Declaration> run, OfferPiec
     return fail(Code::kInvalid, "a piece has either records or raw blocks");
   if (offer.records.size() + offer.raw.size() > kMaxBatchBlocks)
     return fail(Code::kInvalid, "a piece has at most {} blocks", kMaxBatchBlocks);
+  if (!offer.stripe.empty() && offer.records.size() != offer.stripe.size() + 1)
+    return fail(Code::kInvalid, "a stripe has an envelope for each receipt, and then its parity");
   uint64_t size = 0;
   for (const uint64_t record : offer.records) size += std::min(record, kMaxPieceBytes + 1);
   for (const RawBlock& block : offer.raw) {
@@ -57,6 +59,7 @@ Result<Arrival> Arrival::begin(std::shared_ptr<const Declaration> run, OfferPiec
 void Arrival::add(Buffer bytes) {
   received_ += bytes.size();
   if (!bytes.empty()) unused_.push_back(std::move(bytes));
+  if (!offer_.stripe.empty()) return;
   while (records_.size() < offer_.raw.size() && finish_raw_block()) builder_.reset();
   while (records_.size() < offer_.records.size() && finish_record()) {
   }
@@ -81,16 +84,34 @@ bool Arrival::finish_record() {
   return bytes.has_value();
 }
 
-Result<Record> Arrival::check(const Buffer& bytes) const {
-  Result<Record> record = decode_record(bytes);
+Result<> Arrival::check_head(const Result<Record>& record) const {
   if (!record) return fail(Code::kUnavailable, "{}", record.error().message);
   if (StepName{record->run, record->header.step} != offer_.step)
     return fail(Code::kInvalid, "a record is not of its piece's step");
-  if (!run_) return record;
-  return check_declared(*run_, record->header)
-      .and_then([&] { return check_bound(*run_, record->header); })
-      .and_then([&] { return check_chunks(*run_, *record); })
+  if (!run_) return {};
+  return check_declared(*run_, record->header).and_then([&] { return check_bound(*run_, record->header); });
+}
+
+Result<Record> Arrival::check(const Buffer& bytes) const {
+  Result<Record> record = decode_record(bytes);
+  return check_head(record)
+      .and_then([&] { return run_ ? check_chunks(*run_, *record) : Result<>(); })
       .map([&] { return std::move(*record); });
+}
+
+Result<Stripe> Arrival::take_stripe() {
+  Stripe stripe{offer_.step.run};
+  for (const Receipt& receipt : offer_.stripe) {
+    Result<Record> head = decode_record_head(take(offer_.records[stripe.members.size()])->span());
+    if (const Result<> checked = check_head(head); !checked) return fail(checked.error());
+    stripe.members.push_back({std::move(head->header), static_cast<uint64_t>(receipt.holder), receipt.disk});
+  }
+  stripe.parity = *take(offer_.records.back());
+  if (checksum(stripe.parity.span()) != offer_.parity_checksum)
+    return fail(Code::kUnavailable, "a stripe's parity is damaged: its checksum is wrong");
+  if (const Result<> checked = check_stripe(stripe); !checked)
+    return fail(Code::kInvalid, "{}", checked.error().message);
+  return stripe;
 }
 
 std::optional<Buffer> Arrival::take(size_t size) {

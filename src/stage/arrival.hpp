@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "format/stripe.hpp"
 #include "protocol/record_builder.hpp"
 
 namespace tp {
@@ -22,6 +23,8 @@ class Arrival {
   [[nodiscard]] bool is_complete() const { return received_ == size_; }
   // For each block, once it is complete. An error that is not permanent means damage on the way.
   std::vector<Result<Record>> take_records() { return std::move(records_); }
+  // Instead, if the offer is of a stripe. Its receipts are not checked.
+  Result<Stripe> take_stripe();
 
  private:
   Arrival(std::shared_ptr<const Declaration> run, OfferPiece offer, uint64_t size)
@@ -30,6 +33,7 @@ class Arrival {
   bool finish_raw_block();
   bool finish_record();
   std::optional<Buffer> take(size_t size);
+  [[nodiscard]] Result<> check_head(const Result<Record>& record) const;
   [[nodiscard]] Result<Record> check(const Buffer& bytes) const;
 
   std::shared_ptr<const Declaration> run_;

@@ -9,7 +9,7 @@ Intake::Intake(Node& node, Depot& depot, Copier& copier, const Seals& seals,
       copier_(copier),
       seals_(seals),
       wake_run_(std::move(wake_run)),
-      disk_(checksum(bytes_of(node.self.id))),
+      disk_(disk_of(node.self.id)),
       credit_(node.loop,
               {std::bind_front(&Intake::on_granted, this), std::bind_front(&Intake::on_refused, this),
                [this] { return !copier_.is_behind(); }}),
@@ -106,7 +106,7 @@ void Intake::add_bytes(uint64_t id, Incoming& piece, Buffer bytes) {
   if (!piece.arrival.is_complete()) return;
   arriving_bytes_ -= piece.arrival.size();
   credit_.note_arrived(id);
-  hold(id, piece);
+  piece.arrival.offer().stripe.empty() ? hold(id, piece) : hold_stripe(id, piece);
 }
 
 void Intake::hold(uint64_t id, Incoming& piece) {
@@ -137,14 +137,46 @@ void Intake::hold(uint64_t id, Incoming& piece) {
           piece.caller.report_progress(piece.arrival.size());
         });
   }
-  const auto on_synced = [this, id](const Result<>& synced) {
-    if (!synced) node_.count("staging_failed");
-    if (!synced) end(id, {Code::kUnavailable, synced.error().message});
-    synced ? credit_.note_synced(id) : credit_.drop(id);
-    if (const auto waiting = pieces_.find(id); waiting != pieces_.end()) waiting->second.is_synced = true;
-    answer_if_done(id);
-  };
-  records.empty() ? on_synced({}) : depot_.hold(std::move(records), on_synced);
+  if (records.empty()) return on_synced(id, {});
+  depot_.hold(std::move(records), std::bind_front(&Intake::on_synced, this, id));
+}
+
+void Intake::hold_stripe(uint64_t id, Incoming& piece) {
+  const Result<Stripe> stripe = piece.arrival.take_stripe();
+  const Result<> sound =
+      stripe.and_then([&](const Stripe& whole) { return check_receipts(piece.arrival.offer(), whole); });
+  if (!sound) {
+    node_.count("stripes_refused");
+    piece.blocks.emplace_back(fail(sound.error()));
+    end(id, sound.error());
+    return credit_.drop(id);
+  }
+  for (const StripeMember& member : stripe->members)
+    piece.blocks.emplace_back(RecordKey{member.header.slot, member.header.digest});
+  piece.copied.emplace(piece.blocks.size(), Receipts());
+  depot_.hold(*stripe, std::bind_front(&Intake::on_synced, this, id));
+}
+
+// Each record's safety rests on all the others' holders, so none may be known to have gone.
+Result<> Intake::check_receipts(const OfferPiece& offer, const Stripe& stripe) const {
+  auto member = stripe.members.begin();
+  for (const Receipt& receipt : offer.stripe) {
+    const RecordHeader& header = member++->header;
+    if (!seals_.is_genuine(offer.step, {header.slot, header.digest}, receipt))
+      return fail(Code::kInvalid, "a stripe's receipt is not for its record");
+    const HelperEntry* holder = node_.directory.helper(receipt.holder);
+    if (receipt.disk == disk_ || holder == nullptr || holder->state == HelperState::kLost)
+      return fail(Code::kUnavailable, "a stripe's records must be on other helpers of the pool");
+  }
+  return {};
+}
+
+void Intake::on_synced(uint64_t id, const Result<>& synced) {
+  if (!synced) node_.count("staging_failed");
+  if (!synced) end(id, {Code::kUnavailable, synced.error().message});
+  synced ? credit_.note_synced(id) : credit_.drop(id);
+  if (const auto waiting = pieces_.find(id); waiting != pieces_.end()) waiting->second.is_synced = true;
+  answer_if_done(id);
 }
 
 void Intake::answer_if_done(uint64_t id) {

@@ -45,6 +45,9 @@ class Intake {
   void on_refused(uint64_t id, Duration busy_for);
   void add_bytes(uint64_t id, Incoming& piece, Buffer bytes);
   void hold(uint64_t id, Incoming& piece);
+  void hold_stripe(uint64_t id, Incoming& piece);
+  [[nodiscard]] Result<> check_receipts(const OfferPiece& offer, const Stripe& stripe) const;
+  void on_synced(uint64_t id, const Result<>& synced);
   void answer_if_done(uint64_t id);
   void end(uint64_t id, const Error& why);
   void forget(uint64_t id);

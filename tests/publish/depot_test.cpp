@@ -221,7 +221,8 @@ TEST_F(Holding, ALatePackIsRemovedThoughItsWriteFailedAndAnotherHolderHasStoredI
     world.scheduler.run_for(50us);
   {
     const sim::Undo outage = late.site.no_store.impose();
-    second.node.rpc.tell(second.node.peers.link(late.node.self.address), Stored{step, held});
+    second.node.rpc.tell(second.node.peers.link(late.node.self.address),
+                         Stored{step, {version_of(writer.record(0, 0, 1).header)}});
     world.scheduler.run_for(10s);
   }
   world.scheduler.run_for(10s);

@@ -1,0 +1,79 @@
+#include "hold/stripes.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tp {
+namespace {
+
+StepName step_of(const Stripe& stripe) { return {stripe.run, stripe.members.front().header.step}; }
+
+}  // namespace
+
+void Stripes::add(const Stripe& stripe, std::function<void(Result<>)> done) {
+  Buffers bytes = encode_stripe(stripe);
+  const uint64_t size = total_size(bytes);
+  journal_.append(std::move(bytes), [this, step = step_of(stripe), members = stripe.members, size,
+                                     done = std::move(done)](const Result<Journal::EntryId>& entry) {
+    done(entry.map([&](Journal::EntryId synced) { insert(step, members, size, synced); }));
+  });
+}
+
+void Stripes::recover(Journal::EntryId entry, const Buffer& bytes) {
+  const Result<Stripe> stripe = decode_stripe(bytes);
+  node_.count(stripe ? "stripes_recovered" : "record_damaged");
+  if (stripe) return insert(step_of(*stripe), stripe->members, bytes.size(), entry);
+  spdlog::error("skipping a damaged stripe: {}", stripe.error().message);
+  journal_.release(entry);
+}
+
+void Stripes::insert(const StepName& step, const std::vector<StripeMember>& members, uint64_t size,
+                     Journal::EntryId entry) {
+  const StripeRef held = std::make_shared<HeldStripe>(HeldStripe{step, {}, size, node_.loop.now(), entry});
+  for (const auto& [header, holder, disk] : members)
+    held->members.push_back({version_of(header), header.body_size(), Incarnation{holder}, disk});
+  by_step_[step].push_back(held);
+  held_bytes_ += size;
+  if (on_change) on_change();
+}
+
+Task<Result<Stripe>> Stripes::load(StripeRef held) {
+  if (!held->entry) co_return fail(Code::kUnavailable, "the stripe has been dropped");
+  const Inbox<Result<Buffer>> read(node_.loop);
+  journal_.read(*held->entry, read.sink());
+  const Result<Buffer> bytes = co_await read;
+  co_return bytes.and_then(decode_stripe);
+}
+
+void Stripes::note_safe(const StepName& step, std::span<const RecordVersion> records, Incarnation holder) {
+  const std::set<RecordVersion> safe(records.begin(), records.end());
+  const HelperEntry* helper = node_.directory.helper(holder);
+  for (const StripeRef& held : of(step)) {
+    for (HeldStripe::Member& member : held->members) {
+      if (!safe.contains(member.version)) continue;
+      member.state = HeldStripe::Member::State::kSafe;
+      if (helper == nullptr) continue;
+      member.holder = holder;
+      member.disk = disk_of(helper->identity.id);
+    }
+    if (std::ranges::all_of(held->members, &HeldStripe::Member::is_safe)) drop(held);
+  }
+  if (on_change) on_change();
+}
+
+void Stripes::drop(const StripeRef& held) {
+  if (!held->entry) return;
+  journal_.release(*std::exchange(held->entry, std::nullopt));
+  held_bytes_ -= held->size;
+  for (HeldStripe::Member& member : held->members) member.state = HeldStripe::Member::State::kSafe;
+  const auto stripes = by_step_.find(held->step);
+  std::erase(stripes->second, held);
+  if (stripes->second.empty()) by_step_.erase(stripes);
+  if (on_change) on_change();
+}
+
+std::vector<StripeRef> Stripes::of(const StepName& step) const {
+  const auto stripes = by_step_.find(step);
+  return stripes == by_step_.end() ? std::vector<StripeRef>() : stripes->second;
+}
+
+}  // namespace tp

@@ -1,0 +1,72 @@
+// The stripes whose parity a helper holds, on its disk alone, until none of their records needs it.
+#pragma once
+
+#include "env/journal.hpp"
+#include "format/stripe.hpp"
+#include "hold/messages.hpp"
+#include "node/node.hpp"
+
+namespace tp {
+
+struct HeldStripe {
+  struct Member {
+    enum class State : uint8_t {
+      kWithHolder,  // Who will write it.
+      kOverdue,     // Its holder has it, but this helper is to write it.
+      kMissing,     // Its holder has gone, is silent or does not have it.
+      kSafe,        // Without this stripe: in the store, in this helper's holdings, or on two other disks.
+    };
+    RecordVersion version;
+    uint64_t size = 0;
+    Incarnation holder{};  // The last that is known to have had it.
+    uint64_t disk = 0;
+    State state = State::kWithHolder;
+    bool awaited = false;  // By an assembler.
+
+    [[nodiscard]] bool is_safe() const { return state == State::kSafe; }
+    [[nodiscard]] bool is_due() const { return !is_safe() && (awaited || state != State::kWithHolder); }
+  };
+  StepName step;
+  std::vector<Member> members;
+  uint64_t size = 0;
+  Instant since;                          // Its holders are trusted to write their records.
+  std::optional<Journal::EntryId> entry;  // Empty once it is dropped.
+  std::optional<Instant> stuck_since;     // A record that is due can be neither fetched nor rebuilt.
+};
+using StripeRef = std::shared_ptr<HeldStripe>;
+
+class Stripes {
+ public:
+  Stripes(Node& node, Journal& journal) : node_(node), journal_(journal) {}
+
+  // Holds it once it is synced. `done` runs later.
+  void add(const Stripe& stripe, std::function<void(Result<>)> done);
+  // An entry that the journal had at the start.
+  void recover(Journal::EntryId entry, const Buffer& bytes);
+  // kCorrupt if it is damaged.
+  Task<Result<Stripe>> load(StripeRef held);
+  // Drops the stripes that this leaves with nothing to protect. `holder` has them now, if any does.
+  void note_safe(const StepName& step, std::span<const RecordVersion> records, Incarnation holder = {});
+  // Only if its records are safe, its step is published, or it is in the store itself.
+  void drop(const StripeRef& held);
+
+  [[nodiscard]] const std::map<StepName, std::vector<StripeRef>>& by_step() const { return by_step_; }
+  [[nodiscard]] std::vector<StripeRef> of(const StepName& step) const;
+  [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
+
+  std::function<void()> on_change;
+
+ private:
+  void insert(const StepName& step, const std::vector<StripeMember>& members, uint64_t size,
+              Journal::EntryId entry);
+
+  Node& node_;
+  Journal& journal_;
+  uint64_t held_bytes_ = 0;
+  std::map<StepName, std::vector<StripeRef>> by_step_;
+};
+
+// The helper's name in receipts, which outlasts its incarnations.
+inline uint64_t disk_of(const HelperId& helper) { return checksum(bytes_of(helper)); }
+
+}  // namespace tp
