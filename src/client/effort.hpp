@@ -33,7 +33,8 @@ class Effort : public std::enable_shared_from_this<Effort> {
   [[nodiscard]] const Digest& digest() const { return digest_; }
   [[nodiscard]] Instant since() const { return since_; }
 
-  Instant rested;  // When its last attempt ended.
+  std::optional<Inbox<Result<Saved>>> commit;  // That its last attempt has left unanswered.
+  Instant rested;                              // When its last attempt ended.
 
  private:
   Result<> encode_some(const OutgoingBlock& block);

@@ -59,8 +59,8 @@ class Session::State {
     RunState& run = runs_.at(handle);
     History& history = run.history;
     Commit request{{run.declaration.id, block.step}, {.key = {block.slot, block.digest}}};
-    if (block.step >= history.published()) {
-      const EffortRef effort = effort_for(run, block, called);
+    const EffortRef effort = effort_for(run, block, called);
+    if (block.step >= history.published() && !effort->commit) {
       // A block that cannot be refused loses nothing by a late commit.
       const Instant commit_by = called + (history.may_refuse(block) ? kCommitBy : kAnswerBy - kMostLate);
       const Result<Staged> staged = co_await effort->stage(block, prefers_raw_, commit_by);
@@ -75,36 +75,40 @@ class Session::State {
       request.block.staged = staged.value_or(Staged());
       request.block.waited_ms = as_ms(loop_.now() - effort->since());
     }
-    const Result<Saved> saved = co_await commit(run, block, request, called + kAnswerBy);
-    if (saved) co_return SendReport{Outcome::kSaved, {}};
+    const bool resumes = effort->commit.has_value();
+    if (!resumes && !request.block.staged.binding) history.note_published(block.step + 1);
+    std::shared_ptr<void> in_progress =
+        block.step < history.published() ? nullptr : history.begin_commit(block);
+    const Result<Saved> saved = co_await commit(run, *effort, request, called + kAnswerBy);
+    if (saved) {
+      history.note_saved(block);
+      history.note_published(saved->published);
+      co_return SendReport{Outcome::kSaved, {}};
+    }
+    if (saved.error().code == Code::kConflict) history.note_rejected(block);
     if (is_final(saved.error())) co_return fail(saved.error());
+    if (effort->commit) keep_for_retry(run, block.key(), effort);
+    if (resumes && !effort->commit) {
+      in_progress.reset();
+      co_return co_await send(handle, std::move(block), called);
+    }
     co_return history.without_verdict(run.declaration, block, saved.error().message);
   }
 
  private:
-  // An error that is not final leaves the block in doubt.
-  Task<Result<Saved>> commit(RunState& run, const OutgoingBlock& block, const Commit& request,
-                             Instant deadline) {
-    std::shared_ptr<void> in_progress;
-    if (request.block.staged.binding) {
-      in_progress = run.history.begin_commit(block);
-    } else {
-      run.history.note_published(block.step + 1);
-    }
-    const Inbox<Result<Saved>> answers(loop_);
+  // An error that is not final leaves the block in doubt. A commit that is only slow has most often gone
+  // through, so a retry waits on for it. If that fails, the block is staged anew.
+  Task<Result<Saved>> commit(const RunState& run, Effort& effort, const Commit& request, Instant deadline) {
+    const bool resumes = effort.commit.has_value();
     Result<Saved> saved = fail(Code::kTimeout, "no helper answered the commit");
     for (uint32_t failures = 0; loop_.now() < deadline;) {
-      line_.call(run.declaration, request, {}, answers.sink());
-      std::optional<Result<Saved>> answer = co_await answers.until(deadline);
-      if (answer) saved = std::move(*answer);
-      if (saved || is_final(saved.error())) break;
+      if (!effort.commit) line_.call(run.declaration, request, {}, effort.commit.emplace(loop_).sink());
+      std::optional<Result<Saved>> answer = co_await effort.commit->until(deadline);
+      if (!answer) break;
+      effort.commit.reset();
+      saved = std::move(*answer);
+      if (saved || is_final(saved.error()) || resumes) break;
       co_await sleep(loop_, std::min(pause_after(failures++), deadline - loop_.now()));
-    }
-    if (saved) {
-      run.history.note_saved(block);
-      run.history.note_published(saved->published);
-    } else if (saved.error().code == Code::kConflict) {
-      run.history.note_rejected(block);
     }
     co_return saved;
   }

@@ -167,7 +167,7 @@ Duration Routes::late_after(Wait kind, const Address& helper, Instant now) const
   const Duration limit = std::clamp(2 * kLateFactor * usual_wait, kLeastLate, kMostLate);
   // Two that are slow are no single fault, and hedging would only add to the load.
   if (others->fresh < 2 || kind != Wait::kBytes) return limit;
-  return std::clamp(kLateFactor * usual_wait, limit, 2 * kMostLate);
+  return std::clamp(kLateFactor * usual_wait, limit, usual_wait + kIdleTime);
 }
 
 Duration Routes::usual_time(uint64_t bytes, const Address& helper, Instant now) const {

@@ -16,7 +16,7 @@ class Batches {
   Batches(Loop& loop, PoolCalls& calls, std::function<Holdup(const RunId&)> holdup)
       : loop_(loop), calls_(calls), holdup_(std::move(holdup)) {}
 
-  // One try, of up to kAnswerBy once its batch has left.
+  // One try, of up to kMemory once its batch has left.
   Inbox<Outcome> ask(const RunShape& run, StepIndex step, typename Request::Block block) {
     const Inbox<Outcome> outcome(loop_);
     Lane& lane = lanes_[{run.id, step}];
@@ -44,7 +44,7 @@ class Batches {
     while (!lane.waiting.empty()) {
       Request request{.step = {run.id, step}, .holdup = holdup_(run.id)};
       const std::vector<Inbox<Outcome>> outcomes = take_batch(lane, request);
-      const Question question{run, Request::kType, serialize(request), loop_.now() + kAnswerBy, true, {}};
+      const Question question{run, Request::kType, serialize(request), loop_.now() + kMemory, true, {}};
       const Result<PoolCalls::Answer> answer = co_await calls_.ask(question);
       hand_out(answer, outcomes);
     }

@@ -22,7 +22,7 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
       const Duration late = routes_.late_after(Routes::Wait::kVotes, to, loop_.now());
       next_call = loop_.now() + late * std::max<int64_t>(std::ssize(calls), 1);
       if (tries >= kCallsAtOnce) reload_seeds();
-      if (tries >= kCallsAtOnce && question.is_vote) doubt_view();
+      if (tries > kCallsAtOnce && question.is_vote) doubt_view();
     }
     std::optional<Heard> heard = co_await answers.until(std::min(next_call, question.deadline));
     if (!heard) continue;
@@ -44,7 +44,8 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
   co_return fail(cause);
 }
 
-// From the third try on, every other one goes to a seed, since the whole view may be gone.
+// From the third try on, every other one goes to a seed, since the whole view may be gone. Votes wait for a
+// new view instead: in a crowd they would all meet at the seeds.
 Address PoolCalls::choose(const Question& question, const std::vector<Call>& calls, uint32_t tries,
                           uint32_t failures) {
   if (tries == 0 && !question.first.empty()) return question.first;
@@ -53,7 +54,7 @@ Address PoolCalls::choose(const Question& question, const std::vector<Call>& cal
   for (const Call& call : calls) asked.push_back(call.to);
   const Instant now = loop_.now();
   Address helper = routes_.for_call(question.run, failures, asked, now);
-  if (!helper.empty() && (tries < kCopies || tries % 2 == 1)) return helper;
+  if (!helper.empty() && (question.is_vote || tries < kCopies || tries % 2 == 1)) return helper;
 
   const std::vector<Address>& seeds = seeds_.addresses;
   const size_t start = loop_.random() >> 1U;
@@ -70,10 +71,10 @@ void PoolCalls::call(const Question& question, const Address& to, const Race& ra
                      const Inbox<Heard>& answers) {
   const LinkId link = peers_.link(to);
   const bool was_resting = routes_.is_resting(to, loop_.now());
-  rpc_.call_raw(link, question.type, question.request, {.patience = kAnswerBy},
+  rpc_.call_raw(link, question.type, question.request, {.patience = kMemory},
                 [this, link, to, was_resting, race, answers](const Result<Buffer>& reply) {
                   const Instant now = loop_.now();
-                  if (!reply && reply.error().code == Code::kTimeout) peers_.reset_if_dead(link, kAnswerBy);
+                  if (!reply && reply.error().code == Code::kTimeout) peers_.reset_if_dead(link, kMemory);
                   if (!rpc_.is_open(link)) routes_.note_failed(to, now);
                   // It waited for the same thing as the winner did.
                   if (reply && *race && now - **race < kQueueSlack && !was_resting) routes_.note_well(to);
@@ -95,6 +96,7 @@ void PoolCalls::adopt(View view) {
   const bool is_newer = view.version > routes_.view().version;
   if (view.helpers.size() < kCopies || !(is_newer || routes_.all_are_resting(loop_.now()))) return;
   routes_.adopt(std::move(view));
+  if (is_newer) doubt_gap_ = kLeastLate;
   on_view();
 }
 
@@ -115,14 +117,15 @@ Address PoolCalls::besides(const Address& helper) {
 
 Task<> PoolCalls::fetch_view(Address from) {
   fetching_ = true;
-  co_await sleep(loop_, from.empty() ? fetched_ + kLeastLate - loop_.now() : seeds_.view_delay);
+  co_await sleep(loop_, from.empty() ? fetched_ + doubt_gap_ - loop_.now() : seeds_.view_delay);
   const Question question{.type = GetView::kType,
                           .request = serialize(GetView()),
-                          .deadline = loop_.now() + kMemory,
+                          .deadline = loop_.now() + kLongestRest,
                           .first = from};
   const Result<Answer> answer = co_await ask(question);
   fetching_ = false;
   fetched_ = loop_.now();
+  doubt_gap_ = std::clamp(2 * doubt_gap_, kLeastLate, kMemory);  // Unless the view has changed.
   if (answer) adopt(deserialize<View>(answer->reply.span()).value_or(View()));
 }
 

@@ -64,6 +64,7 @@ class PoolCalls {
   Seeds seeds_;
   Instant reloaded_;
   Instant fetched_;
+  Duration doubt_gap_{0};
   bool fetching_ = false;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   Scope scope_;
