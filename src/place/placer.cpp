@@ -23,6 +23,12 @@ Placer::Ticket Placer::place(Piece piece, std::function<void(PieceReceipts)> don
   Job& job = jobs_[serial] = {serial, std::move(piece), 0, std::move(done), std::move(on_headway)};
   held_bytes_ += job.size = total_size(job.piece.bytes);
   job.receipts.resize(job.piece.keys.size());
+  job.counted = job.piece.from_helper || job.piece.first_copy || !job.piece.parity_of.empty();
+  if (const std::optional<Piece::Held>& first = job.piece.first_copy) {
+    job.receipts = {Receipts{first->receipt}};
+    job.holders = job.piece.taken = {first->holder};
+    job.disks = {first->receipt.disk};
+  }
   start_copies();
   return {nullptr, [this, serial](void* /*nothing*/) { drop(serial); }};
 }
@@ -69,6 +75,11 @@ void Placer::wake_at(Instant when) {
 }
 
 void Placer::pump() {
+  for (auto next = jobs_.begin(); next != jobs_.end();) {
+    Job& job = next++->second;
+    if (job.has_no_place)
+      finish(job, PieceReceipts(job.receipts.size(), fail(Code::kUnavailable, "no domain is left")));
+  }
   send_parts();
   start_copies();
   hooks_.on_room();
@@ -85,14 +96,20 @@ void Placer::start_copy(Job& job) {
   Piece& piece = job.piece;
   const Instant now = loop_.now();
   const size_t width = std::min<uint64_t>(kCopies + 1 + piece.bytes_behind / kPieceBytes, kMostUsed);
-  const std::optional<ViewEntry> to = routes_.for_copy(piece.run, width, piece.taken, now);
+  const std::optional<ViewEntry> to = routes_.for_copy(piece.run, width, job.taken(), now);
+  if (piece.stripe && (!to || now > piece.stripe->deadline || routes_.is_resting(to->address, now) ||
+                       std::ranges::count(job.taken(), to->domain, &ViewEntry::domain) > 0)) {
+    job.has_no_place = true;
+    job.not_before = Instant::max();
+    return wake_at(now);
+  }
   if (!to) return note_failure(job, "the pool has no other helper for a second copy");
-  piece.taken.push_back(*to);
+  job.taken().push_back(*to);
   ++job.in_flight;
   routes_.note_begun(to->address, job.size + kMessageBytes);
 
   const uint64_t number = ++last_copy_;
-  const bool counts = !piece.from_helper && !std::exchange(job.counted, true);
+  const bool counts = !std::exchange(job.counted, true);
   Copy& copy =
       copies_.emplace(number, Copy{job, to->address, peers_.link(to->address), 0, counts, {piece.bytes, now}})
           .first->second;
@@ -105,7 +122,9 @@ void Placer::start_copy(Job& job) {
                          as_ms(now - piece.since),
                          counts,
                          piece.from_helper,
-                         hooks_.holdup(piece.run.id)};
+                         hooks_.holdup(piece.run.id),
+                         piece.parity_of,
+                         piece.parity_checksum};
   rpc_.call(
       copy.control, offer,
       {kLongestRest, whole ? piece.bytes : Buffers(), std::bind_front(&Placer::on_progress, this, number)},
@@ -152,7 +171,9 @@ void Placer::on_answer(uint64_t number, Result<PieceAnswer> answer) {
   } else if (answer.error().code == Code::kNotFound) {
     hooks_.on_unknown_run(job.piece.run.id);
     put_off(copy, kQueueSlack, answer.error().message);
-  } else if (is_final(answer.error())) {
+  } else if (is_final(answer.error()) ||
+             (!job.piece.parity_of.empty() && rpc_.is_open(copy->second.control))) {
+    // Parity may be refused for another holder's sake, so that says nothing of this helper.
     finish(job, PieceReceipts(job.receipts.size(), fail(answer.error())));
   } else {
     give_up(copy, answer.error());
@@ -186,21 +207,31 @@ void Placer::take_receipts(Copies::iterator copy, const PieceAnswer& answer) {
     window_.note_delivered(now, delivery->bytes, delivery->latency);
   note_speed(copy->second);
   routes_.note_well(copy->second.to);
-  job.holders.push_back(copy->second.to);
+  job.holders.push_back(*std::ranges::find(job.taken(), copy->second.to, &ViewEntry::address));
   end_copy(copy, true);
   if (job.holders.size() < job.piece.copies) return;
 
-  Placed notice{{job.piece.run.id, job.piece.step}, {}, {}};
-  for (size_t i = 0; i < job.receipts.size(); ++i) {
-    if (job.receipts[i]) notice.keys.push_back(job.piece.keys[i]);
-  }
-  if (job.piece.packer) notice.holders.push_back(*job.piece.packer);
-  const auto good = std::ranges::find_if(job.receipts, [](const auto& block) { return block.has_value(); });
-  if (good != job.receipts.end() && job.piece.raw.empty()) {
-    for (const Receipt& receipt : **good) notice.holders.push_back(receipt.holder);
-    for (const Address& holder : job.holders) rpc_.tell(peers_.link(holder), notice);
+  if (job.piece.stripe) {
+    job.piece.stripe->deadline = std::min(job.piece.stripe->deadline, now + kStagedLasts);
+    job.piece.stripe->holders[job.piece.keys.front().slot] = job.holders.front();
+  } else if (job.piece.raw.empty()) {
+    tell_holders(job.piece, job.receipts, job.holders);
   }
   finish(job, std::move(job.receipts));
+}
+
+void Placer::tell_holders(const Piece& piece, const PieceReceipts& receipts,
+                          const std::vector<ViewEntry>& holders) {
+  Placed notice{{piece.run.id, piece.step}, {}, {}};
+  if (piece.packer) notice.holders.push_back(*piece.packer);
+  for (size_t i = 0; i < receipts.size(); ++i) {
+    if (!receipts[i]) continue;
+    notice.keys.push_back(piece.keys[i]);
+    if (notice.keys.size() > 1) continue;
+    for (const Receipt& receipt : *receipts[i]) notice.holders.push_back(receipt.holder);
+  }
+  if (notice.keys.empty()) return;
+  for (const ViewEntry& holder : holders) rpc_.tell(peers_.link(holder.address), notice);
 }
 
 // One busy helper means trying another. Two are no single fault, so the run waits for the first to be free.
@@ -263,12 +294,15 @@ void Placer::check(uint64_t number, Instant meant_for) {
     return watch(number, copy);
 
   note_speed(copy);
-  // TCP would take many seconds to notice that a cut has healed.
-  if (rpc_.is_open(copy.control) && rpc_.silence(copy.control) >= limit) peers_.reset(copy.control);
+  // TCP would take long to notice that a cut has healed. But in an overload, connecting again only adds to
+  // it.
+  if (rpc_.is_open(copy.control) && rpc_.silence(copy.control) >= kMemory) peers_.reset(copy.control);
   recall(number, copy);
   if (job.hedges++ == 0 && job.on_headway) job.on_headway();
-  give_up(found, {Code::kTimeout, fmt::format("it was over {} ms late", to_ms(limit))});
-  job.not_before = now;
+  routes_.note_failed(copy.to, now);
+  job.trouble = fmt::format("{}: it is late", copy.to);
+  end_copy(found, false);
+  if (job.hedges > kCopies) hooks_.on_failure();
   pump();
 }
 
@@ -285,7 +319,7 @@ void Placer::end_copy(Copies::iterator copy, bool holds) {
   loop_.cancel(copy->second.timer);
   routes_.note_ended(to, job.size + kMessageBytes, copy->second.flight.age(loop_.now()));
   --job.in_flight;
-  if (!holds) std::erase_if(job.piece.taken, [&](const ViewEntry& helper) { return helper.address == to; });
+  if (!holds) std::erase_if(job.taken(), [&](const ViewEntry& helper) { return helper.address == to; });
   if (!holds && copy->second.counts) job.counted = false;
   copies_.erase(copy);
 }

@@ -10,6 +10,13 @@
 
 namespace tp {
 
+// What the pieces of one stripe share.
+struct StripeHolders {
+  std::vector<ViewEntry> taken;
+  Instant deadline = Instant::max();  // For its other pieces to leave, once one is synced.
+  std::map<Slot, ViewEntry> holders;  // By a piece's first slot, once it is synced.
+};
+
 // Blocks of one step.
 struct Piece {
   RunShape run;
@@ -25,6 +32,16 @@ struct Piece {
   bool from_helper = false;
   std::optional<Incarnation> packer;  // A holder that is not to be told.
   std::vector<ViewEntry> taken;       // Helpers that have a copy already.
+  // For a piece of a stripe. It needs a domain of its own, and its holder is told of no other.
+  std::shared_ptr<StripeHolders> stripe;
+  Receipts parity_of;  // These two as in OfferPiece.
+  uint64_t parity_checksum = 0;
+  // For a record whose stripe has come to nothing.
+  struct Held {
+    ViewEntry holder;
+    Receipt receipt;
+  };
+  std::optional<Held> first_copy;
 };
 
 // For each block. One that arrives damaged may have been so at its rank, so it fails alone, and the rank
@@ -52,6 +69,8 @@ class Placer {
   // time.
   [[nodiscard]] Ticket place(Piece piece, std::function<void(PieceReceipts)> done,
                              std::function<void()> on_headway = {});
+  // Tells some holders of a piece who has it.
+  void tell_holders(const Piece& piece, const PieceReceipts& receipts, const std::vector<ViewEntry>& holders);
   // True if a new piece of this run would leave at once.
   [[nodiscard]] bool wants(const RunId& run);
   [[nodiscard]] uint64_t window() { return window_.limit(loop_.now()); }
@@ -68,16 +87,18 @@ class Placer {
     std::function<void(PieceReceipts)> done;
     std::function<void()> on_headway;
     PieceReceipts receipts;
-    std::vector<Address> holders;
+    std::vector<ViewEntry> holders;
     std::vector<uint64_t> disks;
     size_t in_flight = 0;
     bool counted = false;
+    bool has_no_place = false;  // In its stripe.
     uint32_t hedges = 0;
     uint32_t failures = 0;
     std::optional<Instant> first_refusal_ends;
     Instant not_before;
     std::string trouble;
 
+    std::vector<ViewEntry>& taken() { return piece.stripe ? piece.stripe->taken : piece.taken; }
     [[nodiscard]] bool lacks_a_copy() const { return holders.size() + in_flight < piece.copies; }
   };
   struct Copy {

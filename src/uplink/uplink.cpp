@@ -19,7 +19,7 @@ Uplink::Submitted::~Submitted() {
   uplink.waitlist_.remove(block);
 }
 
-Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds)
+Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t least_striped_bytes)
     : loop_(loop),
       to_ranks_(loop, ranks),
       to_pool_(loop, pool),
@@ -31,9 +31,13 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds)
                .on_failure = std::bind_front(&PoolCalls::doubt_view, &calls_),
                .on_unknown_run = std::bind_front(&Uplink::reopen, this),
                .holdup = std::bind_front(&Uplink::holdup, this)}),
+      waitlist_(loop, placer_, least_striped_bytes),
       prepares_(loop, calls_, std::bind_front(&Uplink::holdup, this)),
       commits_(loop, calls_, std::bind_front(&Uplink::holdup, this)) {
-  calls_.on_view = [this] { room_.ring(); };
+  calls_.on_view = [this] {
+    waitlist_.note_view(routes_.view());
+    room_.ring();
+  };
   calls_.on_unknown_run = std::bind_front(&Uplink::reopen, this);
   to_ranks_.serve<Attach>(Access::kAnyKey, std::bind_front(&Uplink::on_attach, this));
   to_ranks_.serve<Submit>(Access::kAnyKey, std::bind_front(&Uplink::on_submit, this));
@@ -200,9 +204,8 @@ void Uplink::reopen(const RunId& run) {
 Task<> Uplink::pump() {
   for (;;) {
     co_await room_;
-    const bool has_view = !routes_.view().helpers.empty();
-    if (!has_view && !by_age_.empty()) calls_.doubt_view();
-    waitlist_.pump(has_view);
+    if (routes_.view().helpers.empty() && !by_age_.empty()) calls_.doubt_view();
+    waitlist_.pump();
   }
 }
 

@@ -13,7 +13,8 @@ namespace tp {
 class Uplink {
  public:
   // Ranks come in through `ranks`, and it reaches helpers through `pool`. Both are its own.
-  Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds);
+  Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds,
+         uint64_t least_striped_bytes = kLeastStripedBytes);
 
   [[nodiscard]] bool has_ranks() const { return !ranks_.empty(); }
 
@@ -71,7 +72,7 @@ class Uplink {
   PoolCalls calls_;
   Opens opens_{loop_, calls_};
   Placer placer_;
-  Waitlist waitlist_{loop_, placer_};
+  Waitlist waitlist_;
   Batches<PrepareBlocks> prepares_;
   Batches<CommitBlocks> commits_;
   Bell room_{loop_};

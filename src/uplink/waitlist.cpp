@@ -1,5 +1,8 @@
 #include "uplink/waitlist.hpp"
 
+#include "format/stripe.hpp"
+#include "place/stripe.hpp"
+
 namespace tp {
 
 Inbox<Result<Receipts>> Waitlist::add(Block& block) {
@@ -55,18 +58,21 @@ uint64_t Waitlist::promised_bytes(const Run& run) const {
   return bytes;
 }
 
-void Waitlist::pump(bool may_send) {
+void Waitlist::note_view(const View& view) { stripe_width_ = stripe_width(view); }
+
+void Waitlist::pump() {
   std::erase_if(runs_, [](const auto& item) {
     return item.second.unfetched.empty() && item.second.fetching.empty() && item.second.ready.empty();
   });
-  while (may_send) {
+  while (stripe_width_) {
     Run* next = nullptr;
     for (auto& [id, run] : runs_) {
       if (!run.ready.empty() && (next == nullptr || run.last_turn < next->last_turn) && placer_.wants(id))
         next = &run;
     }
     if (next == nullptr) break;
-    send_piece(*next);
+    if (!send_stripe(*next)) send_piece(*next);
+    next->last_turn = ++turns_;
   }
   std::vector<Run*> in_turn;
   uint64_t held = held_bytes();
@@ -78,38 +84,64 @@ void Waitlist::pump(bool may_send) {
   for (Run* run : in_turn) fetch_ahead(*run, held);
 }
 
+bool Waitlist::send_stripe(Run& run) {
+  const Block& first = **run.ready.begin();
+  std::vector<Block*> blocks;
+  for (Block* block : run.ready) {
+    if (block->step != first.step || blocks.size() == *stripe_width_) break;
+    if (block->is_raw || block->size < least_striped_bytes_ || block->size > kMaxStripeBodyBytes) break;
+    if (std::ranges::count(blocks, block->raw.slot, [](const Block* other) { return other->raw.slot; }) == 0)
+      blocks.push_back(block);
+  }
+  if (blocks.size() < kLeastStripeRecords) return false;
+  std::vector<Piece> pieces;
+  std::vector<Inbox<Result<Receipts>>> answers;
+  for (Block* const& block : blocks) {
+    pieces.push_back(take_piece(run, {&block, 1}));
+    answers.push_back(*block->placed);
+  }
+  const auto placing = std::make_shared<Scope>();
+  placing->spawn(place_stripe(loop_, placer_, std::move(pieces), std::move(answers)));
+  for (Block* block : blocks) block->piece = placing;
+  return true;
+}
+
 void Waitlist::send_piece(Run& run) {
   const Block& first = **run.ready.begin();
-  Piece piece{
-      .run = first.run, .step = first.step, .since = first.since, .copies = first.is_raw ? 1 : kCopies};
   std::vector<Block*> blocks;
   std::vector<Inbox<Result<Receipts>>> answers;
   std::set<Slot> slots;
   uint64_t size = 0;
   for (Block* block : run.ready) {
-    if (block->step != piece.step || blocks.size() == kMaxBatchBlocks) break;
+    if (block->step != first.step || blocks.size() == kMaxBatchBlocks) break;
     if (!blocks.empty() && size + block->size > kPieceBytes) break;
     if (block->is_raw != first.is_raw || !slots.insert(block->raw.slot).second) continue;
     size += block->size;
     blocks.push_back(block);
-  }
-  for (Block* block : blocks) {
-    take_out(run, *block);
-    piece.keys.push_back({block->raw.slot, block->raw.digest});
-    block->is_raw ? piece.raw.push_back(block->raw) : piece.records.push_back(block->size);
-    piece.bytes.push_back(std::exchange(block->bytes, {}));
     answers.push_back(*block->placed);
   }
-  piece.bytes_behind = run.bytes;
-  run.last_turn = ++turns_;
-  const Placer::Ticket ticket = placer_.place(std::move(piece), [answers](PieceReceipts receipts) {
+  const Placer::Ticket ticket = placer_.place(take_piece(run, blocks), [answers](PieceReceipts receipts) {
     for (size_t i = 0; i < answers.size(); ++i) answers[i].push(std::move(receipts[i]));
   });
   for (Block* block : blocks) block->piece = ticket;
 }
 
+Piece Waitlist::take_piece(Run& run, std::span<Block* const> blocks) {
+  const Block& first = *blocks.front();
+  Piece piece{
+      .run = first.run, .step = first.step, .since = first.since, .copies = first.is_raw ? 1 : kCopies};
+  for (Block* block : blocks) {
+    take_out(run, *block);
+    piece.keys.push_back({block->raw.slot, block->raw.digest});
+    block->is_raw ? piece.raw.push_back(block->raw) : piece.records.push_back(block->size);
+    piece.bytes.push_back(std::exchange(block->bytes, {}));
+  }
+  piece.bytes_behind = run.bytes;
+  return piece;
+}
+
 void Waitlist::fetch_ahead(Run& run, uint64_t& held) {
-  const uint64_t enough = placer_.window() + kLeastCredit;
+  const uint64_t enough = placer_.window() + 2 * kLeastCredit;
   // A rank that has let room lapse is still asked for its other blocks, but no room is kept for them.
   std::set<LinkId> silent;
   for (const Block* block : run.fetching) {

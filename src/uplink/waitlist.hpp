@@ -30,13 +30,17 @@ class Waitlist {
     Placer::Ticket piece;
   };
 
-  Waitlist(Loop& loop, Placer& placer) : loop_(loop), placer_(placer) {}
+  // Records of `least_striped_bytes` or more get parity instead of a second copy, if several are ready.
+  Waitlist(Loop& loop, Placer& placer, uint64_t least_striped_bytes)
+      : loop_(loop), placer_(placer), least_striped_bytes_(least_striped_bytes) {}
 
   Inbox<Result<Receipts>> add(Block& block);
   void supply(Block& block, Buffer bytes);
   void remove(Block& block);
   // Call it when there may be room, and now and then, since a rank may not answer a fetch.
-  void pump(bool may_send);
+  void pump();
+  // Nothing is sent before the first.
+  void note_view(const View& view);
 
   [[nodiscard]] bool awaits_bytes(const Block& block) const;
 
@@ -57,7 +61,9 @@ class Waitlist {
     uint64_t last_turn = 0;
   };
 
+  bool send_stripe(Run& run);
   void send_piece(Run& run);
+  Piece take_piece(Run& run, std::span<Block* const> blocks);
   void fetch_ahead(Run& run, uint64_t& held);
   void take_out(Run& run, Block& block);
   [[nodiscard]] uint64_t held_bytes() const;
@@ -67,6 +73,8 @@ class Waitlist {
   Loop& loop_;
   Placer& placer_;
   std::map<RunId, Run> runs_;
+  uint64_t least_striped_bytes_;
+  std::optional<size_t> stripe_width_;
   uint64_t turns_ = 0;
 };
 
