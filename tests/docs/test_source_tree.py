@@ -25,3 +25,10 @@ def test_a_module_includes_only_those_after_it():
 def test_no_two_messages_have_one_type():
     types = re.findall(r"kType = (\d+);", "".join(file.read_text() for file in SOURCES.rglob("*.hpp")))
     assert types and not {number for number in types if types.count(number) > 1}
+
+
+def test_the_protocol_page_lists_the_few_tuning_constants():
+    defined = re.findall(r"^constexpr \w+ (k\w+) =", (SOURCES / "protocol/tuning.hpp").read_text(), re.MULTILINE)
+    listed = re.findall(r"^\| `(k\w+)` \|", (ROOT / "docs/protocol.md").read_text(), re.MULTILINE)
+    assert sorted(listed) == sorted(defined)
+    assert 0 < len(defined) <= 30
