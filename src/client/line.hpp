@@ -27,8 +27,11 @@ class Line {
     const End end = attach(run);
     const std::shared_ptr<void> waiting = end.rpc == shared_rpc_.get() ? watched_call() : nullptr;
     end.rpc->call(end.link, request, {.patience = kForEver, .payload = std::move(payload)},
-                  [this, waiting, done = std::move(done)](auto reply) {
+                  [this, end, waiting, done = std::move(done)](auto reply) {
                     if (waiting && reply) has_answered_ = true;
+                    // Whatever ended the link, such as a stranger at its address, is no word of the pool's.
+                    if (waiting && !reply && !end.rpc->is_open(end.link))
+                      reply.error().code = Code::kUnavailable;
                     done(std::move(reply));
                   });
     return end;

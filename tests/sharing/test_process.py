@@ -5,6 +5,7 @@ import os
 import pty
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -143,3 +144,23 @@ def test_without_the_program_a_rank_sends_by_itself(ranks, program):
     rank = ranks.start(env=os.environ | {"PYTHONPATH": str(package.parent)}, stderr=subprocess.PIPE)
     assert ranks.await_saved(1) == [] and tcp_links(rank.pid)
     assert ranks.end() == [0] and rank.stderr.read() == b""
+
+
+def test_a_rank_sends_by_itself_if_a_stranger_has_the_name(ranks):
+    first = ranks.start(2, 0)
+    [uplink] = ranks.await_saved(1)
+    sockets = [line.split() for line in Path("/proc/net/unix").read_text().splitlines()[1:]]
+    files = open_files(uplink)
+    [name] = {columns[7] for columns in sockets if len(columns) > 7 and f"socket:[{columns[6]}]" in files}
+    ranks.processes.remove(first)
+    first.kill()
+    wait_until(lambda: not is_running(uplink), what="the uplink to end")
+    with socket.socket(socket.AF_UNIX) as stranger:
+        stranger.bind("\0" + name[1:])
+        stranger.listen()
+        stranger.settimeout(60)
+        second = ranks.start(2, 1)
+        with stranger.accept()[0] as link:
+            link.sendall(link.recv(8).replace(b"?", b"!") + bytes(64))  # A proof with another key.
+            assert ranks.await_saved(2) == [] and tcp_links(second.pid)
+        assert ranks.end() == [0, 1]
