@@ -12,11 +12,12 @@ BARS = {
     "sst": "ADIOS2 SST over TCP, ZFP",
     "sst-ucx": "ADIOS2 SST over UCX, ZFP",
     "inline": "ADIOS2 inline, ZFP",
+    "helper": "Tidepool, helpers compress",
     "peak": "Tidepool",
     "disk": "Limit: synced writes",
     "tcp": "Limit: plain TCP",
 }
-COLOURS = {"peak": "#1f77b4", "disk": "#d5d5d5", "tcp": "#d5d5d5"}
+COLOURS = {"peak": "#1f77b4", "helper": "#1f77b4", "disk": "#d5d5d5", "tcp": "#d5d5d5"}
 
 
 def main() -> None:
@@ -28,7 +29,8 @@ def main() -> None:
     figure = Figure(figsize=(8, 3), layout="constrained")
     axes = figure.subplots()
     for name, label in BARS.items():
-        speeds = [raw_gb_s(run, name) for run in runs]
+        if not (speeds := [raw_gb_s(run, name) for run in runs if name in run]):
+            continue
         axes.barh(label, statistics.median(speeds), color=COLOURS.get(name, "#e69f45"))
         axes.plot(speeds, [label] * len(speeds), "k|")
     axes.invert_yaxis()

@@ -53,8 +53,9 @@ def main() -> int:
         except RunFailed as error:
             print(f"{name:<13} FAILED: {error}", flush=True)
             failed = True
-    if multiples := compare(results):
-        show("peak over", multiples)
+    for ours in "peak", "helper":
+        if multiples := compare(results, ours):
+            show(f"{ours} over", multiples)
     if options.json:
         with options.json.open("a") as file:
             print(json.dumps(results), file=file)

@@ -10,7 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from harness.load import Report, as_arguments, running_generator, summarize, verify
+from harness.load import Report, as_arguments, running_generator, senders_cpu_s, summarize, verify
 from harness.script import Script
 from harness.service import RunFailed, Service, running_service
 
@@ -40,6 +40,7 @@ def run(options: argparse.Namespace, work: Path) -> Report:
         "steps": shrink_step + 3,
         "period": options.period,
         "timeout": 60,
+        "encode": options.encode,
     }
     print("Demo: " + ", ".join(f"{name} {value}" for name, value in workload.items()), file=sys.stderr)
     record = work / "record.tsv"
@@ -89,7 +90,11 @@ def describe(report: Report, largest: int) -> str:
             "{gb_per_cpu_s:.3f} raw GB per CPU-s ({service_cpu_s:.1f} CPU-s of helpers and etcd, "
             "idle time included)",
         ),
-        ("Ranks", "{ranks_cpu_s:.1f} CPU-s, making the data included"),
+        (
+            "Ranks",
+            f"{senders_cpu_s(report):.1f} CPU-s, of which {{uplinks_cpu_s:.1f}} in their uplinks; "
+            "making and compressing the data included",
+        ),
         (
             "Ratio",
             "{ratio:.2f} at a bound of {workload[error]}; the largest error is {store[worst_error]:.6g}",
@@ -132,6 +137,7 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--ranks", type=int, help="in each simulation; by default sized to the machine")
     parser.add_argument("--block", default="128x128x128", help="cells of a block")
+    parser.add_argument("--encode", choices=["auto", "rank", "helper"], default="auto", help="who compresses")
     parser.add_argument("--period", type=positive, default=2, help="seconds between bursts")
     parser.add_argument("--pause", type=positive, default=10, help="seconds for which a helper is paused")
     parser.add_argument("--largest", type=int, default=16, help="helpers in the grown pool, 5 or more")

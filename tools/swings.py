@@ -13,7 +13,7 @@ import tempfile
 import threading
 from pathlib import Path
 
-from harness.load import Report, running_generator, summarize, verify
+from harness.load import Report, running_generator, senders_cpu_s, summarize, verify
 from harness.script import Script
 from harness.service import Service, running_service
 
@@ -23,12 +23,12 @@ RANKS_SHARE = 0.4  # Of the cores.
 
 
 class Peaks:
-    """The most descriptors and memory that any helper or generator process was seen to have."""
+    """The most descriptors and memory that any helper, generator process or uplink was seen to have."""
 
     def __init__(self, tidepool: Path) -> None:
         self.tidepool = tidepool.resolve()
         self.descriptors = 0
-        self.helper_mb = 0.0
+        self.megabytes = {"helper": 0.0, "uplink": 0.0}
         self.stop = threading.Event()
         self.thread = threading.Thread(target=self.watch, daemon=True)
 
@@ -43,10 +43,10 @@ class Peaks:
 
     def look_at(self, process: Path) -> None:
         self.descriptors = max(self.descriptors, len(os.listdir(process / "fd")))
-        if b"\0helper\0" in (process / "cmdline").read_bytes():
+        for kind in self.megabytes.keys() & (process / "cmdline").read_text().split("\0")[1:2]:
             lines = (process / "status").read_text().splitlines()
             kilobytes = next(int(line.split()[1]) for line in lines if line.startswith("VmHWM"))
-            self.helper_mb = max(self.helper_mb, kilobytes / 1024)
+            self.megabytes[kind] = max(self.megabytes[kind], kilobytes / 1024)
 
 
 def split_cores() -> tuple[list[str], list[str]]:
@@ -94,7 +94,7 @@ def run(options: argparse.Namespace, service: Service, record: Path) -> tuple[Re
 
 
 def slow_steps(report: Report) -> list[int]:
-    """Against the better of the first and last steps. Ranks spread the first, and one after a slow one."""
+    """Against the better of the first and last steps."""
     steady = (0, max(row["step"] for row in report["steps"]))
     worst = [max(row["stall_s"] for row in report["steps"] if row["step"] == step) for step in steady]
     limit = min(worst) + MOST_ADDED_STALL_S
@@ -110,7 +110,9 @@ def show(report: Report, events: dict[int, str], peaks: Peaks) -> None:
         print(f"step {step}: {figures}; lag {lag['max_s']:.2f} s; {events.get(step, 'steady')}")
     print("answers: {outcomes}; the slowest took {slowest_answer_s:.2f} s".format(**report))
     print(f"files a block: {report['files_per_block']:.4f}")
-    print(f"most descriptors: {peaks.descriptors}; largest helper: {peaks.helper_mb:.0f} MB")
+    print(f"ranks' CPU: {senders_cpu_s(report):.1f} s, of which {report['uplinks_cpu_s']:.1f} in uplinks")
+    largest = "; ".join(f"largest {kind}: {size:.0f} MB" for kind, size in peaks.megabytes.items())
+    print(f"most descriptors: {peaks.descriptors}; {largest}")
     broken = {promise: found["count"] for promise, found in report["breaches"].items() if found["count"]}
     if slow := slow_steps(report):
         broken[f"steps that stalled over {MOST_ADDED_STALL_S} s longer than a steady one"] = slow

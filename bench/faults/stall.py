@@ -57,7 +57,7 @@ def strike(service: Service, generator: Generator, period: float, role: str, blo
 def run_trial(options: argparse.Namespace, fault: tuple[str, str] | None) -> Trial:
     """With no fault, the pool has one helper fewer from the start."""
     workload = {"simulations": SIMULATIONS, "ranks": options.ranks, "block": options.block, "steps": STEPS,
-                "period": options.period}
+                "period": options.period, "encode": options.encode, "uplink": options.uplink}
     helpers = options.helpers if fault else options.helpers - 1
     with (tempfile.TemporaryDirectory(prefix="tidepool-stall-", dir=options.folder) as work,
           running_service(options.tidepool, Path(work) / "pool", helpers) as service):
@@ -107,6 +107,8 @@ def main() -> int:
     parser.add_argument("--helpers", type=int, default=8, help=f"more than {3 * SIMULATIONS}")
     parser.add_argument("--ranks", type=int, default=48, help=f"of each of {SIMULATIONS} simulations")
     parser.add_argument("--block", default="128x128x128", help="of float32")
+    parser.add_argument("--encode", default="auto", help="who compresses")
+    parser.add_argument("--uplink", default="shared", help="or private")
     parser.add_argument("--period", type=float, default=2, help="seconds between bursts")
     parser.add_argument("--repeats", type=int, default=5, help="trials of each case, taken in turn")
     parser.add_argument("--folder", type=Path, help="where to put the pools")

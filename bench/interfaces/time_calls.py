@@ -16,7 +16,9 @@ import numpy as np
 
 BUILD = Path(os.environ.get("TIDEPOOL_BUILD", Path(__file__).parents[2] / "build")).resolve()
 sys.path.insert(0, str(BUILD / "python"))
+sys.path.insert(0, str(Path(__file__).parents[2] / "tests"))
 import tidepool  # noqa: E402
+from support.uplinks import uplinks  # noqa: E402
 
 SHAPES = {"4KB": (8, 8, 16), "256KB": (32, 32, 64), "8MB": (128, 128, 128), "64MB": (256, 256, 256)}
 LAYOUTS = ["contiguous", "fortran-order", "ghosted"]
@@ -61,6 +63,13 @@ def laid_out(values: Any, layout: str) -> Any:
     return np.array(values, order="F" if layout == "fortran-order" else "C")
 
 
+def cpu_clock(pid: int) -> int:
+    clock = ctypes.c_int()
+    if error := ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock)):
+        raise OSError(error, os.strerror(error))
+    return clock.value
+
+
 def measure(pool: Path, language: str, size: str, repeats: int) -> list[dict[str, Any]]:
     """The layouts take turns. Each array is written just before it is timed, as a solver's would be."""
     shape, run = SHAPES[size], f"{language}-{size}"
@@ -73,15 +82,17 @@ def measure(pool: Path, language: str, size: str, repeats: int) -> list[dict[str
     samples: dict[tuple[str, str], list[float]] = {}
     turns = [(layout, verb) for layout in arrays for verb in ("put", "send")] * (WARM_UPS + repeats)
     copy = values.copy()
+    clocks = [cpu_clock(pid) for pid in [os.getpid(), *uplinks(pool)]]
     for step, (layout, verb) in enumerate(turns):
         values *= 1
         memcpy = CALLS.bench_memcpy(copy.ctypes, values.ctypes, ctypes.c_size_t(values.nbytes))
         arrays[layout] *= 1
-        cpu = time.process_time()
+        cpu = sum(map(time.clock_gettime, clocks))
         wall = writer.call(verb == "put", step, arrays[layout])
         if wall < 0 or writer.flush():
             raise RuntimeError(tidepool.last_error())
-        for name, seconds in ("memcpy", memcpy), (verb, wall), (f"{verb}_cpu", time.process_time() - cpu):
+        cpu = sum(map(time.clock_gettime, clocks)) - cpu
+        for name, seconds in ("memcpy", memcpy), (verb, wall), (f"{verb}_cpu", cpu):
             samples.setdefault((layout, name), []).append(seconds)
     writer.close()
     published = tidepool.results(pool).run("interfaces", run)
@@ -102,7 +113,7 @@ def main() -> None:
     parser.add_argument("--json", action="store_true", help="print one object a row instead of a table")
     options = parser.parse_args()
     if not options.json:
-        print("Medians in microseconds. CPU is that of all the rank's threads until the block is saved.")
+        print("Medians in microseconds. CPU is that of the rank and its uplink until the block is saved.")
         print("".join(f"{title:>14}" for title in
                       ("size", "language", "layout", "memcpy", "put", "put CPU", "send", "send CPU")))
     with tempfile.TemporaryDirectory(prefix="tidepool-interfaces-") as folder:

@@ -12,8 +12,8 @@ def raw_gb_s(results: Results, name: str) -> float:
     return results[name]["gb_s"]
 
 
-def compare(results: Results) -> dict[str, float]:
-    """Tidepool's peak throughput over that of each peer and limit that ran."""
-    if "peak" not in results:
+def compare(results: Results, ours: str) -> dict[str, float]:
+    """The throughput of one of Tidepool's scenarios over that of each peer and limit that ran."""
+    if ours not in results or "peak" not in results:
         return {}
-    return {name: raw_gb_s(results, "peak") / raw_gb_s(results, name) for name in OTHERS if name in results}
+    return {name: raw_gb_s(results, ours) / raw_gb_s(results, name) for name in OTHERS if name in results}

@@ -7,7 +7,7 @@ import statistics
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
-from harness.load import Report, running_generator, verify
+from harness.load import Report, running_generator, senders_cpu_s, verify
 from harness.service import RunFailed, Service, running_service
 
 from suite.setting import Figures, Setting, pinned
@@ -26,11 +26,15 @@ class Run:
     def stalls(self, simulation: int) -> list[float]:
         return [step["stall_s"] for step in self.report["steps"] if step["simulation"] == simulation]
 
+    def cost(self) -> Figures:
+        """Ranks compress by default, so the service's CPU alone would flatter."""
+        return {"gb_per_cpu_s": self.report["raw_gb"] / self.service_cpu_s,
+                "ranks_cpu_s_per_gb": senders_cpu_s(self.report) / self.report["raw_gb"]}
+
     def throughput(self) -> Figures:
         """For a load with no pauses."""
-        raw_gb = self.report["raw_gb"]
-        return {"gb_s": raw_gb / self.seconds,
-                "gb_per_cpu_s": raw_gb / self.service_cpu_s,
+        return {"gb_s": self.report["raw_gb"] / self.seconds,
+                **self.cost(),
                 "ratio": self.report["ratio"],
                 "lag_max_s": self.report["publish_lag"]["max_s"],
                 "helper_mb": self.helper_mb}
@@ -39,7 +43,7 @@ class Run:
         """For a load of bursts."""
         return {"stall_mean_s": self.report["stall"]["mean_s"],
                 "stall_max_s": self.report["stall"]["max_s"],
-                "gb_per_cpu_s": self.report["raw_gb"] / self.service_cpu_s,
+                **self.cost(),
                 "lag_max_s": self.report["publish_lag"]["max_s"],
                 "helper_mb": self.helper_mb}
 

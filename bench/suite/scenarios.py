@@ -80,6 +80,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "sst-paced": partial(run_adios2, pause=0.4, steps=8),
         "inline": partial(run_adios2, in_transit=False),
         "peak": sustained,
+        "helper": partial(sustained, encode="helper"),  # As in ADIOS2's SST, the service compresses.
         "burst": partial(bursts, BURST),
     },
     "targets": {
@@ -109,9 +110,10 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "slow-store": partial(bursts, UNEVEN, slow_store=True),
         "small": partial(sustained, codec="small", steps=16),
         "uneven-small": partial(bursts, {**UNEVEN, "codec": "small"}),
-        "rank": partial(sustained, encode="rank"),
-        **{f"uneven-{encode}": partial(bursts, {**UNEVEN, "encode": encode}) for encode in ("rank", "auto")},
-        **{f"capped-{encode}": partial(capped, encode=encode) for encode in ("helper", "rank", "auto")},
+        "private": partial(sustained, uplink="private"),
+        "uneven-helper": partial(bursts, {**UNEVEN, "encode": "helper"}),
+        "uneven-private": partial(bursts, {**UNEVEN, "uplink": "private"}),
+        **{f"capped-{encode}": partial(capped, encode=encode) for encode in ("helper", "auto")},
     },
 }
 SCENARIOS = {name: scenario for group in GROUPS.values() for name, scenario in group.items()}

@@ -9,6 +9,7 @@ from PIL import Image
 
 from support.build import ROOT, TIDEPOOL
 from support.processes import pids_working_in
+from support.uplinks import uplinks
 
 
 @pytest.mark.alone
@@ -33,7 +34,7 @@ def test_the_demo_keeps_every_promise_and_cleans_up(tmp_path):
     report = json.loads(figures.read_text())
     assert report["ok"]
     assert report["store"]["blocks"] == report["blocks"] == 16 * report["workload"]["steps"]
-    assert report["service_cpu_s"] > 0
+    assert report["service_cpu_s"] > 0 and report["uplinks_cpu_s"] > 0
     assert report["stall_with_fault"]["count"] > 0 and report["stall_without_fault"]["count"] > 0
-    assert not pids_working_in(work)
+    assert not pids_working_in(work) and not uplinks(work)
     assert not list(work.iterdir())

@@ -83,6 +83,11 @@ def verify(service: Service, record: Path, **options: object) -> Report:
     return json.loads(done.stdout)
 
 
+def senders_cpu_s(report: Report) -> float:
+    """Of the ranks and their uplinks. An earlier commit that is timed for comparison may have none."""
+    return float(report["ranks_cpu_s"] + report.get("uplinks_cpu_s", 0))
+
+
 def summarize(seconds: Sequence[float]) -> Report:
     """Some times, in the form of a report's "stall"."""
     return {
