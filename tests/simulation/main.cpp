@@ -31,10 +31,13 @@ struct PlotFlag {
 constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kIdle, "--idle", "One job sends seldom and another dies, and then its run is needed again"},
     {Plot::kRestored, "--restored", "etcd is restored from a backup, after ledgers have moved and closed"},
-    {Plot::kCrowded, "--crowded", "Also open a large run, so that all are as patient as in a large burst"},
+    {Plot::kCrowded, "--crowded", "The same faults, with dozens of ranks that send at once, and a large run"},
     {Plot::kBurst, "--burst", "A burst of 3,000 small blocks, with one helper on a narrow link"},
     {Plot::kMoved, "--moved", "A helper that is cut off, and restarts at another address that ranks know"},
     {Plot::kLongQueue, "--long-queue", "A burst that queues for seconds, with and without a slow helper"},
+    {Plot::kShrink, "--shrink", "Most of a saturated pool drains, with and without a helper that is cut off"},
+    {Plot::kHog, "--hog", "Small runs beside one that overloads the pool, with and without a slow helper"},
+    {Plot::kLostUplink, "--lost-uplink", "A burst that queues, with and without a killed or paused uplink"},
     {Plot::kWide, "--wide", "320 ranks behind one narrow link, and a pool of 100 to 200"},
     {Plot::kSlowDomain, "--slow-domain", "Two failure domains, one of which has slower disks"},
     {Plot::kNoQuorum, "--no-quorum", "One run's ledger loses two members, while another run sends"},
@@ -91,7 +94,7 @@ class Sweep {
     fmt::print("{} seeds from {}: {} failed; {:.0f} simulated s in {:.1f} s\n", done_, options_.first,
                failures_.load(), to_seconds(simulated_), to_seconds(took));
     for (const auto& [stall, seed] : longest_stalls_)
-      fmt::print("With one faulty helper, seed {} stalled for {} ms\n", seed, to_ms(stall));
+      fmt::print("With one fault, seed {} stalled for {} ms\n", seed, to_ms(stall));
     const auto* flag = std::ranges::find(kPlotFlags, options_.plot, &PlotFlag::plot);
     if (failures_ > 0) {
       fmt::print("Replay one with: simulate --first SEED --trace {}\n",

@@ -2,12 +2,15 @@
 
 namespace tp::sim {
 
-SimulatedRank::SimulatedRank(History& history, AnswerChecks& checks, std::string name, RankPlan plan)
-    : site{std::move(name)},
+SimulatedRank::SimulatedRank(History& history, AnswerChecks& checks, std::string name, RankPlan plan,
+                             Machine& machine, bool shares)
+    : site{.name = std::move(name), .via = &machine.site},
       history_(history),
       scheduler_(history.scheduler),
       checks_(checks),
       plan_(std::move(plan)),
+      machine_(machine),
+      shares_(shares),
       began_(scheduler_.now()) {
   start();
 }
@@ -17,10 +20,9 @@ void SimulatedRank::start() {
   scheduler_.trace("{} starts", site.name);
   Process& process = processes_.emplace_back(scheduler_, site);
   Endpoint& network = networks_.emplace_back(history_.world.fabric, process, Principal{"user"});
-  SessionConfig config{{history_.cluster->seeds()}, plan_.encode};
-  config.seeds.reload = [this, &process](const std::function<void(std::vector<Address>)>& reply) {
-    process.post([this, reply] { reply(history_.cluster->seeds()); });
-  };
+  Endpoint& local = networks_.emplace_back(history_.world.fabric, process, Principal{}, Endpoint::Reach::kLocal);
+  SessionConfig config{seeds_for(*history_.cluster, process), plan_.encode};
+  if (shares_) config.shared = {&local, machine_.address, [this] { machine_.start_uplink(); }};
   session_ = std::make_unique<Session>(process, network, std::move(config));
   threads_ = std::make_unique<Scope>();
   for (const std::vector<Errand>& errands : plan_.threads) threads_->spawn(run_thread(errands));
@@ -29,7 +31,7 @@ void SimulatedRank::start() {
 void SimulatedRank::kill() {
   if (!alive()) return;
   scheduler_.trace("{} is killed", site.name);
-  networks_.back().close_all();
+  for (Endpoint& network : networks_) network.close_all();
   threads_.reset();
   session_.reset();
   process().kill();

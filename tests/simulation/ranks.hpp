@@ -3,13 +3,16 @@
 
 #include "async/task.hpp"
 #include "checks/answer_checks.hpp"
+#include "machine.hpp"
 #include "workload.hpp"
 
 namespace tp::sim {
 
 class SimulatedRank {
  public:
-  SimulatedRank(History& history, AnswerChecks& checks, std::string name, RankPlan plan);
+  // Unless it `shares` the machine's uplink, it has one of its own.
+  SimulatedRank(History& history, AnswerChecks& checks, std::string name, RankPlan plan, Machine& machine,
+                bool shares);
   ~SimulatedRank() { kill(); }
 
   // Its errands' times count from the first start. After a kill it does them all again.
@@ -32,6 +35,8 @@ class SimulatedRank {
   Scheduler& scheduler_;
   AnswerChecks& checks_;
   RankPlan plan_;
+  Machine& machine_;
+  bool shares_;
   Duration began_;
   std::list<Process> processes_;
   std::list<Endpoint> networks_;

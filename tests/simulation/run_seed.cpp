@@ -1,8 +1,7 @@
 #include "run_seed.hpp"
 
-#include <ranges>
-
 #include "ageing.hpp"
+#include "bursts.hpp"
 #include "checks/ending.hpp"
 #include "faults/faults.hpp"
 #include "shared_faults.hpp"
@@ -15,13 +14,13 @@ Task<> start_pool(Scene& scene) {
   co_await sleep(scene.loop, 200ms);
 }
 
-Task<> run_with_faults(Scene& scene, Aim& aim, Ending& ending) {
-  Workload workload = plan_workload(scene.history);
+Task<> run_with_faults(Scene& scene, Aim& aim, Ending& ending, bool crowded) {
+  Workload workload = plan_workload(scene.history, crowded);
   scene.add_ranks(std::move(workload.ranks));
   const Faults faults(scene, aim, workload.span);
   co_await sleep(scene.loop, workload.span + scene.random.around(100ms, 20s));
   while (!faults.have_begun()) co_await sleep(scene.loop, 500ms);
-  if (scene.regime != Regime::kOneFaultyHelper) co_return;
+  if (!scene.has_one_fault()) co_return;
   co_await ending.every_send_ends(60s);
   co_await ending.complete_steps_are_published(60s);
   co_await ending.drains_finish();
@@ -35,9 +34,9 @@ void mend_pool(Scene& scene) {
   while (scene.cluster.in_state(Host::State::kServing).size() < kLedgerMembers) scene.cluster.add();
 }
 
-Task<> play_round(Scene& scene, Aim& aim) {
+Task<> play_round(Scene& scene, Aim& aim, bool crowded) {
   Ending ending(scene);
-  co_await run_with_faults(scene, aim, ending);
+  co_await run_with_faults(scene, aim, ending, crowded);
   mend_pool(scene);
   co_await ending.every_send_ends(120s);
   co_await ending.drains_finish();
@@ -53,71 +52,15 @@ Task<> play_round(Scene& scene, Aim& aim) {
 Task<> play(Scene& scene, Aim& aim, bool crowded) {
   co_await start_pool(scene);
   if (crowded) scene.add_rank(plan_large_run(scene.history));
-  co_await play_round(scene, aim);
+  co_await play_round(scene, aim, crowded);
   const auto is_damaged = [](const Host& host) { return host.votes.has_corrupt_entries(); };
   if (scene.regime == Regime::kChaos && std::ranges::none_of(scene.cluster.hosts, is_damaged) &&
       scene.random.chance(0.1)) {
     co_await sleep(scene.loop, 20s);
     scene.scheduler.count("second_round");
-    co_await play_round(scene, aim);
+    co_await play_round(scene, aim, crowded);
   }
   scene.scheduler.stop();
-}
-
-// One helper's link is narrow throughout a burst of small blocks.
-Task<> play_burst(Scene& scene) {
-  constexpr Duration kSecondStep = 3s;
-  for (int i = 0; i < 8; ++i) scene.cluster.add();
-  co_await sleep(scene.loop, 200ms);
-  scene.add_ranks(plan_burst(scene.history, kSecondStep));
-  co_await sleep(scene.loop, kSecondStep - 100ms);
-  Site& site = scene.random.pick(scene.cluster.hosts).site;
-  site.link_bytes_per_second = 1e6 / to_seconds(scene.random.around(1s, 2700ms));
-  scene.scheduler.trace("FAULT {}: a link of {:.0f} bytes a second", site.name, site.link_bytes_per_second);
-  Ending ending(scene);
-  co_await ending.every_send_ends(60s);
-  site.link_bytes_per_second = 0;
-  co_await ending.complete_steps_are_published(60s);
-  scene.scheduler.stop();
-}
-
-void slow_a_link(Scene& scene) {
-  Random& random = scene.random;
-  Site& site = random.pick(scene.cluster.hosts).site;
-  const uint64_t kind = random.below(3);
-  if (kind == 0) site.link_bytes_per_second = 1e6 / to_seconds(random.around(250ms, 4s));
-  if (kind == 1) site.link_delay = random.around(30ms, 600ms);
-  if (kind == 2) site.link_loss = to_seconds(random.around(10ms, 300ms));
-  scene.scheduler.trace("FAULT {}: a link of {:.0f} bytes a second, {} ms of delay and {:.2f} lost",
-                        site.name, site.link_bytes_per_second, to_ms(site.link_delay), site.link_loss);
-}
-
-// A burst queues for seconds on seven healthy helpers. An eighth, if there is one, has a slow link.
-Task<> play_long_queue(Scene& scene, bool with_slow_helper) {
-  constexpr Duration kSecondStep = 8s;
-  for (int i = 0; i < (with_slow_helper ? 8 : 7); ++i) scene.cluster.add().site.sync_time = 60ms;
-  co_await sleep(scene.loop, 200ms);
-  scene.add_ranks(plan_long_queue(scene.history, kSecondStep));
-  co_await sleep(scene.loop, kSecondStep - 100ms);
-  if (with_slow_helper) slow_a_link(scene);
-  Ending ending(scene);
-  co_await ending.every_send_ends(60s);
-  scene.scheduler.stop();
-}
-
-// The same seed without the slow helper, which is what P6 is measured from.
-void measure_usual_stall(Scene& measured, uint64_t seed) {
-  constexpr Duration kAnyStall = 1min;
-  Scene scene(seed, false, Regime::kOneFaultyHelper);
-  scene.answers.most_stall = kAnyStall;
-  Scope scope;
-  scope.spawn(play_long_queue(scene, false));
-  scene.scheduler.run();
-  for (Host* host : scene.cluster.running()) scene.cluster.kill(*host, true);
-  measured.scheduler.breach = scene.scheduler.breach;
-  measured.answers.usual_stall = scene.answers.longest_stall();
-  measured.scheduler.trace("Without the slow helper, the stall is {} ms",
-                           to_ms(measured.answers.usual_stall));
 }
 
 // One helper is silent at its own address, and then at that of a helper which ranks do not know to have left.
@@ -144,27 +87,28 @@ Task<> play_moved(Scene& scene) {
   scene.scheduler.stop();
 }
 
-// No helper is faulty, but one sending machine has blocks for all of a large pool, and a narrow link. In some
-// seeds most of the pool leaves meanwhile.
-Task<> play_wide(Scene& scene) {
-  for (uint64_t left = scene.random.from_to(100, 200); left > 0; --left) scene.cluster.add();
-  co_await sleep(scene.loop, 2s);
-  const Duration on_the_wire = scene.random.around(4s, 16s);
-  scene.machine.link_bytes_per_second = kOneMachineBytes / to_seconds(on_the_wire);
-  // Late soundings waste some of the link, and the last blocks may wait out a helper's rest.
-  scene.answers.most_stall = on_the_wire * 3 / 2 + 3s;
-  for (RankPlan& plan : plan_one_machine(scene.history))
-    scene.add_rank(std::move(plan)).site.uplink = &scene.machine;
-  if (scene.random.chance(0.3)) {
-    co_await sleep(scene.loop, scene.random.around(1s, 3s));
-    for (Host& host : scene.cluster.hosts | std::views::drop(70)) scene.cluster.drain(host);
-  }
-  Ending ending(scene);
-  co_await ending.every_send_ends(60s);
-  co_await ending.drains_finish();
-  scene.add_ranks(plan_encoders(scene.history));  // On links of their own.
-  co_await ending.every_send_ends(10s);
-  scene.scheduler.stop();
+ComparedPlot compared_plot(Plot plot) {
+  if (plot == Plot::kLongQueue) return play_long_queue;
+  if (plot == Plot::kShrink) return play_shrink;
+  if (plot == Plot::kHog) return play_hog;
+  if (plot == Plot::kLostUplink) return play_lost_uplink;
+  return nullptr;
+}
+
+// The same seed without the fault, which is what P6 is measured from.
+void measure_usual_stalls(Scene& measured, uint64_t seed, ComparedPlot plot) {
+  constexpr Duration kAnyStall = 1min;
+  Scene scene(seed, false, Regime::kOneFaultyHelper);
+  scene.answers.most_stall = kAnyStall;
+  Scope scope;
+  scope.spawn(plot(scene, false));
+  scene.scheduler.run();
+  for (Host* host : scene.cluster.running()) scene.cluster.kill(*host, true);
+  measured.scheduler.breach = scene.scheduler.breach;
+  if (measured.scheduler.breach) measured.scheduler.breach->message += ", even without the fault";
+  measured.answers.usual_stalls = scene.answers.stalls;
+  for (const auto& [run, stall] : scene.answers.stalls)
+    measured.scheduler.trace("Without the fault, {} stalls for {} ms", to_string(run), to_ms(stall));
 }
 
 Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
@@ -172,7 +116,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kRestored) return play_restored(scene);
   if (plot == Plot::kBurst) return play_burst(scene);
   if (plot == Plot::kMoved) return play_moved(scene);
-  if (plot == Plot::kLongQueue) return play_long_queue(scene, true);
+  if (const ComparedPlot compared = compared_plot(plot)) return compared(scene, true);
   if (plot == Plot::kWide) return play_wide(scene);
   if (plot == Plot::kSlowDomain) return play_slow_domain(scene);
   if (plot == Plot::kNoQuorum) return play_no_quorum(scene);
@@ -186,9 +130,9 @@ SeedReport run_seed(uint64_t seed, Plot plot, bool tracing) {
   const bool is_directed = plot != Plot::kPlain && plot != Plot::kCrowded;
   Scene scene(seed, tracing, is_directed ? std::optional(Regime::kOneFaultyHelper) : std::nullopt);
   const char* regime =
-      std::array{"one_faulty_helper", "chaos", "double_fault"}.at(static_cast<size_t>(scene.regime));
+      std::array{"one_faulty_helper", "one_faulty_uplink", "chaos", "double_fault"}.at(static_cast<size_t>(scene.regime));
   scene.scheduler.count(fmt::format("seeds_of_{}", regime));
-  if (plot == Plot::kLongQueue) measure_usual_stall(scene, seed);
+  if (const ComparedPlot compared = compared_plot(plot)) measure_usual_stalls(scene, seed, compared);
   Aim aim(scene);
   Scope scope;
   scope.spawn(play_plot(scene, aim, plot));

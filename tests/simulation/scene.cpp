@@ -5,7 +5,17 @@ namespace {
 
 Regime choose_regime(Random& random) {
   if (random.chance(0.04)) return Regime::kDoubleFault;
+  if (random.chance(0.08)) return Regime::kOneFaultyUplink;
   return random.chance(0.4) ? Regime::kOneFaultyHelper : Regime::kChaos;
+}
+
+Seating choose_seating(Random& random, Regime regime) {
+  constexpr std::array kSharing{0.0, 0.7, 1.0, 1.0};
+  constexpr std::array<size_t, 4> kRanks{1, 3, 8, 128};
+  Seating seating{random.pick(kRanks), random.pick(kSharing)};
+  if (regime == Regime::kOneFaultyUplink) seating.sharing = 1;
+  if (random.chance(0.4)) seating.link_bytes_per_second = 1e9 / to_seconds(random.around(1s, 20s));
+  return seating;
 }
 
 Cluster::Shape choose_shape(Random& random, Regime regime) {
@@ -29,12 +39,27 @@ Cluster::Shape choose_shape(Random& random, Regime regime) {
 Scene::Scene(uint64_t seed, bool tracing, std::optional<Regime> given)
     : world(seed, tracing),
       regime(given ? *given : choose_regime(random)),
+      seating(choose_seating(random, regime)),
       cluster(world, choose_shape(random, regime), data, ledger) {
   history.cluster = &cluster;
   cluster.on_drained = [this](const Host& /*host*/) {
     data.saved_blocks_are_durable();
     for (const auto& [id, run] : history.runs) ledger.members_have_not_left(run.entry);
   };
+}
+
+Machine& Scene::add_machine() {
+  Machine& machine = machines.emplace_back(history, fmt::format("m{}", machines.size()));
+  machine.site.link_bytes_per_second = seating.link_bytes_per_second;
+  free_seats = seating.ranks_on_a_machine;
+  return machine;
+}
+
+SimulatedRank& Scene::add_rank(RankPlan plan) {
+  if (free_seats == 0) add_machine();
+  --free_seats;
+  return ranks.emplace_back(history, answers, fmt::format("r{}", ranks.size()), std::move(plan),
+                            machines.back(), random.chance(seating.sharing));
 }
 
 }  // namespace tp::sim

@@ -2,14 +2,23 @@
 #pragma once
 
 #include "checks/ledger_checks.hpp"
+#include "checks/send_checks.hpp"
 #include "ranks.hpp"
 
 namespace tp::sim {
 
 enum class Regime : uint8_t {
   kOneFaultyHelper,  // All else works, and every promise holds, those of time too.
+  kOneFaultyUplink,  // The same, with no faulty helper.
   kChaos,            // Anything, but only one helper's disk loses data. Nothing is promised of time.
   kDoubleFault,      // Two disks lose their records.
+};
+
+// Where the next ranks run.
+struct Seating {
+  size_t ranks_on_a_machine = 1;
+  double sharing = 0;                // The chance that a rank uses its machine's uplink.
+  double link_bytes_per_second = 0;  // Of a machine.
 };
 
 struct Scene {
@@ -26,12 +35,14 @@ struct Scene {
     rpc.close(link);
     co_return reply;
   }
-  SimulatedRank& add_rank(RankPlan plan) {
-    return ranks.emplace_back(history, answers, fmt::format("r{}", ranks.size()), std::move(plan));
-  }
+  // On the newest machine, unless that is full.
+  SimulatedRank& add_rank(RankPlan plan);
+  Machine& add_machine();
   void add_ranks(std::vector<RankPlan> plans) {
     for (RankPlan& plan : plans) add_rank(std::move(plan));
   }
+
+  [[nodiscard]] bool has_one_fault() const { return regime <= Regime::kOneFaultyUplink; }
 
   World world;
   Scheduler& scheduler = world.scheduler;
@@ -40,15 +51,20 @@ struct Scene {
   History history{world};
   LedgerChecks ledger{history};
   DataChecks data{history};
-  AnswerChecks answers{history, data, regime == Regime::kOneFaultyHelper};
-  Site machine{"machine"};  // For ranks that share a link.
+  SendChecks sends{history};
+  AnswerChecks answers{history, data, has_one_fault()};
   Site desk{"operator"};
   Process loop{scheduler, desk};  // Never paused or killed.
   Endpoint network{world.fabric, loop};
   Rpc rpc{loop, network};
+  Endpoint user_network{world.fabric, loop, {"user"}};
+  Rpc user_rpc{loop, user_network};  // For clients that break the protocol.
+  Seating seating;
   Cluster cluster;
   const Host* faulty_helper = nullptr;  // While it is the only one.
+  std::list<Machine> machines;
   std::list<SimulatedRank> ranks;
+  size_t free_seats = 0;  // On the newest machine.
 };
 
 }  // namespace tp::sim

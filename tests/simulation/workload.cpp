@@ -27,27 +27,23 @@ Box box_of(const RunFacts& run, StepIndex step, const FieldBlock& place) {
           {cut(place.block + 1) - cut(place.block), field.shape[1], field.shape[2]}};
 }
 
-void declare(History& history, const RunId& id, FieldSpec field) {
-  Declaration declaration{id, 0, 10};
-  declaration.fields.push_back(std::move(field));
-  history.runs[id].declaration = normalize(std::move(declaration)).value();
-}
-
 class RunPlanner {
  public:
-  RunPlanner(History& history, RunId id, Duration span) : random_(history.world.random), span_(span) {
-    const bool is_long = random_.chance(0.01);
-    const bool is_crowd = !is_long && random_.chance(0.005);  // Enough ranks to make offers queue.
+  RunPlanner(History& history, RunId id, Duration span, bool crowded) : random_(history.world.random), span_(span) {
+    const bool is_long = !crowded && random_.chance(0.01);
+    const bool is_crowd = crowded || (!is_long && random_.chance(0.005));
     steps_ = is_long ? 110 : random_.from_to(2, is_crowd ? 2 : 6);
-    ranks_ = is_crowd ? 200 : random_.from_to(2, 5);
+    ranks_ = crowded ? random_.from_to(16, 48) : is_crowd ? 200 : random_.from_to(2, 5);
     Declaration declaration{std::move(id), static_cast<int64_t>(random_.below(3)), 10};
     const uint32_t blocks = is_crowd ? ranks_ : random_.from_to(2, is_long ? 2 : 6);
     declaration.fields.push_back(plan_field(random_, "a", blocks));
-    spread_ = is_crowd ? 1ms : 50ms;
+    spread_ = is_crowd || random_.chance(0.4) ? 1ms : 50ms;
     if (!is_long && random_.chance(0.3)) {
       FieldSpec& second = declaration.fields.emplace_back(plan_field(random_, "b", random_.from_to(1, 3)));
       second.every = random_.from_to(1, 3);
       if (random_.chance(0.03)) second = {.name = "b", .shape = {3, 256, 384}, .every = 4};  // Two chunks.
+      if (random_.chance(0.25))  // Most of these blocks need credit, and some travel in several parts.
+        second = {.name = "b", .shape = {4, 128, 256}, .blocks = 2, .every = 3};
     }
     run_ = &history.runs[declaration.id];
     run_->declaration = normalize(std::move(declaration)).value();
@@ -107,14 +103,20 @@ class RunPlanner {
 
 }  // namespace
 
-Workload plan_workload(History& history) {
+void declare(History& history, const RunId& id, FieldSpec field) {
+  Declaration declaration{id, 0, 10};
+  declaration.fields.push_back(std::move(field));
+  history.runs[id].declaration = normalize(std::move(declaration)).value();
+}
+
+Workload plan_workload(History& history, bool crowded) {
   Random& random = history.world.random;
   Workload workload{.span = random.around(300ms, 20s)};
   const size_t first = history.runs.size();
   const std::array<RunId, 3> ids{
       {{"jet", std::to_string(first)}, {"jet", std::to_string(first + 1)}, {"flame", std::to_string(first)}}};
   for (const RunId& id : std::span(ids).first(random.from_to(1, ids.size())))
-    RunPlanner(history, id, workload.span).add_ranks(workload.ranks);
+    RunPlanner(history, id, workload.span, crowded && id == ids.front()).add_ranks(workload.ranks);
   return workload;
 }
 
@@ -124,36 +126,16 @@ RankPlan plan_large_run(History& history) {
   return {.run = id, .threads = {{Errand{}}}};
 }
 
-std::vector<RankPlan> plan_burst(History& history, Duration second_step) {
+std::vector<RankPlan> plan_load(History& history, const Load& load) {
   Random& random = history.world.random;
+  declare(history, load.run, {.name = "a", .shape = {2ULL * load.ranks, 16, load.kilobytes * 8}, .blocks = load.ranks});
+  const auto encode = static_cast<Encode>(random.below(3));
   std::vector<RankPlan> ranks;
-  const auto add_run = [&](const RunId& id, uint32_t blocks, StepIndex steps, Duration period) {
-    declare(history, id, {.name = "a", .shape = {2ULL * blocks, 16, 32}, .blocks = blocks});
-    for (Slot slot = 0; slot < blocks; ++slot) {
-      std::vector<Errand> errands;
-      for (StepIndex step = 0; step < steps; ++step)
-        errands.push_back({period * step + random.up_to(100ms), step, slot});
-      ranks.push_back({id, Encode::kHelper, random.chance(0.3), {std::move(errands)}});
-    }
-  };
-  add_run({"burst", "0"}, 3000, 2, second_step);
-  add_run({"brisk", "0"}, 8, 20, second_step / 10);
-  return ranks;
-}
-
-std::vector<RankPlan> plan_long_queue(History& history, Duration second_step) {
-  constexpr uint32_t kRuns = 2;
-  constexpr uint32_t kRanks = 3000;
-  Random& random = history.world.random;
-  std::vector<RankPlan> ranks;
-  for (uint32_t run = 0; run < kRuns; ++run) {
-    const RunId id{"long", std::to_string(run)};
-    declare(history, id, {.name = "a", .shape = {2ULL * kRanks, 16, 32}, .blocks = kRanks});
-    for (Slot slot = 0; slot < kRanks; ++slot) {
-      const std::vector<Errand> errands{{random.up_to(second_step * 3 / 4), 0, slot},
-                                        {second_step + random.up_to(100ms), 1, slot}};
-      ranks.push_back({id, Encode::kHelper, random.chance(0.3), {errands}});
-    }
+  for (Slot slot = 0; slot < load.ranks; ++slot) {
+    std::vector<Errand> errands{{random.up_to(load.first_step_takes), 0, slot}};
+    for (StepIndex step = 1; step < load.steps; ++step)
+      errands.push_back({load.period * step + random.up_to(100ms), step, slot});
+    ranks.push_back({load.run, encode, random.chance(0.3), {std::move(errands)}});
   }
   return ranks;
 }
@@ -195,7 +177,7 @@ std::vector<RankPlan> plan_latecomers(History& history, Duration second_step) {
   constexpr uint32_t kRanks = 60;
   Random& random = history.world.random;
   const RunId id{"late", "0"};
-  const uint32_t stride = random.chance(0.5) ? 1 : 33;  // A large run is patient from its first call.
+  const uint32_t stride = random.chance(0.5) ? 1 : 33;
   declare(history, id, plan_field(random, "a", kRanks * stride));
   std::vector<RankPlan> ranks;
   for (Slot slot = 0; slot < kRanks * stride; slot += stride) {
@@ -215,7 +197,7 @@ std::vector<RankPlan> plan_steps(History& history, const RunId& id, uint32_t blo
     std::vector<Errand> errands;
     for (StepIndex step = 0; step < times.size(); ++step)
       errands.push_back({times[step] + random.up_to(100ms), step, rank * (blocks / ranks)});
-    plans.push_back({id, Encode::kHelper, false, {std::move(errands)}});
+    plans.push_back({id, static_cast<Encode>(random.below(3)), false, {std::move(errands)}});
   }
   return plans;
 }

@@ -26,17 +26,24 @@ struct Workload {
   Duration span{0};
 };
 
-// Declares its runs in the history.
-Workload plan_workload(History& history);
+// Declares its runs in the history. If it is `crowded`, the first has dozens of ranks that send all at once.
+Workload plan_workload(History& history, bool crowded);
+
+void declare(History& history, const RunId& id, FieldSpec field);
 
 // The only rank that ever sends to a run of thousands of blocks.
 RankPlan plan_large_run(History& history);
 
-// Hundreds of ranks for each helper send a 4 KB block at the start and again at `second_step`, while a small
-// run keeps every helper in use.
-std::vector<RankPlan> plan_burst(History& history, Duration second_step);
-// Thousands of ranks send a 4 KB block one by one, and then another all at once, at `second_step`.
-std::vector<RankPlan> plan_long_queue(History& history, Duration second_step);
+// A run whose ranks send a block each, all within 100 ms, in every step but the first.
+struct Load {
+  RunId run;
+  uint32_t ranks = 0;
+  uint64_t kilobytes = 4;  // Of a block, on average. It does not compress.
+  StepIndex steps = 2;
+  Duration period{0};
+  Duration first_step_takes = 100ms;
+};
+std::vector<RankPlan> plan_load(History& history, const Load& load);
 // 320 ranks of two large runs send a block each, all at once.
 constexpr uint64_t kOneMachineBytes = uint64_t{100} << 20;
 std::vector<RankPlan> plan_one_machine(History& history);

@@ -46,10 +46,12 @@ void AnswerChecks::on_open_failed(const RunId& run, const Error& error) {
 
 void AnswerChecks::stall_is_under_two_seconds(const Process& rank, const BlockName& block, Duration due) {
   if (!has_met_one_fault(block) || rank.paused_since(due)) return;
-  const Duration stall = scheduler_.now() - due - usual_stall;
+  const Duration waited = scheduler_.now() - due;
+  stalls[block.run] = std::max(stalls[block.run], waited);
+  const Duration stall = waited - usual_stalls[block.run];
   longest_stall_ = std::max(longest_stall_, stall);
   scheduler_.require(stall <= most_stall, "stall_is_under_two_seconds", "{} has waited {} ms with {}",
-                     rank.site.name, to_ms(usual_stall + stall), to_text(block));
+                     rank.site.name, to_ms(waited), to_text(block));
 }
 
 }  // namespace tp::sim

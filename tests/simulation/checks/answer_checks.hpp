@@ -8,34 +8,35 @@ namespace tp::sim {
 
 class AnswerChecks {
  public:
-  // With `one_faulty_helper`, a rank that is not paused is also promised time, and no IN_DOUBT.
-  AnswerChecks(History& history, DataChecks& data, bool one_faulty_helper)
+  // With `one_fault`, a rank that is not paused is also promised time, and no IN_DOUBT.
+  AnswerChecks(History& history, DataChecks& data, bool one_fault)
       : history_(history),
         scheduler_(history.scheduler),
         data_(data),
-        one_faulty_helper_(one_faulty_helper) {}
+        one_fault_(one_fault) {}
 
   // `called` and `due` are by the scheduler's clock.
   void on_answer(const Process& rank, Version& version, Duration called, const Result<SendReport>& answer);
   void on_open_failed(const RunId& run, const Error& error);
-  // These two count only what is beyond `usual_stall`.
+  // These two count only what is beyond `usual_stalls`.
   void stall_is_under_two_seconds(const Process& rank, const BlockName& block, Duration due);
   [[nodiscard]] Duration longest_stall() const { return longest_stall_; }
 
-  Duration usual_stall{0};  // The longest of the same run without the faulty helper, if that queues.
+  std::map<RunId, Duration> stalls;        // Each run's longest.
+  std::map<RunId, Duration> usual_stalls;  // Those of the same seed without the fault, if it queues.
   Duration most_stall = 2s;
   std::optional<RunId> excused_run;  // It has met several faults, so it may stall or end in doubt.
 
  private:
   [[nodiscard]] bool has_met_one_fault(const BlockName& block) const {
-    return one_faulty_helper_ && block.run != excused_run;
+    return one_fault_ && block.run != excused_run;
   }
   void error_is_true(const Version& version, const Error& error);
 
   History& history_;
   Scheduler& scheduler_;
   DataChecks& data_;
-  bool one_faulty_helper_;
+  bool one_fault_;
   Duration longest_stall_{0};
 };
 

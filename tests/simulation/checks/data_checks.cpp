@@ -29,6 +29,13 @@ Label DataChecks::on_write(const Site& /*site*/, const Buffer& entry) {
   return history_.version({record.run, record.header.step, record.header.slot}, record.header.digest).label;
 }
 
+void DataChecks::on_synced(const Site& site, Label label) {
+  Version& version = history_.versions.at(label);
+  version.synced_on.insert(site.name);
+  scheduler_.require(!version.is_undecodable, "only_sound_records_are_held", "{} holds {}", site.name,
+                     to_text(version.block));
+}
+
 void DataChecks::on_released(const Site& /*site*/, Label label) {
   saved_block_is_durable(history_.versions.at(label));
 }

@@ -19,6 +19,7 @@ class DataChecks final : public DiskObserver, public FileObserver {
 
  private:
   Label on_write(const Site& site, const Buffer& entry) override;
+  void on_synced(const Site& site, Label label) override;
   void on_released(const Site& site, Label label) override;
   void on_visible(const std::string& key, const Buffer& bytes) override;
   void on_durable(const std::string& key, const Buffer& bytes) override;

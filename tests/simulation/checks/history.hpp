@@ -16,6 +16,8 @@ struct Version {
   uint32_t variant = 0;
   Label label = 0;
   std::set<std::string> senders;
+  std::set<std::string> synced_on;  // At any time.
+  bool is_undecodable = false;
   int sends_in_progress = 0;
   bool in_doubt = false;  // A send ended IN_DOUBT, or its rank died.
   bool saved = false;

@@ -27,6 +27,8 @@ Label LedgerChecks::on_write(const Site& site, const Buffer& entry) {
     const Tally& tally =
         tallies_.try_emplace({part.config, block, vote.ballot}, Tally{vote.digest}).first->second;
     scheduler_.require(tally.digest == vote.digest, "ballot_has_one_digest", "{}", to_text(block));
+    scheduler_.require(history_.version(block, vote.digest).synced_on.size() >= kCopies,
+                       "vote_is_for_staged_bytes", "{} was never on two disks", to_text(block));
     member_keeps_its_word(site, part, vote);
   }
   return parts_.size() - 1;

@@ -13,8 +13,10 @@ std::vector<Label> Disk::held() const {
 }
 
 bool Disk::answers_for(Label label) const {
-  return destroyed_.contains(label) || std::ranges::any_of(entries_, [label](const auto& item) {
-           return item.second.label == label && item.second.state == State::kSynced;
+  const auto [first, last] = written_.equal_range(label);
+  return destroyed_.contains(label) || std::any_of(first, last, [this](const auto& item) {
+           const auto entry = entries_.find(item.second);
+           return entry != entries_.end() && entry->second.state == State::kSynced;
          });
 }
 
@@ -50,11 +52,15 @@ FakeJournal::FakeJournal(Disk& disk, Process& process)
 }
 
 void FakeJournal::append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) {
+  constexpr uint64_t kBytesOfAWrite = uint64_t{32} << 10;  // What even the smallest costs.
+  unwritten_bytes_ += kBytesOfAWrite;
   EntryIds ids;
   for (const Buffers& entry : entries) {
     const Buffer bytes = join(entry);
-    disk_.entries_[ids.emplace_back(++disk_.last_id_)] = {bytes,
-                                                          disk_.observer_.on_write(process_.site, bytes)};
+    unwritten_bytes_ += bytes.size();
+    const Label label = disk_.observer_.on_write(process_.site, bytes);
+    disk_.entries_[ids.emplace_back(++disk_.last_id_)] = {bytes, label};
+    disk_.written_.emplace(label, ids.back());
   }
   enqueue([this, ids, done = std::move(done)] {
     const Site& site = process_.site;
@@ -96,8 +102,9 @@ void FakeJournal::enqueue(std::function<void()> operation) {
 // One sync covers all that was waiting for it.
 void FakeJournal::run_next() {
   const Site& site = process_.site;
-  const Duration time =
-      site.slow_disk ? random_.around(20ms, 2s) : site.sync_time + random_.around(100us, 8ms);
+  Duration time = site.slow_disk ? random_.around(20ms, 2s) : site.sync_time + random_.around(100us, 8ms);
+  const auto bytes = static_cast<double>(std::exchange(unwritten_bytes_, 0));
+  if (disk_.bytes_per_second > 0) time += from_seconds(bytes / disk_.bytes_per_second);
   process_.scheduler.after(site.stuck_disk ? 200ms : time, [this, batch = operations_.size()] {
     if (!process_.alive()) return;
     for (size_t i = 0; i < batch && !process_.site.stuck_disk; ++i) {

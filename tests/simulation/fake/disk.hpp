@@ -46,11 +46,14 @@ class Disk {
   // The folder is deleted, which is no fault once its helper has drained.
   void erase() { entries_.clear(); }
 
+  double bytes_per_second = 0;  // That it writes. 0: no limit.
+
  private:
   friend class FakeJournal;
   DiskObserver& observer_;
   Image entries_;
   Journal::EntryId last_id_ = 0;
+  std::multimap<Label, Journal::EntryId> written_;  // Ever.
   std::set<Label> destroyed_;
 };
 
@@ -74,6 +77,7 @@ class FakeJournal final : public Journal {
   Random& random_;
   std::vector<EntryId> recovered_;
   std::deque<std::function<void()>> operations_;
+  uint64_t unwritten_bytes_ = 0;
 };
 
 }  // namespace tp::sim

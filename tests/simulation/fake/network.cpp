@@ -34,6 +34,9 @@ std::string describe(const Frame& frame) {
 Undo Fabric::cut(Cut cut) { return keep_in(cuts_, std::move(cut)); }
 Undo Fabric::raise(const Storm& storm) { return keep_in(storms_, storm); }
 
+// The even end is the one that connected.
+bool Fabric::is_local(LinkId link) { return end(link & ~LinkId{1}).owner->reach_ == Endpoint::Reach::kLocal; }
+
 LinkId Fabric::connect(Endpoint& from, const Address& address) {
   const LinkId link = ends_.size() + 2;
   const auto listener = listeners_.find(address);
@@ -51,6 +54,7 @@ void Fabric::send(LinkId link, Frame frame) {
   observe(link, frame);
   if (!frame.payload.empty()) frame.payload = {join(frame.payload)};
   Packet packet{Packet::Kind::kFrame, std::move(frame)};
+  if (is_local(link)) return launch(link, std::move(packet));
   Random& random = scheduler_.random;
   for (const Storm& storm : storms_) {
     const bool delayed = random.chance(storm.delays);
@@ -70,7 +74,9 @@ void Fabric::observe(LinkId link, const Frame& frame) {
   const Site* to = peer != nullptr ? &peer->process_.site : nullptr;
   if (scheduler_.tracing)
     scheduler_.trace("  {} > {} {}", from.name, to != nullptr ? to->name : "nobody", describe(frame));
-  if (frame.kind == static_cast<uint8_t>(FrameKind::kRequest)) {
+  if (is_local(link)) {
+    for (const auto& observer : on_local) observer(from, frame);
+  } else if (frame.kind == static_cast<uint8_t>(FrameKind::kRequest)) {
     for (const auto& observer : on_request) observer(from, to, frame);
   } else if (frame.kind == static_cast<uint8_t>(FrameKind::kReply)) {
     const auto request = end(link).requests.extract(frame.call);
@@ -80,7 +86,10 @@ void Fabric::observe(LinkId link, const Frame& frame) {
 }
 
 void Fabric::close(LinkId link) {
-  if (std::exchange(end(link).open, false)) launch(link, {Packet::Kind::kClose, {}});
+  End& from = end(link);
+  if (!std::exchange(from.open, false)) return;
+  if (from.unsent.empty()) return launch(link, {Packet::Kind::kClose, {}});
+  from.unsent = {{Packet::Kind::kClose, {}}};
 }
 
 void Fabric::launch(LinkId link, Packet packet) {
@@ -108,35 +117,41 @@ void Fabric::transmit(LinkId link, Duration pause) {
 std::optional<Duration> Fabric::queue_on_wire(LinkId link, const Frame& frame) {
   const Endpoint* sender = end(link).owner;
   const Endpoint* receiver = end(far_end(link)).owner;
-  if (sender == nullptr || receiver == nullptr || sender == receiver) return 0ms;
-  const Site& from = sender->process_.site.wire();
-  const Site& to = receiver->process_.site.wire();
+  if (sender == nullptr || receiver == nullptr || sender == receiver || is_local(link)) return 0ms;
+  Site& from = sender->process_.site.wire();
+  Site& to = receiver->process_.site.wire();
   const double loss = from.link_loss + to.link_loss;
   if (loss > 0 && scheduler_.random.chance(loss)) return std::nullopt;
-  const Duration delay = from.link_delay + to.link_delay;
-  const bool outbound = from.link_bytes_per_second > 0;
-  Site& site = (outbound ? sender : receiver)->process_.site.wire();
-  if (site.link_bytes_per_second == 0) return delay;
-  Duration& busy_until = outbound ? site.sending_until : site.receiving_until;
-  if (busy_until > scheduler_.now() + kLongestWireQueue) return std::nullopt;
+  const Duration now = scheduler_.now();
   const auto bytes =
       static_cast<double>(kPacketOverheadBytes + frame.head.size() + total_size(frame.payload));
-  busy_until = std::max(busy_until, scheduler_.now()) + from_seconds(bytes / site.link_bytes_per_second);
-  return delay + busy_until - scheduler_.now();
+  const std::array<std::pair<double, Duration*>, 2> queues{
+      {{from.link_bytes_per_second, &from.sending_until}, {to.link_bytes_per_second, &to.receiving_until}}};
+  for (const auto& [rate, busy_until] : queues) {
+    if (rate > 0 && *busy_until > now + kLongestWireQueue) return std::nullopt;
+  }
+  Duration through = now;
+  for (const auto& [rate, busy_until] : queues) {
+    if (rate == 0) continue;
+    *busy_until = std::max(*busy_until, now) + from_seconds(bytes / rate);
+    through = std::max(through, *busy_until);
+  }
+  return from.link_delay + to.link_delay + through - now;
 }
 
 Duration Fabric::latency(LinkId link, const Frame& frame) {
   const auto is_slow = [](const End& side) { return side.owner && side.owner->process_.site.slow_network; };
   const auto bytes = static_cast<int64_t>(total_size(frame.payload));
+  if (is_local(link)) return scheduler_.random.around(10us, 200us) + bytes * 1ns;
   if (is_slow(end(link)) || is_slow(end(far_end(link))))
     return scheduler_.random.around(10ms, 500ms) + bytes * 1us;
   return scheduler_.random.around(30us, 2ms) + bytes * 1ns;
 }
 
 bool Fabric::is_cut(LinkId link) {
-  if (end(link).owner == nullptr || end(far_end(link)).owner == nullptr) return false;
-  const Site& from = end(link).owner->process_.site;
-  const Site& to = end(far_end(link)).owner->process_.site;
+  if (end(link).owner == nullptr || end(far_end(link)).owner == nullptr || is_local(link)) return false;
+  const Site& from = end(link).owner->process_.site.wire();
+  const Site& to = end(far_end(link)).owner->process_.site.wire();
   return from.mute || to.deaf || !from.powered || !to.powered ||
          std::ranges::any_of(cuts_, [&](const Cut& cut) { return cut(from, to); });
 }

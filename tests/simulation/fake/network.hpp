@@ -1,5 +1,5 @@
 // Links behave as TCP does: a cut holds frames back, and breaks the link if it lasts. A storm also loses,
-// repeats and reorders them.
+// repeats and reorders them. Neither touches a local link.
 #pragma once
 
 #include <list>
@@ -33,6 +33,8 @@ class Fabric {
   // `to` is null if nobody has ever listened at the address.
   std::vector<std::function<void(const Site& from, const Site* to, const Frame& request)>> on_request;
   std::vector<std::function<void(const Site& from, const Frame& request, const Frame& reply)>> on_reply;
+  // Those two see no local link. This sees every frame on one.
+  std::vector<std::function<void(const Site& from, const Frame& frame)>> on_local;
 
  private:
   friend class Endpoint;
@@ -53,6 +55,7 @@ class Fabric {
 
   // A link's ends have the ids 2n and 2n + 1.
   End& end(LinkId link) { return ends_.at(link - 2); }
+  bool is_local(LinkId link);
   LinkId connect(Endpoint& from, const Address& address);
   void send(LinkId link, Frame frame);
   void observe(LinkId link, const Frame& frame);
@@ -76,8 +79,10 @@ class Fabric {
 
 class Endpoint final : public Network {
  public:
-  Endpoint(Fabric& fabric, Process& process, Principal principal = {})
-      : fabric_(fabric), process_(process), principal_(std::move(principal)) {}
+  enum class Reach : uint8_t { kAnywhere, kLocal };
+
+  Endpoint(Fabric& fabric, Process& process, Principal principal = {}, Reach reach = Reach::kAnywhere)
+      : fabric_(fabric), process_(process), principal_(std::move(principal)), reach_(reach) {}
 
   void set_handler(Handler* handler) override { handler_ = handler; }
   LinkId connect(const Address& address) override { return fabric_.connect(*this, address); }
@@ -92,6 +97,7 @@ class Endpoint final : public Network {
   Fabric& fabric_;
   Process& process_;
   Principal principal_;
+  Reach reach_;
   Handler* handler_ = nullptr;
   std::vector<LinkId> links_;
 };

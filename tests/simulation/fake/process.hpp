@@ -24,17 +24,17 @@ struct Site {
   Duration sync_time{0};             // What its healthy disk adds to each sync.
   double link_bytes_per_second = 0;  // Each way. 0: no limit.
   Duration link_delay{0};
-  double link_loss = 0;    // The share of frames that must be sent again.
-  Site* uplink = nullptr;  // Set if it shares that site's link.
+  double link_loss = 0;  // The share of frames that must be sent again.
+  Site* via = nullptr;   // Set if it shares that site's link, and the faults of that link.
   Duration sending_until{0};
   Duration receiving_until{0};
   bool powered = true;
   int64_t clock_error_ms = 0;
 
-  Site& wire() { return uplink != nullptr ? *uplink : *this; }
+  Site& wire() { return via != nullptr ? *via : *this; }
 };
 
-// One life of a helper or rank. Events may refer to it until the run ends, so keep it after kill().
+// One life of a helper, uplink or rank. Events may refer to it until the run ends, so keep it after kill().
 class Process final : public Loop {
  public:
   Process(Scheduler& scheduler, Site& site);

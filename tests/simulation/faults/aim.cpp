@@ -10,6 +10,7 @@ namespace tp::sim {
 
 Aim::Aim(Scene& scene) : scene_(scene) {
   scene.world.fabric.on_request.emplace_back(std::bind_front(&Aim::on_request, this));
+  scene.world.fabric.on_local.emplace_back(std::bind_front(&Aim::on_local, this));
 }
 
 Task<Host*> Aim::at_anyone(Duration patience, Host* only) {
@@ -59,15 +60,37 @@ Task<SimulatedRank*> Aim::at_rank(Duration patience) {
   co_return &scene_.random.pick(scene_.ranks);
 }
 
+Task<Machine*> Aim::at_uplink(Duration patience) {
+  const Inbox<const Site*> sprung = uplink_ambushes_.emplace_back(scene_.loop);
+  const std::optional<const Site*> site = co_await sprung.within(patience);
+  std::vector<Machine*> running;
+  for (Machine& machine : scene_.machines) {
+    if (machine.uplink() == nullptr) continue;
+    if (site == &machine.site) co_return &machine;
+    running.push_back(&machine);
+  }
+  co_return running.empty() ? nullptr : scene_.random.pick(running);
+}
+
+void Aim::spring(std::vector<Inbox<const Site*>>& ambushes, const Site& site, double chance) {
+  if (ambushes.empty() || !scene_.random.chance(chance)) return;
+  ambushes.back().push(&site);
+  ambushes.pop_back();
+}
+
+void Aim::on_local(const Site& from, const Frame& frame) {
+  const bool is_ranks = from.via != nullptr;
+  if (is_ranks && frame.type >= Submit::kType) spring(rank_ambushes_, from, 0.3);
+  spring(uplink_ambushes_, is_ranks ? *from.via : from, 0.05);
+}
+
 void Aim::on_request(const Site& from, const Site* to, const Frame& request) {
   if (to == nullptr || &from == &scene_.desk) return;
   if (request.type >= Placed::kType && request.type != GetChanges::kType)
     sent_to_[to->name].push_back(request);
   const bool in_mid_send = request.type >= OfferPiece::kType && request.type <= CommitBlocks::kType;
-  if (in_mid_send && !rank_ambushes_.empty() && scene_.random.chance(0.3)) {
-    rank_ambushes_.back().push(&from);
-    rank_ambushes_.pop_back();
-  }
+  if (in_mid_send && scene_.cluster.find(from.name) == nullptr)
+    from.via != nullptr ? spring(rank_ambushes_, from, 0.3) : spring(uplink_ambushes_, from, 0.15);
   for (const Ambush& ambush : ambushes_) {
     if (ambush.trigger.type != 0 && ambush.trigger.type != request.type) continue;
     Host* host = scene_.cluster.find(ambush.trigger.sender ? from.name : to->name);

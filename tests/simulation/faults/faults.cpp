@@ -1,5 +1,8 @@
 #include "faults/faults.hpp"
 
+#include "faults/dishonest_client.hpp"
+#include "faults/uplink_faults.hpp"
+
 namespace tp::sim {
 
 using State = Host::State;
@@ -14,9 +17,13 @@ Faults::Faults(Scene& scene, Aim& aim, Duration span)
   for (uint64_t left = random_.from_to(1, 3); left > 0; --left) scope_.spawn(sometime(&Faults::resize));
   if (random_.chance(0.12)) scope_.spawn(sometime(&Faults::close_run));
   while (random_.chance(0.3)) scope_.spawn(sometime(&Faults::disturb_rank));
+  if (random_.chance(0.15)) scope_.spawn(sometime(&Faults::cheat));
   switch (scene.regime) {
     case Regime::kOneFaultyHelper:
       scope_.spawn(sometime(&Faults::one_faulty_helper));
+      break;
+    case Regime::kOneFaultyUplink:
+      scope_.spawn(one_faulty_uplink());
       break;
     case Regime::kChaos:
       plan_chaos();
@@ -31,6 +38,10 @@ void Faults::plan_chaos() {
   static constexpr std::array kFaults{&Faults::any_helper,
                                       &Faults::any_helper,
                                       &Faults::any_helper,
+                                      &Faults::any_uplink,
+                                      &Faults::any_uplink,
+                                      &Faults::claim_all_credit,
+&Faults::narrow_link,
                                       &Faults::storm,
                                       &Faults::storm,
                                       &Faults::partition,
@@ -97,7 +108,8 @@ Task<> Faults::disturb_rank() {
     if (random_.chance(0.7)) rank.start();
   } else if (scene_.regime == Regime::kChaos && random_.chance(0.5)) {
     note("rank_cut_off");
-    co_await impose(scene_, random_.chance(0.5) ? rank.site.deaf : rank.site.mute, time);
+    Site& machine = rank.site.wire();
+    co_await impose(scene_, random_.chance(0.5) ? machine.deaf : machine.mute, time);
   } else {
     note("rank_paused");
     const Undo paused = rank.process().pause();
@@ -118,6 +130,44 @@ Task<> Faults::one_faulty_helper() {
     co_await sleep(scene_.loop, random_.up_to(span_ / 2));
     co_await aim_.at_anyone(span_ / 4, host);
   } while (random_.chance(0.5));
+}
+
+// One fault after another, each when the ranks have had time to get over the last.
+Task<> Faults::one_faulty_uplink() {
+  do {
+    co_await sleep(scene_.loop, random_.chance(0.3) ? 0ms : random_.up_to(span_ / 2));
+    Machine* machine = co_await aim_.at_uplink(span_);
+    struck_ = true;
+    if (machine != nullptr) co_await fail_uplink(scene_, *machine, helper_.duration());
+    co_await sleep(scene_.loop, 1s);
+  } while (random_.chance(0.7));
+}
+
+Task<> Faults::any_uplink() {
+  do {
+    Machine* machine = co_await aim_.at_uplink(span_ / 2);
+    if (machine != nullptr) scope_.spawn(fail_uplink(scene_, *machine, helper_.duration()));
+  } while (random_.chance(0.6));
+}
+
+Task<> Faults::narrow_link() {
+  note("narrow_link");
+  double& rate = random_.pick(scene_.machines).site.link_bytes_per_second;
+  rate = 1e6 / to_seconds(random_.around(200ms, 5s));
+  const Undo widened([this, &rate] { rate = scene_.seating.link_bytes_per_second; });
+  co_await sleep(scene_.loop, 2 * span_);
+}
+
+Task<> Faults::cheat() {
+  note("dishonest_client");
+  DishonestClient client(scene_);
+  co_await client.play();
+}
+
+Task<> Faults::claim_all_credit() {
+  co_await aim_.at_receiver(OfferPiece::kType, span_ / 4);
+  const Duration time = random_.around(100ms, 3s);
+  for (Host* host : cluster_.running()) scope_.spawn(helper_.claim_credit(*host, time));
 }
 
 Task<> Faults::any_helper() {

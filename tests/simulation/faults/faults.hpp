@@ -22,6 +22,11 @@ class Faults {
   Task<> close_run();
   Task<> disturb_rank();
   Task<> one_faulty_helper();
+  Task<> one_faulty_uplink();
+  Task<> any_uplink();
+  Task<> narrow_link();
+  Task<> cheat();
+  Task<> claim_all_credit();
   Task<> any_helper();
   Task<> storm();
   Task<> partition();

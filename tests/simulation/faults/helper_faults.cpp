@@ -19,7 +19,7 @@ bool HelperFaults::may_lose_data(Host& host) {
 
 Task<> HelperFaults::any(Host& host) {
   const Duration time = duration();
-  switch (random_.below(15)) {
+  switch (random_.below(16)) {
     case 0:
     case 1:
       return crash(host, time);
@@ -40,6 +40,8 @@ Task<> HelperFaults::any(Host& host) {
       return random_.chance(0.3) ? lose_for_good(host) : crash(host, random_.around(1ms, 200ms));
     case 10:
       return random_.chance(0.3) ? forget_by_mistake(host, time) : pause(host, time);
+    case 11:
+      return claim_credit(host, std::min<Duration>(time, 8s));
     default:
       return trouble(host, time);
   }
@@ -95,6 +97,18 @@ Task<> HelperFaults::cut_some_links(Host& host, Duration time) {
     return checksum(bytes_of(from.name + to.name), seed) % 3 == 0;
   });
   co_await sleep(scene_.loop, time);
+}
+
+Task<> HelperFaults::claim_credit(Host& host, Duration time) {
+  note(host, "credit_claimed");
+  Rpc& rpc = scene_.user_rpc;
+  const LinkId link = rpc.open(host.config.address);
+  const Undo closed([&rpc, link] { rpc.close(link); });
+  for (const Instant end = scene_.loop.now() + time; scene_.loop.now() < end;) {
+    const StepName step{random_.pick(scene_.history.runs).first, 0};
+    rpc.tell(link, OfferPiece{random_.next(), step, {2 * kLeastCredit}});
+    co_await sleep(scene_.loop, jittered(scene_.loop, kLongestHold));
+  }
 }
 
 Task<> HelperFaults::trouble(Host& host, Duration time) {

@@ -15,6 +15,8 @@ class HelperFaults {
   Task<> any(Host& host);
   Task<> crash(Host& host, Duration time);
   Task<> cut_off(Host& host, Duration time);
+  // A client keeps offering large pieces, and sends none.
+  Task<> claim_credit(Host& host, Duration time);
   // These two do nothing if another helper's disk has had its turn.
   Task<> return_with_old_disk(Host& host, Duration age, Duration time);
   Task<> lose_for_good(Host& host);

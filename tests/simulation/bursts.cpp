@@ -1,0 +1,167 @@
+#include "bursts.hpp"
+
+#include <ranges>
+
+#include "checks/ending.hpp"
+#include "faults/uplink_faults.hpp"
+
+namespace tp::sim {
+namespace {
+
+constexpr size_t kRanksOnAMachine = 128;
+constexpr Duration kBurstAt = 8s;  // The second step. The first comes rank by rank.
+constexpr double kDiskBytesPerSecond = 12e6;
+
+// A job's ranks all share their machines' uplinks, or none does.
+void seat_a_job(Scene& scene) { scene.seating = {kRanksOnAMachine, scene.random.chance(0.6) ? 1.0 : 0.0}; }
+
+// Two copies of its burst keep one disk busy for so long. Where each block is a piece, that takes small ones.
+std::vector<RankPlan> plan_saturation(Scene& scene, const RunId& run, Duration work) {
+  const uint64_t kilobytes = scene.seating.sharing > 0 ? 96 : 4;
+  const auto bytes = static_cast<double>(kCopies * ((kilobytes << 10U) + kMessageBytes));
+  const auto ranks = static_cast<uint32_t>(to_seconds(work) * kDiskBytesPerSecond / bytes);
+  return plan_load(scene.history, {run, ranks, kilobytes, 2, kBurstAt, kBurstAt * 3 / 4});
+}
+
+// Returns 100 ms before the burst.
+Task<> warm_up(Scene& scene, size_t helpers, std::vector<RankPlan> ranks, Duration sync_time = 0ms) {
+  for (size_t i = 0; i < helpers; ++i) {
+    Host& host = scene.cluster.add();
+    host.site.sync_time = sync_time;
+    host.records.bytes_per_second = kDiskBytesPerSecond;
+  }
+  co_await sleep(scene.loop, 200ms);
+  scene.add_ranks(std::move(ranks));
+  co_await sleep(scene.loop, kBurstAt - 100ms);
+}
+
+Task<> finish(Scene& scene) {
+  Ending ending(scene);
+  co_await ending.every_send_ends(60s);
+  scene.scheduler.stop();
+}
+
+void slow_a_link(Scene& scene, Site& site) {
+  Random& random = scene.random;
+  const uint64_t kind = random.below(3);
+  if (kind == 0) site.link_bytes_per_second = 1e6 / to_seconds(random.around(250ms, 4s));
+  if (kind == 1) site.link_delay = random.around(30ms, 600ms);
+  if (kind == 2) site.link_loss = to_seconds(random.around(10ms, 300ms));
+  scene.scheduler.trace("FAULT {}: a link of {:.0f} bytes a second, {} ms of delay and {:.2f} lost",
+                        site.name, site.link_bytes_per_second, to_ms(site.link_delay), site.link_loss);
+}
+
+void append(std::vector<RankPlan>& ranks, std::vector<RankPlan> more) {
+  std::ranges::move(more, std::back_inserter(ranks));
+}
+
+}  // namespace
+
+Task<> play_burst(Scene& scene) {
+  constexpr Duration kSecondStep = 3s;
+  seat_a_job(scene);
+  for (int i = 0; i < 8; ++i) scene.cluster.add();
+  co_await sleep(scene.loop, 200ms);
+  scene.add_ranks(plan_load(scene.history, {{"burst", "0"}, 3000, 4, 2, kSecondStep}));
+  scene.add_ranks(plan_load(scene.history, {{"brisk", "0"}, 8, 4, 20, kSecondStep / 10}));
+  co_await sleep(scene.loop, kSecondStep - 100ms);
+  Site& site = scene.random.pick(scene.cluster.hosts).site;
+  site.link_bytes_per_second = 1e6 / to_seconds(scene.random.around(1s, 2700ms));
+  scene.scheduler.trace("FAULT {}: a link of {:.0f} bytes a second", site.name, site.link_bytes_per_second);
+  Ending ending(scene);
+  co_await ending.every_send_ends(60s);
+  site.link_bytes_per_second = 0;
+  co_await ending.complete_steps_are_published(60s);
+  scene.scheduler.stop();
+}
+
+Task<> play_wide(Scene& scene) {
+  seat_a_job(scene);
+  for (uint64_t left = scene.random.from_to(100, 200); left > 0; --left) scene.cluster.add();
+  co_await sleep(scene.loop, 2s);
+  const Duration on_the_wire = scene.random.around(4s, 16s);
+  std::vector<RankPlan> ranks = plan_one_machine(scene.history);
+  scene.seating.ranks_on_a_machine = ranks.size();
+  scene.add_machine().site.link_bytes_per_second = kOneMachineBytes / to_seconds(on_the_wire);
+  scene.scheduler.trace("The link needs {} ms", to_ms(on_the_wire));
+  scene.answers.most_stall = on_the_wire * 3 / 2 + 3s;
+  scene.add_ranks(std::move(ranks));
+  if (scene.random.chance(0.3)) {
+    co_await sleep(scene.loop, scene.random.around(1s, 3s));
+    for (Host& host : scene.cluster.hosts | std::views::drop(70)) scene.cluster.drain(host);
+  }
+  Ending ending(scene);
+  co_await ending.every_send_ends(60s);
+  co_await ending.drains_finish();
+  scene.add_ranks(plan_encoders(scene.history));  // On a machine with a fast link.
+  co_await ending.every_send_ends(10s);
+  scene.scheduler.stop();
+}
+
+Task<> play_long_queue(Scene& scene, bool with_fault) {
+  constexpr size_t kHelpers = 7;
+  seat_a_job(scene);
+  std::vector<RankPlan> ranks;
+  for (const char* name : {"0", "1"}) append(ranks, plan_saturation(scene, {"long", name}, kHelpers * 2s));
+  co_await warm_up(scene, kHelpers + (with_fault ? 1 : 0), std::move(ranks), 60ms);
+  if (with_fault) slow_a_link(scene, scene.random.pick(scene.cluster.hosts).site);
+  co_await finish(scene);
+}
+
+Task<> play_shrink(Scene& scene, bool with_fault) {
+  constexpr size_t kHelpers = 20;
+  seat_a_job(scene);
+  const size_t leaving = kHelpers - scene.random.from_to(3, 6);
+  const Duration drain_at = scene.random.up_to(600ms);
+  std::vector<RankPlan> ranks = plan_saturation(scene, {"brief", "0"}, kHelpers * 700ms);
+  co_await warm_up(scene, kHelpers + (with_fault ? 1 : 0), std::move(ranks));
+
+  Scope faults;
+  Site& site = scene.cluster.hosts.back().site;
+  const auto cut_off = [](Scene& scene, Site& site) -> Task<> {
+    co_await sleep(scene.loop, scene.random.up_to(800ms));
+    scene.scheduler.trace("FAULT {}: cut", site.name);
+    const Undo deaf = site.deaf.impose();
+    const Undo mute = site.mute.impose();
+    const Undo no_etcd = scene.random.chance(0.5) ? site.no_etcd.impose() : Undo([] {});
+    co_await sleep(scene.loop, 1h);
+  };
+  if (with_fault) faults.spawn(cut_off(scene, site));
+  co_await sleep(scene.loop, drain_at);
+  for (Host& host : scene.cluster.hosts | std::views::take(leaving)) scene.cluster.drain(host);
+  co_await finish(scene);
+}
+
+Task<> play_hog(Scene& scene, bool with_fault) {
+  constexpr size_t kHelpers = 4;
+  seat_a_job(scene);
+  const bool share_a_machine = scene.random.chance(0.3);
+  std::vector<RankPlan> hog = plan_saturation(scene, {"hog", "0"}, kHelpers * 4s);
+  std::vector<std::vector<RankPlan>> small;
+  for (const uint64_t kilobytes : {4, 32, 256})
+    small.push_back(plan_load(scene.history, {{"small", std::to_string(kilobytes)}, 2, kilobytes, 5, 1s}));
+  co_await warm_up(scene, kHelpers + (with_fault ? 1 : 0), std::move(hog));
+  for (std::vector<RankPlan>& ranks : small) {
+    if (!share_a_machine) scene.add_machine();
+    scene.add_ranks(std::move(ranks));
+  }
+  co_await sleep(scene.loop, scene.random.up_to(1s));
+  Host& host = scene.random.pick(scene.cluster.hosts);
+  const bool has_slow_disk = with_fault && scene.random.chance(0.3);
+  const Undo slow_disk = has_slow_disk ? host.site.slow_disk.impose() : Undo([] {});
+  if (has_slow_disk) scene.scheduler.trace("FAULT {}: slow_disk", host.site.name);
+  if (with_fault && !has_slow_disk) slow_a_link(scene, host.site);
+  co_await finish(scene);
+}
+
+Task<> play_lost_uplink(Scene& scene, bool with_fault) {
+  constexpr size_t kHelpers = 6;
+  scene.seating = {kRanksOnAMachine, 1};
+  co_await warm_up(scene, kHelpers, plan_saturation(scene, {"long", "0"}, kHelpers * 2500ms));
+  co_await sleep(scene.loop, scene.random.up_to(1500ms));
+  Scope faults;
+  if (with_fault) faults.spawn(fail_uplink(scene, scene.random.pick(scene.machines), 1h));
+  co_await finish(scene);
+}
+
+}  // namespace tp::sim
