@@ -157,7 +157,8 @@ Task<> play_hog(Scene& scene, bool with_fault) {
 Task<> play_lost_uplink(Scene& scene, bool with_fault) {
   constexpr size_t kHelpers = 6;
   scene.seating = {kRanksOnAMachine, 1};
-  co_await warm_up(scene, kHelpers, plan_saturation(scene, {"long", "0"}, kHelpers * 2500ms));
+  std::vector<RankPlan> ranks = plan_saturation(scene, {"long", "0"}, kHelpers * 2500ms);
+  co_await warm_up(scene, kHelpers, std::move(ranks));
   co_await sleep(scene.loop, scene.random.up_to(1500ms));
   Scope faults;
   if (with_fault) faults.spawn(fail_uplink(scene, scene.random.pick(scene.machines), 1h));
