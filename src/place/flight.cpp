@@ -63,6 +63,18 @@ bool Flight::crawls(Duration late_after, Duration usual, Instant now) const {
   return rest > to_seconds(late_after + kLateFactor * usual);
 }
 
+// The helper may have to hedge the second copy itself, which takes up to kMostLate.
+bool Flight::lingers(Duration late_after, Duration usual, Duration usual_receipt, Instant now) const {
+  if (!has_arrived() || *wait_for_receipt(now) < late_after / 2) return false;
+  return to_seconds(now - *granted_ - 2 * usual) > to_seconds(kMostLate + 2 * usual_receipt) * allowance();
+}
+
+std::optional<Duration> Flight::wait_for_receipt(Instant now) const {
+  if (!has_arrived()) return std::nullopt;
+  const Instant arrived = goes_with_offer() ? began_ : *granted_ + on_its_way_;
+  return from_seconds(to_seconds(now - arrived) / allowance());
+}
+
 Duration Flight::longest_wait(Instant now) const {
   return std::max(longest_wait_, from_seconds(to_seconds(now - waits_since()) / allowance()));
 }

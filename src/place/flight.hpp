@@ -38,6 +38,11 @@ class Flight {
   [[nodiscard]] Instant due(Duration late_after) const;
   // True if it makes headway, but the rest would take too long. Others take `usual` for as many bytes.
   [[nodiscard]] bool crawls(Duration late_after, Duration usual, Instant now) const;
+  // True if it has arrived, and the receipt is late whatever headway the helper reports: a helper on a slow
+  // link makes headway with the second copy for seconds. Others take `usual`, and then `usual_receipt`.
+  [[nodiscard]] bool lingers(Duration late_after, Duration usual, Duration usual_receipt, Instant now) const;
+  // Since it arrived, and scaled as the other waits are.
+  [[nodiscard]] std::optional<Duration> wait_for_receipt(Instant now) const;
   // The longest of those waits, up to now.
   [[nodiscard]] Duration longest_wait(Instant now) const;
   [[nodiscard]] Duration age(Instant now) const { return now - began_; }

@@ -266,6 +266,8 @@ void Placer::note_speed(const Copy& copy) {
   routes_.note_wait(Routes::Wait::kBytes, copy.to, copy.flight.longest_wait(now), now);
   if (const std::optional<double> pace = copy.flight.seconds_per_byte(now))
     routes_.note_pace(copy.to, *pace, now);
+  if (const std::optional<Duration> wait = copy.flight.wait_for_receipt(now))
+    routes_.note_wait(Routes::Wait::kReceipt, copy.to, *wait, now);
 }
 
 // A piece that has been late twice gets twice as long each time, so it gets through however slow the link.
@@ -287,8 +289,10 @@ void Placer::check(uint64_t number, Instant meant_for) {
   Job& job = copy.job;
   const Instant now = loop_.now();
   const Duration limit = late_after(copy);
-  const bool is_late = now >= copy.flight.due(limit) ||
-                       copy.flight.crawls(limit, routes_.usual_time(job.size, copy.to, now), now);
+  const Duration usual = routes_.usual_time(job.size, copy.to, now);
+  const bool is_late =
+      now >= copy.flight.due(limit) || copy.flight.crawls(limit, usual, now) ||
+      copy.flight.lingers(limit, usual, routes_.usual_wait(Routes::Wait::kReceipt, copy.to, now), now);
   // A process that has itself been held up may not even have sent what it waits for.
   if (!is_late || (now - meant_for > kQueueSlack / 2 && !std::exchange(copy.excused, true)))
     return watch(number, copy);

@@ -6,7 +6,7 @@
 namespace tp {
 namespace {
 
-constexpr size_t kPace = 2;
+constexpr size_t kPace = 3;
 
 uint64_t hash_of(const ViewEntry& helper, uint64_t seed) { return checksum(bytes_of(helper.address), seed); }
 
@@ -168,6 +168,10 @@ Duration Routes::late_after(Wait kind, const Address& helper, Instant now) const
   // Two that are slow are no single fault, and hedging would only add to the load.
   if (others->fresh < 2 || kind != Wait::kBytes) return limit;
   return std::clamp(kLateFactor * usual_wait, limit, usual_wait + kIdleTime);
+}
+
+Duration Routes::usual_wait(Wait kind, const Address& helper, Instant now) const {
+  return from_seconds(usual(static_cast<size_t>(kind), helper, now).value_or(Usual{}).seconds);
 }
 
 Duration Routes::usual_time(uint64_t bytes, const Address& helper, Instant now) const {

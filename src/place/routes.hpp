@@ -21,7 +21,7 @@ size_t set_size(size_t blocks);
 class Routes {
  public:
   // Each kind is judged against its like.
-  enum class Wait : uint8_t { kBytes, kVotes };
+  enum class Wait : uint8_t { kBytes, kVotes, kReceipt };
 
   // The seed gives this sender its own order within each run's set.
   explicit Routes(uint64_t seed) : seed_(seed) {}
@@ -48,8 +48,9 @@ class Routes {
 
   void note_wait(Wait kind, const Address& helper, Duration took, Instant now);
   void note_pace(const Address& helper, double seconds_per_byte, Instant now);
-  // These two go by other helpers, so that a slow one never sets its own standard.
+  // These three go by other helpers, so that a slow one never sets its own standard.
   [[nodiscard]] Duration late_after(Wait kind, const Address& helper, Instant now) const;
+  [[nodiscard]] Duration usual_wait(Wait kind, const Address& helper, Instant now) const;
   [[nodiscard]] Duration usual_time(uint64_t bytes, const Address& helper, Instant now) const;
 
  private:
@@ -63,7 +64,7 @@ class Routes {
     Instant busy_until;
     Instant rests_until;
     Duration rest{0};
-    std::array<Sample, 3> samples;  // The newest of each Wait, and then of its pace.
+    std::array<Sample, 4> samples;  // The newest of each Wait, and then of its pace.
   };
   struct Usual {
     double seconds = 0;

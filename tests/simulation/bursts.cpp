@@ -79,11 +79,15 @@ Task<> play_wide(Scene& scene) {
   seat_a_job(scene);
   for (uint64_t left = scene.random.from_to(100, 200); left > 0; --left) scene.cluster.add();
   co_await sleep(scene.loop, 2s);
-  const Duration on_the_wire = scene.random.around(4s, 16s);
+  // Each private uplink may have a chunk on the link. If those alone take it seconds, commits drown.
+  const bool is_private = scene.seating.sharing == 0;
+  const bool is_narrow = !is_private || scene.random.chance(0.5);
+  scene.answers.allows_doubt = is_private && is_narrow;
+  const Duration on_the_wire = is_narrow ? scene.random.around(4s, 16s) : scene.random.around(200ms, 1s);
   std::vector<RankPlan> ranks = plan_one_machine(scene.history);
   scene.seating.ranks_on_a_machine = ranks.size();
   scene.add_machine().site.link_bytes_per_second = kOneMachineBytes / to_seconds(on_the_wire);
-  scene.scheduler.trace("The link needs {} ms", to_ms(on_the_wire));
+  scene.scheduler.trace("The link needs {} ms, for {} uplinks", to_ms(on_the_wire), is_private ? "private" : "shared");
   scene.answers.most_stall = on_the_wire * 3 / 2 + 3s;
   scene.add_ranks(std::move(ranks));
   if (scene.random.chance(0.3)) {

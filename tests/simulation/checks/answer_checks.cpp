@@ -25,7 +25,7 @@ void AnswerChecks::on_answer(const Process& rank, Version& version, Duration cal
       return;
     case Outcome::kInDoubt:
       version.in_doubt = true;
-      scheduler_.require(!has_met_one_fault(version.block) || was_paused, "one_fault_leaves_no_doubt",
+      scheduler_.require(!has_met_one_fault(version.block) || was_paused || allows_doubt, "one_fault_leaves_no_doubt",
                          "{}: {}", block, answer->reason);
   }
 }

@@ -25,6 +25,7 @@ class AnswerChecks {
   std::map<RunId, Duration> stalls;        // Each run's longest.
   std::map<RunId, Duration> usual_stalls;  // Those of the same seed without the fault, if it queues.
   Duration most_stall = 2s;
+  bool allows_doubt = false;
   std::optional<RunId> excused_run;  // It has met several faults, so it may stall or end in doubt.
 
  private:
