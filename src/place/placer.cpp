@@ -241,6 +241,7 @@ void Placer::put_off(Copies::iterator copy, Duration busy_for, std::string reaso
   const Duration most = std::clamp((loop_.now() - job.piece.since) / kLateFactor, kRetryPause, kMostLate);
   const Instant free = loop_.now() + jittered(loop_, std::min(busy_for, most));
   routes_.note_busy(copy->second.to, free);
+  job.refused_by = copy->second.to;
   end_copy(copy, false);
   job.trouble = std::move(reason);
   if (job.first_refusal_ends) job.not_before = std::min(free, *job.first_refusal_ends);
@@ -271,9 +272,13 @@ void Placer::note_speed(const Copy& copy) {
 }
 
 // A piece that has been late twice gets twice as long each time, so it gets through however slow the link.
+// But while another helper answers, a helper earns no time by its own lateness.
 Duration Placer::late_after(const Copy& copy) const {
+  const Job& job = copy.job;
+  const bool has_a_rival = !job.refused_by.empty() && job.refused_by != copy.to;
+  const int64_t hedges = std::ssize(job.late) - (has_a_rival ? std::ranges::count(job.late, copy.to) : 0);
   Duration limit = routes_.late_after(Routes::Wait::kBytes, copy.to, loop_.now());
-  for (uint32_t hedge = 1; hedge < copy.job.hedges && 2 * limit < kLongestRest; ++hedge) limit *= 2;
+  for (int64_t hedge = 1; hedge < hedges && 2 * limit < kLongestRest; ++hedge) limit *= 2;
   return limit;
 }
 
@@ -302,11 +307,13 @@ void Placer::check(uint64_t number, Instant meant_for) {
   // it.
   if (rpc_.is_open(copy.control) && rpc_.silence(copy.control) >= kMemory) peers_.reset(copy.control);
   recall(number, copy);
-  if (job.hedges++ == 0 && job.on_headway) job.on_headway();
+  if (job.late.empty() && job.on_headway) job.on_headway();
+  job.late.push_back(copy.to);
+  job.refused_by.clear();
   routes_.note_failed(copy.to, now);
   job.trouble = fmt::format("{}: it is late", copy.to);
   end_copy(found, false);
-  if (job.hedges > kCopies) hooks_.on_failure();
+  if (job.late.size() > kCopies) hooks_.on_failure();
   pump();
 }
 

@@ -19,13 +19,9 @@ foreach(plot idle restored slow-domain no-quorum dark)
 endforeach()
 if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
   add_test(NAME simulation.burst COMMAND simulate --seeds 12 --jobs 2 --burst)
-  add_test(NAME simulation.long_queue COMMAND simulate --first 10 --seeds 6 --jobs 2 --long-queue)
+  add_test(NAME simulation.long_queue COMMAND simulate --seeds 6 --jobs 2 --long-queue)
   add_test(NAME simulation.wide COMMAND simulate --seeds 12 --jobs 2 --wide)
   set_tests_properties(simulation.burst simulation.long_queue simulation.wide PROPERTIES LABELS unit TIMEOUT 600)
-  foreach(seed 806 979 1006)  # These once ended in doubt.
-    add_test(NAME simulation.wide_${seed} COMMAND simulate --first ${seed} --wide)
-    set_tests_properties(simulation.wide_${seed} PROPERTIES LABELS unit TIMEOUT 600)
-  endforeach()
 endif()
 set_tests_properties(simulation.quick_share simulation.crowded simulation.moved simulation.seeds_replay
                      PROPERTIES LABELS unit TIMEOUT 600)

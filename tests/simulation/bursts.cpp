@@ -15,9 +15,9 @@ constexpr double kDiskBytesPerSecond = 12e6;
 // A job's ranks all share their machines' uplinks, or none does.
 void seat_a_job(Scene& scene) { scene.seating = {kRanksOnAMachine, scene.random.chance(0.6) ? 1.0 : 0.0}; }
 
-// Two copies of its burst keep one disk busy for so long. Where each block is a piece, that takes small ones.
+// Two copies of its burst keep one disk busy for so long.
 std::vector<RankPlan> plan_saturation(Scene& scene, const RunId& run, Duration work) {
-  const uint64_t kilobytes = scene.seating.sharing > 0 ? 96 : 4;
+  const uint64_t kilobytes = scene.random.chance(0.5) ? 96 : 160;  // The larger blocks wait for credit.
   const auto bytes = static_cast<double>(kCopies * ((kilobytes << 10U) + kMessageBytes));
   const auto ranks = static_cast<uint32_t>(to_seconds(work) * kDiskBytesPerSecond / bytes);
   return plan_load(scene.history, {run, ranks, kilobytes, 2, kBurstAt, kBurstAt * 3 / 4});
@@ -87,7 +87,8 @@ Task<> play_wide(Scene& scene) {
   std::vector<RankPlan> ranks = plan_one_machine(scene.history);
   scene.seating.ranks_on_a_machine = ranks.size();
   scene.add_machine().site.link_bytes_per_second = kOneMachineBytes / to_seconds(on_the_wire);
-  scene.scheduler.trace("The link needs {} ms, for {} uplinks", to_ms(on_the_wire), is_private ? "private" : "shared");
+  scene.scheduler.trace("The link needs {} ms, for {} uplinks", to_ms(on_the_wire),
+                        is_private ? "private" : "shared");
   scene.answers.most_stall = on_the_wire * 3 / 2 + 3s;
   scene.add_ranks(std::move(ranks));
   if (scene.random.chance(0.3)) {

@@ -20,7 +20,8 @@ void SimulatedRank::start() {
   scheduler_.trace("{} starts", site.name);
   Process& process = processes_.emplace_back(scheduler_, site);
   Endpoint& network = networks_.emplace_back(history_.world.fabric, process, Principal{"user"});
-  Endpoint& local = networks_.emplace_back(history_.world.fabric, process, Principal{}, Endpoint::Reach::kLocal);
+  Endpoint& local =
+      networks_.emplace_back(history_.world.fabric, process, Principal{}, Endpoint::Reach::kLocal);
   SessionConfig config{seeds_for(*history_.cluster, process), plan_.encode};
   if (shares_) config.shared = {&local, machine_.address, [this] { machine_.start_uplink(); }};
   session_ = std::make_unique<Session>(process, network, std::move(config));

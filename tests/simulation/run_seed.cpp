@@ -129,8 +129,8 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
 SeedReport run_seed(uint64_t seed, Plot plot, bool tracing) {
   const bool is_directed = plot != Plot::kPlain && plot != Plot::kCrowded;
   Scene scene(seed, tracing, is_directed ? std::optional(Regime::kOneFaultyHelper) : std::nullopt);
-  const char* regime =
-      std::array{"one_faulty_helper", "one_faulty_uplink", "chaos", "double_fault"}.at(static_cast<size_t>(scene.regime));
+  const char* regime = std::array{"one_faulty_helper", "one_faulty_uplink", "chaos", "double_fault"}.at(
+      static_cast<size_t>(scene.regime));
   scene.scheduler.count(fmt::format("seeds_of_{}", regime));
   if (const ComparedPlot compared = compared_plot(plot)) measure_usual_stalls(scene, seed, compared);
   Aim aim(scene);

@@ -29,7 +29,8 @@ Box box_of(const RunFacts& run, StepIndex step, const FieldBlock& place) {
 
 class RunPlanner {
  public:
-  RunPlanner(History& history, RunId id, Duration span, bool crowded) : random_(history.world.random), span_(span) {
+  RunPlanner(History& history, RunId id, Duration span, bool crowded)
+      : random_(history.world.random), span_(span) {
     const bool is_long = !crowded && random_.chance(0.01);
     const bool is_crowd = crowded || (!is_long && random_.chance(0.005));
     steps_ = is_long ? 110 : random_.from_to(2, is_crowd ? 2 : 6);
@@ -128,7 +129,8 @@ RankPlan plan_large_run(History& history) {
 
 std::vector<RankPlan> plan_load(History& history, const Load& load) {
   Random& random = history.world.random;
-  declare(history, load.run, {.name = "a", .shape = {2ULL * load.ranks, 16, load.kilobytes * 8}, .blocks = load.ranks});
+  declare(history, load.run,
+          {.name = "a", .shape = {2ULL * load.ranks, 16, load.kilobytes * 8}, .blocks = load.ranks});
   const auto encode = static_cast<Encode>(random.below(3));
   std::vector<RankPlan> ranks;
   for (Slot slot = 0; slot < load.ranks; ++slot) {

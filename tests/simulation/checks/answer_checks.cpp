@@ -25,8 +25,8 @@ void AnswerChecks::on_answer(const Process& rank, Version& version, Duration cal
       return;
     case Outcome::kInDoubt:
       version.in_doubt = true;
-      scheduler_.require(!has_met_one_fault(version.block) || was_paused || allows_doubt, "one_fault_leaves_no_doubt",
-                         "{}: {}", block, answer->reason);
+      scheduler_.require(!has_met_one_fault(version.block) || was_paused || allows_doubt,
+                         "one_fault_leaves_no_doubt", "{}: {}", block, answer->reason);
   }
 }
 

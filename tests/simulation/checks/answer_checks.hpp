@@ -10,10 +10,7 @@ class AnswerChecks {
  public:
   // With `one_fault`, a rank that is not paused is also promised time, and no IN_DOUBT.
   AnswerChecks(History& history, DataChecks& data, bool one_fault)
-      : history_(history),
-        scheduler_(history.scheduler),
-        data_(data),
-        one_fault_(one_fault) {}
+      : history_(history), scheduler_(history.scheduler), data_(data), one_fault_(one_fault) {}
 
   // `called` and `due` are by the scheduler's clock.
   void on_answer(const Process& rank, Version& version, Duration called, const Result<SendReport>& answer);

@@ -30,7 +30,8 @@ Task<> DishonestClient::commit_unstaged_bytes(Slot slot) {
   const Receipt genuine = twice.front().front();
   Receipt renamed = genuine;
   ++renamed.disk;
-  const std::vector<Receipts> claims{{}, {genuine}, twice.front(), {genuine, renamed}, of_other_bytes.front()};
+  const std::vector<Receipts> claims{
+      {}, {genuine}, twice.front(), {genuine, renamed}, of_other_bytes.front()};
   for (const Receipts& claim : claims) co_await prepare_and_commit(key, claim);
   const ConfigId config = scene_.history.runs.at(step_.run).entry.ledger.id;
   const Staged made_up{Binding{config, {9, genuine.holder, 9}, key.digest}, {genuine.holder}, genuine.seal};

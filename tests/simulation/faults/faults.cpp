@@ -41,7 +41,7 @@ void Faults::plan_chaos() {
                                       &Faults::any_uplink,
                                       &Faults::any_uplink,
                                       &Faults::claim_all_credit,
-&Faults::narrow_link,
+                                      &Faults::narrow_link,
                                       &Faults::storm,
                                       &Faults::storm,
                                       &Faults::partition,
