@@ -15,9 +15,11 @@ class History {
 
   // Call it before a COMMIT leaves. The commit is in progress for as long as the result is kept.
   [[nodiscard]] std::shared_ptr<void> begin_commit(const OutgoingBlock& block);
-  void note_saved(const OutgoingBlock& block) { committed_[block.key()].saved = block.digest; }
+  void note_saved(const OutgoingBlock& block);
   void note_rejected(const OutgoingBlock& block) { committed_[block.key()].rejected = block.digest; }
 
+  // A repeat's record may take the place of the saved one, so it must bear the same labels.
+  [[nodiscard]] StepLabel label_for(const OutgoingBlock& block) const;
   // BUSY promises that the block is not saved.
   [[nodiscard]] bool may_refuse(const OutgoingBlock& block) const;
   [[nodiscard]] bool is_committing(const OutgoingBlock& block) const;
@@ -28,6 +30,7 @@ class History {
  private:
   struct Heard {
     std::optional<Digest> saved;
+    StepLabel label;  // Of the saved one.
     std::optional<Digest> rejected;
     std::shared_ptr<void> calls = std::make_shared<bool>();  // Each commit in progress holds a copy.
   };

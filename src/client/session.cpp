@@ -58,6 +58,7 @@ class Session::State {
   Task<Result<SendReport>> send(RunHandle handle, OutgoingBlock block, Instant called) {
     RunState& run = runs_.at(handle);
     History& history = run.history;
+    block.label = history.label_for(block);
     Commit request{{run.declaration.id, block.step}, {.key = {block.slot, block.digest}}};
     const EffortRef effort = effort_for(run, block, called);
     if (block.step >= history.published() && !effort->commit) {

@@ -78,3 +78,17 @@ def test_half_built_steps_publish_after_all_their_helpers_drained_and_were_delet
         send(range(1, 8, 2))
     for step, values in enumerate(steps):
         np.testing.assert_array_equal(published(pool, "jet", step)["u"][...], values)
+
+
+@pytest.mark.parametrize("encode", ["auto", "helper"])
+def test_a_repeat_of_a_saved_block_does_not_change_its_labels(make_pool, encode):
+    pool, values = make_pool(5), np.ones(1, "float32")
+    with tidepool.connect(pool.file, encode=encode) as client:
+        sim = client.open("jet", fields={"u": tidepool.Field((2,), "float32", 2, lossless=True)})
+        for step in range(20):
+            save(sim, step, "u", 0, (0,), values, cycle=step, time=0.5)
+            for _ in range(step % 4):
+                save(sim, step, "u", 0, (0,), values)
+            save(sim, step, "u", 1, (1,), values)
+    steps = [published(pool, "jet", step) for step in range(20)]
+    assert [(step.cycle, step.time) for step in steps] == [(step, 0.5) for step in range(20)]
