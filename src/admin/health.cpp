@@ -7,7 +7,8 @@
 namespace tp {
 namespace {
 
-constexpr double kLongStall = 2;  // The promise to ranks.
+constexpr double kLongStall = 2;           // The promise to ranks.
+constexpr uint64_t kLeastBlockedMs = 500;  // Any block waits a moment, and that has no cause worth naming.
 constexpr int64_t kQuietMs = 120'000;
 constexpr int64_t kLongLagMs = 10'000;         // Analyses of one large step may take seconds.
 constexpr int64_t kLongLagOfSeveralMs = 2000;  // When steps queue, publishing does not keep up.
@@ -20,10 +21,13 @@ void add_traffic(RunFigures& run, const RunTraffic& traffic) {
     if (std::exchange(run.newest_step, traffic.newest_step) != traffic.newest_step) run.newest_stall.reset();
     run.newest_stall = std::max(run.newest_stall.value_or(0), seconds_in(traffic.recent_wait_ms));
   }
-  if (seconds_in(traffic.blocked_ms) > run.blocked) {
+  if (traffic.blocked_ms >= kLeastBlockedMs && seconds_in(traffic.blocked_ms) > run.blocked) {
     run.blocked = seconds_in(traffic.blocked_ms);
     run.blocked_by = traffic.blocked_by;
   }
+  if (!traffic.stalls.empty())
+    run.worst_stall = std::max(run.worst_stall, seconds_in(traffic.stalls[0].waited_ms));
+  run.worst_stall = std::max(run.worst_stall, run.blocked);
   if (traffic.steps_published > 0 && traffic.published_step >= run.published_step) {
     run.published_step = traffic.published_step;
     run.published_lag = seconds_in(traffic.recent_lag_ms);

@@ -17,6 +17,7 @@ struct RunFigures {
   std::optional<double> newest_stall;  // The longest wait among that step's saved blocks.
   double blocked = 0;                  // The longest among blocks that are not saved yet.
   std::string blocked_by;
+  double worst_stall = 0;  // Of the last minute, ended or not.
   StepIndex published_step = 0;
   std::optional<double> published_lag;  // From that step's last block until it was visible.
   RunBacklog backlog;

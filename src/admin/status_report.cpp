@@ -138,6 +138,8 @@ Verdict verdict_of(const StatusReport& report) {
 std::string health_line(const RunFigures& figures, const RunHealth& health) {
   std::string line = fmt::format("  {}", state_name(health.state));
   if (const auto stall = figures.stall()) line += fmt::format("; stall {:.3f} s", *stall);
+  if (figures.worst_stall > figures.stall().value_or(0))
+    line += fmt::format(" (up to {:.3f} s in the last minute)", figures.worst_stall);
   if (const auto lag = figures.lag()) line += fmt::format("; lag {:.3f} s", *lag);
   if (figures.backlog.complete_steps > 0) line += fmt::format("; backlog {}", figures.backlog.complete_steps);
   return line;
@@ -165,6 +167,7 @@ Json health_json(const RunFigures& figures, const RunHealth& health) {
   return {{"state", state_name(health.state)},
           {"troubles", health.troubles},
           {"stall_s", or_null(figures.stall())},
+          {"worst_stall_s", figures.worst_stall},
           {"blocked_s", figures.blocked},
           {"blocked_by", figures.blocked > 0 ? Json(figures.blocked_by) : Json()},
           {"lag_s", or_null(figures.lag())},

@@ -9,7 +9,6 @@ namespace {
 constexpr size_t kStepsKept = 16;
 constexpr size_t kChecksAtOnce = 16;
 constexpr Duration kQuietCheckPeriod = 60s;
-constexpr Duration kRecent = 60s;
 constexpr Duration kKeptAfterLeaving = 600s;
 
 char mark_of(HelperState state, const std::optional<HelperReport>& report, double busy_share) {
@@ -35,12 +34,6 @@ std::string outage_of(const Result<ServiceHealth>& services) {
 
 }  // namespace
 
-double RunBoard::worst_recent_stall() const {
-  double worst = 0;
-  for (const auto& [when, stall] : recent_stalls) worst = std::max(worst, stall);
-  return worst;
-}
-
 RunHealth RunBoard::health() const {
   if (!status && !status_error) return judge(summary, figures, nullptr);
   const Result<RunStatus> read = status_error ? fail(*status_error) : Result<RunStatus>(*status);
@@ -57,7 +50,8 @@ void Board::take(scaling::Survey survey, int64_t unix_ms) {
   for (const auto& [id, run] : activity.runs)
     sample.raw_bytes_per_second += static_cast<double>(run.raw_bytes) / to_seconds(activity.interval);
   std::map<RunId, RunFigures> figures = figures_of(survey_.reports);
-  for (auto& [id, run] : runs_) take_figures(run, std::move(figures[id]), sample);
+  std::map<RunId, double> ended = take_ended_stalls();
+  for (auto& [id, run] : runs_) take_figures(run, std::move(figures[id]), ended[id], sample);
   add_sample(std::move(sample));
   mark_helpers(activity);
   surveyed_ = true;
@@ -133,18 +127,36 @@ void Board::update_runs(const scaling::Activity& activity) {
   }
 }
 
-void Board::take_figures(RunBoard& run, RunFigures now, Sample& sample) {
+std::map<RunId, double> Board::take_ended_stalls() {
+  std::map<RunId, double> longest;
+  std::map<HelperId, uint64_t> clocks_ms;
+  for (size_t i = 0; i < survey_.reports.size(); ++i) {
+    const HelperId& helper = survey_.pool.helpers[i].id;
+    const std::optional<HelperReport>& report = survey_.reports[i];
+    clocks_ms[helper] = report ? report->clock_ms : clocks_ms_[helper];
+    if (!report || !surveyed_) continue;
+    for (const RunTraffic& traffic : report->runs) {
+      const auto stall =
+          std::ranges::lower_bound(traffic.stalls, clocks_ms_[helper], {}, &EndedStall::clock_ms);
+      if (stall == traffic.stalls.end()) continue;
+      longest[traffic.run] = std::max(longest[traffic.run], static_cast<double>(stall->waited_ms) / 1e3);
+    }
+  }
+  clocks_ms_ = std::move(clocks_ms);
+  return longest;
+}
+
+void Board::take_figures(RunBoard& run, RunFigures now, double ended_stall, Sample& sample) {
   const RunFigures& before = run.figures;
   // Helpers that have left took their part of the figures with them.
   const auto stall_of = [](const RunFigures& one) { return std::pair(one.newest_step, one.newest_stall); };
   const auto lag_of = [](const RunFigures& one) { return std::pair(one.published_step, one.published_lag); };
   if (stall_of(now) < stall_of(before)) std::tie(now.newest_step, now.newest_stall) = stall_of(before);
   if (lag_of(now) < lag_of(before)) std::tie(now.published_step, now.published_lag) = lag_of(before);
-  const bool is_news = surveyed_ || now.running();
-  const double ended = is_news && stall_of(now) != stall_of(before) ? now.newest_stall.value_or(0) : 0;
-  const double lagged = is_news && lag_of(now) != lag_of(before) ? now.published_lag.value_or(0) : 0;
+  const bool is_news = (surveyed_ || now.running()) && lag_of(now) != lag_of(before);
+  const double lagged = is_news ? now.published_lag.value_or(0) : 0;
 
-  const double stall = std::max(ended, now.blocked);
+  const double stall = std::max(ended_stall, now.blocked);
   if (stall > sample.stall_seconds) {
     const std::string& cause = now.blocked > 0 ? now.blocked_by : before.blocked_by;
     sample.stall_seconds = stall;
@@ -154,8 +166,6 @@ void Board::take_figures(RunBoard& run, RunFigures now, Sample& sample) {
       std::max({sample.lag_seconds, lagged, static_cast<double>(now.backlog.complete_ms) / 1e3});
   sample.backlog += now.backlog.complete_steps;
 
-  if (stall > 0) run.recent_stalls.emplace_back(survey_.when, stall);
-  std::erase_if(run.recent_stalls, [&](const auto& seen) { return survey_.when - seen.first > kRecent; });
   if (now.newest_stall) run.stalls[now.newest_step] = *now.newest_stall;
   if (run.stalls.size() > kStepsKept) run.stalls.erase(run.stalls.begin());
   run.changed_since_check |= run.status && now.published_lag && run.status->published <= now.published_step;

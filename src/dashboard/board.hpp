@@ -32,9 +32,8 @@ struct RunBoard {
   // From step 0 for a run that appears later than the first survey, and otherwise from its first status.
   std::optional<Volume> volume;
   RunFigures figures;
-  std::map<StepIndex, double> stalls;                    // Of the most recent steps.
-  std::deque<std::pair<Instant, double>> recent_stalls;  // Those seen in the last minute.
-  Instant listed;                                        // When the pool last named it.
+  std::map<StepIndex, double> stalls;  // Of the most recent steps.
+  Instant listed;                      // When the pool last named it.
 
   std::optional<RunStatus> status;
   std::optional<Error> status_error;
@@ -43,7 +42,6 @@ struct RunBoard {
   Instant oldest_open_since;
 
   [[nodiscard]] bool has_open_step() const { return status && !status->open_steps.empty(); }
-  [[nodiscard]] double worst_recent_stall() const;
   [[nodiscard]] RunHealth health() const;
 };
 
@@ -82,13 +80,16 @@ class Board {
   void mark_helpers(const scaling::Activity& activity);
   void update_runs(const scaling::Activity& activity);
   RunBoard& entry(const RunId& id);
-  void take_figures(RunBoard& run, RunFigures now, Sample& sample);
+  void take_figures(RunBoard& run, RunFigures now, double ended_stall, Sample& sample);
+  // The longest of each run since its helpers were last heard.
+  std::map<RunId, double> take_ended_stalls();
 
   scaling::Meter meter_;
   scaling::Survey survey_;
   std::string error_ = "it has not been asked yet";
   Result<ServiceHealth> services_;
   bool surveyed_ = false;
+  std::map<HelperId, uint64_t> clocks_ms_;  // In each helper's last report.
   std::deque<Sample> samples_;
   std::map<HelperId, std::string> marks_;
   std::map<RunId, RunBoard> runs_;

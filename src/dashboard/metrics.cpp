@@ -93,7 +93,7 @@ void add_run(Families& families, const RunBoard& run) {
                labels + ',' + label("state", state_name(run.health().state)), 1);
   add("stall_seconds", "The longest that a rank waited in the newest step, or has waited so far.",
       figures.stall());
-  add("worst_stall_seconds", "The longest such wait seen in the last minute.", run.worst_recent_stall());
+  add("worst_stall_seconds", "The longest such wait in the last minute.", figures.worst_stall);
   if (figures.blocked > 0) {
     families.add("run_blocked_seconds", "How long the oldest unsaved block has waited, and why.",
                  labels + ',' + label("cause", figures.blocked_by), figures.blocked);

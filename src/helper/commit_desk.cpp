@@ -135,7 +135,8 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
     outcomes.push_back(decision.map([](const Decision& chosen) { return Saved{chosen.published}; }));
     if (!decision) continue;
     node_.count("commits_saved");
-    node_.traffic.saved(step.run, step.step, block.waited_ms * 1ms + node_.loop.now() - came);
+    node_.traffic.saved(step.run, step.step, block.waited_ms * 1ms + node_.loop.now() - came,
+                        node_.loop.now());
   }
   co_return outcomes;
 }

@@ -26,9 +26,15 @@ class TrafficLog {
     totals.first_tried_ms += clock_ms(first_tried);
   }
 
-  void saved(const RunId& run, StepIndex step, Duration stall) {
+  void saved(const RunId& run, StepIndex step, Duration stall, Instant now) {
     RunTraffic& totals = touch(run, step);
     totals.recent_wait_ms = std::max<uint64_t>(totals.recent_wait_ms, to_ms(stall));
+    const EndedStall ended{clock_ms(now), static_cast<uint64_t>(to_ms(stall))};
+    std::vector<EndedStall>& stalls = totals.stalls;
+    while (!stalls.empty() && stalls.back().waited_ms <= ended.waited_ms) stalls.pop_back();
+    if (!stalls.empty() && now - Instant(stalls.back().clock_ms * 1ms) < kStallGrain) return;
+    forget_old(stalls, now);
+    stalls.push_back(ended);
   }
 
   // Of what senders say, the longest wait counts, until it has not been confirmed for a while.
@@ -55,6 +61,7 @@ class TrafficLog {
     for (const auto& [run, entry] : entries_) {
       RunTraffic& totals = all.emplace_back(entry.totals);
       totals.run = run;
+      forget_old(totals.stalls, now);
       if (now - entry.heard_of_holdup < kHoldupLasts) continue;
       totals.blocked_ms = 0;
       totals.blocked_by.clear();
@@ -77,12 +84,19 @@ class TrafficLog {
  private:
   static constexpr size_t kMostRuns = 256;
   static constexpr Duration kHoldupLasts = 3s;
+  static constexpr Duration kStallLasts = 60s;
+  static constexpr Duration kStallGrain = 100ms;
 
   struct Entry {
     RunTraffic totals;
     uint64_t touched = 0;
     Instant heard_of_holdup;
   };
+
+  static void forget_old(std::vector<EndedStall>& stalls, Instant now) {
+    std::erase_if(stalls,
+                  [&](const EndedStall& old) { return now - Instant(old.clock_ms * 1ms) > kStallLasts; });
+  }
 
   RunTraffic& touch(const RunId& run) {
     Entry& entry = entries_[run];

@@ -92,6 +92,12 @@ struct GetRunStatus {
   MSGPACK_DEFINE(run)
 };
 
+struct EndedStall {
+  uint64_t clock_ms = 0;  // When the block was saved, by HelperReport::clock_ms.
+  uint64_t waited_ms = 0;
+  MSGPACK_DEFINE(clock_ms, waited_ms)
+};
+
 // Totals since the helper started.
 struct RunTraffic {
   RunId run;
@@ -108,8 +114,11 @@ struct RunTraffic {
   // As a sender has told this helper in the last few seconds: how long its oldest unsaved block has waited.
   uint64_t blocked_ms = 0;
   std::string blocked_by;
+  // The longest of the last minute, then the longest since that one, and so on. However seldom an operator
+  // looks, and however fast steps follow each other, the worst since the last look is among them.
+  std::vector<EndedStall> stalls;
   MSGPACK_DEFINE(run, blocks, raw_bytes, encoded_bytes, recent_wait_ms, recent_lag_ms, steps_published,
-                 wait_ms, newest_step, published_step, first_tried_ms, blocked_ms, blocked_by)
+                 wait_ms, newest_step, published_step, first_tried_ms, blocked_ms, blocked_by, stalls)
 };
 
 // A run's unpublished steps, as one member of its ledger has them. Times count from when it became a member

@@ -1,1 +1,1 @@
-tidepool_test(dashboard tp_dashboard)
+tidepool_test(dashboard tp_dashboard tp_node)

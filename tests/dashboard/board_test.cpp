@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "dashboard/views.hpp"
+#include "node/traffic.hpp"
 #include "scaling/surveys.hpp"
 
 namespace tp::dashboard {
@@ -28,26 +29,38 @@ TEST(Board, MarksFollowHelpersAndFadeOnceTheyHaveLeft) {
   EXPECT_EQ(board.runs().at(kJet).totals.blocks, 8);
 }
 
-TEST(Board, AStallIsChartedWhileItLastsAndRememberedForAMinute) {
+TEST(Board, NoStallFallsBetweenTwoLooksAndEachIsChartedOnce) {
   Board board;
-  const auto look = [&](Duration time, RunTraffic traffic) {
-    traffic.run = kJet;
-    board.take(survey_at(time, {HelperReport{.runs = {traffic}}}), 0);
+  TrafficLog helper;
+  const auto look = [&](Duration time) {
+    const Instant now(time);
+    board.take(
+        survey_at(time, {HelperReport{.runs = helper.totals(now), .clock_ms = TrafficLog::clock_ms(now)}}),
+        0);
     return board.samples().back().stall_seconds;
   };
-  EXPECT_EQ(look(0s, {.recent_wait_ms = 9000, .newest_step = 1}), 0)
-      << "that ended before the dashboard began";
-  EXPECT_EQ(look(2s, {.recent_wait_ms = 32, .newest_step = 2, .blocked_ms = 44000, .blocked_by = "full"}),
-            44);
+  const auto figures = [&] { return board.runs().at(kJet).figures; };
+  helper.saved(kJet, 1, 9s, Instant(100s));
+  EXPECT_EQ(look(101s), 0) << "that ended before the dashboard began";
+  EXPECT_EQ(figures().worst_stall, 9);
+
+  helper.held_up(kJet, {44000, "full"}, Instant(149s));
+  EXPECT_EQ(look(150s), 44);
   EXPECT_THAT(metrics_text(board),
               HasSubstr(R"(run_blocked_seconds{simulation="jet",run="0",cause="full"} 44)"));
-  EXPECT_EQ(look(4s, {.recent_wait_ms = 45000, .newest_step = 3}), 45);
+  helper.saved(kJet, 2, 45s, Instant(150s + 100ms));
+  helper.saved(kJet, 3, 32ms, Instant(151s));
+  EXPECT_EQ(look(153s), 45);
   EXPECT_EQ(board.samples().back().stall_cause, "jet: full");
-  EXPECT_EQ(look(6s, {.recent_wait_ms = 45000, .newest_step = 3}), 0);
-  EXPECT_EQ(look(8s, {.recent_wait_ms = 250, .newest_step = 4}), 0.25);
-  EXPECT_EQ(board.runs().at(kJet).worst_recent_stall(), 45);
-  EXPECT_EQ(look(66s, {.recent_wait_ms = 45000, .newest_step = 3}), 0) << "the helper of step 4 has left";
-  EXPECT_EQ(board.runs().at(kJet).worst_recent_stall(), 0.25);
+  EXPECT_EQ(figures().stall(), 0.032);
+  EXPECT_EQ(look(155s), 0);
+
+  helper.saved(kJet, 4, 3s, Instant(156s));
+  helper.saved(kJet, 5, 10ms, Instant(156s + 500ms));
+  EXPECT_EQ(look(157s), 3);
+  EXPECT_EQ(figures().worst_stall, 45);
+  EXPECT_EQ(look(212s), 0);
+  EXPECT_EQ(figures().worst_stall, 3);
 }
 
 TEST(Board, ARunThatHasLeftThePoolStaysForTenMinutes) {

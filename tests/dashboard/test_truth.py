@@ -40,10 +40,10 @@ def run_in(status):
 
 
 def status_when(pool, condition):
-    """The first status whose run meets the condition, and the times between which it was taken."""
+    """The first status whose run meets the condition."""
     def take():
-        before, status = time.monotonic(), pool.status()
-        return run_in(status) and condition(run_in(status)) and (status, before, time.monotonic())
+        status = pool.status()
+        return run_in(status) and condition(run_in(status)) and status
     return wait_until(take, timeout=60)
 
 
@@ -62,6 +62,39 @@ def await_health(pool, dashboard, browser):
     assert "Healthy" in pool.run("status").stdout
 
 
+def test_blocked_ranks_show_with_their_wait_and_its_cause(make_pool, browser):
+    pool = make_pool(3, "--staging-limit", "4MiB")
+    load = "--block", "64x64x64", "--kind", "noise", "--bound", "lossless", "--steps", 12, "--period", 0.5
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard, generating(pool, *load) as figures:
+        browser.get(dashboard.url)
+        status_when(pool, lambda run: run.get("published", 0) > 0)
+        aside = pool.store.rename(pool.dir / "aside")
+        status = status_when(pool, lambda run: run["blocked_s"] > 5)
+        run, seen = run_in(status), time.monotonic()
+        assert run["state"] == "blocked" and "staging space" in run["blocked_by"] and not status["healthy"]
+        assert run["stall_s"] == run["blocked_s"] and run["backlog"] > 0
+        assert "ranks have waited" in pool.run("status").stdout
+        await_text(browser, "#runs", "blocked")
+        assert "staging space" in text_of(browser, "#notice")
+        assert dashboard.metric("run_stall_seconds")[0] > 4 < dashboard.metric("run_blocked_seconds")[0]
+        aside.rename(pool.store)
+        since_seen = time.monotonic() - seen
+        measured = figures()
+        assert measured["blocks_saved"] == 48
+
+        # For later steps, the generator also counts the time in which their ranks were still in this one.
+        longest = measured["stall"]["max_s"]
+        waited = run_in(pool.status())["worst_stall_s"]
+        assert run["blocked_s"] + since_seen - 0.1 < waited < longest + 0.1
+        first_long = next(step["stall_s"] for step in measured["steps"] if step["stall_s"] > 2)
+        assert waited == pytest.approx(first_long, abs=1)
+        wait_until(lambda: worst(dashboard, "stall_s") == waited)
+        assert dashboard.metric("run_worst_stall_seconds") == [waited]
+        causes = [sample["stall_cause"] for sample in dashboard.pool()["samples"] if sample["stall_s"] > 2]
+        assert any("staging space" in cause for cause in causes)
+        await_text(browser, "#tiles", f"Worst stall, last minute\n{float(f'{waited:.2g}'):g} s")
+
+
 def test_a_slow_store_shows_as_backlog_and_lag(make_pool, browser, tmp_path):
     pool, shim = make_pool(0), Shim(tmp_path / "rule")
     pool.run("up", "--helpers", 3, env=os.environ | shim.variables)
@@ -69,7 +102,7 @@ def test_a_slow_store_shows_as_backlog_and_lag(make_pool, browser, tmp_path):
         browser.get(dashboard.url)
         shim.set(Call.SYNC, pool.store / "sim-0", delay_s=0.3)
         with generating(pool, "--block", "8x8x8", "--steps", 40, "--period", 0.05) as figures:
-            status, *_ = status_when(pool, lambda run: run["backlog"] >= 30 and run["lag_s"] > 4)
+            status = status_when(pool, lambda run: run["backlog"] >= 30 and run["lag_s"] > 4)
             run = run_in(status)
             assert run["state"] == "behind" and not status["healthy"]
             assert 0 <= run["unpublished_count"] - run["backlog"] <= 2
@@ -125,7 +158,7 @@ def test_etcd_shows_as_failing_while_runs_go_on(pool, browser, fault, words):
     with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
         browser.get(dashboard.url)
         with generating(pool, "--block", "8x8x8", "--steps", 20, "--period", 0.2) as figures:
-            status, *_ = status_when(pool, lambda run: run.get("published", 0) > 0)
+            status = status_when(pool, lambda run: run.get("published", 0) > 0)
             kill_and_wait(status["etcd_pids"]) if fault == "dead" else set_space_alarm(call, True)
             measured = figures()
         status = pool.status()

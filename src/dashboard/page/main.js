@@ -13,7 +13,7 @@ let chosenKey = recall("run");
 function showTiles({ samples, helpers, runs, etcd, store }) {
   const troubled = runs.filter(needsAttention).length;
   const recent = samples.filter((sample) => sample.unix_ms > samples.at(-1).unix_ms - RECENT_MS);
-  const stall = Math.max(0, ...recent.map((sample) => sample.stall_s));
+  const stall = Math.max(0, ...recent.map((sample) => sample.stall_s), ...runs.map((run) => run.worst_stall_s));
   const sum = (list, key) => list.reduce((total, item) => total + (item[key] ?? 0), 0);
   const service = (name, { ok }) => fact(name, ok ? "ok" : "failing", ok ? "good" : "bad");
   byId("tiles").replaceChildren(

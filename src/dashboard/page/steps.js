@@ -25,6 +25,7 @@ function statistics(result, units) {
     fact("Valid cells", analysis.count.toLocaleString("en")),
     fact("Stored", `${bytes(result.stored_bytes)}, ${ratio(result.raw_bytes, result.stored_bytes)}`),
   ];
+  if (analysis.magnitude) facts.push(fact("Largest magnitude", withUnits(figure(analysis.magnitude.max), units)));
   if (analysis.features?.status === "ok") facts.push(fact("Features", analysis.features.count.toLocaleString("en")));
   if (invalid) facts.push(fact("NaN, Inf or fill", invalid.toLocaleString("en")));
   const { counts, edges } = analysis.histogram;
