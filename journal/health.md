@@ -25,6 +25,13 @@ votes, so the newest view wins. The times are lost when a ledger moves.
 A step used to count as held up 5 s after it was first seen open, which is true of any run whose ranks write over 10 s. What
 marks a stuck step is that blocks have stopped coming.
 
+## A stall between two looks
+
+Helpers first reported only the newest step's stall. When a long wait ends, the steps that were due meanwhile follow within
+milliseconds and replace it. One maximum for the last minute would hide a second, shorter stall from the chart. So a helper keeps
+the longest wait of the last minute, the longest since that one, and so on, each with its time. That list holds the
+worst since any earlier look.
+
 ## Who checks etcd and the store
 
 | Option | Why not |

@@ -176,7 +176,7 @@ void Board::take_figures(RunBoard& run, RunFigures now, double ended_stall, Samp
 std::vector<RunId> Board::runs_to_check() const {
   std::vector<std::tuple<bool, std::optional<Instant>, RunId>> due;
   for (const auto& [id, run] : runs_) {
-    const bool wanted = run.changed_since_check || (run.has_open_step() && !run.summary.closed);
+    const bool wanted = run.changed_since_check || (run.has_open_step() && !run.summary.ledger.empty());
     const bool may_change = !run.summary.closed || run.has_open_step() || run.status_error;
     if (!wanted && !(may_change && survey_.when - *run.checked >= kQuietCheckPeriod)) continue;
     const bool moving = run.changed_since_check && run.totals.blocks > 0;
@@ -193,6 +193,10 @@ std::vector<RunId> Board::runs_to_check() const {
 }
 
 void Board::take(const RunId& id, Result<RunStatus> status) {
+  if (!status && status.error().code == Code::kNotFound) {  // It has been deleted.
+    runs_.erase(id);
+    return;
+  }
   RunBoard& run = runs_.at(id);
   run.checked = survey_.when;
   run.changed_since_check = !status && !run.summary.closed;

@@ -12,6 +12,7 @@ namespace tp::dashboard {
 namespace {
 
 constexpr int kLooksBetweenChecks = 2;  // Each writes to etcd and the store.
+constexpr int kLooksBetweenListings = 30;
 
 int64_t unix_ms() { return to_ms(std::chrono::system_clock::now().time_since_epoch()); }
 
@@ -27,6 +28,7 @@ class Watcher {
       const bool well = *services && (*services)->etcd_error.empty() && (*services)->store_error.empty();
       looks_until_check_ = well ? kLooksBetweenChecks : 0;
     }
+    if (survey) add_left_runs(surveyor.client(), survey->pool.runs);
     std::unique_lock lock(mutex_);
     if (!survey) return board_.take_failure(survey.error(), unix_ms());
     if (services) board_.take(std::move(*services));
@@ -59,6 +61,17 @@ class Watcher {
   }
 
  private:
+  // Those with unpublished blocks, so that a dashboard that starts later still shows them.
+  void add_left_runs(AdminClient& client, std::vector<RunSummary>& runs) {
+    if (looks_until_listing_-- == 0) {
+      looks_until_listing_ = kLooksBetweenListings;
+      if (std::vector<RunSummary> left; client.add_left_runs(left, "")) left_ = std::move(left);
+    }
+    for (const RunSummary& run : left_) {
+      if (std::ranges::count(runs, run.id, &RunSummary::id) == 0) runs.push_back(run);
+    }
+  }
+
   void count(const RunBoard& run, const Result<Reader>& reader, const std::stop_token& stop) {
     Volume volume = *run.volume;
     while (volume.next_step < run.status->published && !stop.stop_requested()) {
@@ -73,6 +86,8 @@ class Watcher {
   }
 
   int looks_until_check_ = 0;
+  int looks_until_listing_ = 0;
+  std::vector<RunSummary> left_;
   std::mutex mutex_;
   std::condition_variable_any refreshed_;
   Board board_;

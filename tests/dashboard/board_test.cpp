@@ -76,6 +76,13 @@ TEST(Board, ARunThatHasLeftThePoolStaysForTenMinutes) {
   EXPECT_THAT(board.runs(), testing::IsEmpty());
 }
 
+TEST(Board, ARunThatHasBeenDeletedIsNoAlert) {
+  Board board;
+  board.take(survey_at(0s, {}), 0);
+  board.take(kJet, fail(Code::kNotFound, "deleted"));
+  EXPECT_THAT(board.alerts(), testing::IsEmpty());
+}
+
 TEST(Board, LedgersAreReadAFewAtATimeAndQuietOnesSeldom) {
   Board board;
   std::map<RunId, int> checks;

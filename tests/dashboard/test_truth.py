@@ -5,6 +5,7 @@ import errno
 import functools
 import json
 import os
+import signal
 import subprocess
 import time
 
@@ -25,9 +26,9 @@ RED_PIXELS = """
 
 
 @contextlib.contextmanager
-def generating(pool, *options):
+def generating(pool, *options, ranks=4):
     """Gives a function that waits for the end of the load, and returns its figures."""
-    command = [TIDEPOOL, "generate", pool.dir, "--json", "--simulations", 1, "--ranks", 4, *options]
+    command = [TIDEPOOL, "generate", pool.dir, "--json", "--simulations", 1, "--ranks", ranks, *options]
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as process:
         try:
             yield lambda: json.loads(process.communicate(timeout=120)[0])
@@ -62,32 +63,31 @@ def await_health(pool, dashboard, browser):
     assert "Healthy" in pool.run("status").stdout
 
 
-def test_blocked_ranks_show_with_their_wait_and_its_cause(make_pool, browser):
-    pool = make_pool(3, "--staging-limit", "4MiB")
-    load = "--block", "64x64x64", "--kind", "noise", "--bound", "lossless", "--steps", 12, "--period", 0.5
-    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard, generating(pool, *load) as figures:
+def test_blocked_ranks_show_with_their_wait_and_its_cause(make_pool, browser, tmp_path):
+    """With one step no rank starts late, so the generator's stall is the wait in a call."""
+    pool, shim = make_pool(0), Shim(tmp_path / "rule")
+    pool.run("up", "--helpers", 3, "--staging-limit", "4MiB", env=os.environ | shim.variables)
+    shim.set(Call.WRITE, pool.store / "sim-0/0/steps", error=errno.ENOSPC)
+    load = "--run", 0, "--block", "64x64x64", "--kind", "noise", "--bound", "lossless", "--steps", 1
+    with (running_dashboard(pool.file, "--interval", LOOK_S) as dashboard,
+          generating(pool, *load, ranks=32) as figures):
         browser.get(dashboard.url)
-        status_when(pool, lambda run: run.get("published", 0) > 0)
-        aside = pool.store.rename(pool.dir / "aside")
         status = status_when(pool, lambda run: run["blocked_s"] > 5)
         run, seen = run_in(status), time.monotonic()
         assert run["state"] == "blocked" and "staging space" in run["blocked_by"] and not status["healthy"]
-        assert run["stall_s"] == run["blocked_s"] and run["backlog"] > 0
+        assert run["stall_s"] == run["blocked_s"]
         assert "ranks have waited" in pool.run("status").stdout
         await_text(browser, "#runs", "blocked")
         assert "staging space" in text_of(browser, "#notice")
         assert dashboard.metric("run_stall_seconds")[0] > 4 < dashboard.metric("run_blocked_seconds")[0]
-        aside.rename(pool.store)
+        shim.clear()
         since_seen = time.monotonic() - seen
         measured = figures()
-        assert measured["blocks_saved"] == 48
+        assert measured["blocks_saved"] == 32
 
-        # For later steps, the generator also counts the time in which their ranks were still in this one.
-        longest = measured["stall"]["max_s"]
         waited = run_in(pool.status())["worst_stall_s"]
-        assert run["blocked_s"] + since_seen - 0.1 < waited < longest + 0.1
-        first_long = next(step["stall_s"] for step in measured["steps"] if step["stall_s"] > 2)
-        assert waited == pytest.approx(first_long, abs=1)
+        assert run["blocked_s"] + since_seen - 0.1 < waited
+        assert waited == pytest.approx(measured["stall"]["max_s"], abs=0.1 + measured["latest_start_s"])
         wait_until(lambda: worst(dashboard, "stall_s") == waited)
         assert dashboard.metric("run_worst_stall_seconds") == [waited]
         causes = [sample["stall_cause"] for sample in dashboard.pool()["samples"] if sample["stall_s"] > 2]
@@ -186,3 +186,29 @@ def test_a_new_dashboard_sees_a_run_whose_ranks_take_their_time_as_running(pool)
                 time.sleep(LOOK_S)
             save(run, 0, [block])
         assert run_in(pool.status())["state"] == "running"
+
+
+def test_a_paused_helper_is_an_alert_and_its_stall_is_what_ranks_measured(pool):
+    with running_dashboard(pool.file, "--interval", 1) as dashboard:
+        with generating(pool, "--block", "32x32x32", "--steps", 8, "--period", 0.5) as figures:
+            status = status_when(pool, lambda run: run.get("published", 0) > 0)
+            paused = status["helpers"][0]
+            os.kill(paused["pid"], signal.SIGSTOP)
+            measured = figures()
+        assert f"1 helper not answering: {paused['id']}" in pool.status()["alerts"]
+        wait_until(lambda: dashboard.metric("healthy") == [0])
+        # Step 0 is left out: the paused helper may be the only one that knows of it.
+        longest = max(step["stall_s"] for step in measured["steps"][1:])
+        for shown in run_in(pool.status())["worst_stall_s"], worst(dashboard, "stall_s"):
+            assert longest - 0.25 < shown < measured["stall"]["max_s"] + 0.25
+
+
+def test_a_new_dashboard_shows_a_run_that_left_the_pool_with_blocks_missing(make_pool):
+    pool = make_pool(3, "--idle-time", 1)
+    save(open_run(pool.file), 0, [0, 1])
+    wait_until(lambda: not json.loads(pool.run("status", "--json", "--brief").stdout)["simulations"])
+    status = pool.status()
+    assert run_in(status)["state"] == "incomplete" and status["healthy"]
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
+        shown, = dashboard.pool()["runs"]
+        assert (shown["state"], shown["open"][0]["missing"]) == ("incomplete", "rho 2-3")
