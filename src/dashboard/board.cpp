@@ -166,7 +166,10 @@ void Board::take_figures(RunBoard& run, RunFigures now, double ended_stall, Samp
       std::max({sample.lag_seconds, lagged, static_cast<double>(now.backlog.complete_ms) / 1e3});
   sample.backlog += now.backlog.complete_steps;
 
-  if (now.newest_stall) run.stalls[now.newest_step] = *now.newest_stall;
+  if (now.newest_stall) {  // It stands for the steps that came and went since the last look, too.
+    double& longest = run.stalls[now.newest_step];
+    longest = std::max({longest, *now.newest_stall, ended_stall});
+  }
   if (run.stalls.size() > kStepsKept) run.stalls.erase(run.stalls.begin());
   run.changed_since_check |= run.status && now.published_lag && run.status->published <= now.published_step;
   run.figures = std::move(now);
