@@ -154,10 +154,12 @@ def run_trials(service: Service, options: argparse.Namespace) -> list[Trial]:
 
 def report(trials: list[Trial]) -> bool:
     """Prints a table. True if every trial met both targets."""
-    print("| Pool | Runs in etcd | Worst stall | Slowest start | IN_DOUBT | Load |\n|---|--:|--:|--:|--:|--:|")
+    print("| Pool | Runs in etcd | Worst stall | Slowest start | IN_DOUBT | Load |")
+    print("|---|--:|--:|--:|--:|--:|")
     for case in dict.fromkeys(trial.case for trial in trials):
         own = [trial for trial in trials if trial.case == case]
-        print(f"| {case} | {max(t.runs_in_etcd for t in own)} | {max(t.worst_stall_s for t in own):.2f} s "
+        print(f"| {case} | {max(t.runs_in_etcd for t in own)} "
+              f"| {max(t.worst_stall_s for t in own):.2f} s "
               f"| {max(t.start_s for t in own):.2f} s | {sum(t.in_doubt for t in own)} "
               f"| {max(t.load_average for t in own):.0f} |")
     most_start_s = MOST_ADDED_START_S + min(trial.start_s for trial in trials if trial.case == "empty")

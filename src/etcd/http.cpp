@@ -6,7 +6,6 @@ namespace tp::etcd {
 namespace {
 
 constexpr long kMaxConnectionsToOneHost = 8;
-constexpr long kMaxKeptConnections = 4;
 constexpr size_t kMaxReplyBytes = size_t{256} << 20;
 constexpr Duration kIdleWait = 60s;
 
@@ -15,7 +14,8 @@ CURLM* new_multi() {
   CURLM* multi = ready ? curl_multi_init() : nullptr;
   invariant(multi != nullptr, "libcurl starts");
   curl_multi_setopt(multi, CURLMOPT_MAX_HOST_CONNECTIONS, kMaxConnectionsToOneHost);
-  curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS, kMaxKeptConnections);
+  // With fewer kept, a busy helper would spend its time, and etcd's, on TLS handshakes.
+  curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS, kMaxConnectionsToOneHost);
   return multi;
 }
 

@@ -131,7 +131,7 @@ void Keeper::queue(std::optional<WorkQueue::Ticket>& ticket, const RunEntry& run
                    });
   } else if (duty.kind != Kind::kResume) {
     const bool awaited = duty.kind != Kind::kLeave && (run.closed || node_.draining);
-    ticket.emplace(store_work_, tending.changed, [awaited] { return awaited; });
+    ticket.emplace(store_work_, tending.changed, awaited);
   }
 }
 

@@ -2,13 +2,17 @@
 
 namespace tp {
 
-WorkQueue::Ticket::Ticket(WorkQueue& queue, Bell called, std::function<bool()> is_urgent)
+WorkQueue::Ticket::Ticket(WorkQueue& queue, Bell called, bool urgent)
     : called_(std::move(called)),
-      is_urgent_(std::move(is_urgent)),
-      line_(is_urgent_() ? &queue.urgent_ : &queue.others_),
+      line_(urgent ? &queue.urgent_ : &queue.others_),
       place_(line_->waiting.insert(line_->waiting.end(), this)) {
   line_->call_next();
-  if (!has_turn_) queue.joined_.ring();
+}
+
+WorkQueue::Ticket::Ticket(WorkQueue& queue, Bell called, std::function<bool()> is_urgent)
+    : Ticket(queue, std::move(called), is_urgent()) {
+  is_urgent_ = std::move(is_urgent);
+  if (!has_turn_) queue.look_.ring();
 }
 
 WorkQueue::Ticket::~Ticket() {
@@ -21,7 +25,7 @@ WorkQueue::Ticket::~Ticket() {
 }
 
 WorkQueue::WorkQueue(Loop& loop, size_t urgent_at_once, size_t others_at_once)
-    : loop_(loop), urgent_{urgent_at_once}, others_{others_at_once}, joined_(loop) {
+    : loop_(loop), urgent_{urgent_at_once}, others_{others_at_once}, look_(loop) {
   scope_.spawn(promote());
 }
 
@@ -35,10 +39,12 @@ void WorkQueue::Line::call_next() {
 Task<> WorkQueue::promote() {
   constexpr Duration kLookInterval = 50ms;
   for (;;) {
-    if (others_.waiting.empty()) co_await joined_;
+    co_await look_;
     co_await sleep(loop_, kLookInterval);
     for (auto next = others_.waiting.begin(); next != others_.waiting.end();) {
       Ticket& ticket = **next++;
+      if (!ticket.is_urgent_) continue;
+      look_.ring();
       if (!ticket.is_urgent_()) continue;
       urgent_.waiting.splice(urgent_.waiting.end(), others_.waiting, ticket.place_);
       ticket.line_ = &urgent_;

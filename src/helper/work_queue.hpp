@@ -17,6 +17,7 @@ class WorkQueue {
    public:
     // `called` is rung when its turn comes. Until then `is_urgent` is asked now and again.
     Ticket(WorkQueue& queue, Bell called, std::function<bool()> is_urgent);
+    Ticket(WorkQueue& queue, Bell called, bool urgent);
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
     ~Ticket();
@@ -46,7 +47,7 @@ class WorkQueue {
   Loop& loop_;
   Line urgent_;
   Line others_;
-  Bell joined_;
+  Bell look_;  // Rung while a waiting ticket may yet become urgent.
   Scope scope_;
 };
 
