@@ -1,6 +1,7 @@
 #include "ledger/rules.hpp"
 
-#include <ranges>
+#include <algorithm>
+#include <bit>
 
 namespace tp {
 namespace {
@@ -23,10 +24,11 @@ uint64_t open_step_limit(const Declaration& declaration) {
   };
   const auto rarity = [](const FieldSpec& field) { return std::pair(field.is_static, field.every); };
   const uint64_t stride = std::ranges::min_element(declaration.fields, {}, rarity)->every;
-  const auto outputs = std::views::iota(uint32_t{3}, uint32_t{kMostOutputs + 1});
-  const auto too_many =
-      std::ranges::partition_point(outputs, [&](uint32_t count) { return fits(count * stride); });
-  return stride * (2 + (too_many - outputs.begin()));
+  uint64_t outputs = 2;
+  for (uint64_t more = std::bit_floor(kMostOutputs); more > 0; more /= 2) {
+    if (outputs + more <= kMostOutputs && fits((outputs + more) * stride)) outputs += more;
+  }
+  return outputs * stride;
 }
 
 bool has_intact_member(const MemberStates& states) { return count(states, Standing::kIntact) > 0; }
