@@ -6,7 +6,7 @@
 namespace tp {
 
 // Each kind has its own socket, so that a control message never queues behind block data.
-enum class Traffic : uint8_t { kControl, kBulk, kAnalysis };
+enum class Traffic : uint8_t { kControl, kBulk, kAnalysis, kRebuild };
 
 class Peers {
  public:

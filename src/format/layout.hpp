@@ -49,5 +49,6 @@ std::optional<uint64_t> number_in(std::string_view file_name);
 bool is_file_name(std::string_view name);
 
 constexpr std::string_view kPackSuffix = ".pack";
+constexpr std::string_view kStripeSuffix = ".stripe";
 
 }  // namespace tp::layout

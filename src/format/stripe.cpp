@@ -41,6 +41,15 @@ void Xor::add(const Buffers& body) {
   }
 }
 
+Rebuilding::Rebuilding(const Stripe& stripe, const RecordHeader& lost)
+    : body_(lost.body_size()), record_{stripe.run, lost, {body_.result()}} {
+  body_.add({stripe.parity});
+}
+
+Result<Record> Rebuilding::finish() const {
+  return check_body(record_.header, body_.result().span()).map([this] { return record_; });
+}
+
 Result<> check_stripe(const Stripe& stripe) {
   const size_t count = stripe.members.size();
   if (count < kLeastStripeRecords || count > kMaxStripeRecords)

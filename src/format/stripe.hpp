@@ -33,6 +33,19 @@ class Xor {
   FreshBuffer sum_;
 };
 
+// Makes one of a stripe's records from its parity and the bodies of all the others.
+class Rebuilding {
+ public:
+  Rebuilding(const Stripe& stripe, const RecordHeader& lost);
+  void add(const Buffers& sibling) { body_.add(sibling); }
+  // kCorrupt unless it has its header's checksums.
+  [[nodiscard]] Result<Record> finish() const;
+
+ private:
+  Xor body_;
+  Record record_;
+};
+
 // kCorrupt unless its members are of one step, of different slots and disks, and fit the parity.
 Result<> check_stripe(const Stripe& stripe);
 

@@ -1,5 +1,7 @@
 #include "hold/depot.hpp"
 
+#include "async/heartbeat.hpp"
+
 namespace tp {
 
 Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes, DepotHooks hooks)
@@ -7,7 +9,18 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
       holdings_(node, journal, disk_bytes, cache_bytes),
       stripes_(node, journal),
       write_back_(node, holdings_, stripes_, std::move(hooks)),
-      watch_(node, holdings_, write_back_) {}
+      watch_(node, holdings_, write_back_),
+      parity_watch_(node, holdings_, stripes_),
+      rebuilder_(node, holdings_, stripes_, write_back_, watch_) {
+  stripes_.on_change = [this] {
+    parity_watch_.start();
+    rebuilder_.wake();
+  };
+  node_.serve(this, &Depot::on_flush);
+  node_.serve(this, &Depot::on_still_holding);
+  node_.serve(this, &Depot::on_fetch);
+  node_.serve(this, &Depot::on_passed_on);
+}
 
 std::function<void(Result<>)> Depot::admit(std::function<void(Result<>)> done) {
   const auto refusal = [](const char* why) {
@@ -61,6 +74,60 @@ void Depot::placed(const StepName& step, const std::vector<RecordKey>& keys, con
   watch_.watch(partners);
 }
 
+bool Depot::can_answer(const HelperId& to, const Caller& caller) const {
+  if (to == node_.self.id && holdings_.recovered()) return true;
+  caller.refuse({Code::kUnavailable,
+                 to == node_.self.id ? "the helper is reading its disk" : "another helper has its address"});
+  return false;
+}
+
+void Depot::on_flush(const Flush& request, const Caller& caller) {
+  if (!can_answer(request.to, caller)) return;
+  if (request.need != Need::kAwaited || !rebuilder_.want(request)) return write_back_.flush(request, caller);
+  node_.count("stripe_flushed_on_request");
+  write_back_.start_flush(request);
+  scope_.spawn(rebuild_and_flush(request, caller));
+}
+
+Task<> Depot::rebuild_and_flush(Flush request, Caller caller) {
+  const Heartbeat heartbeat(node_.loop, caller, kWritingHeartbeat);
+  const Result<> rebuilt = co_await rebuilder_.await(request);
+  rebuilt ? write_back_.flush(request, caller) : caller.refuse(rebuilt.error());
+}
+
+void Depot::on_still_holding(const StillHolding& question, const Caller& caller) {
+  if (!can_answer(question.to, caller)) return;
+  StillHolding::Reply reply{.store_failing = store_failing()};
+  std::map<StepName, std::vector<RecordKey>> keys;
+  for (const auto& [step, version] : question.records) {
+    const HeldRef held = holdings_.find(step, version);
+    reply.held.push_back(held && held->entry);
+    if (held) keys[step].push_back(version.key);
+  }
+  for (const auto& [step, held] : keys) {
+    placed(step, held, {node_.self.incarnation, question.from});
+    if (question.hurry) write_back_.take_now(step, {});
+  }
+  caller.reply(reply);
+}
+
+void Depot::on_fetch(const FetchRecord& request, const Caller& caller) {
+  if (can_answer(request.to, caller))
+    scope_.spawn(answer_fetch(holdings_.find(request.step, request.record), caller));
+}
+
+Task<> Depot::answer_fetch(HeldRef held, Caller caller) {
+  std::vector<HeldRef> records;
+  if (held && held->entry) records.push_back(held);
+  const Loaded loaded = co_await holdings_.load(std::move(records));
+  if (loaded.records.empty()) co_return caller.refuse({Code::kNotFound, "the helper cannot give the record"});
+  caller.reply(std::string(join(encode_record(loaded.records.front())).text()));
+}
+
+void Depot::on_passed_on(const PassedOn& notice, const Caller& /*caller*/) {
+  stripes_.note_safe(notice.step, notice.records, notice.to);
+}
+
 void Depot::drain() {
   for (const StepName& step : holdings_.steps()) {
     const std::vector<HeldRef> records = holdings_.of(step);
@@ -74,7 +141,8 @@ void Depot::drain() {
 const char* Depot::drain_obstacle() const {
   if (!holdings_.recovered()) return "it is reading its disk";
   if (!holdings_.batches().empty()) return "neither the store nor other helpers have taken its records";
-  if (write_back_.writing()) return "it is writing to the store";
+  if (!stripes_.by_step().empty()) return "it holds parity for records that are not yet safe without it";
+  if (write_back_.writing() || rebuilder_.writing()) return "it is writing to the store";
   return nullptr;
 }
 

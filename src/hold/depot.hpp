@@ -1,7 +1,8 @@
 // Keeps records from their arrival until they are in the store.
 #pragma once
 
-#include "hold/partner_watch.hpp"
+#include "hold/parity_watch.hpp"
+#include "hold/rebuilder.hpp"
 
 namespace tp {
 
@@ -33,12 +34,23 @@ class Depot {
  private:
   // Empty if it has refused. Otherwise what to call once the bytes are synced.
   std::function<void(Result<>)> admit(std::function<void(Result<>)> done);
+  // False if it has refused the call.
+  [[nodiscard]] bool can_answer(const HelperId& to, const Caller& caller) const;
+  void on_flush(const Flush& request, const Caller& caller);
+  Task<> rebuild_and_flush(Flush request, Caller caller);
+  void on_still_holding(const StillHolding& question, const Caller& caller);
+  void on_fetch(const FetchRecord& request, const Caller& caller);
+  Task<> answer_fetch(HeldRef held, Caller caller);
+  void on_passed_on(const PassedOn& notice, const Caller& caller);
 
   Node& node_;
   Holdings holdings_;
   Stripes stripes_;
   WriteBack write_back_;
   PartnerWatch watch_;
+  ParityWatch parity_watch_;
+  Rebuilder rebuilder_;
+  Scope scope_;
 };
 
 }  // namespace tp

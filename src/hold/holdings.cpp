@@ -14,6 +14,18 @@ void Held::add_partners(const Holders& others) {
   }
 }
 
+std::map<Address, std::vector<RecordVersion>> by_partner(const Directory& directory,
+                                                         std::span<const HeldRef> records) {
+  std::map<Address, std::vector<RecordVersion>> shares;
+  for (const HeldRef& held : records) {
+    for (const Incarnation partner : held->partners) {
+      if (const HelperEntry* helper = directory.helper(partner))
+        shares[helper->identity.address].push_back(held->version);
+    }
+  }
+  return shares;
+}
+
 std::pair<HeldRef, bool> Holdings::emplace(const Record& record) {
   const StepName step{record.run, record.header.step};
   const RecordVersion version = version_of(record.header);

@@ -39,6 +39,10 @@ using HeldRef = std::shared_ptr<Held>;
 
 inline bool is_gone(const HeldRef& held) { return held->role == Held::Role::kGone; }
 
+// What each of their partners that is still known holds of them.
+std::map<Address, std::vector<RecordVersion>> by_partner(const Directory& directory,
+                                                         std::span<const HeldRef> records);
+
 struct Loaded {
   std::vector<HeldRef> held;
   std::vector<Record> records;

@@ -1,4 +1,4 @@
-// What the holders of records say to each other, and the assembler to them. Types 49, 51, 55 and 59.
+// What the holders of records say to each other, and the assembler to them. Types 49, 51 to 55 and 59.
 #pragma once
 
 #include "async/rpc.hpp"
@@ -39,6 +39,40 @@ struct StillPacking {
   MSGPACK_DEFINE(to, steps, hurry)
 };
 
+// A drainer has passed these records on to two others, which look after each other.
+struct PassedOn {
+  static constexpr uint16_t kType = 52;
+  StepName step;
+  std::vector<RecordVersion> records;
+  Incarnation to{};  // One of them.
+  MSGPACK_DEFINE(step, records, to)
+};
+
+// From the holder of a stripe's parity. It also says what Placed does, which may have been lost or forgotten.
+struct StillHolding {
+  static constexpr uint16_t kType = 53;
+  struct Reply {
+    std::vector<bool> held;
+    bool store_failing = false;
+    MSGPACK_DEFINE(held, store_failing)
+  };
+  HelperId to;
+  Incarnation from{};
+  std::vector<std::pair<StepName, RecordVersion>> records;
+  bool hurry = false;  // The asker is short of space, or drains.
+  MSGPACK_DEFINE(to, from, records, hurry)
+};
+
+// The reply is the encoded record.
+struct FetchRecord {
+  static constexpr uint16_t kType = 54;
+  using Reply = std::string;
+  HelperId to;
+  StepName step;
+  RecordVersion record;
+  MSGPACK_DEFINE(to, step, record)
+};
+
 constexpr Duration kWritingHeartbeat = 100ms;
 
 enum class Need : uint8_t {
@@ -56,7 +90,8 @@ struct Flush {
   std::vector<Slot> slots;  // Ascending.
   HelperId to;              // Another helper at its address must not answer that it has nothing.
   Need need = Need::kAwaited;
-  MSGPACK_DEFINE(step, slots, to, need)
+  bool all = false;  // Every record of the step: one that no vote names may help to rebuild another.
+  MSGPACK_DEFINE(step, slots, to, need, all)
 };
 
 // The reply is the step of the run that the helper is trying to publish, or soon will.

@@ -21,6 +21,14 @@ Duration wait_for_more(const Unwritten& unwritten, size_t step_blocks, bool cach
 // Packs that nobody waits for leave the link to intake, until their oldest record has this age.
 constexpr Duration kLongestYield = 30s;
 
+// How a helper watches those that are to write its records.
+constexpr Duration kLookInterval = 100ms;
+constexpr Duration kSurveyInterval = 2s;
+constexpr Duration kCrowdedSurveyInterval = 500ms;
+constexpr Duration kPartnerPatience =
+    5s;  // A silent packer still has its copy, and may only be short of CPU.
+constexpr Duration kLongestTrust = kLongestWait + 10s;
+
 // Records that are read back for a pack take memory on top of the cache, which is full by then.
 uint64_t most_read_back_bytes(size_t step_blocks);
 

@@ -5,12 +5,7 @@
 namespace tp {
 namespace {
 
-constexpr Duration kLookInterval = 100ms;
-constexpr Duration kSurveyInterval = 2s;
-constexpr Duration kCrowdedSurveyInterval = 500ms;
-constexpr Duration kPatience = 5s;  // A silent packer still has its copy, and may only be short of CPU.
 constexpr Duration kLeastTrust = 1s;
-constexpr Duration kLongestTrust = kLongestWait + 10s;
 constexpr Duration kStrayAfter = 3s;
 constexpr Duration kStraysWait =
     5s;  // For each other, for a pack that is written anyway, or for the manifest.
@@ -107,7 +102,7 @@ Task<> PartnerWatch::check_packer(Incarnation packer, ByStep backups) {
   for (const auto& [step, records] : backups) question.steps.push_back(step);
   Result<std::vector<StepName>> answer;
   if (const HelperEntry* helper = node_.directory.helper(packer))
-    answer = co_await node_.rpc.ask(node_.peers.link(helper->identity.address), question, kPatience);
+    answer = co_await node_.rpc.ask(node_.peers.link(helper->identity.address), question, kPartnerPatience);
   being_asked_.erase(packer);
   std::set<StepName> packing;
   if (answer) packing.insert(answer->begin(), answer->end());

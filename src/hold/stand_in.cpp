@@ -24,6 +24,11 @@ std::vector<std::vector<HeldRef>> parcels_of(const Node& node, const std::vector
   return parcels;
 }
 
+void tell_partners(Node& node, const StepName& step, std::span<const HeldRef> records, Incarnation holder) {
+  for (auto& [address, versions] : by_partner(node.directory, records))
+    node.rpc.tell(node.peers.link(address), PassedOn{step, std::move(versions), holder});
+}
+
 }  // namespace
 
 Task<> keep_safe(Node& node, Holdings& holdings, const DepotHooks& hooks, StepName step) {
@@ -39,6 +44,7 @@ Task<> keep_safe(Node& node, Holdings& holdings, const DepotHooks& hooks, StepNa
         co_await hooks.copy_elsewhere(std::move(loaded.records), copies, besides, !leaving);
     if (!holders) break;
     node.count(leaving ? "record_passed_to_peers" : "record_repaired", loaded.held.size());
+    if (leaving) tell_partners(node, step, loaded.held, holders->front());
     for (const HeldRef& held : loaded.held) {
       held->add_partners(*holders);
       if (leaving) holdings.drop(held);

@@ -9,6 +9,14 @@ StepName step_of(const Stripe& stripe) { return {stripe.run, stripe.members.fron
 
 }  // namespace
 
+const HelperEntry* helper_with(const Directory& directory, Incarnation incarnation, uint64_t disk) {
+  if (const HelperEntry* helper = directory.helper(incarnation)) return helper;
+  for (const auto& [id, helper] : directory.helpers()) {
+    if (disk_of(id) == disk) return &helper;
+  }
+  return nullptr;
+}
+
 void Stripes::add(const Stripe& stripe, std::function<void(Result<>)> done) {
   Buffers bytes = encode_stripe(stripe);
   const uint64_t size = total_size(bytes);
@@ -33,7 +41,7 @@ void Stripes::insert(const StepName& step, const std::vector<StripeMember>& memb
     held->members.push_back({version_of(header), header.body_size(), Incarnation{holder}, disk});
   by_step_[step].push_back(held);
   held_bytes_ += size;
-  if (on_change) on_change();
+  on_change();
 }
 
 Task<Result<Stripe>> Stripes::load(StripeRef held) {
@@ -55,9 +63,13 @@ void Stripes::note_safe(const StepName& step, std::span<const RecordVersion> rec
       member.holder = holder;
       member.disk = disk_of(helper->identity.id);
     }
-    if (std::ranges::all_of(held->members, &HeldStripe::Member::is_safe)) drop(held);
+    if (!held->owes_tidying && std::ranges::all_of(held->members, &HeldStripe::Member::is_safe)) drop(held);
   }
-  if (on_change) on_change();
+  on_change();
+}
+
+void Stripes::note(HeldStripe::Member& member, HeldStripe::Member::State state) const {
+  if (!member.is_safe() && std::exchange(member.state, state) != state) on_change();
 }
 
 void Stripes::drop(const StripeRef& held) {
@@ -68,7 +80,7 @@ void Stripes::drop(const StripeRef& held) {
   const auto stripes = by_step_.find(held->step);
   std::erase(stripes->second, held);
   if (stripes->second.empty()) by_step_.erase(stripes);
-  if (on_change) on_change();
+  on_change();
 }
 
 std::vector<StripeRef> Stripes::of(const StepName& step) const {

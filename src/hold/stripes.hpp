@@ -18,7 +18,7 @@ struct HeldStripe {
     };
     RecordVersion version;
     uint64_t size = 0;
-    Incarnation holder{};  // The last that is known to have had it.
+    Incarnation holder{};  // That gave its receipt, or that it was passed on to.
     uint64_t disk = 0;
     State state = State::kWithHolder;
     bool awaited = false;  // By an assembler.
@@ -31,7 +31,10 @@ struct HeldStripe {
   uint64_t size = 0;
   Instant since;                          // Its holders are trusted to write their records.
   std::optional<Journal::EntryId> entry;  // Empty once it is dropped.
-  std::optional<Instant> stuck_since;     // A record that is due can be neither fetched nor rebuilt.
+  bool owes_tidying = false;              // As Held::owes_tidying.
+  int attempts = 0;
+  Instant rests_until;
+  std::optional<Instant> stuck_since;  // A record that is due can be neither fetched nor rebuilt.
 };
 using StripeRef = std::shared_ptr<HeldStripe>;
 
@@ -47,6 +50,8 @@ class Stripes {
   Task<Result<Stripe>> load(StripeRef held);
   // Drops the stripes that this leaves with nothing to protect. `holder` has them now, if any does.
   void note_safe(const StepName& step, std::span<const RecordVersion> records, Incarnation holder = {});
+  // Unless it is safe.
+  void note(HeldStripe::Member& member, HeldStripe::Member::State state) const;
   // Only if its records are safe, its step is published, or it is in the store itself.
   void drop(const StripeRef& held);
 
@@ -68,5 +73,7 @@ class Stripes {
 
 // The helper's name in receipts, which outlasts its incarnations.
 inline uint64_t disk_of(const HelperId& helper) { return checksum(bytes_of(helper)); }
+// That incarnation, or else a later one with its disk. Null if there is neither.
+const HelperEntry* helper_with(const Directory& directory, Incarnation incarnation, uint64_t disk);
 
 }  // namespace tp

@@ -5,6 +5,7 @@
 #include "async/heartbeat.hpp"
 #include "format/pack.hpp"
 #include "hold/stand_in.hpp"
+#include "hold/step_files.hpp"
 #include "node/tidy.hpp"
 
 namespace tp {
@@ -25,12 +26,9 @@ size_t blocks_in(const Node& node, const StepName& step) {
   return run ? run->declaration.slot_count() : 0;
 }
 
-// A pack that lands after its step was tidied is removed by its writer.
 Result<> put_pack(Store& store, const StepName& step, const std::string& name,
                   const std::vector<Record>& records) {
-  return store.put(layout::step_file(step.run, step.step, name), encode_pack(records))
-      .and_then([&] { return tidy_if_published(store, step); })
-      .map([](bool /*published*/) {});
+  return put_step_file(store, step, name, encode_pack(records));
 }
 
 }  // namespace
@@ -43,7 +41,6 @@ WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, DepotHook
       room_(node, holdings),
       work_(node.loop),
       written_(node.loop) {
-  node_.serve(this, &WriteBack::on_flush);
   node_.serve(this, &WriteBack::on_stored);
   node_.serve(this, &WriteBack::on_still_packing);
   for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer(i == 0));
@@ -209,8 +206,8 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   const auto reminder = std::ranges::find_if_not(pack.held, is_gone);
   if (reminder == pack.held.end()) co_return Result<>();
   (*reminder)->owes_tidying = true;
-  const std::string name = fmt::format("{:016x}-{}{}", static_cast<uint64_t>(node_.self.incarnation),
-                                       ++last_name_, layout::kPackSuffix);
+  const std::string name =
+      fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, layout::kPackSuffix);
   uint64_t bytes = 0;
   for (const Record& record : pack.records) bytes += record.header.body_size();
   const Result<> written =
@@ -224,15 +221,9 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
 
 // Drops records that are durable in the store or published, and tells their other holders.
 void WriteBack::release(const StepName& step, std::span<const HeldRef> records) {
-  std::map<Incarnation, std::vector<RecordVersion>> notices;
-  for (const HeldRef& held : records) {
-    for (const Incarnation partner : held->partners) notices[partner].push_back(held->version);
-    holdings_.drop(held);
-  }
-  for (auto& [partner, keys] : notices) {
-    if (const HelperEntry* helper = node_.directory.helper(partner))
-      node_.rpc.tell(node_.peers.link(helper->identity.address), Stored{step, std::move(keys)});
-  }
+  for (auto& [address, versions] : by_partner(node_.directory, records))
+    node_.rpc.tell(node_.peers.link(address), Stored{step, std::move(versions)});
+  for (const HeldRef& held : records) holdings_.drop(held);
 }
 
 void WriteBack::on_stored(const Stored& notice, const Caller& /*caller*/) {
@@ -257,24 +248,27 @@ void WriteBack::on_still_packing(const StillPacking& question, const Caller& cal
   caller.reply(steps);
 }
 
-void WriteBack::on_flush(const Flush& request, const Caller& caller) {
-  if (request.to != node_.self.id)
-    return caller.refuse({Code::kUnavailable, "another helper has its address"});
-  if (!holdings_.recovered()) return caller.refuse({Code::kUnavailable, "the helper is reading its disk"});
+std::vector<HeldRef> WriteBack::start_flush(const Flush& request) {
   std::vector<HeldRef> awaited;
   for (const HeldRef& held : holdings_.of(request.step)) {
-    const bool wanted = held->entry && std::ranges::binary_search(request.slots, held->version.key.slot);
+    const bool wanted =
+        held->entry && (request.all || std::ranges::binary_search(request.slots, held->version.key.slot));
     if (wanted && held->role == Held::Role::kBackup) node_.count("backup_flushed_on_request");
     if (wanted || held->role == Held::Role::kPacker) awaited.push_back(held);
   }
-  if (awaited.empty()) return caller.reply(NoReply{});
+  if (awaited.empty()) return awaited;
   take(request.step, awaited, request.need == Need::kAwaited ? -kHeadStart : 0s);
   Pending& pending = pending_[request.step];
   pending.whole = true;
   pending.urgent |= request.need != Need::kFilling;
   pending.awaited |= request.need == Need::kAwaited;
   work_.notify();
-  if (request.need != Need::kAwaited) return caller.reply(NoReply{});
+  return awaited;
+}
+
+void WriteBack::flush(const Flush& request, const Caller& caller) {
+  std::vector<HeldRef> awaited = start_flush(request);
+  if (awaited.empty() || request.need != Need::kAwaited) return caller.reply(NoReply{});
   scope_.spawn(answer_flush(request.step, std::move(awaited), caller));
 }
 

@@ -20,6 +20,10 @@ class WriteBack {
   void take(const StepName& step, std::span<const HeldRef> records, Duration longest = kLongestWait);
   // The same, and writes all that it has to pack of the step.
   void take_now(const StepName& step, std::span<const HeldRef> records);
+  // Gives the records that the request is about.
+  std::vector<HeldRef> start_flush(const Flush& request);
+  // The same, and answers it.
+  void flush(const Flush& request, const Caller& caller);
   // Call it when the holdings have become crowded.
   void wake() { work_.notify(); }
   // True while a pack is on its way, whose writer may have to remove it again.
@@ -52,7 +56,6 @@ class WriteBack {
   void release(const StepName& step, std::span<const HeldRef> records);
   void on_stored(const Stored& notice, const Caller& caller);
   void on_still_packing(const StillPacking& question, const Caller& caller);
-  void on_flush(const Flush& request, const Caller& caller);
   Task<> answer_flush(StepName step, std::vector<HeldRef> awaited, Caller caller);
 
   Node& node_;

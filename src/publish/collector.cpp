@@ -1,5 +1,6 @@
 #include "publish/collector.hpp"
 
+#include "hold/step_files.hpp"
 #include "store/results.hpp"
 
 namespace tp {
@@ -87,7 +88,8 @@ std::vector<FlushOrder> Collector::orders_for(Round round) const {
     const bool wanted = round >= Round::kEveryone
                             ? helper.state != HelperState::kLost
                             : holders.contains(incarnation) && flusher_.holder(incarnation) != nullptr;
-    if (wanted) orders.push_back({helper.identity.address, {step_, slots, id}});
+    if (wanted)
+      orders.push_back({helper.identity.address, {step_, slots, id, Need::kAwaited, !stripes_.empty()}});
   }
   return orders;
 }
@@ -104,16 +106,33 @@ bool Collector::explained_by(const std::vector<HelperId>& unheard) const {
       missing_, [&](const auto& item) { return std::ranges::any_of(item.second->holders, is_slow); });
 }
 
+Task<Result<>> Collector::scan() {
+  const Result<> read = co_await read_packs();
+  if (!read || stripes_.empty() || missing_.empty()) co_return read;
+  std::set<RecordKey> missing;
+  for (const auto& [slot, vote] : missing_) missing.insert({slot, vote->digest});
+  for (const std::string& stripe : stripes_) {
+    const std::string pack = fmt::format("{}{:016x}{}", prefix_of(node_.self.incarnation),
+                                         node_.loop.random(), layout::kPackSuffix);
+    const Result<bool> rebuilt = co_await node_.in_store(Lane::kBulk, salvage, step_, stripe, missing, pack);
+    if (!rebuilt) co_return fail(rebuilt.error());
+    if (*rebuilt) node_.count("record_salvaged");
+  }
+  co_return co_await read_packs();
+}
+
 // Packs also hold refused and duplicate records. Only one with the decided digest, which fits the
 // declaration, counts.
-Task<Result<>> Collector::scan() {
+Task<Result<>> Collector::read_packs() {
   const std::string folder = layout::step_folder(step_.run, step_.step);
   const Result<std::vector<StoreEntry>> files = co_await node_.in_store(Lane::kControl, &Store::list, folder);
   if (!files) co_return fail(files.error());
   const Inbox<PackIndex> indexes(node_.loop);
   size_t awaited = 0;
   for (const StoreEntry& file : *files) {
-    if (file.name.starts_with('.') || !file.name.ends_with(layout::kPackSuffix)) continue;
+    if (file.name.starts_with('.')) continue;
+    if (file.name.ends_with(layout::kStripeSuffix)) stripes_.insert(file.name);
+    if (!file.name.ends_with(layout::kPackSuffix)) continue;
     if (!scanned_.insert(file.name).second) continue;
     node_.in_store(indexes, Lane::kControl, read_index, step_, file.name);
     ++awaited;

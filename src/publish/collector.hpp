@@ -31,6 +31,7 @@ class Collector {
   [[nodiscard]] std::vector<FlushOrder> orders_for(Round round) const;
   [[nodiscard]] bool explained_by(const std::vector<HelperId>& unheard) const;
   Task<Result<>> scan();
+  Task<Result<>> read_packs();
 
   Node& node_;
   Flusher& flusher_;
@@ -39,6 +40,7 @@ class Collector {
   std::map<Slot, const Vote*> missing_;
   std::map<Slot, PackedRecord> found_;
   std::set<std::string> scanned_;
+  std::set<std::string> stripes_;  // That their holders have left in the step's folder.
   std::set<HelperId> failed_;
 };
 

@@ -1,0 +1,256 @@
+#include "hold/rebuilder.hpp"
+
+#include "async/side_by_side.hpp"
+#include "format/layout.hpp"
+#include "node/tidy.hpp"
+
+namespace tp {
+namespace {
+
+using Member = HeldStripe::Member;
+using State = Member::State;
+
+constexpr uint64_t kRoundBytes = uint64_t{24} << 20;  // A round needs about three times this in memory.
+constexpr size_t kStripesAtOnce = 16;
+constexpr Duration kRetryPause = 100ms;  // Times the attempts before.
+constexpr Duration kLongestPause = 1s;
+constexpr Duration kPoll = 20ms;
+constexpr Duration kHopelessAfter = 2s;
+constexpr Duration kFlushLimit = 5s;
+
+bool is_missing(const Member& member) { return member.state == State::kMissing; }
+
+// Nothing protects its other records while one that is missing cannot be rebuilt.
+bool is_broken(const HeldStripe& stripe) {
+  return stripe.stuck_since && std::ranges::any_of(stripe.members, is_missing);
+}
+
+bool is_due(const HeldStripe& stripe) {
+  return std::ranges::any_of(stripe.members, &Member::is_due) ||
+         (stripe.owes_tidying && std::ranges::all_of(stripe.members, &Member::is_safe));
+}
+
+bool is_awaited(const HeldStripe& stripe) {
+  return std::ranges::any_of(stripe.members, [](const Member& one) { return one.awaited && !one.is_safe(); });
+}
+
+}  // namespace
+
+Rebuilder::Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, WriteBack& write_back,
+                     PartnerWatch& partners)
+    : node_(node),
+      holdings_(holdings),
+      stripes_(stripes),
+      write_back_(write_back),
+      partners_(partners),
+      work_(node.loop),
+      changed_(node.loop) {
+  scope_.spawn(run());
+}
+
+void Rebuilder::wake() {
+  work_.ring();
+  changed_.notify();
+}
+
+bool Rebuilder::want(const Flush& request) {
+  bool any = false;
+  for (const StripeRef& stripe : stripes_.of(request.step)) {
+    for (Member& member : stripe->members) {
+      if (member.is_safe() || !std::ranges::binary_search(request.slots, member.version.key.slot)) continue;
+      any = true;
+      member.awaited = true;
+    }
+  }
+  if (any) work_.ring();
+  return any;
+}
+
+Task<Result<>> Rebuilder::await(Flush request) {
+  uint64_t rounds = good_rounds_;
+  for (Instant deadline = node_.loop.now() + kFlushLimit; want(request);) {
+    if (std::exchange(rounds, good_rounds_) != good_rounds_) deadline = node_.loop.now() + kFlushLimit;
+    if (node_.loop.now() >= deadline)
+      co_return fail(failure_.value_or(Error{Code::kUnavailable, "rebuilding from parity is slow"}));
+    co_await changed_.until(deadline);
+  }
+  co_return Result<>();
+}
+
+Task<> Rebuilder::run() {
+  for (;;) {
+    std::optional<Round> round = next_round();
+    if (!round) {
+      co_await work_.until(is_waiting_ ? node_.loop.now() + kPoll : Instant::max());
+      continue;
+    }
+    const Result<> outcome = co_await work(*round);
+    failure_ = outcome ? std::nullopt : std::optional(outcome.error());
+    const auto is_done = [](const StripeRef& stripe) { return !is_due(*stripe); };
+    if (outcome && std::ranges::any_of(round->stripes, is_done)) ++good_rounds_;
+    for (const StripeRef& stripe : round->stripes) {
+      if (!is_done(stripe))
+        stripe->rests_until = node_.loop.now() + std::min(kRetryPause * stripe->attempts++, kLongestPause);
+    }
+    changed_.notify();
+  }
+}
+
+// What an assembler awaits goes first, and then the oldest step.
+std::optional<Rebuilder::Round> Rebuilder::next_round() {
+  is_waiting_ = false;
+  for (const bool awaited : {true, false}) {
+    const bool in_margin = holdings_.disk_full();
+    const bool has_room = !in_margin || std::ranges::all_of(in_margin_[awaited], is_gone);
+    for (const auto& [step, stripes] : stripes_.by_step()) {
+      Round round{step, awaited, in_margin};
+      uint64_t bytes = 0;
+      for (const StripeRef& stripe : stripes) {
+        if (!is_due(*stripe) || is_awaited(*stripe) != awaited) continue;
+        is_waiting_ = true;
+        if (stripe->rests_until > node_.loop.now() || !has_room || !holdings_.recovered()) continue;
+        round.stripes.push_back(stripe);
+        bytes += stripe->size * std::max<size_t>(1, to_take(*stripe, true).size());
+        if (bytes >= kRoundBytes || in_margin) break;
+      }
+      if (!round.stripes.empty()) return round;
+    }
+  }
+  return std::nullopt;
+}
+
+Task<Result<>> Rebuilder::work(Round round) {
+  std::vector<RecordVersion> held_here;
+  for (const StripeRef& stripe : round.stripes) {
+    for (const Member& member : stripe->members) {
+      const HeldRef held = holdings_.find(round.step, member.version);
+      if (held && held->entry && member.is_due()) held_here.push_back(member.version);
+    }
+  }
+  if (!held_here.empty()) take_over(round.step, held_here);
+
+  const Result<PackedBodies> packed = co_await look_in_store(round);
+  Sources sources(node_, holdings_, stripes_, packed.value_or(PackedBodies()));
+  std::vector<Obtained> obtained;
+  std::vector<StripeRef> hopeless;
+  const auto see_to = [&](size_t index) -> Task<> {
+    const StripeRef stripe = round.stripes[index];
+    const std::vector<size_t> wanted = to_take(*stripe, packed.has_value());
+    std::vector<Obtained> some = co_await sources.obtain(stripe, wanted);
+    const Instant now = node_.loop.now();
+    if (some.size() == wanted.size()) {
+      stripe->stuck_since.reset();
+    } else if (!stripe->stuck_since) {
+      stripe->stuck_since = now;
+    } else if (packed && (node_.draining || now - *stripe->stuck_since >= kHopelessAfter)) {
+      hopeless.push_back(stripe);
+    }
+    std::ranges::move(some, std::back_inserter(obtained));
+  };
+  co_await side_by_side(node_.loop, round.stripes.size(), kStripesAtOnce, see_to);
+  const Result<> kept = co_await keep(round, std::move(obtained));
+  if (!kept) co_return kept;
+  for (const StripeRef& stripe : hopeless) {
+    const Result<> left = co_await leave_in_store(stripe);
+    if (!left) co_return left;
+  }
+  co_return packed.map([](const PackedBodies& /*found*/) {});
+}
+
+// A pack is named after its writer, so only a stripe that is stuck needs every pack's index.
+Task<Result<PackedBodies>> Rebuilder::look_in_store(const Round& round) {
+  const Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, round.step);
+  if (!published) co_return fail(published.error());
+  for (const StripeRef& stripe : round.stripes) stripe->owes_tidying = false;
+  if (*published) {
+    node_.count("stripes_dropped_as_published");
+    for (const StripeRef& stripe : stripes_.of(round.step)) stripes_.drop(stripe);
+    co_return PackedBodies();
+  }
+  std::set<RecordVersion> wanted;
+  std::set<std::string> writers{prefix_of(node_.self.incarnation)};
+  for (const StripeRef& stripe : round.stripes) {
+    if (stripe->stuck_since) writers.insert("");
+    for (const Member& member : stripe->members) {
+      wanted.insert(member.version);
+      writers.insert(prefix_of(member.holder));
+      if (const HelperEntry* helper = helper_with(node_.directory, member.holder, member.disk))
+        writers.insert(prefix_of(helper->identity.incarnation));
+    }
+  }
+  Result<PackedBodies> packed =
+      co_await node_.in_store(Lane::kControl, find_packed, round.step, wanted, writers);
+  if (!packed) co_return packed;
+  std::vector<RecordVersion> stored;
+  for (const auto& [version, place] : *packed) stored.push_back(version);
+  stripes_.note_safe(round.step, stored);
+  co_return packed;
+}
+
+// While the store is down, it takes only those that would otherwise be left unprotected.
+std::vector<size_t> Rebuilder::to_take(const HeldStripe& stripe, bool store_works) const {
+  std::vector<size_t> positions;
+  for (size_t i = 0; i < stripe.members.size(); ++i) {
+    const Member& member = stripe.members[i];
+    if (member.is_safe()) continue;
+    if (is_broken(stripe) || is_missing(member) || (member.is_due() && (store_works || node_.draining)))
+      positions.push_back(i);
+  }
+  return positions;
+}
+
+Task<Result<>> Rebuilder::keep(const Round& round, std::vector<Obtained> obtained) {
+  if (obtained.empty()) co_return Result<>();
+  std::vector<Record> records;
+  std::vector<RecordVersion> versions;
+  for (Obtained& one : obtained)
+    versions.push_back(version_of(records.emplace_back(std::move(one.record)).header));
+  const Inbox<Result<>> synced(node_.loop);
+  std::vector<HeldRef> added = holdings_.add(std::move(records), synced.sink());
+  if (round.in_margin) in_margin_[round.awaited] = std::move(added);
+  const Result<> outcome = co_await synced;
+  if (!outcome) co_return outcome;
+  for (size_t i = 0; i < obtained.size(); ++i) {
+    const HeldRef held = holdings_.find(round.step, versions[i]);
+    if (!held || !obtained[i].holder) continue;
+    held->add_partners({*obtained[i].holder});
+    partners_.watch(held->partners);
+  }
+  take_over(round.step, versions);
+  co_return Result<>();
+}
+
+// Those that are synced here no longer need their stripe.
+void Rebuilder::take_over(const StepName& step, const std::vector<RecordVersion>& versions) {
+  std::vector<HeldRef> records;
+  std::vector<RecordVersion> safe;
+  for (const RecordVersion& version : versions) {
+    const HeldRef held = holdings_.find(step, version);
+    if (!held || !held->entry) continue;
+    records.push_back(held);
+    safe.push_back(version);
+  }
+  write_back_.take_now(step, records);
+  stripes_.note_safe(step, safe);
+}
+
+// Two of its records are out of reach. If one comes back, the step's assembler can still rebuild the other.
+Task<Result<>> Rebuilder::leave_in_store(StripeRef held) {
+  if (!is_due(*held)) co_return Result<>();
+  const Result<Stripe> stripe = co_await stripes_.load(held);
+  if (!stripe && stripe.error().code != Code::kCorrupt) co_return fail(stripe.error());
+  if (stripe) {
+    const std::string name =
+        fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, layout::kStripeSuffix);
+    held->owes_tidying = writing_ = true;
+    const Result<> written =
+        co_await node_.in_store(Lane::kBulk, put_step_file, held->step, name, encode_stripe(*stripe));
+    writing_ = false;
+    if (!written) co_return written;
+  }
+  node_.count(stripe ? "stripe_left_in_store" : "record_damaged");
+  stripes_.drop(held);
+  co_return Result<>();
+}
+
+}  // namespace tp

@@ -1,0 +1,93 @@
+#include "hold/sources.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tp {
+namespace {
+
+constexpr Duration kFetchPatience = 2s;
+constexpr uint64_t kBytesInThatTime = uint64_t{2} << 20;
+
+}  // namespace
+
+// A record whose holder is in doubt is rebuilt before its holder is tried, since that may take a whole wait.
+Task<std::vector<Obtained>> Sources::obtain(StripeRef stripe, std::vector<size_t> wanted) {
+  const auto is_in_doubt = [](const HeldStripe::Member& member) {
+    return !member.is_safe() && (member.awaited || member.state == HeldStripe::Member::State::kMissing);
+  };
+  const bool one_in_doubt = std::ranges::count_if(stripe->members, is_in_doubt) == 1;
+  std::vector<Obtained> obtained;
+  for (const size_t position : wanted) {
+    const HeldStripe::Member member = stripe->members[position];
+    const bool rebuilds_first = one_in_doubt && is_in_doubt(member);
+    for (const bool rebuilds : {rebuilds_first, !rebuilds_first}) {
+      Result<Obtained> one;
+      if (rebuilds) {
+        Result<Record> record = co_await rebuild(stripe, position);
+        one = record.map([](const Record& whole) { return Obtained{whole, std::nullopt}; });
+      } else {
+        one = co_await fetch(stripe->step, member);
+      }
+      if (!one) continue;
+      node_.count(rebuilds ? "record_rebuilt" : "record_fetched_for_stripe");
+      obtained.push_back(std::move(*one));
+      break;
+    }
+  }
+  co_return obtained;
+}
+
+Task<Result<Obtained>> Sources::fetch(StepName step, HeldStripe::Member member) {
+  const HelperEntry* helper = helper_with(node_.directory, member.holder, member.disk);
+  if (helper == nullptr || helper->state == HelperState::kLost || silent_.contains(member.disk))
+    co_return fail(Code::kUnavailable, "the record's holder is away");
+  const Incarnation holder = helper->identity.incarnation;
+  const LinkId link = node_.peers.link(helper->identity.address, Traffic::kRebuild);
+  const FetchRecord request{helper->identity.id, step, member.version};
+  const Duration patience = kFetchPatience * static_cast<int64_t>(1 + member.size / kBytesInThatTime);
+  Result<std::string> answer = co_await node_.rpc.ask(link, request, patience);
+  if (!answer && answer.error().code == Code::kTimeout) {
+    silent_.insert(member.disk);
+    node_.peers.reset(link);
+  }
+  if (!answer) co_return fail(answer.error());
+  Result<Record> record = decode_record(Buffer(std::move(*answer)));
+  if (!record) co_return fail(record.error());
+  if (version_of(record->header) != member.version) co_return fail(Code::kCorrupt, "another record came");
+  co_return Obtained{std::move(*record), holder};
+}
+
+Task<Result<Buffers>> Sources::body_of(StepName step, HeldStripe::Member member) {
+  if (const HeldRef held = holdings_.find(step, member.version)) {
+    std::vector<HeldRef> records{held};
+    const Loaded loaded = co_await holdings_.load(std::move(records));
+    if (!loaded.records.empty()) co_return loaded.records.front().body;
+  }
+  if (const auto place = packed_.find(member.version); place != packed_.end()) {
+    const Result<Buffer> body = co_await node_.in_store(Lane::kBulk, read_body, place->second);
+    if (body) node_.count("sibling_read_from_store");
+    if (body) co_return Buffers{*body};
+  }
+  const Result<Obtained> fetched = co_await fetch(step, member);
+  if (!fetched) co_return fail(fetched.error());
+  node_.count("sibling_fetched");
+  co_return fetched->record.body;
+}
+
+Task<Result<Record>> Sources::rebuild(StripeRef held, size_t lost) {
+  Result<Stripe> stripe = co_await stripes_.load(held);
+  if (!stripe) co_return fail(stripe.error());
+  Rebuilding rebuilding(*stripe, stripe->members[lost].header);
+  stripe->parity = {};
+  for (size_t i = 0; i < held->members.size(); ++i) {
+    if (i == lost) continue;
+    const Result<Buffers> body = co_await body_of(held->step, held->members[i]);
+    if (!body) co_return fail(body.error());
+    rebuilding.add(*body);
+  }
+  Result<Record> record = rebuilding.finish();
+  if (!record) spdlog::error("a stripe of {} does not match its records", to_string(held->step.run));
+  co_return record;
+}
+
+}  // namespace tp

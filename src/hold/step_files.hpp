@@ -1,0 +1,35 @@
+// What holders put into a step's folder, and find there again. These calls block.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "hold/messages.hpp"
+#include "store/store.hpp"
+
+namespace tp {
+
+// Starts the name of every file that this life of a helper writes.
+std::string prefix_of(Incarnation writer);
+
+// A file that lands after its step was tidied is removed by its writer.
+Result<> put_step_file(Store& store, const StepName& step, const std::string& name, const Buffers& contents);
+
+struct PackedBody {
+  std::string key;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+using PackedBodies = std::map<RecordVersion, PackedBody>;
+
+// Where those of `wanted` lie that are durable in packs whose names start with one of `prefixes`.
+Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::set<RecordVersion>& wanted,
+                                 const std::set<std::string>& prefixes);
+Result<Buffer> read_body(Store& store, const PackedBody& body);
+
+// For a stripe that its holder left in the store: if all its records are there but one of `missing`, rebuilds
+// that one into a pack of this name. True if it did.
+Result<bool> salvage(Store& store, const StepName& step, const std::string& stripe_name,
+                     const std::set<RecordKey>& missing, const std::string& pack_name);
+
+}  // namespace tp
