@@ -43,8 +43,8 @@ Result<Buffer> read_body(Store& store, const PackedBody& body) {
   return store.read(body.key, body.offset, body.size);
 }
 
-Result<bool> salvage(Store& store, const StepName& step, const std::string& stripe_name,
-                     const std::set<RecordKey>& missing, const std::string& pack_name) {
+Result<bool> rebuild_in_store(Store& store, const StepName& step, const std::string& stripe_name,
+                              const std::set<RecordKey>& missing, const std::string& pack_name) {
   const Result<Buffer> bytes = store.read_all(layout::step_file(step.run, step.step, stripe_name));
   if (!bytes) return fail(bytes.error());
   const Result<Stripe> stripe = decode_stripe(*bytes);

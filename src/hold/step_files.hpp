@@ -29,7 +29,7 @@ Result<Buffer> read_body(Store& store, const PackedBody& body);
 
 // For a stripe that its holder left in the store: if all its records are there but one of `missing`, rebuilds
 // that one into a pack of this name. True if it did.
-Result<bool> salvage(Store& store, const StepName& step, const std::string& stripe_name,
-                     const std::set<RecordKey>& missing, const std::string& pack_name);
+Result<bool> rebuild_in_store(Store& store, const StepName& step, const std::string& stripe_name,
+                              const std::set<RecordKey>& missing, const std::string& pack_name);
 
 }  // namespace tp

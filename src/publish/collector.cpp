@@ -114,9 +114,10 @@ Task<Result<>> Collector::scan() {
   for (const std::string& stripe : stripes_) {
     const std::string pack = fmt::format("{}{:016x}{}", prefix_of(node_.self.incarnation),
                                          node_.loop.random(), layout::kPackSuffix);
-    const Result<bool> rebuilt = co_await node_.in_store(Lane::kBulk, salvage, step_, stripe, missing, pack);
+    const Result<bool> rebuilt =
+        co_await node_.in_store(Lane::kBulk, rebuild_in_store, step_, stripe, missing, pack);
     if (!rebuilt) co_return fail(rebuilt.error());
-    if (*rebuilt) node_.count("record_salvaged");
+    if (*rebuilt) node_.count("record_rebuilt_in_store");
   }
   co_return co_await read_packs();
 }

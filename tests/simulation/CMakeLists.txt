@@ -10,6 +10,7 @@ if(TIDEPOOL_SANITIZE MATCHES thread)
 endif()
 add_test(NAME simulation.quick_share COMMAND simulate --seeds ${seeds} --jobs 2)
 add_test(NAME simulation.crowded COMMAND simulate --seeds ${seeds} --jobs 2 --crowded)
+add_test(NAME simulation.striped COMMAND simulate --seeds ${seeds} --jobs 2 --striped)
 add_test(NAME simulation.moved COMMAND simulate --seeds ${seeds} --jobs 2 --moved)
 add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 10 --jobs 2 --twice)
 foreach(plot idle restored slow-domain no-quorum dark)
@@ -23,5 +24,5 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
   add_test(NAME simulation.wide COMMAND simulate --seeds 12 --jobs 2 --wide)
   set_tests_properties(simulation.burst simulation.long_queue simulation.wide PROPERTIES LABELS unit TIMEOUT 600)
 endif()
-set_tests_properties(simulation.quick_share simulation.crowded simulation.moved simulation.seeds_replay
+set_tests_properties(simulation.quick_share simulation.crowded simulation.striped simulation.moved simulation.seeds_replay
                      PROPERTIES LABELS unit TIMEOUT 600)

@@ -26,8 +26,9 @@ void Machine::start_uplink() {
   history_.world.fabric.listen(address, life.to_ranks);
   life.loading.emplace(life.process.pause());
   scheduler.after(scheduler.random.around(1ms, 50ms), [&life] { life.loading.reset(); });
-  uplink_ = std::make_unique<Uplink>(life.process, life.to_ranks, life.to_pool,
-                                     seeds_for(*history_.cluster, life.process));
+  uplink_ =
+      std::make_unique<Uplink>(life.process, life.to_ranks, life.to_pool,
+                               seeds_for(*history_.cluster, life.process), history_.least_striped_bytes);
 }
 
 void Machine::kill_uplink() {

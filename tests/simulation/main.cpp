@@ -32,6 +32,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kIdle, "--idle", "One job sends seldom and another dies, and then its run is needed again"},
     {Plot::kRestored, "--restored", "etcd is restored from a backup, after ledgers have moved and closed"},
     {Plot::kCrowded, "--crowded", "The same faults, with dozens of ranks that send at once, and a large run"},
+    {Plot::kStriped, "--striped", "The same faults, with crowds whose records get parity instead of a copy"},
     {Plot::kBurst, "--burst", "A burst of 3,000 small blocks, with one helper on a narrow link"},
     {Plot::kMoved, "--moved", "A helper that is cut off, and restarts at another address that ranks know"},
     {Plot::kLongQueue, "--long-queue", "A burst that queues for seconds, with and without a slow helper"},

@@ -14,8 +14,20 @@ Task<> start_pool(Scene& scene) {
   co_await sleep(scene.loop, 200ms);
 }
 
-Task<> run_with_faults(Scene& scene, Aim& aim, Ending& ending, bool crowded) {
-  Workload workload = plan_workload(scene.history, crowded);
+// A stripe needs several records that wait in one uplink, and takes half of the domains.
+Task<> start_pool_for_stripes(Scene& scene) {
+  scene.seating.ranks_on_a_machine = scene.random.from_to(16, 64);
+  scene.seating.sharing = 1;
+  const uint64_t domains = scene.random.from_to(4, 12);
+  for (uint64_t i = std::max(domains, scene.random.from_to(5, 9)); i > 0; --i) scene.cluster.add(i % domains);
+  co_await sleep(scene.loop, 200ms);
+}
+
+Task<> run_with_faults(Scene& scene, Aim& aim, Ending& ending, Plot plot) {
+  Workload workload = plan_workload(scene.history, plot != Plot::kPlain);
+  for (RankPlan& rank : workload.ranks) {
+    if (plot == Plot::kStriped && scene.random.chance(0.9)) rank.encode = Encode::kRank;
+  }
   scene.add_ranks(std::move(workload.ranks));
   const Faults faults(scene, aim, workload.span);
   co_await sleep(scene.loop, workload.span + scene.random.around(100ms, 20s));
@@ -34,9 +46,9 @@ void mend_pool(Scene& scene) {
   while (scene.cluster.in_state(Host::State::kServing).size() < kLedgerMembers) scene.cluster.add();
 }
 
-Task<> play_round(Scene& scene, Aim& aim, bool crowded) {
+Task<> play_round(Scene& scene, Aim& aim, Plot plot) {
   Ending ending(scene);
-  co_await run_with_faults(scene, aim, ending, crowded);
+  co_await run_with_faults(scene, aim, ending, plot);
   mend_pool(scene);
   co_await ending.every_send_ends(120s);
   co_await ending.drains_finish();
@@ -49,16 +61,18 @@ Task<> play_round(Scene& scene, Aim& aim, bool crowded) {
 
 // A pool that has had time to heal must bear the loss of another disk. Damage that nobody has read never
 // heals.
-Task<> play(Scene& scene, Aim& aim, bool crowded) {
-  co_await start_pool(scene);
-  if (crowded) scene.add_rank(plan_large_run(scene.history));
-  co_await play_round(scene, aim, crowded);
+Task<> play(Scene& scene, Aim& aim, Plot plot) {
+  if (plot == Plot::kStriped || scene.random.chance(0.7)) scene.history.least_striped_bytes = 0;
+  Task<> starting = plot == Plot::kStriped ? start_pool_for_stripes(scene) : start_pool(scene);
+  co_await starting;
+  if (plot == Plot::kCrowded) scene.add_rank(plan_large_run(scene.history));
+  co_await play_round(scene, aim, plot);
   const auto is_damaged = [](const Host& host) { return host.votes.has_corrupt_entries(); };
   if (scene.regime == Regime::kChaos && std::ranges::none_of(scene.cluster.hosts, is_damaged) &&
       scene.random.chance(0.1)) {
     co_await sleep(scene.loop, 20s);
     scene.scheduler.count("second_round");
-    co_await play_round(scene, aim, crowded);
+    co_await play_round(scene, aim, plot);
   }
   scene.scheduler.stop();
 }
@@ -121,13 +135,13 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kSlowDomain) return play_slow_domain(scene);
   if (plot == Plot::kNoQuorum) return play_no_quorum(scene);
   if (plot == Plot::kDark) return play_dark(scene);
-  return play(scene, aim, plot == Plot::kCrowded);
+  return play(scene, aim, plot);
 }
 
 }  // namespace
 
 SeedReport run_seed(uint64_t seed, Plot plot, bool tracing) {
-  const bool is_directed = plot != Plot::kPlain && plot != Plot::kCrowded;
+  const bool is_directed = plot != Plot::kPlain && plot != Plot::kCrowded && plot != Plot::kStriped;
   Scene scene(seed, tracing, is_directed ? std::optional(Regime::kOneFaultyHelper) : std::nullopt);
   const char* regime = std::array{"one_faulty_helper", "one_faulty_uplink", "chaos", "double_fault"}.at(
       static_cast<size_t>(scene.regime));

@@ -16,6 +16,7 @@ enum class Plot : uint8_t {
   kPlain,
   kIdle,
   kRestored,
+  kStriped,
   kCrowded,
   kBurst,
   kMoved,

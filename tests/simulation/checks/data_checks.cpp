@@ -11,13 +11,30 @@ DataChecks::DataChecks(History& history)
   files_.observer = this;
 }
 
+bool DataChecks::is_in_store(const Version& version) const {
+  return !version.packs.empty() || history_.is_published(version.block) ||
+         stripes_.can_rebuild(version, [](const Host& /*host*/) { return false; });
+}
+
 void DataChecks::saved_block_is_durable(const Version& version) {
-  if (!version.saved || version.doomed || !version.packs.empty() || history_.is_published(version.block))
-    return;
-  const auto copies = std::ranges::count_if(
-      history_.cluster->hosts, [&](const Host& host) { return host.records.answers_for(version.label); });
-  scheduler_.require(copies >= 2, "saved_block_is_durable", "{} is on {} disks, and not in the store",
-                     to_text(version.block), copies);
+  if (!version.saved || version.doomed || is_in_store(version)) return;
+  std::vector<const Host*> holders;
+  for (const Host& host : history_.cluster->hosts) {
+    if (host.records.answers_for(version.label)) holders.push_back(&host);
+  }
+  const auto is_another = [&](const Host& host) { return &host != holders.front(); };
+  scheduler_.require(
+      holders.size() >= 2 || (holders.size() == 1 && stripes_.can_rebuild(version, is_another)),
+      "saved_block_is_durable", "{} is on {} disks, not in the store, and in no whole stripe",
+      to_text(version.block), holders.size());
+}
+
+void DataChecks::note_fewer_copies(Label label) {
+  const bool is_stripe = StripeFacts::is_stripe(label);
+  if (!is_stripe) saved_block_is_durable(history_.versions.at(label));
+  for (const Label stripe : is_stripe ? std::vector{label} : stripes_.stripes_of(label)) {
+    for (const Label member : stripes_.members(stripe)) saved_block_is_durable(history_.versions.at(member));
+  }
 }
 
 void DataChecks::saved_blocks_are_durable() {
@@ -25,20 +42,23 @@ void DataChecks::saved_blocks_are_durable() {
 }
 
 Label DataChecks::on_write(const Site& /*site*/, const Buffer& entry) {
+  if (is_stripe(entry.span())) return stripes_.label_of(decode_stripe(entry).value());
   const Record record = decode_record(entry).value();
   return history_.version({record.run, record.header.step, record.header.slot}, record.header.digest).label;
 }
 
 void DataChecks::on_synced(const Site& site, Label label) {
+  if (StripeFacts::is_stripe(label)) {
+    for (const Label member : stripes_.members(label)) on_synced(site, member);
+    return;
+  }
   Version& version = history_.versions.at(label);
   version.synced_on.insert(site.name);
   scheduler_.require(!version.is_undecodable, "only_sound_records_are_held", "{} holds {}", site.name,
                      to_text(version.block));
 }
 
-void DataChecks::on_released(const Site& /*site*/, Label label) {
-  saved_block_is_durable(history_.versions.at(label));
-}
+void DataChecks::on_released(const Site& /*site*/, Label label) { note_fewer_copies(label); }
 
 RunFacts* DataChecks::run_of(const std::string& key, std::string (*folder)(const RunId&)) {
   if (key.find("/.") != std::string::npos) return nullptr;
@@ -89,6 +109,8 @@ void DataChecks::result_is_the_decided_set(const RunFacts& run, const Manifest& 
 void DataChecks::on_durable(const std::string& key, const Buffer& bytes) {
   if (RunFacts* run = run_of(key, layout::manifest_folder)) ++run->durable_steps;
   const RunFacts* run = run_of(key, layout::steps_folder);
+  if (run != nullptr && key.ends_with(layout::kStripeSuffix))
+    stripes_.note_stored(key, stripes_.label_of(decode_stripe(bytes).value()));
   if (run == nullptr || !key.ends_with(layout::kPackSuffix)) return;
   const std::vector<PackEntry> entries = decode_pack_index(bytes.span()).value();
   for (const PackEntry& entry : entries) {
@@ -101,8 +123,9 @@ void DataChecks::on_removed(const std::string& key) {
   if (run_of(key, layout::steps_folder) == nullptr) return;
   scheduler_.require(!named_.contains(key), "result_is_durable", "{} is removed from a published step", key);
   for (Version& version : history_.versions) {
-    if (version.packs.erase(key) > 0) saved_block_is_durable(version);
+    if (version.packs.erase(key) > 0) note_fewer_copies(version.label);
   }
+  if (const std::optional<Label> stripe = stripes_.note_removed(key)) note_fewer_copies(*stripe);
 }
 
 void DataChecks::results_have_the_values_sent() {

@@ -98,7 +98,7 @@ Task<> Ending::repair(const RunFacts& run) {
 void Ending::unpublished_blocks_are_in_the_store() {
   for (const auto& [block, digest] : history_.decided) {
     const Version& version = history_.version(block, digest);
-    scene_.scheduler.require(history_.is_published(block) || version.doomed || !version.packs.empty(),
+    scene_.scheduler.require(version.doomed || scene_.data.is_in_store(version),
                              "unpublished_blocks_are_in_the_store", "{} is not", to_text(block));
   }
 }

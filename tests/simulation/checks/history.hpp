@@ -4,6 +4,7 @@
 #include "cluster.hpp"
 #include "format/manifest.hpp"
 #include "node/entries.hpp"
+#include "protocol/tuning.hpp"
 
 namespace tp::sim {
 
@@ -53,6 +54,7 @@ class History {
   World& world;
   Scheduler& scheduler;
   Cluster* cluster = nullptr;
+  uint64_t least_striped_bytes = kLeastStripedBytes;  // For shared uplinks.
   std::map<RunId, RunFacts> runs;
   std::deque<Version> versions;  // By label.
   // Synced by a quorum under one ballot, or carried into a configuration that has won.

@@ -293,9 +293,14 @@ Task<> Faults::destroy_block() {
   const auto target = std::ranges::find_if(versions, is_exposed);
   const Label label = target != versions.end() ? target->label : 0;
   note("double_fault");
+  std::vector<Label> labels{label};  // And the parity or a sibling in each of its stripes.
+  for (const Label stripe : scene_.data.stripes().stripes_of(label))
+    labels.push_back(random_.chance(0.5) ? stripe : random_.pick(scene_.data.stripes().members(stripe)));
   for (Host* host : cluster_.running()) {
-    if (!host->records.answers_for(label)) continue;
-    for (const Label lost : host->records.held()) versions[lost].doomed = true;
+    if (std::ranges::none_of(labels, [&](Label one) { return host->records.answers_for(one); })) continue;
+    for (const Label lost : host->records.held()) {
+      if (!StripeFacts::is_stripe(lost)) versions[lost].doomed = true;
+    }
     scope_.spawn(helper_.crash(*host, random_.around(10ms, 8s)));
     host->records.replace_with({});
   }
