@@ -1,5 +1,7 @@
 #include "stage/intake.hpp"
 
+#include <spdlog/spdlog.h>
+
 namespace tp {
 
 Intake::Intake(Node& node, Depot& depot, Copier& copier, const Seals& seals,
@@ -47,6 +49,7 @@ void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffe
   Result<Arrival> arrival =
       run.and_then([&](const auto& declaration) { return Arrival::begin(declaration, offer); });
   if (!arrival) node_.count("pieces_refused");
+  if (!arrival && arrival.error().code == Code::kUnavailable) log_busy(arrival.error().message);
   if (!arrival) return caller.refuse(arrival.error());
   const bool is_whole = arrival->size() <= kChunkBytes;
   if (payload.size() != (is_whole ? arrival->size() : 0))
@@ -78,8 +81,16 @@ void Intake::on_granted(uint64_t id) {
 
 void Intake::on_refused(uint64_t id, Duration busy_for) {
   node_.count("pieces_put_off");
+  if (node_.loop.now() - pieces_.at(id).first_tried > 1s) log_busy("other blocks are ahead");
   pieces_.at(id).caller.reply(PieceAnswer{node_.directory.view_version(), as_ms(busy_for), {}});
   forget(id);
+}
+
+void Intake::log_busy(std::string_view reason) {
+  constexpr Duration kLogPeriod = 5s;
+  if (node_.loop.now() < next_log_) return;
+  next_log_ = node_.loop.now() + kLogPeriod;
+  spdlog::info("busy: {} ({} pieces wait)", reason, credit_.waiting());
 }
 
 std::optional<uint64_t> Intake::id_of(uint64_t number, const Caller& caller) const {

@@ -43,6 +43,7 @@ class Intake {
   void on_placed(const Placed& notice, const Caller& caller);
   void on_granted(uint64_t id);
   void on_refused(uint64_t id, Duration busy_for);
+  void log_busy(std::string_view reason);
   void add_bytes(uint64_t id, Incoming& piece, Buffer bytes);
   void hold(uint64_t id, Incoming& piece);
   void hold_stripe(uint64_t id, Incoming& piece);
@@ -66,6 +67,7 @@ class Intake {
   std::map<uint64_t, Incoming> pieces_;
   std::map<std::pair<uint64_t, std::string>, uint64_t> ids_;  // By the sender's number and user.
   uint64_t arriving_bytes_ = 0;
+  Instant next_log_ = Instant::min();
   Bell first_piece_;
   Scope scope_;
 };

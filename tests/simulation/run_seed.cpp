@@ -141,6 +141,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
 }  // namespace
 
 SeedReport run_seed(uint64_t seed, Plot plot, bool tracing) {
+  if (plot == Plot::kPlain && seed % 4 == 0) plot = Plot::kStriped;
   const bool is_directed = plot != Plot::kPlain && plot != Plot::kCrowded && plot != Plot::kStriped;
   Scene scene(seed, tracing, is_directed ? std::optional(Regime::kOneFaultyHelper) : std::nullopt);
   const char* regime = std::array{"one_faulty_helper", "one_faulty_uplink", "chaos", "double_fault"}.at(

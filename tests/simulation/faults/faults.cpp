@@ -1,6 +1,7 @@
 #include "faults/faults.hpp"
 
 #include "faults/dishonest_client.hpp"
+#include "faults/stripe_faults.hpp"
 #include "faults/uplink_faults.hpp"
 
 namespace tp::sim {
@@ -57,6 +58,7 @@ void Faults::plan_chaos() {
                                       &Faults::forgetful_majority,
                                       &Faults::resize};
   scope_.spawn(sometime(&Faults::any_helper));
+  if (random_.chance(0.5)) scope_.spawn(break_stripe(scene_, helper_));
   for (uint64_t kinds = random_.from_to(1, 5); kinds > 0; --kinds) {
     const Fault fault = random_.pick(kFaults);
     for (uint64_t left = random_.from_to(1, 3); left > 0; --left) scope_.spawn(sometime(fault));

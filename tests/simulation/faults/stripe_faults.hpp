@@ -1,0 +1,11 @@
+#pragma once
+
+#include "faults/helper_faults.hpp"
+
+namespace tp::sim {
+
+// Waits for a stripe. Then one of its helpers loses its disk while others are silent or drain, and the store
+// may be down.
+Task<> break_stripe(Scene& scene, HelperFaults& faults);
+
+}  // namespace tp::sim
