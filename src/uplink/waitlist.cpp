@@ -52,6 +52,15 @@ uint64_t Waitlist::held_bytes() const {
 // Room that a rank does not use lapses, as a helper's credit does.
 bool Waitlist::has_lapsed(const Block& block) const { return loop_.now() - *block.fetched >= kCreditLife; }
 
+// Those that have let room lapse, each with the most that may yet arrive from it at once.
+std::map<LinkId, uint64_t> Waitlist::silent_ranks(const Run& run) const {
+  std::map<LinkId, uint64_t> ranks;
+  for (const Block* block : run.fetching) {
+    if (has_lapsed(*block)) ranks[block->rank] = std::max(ranks[block->rank], block->size);
+  }
+  return ranks;
+}
+
 uint64_t Waitlist::promised_bytes(const Run& run) const {
   uint64_t bytes = 0;
   for (const Block* block : run.fetching) bytes += has_lapsed(*block) ? 0 : block->size;
@@ -76,12 +85,14 @@ void Waitlist::pump() {
   }
   std::vector<Run*> in_turn;
   uint64_t held = held_bytes();
+  uint64_t overdue = 0;
   for (auto& [id, run] : runs_) {
     in_turn.push_back(&run);
     held += promised_bytes(run);
+    for (const auto& [rank, bytes] : silent_ranks(run)) overdue += bytes;
   }
   std::ranges::stable_sort(in_turn, {}, &Run::last_turn);
-  for (Run* run : in_turn) fetch_ahead(*run, held);
+  for (Run* run : in_turn) fetch_ahead(*run, held, overdue);
 }
 
 bool Waitlist::send_stripe(Run& run) {
@@ -140,13 +151,12 @@ Piece Waitlist::take_piece(Run& run, std::span<Block* const> blocks) {
   return piece;
 }
 
-void Waitlist::fetch_ahead(Run& run, uint64_t& held) {
+void Waitlist::fetch_ahead(Run& run, uint64_t& held, uint64_t overdue) {
   const uint64_t enough = placer_.window() + 2 * kLeastCredit;
   // A rank that has let room lapse is still asked for its other blocks, but no room is kept for them.
-  std::set<LinkId> silent;
-  for (const Block* block : run.fetching) {
-    if (has_lapsed(*block)) silent.insert(block->rank);
-  }
+  const std::map<LinkId, uint64_t> silent = silent_ranks(run);
+  // The ranks of a suspended job wake together, and send all that they were asked for.
+  if (!silent.empty() && held + overdue >= 2 * kMostHeldBytes) return;
   for (uint64_t ahead = run.ready_bytes + promised_bytes(run); !run.unfetched.empty();) {
     Block& block = **run.unfetched.begin();
     // A lower step must not wait for room that later ones have taken.

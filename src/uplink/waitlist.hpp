@@ -64,10 +64,11 @@ class Waitlist {
   bool send_stripe(Run& run);
   void send_piece(Run& run);
   Piece take_piece(Run& run, std::span<Block* const> blocks);
-  void fetch_ahead(Run& run, uint64_t& held);
+  void fetch_ahead(Run& run, uint64_t& held, uint64_t overdue);
   void take_out(Run& run, Block& block);
   [[nodiscard]] uint64_t held_bytes() const;
   [[nodiscard]] bool has_lapsed(const Block& block) const;
+  [[nodiscard]] std::map<LinkId, uint64_t> silent_ranks(const Run& run) const;
   [[nodiscard]] uint64_t promised_bytes(const Run& run) const;
 
   Loop& loop_;

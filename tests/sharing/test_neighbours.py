@@ -1,6 +1,7 @@
 """What one rank does, or many, costs the others of their uplink nothing."""
 
 import contextlib
+import os
 import re
 import signal
 import subprocess
@@ -66,19 +67,23 @@ def test_a_paused_rank_with_many_large_blocks_in_the_queue_holds_up_no_other(mak
 
 
 @pytest.mark.alone
-@pytest.mark.parametrize("encode", ["auto", "helper"])
-def test_an_uplink_of_128_ranks_with_large_incompressible_blocks_stays_small(make_pool, encode):
+@pytest.mark.parametrize("encode, suspended_s", [("auto", 0), ("helper", 0), ("auto", 8)])
+def test_an_uplink_of_128_ranks_with_large_incompressible_blocks_stays_small(make_pool, encode, suspended_s):
+    """The pool is stuck. When it recovers, the ranks may be suspended, and owe the uplink their blocks."""
     pool = make_pool(4)
     record = pool.dir / "record.tsv"
     options = f"--simulations 1 --ranks 128 --steps 1 --kind noise --bound lossless --encode {encode}"
     peak_mb = 0
     command = [TIDEPOOL, "generate", pool.dir, "--record", record, *options.split()]
-    with subprocess.Popen(command) as generator:
+    with subprocess.Popen(command, process_group=0) as generator:
         try:
             wait_until(lambda: record.exists() and "\nstart" in record.read_text(), 120, "the ranks")
             [uplink] = uplinks(pool.dir)
             with paused(pool):
                 wait_until(lambda: record.read_text().count("\tbusy\t") >= 3 * 128, 120, "refusals")
+                os.killpg(generator.pid, signal.SIGSTOP)
+            time.sleep(suspended_s)
+            os.killpg(generator.pid, signal.SIGCONT)
             while generator.poll() is None:
                 with contextlib.suppress(OSError, IndexError):
                     status = Path(f"/proc/{uplink}/status").read_text()
