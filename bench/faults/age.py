@@ -47,7 +47,7 @@ def open_run(pool: Any, name: str, run: str, blocks: int) -> Any:
 
 
 def finish_runs(pool_file: Path, numbers: range) -> None:
-    """Each sends one step, and ends without telling the pool."""
+    """Each sends one step, and is not declared finished."""
     with tidepool.connect(str(pool_file), exit_timeout=600) as pool:
         for number in numbers:
             run = open_run(pool, f"finished-{number // 100}", str(number), 1)
@@ -120,9 +120,9 @@ def run_trial(service: Service, case: str, number: int) -> Trial:
 
 def finish_all_runs(service: Service, options: argparse.Namespace) -> None:
     began = time.monotonic()
-    shares = [range(first, options.finished, options.writers) for first in range(options.writers)]
+    shares = [range(options.finished)[first:first + 20] for first in range(0, options.finished, 20)]
     with multiprocessing.get_context("spawn").Pool(options.writers) as processes:
-        processes.starmap(finish_runs, [(service.folder / "pool.toml", share) for share in shares])
+        processes.starmap(finish_runs, [(service.folder / "pool.toml", share) for share in shares], 1)
     print(f"{options.finished} runs finished in {time.monotonic() - began:.0f} s", flush=True)
 
 

@@ -11,7 +11,10 @@ Task<> side_by_side(Loop& loop, size_t count, size_t at_once, const Work& work) 
   size_t next = 0;
   const Inbox<std::monostate> ended(loop);
   const auto work_through = [&]() -> Task<> {
-    while (next < count) co_await work(next++);
+    while (next < count) {
+      const size_t index = next++;
+      co_await work(index);
+    }
     ended.push({});
   };
   Scope workers;

@@ -20,6 +20,7 @@ constexpr Duration kWishTime = 5s;
 constexpr Duration kSendingTime = 1s;  // A run counts as sending for this long after a vote.
 constexpr size_t kUrgentMoves = 32;
 constexpr size_t kOtherMoves = 4;
+constexpr size_t kResumes = 16;
 constexpr size_t kUrgentStoreWork = 8;
 constexpr size_t kOtherStoreWork = 8;
 
@@ -33,6 +34,7 @@ Keeper::Keeper(Node& node, Members& members, Proposer& proposer, Assembler& asse
       options_(options),
       review_(node.loop),
       moves_(node.loop, kUrgentMoves, kOtherMoves),
+      resumes_(node.loop, kResumes, 0),
       store_work_(node.loop, kUrgentStoreWork, kOtherStoreWork) {
   node_.directory.observe([this] {
     if (node_.directory.helpers_changed()) review_all_soon();
@@ -121,7 +123,6 @@ Instant Keeper::earliest_start(const RunEntry& run, const Duty& duty) const {
   return (duty.kind == Kind::kPark ? member->asked_to_vote : member->copied) + duty.delay;
 }
 
-// Resuming has no queue: each is a sender's call, like the opening of a new run.
 void Keeper::queue(std::optional<WorkQueue::Ticket>& ticket, const RunEntry& run, const Duty& duty,
                    Tending& tending) {
   if (duty.kind == Kind::kMove && !run.closed) {
@@ -129,7 +130,9 @@ void Keeper::queue(std::optional<WorkQueue::Ticket>& ticket, const RunEntry& run
                    [this, member = members_.find(run.declaration.id, run.ledger.id)] {
                      return member && node_.loop.now() < member->asked_to_vote + kSendingTime;
                    });
-  } else if (duty.kind != Kind::kResume) {
+  } else if (duty.kind == Kind::kResume) {
+    ticket.emplace(resumes_, tending.changed, true);
+  } else {
     const bool awaited = duty.kind != Kind::kLeave && (run.closed || node_.draining);
     ticket.emplace(store_work_, tending.changed, awaited);
   }
@@ -155,7 +158,7 @@ Task<> Keeper::tend(RunId id, Tending& tending) {
     const bool is_due = node_.loop.now() >= start;
     if (!is_due) ticket.reset();
     if (is_due && !ticket) queue(ticket, *run, *duty, tending);
-    if (!is_due || (ticket && !ticket->has_turn())) {
+    if (!ticket || !ticket->has_turn()) {
       const Instant look = duty->until_wanted ? node_.loop.now() + kLookForSenders : Instant::max();
       co_await tending.changed.until(is_due ? look : std::min(start, look));
       continue;

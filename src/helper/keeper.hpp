@@ -60,8 +60,9 @@ class Keeper {
   FellowWatch fellows_{node_, [this] { review_all_soon(); }};
   IdleWatch idle_{node_, members_, options_.idle_time};
   Duties duties_{node_, members_, fellows_, idle_, options_.idle_time};
-  // Two queues, because ledgers must be able to move while the store hangs.
+  // Apart, because ledgers must be able to move while the store hangs, and opens must not wait for closes.
   WorkQueue moves_;
+  WorkQueue resumes_;
   WorkQueue store_work_;
   Scope scope_;
 };

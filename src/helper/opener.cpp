@@ -9,6 +9,7 @@ namespace tp {
 namespace {
 
 constexpr Duration kOpenTime = 3s;
+constexpr size_t kEntriesAtOnce = 8;
 constexpr Duration kFirstTurn = 400ms;  // The second is twice as long, and the third three times.
 
 Result<> check_same(const Declaration& existing, const std::optional<Declaration>& offered) {
@@ -29,7 +30,8 @@ std::vector<Address> in_turn(const Node& node, const RunId& run) {
 
 }  // namespace
 
-Opener::Opener(Node& node, Keeper& keeper) : node_(node), keeper_(keeper), changed_(node.loop) {
+Opener::Opener(Node& node, Keeper& keeper)
+    : node_(node), keeper_(keeper), changed_(node.loop), entering_(node.loop, kEntriesAtOnce) {
   node_.directory.observe([this] { changed_.notify(); });
   node_.rpc.serve<ArrangeRun>(Access::kPoolKey, [this](ArrangeRun request, const Caller& caller) {
     scope_.spawn(answer(std::move(request), caller));
@@ -136,7 +138,7 @@ Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
       }
     } else if (node_.directory.loaded() && declaring_.insert(id).second) {
       checked = true;
-      const Result<> done = co_await enter(request);
+      const Result<> done = co_await enter(request, deadline);
       // Whoever else waits would only declare it again.
       while (done && !node_.directory.run(id) && node_.loop.now() < deadline)
         co_await changed_.until(deadline);
@@ -150,7 +152,9 @@ Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
 }
 
 // The store decides which declaration counts. etcd then tells every helper.
-Task<Result<>> Opener::enter(ArrangeRun request) {
+Task<Result<>> Opener::enter(ArrangeRun request, Instant deadline) {
+  const Turns::Turn turn = co_await entering_.take();
+  if (node_.loop.now() >= deadline) co_return fail(Code::kUnavailable, "many runs are being opened");
   const Principal who{request.user};
   const auto reading =
       request.declaration

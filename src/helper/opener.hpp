@@ -3,6 +3,7 @@
 // has had its turn. Helpers that work at once do no harm: the store and etcd pick the winner.
 #pragma once
 
+#include "async/turns.hpp"
 #include "helper/keeper.hpp"
 
 namespace tp {
@@ -42,13 +43,14 @@ class Opener {
   Task<> reopen(RunId run);
   Task<> answer(ArrangeRun request, Caller caller);
   Task<Result<RunRef>> arrange(ArrangeRun request);
-  Task<Result<>> enter(ArrangeRun request);
+  Task<Result<>> enter(ArrangeRun request, Instant deadline);
 
   Node& node_;
   Keeper& keeper_;
   std::map<RunId, Signal> delegated_;  // With the opens that wait behind the one at work.
   std::set<RunId> declaring_;
   Signal changed_;
+  Turns entering_;
   Scope scope_;
 };
 
