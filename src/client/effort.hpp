@@ -29,6 +29,7 @@ class Effort : public std::enable_shared_from_this<Effort> {
   void on_fetch();
   void note_reason(std::string reason) { reason_ = std::move(reason); }
 
+  [[nodiscard]] bool is_staged() const { return answer_ && *answer_; }
   [[nodiscard]] uint64_t ticket() const { return ticket_; }
   [[nodiscard]] const Digest& digest() const { return digest_; }
   [[nodiscard]] Instant since() const { return since_; }

@@ -64,7 +64,13 @@ class Session::State {
     if (block.step >= history.published() && !effort->commit) {
       // A block that cannot be refused loses nothing by a late commit.
       const Instant commit_by = called + (history.may_refuse(block) ? kCommitBy : kAnswerBy - kMostLate);
-      const Result<Staged> staged = co_await effort->stage(block, prefers_raw_, commit_by);
+      const bool was_staged = effort->is_staged();
+      Result<Staged> staged = co_await effort->stage(block, prefers_raw_, commit_by);
+      // BUSY costs only another call, which commits at once and has all its time for that.
+      if (staged && staged->binding && !was_staged && history.may_refuse(block) &&
+          loop_.now() + kLateFactor * staged->prepare_ms * 1ms > called + kAnswerBy) {
+        staged = fail(Code::kUnavailable, "the ledger is slow, so the next attempt will commit");
+      }
       line_.return_buffers();
       if (!staged && is_final(staged.error())) co_return fail(staged.error());
       if (!staged) keep_for_retry(run, block.key(), effort);

@@ -25,7 +25,11 @@ VoteReply Member::prepare(const Prepare& request) {
 void Member::accept(const Accept& request, std::function<void(Result<VoteReply>)> done) {
   VoteReply reply = acceptor_.accept(request.step, request.votes);
   std::vector<Vote> votes = request.votes;
-  std::erase_if(votes, [&](const Vote& vote) { return std::ranges::binary_search(reply.outbid, vote.slot); });
+  std::erase_if(votes, [&](const Vote& vote) {
+    const Vote* held = acceptor_.vote_at(vote.step, vote.slot);
+    const bool is_repeated = held != nullptr && held->synced && held->ballot == vote.ballot;  // By a hedge.
+    return is_repeated || std::ranges::binary_search(reply.outbid, vote.slot);
+  });
   if (reply.verdict != Verdict::kYes || votes.empty()) return done(std::move(reply));
   write(votes, [this, votes, reply, done = std::move(done)](const Result<>& written) {
     if (!written) return done(fail(written.error()));

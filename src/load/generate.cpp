@@ -13,17 +13,18 @@ namespace {
 
 constexpr uint64_t kMaxDescriptors = 20'000;
 constexpr uint64_t kSpareDescriptors = 64;
-constexpr uint64_t kDescriptorsPerRank = 12;  // With a private uplink: two for each helper that it uses.
+constexpr uint64_t kDescriptorsPerRank = 4;     // One, and room for some ranks that fall back.
+constexpr uint64_t kDescriptorsPerUplink = 12;  // With a private uplink: two for each helper that it uses.
 constexpr size_t kRanksOnAMachine = 128;
 constexpr Duration kUplinksEndWithin = 2s;
 constexpr Duration kPoll = 10ms;
 constexpr Duration kProgressInterval = 2s;
 constexpr Micros kStartMargin = 100'000;  // For every process to learn the start time.
 
-Result<uint32_t> process_count(uint64_t ranks, uint32_t wanted) {
+Result<uint32_t> process_count(uint64_t ranks, uint32_t wanted, UplinkChoice uplink) {
   const uint64_t descriptors = std::min(raise_descriptor_limit(), kMaxDescriptors);
-  const uint64_t most =
-      (std::max(descriptors, 2 * kSpareDescriptors) - kSpareDescriptors) / kDescriptorsPerRank;
+  const uint64_t most = (std::max(descriptors, 2 * kSpareDescriptors) - kSpareDescriptors) /
+                        (uplink == UplinkChoice::kShared ? kDescriptorsPerRank : kDescriptorsPerUplink);
   const uint64_t needed = (ranks + most - 1) / most;
   if (wanted != 0 && wanted < needed) {
     return fail(Code::kInvalid, "{} ranks need at least {} processes of {} descriptors", ranks, needed,
@@ -74,7 +75,7 @@ class Generator {
 
  private:
   Result<> start_processes() {
-    const Result<uint32_t> count = process_count(ids_.size(), options_.processes);
+    const Result<uint32_t> count = process_count(ids_.size(), options_.processes, options_.uplink);
     if (!count) return fail(count.error());
     fmt::print(stderr, "Run {}: {} ranks in {} processes, {}\n", job_.workload.run, ids_.size(), *count,
                job_.hold_blocks ? "with blocks made ahead" : "with chunks made as they are sent");

@@ -23,6 +23,7 @@ Placer::Ticket Placer::place(Piece piece, std::function<void(PieceReceipts)> don
   Job& job = jobs_[serial] = {serial, std::move(piece), 0, std::move(done), std::move(on_headway)};
   held_bytes_ += job.size = total_size(job.piece.bytes);
   job.receipts.resize(job.piece.keys.size());
+  job.began = loop_.now();
   job.counted = job.piece.from_helper || job.piece.first_copy || !job.piece.parity_of.empty();
   if (const std::optional<Piece::Held>& first = job.piece.first_copy) {
     job.receipts = {Receipts{first->receipt}};
@@ -148,6 +149,7 @@ void Placer::send_parts() {
 }
 
 void Placer::on_progress(uint64_t number, uint64_t bytes) {
+  heard_ = loop_.now();
   const auto found = copies_.find(number);
   if (found == copies_.end()) return;
   Copy& copy = found->second;
@@ -163,6 +165,7 @@ void Placer::on_answer(uint64_t number, Result<PieceAnswer> answer) {
   const auto copy = copies_.find(number);
   if (copy == copies_.end()) return;
   Job& job = copy->second.job;
+  if (answer) heard_ = loop_.now();
   if (answer) hooks_.on_view(answer->view, copy->second.to);
   if (answer && answer->not_now_ms > 0) {
     put_off(copy, answer->not_now_ms * 1ms, "the helpers are busy with other blocks");
@@ -252,8 +255,11 @@ void Placer::give_up(Copies::iterator copy, const Error& why) {
   Job& job = copy->second.job;
   routes_.note_failed(copy->second.to, loop_.now());
   std::string reason = blame(copy->second.to, why);
+  const Duration took = copy->second.flight.age(loop_.now());
   end_copy(copy, false);
   note_failure(job, std::move(reason));
+  // Helpers that are slow even to fail are overloaded, or the way to them is.
+  if (job.failures > kCopies) job.not_before += random_part(loop_, std::min(took, kMemory));
 }
 
 void Placer::note_failure(Job& job, std::string reason) {
@@ -278,6 +284,8 @@ Duration Placer::late_after(const Copy& copy) const {
   const bool has_a_rival = !job.refused_by.empty() && job.refused_by != copy.to;
   const int64_t hedges = std::ssize(job.late) - (has_a_rival ? std::ranges::count(job.late, copy.to) : 0);
   Duration limit = routes_.late_after(Routes::Wait::kBytes, copy.to, loop_.now());
+  // One hedge has shown that it is not the helpers, if all of them are as silent as the first.
+  if (hedges > 0 && job.in_flight > 1 && heard_ < job.began && routes_.is_in_view(copy.to)) return kMemory;
   for (int64_t hedge = 1; hedge < hedges && 2 * limit < kLongestRest; ++hedge) limit *= 2;
   return limit;
 }
@@ -313,7 +321,7 @@ void Placer::check(uint64_t number, Instant meant_for) {
   routes_.note_failed(copy.to, now);
   job.trouble = fmt::format("{}: it is late", copy.to);
   end_copy(found, false);
-  if (job.late.size() > kCopies) hooks_.on_failure();
+  if (job.late.size() > kCopies || heard_ < job.began) hooks_.on_failure();
   pump();
 }
 

@@ -96,6 +96,7 @@ class Placer {
     Address refused_by;         // The last to do so since the last hedge.
     uint32_t failures = 0;
     std::optional<Instant> first_refusal_ends;
+    Instant began;
     Instant not_before;
     std::string trouble;
 
@@ -146,6 +147,7 @@ class Placer {
   uint64_t last_job_ = 0;
   uint64_t last_copy_;
   uint64_t held_bytes_ = 0;
+  Instant heard_;  // From any helper.
   Loop::TimerId wake_timer_ = 0;
   Instant wakes_at_ = Instant::max();
 };

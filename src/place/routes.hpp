@@ -37,6 +37,9 @@ class Routes {
   [[nodiscard]] Address for_call(const RunShape& run, size_t skip, const std::vector<Address>& asked,
                                  Instant now);
   [[nodiscard]] bool is_resting(const Address& helper, Instant now) const;
+  [[nodiscard]] bool is_in_view(const Address& helper) const {
+    return std::ranges::count(view_.helpers, helper, &ViewEntry::address) > 0;
+  }
   [[nodiscard]] bool all_are_resting(Instant now) const;
 
   void note_begun(const Address& helper, uint64_t bytes);

@@ -134,8 +134,9 @@ struct Placed {
 struct Staged {
   std::optional<Binding> binding;  // Empty if the step is published already.
   Holders holders;
-  uint64_t seal = 0;  // The proposer's, on all of this and the block's name.
-  MSGPACK_DEFINE(binding, holders, seal)
+  uint64_t seal = 0;        // The proposer's, on those and the block's name.
+  uint32_t prepare_ms = 0;  // As the uplink saw it, which tells how long a commit may take.
+  MSGPACK_DEFINE(binding, holders, seal, prepare_ms)
 };
 
 template <class T>

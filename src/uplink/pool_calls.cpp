@@ -6,6 +6,7 @@ PoolCalls::PoolCalls(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Seeds s
     : loop_(loop), rpc_(rpc), peers_(peers), routes_(routes), seeds_(std::move(seeds)) {}
 
 Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
+  last_run_ = question.run;
   const Inbox<Heard> answers(loop_);
   const Race race = std::make_shared<std::optional<Instant>>();
   std::vector<Call> calls;
@@ -118,7 +119,8 @@ Address PoolCalls::besides(const Address& helper) {
 Task<> PoolCalls::fetch_view(Address from) {
   fetching_ = true;
   co_await sleep(loop_, from.empty() ? fetched_ + doubt_gap_ - loop_.now() : seeds_.view_delay);
-  const Question question{.type = GetView::kType,
+  const Question question{.run = last_run_,
+                          .type = GetView::kType,
                           .request = serialize(GetView()),
                           .deadline = loop_.now() + kLongestRest,
                           .first = from};

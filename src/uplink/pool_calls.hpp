@@ -62,6 +62,7 @@ class PoolCalls {
   Peers& peers_;
   Routes& routes_;
   Seeds seeds_;
+  RunShape last_run_;  // Its helpers are the likeliest to be connected.
   Instant reloaded_;
   Instant fetched_;
   Duration doubt_gap_{0};

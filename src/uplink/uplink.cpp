@@ -159,7 +159,8 @@ Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
     for (;;) {
       const Duration age = loop_.now() - placed;
       const Inbox<Result<Staged>> preparing = prepares_.ask(block.run, block.step, claim);
-      const Result<Staged> staged = co_await preparing;
+      Result<Staged> staged = co_await preparing;
+      if (staged) staged->prepare_ms = as_ms(loop_.now() - placed - age);
       if (staged && staged->binding && age > kStagedLasts) break;  // Both holders may have gone since.
       if (staged || is_final(staged.error())) co_return staged;
       submitted.ledger_trouble = staged.error().message;
