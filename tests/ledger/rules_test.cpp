@@ -48,6 +48,7 @@ TEST(Rules, MergesMembersThatEachLackSomeVotes) {
       merge_states({LedgerState{.votes = {vote(0, 0), vote(1, 2), vote(2, 0)}}, std::nullopt,
                     LedgerState{.published = 1, .votes = {vote(1, 1), vote(1, 2)}}});
   std::vector<std::tuple<StepIndex, Slot, bool>> found;
+  found.reserve(merged.votes.size());
   for (const Vote& one : merged.votes) found.emplace_back(one.step, one.slot, one.synced);
   EXPECT_EQ(found, (decltype(found){{1, 1, false}, {1, 2, true}, {2, 0, false}}));
 }
