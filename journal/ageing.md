@@ -3,7 +3,7 @@
 Finished runs kept a ledger and an entry in etcd for ever. With 4,000 of them one killed helper stalled live runs for 18 to 58 s, since every
 ledger was handed over at once and lease renewals queued behind those transactions. One abandoned run of 524,000 votes was sealed, merged and
 installed in single messages, which held other runs for up to 6.6 s, and its member took 57 s to restart. A restored etcd named members that had
-long given the ledger up, so steps were acknowledged and never published. `bench/faults/age.py` measures the first two.
+long given the ledger up, so steps were acknowledged and never published. [promises.md](../docs/promises.md#a-pools-age) has today's figures.
 
 ## When a run is idle
 
@@ -41,3 +41,5 @@ ledger waits for `forget`. A run that was parked or absent in the backup, and ha
   it serves, except a seal of those very ledgers, so it no longer waits.
 - The etcd client kept four connections and used up to seven. At 100 new runs a second, TLS handshakes took most of a core in a helper and several in
   etcd, and 16,000 parked runs waited to leave. With all eight kept, under 400 did.
+- Resuming had no queue at first, as each is a sender's call. Then 24 writers closed 2,083 runs each at once, which asks for every one again, and helpers
+  lost their leases 15 times. Bringing runs back is now bounded too. That load has not been tried again.
