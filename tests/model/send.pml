@@ -1,16 +1,22 @@
-/* Ranks send one block, retry it with the same or other bytes, and give up at any moment, while the helpers that
- * they left carry on. Follows Session::send, Transfers::await_staged, FrontDesk::commit and Proposer, over one
- * configuration of three members. ledger.pml has the syncs and handovers. */
+/* Ranks send one block, retry it with the same or other bytes, and give up at any moment, while the uplinks and
+ * helpers that they left carry on. An uplink may die, or be paused for any time. A rank may commit with any ballot,
+ * as a late STAGED or a dishonest client would. Follows Session::send, Uplink, Intake, Seals, CommitDesk and Proposer,
+ * over one configuration of three members. ledger.pml has the syncs and handovers. */
 #include "promises.pml"
 
 #define ONLY_COMMIT_SAVES 1
 #define NO_COMMIT_AFTER_BUSY 2
 #define NO_BUSY_AFTER_COMMIT 3
-#define STAGED_AFTER_COPIES 4
+#define PREPARE_NEEDS_RECEIPTS 4
 #define ADOPT_EARLIER_VOTE 5
 #define FINISH_BEFORE_CONFLICT 6
 #define SAVED_ONLY_IF_OWN 7
 #define FINISHER_HAS_NO_VALUE 8
+#define RECEIPT_AFTER_SYNC 9
+#define RECEIPTS_OF_TWO_DISKS 10
+#define COMMIT_NEEDS_SEAL 11
+#define SEAL_NAMES_DIGEST 12
+#define UPLINK_NEVER_COMMITS 13
 
 #ifndef RANKS
 #define RANKS 1
@@ -21,6 +27,9 @@
 #ifndef BALLOTS /* Up to 4. */
 #define BALLOTS 3
 #endif
+#ifndef UPLINK_LOSSES
+#define UPLINK_LOSSES 1
+#endif
 #ifndef HELPERS_PER_COMMIT
 #define HELPERS_PER_COMMIT 2
 #endif
@@ -28,22 +37,32 @@
 #define MEMBERS 7
 
 byte promised[3], vote[3];    /* Ballots count from 1. */
-byte bound[BALLOTS + 1];      /* Each ballot's digest, 1 or 2. */
-byte yes[BALLOTS + 1];        /* The members that have accepted it. */
-byte accepting;               /* Ballots whose Accept is on the way, for ever, less 1. */
+byte value[3];                /* The digest of each member's vote, 1 or 2. */
+byte bound[BALLOTS + 1];      /* The digest that each ballot's proposer chose. */
+byte yes[2 * BALLOTS];        /* The members that have accepted each ballot with each digest. */
+byte accepting[3];            /* By digest: ballots whose Accept is on the way, for ever, less 1. */
+byte sealed;                  /* Ballots that a proposer has given out as STAGED, less 1. */
 byte saved;                   /* The digest that a quorum has accepted. */
-byte stored;                  /* Digests whose record is on two disks. */
+byte disks[3];                /* By digest: how many have synced its record, and given a receipt. */
 byte wanted[RANKS];           /* Digests that a rank has offered and has not been refused since. */
-byte attempts;
+byte attempts, uplink_losses;
 
-/* An attempt, as its helpers see it. */
+/* An attempt, as its uplinks and helpers see it. */
 byte digest[ATTEMPTS];
-byte staged[ATTEMPTS];        /* The ballot that the staging helper has prepared. */
+byte staged[ATTEMPTS];         /* The ballot that its uplink has had prepared. */
 bit committed[ATTEMPTS];
-byte commit_ballots[ATTEMPTS]; /* Ballots that helpers have prepared afresh for its COMMIT, less 1. */
+byte commit_ballots[ATTEMPTS]; /* Ballots under which helpers have proposed its COMMIT, less 1. */
 
-#define chosen(ballot) (ballot != 0 && size(yes[ballot]) >= 2)
+#define yes_to(ballot, d) yes[2 * (ballot) + (d) - 3]
+#define chosen(ballot, d) (size(yes_to(ballot, d)) >= 2)
 #define anyone_wants(d) has(wanted[0] | wanted[RANKS - 1], d)
+
+/* Seals::holders_of. A sender can ask one disk for two receipts. */
+#define receipts(d) (disks[d] + drops(RECEIPT_AFTER_SYNC) + (drops(RECEIPTS_OF_TWO_DISKS) && disks[d] > 0))
+#define shows_two_copies(d) (receipts(d) >= 2 || drops(PREPARE_NEEDS_RECEIPTS))
+/* Seals::is_genuine */
+#define is_genuine(ballot, d) \
+  (drops(COMMIT_NEEDS_SEAL) || has(sealed, ballot - 1) && (bound[ballot] == d || drops(SEAL_NAMES_DIGEST)))
 
 /* Phase 1 with any two members and any unused ballot. Leaves `ballot` 0 if it fails or finds nothing to propose. */
 inline prepare(own) {
@@ -52,57 +71,66 @@ inline prepare(own) {
   if
   :: bound[ballot] == 0 && promised[a] < ballot && promised[b] < ballot ->
      promised[a] = ballot; promised[b] = ballot;
-     a = (vote[a] > vote[b] -> vote[a] : vote[b]);
-     bound[ballot] = (a != 0 && (keeps(ADOPT_EARLIER_VOTE) || own == 0) -> bound[a] : own);
+     a = (vote[a] > vote[b] -> value[a] : value[b]);
+     bound[ballot] = (a != 0 && (keeps(ADOPT_EARLIER_VOTE) || own == 0) -> a : own);
      if :: bound[ballot] == 0 -> bound[ballot] = 3; ballot = 0 :: else fi
   :: else -> ballot = 0
   fi;
   a = 0; b = 0
 }
 
-#define propose(ballot) accepting = accepting | only(ballot - 1)
+#define propose(ballot, d) accepting[d] = accepting[d] | only(ballot - 1)
 
 proctype members() {
-  byte ballot, m;
+  byte ballot, d, m;
   do
   :: atomic {
-       accepting != 0 -> pick(ballot, accepting); ballot++; pick(m, MEMBERS);
+       if :: accepting[1] != 0 -> d = 1 :: accepting[2] != 0 -> d = 2 fi;
+       pick(ballot, accepting[d]); ballot++; pick(m, MEMBERS);
        if
        :: promised[m] <= ballot ->
-          promised[m] = ballot; vote[m] = ballot; yes[ballot] = yes[ballot] | only(m);
+          promised[m] = ballot; vote[m] = ballot; value[m] = d; yes_to(ballot, d) = yes_to(ballot, d) | only(m);
           if
-          :: chosen(ballot) ->
-             promise(P2_right, saved == 0 || saved == bound[ballot]);
-             saved = bound[ballot];
-             promise(P4_refused, anyone_wants(saved));
-             promise(P1_saved, has(stored, saved))
+          :: chosen(ballot, d) ->
+             promise(P1_saved, disks[d] == 2);
+             promise(P2_right, saved == 0 || saved == d);
+             saved = d;
+             promise(P4_refused, anyone_wants(saved))
           :: else
           fi
        :: else
        fi;
-       ballot = 0; m = 0
+       ballot = 0; d = 0; m = 0
      }
   od
 }
 
-/* Whatever helpers do for attempt `t`, however long ago its rank gave up. */
-proctype helpers(byte t) {
+/* Whatever uplinks and helpers do for attempt `t`, however long ago its rank gave up. */
+proctype pool(byte t) {
   byte ballot, a, b;
   do
-  :: atomic { digest[t] != 0 && !has(stored, digest[t]) -> stored = stored | only(digest[t]) }
-  :: atomic { /* Proposer::prepare. Another digest's vote is driven to a decision. */
-       digest[t] != 0 && staged[t] == 0 -> prepare(digest[t]);
+  :: atomic { digest[t] != 0 && disks[digest[t]] < 2 -> disks[digest[t]]++ }
+  :: atomic { /* PrepareBlocks. Another digest's vote is driven to a decision. */
+       digest[t] != 0 && staged[t] == 0 && shows_two_copies(digest[t]) -> prepare(digest[t]);
        staged[t] = ballot;
        if
-       :: ballot != 0 && (bound[ballot] != digest[t] || drops(ONLY_COMMIT_SAVES) && has(stored, digest[t])) ->
-          propose(ballot)
-       :: else
+       :: ballot != 0 && (bound[ballot] != digest[t] || drops(ONLY_COMMIT_SAVES)) -> propose(ballot, bound[ballot])
+       :: ballot != 0 && bound[ballot] == digest[t] -> sealed = sealed | only(ballot - 1)
+       :: ballot == 0
        fi;
        ballot = 0
      }
-  :: atomic { /* Proposer::commit, after a rival has outbid the ballot that was staged. */
-       committed[t] && size(commit_ballots[t]) < HELPERS_PER_COMMIT -> prepare(digest[t]);
-       if :: ballot != 0 -> propose(ballot); commit_ballots[t] = commit_ballots[t] | only(ballot - 1) :: else fi;
+  :: atomic { /* The uplink dies or is paused, and another stages the block again. The first STAGED stays good. */
+       staged[t] != 0 && !committed[t] && uplink_losses < UPLINK_LOSSES -> uplink_losses++;
+       if :: drops(UPLINK_NEVER_COMMITS) -> propose(staged[t], bound[staged[t]]) :: else fi;
+       staged[t] = 0
+     }
+  :: atomic { /* CommitBlocks, through any uplink and helper, after a rival has outbid the sealed ballot. */
+       committed[t] && size(commit_ballots[t]) <= HELPERS_PER_COMMIT -> prepare(digest[t]);
+       if
+       :: ballot != 0 -> propose(ballot, bound[ballot]); commit_ballots[t] = commit_ballots[t] | only(ballot - 1)
+       :: else
+       fi;
        ballot = 0
      }
   od
@@ -113,14 +141,14 @@ proctype assembler() {
   byte ballot, a, b;
   atomic {
     vote[0] + vote[1] + vote[2] > 0 || drops(FINISHER_HAS_NO_VALUE) ->
-    prepare(drops(FINISHER_HAS_NO_VALUE) * has(stored, 1));
-    if :: ballot != 0 -> propose(ballot) :: else fi;
+    prepare(drops(FINISHER_HAS_NO_VALUE) * (disks[1] == 2));
+    if :: ballot != 0 -> propose(ballot, bound[ballot]) :: else fi;
     ballot = 0
   }
   false
 }
 
-/* RunState::without_verdict: BUSY, or IN_DOUBT once the rank has committed the block. */
+/* History::without_verdict: BUSY, or IN_DOUBT once the rank has committed the block. */
 inline give_up() {
   if
   :: !has_committed || drops(NO_BUSY_AFTER_COMMIT) ->
@@ -130,10 +158,18 @@ inline give_up() {
   fi
 }
 
-#define is_staged(t) \
-  (staged[t] != 0 && bound[staged[t]] == digest[t] && (has(stored, digest[t]) || drops(STAGED_AFTER_COPIES)))
-
-inline commit() { has_committed = 1; committed[t] = 1; propose(staged[t]) }
+/* With any ballot that a helper takes for the attempt's digest. */
+#define may_commit(ballot) (ballot <= BALLOTS && is_genuine(ballot, digest[t]))
+inline commit() {
+  if
+  :: may_commit(1) -> ballot = 1
+  :: may_commit(2) -> ballot = 2
+  :: may_commit(3) -> ballot = 3
+  :: may_commit(4) -> ballot = 4
+  fi;
+  has_committed = 1; committed[t] = 1; commit_ballots[t] = only(ballot - 1); propose(ballot, digest[t]);
+  ballot = 0
+}
 
 proctype rank(byte me) {
   byte t, ballot;
@@ -147,22 +183,23 @@ offer:
   if
   :: atomic {
        give_up();
-       if :: drops(NO_COMMIT_AFTER_BUSY) && is_staged(t) -> commit() :: else fi;
+       if :: drops(NO_COMMIT_AFTER_BUSY) && may_commit(1) -> commit() :: else fi;
        t = 0; goto offer
      }
   :: atomic { /* CONFLICT */
-       staged[t] != 0 && bound[staged[t]] != digest[t] && (chosen(staged[t]) || drops(FINISH_BEFORE_CONFLICT)) ->
+       staged[t] != 0 && bound[staged[t]] != digest[t] &&
+       (chosen(staged[t], bound[staged[t]]) || drops(FINISH_BEFORE_CONFLICT)) ->
        promise(P1_saved, saved != 0 && saved != digest[t]);
        t = 0; goto offer
      }
-  :: atomic { is_staged(t) -> commit() }
+  :: atomic { commit() }
   fi;
   atomic {
     if
     :: give_up()
-    :: pick(ballot, commit_ballots[t] | only(staged[t] - 1)); ballot++;
+    :: pick(ballot, commit_ballots[t]); ballot++;
        if
-       :: chosen(ballot) && (bound[ballot] == digest[t] || drops(SAVED_ONLY_IF_OWN)) -> /* SAVED */
+       :: chosen(ballot, digest[t]) || drops(SAVED_ONLY_IF_OWN) && chosen(ballot, bound[ballot]) -> /* SAVED */
           promise(P1_saved, saved == digest[t])
        :: else /* CONFLICT or IN_DOUBT */
        fi
@@ -175,7 +212,7 @@ init {
   byte i;
   atomic {
     for (i : 0 .. RANKS - 1) { run rank(i) }
-    for (i : 0 .. ATTEMPTS - 1) { run helpers(i) }
+    for (i : 0 .. ATTEMPTS - 1) { run pool(i) }
     run members();
     run assembler()
   }

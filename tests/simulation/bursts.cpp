@@ -9,7 +9,7 @@ namespace tp::sim {
 namespace {
 
 constexpr size_t kRanksOnAMachine = 128;
-constexpr Duration kBurstAt = 8s;  // The second step. The first comes rank by rank.
+constexpr Duration kBurstAt = 8s;  // The second step. Some ranks send a first, one by one.
 constexpr double kDiskBytesPerSecond = 12e6;
 
 // A job's ranks all share their machines' uplinks, or none does.
@@ -20,7 +20,7 @@ std::vector<RankPlan> plan_saturation(Scene& scene, const RunId& run, Duration w
   const uint64_t kilobytes = scene.random.chance(0.5) ? 96 : 160;  // The larger blocks wait for credit.
   const auto bytes = static_cast<double>(kCopies * ((kilobytes << 10U) + kMessageBytes));
   const auto ranks = static_cast<uint32_t>(to_seconds(work) * kDiskBytesPerSecond / bytes);
-  return plan_load(scene.history, {run, ranks, kilobytes, 2, kBurstAt, kBurstAt * 3 / 4});
+  return plan_load(scene.history, {run, ranks, kilobytes, 2, kBurstAt, kBurstAt * 3 / 4, 0.2});
 }
 
 // Returns 100 ms before the burst.

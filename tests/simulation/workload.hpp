@@ -42,6 +42,7 @@ struct Load {
   StepIndex steps = 2;
   Duration period{0};
   Duration first_step_takes = 100ms;
+  double first_step_share = 1;  // Of the ranks. The others begin with the second.
 };
 std::vector<RankPlan> plan_load(History& history, const Load& load);
 // 320 ranks of two large runs send a block each, all at once.

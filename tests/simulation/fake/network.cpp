@@ -78,9 +78,9 @@ void Fabric::observe(LinkId link, const Frame& frame) {
     for (const auto& observer : on_local) observer(from, frame);
   } else if (frame.kind == static_cast<uint8_t>(FrameKind::kRequest)) {
     for (const auto& observer : on_request) observer(from, to, frame);
-  } else if (frame.kind == static_cast<uint8_t>(FrameKind::kReply)) {
+  } else if (frame.kind != static_cast<uint8_t>(FrameKind::kProgress)) {
     const auto request = end(link).requests.extract(frame.call);
-    if (request.empty()) return;
+    if (request.empty() || frame.kind != static_cast<uint8_t>(FrameKind::kReply)) return;
     for (const auto& observer : on_reply) observer(from, request.mapped(), frame);
   }
 }
@@ -192,8 +192,8 @@ void Fabric::deliver(LinkId to, Packet packet) {
       return owner->handler_->on_closed(to, {Code::kUnavailable, "the connection was reset"});
     }
     const Frame& frame = packet.frame;
-    if (frame.kind == static_cast<uint8_t>(FrameKind::kRequest) && frame.call != 0)
-      end(to).requests[frame.call] = frame;
+    if (frame.kind == static_cast<uint8_t>(FrameKind::kRequest) && frame.call != 0 && !is_local(to))
+      end(to).requests[frame.call] = {frame.kind, frame.type, frame.call, frame.head, {}};
     owner->handler_->on_frame(to, end(far_end(to)).owner->principal_, std::move(packet.frame));
   });
 }

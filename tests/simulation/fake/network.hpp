@@ -50,7 +50,7 @@ class Fabric {
     Duration last_arrival{0};
     std::list<Packet> unsent;  // For want of room on a narrow link.
     std::vector<Packet> held;
-    std::map<uint64_t, Frame> requests;  // That it has not answered, by call.
+    std::map<uint64_t, Frame> requests;  // That it has not answered, by call. Without payloads.
   };
 
   // A link's ends have the ids 2n and 2n + 1.
