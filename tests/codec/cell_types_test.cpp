@@ -143,6 +143,23 @@ TEST(Components, AreAlikeOnEveryInstructionSet) {
   triples_are_alike_on_every_target<double>();
 }
 
+TEST(CellTypes, AreCheckedAsTheyAreDecodedWhicheverByteIsDamaged) {
+  const Extent extent{2, 5, 16};
+  for (const Dtype dtype :
+       {Dtype::kInt16, with_components(Dtype::kInt16, 2), with_components(Dtype::kFloat32, 3)}) {
+    std::vector<std::byte> values(cells_in(extent) * size_of(dtype));
+    for (size_t i = 0; i < values.size(); ++i) values[i] = static_cast<std::byte>(i / 16);
+    std::string bytes(encode_chunk({.dtype = dtype}, extent, values).bytes.text());
+    for (char& byte : bytes) {
+      for (const int change : {1, 254, 1}) {  // It ends as it was.
+        byte = static_cast<char>(byte + change);
+        ASSERT_EQ(check_chunk(dtype, extent, bytes_of(bytes)).has_value(),
+                  decode_chunk(dtype, extent, bytes_of(bytes), values).has_value());
+      }
+    }
+  }
+}
+
 TEST(CellTypes, AreNotMistakenForEachOther) {
   const std::vector<int32_t> values = integers<int32_t>(2, 4096);
   const Dtype pair = with_components(Dtype::kInt32, 2);

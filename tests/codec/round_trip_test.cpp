@@ -197,9 +197,14 @@ TYPED_TEST(Codec, RefusesCutChunksAndSurvivesDamagedOnes) {
     auto sample = SampleMaker<TypeParam>(seed).make();
     const std::string good(sample.encode().bytes.text());
     const auto decode = [&](const std::string& bytes) {
-      return decode_chunk(sample.settings.dtype, sample.extent, bytes_of(bytes),
-                          std::as_writable_bytes(std::span(sample.values)));
+      Result<> decoded = decode_chunk(sample.settings.dtype, sample.extent, bytes_of(bytes),
+                                      std::as_writable_bytes(std::span(sample.values)));
+      EXPECT_EQ(check_chunk(sample.settings.dtype, sample.extent, bytes_of(bytes)).has_value(),
+                decoded.has_value())
+          << "seed " << seed;
+      return decoded;
     };
+    ASSERT_TRUE(decode(good));
     ASSERT_FALSE(decode(good.substr(0, random() % good.size())));
     ASSERT_FALSE(decode(good + '\0'));
     for (const size_t reach : {size_t{40}, size_t{100}, good.size()}) {

@@ -6,6 +6,13 @@
 
 namespace {
 
+bool decode(tp::Dtype dtype, const tp::Extent& extent, tp::ByteSpan chunk, std::span<std::byte> values) {
+  const bool decodes = tp::decode_chunk(dtype, extent, chunk, values).has_value();
+  tp::invariant(tp::check_chunk(dtype, extent, chunk).has_value() == decodes,
+                "checking and decoding disagree");
+  return decodes;
+}
+
 void encode_and_damage(const tp::CodecSettings& settings, tp::ByteSpan input, size_t row, size_t damage_at) {
   const size_t rows = std::min(input.size(), tp::kMaxChunkCells) / tp::size_of(settings.dtype) / row;
   if (rows == 0) return;
@@ -13,14 +20,14 @@ void encode_and_damage(const tp::CodecSettings& settings, tp::ByteSpan input, si
   std::vector<std::byte> values(rows * row * tp::size_of(settings.dtype));
   const tp::EncodedChunk chunk = tp::encode_chunk(settings, extent, input.first(values.size()));
   tp::invariant(chunk.stats.plausible(rows * row), "the statistics are not plausible");
-  tp::invariant(tp::decode_chunk(settings.dtype, extent, chunk.bytes.span(), values).has_value(),
+  tp::invariant(decode(settings.dtype, extent, chunk.bytes.span(), values),
                 "the encoder's output does not decode");
   tp::invariant(settings.error > 0 || std::memcmp(values.data(), input.data(), values.size()) == 0,
                 "lossless coding lost something");
 
   std::vector<std::byte> damaged(chunk.bytes.span().begin(), chunk.bytes.span().end());
   damaged[damage_at % damaged.size()] = input.back();
-  (void)tp::decode_chunk(settings.dtype, extent, damaged, values);
+  decode(settings.dtype, extent, damaged, values);
 }
 
 }  // namespace
@@ -35,7 +42,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const tp::Extent extent{data[1] % 4U + 1, data[2] % 64U + 1, data[3] + 1U};
   const tp::ByteSpan input = std::as_bytes(std::span(data, size)).subspan(4);
   std::vector<std::byte> values(tp::cells_in(extent) * tp::size_of(settings.dtype));
-  (void)tp::decode_chunk(settings.dtype, extent, input, values);
+  decode(settings.dtype, extent, input, values);
   encode_and_damage(settings, input, extent[2], data[1] << 8 | data[2]);
   return 0;
 }

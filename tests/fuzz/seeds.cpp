@@ -4,6 +4,7 @@
 
 #include "format/envelope.hpp"
 #include "format/samples.hpp"
+#include "protocol/send.hpp"
 
 int main(int count, char** arguments) {
   using namespace tp;
@@ -35,6 +36,17 @@ int main(int count, char** arguments) {
     invariant(head.size() <= UINT8_MAX, "the head's length fits in a byte");
     const std::string body(join(record.body).text());
     write("record", fmt::format("{}{}{}", static_cast<char>(head.size()), head, body));
+    const auto write_piece = [&](OfferPiece offer, std::string_view bytes) {
+      offer.step.run = record.run;
+      const std::string text = serialize(offer);
+      write("arrival", fmt::format("{}{}{}", static_cast<char>(text.size()), text, bytes));
+    };
+    const RecordHeader& header = record.header;
+    const Buffer encoded = join(encode_record(record));
+    write_piece({.records = {encoded.size()}}, encoded.text());
+    write_piece({.raw = {{header.slot, header.digest, header.box}}},
+                std::string(header.box.cells() * sizeof(float), 0));
+    write_piece({}, body);
     // For float32 chunks of this extent: see codec_fuzz.cpp.
     const auto less_one = [&](size_t axis) { return static_cast<char>(record.header.box.extent[axis] - 1); };
     write("codec", std::string{0, less_one(0), less_one(1), less_one(2)} + body);
