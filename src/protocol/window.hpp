@@ -11,12 +11,16 @@ namespace tp {
 
 class Window {
  public:
-  explicit Window(uint64_t floor) : floor_(floor) {}
+  explicit Window(uint64_t floor) : most_floor_(floor), floor_(floor) {}
 
   void note_delivered(Instant now, uint64_t bytes, Duration latency) {
     if (now - last_ > kIdleTime) least_before_ = std::exchange(least_, latency);
     least_ = std::min(least_, latency);
     last_ = now;
+    // The floor is a guess. On a slow disk it alone would build a queue that senders take for a fault.
+    const uint64_t least_floor = std::min(most_floor_, kPieceBytes);
+    floor_ = latency > horizon() + kCreditLife ? floor_ - std::min(bytes, floor_ - least_floor)
+                                               : std::min(floor_ + bytes / kLateFactor, most_floor_);
     recent_.emplace_back(now, bytes);
     recent_bytes_ += bytes;
   }
@@ -35,6 +39,7 @@ class Window {
   }
 
  private:
+  uint64_t most_floor_;
   uint64_t floor_;
   std::deque<std::pair<Instant, uint64_t>> recent_;
   uint64_t recent_bytes_ = 0;

@@ -25,11 +25,19 @@ void Credit::ask(uint64_t id, Request request) {
   pump();
   const auto waiting = waiting_.find(id);
   if (waiting == waiting_.end()) return;
+  if (may_pass(waiting->second.request)) return grant(id, passing_);
   if (oldest_grant() > window_.horizon() + kCreditLife) return refuse(id);  // The disk is far behind.
   waiting->second.timer = loop_.at(now + kLongestHold, [this, id] { refuse(id); });
   const double windows_in_a_hold = to_seconds(kLongestHold) / to_seconds(window_.horizon());
   const auto room = static_cast<uint64_t>(windows_in_a_hold * static_cast<double>(window_.limit(now)));
   while (!queue_.empty() && queue_.bytes() - queue_.back().bytes > room) refuse(queue_.back().id);
+}
+
+// A slow disk frees its window in lumps, so whoever is first in line may still be refused time after time.
+// That evens out between large runs, but would keep a small one waiting as long as they do.
+bool Credit::may_pass(const Request& request) const {
+  return !request.goes_first && request.step_bytes <= kLeastCredit && passing_ < kPieceBytes &&
+         (!request.is_raw || hooks_.takes_raw());
 }
 
 std::optional<uint64_t> Credit::next() const {
@@ -45,7 +53,7 @@ void Credit::pump() {
   while (!waiting_.empty() && in_flight_ < window_.limit(loop_.now())) {
     const std::optional<uint64_t> id = next();
     if (!id) break;
-    grant(*id);
+    grant(*id, in_flight_);
   }
   pumping_ = false;
   note_load();
@@ -62,18 +70,18 @@ Credit::Request Credit::take_out(uint64_t id) {
   return std::move(waiting.request);
 }
 
-void Credit::grant(uint64_t id) {
+void Credit::grant(uint64_t id, uint64_t& account) {
   const Instant now = last_use_ = loop_.now();
   if (const Request& request = waiting_.at(id).request; !request.goes_first)
     queue_.charge(request.run, static_cast<double>(request.bytes), now);
   const uint64_t bytes = take_out(id).bytes;
-  in_flight_ += bytes;
+  account += bytes;
   // The piece may still come, but a slow or paused sender must not keep others out.
   const Loop::TimerId lapse = loop_.at(now + kCreditLife, [this, id] {
     release(grants_.at(id));
     pump();
   });
-  grants_[id] = {bytes, now, true, lapse};
+  grants_[id] = {bytes, now, &account, lapse};
   hooks_.on_granted(id);
 }
 
@@ -105,12 +113,13 @@ void Credit::drop(uint64_t id) {
 
 void Credit::release(Grant& grant) {
   loop_.cancel(grant.timer);
-  if (std::exchange(grant.counts, false)) in_flight_ -= grant.bytes;
+  if (uint64_t* account = std::exchange(grant.counts_in, nullptr)) *account -= grant.bytes;
 }
 
 // Ids count up, and requests wait only briefly, so the first that counts is about the oldest.
 Duration Credit::oldest_grant() const {
-  const auto oldest = std::ranges::find_if(grants_, [](const auto& item) { return item.second.counts; });
+  const auto oldest =
+      std::ranges::find_if(grants_, [](const auto& item) { return item.second.counts_in != nullptr; });
   return oldest == grants_.end() ? 0ms : loop_.now() - oldest->second.when;
 }
 

@@ -51,13 +51,14 @@ class Credit {
   struct Grant {
     uint64_t bytes = 0;
     Instant when;
-    bool counts = true;  // False once it has lapsed.
+    uint64_t* counts_in = nullptr;  // Null once it has lapsed.
     Loop::TimerId timer = 0;
   };
 
   [[nodiscard]] std::optional<uint64_t> next() const;
   Request take_out(uint64_t id);
-  void grant(uint64_t id);
+  [[nodiscard]] bool may_pass(const Request& request) const;
+  void grant(uint64_t id, uint64_t& account);
   void refuse(uint64_t id);
   void release(Grant& grant);
   [[nodiscard]] Duration oldest_grant() const;
@@ -71,6 +72,7 @@ class Credit {
   std::map<uint64_t, Waiting> waiting_;
   std::map<uint64_t, Grant> grants_;
   uint64_t in_flight_ = 0;
+  uint64_t passing_ = 0;  // Beside the window.
   Instant booked_until_;  // When those that were refused could all have been served.
   Instant last_use_;
   std::optional<Instant> busy_since_;

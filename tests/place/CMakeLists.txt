@@ -1,0 +1,1 @@
+tidepool_test(place tp_uplink)

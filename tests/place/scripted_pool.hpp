@@ -1,0 +1,65 @@
+// A real Placer, whose helpers say only what a test has them say.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "place/placer.hpp"
+#include "support/manual_loop.hpp"
+
+namespace tp::test {
+
+class ScriptedPool : public testing::Test, private Network {
+ protected:
+  struct Offer {
+    Address to;
+    OfferPiece piece;
+    Caller caller;
+  };
+
+  void start_helpers(const std::vector<Address>& helpers) {
+    View view{1, {}};
+    for (const Address& helper : helpers) view.helpers.push_back({helper, 0});
+    routes.adopt(std::move(view));
+  }
+
+ private:
+  // Hands a helper's answers to the sender.
+  struct Back final : Network {
+    void set_handler(Handler* /*handler*/) override {}
+    LinkId connect(const Address& /*address*/) override { return 0; }
+    void send(LinkId link, Frame frame) override { sender->on_frame(link, {}, std::move(frame)); }
+    size_t backlog(LinkId /*link*/) override { return 0; }
+    void close(LinkId /*link*/) override {}
+    Handler* sender = nullptr;
+  };
+
+  void set_handler(Handler* handler) override { back_.sender = handler; }
+  LinkId connect(const Address& address) override {
+    links_.push_back(address);
+    return links_.size();
+  }
+  void send(LinkId link, Frame frame) override {
+    if (frame.type != OfferPiece::kType) return;
+    offers.push_back({links_.at(link - 1), deserialize<OfferPiece>(frame.head.span()).value(),
+                      Caller(back_, link, frame.call, {}, {})});
+  }
+  size_t backlog(LinkId /*link*/) override { return 0; }
+  void close(LinkId /*link*/) override {}
+
+  Back back_;
+  std::vector<Address> links_;
+
+ protected:
+  std::deque<Offer> offers;
+  ManualLoop loop;
+  Rpc rpc{loop, *this};
+  Peers peers{rpc};
+  Routes routes{1};
+  Placer placer{loop,
+                rpc,
+                peers,
+                routes,
+                {[] {}, [](auto&&...) {}, [] {}, [](auto&&...) {}, [](auto&&...) { return Holdup(); }}};
+};
+
+}  // namespace tp::test

@@ -1,0 +1,87 @@
+#include "uplink/waitlist.hpp"
+
+#include "place/scripted_pool.hpp"
+
+namespace tp {
+namespace {
+
+using testing::ElementsAre;
+
+class Waiting : public test::ScriptedPool {
+ protected:
+  Waiting() {
+    start_helpers({"a", "b", "c"});
+    waitlist.note_view(routes.view());
+  }
+
+  // A raw block, so that it has one copy, from a rank of its own.
+  Waitlist::Block& add(const char* run, StepIndex step, Slot slot, uint64_t size) {
+    const uint64_t serial = blocks.size();
+    Waitlist::Block& block = blocks.emplace_back(
+        Waitlist::Block{{{run, "0"}, 8}, step, {.slot = slot}, true, size, loop.now(), serial, serial});
+    block.fetch = [this, slot] { fetched.push_back(slot); };
+    waitlist.add(block);
+    return block;
+  }
+  Waitlist::Block& add_ready(const char* run, StepIndex step, Slot slot, uint64_t size = 10) {
+    Waitlist::Block& block = add(run, step, slot, size);
+    waitlist.supply(block, Buffer(std::string(size, 'x')));
+    return block;
+  }
+  // "jet 4: 0 1" for each piece that has been offered.
+  std::vector<std::string> pieces() {
+    waitlist.pump();
+    std::vector<std::string> all;
+    for (const Offer& offer : offers) {
+      std::string& text =
+          all.emplace_back(fmt::format("{} {}:", offer.piece.step.run.name, offer.piece.step.step));
+      for (const RawBlock& block : offer.piece.raw) text += fmt::format(" {}", block.slot);
+    }
+    return all;
+  }
+
+  Waitlist waitlist{loop, placer, UINT64_MAX};
+  std::deque<Waitlist::Block> blocks;
+  std::vector<Slot> fetched;
+};
+
+TEST_F(Waiting, APieceHasWhatIsReadyOfTheLowestStepAndEachSlotOnce) {
+  add_ready("jet", 5, 0);
+  for (const Slot slot : {0, 1, 1, 2}) add_ready("jet", 4, slot);
+  add("jet", 4, 3, 10);
+  EXPECT_THAT(pieces(), ElementsAre("jet 4: 0 1 2", "jet 4: 1", "jet 5: 0"));
+}
+
+TEST_F(Waiting, RunsTakeTurnsAndTheRestWaitsForTheWindow) {
+  for (const Slot slot : {0, 1, 2}) add_ready("flame", 0, slot, kPieceBytes);
+  add_ready("jet", 9, 0, kPieceBytes);
+  EXPECT_THAT(pieces(), ElementsAre("flame 0: 0", "jet 9: 0"));
+}
+
+TEST_F(Waiting, AWithdrawnBlockIsNotSentAndAPieceEndsWithItsLastBlock) {
+  for (const Slot slot : {0, 1, 2}) add_ready("jet", 0, slot);
+  waitlist.remove(blocks[1]);
+  EXPECT_THAT(pieces(), ElementsAre("jet 0: 0 2"));
+  waitlist.remove(blocks[0]);
+  EXPECT_GT(placer.held_bytes(), 0);
+  waitlist.remove(blocks[2]);
+  EXPECT_EQ(placer.held_bytes(), 0);
+}
+
+TEST_F(Waiting, RoomThatARankDoesNotUseGoesToTheNext) {
+  for (const Slot slot : {0, 1}) add("jet", 0, slot, kMostHeldBytes);
+  waitlist.pump();
+  EXPECT_THAT(fetched, ElementsAre(0));
+  loop.run_for(kCreditLife);
+  waitlist.pump();
+  EXPECT_THAT(fetched, ElementsAre(0, 1));
+}
+
+TEST_F(Waiting, BytesOfAnotherSizeAreIgnored) {
+  waitlist.supply(add("jet", 0, 0, 10), Buffer(std::string("short")));
+  EXPECT_THAT(pieces(), ElementsAre());
+  EXPECT_TRUE(waitlist.awaits_bytes(blocks[0]));
+}
+
+}  // namespace
+}  // namespace tp
