@@ -83,7 +83,7 @@ Task<> play_dark(Scene& scene) {
   Ending ending(scene);
   co_await ending.drains_finish();
   for (Host* host : old) host->site.powered = false;
-  scene.answers.most_stall = 30s;  // Three silences, and the retreats between them.
+  scene.answers.most_stall = 10s;
   co_await ending.every_send_ends(60s);
   scene.scheduler.stop();
 }
