@@ -2,8 +2,12 @@
 
 namespace tp {
 
-Flight::Flight(const Buffers& bytes, Instant now)
-    : bytes_(bytes), size_(total_size(bytes)), began_(now), heard_(now) {
+Flight::Flight(const Buffers& bytes, Instant now, bool asks_first)
+    : bytes_(bytes),
+      size_(total_size(bytes)),
+      goes_with_offer_(size_ <= (asks_first ? 0 : kChunkBytes)),
+      began_(now),
+      heard_(now) {
   if (!goes_with_offer()) return;
   sent_ = size_;
   parts_.emplace_back(size_, now);
@@ -58,7 +62,7 @@ Instant Flight::due(Duration late_after) const {
 }
 
 bool Flight::crawls(Duration late_after, Duration usual, Instant now) const {
-  if (!granted_ || has_arrived() || now - *granted_ < late_after) return false;
+  if (!seconds_per_byte(now) || has_arrived() || now - *granted_ < late_after) return false;
   const double rest = *seconds_per_byte(now) * static_cast<double>(size_ - arrived_);
   return rest > to_seconds(late_after + kLateFactor * usual);
 }
@@ -80,7 +84,7 @@ Duration Flight::longest_wait(Instant now) const {
 }
 
 std::optional<double> Flight::seconds_per_byte(Instant now) const {
-  if (goes_with_offer() || !granted_) return std::nullopt;
+  if (size_ <= kChunkBytes || !granted_) return std::nullopt;
   return to_seconds(has_arrived() ? on_its_way_ : now - *granted_) /
          static_cast<double>(std::max(arrived_, kChunkBytes));
 }

@@ -13,10 +13,12 @@ namespace tp {
 
 class Flight {
  public:
-  // The piece's bytes must outlive it. A small piece goes with its offer, and so counts as sent.
-  Flight(const Buffers& bytes, Instant now);
+  // The piece's bytes must outlive it. A small piece goes with its offer unless it `asks_first`, and so
+  // counts as sent.
+  Flight(const Buffers& bytes, Instant now, bool asks_first = false);
 
-  [[nodiscard]] bool goes_with_offer() const { return size_ <= kChunkBytes; }
+  [[nodiscard]] bool goes_with_offer() const { return goes_with_offer_; }
+  [[nodiscard]] bool is_granted() const { return granted_.has_value(); }
   [[nodiscard]] uint64_t size() const { return size_; }
   [[nodiscard]] uint64_t sent() const { return sent_; }
   [[nodiscard]] uint64_t on_wire() const { return sent_ - arrived_; }
@@ -56,6 +58,7 @@ class Flight {
 
   const Buffers& bytes_;
   uint64_t size_;
+  bool goes_with_offer_;
   uint64_t sent_ = 0;
   uint64_t arrived_ = 0;
   size_t buffer_ = 0;  // With the next byte to send, which is at `offset_`.

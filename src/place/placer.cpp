@@ -111,9 +111,10 @@ void Placer::start_copy(Job& job) {
 
   const uint64_t number = ++last_copy_;
   const bool counts = !std::exchange(job.counted, true);
-  Copy& copy =
-      copies_.emplace(number, Copy{job, to->address, peers_.link(to->address), 0, counts, {piece.bytes, now}})
-          .first->second;
+  // After a hedge even a small piece waits for credit, which tells a slow helper from a dead one.
+  const Flight flight(piece.bytes, now, job.hedges > 0);
+  Copy& copy = copies_.emplace(number, Copy{job, to->address, peers_.link(to->address), 0, counts, flight})
+                   .first->second;
   const bool whole = copy.flight.goes_with_offer();
   if (!whole) copy.bulk = peers_.link(copy.to, Traffic::kBulk);
   const OfferPiece offer{number,
@@ -157,6 +158,7 @@ void Placer::on_progress(uint64_t number, uint64_t bytes) {
   if (const auto delivery = copy.flight.note_arrived(bytes, now))
     window_.note_delivered(now, delivery->bytes, delivery->latency);
   if (bytes == 0) routes_.note_busy(copy.to, now + copy.flight.wait_for_credit(now) - kRetryPause);
+  copy.job.silences = 0;
   if (copy.job.on_headway) copy.job.on_headway();
   pump();
 }
@@ -166,6 +168,7 @@ void Placer::on_answer(uint64_t number, Result<PieceAnswer> answer) {
   if (copy == copies_.end()) return;
   Job& job = copy->second.job;
   if (answer) heard_ = loop_.now();
+  if (answer) job.silences = 0;
   if (answer) hooks_.on_view(answer->view, copy->second.to);
   if (answer && answer->not_now_ms > 0) {
     put_off(copy, answer->not_now_ms * 1ms, "the helpers are busy with other blocks");
@@ -244,7 +247,6 @@ void Placer::put_off(Copies::iterator copy, Duration busy_for, std::string reaso
   const Duration most = std::clamp((loop_.now() - job.piece.since) / kLateFactor, kRetryPause, kMostLate);
   const Instant free = loop_.now() + jittered(loop_, std::min(busy_for, most));
   routes_.note_busy(copy->second.to, free);
-  job.refused_by = copy->second.to;
   end_copy(copy, false);
   job.trouble = std::move(reason);
   if (job.first_refusal_ends) job.not_before = std::min(free, *job.first_refusal_ends);
@@ -278,15 +280,14 @@ void Placer::note_speed(const Copy& copy) {
 }
 
 // A piece that has been late twice gets twice as long each time, so it gets through however slow the link.
-// But while another helper answers, a helper earns no time by its own lateness.
+// But a helper that has not said a word gets that only if no other has.
 Duration Placer::late_after(const Copy& copy) const {
   const Job& job = copy.job;
-  const bool has_a_rival = !job.refused_by.empty() && job.refused_by != copy.to;
-  const int64_t hedges = std::ssize(job.late) - (has_a_rival ? std::ranges::count(job.late, copy.to) : 0);
+  const uint32_t hedges = copy.flight.is_granted() ? job.hedges : job.silences;
   Duration limit = routes_.late_after(Routes::Wait::kBytes, copy.to, loop_.now());
   // One hedge has shown that it is not the helpers, if all of them are as silent as the first.
   if (hedges > 0 && job.in_flight > 1 && heard_ < job.began && routes_.is_in_view(copy.to)) return kMemory;
-  for (int64_t hedge = 1; hedge < hedges && 2 * limit < kLongestRest; ++hedge) limit *= 2;
+  for (uint32_t hedge = 1; hedge < hedges && 2 * limit < kLongestRest; ++hedge) limit *= 2;
   return limit;
 }
 
@@ -315,13 +316,12 @@ void Placer::check(uint64_t number, Instant meant_for) {
   // it.
   if (rpc_.is_open(copy.control) && rpc_.silence(copy.control) >= kMemory) peers_.reset(copy.control);
   recall(number, copy);
-  if (job.late.empty() && job.on_headway) job.on_headway();
-  job.late.push_back(copy.to);
-  job.refused_by.clear();
+  if (job.hedges++ == 0 && job.on_headway) job.on_headway();
+  if (!copy.flight.is_granted()) ++job.silences;
   routes_.note_failed(copy.to, now);
   job.trouble = fmt::format("{}: it is late", copy.to);
   end_copy(found, false);
-  if (job.late.size() > kCopies || heard_ < job.began) hooks_.on_failure();
+  if (job.hedges > kCopies || heard_ < job.began) hooks_.on_failure();
   pump();
 }
 

@@ -92,8 +92,8 @@ class Placer {
     size_t in_flight = 0;
     bool counted = false;
     bool has_no_place = false;  // In its stripe.
-    std::vector<Address> late;  // For each hedge.
-    Address refused_by;         // The last to do so since the last hedge.
+    uint32_t hedges = 0;
+    uint32_t silences = 0;  // Hedges since any helper last spoke of it.
     uint32_t failures = 0;
     std::optional<Instant> first_refusal_ends;
     Instant began;

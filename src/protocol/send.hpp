@@ -84,8 +84,8 @@ struct PieceAnswer {
   MSGPACK_DEFINE(view, not_now_ms, blocks)
 };
 
-// Asks a helper to hold a piece: some blocks of one step, as records or raw. A piece of up to kChunkBytes is
-// the payload. For a larger one, the first progress report is the credit, and each counts the bytes that have
+// Asks a helper to hold a piece: some blocks of one step, as records or raw. A piece of up to kChunkBytes may
+// be the payload. Otherwise the first progress report is the credit, and each counts the bytes that have
 // arrived. The helper compresses raw blocks and places their second copy, so they get two receipts.
 // kNotFound: the helper does not know the run, which may need opening again.
 struct OfferPiece {

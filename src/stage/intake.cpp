@@ -51,8 +51,8 @@ void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffe
   if (!arrival) node_.count("pieces_refused");
   if (!arrival && arrival.error().code == Code::kUnavailable) log_busy(arrival.error().message);
   if (!arrival) return caller.refuse(arrival.error());
-  const bool is_whole = arrival->size() <= kChunkBytes;
-  if (payload.size() != (is_whole ? arrival->size() : 0))
+  const bool is_whole = payload.size() == arrival->size() && payload.size() <= kChunkBytes;
+  if (!is_whole && !payload.empty())
     return caller.refuse({Code::kInvalid, "the offer's payload is not its piece"});
 
   const Instant now = node_.loop.now();
