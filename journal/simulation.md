@@ -81,3 +81,21 @@ for each step of the last 30 s to the drain time, and still misses a kill.
   the rank's timing.
 - Several early "stalls for ever" were the simulation's own: its pool file kept listing helpers that had all drained.
 - GCC 12 also miscompiles `co_await (a ? task() : other())`: it crashed when the waiting task was destroyed. Name the task first.
+
+## The second send path
+
+The simulation gained machines with shared links, uplinks as processes, a client that cheats, and disks with a speed. No seed broke a promise about data,
+and a killed or paused uplink broke none at all. Every failure was of P6, in a plot that queues, and none showed in the plain seeds.
+
+| Plot | What went wrong | Fix |
+|---|---|---|
+| `--long-queue` | A compressing helper on a link of 1.1 MB/s reported headway with its second copy for 3.1 s, and each report put off the hedge. | Headway counts only up to 0.5 s and twice what others take to their receipt. |
+| `--shrink` | A piece doubles its patience with each hedge. It kept returning to a helper that was cut off, while the others said "not now", and waited there for over 6 s. | See the next row. |
+| `--shrink` | Not counting a helper's own lateness was not enough: three hedges from overloaded helpers then earned the dead one 4 s. | Only a helper that has granted credit gets the doubled time. A hedged piece asks first, however small. |
+| `--hog` | With no fault, runs of two ranks waited 4.9 to 8.1 s beside a hog of private uplinks. A slow disk frees its window in lumps, 400 ms apart, and a request is kept for 100 ms, so first place in the fair queue was worth nothing. | A run whose step fits the least credit may pass a full window, within 1 MiB. |
+| `--hog` | At 12 MB/s the least credit of 4 MiB is a queue of up to 700 ms, and so was the backlog that a compressing helper allowed itself. Senders hedged healthy helpers, which added to the load. | The floor shrinks to 1 MiB while syncs come late. The backlog follows the window. |
+
+**Not mended.** 320 private uplinks behind one link of 50 to 200 Mbit/s end in doubt. Each may always have a chunk in flight, and those chunks fill the link for seconds before any
+has an answer to learn from. Turns handled that, at the price of a rule that counts ranks. Shared uplinks pass the same plot.
+
+**Wrong guess.** Bursts seemed dear because of their bytes. Most of the time went into a check that searched every disk for every answer.

@@ -17,7 +17,7 @@ class Copier {
   Task<Result<Holders>> copy_elsewhere(std::vector<Record> records, size_t copies, Holders besides,
                                        bool keeps);
 
-  [[nodiscard]] bool is_behind() const { return placer_.waiting_bytes() > kLeastCredit; }
+  [[nodiscard]] bool is_behind() { return placer_.waiting_bytes() > placer_.window() + kPieceBytes; }
 
   std::function<void()> on_room;  // Hears that is_behind() may have changed.
 

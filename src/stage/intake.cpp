@@ -75,8 +75,8 @@ void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffe
 void Intake::on_granted(uint64_t id) {
   Incoming& piece = pieces_.at(id);
   piece.granted = node_.loop.now();
-  if (piece.payload) return add_bytes(id, piece, *std::exchange(piece.payload, std::nullopt));
-  piece.caller.report_progress(0);
+  if (!piece.payload || piece.payload->empty()) piece.caller.report_progress(0);
+  if (piece.payload) add_bytes(id, piece, *std::exchange(piece.payload, std::nullopt));
 }
 
 void Intake::on_refused(uint64_t id, Duration busy_for) {

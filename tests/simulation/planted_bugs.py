@@ -75,7 +75,7 @@ def is_caught(bug: Bug, builder: Builder, scratch: Path) -> bool:
         verdict = f"NOT TESTED: seed {failure[1]} fails without it too"
     else:
         verdict = f"caught by seed {failure[1]}: {failure[2]}"
-    print(f"{bug.name:40}{verdict}", flush=True)
+    print(f"{bug.name:48}{verdict}", flush=True)
     return verdict.startswith("caught")
 
 
