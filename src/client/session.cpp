@@ -90,10 +90,11 @@ class Session::State {
     if (saved) {
       history.note_saved(block);
       history.note_published(saved->published);
-      co_return SendReport{Outcome::kSaved, {}};
+      if (!resumes || block.step < history.published()) co_return SendReport{Outcome::kSaved, {}};
+    } else if (is_final(saved.error())) {
+      if (saved.error().code == Code::kConflict) history.note_rejected(block);
+      co_return fail(saved.error());
     }
-    if (saved.error().code == Code::kConflict) history.note_rejected(block);
-    if (is_final(saved.error())) co_return fail(saved.error());
     if (effort->commit) keep_for_retry(run, block.key(), effort);
     if (resumes && !effort->commit) {
       in_progress.reset();
@@ -104,7 +105,8 @@ class Session::State {
 
  private:
   // An error that is not final leaves the block in doubt. A commit that is only slow has most often gone
-  // through, so a retry waits on for it. If that fails, the block is staged anew.
+  // through, so a retry waits on for it. Whatever its answer, the block is then staged anew, since the faults
+  // that held it up may have taken its holders.
   Task<Result<Saved>> commit(const RunState& run, Effort& effort, const Commit& request, Instant deadline) {
     const bool resumes = effort.commit.has_value();
     Result<Saved> saved = fail(Code::kTimeout, "no helper answered the commit");

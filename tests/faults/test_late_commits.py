@@ -1,11 +1,13 @@
 """Commits that wait for the retry: of a block that was staged too late, or is in doubt."""
 
+import contextlib
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import tidepool
 from faults.history.ranks import Rank
 from faults.history.reader import Watcher
 from faults.history.record import BUSY, IN_DOUBT
@@ -22,6 +24,20 @@ def together(function, *columns):
         return list(threads.map(function, *columns))
 
 
+@contextlib.contextmanager
+def ranks_in_this_process(site, simulation):
+    """They hang up at the end, or they would wait at exit for a pool that has gone."""
+    with open(simulation.record, "ab", buffering=0) as record:
+        ranks = together(lambda block: Rank(site.file, SMALL, block, record), range(SMALL.ranks))
+        simulation.watcher = Watcher(site.store, SMALL)
+        try:
+            yield ranks
+        finally:
+            for rank in ranks:
+                with contextlib.suppress(tidepool.Error):
+                    rank.pool.close(timeout=0)
+
+
 def insist(rank, step, variant):
     deadline = time.monotonic() + 20
     while rank.attempt(step, variant) in (BUSY, IN_DOUBT):
@@ -35,9 +51,7 @@ def refused(make_drill):
     drill = make_drill(12)
     site = drill.site
     simulation = drill.simulation(SMALL)
-    with open(simulation.record, "ab", buffering=0) as record:
-        ranks = together(lambda block: Rank(site.file, SMALL, block, record), range(SMALL.ranks))
-        simulation.watcher = Watcher(site.store, SMALL)
+    with ranks_in_this_process(site, simulation) as ranks:
         for helper in site.running():
             helper.shim.set(Call.SYNC, f"{helper.dir}/", delay_s=SLOW_SYNC_S)
         assert set(together(lambda rank: rank.attempt(0, 0), ranks)) == {BUSY}
@@ -79,9 +93,7 @@ def test_both_holders_are_lost_after_a_commit_that_had_no_answer(make_drill):
     drill = make_drill(10)
     site = drill.site
     simulation = drill.simulation(SMALL)
-    with open(simulation.record, "ab", buffering=0) as record:
-        ranks = together(lambda block: Rank(site.file, SMALL, block, record), range(SMALL.ranks))
-        simulation.watcher = Watcher(site.store, SMALL)
+    with ranks_in_this_process(site, simulation) as ranks:
         members = site.ledger_members(SMALL.name)
         for helper in members:
             helper.shim.set(Call.SYNC, f"{helper.dir}/", delay_s=600)

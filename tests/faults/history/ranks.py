@@ -24,8 +24,8 @@ class Rank:
     def __init__(self, pool_file, load, block, record):
         self.load, self.block, self.record = load, block, record
         declared = tidepool.Field(shape=load.shape, dtype="float32", blocks=load.ranks, abs_error=BOUND)
-        pool = tidepool.connect(pool_file, **load.way(block))
-        self.run = pool.open(load.name, load.run, load.first_step, fields={FIELD: declared})
+        self.pool = tidepool.connect(pool_file, **load.way(block))
+        self.run = self.pool.open(load.name, load.run, load.first_step, fields={FIELD: declared})
         self.saved = {}  # The variant of each step.
 
     def attempt(self, step, variant, due=0):
