@@ -36,8 +36,7 @@ void Credit::ask(uint64_t id, Request request) {
 // A slow disk frees its window in lumps, so whoever is first in line may still be refused time after time.
 // That evens out between large runs, but would keep a small one waiting as long as they do.
 bool Credit::may_pass(const Request& request) const {
-  return !request.goes_first && request.step_bytes <= kLeastCredit && passing_ < kPieceBytes &&
-         (!request.is_raw || hooks_.takes_raw());
+  return request.step_bytes > 0 && request.step_bytes <= kLeastCredit && passing_ < kPieceBytes;
 }
 
 std::optional<uint64_t> Credit::next() const {

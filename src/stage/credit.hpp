@@ -13,7 +13,7 @@ class Credit {
  public:
   struct Request {
     RunId run;
-    double step_bytes = 0;
+    double step_bytes = 0;  // 0 if the run is not known here.
     StepIndex step = 0;
     Instant since;
     uint64_t bytes = 0;

@@ -63,7 +63,9 @@ void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffe
                           .bytes = arrival->size() + kMessageBytes,
                           .is_raw = !offer.raw.empty(),
                           .goes_first = !*run};
-  if (*run) request.step_bytes = (*run)->step_bytes() + 1.0 * kMessageBytes * (*run)->slot_count();
+  if (const RunRef known = node_.directory.run(offer.step.run))
+    request.step_bytes =
+        known->declaration.step_bytes() + 1.0 * kMessageBytes * known->declaration.slot_count();
   pieces_.emplace(id, Incoming{std::move(*arrival), caller, *run,
                                is_whole ? std::optional(payload) : std::nullopt, request.since, now});
   first_piece_.ring();
