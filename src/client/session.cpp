@@ -68,7 +68,7 @@ class Session::State {
       Result<Staged> staged = co_await effort->stage(block, prefers_raw_, commit_by);
       // BUSY costs only another call, which commits at once and has all its time for that.
       if (staged && staged->binding && !was_staged && history.may_refuse(block) &&
-          loop_.now() + kLateFactor * staged->prepare_ms * 1ms > called + kAnswerBy) {
+          loop_.now() + 2 * kLateFactor * staged->prepare_ms * 1ms > called + kAnswerBy) {
         staged = fail(Code::kUnavailable, "the ledger is slow, so the next attempt will commit");
       }
       line_.return_buffers();

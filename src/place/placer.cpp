@@ -87,9 +87,10 @@ void Placer::pump() {
 }
 
 void Placer::start_copies() {
+  const Instant now = loop_.now();  // Read once, or a pause could end between the two looks at it.
   for (auto& [serial, job] : jobs_) {
-    while (job.lacks_a_copy() && job.not_before <= loop_.now() && has_room()) start_copy(job);
-    if (job.lacks_a_copy() && job.not_before > loop_.now()) wake_at(job.not_before);
+    while (job.lacks_a_copy() && job.not_before <= now && has_room()) start_copy(job);
+    if (job.lacks_a_copy() && job.not_before > now) wake_at(job.not_before);
   }
 }
 
