@@ -20,9 +20,16 @@ Seen in the environment of real ranks:
 The first guess was that MPICH would export its key-value space's name. It gives that only over the PMI socket, which belongs to MPI: its
 descriptor may be closed or reused after `MPI_Finalize`, and children of a rank share it. So the rank reads `--control-port` from the arguments of the proxy that it descends
 from. On one machine it adds that proxy's process id and start time, which makes the name unique. On several it adds the Slurm step, if any.
-Otherwise only the port differs, so two launches from one host, in one batch job or none, can get the same name. The manual says so. Adding
-the time of the start was rejected, because machines on either side of any boundary would split the run. The remedy left is for the pool to pass over a run
-that is older than the launch, which needs the time of each declaration.
+Otherwise only the port differs, and with `MPIEXEC_PORT_RANGE` set to one port, every launch on two hosts got the same run. So the pool numbers the launches that have one mark.
+
+| Option | Why not, or why |
+|---|---|
+| Add the time of the start to the name | Machines on either side of any boundary would split the run |
+| Pass over a run that is older than this machine's proxy | A proxy can start after another machine's ranks have opened the run, which would split the launch in silence |
+| Record each machine's proxy, and pass over a run that has another for this machine | Needs no clock, but says nothing if the old launch died before this machine opened the run |
+| Both, and join only a launch that has shown life since the proxy began | Launches with one port never overlap, so that is proof. Chosen. What is left in doubt is an error |
+
+A rank gives only an age, so its clock does not matter. The signs of life are stamped by helpers, whose clocks do.
 
 A launch of one task counts as a plain process, because `srun --pty bash` gives every program of the shell one step number. `srun` itself
 was not run: the variables were checked against Slurm 22.05, and the tests set them.
@@ -36,17 +43,18 @@ Any rank may send any block at any time, so no set of saved blocks proves a mist
 | Refuse a step that is out of order | Breaks out-of-order sends, and ranks that own different steps |
 | A rank fails at `close` if it skipped a step that is still empty | False when a slow peer owns that step |
 | Wait a while for peers | A rank must never wait for one |
-| Count the ranks that have left | Exact for a default run, whose launcher gives the number. Chosen |
-| Record who has the run open, and judge the shape of a rank's steps | All that can be had for a named run, or a launch in which only some ranks write. Chosen for those |
+| Count the ranks that have left | Exact for a default run, whose launcher gives the number. Chosen, and for the steps of a named run too |
+| Record who has the run open, and judge the shape of a rank's steps | All that can be had for plain processes, or a launch in which only some ranks write. Chosen for those |
 
 A process that sends steps 1, 2, 3 to a named run and closes looks the same whether it has the wrong `first_step` or a peer will start later and send step 0.
-It gets the error, because that mistake is common and that division of work is not. Steps dealt out in turn or in ranges are common, so those get only a line on standard
-error, even though a forgotten `step_stride` looks like them. Nothing is lost by a wrong error: the blocks stay saved, and are published if the gap is filled.
+It gets the error, because that mistake is common and that division of work is not. Single processes often deal out steps in turn or in ranges, so those get only a line on standard
+error, even though a forgotten `step_stride` looks like them. Whole launches seldom do, so they get the error. But they do share a run by fields, so blocks that a launch
+never sends are not held against it. Nothing is lost by a wrong error: the blocks stay saved, and are published if the gap is filled.
 
-Ranks that connect for each output are all away between outputs, and not in step. The count alone would call that a gap, so a rank that has come back vouches only for the steps before its latest.
+Ranks that connect, or start a program, for each output are all away between outputs, and not in step. The count alone would call that a gap, so a rank that has come back vouches only for the steps before its latest.
 
-The roster lives in the memory of the ledger's members. Keeping it in etcd or the store would take a write for each of 80,000 ranks. If a handover loses it, a mistake can be missed, or
-a peer that is silent can be overlooked by the rule on shapes.
+The roster lives in the memory of the ledger's members. Keeping it in etcd or the store would take a write for each of 80,000 ranks. It travels with the ledger in a handover. Having
+writers announce themselves again would not do, since those that matter have exited.
 
 ## Boxes and labels
 

@@ -113,6 +113,7 @@ class Rpc final : private Network::Handler {
   // `handler` takes (Message, Caller), and the payload as a Buffer after them if it wants it.
   template <class Message, class Function>
   void serve(Access access, Function handler) {
+    invariant(!services_.contains(Message::kType), "each type of message has one handler");
     services_[Message::kType] = {access,
                                  [handler = std::move(handler)](const Frame& frame, const Caller& caller) {
                                    Result<Message> message = deserialize<Message>(frame.head.span());

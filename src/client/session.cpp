@@ -50,9 +50,9 @@ class Session::State {
     co_return handle;
   }
 
-  Task<Result<std::string>> ask(RunHandle handle, uint16_t type, std::string request, Duration timeout) {
-    const Declaration& declaration = runs_.at(handle).declaration;
-    return until_answered(declaration, Forward{declaration.id, type, std::move(request)}, timeout);
+  Task<Result<std::string>> ask(Declaration run, uint16_t type, std::string request, Duration timeout) {
+    const Forward forward{run.id, type, std::move(request)};
+    co_return co_await until_answered(run, forward, timeout);
   }
 
   Task<Result<SendReport>> send(RunHandle handle, OutgoingBlock block, Instant called) {
@@ -207,7 +207,7 @@ void Session::send(RunHandle run, OutgoingBlock block, Instant called,
   state_->start(state_->send(run, std::move(block), called), std::move(done));
 }
 
-void Session::ask_raw(RunHandle run, uint16_t type, std::string request, Duration timeout,
+void Session::ask_raw(const Declaration& run, uint16_t type, std::string request, Duration timeout,
                       std::function<void(Result<std::string>)> done) {
   state_->start(state_->ask(run, type, std::move(request), timeout), std::move(done));
 }

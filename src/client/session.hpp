@@ -42,9 +42,10 @@ class Session {
   // may be in progress.
   void send(RunHandle run, OutgoingBlock block, Instant called, std::function<void(Result<SendReport>)> done);
 
-  // Puts a request about a run to any helper, and to others if that is slow or fails.
+  // Puts a request about a run, which need not be open, to any helper, and to others if that is slow or
+  // fails.
   template <class Request>
-  void ask(RunHandle run, const Request& request, Duration timeout,
+  void ask(const Declaration& run, const Request& request, Duration timeout,
            std::function<void(Result<typename Request::Reply>)> done) {
     ask_raw(run, Request::kType, serialize(request), timeout, [done](const Result<std::string>& reply) {
       done(reply.and_then(
@@ -53,7 +54,7 @@ class Session {
   }
 
  private:
-  void ask_raw(RunHandle run, uint16_t type, std::string request, Duration timeout,
+  void ask_raw(const Declaration& run, uint16_t type, std::string request, Duration timeout,
                std::function<void(Result<std::string>)> done);
 
   class State;

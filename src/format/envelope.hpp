@@ -19,6 +19,7 @@ enum class FileKind : uint8_t {
   kSuccessor = 10,
   kLeftRun = 11,
   kStripe = 12,
+  kLaunch = 13,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

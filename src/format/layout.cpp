@@ -74,6 +74,21 @@ std::string successor(const RunId& run, uint64_t config) {
 
 std::string finished(const RunId& run) { return run_folder(run) + "/finished"; }
 std::string deleted(const RunId& run) { return run_folder(run) + "/deleted"; }
+std::string launch_folder(const RunId& mark) {
+  return name_folder(mark.name) + "/.launches/" + escape(mark.run);
+}
+std::string launch(const RunId& mark, uint64_t number) {
+  return launch_folder(mark) + '/' + numbered(number);
+}
+
+std::string launch_seat(const RunId& mark, uint64_t number, uint64_t machine) {
+  return fmt::format("{}/seats/{}-{:016x}", launch_folder(mark), number, machine);
+}
+
+std::string launch_starter(const RunId& mark, uint64_t starter) {
+  return fmt::format("{}/starters/{:016x}", launch_folder(mark), starter);
+}
+
 std::string unfinished_folder(std::string_view pool) { return ".unfinished/" + escape(pool); }
 
 std::optional<uint64_t> number_in(std::string_view file_name) {

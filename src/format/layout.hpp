@@ -8,10 +8,13 @@
 //   NAME/RUN/ledgers/GENERATION     (12 digits)
 //   NAME/RUN/claims/GENERATION      (the pool that went on from that snapshot)
 //   NAME/RUN/claims/GENERATION.free (empty; the ledger was parked at that snapshot)
-//   NAME/RUN/successors/CONFIG      (16 hexadecimal digits; the ledger's configuration that replaced that
-//   one) NAME/RUN/finished               (empty; its writers ended it) NAME/RUN/deleted (empty; present once
-//   the whole run is deleted) .unfinished/POOL/NOTE           (names a run that has left that pool with
-//   unpublished blocks)
+//   NAME/RUN/successors/CONFIG      (16 hexadecimal digits; the configuration that replaced that one)
+//   NAME/RUN/finished               (empty; its writers ended it)
+//   NAME/RUN/deleted                (empty; present once the whole run is deleted)
+//   NAME/.launches/MARK/N           (12 digits; when that launch with the mark last showed life)
+//   NAME/.launches/MARK/seats/...   (which process started the launch's ranks on each machine)
+//   NAME/.launches/MARK/starters/...  (which launch each such process belongs to)
+//   .unfinished/POOL/NOTE           (names a run that has left that pool with unpublished blocks)
 #pragma once
 
 #include "format/declaration.hpp"
@@ -40,6 +43,10 @@ std::string free(const RunId& run, uint64_t generation);
 std::string successor(const RunId& run, uint64_t config);
 std::string finished(const RunId& run);
 std::string deleted(const RunId& run);
+std::string launch_folder(const RunId& mark);
+std::string launch(const RunId& mark, uint64_t number);
+std::string launch_seat(const RunId& mark, uint64_t number, uint64_t machine);
+std::string launch_starter(const RunId& mark, uint64_t starter);
 std::string unfinished_folder(std::string_view pool);
 
 // The number in the name of a manifest, step folder or ledger snapshot. Empty for any other name.

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/digest.hpp"
-#include "format/declaration.hpp"
+#include "format/visit.hpp"
 
 namespace tp {
 
@@ -25,7 +25,8 @@ struct LedgerSnapshot {
   StepIndex published = 0;         // The steps before this index are published; later ones may be too.
   std::vector<SavedBlock> blocks;  // Of the later steps, ordered by step and slot.
   PoolName pool;                   // That wrote it. Empty from version 0.1.0.
-  MSGPACK_DEFINE(published, blocks, pool)
+  std::vector<Visit> visits;       // Of its writers, if the pool stopped while it was in use.
+  MSGPACK_DEFINE(published, blocks, pool, visits)
 };
 
 }  // namespace tp

@@ -6,6 +6,12 @@
 
 namespace tp {
 
+Result<std::string> claim_name(Store& store, const std::string& name, const Principal& who) {
+  return first_of(store, layout::owner(name), FileKind::kOwner, who.user)
+      .and_then(
+          [&](const std::string& owner) { return check_owner(name, owner, who).map([&] { return owner; }); });
+}
+
 Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
                                   const PoolName& pool) {
   const RunId& id = declaration.id;
@@ -14,9 +20,8 @@ Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, 
       left && (left->closed || left->ledger.generation > 0))
     return check_owner(id.name, left->owner, who).map([&] { return std::move(*left); });
 
-  const Result<std::string> owner = first_of(store, layout::owner(id.name), FileKind::kOwner, who.user);
+  const Result<std::string> owner = claim_name(store, id.name, who);
   if (!owner) return fail(owner.error());
-  if (const Result<> allowed = check_owner(id.name, *owner, who); !allowed) return fail(allowed.error());
 
   // Runs' folders are never removed, so their count only grows.
   const Result<std::vector<StoreEntry>> runs = store.list(layout::name_folder(id.name));

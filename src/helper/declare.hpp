@@ -6,6 +6,9 @@
 
 namespace tp {
 
+// The owner of a simulation's name, who is `who` unless it has one. kDenied if `who` may not use it. Blocks.
+Result<std::string> claim_name(Store& store, const std::string& name, const Principal& who);
+
 // A parked entry for the run, with the store's declaration, which may be another's. Unless someone has, it
 // claims the simulation's name for `who`, and declares the run in the store. It claims a new run for the
 // pool, unless that is declared otherwise. Blocks.

@@ -4,6 +4,7 @@
 
 #include "helper/commit_desk.hpp"
 #include "helper/front_desk.hpp"
+#include "helper/launch_desk.hpp"
 #include "helper/membership.hpp"
 #include "helper/operator_desk.hpp"
 #include "helper/service_check.hpp"
@@ -35,6 +36,7 @@ class Helper::Parts {
         operator_desk_(node_),
         service_check_(node_),
         writers_desk_(node_, members_),
+        launch_desk_(node_),
         feed_(node_, env.kv, config.feed),
         membership_(node_, env.kv, config.pid, std::move(config.dir)) {
     node_.pool = std::move(config.pool);
@@ -111,6 +113,7 @@ class Helper::Parts {
   OperatorDesk operator_desk_;
   ServiceCheck service_check_;
   WritersDesk writers_desk_;
+  LaunchDesk launch_desk_;
   Feed feed_;
   Membership membership_;
   Scope scope_;

@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kPatience = 1s;
 constexpr Duration kWaitForLast = 50ms;
-constexpr Duration kSweepPeriod = 60s;
 constexpr int kMostRounds = 64;
 constexpr int kStepsLookedAhead = 1024;
 
@@ -40,7 +39,7 @@ RunProgress read_member(const Declaration& declaration, const Member& member, co
   }
   for (int looks = 0; looks < kStepsLookedAhead && progress.has_open_steps && !progress.overtaken; ++looks) {
     step = next_due(declaration, step + 1);
-    progress.overtaken = is_full(step);
+    if (is_full(step)) progress.overtaken = step;
   }
   return progress;
 }
@@ -61,7 +60,7 @@ RunProgress merge(const std::vector<RunProgress>& answers) {
       merged.remark = answer.remark;
     if (answer.incomplete != merged.incomplete) continue;
     merged.lacking.keep_only(answer.lacking);
-    merged.overtaken |= answer.overtaken;
+    if (!merged.overtaken) merged.overtaken = answer.overtaken;
   }
   return merged;
 }
@@ -71,7 +70,6 @@ RunProgress merge(const std::vector<RunProgress>& answers) {
 RollCall::RollCall(Node& node, Members& members, std::function<void(const RunId&, StepIndex)> on_end)
     : node_(node), members_(members), on_end_(std::move(on_end)) {
   node_.serve(this, &RollCall::answer);
-  scope_.spawn(drop_old_books());
 }
 
 void RollCall::answer(const Survey& survey, const Caller& caller) {
@@ -80,13 +78,10 @@ void RollCall::answer(const Survey& survey, const Caller& caller) {
   // A sealed member may have a successor that has saved more.
   if (!run || !member || member->acceptor().sealed() || survey.from > kMaxSteps)
     return caller.refuse({Code::kUnavailable, "the run's ledger is being handed over"});
-  Book& book = books_[survey.to.run];
-  for (const Visit& visit : survey.visits) {
-    book.roster.note(visit);
-    if (visit.last && !std::exchange(book.ends, true)) on_end_(survey.to.run, *visit.last);
-  }
+  for (const Visit& visit : survey.visits) member->roster.note(visit);
+  if (const auto last = member->roster.last(); last && !survey.visits.empty()) on_end_(survey.to.run, *last);
   RunProgress progress = read_member(run->declaration, *member, survey);
-  progress.roll = book.roster.roll();
+  progress.roll = member->roster.roll(survey.visits);
   caller.reply(progress);
 }
 
@@ -134,16 +129,6 @@ Task<std::vector<RunProgress>> RollCall::ask(std::vector<Identity>& members, Sur
     answers.push_back(std::move(progress));
   }
   co_return answers;
-}
-
-Task<> RollCall::drop_old_books() {
-  for (;;) {
-    co_await sleep(node_.loop, kSweepPeriod);
-    std::erase_if(books_, [this](const auto& book) {
-      const RunRef run = node_.directory.run(book.first);
-      return !run || !members_.find(book.first, run->ledger.id);
-    });
-  }
 }
 
 }  // namespace tp

@@ -1,8 +1,7 @@
 // Finds how far a run has come, and who still writes to it, by asking its ledger's members. Each of them
-// keeps a roster in memory, and hears of every visit.
+// keeps a roster, and hears of every visit.
 #pragma once
 
-#include "helper/roster.hpp"
 #include "ledger/members.hpp"
 
 namespace tp {
@@ -18,28 +17,21 @@ struct Survey {
 
 class RollCall {
  public:
-  // `on_end` hears, once for each run with a ledger here, of the step with which a writer says that it ends.
+  // `on_end` hears, at each visit to a member here, of any step with which a writer has said that the run
+  // ends.
   RollCall(Node& node, Members& members, std::function<void(const RunId&, StepIndex)> on_end);
 
   // The ledger must have members. Blocks that it calls lacking were so after the roll was taken.
   Task<Result<RunProgress>> take(RunRef run, Survey survey);
 
  private:
-  struct Book {
-    Roster roster;
-    bool ends = false;
-  };
-
   void answer(const Survey& survey, const Caller& caller);
   // In the order of `members`, from which the silent are removed.
   Task<std::vector<RunProgress>> ask(std::vector<Identity>& members, Survey survey);
-  Task<> drop_old_books();
 
   Node& node_;
   Members& members_;
   std::function<void(const RunId&, StepIndex)> on_end_;
-  std::map<RunId, Book> books_;
-  Scope scope_;
 };
 
 }  // namespace tp

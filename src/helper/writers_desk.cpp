@@ -20,7 +20,7 @@ bool has_ended(const RunProgress& progress, StepIndex last) {
 
 WritersDesk::WritersDesk(Node& node, Members& members)
     : node_(node), roll_call_(node, members, [this](const RunId& id, StepIndex last) {
-        scope_.spawn(close_when_published(id, last));
+        if (followed_.insert(id).second) scope_.spawn(close_when_published(id, last));
       }) {
   node_.serve(this, &WritersDesk::take, Access::kAnyKey);
 }
@@ -90,10 +90,11 @@ Task<> WritersDesk::close_when_published(RunId id, StepIndex last) {
     co_await sleep(node_.loop, kFollowPeriod);
     const Result<RunProgress> progress = co_await look(id, survey, false);
     if (!progress) continue;
-    if (progress->state != State::kOpen || progress->problem_is_permanent) co_return;
+    if (progress->state != State::kOpen || progress->problem_is_permanent) break;
     // Not at the first sight, so that writers who ask can still hear a remark on the last step.
     if (std::exchange(ended, has_ended(*progress, last))) scope_.spawn(close_as_finished(id));
   }
+  followed_.erase(id);
 }
 
 }  // namespace tp

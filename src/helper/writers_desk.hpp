@@ -22,6 +22,7 @@ class WritersDesk {
   Node& node_;
   RollCall roll_call_;
   std::map<RunId, Calls> queues_;  // That no roll call has covered yet.
+  std::set<RunId> followed_;
   std::set<RunId> closing_;
   Scope scope_;
 };

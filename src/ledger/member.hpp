@@ -3,6 +3,7 @@
 
 #include "env/journal.hpp"
 #include "ledger/acceptor.hpp"
+#include "ledger/roster.hpp"
 
 namespace tp {
 
@@ -37,6 +38,8 @@ class Member : public std::enable_shared_from_this<Member> {
   Instant asked_to_vote;                  // When a proposer last called, or a sender showed life.
   Instant copied;                         // When a driver last got on with a large handover.
   std::optional<LedgerConfig> successor;  // If the driver of its handover has named one.
+
+  Roster roster;
 
   // The publisher's part. It hears of each synced vote, and of each advance, by the step concerned.
   std::function<void(StepIndex)> on_change;

@@ -122,6 +122,7 @@ void Members::on_read(const ReadLedger& request, const Caller& caller) {
   member->seal();
   LedgerState state = member->state(0);
   state.votes = member->acceptor().votes(*request.seal);
+  if (request.seal->step == 0 && request.seal->slot == 0) state.visits = member->roster.visits();
   note_copying(member->run(), state.votes.size());
   caller.reply(state);
   notify(member->run());
@@ -145,15 +146,18 @@ void Members::on_probe(const Probe& request, const Caller& caller) {
 
 void Members::on_install(const Install& request, const Caller& caller) {
   if (const Result<> fit = check_target(request.to); !fit) return caller.refuse(fit.error());
-  journal_.append({wrap(FileKind::kLedgerEntry, request.ledger)},
-                  [this, part = request.ledger, caller](const Result<Journal::EntryId>& entry) {
-                    if (!entry) return caller.refuse(entry.error());
-                    add(part, Standing::kIntact).load(part, *entry);
-                    note_copying(part.run, part.votes.size());
-                    caller.reply(NoReply{});
-                    drop_superseded(part.run);
-                    notify(part.run);
-                  });
+  journal_.append(
+      {wrap(FileKind::kLedgerEntry, request.ledger)},
+      [this, part = request.ledger, visits = request.visits, caller](const Result<Journal::EntryId>& entry) {
+        if (!entry) return caller.refuse(entry.error());
+        Member& member = add(part, Standing::kIntact);
+        member.load(part, *entry);
+        for (const Visit& visit : visits) member.roster.note(visit);
+        note_copying(part.run, part.votes.size());
+        caller.reply(NoReply{});
+        drop_superseded(part.run);
+        notify(part.run);
+      });
 }
 
 void Members::note_copying(const RunId& run, size_t votes) {

@@ -81,9 +81,10 @@ struct LedgerState {
   StepIndex published = 0;
   std::vector<Vote> votes;  // By step and slot.
   uint64_t open_steps = 0;
-  bool assembling = false;  // It is publishing step `published` now.
-  StepProblem problem;      // With step `published`.
-  MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem)
+  bool assembling = false;    // It is publishing step `published` now.
+  StepProblem problem;        // With step `published`.
+  std::vector<Visit> visits;  // Only with the first page of a sealed member.
+  MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem, visits)
 };
 
 // The first `most` votes from this block on. A large ledger in one message would hold up every other run.
@@ -136,7 +137,8 @@ struct Install {
   using Reply = NoReply;
   Incarnation to{};
   LedgerPart ledger;
-  MSGPACK_DEFINE(to, ledger)
+  std::vector<Visit> visits;  // Not synced.
+  MSGPACK_DEFINE(to, ledger, visits)
 };
 
 // From the driver of a handover that has won, to the old members: sooner than etcd's news.

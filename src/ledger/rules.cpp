@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "ledger/roster.hpp"
+
 namespace tp {
 namespace {
 
@@ -46,13 +48,16 @@ bool lost_a_quorum(const MemberStates& states) { return count(states, Standing::
 
 MergedLedger merge_states(const MemberStates& states) {
   MergedLedger merged;
+  Roster roster;
   std::vector<std::span<const Vote>> unread;
   for (const auto& state : states) {
     if (!state) continue;
     merged.published = std::max(merged.published, state->published);
     unread.emplace_back(state->votes);
     merged.votes.reserve(state->votes.size());
+    for (const Visit& visit : state->visits) roster.note(visit);
   }
+  merged.visits = roster.visits();
   const auto next_block = [](std::span<const Vote> rest) { return std::pair(rest[0].step, rest[0].slot); };
   for (std::vector<const Vote*> votes;; votes.clear()) {
     std::erase_if(unread, [](std::span<const Vote> rest) { return rest.empty(); });
@@ -74,13 +79,13 @@ MergedLedger merge_states(const MemberStates& states) {
 }
 
 LedgerSnapshot to_snapshot(const MergedLedger& ledger) {
-  LedgerSnapshot snapshot{.published = ledger.published};
+  LedgerSnapshot snapshot{.published = ledger.published, .visits = ledger.visits};
   for (const Vote& vote : ledger.votes) snapshot.blocks.push_back({vote.step, vote.slot, vote.digest});
   return snapshot;
 }
 
 MergedLedger from_snapshot(const LedgerSnapshot& snapshot) {
-  MergedLedger ledger{.published = snapshot.published};
+  MergedLedger ledger{.published = snapshot.published, .visits = snapshot.visits};
   for (const SavedBlock& block : snapshot.blocks) {
     ledger.votes.push_back({block.step, block.slot, kDecided, block.digest, {}, true});
   }

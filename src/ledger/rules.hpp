@@ -23,6 +23,7 @@ bool lost_a_quorum(const MemberStates& states);
 struct MergedLedger {
   StepIndex published = 0;
   std::vector<Vote> votes;  // By step and slot.
+  std::vector<Visit> visits;
 };
 
 // The highest ballot's vote for each block. Its `synced` says whether the answers prove it chosen.

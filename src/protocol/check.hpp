@@ -2,8 +2,9 @@
 #pragma once
 
 #include <bit>
+#include <map>
 
-#include "format/declaration.hpp"
+#include "format/visit.hpp"
 
 namespace tp {
 
@@ -31,35 +32,20 @@ class SlotSet {
   std::vector<uint64_t> words_;
 };
 
-using StepSlot = std::pair<StepIndex, Slot>;
-
-// A rank's place in the launch that a default run belongs to. Nobody else writes to such a run.
-struct Seat {
-  uint32_t rank = 0;
-  uint32_t ranks = 1;
-  StepIndex end = 0;      // One past the last step that it has begun.
-  bool returned = false;  // It has connected more than once, and so may again.
-  MSGPACK_DEFINE(rank, ranks, end, returned)
+struct LaunchRoll {
+  uint64_t present = 0;
+  StepIndex abandoned_before = 0;    // All its ranks have left, and will add nothing to these steps.
+  std::optional<StepIndex> awaited;  // Each of its ranks has left, or awaits this step.
+  MSGPACK_DEFINE(present, abandoned_before, awaited)
 };
 
-// What a process says of itself.
-struct Visit {
-  uint64_t writer = 0;  // Random, for each process.
-  uint64_t serial = 0;  // The highest counts.
-  bool leaving = false;
-  std::optional<Seat> seat;
-  std::optional<StepSlot> slip;   // A block that it seems to have left out by mistake.
-  std::optional<StepIndex> last;  // The run ends with this step.
-  MSGPACK_DEFINE(writer, serial, leaving, seat, slip, last)
-};
-
-// What the visits add up to. It is kept only in memory, so it may lack writers.
+// What the visits add up to. It is kept in memory, so it lacks those from before a crash of the members.
 struct Roll {
   uint64_t seen = 0;
   uint64_t present = 0;
-  StepIndex abandoned_before = 0;  // The whole launch has left, so these steps get no more blocks.
-  std::vector<StepSlot> slips;     // Of those who have left.
-  MSGPACK_DEFINE(seen, present, abandoned_before, slips)
+  std::vector<StepSlot> slips;              // Of those who have left.
+  std::map<uint64_t, LaunchRoll> launches;  // Of those who ask.
+  MSGPACK_DEFINE(seen, present, slips, launches)
 };
 
 // Something wrong with a step that was published all the same.
@@ -84,7 +70,7 @@ struct RunProgress {
 
   StepIndex incomplete = 0;  // The first step that lacks a block.
   SlotSet lacking;
-  bool overtaken = false;  // A later step is complete.
+  std::optional<StepIndex> overtaken;  // A later step that is complete.
   bool has_open_steps = false;
   StepIndex refused_from = 0;  // Steps this far ahead cannot be saved yet.
   Roll roll;

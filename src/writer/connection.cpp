@@ -33,15 +33,23 @@ void Connection::send(Session::RunHandle run, OutgoingBlock block, Instant calle
 }
 
 template <class Request>
-void Connection::ask(Session::RunHandle run, Request request, Duration timeout,
-                     Done<typename Request::Reply> done) {
+void Connection::ask(Declaration run, Request request, Duration timeout, Done<typename Request::Reply> done) {
   call<typename Request::Reply>(
-      [this, run, request = std::move(request), timeout](auto answer) mutable {
+      [this, run = std::move(run), request = std::move(request), timeout](auto answer) mutable {
         session_->ask(run, request, timeout, std::move(answer));
       },
       std::move(done));
 }
-template void Connection::ask(Session::RunHandle, CheckRun, Duration, Done<RunProgress>);
+template void Connection::ask(Declaration, CheckRun, Duration, Done<RunProgress>);
+
+void Connection::find_run(Declaration declaration, Starter starter, Duration timeout,
+                          Done<std::string> done) {
+  call<std::string>(
+      [this, declaration = std::move(declaration), starter, timeout](auto answer) mutable {
+        finder_->find(std::move(declaration), starter, timeout, std::move(answer));
+      },
+      std::move(done));
+}
 
 void Connection::stop() {
   std::call_once(joined_, [this] {
@@ -78,6 +86,7 @@ void Connection::serve() {
     why.message = fmt::format("the connection failed: {}", error.what());
   }
   // These go first: a caller that has its answer may free the values that they were reading.
+  finder_.reset();
   session_.reset();
   links_.reset();
   std::unique_lock lock(mutex_);

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "sharing/rank_links.hpp"
+#include "writer/run_finder.hpp"
 
 namespace tp {
 
@@ -25,7 +26,8 @@ class Connection {
   void open(Declaration declaration, Duration timeout, Done<Session::RunHandle> done);
   void send(Session::RunHandle run, OutgoingBlock block, Instant called, Done<SendReport> done);
   template <class Request>
-  void ask(Session::RunHandle run, Request request, Duration timeout, Done<typename Request::Reply> done);
+  void ask(Declaration run, Request request, Duration timeout, Done<typename Request::Reply> done);
+  void find_run(Declaration declaration, Starter starter, Duration timeout, Done<std::string> done);
 
   // Hangs up, ends the calls in progress with kClosed, and waits for the thread. Not for use in a callback.
   void stop();
@@ -39,6 +41,7 @@ class Connection {
   std::unique_ptr<Workers> workers_;
   std::optional<RankLinks> links_;
   std::unique_ptr<Session> session_;
+  std::optional<RunFinder> finder_{std::in_place, *loop_, *session_};
 
   std::mutex mutex_;
   uint64_t calls_made_ = 0;

@@ -12,24 +12,50 @@ bool Gap::is_lacking(const StepSlot& block) const {
   return block.first == progress.incomplete && progress.lacking.contains(block.second);
 }
 
+LaunchRoll Gap::own_roll() const {
+  const auto own = progress.roll.launches.find(launch.id);
+  return own == progress.roll.launches.end() ? LaunchRoll() : own->second;
+}
+
+// A launch of several ranks answers for the steps of a run that it has named, unless others have that open. A
+// single process may be one of many.
+bool Gap::launch_is_all() const {
+  return launch.owns_run || (launch.ranks > 1 && progress.roll.present == own_roll().present);
+}
+
+// Blocks that the launch never sends may be those of another program, if the run is named.
+bool Gap::is_launch_s_part() const {
+  return launch.owns_run || was_skipped() || (is_empty() && trail.has_any_of(progress.lacking));
+}
+
+bool Gap::is_abandoned() const { return progress.incomplete < own_roll().abandoned_before; }
+
 // A later step is complete, and took every writer, so none is left to be at work on this one.
-bool Gap::all_have_skipped_it(bool launch_is_all) const {
+bool Gap::all_have_skipped_it(bool seated) const {
   if (!progress.overtaken || !is_empty() || !was_skipped() || launch.ranks == 0) return false;
-  const uint64_t writers = std::max<uint64_t>(launch.ranks, progress.roll.seen);
-  if (writers * trail.slots() > declaration.slot_count()) return false;
+  const uint64_t writers =
+      launch_is_all() ? launch.ranks : std::max<uint64_t>(launch.ranks, progress.roll.seen);
+  const size_t share = trail.blocks_in(*progress.overtaken);
+  if (share == 0 || writers * share > declaration.blocks_in(*progress.overtaken)) return false;
+  if (seated && (launch_is_all() || (writers > 1 && progress.roll.present == 0))) return true;
   const std::optional<StepSlot> slip = trail.slip();
-  return launch_is_all || (slip && is_lacking(*slip));
+  return slip && is_lacking(*slip);
 }
 
 bool Gap::is_final_after_leaving(bool seated) const {
-  const Roll& roll = progress.roll;
   const auto lacking = [this](const StepSlot& slip) { return is_lacking(slip); };
-  return progress.incomplete < roll.abandoned_before ||
-         (roll.present == 0 && std::ranges::any_of(roll.slips, lacking)) || all_have_skipped_it(seated);
+  const bool all_have_left = progress.roll.present == 0;
+  return (all_have_left && is_abandoned() && launch_is_all() && is_launch_s_part()) ||
+         (all_have_left && std::ranges::any_of(progress.roll.slips, lacking)) || all_have_skipped_it(seated);
+}
+
+bool Gap::is_suspect_after_leaving() const {
+  return progress.roll.present == 0 && (was_skipped() || (launch.ranks > 1 && is_abandoned()));
 }
 
 bool Gap::is_deadlock() const {
-  return (launch.owns_run && launch.ranks == 1) || all_have_skipped_it(launch.owns_run);
+  return (launch.owns_run && launch.ranks == 1) ||
+         (launch_is_all() && own_roll().awaited == progress.incomplete) || all_have_skipped_it(true);
 }
 
 std::string Gap::describe() const {

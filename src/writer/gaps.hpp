@@ -17,6 +17,8 @@ struct Gap {
   [[nodiscard]] bool was_skipped() const;
   // For a process that has left the run. `seated`: it has vouched for its seat in the launch.
   [[nodiscard]] bool is_final_after_leaving(bool seated) const;
+  // For the same: nobody is at work on the step, though another program may yet be.
+  [[nodiscard]] bool is_suspect_after_leaving() const;
   // For one that waits to save a step which lies too far beyond this one.
   [[nodiscard]] bool is_deadlock() const;
 
@@ -28,7 +30,11 @@ struct Gap {
  private:
   [[nodiscard]] bool is_empty() const;
   [[nodiscard]] bool is_lacking(const StepSlot& block) const;
-  [[nodiscard]] bool all_have_skipped_it(bool launch_is_all) const;
+  [[nodiscard]] LaunchRoll own_roll() const;
+  [[nodiscard]] bool launch_is_all() const;
+  [[nodiscard]] bool is_launch_s_part() const;
+  [[nodiscard]] bool is_abandoned() const;
+  [[nodiscard]] bool all_have_skipped_it(bool seated) const;
 };
 
 }  // namespace tp

@@ -3,11 +3,23 @@
 #include <algorithm>
 #include <cctype>
 #include <charconv>
+#include <filesystem>
 
 #include "base/digest.hpp"
 
 namespace tp {
 namespace {
+
+std::string option_of(const ProcessInfo& process, std::string_view name) {
+  const auto option = std::ranges::find(process.arguments, name);
+  return process.arguments.end() - option < 2 ? "" : option[1];
+}
+
+bool is_open_mpi_daemon(const ProcessInfo& process) {
+  if (process.arguments.empty()) return false;
+  const std::string program = std::filesystem::path(process.arguments.front()).filename();
+  return program == "prted" || program == "prterun" || program == "prte";
+}
 
 class Launchers {
  public:
@@ -23,18 +35,37 @@ class Launchers {
   [[nodiscard]] std::optional<Launch> open_mpi() const {
     const uint32_t ranks = number("OMPI_COMM_WORLD_SIZE");
     if (ranks == 0) return std::nullopt;
-    std::string mark = text("OMPI_MCA_orte_precondition_transports") + text("PMIX_NAMESPACE");
-    if (!mark.empty() && number("OMPI_COMM_WORLD_LOCAL_SIZE") == ranks) mark += text("PMIX_SERVER_URI2");
-    return Launch{mpi_run(mark), number("OMPI_COMM_WORLD_RANK"), ranks};
+    const std::string key = text("OMPI_MCA_orte_precondition_transports");
+    const std::string mark = key + text("PMIX_NAMESPACE");
+    const Launch launch{mpi_run(mark), number("OMPI_COMM_WORLD_RANK"), ranks};
+    if (!key.empty() || mark.empty()) return launch;
+    const std::vector<ProcessInfo> lineage = surroundings_.lineage();
+    const auto daemon = std::ranges::find_if(lineage, is_open_mpi_daemon);
+    if (daemon != lineage.end()) {
+      const std::string server = text("PMIX_SERVER_URI2");  // The daemon's name, and then its address.
+      return started_by(*daemon, server.substr(0, server.find(';')), mark,
+                        number("OMPI_COMM_WORLD_LOCAL_SIZE"), launch);
+    }
+    // A container hides the daemon, so each rank stands for a machine.
+    const ProcessInfo self{{}, surroundings_.process, std::chrono::steady_clock::now()};
+    return started_by(lineage.empty() ? self : lineage.front(), std::to_string(launch.rank), mark, 1, launch);
   }
 
-  // MPICH and Intel MPI.
+  // MPICH and Intel MPI. MPICH puts nothing about the launch in the environment, and a word on its PMI socket
+  // would disturb MPI. But each machine's ranks descend from a proxy, whose arguments have the address at
+  // which mpiexec listens.
   [[nodiscard]] std::optional<Launch> hydra() const {
     const uint32_t ranks_here = number("MPI_LOCALNRANKS");
     if (ranks_here == 0) return std::nullopt;
-    const uint32_t ranks = number("PMI_SIZE");
-    const std::string uuid = text("I_MPI_HYDRA_UUID");
-    return Launch{mpi_run(uuid.empty() ? hydra_mark(ranks_here == ranks) : uuid), number("PMI_RANK"), ranks};
+    const Launch launch{mpi_run(text("I_MPI_HYDRA_UUID")), number("PMI_RANK"), number("PMI_SIZE")};
+    if (!launch.run.empty()) return launch;
+    for (const ProcessInfo& process : surroundings_.lineage()) {
+      const std::string address = option_of(process, "--control-port");
+      const std::string machine = option_of(process, "--proxy-id");
+      if (address.empty() || machine.empty()) continue;
+      return started_by(process, machine, address + ' ' + text("SLURM_STEP_ID"), ranks_here, launch);
+    }
+    return launch;
   }
 
   [[nodiscard]] std::optional<Launch> srun() const {
@@ -65,15 +96,13 @@ class Launchers {
     return mark.empty() ? "" : in_job(label("mpi", checksum(bytes_of(mark))));
   }
 
-  // MPICH puts nothing about the launch in the environment, and a word on its PMI socket would disturb MPI.
-  // But each machine's ranks descend from a proxy, whose arguments have the address at which mpiexec listens.
-  [[nodiscard]] std::string hydra_mark(bool on_one_machine) const {
-    for (const ProcessInfo& process : surroundings_.ancestors()) {
-      const auto option = std::ranges::find(process.arguments, "--control-port");
-      if (process.arguments.end() - option < 2) continue;
-      return fmt::format("{} {} {}", option[1], text("SLURM_STEP_ID"), on_one_machine ? process.identity : 0);
-    }
-    return {};
+  // For a mark that may recur. On one machine, the starter makes it unique.
+  [[nodiscard]] Launch started_by(const ProcessInfo& starter, const std::string& machine,
+                                  const std::string& mark, uint32_t ranks_here, Launch launch) const {
+    const bool on_one_machine = ranks_here == launch.ranks;
+    launch.run = mpi_run(fmt::format("{} {} {}", mark, launch.ranks, on_one_machine ? starter.identity : 0));
+    if (!on_one_machine) launch.starter = {checksum(bytes_of(machine)), starter.identity, starter.began};
+    return launch;
   }
 
   // With the batch system's job, if there is one.
@@ -114,6 +143,7 @@ std::string find_job(const Surroundings& surroundings) {
 Result<Launch> choose_run(const char* given, const Surroundings& surroundings) {
   Launch launch = find_launch(surroundings);
   const std::string variable = Launchers(surroundings).text(kRunVariable);
+  launch.id = checksum(bytes_of(launch.run)) + launch.ranks;
   launch.owns_run = given == nullptr && variable.empty();
   if (!launch.owns_run) {
     launch.run = given != nullptr ? given : variable;

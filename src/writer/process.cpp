@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <ctime>
 #include <fstream>
 #include <iterator>
 #include <random>
@@ -21,6 +22,15 @@ std::vector<std::string> read_pieces(const std::string& file, char separator) {
   return pieces;
 }
 
+// /proc counts whole ticks since the boot.
+Instant end_of_tick(const std::string& tick) {
+  const Instant now = std::chrono::steady_clock::now();
+  timespec since_boot{};
+  clock_gettime(CLOCK_BOOTTIME, &since_boot);
+  const Duration start = Duration(1s) / sysconf(_SC_CLK_TCK) * (std::stoll(tick) + 1);
+  return std::min(now, now + start - since_boot.tv_sec * 1s - since_boot.tv_nsec * 1ns);
+}
+
 }  // namespace
 
 uint64_t process_token() {
@@ -33,21 +43,22 @@ uint64_t process_token() {
   return token;
 }
 
-std::vector<ProcessInfo> ancestors() {
+std::vector<ProcessInfo> lineage() {
   constexpr size_t kMostAncestors = 64;
   constexpr size_t kParent = 1;  // Among the fields of `stat` that follow the program's name.
   constexpr size_t kStartTime = 19;
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   std::vector<ProcessInfo> found;
-  for (std::string pid = std::to_string(getppid()); found.size() < kMostAncestors;) {
+  for (std::string pid = std::to_string(getpid()); found.size() < kMostAncestors;) {
     const std::string folder = fmt::format("/proc/{}/", pid);
     const std::vector<std::string> stat = read_pieces(folder + "stat", ')');
     std::istringstream rest(stat.empty() ? "" : stat.back());
     const std::vector<std::string> fields(std::istream_iterator<std::string>(rest), {});
     if (fields.size() <= kStartTime) break;
     found.push_back({read_pieces(folder + "cmdline", '\0'),
-                     checksum(bytes_of(fmt::format("{} {} {}", boot, pid, fields[kStartTime])))});
+                     checksum(bytes_of(fmt::format("{} {} {}", boot, pid, fields[kStartTime]))),
+                     end_of_tick(fields[kStartTime])});
     pid = fields[kParent];
   }
   return found;

@@ -103,11 +103,16 @@ size_t Trail::slots() const {
   return series_.size();
 }
 
-bool Trail::has_step(StepIndex step) const {
+size_t Trail::blocks_in(StepIndex step) const {
   const auto lock = lock_trails();
-  return std::ranges::any_of(series_, [&](const auto& item) {
+  return std::ranges::count_if(series_, [&](const auto& item) {
     return step % item.second.every == 0 && item.second.contains(step / item.second.every);
   });
+}
+
+bool Trail::has_any_of(const SlotSet& slots) const {
+  const auto lock = lock_trails();
+  return std::ranges::any_of(series_, [&](const auto& item) { return slots.contains(item.first); });
 }
 
 std::optional<StepIndex> Trail::resumed_after(StepIndex step, const SlotSet& among) const {

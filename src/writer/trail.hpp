@@ -24,7 +24,9 @@ class Trail {
 
   [[nodiscard]] StepIndex end() const;  // One past the last step.
   [[nodiscard]] size_t slots() const;
-  [[nodiscard]] bool has_step(StepIndex step) const;
+  [[nodiscard]] size_t blocks_in(StepIndex step) const;
+  // In any step.
+  [[nodiscard]] bool has_any_of(const SlotSet& slots) const;
   // The next step in which it has one of these blocks that it lacks in `step`.
   [[nodiscard]] std::optional<StepIndex> resumed_after(StepIndex step, const SlotSet& among) const;
   // The first block that it has left out of an otherwise steady series. Writers that share out a run's steps,

@@ -32,6 +32,7 @@ Watch::Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Trai
       launch_(std::move(launch)),
       trail_(std::move(trail)),
       lot_(lot),
+      sentry_(launch_.ranks > 1 && launch_.ranks <= kSentries),
       due_(now + share_of(kJoinSpreadForEachRank * launch_.ranks)) {
   trail_->join();
 }
@@ -109,8 +110,13 @@ void Watch::hang_up() {
 CheckRun Watch::question() {
   const bool leaving = phase_ == Phase::kLeaving;
   std::optional<Seat> seat;
-  if (launch_.owns_run && (!leaving || leave_.speaks_for_process))
-    seat = Seat{launch_.rank, launch_.ranks, leave_.last ? *leave_.last + 1 : 0};
+  if (!leaving || leave_.speaks_for_process) {
+    seat = Seat{.launch = launch_.id,
+                .rank = launch_.rank,
+                .ranks = launch_.ranks,
+                .end = leave_.last ? *leave_.last + 1 : 0,
+                .awaited = blockage_ ? blockage_->awaited : std::nullopt};
+  }
   CheckRun request{.run = declaration_.id, .visit = trail_->next_visit(seat)};
   if (leaving) {
     request.visit.slip = trail_->slip();
@@ -198,7 +204,7 @@ void Watch::judge(const CheckRun& question, const RunProgress& progress, Instant
   }
   if (doom_) return found(*doom_);
   const StepRemark& remark = progress.remark;
-  if (remark.message.empty() || !trail_->has_step(remark.step) || std::exchange(remarked_, true)) return;
+  if (remark.message.empty() || trail_->blocks_in(remark.step) == 0 || std::exchange(remarked_, true)) return;
   found({Code::kInvalid,
          fmt::format("in step {} of {}, {}", declaration_.step_number(remark.step), run, remark.message)});
 }
@@ -208,15 +214,17 @@ void Watch::judge_gap(const CheckRun& question, const RunProgress& progress, Ins
   if (question.visit.leaving) {
     if (gap.is_final_after_leaving(question.visit.seat.has_value())) {
       doom_ = gap.error();
-    } else if (sentry_ && progress.roll.present == 0 && gap.was_skipped() &&
-               !progress.is_working_before(end())) {
+    } else if (sentry_ && gap.is_suspect_after_leaving() && !progress.is_working_before(end())) {
       notices_.push_back(gap.describe() +
                          ". No later step is published until another process sends the rest");
     }
   } else if (blockage_ && asks_for_caller_ && blockage_->step >= progress.refused_from) {
     if (progress.is_working_before(progress.incomplete)) return;
     blockage_->gap = ". The cause is that " + gap.describe();
-    if (now - blockage_->since >= kBlockedAfter && gap.is_deadlock()) doom_ = gap.error();
+    if (now - blockage_->since < kBlockedAfter) return;
+    if (gap.is_deadlock()) doom_ = gap.error();
+    if (gap.was_skipped() && std::exchange(blockage_->awaited, progress.incomplete) != progress.incomplete)
+      blockage_->next_question = now;
   } else if (progress.overtaken && gap.was_skipped()) {
     if (!skipped_since_ || skipped_since_->first != progress.incomplete)
       skipped_since_ = {progress.incomplete, now};

@@ -58,7 +58,8 @@ class Watch {
     Instant next_notice;
     Instant next_question;
     bool has_caller = false;
-    std::string gap;  // What the run waits for, if that is the cause.
+    std::string gap;                   // What the run waits for, if that is the cause.
+    std::optional<StepIndex> awaited;  // As in Seat.
   };
 
   void judge(const CheckRun& question, const RunProgress& progress, Instant now);
@@ -73,7 +74,7 @@ class Watch {
   const Launch launch_;
   const std::shared_ptr<Trail> trail_;
   const uint64_t lot_;
-  bool sentry_ = false;  // It is one of the few ranks of the run that keep asking.
+  bool sentry_;  // It is one of the few ranks of the run that keep asking.
 
   Phase phase_ = Phase::kWriting;
   Leave leave_;

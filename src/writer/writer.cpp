@@ -58,8 +58,15 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   declaration.id.run = launch.run;
   auto checked = normalize(std::move(declaration));
   if (!checked) return fail(checked.error());
+  const Instant deadline = now() + options_.open_timeout;
+  if (launch.owns_run && launch.starter) {
+    const auto run = wait_for_answer<std::string>(
+        [&](auto done) { connection_.find_run(*checked, *launch.starter, options_.open_timeout, done); });
+    if (!run) return fail(run.error());
+    checked->id.run = *run;
+  }
   const auto handle = wait_for_answer<Session::RunHandle>(
-      [&](auto done) { connection_.open(*checked, options_.open_timeout, done); });
+      [&](auto done) { connection_.open(*checked, deadline - now(), done); });
   if (!handle) return fail(handle.error());
   Lock lock(mutex_);
   const auto known = std::ranges::find(runs_, checked->id, [](const Run& run) { return run.declaration.id; });
@@ -274,13 +281,14 @@ void Writer::prepare_copy(Lock lock) {
 void Writer::ask_about(Run& run, Lock lock) {
   const CheckRun question = run.watch.question();
   lock.unlock();
-  connection_.ask(run.handle, question, kAskTime, [this, &run, question](const Result<RunProgress>& answer) {
-    Lock answering(mutex_);
-    if (closed_) return;
-    const bool asleep = run.watch.answered(question, answer, now());
-    attend(run, std::move(answering));
-    if (asleep) reopen(run);
-  });
+  connection_.ask(run.declaration, question, kAskTime,
+                  [this, &run, question](const Result<RunProgress>& answer) {
+                    Lock answering(mutex_);
+                    if (closed_) return;
+                    const bool asleep = run.watch.answered(question, answer, now());
+                    attend(run, std::move(answering));
+                    if (asleep) reopen(run);
+                  });
 }
 
 void Writer::reopen(Run& run) {

@@ -62,6 +62,11 @@ TEST_F(RpcTest, CarriesRequestPayloadAndPrincipal) {
   EXPECT_EQ(call(Echo{" says "}, {1min, {Buffer("hel"), Buffer("lo")}}).value().text, "ada says hello");
 }
 
+TEST_F(RpcTest, ASecondHandlerForOneTypeStopsTheProcess) {
+  const auto ignore = [](const MalformedEcho& /*echo*/, const Caller& /*from*/) {};
+  EXPECT_DEATH(service->serve<MalformedEcho>(Access::kAnyKey, ignore), "one handler");
+}
+
 TEST_F(RpcTest, RefusesBadRequestsAndKeepsTheLink) {
   EXPECT_EQ(call(Admin{}).error().code, Code::kDenied);
   EXPECT_EQ(call(Unknown{}).error().code, Code::kInvalid);

@@ -62,12 +62,33 @@ TEST(Launcher, TheRanksOfOneMpirunAgreeAndThoseOfAnotherDoNot) {
 
 TEST(Launcher, MpichRanksKnowTheirLaunchByTheirProxy) {
   const auto under = [](const char* ranks_here, const char* port, uint64_t proxy) {
-    return run_in({{"MPI_LOCALNRANKS", ranks_here}, {"PMI_SIZE", "8"}}, proxy,
-                  {{{"sh", "--control-port"}, 9}, {{"hydra_pmi_proxy", "--control-port", port}, proxy}});
+    return find_launch(with({{"MPI_LOCALNRANKS", ranks_here}, {"PMI_SIZE", "8"}}, proxy,
+                            {{{"solver", "--control-port", "80"}, 9},
+                             {{"hydra_pmi_proxy", "--control-port", port, "--proxy-id", "0"}, proxy}}));
   };
-  EXPECT_EQ(under("4", "head:4000", 1), under("4", "head:4000", 2));
-  EXPECT_NE(under("4", "head:4000", 1), under("4", "head:4002", 1));
-  EXPECT_NE(under("8", "head:4000", 1), under("8", "head:4000", 2));
+  EXPECT_EQ(under("4", "head:4000", 1).run, under("4", "head:4000", 2).run);
+  EXPECT_NE(under("4", "head:4000", 1).run, under("4", "head:4002", 1).run);
+  EXPECT_NE(under("8", "head:4000", 1).run, under("8", "head:4000", 2).run);
+  EXPECT_EQ(under("4", "head:4000", 2).starter.value_or(Starter()).identity, 2);
+  EXPECT_FALSE(under("8", "head:4000", 2).starter);
+}
+
+TEST(Launcher, OpenMpi5RanksKnowTheirDaemon) {
+  const auto under = [](const char* ranks_here, const char* server, uint64_t daemon) {
+    return find_launch(with({{"OMPI_COMM_WORLD_SIZE", "8"},
+                             {"OMPI_COMM_WORLD_LOCAL_SIZE", ranks_here},
+                             {"PMIX_NAMESPACE", "prterun-head-5@1"},
+                             {"PMIX_SERVER_URI2", server}},
+                            1, {{{"solver"}, 9}, {{"/opt/bin/prted"}, daemon}}));
+  };
+  const auto machine = [&](const char* server) {
+    return under("4", server, 1).starter.value_or(Starter()).machine;
+  };
+  EXPECT_EQ(machine("prterun-head-5@0.1;tcp4://127.0.0.1:1"),
+            machine("prterun-head-5@0.1;tcp4://127.0.0.1:2"));
+  EXPECT_NE(machine("prterun-head-5@0.1;tcp4://127.0.0.1:1"),
+            machine("prterun-head-5@0.2;tcp4://127.0.0.1:1"));
+  EXPECT_NE(under("8", "a", 1).run, under("8", "a", 2).run);
 }
 
 TEST(Launcher, ProcessesThatAreEndedTogetherAreOneJob) {

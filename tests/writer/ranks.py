@@ -11,9 +11,9 @@ PRELUDE = """
 import os, sys, time, numpy, tidepool
 rank = int(next(os.environ[name] for name in ("RANK", "OMPI_COMM_WORLD_RANK", "PMI_RANK", "SLURM_PROCID")
                 if name in os.environ))
-def start(blocks=1, names="u", **options):
+def start(blocks=1, names="u", open_timeout=30, **options):
     global pool, sim
-    pool = tidepool.connect(sys.argv[1])
+    pool = tidepool.connect(sys.argv[1], open_timeout=open_timeout)
     field = tidepool.Field((4 * blocks,), "float32", blocks, lossless=True)
     sim = pool.open(sys.argv[2], fields=dict.fromkeys(names, field), **options)
 def put(steps, block=0, name="u", value=1, shift=0, cells=4, **labels):
@@ -31,8 +31,8 @@ def environment(**variables):
     return inherited | {name: str(value) for name, value in variables.items()}
 
 
-def command(pool, name, text):
-    return [sys.executable, "-u", "-c", PRELUDE + text, str(pool.file), name]
+def command(pool, name, text, under=()):
+    return [*under, sys.executable, "-u", "-c", PRELUDE + text, str(pool.file), name]
 
 
 def under_srun(rank, ranks, step=0):
@@ -40,12 +40,20 @@ def under_srun(rank, ranks, step=0):
     return dict(SLURM_JOB_ID=41, SLURM_STEP_ID=step, SLURM_STEP_NUM_TASKS=ranks, SLURM_PROCID=rank)
 
 
-def run(pool, name, text, **variables):
-    return run_program(*command(pool, name, text), env=environment(**variables or {"RANK": 0}), check=False)
+def under_mpich(rank, ranks):
+    """A stand-in for the proxy of a machine with one rank, in a launch that always has the same address."""
+    proxy = ["sh", "-c", 'shift 4; "$@"; exit', "proxy", "--control-port", "head:1", "--proxy-id", str(rank)]
+    return dict(under=proxy, PMI_RANK=rank, PMI_SIZE=ranks, MPI_LOCALNRANKS=1)
 
 
-def launch(launcher, ranks, pool, name, text):
-    return run_program(*launcher, "-n", ranks, *command(pool, name, text), env=environment(), check=False)
+def run(pool, name, text, under=(), **variables):
+    return run_program(*command(pool, name, text, under), env=environment(**variables or {"RANK": 0}),
+                       check=False)
+
+
+def launch(launcher, ranks, pool, name, text, **variables):
+    return run_program(*launcher, "-n", ranks, *command(pool, name, text), env=environment(**variables),
+                       check=False)
 
 
 def assert_quiet(rank):
@@ -53,10 +61,10 @@ def assert_quiet(rank):
 
 
 @contextlib.contextmanager
-def slow_rank(pool, name, text, **variables):
+def slow_rank(pool, name, text, under=(), **variables):
     """Stays at its pause() during the block, and must then end without complaint."""
     pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
-    with subprocess.Popen(command(pool, name, text), env=environment(**variables), **pipes) as rank:
+    with subprocess.Popen(command(pool, name, text, under), env=environment(**variables), **pipes) as rank:
         try:
             assert rank.stdout.readline() == "paused\n"
             yield

@@ -4,8 +4,9 @@ import pytest
 
 import tidepool
 from support.launchers import MPICH, MPICH_ON_TWO_HOSTS, OPEN_MPI
+from support.processes import free_port
 from support.writing import published
-from writer.ranks import assert_quiet, launch, run, under_srun
+from writer.ranks import assert_quiet, launch, run, slow_rank, under_mpich, under_srun
 
 
 def test_a_job_does_not_complete_the_step_of_one_that_died(shared_pool):
@@ -22,6 +23,31 @@ def test_the_ranks_of_an_mpirun_share_a_run_and_the_next_gets_another(shared_poo
     assert_quiet(launch(launcher, 2, shared_pool, name, "start(2); put([0], rank, value=2); pool.close()"))
     assert published(shared_pool, name, 0)["u"][...].tolist() == [2] * 8
     assert [each.steps() for each in tidepool.results(shared_pool.store).runs(name)] == [[], [0]]
+
+
+def test_launches_on_several_machines_that_have_one_address_get_a_run_each(shared_pool):
+    def mpiexec(text):
+        return launch(MPICH_ON_TWO_HOSTS, 4, shared_pool, "one port", text, MPIEXEC_PORT_RANGE=ports)
+
+    ports = "{0}:{0}".format(free_port())
+    mpiexec("start(4); put([0] * (rank > 0), rank, value=1); sim.flush(); os._exit(0)")
+    for value in 2, 3:
+        assert_quiet(mpiexec(f"start(4); put([0], rank, value={value}); pool.close()"))
+        assert published(shared_pool, "one port", 0)["u"][...].tolist() == [value] * 16
+    assert [each.steps() for each in tidepool.results(shared_pool.store).runs("one port")] == [[], [0], [0]]
+
+
+def test_a_machine_that_starts_late_joins_its_launch(shared_pool):
+    with slow_rank(shared_pool, "late", "start(2); put([0], rank); pause()", **under_mpich(0, 2)):
+        assert_quiet(run(shared_pool, "late", "start(2); put([0], rank)", **under_mpich(1, 2)))
+    assert published(shared_pool, "late", 0)
+
+
+def test_a_rank_that_cannot_tell_whose_run_it_has_met_is_refused(shared_pool):
+    run(shared_pool, "doubt", "start(2); put([0], rank); sim.flush(); os._exit(1)", **under_mpich(1, 2))
+    refused = run(shared_pool, "doubt", "start(2, open_timeout=1); put([0], rank)", **under_mpich(0, 2))
+    assert refused.returncode != 0 and "earlier launch" in refused.stderr and "TIDEPOOL_RUN" in refused.stderr
+    assert tidepool.results(shared_pool.store)["doubt"].steps() == []
 
 
 def test_programs_in_one_batch_job_have_runs_of_their_own(shared_pool):

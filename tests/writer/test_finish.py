@@ -68,3 +68,26 @@ def test_finishing_with_a_step_that_nobody_sent_is_an_error(shared_pool):
     rank = run(shared_pool, "short", "start(); put([0, 1]); sim.finish(2)")
     assert rank.returncode != 0 and "step 2 of short" in rank.stderr
     assert marks(shared_pool, "short") == []
+
+
+def test_a_stopped_rank_holds_up_no_call_of_another_on_its_uplink(shared_pool, tmp_path):
+    text = """
+import pathlib, signal
+start(2)
+note = pathlib.Path(os.environ["NOTE"])
+if rank == 0:
+    note.symlink_to(f"/proc/{os.getpid()}")
+    put(range(3), 0)
+    os.kill(os.getpid(), signal.SIGSTOP)
+else:
+    while not note.exists() or "State:\\tT" not in (note / "status").read_text():
+        time.sleep(0.01)
+    try:
+        pool.open(sys.argv[2], fields={"v": tidepool.Field((4,), "float32", 1, lossless=True)})
+        sys.exit("another declaration was taken")
+    except tidepool.Conflict:
+        put(range(3), 1); sim.finish(2); pool.close()
+    finally:
+        os.kill(int(note.resolve().name), signal.SIGCONT)"""
+    assert_quiet(launch(OPEN_MPI, 2, shared_pool, "stopped", text, NOTE=tmp_path / "rank0"))
+    assert_finished(shared_pool, "stopped", [0, 1, 2])

@@ -1,7 +1,9 @@
 """A job whose steps can never be published is told why, and a correct one never is."""
 
+import os
 import re
 import shutil
+import signal
 import subprocess
 
 import numpy as np
@@ -10,7 +12,7 @@ import pytest
 import tidepool
 from support.build import BUILD, run_program
 from support.launchers import MPICH, OPEN_MPI
-from support.processes import wait_until
+from support.processes import is_running, wait_until
 from support.writing import paused, published
 from writer.ranks import assert_quiet, command, environment, launch, run, slow_rank, under_srun
 
@@ -54,6 +56,44 @@ def test_a_mistake_fails_the_job_however_it_is_started(shared_pool, mistake):
 def test_the_last_rank_of_a_launch_learns_of_any_missing_block(shared_pool, name, text, cause):
     assert run(shared_pool, name, text, **under_srun(0, 2)).returncode == 0
     assert_told(run(shared_pool, name, text, **under_srun(1, 2)), cause)
+
+
+@pytest.mark.parametrize("case, numbers, cause", [
+    ("stride", [0, 2, 4], "step 1 of .* has no blocks.*step_stride, which is 1"),
+    ("first", list(range(10, 20)), "step 0 of .* no blocks.*skipped to step 1[01].*first_step, which is 0")])
+def test_a_forgotten_numbering_fails_a_job_that_names_its_run(shared_pool, case, numbers, cause):
+    name = f"forgotten {case}"
+    text = f"start(2); put({numbers}, rank); pool.close()"
+    assert_told(launch(OPEN_MPI, 2, shared_pool, name, text, TIDEPOOL_RUN="launched"), cause)
+    in_turns = f"start(); put({numbers}[rank::2])"
+    assert_told(launch(MPICH, 2, shared_pool, name, in_turns, TIDEPOOL_RUN="turns"), cause)
+    for rank in 0, 1:
+        plain = run(shared_pool, name, text, RANK=rank, TIDEPOOL_RUN="plain")
+    assert_told(plain, cause)
+
+
+def drain_all_members(pool):
+    members = pool.helper_pids().values()
+    pool.scale(6)
+    for pid in members:
+        os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not any(map(is_running, members)), timeout=60)
+
+
+def restart(pool):
+    pool.down()
+    pool.up()
+
+
+@pytest.mark.parametrize("move_ledgers", [drain_all_members, restart])
+def test_what_a_rank_said_as_it_left_outlasts_a_handover(make_pool, move_ledgers):
+    pool = make_pool(3)
+    assert_quiet(run(pool, "jet", "start(3); put([0], rank)", **under_srun(0, 2)))
+    assert_quiet(run(pool, "ends", "start(2); put([0], rank); sim.finish(0)", **under_srun(0, 2)))
+    move_ledgers(pool)
+    assert_told(run(pool, "jet", "start(3); put([0], rank)", **under_srun(1, 2)), "the first being block 2")
+    assert_quiet(run(pool, "ends", "start(2); put([0], rank)", **under_srun(1, 2)))
+    wait_until(lambda: any(pool.store.glob("ends/*/finished")), what="the run to be finished")
 
 
 def test_the_only_rank_that_writes_is_told(shared_pool):
@@ -154,6 +194,41 @@ def test_nor_does_one_whose_slow_rank_has_not_even_started(shared_pool, case):
     assert published(shared_pool, f"late {case}", count - 1)
 
 
+@pytest.mark.parametrize("case", ["fields", "turns", "ranges"])
+def test_nor_does_a_launch_that_shares_its_run_with_another_program(shared_pool, case):
+    start, slow, quick, count = CORRECT[case]
+    name = f"coupled {case}"
+    with slow_rank(shared_pool, name, f"{start}; pause(); {slow}", RANK=0, TIDEPOOL_RUN="r"):
+        assert_quiet(launch(MPICH, 2, shared_pool, name, f"{start}; rank or {quick}", TIDEPOOL_RUN="r"))
+    assert published(shared_pool, name, count - 1)
+
+
+def test_nor_does_a_launch_that_leaves_a_field_to_a_later_one(shared_pool):
+    for field in "uv":
+        text = f"start(2, 'uv', run='r'); put([0, 1], rank, '{field}')"
+        assert launch(MPICH, 2, shared_pool, "two launches", text).returncode == 0
+    assert published(shared_pool, "two launches", 1)
+
+
+def test_nor_do_ranks_that_take_turns_beside_a_static_field(shared_pool):
+    text = """
+fields = {name: tidepool.Field((4,), "float32", 1, lossless=True, static=name == "grid")
+          for name in ("u", "grid")}
+sim = tidepool.connect(sys.argv[1]).open(sys.argv[2], fields=fields)
+if rank == 0: pause(); put([0], name="grid")
+put(range(rank, 6, 2))"""
+    with slow_rank(shared_pool, "grid", text, **under_srun(0, 2)):
+        assert_quiet(run(shared_pool, "grid", text, **under_srun(1, 2)))
+    assert published(shared_pool, "grid", 5)
+
+
+def test_nor_do_ranks_that_start_a_program_for_each_output(shared_pool):
+    for rank, step in (1, 0), (1, 1), (0, 0), (0, 1):
+        text = f"start(2); put([{step}], rank)"
+        assert run(shared_pool, "programs", text, **under_srun(rank, 2)).returncode == 0
+    assert published(shared_pool, "programs", 1)
+
+
 def test_nor_do_ranks_that_connect_for_each_output(shared_pool):
     text = """
 for step in 0, 1, 2:
@@ -167,6 +242,11 @@ for step in 0, 1, 2:
 def test_a_job_that_is_too_far_past_a_skipped_step_fails_instead_of_hanging(shared_pool):
     assert_told(run(shared_pool, "far", "start(2**18); put([1, 2]); sim.flush()"),
                 "InvalidBlock.*step 0 of .* has no blocks")
+
+
+def test_so_does_a_launch_whose_ranks_all_wait_for_it(shared_pool):
+    text = "start(2**18, run='r'); put([9], rank); sim.flush()"
+    assert_told(launch(MPICH, 2, shared_pool, "all far", text), "InvalidBlock.*step 0 of .* has no blocks")
 
 
 def test_a_rerun_after_its_folder_was_removed_fails_instead_of_hanging(pool):

@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "helper/roster.hpp"
+#include "ledger/roster.hpp"
 
 namespace tp {
 namespace {
@@ -36,14 +36,34 @@ TEST(Trail, AShareOfTheStepsIsNot) {
   EXPECT_FALSE(slip_of({2, 3}));
 }
 
+LaunchRoll roll_of(const Roster& roster, uint64_t launch) {
+  return roster.roll({{.seat = Seat{launch, 0, 2}}}).launches.at(launch);
+}
+
 TEST(Roster, AVisitThatComesLateDoesNotUndoALaterOne) {
   Roster roster;
-  roster.note({.writer = 1, .serial = 2, .leaving = true, .seat = Seat{0, 2, 5}});
-  roster.note({.writer = 1, .serial = 1, .seat = Seat{0, 2, 0}});
-  EXPECT_EQ(roster.roll().present, 0);
-  EXPECT_EQ(roster.roll().abandoned_before, 0);
-  roster.note({.writer = 2, .serial = 1, .leaving = true, .seat = Seat{1, 2, 3}});
-  EXPECT_EQ(roster.roll().abandoned_before, 5);
+  roster.note({.writer = 1, .serial = 2, .leaving = true, .seat = Seat{7, 0, 2, 5}});
+  roster.note({.writer = 1, .serial = 1, .seat = Seat{7, 0, 2, 0}});
+  EXPECT_EQ(roster.roll({}).present, 0);
+  EXPECT_EQ(roll_of(roster, 7).abandoned_before, 0);
+  roster.note({.writer = 2, .serial = 1, .leaving = true, .seat = Seat{7, 1, 2, 3}});
+  EXPECT_EQ(roll_of(roster, 7).abandoned_before, 5);
+}
+
+TEST(Roster, TheRanksOfTwoLaunchesDoNotAddUp) {
+  Roster roster;
+  roster.note({.writer = 1, .serial = 1, .leaving = true, .seat = Seat{7, 0, 2, 5}});
+  roster.note({.writer = 2, .serial = 1, .leaving = true, .seat = Seat{8, 1, 2, 5}});
+  EXPECT_EQ(roll_of(roster, 7).abandoned_before, 0);
+}
+
+TEST(Roster, ALaunchAwaitsAStepOnlyIfEveryRankDoes) {
+  Roster roster;
+  roster.note({.writer = 1, .serial = 1, .seat = Seat{7, 0, 2, 9, false, 3}});
+  roster.note({.writer = 2, .serial = 1, .seat = Seat{7, 1, 2, 9, false, 2}});
+  EXPECT_FALSE(roll_of(roster, 7).awaited);
+  roster.note({.writer = 2, .serial = 2, .seat = Seat{7, 1, 2, 9, false, 3}});
+  EXPECT_EQ(roll_of(roster, 7).awaited, 3);
 }
 
 // A launch in which each rank has one block, and has handed over that of step 1.
@@ -122,7 +142,7 @@ TEST_F(LargeJob, EveryBlockedRankSaysWhyButFewInAnySecond) {
 TEST_F(LargeJob, ASkippedStepIsMentionedOnceWhileTheJobRuns) {
   Watch& watch = ranks_.front();
   (void)watch.attempted(1, kSaved, kStart);
-  RunProgress progress{.overtaken = true, .has_open_steps = true};
+  RunProgress progress{.overtaken = 1, .has_open_steps = true};
   for (Slot slot = 0; slot < kRanks; ++slot) progress.lacking.insert(slot);
   answer_all(watch, [&](Instant /*now*/) { return progress; });
   EXPECT_THAT(watch.take_notices(), ElementsAre(HasSubstr("step 0 of jet/r has no blocks")));

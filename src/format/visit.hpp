@@ -1,0 +1,31 @@
+// What a writing process says of itself to a run's ledger.
+#pragma once
+
+#include "format/declaration.hpp"
+
+namespace tp {
+
+using StepSlot = std::pair<StepIndex, Slot>;
+
+// A rank's place in its launch.
+struct Seat {
+  uint64_t launch = 0;
+  uint32_t rank = 0;
+  uint32_t ranks = 1;
+  StepIndex end = 0;                 // One past the last step that it has begun.
+  bool returned = false;             // It has connected more than once, and so may again.
+  std::optional<StepIndex> awaited;  // It has skipped this step, and cannot go on until that is complete.
+  MSGPACK_DEFINE(launch, rank, ranks, end, returned, awaited)
+};
+
+struct Visit {
+  uint64_t writer = 0;  // Random, for each process.
+  uint64_t serial = 0;  // The highest counts.
+  bool leaving = false;
+  std::optional<Seat> seat;
+  std::optional<StepSlot> slip;   // A block that it seems to have left out by mistake.
+  std::optional<StepIndex> last;  // The run ends with this step.
+  MSGPACK_DEFINE(writer, serial, leaving, seat, slip, last)
+};
+
+}  // namespace tp

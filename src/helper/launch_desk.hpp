@@ -1,0 +1,29 @@
+// Answers FindRun. The ranks of one machine share each look in the store.
+#pragma once
+
+#include "helper/launches.hpp"
+#include "node/node.hpp"
+
+namespace tp {
+
+class LaunchDesk {
+ public:
+  explicit LaunchDesk(Node& node);
+
+ private:
+  using Key = std::tuple<RunId, uint64_t, std::string>;  // The mark, the starter and the user.
+  struct Known {
+    Placing placing;
+    Instant noted;  // When the store last heard that the launch lives.
+  };
+
+  void take(const FindRun& request, const Caller& caller);
+  Task<> look(Key key, FindRun request, Principal who);
+
+  Node& node_;
+  std::map<Key, Known> known_;
+  std::map<Key, std::vector<Caller>> waiting_;
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,81 @@
+#include "ledger/roster.hpp"
+
+namespace tp {
+namespace {
+
+constexpr size_t kMostWriters = 2 * size_t{kMaxBlocksPerStep};
+constexpr size_t kMostHandedOver = 16384;
+constexpr size_t kMostSlips = 16;
+
+}  // namespace
+
+void Roster::count(const Visit& visit, int times) {
+  const int present = visit.leaving ? 0 : times;
+  present_ += present;
+  if (!visit.seat) return;
+  Crew& crew = crews_[visit.seat->launch];
+  crew.present += present;
+  crew.halted += visit.leaving || visit.seat->awaited ? times : 0;
+  if (crew.present == 0 && crew.halted == 0) crews_.erase(visit.seat->launch);
+}
+
+void Roster::note(const Visit& visit) {
+  if (!last_) last_ = visit.last;
+  if (writers_.size() >= kMostWriters && !writers_.contains(visit.writer)) return;
+  const auto [known, is_new] = writers_.try_emplace(visit.writer);
+  if (!is_new && visit.serial <= known->second.serial) return;
+  if (!is_new) count(known->second, -1);
+  known->second = visit;
+  count(visit, 1);
+  if (visit.leaving && visit.slip) slips_.insert(*visit.slip);
+  if (slips_.size() > kMostSlips) slips_.erase(std::prev(slips_.end()));
+}
+
+Roll Roster::roll(const std::vector<Visit>& visitors) const {
+  Roll roll{writers_.size(), present_, {slips_.begin(), slips_.end()}};
+  for (const Visit& visit : visitors) {
+    if (visit.seat && !roll.launches.contains(visit.seat->launch))
+      roll.launches[visit.seat->launch] = roll_of(*visit.seat);
+  }
+  return roll;
+}
+
+LaunchRoll Roster::roll_of(const Seat& asker) const {
+  const auto crew = crews_.find(asker.launch);
+  if (crew == crews_.end()) return {};
+  LaunchRoll roll{.present = crew->second.present};
+  if (crew->second.halted < asker.ranks) return roll;
+
+  std::map<uint32_t, StepIndex> ends;  // By rank.
+  std::set<std::optional<StepIndex>> awaited;
+  bool returned = false;
+  for (const auto& [writer, visit] : writers_) {
+    if (!visit.seat || visit.seat->launch != asker.launch) continue;
+    const auto [end, is_first] = ends.try_emplace(visit.seat->rank);
+    end->second = std::max(end->second, visit.seat->end);
+    returned |= visit.seat->returned || !is_first;
+    if (!visit.leaving) awaited.insert(visit.seat->awaited);
+  }
+  if (ends.empty() || ends.size() != asker.ranks) return roll;
+  if (awaited.size() == 1 && (!returned || roll.present == asker.ranks)) roll.awaited = *awaited.begin();
+  if (roll.present > 0) return roll;
+  // Ranks that connect, or start a program, for each output are all away between two outputs, and not in
+  // step. Of them it is only known that each is done with the steps before its latest.
+  const auto [least, most] =
+      std::ranges::minmax_element(ends, {}, [](const auto& end) { return end.second; });
+  roll.abandoned_before = returned ? std::max<StepIndex>(least->second, 1) - 1 : most->second;
+  return roll;
+}
+
+std::vector<Visit> Roster::visits() const {
+  std::vector<Visit> visits;
+  for (const bool leaving : {false, true}) {
+    for (const auto& [writer, visit] : writers_) {
+      if (visit.leaving == leaving && visits.size() < kMostHandedOver) visits.push_back(visit);
+    }
+  }
+  if (!visits.empty()) visits.front().last = last_;
+  return visits;
+}
+
+}  // namespace tp

@@ -1,0 +1,39 @@
+// Which processes have a run open, and what those that left have said. The order of the visits makes no
+// difference, so rosters are merged by noting each other's. No I/O.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/check.hpp"
+
+namespace tp {
+
+class Roster {
+ public:
+  void note(const Visit& visit);
+  // It covers the launches of these visitors.
+  [[nodiscard]] Roll roll(const std::vector<Visit>& visitors) const;
+  // The step with which a writer has said that the run ends.
+  [[nodiscard]] std::optional<StepIndex> last() const { return last_; }
+  // For a handover. They are too few to hold it up, so a very large roster loses some, departed writers
+  // first.
+  [[nodiscard]] std::vector<Visit> visits() const;
+
+ private:
+  struct Crew {
+    uint64_t present = 0;
+    uint64_t halted = 0;  // Have left, or await a step.
+  };
+
+  void count(const Visit& visit, int times);
+  [[nodiscard]] LaunchRoll roll_of(const Seat& asker) const;
+
+  std::map<uint64_t, Visit> writers_;
+  uint64_t present_ = 0;
+  std::map<uint64_t, Crew> crews_;  // By launch.
+  std::set<StepSlot> slips_;        // The first few.
+  std::optional<StepIndex> last_;
+};
+
+}  // namespace tp

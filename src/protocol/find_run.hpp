@@ -1,0 +1,38 @@
+// How a rank learns its default run, if its launcher's mark may be that of an earlier launch too. Two
+// launches with one mark never live at once, since the mark is a port or a process number.
+#pragma once
+
+#include "env/loop.hpp"
+#include "format/declaration.hpp"
+
+namespace tp {
+
+// A launch's machines are taken to start within this time of each other.
+constexpr Duration kLaunchSpread = 10min;
+
+// One machine's part in a launch.
+struct Site {
+  uint64_t machine = 0;  // Differs within a launch, and recurs in the next.
+  uint64_t starter = 0;  // The process that started its ranks. It never recurs.
+  uint64_t age_ms = 0;   // At most the time since that process began.
+  MSGPACK_DEFINE(machine, starter, age_ms)
+};
+
+struct FoundRun {
+  std::optional<std::string>
+      run;  // Empty while the newest run with the mark may or may not be this launch's.
+  bool is_first =
+      false;  // This machine began the run. It asks again and again, to show that the launch lives.
+  MSGPACK_DEFINE(run, is_first)
+};
+
+// To any helper. It is safe to repeat.
+struct FindRun {
+  static constexpr uint16_t kType = 86;
+  using Reply = FoundRun;
+  RunId mark;  // The run of the first launch that has the mark.
+  Site site;
+  MSGPACK_DEFINE(mark, site)
+};
+
+}  // namespace tp

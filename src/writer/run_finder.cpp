@@ -1,0 +1,67 @@
+#include "writer/run_finder.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kAskTime = 3s;
+constexpr Duration kLeastPause = 250ms;
+constexpr Duration kLongestPause = 8s;
+
+Duration pause_at(Duration age) { return std::clamp(age / 4, kLeastPause, kLongestPause); }
+
+}  // namespace
+
+void RunFinder::find(Declaration declaration, Starter starter, Duration timeout,
+                     std::function<void(Result<std::string>)> done) {
+  scope_.spawn(pursue(std::move(declaration), starter, timeout, std::move(done)));
+}
+
+Inbox<Result<FoundRun>> RunFinder::ask(const Declaration& declaration, const Starter& starter,
+                                       Duration timeout) {
+  const Inbox<Result<FoundRun>> answer(loop_);
+  const Site site{starter.machine, starter.identity,
+                  static_cast<uint64_t>((loop_.now() - starter.began) / 1ms)};
+  session_.ask(declaration, FindRun{declaration.id, site}, timeout, answer.sink());
+  return answer;
+}
+
+Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration timeout,
+                         std::function<void(Result<std::string>)> done) {
+  const Instant began = loop_.now();
+  const Instant deadline = began + timeout;
+  Result<FoundRun> found = fail(Code::kTimeout, "no answer");
+  while (loop_.now() < deadline) {
+    const Inbox<Result<FoundRun>> asking =
+        ask(declaration, starter, std::min(kAskTime, deadline - loop_.now()));
+    Result<FoundRun> answer = co_await asking;
+    if (!answer && answer.error().permanent()) co_return done(fail(answer.error()));
+    if (answer && answer->run) {
+      if (answer->is_first) scope_.spawn(show_life(declaration, starter));
+      co_return done(*answer->run);
+    }
+    if (answer || !found) found = std::move(answer);
+    co_await sleep(loop_, std::min(pause_at(loop_.now() - began), deadline - loop_.now()));
+  }
+  if (!found) {
+    co_return done(fail(Code::kUnavailable, "cannot open {} within {:.3g} s; is the pool up? Last error: {}",
+                        to_string(declaration.id), to_seconds(timeout), found.error().message));
+  }
+  done(
+      fail(Code::kInvalid,
+           "cannot tell whether the newest run of {} belongs to this launch or to an earlier launch with the "
+           "same address, since its ranks had gone before this machine's were started. Name the run: pass "
+           "`run`, or set {} to a new name for each launch",
+           declaration.id.name, kRunVariable));
+}
+
+// For the machines that start late.
+Task<> RunFinder::show_life(Declaration declaration, Starter starter) {
+  const Instant began = loop_.now();
+  while (loop_.now() - starter.began < kLaunchSpread) {
+    co_await sleep(loop_, pause_at(loop_.now() - began));
+    const Inbox<Result<FoundRun>> asking = ask(declaration, starter, kAskTime);
+    (void)co_await asking;
+  }
+}
+
+}  // namespace tp

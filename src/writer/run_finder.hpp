@@ -1,0 +1,31 @@
+// Asks the pool for the default run of a launch whose mark may recur. Use it only on the session's loop.
+#pragma once
+
+#include "async/inbox.hpp"
+#include "async/task.hpp"
+#include "client/session.hpp"
+#include "protocol/find_run.hpp"
+#include "writer/launcher.hpp"
+
+namespace tp {
+
+class RunFinder {
+ public:
+  RunFinder(Loop& loop, Session& session) : loop_(loop), session_(session) {}
+
+  // The declaration has the mark as its run.
+  void find(Declaration declaration, Starter starter, Duration timeout,
+            std::function<void(Result<std::string>)> done);
+
+ private:
+  Task<> pursue(Declaration declaration, Starter starter, Duration timeout,
+                std::function<void(Result<std::string>)> done);
+  Task<> show_life(Declaration declaration, Starter starter);
+  Inbox<Result<FoundRun>> ask(const Declaration& declaration, const Starter& starter, Duration timeout);
+
+  Loop& loop_;
+  Session& session_;
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,54 @@
+#include "helper/launches.hpp"
+
+#include <gtest/gtest.h>
+
+#include "store/fixtures.hpp"
+
+namespace tp {
+namespace {
+
+constexpr int kInDoubt = -1;
+
+class Launches : public testing::Test {
+ protected:
+  // The number of the launch, for a rank that asks at `now` on a machine that was started at `began`.
+  int ask(uint64_t machine, Duration began, Duration now) {
+    const Site site{machine, machine + began.count(), static_cast<uint64_t>(to_ms(now - began))};
+    const std::optional<Placing> placing = place_site(*store_, {mark_, site}, {}, to_ms(now)).value();
+    return placing ? static_cast<int>(placing->launch) : kInDoubt;
+  }
+
+  ScratchFolder folder_;
+  std::unique_ptr<Store> store_ = open_store(folder_.path).value();
+  const RunId mark_{"jet", "mpi1"};
+};
+
+TEST_F(Launches, AMachineThatWasInTheLastLaunchBeginsTheNextAndTheOthersFollow) {
+  EXPECT_EQ(ask(1, 1s, 2s), 0);
+  EXPECT_EQ(ask(0, 3s, 4s), kInDoubt);
+  EXPECT_EQ(ask(1, 3s, 5s), 1);
+  EXPECT_EQ(ask(0, 3s, 6s), 1);
+  EXPECT_EQ(ask(2, 3s, 100h), 1);
+}
+
+TEST_F(Launches, ALateRequestOfAnEndedLaunchDoesNotDisturbTheNext) {
+  EXPECT_EQ(ask(0, 1s, 2s), 0);
+  EXPECT_EQ(ask(0, 3s, 4s), 1);
+  EXPECT_EQ(ask(0, 1s, 5s), 0);
+  EXPECT_EQ(ask(1, 3s, 6s), 1);
+}
+
+TEST_F(Launches, ALateMachineJoinsOnceTheLaunchShowsLife) {
+  EXPECT_EQ(ask(0, 1s, 2s), 0);
+  EXPECT_EQ(ask(1, 60s, 61s), kInDoubt);
+  ASSERT_TRUE(note_life(*store_, mark_, 0, to_ms(62s)));
+  EXPECT_EQ(ask(1, 60s, 63s), 0);
+}
+
+TEST_F(Launches, OneThatEndedLongAgoIsPassedOver) {
+  EXPECT_EQ(ask(0, 1s, 2s), 0);
+  EXPECT_EQ(ask(1, 1h, 1h), 1);
+}
+
+}  // namespace
+}  // namespace tp
