@@ -1,9 +1,11 @@
 """A pool under load. A test injects its faults, and finish() checks what the ranks and readers recorded."""
 
 import collections
+import contextlib
 import json
 import signal
 import time
+from pathlib import Path
 
 import numpy as np
 
@@ -103,11 +105,22 @@ class Drill:
             outcomes = dict(collections.Counter(attempt.outcome for attempt in attempts))
             lines.append(f"{simulation.load.name}: {len(simulation.watcher.steps())} steps, {outcomes}, "
                          f"slowest answer {slowest:.3f} s")
+            lines += [f"  {attempt}" for attempt in attempts if not attempt.ended][:10]
+            lines += [f"  process {process.pid}: threads in states {thread_states(process.pid)}"
+                      for process in simulation.processes if process.poll() is None]
         return "\n".join(lines)
 
     def close(self):
         for simulation in self.simulations:
             simulation.kill()
+
+
+def thread_states(pid):
+    """Tells a rank that is stopped from one that spins or waits."""
+    with contextlib.suppress(OSError):
+        stats = Path(f"/proc/{pid}/task").glob("*/stat")
+        return "".join(stat.read_text().rpartition(") ")[2][0] for stat in stats)
+    return "unknown"
 
 
 def assert_kept(history, **conditions):
