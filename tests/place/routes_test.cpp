@@ -66,7 +66,7 @@ TEST_F(Routing, ARestDoublesUntilTheHelperAnswersWell) {
 TEST_F(Routing, ACallGoesToNoHelperTwiceAndToRestingOnesLast) {
   routes.note_failed("2", kNow);
   std::vector<Address> asked;
-  for (int i = 0; i < 4; ++i) asked.push_back(routes.for_call(run, 0, asked, kNow));
+  while (asked.size() < 4) asked.push_back(routes.for_call(run, 0, asked, kNow));
   EXPECT_EQ(std::set(asked.begin(), asked.end()).size(), 4);
   EXPECT_EQ(asked.back(), "2");
   EXPECT_EQ(routes.for_call(run, 0, asked, kNow), "");
