@@ -1,0 +1,119 @@
+"""Half of a step's blocks wait in stripes when the fault strikes. The rest come later."""
+
+import collections
+import errno
+import re
+import shutil
+import signal
+import time
+
+import pytest
+
+from faults.rig.shim import Call
+from support.processes import wait_until
+
+RECORD, STRIPE = b"TIDE\x02\x00\x01\x00", b"TIDE\x0c\x00\x01\x00"  # How their envelopes start.
+
+
+def entries(helper, kind):
+    """Named by the length and checksum in their envelopes."""
+    return {entry for file in helper.dir.glob("records/*.seg")
+            for entry in re.findall(kind + b".{16}", file.read_bytes(), re.DOTALL)}
+
+
+class Step:
+    """One step of 64 blocks that do not compress, on 8 helpers in as many domains."""
+
+    def __init__(self, site):
+        self.site = site
+        self.records = [site.dir / f"record-{half}.tsv" for half in range(2)]
+        self.start = time.time() + 0.5
+        helpers = site.running()
+        for helper in helpers:  # Only records that queue in the uplink make stripes.
+            helper.shim.set(Call.SYNC, f"{helper.dir}/records", delay_s=0.04)
+        self.send(0)
+        site.mend_files()
+        held = {helper: entries(helper, RECORD) for helper in helpers}
+        copies = collections.Counter(record for records in held.values() for record in records)
+        only_copies = {helper: sum(copies[record] == 1 for record in held[helper]) for helper in helpers}
+        self.data_holders = sorted(helpers, key=only_copies.get, reverse=True)
+        self.parity_holder = max(helpers, key=lambda helper: len(entries(helper, STRIPE)))
+        assert only_copies[self.data_holders[0]] and entries(self.parity_holder, STRIPE)
+
+    def send(self, half):
+        options = "--simulations 1 --ranks 64 --steps 1 --run 0 --block 16x128x128 --kind noise --encode rank"
+        self.site.run("generate", *options.split(), "--processes", 1, "--no-watch", "--start-at", self.start,
+                      "--part", f"{half}/2", "--record", self.records[half])
+
+    def break_store(self):
+        self.site.break_store(Call.ANY_FILE, error=errno.EIO)
+
+    def finish(self):
+        self.send(1)
+        wait_until(lambda: any(self.site.store.glob("sim-0/0/manifests/0*")), 60, "the step to be published")
+        self.site.run("verify", "--allow-in-doubt", "--record", *self.records)
+
+
+@pytest.fixture
+def step(make_drill):
+    return Step(make_drill(helpers=8).site)
+
+
+def test_a_data_holder_is_lost(step):
+    step.data_holders[0].destroy()
+    step.finish()
+
+
+def test_the_parity_holder_is_lost(step):
+    step.parity_holder.destroy()
+    step.finish()
+
+
+def test_a_data_holder_stays_paused(step):
+    step.data_holders[0].signal(signal.SIGSTOP)
+    step.finish()
+
+
+def test_a_data_holder_returns_with_an_empty_disk(step):
+    step.data_holders[0].destroy()
+    step.data_holders[0].restart()
+    step.finish()
+
+
+def test_the_whole_pool_is_killed_and_one_disk_is_lost(step):
+    helpers = step.site.running()
+    for helper in helpers:
+        helper.signal(signal.SIGSTOP)
+    for helper in helpers:
+        helper.kill()
+    shutil.rmtree(step.data_holders[0].dir)
+    for helper in helpers:
+        helper.restart()
+    step.finish()
+
+
+def test_the_whole_pool_drains(step):
+    step.site.drain(step.site.running())
+    for helper in list(step.site.members.values())[:3]:
+        helper.restart()
+    step.finish()
+
+
+def test_half_of_the_pool_drains_while_the_store_is_down_and_then_a_disk_is_lost(step):
+    members = step.site.ledger_members("sim-0")  # They could not leave without the store.
+    step.break_store()
+    step.site.drain([helper for helper in step.data_holders if helper not in members][:4])
+    max(step.site.running(), key=lambda helper: len(entries(helper, RECORD))).destroy()
+    step.site.mend_files()
+    step.finish()
+
+
+def test_what_is_rebuilt_while_the_store_is_down_survives_the_next_loss(step):
+    members = step.site.ledger_members("sim-0")
+    first, second, *_ = (helper for helper in step.data_holders if helper not in members)
+    step.break_store()
+    first.destroy()
+    step.site.await_state(first, "silent")
+    second.destroy()
+    step.site.mend_files()
+    step.finish()
