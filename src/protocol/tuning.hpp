@@ -19,7 +19,8 @@ constexpr Duration kCreditLife = 200ms;
 constexpr Duration kLongestHold = 100ms;  // That a helper keeps a request for credit.
 constexpr Duration kIdleTime = 1s;        // Ends a burst.
 
-constexpr uint64_t kLeastStripedBytes = UINT64_MAX;  // Of a record that gets parity instead of a second copy.
+constexpr uint64_t kLeastStripedBytes =
+    kChunkBytes;  // Of a record that gets parity instead of a second copy.
 
 // Hedging.
 constexpr Duration kLeastLate = 150ms;
