@@ -25,7 +25,7 @@ constexpr std::array kRarePaths{
     // With parity.
     "record_fetched_for_stripe", "record_rebuilt", "record_rebuilt_in_store", "sibling_fetched",
     "sibling_read_from_store", "stripe_flushed_on_request", "stripe_left_in_store",
-    "stripes_dropped_as_published", "stripes_recovered", "stripes_refused",
+    "stripes_dropped_as_published", "stripes_recovered", "stripes_refused", "cheat_with_parity",
     // As runs go idle, leave and come back.
     "idle_ledger_parked", "ledger_read_in_pages", "run_brought_back", "run_left",
     // Counted by the simulation.

@@ -49,7 +49,12 @@ Label DataChecks::on_write(const Site& /*site*/, const Buffer& entry) {
 
 void DataChecks::on_synced(const Site& site, Label label) {
   if (StripeFacts::is_stripe(label)) {
-    for (const Label member : stripes_.members(label)) on_synced(site, member);
+    for (const Label member : stripes_.members(label)) {
+      const Version& version = history_.versions.at(member);
+      scheduler_.require(!version.synced_on.empty(), "parity_is_of_staged_bytes", "{} was never on a disk",
+                         to_text(version.block));
+      on_synced(site, member);
+    }
     return;
   }
   Version& version = history_.versions.at(label);

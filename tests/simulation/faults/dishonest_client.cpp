@@ -12,6 +12,7 @@ Task<> DishonestClient::play() {
   const Result<View> opened = co_await ask(any_helper(), open);
   if (!opened) co_return;
   co_await commit_unstaged_bytes(0);
+  co_await offer_parity_of_unstaged_bytes();
   co_await reuse_a_ballot(1);
   co_await stage_an_undecodable_record(2);
 }
@@ -37,6 +38,28 @@ Task<> DishonestClient::commit_unstaged_bytes(Slot slot) {
   const Staged made_up{Binding{config, {9, genuine.holder, 9}, key.digest}, {genuine.holder}, genuine.seal};
   co_await commit(key, made_up);
   scene_.scheduler.count("cheat_with_unstaged_bytes");
+}
+
+// Its receipts are genuine, but for other bytes.
+Task<> DishonestClient::offer_parity_of_unstaged_bytes() {
+  OfferPiece piece{.piece = random_.next(), .step = step_};
+  Buffers payload;
+  Buffer longest;
+  for (Slot slot = 0; slot < kLeastStripeRecords; ++slot) {
+    const std::vector<Forged> staged(1, forge(slot, 2));
+    std::vector<Receipts> receipts(1);
+    co_await offer(any_helper(), staged, receipts);
+    if (receipts.front().empty()) co_return;
+    piece.stripe.push_back(receipts.front().front());
+    const Buffers unstaged = encode_record(decode_record(join(forge(slot, 3).record)).value());
+    payload.push_back(unstaged.front());
+    if (unstaged.back().size() > longest.size()) longest = unstaged.back();
+  }
+  payload.push_back(longest);
+  for (const Buffer& part : payload) piece.records.push_back(part.size());
+  piece.parity_checksum = checksum(longest.span());
+  co_await ask(any_helper(), piece, payload);
+  scene_.scheduler.count("cheat_with_parity");
 }
 
 Task<> DishonestClient::reuse_a_ballot(Slot slot) {

@@ -19,6 +19,7 @@ class DishonestClient {
   };
 
   Task<> commit_unstaged_bytes(Slot slot);
+  Task<> offer_parity_of_unstaged_bytes();
   Task<> reuse_a_ballot(Slot slot);
   Task<> stage_an_undecodable_record(Slot slot);
 
