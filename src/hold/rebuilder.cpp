@@ -203,6 +203,7 @@ Task<Result<>> Rebuilder::keep(const Round& round, std::vector<Obtained> obtaine
   if (obtained.empty()) co_return Result<>();
   std::vector<Record> records;
   std::vector<RecordVersion> versions;
+  versions.reserve(obtained.size());
   for (Obtained& one : obtained)
     versions.push_back(version_of(records.emplace_back(std::move(one.record)).header));
   const Inbox<Result<>> synced(node_.loop);
