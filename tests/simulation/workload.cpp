@@ -135,7 +135,8 @@ std::vector<RankPlan> plan_load(History& history, const Load& load) {
   std::vector<RankPlan> ranks;
   for (Slot slot = 0; slot < load.ranks; ++slot) {
     std::vector<Errand> errands;
-    if (random.chance(load.first_step_share)) errands.push_back({random.up_to(load.first_step_takes), 0, slot});
+    if (random.chance(load.first_step_share))
+      errands.push_back({random.up_to(load.first_step_takes), 0, slot});
     for (StepIndex step = 1; step < load.steps; ++step)
       errands.push_back({load.period * step + random.up_to(100ms), step, slot});
     ranks.push_back({load.run, encode, random.chance(0.3), {std::move(errands)}});
