@@ -151,7 +151,8 @@ def test_a_compiled_program_outwaits_an_outage_before_it_succeeds(pool, ending):
             assert rank.stdout.readline() == "open\n"
             with paused(pool):
                 print(file=rank.stdin, flush=True)
-                assert rank.stderr.readline().startswith("tidepool: still waiting, after")
+                notice = rank.stderr.readline()
+                assert re.match(rf"tidepool: still waiting, after \d+ s, to save step 0 of {ending}/", notice)
             assert rank.wait(timeout=60) == 0
         finally:
             rank.kill()

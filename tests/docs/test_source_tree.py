@@ -28,7 +28,8 @@ def test_no_two_messages_have_one_type():
 
 
 def test_the_protocol_page_lists_the_few_tuning_constants():
-    defined = re.findall(r"^constexpr \w+ (k\w+) =", (SOURCES / "protocol/tuning.hpp").read_text(), re.MULTILINE)
+    tuning = (SOURCES / "protocol/tuning.hpp").read_text()
+    defined = re.findall(r"^constexpr \w+ (k\w+) =", tuning, re.MULTILINE)
     listed = re.findall(r"^\| `(k\w+)` \|", (ROOT / "docs/protocol.md").read_text(), re.MULTILINE)
     assert sorted(listed) == sorted(defined)
     assert 0 < len(defined) <= 30
