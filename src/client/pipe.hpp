@@ -22,7 +22,6 @@ class Pipe {
     explicit End(Loop& owner) : loop(owner) {}
     void set_handler(Handler* given) override { handler = given; }
     LinkId connect(const Address& /*address*/) override { return kLink; }
-    size_t backlog(LinkId /*link*/) override { return 0; }
     void close(LinkId /*link*/) override {}
     void send(LinkId /*link*/, Frame frame) override {
       frame.payload = {join(frame.payload).owned()};

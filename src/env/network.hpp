@@ -48,8 +48,6 @@ class Network {
   virtual LinkId connect(const Address& address) = 0;
   // Never blocks. Does nothing on a closed link.
   virtual void send(LinkId link, Frame frame) = 0;
-  // Bytes that send() has taken and that have not left this node.
-  virtual size_t backlog(LinkId link) = 0;
   // Copies the unsent bytes, so that the buffers which they came in are never read again. A network that
   // copies in send() has nothing to do.
   virtual void copy_backlog(LinkId /*link*/) {}

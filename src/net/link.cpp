@@ -168,11 +168,6 @@ void Link::send(Frame frame) {
   request_flush();
 }
 
-size_t Link::backlog() {
-  if (opening_) return opening_->held.bytes();
-  return live_ ? outbox_.bytes() + socket_->unsent_bytes() : 0;
-}
-
 void Link::request_flush() {
   if (outbox_.bytes() > 0 && !std::exchange(flush_pending_, true)) reactor_.when_flushing(step(&Link::flush));
 }

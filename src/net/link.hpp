@@ -24,7 +24,6 @@ class Link : public std::enable_shared_from_this<Link> {
 
   [[nodiscard]] LinkId id() const { return id_; }
   void send(Frame frame);
-  size_t backlog();
   void expedite() { expedited_at_ = reactor_.now(); }
   void copy_backlog() { (opening_ ? opening_->held : outbox_).copy_pieces(); }
   // The owner hears nothing more.

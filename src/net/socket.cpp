@@ -1,8 +1,6 @@
 #include "net/socket.hpp"
 
-#include <linux/sockios.h>
 #include <netinet/tcp.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace tp::net {
@@ -116,12 +114,6 @@ Result<> Socket::connect_outcome() {
   if (::getsockopt(number(), SOL_SOCKET, SO_ERROR, &error, &size) != 0) return system_failure();
   if (error != 0) return system_failure(error);
   return {};
-}
-
-size_t Socket::unsent_bytes() {
-  int bytes = 0;
-  ::ioctl(number(), SIOCOUTQNSD, &bytes);
-  return static_cast<size_t>(bytes);
 }
 
 uint16_t Socket::local_port() {

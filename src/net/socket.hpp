@@ -33,7 +33,6 @@ class Socket {
   // Makes closing it discard what the kernel has not sent.
   void discard_on_close();
   Result<> connect_outcome();
-  size_t unsent_bytes();
   uint16_t local_port();
   int number() { return watch_->number(); }
 

@@ -28,11 +28,6 @@ void TcpNetwork::send(LinkId link, Frame frame) {
   if (const auto found = links_.find(link); found != links_.end()) found->second->send(std::move(frame));
 }
 
-size_t TcpNetwork::backlog(LinkId link) {
-  const auto found = links_.find(link);
-  return found == links_.end() ? 0 : found->second->backlog();
-}
-
 void TcpNetwork::expedite(LinkId link) {
   if (const auto found = links_.find(link); found != links_.end()) found->second->expedite();
 }

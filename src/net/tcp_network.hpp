@@ -21,7 +21,6 @@ class TcpNetwork final : public Network, private Network::Handler {
   void set_handler(Network::Handler* handler) override { handler_ = handler; }
   LinkId connect(const Address& address) override;
   void send(LinkId link, Frame frame) override;
-  size_t backlog(LinkId link) override;
   void copy_backlog(LinkId link) override;
   void expedite(LinkId link) override;
   void close(LinkId link) override;

@@ -146,10 +146,6 @@ bool Directory::is_active(Incarnation incarnation) const {
   return entry != nullptr && state_of(*entry) == HelperState::kActive;
 }
 
-size_t Directory::ring_position(const Identity& helper) const {
-  return ring_.position(ring_place(helper), helper.incarnation);
-}
-
 const View& Directory::view() const {
   if (!view_) {
     view_ = View{view_version_, {}};

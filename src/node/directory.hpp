@@ -36,8 +36,6 @@ class Directory {
   [[nodiscard]] const std::vector<const HelperEntry*>& ring() const { return ring_.helpers(); }
   // The same helpers, in the order in which they joined.
   [[nodiscard]] const std::vector<const HelperEntry*>& by_age() const { return by_age_.helpers(); }
-  // Where a helper stands in the ring, or would stand if it were active.
-  [[nodiscard]] size_t ring_position(const Identity& helper) const;
   [[nodiscard]] size_t domain_count() const { return active_in_domain_.size(); }  // Of the active helpers.
   [[nodiscard]] int64_t view_version() const { return view_version_; }
   [[nodiscard]] const View& view() const;

@@ -13,7 +13,7 @@ class HelperOrder {
   // False if the helper was in or out already.
   bool set(uint64_t number, const HelperEntry& helper, bool present) {
     const Place place{number, helper.identity.incarnation};
-    const size_t index = position(number, place.second);
+    const size_t index = std::ranges::lower_bound(places_, place) - places_.begin();
     if (present == (index < places_.size() && places_[index] == place)) return false;
     const auto offset = static_cast<ptrdiff_t>(index);
     if (present) {
@@ -27,10 +27,6 @@ class HelperOrder {
   }
 
   [[nodiscard]] const std::vector<const HelperEntry*>& helpers() const { return helpers_; }
-  // Where a helper stands, or would stand.
-  [[nodiscard]] size_t position(uint64_t number, Incarnation helper) const {
-    return std::ranges::lower_bound(places_, Place{number, helper}) - places_.begin();
-  }
 
  private:
   using Place = std::pair<uint64_t, Incarnation>;

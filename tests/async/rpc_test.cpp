@@ -171,8 +171,11 @@ TEST(CallsInProgress, LargeCallsCountAsManyAndClosedLinksStillCountAgainstRanks)
 TEST_F(RpcTest, ATellIsDeliveredAndNeverAnswered) {
   caller->tell(link, Slow{});
   ASSERT_TRUE(run_until([&] { return !kept.empty(); }));
+  client->set_handler(&at_client);
   kept[0].reply(Text{});
-  EXPECT_EQ(server->backlog(kept[0].link()), 0);
+  service->tell(kept[0].link(), Echo{});
+  ASSERT_TRUE(run_until([&] { return !at_client.frames.empty(); }));
+  EXPECT_EQ(at_client.frames[0].frame.kind, static_cast<uint8_t>(FrameKind::kRequest));
 }
 
 }  // namespace

@@ -32,7 +32,6 @@ TEST_F(NetworkTest, CarriesFramesOfEverySizeInOrderBothWays) {
     EXPECT_LE(frame.payload.size(), 1);
     EXPECT_TRUE(join(frame.payload).text() == bytes.text().substr(0, sizes[i])) << i;
   }
-  EXPECT_EQ(client->backlog(link), 0);
 }
 
 TEST_F(NetworkTest, CarriesALargeHeadAndManySmallFrames) {
@@ -115,7 +114,7 @@ TEST_F(NetworkTest, CloseLetsGoOfUnsentBytesAtOnce) {
   for (int i = 0; i < 200; ++i) client->send(link, {.payload = {Buffer(owner, shape.span())}});
   at_server.react = [&](const auto& /*received*/) {
     if (at_server.frames.size() > 1) return;
-    EXPECT_GT(client->backlog(link), 100 << 20);
+    EXPECT_GT(owner.use_count(), 100);
     client->close(link);
     EXPECT_EQ(owner.use_count(), 1);
   };

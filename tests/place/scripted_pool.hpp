@@ -28,7 +28,6 @@ class ScriptedPool : public testing::Test, private Network {
     void set_handler(Handler* /*handler*/) override {}
     LinkId connect(const Address& /*address*/) override { return 0; }
     void send(LinkId link, Frame frame) override { sender->on_frame(link, {}, std::move(frame)); }
-    size_t backlog(LinkId /*link*/) override { return 0; }
     void close(LinkId /*link*/) override {}
     Handler* sender = nullptr;
   };
@@ -43,7 +42,6 @@ class ScriptedPool : public testing::Test, private Network {
     offers.push_back({links_.at(link - 1), deserialize<OfferPiece>(frame.head.span()).value(),
                       Caller(back_, link, frame.call, {}, {})});
   }
-  size_t backlog(LinkId /*link*/) override { return 0; }
   void close(LinkId /*link*/) override {}
 
   Back back_;

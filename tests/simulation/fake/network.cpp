@@ -198,12 +198,6 @@ void Fabric::deliver(LinkId to, Packet packet) {
   });
 }
 
-size_t Endpoint::backlog(LinkId link) {
-  size_t bytes = 0;
-  for (const Fabric::Packet& packet : fabric_.end(link).held) bytes += total_size(packet.frame.payload);
-  return bytes;
-}
-
 void Endpoint::close_all() {
   for (const LinkId link : links_) close(link);
 }

@@ -87,7 +87,6 @@ class Endpoint final : public Network {
   void set_handler(Handler* handler) override { handler_ = handler; }
   LinkId connect(const Address& address) override { return fabric_.connect(*this, address); }
   void send(LinkId link, Frame frame) override { fabric_.send(link, std::move(frame)); }
-  size_t backlog(LinkId link) override;
   void close(LinkId link) override { fabric_.close(link); }
   // What the kernel does when the process ends.
   void close_all();
