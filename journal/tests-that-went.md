@@ -1,0 +1,48 @@
+# Tests that went with the old send path
+
+Replacing the send path deleted or changed many tests, mostly in the same commits as the code that they tested. So each was judged again, apart from
+that work, from `git diff e6803db --diff-filter=MD -- tests`. A test that only mirrored a deleted rule may go. A test of a promise must be as strict as before.
+
+## Restored or tightened
+
+| Test | What was wrong | Now |
+|---|---|---|
+| `faults/test_shared_packs.py` | Deleted with the teams, but three of its four cases hold P1 and P5 for any writer that loses its disk: at publication, in a drain, and in an early flush | `faults/test_pack_writers.py`. The fourth needed a team |
+| `client/test_put.py`, the notice in an outage | Matched only its first words | Checks the step and the simulation |
+| `model/quick.cases`, `DRAIN_WAITS_FOR_RECORDS` and `TOMBSTONE` | Their bounds changed, and nothing showed that the whole model holds within the new ones | Both bounds were searched with every rule in place, and hold |
+| `load/test_few_files.py` | Went from steps of 96 blocks to 768, and lost its drain case | Both old cases are back beside the new one. They give 0.04 and 0.04 to 0.05 files a block, against limits of 0.0625 and 0.125 |
+
+## Rightly gone
+
+| Tests | They mirrored | What holds the promise behind them |
+|---|---|---|
+| `client/{probe,stagger,tempo}_test.cpp`, `helper/{bursts,machines,newcomers}_test.cpp` | Soundings, turns, patience and crowds | The simulation's bursts; `place/{window,flight,placer}_test.cpp` |
+| `faults/test_turns.py` | Turns | `faults/test_crowd.py` has its 5,400 ranks, its shrink and its `verify` |
+| `client/rank_test.cpp` | How a rank chose and shunned helpers | `place/routes_test.cpp` |
+| `stage/{admission,block_limit,gate,jam,sync_backlog}_test.cpp` | Graces, rests, waves, budgets and queue moves | `stage/credit_test.cpp`. Four tests of fair order moved to `stage/fair_queue_test.cpp` |
+| `stage/record_builder_test.cpp` | The parts of a sounding | `stage/arrival_test.cpp` |
+| `stage/pack_rules_test.cpp`, `publish/shared_packs_test.cpp` | Teams | The rules of waiting moved to `hold/pack_rules_test.cpp`, and the two tests of tidying to `publish/depot_test.cpp` |
+| `publish/offers_test.cpp` | The old offer, and its address field | `stage/arrival_test.cpp` refuses bad pieces, and unused credit lapses in `stage/credit_test.cpp` |
+| The planted bug `failed_shared_pack_counts_as_stored`, and the rare paths of teams and offers | The same | More of both were added than went |
+
+## Changed, and as strict
+
+| Test | Why it is sound |
+|---|---|
+| `Dtype{2}` to `Dtype{10}`, and `int32` to `float16` | The old values are valid now, and 10 is the first that is not |
+| The preview in `test_pictures_show_the_published_array` | A coarser grid, with the same tolerance, and now with a ragged edge |
+| Two tests of `FinishedHolders` | A holder now needs 20 records to be flushed early. A new test holds the other side |
+| `DRAINER_MAKES_TWO_COPIES` breaks P1 and not P5 | Same bounds, which hold with the rule |
+| Three tests of bad tiling | They also expect the writer's error |
+| The hanging plug-in | It only declines to wait for the step at `close` |
+| The dashboard's stall | The old test held a figure that missed stalls between two looks. The new one checks more |
+| `test_a_token_cannot_operate` | A token may now list and close its own runs. `cli/test_idle_runs.py` checks that another user's are refused |
+| `is_in_doubt` in `client/history_test.cpp` | The accessor is gone, and the answers are still checked |
+| Default runs in `client/test_arrays.py` and `writer/launcher_test.cpp` | Run `0` was the bug. `writer/test_default_runs.py` uses real launchers |
+| `faults/test_late_commits.py` | The slow sync follows the new cut-off, and every block must still be refused |
+| `faults/test_many_helpers.py`, `test_resizes.py` | They arrange who holds what, and the first now names the exact blocks that are lost |
+
+## Weaker, and stated
+
+The simulation's plot of 320 ranks behind one link allows IN_DOUBT when all have private uplinks and the link needs 4 to 16 s for a step. The old plot allowed none.
+With shared uplinks, the default, it still allows none. [promises.md](../docs/promises.md) gives this as a limit of P4.
