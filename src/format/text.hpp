@@ -30,8 +30,6 @@ inline std::string block_limit_text(Dtype dtype) {
 }
 
 // Any bytes, in quotes, shortened, and with nothing that a terminal would interpret.
-inline std::string quoted_text(std::string_view text) {
-  return fmt::format("{:?}{}", text.substr(0, kMaxNameBytes), text.size() > kMaxNameBytes ? "..." : "");
-}
+std::string quoted_text(std::string_view text);
 
 }  // namespace tp

@@ -22,6 +22,9 @@ int main(int count, char** arguments) {
   Declaration huge = sample_declaration();
   huge.fields.front().origin[0] = 0x1p64;  // See unchecked.txt.
   write("declaration", serialize(huge));
+  Declaration torn = sample_declaration();
+  torn.id.name = "caf\xe9";
+  write("declaration", serialize(torn));
   Declaration rich = sample_declaration();
   rich.attributes = {{"title", {"jet"}}, {"grid", {.integers = {4, 6}}}};
   rich.fields.back().dtype = with_components(Dtype::kInt16, 3);

@@ -59,3 +59,9 @@ def test_a_bucket_whose_pool_has_no_run_is_empty(s3_server, make_pool, tmp_path)
     run_tidepool("init", tmp_path, "--offline", "--etcd", "http://127.0.0.1:1", "--seeds", "127.0.0.1:1",
                  "--store", s3_server.location("unmarked"))
     assert list(tidepool.results(tmp_path)) == []
+
+
+@pytest.mark.parametrize("bucket, quoted", [("caf\udce9", r'"caf\xe9"'), ("温" * 30, r'温\xe6\xb8"...')])
+def test_a_name_that_ends_inside_a_character_is_quoted(bucket, quoted):
+    done = run_tidepool("ls", f"s3://{bucket}/x", check=False)
+    assert done.returncode == 1 and f"{quoted} is not a bucket's name" in done.stderr
