@@ -3,7 +3,7 @@
 The plan was: any helper stages any block, three helpers for each run keep a Paxos register for each block, and one exclusive
 create publishes a step. [prior-art.md](prior-art.md) says why neither SeerX's nor Colza's routing could keep the promises.
 
-**The baseline** is commit `5c8f0b4c71adb47e0b8d0de54ccbb2b80a2aad2d`, tagged `baseline`: the first on which the demo, the tests and
+**The baseline** is commit `5c8f0b4c71adb47e0b8d0de54ccbb2b80a2aad2d`: the first on which the demo, the tests and
 the codec's targets were all seen to pass. Its demo, on a shared 32-core machine, gave a worst stall of 0.54 s (0.43 s with a fault),
 2.1 GB/s and 0.55 GB per CPU-second.
 

@@ -5,18 +5,18 @@ These are the runs of version 0.1.0, with ranks and helpers on the same cores. [
 
 ## 80,000 ranks, period 12 s
 
-The tag `baseline` and 3ae47d5 ran in turn on an idle 32-core VM, both under 3ae47d5's `tools/swings.py`.
+5c8f0b4 and 3ae47d5 ran in turn on an idle 32-core VM, both under 3ae47d5's `tools/swings.py`.
 
 | Program | Worst stall in steps 0 to 6, s | BUSY, millions | IN_DOUBT | Slowest answer, s | Answers over 2 s |
 |---|---|--:|--:|--:|--:|
-| `baseline` | Stopped at its limit of 115 s, while deleting its folder | | | | |
-| `baseline` | 5.4, 9.3, 11.2, 10.3, 9.7, 6.4, 7.5 | 1.52 | 18,608 | 4.93 | 232,785 |
-| `baseline` | 6.1, 7.3, 9.5, 10.3, 6.5, 6.4, 7.4 | 1.40 | 19,340 | 4.49 | 165,458 |
+| 5c8f0b4 | Stopped at its limit of 115 s, while deleting its folder | | | | |
+| 5c8f0b4 | 5.4, 9.3, 11.2, 10.3, 9.7, 6.4, 7.5 | 1.52 | 18,608 | 4.93 | 232,785 |
+| 5c8f0b4 | 6.1, 7.3, 9.5, 10.3, 6.5, 6.4, 7.4 | 1.40 | 19,340 | 4.49 | 165,458 |
 | 3ae47d5 | 8.1, 20.8, 34.2, 22.9, 11.0, 9.5, 8.3 | 1.97 | 3,406 | 7.57 | 277,170 |
 | 3ae47d5 | 7.2, 11.6, 22.6, 10.8, 9.2, 8.0, 7.4 | 1.84 | 3,297 | 6.71 | 201,317 |
 | 3ae47d5 | 6.7, 11.9, 23.5, 11.9, 11.9, 11.6, 9.4 | 2.21 | 10,742 | 4.95 | 166,752 |
 
-Every run that reported saved all 560,000 blocks and broke only P4 and P6. We had expected `baseline` to collapse. It has two to six
+Every run that reported saved all 560,000 blocks and broke only P4 and P6. We had expected 5c8f0b4 to collapse. It has two to six
 times the IN_DOUBT, but **half the stall or less while the pool grows to 512**. We have not found which change costs that.
 
 The script had a fault of its own. To aim a strike it read the whole record once for each earlier step, so the kill that was meant

@@ -1,6 +1,6 @@
 # Where the main job's time goes
 
-The first working version (tag `baseline`) already ran at about 6 times SST with ZFP. The aim was 10. This work did not raise
+The first working version (5c8f0b4, the baseline) already ran at about 6 times SST with ZFP. The aim was 10. This work did not raise
 peak throughput; it fixed overload. Current figures and the method are in `docs/performance.md`.
 
 ## Baseline against cb0f6fa
@@ -8,7 +8,7 @@ peak throughput; it fixed overload. Current figures and the method are in `docs/
 Timed alternately, three times each, with the newer benchmark script on each program. The host was contended during the
 baseline's third run (its virtual CPUs waited 136 s, against 4 to 18 s in the others), so that run flatters the change.
 
-| | `baseline` | cb0f6fa |
+| | 5c8f0b4 | cb0f6fa |
 |---|---|---|
 | `peak`, GB/s | 5.59, 4.40, 3.41 | 4.97, 5.08, 4.85 |
 | `peak`, GB per CPU-s | 0.89, 0.94, 0.77 | 0.91, 0.98, 0.94 |
@@ -25,7 +25,7 @@ The fastest single `peak` run was the baseline's, and memory at peak rose by abo
 Timed the same way, on an idle 32-core VM whose virtual CPUs waited 2 to 13 s in a run. Every run was verified and passed.
 ADIOS2 and the TCP limit were not run again.
 
-| | `baseline` | b99b1fb |
+| | 5c8f0b4 | b99b1fb |
 |---|---|---|
 | `disk`, GB/s written, just before `peak` | 5.74, 3.63, 3.72 | 3.46, 3.56, 3.59 |
 | `peak`, GB/s | 6.52, 5.18, 5.29 | **4.81, 4.32, 4.99** |
@@ -68,7 +68,7 @@ I suspected the changes to admission and the event loop. But eight more runs eac
 
 | `peak`, GB/s | Round 1 | Round 2 | Round 3 | Round 4 | Median |
 |---|---|---|---|---|---|
-| `baseline` | 6.13, 4.82 | 5.10, 5.11 | 4.56, 4.49 | 4.61, 4.17 | 4.72 |
+| 5c8f0b4 | 6.13, 4.82 | 5.10, 5.11 | 4.56, 4.49 | 4.61, 4.17 | 4.72 |
 | b5a0332 | 5.25, 5.16 | 5.39, 4.80 | 4.72, 4.24 | 4.72, 4.52 | 4.76 |
 
 Both wrote 13.0 GB to the disk in a run. Both slow down as a fresh VM is used, and so does the disk alone (5.9, 4.6, then about 3.6 GB/s).
@@ -93,7 +93,7 @@ largest helper grew from 116 to about 150 MB. A denser partial result might win 
 Timed alternately, with the newer program first this time and after one untimed `peak`. ADIOS2 ran on the same VM. Every run was verified and passed.
 The virtual CPUs waited 1 to 5 s in a run.
 
-| | `baseline` | f83df11 |
+| | 5c8f0b4 | f83df11 |
 |---|---|---|
 | `disk`, GB/s written, just before `peak` | 3.86, 3.66, 3.55, 3.37 | 4.96, 3.61, 3.43, 3.19 |
 | `peak`, GB/s | 4.87, 4.63, 3.94, 4.35 | 4.84, 3.77, 4.44, 4.34 |
@@ -116,7 +116,7 @@ Both programs were slower on this VM than on the earlier ones, and SST was not, 
 
 The other scenarios ran on another VM, at 7719c9f. Its virtual CPUs waited 13, 17 and 3 s in that program's runs, and 1, 5 and 4 s in the baseline's.
 
-| | `baseline` | 7719c9f |
+| | 5c8f0b4 | 7719c9f |
 |---|---|---|
 | `4kb`, MB/s | 70, 65, 61 | 67, 71, 60 |
 | `256kb`, GB/s | 2.63, 2.44, 2.61 | 2.44, 2.58, 2.40 |
@@ -143,7 +143,7 @@ With the old grid of means the last row was 2.77, 3.22 and 3.24, which does not 
 Timed as the last time, three times each. Every run was verified and passed. The virtual CPUs waited 20 to 22 s in the newer program's runs,
 ADIOS2 included, and 1 to 8 s in the baseline's.
 
-| | `baseline` | 447ac2b |
+| | 5c8f0b4 | 447ac2b |
 |---|---|---|
 | `disk`, GB/s written, just before `peak` | 3.75, 3.54, 3.65 | 5.61, 3.12, 3.23 |
 | `peak`, GB/s | 5.05, 4.05, 4.53 | 6.13, 4.57, 4.49 |
@@ -204,7 +204,7 @@ the offer would save one of three round trips. It was not built.
 
 Timed alternately, three times each, with every run verified. The virtual CPUs waited under 2 s in a run. Throughput is the baseline's, so its rise since 447ac2b is this VM's disk and no gain.
 
-| | `baseline` | 5fdb610 |
+| | 5c8f0b4 | 5fdb610 |
 |---|---|---|
 | `disk`, GB/s written | 5.54, 3.95, 3.35 | 4.81, 3.86, 3.69 |
 | `peak`, GB/s | 5.73, 4.65, 5.35 | 5.40, 4.59, 5.45 |
