@@ -316,12 +316,19 @@ void Placer::check(uint64_t number, Instant meant_for) {
   // TCP would take long to notice that a cut has healed. But in an overload, connecting again only adds to
   // it.
   if (rpc_.is_open(copy.control) && rpc_.silence(copy.control) >= kMemory) peers_.reset(copy.control);
-  recall(number, copy);
   if (job.hedges++ == 0 && job.on_headway) job.on_headway();
   if (!copy.flight.is_granted()) ++job.silences;
   routes_.note_failed(copy.to, now);
   job.trouble = fmt::format("{}: it is late", copy.to);
-  end_copy(found, false);
+  // Bytes that have arrived take no room, and the hedge may well do worse. Where two copies must keep to
+  // different domains, it has to be known who is in the race.
+  if (copy.flight.has_arrived() && job.piece.copies == 1 && !job.piece.stripe) {
+    copy.is_hedged = true;
+    --job.in_flight;
+  } else {
+    recall(number, copy);
+    end_copy(found, false);
+  }
   if (job.hedges > kCopies || heard_ < job.began) hooks_.on_failure();
   pump();
 }
@@ -338,7 +345,7 @@ void Placer::end_copy(Copies::iterator copy, bool holds) {
   const Address& to = copy->second.to;
   loop_.cancel(copy->second.timer);
   routes_.note_ended(to, job.size + kMessageBytes, copy->second.flight.age(loop_.now()));
-  --job.in_flight;
+  if (!copy->second.is_hedged) --job.in_flight;
   if (!holds) std::erase_if(job.taken(), [&](const ViewEntry& helper) { return helper.address == to; });
   if (!holds && copy->second.counts) job.counted = false;
   copies_.erase(copy);

@@ -111,7 +111,8 @@ class Placer {
     bool counts = false;
     Flight flight;
     Loop::TimerId timer = 0;
-    bool excused = false;  // Once, for this process's own lateness.
+    bool is_hedged = false;  // It may still win, but is not counted on.
+    bool excused = false;    // Once, for this process's own lateness.
   };
   using Copies = std::map<uint64_t, Copy>;  // By the piece's number on the wire, so oldest first.
 
