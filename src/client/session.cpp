@@ -1,5 +1,7 @@
 #include "client/session.hpp"
 
+#include <set>
+
 #include "client/effort.hpp"
 #include "client/history.hpp"
 
@@ -12,7 +14,13 @@ struct RunState {
   Declaration declaration;
   History history;
   std::map<BlockKey, EffortRef> efforts;  // That wait for a retry.
+  std::set<BlockKey> put_off;             // Staged once, and left for the next attempt to commit.
 };
+
+// Whether a commit risks running past the attempt's end, and a new attempt would give it much longer.
+bool is_too_late(const Staged& staged, Duration spent) {
+  return staged.binding && spent > kMostLate && spent + 2 * kLateFactor * staged.prepare_ms * 1ms > kAnswerBy;
+}
 
 }  // namespace
 
@@ -66,9 +74,10 @@ class Session::State {
       const Instant commit_by = called + (history.may_refuse(block) ? kCommitBy : kAnswerBy - kMostLate);
       const bool was_staged = effort->is_staged();
       Result<Staged> staged = co_await effort->stage(block, prefers_raw_, commit_by);
-      // BUSY costs only another call, which commits at once and has all its time for that.
-      if (staged && staged->binding && !was_staged && history.may_refuse(block) &&
-          loop_.now() + 2 * kLateFactor * staged->prepare_ms * 1ms > called + kAnswerBy) {
+      // BUSY costs only another call, which commits at once and has all its time for that. A call with other
+      // values, or a late one, must stage again, so no block is put off twice.
+      if (staged && !was_staged && history.may_refuse(block) && is_too_late(*staged, loop_.now() - called) &&
+          run.put_off.insert(block.key()).second) {
         staged = fail(Code::kUnavailable, "the ledger is slow, so the next attempt will commit");
       }
       line_.return_buffers();
@@ -82,6 +91,7 @@ class Session::State {
       request.block.staged = staged.value_or(Staged());
       request.block.waited_ms = as_ms(loop_.now() - effort->since());
     }
+    run.put_off.erase(block.key());
     const bool resumes = effort->commit.has_value();
     if (!resumes && !request.block.staged.binding) history.note_published(block.step + 1);
     std::shared_ptr<void> in_progress =
