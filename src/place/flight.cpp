@@ -39,6 +39,7 @@ std::optional<Flight::Delivery> Flight::note_arrived(uint64_t bytes, Instant now
   bytes = std::min(bytes, sent_);
   if (granted_ && bytes <= arrived_ && !has_arrived()) return std::nullopt;
   longest_wait_ = longest_wait(now);
+  if (!has_arrived()) longest_wait_to_arrive_ = longest_wait_;
   heard_ = now;
   if (!granted_) granted_ = now;
   std::optional<Delivery> delivery;
@@ -81,6 +82,11 @@ std::optional<Duration> Flight::wait_for_receipt(Instant now) const {
 
 Duration Flight::longest_wait(Instant now) const {
   return std::max(longest_wait_, from_seconds(to_seconds(now - waits_since()) / allowance()));
+}
+
+std::optional<Duration> Flight::longest_wait_to_arrive(Instant now) const {
+  if (goes_with_offer()) return std::nullopt;
+  return has_arrived() ? longest_wait_to_arrive_ : longest_wait(now);
 }
 
 std::optional<double> Flight::seconds_per_byte(Instant now) const {

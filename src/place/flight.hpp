@@ -47,6 +47,8 @@ class Flight {
   [[nodiscard]] std::optional<Duration> wait_for_receipt(Instant now) const;
   // The longest of those waits, up to now.
   [[nodiscard]] Duration longest_wait(Instant now) const;
+  // The same until it had arrived. Nothing if it went with its offer, since only the receipt tells of that.
+  [[nodiscard]] std::optional<Duration> longest_wait_to_arrive(Instant now) const;
   [[nodiscard]] Duration age(Instant now) const { return now - began_; }
   [[nodiscard]] Duration wait_for_credit(Instant now) const { return granted_.value_or(now) - began_; }
   // Nothing for a piece that is too small to tell.
@@ -69,6 +71,7 @@ class Flight {
   std::optional<Instant> granted_;
   Duration on_its_way_{0};  // From the grant until the last bytes that arrived.
   Duration longest_wait_{0};
+  Duration longest_wait_to_arrive_{0};
 };
 
 }  // namespace tp

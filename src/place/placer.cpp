@@ -274,6 +274,8 @@ void Placer::note_failure(Job& job, std::string reason) {
 void Placer::note_speed(const Copy& copy) {
   const Instant now = loop_.now();
   routes_.note_wait(Routes::Wait::kBytes, copy.to, copy.flight.longest_wait(now), now);
+  if (const std::optional<Duration> wait = copy.flight.longest_wait_to_arrive(now))
+    routes_.note_wait(Routes::Wait::kArrival, copy.to, *wait, now);
   if (const std::optional<double> pace = copy.flight.seconds_per_byte(now))
     routes_.note_pace(copy.to, *pace, now);
   if (const std::optional<Duration> wait = copy.flight.wait_for_receipt(now))
@@ -285,7 +287,9 @@ void Placer::note_speed(const Copy& copy) {
 Duration Placer::late_after(const Copy& copy) const {
   const Job& job = copy.job;
   const uint32_t hedges = copy.flight.is_granted() ? job.hedges : job.silences;
-  Duration limit = routes_.late_after(Routes::Wait::kBytes, copy.to, loop_.now());
+  const bool is_on_its_way = !copy.flight.goes_with_offer() && !copy.flight.has_arrived();
+  Duration limit =
+      routes_.late_after(is_on_its_way ? Routes::Wait::kArrival : Routes::Wait::kBytes, copy.to, loop_.now());
   // One hedge has shown that it is not the helpers, if all of them are as silent as the first.
   if (hedges > 0 && job.in_flight > 1 && heard_ < job.began && routes_.is_in_view(copy.to)) return kMemory;
   for (uint32_t hedge = 1; hedge < hedges && 2 * limit < kLongestRest; ++hedge) limit *= 2;

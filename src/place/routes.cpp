@@ -6,7 +6,7 @@
 namespace tp {
 namespace {
 
-constexpr size_t kPace = 3;
+constexpr size_t kPace = 4;
 
 uint64_t hash_of(const ViewEntry& helper, uint64_t seed) { return checksum(bytes_of(helper.address), seed); }
 
@@ -161,12 +161,15 @@ std::optional<Routes::Usual> Routes::usual(size_t sample, const Address& besides
 }
 
 Duration Routes::late_after(Wait kind, const Address& helper, Instant now) const {
-  const std::optional<Usual> others = usual(static_cast<size_t>(kind), helper, now);
+  const bool is_copy = kind == Wait::kBytes || kind == Wait::kArrival;
+  const std::optional<Usual> others = usual(static_cast<size_t>(is_copy ? Wait::kBytes : kind), helper, now);
   if (!others) return (kLeastLate + kMostLate) / 2;
-  const Duration usual_wait = from_seconds(others->seconds);
-  const Duration limit = std::clamp(2 * kLateFactor * usual_wait, kLeastLate, kMostLate);
-  // Two that are slow are no single fault, and hedging would only add to the load.
-  if (others->fresh < 2 || kind != Wait::kBytes) return limit;
+  const Duration limit = std::clamp(2 * kLateFactor * from_seconds(others->seconds), kLeastLate, kMostLate);
+  // Two that are slow are no single fault, and hedging would only add to the load. But others' slow disks are
+  // no excuse for a slow link.
+  const std::optional<Usual> alike = usual(static_cast<size_t>(kind), helper, now);
+  if (!is_copy || !alike || alike->fresh < 2) return limit;
+  const Duration usual_wait = from_seconds(alike->seconds);
   return std::clamp(kLateFactor * usual_wait, limit, usual_wait + kIdleTime);
 }
 

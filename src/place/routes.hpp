@@ -21,7 +21,7 @@ size_t set_size(size_t blocks);
 class Routes {
  public:
   // Each kind is judged against its like.
-  enum class Wait : uint8_t { kBytes, kVotes, kReceipt };
+  enum class Wait : uint8_t { kBytes, kVotes, kReceipt, kArrival };
 
   // The seed gives this sender its own order within each run's set.
   explicit Routes(uint64_t seed) : seed_(seed) {}
@@ -67,7 +67,7 @@ class Routes {
     Instant busy_until;
     Instant rests_until;
     Duration rest{0};
-    std::array<Sample, 4> samples;  // The newest of each Wait, and then of its pace.
+    std::array<Sample, 5> samples;  // The newest of each Wait, and then of its pace.
   };
   struct Usual {
     double seconds = 0;

@@ -70,6 +70,17 @@ def test_the_retry_has_the_same_values_or_others_or_two_threads_or_never_comes(r
     assert len(history.salvaged) == SMALL.ranks * 4 // 5
 
 
+def test_a_rank_whose_values_keep_changing_gets_past_a_slow_ledger(make_drill):
+    drill = make_drill(6)
+    site = drill.site
+    simulation = drill.simulation(SMALL)
+    with ranks_in_this_process(site, simulation) as ranks:
+        for helper in site.running():
+            helper.shim.set(Call.SYNC, f"{helper.dir}/", delay_s=0.33)  # For the copy, and for the prepare.
+        assert any(ranks[0].attempt(0, variant) != BUSY for variant in range(8))
+        site.mend_files()
+
+
 def destroy_all_but(site, members):
     doomed = [helper for helper in site.running() if helper not in members]
     for helper in doomed:

@@ -81,5 +81,15 @@ TEST_F(Routing, OneSlowHelperSetsNobodysStandard) {
   EXPECT_GT(routes.late_after(Routes::Wait::kBytes, "0", kNow), kMostLate);
 }
 
+TEST_F(Routing, SlowDisksDoNotExcuseASlowLink) {
+  for (const char* helper : {"1", "2"}) {
+    routes.note_wait(Routes::Wait::kBytes, helper, 1s, kNow);
+    routes.note_wait(Routes::Wait::kArrival, helper, 1ms, kNow);
+  }
+  EXPECT_EQ(routes.late_after(Routes::Wait::kArrival, "0", kNow), kMostLate);
+  for (const char* helper : {"1", "2"}) routes.note_wait(Routes::Wait::kArrival, helper, 1s, kNow);
+  EXPECT_GT(routes.late_after(Routes::Wait::kArrival, "0", kNow), kMostLate);
+}
+
 }  // namespace
 }  // namespace tp
