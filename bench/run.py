@@ -34,7 +34,7 @@ def parse_options() -> argparse.Namespace:
 
 
 def show(name: str, figures: Figures) -> None:
-    print(f"{name:<13}", *(f"{key}={value:.3g}" for key, value in figures.items()), flush=True)
+    print(f"{name:<14}", *(f"{key}={value:.3g}" for key, value in figures.items()), flush=True)
 
 
 def main() -> int:
@@ -49,11 +49,11 @@ def main() -> int:
             results[name] = SCENARIOS[name](setting)
             show(name, results[name])
         except Unavailable as error:
-            print(f"{name:<13} skipped: {error}", flush=True)
+            print(f"{name:<14} skipped: {error}", flush=True)
         except RunFailed as error:
-            print(f"{name:<13} FAILED: {error}", flush=True)
+            print(f"{name:<14} FAILED: {error}", flush=True)
             failed = True
-    for ours in "peak", "helper":
+    for ours in "peak", "helper", "helper-private":
         if multiples := compare(results, ours):
             show(f"{ours} over", multiples)
     if options.json:

@@ -81,6 +81,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "inline": partial(run_adios2, in_transit=False),
         "peak": sustained,
         "helper": partial(sustained, encode="helper"),  # As in ADIOS2's SST, the service compresses.
+        "helper-private": partial(sustained, encode="helper", uplink="private"),
         "burst": partial(bursts, BURST),
     },
     "targets": {
