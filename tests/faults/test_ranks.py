@@ -11,7 +11,7 @@ from faults.history.record import CONFLICT, SAVED, UNANSWERED
 from faults.history.workload import BRISK, WIDE
 from faults.rig.drill import assert_kept
 from faults.rig.shim import Call, Shim
-from support.processes import wait_until
+from support.processes import is_stopped, wait_until
 
 # A rank, and how many of its writes pass before the blow. To a shared uplink a send takes about four. A
 # private one offers two copies, sends their parts, prepares and commits.
@@ -36,7 +36,7 @@ def test_a_rank_pauses_at_each_point_of_a_send(make_drill, block, points):
     _, rank, shim = start_with_shimmed_rank(drill, WIDE, block)
     for writes in points:
         shim.set(Call.SEND, "", skipped=writes, signal=signal.SIGSTOP)
-        shim.await_strike()
+        wait_until(lambda: is_stopped(rank.pid), what="the rank to stop")
         time.sleep(1.3)
         rank.send_signal(signal.SIGCONT)
         drill.await_progress()

@@ -26,6 +26,10 @@ def is_running(pid):
     return "State:\tZ" not in status or "Threads:\t1\n" not in status
 
 
+def is_stopped(pid):
+    return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
+
+
 def pids_working_in(folder):
     """The processes whose working directory is under the folder, as those of a local pool are."""
     pids = []
