@@ -12,7 +12,8 @@ Task<Result<Staged>> Effort::stage(const OutgoingBlock& block, bool prefers_raw,
     if (answer_ && (*answer_ || is_final(answer_->error()))) co_return *answer_;
     if (answer_) {
       reason_ = std::exchange(answer_, std::nullopt)->error().message;
-      co_await sleep(loop_, std::min(pause_after(failures++), deadline - loop_.now()));
+      co_await sleep(loop_, std::min(pause_after(failures), deadline - loop_.now()));
+      ++failures;
     } else if (submitted_) {
       if (std::exchange(is_fetched_, false))
         submitted_->rpc->tell(submitted_->link, Supply{ticket_}, raw_values(block));

@@ -120,14 +120,14 @@ class Session::State {
   Task<Result<Saved>> commit(const RunState& run, Effort& effort, const Commit& request, Instant deadline) {
     const bool resumes = effort.commit.has_value();
     Result<Saved> saved = fail(Code::kTimeout, "no helper answered the commit");
-    for (uint32_t failures = 0; loop_.now() < deadline;) {
+    for (uint32_t failures = 0; loop_.now() < deadline; ++failures) {
       if (!effort.commit) line_.call(run.declaration, request, {}, effort.commit.emplace(loop_).sink());
       std::optional<Result<Saved>> answer = co_await effort.commit->until(deadline);
       if (!answer) break;
       effort.commit.reset();
       saved = std::move(*answer);
       if (saved || is_final(saved.error()) || resumes) break;
-      co_await sleep(loop_, std::min(pause_after(failures++), deadline - loop_.now()));
+      co_await sleep(loop_, std::min(pause_after(failures), deadline - loop_.now()));
     }
     co_return saved;
   }
@@ -138,12 +138,12 @@ class Session::State {
                                                        Duration timeout) {
     const Instant deadline = loop_.now() + timeout;
     const Inbox<Result<typename Request::Reply>> answers(loop_);
-    for (uint32_t failures = 0;;) {
+    for (uint32_t failures = 0;; ++failures) {
       request.timeout_ms = as_ms(deadline - loop_.now());
       line_.call(run, request, {}, answers.sink());
       Result<typename Request::Reply> answer = co_await answers;
       if (answer || answer.error().permanent() || loop_.now() >= deadline) co_return answer;
-      co_await sleep(loop_, pause_after(failures++));
+      co_await sleep(loop_, pause_after(failures));
     }
   }
 

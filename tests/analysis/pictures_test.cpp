@@ -77,6 +77,15 @@ void expect_preview(const json& preview, const Buffer& file, const Extent& shape
   });
 }
 
+void expect_pictures(const FieldAnalysis& result, const Extent& shape, const std::vector<double>& values) {
+  const json pictures = json::parse(result.json)["pictures"];
+  ASSERT_EQ(pictures["images"].size(), 6) << pictures;
+  for (const json& image : pictures["images"]) {
+    expect_picture(image, attachment(result, image["name"]), shape, values);
+  }
+  expect_preview(pictures["preview"], attachment(result, "preview.npy"), shape, values);
+}
+
 TEST(Pictures, ShowTheMeansOfValidCellsForAnySharing) {
   std::mt19937_64 random(1);
   for (const Extent& shape : {Extent{9, 20, 31}, {70, 5, 1100}, {600, 530, 3}, {3, 2, 4500}}) {
@@ -87,12 +96,7 @@ TEST(Pictures, ShowTheMeansOfValidCellsForAnySharing) {
     for (double& value : values) value = is_valid(value) ? value - 0.7 : value;
     const StoredField stored(field, values, uneven_boxes(shape, 25, random));
     const FieldAnalysis result = stored.merge(stored.map(1));
-    const json pictures = json::parse(result.json)["pictures"];
-    ASSERT_EQ(pictures["images"].size(), 6) << pictures;
-    for (const json& image : pictures["images"]) {
-      expect_picture(image, attachment(result, image["name"]), shape, values);
-    }
-    expect_preview(pictures["preview"], attachment(result, "preview.npy"), shape, values);
+    expect_pictures(result, shape, values);
 
     const FieldAnalysis shared_out = stored.merge(stored.map(7));
     EXPECT_EQ(shared_out.json, result.json);
@@ -114,12 +118,7 @@ TEST(Pictures, ShowAFieldWithNoInvalidCellInThinBlocks) {
   for (uint64_t z = 0; z < shape[0]; ++z) planes[z] = {{z, 0, 0}, {1, shape[1], shape[2]}};
   const StoredField stored(field, values, planes);
   const FieldAnalysis result = stored.merge(stored.map(1));
-  const json pictures = json::parse(result.json)["pictures"];
-  ASSERT_EQ(pictures["images"].size(), 6) << pictures;
-  for (const json& image : pictures["images"]) {
-    expect_picture(image, attachment(result, image["name"]), shape, values);
-  }
-  expect_preview(pictures["preview"], attachment(result, "preview.npy"), shape, values);
+  expect_pictures(result, shape, values);
   for (const size_t shares : {3, 12}) EXPECT_EQ(stored.merge(stored.map(shares)).json, result.json);
 }
 

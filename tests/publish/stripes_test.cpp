@@ -18,7 +18,8 @@ class Striping : public ::testing::Test {
     for (uint64_t number = 0; number < 4; ++number) {
       const Identity& one =
           holders.emplace_back(world, number, number == 3 ? parity_disk_bytes : 1024 * kMiB).node.self;
-      update.changes.push_back({keys::helper(one.id), serialize(HelperEntry{.identity = one, .wire_version = kWireVersion})});
+      update.changes.push_back(
+          {keys::helper(one.id), serialize(HelperEntry{.identity = one, .wire_version = kWireVersion})});
       update.changes.push_back({keys::alive(one.incarnation), one.id});
     }
     for (Holder& holder : holders) holder.node.directory.apply(update);
