@@ -24,6 +24,7 @@ that work, from `git diff e6803db --diff-filter=MD -- tests`. A test that only m
 | `stage/pack_rules_test.cpp`, `publish/shared_packs_test.cpp` | Teams | The rules of waiting moved to `hold/pack_rules_test.cpp`, and the two tests of tidying to `publish/depot_test.cpp` |
 | `publish/offers_test.cpp` | The old offer, and its address field | `stage/arrival_test.cpp` refuses bad pieces, and unused credit lapses in `stage/credit_test.cpp` |
 | The planted bug `failed_shared_pack_counts_as_stored`, and the rare paths of teams and offers | The same | More of both were added than went |
+| Three fixed seeds of the simulation's `--wide` | Races of the old path, which those seeds no longer replay | Its other seeds |
 
 ## Changed, and as strict
 
@@ -41,6 +42,8 @@ that work, from `git diff e6803db --diff-filter=MD -- tests`. A test that only m
 | Default runs in `client/test_arrays.py` and `writer/launcher_test.cpp` | Run `0` was the bug. `writer/test_default_runs.py` uses real launchers |
 | `faults/test_late_commits.py` | The slow sync follows the new cut-off, and every block must still be refused |
 | `faults/test_many_helpers.py`, `test_resizes.py` | They arrange who holds what, and the first now names the exact blocks that are lost |
+| `faults/test_slow_disk_in_a_burst.py` | It no longer opens a large run to raise the old patience, and now runs for two encode modes |
+| The simulation's limits on stalls | None rose, one fell from 30 s to 10 s, and the usual stall is now each run's own |
 
 ## Weaker, and stated
 
