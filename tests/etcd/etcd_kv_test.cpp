@@ -48,11 +48,12 @@ TEST_F(EtcdTest, AListingInPagesShowsOneRevision) {
       some.puts.emplace_back(fmt::format("k{}", key), noise(2000));
     ASSERT_TRUE(run_until([&] { return transact(*kv, some).has_value(); }));
   }
+  const KvTransaction first_and_last{.puts = {{"k0", "new"}, {"k999", "new"}}};
+  ASSERT_TRUE(run_until([&] { return transact(*kv, first_and_last).has_value(); }));
   const Follower follower(*loop, config);
   for (int round = 0; follower.updates.empty(); ++round) {
     ASSERT_LT(round, 100'000);
-    const std::string value = std::to_string(round);
-    (void)transact(*kv, {.puts = {{"k0", value}, {"k999", value}}});  // The first key and the last.
+    (void)transact(*kv, first_and_last);
   }
   const std::vector<KvChange>& listing = follower.updates.front().changes;
   ASSERT_GE(listing.size(), kKeys);
