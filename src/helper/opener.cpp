@@ -31,11 +31,26 @@ std::vector<Address> in_turn(const Node& node, const RunId& run) {
 }  // namespace
 
 Opener::Opener(Node& node, Keeper& keeper)
-    : node_(node), keeper_(keeper), changed_(node.loop), entering_(node.loop, kEntriesAtOnce) {
-  node_.directory.observe([this] { changed_.notify(); });
+    : node_(node), keeper_(keeper), entering_(node.loop, kEntriesAtOnce) {
+  node_.directory.observe([this] {
+    for (const RunId& run : node_.directory.changed_runs()) note_change(run);
+    if (!node_.directory.helpers_changed()) return;
+    for (const auto& [run, bell] : waiting_) bell.ring();
+  });
   node_.rpc.serve<ArrangeRun>(Access::kPoolKey, [this](ArrangeRun request, const Caller& caller) {
     scope_.spawn(answer(std::move(request), caller));
   });
+}
+
+// Thousands of runs may be opened at once, so a change wakes only those that wait for its run.
+Task<> Opener::await_change(RunId run, Instant deadline) {
+  const auto place = waiting_.emplace(std::move(run), Bell(node_.loop));
+  const std::shared_ptr<void> leave(nullptr, [this, place](void* /*nothing*/) { waiting_.erase(place); });
+  co_await place->second.until(deadline);
+}
+
+void Opener::note_change(const RunId& run) {
+  for (auto [place, end] = waiting_.equal_range(run); place != end; ++place) place->second.ring();
 }
 
 Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) const {
@@ -58,7 +73,7 @@ Task<Result<RunRef>> Opener::pursue(ArrangeRun request) {
   for (;;) {
     if (Verdict reached = verdict(request, deadline)) co_return std::move(*reached);
     if (!node_.directory.loaded()) {
-      co_await changed_.until(deadline);
+      co_await await_change(request.run, deadline);
     } else if (const auto [work, mine] = delegated_.try_emplace(request.run, node_.loop); !mine) {
       co_await work->second.until(deadline);
     } else {
@@ -91,13 +106,13 @@ Task<Result<>> Opener::delegate(const ArrangeRun& request, Instant deadline) {
     if (asked < order.size() && node_.loop.now() >= turn_ends) {
       if (asked > 0) node_.count("opening_passed_on");
       node_.rpc.call(node_.peers.link(order[asked]), request, {.patience = 2 * kOpenTime},
-                     [this, answers](Result<Arranged> answer) {
+                     [this, answers, run = request.run](Result<Arranged> answer) {
                        answers->push_back(std::move(answer));
-                       changed_.notify();
+                       note_change(run);
                      });
       turn_ends = node_.loop.now() + kFirstTurn * static_cast<int64_t>(++asked);
     }
-    co_await changed_.until(asked < order.size() ? std::min(turn_ends, deadline) : deadline);
+    co_await await_change(request.run, asked < order.size() ? std::min(turn_ends, deadline) : deadline);
     for (const Result<Arranged>& answer : std::exchange(*answers, {})) {
       if (answer && !answer->refusal) continue;
       if (answer) outcome = fail(Error{*answer->refusal, answer->message});
@@ -141,13 +156,13 @@ Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
       const Result<> done = co_await enter(request, deadline);
       // Whoever else waits would only declare it again.
       while (done && !node_.directory.run(id) && node_.loop.now() < deadline)
-        co_await changed_.until(deadline);
+        co_await await_change(request.run, deadline);
       declaring_.erase(id);
       if (done) continue;
-      changed_.notify();
+      note_change(id);
       co_return fail(done.error());
     }
-    co_await changed_.until(deadline);
+    co_await await_change(request.run, deadline);
   }
 }
 

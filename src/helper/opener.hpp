@@ -36,6 +36,8 @@ class Opener {
  private:
   using Verdict = std::optional<Result<RunRef>>;
 
+  Task<> await_change(RunId run, Instant deadline);
+  void note_change(const RunId& run);
   // Nothing while there is work to do, or to wait for.
   [[nodiscard]] Verdict verdict(const ArrangeRun& request, Instant deadline) const;
   Task<Result<RunRef>> pursue(ArrangeRun request);
@@ -49,7 +51,7 @@ class Opener {
   Keeper& keeper_;
   std::map<RunId, Signal> delegated_;  // With the opens that wait behind the one at work.
   std::set<RunId> declaring_;
-  Signal changed_;
+  std::multimap<RunId, Bell> waiting_;
   Turns entering_;
   Scope scope_;
 };
