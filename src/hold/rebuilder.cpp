@@ -157,9 +157,21 @@ Task<Result<>> Rebuilder::work(Round round) {
   co_return packed.map([](const PackedBodies& /*found*/) {});
 }
 
+// A store that is slow to fail is left alone for a while, or it would hold up each step's repair in turn.
+Task<Result<bool>> Rebuilder::is_published(StepName step) {
+  const Instant asked = node_.loop.now();
+  if (asked < store_rests_until_) co_return fail(store_error_);
+  const auto asking = node_.in_store(Lane::kControl, tidy_if_published, step);
+  const std::optional<Result<bool>> answer = co_await asking.within(kFlushLimit);
+  if (answer && *answer) co_return *answer;
+  store_error_ = answer ? answer->error() : Error{Code::kUnavailable, "the store does not answer"};
+  store_rests_until_ = node_.loop.now() + std::min(4 * (node_.loop.now() - asked), kFlushLimit);
+  co_return fail(store_error_);
+}
+
 // A pack is named after its writer, so only a stripe that is stuck needs every pack's index.
 Task<Result<PackedBodies>> Rebuilder::look_in_store(const Round& round) {
-  const Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, round.step);
+  const Result<bool> published = co_await is_published(round.step);
   if (!published) co_return fail(published.error());
   for (const StripeRef& stripe : round.stripes) stripe->owes_tidying = false;
   if (*published) {

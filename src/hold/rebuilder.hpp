@@ -31,6 +31,7 @@ class Rebuilder {
   Task<> run();
   [[nodiscard]] std::optional<Round> next_round();
   Task<Result<>> work(Round round);
+  Task<Result<bool>> is_published(StepName step);
   Task<Result<PackedBodies>> look_in_store(const Round& round);
   [[nodiscard]] std::vector<size_t> to_take(const HeldStripe& stripe, bool store_works) const;
   Task<Result<>> keep(const Round& round, std::vector<Obtained> obtained);
@@ -45,6 +46,8 @@ class Rebuilder {
   // What it last took beyond the limit for intake: for any step, and for an awaited one.
   std::array<std::vector<HeldRef>, 2> in_margin_;
   std::optional<Error> failure_;  // Of the last round.
+  Error store_error_;
+  Instant store_rests_until_;
   uint64_t good_rounds_ = 0;
   bool is_waiting_ = false;  // A stripe is due, but rests or has no room.
   bool writing_ = false;

@@ -44,6 +44,7 @@ WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, DepotHook
   node_.serve(this, &WriteBack::on_stored);
   node_.serve(this, &WriteBack::on_still_packing);
   for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer(i == 0));
+  scope_.spawn(stand_in());
   scope_.spawn(holdings_.recover(stripes_, [this](const HeldRef& held) {
     take(held->step, {&held, 1}, kRecoveryWait);
     Pending& pending = pending_[held->step];
@@ -111,7 +112,25 @@ Task<> WriteBack::run_writer(bool only_awaited) {
   }
 }
 
-// Writes the step's next pack, or else keeps its records safe and rests.
+// Whether records could wait long for the store: it fails, hangs or has no room for them.
+bool WriteBack::is_stuck() const {
+  const Instant now = node_.loop.now();
+  return store_error_ || now < puts_off_until_ || (writes_ > 0 && now >= last_move_ + kFlushLimit);
+}
+
+// Apart from the writers, which may each spend a long time on one step of many.
+Task<> WriteBack::stand_in() {
+  for (;;) {
+    if (pending_.empty()) co_await work_.until(Instant::max());
+    co_await sleep(node_.loop, kRetryPause / 2);
+    if (!is_stuck()) continue;
+    for (const StepName& step : holdings_.steps()) {
+      if (is_stuck()) co_await keep_safe(node_, holdings_, hooks_, step);
+    }
+  }
+}
+
+// Writes the step's next pack, or else rests.
 Task<> WriteBack::see_to(StepName step, Pending& pending) {
   const bool awaited = pending.awaited;
   const std::vector<HeldRef> mine = next_pack(step, pending);
@@ -121,6 +140,7 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   if (!awaited && !node_.draining) put_off = co_await room_.is_needed_before(step);
   if (put_off) {
     node_.count("pack_put_off");
+    puts_off_until_ = node_.loop.now() + 2 * kRetryPause;
   } else {
     const Result<> written = co_await write_pack(step, mine, awaited);
     note_outcome(written);
@@ -130,7 +150,6 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   put_back(pending, mine);
   pending.awaited |= awaited;
   if (std::exchange(pending.resting, true)) co_return;
-  if (put_off || store_error_) co_await keep_safe(node_, holdings_, hooks_, step);
   co_await sleep(node_.loop, kRetryPause);
   pending.resting = false;
   pending.whole = pending.urgent = true;

@@ -48,6 +48,8 @@ class WriteBack {
   [[nodiscard]] Duration wait_of(const StepName& step, const Pending& pending) const;
   [[nodiscard]] Instant turn_of(const Pending& pending, bool crowded, bool yielding) const;
   Task<> run_writer(bool only_awaited);
+  [[nodiscard]] bool is_stuck() const;
+  Task<> stand_in();
   std::vector<HeldRef> next_pack(const StepName& step, Pending& pending);
   Task<> see_to(StepName step, Pending& pending);
   Task<Result<>> write_pack(StepName step, std::vector<HeldRef> mine, bool awaited);
@@ -69,6 +71,7 @@ class WriteBack {
   uint64_t failures_ = 0;
   uint64_t last_name_ = 0;
   Instant last_move_;  // When a write last ended, or began with none in progress.
+  Instant puts_off_until_;
   Signal work_;
   Signal written_;
   Scope scope_;

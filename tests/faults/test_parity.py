@@ -119,7 +119,8 @@ def test_half_of_the_pool_drains_while_the_store_is_down_and_then_a_disk_is_lost
     step.finish()
 
 
-def test_what_is_rebuilt_while_the_store_is_down_survives_the_next_loss(step):
+@pytest.mark.parametrize("fault", [{"error": errno.EIO}, {"delay_s": 600}], ids=["down", "hung"])
+def test_what_is_rebuilt_while_the_store_is_down_survives_the_next_loss(step, fault):
     members = step.site.ledger_members("sim-0")
     first, second, *_ = (helper for helper in step.data_holders if helper not in members)
     names = {name for helper in step.data_holders for name in header_endings(helper)}
@@ -128,7 +129,7 @@ def test_what_is_rebuilt_while_the_store_is_down_survives_the_next_loss(step):
         disks = [journal(helper) for helper in step.site.running()]
         return all(sum(name in disk for disk in disks) >= 2 for name in names)
 
-    step.break_store()
+    step.site.break_store(Call.ANY_FILE, **fault)
     first.destroy()
     wait_until(is_healed, 60, "every record to have a second copy or parity again")
     second.destroy()
