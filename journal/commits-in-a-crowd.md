@@ -73,7 +73,7 @@ Leaving it always broke P6 in 1 of 10,000 crowded seeds, by shunning a quick hel
 In the swings, commits over 0.5 s fell from 4,564 to about 530, but stalls rose: a first step from 2.0 s to 4.1 or 4.5, and a growth from 5.9 s to 9.1 or 9.9.
 Ranks that drew their own delays also broke up their groups, whose blocks share messages. With one draw for a group, a steady step on 64 helpers took 2.8 to 3.3 s instead of 3.1 to 3.7; f4dfb3d took 2.6 to 2.8. On the VMs, where links set the pace, the stall with 512 helpers fell
 from 21 to 23 s to 18 or 19. At first every run's first step was put off while large runs were open. An independent check saw a run of 32 ranks wait 3 s on an idle pool, so now only large runs that start together are.
-We took the promise over the stall of 4 KB blocks. `docs/scale.md` has the final runs.
+We took the promise over the stall of 4 KB blocks. [scale-with-turns.md](scale-with-turns.md) has the final runs.
 
 ## Seen and left
 

@@ -8,7 +8,7 @@ their number grew with the delay that they caused. A waiting rank asked again an
 Helpers passed their queues round by noisy estimates of their rates.
 
 All figures are single runs on one 32-core VM, with 40 aligned simulations of 4 KB blocks. Other work ran beside some of them, and runs of one
-program differed by up to 2x, so only large steps mean anything. `docs/scale.md` has the repeated runs.
+program differed by up to 2x, so only large steps mean anything. [scale-with-turns.md](scale-with-turns.md) has the repeated runs.
 
 ## 80,000 ranks on 512 steady helpers
 
@@ -70,7 +70,7 @@ The swings with 80,000 ranks, in turn on a fresh VM that ran nothing else, both 
 
 The same commit's one run with 160,000 ranks had 5,632 IN_DOUBT, where e89c517's had 27 on another VM. That size is at the edge: beside other work it still falls behind.
 Patience then fell to 500 ms. On a quiet VM, 372bc51 and 2714e6e each had one run with no IN_DOUBT, and worst stalls of 6.0 and 5.3 s. The four runs of 2714e6e on a
-contended host (`docs/scale.md`) were bad. e08ddea was not run beside them, so we cannot say whether the shorter patience made them worse.
+contended host ([scale-with-turns.md](scale-with-turns.md)) were bad. e08ddea was not run beside them, so we cannot say whether the shorter patience made them worse.
 With large blocks on few helpers, the peak is 9% lower than 5c8f0b4's ([speed.md](speed.md)); we did not look for the cause.
 
 ## What the simulation found

@@ -226,7 +226,7 @@ Every block was saved and published. The store's machine and the ranks' never lo
 | Run | Commit | Blocks | IN_DOUBT | Slowest answer |
 |---|---|--:|--:|--:|
 | 80,000 ranks of 128 KiB; 64, 256, 512 and 64 helpers, with a kill and a pause | `47046d3` | 560,000 | **1,467** | **2.19 s** |
-| The same, and then with 4 KB: see [`docs/scale.md`](../docs/scale.md#few-machines) | `b38c592` | 560,000 each | **1,727 and 9,453** | 1.99 s |
+| The same, and then with 4 KB: see [scale-with-turns.md](scale-with-turns.md#few-machines) | `b38c592` | 560,000 each | **1,727 and 9,453** | 1.99 s |
 | 32 helpers: a machine cut off, power loss on one, then on all helpers and etcd, and a machine destroyed. IN_DOUBT is allowed | `47046d3` | 320,000 | 2,841 | **2.0004 s**, once, with all down |
 | The same | `f83df11` | 256,000 | 4,397 | 1.90 s |
 

@@ -23,6 +23,8 @@ It reads them all only for a stripe that is stuck.
 
 ## Evidence
 
+- **Speed.** On the rig, with eight domains and so stripes of four, the median sender's stall fell from 7.5 s to 5.2, and the slowest's from 11.0 s to 9.6 in the next run and 7.2 in the median of three later ones.
+  That is more than the fifth that it had to gain, so it is the default.
 - **Simulation.** 6,000 `--striped` seeds held 97,618 stripes, rebuilt 8,752 records, left 288 stripes in the store and rebuilt 56 records there, with no failure. Eight bugs planted in
   parity were all caught. The slowest, trusting a pack that was visible but not synced, took 3,688 seeds.
 - **Model.** `stripe.pml` holds for two records with a loss, two drains and a restart (10,437,364 states), and for three with a loss (6,845,873). Each of its eleven rules is needed.

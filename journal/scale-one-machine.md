@@ -1,7 +1,7 @@
 # Swings on one machine
 
 These are the runs of version 0.1.0, with ranks and helpers on the same cores. [cost-of-waiting.md](cost-of-waiting.md) tells what came of them, and
-`docs/scale.md` has the figures that stand.
+[scale-with-turns.md](scale-with-turns.md) has the final figures.
 
 ## 80,000 ranks, period 12 s
 

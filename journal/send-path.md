@@ -56,6 +56,22 @@ and a pause that ended in between got no timer. The simulation cannot find that,
 **0.9 s is enough for any commit.** With 448 helpers draining at once on eight small VMs, 93 answers were in doubt. A rank whose prepare was slow now answers BUSY, and commits at the start of its next attempt.
 On four VMs of 8 cores the swings then had none. On four of 4 cores, 512 helpers are starved of CPU, and 24,225 were in doubt; that was not repeated after the rule was widened.
 
+**Putting a commit off is free.** That rule assumed that the retry finds its STAGED waiting. A retry with other values, or after 2 s, stages again, and was put off again for as long as the ledger was slow.
+One seed in 120 of `--hog` showed it. A block is now put off once, and only if the attempt has used 0.5 s.
+
+**One limit for every wait.** When two helpers are slow the limit rises, up to 1.4 s. In a saturated pool all are slow to *sync*, and that gave a cut-off or distant helper as long for its credit and for each part:
+three of 84 `--long-queue` and `--shrink` seeds added 2.05 to 2.36 s. Now only others' waits for the same thing raise it, and the worst of 180 such seeds is 1.54 s.
+
+**A late copy should be cancelled.** Its hedge may meet the slow helper, and so lose to it. A lone copy whose bytes have arrived costs nothing more, so it now stays in the race.
+
+## The full load
+
+[scale.md](../docs/scale.md#the-full-load) has the run, which was made once. With 256 helpers or more, the median sender took 6.0 s and the floor 6.7 s. The floor was slower into 96 machines than into 64, so the
+network between the VMs' hosts, at 16 to 20 GB/s, is the roof: 105 GB cannot cross it in 5 s. With 64 helpers it took 7.2 to 8.8 s against a floor of 5.4. There each machine has one helper, and so one
+thread that reads and checks 1.6 GB. We take that to be the limit, since "the helpers are busy" was the commonest reason for BUSY, but did not profile it.
+
+On the rig, the worst stall is half of e6803db's with `auto`, where a third was wanted. The floor for the bytes with parity is 4.3 s for the median sender and 4.8 s for the slowest, so a third, 4.7 s, needs fewer bytes.
+
 ## Departures from the design
 
 | Designed | Built | Why |

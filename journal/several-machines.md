@@ -1,6 +1,6 @@
 # Runs on several machines
 
-`docs/scale.md` has the figures that stand, and [admission.md](admission.md) tells what the first runs broke and how it was mended. This page
+[scale-with-turns.md](scale-with-turns.md) has the final figures, and [admission.md](admission.md) tells what the first runs broke and how it was mended. This page
 has the rest.
 
 ## Twenty VMs, before relays and shared packs
@@ -112,7 +112,7 @@ At 2714e6e, 12,000 ranks of 128 KiB on one VM sent to 24, 96, 192 and 24 helpers
 
 ## Twenty-one VMs: the full counts
 
-`docs/scale.md` has the hardware. All runs here have 80,000 ranks of 512 KiB, and each is a single run. The VMs slowed by a tenth during the hour.
+[scale-with-turns.md](scale-with-turns.md) has the hardware. All runs here have 80,000 ranks of 512 KiB, and each is a single run. The VMs slowed by a tenth during the hour.
 The builds logged every commit at its helper, each slow round of votes, each slow sync and each late turn of a loop. Every machine's TCP and link counters were read each second.
 
 ### Why commits ended in doubt
@@ -174,7 +174,7 @@ Clusters of 33 to 151 VMs could not be had at first. On 132, at 3bd3f50, plain T
 | The swings with 2.5 MiB | | 14.3 to 16.8 | 2.5 to 8.7 | 0 | 1.48 |
 
 The doubts led to [full-links.md](full-links.md), the late answers to a change in [generator.md](generator.md), and the lag to [writing-early.md](writing-early.md).
-The next cluster had twice the senders with half the cores, and they were then even. `docs/scale.md` has its runs. One is left out there: its faults were timed
+The next cluster had twice the senders with half the cores, and they were then even. [scale-with-turns.md](scale-with-turns.md) has its runs. One is left out there: its faults were timed
 wrongly and came between the bursts, so it tested little, though it verified.
 
 The runs were repeated on another 183 VMs after [spread-bursts.md](spread-bursts.md). They were slower, so we ran ec468f2 there too: 28.0 and 28.6 s a step with 5 MiB on 64 helpers, against 27.9 and 29.2. No such
