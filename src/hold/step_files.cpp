@@ -23,9 +23,7 @@ Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::
   PackedBodies found;
   for (const StoreEntry& file : *files) {
     const auto starts_it = [&](const std::string& prefix) { return file.name.starts_with(prefix); };
-    if (file.name.starts_with('.') || !file.name.ends_with(layout::kPackSuffix) ||
-        std::ranges::none_of(prefixes, starts_it))
-      continue;
+    if (!file.is_file_ending(layout::kPackSuffix) || std::ranges::none_of(prefixes, starts_it)) continue;
     const std::string key = layout::step_file(step.run, step.step, file.name);
     const Result<std::vector<PackEntry>> index = read_pack_index(store, key);
     if (!index && (index.error().code == Code::kCorrupt || index.error().code == Code::kNotFound)) continue;

@@ -131,9 +131,8 @@ Task<Result<>> Collector::read_packs() {
   const Inbox<PackIndex> indexes(node_.loop);
   size_t awaited = 0;
   for (const StoreEntry& file : *files) {
-    if (file.name.starts_with('.')) continue;
-    if (file.name.ends_with(layout::kStripeSuffix)) stripes_.insert(file.name);
-    if (!file.name.ends_with(layout::kPackSuffix)) continue;
+    if (file.is_file_ending(layout::kStripeSuffix)) stripes_.insert(file.name);
+    if (!file.is_file_ending(layout::kPackSuffix)) continue;
     if (!scanned_.insert(file.name).second) continue;
     node_.in_store(indexes, Lane::kControl, read_index, step_, file.name);
     ++awaited;

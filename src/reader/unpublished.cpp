@@ -12,7 +12,7 @@ Result<std::multimap<Slot, PackedRecord>> find_records(const Run& run, Unpublish
   if (!files) return fail(files.error());
   std::multimap<Slot, PackedRecord> records;
   for (const StoreEntry& file : *files) {
-    if (file.name.starts_with('.') || !file.name.ends_with(layout::kPackSuffix)) continue;
+    if (!file.is_file_ending(layout::kPackSuffix)) continue;
     const std::string key = layout::step_file(run.id(), step.index, file.name);
     Result<std::vector<PackEntry>> entries = read_pack_index(run.store(), key);
     if (!entries && !is_damage(entries.error())) return fail(entries.error());

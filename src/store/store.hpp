@@ -12,6 +12,11 @@ struct StoreEntry {
   std::string name;  // Relative to the listed folder.
   uint64_t size = 0;
   bool is_folder = false;
+
+  // True for a finished file. An upload that was cut short can leave a folder of its name on MinIO.
+  [[nodiscard]] bool is_file_ending(std::string_view suffix) const {
+    return !is_folder && !name.starts_with('.') && name.ends_with(suffix);
+  }
 };
 
 // Every call blocks, for a bounded time where the medium allows, and is thread-safe. A write that fails

@@ -23,7 +23,7 @@ Result<std::set<std::pair<Slot, Digest>>> packed_blocks(Store& store, const RunI
   if (!files) return fail(files.error());
   std::set<std::pair<Slot, Digest>> blocks;
   for (const StoreEntry& file : *files) {
-    if (file.name.starts_with('.') || !file.name.ends_with(layout::kPackSuffix)) continue;
+    if (!file.is_file_ending(layout::kPackSuffix)) continue;
     const auto entries = read_pack_index(store, layout::step_file(run, step, file.name));
     if (!entries && !is_damage(entries.error())) return fail(entries.error());
     if (!entries) continue;

@@ -21,6 +21,21 @@ def await_acknowledged(simulation, count):
     wait_until(lambda: len(saved()) >= count, 60, f"{count} blocks to be saved")
 
 
+def test_what_an_unfinished_upload_left_is_no_pack(make_drill):
+    drill = make_drill()
+    simulation = drill.simulation(SPREAD)
+    simulation.spawn(range(SPREAD.ranks - 1), last_step=LAST_STEP)
+    simulation.stragglers.append(simulation.spawn([SPREAD.ranks - 1], last_step=LAST_STEP))
+    drill.start()
+    await_acknowledged(simulation, SPREAD.ranks - 1)
+    (run,) = (file.parent for file in drill.site.store.glob(f"{SPREAD.name}/*/declaration"))
+    for name in "cut-1.pack", "cut-2.stripe":
+        (run / "steps" / f"{0:012}" / name / "upload").mkdir(parents=True)
+    simulation.release_stragglers()
+    drill.await_published(simulation, LAST_STEP)
+    assert_kept(simulation.history(), one_fault=False)
+
+
 @pytest.mark.parametrize("cause", ["publish", "drain"])
 def test_a_writer_loses_its_disk_before_its_pack_is_named(make_drill, cause):
     drill = make_drill(12)
