@@ -13,11 +13,13 @@ BARS = {
     "sst-ucx": "ADIOS2 SST over UCX, ZFP",
     "inline": "ADIOS2 inline, ZFP",
     "helper": "Tidepool, helpers compress",
-    "peak": "Tidepool",
+    "helper-private": "The same, with private uplinks",
+    "peak": "Tidepool, ranks compress (default)",
     "disk": "Limit: synced writes",
     "tcp": "Limit: plain TCP",
 }
-COLOURS = {"peak": "#1f77b4", "helper": "#1f77b4", "disk": "#d5d5d5", "tcp": "#d5d5d5"}
+COLOURS = {**dict.fromkeys(("peak", "helper", "helper-private"), "#1f77b4"),
+           **dict.fromkeys(("disk", "tcp"), "#d5d5d5")}
 
 
 def main() -> None:

@@ -28,5 +28,5 @@ Both are in the product (`codec = "small"`), measured at f563b8a on `uneven`:
 | `small` | 0.76, 0.79, 0.72 | 1.36, 1.57, 1.34 | 0.80, 0.82, 0.86 |
 
 I expected `small` to stall longer. On one shared disk its 19% fewer bytes make up for its CPU, in bursts and at peak
-(`docs/performance.md`). **`fast` stays the default**: helper cores are what a centre pays for, `small` takes a fifth more of them and falls
+(`docs/performance.md` at e6803db). **`fast` stays the default**: helper cores are what a centre pays for, `small` takes a fifth more of them and falls
 below 0.8 GB per CPU-second at peak, and it decodes at about half the speed. Choose `small` when the store or the disks are the limit.

@@ -2,7 +2,7 @@
 
 A helper that compresses must first receive the raw bytes. A rank that compresses spends the simulation's own core.
 `encode = "helper"`, `"rank"` and `"auto"` run the same function (`src/protocol/summarize.hpp`), and all three are in the product, so
-there is no losing commit; cb0f6fa is the one measured. `docs/performance.md` has the figures with a capped link.
+there is no losing commit; cb0f6fa is the one measured. `docs/performance.md` at e6803db has the figures with a capped link.
 
 Without a cap, on the uneven 8 GB burst at f563b8a (three runs):
 

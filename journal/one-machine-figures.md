@@ -1,0 +1,47 @@
+# Three versions on one machine
+
+Did the new [send path](send-path.md) help where no network limits? Each program ran under today's `./run bench peak burst --tidepool PROGRAM`, with its own defaults,
+in three rounds. The order rotated, because a fresh VM's disk slows with use: it wrote 6.5, 3.0 and 2.7 GB/s before the rounds. Every run was verified. `docs/performance.md` has the method.
+
+| Rounds 1, 2, 3 | 5c8f0b4 (baseline) | e6803db (last release) | f9f8068 |
+|---|---|---|---|
+| `peak`, GB/s | 5.49, 4.55, 4.00 | 5.25, 4.02, 4.60 | 6.24, 4.90, 4.85 |
+| `peak`, GB per service CPU-s | 0.94, 0.93, 0.94 | 0.92, 0.87, 0.98 | 2.46, 2.29, 2.40 |
+| `peak`, ranks' and uplinks' CPU-s per GB | 0.96, 0.89, 0.91 | 0.97, 0.96, 0.90 | 1.25, 1.42, 1.39 |
+| `burst`, worst stall in s | 0.73, 1.00, 0.89 | 0.77, 1.20, 0.90 | 0.43, 0.59, 0.62 |
+| Times `sst`, with the service compressing | 8.2, 6.6, 5.6 | 7.8, 5.8, 6.4 | **4.2, 3.8, 3.7** |
+| The same, with private uplinks | | | **5.5, 5.5, 5.2** |
+
+The stall fell by a third. Throughput was higher in each round, but its median is inside the older ranges. The service's cost fell to 40%, mostly because
+compression moved to the ranks: both sides together went from about 2.0 to 1.8 CPU-s per GB.
+
+On another quiet VM, from e6803db to 211133a, a lone 4 KB send went from 2.99 to 3.48 ms, and a small run's stall beside a hog from 0.188 to 0.139 s.
+
+## The misses
+
+The causes come from CPU use and the design. Nothing was profiled.
+
+- **Ten times SST.** With helpers compressing, the new path is slower than the old. Behind the shared uplink's one thread the service idles on 5 of its 8 cores.
+  Behind private uplinks it spends 1.5 CPU-s per GB, against 1.1 before, so 8 cores could not pass 5.4 GB/s. We did not find where that CPU goes; a holder now also checks that each record decodes.
+- **Lag under overload** is 1.13 s, where e6803db's page gave 0.24 s. That is the expected price of [yielding](write-back-yields.md).
+- **Memory under overload** is 259 MB, where that page gave 191 MB. Yielding keeps the cache full and has more packs in flight, which is the likely cause.
+- **`wide` and `neighbour`** were timed only on the busy host below. Both met their targets in its one calm round, at 0.62 GB per CPU-s and 0.25 s, so the host is the likely cause.
+  But `wide`'s lag was 7.5 s even then, against 3.7 s on the old page.
+
+## A first attempt, on a busy host
+
+The disk wrote 1.3 to 3.7 GB/s, and one program's CPU per GB varied threefold. The host calmed during the third round, so these compare poorly.
+
+| Rounds 1, 2, 3 | 5c8f0b4 | e6803db | 78b8328 |
+|---|---|---|---|
+| `peak`, GB/s | 2.54, 1.94, 3.05 | 2.03, 2.29, 5.04 | 3.26, 2.40, 3.16 |
+| `peak`, GB per service CPU-s | 0.42, 0.35, 0.69 | 0.37, 0.39, 1.10 | 1.24, 0.96, 1.24 |
+| `burst`, worst stall in s | 2.09, 5.36, 0.98 | 1.88, 3.98, 0.87 | 0.99, 1.67, 0.86 |
+| `helper`, GB/s | | | 1.21, 0.99, 2.89 |
+| `helper-private`, GB/s | | | 1.64, 1.51, 3.82 |
+| `private`, GB/s | | | 2.24, 1.98, 5.20 |
+| `overload`, worst lag in s | | | 3.03, 2.44, 2.79 |
+| `drain`, s | | | 2.11, 1.68, 0.40 |
+| `analyses`, GB per service CPU-s | | | 0.20, 0.22, 0.32 |
+
+The other block shapes, the calls, the capped links, UCX and inline ADIOS2 were not timed again, so their figures have left the manual.
