@@ -25,8 +25,7 @@ The causes come from CPU use and the design. Nothing was profiled.
   Behind private uplinks it spends 1.5 CPU-s per GB, against 1.1 before, so 8 cores could not pass 5.4 GB/s. We did not find where that CPU goes; a holder now also checks that each record decodes.
 - **Lag under overload** is 1.13 s, where e6803db's page gave 0.24 s. That is the expected price of [yielding](write-back-yields.md).
 - **Memory under overload** is 259 MB, where that page gave 191 MB. Yielding keeps the cache full and has more packs in flight, which is the likely cause.
-- **`wide` and `neighbour`** were timed only on the busy host below. Both met their targets in its one calm round, at 0.62 GB per CPU-s and 0.25 s, so the host is the likely cause.
-  But `wide`'s lag was 7.5 s even then, against 3.7 s on the old page.
+- **`wide`'s lag** is 3.7 s, as on that page, though its cost has halved. Its 16.8 GB take about 19 CPU-s, or over 2 s of all 8 cores. It and `neighbour` were timed on another quiet VM.
 
 ## A first attempt, on a busy host
 
@@ -43,5 +42,8 @@ The disk wrote 1.3 to 3.7 GB/s, and one program's CPU per GB varied threefold. T
 | `overload`, worst lag in s | | | 3.03, 2.44, 2.79 |
 | `drain`, s | | | 2.11, 1.68, 0.40 |
 | `analyses`, GB per service CPU-s | | | 0.20, 0.22, 0.32 |
+| `wide`, GB per service CPU-s | | | 0.38, 0.36, 0.62 |
+| `wide`, lag in s | | | 8.7, 9.7, 7.5 |
+| `neighbour`, added stall in s | | | 0.50, 0.65, 0.25 |
 
 The other block shapes, the calls, the capped links, UCX and inline ADIOS2 were not timed again, so their figures have left the manual.
