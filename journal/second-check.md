@@ -59,3 +59,46 @@ then gave the right answers to resends, published every step within the bound, a
 At c21d17b, `./run demo` in a clean clone kept every promise, and the README's first simulation ran as written. Debian's packages were installed already.
 The manual had a few sentences from before uplinks and parity, and the journal named a tag that a clone lacks; 494d5fe mends them.
 [simulation.md](../docs/simulation.md#results) records a seed of `--hog` that breaks P6 by 0.23 s.
+
+## Repeated at f9f8068 and e8df2c4
+
+A further independent check, with the same recorder and limits, and new drills for a MinIO that hangs. Both faults above had been mended:
+
+1. In f9f8068 a task of its own copies lone records while the store fails or hangs, instead of waiting for a writer's turn, and the rebuilder leaves a slow store alone for a while.
+   The five drills that repeat the fault now lost nothing.
+2. In 49e88a1 a change wakes only the opens that wait for its run. Closing 5,000 idle runs now stalled others for 0.17 s, and sending to them all for 0.28 s. That commit adds no test.
+
+### One machine
+
+At f9f8068, 53 of 59 drills found nothing, among them the pool with 3,000 finished and 20 abandoned runs. About 130,000 blocks were compared. The three upgrades from e6803db passed.
+One faulty helper or uplink added at most 0.50 s to a step of its control. Of the other six drills, one destroys four disks to test the checker, and five found this:
+
+| Drills | Finding | State |
+|--:|---|---|
+| 2 | **P1: a run stopped publishing for good.** An upload that was given up while MinIO hung left a folder named like a pack, and the assembler failed on it at every attempt. No block was lost. The second drill plants such a folder | Mended in e8df2c4 |
+| 1 | **Six acknowledged blocks were destroyed** by two disks lost 12 s apart while the store was down, with 192 ranks in the run. All were in a step that two of eight helpers had packed before the outage. That fits the [known limit](parity.md) that a record cannot be rebuilt while a sibling is in a store that is down. The stripes went with the disk, so this cause is inferred | Open. It takes three faults, which is beyond P1 |
+| 2 | Drainers did not exit within the drill's 30 s while MinIO hung, nor did they in the first drill above. In two longer drills they took 41 to 61 s, and deleting their folders lost nothing | Open. No promise bounds it |
+
+At e8df2c4, 15 drills and the three upgrades found nothing, with 34,560 blocks compared. They include the planted folder, and drains and lost disks while MinIO hung. A fault added at most 0.52 s.
+
+### Nine machines, at e8df2c4
+
+Six VMs with 2 cores had the helpers, and three of them etcd. One had MinIO and two the ranks. The usual load ran for 36 s, on one pool throughout, and helpers held stripes.
+Each power loss dropped all of a file that was written without syncs. In every drill all 3,456 acknowledged blocks were published or salvaged within the bound, and each answer came within 2 s.
+
+| Faults | Median stall | Worst stall | Steps over 2 s |
+|---|--:|--:|--:|
+| None, on five helpers | 0.13 s | 0.73 s | 0 |
+| In turn: one machine's power, another cut off for 8 s, both shared uplinks killed | 0.15 s | 0.59 s | 0 |
+| Twice: five of 11 helpers drain, and a machine with one helper and a follower of etcd loses power | 0.14 s | 0.70 s | 0 |
+| From 6 helpers to 18 and back, with a short cut. As six drain, a machine with two helpers and etcd's leader loses power | 0.15 s | 2.33 s | 2 |
+| Twice: every helper and etcd lose power for 3 s | 0.12 s | 21.8 s | 28 |
+| MinIO is dead for 25 s. Meanwhile every helper and etcd lose power, and then one machine again | 0.13 s | 25.3 s | 23 |
+
+The second and third rows added at most 0.45 s to a step of the first. The checker flagged the fourth under P6, but that is several faults at once: ranks waited for ledgers while etcd chose a leader.
+The third row was run afterwards, to see the same with one helper. One helper lost together with etcd's leader during drains was not tried.
+
+Two things slow recovery, and break no promise. After the whole pool had lost power, many senders needed about 7 s more once it was back, and one rank with a private uplink 18 s.
+And a restarted helper does not serve until the store answers, so in the last row nothing was saved until MinIO returned.
+
+Not checked: power loss on the store's or the ranks' machines, an old pool on several machines, and drills on one machine other than those 15 at e8df2c4.
