@@ -64,6 +64,9 @@ three of 84 `--long-queue` and `--shrink` seeds added 2.05 to 2.36 s. Now only o
 
 **A late copy should be cancelled.** Its hedge may meet the slow helper, and so lose to it. A lone copy whose bytes have arrived costs nothing more, so it now stays in the race.
 
+**A pause should grow with each failure.** After a shrink from 128 helpers to 16, an uplink with an old view finds the living ones by trial, and pauses of 2 ms times the failures add up as their square.
+The swings' test once stalled a late block for 3.1 s there, which fits 55 trials. A helper that fails for the first time now costs 2 ms. In a shrink from 128 to 8, the worst stall fell from 0.84 s to 0.13, in one run each.
+
 ## The full load
 
 [scale.md](../docs/scale.md#the-full-load) has the run, which was made once. With 256 helpers or more, the median sender took 6.0 s and the floor 6.7 s. The floor was slower into 96 machines than into 64, so the

@@ -256,11 +256,15 @@ void Placer::put_off(Copies::iterator copy, Duration busy_for, std::string reaso
 
 void Placer::give_up(Copies::iterator copy, const Error& why) {
   Job& job = copy->second.job;
+  const bool is_news = !routes_.is_resting(copy->second.to, loop_.now());
   routes_.note_failed(copy->second.to, loop_.now());
   std::string reason = blame(copy->second.to, why);
   const Duration took = copy->second.flight.age(loop_.now());
   end_copy(copy, false);
   note_failure(job, std::move(reason));
+  // After a shrink most of an old view may be gone, so the pause grows only once it comes round to them
+  // again.
+  if (is_news) job.not_before = loop_.now() + kRetryPause;
   // Helpers that are slow even to fail are overloaded, or the way to them is.
   if (job.failures > kCopies) job.not_before += random_part(loop_, std::min(took, kMemory));
 }

@@ -18,7 +18,7 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
   while (loop_.now() < question.deadline) {
     if (loop_.now() >= next_call) {
       const Address to = calls.size() < kCallsAtOnce ? choose(question, calls, tries++, failures) : Address();
-      if (!to.empty()) calls.push_back({to, loop_.now()});
+      if (!to.empty()) calls.push_back({to, loop_.now(), routes_.is_resting(to, loop_.now())});
       if (!to.empty()) call(question, to, race, answers);
       const Duration late = routes_.late_after(Routes::Wait::kVotes, to, loop_.now());
       next_call = loop_.now() + late * std::max<int64_t>(std::ssize(calls), 1);
@@ -35,12 +35,14 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
       for (const Call& overtaken : std::span(calls.begin(), ended)) routes_.note_failed(overtaken.to, now);
       co_return Answer{std::move(heard->from), std::move(*heard->reply)};
     }
+    const bool has_just_gone = !ended->was_resting && routes_.is_resting(ended->to, now);
     calls.erase(ended);
     cause = heard->reply.error();
     if (is_final(cause) || (cause.code == Code::kDenied && ++denials == kCallsAtOnce)) co_return fail(cause);
     if (cause.code == Code::kNotFound && question.is_vote) on_unknown_run(question.run.id);
     cause = {Code::kUnavailable, blame(heard->from, cause)};
-    next_call = now + pause_after(failures++);
+    next_call = now + (has_just_gone ? kRetryPause : pause_after(failures));
+    ++failures;
   }
   co_return fail(cause);
 }

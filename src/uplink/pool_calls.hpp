@@ -44,6 +44,7 @@ class PoolCalls {
   struct Call {
     Address to;
     Instant began;
+    bool was_resting = false;
   };
   struct Heard {
     Address from;

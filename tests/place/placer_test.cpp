@@ -30,6 +30,18 @@ TEST_F(Placing, APieceThatNobodyAnswersGetsEverMoreTime) {
   EXPECT_GT(patience(), 8 * kMostLate);
 }
 
+TEST_F(Placing, AnOldViewOfHelpersThatHaveLeftCostsLittle) {
+  std::vector<Address> helpers(100);
+  for (size_t i = 0; i < helpers.size(); ++i) helpers[i] = std::to_string(i);
+  start_helpers(helpers);
+  const Instant began = loop.now();
+  for (size_t refused = 0; refused < helpers.size(); ++refused) {
+    offers.back().caller.refuse({Code::kUnavailable, "the helper is draining"});
+    patience();
+  }
+  EXPECT_LT(loop.now() - began, kMostLate);
+}
+
 TEST_F(Placing, SlowHelpersEarnADeadOneNoTime) {
   patience();
   Duration slow{0};

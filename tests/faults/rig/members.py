@@ -98,7 +98,7 @@ class Helper(Process):
     def await_serving(self):
         wait_until(lambda: self._times_served() >= self._starts or not self.running(), 60,
                    f"{self.id} to serve")
-        assert self.running(), f"{self.id} did not start"
+        assert self.running(), f"{self.id} did not start: {self.log.read_bytes()[-500:]!r}"
 
     def restart(self):
         self.kill()
