@@ -102,3 +102,9 @@ Two things slow recovery, and break no promise. After the whole pool had lost po
 And a restarted helper does not serve until the store answers, so in the last row nothing was saved until MinIO returned.
 
 Not checked: power loss on the store's or the ranks' machines, an old pool on several machines, and drills on one machine other than those 15 at e8df2c4.
+
+### One machine, at 4e01b1a
+
+After the last change to `src/`, 20 drills (two of them controls) and the three upgrades found no breach of P1 to P6, with 46,080 blocks compared in the drills; where P6 was compared, a fault added at most 0.49 s to a step, and killing the whole pool stalled ranks for up to 4.1 s.
+One drill was flagged for the open finding above: three drainers did not exit within its 30 s while MinIO hung, and in two longer drills they took 42 to 62 s and lost nothing.
+Not repeated at this commit: several machines, loads other than the usual one, shrinks from more than 16 helpers, and the other drills, among them the one that destroyed six blocks and two more of drains while MinIO hangs.
