@@ -81,7 +81,10 @@ struct PieceAnswer {
   int64_t view = 0;
   uint32_t not_now_ms = 0;  // Unless it is 0, the helper has taken nothing, and expects to be busy so long.
   std::vector<PerBlock<Receipts>> blocks;
-  MSGPACK_DEFINE(view, not_now_ms, blocks)
+  // With receipts come the helper's failure domain and its view's rule, since the sender's view may be stale.
+  uint32_t domain = 0;
+  bool keeps_apart = false;
+  MSGPACK_DEFINE(view, not_now_ms, blocks, domain, keeps_apart)
 };
 
 // Asks a helper to hold a piece: some blocks of one step, as records or raw. A piece of up to kChunkBytes may
