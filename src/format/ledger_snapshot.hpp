@@ -25,8 +25,9 @@ struct LedgerSnapshot {
   StepIndex published = 0;         // The steps before this index are published; later ones may be too.
   std::vector<SavedBlock> blocks;  // Of the later steps, ordered by step and slot.
   PoolName pool;                   // That wrote it. Empty from version 0.1.0.
-  std::vector<Visit> visits;       // Of its writers, if the pool stopped while it was in use.
-  MSGPACK_DEFINE(published, blocks, pool, visits)
+  std::vector<Visit> visits;       // Of its writers. For an idle run, only of those that have left.
+  std::optional<StepIndex> last;   // Its writers have said that the run ends with this step.
+  MSGPACK_DEFINE(published, blocks, pool, visits, last)
 };
 
 }  // namespace tp
