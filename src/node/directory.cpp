@@ -7,6 +7,8 @@
 namespace tp {
 namespace {
 
+constexpr size_t kDomainsToLoseOne = 3;
+
 uint64_t ring_place(const Identity& helper) { return checksum(bytes_of(helper.id)); }
 
 Incarnation incarnation_in(std::string_view key) {
@@ -151,6 +153,11 @@ const View& Directory::view() const {
     view_ = View{view_version_, {}};
     for (const HelperEntry* entry : ring())
       view_->helpers.push_back(view_entry(entry->identity.address, entry->identity.domain));
+    std::set<std::string_view> domains;
+    for (const auto& [id, entry] : helpers_) {
+      if (entry.state == HelperState::kActive) domains.insert(entry.identity.domain);
+    }
+    view_->keeps_apart = domains.size() >= kDomainsToLoseOne;
   }
   return *view_;
 }

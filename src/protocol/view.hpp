@@ -19,7 +19,9 @@ inline ViewEntry view_entry(Address address, std::string_view domain) {
 struct View {
   int64_t version = 0;
   std::vector<ViewEntry> helpers;  // The active ones.
-  MSGPACK_DEFINE(version, helpers)
+  // The pool has three failure domains or more, silent helpers included. Two copies then never share one.
+  bool keeps_apart = false;
+  MSGPACK_DEFINE(version, helpers, keeps_apart)
 };
 
 }  // namespace tp
