@@ -97,6 +97,14 @@ uint64_t Acceptor::open_steps() const {
   return std::ranges::count_if(steps_, [](const auto& step) { return step.second.votes > 0; });
 }
 
+std::vector<StepIndex> Acceptor::steps_with_votes() const {
+  std::vector<StepIndex> steps;
+  for (const auto& [index, step] : steps_) {
+    if (step.votes > 0) steps.push_back(index);
+  }
+  return steps;
+}
+
 uint64_t Acceptor::vote_count() const {
   uint64_t count = 0;
   for (const auto& [index, step] : steps_) count += step.votes;

@@ -26,6 +26,7 @@ class Acceptor {
   [[nodiscard]] StepIndex published() const { return published_; }
   [[nodiscard]] size_t votes_in(StepIndex step) const;
   [[nodiscard]] uint64_t open_steps() const;
+  [[nodiscard]] std::vector<StepIndex> steps_with_votes() const;  // Ascending.
   [[nodiscard]] uint64_t vote_count() const;
   [[nodiscard]] bool has_votes() const;
   // Includes votes whose sync is in flight.
