@@ -110,10 +110,10 @@ SystemResult<Buffer> read_range(const Descriptor& file, uint64_t offset, uint64_
     const ssize_t got = TEMP_FAILURE_RETRY(::pread(
         file.number(), &fresh.bytes[done], fresh.bytes.size() - done, static_cast<off_t>(offset + done)));
     if (got < 0) return last_error();
-    if (got == 0) break;
+    if (got == 0) return tl::unexpected(std::make_error_code(std::errc::io_error));  // Files never shrink.
     done += static_cast<size_t>(got);
   }
-  return fresh.buffer.slice(0, done);
+  return fresh.buffer;
 }
 
 }  // namespace tp

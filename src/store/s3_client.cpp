@@ -26,55 +26,87 @@ bool lost_a_race(const S3Request& request, const S3Response& response, bool is_s
          (response.status == 403 && is_signed && request.body && error_code_of(response) == "AccessDenied");
 }
 
-// 501 means a feature that the server lacks.
+// 501 means a feature that the server lacks. A success counts here if it does not confirm what was asked.
 bool is_passing_failure(const S3Response& response) {
   const long status = response.status;
-  return status == 408 || status == 429 || (status >= 500 && status != 501) ||
+  return status < 300 || status == 408 || status == 429 || (status >= 500 && status != 501) ||
          (status == 400 && error_code_of(response) == "RequestTimeout");
+}
+
+// "HTTP 403 AccessDenied: ...".
+std::string describe(const S3Response& response, bool is_signed) {
+  std::string text = fmt::format("HTTP {}", response.status);
+  if (const std::string code = error_code_of(response); !code.empty()) {
+    text += fmt::format(" {:.64}: {:.200}", code, error_part(response, "Message"));
+  } else if (response.status < 300) {
+    text += ", but with no ETag, another range or a body that is not a valid listing";
+  }
+  if (response.status == 403 && !is_signed)
+    text += " (AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY are not set)";
+  return text;
 }
 
 }  // namespace
 
 std::string error_code_of(const S3Response& response) { return error_part(response, "Code"); }
 
-std::string describe(const S3Response& response) {
-  const std::string code = error_code_of(response);
-  if (code.empty()) return fmt::format("HTTP {}", response.status);
-  return fmt::format("HTTP {} {:.64}: {:.200}", response.status, code, error_part(response, "Message"));
-}
-
 S3Client::S3Client(S3Location location)
     : location_(std::move(location)), gateways_(location_.endpoints.size(), random_()) {}
 
-Result<S3Response> S3Client::send(const S3Request& request) {
-  const size_t gateways = location_.endpoints.size();
+// A refusal may be the bucket's or one gateway's. It counts against a gateway only once another has done
+// better.
+Result<S3Response> S3Client::send(const S3Request& request,
+                                  const std::function<bool(const S3Response&)>& settles) {
+  const bool is_signed = !location_.access_key.empty();
   const auto deadline = Clock::now() + kSilencesPerCall * location_.silence_limit;
-  for (size_t attempts = 1;; ++attempts) {
-    auto response = attempt(request);
-    if (response || attempts == kMaxRounds * gateways) return response;
-    if (attempts < gateways) continue;  // Every gateway gets its chance, however long the others took.
-    if (Clock::now() >= deadline) return response;
-    if (attempts % gateways == 0) back_off(attempts / gateways);
+  std::set<size_t> refusing;
+  std::optional<Error> refusal;
+  Error failure;
+  for (size_t round = 1;; ++round) {
+    std::set<size_t> tried;
+    while (const std::optional<size_t> gateway = choose(tried)) {
+      tried.insert(*gateway);
+      Result<S3Response> response = exchange(*gateway, request);
+      if (response && settles(*response)) {
+        for (const size_t other : refusing) report(other, false);
+        report(*gateway, true);
+        return response;
+      }
+      failure = response
+                    ? Error{Code::kUnavailable, fmt::format("{} answered {}", location_.endpoints[*gateway],
+                                                            describe(*response, is_signed))}
+                    : response.error();
+      if (!response || is_passing_failure(*response)) {
+        report(*gateway, false);
+      } else {
+        refusing.insert(*gateway);
+        if (!lost_a_race(request, *response, is_signed)) refusal = failure;
+      }
+      // In the first round every gateway gets its chance, however long the others took.
+      if (round > 1 && Clock::now() >= deadline) break;
+    }
+    if (refusal || round == kMaxRounds || Clock::now() >= deadline) return fail(refusal.value_or(failure));
+    back_off(round);
   }
 }
 
-Result<S3Response> S3Client::attempt(const S3Request& request) {
+std::optional<size_t> S3Client::choose(const std::set<size_t>& tried) {
+  const std::lock_guard lock(mutex_);
+  return gateways_.choose(Clock::now(), tried);
+}
+
+void S3Client::report(size_t gateway, bool answered) {
+  const std::lock_guard lock(mutex_);
+  gateways_.report(gateway, answered, Clock::now());
+}
+
+Result<S3Response> S3Client::exchange(size_t gateway, const S3Request& request) {
   std::unique_lock lock(mutex_);
-  const size_t gateway = gateways_.choose(Clock::now());
   std::unique_ptr<S3Connection> connection = take_connection();
   lock.unlock();
-
-  const std::string& endpoint = location_.endpoints[gateway];
-  auto response = connection->exchange(endpoint, request);
-  const bool healthy = response && !is_passing_failure(*response);
-
+  auto response = connection->exchange(location_.endpoints[gateway], request);
   lock.lock();
-  gateways_.report(gateway, healthy, Clock::now());
   if (idle_.size() < kMaxIdleConnections) idle_.push_back(std::move(connection));
-  lock.unlock();
-  if (response && (!healthy || lost_a_race(request, *response, !location_.access_key.empty()))) {
-    return fail(Code::kUnavailable, "{} answered {}", endpoint, describe(*response));
-  }
   return response;
 }
 

@@ -3,6 +3,7 @@
 
 #include <unistd.h>
 
+#include <functional>
 #include <mutex>
 #include <random>
 
@@ -13,8 +14,6 @@ namespace tp {
 
 // The S3 error code in a response, such as "NoSuchKey", or "".
 std::string error_code_of(const S3Response& response);
-// "HTTP 403 AccessDenied: ...".
-std::string describe(const S3Response& response);
 
 // Thread-safe. Every request must be safe to repeat.
 class S3Client {
@@ -22,11 +21,14 @@ class S3Client {
   explicit S3Client(S3Location location);
 
   [[nodiscard]] const S3Location& location() const { return location_; }
-  // The first response that a retry could not change, or else the last failure.
-  Result<S3Response> send(const S3Request& request);
+  // The first response that `settles` the request. Any other is a failure, but never a permanent one: an
+  // operator can mend a bucket or a policy, and a helper must keep its data till then.
+  Result<S3Response> send(const S3Request& request, const std::function<bool(const S3Response&)>& settles);
 
  private:
-  Result<S3Response> attempt(const S3Request& request);
+  std::optional<size_t> choose(const std::set<size_t>& tried);
+  void report(size_t gateway, bool answered);
+  Result<S3Response> exchange(size_t gateway, const S3Request& request);
   std::unique_ptr<S3Connection> take_connection();
   void back_off(size_t round);
 

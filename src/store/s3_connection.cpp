@@ -22,6 +22,7 @@ struct Transfer {
   std::chrono::milliseconds silence_limit{};
   size_t piece = 0;
   size_t offset_in_piece = 0;
+  bool headers_ended = false;
   std::string received;
   curl_off_t bytes_moved = 0;
   Clock::time_point last_moved = Clock::now();
@@ -51,6 +52,15 @@ int on_rewind(void* state, curl_off_t offset, int origin) {
   return CURL_SEEKFUNC_OK;
 }
 
+// The lines of interim answers, such as "100 Continue", and the trailers of a chunked body come here too.
+size_t on_header(char* bytes, size_t /*one*/, size_t size, void* state) {
+  auto& transfer = *static_cast<Transfer*>(state);
+  const std::string_view line(bytes, size);
+  if (line.starts_with("HTTP/")) transfer.headers_ended = false;
+  if (line == "\r\n" || line == "\n") transfer.headers_ended = true;
+  return size;
+}
+
 size_t on_receive(char* bytes, size_t /*one*/, size_t size, void* state) {
   auto& transfer = *static_cast<Transfer*>(state);
   if (transfer.received.empty()) {
@@ -75,6 +85,8 @@ int on_socket(void* /*state*/, curl_socket_t socket, curlsocktype /*purpose*/) {
 }
 
 void attach(CURL* curl, Transfer& transfer) {
+  curl_easy_setopt(curl, CURLOPT_HEADERFUNCTION, on_header);
+  curl_easy_setopt(curl, CURLOPT_HEADERDATA, &transfer);
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, on_receive);
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &transfer);
   curl_easy_setopt(curl, CURLOPT_XFERINFOFUNCTION, on_progress);
@@ -89,6 +101,21 @@ void attach(CURL* curl, Transfer& transfer) {
   curl_easy_setopt(curl, CURLOPT_READDATA, &transfer);
   curl_easy_setopt(curl, CURLOPT_SEEKFUNCTION, on_rewind);
   curl_easy_setopt(curl, CURLOPT_SEEKDATA, &transfer);
+}
+
+std::string header_of(CURL* curl, const char* name) {
+  curl_header* header = nullptr;
+  return curl_easy_header(curl, name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value : "";
+}
+
+// libcurl checks a body against its length or its chunks. With neither, or inside the headers, it takes a
+// closed connection for the answer's end.
+bool is_whole(const Transfer& transfer, long status) {
+  curl_off_t length = -1;
+  curl_easy_getinfo(transfer.curl, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &length);
+  const bool chunked = curl_strequal(header_of(transfer.curl, "Transfer-Encoding").c_str(), "chunked") != 0;
+  return transfer.headers_ended && status >= 200 &&
+         (status == 204 || chunked || length == std::ssize(transfer.received));
 }
 
 using HeaderList = std::unique_ptr<curl_slist, void (*)(curl_slist*)>;
@@ -150,11 +177,16 @@ Result<S3Response> S3Connection::exchange(const std::string& endpoint, const S3R
   curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, detail.data());
   const CURLcode code = curl_easy_perform(curl);
-  long status = 0;
-  curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
+  S3Response response{.etag = header_of(curl, "ETag"), .content_range = header_of(curl, "Content-Range")};
+  curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &response.status);
+  const bool whole = is_whole(transfer, response.status);
   curl_easy_reset(curl);  // Forgets the pointers into this frame, and keeps the connections.
 
-  if (code == CURLE_OK) return S3Response{status, Buffer(std::move(transfer.received))};
+  if (code == CURLE_OK) {
+    if (!whole) return fail(Code::kUnavailable, "the answer of {} is cut short, or has no length", endpoint);
+    response.body = Buffer(std::move(transfer.received));
+    return response;
+  }
   if (code == CURLE_ABORTED_BY_CALLBACK || code == CURLE_OPERATION_TIMEDOUT) {
     return fail(Code::kTimeout, "{} did not answer in time", endpoint);
   }

@@ -20,6 +20,8 @@ struct S3Request {
 struct S3Response {
   long status = 0;
   Buffer body;
+  std::string etag;  // Empty if the header is absent, as is the next.
+  std::string content_range;
 };
 
 std::string percent_encode(std::string_view text);
@@ -30,7 +32,7 @@ class S3Connection {
   // `location` must outlive the connection.
   explicit S3Connection(const S3Location& location);
 
-  // Any HTTP status is a response. kTimeout or kUnavailable if there is none.
+  // Any HTTP status is a response. kTimeout or kUnavailable if there is none, or it is not provably whole.
   Result<S3Response> exchange(const std::string& endpoint, const S3Request& request);
 
  private:

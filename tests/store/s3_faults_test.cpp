@@ -97,6 +97,74 @@ TEST(S3Faults, ACutBodyIsFetchedAgain) {
   EXPECT_EQ(text_at(*store_at(server), "key"), "whole");
 }
 
+TEST(S3Faults, AnAnswerThatIsCutAtAnyByteIsNotTakenForAFile) {
+  for (const std::string_view whole :
+       {"HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 5\r\nServer: s\r\n\r\nwhole",
+        "HTTP/1.1 200 OK\r\nETag: \"1\"\r\nTransfer-Encoding: "
+        "chunked\r\n\r\n2\r\nwh\r\n3\r\nole\r\n0\r\n\r\n",
+        "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 5\r\n\r\nwhole"}) {
+    const ScriptedServer sound(Replies{{.raw = std::string(whole)}});
+    for (size_t size = 0; size < whole.size(); ++size) {
+      const ScriptedServer cutting(Replies{{.raw = std::string(whole.substr(0, size))}});
+      const auto store = make_s3_store(location_of({cutting.endpoint(), sound.endpoint()}));
+      for (int turn = 0; turn < 2; ++turn)
+        EXPECT_EQ(text_at(*store, "key"), "whole") << whole.substr(0, size);
+    }
+  }
+}
+
+TEST(S3Faults, AReadNeedsTheServersWordForItsBytes) {
+  const auto ranged = [](const char* body, const char* range) {
+    return HttpReply{
+        .status = 206, .body = body, .headers = fmt::format("Content-Range: bytes {}\r\n", range)};
+  };
+  for (const HttpReply& reply :
+       {HttpReply{.raw = "HTTP/1.1 200 OK\r\nETag: \"1\"\r\n\r\n012"}, HttpReply{.headers = ""},
+        HttpReply{206, "23"}, ranged("23", "2-3/10"), ranged("012", "0-2/10")}) {
+    const ScriptedServer server(Replies{reply, ranged("234", "2-4/10")});
+    EXPECT_EQ(must(store_at(server)->read("key", 2, 3)).text(), "234") << reply.status << reply.headers;
+  }
+  const ScriptedServer vague(Replies{{416}});
+  EXPECT_TRUE(fails_with(store_at(vague)->read("key", 0, 1), Code::kUnavailable, "HTTP 416"));
+  const ScriptedServer ending(Replies{ranged("23", "2-3/4")});
+  EXPECT_EQ(must(store_at(ending)->read("key", 2, 3)).text(), "23");
+}
+
+TEST(S3Faults, AWriteCountsOnlyOnceItIsConfirmed) {
+  for (const HttpReply& reply :
+       {s3_error(200, "InternalError"), HttpReply{.headers = ""}, HttpReply{204},
+        HttpReply{.raw = "HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 0\r\n"}}) {
+    const ScriptedServer server(Replies{reply, {200}, reply, s3_error(412, "PreconditionFailed")});
+    const auto store = store_at(server);
+    must(store->put("key", text("x")));
+    EXPECT_EQ(server.requests().size(), 2);
+    EXPECT_EQ(store->create("key", text("x")), false);
+  }
+  const ScriptedServer server(Replies{s3_error(200, "InternalError"), {204}});
+  must(store_at(server)->remove("key"));
+  EXPECT_EQ(server.requests().size(), 2);
+}
+
+TEST(S3Faults, AGatewayThatRefusesIsAvoidedWhileAnotherWorks) {
+  for (const HttpReply& reply : {s3_error(403, "RequestTimeTooSkewed"), s3_error(403, "AccessDenied"),
+                                 HttpReply{404, "<html>proxy</html>"}, HttpReply{302}}) {
+    const ScriptedServer refusing(Replies{reply});
+    const ScriptedServer good(Replies{{200}});
+    const auto store = make_s3_store(location_of({refusing.endpoint(), good.endpoint()}));
+    for (int write = 0; write < 10; ++write) EXPECT_TRUE(store->put("key", text("x")));
+    EXPECT_EQ(refusing.requests().size(), 1);
+  }
+}
+
+TEST(S3Faults, ARefusalOfAllGatewaysRestsNone) {
+  const ScriptedServer one(Replies{s3_error(400, "QuotaExceeded"), {200}});
+  const ScriptedServer other(Replies{s3_error(400, "QuotaExceeded"), {200}});
+  const auto store = make_s3_store(location_of({one.endpoint(), other.endpoint()}));
+  EXPECT_TRUE(fails_with(store->put("key", {}), Code::kUnavailable, "QuotaExceeded"));
+  for (int write = 0; write < 10; ++write) EXPECT_TRUE(store->put("key", {}));
+  EXPECT_EQ(one.requests().size(), 6);
+}
+
 TEST(S3Faults, AnIgnoredRangeStillGivesTheRightBytes) {
   const ScriptedServer server(Replies{{200, "0123456789"}});
   EXPECT_EQ(must(store_at(server)->read("key", 2, 3)).text(), "234");

@@ -52,11 +52,11 @@ struct ScriptedServer::State {
       const HttpReply reply = answer(*request);
       if (reply.status == HttpReply::kSilence) continue;
       if (reply.status == HttpReply::kHangUp) break;
-      const std::string bytes =
-          fmt::format("HTTP/1.1 {} Scripted\r\nContent-Length: {}\r\n\r\n{}", reply.status,
-                      reply.body.size() + reply.missing_bytes, reply.body);
+      const std::string bytes = reply.raw.value_or(
+          fmt::format("HTTP/1.1 {} Scripted\r\n{}Content-Length: {}\r\n\r\n{}", reply.status, reply.headers,
+                      reply.body.size() + reply.missing_bytes, reply.body));
       ::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-      if (reply.missing_bytes > 0) break;
+      if (reply.raw || reply.missing_bytes > 0) break;
     }
     ::shutdown(socket, SHUT_RDWR);
   }

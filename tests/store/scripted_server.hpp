@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,8 @@ struct HttpReply {
   int status = 200;
   std::string body;
   size_t missing_bytes = 0;  // Promised on top of the body, but never sent.
+  std::string headers = "ETag: \"1\"\r\n";
+  std::optional<std::string> raw;  // Sent in place of all the above, before hanging up.
 };
 
 class ScriptedServer {
