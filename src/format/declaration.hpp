@@ -122,7 +122,9 @@ struct RunInfo {
   Declaration declaration;
   std::string owner;      // The user whose key declared it; empty for the pool's own key.
   uint64_t sequence = 0;  // Greater than that of every run of this name that existed then.
-  MSGPACK_DEFINE(declaration, owner, sequence)
+  bool has_intact_mark =
+      false;  // It was declared with layout::intact(), so that file's absence has a meaning.
+  MSGPACK_DEFINE(declaration, owner, sequence, has_intact_mark)
 
   // 2 if a reader of version 1 would misread the run, and otherwise 1.
   [[nodiscard]] uint16_t format_version() const;

@@ -11,6 +11,8 @@
 //   NAME/RUN/successors/CONFIG      (16 hexadecimal digits; the configuration that replaced that one)
 //   NAME/RUN/finished               (empty; its writers ended it)
 //   NAME/RUN/deleted                (empty; present once the whole run is deleted)
+//   NAME/RUN/deletions/FROM-TO      (empty; the steps from one index to just below the other are deleted)
+//   NAME/RUN/intact                 (empty; absent while steps are deleted from a store that takes no write)
 //   NAME/.launches/MARK/N           (12 digits; when that launch with the mark last showed life)
 //   NAME/.launches/MARK/seats/...   (which process started the launch's ranks on each machine)
 //   NAME/.launches/MARK/starters/...  (which launch each such process belongs to)
@@ -43,6 +45,9 @@ std::string free(const RunId& run, uint64_t generation);
 std::string successor(const RunId& run, uint64_t config);
 std::string finished(const RunId& run);
 std::string deleted(const RunId& run);
+std::string deletion_folder(const RunId& run);
+std::string deletion(const RunId& run, StepIndex from, StepIndex to);
+std::string intact(const RunId& run);
 std::string launch_folder(const RunId& mark);
 std::string launch(const RunId& mark, uint64_t number);
 std::string launch_seat(const RunId& mark, uint64_t number, uint64_t machine);

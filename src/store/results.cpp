@@ -35,6 +35,27 @@ Result<std::map<uint64_t, uint64_t>> list_numbered(Store& store, const std::stri
   return sizes;
 }
 
+// A run gets these only once it is declared.
+bool shows_use(const RunId& run, const StoreEntry& entry) {
+  const std::string key = layout::run_folder(run) + '/' + entry.name;
+  return key == layout::manifest_folder(run) || key == layout::steps_folder(run) ||
+         key == layout::ledger_folder(run) || key == layout::closed(run);
+}
+
+Result<RunInfo> read_declaration(Store& store, const RunId& run) {
+  const std::string key = layout::declaration(run);
+  const auto read = [&] { return read_wrapped<RunInfo>(store, key, FileKind::kRunInfo); };
+  Result<RunInfo> info = read();
+  if (info || info.error().code != Code::kNotFound) return info;
+  const auto entries = store.list(layout::run_folder(run));
+  if (!entries) return fail(entries.error());
+  if (std::ranges::none_of(*entries, [&](const StoreEntry& entry) { return shows_use(run, entry); }))
+    return info;
+  info = read();  // It may have been declared in between.
+  if (info || info.error().code != Code::kNotFound) return info;
+  return damaged(key, "it is missing, although the run has other files");
+}
+
 }  // namespace
 
 Result<bool> has_file(Store& store, const std::string& key) {
@@ -43,10 +64,22 @@ Result<bool> has_file(Store& store, const std::string& key) {
   return bytes.has_value();
 }
 
+Result<RunInfo> declare_run(Store& store, RunInfo mine) {
+  const RunId& run = mine.declaration.id;
+  if (const Result<RunInfo> known = read_declaration(store, run); !known) {
+    if (known.error().code != Code::kNotFound) return known;
+    if (const Result<bool> marked = store.create(layout::intact(run), {}); !marked)
+      return fail(marked.error());
+  }
+  mine.has_intact_mark = true;
+  // Also if it is there, since its writer may have died before it was durable.
+  return first_of(store, layout::declaration(run), FileKind::kRunInfo, mine);
+}
+
 Result<RunInfo> read_run_info(Store& store, const RunId& run) {
   const std::string key = layout::declaration(run);
   if (!check_key(key)) return fail(Code::kNotFound, "no run has so long a name");
-  auto info = read_wrapped<RunInfo>(store, key, FileKind::kRunInfo);
+  auto info = read_declaration(store, run);
   if (!info) return info;
   auto declaration = normalize(std::move(info->declaration));
   if (!declaration) return damaged(key, declaration.error().message);
@@ -72,6 +105,12 @@ Result<std::vector<RunInfo>> list_runs(Store& store, const std::string& name) {
   }
   std::ranges::stable_sort(runs, {}, &RunInfo::sequence);
   return runs;
+}
+
+Result<StepIndex> count_published(Store& store, const RunId& run) {
+  return list_numbered(store, layout::manifest_folder(run)).map([](const auto& sizes) -> StepIndex {
+    return sizes.empty() ? 0 : sizes.rbegin()->first + 1;
+  });
 }
 
 Result<std::vector<bool>> list_published(Store& store, const RunId& run) {

@@ -19,10 +19,15 @@ Result<T> first_of(Store& store, const std::string& key, FileKind kind, const T&
   return store.read_all(key).and_then([&](const Buffer& bytes) { return unwrap<T>(kind, bytes.span()); });
 }
 
+// The declaration that counts: `mine`, unless the run has one. kCorrupt if it had one, which is lost.
+Result<RunInfo> declare_run(Store& store, RunInfo mine);
+// kNotFound if the run was never declared, and kCorrupt if its declaration is damaged or lost.
 Result<RunInfo> read_run_info(Store& store, const RunId& run);
 // The declared runs of a simulation, oldest first.
 Result<std::vector<RunInfo>> list_runs(Store& store, const std::string& name);
 
+// Steps are published in order, so the last manifest tells how many are, even if an earlier one is lost.
+Result<StepIndex> count_published(Store& store, const RunId& run);
 // One entry for each published step, from index 0 with no gap: true if it is there, false if it was deleted.
 Result<std::vector<bool>> list_published(Store& store, const RunId& run);
 // Empty if the step was published and then deleted. kNotFound if it is not published.
