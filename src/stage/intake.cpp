@@ -197,7 +197,9 @@ void Intake::answer_if_done(uint64_t id) {
   if (found == pieces_.end() || !found->second.is_synced || !found->second.copied) return;
   const Incoming& piece = found->second;
   const StepName& step = piece.arrival.offer().step;
-  PieceAnswer answer{.view = node_.directory.view_version()};
+  PieceAnswer answer{.view = node_.directory.view_version(),
+                     .domain = view_entry({}, node_.self.domain).domain,
+                     .keeps_apart = node_.directory.view().keeps_apart};
   std::vector<RecordKey> copied_keys;
   Holders holders{node_.self.incarnation};
   auto copied = piece.copied->begin();
