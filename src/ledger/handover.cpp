@@ -176,6 +176,7 @@ Task<Result<LedgerState>> Handover::read_sealed(Identity member) {
       co_return fail(Code::kUnavailable, "member {} has restarted meanwhile", member.id);
     whole.standing = page.standing;
     whole.published = std::max(whole.published, page.published);
+    whole.last = std::max(whole.last, page.last);
     if (!page.visits.empty()) whole.visits = std::move(page.visits);
     std::ranges::move(page.votes, std::back_inserter(whole.votes));
     if (page.votes.size() < terms_.page_votes) co_return whole;
@@ -207,6 +208,7 @@ Task<bool> Handover::install_pages(const MergedLedger& ledger, ConfigId config,
     const std::span<const Vote> rest = std::span(ledger.votes).subspan(index * terms_.page_votes);
     const std::span<const Vote> page = rest.first(std::min(rest.size(), terms_.page_votes));
     Install install{.ledger = empty};
+    install.ledger.last = ledger.last;
     if (index == 0) install.visits = ledger.visits;
     install.ledger.votes.assign(page.begin(), page.end());
     const Duration patience =
@@ -219,7 +221,9 @@ Task<bool> Handover::install_pages(const MergedLedger& ledger, ConfigId config,
 }
 
 Task<Result<LedgerConfig>> Handover::park(ParkedLedger old) {
-  if (terms_.idle || run_->closed) old.ledger.visits.clear();  // Whoever has not left is dead.
+  // In an idle run, whoever has not left is dead.
+  std::erase_if(old.ledger.visits,
+                [this](const Visit& visit) { return run_->closed || (terms_.idle && !visit.leaving); });
   const uint64_t generation = old.generation + 1;
   const Result<> written = co_await node_.in_store(Lane::kControl, write_parked, run_->declaration.id,
                                                    generation, std::move(old.ledger), node_.pool);

@@ -15,6 +15,7 @@ Member::Member(Journal& journal, const LedgerPart& part, Standing standing)
 
 void Member::load(const LedgerPart& part, Journal::EntryId entry) {
   acceptor_.load(part);
+  name_.last = std::max(name_.last, part.last);
   track(part, entry);
 }
 
@@ -46,6 +47,12 @@ void Member::advance(StepIndex published) {
   if (on_change) on_change(published);
 }
 
+void Member::end_with(StepIndex last, std::function<void(Result<>)> done) {
+  if (synced_last_ >= last) return done({});
+  name_.last = std::max(name_.last, std::optional(last));
+  write({}, std::move(done));
+}
+
 void Member::retry_write() {
   if (ailing_) write({}, [](const Result<>& /*written*/) {});
 }
@@ -68,6 +75,7 @@ void Member::track(const LedgerPart& part, Journal::EntryId entry) {
   for (const Vote& vote : part.votes) last = std::max(last, vote.step);
   entries_.emplace(last + 1, entry);
   synced_published_ = std::max(synced_published_, part.published);
+  synced_last_ = std::max(synced_last_, part.last);
   const auto needed = discarded_ ? entries_.end() : entries_.upper_bound(synced_published_);
   for (auto old = entries_.begin(); old != needed; old = entries_.erase(old)) journal_.release(old->second);
 }
@@ -79,8 +87,11 @@ void Member::discard() {
 }
 
 LedgerState Member::state(uint64_t most_steps) const {
-  return {standing_, acceptor_.published(), acceptor_.votes(most_steps), acceptor_.open_steps(), assembling,
-          problem};
+  LedgerState state{
+      standing_, acceptor_.published(), acceptor_.votes(most_steps), acceptor_.open_steps(), assembling,
+      problem};
+  state.last = name_.last;
+  return state;
 }
 
 LedgerState Member::state(const SomeBlocks& only) const {

@@ -20,6 +20,8 @@ class Member : public std::enable_shared_from_this<Member> {
   void seal() { acceptor_.seal(); }
   // Call it only when the manifests of the first `published` steps are durable.
   void advance(StepIndex published);
+  // Notes that the run ends with `last`, unless it knows of a later end. `done` runs once that is synced.
+  void end_with(StepIndex last, std::function<void(Result<>)> done);
   // If its last write failed, writes again how many steps are published, which frees their entries.
   void retry_write();
   // Frees its journal entries. Call it only when its configuration can never be current again.
@@ -32,6 +34,8 @@ class Member : public std::enable_shared_from_this<Member> {
   [[nodiscard]] ConfigId config() const { return name_.config; }
   [[nodiscard]] Revision base() const { return name_.base; }
   [[nodiscard]] Standing standing() const { return standing_; }
+  // The step with which the run ends, as far as that is synced.
+  [[nodiscard]] std::optional<StepIndex> last() const { return synced_last_; }
   // True if its last write failed.
   [[nodiscard]] bool ailing() const { return ailing_; }
 
@@ -52,7 +56,7 @@ class Member : public std::enable_shared_from_this<Member> {
   void track(const LedgerPart& part, Journal::EntryId entry);
 
   Journal& journal_;
-  LedgerPart name_;
+  LedgerPart name_;  // Every entry repeats it, and so the run's last step too.
   Standing standing_;
   Acceptor acceptor_;
   bool ailing_ = false;
@@ -61,6 +65,7 @@ class Member : public std::enable_shared_from_this<Member> {
   // forgets a vote without remembering that its step is published.
   std::multimap<StepIndex, Journal::EntryId> entries_;
   StepIndex synced_published_ = 0;
+  std::optional<StepIndex> synced_last_;
 };
 
 }  // namespace tp

@@ -84,7 +84,8 @@ struct LedgerState {
   bool assembling = false;    // It is publishing step `published` now.
   StepProblem problem;        // With step `published`.
   std::vector<Visit> visits;  // Only with the first page of a sealed member.
-  MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem, visits)
+  std::optional<StepIndex> last;
+  MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem, visits, last)
 };
 
 // The first `most` votes from this block on. A large ledger in one message would hold up every other run.
@@ -127,7 +128,8 @@ struct LedgerPart {
   uint64_t window = 0;  // How many steps may be open.
   StepIndex published = 0;
   std::vector<Vote> votes;
-  MSGPACK_DEFINE(run, config, base, window, published, votes)
+  std::optional<StepIndex> last;  // Its writers have said that the run ends with this step.
+  MSGPACK_DEFINE(run, config, base, window, published, votes, last)
 };
 
 // Answered once synced. A large ledger takes several. Nobody else learns the configuration's id unless its

@@ -53,6 +53,7 @@ MergedLedger merge_states(const MemberStates& states) {
   for (const auto& state : states) {
     if (!state) continue;
     merged.published = std::max(merged.published, state->published);
+    merged.last = std::max(merged.last, state->last);
     unread.emplace_back(state->votes);
     merged.votes.reserve(state->votes.size());
     for (const Visit& visit : state->visits) roster.note(visit);
@@ -79,13 +80,15 @@ MergedLedger merge_states(const MemberStates& states) {
 }
 
 LedgerSnapshot to_snapshot(const MergedLedger& ledger) {
-  LedgerSnapshot snapshot{.published = ledger.published, .visits = ledger.visits};
+  LedgerSnapshot snapshot{.published = ledger.published, .visits = ledger.visits, .last = ledger.last};
   for (const Vote& vote : ledger.votes) snapshot.blocks.push_back({vote.step, vote.slot, vote.digest});
   return snapshot;
 }
 
 MergedLedger from_snapshot(const LedgerSnapshot& snapshot) {
-  MergedLedger ledger{.published = snapshot.published, .visits = snapshot.visits};
+  MergedLedger ledger{.published = snapshot.published, .visits = snapshot.visits, .last = snapshot.last};
+  // Older snapshots have it only in a visit.
+  for (const Visit& visit : snapshot.visits) ledger.last = std::max(ledger.last, visit.last);
   for (const SavedBlock& block : snapshot.blocks) {
     ledger.votes.push_back({block.step, block.slot, kDecided, block.digest, {}, true});
   }

@@ -24,6 +24,7 @@ struct MergedLedger {
   StepIndex published = 0;
   std::vector<Vote> votes;  // By step and slot.
   std::vector<Visit> visits;
+  std::optional<StepIndex> last;  // The run ends with this step.
 };
 
 // The highest ballot's vote for each block. Its `synced` says whether the answers prove it chosen.
