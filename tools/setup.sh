@@ -11,6 +11,15 @@ as_root() {
   if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi
 }
 
+has_slurm() { [ -e /etc/slurm/slurm.conf ] || [ -n "${SLURM_CONF:-}" ] || [ -n "$(type -P sbatch slurmd slurmctld)" ]; }
+
+# switch_off PACKAGE SERVICE...: for a package that has just been installed.
+switch_off() {
+  say "Debian's $1 comes with system services that Tidepool does not use, so they are now switched off."
+  say "To have them after all: systemctl enable --now ${*:2}"
+  as_root systemctl disable --now "${@:2}"
+}
+
 # install_packages KIND...: whatever packaging/KIND-packages.txt lists and this machine lacks.
 install_packages() {
   local kind package installed missing=()
@@ -23,6 +32,8 @@ install_packages() {
     [ -f "packaging/$kind-packages.txt" ] || continue
     while read -r package _ || [ -n "$package" ]; do
       case $package in '' | '#'*) continue ;; esac
+      # Debian's daemons would start with the settings of the machine's own Slurm, or replace it.
+      if [[ $package = slurm-wlm || $package = munge ]] && has_slurm; then continue; fi
       grep -qxF "installed $package" <<<"$installed" || missing+=("$package")
     done <"packaging/$kind-packages.txt"
   done
@@ -31,11 +42,14 @@ install_packages() {
   as_root apt-get -qq update
   as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 install -y \
     --no-install-recommends "${missing[@]}" </dev/null
-  if [[ " ${missing[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
-    say "Debian's etcd-server starts a system service, open to every local user. Tidepool starts its own etcd,"
-    say "so the service is now switched off. To have it after all: systemctl enable --now etcd"
-    as_root systemctl disable --now etcd.service
-  fi
+  [ -d /run/systemd/system ] || return 0
+  for package in "${missing[@]}"; do
+    case $package in
+      etcd-server) switch_off "$package" etcd.service ;; # It is open to every local user.
+      munge) switch_off "$package" munge.service ;;
+      slurm-wlm) switch_off "$package" slurmctld.service slurmd.service ;;
+    esac
+  done
 }
 
 # How many compilers the free memory holds, at 1.25 GiB each.

@@ -6,10 +6,8 @@ namespace {
 constexpr size_t kMostKnown = 16384;
 constexpr Duration kLeastNotePeriod = 200ms;
 
-FoundRun found(const RunId& mark, const std::optional<Placing>& placing) {
-  if (!placing) return {};
-  return {placing->launch == 0 ? mark.run : fmt::format("{}-{}", mark.run, placing->launch + 1),
-          placing->is_first};
+FoundRun found(const std::optional<PlacedRun>& placed) {
+  return placed ? FoundRun{placed->run, placed->placing.is_first} : FoundRun();
 }
 
 }  // namespace
@@ -17,18 +15,18 @@ FoundRun found(const RunId& mark, const std::optional<Placing>& placing) {
 LaunchDesk::LaunchDesk(Node& node) : node_(node) { node_.serve(this, &LaunchDesk::take, Access::kAnyKey); }
 
 void LaunchDesk::take(const FindRun& request, const Caller& caller) {
-  const Result<> named = check_name("the simulation's name", request.mark.name).and_then([&] {
-    return check_name("the run's name", request.mark.run);
-  });
+  const Result<> named = check_name("the simulation's name", request.mark.name)
+                             .and_then([&] { return check_name("the run's name", request.wish); })
+                             .and_then([&] { return check_name("the launch's mark", request.mark.run); });
   if (!named) return caller.refuse(named.error());
-  const Key key{request.mark, request.site.starter, caller.principal().user};
+  const Key key{request.mark, request.site.value_or(Site()).starter, caller.principal().user};
   if (const auto known = known_.find(key); known != known_.end()) {
-    auto& [placing, noted] = known->second;
-    if (placing.is_first && node_.loop.now() - noted >= kLeastNotePeriod) {
+    auto& [placed, noted] = known->second;
+    if (placed.placing.is_first && node_.loop.now() - noted >= kLeastNotePeriod) {
       noted = node_.loop.now();
-      node_.in_store(Lane::kControl, note_life, request.mark, placing.launch, node_.loop.unix_ms());
+      node_.in_store(Lane::kControl, note_life, request.mark, placed.placing.launch, node_.loop.unix_ms());
     }
-    return caller.reply(found(request.mark, placing));
+    return caller.reply(found(placed));
   }
   const auto [waiting, is_new] = waiting_.try_emplace(key);
   waiting->second.push_back(caller);
@@ -36,11 +34,11 @@ void LaunchDesk::take(const FindRun& request, const Caller& caller) {
 }
 
 Task<> LaunchDesk::look(Key key, FindRun request, Principal who) {
-  const Result<std::optional<Placing>> placing =
-      co_await node_.in_store(Lane::kControl, place_site, request, who, node_.loop.unix_ms());
+  const Result<std::optional<PlacedRun>> placed =
+      co_await node_.in_store(Lane::kControl, find_run, request, who, node_.loop.unix_ms());
   if (known_.size() >= kMostKnown) known_.clear();
-  if (placing && *placing) known_[key] = {**placing, Instant()};
-  const Result<FoundRun> reply = placing.map(std::bind_front(found, request.mark));
+  if (placed && *placed) known_[key] = {**placed, Instant()};
+  const Result<FoundRun> reply = placed.map(found);
   const auto waiting = waiting_.extract(key);
   for (const Caller& caller : waiting.mapped()) caller.reply(reply);
 }

@@ -13,7 +13,7 @@ class LaunchDesk {
  private:
   using Key = std::tuple<RunId, uint64_t, std::string>;  // The mark, the starter and the user.
   struct Known {
-    Placing placing;
+    PlacedRun placed;
     Instant noted;  // When the store last heard that the launch lives.
   };
 

@@ -15,8 +15,7 @@ Result<std::optional<T>> read_if_there(Store& store, const std::string& key) {
   return unwrap<T>(FileKind::kLaunch, bytes->span()).map([](T value) { return std::optional(value); });
 }
 
-Result<std::optional<Placing>> decide(Store& store, const FindRun& request, int64_t now_ms) {
-  const auto& [mark, site] = request;
+Result<std::optional<Placing>> decide(Store& store, const RunId& mark, const Site& site, int64_t now_ms) {
   const Result<std::vector<StoreEntry>> files = store.list(layout::launch_folder(mark));
   if (!files) return fail(files.error());
   std::optional<uint64_t> newest;
@@ -38,19 +37,10 @@ Result<std::optional<Placing>> decide(Store& store, const FindRun& request, int6
   return std::nullopt;
 }
 
-}  // namespace
-
-Result<> note_life(Store& store, const RunId& mark, uint64_t launch, int64_t now_ms) {
-  return store.put(layout::launch(mark, launch), {wrap(FileKind::kLaunch, now_ms)});
-}
-
-Result<std::optional<Placing>> place_site(Store& store, const FindRun& request, const Principal& who,
-                                          int64_t now_ms) {
-  const auto& [mark, site] = request;
-  if (const Result<std::string> owner = claim_name(store, mark.name, who); !owner) return fail(owner.error());
+Result<std::optional<Placing>> place_site(Store& store, const RunId& mark, const Site& site, int64_t now_ms) {
   const std::string record = layout::launch_starter(mark, site.starter);
   if (auto known = read_if_there<Placing>(store, record); !known || *known) return known;
-  Result<std::optional<Placing>> decided = decide(store, request, now_ms);
+  Result<std::optional<Placing>> decided = decide(store, mark, site, now_ms);
   if (!decided || !*decided) return decided;
   const Placing placing = **decided;
   if (placing.is_first) {
@@ -60,9 +50,52 @@ Result<std::optional<Placing>> place_site(Store& store, const FindRun& request, 
   return first_of(store, layout::launch_seat(mark, placing.launch, site.machine), FileKind::kLaunch,
                   site.starter)
       .and_then([&](uint64_t seated) -> Result<std::optional<Placing>> {
-        if (seated != request.site.starter) return std::nullopt;
+        if (seated != site.starter) return std::nullopt;
         return first_of(store, record, FileKind::kLaunch, placing);
       });
+}
+
+// True if the run is this launch's from now on. One that was opened by name is passed over.
+Result<bool> reserve(Store& store, const RunId& run, const std::string& launch) {
+  const Result<bool> declared = has_file(store, layout::declaration(run));
+  if (!declared) return declared;
+  const std::string key = layout::launch_folder(run) + "/holder";
+  if (*declared)
+    return read_if_there<std::string>(store, key).map([&](auto holder) { return holder == launch; });
+  return first_of(store, key, FileKind::kLaunch, launch).map([&](auto holder) { return holder == launch; });
+}
+
+Result<std::string> name_run(Store& store, const FindRun& request, uint64_t number) {
+  const std::string record = fmt::format("{}/runs/{}", layout::launch_folder(request.mark), number);
+  const auto known = read_if_there<std::string>(store, record);
+  if (!known) return fail(known.error());
+  if (*known) return **known;
+  const std::string launch = fmt::format("{} {}", request.mark.run, number);
+  for (uint64_t count = number + 1;; ++count) {
+    const RunId run{request.mark.name, count == 1 ? request.wish : fmt::format("{}-{}", request.wish, count)};
+    const Result<bool> reserved = reserve(store, run, launch);
+    if (!reserved) return fail(reserved.error());
+    if (*reserved) return first_of(store, record, FileKind::kLaunch, run.run);
+  }
+}
+
+}  // namespace
+
+Result<> note_life(Store& store, const RunId& mark, uint64_t launch, int64_t now_ms) {
+  return store.put(layout::launch(mark, launch), {wrap(FileKind::kLaunch, now_ms)});
+}
+
+Result<std::optional<PlacedRun>> find_run(Store& store, const FindRun& request, const Principal& who,
+                                          int64_t now_ms) {
+  if (const Result<std::string> owner = claim_name(store, request.mark.name, who); !owner)
+    return fail(owner.error());
+  const Result<std::optional<Placing>> placing =
+      request.site ? place_site(store, request.mark, *request.site, now_ms) : Placing();
+  if (!placing) return fail(placing.error());
+  if (!*placing) return std::nullopt;
+  return name_run(store, request, (*placing)->launch).map([&](std::string run) {
+    return std::optional(PlacedRun{**placing, std::move(run)});
+  });
 }
 
 }  // namespace tp

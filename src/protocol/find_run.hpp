@@ -1,5 +1,5 @@
-// How a rank learns its default run, if its launcher's mark may be that of an earlier launch too. Two
-// launches with one mark never live at once, since the mark is a port or a process number.
+// How a rank learns its default run. The pool gives each launch a run that no other has. Two launches with
+// one mark never live at once, since a mark that can recur holds a port or a process number.
 #pragma once
 
 #include "env/loop.hpp"
@@ -30,9 +30,10 @@ struct FoundRun {
 struct FindRun {
   static constexpr uint16_t kType = 86;
   using Reply = FoundRun;
-  RunId mark;  // The run of the first launch that has the mark.
-  Site site;
-  MSGPACK_DEFINE(mark, site)
+  RunId mark;                // The simulation, and what all the launch's ranks know it by.
+  std::string wish;          // The run's name, unless that is taken or another of its ranks has asked first.
+  std::optional<Site> site;  // Given if an earlier launch may have had the mark.
+  MSGPACK_DEFINE(mark, wish, site)
 };
 
 }  // namespace tp

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cctype>
-#include <charconv>
 #include <filesystem>
 
 #include "base/digest.hpp"
@@ -10,60 +9,111 @@
 namespace tp {
 namespace {
 
+constexpr const char* kOpenMpiKey = "OMPI_MCA_orte_precondition_transports";
+constexpr const char* kIntelKey = "I_MPI_HYDRA_UUID";
+
 std::string option_of(const ProcessInfo& process, std::string_view name) {
   const auto option = std::ranges::find(process.arguments, name);
   return process.arguments.end() - option < 2 ? "" : option[1];
 }
 
+std::string program_of(const ProcessInfo& process) {
+  return process.arguments.empty() ? "" : std::filesystem::path(process.arguments.front()).filename();
+}
+
 bool is_open_mpi_daemon(const ProcessInfo& process) {
-  if (process.arguments.empty()) return false;
-  const std::string program = std::filesystem::path(process.arguments.front()).filename();
+  const std::string program = program_of(process);
   return program == "prted" || program == "prterun" || program == "prte";
+}
+
+bool is_hydra_proxy(const ProcessInfo& process) {
+  return program_of(process).ends_with("pmi_proxy") || !option_of(process, "--proxy-id").empty();
+}
+
+uint64_t hash_of(const std::string& text) { return checksum(bytes_of(text)); }
+
+std::string label(const char* kind, uint64_t hash) { return fmt::format("{}{:012x}", kind, hash >> 16U); }
+
+Launch in_doubt(Launch launch) {
+  launch.run.clear();
+  launch.starter.reset();
+  return launch;
 }
 
 class Launchers {
  public:
-  explicit Launchers(const Surroundings& surroundings) : surroundings_(surroundings) {}
+  explicit Launchers(const Surroundings& surroundings)
+      : surroundings_(surroundings), ancestry_(surroundings) {}
 
+  [[nodiscard]] Launch find() const {
+    // An mpirun may work inside a Slurm job step, or make one.
+    std::optional<Launch> launch = mpirun();
+    if (!launch) launch = srun();
+    // A single task is often a shell or a script, which starts one program after another.
+    return launch && launch->ranks != 1 ? *launch : Launch{in_job(label("p", surroundings_.process))};
+  }
+
+  [[nodiscard]] std::string job_step() const {
+    return in_job(ancestry_.step().value_or(text("SLURM_STEP_ID")));
+  }
+
+ private:
   [[nodiscard]] std::string text(const char* name, const char* fallback = "") const {
-    const char* value = surroundings_.variable(name);
-    return value != nullptr && *value != '\0' ? value : fallback;
+    return surroundings_.text(name, fallback);
+  }
+
+  [[nodiscard]] uint32_t number(const char* name) const { return surroundings_.number(name); }
+
+  // The nearest ancestor that has set a rank's variables is the launcher.
+  [[nodiscard]] std::optional<Launch> mpirun() const {
+    const bool of_open_mpi = number("OMPI_COMM_WORLD_SIZE") != 0;
+    const bool of_hydra = number("MPI_LOCALNRANKS") != 0;
+    if (!of_open_mpi && !of_hydra) return std::nullopt;
+    for (size_t above = 1; above < ancestry_.processes().size(); ++above) {
+      const ProcessInfo& process = ancestry_.processes()[above];
+      if (of_open_mpi && ancestry_.differs(process, {"OMPI_COMM_WORLD_RANK", "PMIX_NAMESPACE", kOpenMpiKey}))
+        return open_mpi();
+      if (of_hydra && (is_hydra_proxy(process) || ancestry_.differs(process, {"MPI_LOCALNRANKS", kIntelKey})))
+        return hydra();
+    }
+    const Origin origin = ancestry_.of_unchanged_variables();
+    if (origin == Origin::kInherited) return std::nullopt;
+    const Launch launch = of_open_mpi ? open_mpi() : hydra();
+    return origin == Origin::kLauncher ? launch : in_doubt(launch);
   }
 
   // Version 4 gives each launch a random key, and version 5 a namespace with mpirun's host and process id.
-  // The ranks beside mpirun are in no Slurm job step, though the others are.
-  [[nodiscard]] std::optional<Launch> open_mpi() const {
-    const uint32_t ranks = number("OMPI_COMM_WORLD_SIZE");
-    if (ranks == 0) return std::nullopt;
-    const std::string key = text("OMPI_MCA_orte_precondition_transports");
-    const std::string mark = key + text("PMIX_NAMESPACE");
-    const Launch launch{mpi_run(mark), number("OMPI_COMM_WORLD_RANK"), ranks};
-    if (!key.empty() || mark.empty()) return launch;
-    const std::vector<ProcessInfo> lineage = surroundings_.lineage();
-    const auto daemon = std::ranges::find_if(lineage, is_open_mpi_daemon);
-    if (daemon != lineage.end()) {
-      const std::string server = text("PMIX_SERVER_URI2");  // The daemon's name, and then its address.
-      return started_by(*daemon, server.substr(0, server.find(';')), mark,
-                        number("OMPI_COMM_WORLD_LOCAL_SIZE"), launch);
-    }
+  // Ranks that were started through ssh lack the batch job's variables, so the mark leaves those out.
+  [[nodiscard]] Launch open_mpi() const {
+    Launch launch{"", number("OMPI_COMM_WORLD_RANK"), number("OMPI_COMM_WORLD_SIZE")};
+    const uint32_t ranks_here = number("OMPI_COMM_WORLD_LOCAL_SIZE");
+    const std::string name = text("PMIX_NAMESPACE");
+    if (const std::string key = text(kOpenMpiKey); !key.empty())
+      return marked(launch, key + name, ranks_here);
+    if (name.empty()) return launch;
+    const auto daemon = std::ranges::find_if(ancestry_.processes(), is_open_mpi_daemon);
     // A container hides the daemon, so each rank stands for a machine.
-    const ProcessInfo self{{}, surroundings_.process, std::chrono::steady_clock::now()};
-    return started_by(lineage.empty() ? self : lineage.front(), std::to_string(launch.rank), mark, 1, launch);
+    if (daemon == ancestry_.processes().end()) return marked(launch, name, 1, branch(self(), launch.rank));
+    const std::string server = text("PMIX_SERVER_URI2");  // The daemon's name, and then its address.
+    return marked(launch, name, ranks_here, branch(*daemon, server.substr(0, server.find(';'))));
   }
 
   // MPICH and Intel MPI. MPICH puts nothing about the launch in the environment, and a word on its PMI socket
   // would disturb MPI. But each machine's ranks descend from a proxy, whose arguments have the address at
   // which mpiexec listens.
-  [[nodiscard]] std::optional<Launch> hydra() const {
+  [[nodiscard]] Launch hydra() const {
+    Launch launch{"", number("PMI_RANK"), number("PMI_SIZE")};
     const uint32_t ranks_here = number("MPI_LOCALNRANKS");
-    if (ranks_here == 0) return std::nullopt;
-    const Launch launch{mpi_run(text("I_MPI_HYDRA_UUID")), number("PMI_RANK"), number("PMI_SIZE")};
-    if (!launch.run.empty()) return launch;
-    for (const ProcessInfo& process : surroundings_.lineage()) {
+    if (const std::string key = text(kIntelKey); !key.empty()) return marked(launch, key, ranks_here);
+    for (const ProcessInfo& process : ancestry_.processes()) {
       const std::string address = option_of(process, "--control-port");
       const std::string machine = option_of(process, "--proxy-id");
       if (address.empty() || machine.empty()) continue;
-      return started_by(process, machine, address + ' ' + text("SLURM_STEP_ID"), ranks_here, launch);
+      if (!machine.starts_with('-'))
+        return marked(launch, address + ' ', ranks_here, branch(process, machine));
+      // The batch system has started all the proxies with one command line, so they are not numbered.
+      return marked(launch, address + ' ' + in_job(text("SLURM_STEP_ID")), ranks_here,
+                    branch(process, launch.rank));
     }
     return launch;
   }
@@ -71,37 +121,49 @@ class Launchers {
   [[nodiscard]] std::optional<Launch> srun() const {
     constexpr uint32_t kFirstSpecialStep = 0xfffffff0;  // The batch script, and the shell of salloc.
     const std::string step = text("SLURM_STEP_ID");
-    const bool is_shell = !text("SLURM_PTY_PORT").empty() || step.starts_with('-') ||
-                          number("SLURM_STEP_ID") >= kFirstSpecialStep;
-    if (text("SLURM_JOB_ID").empty() || step.empty() || is_shell) return std::nullopt;
-    return Launch{in_job(step), number("SLURM_PROCID"), number("SLURM_STEP_NUM_TASKS")};
+    const bool is_special = step.starts_with('-') || number("SLURM_STEP_ID") >= kFirstSpecialStep;
+    if (text("SLURM_JOB_ID").empty() || step.empty() || is_special) return std::nullopt;
+    const Origin origin = ancestry_.of_step();
+    if (origin == Origin::kInherited) return std::nullopt;
+    Launch launch{in_job(step), number("SLURM_PROCID"), number("SLURM_STEP_NUM_TASKS")};
+    if (origin == Origin::kUnknown) return in_doubt(launch);
+
+    // Job numbers recur, as on another cluster. The parts of a heterogeneous step each have their own port.
+    const bool has_parts = !text("SLURM_HET_SIZE").empty();
+    const std::string address =
+        text("SLURM_CLUSTER_NAME") + ' ' + (has_parts ? "" : text("SLURM_STEP_LAUNCHER_PORT"));
+    launch.starter = {launch.run + label(".srun", hash_of(address))};
+    // A job inherits the count of restarts from the one that submitted it, and may then reach it itself.
+    if (has_parts || number("SLURM_RESTART_COUNT") != 0) {
+      const std::optional<ProcessInfo>& daemon = ancestry_.step_daemon();
+      launch.starter->branch = daemon ? branch(*daemon, text("SLURM_NODEID"))
+                                      : branch(ancestry_.task().value_or(self()), launch.rank);
+    }
+    return launch;
   }
 
-  [[nodiscard]] Launch lone_process() const { return {in_job(label("p", surroundings_.process))}; }
-  [[nodiscard]] std::string job_step() const { return in_job(text("SLURM_STEP_ID")); }
-
- private:
-  [[nodiscard]] uint32_t number(const char* name) const {
-    const std::string digits = text(name);
-    uint32_t value = 0;
-    std::from_chars(digits.data(), digits.data() + digits.size(), value);
-    return value;
+  static Branch branch(const ProcessInfo& process, const std::string& machine) {
+    return {hash_of(machine), process.identity, process.began};
   }
 
-  static std::string label(const char* kind, uint64_t hash) {
-    return fmt::format("{}{:012x}", kind, hash >> 16U);
+  // Where a machine has no number, that of any of its ranks serves.
+  static Branch branch(const ProcessInfo& process, uint32_t rank) {
+    return branch(process, fmt::format("rank {}", rank));
   }
 
-  [[nodiscard]] std::string mpi_run(const std::string& mark) const {
-    return mark.empty() ? "" : in_job(label("mpi", checksum(bytes_of(mark))));
+  [[nodiscard]] ProcessInfo self() const {
+    if (!ancestry_.processes().empty()) return ancestry_.processes().front();
+    return {{}, surroundings_.process, std::chrono::steady_clock::now()};
   }
 
-  // For a mark that may recur. On one machine, the starter makes it unique.
-  [[nodiscard]] Launch started_by(const ProcessInfo& starter, const std::string& machine,
-                                  const std::string& mark, uint32_t ranks_here, Launch launch) const {
+  // `branch` is given for a key that may recur. On one machine it makes the key unique.
+  [[nodiscard]] Launch marked(Launch launch, std::string key, uint32_t ranks_here,
+                              const std::optional<Branch>& branch = std::nullopt) const {
     const bool on_one_machine = ranks_here == launch.ranks;
-    launch.run = mpi_run(fmt::format("{} {} {}", mark, launch.ranks, on_one_machine ? starter.identity : 0));
-    if (!on_one_machine) launch.starter = {checksum(bytes_of(machine)), starter.identity, starter.began};
+    if (branch) key = fmt::format("{} {} {}", key, launch.ranks, on_one_machine ? branch->identity : 0);
+    const std::string mark = label("mpi", hash_of(key));
+    launch.run = in_job(mark);
+    if (!on_one_machine) launch.starter = {mark, branch};
     return launch;
   }
 
@@ -121,37 +183,37 @@ class Launchers {
   }
 
   const Surroundings& surroundings_;
+  Ancestry ancestry_;
 };
+
+// The same in all the launch's ranks.
+const std::string& mark_of(const Launch& launch) {
+  return launch.starter ? launch.starter->mark : launch.run;
+}
 
 }  // namespace
 
-Launch find_launch(const Surroundings& surroundings) {
-  const Launchers launchers(surroundings);
-  // An mpirun may work inside a Slurm job step, or make one.
-  std::optional<Launch> launch = launchers.open_mpi();
-  if (!launch) launch = launchers.hydra();
-  if (!launch) launch = launchers.srun();
-  // A single task is often a shell or a script, which starts one program after another.
-  return launch && launch->ranks != 1 ? *launch : launchers.lone_process();
-}
+Launch find_launch(const Surroundings& surroundings) { return Launchers(surroundings).find(); }
 
 std::string find_job(const Surroundings& surroundings) {
-  const Launch launch = find_launch(surroundings);
-  return launch.ranks == 1 || launch.run.empty() ? Launchers(surroundings).job_step() : launch.run;
+  const Launchers launchers(surroundings);
+  const Launch launch = launchers.find();
+  return launch.ranks == 1 || launch.run.empty() ? launchers.job_step() : mark_of(launch);
 }
 
 Result<Launch> choose_run(const char* given, const Surroundings& surroundings) {
   Launch launch = find_launch(surroundings);
-  const std::string variable = Launchers(surroundings).text(kRunVariable);
-  launch.id = checksum(bytes_of(launch.run)) + launch.ranks;
+  const std::string variable = surroundings.text(kRunVariable);
+  launch.id = hash_of(mark_of(launch)) + launch.ranks;
   launch.owns_run = given == nullptr && variable.empty();
   if (!launch.owns_run) {
     launch.run = given != nullptr ? given : variable;
   } else if (launch.run.empty()) {
     return fail(
         Code::kInvalid,
-        "this rank cannot tell which launch of mpirun it belongs to, as in a container that hides the "
-        "launcher. Name the run: pass `run`, or set {} to a new name for each launch",
+        "this process has the variables of a rank, but cannot tell which launch it belongs to, as in a "
+        "container that hides the launcher, or in a script under `srun --pty`. Name the run: pass "
+        "`run`, or set {} to a new name for each launch",
         kRunVariable);
   }
   return launch;

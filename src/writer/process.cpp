@@ -46,6 +46,9 @@ uint64_t process_token() {
 std::vector<ProcessInfo> lineage() {
   constexpr size_t kMostAncestors = 64;
   constexpr size_t kParent = 1;  // Among the fields of `stat` that follow the program's name.
+  constexpr size_t kGroup = 2;
+  constexpr size_t kSession = 3;
+  constexpr size_t kTerminal = 4;
   constexpr size_t kStartTime = 19;
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
@@ -56,12 +59,21 @@ std::vector<ProcessInfo> lineage() {
     std::istringstream rest(stat.empty() ? "" : stat.back());
     const std::vector<std::string> fields(std::istream_iterator<std::string>(rest), {});
     if (fields.size() <= kStartTime) break;
+    const Terminal terminal = fields[kGroup] == fields[kSession] ? Terminal::kOther : Terminal::kShellsJob;
     found.push_back({read_pieces(folder + "cmdline", '\0'),
                      checksum(bytes_of(fmt::format("{} {} {}", boot, pid, fields[kStartTime]))),
-                     end_of_tick(fields[kStartTime])});
+                     end_of_tick(fields[kStartTime]), static_cast<uint32_t>(std::stoul(pid)),
+                     read_pieces(folder + "environ", '\0'),
+                     fields[kTerminal] == "0" ? Terminal::kNone : terminal});
     pid = fields[kParent];
   }
   return found;
+}
+
+std::string control_groups() {
+  std::ostringstream text;
+  text << std::ifstream("/proc/self/cgroup").rdbuf();
+  return text.str();
 }
 
 }  // namespace tp

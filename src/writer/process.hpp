@@ -9,10 +9,16 @@
 
 namespace tp {
 
+// A shell that takes commands from a terminal runs each in a process group of its own.
+enum class Terminal : uint8_t { kNone, kShellsJob, kOther };
+
 struct ProcessInfo {
   std::vector<std::string> arguments;
   uint64_t identity = 0;  // A hash of the machine's boot, the process's number and the moment of its start.
   Instant began;          // No earlier than that moment.
+  uint32_t pid = 0;
+  std::vector<std::string> environment;  // As it was at the start. Empty if it cannot be read.
+  Terminal terminal = Terminal::kNone;
 };
 
 // Random. A forked child gets another.
@@ -20,5 +26,8 @@ uint64_t process_token();
 
 // This process, its parent and so on, as far as /proc shows them.
 std::vector<ProcessInfo> lineage();
+
+// The text of /proc/self/cgroup.
+std::string control_groups();
 
 }  // namespace tp

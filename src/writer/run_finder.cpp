@@ -13,15 +13,17 @@ Duration pause_at(Duration age) { return std::clamp(age / 4, kLeastPause, kLonge
 
 void RunFinder::find(Declaration declaration, Starter starter, Duration timeout,
                      std::function<void(Result<std::string>)> done) {
-  scope_.spawn(pursue(std::move(declaration), starter, timeout, std::move(done)));
+  scope_.spawn(pursue(std::move(declaration), std::move(starter), timeout, std::move(done)));
 }
 
 Inbox<Result<FoundRun>> RunFinder::ask(const Declaration& declaration, const Starter& starter,
                                        Duration timeout) {
   const Inbox<Result<FoundRun>> answer(loop_);
-  const Site site{starter.machine, starter.identity,
-                  static_cast<uint64_t>((loop_.now() - starter.began) / 1ms)};
-  session_.ask(declaration, FindRun{declaration.id, site}, timeout, answer.sink());
+  FindRun request{{declaration.id.name, starter.mark}, declaration.id.run, std::nullopt};
+  if (const std::optional<Branch>& branch = starter.branch)
+    request.site = {branch->machine, branch->identity,
+                    static_cast<uint64_t>((loop_.now() - branch->began) / 1ms)};
+  session_.ask(declaration, request, timeout, answer.sink());
   return answer;
 }
 
@@ -57,7 +59,7 @@ Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration time
 // For the machines that start late.
 Task<> RunFinder::show_life(Declaration declaration, Starter starter) {
   const Instant began = loop_.now();
-  while (loop_.now() - starter.began < kLaunchSpread) {
+  while (starter.branch && loop_.now() - starter.branch->began < kLaunchSpread) {
     co_await sleep(loop_, pause_at(loop_.now() - began));
     const Inbox<Result<FoundRun>> asking = ask(declaration, starter, kAskTime);
     (void)co_await asking;

@@ -1,4 +1,4 @@
-// Asks the pool for the default run of a launch whose mark may recur. Use it only on the session's loop.
+// Asks the pool for the default run of a launch. Use it only on the session's loop.
 #pragma once
 
 #include "async/inbox.hpp"
@@ -13,7 +13,7 @@ class RunFinder {
  public:
   RunFinder(Loop& loop, Session& session) : loop_(loop), session_(session) {}
 
-  // The declaration has the mark as its run.
+  // The declaration has the name that is wished for as its run.
   void find(Declaration declaration, Starter starter, Duration timeout,
             std::function<void(Result<std::string>)> done);
 

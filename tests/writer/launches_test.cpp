@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "format/layout.hpp"
 #include "store/fixtures.hpp"
 
 namespace tp {
@@ -14,8 +15,12 @@ class Launches : public testing::Test {
   // The number of the launch, for a rank that asks at `now` on a machine that was started at `began`.
   int ask(uint64_t machine, Duration began, Duration now) {
     const Site site{machine, machine + began.count(), static_cast<uint64_t>(to_ms(now - began))};
-    const std::optional<Placing> placing = place_site(*store_, {mark_, site}, {}, to_ms(now)).value();
-    return placing ? static_cast<int>(placing->launch) : kInDoubt;
+    const std::optional<PlacedRun> placed = find_run(*store_, {mark_, "wish", site}, {}, to_ms(now)).value();
+    return placed ? static_cast<int>(placed->placing.launch) : kInDoubt;
+  }
+
+  std::string run_of(const char* mark, const char* wish) {
+    return find_run(*store_, {{"jet", mark}, wish}, {}, 0).value().value_or(PlacedRun()).run;
   }
 
   ScratchFolder folder_;
@@ -48,6 +53,23 @@ TEST_F(Launches, ALateMachineJoinsOnceTheLaunchShowsLife) {
 TEST_F(Launches, OneThatEndedLongAgoIsPassedOver) {
   EXPECT_EQ(ask(0, 1s, 2s), 0);
   EXPECT_EQ(ask(1, 1h, 1h), 1);
+}
+
+TEST_F(Launches, TwoThatWishForOneNameGetARunEach) {
+  for (int asked = 0; asked < 2; ++asked) {
+    EXPECT_EQ(run_of("a", "7.0.0"), "7.0.0");
+    EXPECT_EQ(run_of("b", "7.0.0"), "7.0.0-2");
+  }
+}
+
+TEST_F(Launches, RanksThatWishForDifferentNamesShareTheFirst) {
+  EXPECT_EQ(run_of("a", "7.mpi1.0"), "7.mpi1.0");
+  EXPECT_EQ(run_of("a", "mpi1"), "7.mpi1.0");
+}
+
+TEST_F(Launches, ARunThatWasOpenedByNameIsPassedOver) {
+  ASSERT_TRUE(store_->put(layout::declaration({"jet", "7.0.0"}), {}));
+  EXPECT_EQ(run_of("a", "7.0.0"), "7.0.0-2");
 }
 
 }  // namespace
