@@ -20,23 +20,33 @@ mapfile -t helpers < <(printf '%s' "${TIDEPOOL_ACTIVE_HELPERS:-}")
 declare -A serving
 for job in $(jobs_of "${helpers[@]}"); do serving[$job]=1; done
 
-listed=$(squeue --me --name=tidepool-helper --array --noheader --format='%i %T')
-queued=() unjoined=()
-while read -r job state; do
-  case $state in
-    '') ;;
-    PENDING) queued+=("$job") ;;
-    *) [ -n "${serving[$job]:-}" ] || unjoined+=("$job") ;;
-  esac
+script=$(dirname "$0")/helper.sh
+ours=$(bash "$script" --job-name "$pool")
+unset "${!SQUEUE_@}" "${!SCANCEL_@}"
+# A job that was submitted by hand takes its pool's name only when it starts. Until then it may be this pool's,
+# so it counts, and it may be another's, so it is not cancelled. --all shows hidden partitions.
+listed=$(squeue --me --all --name="$ours,tidepool-helper" --array --noheader --format='%i %T %j')
+declare -A started
+queued=() others_queued=0 unjoined=()
+while read -r job state name; do
+  if [ "$state" = PENDING ]; then
+    if [ "$name" = "$ours" ]; then queued+=("$job"); else others_queued=$((others_queued + 1)); fi
+  elif [ -n "$state" ]; then
+    started[$job]=1
+    [ -n "${serving[$job]:-}" ] || unjoined+=("$job")
+  fi
 done <<<"$listed"
 if [ ${#unjoined[@]} -gt 0 ]; then echo "jobs that have started, but have no active helper: ${unjoined[*]}" >&2; fi
 
-missing=$((wanted - active - ${#queued[@]} - ${#unjoined[@]}))
+missing=$((wanted - active - ${#queued[@]} - others_queued - ${#unjoined[@]}))
 if [ "$missing" -gt 0 ]; then
-  sbatch --array="1-$missing" "$(dirname "$0")/helper.sh" "$pool" "$disk"
+  sbatch --array="1-$missing" --job-name="$ours" "$script" "$pool" "$disk"
 elif [ "$missing" -lt 0 ] && [ ${#queued[@]} -gt 0 ]; then
   scancel --state=PENDING "${queued[@]:0:-missing}"
 fi
 
-mapfile -t leaving < <(jobs_of "$@")
+leaving=()
+for job in $(jobs_of "$@"); do
+  if [ -n "${started[$job]:-}" ]; then leaving+=("$job"); else echo "$job is not a helper's job here, so it is not drained" >&2; fi
+done
 if [ ${#leaving[@]} -gt 0 ]; then scancel --batch --signal=TERM "${leaving[@]}"; fi

@@ -11,11 +11,26 @@
 #SBATCH --signal=B:TERM@300
 set -euo pipefail
 
+# The name that tells one pool's jobs from another's. autoscale-hook.sh asks for it with --job-name POOL_FILE.
+job_name() {
+  local file=$1
+  if [ -d "$file" ]; then file+=/pool.toml; fi
+  echo "tidepool-helper-$(realpath -- "$file" | sha256sum | cut -c -12)"
+}
+if [ "${1:-}" = --job-name ]; then
+  job_name "$2"
+  exit
+fi
+
 pool=${1:?usage: sbatch helper.sh POOL_FILE LOCAL_DISK}
 disk=${2:?usage: sbatch helper.sh POOL_FILE LOCAL_DISK}
-# One task of an array has the array's own id as its SLURM_JOB_ID, and to scancel that means every task.
-job=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
-id=job-$job-${SLURM_RESTART_COUNT:-0}
+# A job inherits the variables for arrays and restarts from the job that submitted it, so ask Slurm for those.
+# One task of an array has the array's own id as its SLURM_JOB_ID, and to Slurm's commands that means every task.
+unset "${!SQUEUE_@}"
+listed=$(squeue --all --array --noheader --states=RUNNING --jobs="$SLURM_JOB_ID" --Format='JobID: ,JobArrayID: ,RestartCnt: ')
+read -r _ job restarts <<<"$(grep "^$SLURM_JOB_ID " <<<"$listed")"
+id=job-${job:?Slurm does not list this job}-$restarts
+scontrol update JobId="$job" JobName="$(job_name "$pool")"
 folder=$disk/tidepool-$id
 
 tidepool helper "$pool" --dir "$folder" --id "$id" --domain "$SLURMD_NODENAME" &

@@ -1,4 +1,4 @@
-"""The Slurm script, in the environment that Slurm gives a batch job."""
+"""The Slurm script, with stand-ins for Slurm. test_slurm_cluster.py has a real one."""
 
 import os
 import signal
@@ -17,9 +17,11 @@ from support.writing import noise, published, save
 def job(make_pool, tmp_path):
     """A pool, the job's shell, and the entry of its helper in the pool's status."""
     pool = make_pool(3)
-    slurm = {"SLURM_JOB_ID": "77", "SLURM_ARRAY_JOB_ID": "77", "SLURM_ARRAY_TASK_ID": "8",
-             "SLURMD_NODENAME": "host-z",
-             "PATH": f"{TIDEPOOL.parent}:{os.environ['PATH']}"}
+    for name, text in {"squeue": "echo 78 77_7 0; echo 77 77_8 0", "scontrol": ""}.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{text}\n")
+        (tmp_path / name).chmod(0o755)
+    slurm = {"SLURM_JOB_ID": "77", "SLURMD_NODENAME": "host-z",
+             "PATH": f"{tmp_path}:{TIDEPOOL.parent}:{os.environ['PATH']}"}
     script = ROOT / "examples/slurm/helper.sh"
     with subprocess.Popen([script, pool.file, tmp_path], env=slurm, cwd=tmp_path) as shell:
         try:

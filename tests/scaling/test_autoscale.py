@@ -128,10 +128,13 @@ def test_the_slurm_hook_follows_the_load(make_pool, tmp_path):
     pool, folder = make_pool(3), tmp_path / "a folder; $(named) badly"
     folder.mkdir()
     slurm = write_commands(  # A job's id is its shell's pid.
-        folder, squeue="", scancel='[ "$1 $2" = "--batch --signal=TERM" ] && kill -TERM "${@:3}"',
+        folder, scontrol="", scancel='[ "$1 $2" = "--batch --signal=TERM" ] && kill -TERM "${@:3}"',
+        squeue='if [[ $* = *--jobs=* ]]; then echo $SLURM_JOB_ID $SLURM_JOB_ID 0; exit; fi; '
+               'for job in $(cat jobs); do ! kill -0 $job || echo $job RUNNING; done 2>/dev/null',
         sbatch='for i in $(seq "${1#--array=1-}"); do '
                '(SLURM_JOB_ID=$BASHPID SLURMD_NODENAME=host-$i; export SLURM_JOB_ID SLURMD_NODENAME; '
-               'exec "${@:2}") & done')
+               'exec "${@:3}") & echo $! >>jobs; done')
+    (folder / "jobs").touch()
     with autoscaling(pool, folder, "--min", 3, "--max", 6, *EAGER, "--hook", HOOK, env=slurm):
         assert sizes_under_load(pool, tmp_path / "record.tsv")[-1] > 3
         wait_until(lambda: not list(folder.glob("tidepool-job-*")), timeout=60, what="the jobs to drain")
@@ -141,11 +144,14 @@ def test_the_slurm_hook_follows_the_load(make_pool, tmp_path):
 
 @pytest.mark.parametrize("arguments, calls", [
     ("10 4", ["sbatch --array=1-4"]), ("6 4", []), ("5 4", ["scancel --state=PENDING 9_1"]),
-    ("3 5 job-7-0 job-8_3-1 other",
+    ("3 5 job-7-0 job-8_3-1 job-6-0 other",
      ["scancel --state=PENDING 9_1 9_2", "scancel --batch --signal=TERM 7 8_3"])])
 def test_the_slurm_hook_counts_queued_jobs(tmp_path, arguments, calls):
-    slurm = write_commands(tmp_path, squeue="echo 9_1 PENDING; echo 9_2 PENDING", sbatch="echo sbatch $1",
-                           scancel='echo scancel "$@"')
+    name = subprocess.check_output([HOOK.with_name("helper.sh"), "--job-name", "pool.toml"]).decode().strip()
+    slurm = write_commands(
+        tmp_path, squeue=f"printf '%s %s {name}\\n' 9_1 PENDING 9_2 PENDING 7 RUNNING 8_3 RUNNING",
+        sbatch="echo sbatch $1", scancel='echo scancel "$@"')
+    slurm["TIDEPOOL_ACTIVE_HELPERS"] = "job-7-0\njob-8_3-1\njob-6-0\n"
     output = subprocess.check_output([HOOK, "pool.toml", *arguments.split()], env=slurm, text=True)
     assert output.splitlines() == calls
 
