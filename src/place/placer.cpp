@@ -94,17 +94,22 @@ void Placer::start_copies() {
   }
 }
 
+bool Placer::keeps_apart(const Piece& piece) const {
+  return piece.stripe || (routes_.keeps_apart() && !piece.may_share_domain);
+}
+
 void Placer::start_copy(Job& job) {
   Piece& piece = job.piece;
   const Instant now = loop_.now();
   const size_t width = std::min<uint64_t>(kCopies + 1 + piece.bytes_behind / kPieceBytes, kMostUsed);
-  const std::optional<ViewEntry> to = routes_.for_copy(piece.run, width, job.taken(), now);
-  if (piece.stripe && (!to || now > piece.stripe->deadline || routes_.is_resting(to->address, now) ||
-                       std::ranges::count(job.taken(), to->domain, &ViewEntry::domain) > 0)) {
+  const bool apart = keeps_apart(piece);
+  const std::optional<ViewEntry> to = routes_.for_copy(piece.run, width, job.taken(), now, apart);
+  if (piece.stripe && (!to || now > piece.stripe->deadline || routes_.is_resting(to->address, now))) {
     job.has_no_place = true;
     job.not_before = Instant::max();
     return wake_at(now);
   }
+  if (!to && apart) return note_failure(job, "no helper of another failure domain can take a second copy");
   if (!to) return note_failure(job, "the pool has no other helper for a second copy");
   job.taken().push_back(*to);
   ++job.in_flight;
@@ -188,6 +193,15 @@ void Placer::on_answer(uint64_t number, Result<PieceAnswer> answer) {
   pump();
 }
 
+// The view by which the helper was chosen may be stale, so its own word counts.
+Result<> Placer::check_domain(Job& job, const Address& from, const PieceAnswer& answer) {
+  if (answer.keeps_apart) routes_.note_apart(answer.view);
+  std::vector<ViewEntry>& taken = job.taken();
+  std::ranges::find(taken, from, &ViewEntry::address)->domain = answer.domain;
+  if (!keeps_apart(job.piece) || std::ranges::count(taken, answer.domain, &ViewEntry::domain) == 1) return {};
+  return fail(Code::kUnavailable, "it is in the failure domain of another copy");
+}
+
 void Placer::take_receipts(Copies::iterator copy, const PieceAnswer& answer) {
   Job& job = copy->second.job;
   if (answer.blocks.size() != job.receipts.size())
@@ -201,6 +215,8 @@ void Placer::take_receipts(Copies::iterator copy, const PieceAnswer& answer) {
   }
   if (disk && std::ranges::count(job.disks, *disk) > 0)
     return give_up(copy, {Code::kUnavailable, "it has the first copy, from another address"});
+  if (const Result<> apart = check_domain(job, copy->second.to, answer); !apart)
+    return give_up(copy, apart.error());
   if (disk) job.disks.push_back(*disk);
   for (size_t i = 0; i < job.receipts.size(); ++i) {
     const Result<Receipts> more = answer.blocks[i].result();

@@ -32,6 +32,7 @@ struct Piece {
   bool from_helper = false;
   std::optional<Incarnation> packer;  // A holder that is not to be told.
   std::vector<ViewEntry> taken;       // Helpers that have a copy already.
+  bool may_share_domain = false;      // As the last resort for a block that is acknowledged already.
   // For a piece of a stripe. It needs a domain of its own, and its holder is told of no other.
   std::shared_ptr<StripeHolders> stripe;
   Receipts parity_of;  // These two as in OfferPiece.
@@ -120,10 +121,12 @@ class Placer {
   void pump();
   void start_copies();
   [[nodiscard]] bool has_room();
+  [[nodiscard]] bool keeps_apart(const Piece& piece) const;
   void start_copy(Job& job);
   void send_parts();
   void on_progress(uint64_t number, uint64_t bytes);
   void on_answer(uint64_t number, Result<PieceAnswer> answer);
+  [[nodiscard]] Result<> check_domain(Job& job, const Address& from, const PieceAnswer& answer);
   void take_receipts(Copies::iterator copy, const PieceAnswer& answer);
   void put_off(Copies::iterator copy, Duration busy_for, std::string reason);
   void give_up(Copies::iterator copy, const Error& why);

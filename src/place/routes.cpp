@@ -31,6 +31,7 @@ size_t set_size(size_t blocks) { return std::max(kLeastSet, blocks / kBlocksForA
 
 void Routes::adopt(View view) {
   view_ = std::move(view);
+  apart_at_ = 0;
   orders_.clear();
   std::set<std::string_view> present;
   for (const ViewEntry& helper : view_.helpers) present.insert(helper.address);
@@ -54,7 +55,7 @@ const Routes::Known& Routes::known(const Address& helper) const {
 }
 
 std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
-                                          const std::vector<ViewEntry>& taken, Instant now) {
+                                          const std::vector<ViewEntry>& taken, Instant now, bool apart) {
   enum Tier : uint8_t { kOtherDomain, kSameDomain, kResting };
   struct Best {
     const ViewEntry* helper = nullptr;
@@ -73,6 +74,7 @@ std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
     const Known& state = known(helper.address);
     const bool rests = state.rests_until > now;
     const bool is_near = std::ranges::count(taken, helper.domain, &ViewEntry::domain) > 0;
+    if (is_near && apart) continue;
     Best& tier = best.at(rests ? kResting : is_near ? kSameDomain : kOtherDomain);
     if (tier.free == width) continue;
     ++tier.seen;

@@ -29,10 +29,16 @@ class Routes {
   void adopt(View view);
   [[nodiscard]] const View& view() const { return view_; }
 
-  // The least loaded of the first `width` that are free, in a domain that `taken` lacks if one will serve.
+  // A helper whose view has this version keeps copies apart. That holds until this view has caught up.
+  void note_apart(int64_t version) { apart_at_ = std::max(apart_at_, version); }
+  [[nodiscard]] bool keeps_apart() const { return view_.keeps_apart || view_.version < apart_at_; }
+
+  // The least loaded of the first `width` that are free, in a domain that `taken` lacks. Unless they must be
+  // `apart`, it turns to their domains when no other will serve.
   // Each gets an equal share of this sender's time, so one that takes twice as long gets half the copies.
   [[nodiscard]] std::optional<ViewEntry> for_copy(const RunShape& run, size_t width,
-                                                  const std::vector<ViewEntry>& taken, Instant now);
+                                                  const std::vector<ViewEntry>& taken, Instant now,
+                                                  bool apart = false);
   // Passes over `skip` of those that are well and not among `asked`. Empty if all are among them.
   [[nodiscard]] Address for_call(const RunShape& run, size_t skip, const std::vector<Address>& asked,
                                  Instant now);
@@ -81,6 +87,7 @@ class Routes {
   uint64_t seed_;
   Duration time_given_{0};  // Of the last one chosen.
   View view_;
+  int64_t apart_at_ = 0;
   std::map<RunId, std::vector<uint32_t>> orders_;  // Positions in the view.
   std::map<Address, Known> known_;
 };

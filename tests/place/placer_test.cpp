@@ -53,5 +53,60 @@ TEST_F(Placing, SlowHelpersEarnADeadOneNoTime) {
   EXPECT_LE(patience(), 2 * kMostLate + kQueueSlack);
 }
 
+// Two copies, from a sender whose view has helpers "a1" and "a2" in domain 0, and "b" in domain 1.
+class Spreading : public test::ScriptedPool {
+ protected:
+  void place(bool keeps_apart) {
+    routes.adopt({1, {{"a1", 0}, {"a2", 0}, {"b", 1}}, keeps_apart});
+    routes.note_failed("b", loop.now());
+    const Piece piece{.run = {{"jet", "0"}, 8},
+                      .keys = {{}},
+                      .records = {4},
+                      .bytes = {Buffer(std::string("four"))},
+                      .since = loop.now()};
+    ticket = placer.place(piece, [this](const PieceReceipts& /*receipts*/) { is_placed = true; });
+  }
+  // The helpers that are named answer every offer for some seconds, from these domains.
+  void answer(const std::map<Address, uint32_t>& domains, int64_t view, bool keeps_apart) {
+    for (const Instant end = loop.now() + 2 * kMemory; loop.now() < end; loop.run_for(1ms)) {
+      for (; !offers.empty(); offers.pop_front()) {
+        const Address to = offers.front().to;
+        if (!domains.contains(to)) continue;
+        const auto receipts = PerBlock<Receipts>::of(Receipts{{.disk = checksum(bytes_of(to))}});
+        offers.front().caller.reply(PieceAnswer{view, 0, {receipts}, domains.at(to), keeps_apart});
+      }
+    }
+  }
+
+  Placer::Ticket ticket;
+  bool is_placed = false;
+};
+
+TEST_F(Spreading, WithTwoDomainsOneWillDo) {
+  place(false);
+  answer({{"a1", 0}, {"a2", 0}}, 1, false);
+  EXPECT_TRUE(is_placed);
+}
+
+TEST_F(Spreading, WithThreeDomainsAPieceWaitsForASecond) {
+  place(true);
+  answer({{"a1", 0}, {"a2", 0}}, 1, true);
+  EXPECT_FALSE(is_placed);
+  answer({{"a1", 0}, {"a2", 0}, {"b", 1}}, 1, true);
+  EXPECT_TRUE(is_placed);
+}
+
+TEST_F(Spreading, AViewFromBeforeTheThirdDomainMakesNoDifference) {
+  place(false);
+  answer({{"a1", 0}, {"a2", 0}}, 2, true);
+  EXPECT_FALSE(is_placed);
+}
+
+TEST_F(Spreading, AnAddressThatHasMovedToTheFirstCopysDomainDoesNotCount) {
+  place(true);
+  answer({{"a1", 0}, {"a2", 0}, {"b", 0}}, 2, true);
+  EXPECT_FALSE(is_placed);
+}
+
 }  // namespace
 }  // namespace tp
