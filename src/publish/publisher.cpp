@@ -48,10 +48,8 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
       not_before_(news_),
       changed_(node.loop) {
   const Acceptor& acceptor = member_->acceptor();
-  for (StepIndex step = oldest_, left = acceptor.open_steps(); left > 0; ++step) {
+  for (const StepIndex step : acceptor.steps_with_votes())
     clock_.note(step, acceptor.votes_in(step), is_full(step), news_);
-    if (acceptor.votes_in(step) > 0) --left;
-  }
   node_.traffic.add(clock_);
   member_->on_change = [this](StepIndex step) { on_change(step); };
   scope_.spawn(this->run());
