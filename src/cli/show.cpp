@@ -85,7 +85,11 @@ Result<> write_attachments(const Step& step, const std::filesystem::path& folder
   return fill_new_folder(folder, [&]() -> Result<> {
     for (const FieldResult* field : step.fields()) {
       for (const Attachment& attachment : field->attachments) {
-        const auto path = folder / file_name_for(step.spec(*field).name) / file_name_for(attachment.name);
+        // An analysis names its files, and escapes whatever it takes from the declaration.
+        if (attachment.name.starts_with('.') || attachment.name.find('/') != std::string::npos)
+          return fail(Code::kCorrupt, "an attachment's name, {}, is no file name",
+                      quoted_text(attachment.name));
+        const auto path = folder / file_name_for(step.spec(*field).name) / attachment.name;
         Result<> done = step.attachment(*field, attachment.name).and_then([&](const Buffer& bytes) {
           return write_new_file(path, {bytes.span()});
         });
