@@ -59,12 +59,12 @@ class Attempt {
   template <class Input>
   void add(const Input& input) {
     if (!stage_) return;
-    if (const Result<> added = stage_->add(input); !added) give_up(added.error().message);
+    if (const Result<> added = stage_->add(input); !added) give_up(added.error());
   }
 
   // Of several causes the same one is kept, whichever comes first.
-  void give_up(const std::string& cause) {
-    if (stage_ || cause < cause_) cause_ = cause;
+  void give_up(const Error& cause) {
+    if (stage_ || cause.message < cause_.message) cause_ = cause;
     stage_.reset();
   }
 
@@ -72,13 +72,13 @@ class Attempt {
 
   template <class... Args>
   auto finish(Args&... args) -> decltype(std::declval<Stage>().finish(args...)) {
-    if (!stage_) return fail(Code::kInvalid, "{}", cause_);
+    if (!stage_) return fail(cause_);
     return std::exchange(stage_, nullptr)->finish(args...);
   }
 
  private:
   std::unique_ptr<Stage> stage_;
-  std::string cause_;
+  Error cause_{};
 };
 
 // A share comes from a peer.
@@ -92,7 +92,10 @@ Result<> check_share(const AnalysisShare& share) {
   return {};
 }
 
-Result<> map_blocks(Store& store, const AnalysisShare& share, std::vector<Attempt<Mapper>>& mappers) {
+Error cancelled() { return {Code::kUnavailable, "the share was cancelled"}; }
+
+Result<> map_blocks(Store& store, const AnalysisShare& share, std::vector<Attempt<Mapper>>& mappers,
+                    MapProgress& progress) {
   // In the field's order, a block's neighbours follow soon, and few faces are open at a time.
   std::vector<std::reference_wrapper<const StoredBlock>> blocks(share.blocks.begin(), share.blocks.end());
   std::ranges::sort(blocks, {}, [](const StoredBlock& block) { return block.box.start; });
@@ -101,8 +104,11 @@ Result<> map_blocks(Store& store, const AnalysisShare& share, std::vector<Attemp
   std::vector<double> levels;
   for (const StoredBlock& block : blocks) {
     for (const Chunk& chunk : chunks_of(block.box, dtype)) {
+      if (progress.cancelled) return fail(cancelled());
       const std::span<std::byte> values = memory.bytes.first(chunk.size);
+      progress.is_analysing = false;
       Result<> read = read_block(store, share.keys[block.file], block, dtype, chunk.box, values);
+      progress.is_analysing = true;
       if (!read) return read;
       Cells cells{chunk.box, values, block.box};
       if (needs_levels(share.field)) {
@@ -111,17 +117,19 @@ Result<> map_blocks(Store& store, const AnalysisShare& share, std::vector<Attemp
         cells.bytes = std::as_bytes(std::span(levels));
       }
       for (Attempt<Mapper>& mapper : mappers) mapper.add(cells);
+      ++progress.chunks;
     }
   }
   return {};
 }
 
-Partial finish_mapping(const AnalysisShare& share, std::vector<Attempt<Mapper>>& mappers) {
+Result<Partial> finish_mapping(const AnalysisShare& share, std::vector<Attempt<Mapper>>& mappers) {
   Partial partial{kPartialVersion};
   for (const StoredBlock& block : share.blocks) partial.cells += block.box.cells();
   size_t room = kMaxPartialBytes - (size_t{2} << 20);  // The rest is for framing and causes of failure.
   for (Attempt<Mapper>& mapper : mappers) {
     Result<std::string> bytes = mapper.finish();
+    if (!bytes && bytes.error().code == Code::kUnavailable && !share.is_last_try) return fail(bytes.error());
     if (bytes && bytes->size() > room) {
       bytes = fail(Code::kInvalid, "a share's analyses together made over {} MiB", kMaxPartialBytes >> 20);
     }
@@ -158,15 +166,17 @@ void FieldAnalysis::add(FieldAnalysis pass) {
   std::ranges::move(pass.attachments, std::back_inserter(attachments));
 }
 
-Result<std::string> map_share(Store& store, const AnalysisShare& share, const AnalysisOptions& options) {
+Result<std::string> map_share(Store& store, const AnalysisShare& share, const AnalysisOptions& options,
+                              const std::shared_ptr<MapProgress>& progress) {
+  if (progress->cancelled) return fail(analysis::cancelled());
   if (const Result<> valid = analysis::check_share(share); !valid) return fail(valid.error());
   std::vector<Attempt<analysis::Mapper>> mappers;
   for (const auto& wanted : analysis::wanted_by(share.field, share.stats, options)) {
     mappers.emplace_back(wanted.mapper());
   }
-  return analysis::map_blocks(store, share, mappers).map([&] {
-    return serialize(analysis::finish_mapping(share, mappers));
-  });
+  return analysis::map_blocks(store, share, mappers, *progress)
+      .and_then([&] { return analysis::finish_mapping(share, mappers); })
+      .map([](const analysis::Partial& partial) { return serialize(partial); });
 }
 
 class AnalysisMerger::State {
@@ -191,7 +201,7 @@ class AnalysisMerger::State {
     merged_cells_ += partial->cells;
     for (size_t i = 0; i < reducers_.size(); ++i) {
       const analysis::Part& part = partial->parts[i];
-      if (part.failure) reducers_[i].give_up(part.failure->substr(0, kMaxCauseBytes));
+      if (part.failure) reducers_[i].give_up({Code::kInvalid, part.failure->substr(0, kMaxCauseBytes)});
       reducers_[i].add(part.bytes);
     }
   }
@@ -206,6 +216,7 @@ class AnalysisMerger::State {
     for (size_t i = 0; i < reducers_.size(); ++i) {
       const Result<> complete = reducers_[i].failed() ? Result<>() : check_complete();
       const Result<Json> report = complete.and_then([&] { return reducers_[i].finish(result.attachments); });
+      if (!report && report.error().code == Code::kUnavailable) result.interruption = report.error();
       Json* entry = &json;
       for (const std::string& key : places_[i]) entry = &(*entry)[key];
       *entry = {{"status", report ? "ok" : "failed"}};

@@ -3,6 +3,8 @@
 // The result does not depend on how the blocks were shared out. These calls block.
 #pragma once
 
+#include <atomic>
+
 #include "format/manifest.hpp"
 #include "store/store.hpp"
 
@@ -27,19 +29,29 @@ struct AnalysisShare {
   Stats stats;                    // Of the whole field.
   std::vector<std::string> keys;  // Store keys, which StoredBlock::file indexes.
   std::vector<StoredBlock> blocks;
-  MSGPACK_DEFINE(field, stats, keys, blocks)
+  bool is_last_try = false;  // An interruption is then recorded, since the analysis may be causing it.
+  MSGPACK_DEFINE(field, stats, keys, blocks, is_last_try)
 };
 
 // No share's partial result is larger.
 constexpr size_t kMaxPartialBytes = size_t{64} << 20;
 
-// Holds a few chunks in memory at a time. Fails only if the store does: an analysis that fails is recorded
-// as failed in the partial result.
-Result<std::string> map_share(Store& store, const AnalysisShare& share, const AnalysisOptions& options);
+// Lets another thread follow a mapping, and stop it.
+struct MapProgress {
+  std::atomic<uint64_t> chunks = 0;
+  std::atomic<bool> is_analysing = false;  // Rather than waiting for a thread or for the store.
+  std::atomic<bool> cancelled = false;
+};
+
+// Holds a few chunks in memory at a time. Fails if the store does, or it is interrupted or cancelled. An
+// analysis that fails is recorded as failed in the partial result.
+Result<std::string> map_share(Store& store, const AnalysisShare& share, const AnalysisOptions& options,
+                              const std::shared_ptr<MapProgress>& progress = std::make_shared<MapProgress>());
 
 struct FieldAnalysis {
   std::string json;                                         // For FieldResult::analysis_json.
   std::vector<std::pair<std::string, Buffer>> attachments;  // Name and contents.
+  std::optional<Error> interruption;                        // The JSON has it as a failure.
 
   // Takes in the result of another pass.
   void add(FieldAnalysis pass);

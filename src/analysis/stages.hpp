@@ -1,4 +1,5 @@
-// The two stages that every analysis has. An error from either is the cause that the result records.
+// The two stages that every analysis has. An error from either is the cause that the result records,
+// except that kUnavailable is an interruption: it says something of the machine, and not of the analysis.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -1,6 +1,7 @@
 #include "publish/analyst.hpp"
 
-#include "async/heartbeat.hpp"
+#include <deque>
+
 #include "publish/shares.hpp"
 
 namespace tp {
@@ -10,11 +11,19 @@ constexpr size_t kMostHelpers = 64;
 // A merge holds up to 96 MiB for features, or 32 MiB for a plug-in.
 constexpr size_t kMergesAtOnce = 1;
 constexpr size_t kPluginMergesAtOnce = 2;
-constexpr Duration kPatience = 1s;
-constexpr Duration kLongestShare = 60s;  // Beyond the plug-ins' own limits. The helper's store may hang.
-constexpr int kMostTries = 3;
+constexpr Duration kLeastLateShare = 1s;
+constexpr Duration kLongestChunk = 60s;  // Beyond the plug-ins' own limits. The helper's store may hang.
 
 Lane lane_for(const FieldSpec& pass) { return pass.plugins.empty() ? Lane::kAnalysis : Lane::kPlugin; }
+
+std::vector<Address> some_helpers(Node& node) {
+  const std::vector<ViewEntry>& pool = node.directory.view().helpers;
+  if (pool.empty()) return {node.self.address};
+  std::vector<Address> helpers(std::min(pool.size(), kMostHelpers));
+  size_t next = node.loop.random() % pool.size();
+  for (Address& helper : helpers) helper = pool[next++ % pool.size()].address;
+  return helpers;
+}
 
 // False once further shares cannot change the result.
 bool merge_partial(Store& /*store*/, const std::shared_ptr<AnalysisMerger>& merger,
@@ -35,26 +44,41 @@ Analyst::Analyst(Node& node, AnalysisOptions options)
       merges_(node.loop, kMergesAtOnce),
       plugin_merges_(node.loop, kPluginMergesAtOnce) {
   node_.rpc.serve<MapShare>(Access::kPoolKey, [this](MapShare request, const Caller& caller) {
-    scope_.spawn(answer(std::move(request.share), caller));
+    scope_.spawn(answer(std::move(request), caller));
+  });
+  node_.rpc.serve<CancelShare>(Access::kPoolKey, [this](CancelShare request, const Caller& /*caller*/) {
+    if (const auto found = mapping_.find(request.number); found != mapping_.end())
+      found->second->cancelled = true;
   });
 }
 
-Task<> Analyst::answer(AnalysisShare share, Caller caller) {
-  const Heartbeat heartbeat(node_.loop, caller, kPatience / 5);
-  const Duration limit =
-      kLongestShare + 1s * options_.plugin_seconds * static_cast<int64_t>(share.field.plugins.size());
-  const Lane lane = lane_for(share.field);
-  const auto mapped = node_.in_store(lane, map_share, std::move(share), options_);
-  const std::optional<Result<std::string>> partial = co_await mapped.within(limit);
+Task<> Analyst::answer(MapShare request, Caller caller) {
+  const size_t plugins = request.share.field.plugins.size();
+  const Duration limit = kLongestChunk + 1s * options_.plugin_seconds * static_cast<int64_t>(plugins);
+  const Lane lane = lane_for(request.share.field);
+  const auto progress = mapping_[request.number] = std::make_shared<MapProgress>();
+  const auto mapped = node_.in_store(lane, map_share, std::move(request.share), options_, progress);
+  std::optional<Result<std::string>> partial;
+  uint64_t chunks = 0;
+  for (Instant moved = node_.loop.now(); node_.loop.now() - moved < limit && !progress->cancelled;) {
+    partial = co_await mapped.within(kMappingPatience / 5);
+    if (partial) break;
+    caller.report_progress(plugins > 0 && progress->is_analysing ? 1 : 0);
+    if (chunks == progress->chunks) continue;
+    chunks = progress->chunks;
+    moved = node_.loop.now();
+  }
+  progress->cancelled = true;
+  mapping_.erase(request.number);
   node_.count("analysis_shares_mapped");
   caller.reply(partial.value_or(fail(Code::kUnavailable, "the analysis is stuck")));
 }
 
-Task<Result<>> Analyst::analyse(const Declaration& declaration, Manifest& manifest) {
+Task<Result<>> Analyst::analyse(const Declaration& declaration, Manifest& manifest, bool is_last_try) {
   Buffers attachments;
   for (FieldResult& field : manifest.fields) {
     if (!wants_analysis(declaration.fields[field.field])) continue;
-    Result<FieldAnalysis> analysis = co_await analyse_field(declaration, manifest, field);
+    Result<FieldAnalysis> analysis = co_await analyse_field(declaration, manifest, field, is_last_try);
     if (!analysis) co_return fail(analysis.error());
     field.analysis_json = std::move(analysis->json);
     for (const auto& [name, bytes] : analysis->attachments) {
@@ -71,66 +95,42 @@ Task<Result<>> Analyst::analyse(const Declaration& declaration, Manifest& manife
 }
 
 Task<Result<FieldAnalysis>> Analyst::analyse_field(const Declaration& declaration, const Manifest& manifest,
-                                                   const FieldResult& field) {
+                                                   const FieldResult& field, bool is_last_try) {
   FieldAnalysis whole;
   for (const FieldSpec& pass : passes_over(declaration.fields[field.field])) {
-    Result<FieldAnalysis> part = co_await run_pass(declaration, manifest, field, pass);
+    Result<FieldAnalysis> part = co_await run_pass(declaration, manifest, field, pass, is_last_try);
     if (!part) co_return part;
+    if (part->interruption && !is_last_try) co_return fail(*part->interruption);
     whole.add(std::move(*part));
   }
   co_return whole;
 }
 
 Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, const Manifest& manifest,
-                                              const FieldResult& field, const FieldSpec& pass) {
+                                              const FieldResult& field, const FieldSpec& pass,
+                                              bool is_last_try) {
   Turns& turns = pass.plugins.empty() ? merges_ : plugin_merges_;
   const Turns::Turn turn = co_await turns.take();
-  const std::vector<ViewEntry> pool = node_.directory.view().helpers;
-  const size_t helpers = std::clamp<size_t>(pool.size(), 1, kMostHelpers);
-  std::vector<AnalysisShare> shares = share_out(declaration, manifest, field, helpers);
-  for (AnalysisShare& share : shares) share.field = pass;
-  const auto merger = std::make_shared<AnalysisMerger>(pass, field.stats, options_);
-  const Inbox<Result<>> done(node_.loop);
-  const size_t first = node_.loop.random() % std::max<size_t>(pool.size(), 1);
-  size_t next = 0;
-  Scope mappers;
-  for (size_t i = 0; i < helpers; ++i) {
-    mappers.spawn(map_in_turn(shares, next,
-                              pool.empty() ? node_.self.address : pool[(first + i) % pool.size()].address,
-                              merger, done));
+  std::vector<AnalysisShare> shares = share_out(declaration, manifest, field);
+  for (AnalysisShare& share : shares) std::tie(share.field, share.is_last_try) = std::tie(pass, is_last_try);
+  std::deque<Mapping> under_way;
+  auto next = shares.begin();
+  for (const Address& helper : some_helpers(node_)) {
+    if (next != shares.end()) under_way.emplace_back(node_, *next++, helper);
   }
-  for (size_t awaited = helpers; awaited > 0; --awaited) {
-    const Result<> mapped = co_await done;
+  // Shares are merged in their order, so that what the merge holds does not depend on who is faster.
+  const auto merger = std::make_shared<AnalysisMerger>(pass, field.stats, options_);
+  for (Duration longest{0}; !under_way.empty();) {
+    Result<Mapping::Mapped> mapped = co_await under_way.front().result(std::max(kLeastLateShare, longest));
     if (!mapped) co_return fail(mapped.error());
+    under_way.pop_front();
+    longest = std::max(longest, mapped->took);
+    const bool going_on =
+        co_await node_.in_store(Lane::kAnalysis, merge_partial, merger, std::move(mapped->partial));
+    if (!going_on) under_way.clear();
+    if (going_on && next != shares.end()) under_way.emplace_back(node_, *next++, mapped->helper);
   }
   co_return co_await node_.in_store(lane_for(pass), finish_merge, merger);
-}
-
-// The analysis lane has one thread, so the merger is never used by two at once.
-Task<> Analyst::map_in_turn(const std::vector<AnalysisShare>& shares, size_t& next, Address helper,
-                            std::shared_ptr<AnalysisMerger> merger, Inbox<Result<>> done) {
-  while (next < shares.size()) {
-    const AnalysisShare& share = shares[next++];
-    Result<std::string> partial = co_await map_somewhere(share, helper);
-    if (!partial) co_return done.push(fail(partial.error()));
-    const bool going_on =
-        co_await node_.in_store(Lane::kAnalysis, merge_partial, merger, std::move(*partial));
-    if (!going_on) next = shares.size();
-  }
-  done.push({});
-}
-
-Task<Result<std::string>> Analyst::map_somewhere(const AnalysisShare& share, Address& helper) {
-  const MapShare request{share};
-  for (int tries = 1;; ++tries) {
-    Result<std::string> partial =
-        co_await node_.rpc.ask(node_.peers.link(helper, Traffic::kAnalysis), request, kPatience);
-    if (partial || tries == kMostTries) co_return partial;
-    node_.count("analysis_share_moved");
-    const std::vector<ViewEntry>& pool = node_.directory.view().helpers;
-    helper = tries + 1 == kMostTries || pool.empty() ? node_.self.address
-                                                     : pool[node_.loop.random() % pool.size()].address;
-  }
 }
 
 }  // namespace tp

@@ -1,41 +1,31 @@
 // Spreads the whole-step analyses over the pool, and does this helper's share of other assemblers'.
 #pragma once
 
-#include "analysis/analysis.hpp"
 #include "async/turns.hpp"
-#include "node/node.hpp"
+#include "publish/mapping.hpp"
 
 namespace tp {
-
-// Reports progress while it waits for a thread or runs.
-struct MapShare {
-  static constexpr uint16_t kType = 56;
-  using Reply = std::string;
-  AnalysisShare share;
-  MSGPACK_DEFINE(share)
-};
 
 class Analyst {
  public:
   Analyst(Node& node, AnalysisOptions options);
 
   // Runs the analyses that the fields declare, stores their attachments and adds both to the manifest.
-  Task<Result<>> analyse(const Declaration& declaration, Manifest& manifest);
+  // One that is interrupted fails the call, unless this is the last try.
+  Task<Result<>> analyse(const Declaration& declaration, Manifest& manifest, bool is_last_try);
 
  private:
   Task<Result<FieldAnalysis>> analyse_field(const Declaration& declaration, const Manifest& manifest,
-                                            const FieldResult& field);
+                                            const FieldResult& field, bool is_last_try);
   Task<Result<FieldAnalysis>> run_pass(const Declaration& declaration, const Manifest& manifest,
-                                       const FieldResult& field, const FieldSpec& pass);
-  Task<> map_in_turn(const std::vector<AnalysisShare>& shares, size_t& next, Address helper,
-                     std::shared_ptr<AnalysisMerger> merger, Inbox<Result<>> done);
-  Task<Result<std::string>> map_somewhere(const AnalysisShare& share, Address& helper);
-  Task<> answer(AnalysisShare share, Caller caller);
+                                       const FieldResult& field, const FieldSpec& pass, bool is_last_try);
+  Task<> answer(MapShare request, Caller caller);
 
   Node& node_;
   AnalysisOptions options_;
   Turns merges_;
   Turns plugin_merges_;
+  std::map<uint64_t, std::shared_ptr<MapProgress>> mapping_;  // For assemblers, by MapShare::number.
   uint64_t last_file_ = 0;
   Scope scope_;
 };

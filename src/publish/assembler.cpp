@@ -12,10 +12,32 @@ namespace {
 
 constexpr Duration kSweepDelay = 30s;
 constexpr int kMostSweeps = 10;
+constexpr uint32_t kMostAnalysisTries = 4;
 constexpr Duration kSlow = 1s;
 constexpr Duration kNextStepWithin = 1s;  // If it is complete.
 constexpr Duration kRetryWithin = 7s;
 constexpr Duration kLongestAttempt = 30s;  // One that is abandoned leaves no word.
+constexpr size_t kMostAtFault = 4096;      // The list goes into every poll of the ledger, and into etcd.
+
+struct Draft {
+  Manifest manifest;
+  std::string remark;
+  std::optional<TilingFault> fault;
+};
+
+// Too long for the event loop, in a wide step.
+Draft draft_manifest(Store& /*store*/, const RunRef& run, StepIndex step,
+                     const decltype(Collection::records)& records) {
+  Draft draft{build_manifest(run->declaration, step, records),
+              describe_label_clash(run->declaration, records)};
+  draft.fault = check_tiling(run->declaration, draft.manifest);
+  return draft;
+}
+
+StepProblem problem_of(std::string message, std::vector<Slot> at_fault, bool permanent = false) {
+  at_fault.resize(std::min(at_fault.size(), kMostAtFault));
+  return {std::move(message), std::move(at_fault), permanent};
+}
 
 // True if this call created the manifest.
 Result<bool> create_manifest(Store& store, const StepName& step, const Manifest& manifest) {
@@ -35,13 +57,14 @@ Publication without_records(const Declaration& declaration, StepIndex step, Coll
       collection.missing.size() > 1 ? fmt::format(" and {} more", collection.missing.size() - 1) : "");
   if (collection.unheard.empty()) {
     return {Publication::Kind::kLostBlocks,
-            {fmt::format("lost: no copy is left of {}; sending again repairs this", blocks),
-             std::move(collection.missing)}};
+            problem_of(fmt::format("lost: no copy is left of {}; sending again repairs this", blocks),
+                       std::move(collection.missing))};
   }
-  return {Publication::Kind::kWaiting,
-          {fmt::format("waiting for {}: no copy is in the store, and these helpers cannot flush: {}", blocks,
-                       fmt::join(collection.unheard, ", ")),
-           std::move(collection.missing)}};
+  return {
+      Publication::Kind::kWaiting,
+      problem_of(fmt::format("waiting for {}: no copy is in the store, and these helpers cannot flush: {}",
+                             blocks, fmt::join(collection.unheard, ", ")),
+                 std::move(collection.missing))};
 }
 
 }  // namespace
@@ -57,14 +80,16 @@ Assembler::Assembler(Node& node, Analyst& analyst, size_t least_early_flush)
 }
 
 Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::vector<Vote> votes) {
-  next_[run->declaration.id] = {step, node_.loop.now() + kLongestAttempt};
+  NextStep& last = next_[run->declaration.id];
+  const uint32_t tries = last.step == step ? last.tries + 1 : 1;
+  last = {step, node_.loop.now() + kLongestAttempt, tries};
   Result<Publication> outcome = co_await attempt(run, step, std::move(votes));
   const Instant now = node_.loop.now();
   NextStep& next = next_[run->declaration.id];
   if (outcome && outcome->visible()) {
     next = {step + 1, now + kNextStepWithin};
   } else {
-    next = {step, !outcome || outcome->kind == Publication::Kind::kWaiting ? now + kRetryWithin : now};
+    next = {step, !outcome || outcome->kind == Publication::Kind::kWaiting ? now + kRetryWithin : now, tries};
   }
   std::erase_if(next_, [&](const auto& item) { return item.second.until <= now; });
   co_return outcome;
@@ -106,19 +131,21 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   }
   const Instant collected = node_.loop.now();
   node_.count("blocks_flushed_at_publication", collection->asked_for);
-  Manifest manifest = build_manifest(declaration, step.step, collection->records);
-  std::string remark = describe_label_clash(declaration, collection->records);
-  collection->records.clear();
-  if (std::optional<TilingFault> fault = check_tiling(declaration, manifest)) {
+  Draft draft =
+      co_await node_.in_store(Lane::kControl, draft_manifest, run, step.step, std::move(collection->records));
+  auto& [manifest, remark, fault] = draft;
+  if (fault) {
     node_.count("step_badly_tiled");
     co_return Publication{Publication::Kind::kBadTiling,
-                          {std::move(fault->message), std::move(fault->slots), true}};
+                          problem_of(std::move(fault->message), std::move(fault->slots), true)};
   }
-  const Result<> analysed = co_await analyst_.analyse(declaration, manifest);
+  const bool is_last_try = next_[step.run].tries >= kMostAnalysisTries;
+  const Result<> analysed = co_await analyst_.analyse(declaration, manifest, is_last_try);
   if (!analysed) co_return fail(analysed.error());
   manifest.published_unix_ms = node_.loop.unix_ms();
   scope_.spawn(sweep_later(step));  // Even a create that fails may have taken effect.
-  const Result<bool> created = co_await node_.in_store(Lane::kControl, create_manifest, step, manifest);
+  const Result<bool> created =
+      co_await node_.in_store(Lane::kControl, create_manifest, step, std::move(manifest));
   if (!created) co_return fail(created.error());
   if (const Instant now = node_.loop.now(); now - began > kSlow) {
     spdlog::info(

@@ -9,14 +9,21 @@ namespace {
 
 constexpr uint64_t kLeastShareBytes = uint64_t{8} << 20;
 constexpr uint64_t kMostShareBytes = uint64_t{256} << 20;
+constexpr uint64_t kUsualShares = 32;  // So many of a plug-in's largest outputs fit in a merge.
+constexpr uint64_t kBytesForABlock = uint64_t{16} << 10;  // What finding and reading a block costs.
 
 }  // namespace
 
 std::vector<AnalysisShare> share_out(const Declaration& declaration, const Manifest& manifest,
-                                     const FieldResult& field, size_t helpers) {
+                                     const FieldResult& field) {
   const FieldSpec& spec = declaration.fields[field.field];
+  const auto cost = [&](const StoredBlock& block) {
+    return block.box.cells() * size_of(spec.dtype) + kBytesForABlock;
+  };
+  uint64_t total = 0;
+  for (const StoredBlock& block : field.blocks) total += cost(block);
   const uint64_t share_bytes =
-      std::clamp(cells_in(spec.shape) * size_of(spec.dtype) / helpers, kLeastShareBytes, kMostShareBytes);
+      std::clamp((total + kUsualShares - 1) / kUsualShares, kLeastShareBytes, kMostShareBytes);
   std::vector<StoredBlock> blocks = field.blocks;
   std::ranges::stable_sort(blocks, {}, [](const StoredBlock& block) { return block.box.start; });
 
@@ -34,7 +41,7 @@ std::vector<AnalysisShare> share_out(const Declaration& declaration, const Manif
     if (is_new)
       share.keys.push_back(layout::step_file(declaration.id, manifest.step, manifest.files[block.file]));
     block.file = key->second;
-    bytes += block.box.cells() * size_of(spec.dtype);
+    bytes += cost(block);
     share.blocks.push_back(std::move(block));
   }
   return shares;

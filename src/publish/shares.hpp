@@ -7,7 +7,8 @@ namespace tp {
 
 // The shares follow one another through the domain, however the blocks are numbered. That keeps most faces
 // between blocks inside a share, where they cost no memory. Their `field` is left for the caller to set.
+// They depend on the step alone, and not on the pool, so neither does whether an analysis keeps its limits.
 std::vector<AnalysisShare> share_out(const Declaration& declaration, const Manifest& manifest,
-                                     const FieldResult& field, size_t helpers);
+                                     const FieldResult& field);
 
 }  // namespace tp

@@ -18,6 +18,7 @@ const char* misbehave(void* state, const std::string& function, tidepool_plugin_
   const auto wanted = [&](const std::string& fault) { return name == fault + " in " + function; };
   const std::string filler(4096, 'x');
   if (wanted("crash")) raise(SIGSEGV);
+  if (wanted("die")) raise(SIGKILL);
   if (wanted("exit")) _exit(7);
   if (wanted("throw")) throw std::runtime_error("thrown by the plug-in");
   if (wanted("refuse")) return "no, thanks \xff";
@@ -29,7 +30,10 @@ const char* misbehave(void* state, const std::string& function, tidepool_plugin_
   for (std::vector<std::vector<char>> hoard; wanted("hoard");) hoard.emplace_back().reserve(1 << 24);
   if (wanted("garble")) write("{", 1);
   if (wanted("nest")) write((std::string(30000, '[') + std::string(30000, ']')).data(), 60000);
-  if (name.starts_with('/')) {  // Leaves its process id in that file, and hangs.
+  if (name.starts_with('/') && name.ends_with(" once in " + function)) {  // As a scheduler would end it.
+    if (open(name.c_str(), O_CREAT | O_EXCL, 0600) >= 0) raise(SIGTERM);
+  } else if (name.starts_with('/') &&
+             name.find(' ') == std::string::npos) {  // Leaves its process id in that file, and hangs.
     std::ofstream(name) << getpid() << '\n';
     while (true) pause();
   }
@@ -48,9 +52,8 @@ const char* save(void* state, tidepool_plugin_write write) { return misbehave(st
 const char* merge(void* state, const void* /*saved*/, size_t /*size*/) { return misbehave(state, "merge"); }
 
 const char* report(void* state, tidepool_plugin_write write) {
-  if (static_cast<const tidepool_plugin_field*>(state)->name != std::string("healthy")) {
-    return misbehave(state, "report", write);
-  }
+  const std::string name = static_cast<const tidepool_plugin_field*>(state)->name;
+  if (name != "healthy" && !name.starts_with('/')) return misbehave(state, "report", write);
   int descriptors = 0;
   for (int descriptor = 0; descriptor < 1024; ++descriptor)
     descriptors += fcntl(descriptor, F_GETFD) >= 0 ? 1 : 0;

@@ -108,6 +108,36 @@ TEST(Features, CrossChunksOfPlanesRowsAndCells) {
   check_against_model(field_of({700, 800, 1}), 2, 7);
 }
 
+// Seconds of CPU for a field of one-cell blocks, all above the threshold.
+double time_to_stitch(const Extent& shape) {
+  FieldSpec field = field_of(shape);
+  field.features_above = 0;
+  std::vector<Box> boxes;
+  for_each_cell({{}, shape}, [&](const Extent& cell) { boxes.push_back({cell, {1, 1, 1}}); });
+  const StoredField stored(field, std::vector<double>(boxes.size(), 1), boxes);
+  const std::clock_t began = std::clock();
+  EXPECT_EQ(stored.analyse(1)["features"]["count"], 1);
+  return static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
+}
+
+TEST(Features, LongRowsOfBlocksTakeNoLongerThanShortOnes) {
+  constexpr uint64_t kLong = 30'000;
+  const double short_rows = time_to_stitch({kLong, 1, 2});
+  EXPECT_LT(time_to_stitch({2, 1, kLong}), 5 * short_rows);
+  EXPECT_LT(time_to_stitch({2, kLong, 1}), 5 * short_rows);
+}
+
+TEST(Features, ACancelledShareReadsNoFurther) {
+  FieldSpec field = field_of({1, 1, 3});
+  field.features_above = 0;
+  const StoredField stored(field, {1, 1, 1}, {{{}, field.shape}});
+  const auto progress = std::make_shared<MapProgress>();
+  EXPECT_TRUE(map_share(*stored.store, stored.whole, {}, progress));
+  progress->cancelled = true;
+  EXPECT_FALSE(map_share(*stored.store, stored.whole, {}, progress));
+  EXPECT_EQ(progress->chunks, 1);
+}
+
 json features_of(FieldSpec field, double threshold, const std::vector<double>& values) {
   field.features_above = threshold;
   return StoredField(field, values, {{{}, field.shape}}).analyse()["features"];

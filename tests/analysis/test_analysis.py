@@ -5,6 +5,7 @@ import dataclasses
 import io
 import json
 import shutil
+import tempfile
 from pathlib import Path
 
 import numpy as np
@@ -182,6 +183,16 @@ def test_pictures_show_the_published_array(plugin_pool):
     np.testing.assert_allclose(preview, means.filled(np.nan), atol=1e-7)
 
 
+def test_pictures_are_written_under_the_names_that_the_analysis_gives(plugin_pool, tmp_path):
+    sample = synthetic((20, 30, 40))
+    field = sample.field(pictures=True, axes=["\u044f" * 40, "\u00e9", "x"])
+    step = publish(plugin_pool, "abroad", sample, {"rho": field})
+    plugin_pool.run("show", "abroad", "--attachments", tmp_path / "out")
+    written = {file.name: file.read_bytes() for file in (tmp_path / "out" / "rho").iterdir()}
+    assert written == dict(step["rho"].attachments)
+    assert {image["name"] for image in step.analysis["rho"]["pictures"]["images"]} < set(written)
+
+
 def test_pictures_are_a_small_share_of_the_store(plugin_pool):
     workload = "--prefix small --simulations 1 --ranks 1 --block 64x64x64 --steps 1 --pictures"
     plugin_pool.run("generate", *workload.split())
@@ -193,7 +204,8 @@ def test_pictures_are_a_small_share_of_the_store(plugin_pool):
 def test_a_step_with_faulty_plugins_still_publishes(plugin_pool):
     sample = synthetic((20, 30, 40))
     causes = {"crash in map": "crashed with signal 11", "hang in report": "time limit",
-              "flood in save": "wrote more than", "garble in report": "bad JSON"}
+              "flood in save": "wrote more than", "garble in report": "bad JSON",
+              "die in map": "crashed with signal 9", "die in merge": "crashed with signal 9"}
     field = sample.field(plugins=["profile", "faulty", "absent"])
     step = publish(plugin_pool, "plugged", sample, dict.fromkeys(causes, field))
     for name, cause in causes.items():
@@ -205,6 +217,16 @@ def test_a_step_with_faulty_plugins_still_publishes(plugin_pool):
         assert plugins["profile"]["result"]["mean"] == pytest.approx(layer_means)
         check_features(step, name, sample, field)
     assert len(plugin_pool.helpers()) == 3
+
+
+@pytest.mark.parametrize("function", ["map", "merge"])
+def test_a_plugin_that_is_ended_from_outside_runs_again(plugin_pool, function):
+    sample = synthetic((20, 30, 40))
+    with tempfile.TemporaryDirectory() as folder:  # Short enough for a field's name.
+        name = f"{folder}/ended once in {function}"
+        step = publish(plugin_pool, f"ended-{function}", sample, {name: sample.field(plugins=["faulty"])})
+        assert Path(name).exists()
+    assert step.analysis[name]["plugins"]["faulty"]["status"] == "ok"
 
 
 def plugin_hosts(pool):

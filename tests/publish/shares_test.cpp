@@ -25,13 +25,13 @@ TEST(Shares, BlocksNumberedAtRandomFormSlabs) {
     field.blocks.push_back({.block = block, .box = box, .file = block % 3});
   }
 
-  const std::vector<AnalysisShare> shares = share_out(declaration, manifest, field, 8);
-  ASSERT_EQ(shares.size(), 8);
+  const std::vector<AnalysisShare> shares = share_out(declaration, manifest, field);
+  ASSERT_EQ(shares.size(), 32);
   for (size_t i = 0; i < shares.size(); ++i) {
-    EXPECT_EQ(shares[i].blocks.size(), kBlocks / 8);
+    EXPECT_EQ(shares[i].blocks.size(), kBlocks / 32);
     EXPECT_EQ(shares[i].keys.size(), 3);
     for (const StoredBlock& block : shares[i].blocks) {
-      ASSERT_EQ(block.box.start[0] / 32, i);
+      ASSERT_EQ(block.box.start[0] / 8, i);
       ASSERT_EQ(shares[i].keys[block.file],
                 layout::step_file(declaration.id, 0, manifest.files[block.block % 3]));
     }

@@ -56,23 +56,16 @@ void Stitcher::meet_opposite_faces(Face& face) {
   FaceShape& shape = face.shape;
   const auto found = sheets_.find({shape.axis, shape.plane, shape.upper ^ 1});
   if (found == sheets_.end()) return;
-  auto& [faces, most_rows] = found->second;
-  auto next = faces.lower_bound(shape.row - std::min(shape.row, most_rows - 1));
-  while (next != faces.end() && next->first < shape.row + shape.rows) {
-    FaceShape& other = next->second.shape;
+  found->second.visit_near(shape, [&](Face& opposite) {
+    FaceShape& other = opposite.shape;
     const uint32_t met = overlap(shape.row, shape.rows, other.row, other.rows) *
                          overlap(shape.column, shape.columns, other.column, other.columns);
-    if (met > 0) join_runs(face, next->second);
+    if (met > 0) join_runs(face, opposite);
     shape.unmet_cells -= met;
     other.unmet_cells -= met;
-    if (other.unmet_cells == 0) {
-      face_bytes_ -= kFaceOverheadBytes + other.run_count * sizeof(FaceRun);
-      next = faces.erase(next);
-    } else {
-      ++next;
-    }
-  }
-  if (faces.empty()) sheets_.erase(found);
+    if (other.unmet_cells == 0) face_bytes_ -= kFaceOverheadBytes + other.run_count * sizeof(FaceRun);
+  });
+  if (found->second.empty()) sheets_.erase(found);
 }
 
 void Stitcher::join_runs(const Face& a, const Face& b) {
@@ -91,17 +84,14 @@ void Stitcher::join_runs(const Face& a, const Face& b) {
 
 void Stitcher::keep(Face face) {
   const FaceShape shape = face.shape;
-  Sheet& sheet = sheets_[{shape.axis, shape.plane, shape.upper}];
-  sheet.most_rows = std::max(sheet.most_rows, shape.rows);
-  sheet.faces.emplace(shape.row, std::move(face));
+  sheets_[{shape.axis, shape.plane, shape.upper}].add(std::move(face));
   face_bytes_ += kFaceOverheadBytes + shape.run_count * sizeof(FaceRun);
 }
 
 void Stitcher::settle() {
   const auto for_each_run = [this](const auto& visit) {
-    for (auto& [key, sheet] : sheets_) {
-      for (auto& [row, face] : sheet.faces) std::ranges::for_each(face.runs, visit);
-    }
+    for (auto& [key, sheet] : sheets_)
+      sheet.for_each([&](Face& face) { std::ranges::for_each(face.runs, visit); });
   };
   std::vector<uint32_t> renamed(regions_.size(), kWhole);
   for_each_run([&](FaceRun& run) {
@@ -138,10 +128,10 @@ Patch Stitcher::open_patch() const {
   Patch patch;
   patch.regions.assign(regions_.begin(), regions_.end());
   for (const auto& [key, sheet] : sheets_) {
-    for (const auto& [row, face] : sheet.faces) {
+    sheet.for_each([&](const Face& face) {
       patch.faces.push_back(face.shape);
       patch.runs.insert(patch.runs.end(), face.runs.begin(), face.runs.end());
-    }
+    });
   }
   return patch;
 }

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "analysis/features/census.hpp"
+#include "analysis/features/sheet.hpp"
 
 namespace tp::analysis {
 
@@ -25,15 +26,6 @@ class Stitcher {
   [[nodiscard]] Patch open_patch() const;
 
  private:
-  struct Face {
-    FaceShape shape;
-    std::vector<FaceRun> runs;
-  };
-  // The open faces on one side of one plane, by their first row.
-  struct Sheet {
-    std::multimap<uint32_t, Face> faces;
-    uint32_t most_rows = 0;
-  };
   using SheetKey = std::array<uint32_t, 3>;  // Axis, plane and side.
 
   void meet_opposite_faces(Face& face);

@@ -102,7 +102,7 @@ Result<> HostProcess::read(std::span<std::byte> bytes) {
     if (got > 0) {
       bytes = bytes.subspan(got);
     } else if (got == 0 || errno != EAGAIN) {
-      return fail(Code::kInvalid, "{}", stop());
+      return fail(stop());
     } else if (Result<> ready = wait_for(POLLIN); !ready) {
       return ready;
     }
@@ -124,7 +124,7 @@ Result<> HostProcess::wait_for(int16_t events) {
   return {};
 }
 
-std::string HostProcess::stop() {
+Error HostProcess::stop() {
   invariant(pid_ > 0, "only a running plug-in host is stopped");
   // A process that is already on its way out keeps its own status.
   kill(-pid_, SIGKILL);
@@ -132,10 +132,14 @@ std::string HostProcess::stop() {
   int status = 0;
   TEMP_FAILURE_RETRY(waitpid(pid_, &status, 0));
   pid_ = 0;
-  if (WIFEXITED(status)) return fmt::format("exited with status {}", WEXITSTATUS(status));
-  const char* name = sigdescr_np(WTERMSIG(status));
-  return fmt::format("crashed with signal {} ({}), under a memory limit of {} MiB", WTERMSIG(status),
-                     name == nullptr ? "unnamed" : name, options_.plugin_memory_bytes >> 20);
+  if (WIFEXITED(status)) return {Code::kInvalid, fmt::format("exited with status {}", WEXITSTATUS(status))};
+  const int signal = WTERMSIG(status);
+  const char* name = sigdescr_np(signal);
+  // A scheduler sends these to every process of a helper's job, and so may a kernel that is short of memory.
+  const bool from_outside = signal == SIGTERM || signal == SIGINT || signal == SIGHUP || signal == SIGKILL;
+  return {from_outside ? Code::kUnavailable : Code::kInvalid,
+          fmt::format("crashed with signal {} ({}), under a memory limit of {} MiB", signal,
+                      name == nullptr ? "unnamed" : name, options_.plugin_memory_bytes >> 20)};
 }
 
 }  // namespace tp::analysis

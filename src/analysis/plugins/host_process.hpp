@@ -30,7 +30,7 @@ class HostProcess {
   Result<> read(std::span<std::byte> bytes);
   Result<> wait_for(int16_t events);
   // Says how the host ended.
-  std::string stop();
+  Error stop();
 
   AnalysisOptions options_;
   std::chrono::nanoseconds time_left_;

@@ -1,0 +1,12 @@
+# Whether an analysis failed depended on the pool's size
+
+**Found** in the project's own measurements, near the memory limits of features, and stated as a limit.
+
+**Cause.** A field was cut into as many shares as the pool had helpers, and merged as they came back. What a share or the merge had to hold changed with both.
+So did the sum of a plug-in's outputs.
+
+**Fix.** `share_out` no longer knows the pool: it makes 32 shares, within the same bounds on a share's size. They are merged in their order.
+
+**Test.** `tests/publish/shares_test.cpp` holds the shares to a function of the step. No test runs the failing case on pools of two sizes: it needs 17 GB of noise.
+
+**Cost.** A field of under 8 GiB uses at most 32 helpers, not 64, and a small pool merges more shares than before. A plug-in's mapping waits for the share before it.

@@ -1,0 +1,59 @@
+"""Runs that are within the limits, or just past them, and must not harm the helpers that others use."""
+
+import contextlib
+import time
+
+import numpy as np
+import pytest
+
+import tidepool
+from support.writing import published, save
+
+CELL = np.ones(1, "float32")
+
+
+def cell_field(**options):
+    return tidepool.Field((1,), "float32", 1, lossless=True, **options)
+
+
+def test_a_run_of_nothing_but_very_rare_fields_is_refused_with_the_remedy(shared_pool):
+    with tidepool.connect(shared_pool.file) as pool:
+        with pytest.raises(tidepool.Invalid, match="every = 10001.*step_stride"):
+            pool.open("rare", fields={"u": cell_field(every=10_001), "grid": cell_field(static=True)})
+        sim = pool.open("mixed", fields={"u": cell_field(), "v": cell_field(every=2**32 - 1)})
+        for field in "uv":
+            save(sim, 0, field, 0, (0,), CELL)
+    assert published(shared_pool, "mixed", 0)["v"][...] == CELL
+
+
+def test_a_block_far_ahead_does_not_hold_up_the_helpers_that_its_ledger_moves_to(make_pool):
+    site = make_pool(3)
+    pool = tidepool.connect(site.file)
+    far = 99_999 * 10_000
+    save(pool.open("rare", fields={"u": cell_field(every=10_000)}), far, "u", 0, (0,), CELL)
+    other = pool.open("other", fields={"u": cell_field()})
+    site.down()
+    site.up(3)
+    save(other, 0, "u", 0, (0,), CELL)
+    pool.open("rare", fields={"u": cell_field(every=10_000)})
+    for step in range(1, 20):
+        began = time.monotonic()
+        save(other, step, "u", 0, (0,), CELL)
+        assert time.monotonic() - began < 2
+        time.sleep(0.05)
+    with contextlib.suppress(tidepool.Error):  # It may say that steps were skipped.
+        pool.close()
+
+
+def test_a_step_of_many_overlapping_blocks_names_some_and_closes(make_pool):
+    blocks = 5000
+    site = make_pool(3)
+    pool = tidepool.connect(site.file)
+    sim = pool.open("heap", fields={"u": tidepool.Field((blocks,), "float32", blocks, lossless=True)})
+    for block in range(blocks):
+        sim.put(0, "u", block, (0,), CELL)
+    with pytest.raises(tidepool.Error, match="and 4984 more"):
+        pool.close()
+    site.run("close", "heap")
+    step, = site.status()["simulations"][0]["unpublished"]
+    assert step["at_fault"] == {"u": list(range(4096))}
