@@ -16,7 +16,7 @@ BLOCK = np.ones((8, 512, 512), "float32")
 
 
 @pytest.mark.parametrize("delay_s", [600, 3], ids=["hung", "slow"])
-@pytest.mark.parametrize("analysis", [{"features_above": 0}, {"plugins": ["profile"]}], ids=["own", "plug-in"])
+@pytest.mark.parametrize("analysis", [{"features_above": 0}, {"plugins": ["profile"]}], ids=["own", "plugin"])
 def test_its_mount_delays_publishing_by_only_seconds(make_drill, tmp_path, analysis, delay_s):
     shutil.copy(BUILD / "plugins" / "profile.so", tmp_path)
     site = make_drill(BLOCKS, options=["--plugin-dir", tmp_path]).site
