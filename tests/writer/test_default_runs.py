@@ -68,7 +68,8 @@ def test_plain_processes_that_forget_to_name_their_run_are_told(shared_pool, end
 
 
 def test_plain_processes_share_a_run_that_they_name(shared_pool):
-    assert_quiet(run(shared_pool, "named", "start(2); put([0], 0)", RANK=0, TIDEPOOL_RUN="ours"))
+    first = run(shared_pool, "named", "start(2); put([0], 0)", RANK=0, TIDEPOOL_RUN="ours")
+    assert first.returncode == 0, first.stderr
     assert_quiet(run(shared_pool, "named", "start(2, run='ours'); put([0], 1)", RANK=0, TIDEPOOL_RUN="other"))
     assert tidepool.results(shared_pool.store)["named"].steps() == [0]
 
