@@ -3,6 +3,10 @@
 ! Give shapes, starts, origins, spacings and axes in Fortran's order, as for a(nx, ny, nz), with starts from 1.
 ! The axes are stored reversed, so nothing is transposed: other languages see (nz, ny, nx).
 ! Each function returns a status, and tidepool_last_error() says why it was not TIDEPOOL_OK.
+!
+! Every array argument has a type and an assumed rank, which is the only way in which gfortran 12 passes enough
+! to read it rightly or refuse it. To a class(*) array it passes a%x as the whole of `a`. An assumed shape,
+! contiguous or not, hides that a pointer to a%x has come with the wrong strides.
 module tidepool
   use, intrinsic :: iso_c_binding
   use, intrinsic :: iso_fortran_env, only: int8, int16, int32, int64, real32, real64
@@ -28,9 +32,13 @@ module tidepool
   contains
     procedure :: run => sim_run
     procedure, private :: send_real32, send_real64, send_int8, send_int16, send_int32, send_int64
-    procedure, private :: put_real32, put_real64, put_int8, put_int16, put_int32, put_int64
     generic :: send => send_real32, send_real64, send_int8, send_int16, send_int32, send_int64
+    procedure, private :: send_real32_far, send_real64_far, send_int8_far, send_int16_far, send_int32_far, send_int64_far
+    generic :: send => send_real32_far, send_real64_far, send_int8_far, send_int16_far, send_int32_far, send_int64_far
+    procedure, private :: put_real32, put_real64, put_int8, put_int16, put_int32, put_int64
     generic :: put => put_real32, put_real64, put_int8, put_int16, put_int32, put_int64
+    procedure, private :: put_real32_far, put_real64_far, put_int8_far, put_int16_far, put_int32_far, put_int64_far
+    generic :: put => put_real32_far, put_real64_far, put_int8_far, put_int16_far, put_int32_far, put_int64_far
     procedure :: flush => sim_flush
     procedure :: finish => sim_finish
   end type
@@ -73,10 +81,46 @@ contains
     class(tidepool_pool), intent(in) :: pool
     type(tidepool_sim), intent(out) :: sim
     character(*), intent(in) :: name
+    type(tidepool_field), intent(in), target :: fields(..)
+    character(*), intent(in), optional :: run
+    class(*), intent(in), optional :: first_step, step_stride
+    type(tidepool_attribute), intent(in), optional, target :: attributes(..)
+    type(tidepool_attribute), target :: none(0)
+
+    status = check_list(fields, storage_size(fields)/8, "fields")
+    if (status == TIDEPOOL_OK .and. present(attributes)) status = check_list(attributes, storage_size(none)/8, "attributes")
+    if (status /= TIDEPOOL_OK) return
+    select rank (fields)
+    rank (1)
+      if (.not. present(attributes)) then
+        status = open_run(pool, sim, name, fields, run, first_step, step_stride, none)
+        return
+      end if
+      select rank (attributes)
+      rank (1)
+        status = open_run(pool, sim, name, fields, run, first_step, step_stride, attributes)
+      end select
+    end select
+  end function
+
+  integer function check_list(list, entry_bytes, what) result(status)
+    type(*), intent(in) :: list(..)
+    integer, intent(in) :: entry_bytes
+    character(*), intent(in) :: what
+    character(:), allocatable :: problem
+    status = TIDEPOOL_OK
+    problem = list_problem(rank(list), points_to_component(list, entry_bytes))
+    if (problem /= "") status = c_refuse(to_c(what//problem))
+  end function
+
+  integer function open_run(pool, sim, name, fields, run, first_step, step_stride, attributes) result(status)
+    class(tidepool_pool), intent(in) :: pool
+    type(tidepool_sim), intent(inout) :: sim
+    character(*), intent(in) :: name
     type(tidepool_field), intent(in), target :: fields(:)
     character(*), intent(in), optional :: run
     class(*), intent(in), optional :: first_step, step_stride
-    type(tidepool_attribute), intent(in), optional, target :: attributes(:)
+    type(tidepool_attribute), intent(in), target :: attributes(:)
     type(c_attribute), allocatable, target :: described(:)
     character(text_length + 1, kind=c_char), target :: c_name, c_run_name
     type(field_referents), allocatable, target :: referents(:)
@@ -85,14 +129,11 @@ contains
     integer :: i
 
     status = TIDEPOOL_OK
-    allocate (referents(size(fields)), converted(size(fields)))
+    allocate (referents(size(fields)), converted(size(fields)), described(size(attributes)))
     do i = 1, size(fields)
       call describe_field(fields(i), referents(i), converted(i), status)
     end do
-    if (present(attributes)) then
-      allocate (described(size(attributes)))
-      call describe_attributes(attributes, field_name(fields), described, converted, declaration, status)
-    end if
+    call describe_attributes(attributes, field_name(fields), described, converted, declaration, status)
     declaration%struct_size = c_sizeof(declaration)
     declaration%name = stored(name, c_name)
     if (present(run)) declaration%run = stored(run, c_run_name)
@@ -127,61 +168,145 @@ contains
   ! `step`, `start` and `cycle` are integers of 32 or 64 bits.
   ! Components are the first dimension, as in v(3, nx, ny, nz), or else the one that `component_axis` numbers.
   integer function send_real32(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int32), intent(in), target :: start(..)
     real(real32), intent(in), target :: data(..)
     include "tidepool_send.inc"
   end function
 
   integer function send_real64(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int32), intent(in), target :: start(..)
     real(real64), intent(in), target :: data(..)
     include "tidepool_send.inc"
   end function
 
   integer function send_int8(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int32), intent(in), target :: start(..)
     integer(int8), intent(in), target :: data(..)
     include "tidepool_send.inc"
   end function
 
   integer function send_int16(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int32), intent(in), target :: start(..)
     integer(int16), intent(in), target :: data(..)
     include "tidepool_send.inc"
   end function
 
   integer function send_int32(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int32), intent(in), target :: start(..)
     integer(int32), intent(in), target :: data(..)
     include "tidepool_send.inc"
   end function
 
   integer function send_int64(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int32), intent(in), target :: start(..)
+    integer(int64), intent(in), target :: data(..)
+    include "tidepool_send.inc"
+  end function
+
+  integer function send_real32_far(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int64), intent(in), target :: start(..)
+    real(real32), intent(in), target :: data(..)
+    include "tidepool_send.inc"
+  end function
+
+  integer function send_real64_far(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int64), intent(in), target :: start(..)
+    real(real64), intent(in), target :: data(..)
+    include "tidepool_send.inc"
+  end function
+
+  integer function send_int8_far(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int64), intent(in), target :: start(..)
+    integer(int8), intent(in), target :: data(..)
+    include "tidepool_send.inc"
+  end function
+
+  integer function send_int16_far(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int64), intent(in), target :: start(..)
+    integer(int16), intent(in), target :: data(..)
+    include "tidepool_send.inc"
+  end function
+
+  integer function send_int32_far(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int64), intent(in), target :: start(..)
+    integer(int32), intent(in), target :: data(..)
+    include "tidepool_send.inc"
+  end function
+
+  integer function send_int64_far(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
+    integer(int64), intent(in), target :: start(..)
     integer(int64), intent(in), target :: data(..)
     include "tidepool_send.inc"
   end function
 
   integer function put_real32(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int32), intent(in), target :: start(..)
     real(real32), intent(in), target :: data(..)
     include "tidepool_put.inc"
   end function
 
   integer function put_real64(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int32), intent(in), target :: start(..)
     real(real64), intent(in), target :: data(..)
     include "tidepool_put.inc"
   end function
 
   integer function put_int8(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int32), intent(in), target :: start(..)
     integer(int8), intent(in), target :: data(..)
     include "tidepool_put.inc"
   end function
 
   integer function put_int16(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int32), intent(in), target :: start(..)
     integer(int16), intent(in), target :: data(..)
     include "tidepool_put.inc"
   end function
 
   integer function put_int32(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int32), intent(in), target :: start(..)
     integer(int32), intent(in), target :: data(..)
     include "tidepool_put.inc"
   end function
 
   integer function put_int64(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int32), intent(in), target :: start(..)
+    integer(int64), intent(in), target :: data(..)
+    include "tidepool_put.inc"
+  end function
+
+  integer function put_real32_far(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int64), intent(in), target :: start(..)
+    real(real32), intent(in), target :: data(..)
+    include "tidepool_put.inc"
+  end function
+
+  integer function put_real64_far(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int64), intent(in), target :: start(..)
+    real(real64), intent(in), target :: data(..)
+    include "tidepool_put.inc"
+  end function
+
+  integer function put_int8_far(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int64), intent(in), target :: start(..)
+    integer(int8), intent(in), target :: data(..)
+    include "tidepool_put.inc"
+  end function
+
+  integer function put_int16_far(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int64), intent(in), target :: start(..)
+    integer(int16), intent(in), target :: data(..)
+    include "tidepool_put.inc"
+  end function
+
+  integer function put_int32_far(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int64), intent(in), target :: start(..)
+    integer(int32), intent(in), target :: data(..)
+    include "tidepool_put.inc"
+  end function
+
+  integer function put_int64_far(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
+    integer(int64), intent(in), target :: start(..)
     integer(int64), intent(in), target :: data(..)
     include "tidepool_put.inc"
   end function

@@ -3,64 +3,94 @@ module tidepool_attributes
   use, intrinsic :: iso_c_binding
   use, intrinsic :: iso_fortran_env, only: int32, int64, real32, real64
   use tidepool_c
+  use tidepool_blocks
   implicit none
   private
   public :: tidepool_attribute, describe_attributes
 
   integer, parameter :: most_words = 2049  ! Above the library's limit, so that it refuses what is cut here.
-  integer, parameter :: unknown = 0, text = 1, integers = 2, reals = 3
+  integer, parameter :: text = 1, integers = 2, reals = 3
 
   ! It has no allocatable components, for the reason that a tidepool_field has none.
   type :: tidepool_attribute
     private
     character(text_length + 1, kind=c_char) :: name = ""
-    character(text_length) :: field = ""
-    integer :: holds = unknown, count = 0
+    character(text_length) :: field = "", problem = ""
+    integer :: holds = text, count = 0
     integer(c_int64_t) :: words(most_words + 1)  ! The numbers' bits, or the text and a null.
   end type
 
   interface tidepool_attribute
-    module procedure one_value, several_values
+    module procedure of_text, of_int32, of_int64, of_real32, of_real64, of_logical
   end interface
 
 contains
 
-  ! `value` is text, or a number of 32 or 64 bits. It belongs to the run, unless `field` names one.
-  type(tidepool_attribute) function one_value(name, value, field) result(attribute)
-    character(*), intent(in) :: name
-    class(*), intent(in) :: value
+  ! `value` is text, or one or several numbers of 32 or 64 bits. It belongs to the run, unless `field` names one.
+  type(tidepool_attribute) function of_text(name, value, field) result(attribute)
+    character(*), intent(in) :: name, value
     character(*), intent(in), optional :: field
     call begin(attribute, name, field)
-    select type (value)
-    type is (character(*))
-      call set(attribute, text, transfer(to_c(value(:min(len(value), 8*most_words)))//repeat(c_null_char, 7), [0_int64]))
-    type is (integer(int32))
-      attribute = several_values(name, [value], field)
-    type is (integer(int64))
-      attribute = several_values(name, [value], field)
-    type is (real(real32))
-      attribute = several_values(name, [value], field)
-    type is (real(real64))
-      attribute = several_values(name, [value], field)
-    end select
+    call set(attribute, text, transfer(to_c(value(:min(len(value), 8*most_words)))//repeat(c_null_char, 7), [0_int64]))
   end function
 
-  type(tidepool_attribute) function several_values(name, value, field) result(attribute)
+  type(tidepool_attribute) function of_int32(name, value, field) result(attribute)
     character(*), intent(in) :: name
-    class(*), intent(in) :: value(:)
+    integer(int32), intent(in), target :: value(..)
+    character(*), intent(in), optional :: field
+    attribute = of_numbers(name, locate(value), field)
+  end function
+
+  type(tidepool_attribute) function of_int64(name, value, field) result(attribute)
+    character(*), intent(in) :: name
+    integer(int64), intent(in), target :: value(..)
+    character(*), intent(in), optional :: field
+    attribute = of_numbers(name, locate(value), field)
+  end function
+
+  type(tidepool_attribute) function of_real32(name, value, field) result(attribute)
+    character(*), intent(in) :: name
+    real(real32), intent(in), target :: value(..)
+    character(*), intent(in), optional :: field
+    attribute = of_numbers(name, locate(value), field)
+  end function
+
+  type(tidepool_attribute) function of_real64(name, value, field) result(attribute)
+    character(*), intent(in) :: name
+    real(real64), intent(in), target :: value(..)
+    character(*), intent(in), optional :: field
+    attribute = of_numbers(name, locate(value), field)
+  end function
+
+  ! Without this, the compiler's message would be about the type's private components.
+  type(tidepool_attribute) function of_logical(name, value, field) result(attribute)
+    character(*), intent(in) :: name
+    logical, intent(in) :: value
     character(*), intent(in), optional :: field
     call begin(attribute, name, field)
-    if (size(value) == 0) return
-    select type (value)
-    type is (integer(int32))
-      call set(attribute, integers, int(value, int64))
-    type is (integer(int64))
-      call set(attribute, integers, value)
-    type is (real(real32))
-      call set(attribute, reals, transfer(real(value, real64), [0_int64]))
-    type is (real(real64))
-      call set(attribute, reals, transfer(value, [0_int64]))
-    end select
+    attribute%problem = " must be text, or numbers of 32 or 64 bits: write "//merge("1", "0", value)
+  end function
+
+  type(tidepool_attribute) function of_numbers(name, value, field) result(attribute)
+    character(*), intent(in) :: name
+    type(located), intent(in) :: value
+    character(*), intent(in), optional :: field
+    type(located) :: list
+    integer(int64), allocatable :: whole(:)
+    real(real64), allocatable :: floating(:)
+    character(:), allocatable :: problem
+    call begin(attribute, name, field)
+    list = value
+    list%rank = max(value%rank, 1)  ! One number is a list of one.
+    if (list%dtype == TIDEPOOL_INT32 .or. list%dtype == TIDEPOOL_INT64) then
+      call read_list(list, whole, problem)
+      call set(attribute, integers, whole)
+    else
+      call read_list(list, floating, problem)
+      call set(attribute, reals, transfer(floating, [0_int64], size(floating)))
+    end if
+    if (attribute%count == 0) attribute%problem = " must hold at least one number"
+    if (problem /= "") attribute%problem = problem
   end function
 
   subroutine begin(attribute, name, field)
@@ -99,7 +129,7 @@ contains
     end do
     do i = 1, size(given)
       if (.not. taken(i)) call refuse(given(i), "its field is not declared")
-      if (given(i)%holds == unknown) call refuse(given(i), "it must be text, or numbers of 32 or 64 bits")
+      if (given(i)%problem /= "") call refuse(given(i), "its value"//given(i)%problem)
     end do
 
   contains

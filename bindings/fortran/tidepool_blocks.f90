@@ -1,17 +1,26 @@
 ! Describes a Fortran array or section to the C interface, without copying it.
 module tidepool_blocks
   use, intrinsic :: iso_c_binding
-  use, intrinsic :: iso_fortran_env, only: int8, int16, int32, int64, real32, real64
+  use, intrinsic :: iso_fortran_env, only: int8, int16, int32, int64, real32, real64, compiler_version
   use tidepool_c
   implicit none
   private
-  public :: locate, submit, widen
+  public :: located, locate, points_to_component, list_problem, read_list, submit, widen
 
   type :: located
     integer :: dtype = 0, rank = 0
     integer(int64) :: extent(4) = 1
+    logical :: is_misplaced = .false.
     type(c_ptr) :: places(0:4) = c_null_ptr  ! Of the first value, and of its neighbour along each axis.
   end type
+
+  character(*), parameter :: misplaced = " is a pointer to a component, as after p => cells%x, and gfortran "// &
+    "does not pass those rightly. Pass cells%x itself, or (p) in brackets"
+
+  ! Copies the numbers of an array of one dimension. `problem` is empty, or follows the argument's name in a message.
+  interface read_list
+    module procedure read_integers, read_reals
+  end interface
 
   interface locate
     module procedure locate_real32, locate_real64, locate_int8, locate_int16, locate_int32, locate_int64
@@ -61,6 +70,89 @@ contains
     include "tidepool_locate.inc"
   end function
 
+  ! Whether the array is a pointer to a component, as after p => cells%pressure, or a section of one.
+  ! gfortran passes a section of such a pointer with the address of other values, and nothing tells that from
+  ! the whole pointer. Fortran cannot ask for the distance between the cells, so this reads the `span` of
+  ! gfortran's descriptor, which has been its fifth word since version 8.
+  logical function points_to_component(array, cell_bytes)
+    type(*), intent(in) :: array(..)
+    integer, intent(in) :: cell_bytes
+    abstract interface
+      subroutine descriptor_copier(words, array, bytes)
+        import :: c_intptr_t, c_size_t
+        integer(c_intptr_t), intent(out) :: words(*)
+        type(*), intent(in) :: array(..)
+        integer(c_size_t), value :: bytes
+      end subroutine
+    end interface
+    procedure(descriptor_copier), pointer :: copy_descriptor
+    integer(c_intptr_t) :: words(5)
+
+    points_to_component = .false.
+    if (rank(array) == 0 .or. size(array, kind=int64) == 0) return
+    if (index(compiler_version(), "GCC") /= 1 .or. c_intptr_t /= int64) return
+    call c_f_procpointer(c_funloc(c_memcpy), copy_descriptor)
+    call copy_descriptor(words, array, c_sizeof(words))
+    points_to_component = words(5) > cell_bytes
+  end function
+
+  pure function list_problem(dimensions, is_misplaced) result(problem)
+    integer, intent(in) :: dimensions
+    logical, intent(in) :: is_misplaced
+    character(:), allocatable :: problem
+    problem = ""
+    if (is_misplaced) problem = misplaced
+    if (dimensions /= 1) problem = " must be an array of one dimension"
+  end function
+
+  type(c_ptr) function place_in(list, number)
+    type(located), intent(in) :: list
+    integer(int64), intent(in) :: number
+    integer(c_intptr_t) :: addresses(0:1)
+    addresses = transfer(list%places(:1), addresses)
+    place_in = transfer(addresses(0) + (number - 1)*(addresses(1) - addresses(0)), place_in)
+  end function
+
+  subroutine read_integers(list, numbers, problem)
+    type(located), intent(in) :: list
+    integer(int64), allocatable, intent(out) :: numbers(:)
+    character(:), allocatable, intent(out) :: problem
+    integer(int32), pointer :: narrow
+    integer(int64), pointer :: wide
+    integer(int64) :: i
+    problem = list_problem(list%rank, list%is_misplaced)
+    allocate (numbers(merge(list%extent(1), 0_int64, problem == "")))
+    do i = 1, size(numbers, kind=int64)
+      if (list%dtype == TIDEPOOL_INT32) then
+        call c_f_pointer(place_in(list, i), narrow)
+        numbers(i) = narrow
+      else
+        call c_f_pointer(place_in(list, i), wide)
+        numbers(i) = wide
+      end if
+    end do
+  end subroutine
+
+  subroutine read_reals(list, numbers, problem)
+    type(located), intent(in) :: list
+    real(real64), allocatable, intent(out) :: numbers(:)
+    character(:), allocatable, intent(out) :: problem
+    real(real32), pointer :: narrow
+    real(real64), pointer :: wide
+    integer(int64) :: i
+    problem = list_problem(list%rank, list%is_misplaced)
+    allocate (numbers(merge(list%extent(1), 0_int64, problem == "")))
+    do i = 1, size(numbers, kind=int64)
+      if (list%dtype == TIDEPOOL_FLOAT32) then
+        call c_f_pointer(place_in(list, i), narrow)
+        numbers(i) = narrow
+      else
+        call c_f_pointer(place_in(list, i), wide)
+        numbers(i) = wide
+      end if
+    end do
+  end subroutine
+
   ! The index of an axis's second cell, or of its only one.
   pure integer function second(array, axis)
     type(*), intent(in) :: array(..)
@@ -87,6 +179,9 @@ contains
     else if (along < 1 .or. along > array%rank .or. (array%rank == axes .and. present(component_axis))) then
       status = c_refuse(to_c("component_axis must be the one of the data's dimensions that start has no number for"))
       return
+    else if (array%is_misplaced) then
+      status = c_refuse(to_c("data"//misplaced))
+      return
     end if
     addresses = transfer(array%places, addresses)
     block%values = array%places(0)
@@ -108,10 +203,10 @@ contains
   ! Puts the block if `seconds` is present, and otherwise sends it.
   integer function submit(sim, step, field, number, start, array, cycle, time, component_axis, seconds) result(status)
     type(c_ptr), intent(in) :: sim
-    class(*), intent(in) :: step, start(:)
+    class(*), intent(in) :: step
     character(*), intent(in) :: field
     integer, intent(in) :: number
-    type(located), intent(in) :: array
+    type(located), intent(in) :: start, array
     class(*), intent(in), optional :: cycle
     real(real64), intent(in), optional, target :: time
     integer, intent(in), optional :: component_axis
@@ -119,15 +214,22 @@ contains
     character(text_length + 1, kind=c_char), target :: name
     integer(c_int64_t), target :: wide_cycle
     type(c_block) :: block
+    integer(int64), allocatable :: corner(:)
+    character(:), allocatable :: problem
 
+    call read_list(start, corner, problem)
+    if (problem /= "") then
+      status = c_refuse(to_c("start"//problem))
+      return
+    end if
     status = 0
     block%struct_size = c_sizeof(block)
-    call set_values(array, size(start), component_axis, block, status)
+    call set_values(array, size(corner), component_axis, block, status)
     if (status /= 0) return
     block%field = stored(field, name)
     block%block = number
     call widen(step, block%step, status)
-    call set_start(start, block, status)
+    call set_start(corner, block, status)
     if (present(time)) block%time = c_loc(time)
     if (present(cycle)) then
       call widen(cycle, wide_cycle, status)
@@ -142,15 +244,13 @@ contains
   end function
 
   subroutine set_start(start, block, status)
-    class(*), intent(in) :: start(:)
+    integer(int64), intent(in) :: start(:)
     type(c_block), intent(inout) :: block
     integer, intent(inout) :: status
-    if (.not. reversed_integers(start, block%start)) then
-      status = c_refuse(to_c("start must hold integers of 32 or 64 bits"))
-    else if (any(block%start(:size(start)) < 1)) then
+    if (any(start < 1)) then
       status = c_refuse(to_c("start lies outside the domain: cells count from 1"))
     else
-      block%start = block%start - 1
+      block%start(size(start):1:-1) = start - 1
     end if
   end subroutine
 

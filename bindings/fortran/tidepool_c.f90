@@ -125,6 +125,12 @@ module tidepool_c
       import
     end function
 
+    subroutine c_memcpy(to, from, bytes) bind(c, name="memcpy")
+      import
+      type(c_ptr), value :: to, from
+      integer(c_size_t), value :: bytes
+    end subroutine
+
     integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
       import
       type(c_ptr), value :: text
@@ -146,21 +152,6 @@ contains
     character(text_length + 1, kind=c_char), intent(out), target :: place
     place = to_c(text(:min(len(text), text_length)))
     stored = c_loc(place)
-  end function
-
-  ! Fills the start of `reversed`. False unless `given` holds integers of 32 or 64 bits.
-  logical function reversed_integers(given, reversed)
-    class(*), intent(in) :: given(:)
-    integer(c_int64_t), intent(inout) :: reversed(:)
-    reversed_integers = .true.
-    select type (given)
-    type is (integer(c_int32_t))
-      reversed(size(given):1:-1) = given
-    type is (integer(c_int64_t))
-      reversed(size(given):1:-1) = given
-    class default
-      reversed_integers = .false.
-    end select
   end function
 
   function from_c(pointer) result(text)

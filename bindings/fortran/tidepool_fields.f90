@@ -1,8 +1,9 @@
 ! The declaration of one field.
 module tidepool_fields
   use, intrinsic :: iso_c_binding
-  use, intrinsic :: iso_fortran_env, only: real32, real64
+  use, intrinsic :: iso_fortran_env, only: int32, int64, real32, real64
   use tidepool_c
+  use tidepool_blocks
   implicit none
   private
   public :: tidepool_field, describe_field, field_name
@@ -29,52 +30,115 @@ module tidepool_fields
     type(word_list) :: plugins, axes
   end type
 
+  ! One for each kind of shape, origin and spacing. Only one kind of each can be optional.
   interface tidepool_field
-    module procedure new_field
+    module procedure field_32_32_32, field_32_32_64, field_32_64_32, field_32_64_64
+    module procedure field_64_32_32, field_64_32_64, field_64_64_32, field_64_64_64
   end interface
 
 contains
 
   ! Give exactly one of the three errors, or `lossless`; integers need none. Sizes and real numbers may have 32 or 64 bits.
   ! `plugins` and `axes` hold names, separated by blanks. Mistakes are reported when the field is opened.
-  type(tidepool_field) function new_field(name, shape, dtype, blocks, abs_error, rel_error, pointwise_error, &
+  type(tidepool_field) function field_32_32_32(name, shape, dtype, blocks, abs_error, rel_error, pointwise_error, &
       lossless, codec, every, fill_value, holes, units, origin, spacing, features_above, pictures, plugins, &
       components, static, axes) result(field)
-    character(*), intent(in) :: name
-    class(*), intent(in) :: shape(:)
-    integer, intent(in) :: dtype, blocks
-    class(*), intent(in), optional :: abs_error, rel_error, pointwise_error, fill_value, features_above
-    class(*), intent(in), optional :: origin(:), spacing(:)
-    logical, intent(in), optional :: lossless, holes, pictures, static
-    integer, intent(in), optional :: codec, every, components
-    character(*), intent(in), optional :: units, plugins, axes
-
-    field%name = name
-    field%has_fill_value = present(fill_value)
-    field%has_features = present(features_above)
-    if (present(units)) field%units = units
-    if (present(plugins)) field%plugins = plugins
-    if (present(axes)) field%axes = axes
-    if (present(fill_value)) call set_fill_value(fill_value, field%fill_value, field%problem)
-    if (present(features_above)) call set_real(features_above, field%features_above, field%problem)
-    associate (numbers => field%numbers, problem => field%problem, dimensions => size(shape))
-      numbers = c_field(struct_size=c_sizeof(field%numbers), dtype=dtype, dimensions=dimensions, blocks=blocks)
-      if (present(abs_error)) call set_real(abs_error, numbers%abs_error, problem)
-      if (present(rel_error)) call set_real(rel_error, numbers%rel_error, problem)
-      if (present(pointwise_error)) call set_real(pointwise_error, numbers%pointwise_error, problem)
-      if (present(lossless)) numbers%lossless = merge(1, 0, lossless)
-      if (present(holes)) numbers%holes = merge(1, 0, holes)
-      if (present(pictures)) numbers%pictures = merge(1, 0, pictures)
-      if (present(static)) numbers%is_static = merge(1, 0, static)
-      if (present(components)) numbers%components = components
-      if (present(codec)) numbers%codec = codec
-      if (present(every)) numbers%every = every
-      if (dimensions > 3) return  ! The library refuses it.
-      if (.not. reversed_integers(shape, numbers%shape)) problem = "its shape must hold integers of 32 or 64 bits"
-      if (present(origin)) call set_reversed(origin, numbers%origin(:dimensions), problem)
-      if (present(spacing)) call set_reversed(spacing, numbers%spacing(:dimensions), problem)
-    end associate
+    integer(int32), intent(in), target :: shape(..)
+    real(real32), intent(in), target :: origin(..)
+    real(real32), intent(in), target :: spacing(..)
+    include "tidepool_field.inc"
+    call set_for_axes(locate(origin), "origin", field%numbers%origin, size(shape), field%problem)
+    call set_for_axes(locate(spacing), "spacing", field%numbers%spacing, size(shape), field%problem)
   end function
+
+  type(tidepool_field) function field_32_32_64(name, shape, dtype, blocks, abs_error, rel_error, pointwise_error, &
+      lossless, codec, every, fill_value, holes, units, origin, spacing, features_above, pictures, plugins, &
+      components, static, axes) result(field)
+    integer(int32), intent(in), target :: shape(..)
+    real(real32), intent(in), target :: origin(..)
+    real(real64), intent(in), target, optional :: spacing(..)
+    include "tidepool_field.inc"
+    call set_for_axes(locate(origin), "origin", field%numbers%origin, size(shape), field%problem)
+    if (present(spacing)) call set_for_axes(locate(spacing), "spacing", field%numbers%spacing, size(shape), field%problem)
+  end function
+
+  type(tidepool_field) function field_32_64_32(name, shape, dtype, blocks, abs_error, rel_error, pointwise_error, &
+      lossless, codec, every, fill_value, holes, units, origin, spacing, features_above, pictures, plugins, &
+      components, static, axes) result(field)
+    integer(int32), intent(in), target :: shape(..)
+    real(real64), intent(in), target, optional :: origin(..)
+    real(real32), intent(in), target :: spacing(..)
+    include "tidepool_field.inc"
+    if (present(origin)) call set_for_axes(locate(origin), "origin", field%numbers%origin, size(shape), field%problem)
+    call set_for_axes(locate(spacing), "spacing", field%numbers%spacing, size(shape), field%problem)
+  end function
+
+  type(tidepool_field) function field_32_64_64(name, shape, dtype, blocks, abs_error, rel_error, pointwise_error, &
+      lossless, codec, every, fill_value, holes, units, origin, spacing, features_above, pictures, plugins, &
+      components, static, axes) result(field)
+    integer(int32), intent(in), target :: shape(..)
+    real(real64), intent(in), target, optional :: origin(..)
+    real(real64), intent(in), target, optional :: spacing(..)
+    include "tidepool_field.inc"
+    if (present(origin)) call set_for_axes(locate(origin), "origin", field%numbers%origin, size(shape), field%problem)
+    if (present(spacing)) call set_for_axes(locate(spacing), "spacing", field%numbers%spacing, size(shape), field%problem)
+  end function
+
+  type(tidepool_field) function field_64_32_32(name, shape, dtype, blocks, abs_error, rel_error, pointwise_error, &
+      lossless, codec, every, fill_value, holes, units, origin, spacing, features_above, pictures, plugins, &
+      components, static, axes) result(field)
+    integer(int64), intent(in), target :: shape(..)
+    real(real32), intent(in), target :: origin(..)
+    real(real32), intent(in), target :: spacing(..)
+    include "tidepool_field.inc"
+    call set_for_axes(locate(origin), "origin", field%numbers%origin, size(shape), field%problem)
+    call set_for_axes(locate(spacing), "spacing", field%numbers%spacing, size(shape), field%problem)
+  end function
+
+  type(tidepool_field) function field_64_32_64(name, shape, dtype, blocks, abs_error, rel_error, pointwise_error, &
+      lossless, codec, every, fill_value, holes, units, origin, spacing, features_above, pictures, plugins, &
+      components, static, axes) result(field)
+    integer(int64), intent(in), target :: shape(..)
+    real(real32), intent(in), target :: origin(..)
+    real(real64), intent(in), target, optional :: spacing(..)
+    include "tidepool_field.inc"
+    call set_for_axes(locate(origin), "origin", field%numbers%origin, size(shape), field%problem)
+    if (present(spacing)) call set_for_axes(locate(spacing), "spacing", field%numbers%spacing, size(shape), field%problem)
+  end function
+
+  type(tidepool_field) function field_64_64_32(name, shape, dtype, blocks, abs_error, rel_error, pointwise_error, &
+      lossless, codec, every, fill_value, holes, units, origin, spacing, features_above, pictures, plugins, &
+      components, static, axes) result(field)
+    integer(int64), intent(in), target :: shape(..)
+    real(real64), intent(in), target, optional :: origin(..)
+    real(real32), intent(in), target :: spacing(..)
+    include "tidepool_field.inc"
+    if (present(origin)) call set_for_axes(locate(origin), "origin", field%numbers%origin, size(shape), field%problem)
+    call set_for_axes(locate(spacing), "spacing", field%numbers%spacing, size(shape), field%problem)
+  end function
+
+  type(tidepool_field) function field_64_64_64(name, shape, dtype, blocks, abs_error, rel_error, pointwise_error, &
+      lossless, codec, every, fill_value, holes, units, origin, spacing, features_above, pictures, plugins, &
+      components, static, axes) result(field)
+    integer(int64), intent(in), target :: shape(..)
+    real(real64), intent(in), target, optional :: origin(..)
+    real(real64), intent(in), target, optional :: spacing(..)
+    include "tidepool_field.inc"
+    if (present(origin)) call set_for_axes(locate(origin), "origin", field%numbers%origin, size(shape), field%problem)
+    if (present(spacing)) call set_for_axes(locate(spacing), "spacing", field%numbers%spacing, size(shape), field%problem)
+  end function
+
+  subroutine set_shape(given, numbers, problem)
+    type(located), intent(in) :: given
+    type(c_field), intent(inout) :: numbers
+    character(*), intent(inout) :: problem
+    integer(int64), allocatable :: cells(:)
+    character(:), allocatable :: fault
+    call read_list(given, cells, fault)
+    if (fault /= "") problem = "shape"//fault
+    numbers%dimensions = size(cells)
+    if (size(cells) <= 3) numbers%shape(size(cells):1:-1) = cells  ! The library refuses more.
+  end subroutine
 
   elemental character(text_length) function field_name(field)
     type(tidepool_field), intent(in) :: field
@@ -113,21 +177,22 @@ contains
     end select
   end subroutine
 
-  subroutine set_reversed(given, numbers, problem)
-    class(*), intent(in) :: given(:)
-    real(c_double), intent(inout) :: numbers(:)
+  subroutine set_for_axes(given, what, numbers, axes, problem)
+    type(located), intent(in) :: given
+    character(*), intent(in) :: what
+    real(c_double), intent(inout) :: numbers(3)
+    integer, intent(in) :: axes
     character(*), intent(inout) :: problem
-    if (size(given) == size(numbers)) then
-      select type (given)
-      type is (real(real32))
-        numbers(size(given):1:-1) = given
-        return
-      type is (real(real64))
-        numbers(size(given):1:-1) = given
-        return
-      end select
+    real(real64), allocatable :: list(:)
+    character(:), allocatable :: fault
+    call read_list(given, list, fault)
+    if (fault /= "") then
+      problem = what//fault
+    else if (size(list) /= axes) then
+      problem = "origin and spacing need one real for each axis"
+    else if (axes <= 3) then
+      numbers(axes:1:-1) = list
     end if
-    problem = "origin and spacing need one real of 32 or 64 bits for each axis"
   end subroutine
 
   ! `described` points into `field` and `referents`. Changes `status` only to an error.

@@ -6,7 +6,10 @@
   if (rank(array) > 4) return
   found%extent(:rank(array)) = shape(array, int64)
   if (size(array, kind=int64) == 0) return
+  found%is_misplaced = points_to_component(array, storage_size(array)/8)
   select rank (array)
+  rank (0)
+    found%places(0) = c_loc(array)
   rank (1)
     call locate1(array)
   rank (2)
