@@ -17,6 +17,16 @@ struct Head {
 
 }  // namespace
 
+uint64_t memory_of(const Stats& stats) {
+  uint64_t bytes = sizeof stats + stats.histogram.counts.size() * sizeof(uint64_t);
+  for (const Stats& part : stats.parts) bytes += memory_of(part);
+  return bytes;
+}
+
+uint64_t memory_of(const RecordHeader& header) {
+  return sizeof header + memory_of(header.stats) + header.chunks.size() * sizeof(StoredChunk);
+}
+
 bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks) {
   const auto fits = [](const StoredChunk& stored, const Chunk& raw) {
     return stored.size <= max_encoded_size(raw.size);

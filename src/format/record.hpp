@@ -43,6 +43,10 @@ struct Record {
   Buffers body;  // The encoded chunks, end to end.
 };
 
+// What it takes once it is decoded. Statistics of many components can be far larger than the body.
+uint64_t memory_of(const Stats& stats);
+uint64_t memory_of(const RecordHeader& header);
+
 // True if an untrusted box can be a block, and `chunks` can be its encoded chunks.
 bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks);
 // True if untrusted statistics can be those of so many cells of this type.

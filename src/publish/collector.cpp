@@ -6,6 +6,9 @@
 namespace tp {
 namespace {
 
+constexpr size_t kIndexesAtOnce = 16;
+constexpr uint64_t kMostStatsBytes = uint64_t{16} << 20;
+
 using PackIndex = std::pair<std::string, Result<std::vector<PackEntry>>>;
 
 PackIndex read_index(Store& store, const StepName& step, const std::string& name) {
@@ -59,7 +62,8 @@ Task<Result<Collection>> Collector::collect() {
     if (!scanned) co_return fail(scanned.error());
   }
   collection.missing = missing_slots();
-  for (auto& [slot, record] : found_) collection.records.push_back(std::move(record));
+  collection.records.reserve(found_.size());
+  while (!found_.empty()) collection.records.push_back(std::move(found_.extract(found_.begin()).mapped()));
   co_return collection;
 }
 
@@ -122,37 +126,52 @@ Task<Result<>> Collector::scan() {
   co_return co_await read_packs();
 }
 
-// Packs also hold refused and duplicate records. Only one with the decided digest, which fits the
-// declaration, counts.
 Task<Result<>> Collector::read_packs() {
   const std::string folder = layout::step_folder(step_.run, step_.step);
   const Result<std::vector<StoreEntry>> files = co_await node_.in_store(Lane::kControl, &Store::list, folder);
   if (!files) co_return fail(files.error());
-  const Inbox<PackIndex> indexes(node_.loop);
-  size_t awaited = 0;
+  std::vector<std::string> unread;
   for (const StoreEntry& file : *files) {
     if (file.is_file_ending(layout::kStripeSuffix)) stripes_.insert(file.name);
-    if (!file.is_file_ending(layout::kPackSuffix)) continue;
-    if (!scanned_.insert(file.name).second) continue;
-    node_.in_store(indexes, Lane::kControl, read_index, step_, file.name);
-    ++awaited;
+    if (file.is_file_ending(layout::kPackSuffix) && scanned_.insert(file.name).second)
+      unread.push_back(file.name);
   }
-  for (; awaited > 0; --awaited) {
+  const Inbox<PackIndex> indexes(node_.loop);
+  for (size_t asked = 0, read = 0; read < unread.size(); ++read) {
+    for (; asked < std::min(unread.size(), read + kIndexesAtOnce); ++asked)
+      node_.in_store(indexes, Lane::kControl, read_index, step_, unread[asked]);
     PackIndex index = co_await indexes;
     if (!index.second && index.second.error().code == Code::kCorrupt) continue;
     if (!index.second) co_return fail(index.second.error());
-    for (PackEntry& entry : *index.second) {
-      const auto wanted = missing_.find(entry.header.slot);
-      if (wanted == missing_.end() || entry.header.step != step_.step ||
-          entry.header.digest != wanted->second->digest || !check_declared(declaration_, entry.header)) {
-        node_.count("surplus_record_ignored");
-        continue;
-      }
-      found_.emplace(wanted->first, PackedRecord{index.first, std::move(entry)});
-      missing_.erase(wanted);
-    }
+    for (PackEntry& entry : *index.second) take(index.first, std::move(entry));
   }
   co_return Result<>();
+}
+
+// Packs also hold refused and duplicate records. Only one with the decided digest, which fits the
+// declaration, counts.
+void Collector::take(const std::string& file, PackEntry entry) {
+  const auto wanted = missing_.find(entry.header.slot);
+  if (wanted == missing_.end() || entry.header.step != step_.step ||
+      entry.header.digest != wanted->second->digest || !check_declared(declaration_, entry.header)) {
+    return node_.count("surplus_record_ignored");
+  }
+  stats_bytes_ += memory_of(entry.header.stats);
+  unmerged_.push_back(wanted->first);
+  found_.emplace(wanted->first, PackedRecord{file, std::move(entry)});
+  missing_.erase(wanted);
+  if (stats_bytes_ > kMostStatsBytes) merge_stats();
+}
+
+// A large step's statistics do not fit in memory. Merging them before all have come changes only how means
+// and deviations are rounded.
+void Collector::merge_stats() {
+  for (const Slot slot : std::exchange(unmerged_, {})) {
+    Stats& stats = found_.at(slot).entry.header.stats;
+    const auto [sum, is_first] = sums_.try_emplace(declaration_.block_at(slot).field, &stats);
+    if (!is_first) sum->second->merge(std::exchange(stats, {}));
+  }
+  stats_bytes_ = 0;
 }
 
 }  // namespace tp

@@ -8,7 +8,8 @@
 namespace tp {
 
 struct Collection {
-  std::vector<PackedRecord> records;  // In slot order. Whole only if nothing is missing.
+  // In slot order. Whole only if nothing is missing. One may have the statistics of others of its field.
+  std::vector<PackedRecord> records;
   std::vector<Slot> missing;
   std::vector<HelperId> unheard;  // Helpers that may hold those. If there are none, the blocks are lost.
   size_t asked_for = 0;           // Blocks that were not known to be in the store at the start.
@@ -32,6 +33,8 @@ class Collector {
   [[nodiscard]] bool explained_by(const std::vector<HelperId>& unheard) const;
   Task<Result<>> scan();
   Task<Result<>> read_packs();
+  void take(const std::string& file, PackEntry entry);
+  void merge_stats();
 
   Node& node_;
   Flusher& flusher_;
@@ -39,6 +42,9 @@ class Collector {
   StepName step_;
   std::map<Slot, const Vote*> missing_;
   std::map<Slot, PackedRecord> found_;
+  std::vector<Slot> unmerged_;       // Of those, with statistics of their own,
+  uint64_t stats_bytes_ = 0;         // which take this much memory.
+  std::map<uint32_t, Stats*> sums_;  // By field: those of the one record that has the others' too.
   std::set<std::string> scanned_;
   std::set<std::string> stripes_;  // That their holders have left in the step's folder.
   std::set<HelperId> failed_;

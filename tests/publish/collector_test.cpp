@@ -5,6 +5,7 @@
 #include "fake/etcd.hpp"
 #include "fake/network.hpp"
 #include "fake/store_workers.hpp"
+#include "publish/many_components.hpp"
 #include "publish/unobserved.hpp"
 #include "reader/run_writer.hpp"
 
@@ -19,7 +20,10 @@ class Collecting : public ::testing::Test {
   }
 
   Collection collect(const Record& saved) {
-    const std::vector<Vote> votes{{.slot = saved.header.slot, .digest = saved.header.digest}};
+    return collect(std::vector<Vote>{{.slot = saved.header.slot, .digest = saved.header.digest}});
+  }
+
+  Collection collect(const std::vector<Vote>& votes) {
     Flusher flusher(node, 0);
     Collector collector(node, flusher, declaration, 0, votes);
     std::optional<Result<Collection>> outcome;
@@ -62,6 +66,31 @@ TEST_F(Collecting, ABlockWithOnlyAnUndeclaredRecordIsMissing) {
   const Record saved = writer.record(0, 0, 1);
   writer.pack("a.pack", {too_large_for_float32(saved)});
   EXPECT_THAT(collect(saved).missing, ::testing::ElementsAre(0));
+}
+
+TEST_F(Collecting, KeepsOnlyTheSumOfStatisticsThatWouldFillMemory) {
+  constexpr uint32_t kBlocks = 2000;
+  declaration = with_many_components(kBlocks);
+  std::vector<Record> records;
+  std::vector<Vote> votes;
+  Stats expected;
+  for (Slot slot = 0; slot < kBlocks; ++slot) {
+    const RecordHeader& header = records.emplace_back(record_of_two_cells(declaration, slot)).header;
+    votes.push_back({.slot = slot, .digest = header.digest});
+    expected.merge(header.stats);
+    if (records.size() == 100) writer.pack(fmt::format("{}.pack", slot), std::exchange(records, {}));
+  }
+  const Collection collection = collect(votes);
+  ASSERT_EQ(collection.records.size(), kBlocks);
+  uint64_t bytes = 0;
+  for (const PackedRecord& record : collection.records) bytes += memory_of(record.entry.header);
+  EXPECT_LT(bytes, 20U << 20U);
+  const Stats sum = build_manifest(declaration, 0, collection.records).fields.at(0).stats;
+  EXPECT_TRUE(sum.plausible(2 * kBlocks));
+  for (size_t part = 0; part < expected.parts.size(); ++part) {
+    EXPECT_EQ(sum.parts.at(part).histogram.counts, expected.parts[part].histogram.counts);
+    EXPECT_NEAR(sum.parts[part].mean, expected.parts[part].mean, 1e-12 * expected.parts[part].max);
+  }
 }
 
 }  // namespace
