@@ -3,23 +3,34 @@
 #include "async/heartbeat.hpp"
 
 namespace tp {
+namespace {
+
+constexpr const char* kNotThisHelper = "another helper has its address";
+
+}  // namespace
 
 Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes, DepotHooks hooks)
     : node_(node),
       holdings_(node, journal, disk_bytes, cache_bytes),
       stripes_(node, journal),
-      write_back_(node, holdings_, stripes_, std::move(hooks)),
-      watch_(node, holdings_, write_back_),
+      presence_(node),
+      write_back_(node, holdings_, stripes_, std::move(hooks.intake_is_busy)),
+      stand_in_(node, holdings_, write_back_, presence_, std::move(hooks.copy_elsewhere)),
+      watch_(node, holdings_, write_back_, stand_in_),
       parity_watch_(node, holdings_, stripes_),
-      rebuilder_(node, holdings_, stripes_, write_back_, watch_) {
+      parity_copier_(node, stripes_, presence_),
+      rebuilder_(node, holdings_, stripes_, stand_in_, watch_) {
   stripes_.on_change = [this] {
     parity_watch_.start();
+    parity_copier_.start();
     rebuilder_.wake();
   };
   node_.serve(this, &Depot::on_flush);
   node_.serve(this, &Depot::on_still_holding);
   node_.serve(this, &Depot::on_fetch);
-  node_.serve(this, &Depot::on_passed_on);
+  node_.serve(this, &Depot::on_given_up);
+  node_.serve(this, &Depot::on_are_you_there);
+  node_.serve(this, &Depot::on_take_stripe);
 }
 
 std::function<void(Result<>)> Depot::admit(std::function<void(Result<>)> done) {
@@ -43,11 +54,11 @@ void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done
   if (holdings_.crowded()) write_back_.wake();
 }
 
-void Depot::hold(const Stripe& stripe, std::function<void(Result<>)> done) {
+void Depot::hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners) {
   auto on_synced = admit(std::move(done));
   if (!on_synced) return;
   node_.count("stripes_held");
-  stripes_.add(stripe, std::move(on_synced));
+  stripes_.add(stripe, partners, std::move(on_synced));
   if (holdings_.crowded()) write_back_.wake();
 }
 
@@ -76,8 +87,8 @@ void Depot::placed(const StepName& step, const std::vector<RecordKey>& keys, con
 
 bool Depot::can_answer(const HelperId& to, const Caller& caller) const {
   if (to == node_.self.id && holdings_.recovered()) return true;
-  caller.refuse({Code::kUnavailable,
-                 to == node_.self.id ? "the helper is reading its disk" : "another helper has its address"});
+  caller.refuse(
+      {Code::kUnavailable, to == node_.self.id ? "the helper is reading its disk" : kNotThisHelper});
   return false;
 }
 
@@ -97,7 +108,7 @@ Task<> Depot::rebuild_and_flush(Flush request, Caller caller) {
 
 void Depot::on_still_holding(const StillHolding& question, const Caller& caller) {
   if (!can_answer(question.to, caller)) return;
-  StillHolding::Reply reply{.store_failing = store_failing()};
+  StillHolding::Reply reply{.store_failing = write_back_.is_stuck()};
   std::map<StepName, std::vector<RecordKey>> keys;
   for (const auto& [step, version] : question.records) {
     const HeldRef held = holdings_.find(step, version);
@@ -124,8 +135,37 @@ Task<> Depot::answer_fetch(HeldRef held, Caller caller) {
   caller.reply(std::string(join(encode_record(loaded.records.front())).text()));
 }
 
-void Depot::on_passed_on(const PassedOn& notice, const Caller& /*caller*/) {
-  stripes_.note_safe(notice.step, notice.records, notice.to);
+void Depot::on_given_up(const GivenUp& notice, const Caller& /*caller*/) {
+  if (!notice.heirs.empty()) stripes_.note_safe(notice.step, notice.records, notice.heirs);
+  Holders heirs = notice.heirs;
+  std::erase(heirs, node_.self.incarnation);
+  std::vector<HeldRef> records;
+  for (const RecordVersion& version : notice.records) {
+    const HeldRef held = holdings_.find(notice.step, version);
+    if (!held || !held->entry) continue;
+    std::erase(held->partners, notice.from);
+    held->add_partners(heirs);
+    if (held->packer == notice.from) held->packer = heirs.empty() ? Incarnation{} : heirs.front();
+    records.push_back(held);
+  }
+  if (records.empty()) return;
+  heirs.empty() ? stand_in_.rescue(notice.step, records) : watch_.watch(heirs);
+}
+
+void Depot::on_are_you_there(const AreYouThere& question, const Caller& caller) {
+  caller.expedite_next();
+  if (question.to != node_.self.incarnation) return caller.refuse({Code::kUnavailable, kNotThisHelper});
+  caller.reply(AreYouThere::Reply{parity_watch_.any_lacks_two()});
+}
+
+void Depot::on_take_stripe(const TakeStripe& request, const Caller& caller, const Buffer& payload) {
+  if (request.to != node_.self.incarnation) return caller.refuse({Code::kUnavailable, kNotThisHelper});
+  const Result<Stripe> stripe = decode_stripe(payload);
+  if (!stripe) return caller.refuse(stripe.error());
+  const auto answer = [caller](const Result<>& synced) {
+    caller.reply(synced.map([] { return NoReply(); }));
+  };
+  hold(*stripe, answer, request.partners);
 }
 
 void Depot::drain() {

@@ -1,6 +1,7 @@
 // Keeps records from their arrival until they are in the store.
 #pragma once
 
+#include "hold/parity_copier.hpp"
 #include "hold/parity_watch.hpp"
 #include "hold/rebuilder.hpp"
 
@@ -14,8 +15,8 @@ class Depot {
   // error. One that is held already counts once it is synced. A helper that drains, or whose disk is full,
   // takes none.
   void hold(std::vector<Record> records, std::function<void(Result<>)> done);
-  // The same for a stripe's parity.
-  void hold(const Stripe& stripe, std::function<void(Result<>)> done);
+  // The same for a stripe's parity, which `partners` have too.
+  void hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners = {});
   // The sender's word on who has synced these records; the first packs. It may come twice, be wrong or never
   // come, so it decides only who writes them first. The caller checks that the sender may write to the run.
   void placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders);
@@ -41,14 +42,19 @@ class Depot {
   void on_still_holding(const StillHolding& question, const Caller& caller);
   void on_fetch(const FetchRecord& request, const Caller& caller);
   Task<> answer_fetch(HeldRef held, Caller caller);
-  void on_passed_on(const PassedOn& notice, const Caller& caller);
+  void on_given_up(const GivenUp& notice, const Caller& caller);
+  void on_are_you_there(const AreYouThere& question, const Caller& caller);
+  void on_take_stripe(const TakeStripe& request, const Caller& caller, const Buffer& payload);
 
   Node& node_;
   Holdings holdings_;
   Stripes stripes_;
+  Presence presence_;
   WriteBack write_back_;
+  StandIn stand_in_;
   PartnerWatch watch_;
   ParityWatch parity_watch_;
+  ParityCopier parity_copier_;
   Rebuilder rebuilder_;
   Scope scope_;
 };

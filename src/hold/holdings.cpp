@@ -6,14 +6,6 @@
 
 namespace tp {
 
-void Held::add_partners(const Holders& others) {
-  for (const Incarnation other : others) {
-    std::erase(partners, other);
-    if (partners.size() == 2 * kMaxHolders) partners.erase(partners.begin());
-    partners.push_back(other);
-  }
-}
-
 std::map<Address, std::vector<RecordVersion>> by_partner(const Directory& directory,
                                                          std::span<const HeldRef> records) {
   std::map<Address, std::vector<RecordVersion>> shares;
@@ -26,13 +18,15 @@ std::map<Address, std::vector<RecordVersion>> by_partner(const Directory& direct
   return shares;
 }
 
-std::pair<HeldRef, bool> Holdings::emplace(const Record& record) {
+std::pair<HeldRef, bool> Holdings::emplace(const Record& record, uint64_t encoded_size) {
   const StepName step{record.run, record.header.step};
   const RecordVersion version = version_of(record.header);
   HeldRef& held = batches_[step][version];
   if (held) return {held, false};
-  held =
-      std::make_shared<Held>(Held{step, version, record.header.body_size() + kHeaderBytes, node_.loop.now()});
+  const uint64_t header_memory = memory_of(record.header);
+  held = std::make_shared<Held>(Held{step, version, std::max(encoded_size, kLeastRecordBytes), header_memory,
+                                     encoded_size + header_memory, node_.loop.now()});
+  ++count_;
   held_bytes_ += held->size;
   return {held, true};
 }
@@ -42,13 +36,14 @@ std::vector<HeldRef> Holdings::add(std::vector<Record> records, std::function<vo
   std::vector<HeldRef> added;
   std::vector<Buffers> entries;
   for (Record& record : records) {
-    const auto [held, is_new] = emplace(record);
+    Buffers encoded = encode_record(record);
+    const auto [held, is_new] = emplace(record, total_size(encoded));
     if (!held->entry) awaited.push_back(held);
     if (!is_new) continue;
     added.push_back(held);
-    entries.push_back(encode_record(record));
-    held->cached = std::move(record);
-    cached_bytes_ += held->size;
+    entries.push_back(std::move(encoded));
+    held->cached = std::make_unique<Record>(std::move(record));
+    cached_bytes_ += held->memory;
   }
   if (awaited.empty()) {
     node_.loop.post([done = std::move(done)] { done({}); });
@@ -104,7 +99,7 @@ Task<Loaded> Holdings::load(std::vector<HeldRef> records) {
       spdlog::error("a record of {} is damaged on this disk: {}", to_string(held->step.run),
                     record.error().message);
       node_.count("record_damaged");
-      drop(held);
+      give_up(held->step, {&held, 1}, {});
     } else {
       loaded.unreadable.push_back(held);
     }
@@ -113,7 +108,7 @@ Task<Loaded> Holdings::load(std::vector<HeldRef> records) {
 }
 
 void Holdings::uncache(Held& held) {
-  if (held.cached) cached_bytes_ -= held.size;
+  if (held.cached) cached_bytes_ -= held.memory;
   held.cached.reset();
 }
 
@@ -121,10 +116,18 @@ void Holdings::drop(const HeldRef& held) {
   if (std::exchange(held->role, Held::Role::kGone) == Held::Role::kGone) return;
   uncache(*held);
   if (held->entry) journal_.release(*std::exchange(held->entry, std::nullopt));
+  --count_;
   held_bytes_ -= held->size;
   const auto batch = batches_.find(held->step);
   batch->second.erase(held->version);
   if (batch->second.empty()) batches_.erase(batch);
+}
+
+void Holdings::give_up(const StepName& step, std::span<const HeldRef> records, const Holders& heirs) {
+  for (auto& [address, versions] : by_partner(node_.directory, records))
+    node_.rpc.tell(node_.peers.link(address),
+                   GivenUp{step, std::move(versions), node_.self.incarnation, heirs});
+  for (const HeldRef& held : records) drop(held);
 }
 
 Task<> Holdings::recover(Stripes& stripes, std::function<void(const HeldRef&)> found) {
@@ -142,7 +145,7 @@ Task<> Holdings::recover(Stripes& stripes, std::function<void(const HeldRef&)> f
       journal_.release(entry);
       continue;
     }
-    const HeldRef held = emplace(*record).first;
+    const HeldRef held = emplace(*record, bytes->size()).first;
     note_synced(held, entry);
     node_.count("records_recovered");
     found(held);

@@ -9,7 +9,8 @@
 
 namespace tp {
 
-constexpr uint64_t kHeaderBytes = 4096;  // Roughly what a record takes beyond its body.
+constexpr uint64_t kLeastRecordBytes = 4096;      // Of staging space, that a record counts for.
+constexpr size_t kMostRecords = size_t{1} << 20;  // Each takes memory, also while it is only on the disk.
 
 struct Held {
   enum class Role : uint8_t {
@@ -20,20 +21,23 @@ struct Held {
   };
   StepName step;
   RecordVersion version;
-  uint64_t size = 0;
+  uint64_t size = 0;           // Of staging space.
+  uint64_t header_memory = 0;  // Once it is decoded, which can take many times its bytes.
+  uint64_t memory = 0;         // Of the whole record, while it is cached or loaded.
   Instant since;
+  Instant rescued = Instant::max();  // When it was first found to need the store at once.
   Role role = Role::kUnplaced;
   bool stored = false;  // Why it is gone.
   bool fresh = false;   // Its sender chose this helper to pack it. Any other's step may well be published.
   // A write that fails may still leave a file. So one record of each pack stays until a write has succeeded,
   // and looked at the step's folder, whatever other holders have stored.
   bool owes_tidying = false;
-  std::optional<Record> cached;
+  std::unique_ptr<Record> cached;
   std::optional<Journal::EntryId> entry;
   Incarnation packer{};  // If its sender chose another helper.
   Holders partners;      // Other helpers that are said to have synced it, the latest last.
 
-  void add_partners(const Holders& others);
+  void add_partners(const Holders& others) { tp::add_partners(partners, others); }
 };
 using HeldRef = std::shared_ptr<Held>;
 
@@ -65,6 +69,8 @@ class Holdings {
   void uncache(Held& held);
   // Only if the record is durable elsewhere, its step is published, or nobody was told that it is synced.
   void drop(const HeldRef& held);
+  // Drops records that are synced on both `heirs`, or damaged if there are none, and tells their partners.
+  void give_up(const StepName& step, std::span<const HeldRef> records, const Holders& heirs);
   // Reads the journal back, and hands each record to `found`.
   Task<> recover(Stripes& stripes, std::function<void(const HeldRef&)> found);
 
@@ -76,19 +82,22 @@ class Holdings {
   [[nodiscard]] HeldRef find(const StepName& step, const RecordVersion& version) const;
   // Those that it holds, in every version.
   [[nodiscard]] std::vector<HeldRef> find(const StepName& step, std::span<const RecordKey> keys) const;
-  [[nodiscard]] bool crowded() const { return disk_bytes() > disk_limit_ / 2; }
+  [[nodiscard]] bool crowded() const { return disk_bytes() > disk_limit_ / 2 || count_ > kMostRecords / 2; }
   // The margin is for the last records that it takes.
-  [[nodiscard]] bool disk_full() const { return disk_bytes() > disk_limit_ - disk_limit_ / 8; }
+  [[nodiscard]] bool disk_full() const { return disk_bytes() > intake_limit() || count_ > kMostRecords; }
+  [[nodiscard]] uint64_t disk_room() const { return intake_limit() - std::min(intake_limit(), disk_bytes()); }
   [[nodiscard]] bool cache_crowded() const { return cached_bytes_ > cache_limit_ / 2; }
   // Records that are not synced yet cannot leave the cache.
   [[nodiscard]] bool full() const { return disk_full() || cached_bytes_ > 2 * cache_limit_; }
+  [[nodiscard]] size_t count() const { return count_; }
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
   [[nodiscard]] uint64_t cached_bytes() const { return cached_bytes_; }
 
  private:
+  [[nodiscard]] uint64_t intake_limit() const { return disk_limit_ - disk_limit_ / 8; }
   [[nodiscard]] uint64_t disk_bytes() const { return std::max(held_bytes_, journal_.footprint()); }
   // The second is true if it was not held before.
-  std::pair<HeldRef, bool> emplace(const Record& record);
+  std::pair<HeldRef, bool> emplace(const Record& record, uint64_t encoded_size);
   void note_synced(const HeldRef& held, Journal::EntryId entry);
 
   Node& node_;
@@ -96,6 +105,7 @@ class Holdings {
   uint64_t disk_limit_;
   uint64_t cache_limit_;
   bool recovered_ = false;
+  size_t count_ = 0;
   uint64_t held_bytes_ = 0;
   uint64_t cached_bytes_ = 0;
   std::map<StepName, Batch> batches_;

@@ -7,12 +7,19 @@
 
 namespace tp {
 
+// Why records go to other helpers.
+enum class Errand : uint8_t {
+  kRepair,  // One more copy, in another failure domain if possible. This helper stays their packer.
+  kSpread,  // The same, but only in another domain.
+  kPassOn,  // Two copies, which look after each other.
+};
+
+// Syncs records of one step on other helpers, and tells those placed(). Gives each record's new holders, or
+// none if it has found no place within a few seconds.
+using CopyElsewhere = std::function<Task<std::vector<Holders>>(std::vector<Record>, Errand)>;
+
 struct DepotHooks {
-  // Syncs these records of one step on `copies` helpers other than this one and `besides`, within a few
-  // seconds, and tells them placed(): with this helper as packer if `keeps`, or else one of them. Gives the
-  // new holders.
-  std::function<Task<Result<Holders>>(std::vector<Record>, size_t copies, Holders besides, bool keeps)>
-      copy_elsewhere;
+  CopyElsewhere copy_elsewhere;
   std::function<bool()> intake_is_busy;  // Blocks are streaming in right now.
 };
 

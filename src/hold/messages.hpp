@@ -1,4 +1,4 @@
-// What the holders of records say to each other, and the assembler to them. Types 49, 51 to 55 and 59.
+// What the holders of records say to each other, and the assembler to them. Types 48 to 55 and 59.
 #pragma once
 
 #include "async/rpc.hpp"
@@ -39,13 +39,34 @@ struct StillPacking {
   MSGPACK_DEFINE(to, steps, hurry)
 };
 
-// A drainer has passed these records on to two others, which look after each other.
-struct PassedOn {
+// The sender no longer has these records.
+struct GivenUp {
   static constexpr uint16_t kType = 52;
   StepName step;
   std::vector<RecordVersion> records;
-  Incarnation to{};  // One of them.
-  MSGPACK_DEFINE(step, records, to)
+  Incarnation from{};
+  Holders heirs;  // Two that have each of them, and look after each other. None if they were damaged.
+  MSGPACK_DEFINE(step, records, from, heirs)
+};
+
+// Any other incarnation refuses it.
+struct AreYouThere {
+  static constexpr uint16_t kType = 48;
+  struct Reply {
+    bool has_broken_stripe = false;  // With two records missing.
+    MSGPACK_DEFINE(has_broken_stripe)
+  };
+  Incarnation to{};
+  MSGPACK_DEFINE(to)
+};
+
+// The payload is an encoded stripe. The answer comes once it is synced.
+struct TakeStripe {
+  static constexpr uint16_t kType = 50;
+  using Reply = NoReply;
+  Incarnation to{};
+  Holders partners;  // That have it too.
+  MSGPACK_DEFINE(to, partners)
 };
 
 // From the holder of a stripe's parity. It also says what Placed does, which may have been lost or forgotten.

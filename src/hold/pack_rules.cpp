@@ -21,6 +21,8 @@ Duration wait_for_more(const Unwritten& unwritten, size_t step_blocks, bool cach
   return large || records >= kFullGroup ? kShortWait : kLongestWait;
 }
 
+Duration patience_for(uint64_t bytes) { return 2s * static_cast<int64_t>(1 + bytes / (2 * kMiB)); }
+
 uint64_t most_read_back_bytes(size_t step_blocks) { return (step_blocks >= kWideStep ? 24 : 16) * kMiB; }
 
 }  // namespace tp

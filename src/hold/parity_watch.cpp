@@ -27,8 +27,10 @@ Task<> ParityWatch::run() {
 
 void ParityWatch::look() {
   std::map<uint64_t, std::vector<Watched>> by_disk;
+  any_lacks_two_ = false;
   for (const auto& [step, stripes] : stripes_.by_step()) {
     for (const StripeRef& stripe : stripes) {
+      any_lacks_two_ |= std::ranges::count_if(stripe->members, &HeldStripe::Member::is_missing) > 1;
       for (HeldStripe::Member& member : stripe->members) {
         if (!member.is_safe()) by_disk[member.disk].push_back({stripe, &member});
       }
@@ -39,7 +41,7 @@ void ParityWatch::look() {
   for (auto& [disk, records] : by_disk) {
     const HelperEntry* helper = helper_with(node_.directory, records.back().member->holder, disk);
     if (helper == nullptr || if_up(node_.directory, helper->identity.incarnation) == nullptr) {
-      for (const Watched& watched : records) stripes_.note(*watched.member, State::kMissing);
+      for (const Watched& watched : records) stripes_.note(*watched.stripe, *watched.member, State::kMissing);
       continue;
     }
     Holder& holder = holders_.try_emplace(disk, Holder{.asked = node_.loop.now()}).first->second;
@@ -69,10 +71,10 @@ Task<> ParityWatch::ask(uint64_t disk, Identity helper, std::vector<Watched> rec
   for (size_t i = 0; i < records.size(); ++i) {
     const auto& [stripe, member] = records[i];
     if (!is_answered || !answer->held[i]) {
-      stripes_.note(*member, State::kMissing);
+      stripes_.note(*stripe, *member, State::kMissing);
     } else {
       const bool is_overdue = cannot_wait || now - stripe->since > kLongestTrust;
-      stripes_.note(*member, is_overdue ? State::kOverdue : State::kWithHolder);
+      stripes_.note(*stripe, *member, is_overdue ? State::kOverdue : State::kWithHolder);
     }
   }
 }

@@ -13,6 +13,8 @@ class ParityWatch {
 
   // Call it when the stripes have changed.
   void start();
+  // True if a stripe had two records missing at the last look.
+  [[nodiscard]] bool any_lacks_two() const { return any_lacks_two_; }
 
  private:
   struct Holder {
@@ -34,6 +36,7 @@ class ParityWatch {
   const Holdings& holdings_;
   Stripes& stripes_;
   bool running_ = false;
+  bool any_lacks_two_ = false;
   std::optional<Instant> drain_began_;
   std::map<uint64_t, Holder> holders_;  // By disk.
   Scope scope_;

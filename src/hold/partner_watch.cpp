@@ -35,6 +35,7 @@ Task<> PartnerWatch::run() {
     co_await sleep(node_.loop, kLookInterval);
     look_for_strays();
     look_for_lost_partners();
+    look_for_near_partners();
     if (node_.loop.now() - surveyed < (holdings_.crowded() ? kCrowdedSurveyInterval : kSurveyInterval))
       continue;
     surveyed = node_.loop.now();
@@ -75,7 +76,27 @@ void PartnerWatch::look_for_lost_partners() {
     }
     if (alone.empty()) continue;
     node_.count("record_packed_for_lost_partner", alone.size());
-    write_back_.take_now(step, alone);
+    stand_in_.rescue(step, alone);
+  }
+}
+
+// Senders use one domain twice if the pool has only one, or if the other of two is busy.
+void PartnerWatch::look_for_near_partners() {
+  const auto shares_domain = [this](Incarnation partner) { return is_near(node_, partner); };
+  if (node_.loop.now() < next_look_at_domains_ ||
+      std::ranges::none_of(links_, [&](const auto& item) { return shares_domain(item.first); }))
+    return;
+  next_look_at_domains_ = node_.loop.now() + kCrowdedSurveyInterval;
+  for (const auto& [step, batch] : holdings_.batches()) {
+    std::vector<HeldRef> near;
+    for (const auto& [key, held] : batch) {
+      if (held->role == Held::Role::kPacker && held->rescued == Instant::max() && !held->partners.empty() &&
+          std::ranges::all_of(held->partners, shares_domain))
+        near.push_back(held);
+    }
+    if (near.empty()) continue;
+    node_.count("record_packed_for_its_domain", near.size());
+    stand_in_.rescue(step, near);
   }
 }
 

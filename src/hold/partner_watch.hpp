@@ -1,15 +1,16 @@
-// Has records written that no other helper will see to: their partner has gone, their packer does not pack
-// them, or their sender never said who has them. A false alarm costs only a second copy in the store.
+// Has records written that no other helper will see to: their partner has gone or shares their failure
+// domain, their packer does not pack them, or their sender never said who has them. A false alarm costs only
+// a second copy in the store.
 #pragma once
 
-#include "hold/write_back.hpp"
+#include "hold/stand_in.hpp"
 
 namespace tp {
 
 class PartnerWatch {
  public:
-  PartnerWatch(Node& node, const Holdings& holdings, WriteBack& write_back)
-      : node_(node), holdings_(holdings), write_back_(write_back) {}
+  PartnerWatch(Node& node, const Holdings& holdings, WriteBack& write_back, StandIn& stand_in)
+      : node_(node), holdings_(holdings), write_back_(write_back), stand_in_(stand_in) {}
 
   void await_placing(std::span<const HeldRef> records);
   // Sends nothing: a dead process closes its links, and a paused or cut-off one is left to its lease.
@@ -22,13 +23,16 @@ class PartnerWatch {
   Task<> run();
   void look_for_strays();
   void look_for_lost_partners();
+  void look_for_near_partners();
   void survey();
   Task<> check_packer(Incarnation packer, ByStep backups);
 
   Node& node_;
   const Holdings& holdings_;
   WriteBack& write_back_;
+  StandIn& stand_in_;
   bool running_ = false;
+  Instant next_look_at_domains_;
   std::deque<HeldRef> arrivals_;  // Oldest first.
   std::map<Incarnation, std::optional<LinkId>> links_;
   std::set<Incarnation> being_asked_;

@@ -8,22 +8,15 @@ namespace tp {
 namespace {
 
 using Member = HeldStripe::Member;
-using State = Member::State;
 
 constexpr uint64_t kRoundBytes = uint64_t{24} << 20;  // A round needs about three times this in memory.
 constexpr size_t kStripesAtOnce = 16;
 constexpr Duration kRetryPause = 100ms;  // Times the attempts before.
 constexpr Duration kLongestPause = 1s;
+constexpr Duration kLongestPauseWithoutStore = 5s;
 constexpr Duration kPoll = 20ms;
 constexpr Duration kHopelessAfter = 2s;
 constexpr Duration kFlushLimit = 5s;
-
-bool is_missing(const Member& member) { return member.state == State::kMissing; }
-
-// Nothing protects its other records while one that is missing cannot be rebuilt.
-bool is_broken(const HeldStripe& stripe) {
-  return stripe.stuck_since && std::ranges::any_of(stripe.members, is_missing);
-}
 
 bool is_due(const HeldStripe& stripe) {
   return std::ranges::any_of(stripe.members, &Member::is_due) ||
@@ -36,20 +29,20 @@ bool is_awaited(const HeldStripe& stripe) {
 
 }  // namespace
 
-Rebuilder::Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, WriteBack& write_back,
+Rebuilder::Rebuilder(Node& node, Holdings& holdings, Stripes& stripes, StandIn& stand_in,
                      PartnerWatch& partners)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
-      write_back_(write_back),
+      stand_in_(stand_in),
       partners_(partners),
-      work_(node.loop),
+      work_{Bell(node.loop), Bell(node.loop)},
       changed_(node.loop) {
-  scope_.spawn(run());
+  for (const bool with_store : {true, false}) scope_.spawn(run(with_store));
 }
 
 void Rebuilder::wake() {
-  work_.ring();
+  for (const Bell& bell : work_) bell.ring();
   changed_.notify();
 }
 
@@ -62,7 +55,7 @@ bool Rebuilder::want(const Flush& request) {
       member.awaited = true;
     }
   }
-  if (any) work_.ring();
+  if (any) work_[1].ring();
   return any;
 }
 
@@ -77,46 +70,66 @@ Task<Result<>> Rebuilder::await(Flush request) {
   co_return Result<>();
 }
 
-Task<> Rebuilder::run() {
+Task<> Rebuilder::run(bool with_store) {
   for (;;) {
-    std::optional<Round> round = next_round();
+    std::optional<Round> round = next_round(with_store);
     if (!round) {
-      co_await work_.until(is_waiting_ ? node_.loop.now() + kPoll : Instant::max());
+      const bool is_waiting = std::ranges::any_of(stripes_.by_step(), [&](const auto& item) {
+        return std::ranges::any_of(item.second,
+                                   [&](const StripeRef& one) { return has_work(*one, with_store); });
+      });
+      co_await work_[with_store].until(is_waiting ? node_.loop.now() + kPoll : Instant::max());
       continue;
     }
     const Result<> outcome = co_await work(*round);
-    failure_ = outcome ? std::nullopt : std::optional(outcome.error());
-    const auto is_done = [](const StripeRef& stripe) { return !is_due(*stripe); };
-    if (outcome && std::ranges::any_of(round->stripes, is_done)) ++good_rounds_;
+    const auto is_done = [&](const StripeRef& stripe) { return !has_work(*stripe, with_store); };
+    if (with_store) {
+      store_due_ = Instant::max();
+      failure_ = outcome ? std::nullopt : std::optional(outcome.error());
+      if (outcome && std::ranges::any_of(round->stripes, is_done)) ++good_rounds_;
+    }
     for (const StripeRef& stripe : round->stripes) {
-      if (!is_done(stripe))
-        stripe->rests_until = node_.loop.now() + std::min(kRetryPause * stripe->attempts++, kLongestPause);
+      auto& [attempts, rests_until] = stripe->efforts[with_store];
+      const Duration longest = with_store ? kLongestPause : kLongestPauseWithoutStore;
+      if (!is_done(stripe)) rests_until = node_.loop.now() + std::min(kRetryPause * attempts++, longest);
     }
     changed_.notify();
   }
 }
 
-// What an assembler awaits goes first, and then the oldest step.
-std::optional<Rebuilder::Round> Rebuilder::next_round() {
-  is_waiting_ = false;
+bool Rebuilder::has_work(const HeldStripe& stripe, bool with_store) const {
+  return is_due(stripe) && (with_store || !to_take(stripe, false).empty());
+}
+
+// With the store, what an assembler awaits goes first, and then the oldest step. Without it they take turns.
+std::optional<Rebuilder::Round> Rebuilder::next_round(bool with_store) {
+  const Instant now = node_.loop.now();
+  if (!holdings_.recovered() || (!with_store && !failure_ && now < store_due_)) return std::nullopt;
+  const bool in_margin = holdings_.disk_full();
+  const uint64_t most_bytes = std::min(kRoundBytes, holdings_.disk_room());
+  std::optional<Round> next;
+  Instant next_turn = Instant::max();
   for (const bool awaited : {true, false}) {
-    const bool in_margin = holdings_.disk_full();
-    const bool has_room = !in_margin || std::ranges::all_of(in_margin_[awaited], is_gone);
+    if (in_margin && !std::ranges::all_of(in_margin_[awaited], is_gone)) continue;
     for (const auto& [step, stripes] : stripes_.by_step()) {
-      Round round{step, awaited, in_margin};
+      Round round{step, with_store, awaited, in_margin};
       uint64_t bytes = 0;
+      Instant turn = now;
       for (const StripeRef& stripe : stripes) {
-        if (!is_due(*stripe) || is_awaited(*stripe) != awaited) continue;
-        is_waiting_ = true;
-        if (stripe->rests_until > node_.loop.now() || !has_room || !holdings_.recovered()) continue;
+        const Instant rests_until = stripe->efforts[with_store].rests_until;
+        if (rests_until > now || !has_work(*stripe, with_store) || is_awaited(*stripe) != awaited) continue;
         round.stripes.push_back(stripe);
+        turn = std::min(turn, rests_until);
         bytes += stripe->size * std::max<size_t>(1, to_take(*stripe, true).size());
-        if (bytes >= kRoundBytes || in_margin) break;
+        if (bytes >= most_bytes || in_margin) break;
       }
-      if (!round.stripes.empty()) return round;
+      if (round.stripes.empty() || turn >= next_turn) continue;
+      if (with_store) return round;
+      next = std::move(round);
+      next_turn = turn;
     }
   }
-  return std::nullopt;
+  return next;
 }
 
 Task<Result<>> Rebuilder::work(Round round) {
@@ -129,21 +142,30 @@ Task<Result<>> Rebuilder::work(Round round) {
   }
   if (!held_here.empty()) take_over(round.step, held_here);
 
-  const Result<PackedBodies> packed = co_await look_in_store(round);
-  Sources sources(node_, holdings_, stripes_, packed.value_or(PackedBodies()));
+  std::optional<PackedBodies> packed;
+  if (round.with_store) {
+    store_due_ = node_.loop.now() + kStoresTurn;
+    Result<PackedBodies> found = co_await look_in_store(round);
+    if (!found) co_return fail(found.error());
+    packed = std::move(*found);
+    store_due_ = node_.loop.now() + kFlushLimit;
+  }
+  Sources sources(node_, holdings_, stripes_, std::move(packed));
   std::vector<Obtained> obtained;
   std::vector<StripeRef> hopeless;
   const auto see_to = [&](size_t index) -> Task<> {
     const StripeRef stripe = round.stripes[index];
-    const std::vector<size_t> wanted = to_take(*stripe, packed.has_value());
+    const std::vector<size_t> wanted = to_take(*stripe, round.with_store);
     std::vector<Obtained> some = co_await sources.obtain(stripe, wanted);
     const Instant now = node_.loop.now();
     if (some.size() == wanted.size()) {
-      stripe->stuck_since.reset();
-    } else if (!stripe->stuck_since) {
-      stripe->stuck_since = now;
-    } else if (packed && (node_.draining || now - *stripe->stuck_since >= kHopelessAfter)) {
-      hopeless.push_back(stripe);
+      if (!stripe->owes_tidying) stripe->stuck_since.reset();
+    } else {
+      if (!stripe->stuck_since) stripe->stuck_since = now;
+      // Each sibling can spoil one try, by going from its holder to the store after the look there.
+      const bool is_certain = round.with_store && ++stripe->failures_with_store > stripe->members.size();
+      if (is_certain && (node_.draining || now - *stripe->stuck_since >= kHopelessAfter))
+        hopeless.push_back(stripe);
     }
     std::ranges::move(some, std::back_inserter(obtained));
   };
@@ -154,24 +176,12 @@ Task<Result<>> Rebuilder::work(Round round) {
     const Result<> left = co_await leave_in_store(stripe);
     if (!left) co_return left;
   }
-  co_return packed.map([](const PackedBodies& /*found*/) {});
-}
-
-// A store that is slow to fail is left alone for a while, or it would hold up each step's repair in turn.
-Task<Result<bool>> Rebuilder::is_published(StepName step) {
-  const Instant asked = node_.loop.now();
-  if (asked < store_rests_until_) co_return fail(store_error_);
-  const auto asking = node_.in_store(Lane::kControl, tidy_if_published, step);
-  const std::optional<Result<bool>> answer = co_await asking.within(kFlushLimit);
-  if (answer && *answer) co_return *answer;
-  store_error_ = answer ? answer->error() : Error{Code::kUnavailable, "the store does not answer"};
-  store_rests_until_ = node_.loop.now() + std::min(4 * (node_.loop.now() - asked), kFlushLimit);
-  co_return fail(store_error_);
+  co_return Result<>();
 }
 
 // A pack is named after its writer, so only a stripe that is stuck needs every pack's index.
 Task<Result<PackedBodies>> Rebuilder::look_in_store(const Round& round) {
-  const Result<bool> published = co_await is_published(round.step);
+  const Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, round.step);
   if (!published) co_return fail(published.error());
   for (const StripeRef& stripe : round.stripes) stripe->owes_tidying = false;
   if (*published) {
@@ -186,6 +196,7 @@ Task<Result<PackedBodies>> Rebuilder::look_in_store(const Round& round) {
     for (const Member& member : stripe->members) {
       wanted.insert(member.version);
       writers.insert(prefix_of(member.holder));
+      for (const Incarnation heir : member.heirs) writers.insert(prefix_of(heir));
       if (const HelperEntry* helper = helper_with(node_.directory, member.holder, member.disk))
         writers.insert(prefix_of(helper->identity.incarnation));
     }
@@ -200,12 +211,12 @@ Task<Result<PackedBodies>> Rebuilder::look_in_store(const Round& round) {
 }
 
 // While the store is down, it takes only those that would otherwise be left unprotected.
-std::vector<size_t> Rebuilder::to_take(const HeldStripe& stripe, bool store_works) const {
+std::vector<size_t> Rebuilder::to_take(const HeldStripe& stripe, bool with_store) const {
   std::vector<size_t> positions;
   for (size_t i = 0; i < stripe.members.size(); ++i) {
     const Member& member = stripe.members[i];
     if (member.is_safe()) continue;
-    if (is_broken(stripe) || is_missing(member) || (member.is_due() && (store_works || node_.draining)))
+    if (stripe.is_broken() || member.is_missing() || (member.is_due() && (with_store || node_.draining)))
       positions.push_back(i);
   }
   return positions;
@@ -225,7 +236,7 @@ Task<Result<>> Rebuilder::keep(const Round& round, std::vector<Obtained> obtaine
   if (!outcome) co_return outcome;
   for (size_t i = 0; i < obtained.size(); ++i) {
     const HeldRef held = holdings_.find(round.step, versions[i]);
-    if (!held || !obtained[i].holder) continue;
+    if (!held || obtained[i].holder.value_or(node_.self.incarnation) == node_.self.incarnation) continue;
     held->add_partners({*obtained[i].holder});
     partners_.watch(held->partners);
   }
@@ -243,7 +254,7 @@ void Rebuilder::take_over(const StepName& step, const std::vector<RecordVersion>
     records.push_back(held);
     safe.push_back(version);
   }
-  write_back_.take_now(step, records);
+  stand_in_.rescue(step, records);
   stripes_.note_safe(step, safe);
 }
 
@@ -255,10 +266,11 @@ Task<Result<>> Rebuilder::leave_in_store(StripeRef held) {
   if (stripe) {
     const std::string name =
         fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, layout::kStripeSuffix);
-    held->owes_tidying = writing_ = true;
+    held->owes_tidying = true;
+    put_ = node_.loop.now();
     const Result<> written =
         co_await node_.in_store(Lane::kBulk, put_step_file, held->step, name, encode_stripe(*stripe));
-    writing_ = false;
+    put_.reset();
     if (!written) co_return written;
   }
   node_.count(stripe ? "stripe_left_in_store" : "record_damaged");

@@ -2,18 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "hold/if_up.hpp"
+#include "hold/pack_rules.hpp"
+
 namespace tp {
-namespace {
-
-constexpr Duration kFetchPatience = 2s;
-constexpr uint64_t kBytesInThatTime = uint64_t{2} << 20;
-
-}  // namespace
 
 // A record whose holder is in doubt is rebuilt before its holder is tried, since that may take a whole wait.
 Task<std::vector<Obtained>> Sources::obtain(StripeRef stripe, std::vector<size_t> wanted) {
   const auto is_in_doubt = [](const HeldStripe::Member& member) {
-    return !member.is_safe() && (member.awaited || member.state == HeldStripe::Member::State::kMissing);
+    return !member.is_safe() && (member.awaited || member.is_missing());
   };
   const bool one_in_doubt = std::ranges::count_if(stripe->members, is_in_doubt) == 1;
   std::vector<Obtained> obtained;
@@ -38,23 +35,37 @@ Task<std::vector<Obtained>> Sources::obtain(StripeRef stripe, std::vector<size_t
 }
 
 Task<Result<Obtained>> Sources::fetch(StepName step, HeldStripe::Member member) {
-  const HelperEntry* helper = helper_with(node_.directory, member.holder, member.disk);
-  if (helper == nullptr || helper->state == HelperState::kLost || silent_.contains(member.disk))
-    co_return fail(Code::kUnavailable, "the record's holder is away");
-  const Incarnation holder = helper->identity.incarnation;
-  const LinkId link = node_.peers.link(helper->identity.address, Traffic::kRebuild);
-  const FetchRecord request{helper->identity.id, step, member.version};
-  const Duration patience = kFetchPatience * static_cast<int64_t>(1 + member.size / kBytesInThatTime);
-  Result<std::string> answer = co_await node_.rpc.ask(link, request, patience);
+  std::vector<const HelperEntry*> entries;
+  entries.reserve(member.heirs.size() + 1);
+  for (const Incarnation heir : member.heirs) entries.push_back(node_.directory.helper(heir));
+  entries.push_back(helper_with(node_.directory, member.holder, member.disk));
+  std::vector<Identity> holders;
+  for (const HelperEntry* helper : entries) {
+    if (helper == nullptr || helper->state == HelperState::kLost) continue;
+    const bool is_in_doubt = member.is_missing() || !if_up(node_.directory, helper->identity.incarnation);
+    if (packed_ || !is_in_doubt) holders.push_back(helper->identity);
+  }
+  Result<Obtained> obtained = fail(Code::kUnavailable, "the record's holder is away");
+  for (const Identity& holder : holders) {
+    if (!obtained && !silent_.contains(holder.incarnation))
+      obtained = co_await fetch_from(holder, step, member);
+  }
+  co_return obtained;
+}
+
+Task<Result<Obtained>> Sources::fetch_from(Identity holder, StepName step, HeldStripe::Member member) {
+  const LinkId link = node_.peers.link(holder.address, Traffic::kRebuild);
+  const FetchRecord request{holder.id, step, member.version};
+  Result<std::string> answer = co_await node_.rpc.ask(link, request, patience_for(member.size));
   if (!answer && answer.error().code == Code::kTimeout) {
-    silent_.insert(member.disk);
+    silent_.insert(holder.incarnation);
     node_.peers.reset(link);
   }
   if (!answer) co_return fail(answer.error());
   Result<Record> record = decode_record(Buffer(std::move(*answer)));
   if (!record) co_return fail(record.error());
   if (version_of(record->header) != member.version) co_return fail(Code::kCorrupt, "another record came");
-  co_return Obtained{std::move(*record), holder};
+  co_return Obtained{std::move(*record), holder.incarnation};
 }
 
 Task<Result<Buffers>> Sources::body_of(StepName step, HeldStripe::Member member) {
@@ -63,8 +74,8 @@ Task<Result<Buffers>> Sources::body_of(StepName step, HeldStripe::Member member)
     const Loaded loaded = co_await holdings_.load(std::move(records));
     if (!loaded.records.empty()) co_return loaded.records.front().body;
   }
-  if (const auto place = packed_.find(member.version); place != packed_.end()) {
-    const Result<Buffer> body = co_await node_.in_store(Lane::kBulk, read_body, place->second);
+  if (packed_ && packed_->contains(member.version)) {
+    const Result<Buffer> body = co_await node_.in_store(Lane::kBulk, read_body, packed_->at(member.version));
     if (body) node_.count("sibling_read_from_store");
     if (body) co_return Buffers{*body};
   }

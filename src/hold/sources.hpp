@@ -15,7 +15,8 @@ struct Obtained {
 // For one round of work on one step.
 class Sources {
  public:
-  Sources(Node& node, Holdings& holdings, Stripes& stripes, PackedBodies packed)
+  // With no `packed` it is in a hurry: it waits neither for the store nor for a holder that is in doubt.
+  Sources(Node& node, Holdings& holdings, Stripes& stripes, std::optional<PackedBodies> packed)
       : node_(node), holdings_(holdings), stripes_(stripes), packed_(std::move(packed)) {}
 
   // Those of the members at these positions that can be had.
@@ -23,14 +24,15 @@ class Sources {
 
  private:
   Task<Result<Obtained>> fetch(StepName step, HeldStripe::Member member);
+  Task<Result<Obtained>> fetch_from(Identity holder, StepName step, HeldStripe::Member member);
   Task<Result<Buffers>> body_of(StepName step, HeldStripe::Member member);
   Task<Result<Record>> rebuild(StripeRef held, size_t lost);
 
   Node& node_;
   Holdings& holdings_;
   Stripes& stripes_;
-  PackedBodies packed_;
-  std::set<uint64_t> silent_;  // Disks.
+  std::optional<PackedBodies> packed_;
+  std::set<Incarnation> silent_;
 };
 
 }  // namespace tp

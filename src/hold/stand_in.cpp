@@ -4,52 +4,81 @@ namespace tp {
 namespace {
 
 constexpr uint64_t kMostParcelBytes = uint64_t{4} << 20;
-
-// Of records that lack a copy.
-std::vector<std::vector<HeldRef>> parcels_of(const Node& node, const std::vector<HeldRef>& records) {
-  const auto lives = [&](Incarnation partner) { return node.directory.is_active(partner); };
-  std::vector<std::vector<HeldRef>> parcels;
-  uint64_t bytes = 0;
-  for (const HeldRef& held : records) {
-    if (held->role != Held::Role::kPacker) continue;
-    // A drainer counts on no earlier partner, which may be draining too and counting on this helper.
-    if (!node.draining && std::ranges::any_of(held->partners, lives)) continue;
-    if (parcels.empty() || bytes + held->size > kMostParcelBytes) {
-      parcels.emplace_back();
-      bytes = 0;
-    }
-    bytes += held->size;
-    parcels.back().push_back(held);
-  }
-  return parcels;
-}
-
-void tell_partners(Node& node, const StepName& step, std::span<const HeldRef> records, Incarnation holder) {
-  for (auto& [address, versions] : by_partner(node.directory, records))
-    node.rpc.tell(node.peers.link(address), PassedOn{step, std::move(versions), holder});
-}
+constexpr size_t kRecordsInALook = 20'000;  // With more it looks less often.
 
 }  // namespace
 
-Task<> keep_safe(Node& node, Holdings& holdings, const DepotHooks& hooks, StepName step) {
-  if (node.directory.ring().size() < kCopies) co_return;
-  const bool leaving = node.draining;
-  const std::vector<std::vector<HeldRef>> parcels = parcels_of(node, holdings.of(step));
-  for (const std::vector<HeldRef>& parcel : parcels) {
-    Loaded loaded = co_await holdings.load(parcel);
-    if (loaded.held.empty()) continue;
-    const size_t copies = leaving ? kCopies : 1;
-    const Holders besides;
-    const Result<Holders> holders =
-        co_await hooks.copy_elsewhere(std::move(loaded.records), copies, besides, !leaving);
-    if (!holders) break;
-    node.count(leaving ? "record_passed_to_peers" : "record_repaired", loaded.held.size());
-    if (leaving) tell_partners(node, step, loaded.held, holders->front());
-    for (const HeldRef& held : loaded.held) {
-      held->add_partners(*holders);
-      if (leaving) holdings.drop(held);
+StandIn::StandIn(Node& node, Holdings& holdings, WriteBack& write_back, Presence& presence,
+                 CopyElsewhere copy)
+    : node_(node), holdings_(holdings), write_back_(write_back), presence_(presence), copy_(std::move(copy)) {
+  // Apart, so that a record with one copy never waits for a domain that takes none.
+  for (const Cover lack : {Cover::kNone, Cover::kNear}) scope_.spawn(run(lack));
+}
+
+void StandIn::rescue(const StepName& step, std::span<const HeldRef> records) {
+  for (const HeldRef& held : records) held->rescued = std::min(held->rescued, node_.loop.now());
+  rescued_.insert(step);
+  write_back_.take_now(step, records);
+}
+
+Task<> StandIn::run(Cover lack) {
+  for (;;) {
+    if (holdings_.batches().empty()) co_await write_back_.next_work();
+    co_await sleep(node_.loop, kLookInterval * static_cast<int64_t>(1 + holdings_.count() / kRecordsInALook));
+    std::erase_if(rescued_, [this](const StepName& step) { return !holdings_.batches().contains(step); });
+    if (node_.directory.ring().size() < kCopies) continue;
+    std::vector<StepName> steps(rescued_.begin(), rescued_.end());
+    if (write_back_.is_stuck()) steps = holdings_.steps();
+    for (const StepName& step : steps) co_await see_to(step, lack);
+  }
+}
+
+bool StandIn::is_due(const Held& held, Cover lack) {
+  if (held.role == Held::Role::kUnplaced || held.role == Held::Role::kGone) return false;
+  const bool is_stuck = write_back_.is_stuck();
+  if (!is_stuck && held.rescued > node_.loop.now() - kStoresTurn) return false;
+  // A drainer counts on no earlier partner, which may be draining too and counting on this helper.
+  if (node_.draining && is_stuck) return lack == Cover::kNone;
+  if (cover_by(held.partners, node_, presence_) != lack) return false;
+  return lack == Cover::kNone || (!node_.draining && presence_.is_there(held.packer) == false);
+}
+
+// It stops at the first parcel that finds no place at all.
+Task<> StandIn::see_to(StepName step, Cover lack) {
+  const std::vector<HeldRef> records = holdings_.of(step);
+  for (auto next = records.begin(); next != records.end();) {
+    std::vector<HeldRef> parcel;
+    for (uint64_t bytes = 0; next != records.end() && bytes < kMostParcelBytes; ++next) {
+      if (is_due(**next, lack)) bytes += parcel.emplace_back(*next)->memory;
+    }
+    if (parcel.empty()) break;
+    const Errand errand = node_.draining         ? Errand::kPassOn
+                          : lack == Cover::kNear ? Errand::kSpread
+                                                 : Errand::kRepair;
+    const bool has_moved = co_await copy(step, std::move(parcel), errand);
+    if (!has_moved) break;
+  }
+}
+
+// False if no helper has taken any of them.
+Task<bool> StandIn::copy(StepName step, std::vector<HeldRef> parcel, Errand errand) {
+  Loaded loaded = co_await holdings_.load(std::move(parcel));
+  if (loaded.held.empty()) co_return true;
+  const std::vector<Holders> placed = co_await copy_(std::move(loaded.records), errand);
+  std::map<Holders, std::vector<HeldRef>> by_holders;
+  for (size_t i = 0; i < placed.size(); ++i) {
+    if (!placed[i].empty()) by_holders[placed[i]].push_back(loaded.held[i]);
+  }
+  for (const auto& [holders, records] : by_holders) {
+    if (errand == Errand::kPassOn) {
+      node_.count("record_passed_to_peers", records.size());
+      holdings_.give_up(step, records, holders);
+    } else {
+      node_.count(errand == Errand::kSpread ? "record_spread" : "record_repaired", records.size());
+      for (const HeldRef& held : records) held->add_partners(holders);
     }
   }
+  co_return !by_holders.empty();
 }
 
 }  // namespace tp

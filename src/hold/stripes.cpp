@@ -9,6 +9,14 @@ StepName step_of(const Stripe& stripe) { return {stripe.run, stripe.members.fron
 
 }  // namespace
 
+void add_partners(Holders& partners, const Holders& others) {
+  for (const Incarnation other : others) {
+    std::erase(partners, other);
+    if (partners.size() == 2 * kMaxHolders) partners.erase(partners.begin());
+    partners.push_back(other);
+  }
+}
+
 const HelperEntry* helper_with(const Directory& directory, Incarnation incarnation, uint64_t disk) {
   if (const HelperEntry* helper = directory.helper(incarnation)) return helper;
   for (const auto& [id, helper] : directory.helpers()) {
@@ -17,12 +25,27 @@ const HelperEntry* helper_with(const Directory& directory, Incarnation incarnati
   return nullptr;
 }
 
-void Stripes::add(const Stripe& stripe, std::function<void(Result<>)> done) {
+StripeRef Stripes::find(const Stripe& stripe) const {
+  std::vector<RecordVersion> versions;
+  versions.reserve(stripe.members.size());
+  for (const StripeMember& member : stripe.members) versions.push_back(version_of(member.header));
+  for (const StripeRef& held : of(step_of(stripe))) {
+    if (std::ranges::equal(held->members, versions, {}, &HeldStripe::Member::version)) return held;
+  }
+  return nullptr;
+}
+
+void Stripes::add(const Stripe& stripe, const Holders& partners, std::function<void(Result<>)> done) {
+  // A sender's may have the same records on other holders.
+  if (const StripeRef held = partners.empty() ? nullptr : find(stripe)) {
+    add_partners(held->partners, partners);
+    return node_.loop.post([done = std::move(done)] { done({}); });
+  }
   Buffers bytes = encode_stripe(stripe);
   const uint64_t size = total_size(bytes);
-  journal_.append(std::move(bytes), [this, step = step_of(stripe), members = stripe.members, size,
+  journal_.append(std::move(bytes), [this, step = step_of(stripe), members = stripe.members, size, partners,
                                      done = std::move(done)](const Result<Journal::EntryId>& entry) {
-    done(entry.map([&](Journal::EntryId synced) { insert(step, members, size, synced); }));
+    done(entry.map([&](Journal::EntryId synced) { insert(step, members, size, synced, partners); }));
   });
 }
 
@@ -35,10 +58,11 @@ void Stripes::recover(Journal::EntryId entry, const Buffer& bytes) {
 }
 
 void Stripes::insert(const StepName& step, const std::vector<StripeMember>& members, uint64_t size,
-                     Journal::EntryId entry) {
+                     Journal::EntryId entry, const Holders& partners) {
   const StripeRef held = std::make_shared<HeldStripe>(HeldStripe{step, {}, size, node_.loop.now(), entry});
   for (const auto& [header, holder, disk] : members)
     held->members.push_back({version_of(header), header.body_size(), Incarnation{holder}, disk});
+  add_partners(held->partners, partners);
   by_step_[step].push_back(held);
   held_bytes_ += size;
   on_change();
@@ -52,24 +76,23 @@ Task<Result<Stripe>> Stripes::load(StripeRef held) {
   co_return bytes.and_then(decode_stripe);
 }
 
-void Stripes::note_safe(const StepName& step, std::span<const RecordVersion> records, Incarnation holder) {
+void Stripes::note_safe(const StepName& step, std::span<const RecordVersion> records, const Holders& heirs) {
   const std::set<RecordVersion> safe(records.begin(), records.end());
-  const HelperEntry* helper = node_.directory.helper(holder);
   for (const StripeRef& held : of(step)) {
     for (HeldStripe::Member& member : held->members) {
       if (!safe.contains(member.version)) continue;
       member.state = HeldStripe::Member::State::kSafe;
-      if (helper == nullptr) continue;
-      member.holder = holder;
-      member.disk = disk_of(helper->identity.id);
+      add_partners(member.heirs, heirs);
     }
     if (!held->owes_tidying && std::ranges::all_of(held->members, &HeldStripe::Member::is_safe)) drop(held);
   }
   on_change();
 }
 
-void Stripes::note(HeldStripe::Member& member, HeldStripe::Member::State state) const {
-  if (!member.is_safe() && std::exchange(member.state, state) != state) on_change();
+void Stripes::note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Member::State state) const {
+  if (member.is_safe() || std::exchange(member.state, state) == state) return;
+  held.efforts = {};
+  on_change();
 }
 
 void Stripes::drop(const StripeRef& held) {

@@ -8,6 +8,9 @@
 
 namespace tp {
 
+// Keeps the latest few, and the latest last.
+void add_partners(Holders& partners, const Holders& others);
+
 struct HeldStripe {
   struct Member {
     enum class State : uint8_t {
@@ -18,12 +21,14 @@ struct HeldStripe {
     };
     RecordVersion version;
     uint64_t size = 0;
-    Incarnation holder{};  // That gave its receipt, or that it was passed on to.
+    Incarnation holder{};  // That gave its receipt.
     uint64_t disk = 0;
+    Holders heirs;  // That it was passed on to.
     State state = State::kWithHolder;
     bool awaited = false;  // By an assembler.
 
     [[nodiscard]] bool is_safe() const { return state == State::kSafe; }
+    [[nodiscard]] bool is_missing() const { return state == State::kMissing; }
     [[nodiscard]] bool is_due() const { return !is_safe() && (awaited || state != State::kWithHolder); }
   };
   StepName step;
@@ -32,9 +37,19 @@ struct HeldStripe {
   Instant since;                          // Its holders are trusted to write their records.
   std::optional<Journal::EntryId> entry;  // Empty once it is dropped.
   bool owes_tidying = false;              // As Held::owes_tidying.
-  int attempts = 0;
-  Instant rests_until;
+  Holders partners;                       // Other helpers that have synced it.
+  struct Effort {
+    int attempts = 0;
+    Instant rests_until;
+  };
+  std::array<Effort, 2> efforts;       // Without the store, and with it.
   std::optional<Instant> stuck_since;  // A record that is due can be neither fetched nor rebuilt.
+  size_t failures_with_store = 0;
+
+  // Nothing protects its other records while one that is missing cannot be rebuilt.
+  [[nodiscard]] bool is_broken() const {
+    return stuck_since && std::ranges::any_of(members, &Member::is_missing);
+  }
 };
 using StripeRef = std::shared_ptr<HeldStripe>;
 
@@ -42,17 +57,17 @@ class Stripes {
  public:
   Stripes(Node& node, Journal& journal) : node_(node), journal_(journal) {}
 
-  // Holds it once it is synced. `done` runs later.
-  void add(const Stripe& stripe, std::function<void(Result<>)> done);
+  // Holds it once it is synced, unless it does already. `done` runs later.
+  void add(const Stripe& stripe, const Holders& partners, std::function<void(Result<>)> done);
   // An entry that the journal had at the start.
   void recover(Journal::EntryId entry, const Buffer& bytes);
   // kCorrupt if it is damaged.
   Task<Result<Stripe>> load(StripeRef held);
-  // Drops the stripes that this leaves with nothing to protect. `holder` has them now, if any does.
-  void note_safe(const StepName& step, std::span<const RecordVersion> records, Incarnation holder = {});
+  // Drops the stripes that this leaves with nothing to protect. `heirs` have them now.
+  void note_safe(const StepName& step, std::span<const RecordVersion> records, const Holders& heirs = {});
   // Unless it is safe.
-  void note(HeldStripe::Member& member, HeldStripe::Member::State state) const;
-  // Only if its records are safe, its step is published, or it is in the store itself.
+  void note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Member::State state) const;
+  // Only if its records are safe, its step is published, or it is in the store or on two other disks.
   void drop(const StripeRef& held);
 
   [[nodiscard]] const std::map<StepName, std::vector<StripeRef>>& by_step() const { return by_step_; }
@@ -62,8 +77,9 @@ class Stripes {
   std::function<void()> on_change;
 
  private:
+  [[nodiscard]] StripeRef find(const Stripe& stripe) const;
   void insert(const StepName& step, const std::vector<StripeMember>& members, uint64_t size,
-              Journal::EntryId entry);
+              Journal::EntryId entry, const Holders& partners = {});
 
   Node& node_;
   Journal& journal_;

@@ -4,7 +4,6 @@
 
 #include "async/heartbeat.hpp"
 #include "format/pack.hpp"
-#include "hold/stand_in.hpp"
 #include "hold/step_files.hpp"
 #include "node/tidy.hpp"
 
@@ -33,18 +32,17 @@ Result<> put_pack(Store& store, const StepName& step, const std::string& name,
 
 }  // namespace
 
-WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, DepotHooks hooks)
+WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, std::function<bool()> intake_is_busy)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
-      hooks_(std::move(hooks)),
+      intake_is_busy_(std::move(intake_is_busy)),
       room_(node, holdings),
       work_(node.loop),
       written_(node.loop) {
   node_.serve(this, &WriteBack::on_stored);
   node_.serve(this, &WriteBack::on_still_packing);
   for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer(i == 0));
-  scope_.spawn(stand_in());
   scope_.spawn(holdings_.recover(stripes_, [this](const HeldRef& held) {
     take(held->step, {&held, 1}, kRecoveryWait);
     Pending& pending = pending_[held->step];
@@ -95,7 +93,7 @@ Instant WriteBack::turn_of(const Pending& pending, bool crowded, bool yielding) 
 Task<> WriteBack::run_writer(bool only_awaited) {
   for (;;) {
     const bool crowded = holdings_.crowded();
-    const bool yielding = !pending_.empty() && !crowded && !node_.draining && hooks_.intake_is_busy();
+    const bool yielding = !pending_.empty() && !crowded && !node_.draining && intake_is_busy_();
     const auto turn = [&](const auto& item) {
       return only_awaited && !item.second.awaited ? Instant::max() : turn_of(item.second, crowded, yielding);
     };
@@ -112,22 +110,9 @@ Task<> WriteBack::run_writer(bool only_awaited) {
   }
 }
 
-// Whether records could wait long for the store: it fails, hangs or has no room for them.
 bool WriteBack::is_stuck() const {
   const Instant now = node_.loop.now();
   return store_error_ || now < puts_off_until_ || (writes_ > 0 && now >= last_move_ + kFlushLimit);
-}
-
-// Apart from the writers, which may each spend a long time on one step of many.
-Task<> WriteBack::stand_in() {
-  for (;;) {
-    if (pending_.empty()) co_await work_.until(Instant::max());
-    co_await sleep(node_.loop, kRetryPause / 2);
-    if (!is_stuck()) continue;
-    for (const StepName& step : holdings_.steps()) {
-      if (is_stuck()) co_await keep_safe(node_, holdings_, hooks_, step);
-    }
-  }
 }
 
 // Writes the step's next pack, or else rests.
@@ -190,14 +175,17 @@ std::vector<HeldRef> WriteBack::next_pack(const StepName& step, Pending& pending
   std::vector<HeldRef> mine;
   uint64_t bytes = 0;
   uint64_t read_back_bytes = 0;
+  uint64_t index_bytes = 0;
   const uint64_t most_read_back = most_read_back_bytes(blocks_in(node_, step));
-  while (!pending.queue.empty() && bytes < kMostPackBytes && read_back_bytes < most_read_back) {
+  while (!pending.queue.empty() && bytes < kMostPackBytes && read_back_bytes < most_read_back &&
+         index_bytes < kMostIndexBytes) {
     const HeldRef held = std::move(pending.queue.front());
     pending.queue.pop_front();
     pending.bytes -= held->size;
     if (is_gone(held)) continue;
     bytes += held->size;
-    if (!held->cached) read_back_bytes += held->size;
+    index_bytes += held->header_memory;
+    if (!held->cached) read_back_bytes += held->memory;
     mine.push_back(held);
   }
   if (pending.queue.empty()) {
@@ -229,8 +217,11 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
       fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, layout::kPackSuffix);
   uint64_t bytes = 0;
   for (const Record& record : pack.records) bytes += record.header.body_size();
+  ++puts_;
+  last_put_ = node_.loop.now();
   const Result<> written =
       co_await node_.in_store(Lane::kBulk, put_pack, step, name, std::move(pack.records));
+  --puts_;
   if (!written) co_return written;
   node_.count("packs_written");
   node_.count("pack_bytes_written", bytes);

@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "hold/holdings.hpp"
-#include "hold/hooks.hpp"
 #include "hold/messages.hpp"
 #include "hold/pack_rules.hpp"
 #include "hold/store_room.hpp"
@@ -14,7 +13,7 @@ namespace tp {
 
 class WriteBack {
  public:
-  WriteBack(Node& node, Holdings& holdings, Stripes& stripes, DepotHooks hooks);
+  WriteBack(Node& node, Holdings& holdings, Stripes& stripes, std::function<bool()> intake_is_busy);
 
   // Makes this helper the packer of those that are synced. They wait for more for at most `longest`.
   void take(const StepName& step, std::span<const HeldRef> records, Duration longest = kLongestWait);
@@ -26,8 +25,12 @@ class WriteBack {
   void flush(const Flush& request, const Caller& caller);
   // Call it when the holdings have become crowded.
   void wake() { work_.notify(); }
-  // True while a pack is on its way, whose writer may have to remove it again.
-  [[nodiscard]] bool writing() const { return writes_ > 0; }
+  // To be awaited: it has something new to write.
+  [[nodiscard]] auto next_work() { return work_.until(Instant::max()); }
+  // Whether records could wait long for the store: it fails, hangs or has no room for them.
+  [[nodiscard]] bool is_stuck() const;
+  // True while a pack is on its way, whose writer may have to remove it again, unless it hangs.
+  [[nodiscard]] bool writing() const { return puts_ > 0 && node_.loop.now() <= last_put_ + kHungWrite; }
   [[nodiscard]] bool store_failing() const { return store_error_ && holdings_.held_bytes() > 0; }
 
  private:
@@ -48,8 +51,6 @@ class WriteBack {
   [[nodiscard]] Duration wait_of(const StepName& step, const Pending& pending) const;
   [[nodiscard]] Instant turn_of(const Pending& pending, bool crowded, bool yielding) const;
   Task<> run_writer(bool only_awaited);
-  [[nodiscard]] bool is_stuck() const;
-  Task<> stand_in();
   std::vector<HeldRef> next_pack(const StepName& step, Pending& pending);
   Task<> see_to(StepName step, Pending& pending);
   Task<Result<>> write_pack(StepName step, std::vector<HeldRef> mine, bool awaited);
@@ -63,14 +64,16 @@ class WriteBack {
   Node& node_;
   Holdings& holdings_;
   Stripes& stripes_;
-  DepotHooks hooks_;
+  std::function<bool()> intake_is_busy_;
   StoreRoom room_;
   std::map<StepName, Pending> pending_;
   std::optional<Error> store_error_;  // Of the last write.
   int writes_ = 0;                    // In progress.
+  int puts_ = 0;                      // Those of them that have got as far as the store.
   uint64_t failures_ = 0;
   uint64_t last_name_ = 0;
   Instant last_move_;  // When a write last ended, or began with none in progress.
+  Instant last_put_;   // When one last began.
   Instant puts_off_until_;
   Signal work_;
   Signal written_;

@@ -55,34 +55,47 @@ Placer::Ticket Copier::copy(const std::vector<Record>& records, Instant since,
   return placer_.place(std::move(piece), std::move(done), std::move(on_headway));
 }
 
-Task<Result<Holders>> Copier::copy_elsewhere(std::vector<Record> records, size_t copies, Holders besides,
-                                             bool keeps) {
-  Holders holders;
-  for (std::span<const Record> rest = records; !rest.empty();) {
-    size_t count = 1;
-    for (uint64_t bytes = rest.front().header.body_size(); count < std::min(rest.size(), kMaxBatchBlocks);
-         ++count) {
-      if ((bytes += rest[count].header.body_size()) > kPieceBytes) break;
-    }
-    Piece piece = piece_of(rest.first(count));
-    rest = rest.subspan(count);
-    piece.copies = copies;
-    if (!keeps) piece.packer.reset();
-    if (!keeps) piece.taken.clear();
-    for (const Incarnation other : besides) {
-      if (const HelperEntry* helper = node_.directory.helper(other))
-        piece.taken.push_back(view_entry(helper->identity.address, helper->identity.domain));
-    }
-    const Inbox<PieceReceipts> placed(node_.loop);
-    const Duration patience = kMemory * static_cast<int64_t>(1 + total_size(piece.bytes) / kLongSyncBytes);
-    const Placer::Ticket ticket = placer_.place(std::move(piece), placed.sink());
-    const std::optional<PieceReceipts> receipts = co_await placed.within(patience);
-    if (!receipts) co_return fail(Code::kUnavailable, "no other helper takes the records");
-    for (const Result<Receipts>& block : *receipts) {
-      if (!block) co_return fail(block.error());
-    }
-    for (const Receipt& receipt : *receipts->front()) {
-      if (std::ranges::count(holders, receipt.holder) == 0) holders.push_back(receipt.holder);
+Piece Copier::piece_for(Errand errand, std::span<const Record> records) {
+  Piece piece = piece_of(records);
+  piece.may_share_domain = errand == Errand::kRepair;
+  if (errand == Errand::kSpread) {
+    const uint32_t domain = piece.taken.front().domain;
+    std::ranges::copy_if(routes_.view().helpers, std::back_inserter(piece.taken),
+                         [&](const ViewEntry& helper) { return helper.domain == domain; });
+  } else if (errand == Errand::kPassOn) {
+    piece.copies = kCopies;
+    piece.packer.reset();
+    piece.taken.clear();
+  }
+  return piece;
+}
+
+// Each piece goes to helpers of its own.
+Task<std::vector<Holders>> Copier::copy_elsewhere(std::vector<Record> records, Errand errand) {
+  using Outcome = std::pair<size_t, PieceReceipts>;  // With the position of the piece's first record.
+  const Inbox<Outcome> outcomes(node_.loop);
+  std::vector<Placer::Ticket> tickets;
+  uint64_t total = 0;
+  for (size_t first = 0, end = 0; first < records.size(); first = end) {
+    uint64_t bytes = records[end++].header.body_size();
+    while (end < std::min(records.size(), first + kMaxBatchBlocks) &&
+           (bytes += records[end].header.body_size()) <= kPieceBytes)
+      ++end;
+    Piece piece = piece_for(errand, std::span(records).subspan(first, end - first));
+    total += total_size(piece.bytes);
+    tickets.push_back(placer_.place(std::move(piece), [outcomes, first](PieceReceipts receipts) {
+      outcomes.push({first, std::move(receipts)});
+    }));
+  }
+  const Duration patience = kMemory * static_cast<int64_t>(1 + total / kLongSyncBytes);
+  std::vector<Holders> holders(records.size());
+  for (size_t awaited = tickets.size(); awaited > 0; --awaited) {
+    const std::optional<Outcome> outcome = co_await outcomes.within(patience);
+    if (!outcome) break;
+    size_t position = outcome->first;
+    for (const Result<Receipts>& block : outcome->second) {
+      for (const Receipt& receipt : block.value_or(Receipts())) holders[position].push_back(receipt.holder);
+      ++position;
     }
   }
   co_return holders;

@@ -1,6 +1,7 @@
 // Copies a helper's own records to other helpers, as an uplink would.
 #pragma once
 
+#include "hold/hooks.hpp"
 #include "node/node.hpp"
 #include "place/placer.hpp"
 
@@ -13,9 +14,8 @@ class Copier {
   // One more copy of records of one step, which this helper packs. As Placer::place().
   Placer::Ticket copy(const std::vector<Record>& records, Instant since,
                       std::function<void(PieceReceipts)> done, std::function<void()> on_headway);
-  // As DepotHooks::copy_elsewhere.
-  Task<Result<Holders>> copy_elsewhere(std::vector<Record> records, size_t copies, Holders besides,
-                                       bool keeps);
+  // As CopyElsewhere.
+  Task<std::vector<Holders>> copy_elsewhere(std::vector<Record> records, Errand errand);
 
   [[nodiscard]] bool is_behind() { return placer_.waiting_bytes() > placer_.window() + kPieceBytes; }
 
@@ -23,6 +23,7 @@ class Copier {
 
  private:
   Piece piece_of(std::span<const Record> records);
+  Piece piece_for(Errand errand, std::span<const Record> records);
   void refresh_view();
 
   Node& node_;

@@ -15,21 +15,10 @@ from support.processes import wait_until
 RECORD, STRIPE = b"TIDE\x02\x00\x01\x00", b"TIDE\x0c\x00\x01\x00"  # How their envelopes start.
 
 
-def journal(helper):
-    return b"".join(file.read_bytes() for file in helper.dir.glob("records/*.seg"))
-
-
-def header_endings(helper):
-    """A record's header ends with a checksum of its bytes, and its stripe has that header too."""
-    disk = journal(helper)
-    ends = (found.start() + 24 + int.from_bytes(found[1], "little")
-            for found in re.finditer(RECORD + b"(.{8})", disk, re.DOTALL))
-    return {disk[end - 8:end] for end in ends}
-
-
 def entries(helper, kind):
     """Named by the length and checksum in their envelopes."""
-    return set(re.findall(kind + b".{16}", journal(helper), re.DOTALL))
+    return {entry for file in helper.dir.glob("records/*.seg")
+            for entry in re.findall(kind + b".{16}", file.read_bytes(), re.DOTALL)}
 
 
 class Step:
@@ -123,15 +112,9 @@ def test_half_of_the_pool_drains_while_the_store_is_down_and_then_a_disk_is_lost
 def test_what_is_rebuilt_while_the_store_is_down_survives_the_next_loss(step, fault):
     members = step.site.ledger_members("sim-0")
     first, second, *_ = (helper for helper in step.data_holders if helper not in members)
-    names = {name for helper in step.data_holders for name in header_endings(helper)}
-
-    def is_healed():
-        disks = [journal(helper) for helper in step.site.running()]
-        return all(sum(name in disk for disk in disks) >= 2 for name in names)
-
     step.site.break_store(Call.ANY_FILE, **fault)
     first.destroy()
-    wait_until(is_healed, 60, "every record to have a second copy or parity again")
+    step.site.await_state(first, "silent")
     second.destroy()
     step.site.mend_files()
     step.finish()

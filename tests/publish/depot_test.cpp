@@ -5,6 +5,7 @@
 
 #include "ledger/parked.hpp"
 #include "publish/holder.hpp"
+#include "publish/many_components.hpp"
 #include "reader/run_writer.hpp"
 
 namespace tp::testing {
@@ -76,12 +77,14 @@ class Holding : public ::testing::Test {
 
 TEST_F(Holding, ThePackerCachesAndWritesAndBothAreFreed) {
   stage(0, 4);
-  EXPECT_EQ(first.depot.cached_bytes(), first.depot.held_bytes());
+  EXPECT_GT(first.depot.cached_bytes(), 0);
   EXPECT_EQ(second.depot.cached_bytes(), 0);
   world.scheduler.run_for(30s);
   EXPECT_THAT(packs(), IsEmpty());
   flush();
   EXPECT_THAT(packs(), ElementsAre(4));
+  EXPECT_EQ(first.node.counters["record_read_back"], 0);
+  EXPECT_EQ(first.depot.cached_bytes(), 0);
   EXPECT_EQ(first.depot.held_bytes() + second.depot.held_bytes(), 0);
 }
 
@@ -107,6 +110,26 @@ TEST_F(Holding, AFailedWriteFailsEveryCallThatWaitsForIt) {
     first.depot.hold({writer.record(0, 0, 1)}, [&](const Result<>& synced) { failures += synced ? 0 : 1; });
   world.scheduler.run_for(1s);
   EXPECT_EQ(failures, 2);
+  EXPECT_EQ(first.depot.held_bytes(), 0);
+}
+
+TEST_F(Holding, LargeHeadersCountInTheCacheAndInPacks) {
+  constexpr uint32_t kBlocks = 1000;
+  const Declaration wide = with_many_components(kBlocks);
+  std::vector<Record> records;
+  std::vector<RecordKey> held;
+  uint64_t bytes = 0;
+  for (Slot slot = 0; slot < kBlocks; ++slot) {
+    const RecordHeader& header = records.emplace_back(record_of_two_cells(wide, slot)).header;
+    held.push_back({slot, header.digest});
+    for (const Stats& part : header.stats.parts) bytes += sizeof(uint64_t) * part.histogram.counts.size();
+  }
+  first.depot.hold(std::move(records), [](const Result<>& synced) { EXPECT_TRUE(synced); });
+  world.scheduler.run_for(50ms);
+  EXPECT_GT(first.depot.cached_bytes(), bytes);
+  first.depot.placed(step, held, both);
+  flush();
+  EXPECT_THAT(packs(), ::testing::Each(::testing::Lt(100)));
   EXPECT_EQ(first.depot.held_bytes(), 0);
 }
 
@@ -186,7 +209,7 @@ TEST_F(Holding, RepairDoesNotYield) {
 }
 
 TEST_F(Holding, AHolderThatIsShortOfSpaceHurriesItsPacker) {
-  Holder small{world, 2, 6 * kHeaderBytes};
+  Holder small{world, 2, 6 * kLeastRecordBytes};
   introduce(small);
   first.intake_is_busy = true;
   const Holders holders{both[0], small.node.self.incarnation};
@@ -198,7 +221,7 @@ TEST_F(Holding, AHolderThatIsShortOfSpaceHurriesItsPacker) {
 }
 
 TEST_F(Holding, AFullHolderTakesNoMoreAndDoesNotWaitForWordOfItsStrays) {
-  Holder small{world, 2, 4 * kHeaderBytes};
+  Holder small{world, 2, 4 * kLeastRecordBytes};
   hold(small, 0, 4);
   ASSERT_TRUE(small.depot.full());
   std::optional<Result<>> outcome;
@@ -213,6 +236,7 @@ TEST_F(Holding, ALatePackIsRemovedThoughItsWriteFailedAndAnotherHolderHasStoredI
   Holder& late = first;
   const std::vector<RecordKey> held = hold(late, 0, 1);
   late.depot.placed(step, held, both);
+  ASSERT_TRUE(world.files.put(layout::deletion(step.run, step.step, step.step + 1), {}));
   ASSERT_TRUE(world.files.put(layout::manifest(step.run, step.step), {}));
   second.node.rpc.call(second.node.peers.link(late.node.self.address), Flush{step, {}, late.node.self.id}, {},
                        [](const Result<NoReply>& /*answer*/) {});

@@ -4,15 +4,16 @@
 #include "fake/etcd.hpp"
 #include "fake/network.hpp"
 #include "fake/store_workers.hpp"
-#include "hold/depot.hpp"
 #include "publish/unobserved.hpp"
+#include "stage/intake.hpp"
 
 namespace tp::testing {
 
 constexpr uint64_t kMiB = uint64_t{1} << 20;
 
 struct Surroundings {
-  sim::Scheduler scheduler{1, false};
+  uint64_t seed = 1;
+  sim::Scheduler scheduler{seed, false};
   sim::Fabric fabric{scheduler};
   sim::Etcd etcd;
   sim::Files files;
@@ -20,15 +21,17 @@ struct Surroundings {
 };
 
 struct Holder {
-  Holder(Surroundings& world, uint64_t number, uint64_t disk_bytes = 1024 * kMiB)
+  Holder(Surroundings& world, uint64_t number, uint64_t disk_bytes = 1024 * kMiB,
+         const std::string& domain = "")
       : process(world.scheduler, site),
         network(world.fabric, process),
         kv(world.etcd, process),
         workers(world.files, process),
         disk(world.unobserved),
-        node({fmt::format("h{}", number), Incarnation{number + 1}, fmt::format("node:{}", number), ""},
+        node({fmt::format("h{}", number), Incarnation{number + 1}, fmt::format("node:{}", number), domain},
              process, network, kv, workers, workers),
-        depot(node, journal, disk_bytes, 80 * kMiB, {{}, [this] { return intake_is_busy; }}) {
+        depot(node, journal, disk_bytes, 80 * kMiB,
+              {std::bind_front(&Copier::copy_elsewhere, &copier), [this] { return intake_is_busy; }}) {
     world.fabric.listen(node.self.address, network);
   }
 
@@ -41,7 +44,10 @@ struct Holder {
   sim::FakeJournal journal{disk, process};
   Node node;
   bool intake_is_busy = false;
+  Copier copier{node};
   Depot depot;
+  Seals seals{{}};
+  Intake intake{node, depot, copier, seals, [](const RunId& /*run*/) {}};
 };
 
 }  // namespace tp::testing

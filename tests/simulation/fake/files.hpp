@@ -36,6 +36,7 @@ class Files final : public Store {
 
   FileObserver* observer = nullptr;
   Condition down;
+  Condition hung;  // No call gets any further.
   Condition full;
   Condition slow;
   Condition flaky;  // Calls fail before or after they take effect.

@@ -56,6 +56,7 @@ class Process final : public Loop {
   Scheduler& scheduler;
   Site& site;
   bool crashed = false;  // Rather than drained.
+  int hung_writes = 0;   // To the store: those that have been under way for 10 s.
 
  private:
   void wake();

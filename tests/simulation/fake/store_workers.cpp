@@ -2,7 +2,19 @@
 
 namespace tp::sim {
 
-void StoreWorkers::run(Lane /*lane*/, std::function<void()> work, std::function<void()> done) {
+void StoreWorkers::run(Lane lane, std::function<void()> work, std::function<void()> done) {
+  if (lane == Lane::kBulk) {
+    const auto is_hung = std::make_shared<bool>(false);
+    const Loop::TimerId timer = process_.at(process_.now() + 10s, [this, is_hung] {
+      *is_hung = true;
+      ++process_.hung_writes;
+    });
+    done = [this, is_hung, timer, then = std::move(done)] {
+      process_.cancel(timer);
+      if (*is_hung) --process_.hung_writes;
+      then();
+    };
+  }
   process_.after(random_.up_to(200us),
                  [this, job = std::make_shared<Job>(Job{std::move(work), std::move(done)})] { resume(job); });
 }
@@ -36,6 +48,7 @@ void StoreWorkers::next_stage(const Answer<T>& answer, std::function<void()> sta
   const bool slow = files_.slow || process_.site.slow_store || (is_down() && random_.chance(0.3));
   const Duration time = slow ? random_.around(20ms, 3s) : random_.around(100us, 5ms);
   process_.after(time, [this, is_down, answer, stage = std::move(stage)] {
+    if (files_.hung) return process_.after(100ms, [=, this] { next_stage(answer, stage); });
     if (!is_down() && !(files_.flaky && random_.chance(0.15))) return stage();
     answer(fail(Code::kUnavailable, "the store has failed"));
   });

@@ -1,0 +1,33 @@
+// While a missing record cannot be rebuilt, its stripe is all that there is of it. So the stripe gets a
+// second holder, which may also reach a store that this helper cannot. A drainer passes it on to two.
+#pragma once
+
+#include "hold/cover.hpp"
+#include "hold/stripes.hpp"
+
+namespace tp {
+
+class ParityCopier {
+ public:
+  ParityCopier(Node& node, Stripes& stripes, Presence& presence)
+      : node_(node), stripes_(stripes), presence_(presence) {}
+
+  // Call it when the stripes have changed.
+  void start();
+
+ private:
+  Task<> run();
+  [[nodiscard]] std::optional<Cover> lack_of(const HeldStripe& stripe);
+  [[nodiscard]] std::optional<Identity> choose(const std::vector<Identity>& holders, bool may_share_domain);
+  Task<> copy(StripeRef held, Cover lack);
+  Task<bool> give(Identity helper, Holders partners, Buffers bytes);
+
+  Node& node_;
+  Stripes& stripes_;
+  Presence& presence_;
+  bool running_ = false;
+  std::map<Incarnation, Instant> rests_until_;  // Helpers that have failed to take one.
+  Scope scope_;
+};
+
+}  // namespace tp

@@ -1,0 +1,195 @@
+// Depots that copy to each other, with records and stripes laid out by hand, on the simulation's clock.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "publish/holder.hpp"
+#include "reader/run_writer.hpp"
+
+namespace tp::testing {
+
+class HolderPool {
+ public:
+  static constexpr Duration kLease = 5s;
+
+  // One helper for each letter, which names its failure domain.
+  explicit HolderPool(std::string_view domains, uint64_t seed = 1) : world{seed} {
+    spdlog::set_level(spdlog::level::err);
+    for (const char domain : domains) join(domain);
+  }
+  HolderPool(const HolderPool&) = delete;
+  HolderPool& operator=(const HolderPool&) = delete;
+  ~HolderPool() { world.scheduler.stop(); }
+
+  size_t join(char domain, uint64_t disk_bytes = 1024 * kMiB) {
+    Holder& holder = holders.emplace_back(world, holders.size(), disk_bytes, std::string(1, domain));
+    holder.node.directory.apply({.reset = true, .revision = revision_, .changes = changes_});
+    enter(holder.node.self, HelperState::kActive);
+    return holders.size() - 1;
+  }
+
+  void wait(Duration time) { world.scheduler.run_for(time); }
+  [[nodiscard]] Incarnation incarnation(size_t number) const { return holders[number].node.self.incarnation; }
+
+  [[nodiscard]] std::vector<size_t> running() const {
+    std::vector<size_t> numbers;
+    for (size_t number = 0; number < holders.size(); ++number) {
+      if (holders[number].process.alive()) numbers.push_back(number);
+    }
+    return numbers;
+  }
+
+  // Two copies. It gives the block's slot.
+  Slot save(size_t packer, size_t backup, size_t bytes = 1000) {
+    const Record& record = new_record(bytes);
+    for (const size_t number : {packer, backup}) hold(number, record, packer, backup);
+    return record.header.slot;
+  }
+
+  // A stripe with a new block on each of `members`. It gives the first one's slot.
+  Slot save_stripe(const std::vector<size_t>& members, size_t parity_holder, size_t bytes = 1000) {
+    Stripe stripe{step.run};
+    Xor parity(bytes);
+    for (const size_t number : members) {
+      const Record& record = new_record(bytes);
+      hold(number, record, number, parity_holder);
+      parity.add(record.body);
+      stripe.members.push_back(
+          {record.header, static_cast<uint64_t>(incarnation(number)), disk_of(holders[number].node.self.id)});
+    }
+    stripe.parity = parity.result();
+    holders[parity_holder].depot.hold(stripe, [](const Result<>& synced) { EXPECT_TRUE(synced); });
+    wait(20ms);
+    return stripe.members.front().header.slot;
+  }
+
+  // As an assembler would ask. With no slots, for what the helper packs.
+  void flush(size_t number, std::vector<Slot> slots = {}) {
+    Node& node = holders[number].node;
+    node.rpc.call(node.peers.link(node.self.address), Flush{step, std::move(slots), node.self.id}, {},
+                  [](const Result<NoReply>& /*answer*/) {});
+  }
+
+  // Its process ends and its disk is gone. Its lease runs on.
+  void destroy(size_t number) {
+    holders[number].network.close_all();
+    holders[number].process.kill();
+    world.scheduler.after(kLease, [this, number] { announce({{keys::alive(incarnation(number)), {}}}); });
+  }
+
+  void begin_drain(size_t number) {
+    Holder& holder = holders[number];
+    if (std::exchange(holder.node.draining, true)) return;
+    enter(holder.node.self, HelperState::kDraining);
+    holder.depot.drain();
+    holder.intake.close();
+  }
+
+  // True if it has left in that time.
+  bool drain(size_t number, Duration time = 60s) {
+    Holder& holder = holders[number];
+    begin_drain(number);
+    for (; time > 0s && holder.depot.drain_obstacle() != nullptr; time -= 20ms) wait(20ms);
+    if (holder.depot.drain_obstacle() != nullptr) return false;
+    wait(5ms);  // For its word to etcd.
+    announce({{keys::helper(holder.node.self.id), {}}});
+    destroy(number);
+    return true;
+  }
+
+  void enter(const Identity& helper, HelperState state) {
+    const HelperEntry entry{.identity = helper, .state = state, .wire_version = kWireVersion};
+    announce({{keys::helper(helper.id), serialize(entry)}, {keys::alive(helper.incarnation), helper.id}});
+  }
+
+  // The domains of the running helpers that have the block on their disks.
+  std::string domains_with(Slot slot) {
+    std::string domains;
+    for (const size_t number : running()) {
+      for (const auto& [id, entry] : holders[number].disk.image()) {
+        if (entry.state != sim::Disk::Entry::State::kSynced || is_stripe(entry.bytes.span())) continue;
+        if (decode_record_head(entry.bytes.span())->header.slot == slot)
+          domains += holders[number].node.self.domain;
+      }
+    }
+    std::ranges::sort(domains);
+    return domains;
+  }
+
+  // The slots that no pack has.
+  std::vector<Slot> unstored() {
+    std::set<RecordVersion> all;
+    for (const Record& record : records_) all.insert(version_of(record.header));
+    const PackedBodies found = find_packed(world.files, step, all, {""}).value();
+    std::vector<Slot> slots;
+    for (const RecordVersion& version : all) {
+      if (!found.contains(version)) slots.push_back(version.key.slot);
+    }
+    return slots;
+  }
+
+  // Mends the store, has everything written, and rebuilds there as an assembler would.
+  std::vector<Slot> lost() {
+    outage.clear();
+    for (int round = 0; round < 20 && !unstored().empty(); ++round) {
+      for (const size_t number : running()) flush(number, unstored());
+      wait(2s);
+      std::set<RecordKey> missing;
+      for (const Slot slot : unstored()) missing.insert(version_of(records_[slot].header).key);
+      const std::vector<StoreEntry> files = world.files.list(layout::step_folder(step.run, 0)).value();
+      for (const StoreEntry& file : files) {
+        if (!file.is_file_ending(layout::kStripeSuffix)) continue;
+        EXPECT_TRUE(rebuild_in_store(world.files, step, file.name, missing, file.name + ".pack"));
+      }
+    }
+    return unstored();
+  }
+
+  // Each call fails, some of them slowly.
+  void break_store() { outage.push_back(world.files.down.impose()); }
+  // No call ends.
+  void hang_store() { outage.push_back(world.files.hung.impose()); }
+
+  Surroundings world;
+  const StepName step{{"sim", "0"}, 0};
+  std::deque<Holder> holders;
+  std::list<sim::Undo> outage;
+
+ private:
+  const Record& new_record(size_t bytes) {
+    const auto slot = static_cast<Slot>(records_.size());
+    std::string text(bytes, 'x');
+    text.replace(0, std::to_string(slot).size(), std::to_string(slot));
+    Record record{step.run,
+                  {.slot = slot, .digest = digest_of(bytes_of(text)), .box = {{}, {1, 1, bytes / 4}}}};
+    record.header.stats.nan_count = record.header.box.cells();
+    const Buffer body(std::move(text));
+    for (const Chunk& chunk : chunks_of(record.header.box, Dtype::kFloat32)) {
+      const Buffer& part = record.body.emplace_back(body.slice(total_size(record.body), chunk.size));
+      record.header.chunks.push_back({static_cast<uint32_t>(part.size()), checksum(part.span())});
+    }
+    return records_.emplace_back(std::move(record));
+  }
+
+  void hold(size_t number, const Record& record, size_t first, size_t second) {
+    holders[number].depot.hold({record}, [](const Result<>& synced) { EXPECT_TRUE(synced); });
+    wait(20ms);
+    holders[number].depot.placed(step, {version_of(record.header).key},
+                                 {incarnation(first), incarnation(second)});
+  }
+
+  void announce(const std::vector<KvChange>& changes) {
+    ++revision_;
+    KvUpdate update{.revision = revision_, .changes = changes};
+    for (KvChange& change : update.changes) change.created = change.modified = revision_;
+    changes_.insert(changes_.end(), update.changes.begin(), update.changes.end());
+    for (const size_t number : running()) holders[number].node.directory.apply(update);
+  }
+
+  std::deque<Record> records_;  // By slot.
+  Revision revision_ = 0;
+  std::vector<KvChange> changes_;
+};
+
+}  // namespace tp::testing

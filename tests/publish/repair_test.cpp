@@ -1,0 +1,193 @@
+// Helpers are lost and drain while the store takes nothing.
+#include "publish/holder_pool.hpp"
+
+namespace tp::testing {
+namespace {
+
+using ::testing::IsEmpty;
+
+constexpr size_t kLarge = 600'000;  // One fills a piece, and several a parcel.
+constexpr Duration kWellWithinALease = 2500ms;
+
+class Outage : public ::testing::TestWithParam<bool> {
+ protected:
+  static void begin(HolderPool& pool) { GetParam() ? pool.hang_store() : pool.break_store(); }
+};
+INSTANTIATE_TEST_SUITE_P(Store, Outage, ::testing::Bool(),
+                         [](const auto& hangs) { return hangs.param ? "Hangs" : "Fails"; });
+
+TEST_P(Outage, ARecordIsCopiedAsSoonAsItsPartnersProcessEnds) {
+  HolderPool pool("abcd");
+  const std::vector slots{pool.save(0, 1), pool.save(1, 0)};
+  begin(pool);
+  pool.destroy(1);
+  pool.wait(1s);
+  for (const Slot slot : slots) EXPECT_THAT(pool.domains_with(slot), ::testing::AnyOf("ac", "ad"));
+}
+
+TEST_P(Outage, ARecordIsRebuiltAndCopiedAsSoonAsItsHoldersProcessEnds) {
+  HolderPool pool("abcde");
+  const Slot slot = pool.save_stripe({0, 1}, 2);
+  pool.wait(200ms);
+  begin(pool);
+  pool.destroy(0);
+  pool.wait(2s);
+  EXPECT_EQ(pool.domains_with(slot).size(), 2);
+}
+
+TEST_P(Outage, EachRecordOfAParcelIsRepairedAgain) {
+  HolderPool pool("abcdefgh");
+  for (int i = 0; i < 6; ++i) pool.save(0, 1, kLarge);
+  begin(pool);
+  for (size_t number = 1; number < 7; ++number) {
+    pool.destroy(number);
+    pool.wait(15s);
+    for (Slot slot = 0; slot < 6; ++slot) EXPECT_EQ(pool.domains_with(slot).size(), 2) << number;
+  }
+}
+
+TEST_P(Outage, AStripeFindsEachRecordThatADrainerHasPassedOn) {
+  HolderPool pool("abcdefghij");
+  std::vector<Slot> slots(6);
+  for (Slot& slot : slots) slot = pool.save_stripe({0, 1}, 2, kLarge);
+  begin(pool);
+  ASSERT_TRUE(pool.drain(1));
+  pool.destroy(0);
+  pool.wait(15s);
+  for (const Slot slot : slots) EXPECT_GE(pool.domains_with(slot).size(), 2);
+}
+
+TEST_P(Outage, ParityWhoseSiblingIsInTheStoreOutlivesItsHolders) {
+  HolderPool pool("abcdefgh");
+  pool.save_stripe({0, 1, 2}, 3);
+  pool.flush(1);
+  pool.wait(1s);
+  begin(pool);
+  for (const size_t number : {0, 3, 2, 1, 4, 5}) {
+    pool.destroy(number);
+    pool.wait(kWellWithinALease);
+  }
+  EXPECT_THAT(pool.lost(), IsEmpty());
+}
+
+TEST_P(Outage, ARecordThatIsDamagedOnOneDiskGetsAnotherCopy) {
+  HolderPool pool("abc");
+  const Slot slot = pool.save(0, 1);
+  pool.holders[1].disk.corrupt(pool.world.scheduler.random, 1);
+  begin(pool);
+  pool.flush(1, {slot});
+  pool.wait(3s);
+  pool.destroy(0);
+  EXPECT_THAT(pool.lost(), IsEmpty());
+}
+
+TEST_P(Outage, HelpersAreLostInTurnWithDrainsBetween) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    HolderPool pool("abcdefghij", seed);
+    sim::Random& random = pool.world.scheduler.random;
+    for (int i = 0; i < 12; ++i) {
+      std::vector<size_t> order = pool.running();
+      for (size_t j = 0; j < 5; ++j) std::swap(order[j], order[random.from_to(j, order.size() - 1)]);
+      pool.save(order[0], order[1]);
+      pool.save_stripe({order.begin(), order.begin() + 2 + i % 3}, order[4]);
+    }
+    for (size_t number = 0; number < seed % 4; ++number) pool.flush(number);
+    pool.wait(1s);
+    begin(pool);
+    for (char domain = 'k'; domain <= 'z'; ++domain) {
+      const std::vector<size_t> running = pool.running();
+      const size_t number = random.pick(running);
+      if (random.chance(0.3)) {
+        ASSERT_TRUE(pool.drain(number, 25s)) << pool.holders[number].depot.drain_obstacle();
+      } else {
+        pool.destroy(number);
+      }
+      pool.join(domain);
+      pool.wait(kWellWithinALease);
+    }
+    ASSERT_THAT(pool.lost(), IsEmpty());
+  }
+}
+
+TEST_P(Outage, RepairsAndDrainsUseAnotherDomain) {
+  HolderPool pool("aaaabbbbcc");
+  const Slot repaired = pool.save(0, 8);
+  const Slot passed_on = pool.save(9, 8);
+  begin(pool);
+  pool.destroy(8);
+  ASSERT_TRUE(pool.drain(9));
+  pool.wait(10s);
+  EXPECT_THAT(pool.domains_with(repaired), ::testing::MatchesRegex("a+b+"));
+  EXPECT_THAT(pool.domains_with(passed_on), ::testing::MatchesRegex("a+b+"));
+}
+
+TEST_P(Outage, ARecordInOneDomainIsSpreadOnceThereIsAnother) {
+  HolderPool pool("aaa");
+  const Slot slot = pool.save(0, 1);
+  begin(pool);
+  pool.wait(10s);
+  EXPECT_EQ(pool.domains_with(slot), "aa");
+  pool.join('b');
+  pool.wait(1s);
+  EXPECT_EQ(pool.domains_with(slot), "aab");
+  pool.wait(30s);
+  EXPECT_EQ(pool.domains_with(slot), "aab");
+}
+
+TEST(Repair, AStuckDiskDoesNotKeepADrainerWhoseRecordsAreStored) {
+  HolderPool pool("abc");
+  pool.save(0, 1);
+  pool.outage.push_back(pool.holders[1].site.stuck_disk.impose());
+  ASSERT_FALSE(pool.drain(1, 1s));
+  pool.flush(0);
+  EXPECT_TRUE(pool.drain(1, 1s));
+}
+
+TEST(Repair, APoolThatStopsRebuildsARecordWhileItsSiblingsGoToTheStore) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    HolderPool pool("abcdefg", seed);
+    pool.save_stripe({0, 1, 2, 3, 4, 5}, 6);
+    pool.destroy(0);
+    pool.begin_drain(6);
+    pool.wait(80ms);
+    for (size_t number = 5; number > 0; --number) {
+      pool.begin_drain(number);
+      pool.wait(pool.world.scheduler.random.up_to(40ms));
+    }
+    ASSERT_TRUE(pool.drain(6));
+    ASSERT_THAT(pool.unstored(), IsEmpty()) << seed;
+  }
+}
+
+TEST(Repair, ARecordInOneOfTwoDomainsIsStoredAtOnce) {
+  HolderPool pool("aab");
+  pool.save(0, 1);
+  pool.wait(1s);
+  EXPECT_THAT(pool.unstored(), IsEmpty());
+}
+
+TEST(Repair, AStoreThatWorksGetsTheRecordAndNoHelperDoes) {
+  HolderPool pool("abcde");
+  pool.save(0, 1);
+  pool.save_stripe({1, 2}, 3);
+  pool.destroy(1);
+  pool.wait(10s);
+  EXPECT_THAT(pool.unstored(), ::testing::ElementsAre(2));
+  for (Holder& holder : pool.holders) EXPECT_EQ(holder.node.counters["pieces_held"], 0);
+}
+
+TEST(Repair, AHolderThatCannotReachTheStoreHandsItsStripeOnAndDrains) {
+  HolderPool pool("abcde");
+  pool.save_stripe({0, 1}, 2);
+  pool.flush(1);
+  pool.wait(1s);
+  pool.outage.push_back(pool.holders[2].site.no_store.impose());
+  pool.destroy(0);
+  pool.wait(10s);
+  EXPECT_THAT(pool.unstored(), IsEmpty());
+  EXPECT_TRUE(pool.drain(2, 10s));
+}
+
+}  // namespace
+}  // namespace tp::testing
