@@ -140,7 +140,8 @@ struct HelperReport {
   std::vector<RunTraffic> runs;
   uint64_t clock_ms = 0;  // The helper's monotonic clock.
   std::vector<RunBacklog> backlogs;
-  MSGPACK_DEFINE(counters, gauges, runs, clock_ms, backlogs)
+  HelperId id;
+  MSGPACK_DEFINE(counters, gauges, runs, clock_ms, backlogs, id)
 };
 
 // About the helper that is asked.
