@@ -19,7 +19,8 @@ void LaunchDesk::take(const FindRun& request, const Caller& caller) {
                              .and_then([&] { return check_name("the run's name", request.wish); })
                              .and_then([&] { return check_name("the launch's mark", request.mark.run); });
   if (!named) return caller.refuse(named.error());
-  const Key key{request.mark, request.site.value_or(Site()).starter, caller.principal().user};
+  const Key key{request.mark, request.site.value_or(Site()).starter, caller.principal().user,
+                request.is_named};
   if (const auto known = known_.find(key); known != known_.end()) {
     auto& [placed, noted] = known->second;
     if (placed.placing.is_first && node_.loop.now() - noted >= kLeastNotePeriod) {

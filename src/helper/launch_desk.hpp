@@ -11,7 +11,7 @@ class LaunchDesk {
   explicit LaunchDesk(Node& node);
 
  private:
-  using Key = std::tuple<RunId, uint64_t, std::string>;  // The mark, the starter and the user.
+  using Key = std::tuple<RunId, uint64_t, std::string, bool>;  // The mark, starter, user and is_named.
   struct Known {
     PlacedRun placed;
     Instant noted;  // When the store last heard that the launch lives.

@@ -65,11 +65,13 @@ Result<bool> reserve(Store& store, const RunId& run, const std::string& launch) 
   return first_of(store, key, FileKind::kLaunch, launch).map([&](auto holder) { return holder == launch; });
 }
 
+// Empty for a launch whose ranks have named their run.
 Result<std::string> name_run(Store& store, const FindRun& request, uint64_t number) {
   const std::string record = fmt::format("{}/runs/{}", layout::launch_folder(request.mark), number);
   const auto known = read_if_there<std::string>(store, record);
   if (!known) return fail(known.error());
   if (*known) return **known;
+  if (request.is_named) return first_of(store, record, FileKind::kLaunch, std::string());
   const std::string launch = fmt::format("{} {}", request.mark.run, number);
   for (uint64_t count = number + 1;; ++count) {
     const RunId run{request.mark.name, count == 1 ? request.wish : fmt::format("{}-{}", request.wish, count)};
@@ -93,9 +95,15 @@ Result<std::optional<PlacedRun>> find_run(Store& store, const FindRun& request, 
       request.site ? place_site(store, request.mark, *request.site, now_ms) : Placing();
   if (!placing) return fail(placing.error());
   if (!*placing) return std::nullopt;
-  return name_run(store, request, (*placing)->launch).map([&](std::string run) {
-    return std::optional(PlacedRun{**placing, std::move(run)});
-  });
+  const Result<std::string> run = name_run(store, request, (*placing)->launch);
+  if (!run) return fail(run.error());
+  if (run->empty() != request.is_named) {
+    return fail(Code::kInvalid,
+                "only some ranks of this launch have TIDEPOOL_RUN, so they would write {} to different runs. "
+                "Pass it to all of them: mpirun -x TIDEPOOL_RUN",
+                request.mark.name);
+  }
+  return PlacedRun{**placing, *run};
 }
 
 }  // namespace tp

@@ -33,7 +33,8 @@ struct FindRun {
   RunId mark;                // The simulation, and what all the launch's ranks know it by.
   std::string wish;          // The run's name, unless that is taken or another of its ranks has asked first.
   std::optional<Site> site;  // Given if an earlier launch may have had the mark.
-  MSGPACK_DEFINE(mark, wish, site)
+  bool is_named = false;  // The rank keeps its wish, and only makes sure that no other takes a default run.
+  MSGPACK_DEFINE(mark, wish, site, is_named)
 };
 
 }  // namespace tp

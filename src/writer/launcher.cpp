@@ -71,8 +71,13 @@ class Launchers {
     if (!of_open_mpi && !of_hydra) return std::nullopt;
     for (size_t above = 1; above < ancestry_.processes().size(); ++above) {
       const ProcessInfo& process = ancestry_.processes()[above];
-      if (of_open_mpi && ancestry_.differs(process, {"OMPI_COMM_WORLD_RANK", "PMIX_NAMESPACE", kOpenMpiKey}))
-        return open_mpi();
+      if (of_open_mpi &&
+          ancestry_.differs(process, {"OMPI_COMM_WORLD_RANK", "PMIX_NAMESPACE", kOpenMpiKey})) {
+        Launch launch = open_mpi();
+        if (launch.starter && !text(kRunVariable).empty())
+          launch.starter->is_named = !ancestry_.differs(process, {kRunVariable});
+        return launch;
+      }
       if (of_hydra && (is_hydra_proxy(process) || ancestry_.differs(process, {"MPI_LOCALNRANKS", kIntelKey})))
         return hydra();
     }
@@ -208,6 +213,7 @@ Result<Launch> choose_run(const char* given, const Surroundings& surroundings) {
   launch.owns_run = given == nullptr && variable.empty();
   if (!launch.owns_run) {
     launch.run = given != nullptr ? given : variable;
+    if (launch.starter && (!launch.starter->is_named || launch.run != variable)) launch.starter.reset();
   } else if (launch.run.empty()) {
     return fail(
         Code::kInvalid,

@@ -22,6 +22,8 @@ struct Branch {
 struct Starter {
   std::string mark;
   std::optional<Branch> branch;  // Set if an earlier launch may have had the same mark.
+  // The launcher has kRunVariable, and may have passed it to only some machines. The pool checks that.
+  bool is_named = false;
 };
 
 // A process that no launcher has started is a launch of its own.
@@ -31,7 +33,7 @@ struct Launch {
   uint32_t rank = 0;
   uint32_t ranks = 1;     // 0 if the launcher does not say.
   bool owns_run = false;  // Set by choose_run(): the run is the default one, so no other launch writes to it.
-  std::optional<Starter> starter;  // If set, `run` is only a wish, and the pool names the default run.
+  std::optional<Starter> starter;  // If set, the pool has the last word on `run`.
   uint64_t id = 0;  // Set by choose_run(): tells it from the other launches that share a named run.
 };
 

@@ -19,7 +19,7 @@ void RunFinder::find(Declaration declaration, Starter starter, Duration timeout,
 Inbox<Result<FoundRun>> RunFinder::ask(const Declaration& declaration, const Starter& starter,
                                        Duration timeout) {
   const Inbox<Result<FoundRun>> answer(loop_);
-  FindRun request{{declaration.id.name, starter.mark}, declaration.id.run, std::nullopt};
+  FindRun request{{declaration.id.name, starter.mark}, declaration.id.run, std::nullopt, starter.is_named};
   if (const std::optional<Branch>& branch = starter.branch)
     request.site = {branch->machine, branch->identity,
                     static_cast<uint64_t>((loop_.now() - branch->began) / 1ms)};
@@ -37,10 +37,9 @@ Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration time
         ask(declaration, starter, std::min(kAskTime, deadline - loop_.now()));
     Result<FoundRun> answer = co_await asking;
     if (!answer && answer.error().permanent()) co_return done(fail(answer.error()));
-    if (answer && answer->run) {
-      if (answer->is_first) scope_.spawn(show_life(declaration, starter));
-      co_return done(*answer->run);
-    }
+    if (answer && answer->is_first) scope_.spawn(show_life(declaration, starter));
+    if (answer && starter.is_named) co_return done(declaration.id.run);
+    if (answer && answer->run) co_return done(*answer->run);
     if (answer || !found) found = std::move(answer);
     co_await sleep(loop_, std::min(pause_at(loop_.now() - began), deadline - loop_.now()));
   }
