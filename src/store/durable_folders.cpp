@@ -43,6 +43,8 @@ SystemResult<DurableFolders::Folder> DurableFolders::open(const Descriptor& root
   const auto sync_parent = [](const Folder& parent) { return sync_folder(*parent); };
   const auto synced =
       key.empty() ? sync_ancestors(*folder) : open(root, folder_of(key)).and_then(sync_parent);
+  // A second sync would prove nothing, so a folder that is still empty is made anew.
+  if (!synced && !key.empty()) ::unlinkat(root.number(), key.c_str(), AT_REMOVEDIR);
   if (!synced) return tl::unexpected(synced.error());
   return remember(key, std::move(*folder));
 }

@@ -10,6 +10,9 @@ namespace tp {
 namespace {
 
 constexpr size_t kListingBytes = size_t{32} << 10;
+// After a failed sync, a later one may succeed with the failed pages still missing. So this subfolder names
+// the files that must be written again. It need not be durable: it matters only while the cache lasts.
+constexpr const char* kUnsynced = ".unsynced";
 
 // True if `name` is now the temporary file.
 SystemResult<bool> link_exclusively(int folder, const std::string& temporary, const std::string& name) {
@@ -24,6 +27,19 @@ SystemResult<> write_temporary(int folder, const std::string& name, const Buffer
   const auto file = Descriptor::open(folder, name, O_WRONLY | O_CREAT | O_EXCL);
   if (!file) return tl::unexpected(file.error());
   return write_durably(*file, contents);
+}
+
+void note_unsynced(int folder, const std::string& name) {
+  ::mkdirat(folder, kUnsynced, ACCESSPERMS);
+  std::ignore = Descriptor::open(folder, fmt::format("{}/{}", kUnsynced, name), O_WRONLY | O_CREAT);
+}
+
+SystemResult<> write_again(const Descriptor& folder, const std::string& name) {
+  const auto bytes = Descriptor::open(folder.number(), name, O_RDONLY).and_then([](const Descriptor& file) {
+    return read_range(file, 0, UINT64_MAX);
+  });
+  if (!bytes) return is_absent(bytes.error()) ? SystemResult<>() : tl::unexpected(bytes.error());
+  return write_file(folder, name, {*bytes}, IfPresent::kReplace).map([](bool) {});
 }
 
 }  // namespace
@@ -41,6 +57,25 @@ SystemResult<FileIdentity> identity_of(const Descriptor& folder, const std::stri
 SystemResult<> sync_folder(const Descriptor& folder) {
   if (::fsync(folder.number()) < 0 && errno != EINVAL) return last_error();
   return {};
+}
+
+SystemResult<> sync_files(const Descriptor& folder) {
+  if (auto synced = sync_folder(folder); !synced) return synced;
+  const auto unsynced = open_folder(folder, kUnsynced);
+  const auto names = unsynced.and_then(read_names);
+  if (!names) return is_absent(names.error()) ? SystemResult<>() : tl::unexpected(names.error());
+  for (const std::string& name : *names) {
+    if (auto written = write_again(folder, name); !written) return written;
+    ::unlinkat(unsynced->number(), name.c_str(), 0);
+  }
+  ::unlinkat(folder.number(), kUnsynced, AT_REMOVEDIR);
+  return {};
+}
+
+SystemResult<> sync_for_reader(const Descriptor& folder, const std::string& path) {
+  const auto synced = open_folder(folder, path).and_then(sync_folder);
+  const bool may_not = !synced && (synced.error().value() == EACCES || synced.error().value() == EROFS);
+  return may_not ? SystemResult<>() : synced;
 }
 
 SystemResult<std::vector<std::string>> read_names(const Descriptor& folder) {
@@ -67,8 +102,11 @@ SystemResult<bool> write_file(const Descriptor& folder, const std::string& name,
     if (if_present == IfPresent::kKeep) return link_exclusively(at, temporary, name);
     return outcome_of(::renameat(at, temporary.c_str(), at, name.c_str())).map([] { return true; });
   });
+  const auto synced =
+      named.and_then([&](bool ours) { return ours ? sync_folder(folder) : sync_files(folder); });
+  if (named.value_or(false) && !synced) note_unsynced(at, name);
   if (!named || if_present == IfPresent::kKeep) ::unlinkat(at, temporary.c_str(), 0);
-  return named.and_then([&](bool ours) { return sync_folder(folder).map([&] { return ours; }); });
+  return synced.and_then([&] { return named; });
 }
 
 }  // namespace tp

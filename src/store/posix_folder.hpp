@@ -20,6 +20,13 @@ SystemResult<FileIdentity> identity_of(const Descriptor& folder, const std::stri
 // Succeeds on file systems that have no such sync, where a change to a folder is durable at once.
 SystemResult<> sync_folder(const Descriptor& folder);
 
+// Makes durable every file that the folder shows, also one whose writer's own sync failed.
+SystemResult<> sync_files(const Descriptor& folder);
+
+// A created file keeps its temporary name too until its folder is synced. Whoever finds one with two names
+// calls this before showing it to anyone. Succeeds for one who may not sync the folder.
+SystemResult<> sync_for_reader(const Descriptor& folder, const std::string& path);
+
 // Without "." and "..", and in no order. It reads on from the descriptor's position, so use a fresh one.
 SystemResult<std::vector<std::string>> read_names(const Descriptor& folder);
 

@@ -29,10 +29,16 @@ SystemResult<Descriptor> find_folder(const Descriptor& root, const std::string& 
   return afresh(root, key, [&] { return open_folder(root, key); });
 }
 
+bool has_two_names(const Descriptor& file) {
+  struct stat status {};
+  return ::fstat(file.number(), &status) == 0 && !S_ISDIR(status.st_mode) && status.st_nlink > 1;
+}
+
 SystemResult<std::vector<StoreEntry>> read_entries(const Descriptor& folder) {
   auto names = read_names(folder);
   if (!names) return tl::unexpected(names.error());
   std::vector<StoreEntry> entries;
+  bool may_be_unsynced = false;
   for (std::string& name : *names) {
     if (name == kStoreMarker) continue;
     struct stat status {};
@@ -41,6 +47,10 @@ SystemResult<std::vector<StoreEntry>> read_entries(const Descriptor& folder) {
     const bool is_folder = S_ISDIR(status.st_mode);
     const uint64_t size = is_folder ? 0 : static_cast<uint64_t>(status.st_size);
     if (found) entries.push_back({std::move(name), size, is_folder});
+    may_be_unsynced = may_be_unsynced || (!is_folder && status.st_nlink > 1);
+  }
+  if (may_be_unsynced) {
+    if (auto synced = sync_for_reader(folder, ""); !synced) return tl::unexpected(synced.error());
   }
   tidy_listing(entries);
   return entries;
@@ -74,7 +84,10 @@ class PosixStore final : public Store {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
     return in_root<Buffer>("read", key, [&](const Descriptor& root) {
       const auto file = afresh(root, key, [&] { return Descriptor::open(root.number(), key, O_RDONLY); });
-      return file.and_then([&](const Descriptor& opened) { return read_range(opened, offset, size); });
+      return file.and_then([&](const Descriptor& opened) {
+        const auto synced = has_two_names(opened) ? sync_for_reader(root, folder_of(key)) : SystemResult<>();
+        return synced.and_then([&] { return read_range(opened, offset, size); });
+      });
     });
   }
 
@@ -102,7 +115,7 @@ class PosixStore final : public Store {
     return empty_if_absent(in_root<void>("sync", folder, [&](const Descriptor& root) {
       return find_folder(root, folder)
           .and_then([&](const Descriptor&) { return folders_.open(root, folder); })
-          .and_then([](const DurableFolders::Folder& opened) { return sync_folder(*opened); });
+          .and_then([](const DurableFolders::Folder& opened) { return sync_files(*opened); });
     }));
   }
 
