@@ -18,6 +18,12 @@ Result<> remove(const Options& options) {
       .map([&](const Removed& removed) {
         fmt::print("Deleted {} steps of {}, and freed {}\n", removed.steps, to_string(run->id()),
                    size_text(removed.bytes));
+        if (removed.unrecorded) {
+          fmt::print(
+              stderr,
+              "The store takes no write yet, so their manifests stay until the next `tidepool rm`: {}\n",
+              removed.unrecorded->message);
+        }
         if (!removed.kept_first) return;
         fmt::print("Kept step {}, which holds the static fields of every step\n",
                    run->declaration().first_step);

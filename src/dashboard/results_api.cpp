@@ -37,9 +37,9 @@ Result<Step> find_step(const Reader& reader, const Query& query) {
 Result<std::string> run_json(const Reader& reader, const Query& query) {
   const Result<Run> run = find_run(reader, query);
   if (!run) return fail(run.error());
-  return list_published(run->store(), run->id()).map([&](const std::vector<bool>& present) {
+  return list_steps(run->store(), run->info()).map([&](const std::vector<StepState>& present) {
     Json json = describe(run->info());
-    json["first"] = std::find(present.begin(), present.end(), true) - present.begin();
+    json["first"] = std::ranges::find(present, StepState::kThere) - present.begin();
     json["last"] = std::ssize(present) - 1;
     return json_text(json);
   });

@@ -20,6 +20,8 @@ enum class FileKind : uint8_t {
   kLeftRun = 11,
   kStripe = 12,
   kLaunch = 13,
+  kClosing = 14,
+  kRunOrder = 15,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

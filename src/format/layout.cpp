@@ -45,6 +45,7 @@ std::optional<std::string> unescape(std::string_view file_name) {
 
 std::string name_folder(std::string_view name) { return escape(name); }
 std::string owner(std::string_view name) { return name_folder(name) + "/.owner"; }
+std::string run_order(std::string_view name) { return name_folder(name) + "/.order"; }
 std::string run_folder(const RunId& run) { return name_folder(run.name) + '/' + escape(run.run); }
 std::string declaration(const RunId& run) { return run_folder(run) + "/declaration"; }
 std::string closed(const RunId& run) { return run_folder(run) + "/closed"; }

@@ -1,21 +1,22 @@
 // Where things lie in a store. Users' names are percent-encoded, so none can leave its folder.
 //
 //   NAME/.owner
+//   NAME/.order                     (spares a new run a look at every older one's declaration)
 //   NAME/RUN/declaration
-//   NAME/RUN/closed                 (empty; present once the run is closed)
+//   NAME/RUN/closed                 (present once the run is closed; tells how it stood then)
 //   NAME/RUN/manifests/INDEX        (12 digits)
 //   NAME/RUN/steps/INDEX/FILE       (packs and attachments)
 //   NAME/RUN/ledgers/GENERATION     (12 digits)
 //   NAME/RUN/claims/GENERATION      (the pool that went on from that snapshot)
 //   NAME/RUN/claims/GENERATION.free (empty; the ledger was parked at that snapshot)
-//   NAME/RUN/successors/CONFIG      (16 hexadecimal digits; the configuration that replaced that one)
-//   NAME/RUN/finished               (empty; its writers ended it)
-//   NAME/RUN/deleted                (empty; present once the whole run is deleted)
-//   NAME/RUN/deletions/FROM-TO      (empty; the steps from one index to just below the other are deleted)
-//   NAME/RUN/intact                 (empty; absent while steps are deleted from a store that takes no write)
-//   NAME/.launches/MARK/N           (12 digits; when that launch with the mark last showed life)
-//   NAME/.launches/MARK/seats/...   (which process started the launch's ranks on each machine)
-//   NAME/.launches/MARK/starters/...  (which launch each such process belongs to)
+//   NAME/RUN/members/GENERATION-POOL  (the helpers that had the ledger then)
+//   NAME/RUN/successors/CONFIG      (the configuration that replaced that one; only earlier releases wrote
+//   it) NAME/RUN/finished               (empty; its writers ended it) NAME/RUN/deleted                (empty;
+//   present once the whole run is deleted) NAME/RUN/deletions/FROM-TO      (empty; the steps from one index
+//   to just below the other are deleted) NAME/RUN/intact                 (empty; absent while steps are
+//   deleted from a store that takes no write) NAME/.launches/MARK/N           (12 digits; when that launch
+//   with the mark last showed life) NAME/.launches/MARK/seats/...   (which process started the launch's ranks
+//   on each machine) NAME/.launches/MARK/starters/...  (which launch each such process belongs to)
 //   .unfinished/POOL/NOTE           (names a run that has left that pool with unpublished blocks)
 #pragma once
 
@@ -30,6 +31,7 @@ std::optional<std::string> unescape(std::string_view file_name);
 
 std::string name_folder(std::string_view name);
 std::string owner(std::string_view name);
+std::string run_order(std::string_view name);
 std::string run_folder(const RunId& run);
 std::string declaration(const RunId& run);
 std::string closed(const RunId& run);

@@ -50,7 +50,7 @@ Result<> check_analyses(const Manifest& manifest, const FieldSpec& field, const 
   return {};
 }
 
-Result<> check_manifest(const Declaration& declaration, const Manifest& manifest) {
+Result<> check_contents(const Declaration& declaration, const Manifest& manifest) {
   if (!std::ranges::all_of(manifest.files, layout::is_file_name)) {
     return fail(Code::kCorrupt, "it names a file outside the step's folder");
   }
@@ -78,13 +78,16 @@ std::vector<const PackedRecord*> one_for_each_slot(std::span<const PackedRecord>
 
 Buffer encode_manifest(const Manifest& manifest) { return wrap(FileKind::kManifest, manifest); }
 
+Result<> check_manifest(const Declaration& declaration, const Manifest& manifest) {
+  return check_contents(declaration, manifest).map_error([](const Error& error) {
+    return Error{Code::kCorrupt, "the manifest does not fit its declaration: " + error.message};
+  });
+}
+
 Result<Manifest> decode_manifest(const Declaration& declaration, ByteSpan bytes) {
-  if (bytes.empty()) return fail(Code::kNotFound, "the step was deleted");
   auto manifest = unwrap<Manifest>(FileKind::kManifest, bytes);
   if (!manifest) return manifest;
-  if (auto checked = check_manifest(declaration, *manifest); !checked) {
-    return fail(Code::kCorrupt, "the manifest does not fit its declaration: {}", checked.error().message);
-  }
+  if (auto checked = check_manifest(declaration, *manifest); !checked) return fail(checked.error());
   return manifest;
 }
 

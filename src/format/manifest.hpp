@@ -49,7 +49,9 @@ struct Manifest {
 };
 
 Buffer encode_manifest(const Manifest& manifest);
-// Also checks every index, name, box and chunk list against the declaration. kNotFound for a tombstone.
+// kCorrupt unless every index, name, box and chunk list fits the declaration.
+Result<> check_manifest(const Declaration& declaration, const Manifest& manifest);
+// Also checks it so.
 Result<Manifest> decode_manifest(const Declaration& declaration, ByteSpan bytes);
 
 struct PackedRecord {

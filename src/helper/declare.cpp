@@ -3,6 +3,7 @@
 #include "ledger/left_runs.hpp"
 #include "node/directory.hpp"
 #include "store/claims.hpp"
+#include "store/run_order.hpp"
 
 namespace tp {
 
@@ -23,12 +24,9 @@ Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, 
   const Result<std::string> owner = claim_name(store, id.name, who);
   if (!owner) return fail(owner.error());
 
-  // Runs' folders are never removed, so their count only grows.
-  const Result<std::vector<StoreEntry>> runs = store.list(layout::name_folder(id.name));
-  if (!runs) return fail(runs.error());
-  const RunInfo mine{declaration, *owner,
-                     static_cast<uint64_t>(std::ranges::count_if(*runs, &StoreEntry::is_folder))};
-  Result<RunInfo> info = first_of(store, layout::declaration(id), FileKind::kRunInfo, mine);
+  const Result<uint64_t> sequence = next_sequence(store, id);
+  if (!sequence) return fail(sequence.error());
+  Result<RunInfo> info = declare_run(store, {declaration, *owner, *sequence});
   if (!info) return fail(info.error());
 
   const Result<bool> closed = has_file(store, layout::closed(id));

@@ -2,34 +2,71 @@
 
 #include <set>
 
-#include "format/envelope.hpp"
 #include "format/layout.hpp"
-#include "format/manifest.hpp"
+#include "store/results.hpp"
 
 namespace tp {
+namespace {
+
+std::vector<std::string> names_other_than(std::span<const StoreEntry> files,
+                                          const std::vector<std::string>& kept) {
+  const std::set<std::string_view> named(kept.begin(), kept.end());
+  std::vector<std::string> others;
+  for (const StoreEntry& file : files) {
+    if (!file.is_folder && !named.contains(file.name)) others.push_back(file.name);
+  }
+  return others;
+}
+
+Result<> remove_each(Store& store, const StepName& step, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    if (Result<> removed = store.remove(layout::step_file(step.run, step.step, name)); !removed)
+      return removed;
+  }
+  return {};
+}
+
+// While a file that the manifest names is missing, the others may have the only copies of its blocks.
+Result<> remove_garbage(Store& store, const StepName& step, const std::optional<Manifest>& manifest) {
+  const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(step.run, step.step));
+  if (!files) return fail(files.error());
+  if (!manifest) return remove_each(store, step, names_other_than(*files, {}));
+  if (names_other_than(*files, manifest->files).empty() || !has_all_files(*manifest, *files)) return {};
+  const Result<> fits = read_run_info(store, step.run).and_then([&](const RunInfo& run) {
+    return check_manifest(run.declaration, *manifest);
+  });
+  if (!fits) return is_damage(fits.error()) ? Result<>() : fits;
+  return remove_all_but(store, step, manifest->files);
+}
+
+// Such a step is published, whether it was then damaged, or deleted by an earlier version and got a late
+// pack.
+Result<bool> is_listed_as_empty(Store& store, const StepName& step) {
+  return list_numbered(store, layout::manifest_folder(step.run)).map([&](const auto& sizes) {
+    return sizes.contains(step.step) && sizes.at(step.step) == 0;
+  });
+}
+
+}  // namespace
 
 Result<bool> tidy_if_published(Store& store, const StepName& step) {
-  const Result<Buffer> bytes = store.read_all(layout::manifest(step.run, step.step));
-  if (!bytes && bytes.error().code == Code::kNotFound) return false;
-  if (!bytes) return fail(bytes.error());
-  const Result<Manifest> manifest =
-      bytes->empty() ? Manifest{} : unwrap<Manifest>(FileKind::kManifest, bytes->span());
-  if (!manifest) return fail(manifest.error());
+  const Result<std::optional<Manifest>> manifest = read_unchecked_manifest(store, step.run, step.step);
+  if (!manifest && manifest.error().code == Code::kNotFound) return false;
+  if (!manifest) {
+    const Result<bool> emptied =
+        manifest.error().code == Code::kCorrupt ? is_listed_as_empty(store, step) : false;
+    if (!emptied || !*emptied) return fail(emptied ? manifest.error() : emptied.error());
+  }
   return store.sync(layout::manifest_folder(step.run))
-      .and_then([&] { return remove_all_but(store, step, manifest->files); })
+      .and_then([&] { return manifest ? remove_garbage(store, step, *manifest) : Result<>(); })
       .map([] { return true; });
 }
 
 Result<> remove_all_but(Store& store, const StepName& step, const std::vector<std::string>& kept) {
-  const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(step.run, step.step));
-  if (!files) return fail(files.error());
-  const std::set<std::string_view> named(kept.begin(), kept.end());
-  for (const StoreEntry& file : *files) {
-    if (file.is_folder || named.contains(file.name)) continue;
-    if (Result<> removed = store.remove(layout::step_file(step.run, step.step, file.name)); !removed)
-      return removed;
-  }
-  return {};
+  return store.list(layout::step_folder(step.run, step.step))
+      .and_then([&](const std::vector<StoreEntry>& files) {
+        return remove_each(store, step, names_other_than(files, kept));
+      });
 }
 
 }  // namespace tp

@@ -7,7 +7,7 @@
 namespace tp {
 
 // False if the step is not published. Otherwise its manifest is durable, and the files that it does not name
-// are gone.
+// are gone, unless the step is damaged.
 Result<bool> tidy_if_published(Store& store, const StepName& step);
 
 // `kept` must be the files of the step's durable manifest.

@@ -137,8 +137,9 @@ Result<> check_same_coordinates(const std::vector<DatasetStep>& steps, const Fie
   for (const DatasetStep& entry : steps) {
     if ((checked != nullptr && *checked == entry.run.id()) || !entry.has(field)) continue;
     checked = &entry.run.id();
-    auto values =
-        entry.run.step(entry.number).and_then([&](const Step& step) { return step.coordinates(field, 2); });
+    auto values = entry.run.listed_step(entry.number).and_then([&](const Step& step) {
+      return step.coordinates(field, 2);
+    });
     if (!values) return fail(values.error());
     if (known && *known != *values) return changed(entry.run, "coordinates", field.name);
     known = std::move(*values);
@@ -180,7 +181,7 @@ Result<Extent> choose_tile(const std::vector<DatasetStep>& steps, const FieldSpe
   Extent largest{1, 1, 1};
   const auto first = std::ranges::find_if(steps, [&](const DatasetStep& step) { return step.has(field); });
   if (first == steps.end()) return tile_from(largest, field);
-  return first->run.step(first->number).and_then([&](const Step& step) {
+  return first->run.listed_step(first->number).and_then([&](const Step& step) {
     return step.field(field.name).map([&](const FieldResult* result) {
       for (const StoredBlock& block : result->blocks) {
         if (block.box.cells() > cells_in(largest)) largest = block.box.extent;
@@ -197,7 +198,9 @@ Result<std::vector<DatasetStep>> labelled_steps(const std::vector<TimelinePart>&
   }
   const auto read_label = [&](size_t item) {
     DatasetStep& entry = steps[item];
-    return entry.run.step(entry.number).map([&](const Step& step) { entry.label = step.manifest().label; });
+    return entry.run.listed_step(entry.number).map([&](const Step& step) {
+      entry.label = step.manifest().label;
+    });
   };
   return for_each_in_parallel(steps.size(), kManifestThreads, read_label).map([&] { return steps; });
 }

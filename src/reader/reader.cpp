@@ -95,13 +95,14 @@ Result<std::vector<TimelinePart>> Reader::timeline(const std::vector<Run>& runs)
   for (const Run& run : std::views::reverse(runs)) {
     const int64_t first = run.declaration().first_step;
     if (replaced(first)) continue;
-    const Result<std::vector<bool>> present = list_published(*store_, run.id());
-    if (!present) return fail(present.error());
-    // Deleted steps count as published: deleting them must not bring an abandoned run's steps back.
-    if (present->empty()) continue;
-    std::vector<int64_t> steps = step_numbers(run.declaration(), *present);
-    std::erase_if(steps, replaced);
-    if (!steps.empty()) parts.push_back({run, std::move(steps)});
+    Result<std::vector<StepState>> listed = list_steps(*store_, run.info());
+    if (!listed) return fail(listed.error());
+    // Deleted and lost steps count as published: they must not bring an abandoned run's steps back.
+    if (listed->empty()) continue;
+    while (replaced(run.declaration().step_number(listed->size() - 1))) listed->pop_back();
+    Result<std::vector<int64_t>> steps = step_numbers(run.declaration(), *listed);
+    if (!steps) return fail(steps.error());
+    if (!steps->empty()) parts.push_back({run, std::move(*steps)});
     replaced_from = first;
   }
   std::ranges::reverse(parts);

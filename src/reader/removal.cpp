@@ -1,6 +1,7 @@
 #include "reader/removal.hpp"
 
 #include "format/layout.hpp"
+#include "reader/published.hpp"
 
 namespace tp {
 namespace {
@@ -16,41 +17,73 @@ Result<> remove_files(Store& store, const RunId& run, StepIndex step, Removed& r
   return {};
 }
 
-// `present` is the start of list_published(). Steps go from index `from` on, and files from those of them
-// whose index is below `files_before`.
-Result<> remove(const Run& run, const std::vector<bool>& present, StepIndex from, StepIndex files_before,
-                Removed& removed) {
-  Store& store = run.store();
-  for (StepIndex step = from; step < present.size(); ++step) {
-    if (!present[step]) continue;
-    if (Result<> done = store.put(layout::manifest(run.id(), step), {}); !done) return fail(done.error());
-    ++removed.steps;
-  }
-  // A tombstone from an interrupted attempt may be visible and not yet durable.
-  if (Result<> done = store.sync(layout::manifest_folder(run.id())); !done) return fail(done.error());
-
-  const Result<std::vector<StoreEntry>> folders = store.list(layout::steps_folder(run.id()));
+// The oldest step's first.
+Result<> remove_files(const Run& run, const StepRange& steps, Removed& removed) {
+  const Result<std::vector<StoreEntry>> folders = run.store().list(layout::steps_folder(run.id()));
   if (!folders) return fail(folders.error());
   for (const StoreEntry& folder : *folders) {
     const std::optional<StepIndex> step = layout::number_in(folder.name);
-    if (!step || *step < from || *step >= files_before) continue;
-    if (Result<> done = remove_files(store, run.id(), *step, removed); !done) return fail(done.error());
+    if (!step || !steps.has(*step)) continue;
+    if (Result<> done = remove_files(run.store(), run.id(), *step, removed); !done) return done;
   }
   return {};
 }
 
-// Every step reads its static fields from the first, which therefore goes last.
-StepIndex first_unneeded(const Run& run) { return run.declaration().has_static_fields() ? 1 : 0; }
+Result<> write_tombstones(const Run& run, const StepRange& steps) {
+  if (steps.from >= steps.to) return {};
+  Store& store = run.store();
+  const Result<std::map<uint64_t, uint64_t>> sizes = list_numbered(store, layout::manifest_folder(run.id()));
+  if (!sizes) return fail(sizes.error());
+  if (Result<> marked = mark_deleted(store, run.id(), steps); !marked) return marked;
+  for (StepIndex step = steps.from; step < steps.to; ++step) {
+    if (sizes->contains(step) && sizes->at(step) == 0) continue;
+    if (Result<> done = store.put(layout::manifest(run.id(), step), {}); !done) return done;
+  }
+  // A tombstone from an interrupted attempt may be visible and not yet durable.
+  return store.sync(layout::manifest_folder(run.id()));
+}
+
+Result<> remove_intact_mark(const Run& run) {
+  return run.store().remove(layout::intact(run.id())).and_then([&] {
+    return run.store().sync(layout::run_folder(run.id()));
+  });
+}
+
+// Only once no step depends on its absence to read as deleted.
+Result<> restore_intact_mark(const Run& run, const StepRange& with_tombstones) {
+  return cleared_steps(run.store(), run.info()).and_then([&](const StepRange& cleared) {
+    const bool is_due = cleared.from < cleared.to && cleared.to <= with_tombstones.to;
+    return is_due ? run.store().put(layout::intact(run.id()), {}) : Result<>();
+  });
+}
+
+// Deletes the published steps in `steps`, and the files of all in it. `listed` is from list_steps().
+Result<> remove(const Run& run, const std::vector<StepState>& listed, const StepRange& steps,
+                Removed& removed) {
+  const StepRange published{steps.from, std::min<StepIndex>(steps.to, listed.size())};
+  for (StepIndex step = published.from; step < published.to; ++step)
+    removed.steps += listed[step] == StepState::kDeleted ? 0 : 1;
+  Result<> written = write_tombstones(run, published);
+  if (!written) {  // The store may be full. See cleared_steps().
+    if (!run.info().has_intact_mark || steps.from < first_unneeded(run.declaration())) return written;
+    if (!remove_intact_mark(run)) return written;
+  }
+  if (Result<> done = remove_files(run, steps, removed); !done) return done;
+  if (!written) written = write_tombstones(run, published);
+  if (written) return restore_intact_mark(run, published);
+  removed.unrecorded = written.error();
+  return remove_intact_mark(run);  // Another deletion may have put it back meanwhile.
+}
 
 }  // namespace
 
 Result<Removed> remove_steps(const Run& run, int64_t before) {
-  Result<std::vector<bool>> present = list_published(run.store(), run.id());
-  if (!present) return fail(present.error());
-  while (!present->empty() && run.declaration().step_number(present->size() - 1) >= before)
-    present->pop_back();
-  Removed removed{.kept_first = !present->empty() && first_unneeded(run) > 0};
-  return remove(run, *present, first_unneeded(run), present->size(), removed).map([&] { return removed; });
+  const Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
+  if (!listed) return fail(listed.error());
+  StepRange steps{first_unneeded(run.declaration()), listed->size()};
+  while (steps.to > 0 && run.declaration().step_number(steps.to - 1) >= before) --steps.to;
+  Removed removed{.kept_first = steps.to > 0 && steps.from > 0};
+  return remove(run, *listed, steps, removed).map([&] { return removed; });
 }
 
 Result<Removed> remove_run(const Run& run) {
@@ -60,11 +93,18 @@ Result<Removed> remove_run(const Run& run) {
     return fail(Code::kInvalid, "{} is still open: close it with `tidepool close` first",
                 to_string(run.id()));
   }
-  const Result<std::vector<bool>> all = list_published(run.store(), run.id());
-  if (!all) return fail(all.error());
+  const Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
+  if (!listed) return fail(listed.error());
   Removed removed;
-  Result<> done = remove(run, *all, first_unneeded(run), UINT64_MAX, removed);
-  if (done && first_unneeded(run) > 0) done = remove(run, {!all->empty() && all->front()}, 0, 1, removed);
+  const StepIndex first = first_unneeded(run.declaration());
+  Result<> done = remove(run, *listed, {first, UINT64_MAX}, removed);
+  if (done && removed.unrecorded) {
+    return fail(Code::kUnavailable,
+                "deleted {} steps and freed {} bytes, but {} is still listed, since the store takes no write "
+                "yet. Repeat the command once it does: {}",
+                removed.steps, removed.bytes, to_string(run.id()), removed.unrecorded->message);
+  }
+  if (done && first > 0) done = remove(run, *listed, {0, first}, removed);
   // Last, so that a run stays listed for as long as it takes up room.
   return done.and_then([&] { return run.store().put(layout::deleted(run.id()), {}); }).map([&] {
     return removed;

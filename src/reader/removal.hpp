@@ -1,6 +1,6 @@
 // Deletes results. Either call may be interrupted at any point, and finishes its work when it is made again.
-// A step's manifest becomes a tombstone before any of its files goes, so no reader sees half a step and no
-// helper publishes it again.
+// A step reads as deleted from the moment that one of its files goes, so no reader sees half a step. Its
+// manifest stays or becomes a tombstone, so no helper publishes it again.
 #pragma once
 
 #include "reader/run.hpp"
@@ -11,6 +11,8 @@ struct Removed {
   uint64_t steps = 0;
   uint64_t bytes = 0;
   bool kept_first = false;  // It was asked for, but holds static fields.
+  // Set if the store still takes no write. The steps read as deleted, and the next deletion records that.
+  std::optional<Error> unrecorded;
 };
 
 // Deletes the published steps whose numbers are below `before`, except a first step that holds static

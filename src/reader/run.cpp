@@ -9,6 +9,7 @@ namespace tp {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{50};
+constexpr uint64_t kPollsPerLookAhead = 20;
 
 // The index of the first declared step whose number is at least `from`.
 StepIndex index_from(const Declaration& declaration, int64_t from) {
@@ -17,16 +18,21 @@ StepIndex index_from(const Declaration& declaration, int64_t from) {
   return (distance - 1) / static_cast<uint64_t>(declaration.step_stride) + 1;
 }
 
+tl::unexpected<Error> deleted_step(const RunId& run, int64_t number) {
+  return fail(Code::kNotFound, "step {} of {} has been deleted", number, to_string(run));
+}
+
 }  // namespace
 
 const char* name_of(RunState state) {
   return std::array{"open", "idle", "finished", "closed"}.at(static_cast<size_t>(state));
 }
 
-std::vector<int64_t> step_numbers(const Declaration& declaration, const std::vector<bool>& present) {
+Result<std::vector<int64_t>> step_numbers(const Declaration& declaration, std::span<const StepState> listed) {
   std::vector<int64_t> numbers;
-  for (StepIndex index = 0; index < present.size(); ++index) {
-    if (present[index]) numbers.push_back(declaration.step_number(index));
+  for (StepIndex index = 0; index < listed.size(); ++index) {
+    if (listed[index] == StepState::kLost) return fail(lost_manifest(declaration, index));
+    if (listed[index] == StepState::kThere) numbers.push_back(declaration.step_number(index));
   }
   return numbers;
 }
@@ -35,12 +41,20 @@ Run::Run(std::shared_ptr<Store> store, RunInfo info)
     : store_(std::move(store)), info_(std::make_shared<const RunInfo>(std::move(info))) {}
 
 Result<std::vector<int64_t>> Run::steps() const {
-  return list_published(*store_, id()).map([this](const std::vector<bool>& present) {
-    return step_numbers(declaration(), present);
+  return list_steps(*store_, info()).and_then([this](const std::vector<StepState>& listed) {
+    return step_numbers(declaration(), listed);
   });
 }
 
 Result<Step> Run::step(int64_t number) const {
+  Result<Step> found = listed_step(number);
+  if (!found) return found;
+  const Result<bool> cleared = is_cleared(*store_, info(), found->manifest());
+  if (!cleared) return fail(cleared.error());
+  return *cleared ? deleted_step(id(), number) : found;
+}
+
+Result<Step> Run::listed_step(int64_t number) const {
   const Result<StepIndex> index = declaration().index_of(number);
   if (!index) return fail(Code::kNotFound, "{}", index.error().message);
   return manifest(*index).and_then([this](const SharedManifest& own) {
@@ -54,10 +68,14 @@ Result<Run::SharedManifest> Run::manifest(StepIndex index) const {
   Result<std::optional<Manifest>> stored = read_manifest(*store_, declaration(), index);
   if (!stored) {
     if (stored.error().code != Code::kNotFound) return fail(stored.error());
+    const Result<std::vector<StepState>> listed = list_steps(*store_, info());
+    if (!listed) return fail(listed.error());
+    if (index < listed->size() && (*listed)[index] == StepState::kLost)
+      return fail(lost_manifest(declaration(), index));
     return fail(Code::kNotFound, "step {} of {} is not published", number, to_string(id()));
   }
   std::optional<Manifest>& present = *stored;
-  if (!present) return fail(Code::kNotFound, "step {} of {} has been deleted", number, to_string(id()));
+  if (!present) return deleted_step(id(), number);
   return std::make_shared<const Manifest>(std::move(*present));
 }
 
@@ -90,11 +108,12 @@ Result<RunState> Run::state() const {
 Result<int64_t> Run::wait(int64_t from, std::chrono::milliseconds timeout) const {
   using std::chrono::milliseconds;
   const auto started = std::chrono::steady_clock::now();
-  for (;;) {
+  for (uint64_t polls = 0;; ++polls) {
     // In this order, so that a step published just before the close is not missed.
     const Result<bool> ended = closed();
     if (!ended) return fail(ended.error());
-    const Result<std::optional<int64_t>> found = first_published(from);
+    const Result<std::optional<int64_t>> found =
+        first_published(from, *ended, polls % kPollsPerLookAhead == 0);
     if (!found) return fail(found.error());
     if (const std::optional<int64_t>& number = *found) return *number;
     if (*ended) return fail(Code::kClosed, "{} is closed, and has no further step", to_string(id()));
@@ -107,17 +126,27 @@ Result<int64_t> Run::wait(int64_t from, std::chrono::milliseconds timeout) const
   }
 }
 
-// Polling looks at one manifest's first byte, however long the run is. Only a tombstone calls for a listing.
-Result<std::optional<int64_t>> Run::first_published(int64_t from) const {
-  const StepIndex index = index_from(declaration(), from);
-  const Result<Buffer> head = store_->read(layout::manifest(id(), index), 0, 1);
-  if (!head && head.error().code == Code::kNotFound) return std::nullopt;
-  if (!head) return fail(head.error());
-  if (!head->empty()) return declaration().step_number(index);
-  return steps().map([from](const std::vector<int64_t>& numbers) {
-    const auto found = std::ranges::lower_bound(numbers, from);
-    return found == numbers.end() ? std::nullopt : std::optional(*found);
-  });
+// Polling looks at one manifest's first byte, however long the run is. Only a deleted step calls for a
+// listing, or an absent one that may be lost: if the run has ended, or the next step is there.
+Result<std::optional<int64_t>> Run::first_published(int64_t from, bool ended, bool look_ahead) const {
+  StepIndex index = index_from(declaration(), from);
+  const auto head_of = [&](StepIndex step) { return store_->read(layout::manifest(id(), step), 0, 1); };
+  Result<Buffer> head = head_of(index);
+  if (head && !head->empty()) {
+    const Result<bool> intact = is_intact(*store_, info());
+    if (!intact) return fail(intact.error());
+    if (*intact) return declaration().step_number(index);
+  }
+  if (!head && head.error().code == Code::kNotFound && !ended && look_ahead) head = head_of(index + 1);
+  if (!head && head.error().code != Code::kNotFound) return fail(head.error());
+  if (!head && !ended) return std::nullopt;
+
+  const Result<std::vector<StepState>> listed = list_steps(*store_, info());
+  if (!listed) return fail(listed.error());
+  while (index < listed->size() && (*listed)[index] == StepState::kDeleted) ++index;
+  if (index >= listed->size()) return std::nullopt;
+  if ((*listed)[index] == StepState::kLost) return fail(lost_manifest(declaration(), index));
+  return declaration().step_number(index);
 }
 
 }  // namespace tp

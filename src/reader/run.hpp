@@ -5,6 +5,7 @@
 #include <chrono>
 #include <mutex>
 
+#include "reader/published.hpp"
 #include "reader/step.hpp"
 
 namespace tp {
@@ -29,10 +30,13 @@ class Run {
   [[nodiscard]] const RunId& id() const { return declaration().id; }
   [[nodiscard]] Store& store() const { return *store_; }
 
-  // The published steps that were not deleted, ascending.
+  // The published steps that were not deleted, ascending. kCorrupt if the manifest of one is lost.
   [[nodiscard]] Result<std::vector<int64_t>> steps() const;
   // kNotFound says whether the step is not declared, not published yet, or deleted.
   [[nodiscard]] Result<Step> step(int64_t number) const;
+
+  // Of a step that steps() has just given. It spares a request, and a deletion since may show only in a read.
+  [[nodiscard]] Result<Step> listed_step(int64_t number) const;
 
   // True once the run takes no more blocks.
   [[nodiscard]] Result<bool> closed() const;
@@ -54,14 +58,16 @@ class Run {
 
   [[nodiscard]] Result<SharedManifest> manifest(StepIndex index) const;
   [[nodiscard]] Result<SharedManifest> manifest_of_static_fields() const;
-  [[nodiscard]] Result<std::optional<int64_t>> first_published(int64_t from) const;
+  [[nodiscard]] Result<std::optional<int64_t>> first_published(int64_t from, bool ended,
+                                                               bool look_ahead) const;
 
   std::shared_ptr<Store> store_;
   std::shared_ptr<const RunInfo> info_;
   std::shared_ptr<First> first_ = std::make_shared<First>();
 };
 
-// The numbers of the steps that list_published() shows as present.
-std::vector<int64_t> step_numbers(const Declaration& declaration, const std::vector<bool>& present);
+// The numbers of the steps that are there, of what list_steps() returned or its start. kCorrupt if one is
+// lost.
+Result<std::vector<int64_t>> step_numbers(const Declaration& declaration, std::span<const StepState> listed);
 
 }  // namespace tp

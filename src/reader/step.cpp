@@ -11,6 +11,7 @@
 #include "format/chunks.hpp"
 #include "format/layout.hpp"
 #include "format/text.hpp"
+#include "reader/published.hpp"
 
 namespace tp {
 namespace {
@@ -173,7 +174,11 @@ Error Step::explain(const FieldResult& field, const Error& error) const {
   const std::string step =
       fmt::format("step {} of {}", declaration().step_number(index), to_string(declaration().id));
   const auto now = read_manifest(*store_, declaration(), index);
-  if (now && !*now) return {Code::kNotFound, step + " has been deleted"};
+  const Result<bool> deleted = now.and_then([&](const std::optional<Manifest>& manifest) {
+    return manifest ? is_cleared(*store_, *info_, *manifest) : true;
+  });
+  if (!deleted && !is_damage(deleted.error())) return deleted.error();
+  if (deleted.value_or(false)) return {Code::kNotFound, step + " has been deleted"};
   return {Code::kCorrupt, fmt::format("a file of {} is missing: {}", step, error.message)};
 }
 

@@ -5,8 +5,6 @@
 namespace tp {
 namespace {
 
-bool is_damage(const Error& error) { return error.code == Code::kCorrupt || error.code == Code::kNotFound; }
-
 Result<std::multimap<Slot, PackedRecord>> find_records(const Run& run, UnpublishedStep& step) {
   const Result<std::vector<StoreEntry>> files = run.store().list(layout::step_folder(run.id(), step.index));
   if (!files) return fail(files.error());
@@ -55,7 +53,7 @@ Result<std::map<StepIndex, std::vector<SavedBlock>>> unpublished_blocks(const Ru
                                                                         const LedgerSnapshot& snapshot) {
   const Result<std::vector<StoreEntry>> folders = run.store().list(layout::steps_folder(run.id()));
   if (!folders) return fail(folders.error());
-  return list_published(run.store(), run.id()).map([&](const std::vector<bool>& published) {
+  return list_steps(run.store(), run.info()).map([&](const std::vector<StepState>& published) {
     std::map<StepIndex, std::vector<SavedBlock>> steps;
     for (const StoreEntry& folder : *folders) {
       if (const std::optional<StepIndex> step = layout::number_in(folder.name)) steps.try_emplace(*step);

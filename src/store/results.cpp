@@ -2,6 +2,7 @@
 
 #include "format/envelope.hpp"
 #include "format/layout.hpp"
+#include "store/deletions.hpp"
 #include "store/keys.hpp"
 
 namespace tp {
@@ -21,18 +22,6 @@ Result<T> read_wrapped(Store& store, const std::string& key, FileKind kind) {
   auto value = unwrap<T>(kind, bytes->span());
   if (!value) return damaged(key, value.error().message);
   return value;
-}
-
-// The sizes of a folder's numbered files.
-Result<std::map<uint64_t, uint64_t>> list_numbered(Store& store, const std::string& folder) {
-  const auto entries = store.list(folder);
-  if (!entries) return fail(entries.error());
-  std::map<uint64_t, uint64_t> sizes;
-  for (const StoreEntry& entry : *entries) {
-    const auto number = layout::number_in(entry.name);
-    if (number && !entry.is_folder) sizes.emplace_hint(sizes.end(), *number, entry.size);
-  }
-  return sizes;
 }
 
 // A run gets these only once it is declared.
@@ -62,6 +51,17 @@ Result<bool> has_file(Store& store, const std::string& key) {
   const Result<Buffer> bytes = store.read_all(key);
   if (!bytes && bytes.error().code != Code::kNotFound) return fail(bytes.error());
   return bytes.has_value();
+}
+
+Result<std::map<uint64_t, uint64_t>> list_numbered(Store& store, const std::string& folder) {
+  const auto entries = store.list(folder);
+  if (!entries) return fail(entries.error());
+  std::map<uint64_t, uint64_t> sizes;
+  for (const StoreEntry& entry : *entries) {
+    const auto number = layout::number_in(entry.name);
+    if (number && !entry.is_folder) sizes.emplace_hint(sizes.end(), *number, entry.size);
+  }
+  return sizes;
 }
 
 Result<RunInfo> declare_run(Store& store, RunInfo mine) {
@@ -131,14 +131,35 @@ Result<std::vector<bool>> list_published(Store& store, const RunId& run) {
 }
 
 Result<std::optional<Manifest>> read_manifest(Store& store, const Declaration& declaration, StepIndex step) {
-  const std::string key = layout::manifest(declaration.id, step);
+  Result<std::optional<Manifest>> manifest = read_unchecked_manifest(store, declaration.id, step);
+  if (!manifest || !*manifest) return manifest;
+  const Result<> checked = check_manifest(declaration, **manifest);
+  if (!checked) return damaged(layout::manifest(declaration.id, step), checked.error().message);
+  return manifest;
+}
+
+Result<std::optional<Manifest>> read_unchecked_manifest(Store& store, const RunId& run, StepIndex step) {
+  const std::string key = layout::manifest(run, step);
   const auto bytes = store.read_all(key);
   if (!bytes) return fail(bytes.error());
-  if (bytes->empty()) return std::optional<Manifest>();
-  auto manifest = decode_manifest(declaration, bytes->span());
+  if (bytes->empty()) {
+    const Result<std::vector<StepIndex>> deleted = deleted_among(store, run, {&step, 1});
+    if (!deleted) return fail(deleted.error());
+    if (!deleted->empty()) return std::optional<Manifest>();
+    return damaged(
+        key, "it is empty, but the step was not deleted. If a `tidepool rm` was interrupted, repeat it");
+  }
+  auto manifest = unwrap<Manifest>(FileKind::kManifest, bytes->span());
   if (!manifest) return damaged(key, manifest.error().message);
   if (manifest->step != step) return damaged(key, "it is the manifest of another step");
   return std::optional(std::move(*manifest));
+}
+
+bool has_all_files(const Manifest& manifest, std::span<const StoreEntry> files) {
+  return std::ranges::all_of(manifest.files, [&](const std::string& name) {
+    const auto found = std::ranges::lower_bound(files, name, {}, &StoreEntry::name);
+    return found != files.end() && found->name == name && !found->is_folder;
+  });
 }
 
 Result<std::vector<PackEntry>> read_pack_index(Store& store, const std::string& key) {
@@ -156,6 +177,16 @@ Result<uint64_t> newest_generation(Store& store, const RunId& run) {
   return list_numbered(store, layout::ledger_folder(run)).map([](const auto& sizes) {
     return sizes.empty() ? 0 : sizes.rbegin()->first;
   });
+}
+
+Result<> mark_closed(Store& store, const RunId& run, const Closing& closing) {
+  return store.put(layout::closed(run), {wrap(FileKind::kClosing, closing)});
+}
+
+Result<std::optional<Closing>> read_closing(Store& store, const RunId& run) {
+  const Result<Closing> closing = read_wrapped<Closing>(store, layout::closed(run), FileKind::kClosing);
+  if (!closing && !is_damage(closing.error())) return fail(closing.error());
+  return closing ? std::optional(*closing) : std::nullopt;
 }
 
 Result<StoredSnapshot> read_newest_snapshot(Store& store, const RunId& run) {

@@ -9,6 +9,13 @@
 namespace tp {
 
 Result<bool> has_file(Store& store, const std::string& key);
+// The sizes of a folder's numbered files.
+Result<std::map<uint64_t, uint64_t>> list_numbered(Store& store, const std::string& folder);
+
+// Of a file that should be there: true if it is damaged or absent, and false if the store failed.
+inline bool is_damage(const Error& error) {
+  return error.code == Code::kCorrupt || error.code == Code::kNotFound;
+}
 
 // What the file holds once this call has made sure that there is one.
 template <class T>
@@ -32,6 +39,10 @@ Result<StepIndex> count_published(Store& store, const RunId& run);
 Result<std::vector<bool>> list_published(Store& store, const RunId& run);
 // Empty if the step was published and then deleted. kNotFound if it is not published.
 Result<std::optional<Manifest>> read_manifest(Store& store, const Declaration& declaration, StepIndex step);
+// The same, but for check_manifest().
+Result<std::optional<Manifest>> read_unchecked_manifest(Store& store, const RunId& run, StepIndex step);
+// `files` is a listing of the step's folder.
+bool has_all_files(const Manifest& manifest, std::span<const StoreEntry> files);
 
 Result<std::vector<PackEntry>> read_pack_index(Store& store, const std::string& key);
 
@@ -43,6 +54,17 @@ struct StoredSnapshot {
 Result<uint64_t> newest_generation(Store& store, const RunId& run);
 // The newest one, or an empty one of generation 0.
 Result<StoredSnapshot> read_newest_snapshot(Store& store, const RunId& run);
+
+// How a run stood when it was closed, so that the loss of its last manifests or its last snapshot shows.
+struct Closing {
+  uint64_t generation = 0;  // Of its last snapshot.
+  StepIndex published = 0;  // The steps before this index are published.
+  MSGPACK_DEFINE(generation, published)
+};
+Result<> mark_closed(Store& store, const RunId& run, const Closing& closing);
+// Nothing if the run is open, or its mark does not tell: it is damaged, or empty as earlier versions wrote
+// it.
+Result<std::optional<Closing>> read_closing(Store& store, const RunId& run);
 
 // Decodes the cells of `block` that lie in `target` into `values`, a C-order array of target.extent, and
 // leaves its other cells alone. Reads only the chunks it needs, and checks their checksums (kCorrupt).

@@ -15,8 +15,6 @@ namespace {
 using load::Answer;
 using load::Attempt;
 
-bool is_damage(const Error& error) { return error.code == Code::kNotFound || error.code == Code::kCorrupt; }
-
 // The blocks that lie in the packs of a step's folder.
 Result<std::set<std::pair<Slot, Digest>>> packed_blocks(Store& store, const RunId& run, StepIndex step) {
   const auto files = store.list(layout::step_folder(run, step));

@@ -41,7 +41,7 @@ std::vector<RecordedStep> recorded_steps(const load::LoadRecord& record) {
   return steps;
 }
 
-// Lists the manifests itself, since a reader's listing stops at a gap.
+// Lists the manifests itself, since a reader's listing fails at a gap.
 Result<> check_listing(const load::Workload& workload, uint32_t simulation, Store& store,
                        Findings& findings) {
   const RunId run = workload.run_of(simulation);

@@ -105,7 +105,7 @@ TEST(Manifest, ComesBackAsItWasOrNotAtAll) {
   const auto decode = [&](const Buffer& bytes) { return decode_manifest(declaration, bytes.span()); };
   const Buffer bytes = encode_manifest(sample_manifest());
   EXPECT_EQ(encode_manifest(must(decode(bytes))).text(), bytes.text());
-  EXPECT_TRUE(fails_with(decode(Buffer()), Code::kNotFound));
+  EXPECT_TRUE(fails_with(decode(Buffer()), Code::kCorrupt));
   expect_all_damage_is_seen(bytes, decode);
 }
 

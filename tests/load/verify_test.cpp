@@ -99,6 +99,8 @@ TEST_F(Verify, CatchesADamagedOrDeletedManifest) {
   ASSERT_TRUE(store->put(layout::manifest(workload.run_of(0), 0), {Buffer("rubbish")}));
   EXPECT_EQ(broken(), "P2");
   ASSERT_TRUE(store->put(layout::manifest(workload.run_of(0), 0), {}));
+  EXPECT_EQ(broken(), "P2");
+  ASSERT_TRUE(store->put(layout::deletion(workload.run_of(0), 0, 1), {}));
   EXPECT_EQ(broken(), "P1 P5");
 }
 

@@ -1,4 +1,4 @@
-tidepool_test(reader tp_export Tidepool::tidepool)
+tidepool_test(reader tp_export tp_node Tidepool::tidepool)
 
 # Writes the store that the Python tests of this folder read.
 add_executable(sample_store sample_store.cpp)

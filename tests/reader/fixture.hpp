@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <set>
 
 #include "run_writer.hpp"
 #include "store/open.hpp"
@@ -16,10 +17,10 @@ class WatchedStore : public Store {
   explicit WatchedStore(const std::string& folder) : inner_(std::move(open_store(folder).value())) {}
 
   Result<> put(const std::string& key, const Buffers& contents) override {
-    return allow().and_then([&] { return inner_->put(key, contents); });
+    return allow_write().and_then([&] { return inner_->put(key, contents); });
   }
   Result<bool> create(const std::string& key, const Buffers& contents) override {
-    return allow().and_then([&] { return inner_->create(key, contents); });
+    return allow_write().and_then([&] { return inner_->create(key, contents); });
   }
   Result<> remove(const std::string& key) override {
     return allow().and_then([&] { return inner_->remove(key); });
@@ -29,13 +30,23 @@ class WatchedStore : public Store {
     if (bytes) bytes_read += bytes->size();
     return bytes;
   }
-  Result<std::vector<StoreEntry>> list(const std::string& folder) override { return inner_->list(folder); }
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override {
+    return inner_->list(folder).map([&](std::vector<StoreEntry> entries) {
+      std::erase_if(entries, [&](const StoreEntry& entry) {
+        return !entry.is_folder && unlisted.contains(entry.name);
+      });
+      return entries;
+    });
+  }
   Result<> sync(const std::string& folder) override { return inner_->sync(folder); }
 
   std::atomic<uint64_t> bytes_read = 0;
   int64_t changes_left = INT64_MAX;
+  bool full = false;
+  std::set<std::string> unlisted;  // Names of files.
 
  private:
+  Result<> allow_write() { return full ? fail(Code::kUnavailable, "full") : allow(); }
   Result<> allow() {
     if (changes_left-- <= 0) return fail(Code::kUnavailable, "crashed");
     return {};
@@ -65,6 +76,13 @@ class WithStore : public ::testing::Test {
         *store, {{"sim", run}, first_step, 10, {{.name = "f", .shape = {3, 5, 10}, .blocks = 4}}}, sequence);
     for (StepIndex step = 0; step < published; ++step) writer.publish(step, static_cast<int64_t>(step));
     return writer;
+  }
+
+  // Of a small_run().
+  static Result<> read_whole(const tp::Run& run, int64_t number) {
+    return run.step(number).and_then([](const Step& step) {
+      return step.read(**step.field("f"), Box{{}, {3, 5, 10}}, FreshBuffer(600).bytes);
+    });
   }
 
   std::filesystem::path folder = new_folder();

@@ -16,7 +16,8 @@ TEST_F(Removal, OldStepsGoAndUnpublishedOnesStay) {
   EXPECT_EQ(remove_steps(run, 11)->steps, 2);
   EXPECT_THAT(*run.steps(), ElementsAre(20));
   EXPECT_EQ(remove_steps(run, INT64_MAX)->steps, 1);
-  EXPECT_THAT(*list_published(*store, run.id()), ElementsAre(false, false, false));
+  EXPECT_THAT(*list_steps(*store, run.info()),
+              ElementsAre(StepState::kDeleted, StepState::kDeleted, StepState::kDeleted));
   EXPECT_EQ(store->list(layout::steps_folder(run.id()))->size(), 1);
   EXPECT_EQ(store->list(layout::step_folder(run.id(), 3))->size(), 1);
 }
@@ -28,7 +29,7 @@ TEST_F(Removal, AnOpenRunIsLeftWhole) {
 }
 
 TEST_F(Removal, ACrashAtAnyPointLeavesListedStepsReadableAndCanBeResumed) {
-  constexpr int kChanges = 8;  // Three tombstones, four packs and the mark.
+  constexpr int kChanges = 9;  // Three tombstones, four packs and two marks.
   for (int allowed = 0; allowed < kChanges; ++allowed) {
     const std::string id = std::to_string(allowed);
     RunWriter writer = small_run(id, 0, 3);
@@ -40,10 +41,7 @@ TEST_F(Removal, ACrashAtAnyPointLeavesListedStepsReadableAndCanBeResumed) {
 
     const tp::Run run = reader.run("sim", id).value();
     const std::vector<int64_t> listed = run.steps().value();
-    for (const int64_t number : listed) {
-      const Step step = run.step(number).value();
-      EXPECT_TRUE(step.read(**step.field("f"), Box{{}, {3, 5, 10}}, FreshBuffer(600).bytes));
-    }
+    for (const int64_t number : listed) EXPECT_TRUE(read_whole(run, number));
     ASSERT_TRUE(remove_run(run));
     EXPECT_THAT(*store->list(layout::steps_folder(run.id())), IsEmpty());
     EXPECT_THAT(*reader.simulations(), IsEmpty());
@@ -52,6 +50,55 @@ TEST_F(Removal, ACrashAtAnyPointLeavesListedStepsReadableAndCanBeResumed) {
     EXPECT_EQ(store->create(layout::manifest(run.id(), 2), {}), false);
     EXPECT_EQ(run.closed(), true);
   }
+}
+
+TEST_F(Removal, FreesAStoreThatTakesNoWriteWhereverItIsInterrupted) {
+  constexpr int kChanges = 6;  // The intact mark twice, and four packs.
+  for (int allowed = 0; allowed <= kChanges; ++allowed) {
+    RunWriter writer = small_run(std::to_string(allowed), 0, 3);
+    writer.pack("second.pack", {writer.record(1, 0, 1)});
+    writer.pack("third.pack", {writer.record(1, 0, 1)});
+    writer.publish(1, 1, [](Manifest& manifest) { manifest.files.emplace_back("second.pack"); });
+    const tp::Run run = reader.run("sim", writer.id().run).value();
+    const Step opened = run.step(0).value();
+    store->full = true;
+    store->changes_left = allowed;
+    EXPECT_EQ(remove_steps(run, 11).has_value(), allowed == kChanges);
+    store->changes_left = INT64_MAX;
+    const std::vector<int64_t> listed = run.steps().value();
+    EXPECT_EQ(run.wait(0, {}), listed.front());
+    for (const int64_t number : {0, 10, 20}) {
+      EXPECT_EQ(code_of(read_whole(run, number)),
+                std::ranges::count(listed, number) > 0 ? std::nullopt : std::optional(Code::kNotFound));
+    }
+
+    EXPECT_TRUE(remove_steps(run, 11)->unrecorded);
+    EXPECT_THAT(*run.steps(), ElementsAre(20));
+    EXPECT_EQ(code_of(opened.read(**opened.field("f"), Box{{}, {3, 5, 10}}, FreshBuffer(600).bytes)),
+              Code::kNotFound);
+    EXPECT_EQ(store->list(layout::steps_folder(run.id()))->size(), 1);
+
+    store->full = false;
+    EXPECT_EQ(store->create(layout::manifest(run.id(), 1), {}), false);
+    for (const int64_t before : {1, 11}) {
+      EXPECT_FALSE(remove_steps(run, before)->unrecorded);
+      EXPECT_THAT(*run.steps(), ElementsAre(20));
+    }
+    ASSERT_TRUE(store->remove(layout::step_file(run.id(), 2, "all.pack")));
+    EXPECT_EQ(code_of(read_whole(run, 20)), Code::kCorrupt);
+  }
+}
+
+TEST_F(Removal, AWholeRunLeavesAFullStoreAndIsHiddenOnceThereIsRoom) {
+  small_run("0", 0, 3).close();
+  const tp::Run run = reader.run("sim").value();
+  store->full = true;
+  EXPECT_EQ(code_of(remove_run(run)), Code::kUnavailable);
+  EXPECT_THAT(*store->list(layout::steps_folder(run.id())), IsEmpty());
+  EXPECT_THAT(*run.steps(), IsEmpty());
+  store->full = false;
+  EXPECT_TRUE(remove_run(run));
+  EXPECT_THAT(*reader.simulations(), IsEmpty());
 }
 
 }  // namespace

@@ -60,7 +60,7 @@ class RunWriter {
  public:
   RunWriter(Store& store, const Declaration& declaration, uint64_t sequence = 1)
       : store_(store), declaration_(normalize(declaration).value()) {
-    put(layout::declaration(id()), {wrap(FileKind::kRunInfo, RunInfo{declaration_, "", sequence})});
+    invariant(declare_run(store_, {declaration_, "", sequence}).has_value(), "the test's run is declared");
   }
 
   [[nodiscard]] const RunId& id() const { return declaration_.id; }

@@ -32,12 +32,17 @@ class FolderAsBucket(http.server.BaseHTTPRequestHandler):
             self.answer(404, b"<Error><Code>NoSuchKey</Code></Error>")
         elif "Range" in self.headers:
             first, last = self.headers["Range"].removeprefix("bytes=").split("-")
-            self.answer(206, file.read_bytes()[int(first):int(last) + 1 if last else None])
+            whole = file.read_bytes()
+            part = whole[int(first):int(last) + 1 if last else None]
+            self.answer(206, part, f"bytes {first}-{int(first) + len(part) - 1}/{len(whole)}")
         else:
             self.answer(200, file.read_bytes())
 
-    def answer(self, status, body):
+    def answer(self, status, body, content_range=None):
         self.send_response(status)
+        self.send_header("ETag", '"1"')
+        if content_range:
+            self.send_header("Content-Range", content_range)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
@@ -73,5 +78,5 @@ def test_a_named_run_opens_without_a_look_at_the_others(bucket, monkeypatch, pat
     location = f"s3://bucket/store{path}?endpoint=http://127.0.0.1:{bucket.server_port}"
     jet = xarray.open_dataset(location, engine="tidepool", **options)
     others = [request for request in bucket.asked if "/manifests/" not in request]
-    assert len(others) <= (12 if marked else 15), others
+    assert len(others) <= (15 if marked else 18), others
     assert_array_equal(jet["rho"][-1], sample.jet("rho", 200))

@@ -7,6 +7,7 @@
 #include "format/layout.hpp"
 #include "format/samples.hpp"
 #include "store/fixtures.hpp"
+#include "store/run_order.hpp"
 
 namespace tp {
 namespace {
@@ -104,11 +105,22 @@ TEST_F(Results, ALostDeclarationIsNeitherAnAbsentRunNorDeclaredAnew) {
   EXPECT_TRUE(fails_with(declare_run(store_, {jet_}), Code::kCorrupt, "declaration: it is missing"));
 }
 
-TEST_F(Results, APublishedListHasNoGapWhateverTheListingMisses) {
-  for (const StepIndex step : {0, 2, 3, 5}) must(store_.put(layout::manifest(jet_.id, step), text("m")));
-  must(store_.put(layout::manifest(jet_.id, 1), {}));
-  store_.after_listing = [](auto& entries) { entries.erase(entries.begin() + 1, entries.begin() + 3); };
-  EXPECT_THAT(must(list_published(store_, jet_.id)), ElementsAre(true, false, true, true));
+TEST_F(Results, ANewRunIsTheNewestWhicheverFoldersCameAndWent) {
+  const auto declare = [&](int run, std::optional<uint64_t> sequence = {}) {
+    RunInfo info{jet_};
+    info.declaration.id.run = std::to_string(run);
+    store_.reads.clear();
+    info.sequence = sequence ? *sequence : must(next_sequence(store_, info.declaration.id));
+    EXPECT_LE(store_.reads.size(), 20);
+    must(store_.put(layout::declaration(info.declaration.id), {wrap(FileKind::kRunInfo, info)}));
+    EXPECT_EQ(must(list_runs(store_, "jet")).back().declaration.id.run, std::to_string(run));
+  };
+  for (int run = 99; run > 60; --run) declare(run);
+  for (int run = 99; run > 70; --run) must(store_.remove(layout::declaration({"jet", std::to_string(run)})));
+  declare(99);
+  declare(1);
+  declare(50, 1000);  // Copied from another store.
+  declare(0);
 }
 
 TEST_F(Results, TellsPublishedDeletedAbsentAndMisplacedApart) {

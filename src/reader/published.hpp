@@ -1,0 +1,31 @@
+// Which of a run's published steps are there, deleted or lost. Every call blocks.
+#pragma once
+
+#include "store/deletions.hpp"
+#include "store/results.hpp"
+
+namespace tp {
+
+enum class StepState : uint8_t { kThere, kDeleted, kLost };
+
+// One entry for each step that the store proves to have been published, from index 0. A step whose manifest
+// is there but damaged counts as there, and reports its own error.
+Result<std::vector<StepState>> list_steps(Store& store, const RunInfo& run);
+
+// The kCorrupt for a step that is kLost.
+Error lost_manifest(const Declaration& declaration, StepIndex step);
+
+// The first step that may be deleted before the whole run is. Every step reads its static fields from index
+// 0.
+StepIndex first_unneeded(const Declaration& declaration);
+
+// A store that takes no write cannot be told that steps are deleted, except by deleting. So the run's intact
+// mark goes, and then the files of its oldest steps. These are the steps that have gone so, with those
+// before them. Either sign alone means nothing.
+Result<StepRange> cleared_steps(Store& store, const RunInfo& run);
+// True if there can be none.
+Result<bool> is_intact(Store& store, const RunInfo& run);
+// Whether this step is one of them.
+Result<bool> is_cleared(Store& store, const RunInfo& run, const Manifest& manifest);
+
+}  // namespace tp

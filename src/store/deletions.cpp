@@ -1,0 +1,69 @@
+#include "store/deletions.hpp"
+
+#include <set>
+
+#include "format/layout.hpp"
+
+namespace tp {
+namespace {
+
+Result<std::vector<StepRange>> read_marks(Store& store, const RunId& run) {
+  return store.list(layout::deletion_folder(run)).map([](const std::vector<StoreEntry>& files) {
+    std::vector<StepRange> marks;
+    for (const StoreEntry& file : files) {
+      const size_t dash = file.name.find('-');
+      const auto from = layout::number_in(file.name.substr(0, dash));
+      const auto to = layout::number_in(file.name.substr(dash + 1));
+      if (from && to && !file.is_folder) marks.push_back({*from, *to});
+    }
+    std::ranges::sort(marks, std::greater(), &StepRange::to);  // The widest is found first.
+    return marks;
+  });
+}
+
+Result<std::set<StepIndex>> steps_with_a_folder(Store& store, const RunId& run) {
+  return store.list(layout::steps_folder(run)).map([](const std::vector<StoreEntry>& folders) {
+    std::set<StepIndex> steps;
+    for (const StoreEntry& folder : folders) {
+      if (const auto step = layout::number_in(folder.name)) steps.insert(*step);
+    }
+    return steps;
+  });
+}
+
+Result<bool> has_files(Store& store, const RunId& run, StepIndex step) {
+  return store.list(layout::step_folder(run, step)).map([](const std::vector<StoreEntry>& files) {
+    return std::ranges::any_of(files, [](const StoreEntry& file) { return file.is_file_ending(""); });
+  });
+}
+
+}  // namespace
+
+Result<> mark_deleted(Store& store, const RunId& run, const StepRange& steps) {
+  return store.put(layout::deletion(run, steps.from, steps.to), {});
+}
+
+Result<std::vector<StepIndex>> deleted_among(Store& store, const RunId& run,
+                                             std::span<const StepIndex> emptied) {
+  std::vector<StepIndex> deleted;
+  if (emptied.empty()) return deleted;
+  const Result<std::vector<StepRange>> marks = read_marks(store, run);
+  if (!marks) return fail(marks.error());
+  std::vector<StepIndex> unmarked;
+  for (const StepIndex step : emptied) {
+    const bool marked = std::ranges::any_of(*marks, [&](const StepRange& mark) { return mark.has(step); });
+    (marked ? deleted : unmarked).push_back(step);
+  }
+  // One listing of the run spares one for each step.
+  const Result<std::set<StepIndex>> doubtful =
+      unmarked.size() > 1 ? steps_with_a_folder(store, run) : std::set(unmarked.begin(), unmarked.end());
+  if (!doubtful) return fail(doubtful.error());
+  for (const StepIndex step : unmarked) {
+    const Result<bool> damaged = doubtful->contains(step) ? has_files(store, run, step) : false;
+    if (!damaged) return fail(damaged.error());
+    if (!*damaged) deleted.push_back(step);
+  }
+  return deleted;
+}
+
+}  // namespace tp

@@ -1,0 +1,13 @@
+// Which of a simulation's runs is the newest.
+#pragma once
+
+#include "format/declaration.hpp"
+#include "store/store.hpp"
+
+namespace tp {
+
+// The RunInfo::sequence for a new run: above that of every other run in the store, also if folders have been
+// removed or copied in. Blocks.
+Result<uint64_t> next_sequence(Store& store, const RunId& run);
+
+}  // namespace tp
