@@ -6,8 +6,8 @@
 timed out went on running, while the assembler started it again elsewhere.
 
 **Fix.** `Sheet` keeps faces on shelves by size, and on each by band and column, so a search passes over only those near the face. A block counts 16 KiB towards
-its share, which bounds a share at 16,384 blocks. A share is stopped when nobody waits for it, and times out only when it has read nothing for a minute, so a slow one ends.
+its share, which bounds a share at 16,384 blocks. A share is stopped when nobody waits for it, and has no time limit, so a slow one ends.
 
-**Tests.** `Features.LongRowsOfBlocksTakeNoLongerThanShortOnes` and `Features.ACancelledShareReadsNoFurther`. The first case now takes 4.4 s to analyse, on a busy machine.
+**Tests.** `Features.LongRowsOfBlocksTakeNoLongerThanShortOnes` and `Features.ACancelledShareIsNotMapped`. The first case now takes 4.4 s to analyse, on a busy machine.
 
 **Cost.** None that was seen.

@@ -117,7 +117,6 @@ Result<> map_blocks(Store& store, const AnalysisShare& share, std::vector<Attemp
         cells.bytes = std::as_bytes(std::span(levels));
       }
       for (Attempt<Mapper>& mapper : mappers) mapper.add(cells);
-      ++progress.chunks;
     }
   }
   return {};

@@ -38,7 +38,6 @@ constexpr size_t kMaxPartialBytes = size_t{64} << 20;
 
 // Lets another thread follow a mapping, and stop it.
 struct MapProgress {
-  std::atomic<uint64_t> chunks = 0;
   std::atomic<bool> is_analysing = false;  // Rather than waiting for a thread or for the store.
   std::atomic<bool> cancelled = false;
 };

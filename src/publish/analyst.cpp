@@ -11,15 +11,16 @@ constexpr size_t kMostHelpers = 64;
 // A merge holds up to 96 MiB for features, or 32 MiB for a plug-in.
 constexpr size_t kMergesAtOnce = 1;
 constexpr size_t kPluginMergesAtOnce = 2;
+constexpr size_t kThreadsForAPlugin = 3;  // Of the lane's four.
+constexpr size_t kFirstPluginShares = 3;  // Until one has shown that the plug-in does not hang.
 constexpr Duration kLeastLateShare = 1s;
-constexpr Duration kLongestChunk = 60s;  // Beyond the plug-ins' own limits. The helper's store may hang.
 
 Lane lane_for(const FieldSpec& pass) { return pass.plugins.empty() ? Lane::kAnalysis : Lane::kPlugin; }
 
-std::vector<Address> some_helpers(Node& node) {
+std::deque<Address> some_helpers(Node& node) {
   const std::vector<ViewEntry>& pool = node.directory.view().helpers;
   if (pool.empty()) return {node.self.address};
-  std::vector<Address> helpers(std::min(pool.size(), kMostHelpers));
+  std::deque<Address> helpers(std::min(pool.size(), kMostHelpers));
   size_t next = node.loop.random() % pool.size();
   for (Address& helper : helpers) helper = pool[next++ % pool.size()].address;
   return helpers;
@@ -38,11 +39,7 @@ FieldAnalysis finish_merge(Store& /*store*/, const std::shared_ptr<AnalysisMerge
 
 }  // namespace
 
-Analyst::Analyst(Node& node, AnalysisOptions options)
-    : node_(node),
-      options_(std::move(options)),
-      merges_(node.loop, kMergesAtOnce),
-      plugin_merges_(node.loop, kPluginMergesAtOnce) {
+Analyst::Analyst(Node& node, AnalysisOptions options) : node_(node), options_(std::move(options)) {
   node_.rpc.serve<MapShare>(Access::kPoolKey, [this](MapShare request, const Caller& caller) {
     scope_.spawn(answer(std::move(request), caller));
   });
@@ -52,26 +49,40 @@ Analyst::Analyst(Node& node, AnalysisOptions options)
   });
 }
 
+std::shared_ptr<Analyst::Queues> Analyst::queues_for(const FieldSpec& pass) {
+  std::erase_if(queues_, [](const auto& item) { return item.second.expired(); });
+  std::weak_ptr<Queues>& known = queues_[pass.plugins];
+  if (!known.expired()) return known.lock();
+  const bool is_plugin = !pass.plugins.empty();
+  auto queues = std::make_shared<Queues>(Turns(node_.loop, is_plugin ? kPluginMergesAtOnce : kMergesAtOnce),
+                                         Turns(node_.loop, is_plugin ? kThreadsForAPlugin : SIZE_MAX));
+  known = queues;
+  return queues;
+}
+
 Task<> Analyst::answer(MapShare request, Caller caller) {
-  const size_t plugins = request.share.field.plugins.size();
-  const Duration limit = kLongestChunk + 1s * options_.plugin_seconds * static_cast<int64_t>(plugins);
-  const Lane lane = lane_for(request.share.field);
+  const bool is_plugin = !request.share.field.plugins.empty();
   const auto progress = mapping_[request.number] = std::make_shared<MapProgress>();
-  const auto mapped = node_.in_store(lane, map_share, std::move(request.share), options_, progress);
+  const Inbox<Result<std::string>> mapped(node_.loop);
+  scope_.spawn(map_in_turn(std::move(request.share), progress, mapped));
   std::optional<Result<std::string>> partial;
-  uint64_t chunks = 0;
-  for (Instant moved = node_.loop.now(); node_.loop.now() - moved < limit && !progress->cancelled;) {
+  while (!partial && !progress->cancelled) {
     partial = co_await mapped.within(kMappingPatience / 5);
-    if (partial) break;
-    caller.report_progress(plugins > 0 && progress->is_analysing ? 1 : 0);
-    if (chunks == progress->chunks) continue;
-    chunks = progress->chunks;
-    moved = node_.loop.now();
+    if (!partial) caller.report_progress(is_plugin && progress->is_analysing ? 1 : 0);
   }
-  progress->cancelled = true;
   mapping_.erase(request.number);
   node_.count("analysis_shares_mapped");
-  caller.reply(partial.value_or(fail(Code::kUnavailable, "the analysis is stuck")));
+  caller.reply(partial.value_or(fail(Code::kUnavailable, "nobody waits for the share")));
+}
+
+Task<> Analyst::map_in_turn(AnalysisShare share, std::shared_ptr<MapProgress> progress,
+                            Inbox<Result<std::string>> done) {
+  const std::shared_ptr<Queues> queues = queues_for(share.field);
+  const Turns::Turn thread = co_await queues->threads.take();
+  const Lane lane = lane_for(share.field);
+  Result<std::string> partial =
+      co_await node_.in_store(lane, map_share, std::move(share), options_, progress);
+  done.push(std::move(partial));
 }
 
 Task<Result<>> Analyst::analyse(const Declaration& declaration, Manifest& manifest, bool is_last_try) {
@@ -109,15 +120,18 @@ Task<Result<FieldAnalysis>> Analyst::analyse_field(const Declaration& declaratio
 Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, const Manifest& manifest,
                                               const FieldResult& field, const FieldSpec& pass,
                                               bool is_last_try) {
-  Turns& turns = pass.plugins.empty() ? merges_ : plugin_merges_;
-  const Turns::Turn turn = co_await turns.take();
+  const std::shared_ptr<Queues> queues = queues_for(pass);
+  const Turns::Turn turn = co_await queues->merges.take();
   std::vector<AnalysisShare> shares = share_out(declaration, manifest, field);
   for (AnalysisShare& share : shares) std::tie(share.field, share.is_last_try) = std::tie(pass, is_last_try);
   std::deque<Mapping> under_way;
   auto next = shares.begin();
-  for (const Address& helper : some_helpers(node_)) {
-    if (next != shares.end()) under_way.emplace_back(node_, *next++, helper);
-  }
+  std::deque<Address> idle = some_helpers(node_);
+  const auto hand_out = [&](size_t most) {
+    for (; !idle.empty() && next != shares.end() && under_way.size() < most; idle.pop_front())
+      under_way.emplace_back(node_, *next++, idle.front());
+  };
+  hand_out(pass.plugins.empty() ? kMostHelpers : kFirstPluginShares);
   // Shares are merged in their order, so that what the merge holds does not depend on who is faster.
   const auto merger = std::make_shared<AnalysisMerger>(pass, field.stats, options_);
   for (Duration longest{0}; !under_way.empty();) {
@@ -127,9 +141,12 @@ Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, co
     longest = std::max(longest, mapped->took);
     const bool going_on =
         co_await node_.in_store(Lane::kAnalysis, merge_partial, merger, std::move(mapped->partial));
-    if (!going_on) under_way.clear();
-    if (going_on && next != shares.end()) under_way.emplace_back(node_, *next++, mapped->helper);
+    if (!going_on) break;
+    idle.push_back(mapped->helper);
+    hand_out(kMostHelpers);
   }
+  under_way.clear();
+  const Turns::Turn thread = co_await queues->threads.take();
   co_return co_await node_.in_store(lane_for(pass), finish_merge, merger);
 }
 

@@ -15,16 +15,25 @@ class Analyst {
   Task<Result<>> analyse(const Declaration& declaration, Manifest& manifest, bool is_last_try);
 
  private:
+  // Each plug-in has its own turns, and so have the built-in analyses. One that hangs holds up only its
+  // users.
+  struct Queues {
+    Turns merges;
+    Turns threads;
+  };
+
+  [[nodiscard]] std::shared_ptr<Queues> queues_for(const FieldSpec& pass);
   Task<Result<FieldAnalysis>> analyse_field(const Declaration& declaration, const Manifest& manifest,
                                             const FieldResult& field, bool is_last_try);
   Task<Result<FieldAnalysis>> run_pass(const Declaration& declaration, const Manifest& manifest,
                                        const FieldResult& field, const FieldSpec& pass, bool is_last_try);
   Task<> answer(MapShare request, Caller caller);
+  Task<> map_in_turn(AnalysisShare share, std::shared_ptr<MapProgress> progress,
+                     Inbox<Result<std::string>> done);
 
   Node& node_;
   AnalysisOptions options_;
-  Turns merges_;
-  Turns plugin_merges_;
+  std::map<std::vector<std::string>, std::weak_ptr<Queues>> queues_;
   std::map<uint64_t, std::shared_ptr<MapProgress>> mapping_;  // For assemblers, by MapShare::number.
   uint64_t last_file_ = 0;
   Scope scope_;

@@ -4,6 +4,7 @@ namespace tp {
 namespace {
 
 constexpr size_t kMostCalls = 3;
+constexpr int64_t kLaterWithTwo = 10;  // Two late helpers are more likely busy than faulty.
 
 }  // namespace
 
@@ -43,7 +44,8 @@ Address Mapping::another_helper() {
 Task<Result<Mapping::Mapped>> Mapping::result(Duration late_after) {
   for (size_t under_way = 1;;) {
     const bool may_call = calls_.size() < kMostCalls;
-    const Instant late = may_call && under_way == 1 ? node_.loop.now() + late_after : Instant::max();
+    const Instant late =
+        may_call ? node_.loop.now() + late_after * (under_way == 1 ? 1 : kLaterWithTwo) : Instant::max();
     *plugin_lead_ = 0;
     std::optional<Heard> heard = co_await answers_.until(late);
     if (!heard && *plugin_lead_ > 0) continue;

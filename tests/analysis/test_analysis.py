@@ -238,6 +238,25 @@ def plugin_hosts(pool):
     return hosts
 
 
+def test_a_plugin_that_hangs_in_many_runs_holds_up_no_other_plugin(make_pool, tmp_path):
+    for plugin in BUILD / "plugins" / "profile.so", BUILD / "test_plugins" / "faulty.so":
+        shutil.copy(plugin, tmp_path)
+    pool = make_pool(3, "--plugin-dir", tmp_path)
+    cell = np.zeros(1, "float32")
+    field = tidepool.Field((1,), "float32", 1, lossless=True, plugins=["faulty"])
+    with tidepool.connect(pool.file) as client:
+        for run in range(40):
+            save(client.open(f"hung-{run}", fields={"hang in report": field}), 0, "hang in report", 0, (0,), cell)
+        client.close(timeout=0)  # Or it would wait for the steps.
+    wait_until(lambda: len(plugin_hosts(pool)) >= 6, what="the plug-in to hang on every helper")
+    hanging = plugin_hosts(pool)
+
+    sample = synthetic((20, 30, 40))
+    other = publish(pool, "other", sample, {"rho": sample.field(plugins=["profile"])})
+    assert other.analysis["rho"]["plugins"]["profile"]["status"] == "ok"
+    assert hanging & plugin_hosts(pool)
+
+
 def test_a_hanging_plugin_costs_one_time_limit_and_holds_up_no_other_simulation(plugin_pool):
     zeros = np.zeros((8, 512, 512), "float32")
     field = tidepool.Field((800, 512, 512), "float32", 100, abs_error=1, plugins=["faulty"])  # Four shares.
