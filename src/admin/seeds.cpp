@@ -2,18 +2,35 @@
 
 #include <algorithm>
 
+#include "admin/admin_client.hpp"
+#include "pool/host_names.hpp"
+
 namespace tp {
 
-std::vector<Address> choose_seeds(const std::vector<Address>& current, const PoolStatus& status) {
+Seeds identify_seeds(const PoolFile& pool, const PoolStatus& status) {
+  const std::vector<Result<HelperReport>> reports = AdminClient(pool).helper_reports(pool.seeds);
+  Seeds seeds;
+  for (size_t i = 0; i < pool.seeds.size(); ++i) {
+    const Address& seed = pool.seeds[i];
+    for (const HelperStatus& helper : status.helpers) {
+      const bool is_alike = port_of(seed) == port_of(helper.address) &&
+                            same_host(std::string(host_of(seed)), std::string(host_of(helper.address)));
+      if (is_alike || (reports[i] && reports[i]->id == helper.id)) seeds.emplace(helper.id, seed);
+    }
+  }
+  return seeds;
+}
+
+std::vector<Address> choose_seeds(const Seeds& current, const PoolStatus& status) {
   std::vector<Address> seeds;
   std::vector<const HelperStatus*> others;
   std::map<std::string, size_t> in_domain;
   for (const HelperStatus& helper : status.helpers) {
     if (helper.state != HelperState::kActive) continue;
-    if (std::ranges::find(current, helper.address) == current.end()) {
+    if (const auto seed = current.find(helper.id); seed == current.end()) {
       others.push_back(&helper);
     } else {
-      seeds.push_back(helper.address);
+      seeds.push_back(seed->second);
       ++in_domain[helper.domain];
     }
   }

@@ -31,7 +31,7 @@ Result<> refresh(const PoolFile& pool, const Options& options) {
   if (!options.via.empty()) contact.seeds = {options.via};
   const Result<PoolStatus> status = AdminClient(contact).pool_status();
   if (!status) return fail(status.error());
-  const std::vector<Address> seeds = choose_seeds(pool.seeds, *status);
+  const std::vector<Address> seeds = choose_seeds(identify_seeds(pool, *status), *status);
   if (seeds.empty()) return fail(Code::kUnavailable, "no helper is active");
   std::vector<std::string> paths = options.others;
   paths.insert(paths.begin(), options.pool);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "pool/host_names.hpp"
+
 namespace tp {
 namespace {
 
@@ -21,11 +23,6 @@ Result<Parts> split(const Address& address) {
 
 bool is_loopback(const Address& seed) { return seed.starts_with("127.") || seed.starts_with("localhost:"); }
 bool is_wildcard(const std::string& host) { return host == "0.0.0.0" || host == "[::]"; }
-
-// "host-a" and "host-a.example.org" are one host.
-bool same_host(const std::string& a, const std::string& b) {
-  return a == b || a.starts_with(b + '.') || b.starts_with(a + '.');
-}
 
 }  // namespace
 

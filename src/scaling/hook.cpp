@@ -48,13 +48,13 @@ Result<> await(pid_t pid, Duration limit) {
 
 }  // namespace
 
-std::vector<HelperId> choose_leavers(const PoolStatus& pool, const std::vector<Address>& seeds, int size) {
+std::vector<HelperId> choose_leavers(const PoolStatus& pool, const Seeds& seeds, int size) {
   std::vector<const HelperStatus*> candidates;
   std::map<std::string, int> in_domain;
   for (const HelperStatus& helper : pool.helpers) {
     if (helper.state != HelperState::kActive) continue;
     ++in_domain[helper.domain];
-    if (std::ranges::find(seeds, helper.address) == seeds.end()) candidates.push_back(&helper);
+    if (!seeds.contains(helper.id)) candidates.push_back(&helper);
   }
   std::vector<HelperId> leavers;
   for (int surplus = count_active(pool) - size; surplus > 0 && !candidates.empty(); --surplus) {
@@ -72,7 +72,8 @@ Result<> run_hook(const std::filesystem::path& program, const std::filesystem::p
   const Result<PoolFile> file = read_pool_file(pool_file);
   if (!file) return fail(file.error());
   const int active = count_active(pool);
-  const std::vector<HelperId> leavers = choose_leavers(pool, file->seeds, size);
+  const std::vector<HelperId> leavers =
+      size < active ? choose_leavers(pool, identify_seeds(*file, pool), size) : std::vector<HelperId>();
   if (const int left = active - static_cast<int>(leavers.size()); left > size)
     spdlog::warn("{} helpers stay, because the pool file names them as seeds", left);
   std::vector<std::string> command{program, pool_file, std::to_string(size), std::to_string(active)};

@@ -12,7 +12,8 @@ TEST(Seeds, KeepLiveOnesAndSpreadOverDomains) {
     status.helpers.push_back({std::to_string(i), fmt::format("{}:{}", host, i % 8), host});
   }
   status.helpers[0].state = HelperState::kSilent;
-  const std::vector<Address> seeds = choose_seeds({"host-0:0", "host-9:7", "gone:1"}, status);
+  const std::vector<Address> seeds =
+      choose_seeds({{"0", "host-0:0"}, {"79", "host-9:7"}, {"gone", "gone:1"}}, status);
 
   EXPECT_EQ(seeds.size(), kSeedCount);
   EXPECT_THAT(seeds, testing::Contains("host-9:7"));
