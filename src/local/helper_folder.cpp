@@ -53,13 +53,19 @@ Result<HelperId> settle_id(const fs::path& folder, const HelperId& wanted, const
 
 }  // namespace
 
+Result<> make_helper_folder(const fs::path& folder) {
+  std::error_code unknown;
+  return fs::is_directory(folder, unknown) ? Result<>() : make_private_folder(folder);
+}
+
 Result<HelperId> claim_helper_folder(const fs::path& folder, const HelperId& wanted, const HelperId& fresh) {
-  std::error_code error;
-  if (fs::create_directories(folder, error)) fs::permissions(folder, fs::perms::owner_all, error);
-  if (error) return fail(Code::kInvalid, "cannot make {}: {}", folder.string(), error.message());
+  if (const Result<> made = make_helper_folder(folder); !made) return fail(made.error());
   if (const Result<> locked = lock_folder(folder); !locked) return fail(locked.error());
   Result<HelperId> id = settle_id(folder, wanted, fresh);
   if (!id) return id;
+  for (const char* journal : {"records", "votes"}) {
+    if (const Result<> made = make_private_folder(folder / journal); !made) return fail(made.error());
+  }
   if (read_phase(folder).phase != Phase::kDrained) {
     announce_phase(folder, Phase::kStarting);
     return id;

@@ -17,6 +17,10 @@ namespace tp::local {
 
 enum class Phase : uint8_t { kStarting, kServing, kDraining, kDrained };
 
+// With mode 0700. One that is there, such as a mount point, keeps its mode: the journals' folders are
+// private.
+Result<> make_helper_folder(const std::filesystem::path& folder);
+
 // For the helper itself: makes and locks the folder, and returns the id to run under. That is the one which
 // the folder remembers, else `wanted`, else `fresh`. kConflict if it is in use, or belongs to another id.
 Result<HelperId> claim_helper_folder(const std::filesystem::path& folder, const HelperId& wanted,

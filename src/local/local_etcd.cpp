@@ -10,6 +10,7 @@
 #include "admin/services.hpp"
 #include "local/launcher.hpp"
 #include "local/process.hpp"
+#include "pool/private_file.hpp"
 
 namespace tp::local {
 namespace {
@@ -76,7 +77,7 @@ Result<> launch_stopped(PoolFolder& folder, std::map<std::string, int>& starts) 
     const std::string name = home.filename();
     if (++starts[name] > kMaxStarts)
       return fail(Code::kUnavailable, "{} does not start: {}", name, last_line(folder.log(name)));
-    fs::create_directories(home);
+    if (Result<> made = make_private_folder(home); !made) return made;
     Result<> launched =
         folder.assign_ports({name}).and_then(find_etcd).and_then([&](const std::string& program) {
           return Launcher(misleads_etcd).launch(launch_of(folder, program, name));

@@ -64,7 +64,7 @@ Result<> launch(Launcher& launcher, PoolFolder& folder, const std::vector<int>& 
                   folder.log(name)};
     for (const auto& [option, value] : folder.settings.helper_options)
       helper.command.insert(helper.command.end(), {option, value});
-    fs::create_directories(home);
+    if (Result<> made = make_helper_folder(home); !made) return made;
     if (Result<> launched = launcher.launch(helper); !launched) return launched;
   }
   return {};

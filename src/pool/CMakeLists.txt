@@ -1,3 +1,3 @@
 find_package(tomlplusplus REQUIRED)
 tidepool_module(pool tp_net)
-target_link_libraries(tp_pool PRIVATE tomlplusplus::tomlplusplus)
+target_link_libraries(tp_pool PRIVATE tp_store tomlplusplus::tomlplusplus)

@@ -1,11 +1,13 @@
 #include "pool/pool_file.hpp"
 
+#include <fmt/format.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
 #include <sstream>
 
 #include "pool/private_file.hpp"
+#include "store/keys.hpp"
 
 namespace tp {
 namespace {
@@ -98,6 +100,11 @@ Result<PoolFile> interpret(const toml::table& table, const fs::path& base) {
 Result<toml::table> parse(const fs::path& file) {
   const Result<std::string> text = read_small_file(file);
   if (!text) return fail(text.error());
+  // toml++ recurses once for each dot of a key, with no limit. Dots in values are counted too.
+  constexpr ptrdiff_t kMostDots = 4096;
+  if (std::ranges::count(*text, '.') > kMostDots)
+    return fail(Code::kInvalid, "{} has over {} dots, far more than a pool file needs", file.string(),
+                kMostDots);
   try {
     return toml::parse(*text);
   } catch (const toml::parse_error& error) {
@@ -116,24 +123,31 @@ void set_unless_empty(toml::table& table, std::string_view name, const std::stri
   if (!value.empty()) table.insert(name, value);
 }
 
-Result<> write_table(const fs::path& file, const toml::table& table) {
+std::string text_of(const toml::table& table) {
   std::ostringstream text;
   text << "# A Tidepool pool file. It holds a key: keep it private.\n"
        << toml::toml_formatter(
               table, toml::format_flags::allow_unicode_strings | toml::format_flags::indent_array_elements)
        << '\n';
-  return write_private_file(file, text.str());
+  return text.str();
+}
+
+// A link is followed before the file is read, so that only what has been read as a pool file is replaced.
+fs::path target_of(const fs::path& file) {
+  std::error_code error;
+  const fs::path target = fs::is_symlink(file, error) ? fs::canonical(file, error) : file;
+  return error ? file : target;
 }
 
 Result<> replace_list(const fs::path& path, std::string_view setting, const std::vector<std::string>& items) {
-  const fs::path file = pool_file_path(path);
+  const fs::path file = target_of(pool_file_path(path));
   Result<toml::table> table = parse(file);
   if (!table) return fail(table.error());
   toml::array* list = table->at_path(setting).as_array();
   if (list == nullptr) return fail(Code::kInvalid, "{} has no list \"{}\"", file.string(), setting);
   if (*list == to_array(items)) return {};
   *list = to_array(items);
-  return write_table(file, *table);
+  return rewrite_file(file, text_of(*table));
 }
 
 }  // namespace
@@ -144,7 +158,17 @@ fs::path pool_file_path(const fs::path& path) {
 }
 
 std::string absolute_store(const std::string& location, const fs::path& base) {
-  return location.find("://") == std::string::npos ? resolve(location, base) : location;
+  const auto resolve_folder = [&](const std::string& place) {
+    return place.find("://") == std::string::npos ? resolve(place, base) : place;
+  };
+  constexpr std::string_view kShards = "shards://";
+  if (location.starts_with(kShards)) {
+    std::vector<std::string> shards;
+    for (const std::string_view shard : split_list(std::string_view(location).substr(kShards.size()), '|'))
+      shards.push_back(resolve_folder(std::string(shard)));
+    return fmt::format("{}{}", kShards, fmt::join(shards, "|"));
+  }
+  return resolve_folder(location);
 }
 
 Result<> check_address(const Address& address) {
@@ -176,7 +200,11 @@ Result<> write_pool_file(const fs::path& file, const PoolFile& pool) {
     set_unless_empty(etcd, "password_file", pool.etcd_password_file);
     table.insert("etcd", std::move(etcd));
   }
-  return write_table(file, table);
+  // Whoever could read another user's key must not be given this one.
+  const fs::path target = target_of(file);
+  const Result<PoolFile> old = read_pool_file(target);
+  if (old && old->credentials.user == pool.credentials.user) return rewrite_file(target, text_of(table));
+  return write_private_file(file, text_of(table));
 }
 
 Result<> replace_seeds(const fs::path& path, const std::vector<Address>& seeds) {
