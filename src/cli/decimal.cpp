@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <charconv>
+#include <cmath>
 
 namespace tp::cli {
 namespace {
@@ -24,12 +25,19 @@ std::string rewrite(std::string& text, bool has_unit) {
   return {};
 }
 
+// NaN is neither below nor above a range, so CLI11's check lets it through.
+std::string refuse_nan(const std::string& text) {
+  return std::isnan(std::strtod(text.c_str(), nullptr)) ? fmt::format("expected a number, but got '{}'", text)
+                                                        : "";
+}
+
 }  // namespace
 
 void read_numbers_as_decimal(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     const std::string described = option->get_type_name();  // Such as "UINT:SIZE [b, kb(=1000b), ...]".
     const std::string type = described.substr(0, described.find(':'));
+    if (type == "FLOAT" && option->get_name() != "--fill-value") option->check(refuse_nan);
     if (option->get_expected_min() == 0 || (type != "INT" && type != "UINT")) continue;
     const auto convert = type == "INT" ? rewrite<int64_t> : rewrite<uint64_t>;
     const bool has_unit = described.find(":SIZE") != std::string::npos;

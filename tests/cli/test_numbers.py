@@ -10,10 +10,10 @@ from reader.sample import write_store
 from support.build import run_tidepool
 
 
-def whole_number_options():
+def options_of_type(pattern):
     commands = re.findall(r"^  (\w+)  ", run_tidepool("--help").stdout.partition("Subcommands:")[2], re.M)
     return [(command, option) for command in commands
-            for option in re.findall(r"^  (--[\w-]+) U?INT", run_tidepool(command, "--help").stdout, re.M)]
+            for option in re.findall(rf"^  (--[\w-]+) {pattern}", run_tidepool(command, "-h").stdout, re.M)]
 
 
 def test_padded_step_numbers_name_the_same_steps(tmp_path):
@@ -37,11 +37,19 @@ def test_padded_counts_and_sizes(make_pool):
 @pytest.mark.parametrize("text, cause", [
     ("0x10", "whole decimal number"), ("", "whole decimal number"), ("9" * 20, "too large")])
 def test_every_option_refuses_what_is_not_a_decimal_number(text, cause):
-    options = whole_number_options()
+    options = options_of_type("U?INT")
     assert {("rm", "--before"), ("generate", "--seed"), ("helper", "--staging-limit")} <= set(options)
     for command, option in options:
         done = run_tidepool(command, option, text, check=False)
         assert done.returncode != 0 and cause in done.stderr, (command, option, done.stderr)
+
+
+def test_only_a_fill_value_may_be_nan():
+    options = set(options_of_type("FLOAT")) - {("generate", "--fill-value")}
+    assert {("up", "--idle-time"), ("down", "--timeout"), ("verify", "--max-stall")} <= options
+    for command, option in options:
+        done = run_tidepool(command, option, "nan", check=False)
+        assert done.returncode != 0 and f"{option}: expected a number" in done.stderr, (command, done.stderr)
 
 
 def test_a_negative_count_does_not_wrap_around():
