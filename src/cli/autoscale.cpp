@@ -4,6 +4,7 @@
 #include "cli/pool_options.hpp"
 #include "cli/scaling_options.hpp"
 #include "daemon/stop_signals.hpp"
+#include "local/local_autoscaler.hpp"
 #include "local/orphans.hpp"
 #include "scaling/follower.hpp"
 #include "scaling/hook.hpp"
@@ -27,7 +28,9 @@ Result<> run(const Options& options) {
   scaling::Resize resize = [&](int size, const PoolStatus& /*pool*/) {
     return local::follow_load(file, size);
   };
+  scaling::Revive revive;
   if (options.local) {
+    revive = [&] { return local::revive(file); };
     const local::PoolFolder folder(file);
     local::end_with_folder(folder, folder.autoscaler());
   } else {
@@ -41,7 +44,7 @@ Result<> run(const Options& options) {
     };
   }
   StopSignals::block();
-  return scaling::follow(file, options.limits, resize, StopSignals::arrives_within);
+  return scaling::follow(file, options.limits, resize, revive, StopSignals::arrives_within);
 }
 
 Action define(CLI::App& app) {

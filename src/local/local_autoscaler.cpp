@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "local/launcher.hpp"
+#include "local/local_pool.hpp"
 #include "local/process.hpp"
 
 namespace tp::local {
@@ -23,5 +26,14 @@ Result<> restart_autoscaler(const PoolFolder& folder) {
 }
 
 void stop_autoscaler(const PoolFolder& folder) { kill_holders({folder.autoscaler()}); }
+
+Result<> revive(const std::filesystem::path& dir) {
+  PoolFolder folder(dir);
+  return folder.load_settings().and_then([&] {
+    const auto runs = [](const std::filesystem::path& home) { return folder_holder(home).has_value(); };
+    return std::ranges::all_of(folder.process_folders(), runs) ? Result<>()
+                                                               : follow_load(dir, folder.settings.helpers);
+  });
+}
 
 }  // namespace tp::local

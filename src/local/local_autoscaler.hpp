@@ -11,4 +11,7 @@ Result<> restart_autoscaler(const PoolFolder& folder);
 // It may be in the middle of a resize, which the next command finishes.
 void stop_autoscaler(const PoolFolder& folder);
 
+// For the autoscaler: brings the pool back to its latest size, if any of its processes has died.
+Result<> revive(const std::filesystem::path& dir);
+
 }  // namespace tp::local

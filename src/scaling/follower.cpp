@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kSurveyPeriod = 1s;
 constexpr Duration kFirstReminder = 30s;
+constexpr Duration kRevivalPause = 3s;
 
 class Follower {
  public:
@@ -32,6 +33,11 @@ class Follower {
     if (!resize_has_ended() || !requests_.due(size, active, survey.when - ended_)) return;
     spdlog::info("resizing from {} to {} helpers; the load needs {:.1f}", active, size, policy_->need());
     resizing_ = std::async(std::launch::async, resize_, size, survey.pool);
+  }
+
+  void call(const Revive& revive) {
+    if (resize_has_ended() && Instant::clock::now() - ended_ >= kRevivalPause)
+      resizing_ = std::async(std::launch::async, revive);
   }
 
  private:
@@ -80,7 +86,7 @@ Load load_of(const Survey& survey, const Activity& activity) {
 }
 
 Result<> follow(const std::filesystem::path& pool_file, const Limits& limits, const Resize& resize,
-                const StopsWithin& stops_within) {
+                const Revive& revive, const StopsWithin& stops_within) {
   Result<Surveyor> surveyor = Surveyor::open(pool_file);
   if (!surveyor) return fail(surveyor.error());
   spdlog::info("keeping the pool between {} and {} helpers", limits.least, limits.most);
@@ -89,6 +95,7 @@ Result<> follow(const std::filesystem::path& pool_file, const Limits& limits, co
   do {
     const Result<Survey> survey = surveyor->take();
     if (survey) follower.take(*survey);
+    if (!survey && revive) follower.call(revive);
     if (std::exchange(answered, survey.has_value()) && !survey)
       spdlog::warn("waiting for the pool: {}", survey.error().message);
   } while (!stops_within(kSurveyPeriod));

@@ -65,6 +65,15 @@ def test_down_stops_following_up_resumes_it_and_scale_ends_it(make_pool):
     assert not autoscalers(pool) and size(pool) == 7
 
 
+def test_a_local_pool_whose_helpers_have_all_died_comes_back(make_pool):
+    pool = make_pool(0)
+    pool.run("up", "--min", 3, "--max", 6, "--helpers", 4)
+    dead = pool.helper_pids()
+    kill_and_wait(dead.values())
+    wait_until(lambda: pool.run("status", check=False).returncode == 0 and size(pool) == 4 and
+               not set(pool.helper_pids().values()) & set(dead.values()), 60, "the helpers to be restarted")
+
+
 @pytest.mark.parametrize("options, cause", [
     ("--min 5 --max 4", "above --max"), ("--min 3", "--max"), ("--min 2 --max 4", "range"),
     ("--hold 5", "--min"), ("--min 3 --max 4 --helpers 9", "--helpers 9"),
