@@ -1,6 +1,7 @@
 #!/bin/bash
 # Starts and drains the jobs of helper.sh, which lies beside this file. Run it as the helpers' user, through:
 #   LOCAL_DISK=/scratch tidepool autoscale POOL_FILE --min 64 --max 512 --hook autoscale-hook.sh
+# HELPER_OPTIONS holds options for `tidepool helper`, such as "--plugin-dir /opt/plugins", with blanks between words.
 # It is called again while the pool has another size than is wanted. So every job that Slurm has counts, queued or
 # running, whether or not its helper has joined the pool.
 set -euo pipefail
@@ -8,6 +9,7 @@ set -euo pipefail
 pool=$1 wanted=$2 active=$3
 shift 3
 disk=${LOCAL_DISK:?set LOCAL_DISK to a folder on a disk of each node}
+read -r -a options <<<"${HELPER_OPTIONS:-}"
 
 # helper.sh names its helper job-JOB-RESTART_COUNT, with JOB as scancel takes it. Other helpers are not Slurm's.
 jobs_of() {
@@ -40,7 +42,7 @@ if [ ${#unjoined[@]} -gt 0 ]; then echo "jobs that have started, but have no act
 
 missing=$((wanted - active - ${#queued[@]} - others_queued - ${#unjoined[@]}))
 if [ "$missing" -gt 0 ]; then
-  sbatch --array="1-$missing" --job-name="$ours" "$script" "$pool" "$disk"
+  sbatch --array="1-$missing" --job-name="$ours" "$script" "$pool" "$disk" "${options[@]}"
 elif [ "$missing" -lt 0 ] && [ ${#queued[@]} -gt 0 ]; then
   scancel --state=PENDING "${queued[@]:0:-missing}"
 fi

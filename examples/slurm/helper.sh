@@ -1,12 +1,14 @@
 #!/bin/bash
 # One helper as a Slurm job.
-#   Grow the pool by eight:  sbatch --array=1-8 helper.sh POOL_FILE LOCAL_DISK
+#   Grow the pool by eight:  sbatch --array=1-8 helper.sh POOL_FILE LOCAL_DISK [OPTION...]
 #   Drain one:               scancel --batch --signal=TERM JOB_TASK    (such as 36_2; a bare 36 drains all eight)
 # Plain scancel drains too, but kills after the cluster's KillWait. The pool survives that as it does a crash.
 # POOL_FILE's seeds should name helpers that stay. LOCAL_DISK is a folder on a disk of each node, not in memory.
+# The options go to `tidepool helper`. Give the same --plugin-dir as the pool's other helpers have, and then more
+# memory too, with sbatch's --mem.
 #
 #SBATCH --job-name=tidepool-helper
-#SBATCH --nodes=1 --ntasks=1 --cpus-per-task=1 --mem=1G --time=24:00:00
+#SBATCH --nodes=1 --ntasks=1 --cpus-per-task=1 --mem=2G --time=24:00:00
 # Drain five minutes before the time limit:
 #SBATCH --signal=B:TERM@300
 set -euo pipefail
@@ -33,7 +35,7 @@ id=job-${job:?Slurm does not list this job}-$restarts
 scontrol update JobId="$job" JobName="$(job_name "$pool")"
 folder=$disk/tidepool-$id
 
-tidepool helper "$pool" --dir "$folder" --id "$id" --domain "$SLURMD_NODENAME" &
+tidepool helper "$pool" --dir "$folder" --id "$id" --domain "$SLURMD_NODENAME" "${@:3}" &
 helper=$!
 
 # Slurm signals this shell. Each signal also ends a `wait`, so wait again until the helper has gone.

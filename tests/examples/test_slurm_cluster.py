@@ -1,6 +1,7 @@
 """The Slurm scripts, on a real Slurm."""
 
 import json
+import re
 import shutil
 
 import pytest
@@ -24,8 +25,8 @@ def hook(slurm, pool_file, wanted, active, *leavers, helpers=(), under=(), parti
     """The hidden partition starts no job."""
     listed = "".join(f"{helper}\n" for helper in helpers)
     slurm.run(*under, "env", f"LOCAL_DISK={slurm.folder}", f"SBATCH_PARTITION={partition}",
-              f"TIDEPOOL_ACTIVE_HELPERS={listed}", "scripts/autoscale-hook.sh", pool_file, wanted, active,
-              *leavers)
+              f"TIDEPOOL_ACTIVE_HELPERS={listed}", "HELPER_OPTIONS=--plugin-dir scripts",
+              "scripts/autoscale-hook.sh", pool_file, wanted, active, *leavers)
 
 
 def helpers_of_jobs(slurm, pool):
@@ -67,6 +68,8 @@ def test_helpers_are_named_after_their_own_jobs_and_are_drained_one_by_one(slurm
     wait_until(lambda: len(helpers_of_jobs(slurm, pool)) == 3, 60)
     helpers = helpers_of_jobs(slurm, pool)
     assert helpers == ["job-1-0", "job-2_1-0", "job-2_2-0"]
+    commands = slurm.shell("cat /proc/[0-9]*/cmdline || true").stdout.replace("\0", " ")
+    assert re.search(r"--id job-2_1-0 --domain n\d --plugin-dir scripts ", commands)
 
     hook(slurm, "other.toml", 3, 4, "job-1-0", helpers=["job-1-0"])  # Such as a job 1 of another cluster.
     hook(slurm, pool.file, 5, 6, "job-2_2-0", helpers=helpers)
