@@ -246,7 +246,8 @@ def test_a_plugin_that_hangs_in_many_runs_holds_up_no_other_plugin(make_pool, tm
     field = tidepool.Field((1,), "float32", 1, lossless=True, plugins=["faulty"])
     with tidepool.connect(pool.file) as client:
         for run in range(40):
-            save(client.open(f"hung-{run}", fields={"hang in report": field}), 0, "hang in report", 0, (0,), cell)
+            hung = client.open(f"hung-{run}", fields={"hang in report": field})
+            save(hung, 0, "hang in report", 0, (0,), cell)
         client.close(timeout=0)  # Or it would wait for the steps.
     wait_until(lambda: len(plugin_hosts(pool)) >= 6, what="the plug-in to hang on every helper")
     hanging = plugin_hosts(pool)
