@@ -1,0 +1,15 @@
+# `z%im` crashes gfortran 12
+
+**Found by** an independent test of the clients. **Not fixed.**
+
+`put(..., z%im)` ends in an internal compiler error. So does any call that passes an array's `%im` to a typed argument of assumed rank, whatever its attributes. No wrong value is published, and `aimag(z)` works.
+
+| Other argument | Why not |
+|---|---|
+| `type(*) :: x(..)` | Crashes too |
+| `class(*)` | Compiles, but an array of it is given the real parts |
+| One of assumed shape for each rank | Compiles, but hides [pointers to components](fortran-pointers-to-components.md), which would again be published wrongly |
+
+Origins, spacings and attributes now have an assumed rank too, so there `z%im` stops the compiler where it used to give other numbers.
+
+**Test.** `tests/client/test_fortran_arguments.py::test_the_imaginary_part_of_an_array_compiles_as_data`, which is expected to fail.
