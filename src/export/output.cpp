@@ -1,15 +1,45 @@
 #include "export/output.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <cerrno>
+
+#include "base/parallel.hpp"
+#include "store/durable_folders.hpp"
 
 namespace tp {
 namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kSyncThreads = 16;  // Syncs at the same time share the file system's commits.
+
 tl::unexpected<Error> cannot_write(const fs::path& path,
                                    std::error_code error = {errno, std::generic_category()}) {
   return fail(Code::kUnavailable, "cannot write {}: {}", path.string(), error.message());
+}
+
+// Whoever creates it may write to its folder. No user's name becomes a file name with a leading dot.
+constexpr const char* kClaim = ".tidepool-writing";
+
+bool is_named(std::FILE* file, const fs::path& path) {
+  struct stat opened {};
+  struct stat named {};
+  return ::fstat(fileno(file), &opened) == 0 && ::stat(path.c_str(), &named) == 0 &&
+         opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
+}
+
+tl::unexpected<Error> taken(const fs::path& folder) {
+  return fail(Code::kInvalid, "{} already holds files: remove it, or name another folder", folder.string());
+}
+
+Result<> check_holds_only_claim(const fs::path& folder) {
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
+    if (entry->path().filename() != kClaim) return taken(folder);
+  }
+  return error ? cannot_write(folder, error) : Result<>();
 }
 
 }  // namespace
@@ -27,12 +57,43 @@ Result<> fill_new_folder(const fs::path& folder, const std::function<Result<>()>
   std::error_code error;
   const bool made = fs::create_directories(folder, error);
   if (error) return cannot_write(folder, error);
-  if (!fs::is_empty(folder, error)) {
-    return fail(Code::kInvalid, "{} already holds files: remove it, or name another folder", folder.string());
+  if (const auto durable = make_durable_folder(folder); !durable)
+    return cannot_write(folder, durable.error());
+  const fs::path path = folder / kClaim;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> claim(std::fopen(path.c_str(), "wbx"), std::fclose);
+  if (!claim && errno != EEXIST) return cannot_write(folder);
+  if (!claim) {
+    return fail(Code::kInvalid,
+                "{} already holds files, of another command that is running or was interrupted",
+                folder.string());
   }
-  Result<> done = fill();
-  if (!done && made) fs::remove_all(folder, error);
+  const Result<> empty = check_holds_only_claim(folder);
+  Result<> done = empty.and_then(fill).and_then([&] { return sync_tree(folder); });
+  if (!is_named(claim.get(), path)) {  // What is there now lacks files, and may be another's.
+    return fail(Code::kUnavailable, "{} was removed while it was being written", folder.string());
+  }
+  claim.reset();  // NFS does not remove an open file.
+  if (!done && empty && made) {
+    for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
+      if (entry->path() != path) fs::remove_all(entry->path(), error);
+    }
+  }
+  fs::remove(path, error);
+  if (!done && made) fs::remove(folder, error);  // Only if it is still empty.
   return done;
+}
+
+Result<> sync_tree(const fs::path& folder) {
+  std::vector<std::string> paths{folder};
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error))
+    paths.push_back(entry->path());
+  if (error) return cannot_write(folder, error);
+  return for_each_in_parallel(paths.size(), kSyncThreads, [&](size_t item) {
+    const auto synced = Descriptor::open(AT_FDCWD, paths[item], O_RDONLY).and_then(sync_folder);
+    return synced ? Result<>() : cannot_write(paths[item], synced.error());
+  });
 }
 
 Result<OutputFile> OutputFile::create(const fs::path& path) {

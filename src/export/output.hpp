@@ -18,8 +18,12 @@ using Progress = std::function<void(size_t done, size_t total)>;
 std::string file_name_for(std::string_view text);
 
 // Makes `folder`, which must be absent or empty (kInvalid), and calls `fill`. If that fails, a folder that
-// was made here is removed again.
+// was made here is removed again. Of several calls on one folder at once, only one gets it.
 Result<> fill_new_folder(const std::filesystem::path& folder, const std::function<Result<>()>& fill);
+
+// Makes all that the folder holds durable. fill_new_folder() does so at its end. Call it before writing the
+// files by which an export opens, so that one which a power loss cuts short does not.
+Result<> sync_tree(const std::filesystem::path& folder);
 
 class OutputFile {
  public:
