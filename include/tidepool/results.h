@@ -98,6 +98,11 @@ TIDEPOOL_API tidepool_status tidepool_results_step_read(const tidepool_results_s
                                                         const uint64_t* start, const uint64_t* count,
                                                         const uint64_t* stride, void* values,
                                                         size_t size_bytes, unsigned threads);
+/* The same, for only these of each cell's components, counted from 0. With none, it reads all. */
+TIDEPOOL_API tidepool_status tidepool_results_step_read_components(
+    const tidepool_results_step* step, const char* field, const uint64_t* start, const uint64_t* count,
+    const uint64_t* stride, const uint32_t* components, size_t component_count, void* values,
+    size_t size_bytes, unsigned threads);
 /* An estimate from the histogram, within one bin's width. `probability` is from 0 to 1. */
 TIDEPOOL_API tidepool_status tidepool_results_step_quantile(const tidepool_results_step* step,
                                                             const char* field, double probability,

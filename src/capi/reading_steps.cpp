@@ -82,10 +82,21 @@ tidepool_status tidepool_results_step_read(const tidepool_results_step* step, co
                                            const uint64_t* start, const uint64_t* count,
                                            const uint64_t* stride, void* values, size_t size_bytes,
                                            unsigned threads) {
+  return tidepool_results_step_read_components(step, field, start, count, stride, nullptr, 0, values,
+                                               size_bytes, threads);
+}
+
+tidepool_status tidepool_results_step_read_components(const tidepool_results_step* step, const char* field,
+                                                      const uint64_t* start, const uint64_t* count,
+                                                      const uint64_t* stride, const uint32_t* components,
+                                                      size_t component_count, void* values, size_t size_bytes,
+                                                      unsigned threads) {
   return call_on_field(step, field, {}, [&](const tp::FieldResult& result) -> Result<> {
     if (values == nullptr && size_bytes > 0) return tp::capi::null_argument("values");
-    return step->step.read(result, selection_of(step->step.spec(result), start, count, stride),
-                           {static_cast<std::byte*>(values), size_bytes}, threads);
+    if (components == nullptr && component_count > 0) return tp::capi::null_argument("components");
+    tp::Selection cells = selection_of(step->step.spec(result), start, count, stride);
+    cells.components.assign(components, components + component_count);
+    return step->step.read(result, cells, {static_cast<std::byte*>(values), size_bytes}, threads);
   });
 }
 

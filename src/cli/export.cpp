@@ -41,6 +41,8 @@ Result<> write(const Options& options, const std::vector<TimelinePart>& parts) {
                folder);
     for (const TimelinePart& part : parts)
       fmt::print("  steps {} of run {}\n", steps_text(part.steps), part.run.id().run);
+    if (options.zarr.empty()) return;
+    for (const std::string& remark : dataset->remarks) fmt::print(stderr, "{}.\n", remark);
   });
 }
 

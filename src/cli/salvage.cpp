@@ -33,6 +33,12 @@ Result<> salvage_run(const Options& options) {
   if (report->steps.empty() && report->currency != Currency::kSuperseded)
     fmt::print("No unpublished step of {} has a saved block\n", to_string(run->id()));
   fmt::print("Wrote {}\n", (std::filesystem::path(options.folder) / "index.json").string());
+  if (report->closed && (report->currency == Currency::kSuperseded || unconfirmed > 0)) {
+    return fail(
+        Code::kCorrupt,
+        "the store has lost the last snapshot of the ledger of {}, so this salvage may lack saved blocks",
+        to_string(run->id()));
+  }
   if (report->currency == Currency::kSuperseded) {
     return fail(
         Code::kInvalid,
@@ -47,11 +53,12 @@ Result<> salvage_run(const Options& options) {
         "knows whether they are saved: close the run with `tidepool close` and salvage again",
         to_string(run->id()), unconfirmed);
   }
-  if (report->currency == Currency::kUnknown) {
-    fmt::print(
-        stderr,
-        "{} is not closed, so this snapshot of its ledger may be out of date: it is from when the pool last "
-        "stopped. If the pool has run since, close the run with `tidepool close` and salvage again.\n",
+  if (!report->closed && report->currency == Currency::kUnknown) {
+    return fail(
+        Code::kInvalid,
+        "{} is not closed, so this snapshot of its ledger may be out of date: it is from when version "
+        "0.1.0 last stopped the pool. If the pool has run since, this salvage may lack saved blocks: close "
+        "the run with `tidepool close` and salvage again",
         to_string(run->id()));
   }
   if (lost > 0) {

@@ -49,7 +49,7 @@ Result<> write_blocks(const Run& run, const UnpublishedStep& step, const fs::pat
           fmt::format("block {} of '{}': {}", place.block, field.name, values.error().message));
       continue;
     }
-    const Box& box = block.copies.front().entry.header.box;
+    const Box& box = block.copies.front().record.entry.header.box;
     // An empty box may be empty along an axis that the field does not have.
     const std::vector<uint64_t> shape = own_axes(field, box.cells() == 0 ? Extent{} : box.extent);
     const std::string file =
@@ -89,6 +89,14 @@ Result<SalvagedStep> write_step(const Run& run, const UnpublishedStep& step, con
   return write_blocks(run, step, folder, entry, summary).map([&] { return summary; });
 }
 
+// The newest snapshot is the run's last, unless that is lost.
+Result<Currency> currency_when_closed(const Run& run, const StoredSnapshot& stored) {
+  return read_closing(run.store(), run.id()).map([&](const std::optional<Closing>& closing) {
+    if (closing) return stored.generation < closing->generation ? Currency::kSuperseded : Currency::kCurrent;
+    return stored.generation == 0 ? Currency::kUnknown : Currency::kCurrent;
+  });
+}
+
 }  // namespace
 
 Result<SalvageReport> salvage(const Run& run, const fs::path& folder, const Progress& progress) {
@@ -106,7 +114,7 @@ Result<SalvageReport> salvage(const Run& run, const fs::path& folder, const Prog
   const auto steps = unpublished_blocks(run, stored->snapshot);
   if (!steps) return fail(steps.error());
   const Result<Currency> currency =
-      *closed ? Currency::kCurrent : currency_of(run.store(), run.id(), *stored);
+      *closed ? currency_when_closed(run, *stored) : currency_of(run.store(), run.id(), *stored);
   if (!currency) return fail(currency.error());
 
   SalvageReport report{*closed, *currency};
@@ -124,7 +132,8 @@ Result<SalvageReport> salvage(const Run& run, const fs::path& folder, const Prog
       if (!summary) return fail(summary.error());
       report.steps.push_back(std::move(*summary));
     }
-    return write_new_file(folder / "index.json", {bytes_of(json_text(index))});
+    return sync_tree(folder).and_then(
+        [&] { return write_new_file(folder / "index.json", {bytes_of(json_text(index))}); });
   };
   return fill_new_folder(folder, write_all).map([&] { return report; });
 }

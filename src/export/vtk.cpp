@@ -83,6 +83,7 @@ Result<> write_all(const Dataset& dataset, const fs::path& folder, const Progres
     }
     progress(position + 1, dataset.steps.size());
   }
+  if (Result<> synced = sync_tree(folder); !synced) return synced;
   for (const Series& series : all) {
     if (series.images.empty()) continue;
     if (Result<> done = write_collection(folder, series); !done) return done;

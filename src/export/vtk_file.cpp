@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
 #include <sstream>
 
 #include "export/vtk_values.hpp"
@@ -54,26 +55,45 @@ class SmallArrays {
   std::string bytes_;
 };
 
-// Attributes, units and labels. A field's are named FIELD.NAME.
+// XML has no way to write these two characters, which a name may have.
+std::string xml_name(std::string name) {
+  for (const auto& [character, encoded] :
+       {std::pair("\uFFFE", "%EF%BF%BE"), std::pair("\uFFFF", "%EF%BF%BF")}) {
+    for (size_t at = 0; (at = name.find(character, at)) != std::string::npos;)
+      name.replace(at, std::strlen(character), encoded);
+  }
+  return name;
+}
+
+// Labels, units and attributes. A field's are named FIELD.NAME. One whose name an earlier one has takes
+// underscores at its end until it differs.
 Attributes notes_on(const Step& step, const Fields& fields) {
-  Attributes notes = step.declaration().attributes;
-  const auto add_those_of = [&](const FieldSpec& field) {
-    for (const auto& [name, attribute] : field.attributes) notes[field.name + "." + name] = attribute;
-    if (!field.units.empty()) notes[field.name + ".units"] = {field.units};
+  Attributes notes;
+  std::vector<std::pair<std::string, Attribute>> displaced;
+  const auto add = [&](const std::string& name, const Attribute& note) {
+    if (!notes.emplace(xml_name(name), note).second) displaced.emplace_back(xml_name(name), note);
   };
+  const auto add_those_of = [&](const FieldSpec& field) {
+    if (!field.units.empty()) add(field.name + ".units", {field.units});
+    for (const auto& [name, attribute] : field.attributes) add(field.name + "." + name, attribute);
+  };
+  const StepLabel& label = step.manifest().label;
+  add("step", {.integers = {step.number()}});
+  if (label.cycle) add("cycle", {.integers = {*label.cycle}});
+  if (label.time) add("time", {.reals = {*label.time}});
   for (const FieldResult* field : fields) add_those_of(step.spec(*field));
   const FieldSpec& grid = step.spec(*fields[0]);
   for (size_t place = 0; place < 3; ++place) {
     const size_t axis = vtk_order(grid)[place];
     if (!grid.axis_names[axis].empty())
-      notes[fmt::format("AxisTitleFor{}", "ZYX"[place])] = {grid.axis_names[axis]};
+      add(fmt::format("AxisTitleFor{}", "ZYX"[place]), {grid.axis_names[axis]});
     if (!grid.stretched[axis]) continue;
     add_those_of(step.declaration().fields[step.declaration().field_named(axis_name(grid, axis)).value()]);
   }
-  const StepLabel& label = step.manifest().label;
-  notes["step"] = {.integers = {step.number()}};
-  if (label.cycle) notes["cycle"] = {.integers = {*label.cycle}};
-  if (label.time) notes["time"] = {.reals = {*label.time}};
+  for (const auto& [name, attribute] : step.declaration().attributes) add(name, attribute);
+  for (auto& [name, note] : displaced) {
+    while (!notes.emplace(name, note).second) name += '_';
+  }
   return notes;
 }
 
@@ -83,10 +103,11 @@ void add_point_data(pugi::xml_node piece, const Step& step, const Fields& fields
     const FieldSpec& spec = step.spec(*field);
     const size_t components = vtk_components(spec);
     const char* role = components == 1 ? "Scalars" : "Vectors";
-    if (components <= 3 && points.attribute(role).empty()) points.append_attribute(role) = spec.name.c_str();
+    if (components <= 3 && points.attribute(role).empty())
+      points.append_attribute(role) = xml_name(spec.name).c_str();
     add_element(points, "DataArray",
                 {{"type", vtk_type(spec.dtype)},
-                 {"Name", spec.name},
+                 {"Name", xml_name(spec.name)},
                  {"NumberOfComponents", std::to_string(components)},
                  {"format", "appended"},
                  {"offset", std::to_string(offset)}});
@@ -100,7 +121,7 @@ Result<> add_coordinates(pugi::xml_node piece, const Step& step, const FieldSpec
     const size_t axis = vtk_order(grid)[place];
     const Result<std::vector<double>> values = step.coordinates(grid, axis);
     if (!values) return fail(values.error());
-    arrays.add(list, axis_name(grid, axis), "Float64", values->size(), *values);
+    arrays.add(list, xml_name(axis_name(grid, axis)), "Float64", values->size(), *values);
   }
   return {};
 }

@@ -41,7 +41,8 @@ std::vector<T> on_all_axes(const Variable& variable, T step, std::vector<T> own,
 
 Json fill_value_of(const Variable& variable) {
   if (!is_integer(variable.dtype)) return json_number(variable.field.fill_value.value_or(kNaN));
-  return variable.field.fill_value ? Json(static_cast<int64_t>(*variable.field.fill_value)) : Json();
+  return variable.field.fill_value && variable.masked ? Json(static_cast<int64_t>(*variable.field.fill_value))
+                                                      : Json();
 }
 
 // From the field's type to the variable's.
@@ -55,7 +56,9 @@ Buffer converted(const Variable& variable, const Buffer& values) {
 
 class ZarrWriter {
  public:
-  ZarrWriter(const Dataset& dataset, fs::path folder) : dataset_(dataset), folder_(std::move(folder)) {}
+  ZarrWriter(const Dataset& dataset, fs::path folder) : dataset_(dataset), folder_(std::move(folder)) {
+    for (const Variable& variable : dataset.variables) positions_.push_back(dataset.positions_of(variable));
+  }
 
   Result<> write(const Progress& progress) {
     for (size_t position = 0; position < dataset_.steps.size(); ++position) {
@@ -67,28 +70,40 @@ class ZarrWriter {
       const auto at = [&](uint64_t cell) { return axis.origin + axis.spacing * static_cast<double>(cell); };
       if (Result<> done = write_coordinate(axis.name, axis.name, axis.size, at); !done) return done;
     }
-    for (const Variable& variable : dataset_.variables) declare_variable(variable);
-    return write_labels().and_then([this] { return write_metadata(); });
+    for (size_t number = 0; number < positions_.size(); ++number) {
+      const Variable& variable = dataset_.variables[number];
+      const std::vector<size_t>& positions = positions_[number];
+      declare_variable(variable, positions.size());
+      if (variable.step_axis == dataset_.step_name) continue;
+      const auto at = [&](uint64_t entry) { return dataset_.steps[positions[entry]].number; };
+      if (Result<> done = write_coordinate(variable.step_axis, variable.step_axis, positions.size(), at);
+          !done)
+        return done;
+    }
+    return write_labels().and_then([this] { return sync_tree(folder_); }).and_then([this] {
+      return write_metadata();
+    });
   }
 
  private:
-  // A field that is not due in a step has no chunks there, which Zarr reads as the fill value.
   Result<> write_step(size_t position) {
     const DatasetStep& entry = dataset_.steps[position];
     const Result<Step> step = entry.run.step(entry.number);
     if (!step) return fail(step.error());
-    for (const Variable& variable : dataset_.variables) {
-      if (!entry.has(variable.field) || variable.only_step.value_or(position) != position) continue;
-      const Result<const FieldResult*> field = step->field(variable.field.name);
-      if (!field) return fail(field.error());
+    for (size_t number = 0; number < positions_.size(); ++number) {
+      const Variable& variable = dataset_.variables[number];
+      const auto place = std::ranges::equal_range(positions_[number], position);
+      if (place.empty() || variable.only_step.value_or(position) != position) continue;
+      // Where a field is not due, Zarr reads absent chunks as the array's fill value, if that is set.
+      const bool is_due = entry.has(variable.field);
+      if (!is_due && variable.masked) continue;
       const Tiles tiles(variable.field.shape, variable.tile);
       const auto write_tile = [&](size_t tile) {
-        const auto index =
-            on_all_axes<uint64_t>(variable, position, own_axes(variable.field, tiles.position(tile)), 0);
-        return read_padded(*step, **field, tiles.box(tile), variable.tile)
-            .and_then([&](const Buffer& values) {
-              return write_chunk(variable.field.name, index, converted(variable, values).span());
-            });
+        const auto index = on_all_axes<uint64_t>(variable, place.begin() - positions_[number].begin(),
+                                                 own_axes(variable.field, tiles.position(tile)), 0);
+        const Result<Buffer> values = is_due ? read_padded(*step, variable, tiles.box(tile)) : hole(variable);
+        if (!values) return Result<>(fail(values.error()));
+        return write_chunk(variable.field.name, index, converted(variable, *values).span());
       };
       Result<> done = for_each_in_parallel(tiles.size(), std::min(usable_cores(), kMaxThreads), write_tile);
       if (!done) return done;
@@ -96,12 +111,20 @@ class ZarrWriter {
     return {};
   }
 
+  static Buffer hole(const Variable& variable) {
+    const FreshBuffer values(cells_in(variable.tile) * size_of(variable.field.dtype));
+    fill_cells(variable.field.dtype, hole_value(variable.field), values.bytes);
+    return values.buffer;
+  }
+
   // Zarr's chunks have their full size at the array's edges too.
-  static Result<Buffer> read_padded(const Step& step, const FieldResult& field, const Box& box,
-                                    const Extent& tile) {
-    const Dtype dtype = step.spec(field).dtype;
+  static Result<Buffer> read_padded(const Step& step, const Variable& variable, const Box& box) {
+    const Result<const FieldResult*> field = step.field(variable.field.name);
+    if (!field) return fail(field.error());
+    const Dtype dtype = variable.field.dtype;
+    const Extent& tile = variable.tile;
     const FreshBuffer values(box.cells() * size_of(dtype));
-    return step.read(field, box, values.bytes, 1).map([&] {
+    return step.read(**field, box, values.bytes, 1).map([&] {
       if (box.extent == tile) return values.buffer;
       const FreshBuffer padded(cells_in(tile) * size_of(dtype));
       fill_cells(dtype, 0, padded.bytes);
@@ -158,11 +181,11 @@ class ZarrWriter {
         });
   }
 
-  void declare_variable(const Variable& variable) {
+  void declare_variable(const Variable& variable, size_t steps) {
     const FieldSpec& field = variable.field;
-    Json attributes = describe(field.attributes);
-    if (!field.units.empty()) attributes["units"] = cf_units(field.units);
-    if (is_undated(field.units)) attributes["declared_units"] = field.units;
+    Json attributes = describe(cf_attributes(variable));
+    if (!field.units.empty()) attributes["units"] = cf_units(field);
+    if (cf_units(field) != field.units) attributes["declared_units"] = field.units;
     if (file_name_for(field.name) != field.name) attributes.emplace("long_name", field.name);
     std::vector<std::string> labels{dataset_.time_name, dataset_.cycle_name};
     std::erase(labels, "");
@@ -170,8 +193,8 @@ class ZarrWriter {
       attributes["coordinates"] = fmt::format("{}", fmt::join(labels, " "));
     const uint64_t components = components_of(field.dtype);
     declare(field.name,
-            {on_all_axes(variable, dataset_.step_name, variable.axes, variable.component_axis),
-             on_all_axes<uint64_t>(variable, dataset_.steps.size(), own_axes(field, field.shape), components),
+            {on_all_axes(variable, variable.step_axis, variable.axes, variable.component_axis),
+             on_all_axes<uint64_t>(variable, steps, own_axes(field, field.shape), components),
              on_all_axes<uint64_t>(variable, 1, own_axes(field, variable.tile), components),
              numpy_type(variable.dtype), fill_value_of(variable)},
             attributes);
@@ -208,12 +231,14 @@ class ZarrWriter {
 
   const Dataset& dataset_;
   fs::path folder_;
+  std::vector<std::vector<size_t>> positions_;  // Dataset::positions_of() each variable.
   Json metadata_;
 };
 
 }  // namespace
 
 Result<> export_zarr(const Dataset& dataset, const fs::path& folder, const Progress& progress) {
+  if (Result<> alike = check_decoded_alike(dataset); !alike) return alike;
   return fill_new_folder(folder, [&] { return ZarrWriter(dataset, folder).write(progress); });
 }
 

@@ -1,10 +1,12 @@
 #include "reader/dataset.hpp"
 
 #include <bit>
+#include <cmath>
 #include <set>
 
 #include "base/parallel.hpp"
 #include "format/axes.hpp"
+#include "format/missing_value.hpp"
 
 namespace tp {
 namespace {
@@ -147,8 +149,9 @@ Result<> check_same_coordinates(const std::vector<DatasetStep>& steps, const Fie
   return {};
 }
 
-// Decides on the variable's type, and on whether it has an axis of steps.
-Result<> lay_along_steps(const std::vector<DatasetStep>& steps, Variable& variable) {
+// Decides on the variable's type, and on its axis of steps. `is_wide` if float64 cannot hold all its values.
+Result<> lay_along_steps(Dataset& dataset, Variable& variable, bool is_wide, Names& names) {
+  const std::vector<DatasetStep>& steps = dataset.steps;
   const FieldSpec& field = variable.field;
   const auto has_it = [&](const DatasetStep& step) { return step.has(field); };
   const auto first = std::ranges::find_if(steps, has_it);
@@ -157,14 +160,31 @@ Result<> lay_along_steps(const std::vector<DatasetStep>& steps, Variable& variab
     variable.only_step = first - steps.begin();
   }
   const bool needs_nan = !variable.only_step && !field.fill_value && !std::ranges::all_of(steps, has_it);
-  variable.dtype = needs_nan && is_integer(field.dtype)
+  variable.dtype = needs_nan && is_integer(field.dtype) && !is_wide
                        ? with_components(Dtype::kFloat64, components_of(field.dtype))
                        : field.dtype;
+  variable.step_axis = needs_nan && is_wide ? names.take("step_" + field.name) : dataset.step_name;
+  const auto has = [&](const char* attribute) { return field.attributes.contains(attribute); };
+  variable.masked = !is_wide || has("scale_factor") || has("add_offset");
+  if (!variable.masked && (field.fill_value || has("missing_value"))) {
+    dataset.remarks.push_back(
+        fmt::format("'{}' has integers that float64 cannot hold, so no cell of it is masked. Its attribute "
+                    "`declared_fill_value` or `declared_missing_value` tells which cells have no value",
+                    field.name));
+  }
+  if (!check_missing_value(field)) {
+    dataset.remarks.push_back(
+        fmt::format("'{}' has a missing_value that was stored only within the field's error bound, so it "
+                    "does not mask the "
+                    "cells that had it",
+                    field.name));
+  }
   return holds_coordinates(field) && !one_run ? check_same_coordinates(steps, field) : Result<>();
 }
 
-Extent tile_from(Extent tile, const FieldSpec& field) {
-  const auto bytes = [&] { return cells_in(tile) * size_of(field.dtype); };
+Extent tile_from(Extent tile, const Variable& variable) {
+  const FieldSpec& field = variable.field;
+  const auto bytes = [&] { return cells_in(tile) * size_of(variable.dtype); };
   for (const size_t axis : {2, 1, 0}) {
     while (bytes() < kSmallTileBytes && tile[axis] < field.shape[axis]) {
       tile[axis] = std::min(2 * tile[axis], field.shape[axis]);
@@ -177,32 +197,69 @@ Extent tile_from(Extent tile, const FieldSpec& field) {
 }
 
 // Follows the largest block of the first step that has the field.
-Result<Extent> choose_tile(const std::vector<DatasetStep>& steps, const FieldSpec& field) {
+Result<Extent> choose_tile(const std::vector<DatasetStep>& steps, const Variable& variable) {
+  const FieldSpec& field = variable.field;
   Extent largest{1, 1, 1};
   const auto first = std::ranges::find_if(steps, [&](const DatasetStep& step) { return step.has(field); });
-  if (first == steps.end()) return tile_from(largest, field);
+  if (first == steps.end()) return tile_from(largest, variable);
   return first->run.listed_step(first->number).and_then([&](const Step& step) {
     return step.field(field.name).map([&](const FieldResult* result) {
       for (const StoredBlock& block : result->blocks) {
         if (block.box.cells() > cells_in(largest)) largest = block.box.extent;
       }
-      return tile_from(largest, field);
+      return tile_from(largest, variable);
     });
   });
 }
 
-Result<std::vector<DatasetStep>> labelled_steps(const std::vector<TimelinePart>& parts) {
-  std::vector<DatasetStep> steps;
+bool is_past_float64(double value) { return std::abs(value) >= 0x1p53; }
+
+// Fills in the steps. Returns the names of the integer fields with a value that float64 may not hold.
+Result<std::set<std::string>> read_steps(const std::vector<TimelinePart>& parts,
+                                         std::vector<DatasetStep>& steps) {
   for (const TimelinePart& part : parts) {
     for (const int64_t number : part.steps) steps.push_back({part.run, number});
   }
-  const auto read_label = [&](size_t item) {
+  std::mutex mutex;
+  std::set<std::string> wide;
+  const auto read_one = [&](size_t item) {
     DatasetStep& entry = steps[item];
     return entry.run.listed_step(entry.number).map([&](const Step& step) {
       entry.label = step.manifest().label;
+      const std::lock_guard lock(mutex);
+      for (const FieldResult* field : step.fields()) {
+        const Stats& stats = field->stats;
+        if (is_integer(step.spec(*field).dtype) && stats.count > 0 &&
+            (is_past_float64(stats.min) || is_past_float64(stats.max)))
+          wide.insert(step.spec(*field).name);
+      }
     });
   };
-  return for_each_in_parallel(steps.size(), kManifestThreads, read_label).map([&] { return steps; });
+  return for_each_in_parallel(steps.size(), kManifestThreads, read_one).map([&] { return wide; });
+}
+
+void name_labels(Dataset& dataset, Names& names) {
+  const auto has_time = [](const DatasetStep& step) { return step.label.time.has_value(); };
+  const auto has_cycle = [](const DatasetStep& step) { return step.label.cycle.has_value(); };
+  const auto has_wide_cycle = [](const DatasetStep& step) {
+    return is_past_float64(static_cast<double>(step.label.cycle.value_or(0)));
+  };
+  dataset.step_name = names.take("step");
+  if (std::ranges::any_of(dataset.steps, has_time)) dataset.time_name = names.take("time");
+  if (std::ranges::any_of(dataset.steps, has_wide_cycle) && !std::ranges::all_of(dataset.steps, has_cycle)) {
+    dataset.remarks.emplace_back(
+        "`cycle` is left out: some steps have none, and float64 cannot hold the others");
+  } else if (std::ranges::any_of(dataset.steps, has_cycle)) {
+    dataset.cycle_name = names.take("cycle");
+  }
+}
+
+// 1 and 1.0 are alike, and so are no scale and a scale of 1.
+std::string decoding_of(const FieldSpec& field, const std::string& name) {
+  const auto found = field.attributes.find(name);
+  if (found == field.attributes.end()) return name == "scale_factor" ? "1" : name == "add_offset" ? "0" : "";
+  const Attribute& attribute = found->second;
+  return attribute.reals.size() == 1 ? fmt::format("{}", attribute.reals[0] + 0.0) : to_string(attribute);
 }
 
 }  // namespace
@@ -215,29 +272,63 @@ bool DatasetStep::has(const FieldSpec& field) const {
          (declaration.fields[*position].is_static || declaration.has_field(*index, *position));
 }
 
+std::vector<size_t> Dataset::positions_of(const Variable& variable) const {
+  std::vector<size_t> positions;
+  for (size_t position = 0; position < steps.size(); ++position) {
+    if (variable.step_axis == step_name || steps[position].has(variable.field)) positions.push_back(position);
+  }
+  return positions;
+}
+
+Result<> check_decoded_alike(const Dataset& dataset) {
+  for (size_t position = 0; position < dataset.steps.size(); ++position) {
+    const Run& run = dataset.steps[position].run;
+    if (position > 0 && run.id() == dataset.steps[position - 1].run.id()) continue;
+    for (const Variable& variable : dataset.variables) {
+      const Result<uint32_t> own = run.declaration().field_named(variable.field.name);
+      for (const char* name : {"scale_factor", "add_offset", "missing_value", "calendar"}) {
+        if (!own || decoding_of(run.declaration().fields[*own], name) == decoding_of(variable.field, name))
+          continue;
+        return fail(Code::kInvalid,
+                    "a run after {} changes the {} of '{}': take the runs one at a time, or other fields",
+                    to_string(run.id()), name, variable.field.name);
+      }
+    }
+  }
+  return {};
+}
+
+Attributes cf_attributes(const Variable& variable) {
+  const FieldSpec& field = variable.field;
+  Attributes attributes = field.attributes;
+  const std::optional<double> missing = missing_value_of(field);
+  if (missing && scalar_of(field.dtype) == Dtype::kFloat32)
+    attributes["missing_value"] = {.reals = {*missing}};
+  if (variable.masked) return attributes;
+  if (field.fill_value)
+    attributes["declared_fill_value"] = {.integers = {static_cast<int64_t>(*field.fill_value)}};
+  if (missing) attributes["declared_missing_value"] = attributes.extract("missing_value").mapped();
+  return attributes;
+}
+
 Result<Dataset> make_dataset(const std::vector<TimelinePart>& parts, const std::vector<std::string>& fields) {
   Result<std::vector<Variable>> variables = collect_fields(parts, fields);
   if (!variables) return fail(variables.error());
-  Result<std::vector<DatasetStep>> steps = labelled_steps(parts);
-  if (!steps) return fail(steps.error());
-  Dataset dataset{parts.front().run.id().name,
-                  std::move(*steps),
-                  {},
-                  std::move(*variables),
-                  parts.back().run.declaration().attributes};
+  Dataset dataset{
+      parts.front().run.id().name, {}, {}, std::move(*variables), parts.back().run.declaration().attributes};
+  const Result<std::set<std::string>> wide = read_steps(parts, dataset.steps);
+  if (!wide) return fail(wide.error());
 
   Names names;
+  for (const Variable& variable : dataset.variables) names.take(variable.field.name);
+  name_labels(dataset, names);
   for (Variable& variable : dataset.variables) {
-    names.take(variable.field.name);
-    const Result<Extent> tile = choose_tile(dataset.steps, variable.field);
+    const Result<Extent> tile =
+        lay_along_steps(dataset, variable, wide->contains(variable.field.name), names).and_then([&] {
+          return choose_tile(dataset.steps, variable);
+        });
     if (!tile) return fail(tile.error());
     variable.tile = *tile;
-    if (const Result<> laid = lay_along_steps(dataset.steps, variable); !laid) return fail(laid.error());
-  }
-  dataset.step_name = names.take("step");
-  for (const DatasetStep& step : dataset.steps) {
-    if (step.label.time && dataset.time_name.empty()) dataset.time_name = names.take("time");
-    if (step.label.cycle && dataset.cycle_name.empty()) dataset.cycle_name = names.take("cycle");
   }
   name_axes(dataset, names);
   // Coordinates are known only once a step is published.

@@ -21,8 +21,13 @@ struct Variable {
   std::vector<std::string> axes;  // One for each of field.dimensions.
   Extent tile{};                  // A size to read it in: a few MiB, made of whole blocks where they allow.
   std::string component_axis;     // It comes last. Empty for a field of plain numbers.
-  // The field's type, except that integers become float64 if a step lacks them and no fill value can say so.
+  // The field's type, except that integers become float64 if a step lacks them, no fill value can say so, and
+  // float64 holds them all.
   Dtype dtype = Dtype::kFloat32;
+  // If it does not, the name of an axis that has only the steps with the field. Otherwise the dataset's.
+  std::string step_axis;
+  // False if xarray must not learn of the fill value and `missing_value`: to mask, it would round to float64.
+  bool masked = true;
   // Set if the array has no axis of steps, since it is the same in all: the position of a step that has it.
   std::optional<size_t> only_step;
 };
@@ -46,12 +51,24 @@ struct Dataset {
   std::string step_name;
   std::string time_name;   // Empty if no step has a time.
   std::string cycle_name;  // Empty if no step has a cycle.
+  // A sentence for each way in which xarray's and Zarr's arrays differ from what their user expects.
+  std::vector<std::string> remarks;
+
+  // The positions in `steps` of the entries along the variable's axis of steps.
+  [[nodiscard]] std::vector<size_t> positions_of(const Variable& variable) const;
 };
 
 // Takes the fields named, or all if none is, with their coordinates. `parts` is not empty. Reads every step's
 // manifest. kNotFound for an unknown field, and kInvalid if two runs disagree on a field's type, grid or
 // meaning.
 Result<Dataset> make_dataset(const std::vector<TimelinePart>& parts, const std::vector<std::string>& fields);
+
+// For formats that give one set of attributes to all of a field's steps. kInvalid if two runs differ in those
+// by which xarray decodes its values.
+Result<> check_decoded_alike(const Dataset& dataset);
+
+// The field's attributes for xarray and Zarr, but for its units and fill value.
+Attributes cf_attributes(const Variable& variable);
 
 // The entries of a three-axis array that belong to the field's own dimensions.
 template <class T>

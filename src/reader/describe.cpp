@@ -157,13 +157,22 @@ Json describe(const Dataset& dataset) {
     json["component_axis"] = variable.component_axis;
     json["array_dtype"] = name_of(variable.dtype);
     json["only_step"] = variable.only_step ? Json(*variable.only_step) : Json();
-    json["undated"] = is_undated(variable.field.units);
+    json["step_axis"] = variable.step_axis;
+    if (variable.step_axis != dataset.step_name) json["positions"] = dataset.positions_of(variable);
+    json["masked"] = variable.masked;
+    json["attributes"] = describe(cf_attributes(variable));
+    json["undated"] = is_undated(variable.field);
+    json["cf_units"] = cf_units(variable.field);
     json["tile"] = own_axes(variable.field, variable.tile);
   }
   const Json names{{"step", dataset.step_name}, {"time", dataset.time_name}, {"cycle", dataset.cycle_name}};
-  return {{"name", dataset.name}, {"attributes", describe(dataset.attributes)},
-          {"names", names},       {"steps", steps},
-          {"axes", axes},         {"variables", variables}};
+  return {{"name", dataset.name},
+          {"attributes", describe(dataset.attributes)},
+          {"names", names},
+          {"steps", steps},
+          {"axes", axes},
+          {"variables", variables},
+          {"remarks", dataset.remarks}};
 }
 
 }  // namespace tp

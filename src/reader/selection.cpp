@@ -5,10 +5,9 @@
 namespace tp {
 namespace {
 
-// A `Size` that is a constant makes each copy one instruction.
-template <class Size>
-void gather_cells(const Selection& cells, Size size, const Box& box, const std::byte* source,
-                  std::byte* selected) {
+// Calls `copy` with each selected cell's position in `box`, and that among the selected ones.
+template <class Copy>
+void for_each_cell(const Selection& cells, const Box& box, Copy copy) {
   const Box part = cells.positions_in(box);
   const auto in_box = [&](size_t axis, uint64_t position) {
     return cells.start[axis] + position * cells.stride[axis] - box.start[axis];
@@ -18,7 +17,7 @@ void gather_cells(const Selection& cells, Size size, const Box& box, const std::
       const uint64_t from = (in_box(0, i) * box.extent[1] + in_box(1, j)) * box.extent[2];
       const uint64_t to = (i * cells.count[1] + j) * cells.count[2];
       for (uint64_t k = part.start[2]; k < part.end(2); ++k) {
-        std::memcpy(selected + (to + k) * size, source + (from + in_box(2, k)) * size, size);
+        copy(from + in_box(2, k), to + k);
       }
     }
   }
@@ -45,7 +44,7 @@ bool Selection::dense() const {
   for (size_t axis = 0; axis < 3; ++axis) {
     if (stride[axis] != 1 && count[axis] > 1) return false;
   }
-  return true;
+  return components.empty();
 }
 
 Box Selection::positions_in(const Box& box) const {
@@ -61,10 +60,23 @@ Box Selection::positions_in(const Box& box) const {
 }
 
 void Selection::gather(Dtype dtype, const Box& box, ByteSpan source, std::span<std::byte> selected) const {
-  if (components_of(dtype) > 1)
-    return gather_cells(*this, size_of(dtype), box, source.data(), selected.data());
+  // A size that is a constant makes each copy one instruction.
+  const auto copy = [to = selected.data(), from = source.data()](uint64_t out, uint64_t in, auto size) {
+    std::memcpy(to + out * size, from + in * size, size);
+  };
   with_scalar(dtype, [&](auto zero) {
-    gather_cells(*this, std::integral_constant<size_t, sizeof zero>(), box, source.data(), selected.data());
+    constexpr std::integral_constant<size_t, sizeof zero> kScalar;
+    const size_t all = components_of(dtype);
+    if (!components.empty()) {
+      for_each_cell(*this, box, [&](uint64_t in, uint64_t out) {
+        for (size_t i = 0; i < components.size(); ++i)
+          copy(out * components.size() + i, in * all + components[i], kScalar);
+      });
+    } else if (all > 1) {
+      for_each_cell(*this, box, [copy, all](uint64_t in, uint64_t out) { copy(out, in, all * sizeof zero); });
+    } else {
+      for_each_cell(*this, box, [copy, kScalar](uint64_t in, uint64_t out) { copy(out, in, kScalar); });
+    }
   });
 }
 

@@ -1,5 +1,6 @@
 #include "reader/series.hpp"
 
+#include <ranges>
 #include <set>
 
 namespace tp {
@@ -58,6 +59,29 @@ Result<> note_later_steps(const SeriesChoice& choice, const Run& run, RunState s
   });
 }
 
+std::vector<int64_t> steps_of(const Run& run, const std::vector<TimelinePart>& parts) {
+  const auto part = std::ranges::find(parts, run.id(), [](const TimelinePart& one) { return one.run.id(); });
+  return part == parts.end() ? std::vector<int64_t>() : part->steps;
+}
+
+// What each run but the newest leaves out of the timeline, before a later one takes over. `parts` is all of
+// it.
+Result<> note_gaps(SeriesChoice choice, const std::vector<Run>& runs, const std::vector<TimelinePart>& parts,
+                   Series& series) {
+  for (const Run& run : std::views::reverse(runs)) {
+    const std::vector<int64_t> published = steps_of(run, parts);
+    if (&run != &runs.back() && choice.from <= choice.to && range_goes_on(choice, run, published)) {
+      const Result<> noted = run.state().and_then(
+          [&](RunState state) { return note_later_steps(choice, run, state, published, series); });
+      if (!noted) return noted;
+    }
+    if (published.empty()) continue;
+    if (run.declaration().first_step <= choice.from) break;
+    choice.to = std::min(choice.to, run.declaration().first_step - 1);
+  }
+  return {};
+}
+
 Result<std::vector<Run>> runs_for(const Reader& reader, const SeriesChoice& choice) {
   if (!choice.run) return reader.runs(choice.name);
   if (choice.timeline) return fail(Code::kInvalid, "ask for one run or for the timeline, not for both");
@@ -75,11 +99,11 @@ Result<Series> read_series(const Reader& reader, const SeriesChoice& choice) {
   Result<std::vector<TimelinePart>> parts = reader.timeline(*runs);
   if (!parts) return fail(parts.error());
   const auto is_newest = [&](const TimelinePart& part) { return part.run.id() == newest.id(); };
-  const auto published =
-      !parts->empty() && is_newest(parts->back()) ? parts->back().steps : std::vector<int64_t>();
-  keep_range(choice, *parts);
-
+  const std::vector<int64_t> published = steps_of(newest, *parts);
   Series series;
+  if (const Result<> noted = choice.timeline ? note_gaps(choice, *runs, *parts, series) : Result<>(); !noted)
+    return fail(noted.error());
+  keep_range(choice, *parts);
   if (choice.timeline) {
     series.parts = std::move(*parts);
   } else {

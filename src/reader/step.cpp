@@ -51,10 +51,15 @@ Result<> check_request(const FieldSpec& field, const Selection& cells, size_t si
                 fmt::join(cells.count, "x"), fmt::join(cells.start, ", "), fmt::join(cells.stride, ", "),
                 field.name, fmt::join(field.shape, "x"));
   }
-  const uint64_t needed = cells_in(cells.count) * size_of(field.dtype);
+  const size_t components = components_of(field.dtype);
+  if (cells.components.size() > components ||
+      std::ranges::any_of(cells.components, [&](uint32_t component) { return component >= components; })) {
+    return fail(Code::kInvalid, "'{}' has only {} components", field.name, components);
+  }
+  const uint64_t needed = cells_in(cells.count) * size_of(cells.type_from(field.dtype));
   if (size_bytes != needed) {
     return fail(Code::kInvalid, "{} cells of {} take {} bytes, but the array has {}",
-                fmt::join(cells.count, "x"), type_text(field.dtype), needed, size_bytes);
+                fmt::join(cells.count, "x"), type_text(cells.type_from(field.dtype)), needed, size_bytes);
   }
   return {};
 }

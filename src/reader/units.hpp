@@ -1,22 +1,16 @@
-// Readers of CF files, xarray among them, take any units with "since" for a date's, and fail if they are not.
+// Readers of CF files, xarray among them, convert values by their units' text. They take any units with
+// "since" for a date's, and fail if they are not, and they round values in such as "seconds" to durations.
 #pragma once
 
-#include <regex>
-#include <string>
+#include "format/declaration.hpp"
 
 namespace tp {
 
 // True for "s since ignition", and false for "days since 2000-01-01" and "m".
-inline bool is_undated(const std::string& units) {
-  static const std::regex dated(
-      R"((day|hour|minute|(milli|micro)?second)s? since \d{1,4}-(0?[1-9]|1[0-2])-)"
-      R"((0?[1-9]|[12]\d|3[01])([ T][0-2]?\d:[0-5]\d(:[0-5]\d(\.\d+)?)?(Z| UTC)?)?)");
-  return units.find("since") != std::string::npos && !std::regex_match(units, dated);
-}
+bool is_undated(const FieldSpec& field);
 
-// The same units, in words that such a reader leaves alone. To UDUNITS, "after" means what "since" does.
-inline std::string cf_units(const std::string& units) {
-  return is_undated(units) ? std::regex_replace(units, std::regex("since"), "after") : units;
-}
+// The field's units, in words from which such a reader makes dates if they name one, and otherwise leaves the
+// values alone. To UDUNITS they mean the same: "after" is "since", and "second" is "seconds".
+std::string cf_units(const FieldSpec& field);
 
 }  // namespace tp

@@ -5,10 +5,16 @@
 
 namespace tp {
 
+struct RecordSource {
+  PackedRecord record;  // Its file is a pack, or a stripe.
+  // For a stripe, its other records. It is no source unless they are all in packs.
+  std::vector<PackedRecord> siblings;
+};
+
 struct SalvageableBlock {
   Slot slot = 0;
   // The records with the digest that the ledger decided. They are equivalent; with none, the block is lost.
-  std::vector<PackedRecord> copies;
+  std::vector<RecordSource> copies;
 };
 
 struct UnpublishedStep {
@@ -27,7 +33,7 @@ struct UnpublishedStep {
 Result<std::map<StepIndex, std::vector<SavedBlock>>> unpublished_blocks(const Run& run,
                                                                         const LedgerSnapshot& snapshot);
 
-// Matches one step's saved blocks with the records in its packs. Fails only if the store does.
+// Matches one step's saved blocks with the records in its packs and stripes. Fails only if the store does.
 Result<UnpublishedStep> examine_step(const Run& run, StepIndex index, std::span<const SavedBlock> saved);
 
 // The values of the first copy that is intact. kCorrupt if there is none.

@@ -2,6 +2,7 @@
 
 #include "format/envelope.hpp"
 #include "format/layout.hpp"
+#include "format/missing_value.hpp"
 #include "store/deletions.hpp"
 #include "store/keys.hpp"
 
@@ -68,6 +69,9 @@ Result<RunInfo> declare_run(Store& store, RunInfo mine) {
   const RunId& run = mine.declaration.id;
   if (const Result<RunInfo> known = read_declaration(store, run); !known) {
     if (known.error().code != Code::kNotFound) return known;
+    for (const FieldSpec& field : mine.declaration.fields) {
+      if (const Result<> exact = check_missing_value(field); !exact) return fail(exact.error());
+    }
     if (const Result<bool> marked = store.create(layout::intact(run), {}); !marked)
       return fail(marked.error());
   }

@@ -27,6 +27,7 @@ Result<T> first_of(Store& store, const std::string& key, FileKind kind, const T&
 }
 
 // The declaration that counts: `mine`, unless the run has one. kCorrupt if it had one, which is lost.
+// kInvalid for one that earlier versions took, and that is refused to new runs alone.
 Result<RunInfo> declare_run(Store& store, RunInfo mine);
 // kNotFound if the run was never declared, and kCorrupt if its declaration is damaged or lost.
 Result<RunInfo> read_run_info(Store& store, const RunId& run);

@@ -27,6 +27,19 @@ TEST_F(Layout, RunsThatDisagreeOnAFieldDoNotJoinButTheirOtherFieldsDo) {
   EXPECT_TRUE(dataset.steps[1].has(dataset.variables.at(0).field));
 }
 
+TEST_F(Layout, ATimelineNamesTheUnpublishedStepsBeforeARestart) {
+  RunWriter first = small_run("a", 0, 2);
+  first.snapshot(1, 2, {first.record(2, 0, 0), first.record(3, 0, 0), first.record(4, 0, 0)});
+  first.close();
+  small_run("b", 40, 1, 2);
+  small_run("c", 60, 1, 3);
+  small_run("d", 70, 1, 4).close();
+  const auto notes = [&](int64_t from) { return read_series(reader, {"sim", {}, true, from})->left_out; };
+  EXPECT_THAT(notes(0), ::testing::ElementsAre(HasSubstr("sim/b is still open, so steps after 40"),
+                                               HasSubstr("sim/a has 2 unpublished steps, from 20 on")));
+  EXPECT_TRUE(notes(60).empty());
+}
+
 TEST_F(Layout, ARunWithNoStepHasItsFieldsAndTilesOfBoundedSize) {
   RunWriter(*store, {{"sim", "0"}, 0, 1, {{.name = "f", .shape = {4096, 4096, 4096}, .blocks = 32768}}})
       .close();

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "fixture.hpp"
+#include "format/stripe.hpp"
 #include "reader/describe.hpp"
 
 namespace tp::testing {
@@ -75,6 +76,16 @@ TEST_F(Salvage, ARecordThatAClosedRunsSnapshotLacksWasRefused) {
   EXPECT_EQ(report.steps[0].unconfirmed, 0);
 }
 
+TEST_F(Salvage, TheLossOfAClosedRunsLastSnapshotLeavesItsBlocksUnconfirmed) {
+  writer.pack("a.pack", {writer.record(1, 0, 1)});
+  writer.close();
+  EXPECT_EQ(salvage_run().value().steps.at(0).unconfirmed, 1);
+  std::filesystem::remove_all(folder / ".out");
+  writer.snapshot(1, 1, {});
+  ASSERT_TRUE(mark_closed(*store, writer.id(), {2, 1}));
+  EXPECT_EQ(salvage_run().value().currency, Currency::kSuperseded);
+}
+
 TEST_F(Salvage, UsesAnIntactCopyAndNamesBlocksThatHaveNone) {
   const std::vector<Record> saved{writer.record(1, 0, 1), writer.record(1, 1, 1), writer.record(1, 2, 1)};
   writer.pack("a.pack", {saved[0]});
@@ -90,6 +101,29 @@ TEST_F(Salvage, UsesAnIntactCopyAndNamesBlocksThatHaveNone) {
   EXPECT_THAT(report.steps.at(0).lost, ElementsAre(HasSubstr("block 1 of 'f'"), HasSubstr("block 2 of 'f'")));
   EXPECT_TRUE(holds("step-10/f/block-0.npy", saved[0], 1));
   EXPECT_EQ(Json::parse(contents("index.json"))["steps"][0]["damaged_packs"].size(), 1);
+}
+
+TEST_F(Salvage, RebuildsABlockFromItsStripe) {
+  const std::vector<Record> saved{writer.record(1, 0, 1), writer.record(1, 1, 2), writer.record(1, 2, 3)};
+  Stripe stripe{writer.id()};
+  Xor parity(std::ranges::max(saved, {}, [](const Record& one) {
+               return one.header.body_size();
+             }).header.body_size());
+  for (const Record& record : saved) {
+    stripe.members.push_back({record.header, record.header.slot + 1U, record.header.slot + 1U});
+    parity.add(record.body);
+  }
+  stripe.parity = parity.result();
+  writer.put(layout::step_file(writer.id(), 1, "a.stripe"), encode_stripe(stripe));
+  writer.pack("b.pack", {saved[2], saved[0]});
+  writer.snapshot(1, 1, saved);
+  EXPECT_THAT(salvage_run().value().steps.at(0).lost, IsEmpty());
+  EXPECT_TRUE(holds("step-10/f/block-1.npy", saved[1], 2));
+
+  std::filesystem::remove_all(folder / ".out");
+  damage_last_byte("b.pack");
+  EXPECT_THAT(salvage_run().value().steps.at(0).lost,
+              ElementsAre(HasSubstr("block 0 "), HasSubstr("block 1 ")));
 }
 
 TEST_F(Salvage, IgnoresARecordThatDoesNotFitTheDeclaration) {

@@ -65,8 +65,9 @@ def test_rm(own_store):
 
 
 def test_salvage(store, tmp_path):
-    done = run_tidepool("salvage", store, "died", tmp_path)
-    assert "step 15: 2 blocks written, 2 missing" in done.stdout and "may be out of date" in done.stderr
+    done = run_tidepool("salvage", store, "died", tmp_path, check=False)
+    assert "step 15: 2 blocks written, 2 missing" in done.stdout
+    assert done.returncode == 1 and "may be out of date" in done.stderr
     step, = json.loads((tmp_path / "index.json").read_text())["steps"]
     assert step["missing"] == [{"field": "t", "block": 1}, {"field": "t", "block": 2}]
     assert len(step["blocks"]) == len(list(tmp_path.rglob("*.npy"))) == 2

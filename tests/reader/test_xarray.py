@@ -60,6 +60,17 @@ def test_lazy_selections(store, selection):
     assert_array_equal(open_jet(store, timeline=True)["rho"].isel(selection), expected)
 
 
+@pytest.mark.parametrize("stride", [-1, -2, -3, -7])
+def test_lazy_slices_with_negative_strides(store, stride):
+    lazy, whole = open_jet(store, cache=False)["rho"][0, 0, 0], sample.jet("rho", 100)[0, 0]
+    for start in None, -30, 0, 6, 7, 17, 30:
+        for stop in None, -30, 0, 3, 4, 18:
+            cells = slice(start, stop, stride)
+            assert_array_equal(lazy[cells].values, whole[cells], err_msg=str(cells))
+            assert_array_equal(lazy[cells][::-3].values, whole[cells][::-3], err_msg=str(cells))
+            assert_array_equal(lazy[1::2][cells].values, whole[1::2][cells], err_msg=str(cells))
+
+
 def test_reads_nothing_until_asked_and_then_only_that_step(own_store):
     (own_store / "jet/again/steps/000000000000/all.pack").unlink()
     rho = open_jet(own_store, drop_variables="u")["rho"]

@@ -45,22 +45,26 @@ def _is_due(field: str, step: StepHandle) -> bool:
 class _FieldOverSteps(BackendArray):
     """A step in which the field is not due reads as a hole does. With `only_step`, steps are not an axis."""
 
-    def __init__(self, steps: _Steps, name: str, info: FieldInfo, dtype: str, only_step: int | None):
+    def __init__(self, steps: _Steps, name: str, described: Mapping[str, Any]):
         self._steps = steps
         self._name = name
-        self._info = info
-        self._only_step = only_step
-        self.shape = (steps.count, *info.array_shape) if only_step is None else info.array_shape
-        self.dtype = np.dtype(dtype)
+        self._info = FieldInfo.from_json(described)
+        self._only_step = described["only_step"]
+        self._positions = described.get("positions", range(steps.count))
+        cells = self._info.array_shape
+        self.shape = (len(self._positions), *cells) if self._only_step is None else cells
+        self.dtype = np.dtype(described["array_dtype"])
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        if not isinstance(key, indexing.VectorizedIndexer):
+            return self._read(key.tuple)  # Debian 12's adapter turns some negative strides into other cells.
         return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER, self._read)
 
     def _read(self, key: tuple[Any, ...]) -> NDArray[Any]:
         """Each entry of `key` indexes its own axis, whatever the others are."""
         if self._only_step is not None:
             key = (self._only_step, *key)
-        positions = np.arange(self._steps.count)[key[0]]
+        positions = np.asarray(self._positions, int)[key[0]]
         axes = [split_index(item, (size,)) for item, size in zip(key[1:], self._info.array_shape)]
         cells = [spans[0] for spans, _ in axes]
         values = np.empty((positions.size, *map(len, cells)), self.dtype)
@@ -74,7 +78,7 @@ class _FieldOverSteps(BackendArray):
         info = self._info
         if not _is_due(self._name, step):
             row.fill(math.nan if info.fill_value is None else info.fill_value)
-        elif row.dtype == info.dtype and (info.components == 1 or row.shape[-1] == info.components):
+        elif row.dtype == info.dtype:
             step.read(self._name, cells, into=row)
         else:
             row[...] = step.read(self._name, cells)
@@ -132,13 +136,17 @@ def _decode(dataset: xarray.Dataset, **options: Any) -> xarray.Dataset:
     labels = list(dataset.coords)
     undated = {name: variable.attrs.pop("units") for name, variable in dataset.variables.items()
                if variable.encoding.pop("undated", False)}
+    for variable in dataset.variables.values():
+        units = variable.encoding.pop("cf_units", "")
+        if options["decode_times"] and "since" in units:
+            variable.attrs["units"] = units
     decoded = xarray.decode_cf(dataset, **options)
     decoded = decoded.set_coords([label for label in labels if label in decoded.variables])
     for name in undated.keys() & decoded.variables.keys():
         decoded.variables[name].attrs["units"] = undated[name]
-    fields = {name: _Field(field.dims, field.variable._data, field.attrs, field.encoding)
-              for name, field in decoded.data_vars.items()}
-    return decoded.assign(fields)
+    chunkable = {name: _Field(variable.dims, variable._data, variable.attrs, variable.encoding)
+                 for name, variable in decoded.variables.items() if name not in decoded.indexes}
+    return decoded.assign(chunkable)
 
 
 def _coordinates(layout: Mapping[str, Any]) -> dict[str, Any]:
@@ -150,21 +158,24 @@ def _coordinates(layout: Mapping[str, Any]) -> dict[str, Any]:
             values = [step[label] for step in layout["steps"]]
             whole = label != "time" and None not in values
             coordinates[names[label]] = (names["step"], np.array(values, np.int64 if whole else float))
+    for field in layout["variables"].values():
+        if "positions" in field:
+            numbers = [layout["steps"][position]["step"] for position in field["positions"]]
+            coordinates[field["step_axis"]] = (field["step_axis"], np.array(numbers, np.int64))
     return coordinates
 
 
-def _variable(steps: _Steps, name: str, described: Mapping[str, Any], step_axis: str) -> xarray.Variable:
+def _variable(steps: _Steps, name: str, described: Mapping[str, Any]) -> xarray.Variable:
     info = FieldInfo.from_json(described)
-    chunks = {step_axis: 1} if described["only_step"] is None else {}
+    chunks = {described["step_axis"]: 1} if described["only_step"] is None else {}
     chunks.update(zip(described["axes"], described["tile"]))
     if info.components > 1:
         chunks[described["component_axis"]] = info.components
     attributes = {**info.attributes, **({"units": info.units} if info.units else {})}
-    if info.fill_value is not None:
+    if info.fill_value is not None and described["masked"]:
         attributes["_FillValue"] = info.dtype.type(info.fill_value)
-    values = indexing.LazilyIndexedArray(
-        _FieldOverSteps(steps, name, info, described["array_dtype"], described["only_step"]))
-    encoding = {"preferred_chunks": chunks, "undated": described["undated"]}
+    values = indexing.LazilyIndexedArray(_FieldOverSteps(steps, name, described))
+    encoding = {"preferred_chunks": chunks, **{key: described[key] for key in ("undated", "cf_units")}}
     return xarray.Variable(tuple(chunks), values, attributes, encoding)
 
 
@@ -195,9 +206,10 @@ class TidepoolBackend(BackendEntrypoint):
         name = layout["name"]
         for note in layout["left_out"]:
             warnings.warn(note, LeftOutWarning, stacklevel=3)
+        for remark in layout["remarks"]:
+            warnings.warn(remark, xarray.SerializationWarning, stacklevel=3)
         steps = _Steps(store, name, [(step["run"], step["step"]) for step in layout["steps"]])
-        variables = {field: _variable(steps, field, described, layout["names"]["step"])
-                     for field, described in layout["variables"].items()}
+        variables = {field: _variable(steps, field, about) for field, about in layout["variables"].items()}
         attributes = {**layout["attributes"], "simulation": name}
         dataset = xarray.Dataset(variables, _coordinates(layout), attributes)
         return _decode(dataset, decode_times=decode_times, decode_timedelta=decode_timedelta, **decoding)

@@ -51,7 +51,7 @@ _run_state = _bind("run_state", _P, _P)
 _run_wait = _bind("run_wait", _P, c_int64, c_uint32, _P)
 _step_open = _bind("step_open", _P, c_int64, _P)
 _step_json = _bind("step_json", _P, _P)
-_step_read = _bind("step_read", _P, c_char_p, _P, _P, _P, _P, c_size_t, c_uint)
+_step_read = _bind("step_read_components", _P, c_char_p, _P, _P, _P, _P, c_size_t, _P, c_size_t, c_uint)
 _step_quantile = _bind("step_quantile", _P, c_char_p, c_double, _P)
 _step_attachment = _bind("step_attachment", _P, c_char_p, c_char_p, _P, _P)
 
@@ -153,18 +153,18 @@ class StepHandle:
              into: NDArray[Any] | None = None) -> NDArray[Any]:
         """`cells` has an ascending range for each dimension, and may have one more for the components.
 
-        `into` is a C-order array of those cells in the field's type, with all their components.
+        `into` is a C-order array of those cells in the field's type.
         """
         declared = self.run.declared["fields"][field]
+        values = np.empty([*map(len, cells)], declared["dtype"]) if into is None else into
         cells, components = cells[:len(declared["shape"])], cells[len(declared["shape"]):]
-        shape = [*map(len, cells), *(declared["components"] for _ in components)]
-        values = np.empty(shape, declared["dtype"]) if into is None else into
+        some = components[0] if components and len(components[0]) < declared["components"] else range(0)
         extent = c_uint64 * len(cells)
         start, count, stride = (extent(*axes) for axes in zip(*((r.start, len(r), r.step) for r in cells)))
-        _step_read(self.pointer, field, start, count, stride, values.ctypes.data, values.nbytes, threads)
-        if not components:
-            return values
-        return values[..., components[0].start:components[0].stop:components[0].step]
+        if values.size > 0:
+            _step_read(self.pointer, field, start, count, stride, (c_uint32 * len(some))(*some), len(some),
+                       values.ctypes.data, values.nbytes, threads)
+        return values
 
     def quantile(self, field: str, probability: float) -> float:
         return float(_out(c_double, _step_quantile, self.pointer, field, probability))
