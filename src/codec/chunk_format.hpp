@@ -3,6 +3,7 @@
 
 #include <bit>
 
+#include "base/per_thread.hpp"
 #include "codec/plane_stream.hpp"
 #include "codec/quantiser.hpp"
 #include "codec/scratch.hpp"
@@ -46,10 +47,7 @@ struct Workspace {
   Scratch levels{kMaxChunkCells * sizeof(double)};
   Scratch planes{kMaxChunkBytes};
 
-  static Workspace& of_this_thread() {
-    thread_local Workspace workspace;
-    return workspace;
-  }
+  static Workspace& of_this_thread() { return per_thread<Workspace>(); }
 };
 
 // Safe from overflow.

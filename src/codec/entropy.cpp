@@ -3,6 +3,7 @@
 #define ZSTD_STATIC_LINKING_ONLY  // Names the literal mode. Only stable functions are called.
 #include <zstd.h>
 
+#include "base/per_thread.hpp"
 #include "codec/scratch.hpp"
 
 namespace tp::codec {
@@ -10,10 +11,7 @@ namespace {
 
 class Streams {
  public:
-  static Streams& of_this_thread() {
-    thread_local Streams streams;
-    return streams;
-  }
+  static Streams& of_this_thread() { return per_thread<Streams>(); }
 
   [[nodiscard]] uint8_t* start(size_t stream) const { return memory_.as<uint8_t>() + stream * kSpacing; }
 

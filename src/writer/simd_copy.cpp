@@ -2,8 +2,10 @@
 // therefore transposed into a small padded scratch, and leaves it in long runs.
 #include "writer/simd_copy.hpp"
 
+#include <array>
 #include <cstring>
-#include <vector>
+
+#include "base/per_thread.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "writer/simd_copy.cpp"
@@ -126,7 +128,8 @@ constexpr int64_t kTileBytes = 256 << 10;
 template <class T>
 void transpose_tile(const Tile& tile) {
   constexpr int64_t kPaddingBytes = 64;
-  thread_local std::vector<std::byte> memory(kTileBytes + kTileSideBytes / sizeof(T) * kPaddingBytes);
+  struct Memory : std::array<std::byte, kTileBytes + kTileSideBytes / sizeof(T) * kPaddingBytes> {};
+  auto& memory = per_thread<Memory>();
   const int64_t run_bytes = tile.rows * sizeof(T);
   const Target scratch{memory.data(), tile.matrices * run_bytes + kPaddingBytes};
   for (int64_t row = 0; row < tile.rows; row += kPatchRows<T>) {
