@@ -149,6 +149,8 @@ Result<PoolOptions> convert(const tidepool_options* raw) {
   if (!checked) return fail(checked.error());
   if (given->encode == TIDEPOOL_ENCODE_RANK) options.writer.encode = Encode::kRank;
   if (given->encode == TIDEPOOL_ENCODE_HELPER) options.writer.encode = Encode::kHelper;
+  // The first release had a shorter struct, in which 0 was TIDEPOOL_ENCODE_HELPER.
+  if (given->encode == 0 && raw->struct_size == first_size(raw)) options.writer.encode = Encode::kHelper;
   if (given->uplink == TIDEPOOL_UPLINK_PRIVATE) options.writer.sharing.reset();
   if (given->buffer_bytes != 0) options.writer.buffer_bytes = given->buffer_bytes;
   if (given->open_timeout != 0) options.writer.open_timeout = timeout_of(given->open_timeout);

@@ -19,8 +19,9 @@ from support.writing import paused
 CPP = [BUILD / "bin/choosing_rank"]
 PROGRAMS = {"c": CPP, "cpp": CPP, "fortran": [BUILD / "bin/choosing_fortran_rank"],
             "python": [sys.executable, Path(__file__).with_name("choosing_rank.py")]}
-DEFAULTS = ["c-null", "c-zeroed", "c-released", "cpp", "fortran", "python"]
+DEFAULTS = ["c-null", "c-zeroed", "cpp", "fortran", "python"]
 CHOSEN = [f"{language}-chosen" for language in PROGRAMS]  # encode = helper, and uplink = private.
+RELEASED = ["c-released"]  # With the first header, in which 0 is TIDEPOOL_ENCODE_HELPER.
 
 
 def send(ranks):
@@ -29,8 +30,10 @@ def send(ranks):
     return [rank.stdout.readline() for rank in ranks]
 
 
-@pytest.mark.parametrize("ways, by_default", [(DEFAULTS, True), (CHOSEN, False)], ids=["default", "chosen"])
-def test_who_compresses_whose_uplink_it_is_and_why_it_is_busy(make_pool, tmp_path, ways, by_default):
+@pytest.mark.parametrize("ways, by_rank, shared", [(DEFAULTS, True, True), (CHOSEN, False, False),
+                                                   (RELEASED, False, True)],
+                         ids=["default", "chosen", "released"])
+def test_who_compresses_whose_uplink_it_is_and_why_it_is_busy(make_pool, tmp_path, ways, by_rank, shared):
     pool = make_pool(3)
     with running_dashboard(pool.file) as dashboard, contextlib.ExitStack() as stack:
         def count(event):
@@ -44,11 +47,11 @@ def test_who_compresses_whose_uplink_it_is_and_why_it_is_busy(make_pool, tmp_pat
                 subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)))
             stack.callback(ranks[-1].kill)
             assert ranks[-1].stdout.readline() == "open\n"
-            assert len(uplinks(file)) == by_default, way
+            assert len(uplinks(file)) == shared, way
 
         assert send(ranks) == ["0 \n"] * len(ways)
         wait_until(lambda: count("pieces_held") >= 2 * len(ways), what="the helpers' reports")
-        assert count("pieces_compressed") == 0 if by_default else count("pieces_compressed") >= len(ways)
+        assert count("pieces_compressed") == 0 if by_rank else count("pieces_compressed") >= len(ways)
 
         with paused(pool):
             for answer in send(ranks):
