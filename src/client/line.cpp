@@ -25,7 +25,7 @@ bool Line::falls_back() {
   return shared_ && loop_.now() < private_until_;
 }
 
-Line::End Line::attach(const Declaration& run) {
+Line::End Line::connect() {
   const bool is_private = !shared_ || falls_back();
   if (is_private && !private_) {
     private_ = std::make_unique<Private>(loop_, pool_, seeds_);
@@ -36,15 +36,14 @@ Line::End Line::attach(const Declaration& run) {
     attached_.clear();
     has_answered_ = false;
   }
-  const End end = is_private ? End{&private_->rpc, private_->link} : End{shared_rpc_.get(), shared_link_};
-  if ((is_private ? private_->attached : attached_).insert(run.id).second)
-    end.rpc->tell(end.link, Attach{run});
-  return end;
+  return is_private ? End{&private_->rpc, private_->link} : End{shared_rpc_.get(), shared_link_};
 }
 
-void Line::detach(const RunId& run) {
-  attached_.erase(run);
-  if (private_) private_->attached.erase(run);
+Line::End Line::attach(const Declaration& run) {
+  const End end = connect();
+  if ((end.rpc == shared_rpc_.get() ? attached_ : private_->attached).insert(run.id).second)
+    end.rpc->tell(end.link, Attach{run});
+  return end;
 }
 
 void Line::return_buffers() const {

@@ -22,22 +22,17 @@ class Line {
   [[nodiscard]] bool falls_back();
   // If the uplink dies or falls silent, the call fails with kUnavailable, and the next goes to another.
   template <class Request>
+  End call(const Request& request, std::function<void(Result<typename Request::Reply>)> done) {
+    return call_at(connect(), request, {}, std::move(done));
+  }
+  // The same, for a block of a run whose declaration the pool has accepted.
+  template <class Request>
   End call(const Declaration& run, const Request& request, Buffers payload,
            std::function<void(Result<typename Request::Reply>)> done) {
-    const End end = attach(run);
-    const std::shared_ptr<void> waiting = end.rpc == shared_rpc_.get() ? watched_call() : nullptr;
-    end.rpc->call(end.link, request, {.patience = kForEver, .payload = std::move(payload)},
-                  [this, end, waiting, done = std::move(done)](auto reply) {
-                    if (waiting && reply) has_answered_ = true;
-                    // Whatever ended the link, such as a stranger at its address, is no word of the pool's.
-                    if (waiting && !reply && !end.rpc->is_open(end.link))
-                      reply.error().code = Code::kUnavailable;
-                    done(std::move(reply));
-                  });
-    return end;
+    return call_at(attach(run), request, std::move(payload), std::move(done));
   }
-  // Sends the declaration again with the next call: it may differ from the last under that name.
-  void detach(const RunId& run);
+  // Gives the uplink such a declaration, unless it has it.
+  End attach(const Declaration& run);
   // After this, no buffer that was lent to a call is read.
   void return_buffers() const;
 
@@ -59,7 +54,21 @@ class Line {
     std::set<RunId> attached;
   };
 
-  End attach(const Declaration& run);
+  template <class Request>
+  End call_at(End end, const Request& request, Buffers payload,
+              std::function<void(Result<typename Request::Reply>)> done) {
+    const std::shared_ptr<void> waiting = end.rpc == shared_rpc_.get() ? watched_call() : nullptr;
+    end.rpc->call(end.link, request, {.patience = kForEver, .payload = std::move(payload)},
+                  [this, end, waiting, done = std::move(done)](auto reply) {
+                    if (waiting && reply) has_answered_ = true;
+                    // Whatever ended the link, such as a stranger at its address, is no word of the pool's.
+                    if (waiting && !reply && !end.rpc->is_open(end.link))
+                      reply.error().code = Code::kUnavailable;
+                    done(std::move(reply));
+                  });
+    return end;
+  }
+  End connect();
   void listen_to(Rpc& rpc);
   std::shared_ptr<void> watched_call();
   [[nodiscard]] Duration patience_left() const;

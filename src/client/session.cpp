@@ -4,6 +4,7 @@
 
 #include "client/effort.hpp"
 #include "client/history.hpp"
+#include "protocol/keep_open.hpp"
 
 namespace tp {
 namespace {
@@ -29,7 +30,8 @@ class Session::State {
   State(Loop& loop, Network& network, SessionConfig config)
       : loop_(loop),
         prefers_raw_(config.encode == Encode::kHelper),
-        line_(loop, network, std::move(config.seeds), std::move(config.shared)) {
+        line_(loop, network, std::move(config.seeds), config.shared) {
+    if (config.shared) scope_.spawn(keep_an_uplink());
     line_.on_fetch = [this](const Fetch& fetch) {
       if (const EffortRef effort = find(fetch.ticket)) effort->on_fetch();
     };
@@ -45,27 +47,36 @@ class Session::State {
     scope_.spawn(finish(std::move(work), std::move(done)));
   }
 
+  // The declaration takes effect only once the pool has accepted it.
   Task<Result<RunHandle>> open(Declaration declaration, Duration timeout) {
-    line_.detach(declaration.id);
-    const Join request{declaration.id};
-    const Result<NoReply> joined = co_await until_answered(declaration, request, timeout);
-    if (!joined) line_.detach(declaration.id);
+    const Join request{declaration};
+    const Result<NoReply> joined = co_await until_answered(request, timeout);
     if (!joined) co_return fail(joined.error());
     const auto known =
         std::ranges::find(runs_, declaration.id, [](const RunState& run) { return run.declaration.id; });
     const auto handle = static_cast<RunHandle>(known - runs_.begin());
-    if (known == runs_.end()) runs_.push_back({std::move(declaration)});
+    if (known == runs_.end()) {
+      runs_.push_back({declaration});
+    } else if (const std::string other = describe_difference(known->declaration, declaration);
+               !other.empty()) {
+      // The pool has forgotten the run, whose folder was removed.
+      co_return fail(Code::kConflict, "this connection has {} open with another declaration: {}",
+                     to_string(declaration.id), other);
+    }
+    recent_.note_use(declaration.id);
+    line_.attach(declaration);
     co_return handle;
   }
 
   Task<Result<std::string>> ask(Declaration run, uint16_t type, std::string request, Duration timeout) {
-    const Forward forward{run.id, type, std::move(request)};
-    co_return co_await until_answered(run, forward, timeout);
+    const Forward forward{run.id, run.slot_count(), type, std::move(request)};
+    co_return co_await until_answered(forward, timeout);
   }
 
   Task<Result<SendReport>> send(RunHandle handle, OutgoingBlock block, Instant called) {
     RunState& run = runs_.at(handle);
     History& history = run.history;
+    recent_.note_use(run.declaration.id);
     block.label = history.label_for(block);
     Commit request{{run.declaration.id, block.step}, {.key = {block.slot, block.digest}}};
     const EffortRef effort = effort_for(run, block, called);
@@ -81,6 +92,8 @@ class Session::State {
         staged = fail(Code::kUnavailable, "the ledger is slow, so the next attempt will commit");
       }
       line_.return_buffers();
+      if (!staged && staged.error().code == Code::kClosed)
+        co_return co_await compare(run, effort, block, request, called + kAnswerBy);
       if (!staged && is_final(staged.error())) co_return fail(staged.error());
       if (!staged) keep_for_retry(run, block.key(), effort);
       // Another thread's commit is about to settle what this attempt must answer.
@@ -114,6 +127,29 @@ class Session::State {
   }
 
  private:
+  // A closed run takes no block, but knows those that it has. A commit with no binding only asks.
+  Task<Result<SendReport>> compare(RunState& run, EffortRef effort, const OutgoingBlock& block,
+                                   const Commit& request, Instant deadline) {
+    const Result<Saved> saved = co_await commit(run, *effort, request, deadline);
+    if (saved) run.history.note_saved(block);
+    if (saved) co_return SendReport{Outcome::kSaved, {}};
+    if (is_final(saved.error())) co_return fail(saved.error());
+    co_return run.history.without_verdict(run.declaration, block, saved.error().message);
+  }
+
+  // It is the uplink that tells the pool which runs are alive.
+  Task<> keep_an_uplink() {
+    for (;;) {
+      co_await sleep(loop_, kKeepOpenPeriod);
+      for (uint32_t tries = 0; tries < kCallsAtOnce && !recent_.runs().empty(); ++tries) {
+        const Inbox<Result<NoReply>> answer(loop_);
+        line_.call(Keep{recent_.runs()}, answer.sink());
+        const Result<NoReply> kept = co_await answer;
+        if (kept) break;
+      }
+    }
+  }
+
   // An error that is not final leaves the block in doubt. A commit that is only slow has most often gone
   // through, so a retry waits on for it. Whatever its answer, the block is then staged anew, since the faults
   // that held it up may have taken its holders.
@@ -134,13 +170,12 @@ class Session::State {
 
   // The uplink keeps trying until the timeout, so an earlier failure is the uplink's own.
   template <class Request>
-  Task<Result<typename Request::Reply>> until_answered(const Declaration& run, Request request,
-                                                       Duration timeout) {
+  Task<Result<typename Request::Reply>> until_answered(Request request, Duration timeout) {
     const Instant deadline = loop_.now() + timeout;
     const Inbox<Result<typename Request::Reply>> answers(loop_);
     for (uint32_t failures = 0;; ++failures) {
       request.timeout_ms = as_ms(deadline - loop_.now());
-      line_.call(run, request, {}, answers.sink());
+      line_.call(request, answers.sink());
       Result<typename Request::Reply> answer = co_await answers;
       if (answer || answer.error().permanent() || loop_.now() >= deadline) co_return answer;
       co_await sleep(loop_, pause_after(failures));
@@ -196,6 +231,7 @@ class Session::State {
   bool prefers_raw_;
   Line line_;
   std::deque<RunState> runs_;
+  RecentRuns recent_;
   std::map<uint64_t, std::weak_ptr<Effort>> by_ticket_;
   uint64_t last_ticket_ = 0;
   size_t prune_at_ = 0;

@@ -108,6 +108,7 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
   for (const auto& [key, staged, waited_ms] : request.blocks) {
     if (staged.binding && seals_.is_genuine(step, key, staged))
       proposals.push_back({key.slot, key.digest, true, staged.holders, staged.binding});
+    if (!staged.binding && run->closed) proposals.push_back({.slot = key.slot});
   }
   const Decisions decisions = co_await proposer_.propose(step, proposals, came + kAnswerBy - kQueueSlack);
 
@@ -122,6 +123,9 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
     } else if (block.staged.binding) {
       decision = fail(Code::kInvalid, "the commit does not match what was staged");
     }
+    // Until the ledger is parked, a commit that is under way may yet save it.
+    if (decision && decision->kind == Decision::Kind::kEmpty)
+      decision = fail(Code::kTimeout, "the run is being closed");
     if (decision && decision->kind == Decision::Kind::kPublished) {
       node_.count("commit_answered_from_manifest");
       if (!published) published = co_await node_.in_store(Lane::kControl, published_digests, run, step.step);

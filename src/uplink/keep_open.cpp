@@ -12,9 +12,9 @@ void RecentRuns::note_use(const RunId& run) {
   runs_.push_back(run);
 }
 
-Task<> keep_runs_open(Loop& loop, PoolCalls& calls, std::function<std::set<RunId>()> in_use) {
+Task<> keep_runs_open(Loop& loop, PoolCalls& calls, std::function<std::set<RunId>()> in_use, Bell news) {
   for (;;) {
-    co_await sleep(loop, jittered(loop, kKeepOpenPeriod));
+    co_await news.until(loop.now() + jittered(loop, kKeepOpenPeriod));
     for (std::set<RunId> runs = in_use(); !runs.empty();) {
       KeepOpen request;
       while (!runs.empty() && request.runs.size() < KeepOpen::kMostRuns)

@@ -15,7 +15,7 @@ class RecentRuns {
   std::vector<RunId> runs_;  // Newest last.
 };
 
-// Never ends. `in_use` gives the runs to keep.
-Task<> keep_runs_open(Loop& loop, PoolCalls& calls, std::function<std::set<RunId>()> in_use);
+// Never ends. `in_use` gives the runs to keep. It tells the pool now and then, and soon after `news` rings.
+Task<> keep_runs_open(Loop& loop, PoolCalls& calls, std::function<std::set<RunId>()> in_use, Bell news);
 
 }  // namespace tp

@@ -6,7 +6,7 @@
 
 namespace tp {
 
-// Must precede a link's other messages about the run.
+// A declaration that the pool has accepted. Must precede a link's blocks and commits of the run.
 struct Attach {
   static constexpr uint16_t kType = 16;
   Declaration declaration;
@@ -17,20 +17,21 @@ struct Attach {
 struct Forward {
   static constexpr uint16_t kType = 17;
   using Reply = std::string;
-  RunId run;
+  RunId run;  // With its blocks in a step, it only picks the helper.
+  uint32_t slots = 0;
   uint16_t type = 0;
   std::string request;
   uint32_t timeout_ms = 0;
-  MSGPACK_DEFINE(run, type, request, timeout_ms)
+  MSGPACK_DEFINE(run, slots, type, request, timeout_ms)
 };
 
-// Declares an attached run in the pool, or joins it.
+// Declares a run in the pool, or joins it. It changes nothing in the uplink.
 struct Join {
   static constexpr uint16_t kType = 18;
   using Reply = NoReply;
-  RunId run;
+  Declaration declaration;
   uint32_t timeout_ms = 0;
-  MSGPACK_DEFINE(run, timeout_ms)
+  MSGPACK_DEFINE(declaration, timeout_ms)
 };
 
 // Answered once the block is staged, however long that takes, or with a permanent error. The bytes are the
@@ -81,6 +82,15 @@ struct Beat {
   static constexpr uint16_t kType = 24;
   std::map<uint64_t, std::string> reasons;  // By ticket.
   MSGPACK_DEFINE(reasons)
+};
+
+// From each rank to its shared uplink, every kKeepOpenPeriod, so that a dead or silent one is replaced even
+// between steps.
+struct Keep {
+  static constexpr uint16_t kType = 25;
+  using Reply = NoReply;
+  std::vector<RunId> runs;  // Newest last.
+  MSGPACK_DEFINE(runs)
 };
 
 }  // namespace tp

@@ -43,30 +43,29 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
   to_ranks_.serve<Submit>(Access::kAnyKey, std::bind_front(&Uplink::on_submit, this));
   to_ranks_.serve<Supply>(Access::kAnyKey, std::bind_front(&Uplink::on_supply, this));
   to_ranks_.serve<Withdraw>(Access::kAnyKey, std::bind_front(&Uplink::on_withdraw, this));
-  serve<Commit>([](const Commit& request) -> const RunId& { return request.step.run; }, &Uplink::commit);
-  serve<Join>([](const Join& request) -> const RunId& { return request.run; }, &Uplink::join);
-  serve<Forward>([](const Forward& request) -> const RunId& { return request.run; }, &Uplink::forward);
+  to_ranks_.serve<Keep>(Access::kAnyKey, std::bind_front(&Uplink::on_keep, this));
+  serve<Commit>(&Uplink::commit);
+  serve<Join>(&Uplink::join);
+  serve<Forward>(&Uplink::forward);
   to_ranks_.on_link_lost([this](LinkId link) {
     ranks_.erase(link);
     room_.ring();
   });
   scope_.spawn(beat());
   scope_.spawn(pump());
-  scope_.spawn(keep_runs_open(loop_, calls_, std::bind_front(&Uplink::runs_in_use, this)));
+  scope_.spawn(keep_runs_open(loop_, calls_, std::bind_front(&Uplink::runs_in_use, this), run_taken_over_));
 }
 
 template <class Request, class Start>
-void Uplink::serve(const RunId& (*run_of)(const Request&), Start start) {
-  to_ranks_.serve<Request>(Access::kAnyKey, [this, run_of, start](Request request, const Caller& caller) {
-    const DeclarationRef run = attached(caller.link(), run_of(request));
-    if (!run) return caller.refuse(unattached());
-    scope_.spawn(answer((this->*start)(std::move(request), run), caller));
+void Uplink::serve(Start start) {
+  to_ranks_.serve<Request>(Access::kAnyKey, [this, start](Request request, const Caller& caller) {
+    scope_.spawn(answer((this->*start)(std::move(request), caller.link()), caller));
   });
 }
 
 template <class Reply>
 Task<> Uplink::answer(Task<Result<Reply>> work, Caller caller) {
-  ++ranks_.at(caller.link()).other_calls;
+  ++ranks_[caller.link()].other_calls;
   called_.ring();
   const Result<Reply> reply = co_await work;
   if (const auto rank = ranks_.find(caller.link()); rank != ranks_.end()) --rank->second.other_calls;
@@ -79,6 +78,15 @@ void Uplink::on_attach(Attach request, const Caller& caller) {
   ranks_[caller.link()].recent.note_use(declaration->id);
   DeclarationRef& run = ranks_[caller.link()].runs[declaration->id];
   run = std::make_shared<const Declaration>(std::move(*declaration));
+}
+
+// If another uplink has kept the rank's runs so far, the pool has not heard of them for a while.
+void Uplink::on_keep(const Keep& request, const Caller& caller) {
+  RecentRuns& recent = ranks_[caller.link()].recent;
+  const std::vector<RunId> before = recent.runs();
+  for (const RunId& run : request.runs) recent.note_use(run);
+  if (!std::ranges::is_permutation(before, recent.runs())) run_taken_over_.ring();
+  caller.reply(NoReply{});
 }
 
 Uplink::DeclarationRef Uplink::attached(LinkId link, const RunId& run) const {
@@ -169,23 +177,24 @@ Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
   }
 }
 
-Task<Result<Saved>> Uplink::commit(Commit request, DeclarationRef run) {
+Task<Result<Saved>> Uplink::commit(Commit request, LinkId link) {
+  const DeclarationRef run = attached(link, request.step.run);
+  if (!run) co_return fail(unattached());
   const Inbox<Result<Saved>> committing = commits_.ask(shape_of(*run), request.step.step, request.block);
   co_return co_await committing;
 }
 
-Task<Result<NoReply>> Uplink::join(Join request, DeclarationRef run) {
+Task<Result<NoReply>> Uplink::join(Join request, LinkId /*link*/) {
+  Result<Declaration> declaration = normalize(std::move(request.declaration));
+  if (!declaration) co_return fail(declaration.error());
+  DeclarationRef run = std::make_shared<const Declaration>(std::move(*declaration));
   const Result<> opened = co_await opens_.open(std::move(run), request.timeout_ms * 1ms);
   co_return opened.map([] { return NoReply(); });
 }
 
-Task<Result<std::string>> Uplink::forward(Forward request, DeclarationRef run) {
-  const Question question{shape_of(*run),
-                          request.type,
-                          std::move(request.request),
-                          loop_.now() + request.timeout_ms * 1ms,
-                          false,
-                          {}};
+Task<Result<std::string>> Uplink::forward(Forward request, LinkId /*link*/) {
+  const Question question{{request.run, request.slots},           request.type, std::move(request.request),
+                          loop_.now() + request.timeout_ms * 1ms, false,        {}};
   const Result<PoolCalls::Answer> answer = co_await calls_.ask(question);
   co_return answer.map([](const PoolCalls::Answer& got) { return std::string(got.reply.text()); });
 }

@@ -44,17 +44,18 @@ class Uplink {
   void on_submit(const Submit& request, const Caller& caller, const Buffer& payload);
   void on_supply(const Supply& request, const Caller& caller, const Buffer& payload);
   void on_withdraw(const Withdraw& request, const Caller& caller);
-  // Serves a request about an attached run with the task that `start` gives, and beats meanwhile.
+  void on_keep(const Keep& request, const Caller& caller);
+  // Serves a request with the task that `start` gives, and beats meanwhile.
   template <class Request, class Start>
-  void serve(const RunId& (*run_of)(const Request&), Start start);
+  void serve(Start start);
   template <class Reply>
   Task<> answer(Task<Result<Reply>> work, Caller caller);
 
   Task<> stage(Submitted& submitted, uint64_t ticket);
   Task<Result<Staged>> place_and_prepare(Submitted& submitted);
-  Task<Result<Saved>> commit(Commit request, DeclarationRef run);
-  Task<Result<NoReply>> join(Join request, DeclarationRef run);
-  Task<Result<std::string>> forward(Forward request, DeclarationRef run);
+  Task<Result<Saved>> commit(Commit request, LinkId link);
+  Task<Result<NoReply>> join(Join request, LinkId link);
+  Task<Result<std::string>> forward(Forward request, LinkId link);
   Task<> beat();
   Task<> pump();
 
@@ -77,6 +78,7 @@ class Uplink {
   Batches<CommitBlocks> commits_;
   Bell room_{loop_};
   Bell called_{loop_};
+  Bell run_taken_over_{loop_};
   uint64_t last_serial_ = 0;
   std::map<std::tuple<RunId, Instant, uint64_t>, const Submitted*> by_age_;
   std::map<LinkId, Rank> ranks_;
