@@ -15,7 +15,8 @@ struct Seat {
   StepIndex end = 0;                 // One past the last step that it has begun.
   bool returned = false;             // It has connected more than once, and so may again.
   std::optional<StepIndex> awaited;  // It has skipped this step, and cannot go on until that is complete.
-  MSGPACK_DEFINE(launch, rank, ranks, end, returned, awaited)
+  bool exiting = false;              // Its process is ending, so it will not connect again.
+  MSGPACK_DEFINE(launch, rank, ranks, end, returned, awaited, exiting)
 };
 
 struct Visit {

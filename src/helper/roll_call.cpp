@@ -10,16 +10,6 @@ constexpr Duration kWaitForLast = 50ms;
 constexpr int kMostRounds = 64;
 constexpr int kStepsLookedAhead = 1024;
 
-// The first step from `from` on in which a field is due, or kMaxSteps.
-StepIndex next_due(const Declaration& declaration, StepIndex from) {
-  StepIndex next = kMaxSteps;
-  for (const FieldSpec& field : declaration.fields) {
-    if (field.is_static && from > 0) continue;
-    next = std::min(next, (from + field.every - 1) / field.every * field.every);
-  }
-  return next;
-}
-
 RunProgress read_member(const Declaration& declaration, const Member& member, const Survey& survey) {
   const Acceptor& ledger = member.acceptor();
   const auto is_full = [&](StepIndex step) {
@@ -30,7 +20,8 @@ RunProgress read_member(const Declaration& declaration, const Member& member, co
                        .problem = member.problem.message,
                        .problem_is_permanent = member.problem.permanent,
                        .remark = member.remark,
-                       .has_open_steps = ledger.has_votes()};
+                       .has_open_steps = ledger.has_votes(),
+                       .last = member.last()};
   StepIndex step = next_due(declaration, std::max(survey.from, ledger.published()));
   while (is_full(step)) step = next_due(declaration, step + 1);
   progress.incomplete = step;
@@ -56,6 +47,7 @@ RunProgress merge(const std::vector<RunProgress>& answers) {
   merged.has_open_steps = false;
   for (const RunProgress& answer : answers) {
     merged.has_open_steps |= answer.has_open_steps && answer.published == merged.published;
+    merged.last = std::max(merged.last, answer.last);
     if (!answer.remark.message.empty() && answer.remark.step >= merged.remark.step)
       merged.remark = answer.remark;
     if (answer.incomplete != merged.incomplete) continue;
@@ -67,8 +59,7 @@ RunProgress merge(const std::vector<RunProgress>& answers) {
 
 }  // namespace
 
-RollCall::RollCall(Node& node, Members& members, std::function<void(const RunId&, StepIndex)> on_end)
-    : node_(node), members_(members), on_end_(std::move(on_end)) {
+RollCall::RollCall(Node& node, Members& members) : node_(node), members_(members) {
   node_.serve(this, &RollCall::answer);
 }
 
@@ -78,8 +69,16 @@ void RollCall::answer(const Survey& survey, const Caller& caller) {
   // A sealed member may have a successor that has saved more.
   if (!run || !member || member->acceptor().sealed() || survey.from > kMaxSteps)
     return caller.refuse({Code::kUnavailable, "the run's ledger is being handed over"});
+  std::optional<StepIndex> last;
+  for (const Visit& visit : survey.visits) last = std::max(last, visit.last);
+  if (last > member->last()) {
+    return member->end_with(*last, [this, survey, caller](const Result<>& synced) {
+      if (!synced) return caller.refuse({Code::kUnavailable, synced.error().message});
+      on_end(survey.to.run);
+      answer(survey, caller);
+    });
+  }
   for (const Visit& visit : survey.visits) member->roster.note(visit);
-  if (const auto last = member->roster.last(); last && !survey.visits.empty()) on_end_(survey.to.run, *last);
   RunProgress progress = read_member(run->declaration, *member, survey);
   progress.roll = member->roster.roll(survey.visits);
   caller.reply(progress);

@@ -17,12 +17,13 @@ struct Survey {
 
 class RollCall {
  public:
-  // `on_end` hears, at each visit to a member here, of any step with which a writer has said that the run
-  // ends.
-  RollCall(Node& node, Members& members, std::function<void(const RunId&, StepIndex)> on_end);
+  RollCall(Node& node, Members& members);
 
   // The ledger must have members. Blocks that it calls lacking were so after the roll was taken.
   Task<Result<RunProgress>> take(RunRef run, Survey survey);
+
+  // A member here has synced a writer's word that the run ends.
+  std::function<void(const RunId&)> on_end;
 
  private:
   void answer(const Survey& survey, const Caller& caller);
@@ -31,7 +32,6 @@ class RollCall {
 
   Node& node_;
   Members& members_;
-  std::function<void(const RunId&, StepIndex)> on_end_;
 };
 
 }  // namespace tp

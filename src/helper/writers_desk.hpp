@@ -15,11 +15,16 @@ class WritersDesk {
 
   void take(const CheckRun& request, const Caller& caller);
   Task<> serve(RunId id);
+  Task<> answer_from_store(RunId id, Caller caller);
   Task<Result<RunProgress>> look(RunId id, Survey survey, bool in_store);
   Task<> close_as_finished(RunId id);
-  Task<> close_when_published(RunId id, StepIndex last);
+  // True if this helper is a member of an open run's ledger, and knows the run's last step.
+  [[nodiscard]] bool knows_end(const RunId& id) const;
+  void follow(const RunId& id);
+  Task<> close_when_published(RunId id);
 
   Node& node_;
+  Members& members_;
   RollCall roll_call_;
   std::map<RunId, Calls> queues_;  // That no roll call has covered yet.
   std::set<RunId> followed_;

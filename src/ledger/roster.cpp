@@ -20,7 +20,6 @@ void Roster::count(const Visit& visit, int times) {
 }
 
 void Roster::note(const Visit& visit) {
-  if (!last_) last_ = visit.last;
   if (writers_.size() >= kMostWriters && !writers_.contains(visit.writer)) return;
   const auto [known, is_new] = writers_.try_emplace(visit.writer);
   if (!is_new && visit.serial <= known->second.serial) return;
@@ -49,11 +48,13 @@ LaunchRoll Roster::roll_of(const Seat& asker) const {
   std::map<uint32_t, StepIndex> ends;  // By rank.
   std::set<std::optional<StepIndex>> awaited;
   bool returned = false;
+  bool all_exit = true;  // And each rank has been one process.
   for (const auto& [writer, visit] : writers_) {
     if (!visit.seat || visit.seat->launch != asker.launch) continue;
     const auto [end, is_first] = ends.try_emplace(visit.seat->rank);
     end->second = std::max(end->second, visit.seat->end);
     returned |= visit.seat->returned || !is_first;
+    all_exit &= visit.seat->exiting && is_first;
     if (!visit.leaving) awaited.insert(visit.seat->awaited);
   }
   if (ends.empty() || ends.size() != asker.ranks) return roll;
@@ -63,7 +64,7 @@ LaunchRoll Roster::roll_of(const Seat& asker) const {
   // step. Of them it is only known that each is done with the steps before its latest.
   const auto [least, most] =
       std::ranges::minmax_element(ends, {}, [](const auto& end) { return end.second; });
-  roll.abandoned_before = returned ? std::max<StepIndex>(least->second, 1) - 1 : most->second;
+  roll.abandoned_before = returned && !all_exit ? std::max<StepIndex>(least->second, 1) - 1 : most->second;
   return roll;
 }
 
@@ -74,7 +75,6 @@ std::vector<Visit> Roster::visits() const {
       if (visit.leaving == leaving && visits.size() < kMostHandedOver) visits.push_back(visit);
     }
   }
-  if (!visits.empty()) visits.front().last = last_;
   return visits;
 }
 

@@ -14,8 +14,6 @@ class Roster {
   void note(const Visit& visit);
   // It covers the launches of these visitors.
   [[nodiscard]] Roll roll(const std::vector<Visit>& visitors) const;
-  // The step with which a writer has said that the run ends.
-  [[nodiscard]] std::optional<StepIndex> last() const { return last_; }
   // For a handover. They are too few to hold it up, so a very large roster loses some, departed writers
   // first.
   [[nodiscard]] std::vector<Visit> visits() const;
@@ -33,7 +31,6 @@ class Roster {
   uint64_t present_ = 0;
   std::map<uint64_t, Crew> crews_;  // By launch.
   std::set<StepSlot> slips_;        // The first few.
-  std::optional<StepIndex> last_;
 };
 
 }  // namespace tp

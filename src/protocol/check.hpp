@@ -8,6 +8,16 @@
 
 namespace tp {
 
+// The first step from `from` on in which a field is due, or kMaxSteps.
+inline StepIndex next_due(const Declaration& declaration, StepIndex from) {
+  StepIndex next = kMaxSteps;
+  for (const FieldSpec& field : declaration.fields) {
+    if (field.is_static && from > 0) continue;
+    next = std::min(next, (from + field.every - 1) / field.every * field.every);
+  }
+  return next;
+}
+
 class SlotSet {
  public:
   void insert(Slot slot) {
@@ -60,7 +70,8 @@ struct RunProgress {
     kOpen = 0,
     kAsleep = 1,  // Its ledger has no members until it is opened again.
     kClosed = 2,
-    kRemoved = 3,  // From the store, behind the pool's back.
+    kRemoved = 3,   // From the store, behind the pool's back.
+    kFinished = 4,  // Closed, with the step that its writers named. Only for a visit that names one.
   };
   State state = State::kOpen;
   StepIndex published = 0;
@@ -74,8 +85,9 @@ struct RunProgress {
   bool has_open_steps = false;
   StepIndex refused_from = 0;  // Steps this far ahead cannot be saved yet.
   Roll roll;
+  std::optional<StepIndex> last;  // The run ends with this step. A quorum has synced the asker's.
   MSGPACK_DEFINE(state, published, problem, problem_is_permanent, remark, incomplete, lacking, overtaken,
-                 has_open_steps, refused_from, roll)
+                 has_open_steps, refused_from, roll, last)
 
   // True while the pool has complete steps before `end` to check and publish.
   [[nodiscard]] bool is_working_before(StepIndex end) const {
@@ -88,7 +100,8 @@ struct RunProgress {
   }
 };
 
-// Any helper answers at once, with what the ledger's members know. It is safe to repeat.
+// Any helper answers with what the ledger's members know: at once, unless they must first sync the run's last
+// step. It is safe to repeat.
 struct CheckRun {
   static constexpr uint16_t kType = 82;
   using Reply = RunProgress;

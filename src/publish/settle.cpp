@@ -9,8 +9,8 @@ namespace {
 
 constexpr Duration kSecondLook = 2s;
 
-// Salvage reads the store alone, so holders must not keep a parked run's records waiting for fuller packs.
-// A record that nobody can flush does not hold up the close: salvage names it.
+// Salvage and other pools read the store alone, so holders must not keep a parked run's records waiting for
+// fuller packs. A record that is lost holds up nothing: salvage names it.
 Task<Result<>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, std::span<const Vote> votes) {
   while (!votes.empty()) {
     const StepIndex step = votes.front().step;
@@ -18,6 +18,10 @@ Task<Result<>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, std::
     Collector collector(node, flusher, run->declaration, step, votes.first(count));
     const Result<Collection> collection = co_await collector.collect();
     if (!collection) co_return fail(collection.error());
+    if (!collection->missing.empty() && !collection->unheard.empty()) {
+      co_return fail(Code::kUnavailable, "blocks of step {} wait for helper {} to store them",
+                     run->declaration.step_number(step), collection->unheard.front());
+    }
     votes = votes.subspan(count);
   }
   co_return Result<>();
@@ -50,6 +54,18 @@ Task<Result<StepIndex>> publish_complete(Node& node, Assembler& assembler, RunRe
   co_return step;
 }
 
+// False if another pool has gone on with the run, and so is the one to close it.
+Task<Result<bool>> close_finished(Node& node, RunEntry run) {
+  const RunId& id = run.declaration.id;
+  const Result<Claimable> claim =
+      co_await node.in_store(Lane::kControl, claim_run, id, node.pool, run.ledger.generation);
+  if (!claim && claim.error().code != Code::kConflict) co_return fail(claim.error());
+  if (!claim || claim->newest.generation != run.ledger.generation) co_return false;
+  run.closed = true;
+  const Result<KvOutcome> outcome = co_await node.transact(replace(run));
+  co_return outcome.map([](const KvOutcome& /*won_or_superseded*/) { return true; });
+}
+
 }  // namespace
 
 Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
@@ -61,24 +77,27 @@ Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
   RunEntry settled = *run;
   settled.settlers.clear();
   const Result<StepIndex> step = co_await publish_complete(node, assembler, run, ledger, settled.problem);
-  if (!run->closed) {  // Only now, since readers stop waiting for the steps of a run that is marked so.
-    const Result<> freed =
-        co_await node.in_store(Lane::kControl, free_run, declaration.id, run->ledger.generation);
-    if (!freed) co_return freed;
-  }
   if (!step) co_return fail(step.error());
-  if (run->closed || !node.draining) {  // When the pool stops, every helper writes all that it holds.
-    const std::span<const Vote> unpublished(std::ranges::lower_bound(ledger.votes, *step, {}, &Vote::step),
-                                            ledger.votes.end());
-    const Result<> flushed = co_await flush_unpublished(node, assembler.flusher(), run, unpublished);
-    if (!flushed) co_return flushed;
+  const Buffers nothing;
+  if (ledger.last && next_due(declaration, *step) > *ledger.last) {
+    const Result<bool> marked =
+        co_await node.in_store(Lane::kControl, &Store::create, layout::finished(declaration.id), nothing);
+    if (!marked) co_return fail(marked.error());
+    if (!run->closed) {  // Its settlers then settle it again.
+      const Result<bool> closed = co_await close_finished(node, *run);
+      if (!closed || *closed) co_return closed.map([](bool /*closed*/) {});
+    }
   }
-  if (run->closed) {
-    const Buffers nothing;
-    const Result<> marked =
-        co_await node.in_store(Lane::kControl, &Store::put, layout::closed(declaration.id), nothing);
-    if (!marked) co_return marked;
-  }
+  const std::span<const Vote> unpublished(std::ranges::lower_bound(ledger.votes, *step, {}, &Vote::step),
+                                          ledger.votes.end());
+  const Result<> flushed = co_await flush_unpublished(node, assembler.flusher(), run, unpublished);
+  if (!flushed) co_return flushed;
+  // Only now: either mark tells readers, salvage and other pools that the store has all there is.
+  const auto marking =
+      run->closed ? node.in_store(Lane::kControl, &Store::put, layout::closed(declaration.id), nothing)
+                  : node.in_store(Lane::kControl, free_run, declaration.id, run->ledger.generation);
+  const Result<> marked = co_await marking;
+  if (!marked) co_return marked;
   const Result<KvOutcome> outcome = co_await node.transact(replace(settled));
   co_return outcome.map([](const KvOutcome& /*won_or_superseded*/) {});
 }
