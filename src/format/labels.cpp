@@ -11,6 +11,27 @@ bool agree(double one, double other) {
   return std::abs(one - other) <= kRounding * std::max(std::abs(one), std::abs(other));
 }
 
+// The first record that gives this part of the label, and the first that disagrees with it. Either may be
+// null.
+template <class T>
+std::pair<const RecordHeader*, const RecordHeader*> find_clash(std::span<const PackedRecord> records,
+                                                               std::optional<T> StepLabel::*part) {
+  const RecordHeader* first = nullptr;
+  for (const PackedRecord& record : records) {
+    const RecordHeader& header = record.entry.header;
+    if (!(header.label.*part)) continue;
+    if (first == nullptr) first = &header;
+    if (!agree(*(first->label.*part), *(header.label.*part))) return {first, &header};
+  }
+  return {first, nullptr};
+}
+
+template <class T>
+std::optional<T> agreed(std::span<const PackedRecord> records, std::optional<T> StepLabel::*part) {
+  const auto [first, other] = find_clash(records, part);
+  return first == nullptr || other != nullptr ? std::nullopt : first->label.*part;
+}
+
 template <class T>
 std::string describe_clash(const Declaration& declaration, std::span<const PackedRecord> records,
                            std::optional<T> StepLabel::*part, std::string_view what) {
@@ -19,16 +40,10 @@ std::string describe_clash(const Declaration& declaration, std::span<const Packe
     return fmt::format("block {} of field '{}' has {}", place.block, declaration.fields[place.field].name,
                        *(header.label.*part));
   };
-  const RecordHeader* first = nullptr;
-  for (const PackedRecord& record : records) {
-    const RecordHeader& header = record.entry.header;
-    if (!(header.label.*part)) continue;
-    if (first == nullptr) first = &header;
-    if (agree(*(first->label.*part), *(header.label.*part))) continue;
-    return fmt::format("the blocks disagree on the {}: {}, but {}. The step is published with the first",
-                       what, claim(*first), claim(header));
-  }
-  return {};
+  const auto [first, other] = find_clash(records, part);
+  if (other == nullptr) return {};
+  return fmt::format("the blocks disagree on the {0}: {1}, but {2}. The step is published with no {0}", what,
+                     claim(*first), claim(*other));
 }
 
 }  // namespace
@@ -36,6 +51,10 @@ std::string describe_clash(const Declaration& declaration, std::span<const Packe
 std::string describe_label_clash(const Declaration& declaration, std::span<const PackedRecord> records) {
   const std::string cycles = describe_clash(declaration, records, &StepLabel::cycle, "cycle");
   return cycles.empty() ? describe_clash(declaration, records, &StepLabel::time, "time") : cycles;
+}
+
+StepLabel agreed_label(std::span<const PackedRecord> records) {
+  return {.cycle = agreed(records, &StepLabel::cycle), .time = agreed(records, &StepLabel::time)};
 }
 
 }  // namespace tp
