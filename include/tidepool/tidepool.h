@@ -202,16 +202,22 @@ TIDEPOOL_API tidepool_status tidepool_put_within(tidepool_sim* sim, const tidepo
                                                  double seconds);
 
 /* Waits until every earlier put to this run is saved. Otherwise the error names the puts that have failed for
- * good since the last flush, or with TIDEPOOL_TIMEOUT those that are still being retried. */
+ * good since the last flush, or those that are still being retried: with TIDEPOOL_TIMEOUT, or with
+ * TIDEPOOL_INVALID if they wait for a step that cannot be published. */
 TIDEPOOL_API tidepool_status tidepool_flush(tidepool_sim* sim, double seconds);
+
+/* The same, for callers that must wait in slices. Set `*mark` to 0 first. Calls that pass it on do not wait
+ * for the puts that other threads have made since. */
+TIDEPOOL_API tidepool_status tidepool_flush_marked(tidepool_sim* sim, uint64_t* mark, double seconds);
 
 /* Flushes the run, and declares that it ends with `last_step`. The pool closes it as finished once that step
  * is published, so slower ranks still save their blocks. Every rank calls it, with the same step. It waits
- * for no other rank, and checks the run as tidepool_leave() does. After TIDEPOOL_TIMEOUT, call it again to
- * wait on. */
+ * for no other rank, and checks the run as tidepool_leave() does. It succeeds only once the pool has
+ * the last step on its disks. After TIDEPOOL_TIMEOUT or TIDEPOOL_UNAVAILABLE, call it again. */
 TIDEPOOL_API tidepool_status tidepool_finish(tidepool_sim* sim, int64_t last_step, double seconds);
 
-/* Waits until no put to any run is still being tried, or TIDEPOOL_TIMEOUT. It reports no failed puts. */
+/* Waits until no put to any run is still being tried, or TIDEPOOL_TIMEOUT. It reports no failed puts, but is
+ * TIDEPOOL_INVALID if the rest wait for a step that cannot be published. */
 TIDEPOOL_API tidepool_status tidepool_wait(tidepool_pool* pool, double seconds);
 
 /* The waiting that tidepool_close() does, for callers that must do it in slices. After tidepool_wait(), it
@@ -230,6 +236,11 @@ TIDEPOOL_API tidepool_status tidepool_close(tidepool_pool* pool, double seconds)
  * exit status is not 0, an exception is unwinding, or its latest call timed out. What closing would report is
  * named on standard error, and turns an exit status of 0 into 120. To handle it yourself, close first. */
 TIDEPOOL_API void tidepool_free(tidepool_pool* pool);
+
+/* A process that has closed a run on another thread than its main one, for a second time, or without asking
+ * the pool, might have had more to send. So exit() checks that run again, and fails as above. This call does
+ * the same for a process that is about to end by _exit(), and returns what closing would have reported. */
+TIDEPOOL_API tidepool_status tidepool_check_at_exit(void);
 
 #ifdef __cplusplus
 }

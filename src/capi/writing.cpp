@@ -4,11 +4,12 @@
 #include <atomic>
 #include <cstdio>
 #include <cstdlib>
-#include <set>
+#include <map>
 
 #include "base/home.hpp"
 #include "capi/arguments.hpp"
 #include "capi/boundary.hpp"
+#include "writer/exit_check.hpp"
 
 struct tidepool_sim {
   tidepool_pool& pool;
@@ -36,25 +37,35 @@ namespace {
 // What Python exits with when it cannot flush its output, and so the Python package when it has lost a block.
 constexpr int kStatusAfterLoss = 120;
 
-// For a pool that was never closed. By default only a program that knows of a failure gives up.
-Result<> await_puts(tidepool_pool& pool, bool failing) {
+// For a pool that was never closed, since `began`. By default only a program that knows of a failure gives
+// up.
+Duration time_left(const tidepool_pool& pool, bool failing, Instant began) {
   constexpr Duration kLimitWhenFailing = 60s;
   const bool gives_up = failing || pool.latest_status == TIDEPOOL_TIMEOUT;
   const Duration limit =
       pool.exit_timeout.value_or(gives_up ? kLimitWhenFailing : timeout_of(TIDEPOOL_FOREVER));
-  // That a failing program leaves its last step incomplete is no news.
-  (void)(failing ? pool.writer.wait(limit) : pool.writer.leave(limit));
-  return pool.writer.take_losses();
+  return std::max<Duration>(limit - (std::chrono::steady_clock::now() - began), 0s);
 }
 
-// The same, for when no caller is left to return an error to.
-tidepool_status print_losses(tidepool_pool& pool, bool failing) noexcept {
-  const tidepool_status status = guarded([&] { return await_puts(pool, failing); });
+// For when no caller is left to return an error to.
+template <class Body>
+tidepool_status print_failure(Body body) noexcept {
+  const tidepool_status status = guarded(body);
   if (status != TIDEPOOL_OK) (void)std::fprintf(stderr, "tidepool: %s\n", tidepool_last_error());
   return status;
 }
 
-// At exit, finishes the puts of the pools that have not been freed, and fails a process that has lost any.
+tidepool_status print_losses(tidepool_pool& pool, bool failing, Duration limit) noexcept {
+  return print_failure([&] {
+    // That a failing program leaves its last step incomplete is no news.
+    (void)(failing ? pool.writer.wait(limit, true) : pool.writer.leave(limit));
+    return pool.writer.take_losses();
+  });
+}
+
+// At exit, finishes the puts of the pools that have not been freed, and fails a process that has lost any or
+// whose steps cannot be published. The program's own exit handlers and static destructors may send more, so
+// the verdict waits until the library is unloaded, which is after them.
 class ExitGuard {
  public:
   static ExitGuard& instance() {
@@ -63,23 +74,28 @@ class ExitGuard {
   }
   void add(tidepool_pool* pool) {
     const std::lock_guard lock(mutex_);
-    pools_.insert(pool);
+    pools_.emplace(pool, std::nullopt);
   }
-  void remove(tidepool_pool* pool) {
+  // Returns when the exit began to wait for the pool, or else the present.
+  Instant remove(tidepool_pool* pool) {
     const std::lock_guard lock(mutex_);
-    pools_.erase(pool);
+    return pools_.extract(pool).mapped().value_or(std::chrono::steady_clock::now());
   }
-  // Precedes every call on a pool, since the program's own exit handlers may make some after this one has
-  // run.
+  // Precedes every call on a pool, since some may come after the handler has run.
   void arm() {
-    if (armed_.exchange(true)) return;
-    if (on_exit([](int status, void*) { instance().finish(status); }, nullptr) == 0) return;
-    armed_ = false;
-    throw std::bad_alloc();
+    has_news_ = true;
+    add_handler();
   }
   void note_loss() {
     loser_ = getpid();
-    arm();
+    add_handler();
+  }
+  // True once the process is exiting with a status other than 0.
+  [[nodiscard]] bool is_failing() const { return failing_; }
+  void unload() {
+    unloaded_ = true;
+    judge();
+    if (loser_ == getpid()) add_handler();  // It runs once the other libraries have flushed their files.
   }
 
  private:
@@ -87,24 +103,52 @@ class ExitGuard {
     const auto unlock = [] { instance().mutex_.unlock(); };
     if (pthread_atfork([] { instance().mutex_.lock(); }, unlock, unlock) != 0) throw std::bad_alloc();
   }
-  void finish(int status) {
-    const bool failing = static_cast<uint8_t>(status) != 0;  // The parent sees only that byte.
+  void add_handler() {
+    if (armed_.exchange(true)) return;
+    if (on_exit([](int status, void*) { instance().handle_exit(status); }, nullptr) == 0) return;
     armed_ = false;
-    {
-      const std::lock_guard lock(mutex_);
-      for (tidepool_pool* pool : pools_) {
-        if (!pool->inherited() && print_losses(*pool, failing) != TIDEPOOL_OK) loser_ = getpid();
-      }
+    throw std::bad_alloc();
+  }
+  void handle_exit(int status) {
+    failing_ = static_cast<uint8_t>(status) != 0;  // The parent sees only that byte.
+    armed_ = false;
+    if (!unloaded_) {  // Already now, since another handler may end the process.
+      return for_each_pool([](tidepool_pool& pool, Duration limit) { (void)pool.writer.wait(limit, true); });
     }
+    judge();
     // glibc lets a handler call exit() again. The other handlers still run, and files are still flushed.
-    if (!failing && loser_ == getpid()) std::exit(kStatusAfterLoss);  // NOLINT(concurrency-mt-unsafe)
+    if (!failing_ && loser_ == getpid()) std::exit(kStatusAfterLoss);  // NOLINT(concurrency-mt-unsafe)
+  }
+  void judge() {
+    if (!has_news_.exchange(false)) return;
+    for_each_pool([this](tidepool_pool& pool, Duration limit) {
+      if (print_losses(pool, failing_, limit) != TIDEPOOL_OK) loser_ = getpid();
+    });
+    if (!failing_ && loser_ != getpid() && print_failure(check_at_exit) != TIDEPOOL_OK) loser_ = getpid();
+  }
+  void for_each_pool(const std::function<void(tidepool_pool&, Duration)>& wait) {
+    const std::lock_guard lock(mutex_);
+    for (auto& [pool, began] : pools_) {
+      if (!began) began = std::chrono::steady_clock::now();
+      if (!pool->inherited()) wait(*pool, time_left(*pool, failing_, *began));
+    }
   }
 
   std::mutex mutex_;
-  std::set<tidepool_pool*> pools_;
+  std::map<tidepool_pool*, std::optional<Instant>> pools_;
   std::atomic<bool> armed_ = false;
+  std::atomic<bool> has_news_ = false;
+  std::atomic<bool> failing_ = false;
+  std::atomic<bool> unloaded_ = false;
   std::atomic<pid_t> loser_ = 0;  // A forked child is not to blame for its parent's loss.
 };
+
+[[gnu::destructor]] void unload() {
+  (void)guarded([] {
+    ExitGuard::instance().unload();
+    return TIDEPOOL_OK;
+  });
+}
 
 template <class Body>
 tidepool_status with_writer(tidepool_pool* pool, Body body) {
@@ -198,7 +242,15 @@ tidepool_status tidepool_put_within(tidepool_sim* sim, const tidepool_block* blo
 }
 
 tidepool_status tidepool_flush(tidepool_sim* sim, double seconds) {
-  return with_writer(sim, [&](Writer& writer) { return writer.flush(sim->run, timeout_of(seconds)); });
+  uint64_t mark = 0;
+  return tidepool_flush_marked(sim, &mark, seconds);
+}
+
+tidepool_status tidepool_flush_marked(tidepool_sim* sim, uint64_t* mark, double seconds) {
+  return with_writer(sim, [&](Writer& writer) -> Result<> {
+    if (mark == nullptr) return null_argument("mark");
+    return writer.flush(sim->run, timeout_of(seconds), *mark);
+  });
 }
 
 tidepool_status tidepool_finish(tidepool_sim* sim, int64_t last_step, double seconds) {
@@ -221,12 +273,15 @@ tidepool_status tidepool_close(tidepool_pool* pool, double seconds) {
   return with_writer(pool, [&](Writer& writer) { return writer.close(timeout_of(seconds)); });
 }
 
+tidepool_status tidepool_check_at_exit() { return guarded(tp::check_at_exit); }
+
 void tidepool_free(tidepool_pool* pool) {
   if (pool == nullptr || pool->inherited()) return;
   const std::unique_ptr<tidepool_pool> owned(pool);
-  ExitGuard::instance().remove(pool);
+  const tp::Instant began = ExitGuard::instance().remove(pool);
   const bool unwinding = std::uncaught_exceptions() > 0;
-  const tidepool_status loss = print_losses(*pool, unwinding);
+  const bool failing = unwinding || ExitGuard::instance().is_failing();
+  const tidepool_status loss = print_losses(*pool, failing, time_left(*pool, failing, began));
   // An exception that reports this very failure leaves the decision to whoever catches it.
   if (loss == TIDEPOOL_OK || (unwinding && loss == pool->latest_status)) return;
   (void)guarded([] {

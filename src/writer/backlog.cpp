@@ -65,6 +65,11 @@ bool Backlog::settled_before(Ticket ticket) const {
   return entries_.empty() || entries_.begin()->first >= ticket;
 }
 
+bool Backlog::has_only_steps_from(StepIndex step) const {
+  const auto is_later = [step](const auto& item) { return item.second.placement.key.first >= step; };
+  return !empty() && std::ranges::all_of(entries_, is_later);
+}
+
 std::string Backlog::describe_unsaved() const {
   if (entries_.empty()) return {};
   std::vector<std::string> names;

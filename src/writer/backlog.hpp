@@ -33,6 +33,9 @@ class Backlog {
 
   [[nodiscard]] Ticket next_ticket() const { return next_ticket_; }
   [[nodiscard]] bool settled_before(Ticket ticket) const;
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  // True if puts are waiting, and none is of a step before this one.
+  [[nodiscard]] bool has_only_steps_from(StepIndex step) const;
   [[nodiscard]] size_t held_bytes() const { return held_bytes_; }
   // Names the blocks that are waiting, and why. Empty if there are none.
   [[nodiscard]] std::string describe_unsaved() const;

@@ -49,12 +49,18 @@ bool Gap::is_final_after_leaving(bool seated) const {
          (all_have_left && std::ranges::any_of(progress.roll.slips, lacking)) || all_have_skipped_it(seated);
 }
 
-bool Gap::is_suspect_after_leaving() const {
-  return progress.roll.present == 0 && (was_skipped() || (launch.ranks > 1 && is_abandoned()));
+bool Gap::is_open(StepIndex end) const {
+  return progress.incomplete < kMaxSteps && (progress.incomplete < end || !is_empty() || progress.overtaken);
 }
 
-bool Gap::is_deadlock() const {
-  return (launch.owns_run && launch.ranks == 1) ||
+bool Gap::is_suspect_after_leaving(Duration stay) const {
+  constexpr Duration kLaunchHasStarted = 10s;  // Sooner, its other ranks may be about to open the run.
+  return progress.roll.present == 0 &&
+         (was_skipped() || launch.ranks == 1 || is_abandoned() || stay >= kLaunchHasStarted);
+}
+
+bool Gap::is_deadlock(bool closing) const {
+  return (launch.owns_run && launch.ranks == 1 && (closing || was_skipped())) ||
          (launch_is_all() && own_roll().awaited == progress.incomplete) || all_have_skipped_it(true);
 }
 

@@ -17,10 +17,14 @@ struct Gap {
   [[nodiscard]] bool was_skipped() const;
   // For a process that has left the run. `seated`: it has vouched for its seat in the launch.
   [[nodiscard]] bool is_final_after_leaving(bool seated) const;
-  // For the same: nobody is at work on the step, though another program may yet be.
-  [[nodiscard]] bool is_suspect_after_leaving() const;
-  // For one that waits to save a step which lies too far beyond this one.
-  [[nodiscard]] bool is_deadlock() const;
+  // The step is begun, or a later one is, by this process or another. `end` is past the process's last.
+  [[nodiscard]] bool is_open(StepIndex end) const;
+  // For a process that has left for good, `stay` after it came: nobody is at work on the step, though another
+  // program may yet be.
+  [[nodiscard]] bool is_suspect_after_leaving(Duration stay) const;
+  // For one that waits to save a step which lies too far beyond this one, and has no thread left to send it.
+  // `closing`: nor will it get one.
+  [[nodiscard]] bool is_deadlock(bool closing) const;
 
   // Such as: step 2 of jet/7 has no blocks, and this process went on with step 3.
   [[nodiscard]] std::string describe() const;

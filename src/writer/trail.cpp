@@ -1,7 +1,9 @@
 #include "writer/trail.hpp"
 
 #include <pthread.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <mutex>
 
 #include "writer/process.hpp"
@@ -63,6 +65,8 @@ std::optional<uint64_t> Trail::Series::slip() const {
 
 void Trail::note(StepIndex step, Slot slot, uint32_t every) {
   const auto lock = lock_trails();
+  checked_ = false;
+  if (threads_.try_emplace(gettid()).second && threads_.size() > forget_at_) forget_ended_threads();
   end_ = std::max(end_, step + 1);
   Series& series = series_.try_emplace(slot, Series{every, {}}).first->second;
   const uint64_t output = step / every;
@@ -73,15 +77,68 @@ void Trail::note(StepIndex step, Slot slot, uint32_t every) {
   series.ranges[extends ? std::prev(later)->first : output] = next ? next.mapped() : output + 1;
 }
 
-void Trail::join() {
+void Trail::forget_ended_threads() {
+  std::erase_if(threads_, [](const auto& thread) { return tgkill(getpid(), thread.first, 0) != 0; });
+  forget_at_ = 2 * threads_.size();
+}
+
+void Trail::note_waiting(Instant now) {
   const auto lock = lock_trails();
-  ++joins_;
+  if (const auto thread = threads_.find(gettid()); thread != threads_.end()) thread->second = now;
+}
+
+bool Trail::all_threads_wait(Instant now) {
+  constexpr Duration kLately = 3s;
+  const auto lock = lock_trails();
+  forget_ended_threads();
+  return std::ranges::all_of(threads_, [&](const auto& thread) { return now - thread.second < kLately; });
+}
+
+void Trail::join(Instant now) {
+  const auto lock = lock_trails();
+  checked_ = false;
+  if (joins_++ == 0) first_joined_ = now;
   ++connections_;
 }
 
 void Trail::leave() {
   const auto lock = lock_trails();
   --connections_;
+}
+
+uint64_t Trail::connections() const {
+  const auto lock = lock_trails();
+  return connections_;
+}
+
+Instant Trail::first_joined() const {
+  const auto lock = lock_trails();
+  return first_joined_;
+}
+
+bool Trail::is_first_remark() {
+  const auto lock = lock_trails();
+  return !std::exchange(remarked_, true);
+}
+
+void Trail::note_checked() {
+  const auto lock = lock_trails();
+  checked_ = true;
+  owed_.reset();
+}
+
+void Trail::owe(std::shared_ptr<const LastWord> word) {
+  const auto lock = lock_trails();
+  if (!checked_) owed_ = std::move(word);
+}
+
+std::vector<std::shared_ptr<const LastWord>> Trail::take_owed() {
+  const auto lock = lock_trails();
+  std::vector<std::shared_ptr<const LastWord>> words;
+  for (const auto& [run, trail] : Trails::all().by_run) {
+    if (trail->owed_ && trail->connections_ == 0) words.push_back(std::move(trail->owed_));
+  }
+  return words;
 }
 
 Visit Trail::next_visit(std::optional<Seat> seat) {

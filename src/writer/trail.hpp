@@ -5,19 +5,38 @@
 #include <memory>
 
 #include "base/digest.hpp"
+#include "env/loop.hpp"
 #include "protocol/check.hpp"
 
 namespace tp {
+
+struct LastWord;
 
 class Trail {
  public:
   // The process's one trail for the run of that pool. A forked child starts with none.
   static std::shared_ptr<Trail> of(const Digest& pool, const Declaration& declaration);
 
+  // The calling thread has handed over a block.
   void note(StepIndex step, Slot slot, uint32_t every);
+  // The calling thread cannot go on until a block is saved.
+  void note_waiting(Instant now);
+  // True if that has lately been so for every living thread that has handed over a block.
+  [[nodiscard]] bool all_threads_wait(Instant now);
   // A connection begins or ends writing. The process has left once all have.
-  void join();
+  void join(Instant now);
   void leave();
+  [[nodiscard]] uint64_t connections() const;
+  [[nodiscard]] Instant first_joined() const;
+
+  // True only once, so that the process hears of disputed labels once.
+  bool is_first_remark();
+  // The user has been told all that the pool can say of the run. The next block or connection undoes that.
+  void note_checked();
+  // Unless that is so, keeps what the process needs to ask as it exits.
+  void owe(std::shared_ptr<const LastWord> word);
+  // Of all the process's trails that have no connection.
+  static std::vector<std::shared_ptr<const LastWord>> take_owed();
 
   // A visit with what the trail knows, and a serial number above all earlier ones.
   Visit next_visit(std::optional<Seat> seat);
@@ -43,7 +62,15 @@ class Trail {
     [[nodiscard]] std::optional<uint64_t> slip() const;
   };
 
+  void forget_ended_threads();
+
   std::map<Slot, Series> series_;
+  std::map<pid_t, Instant> threads_;  // With the time at which each last waited.
+  size_t forget_at_ = 0;
+  Instant first_joined_;
+  bool remarked_ = false;
+  bool checked_ = false;
+  std::shared_ptr<const LastWord> owed_;
   StepIndex end_ = 0;
   uint64_t joins_ = 0;
   uint64_t connections_ = 0;

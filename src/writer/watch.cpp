@@ -6,7 +6,7 @@ namespace {
 using State = RunProgress::State;
 
 constexpr Slot kSentries = 16;
-constexpr Duration kJoinSpreadForEachRank = 1ms;
+constexpr Duration kFirstJoiningPause = 5ms;
 constexpr Duration kFirstPause = 250ms;
 constexpr Duration kLongestPause = 8s;
 constexpr Duration kWatchTime = 50s;  // After its last block.
@@ -15,6 +15,7 @@ constexpr Duration kSkipNoticeAfter = 30s;
 constexpr Duration kBlockedAfter = 5s;
 constexpr Duration kBlockageForgottenAfter = 10s;
 constexpr Duration kBlockedQuestionPeriod = 2s;
+constexpr Duration kCallerGoneAfter = 1500ms;  // One that waits says so three times as often.
 constexpr Duration kNoticePeriodForEachRank = 1s;
 constexpr Duration kLeastNoticePeriod = 1min;
 constexpr Duration kLongestNoticePeriod = 10min;
@@ -33,8 +34,8 @@ Watch::Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Trai
       trail_(std::move(trail)),
       lot_(lot),
       sentry_(launch_.ranks > 1 && launch_.ranks <= kSentries),
-      due_(now + share_of(kJoinSpreadForEachRank * launch_.ranks)) {
-  trail_->join();
+      due_(now) {
+  trail_->join(now);
 }
 
 Duration Watch::share_of(Duration time) const {
@@ -46,12 +47,13 @@ Duration Watch::notice_period() const {
   return std::clamp(kNoticePeriodForEachRank * writers, kLeastNoticePeriod, kLongestNoticePeriod);
 }
 
-void Watch::took(const BlockKey& block) {
+void Watch::took(const BlockKey& block, Instant now) {
   const auto [step, slot] = block;
   trail_->note(step, slot, declaration_.field_at(slot).every);
   sentry_ |= slot % ((declaration_.slot_count() + kSentries - 1) / kSentries) == 0;
+  if (blockage_ && step < refused_from_) blockage_->dead_end.reset();
   if (std::exchange(phase_, Phase::kWriting) == Phase::kWriting) return;
-  trail_->join();
+  trail_->join(now);
   due_ = Instant();
 }
 
@@ -73,12 +75,18 @@ Result<SendReport> Watch::attempted(StepIndex step, Result<SendReport> answer, I
   blockage_->refused = now;
   blockage_->step = std::min(blockage_->step, step);
   blockage_->reason = answer->reason;
-  if (doom_ && (doom_->code == Code::kClosed || now - blockage_->since >= kBlockedAfter)) return fail(*doom_);
+  if (doom_ && doom_->code == Code::kClosed) return fail(*doom_);
   return answer;
 }
 
-void Watch::caller_waits(Instant now) {
-  if (!blockage_ || doom_ || now - blockage_->refused > kBlockageForgottenAfter) return;
+void Watch::caller_waits(Instant now, bool closing) {
+  if (!blockage_ || now - blockage_->refused > kBlockageForgottenAfter) return;
+  trail_->note_waiting(now);
+  if (now - std::exchange(blockage_->waited, now) > kCallerGoneAfter) {
+    blockage_->dead_end.reset();
+    blockage_->closing = false;
+  }
+  if (closing && !std::exchange(blockage_->closing, true)) blockage_->next_question = now;
   if (now >= blockage_->next_question && awaited_serial_ == 0) {
     blockage_->has_caller = true;
     blockage_->next_question = now + (sentry_ ? kBlockedQuestionPeriod : notice_period());
@@ -92,11 +100,27 @@ void Watch::caller_waits(Instant now) {
                                  blockage_->reason, blockage_->gap));
 }
 
+std::optional<Error> Watch::dead_end(Instant now) const {
+  return blockage_ && now - blockage_->waited <= kCallerGoneAfter ? blockage_->dead_end : std::nullopt;
+}
+
+Result<> Watch::take_dead_end() {
+  if (!blockage_ || !blockage_->dead_end) return {};
+  blockage_->next_question = Instant();
+  trail_->note_checked();
+  return fail(*std::exchange(blockage_->dead_end, std::nullopt));
+}
+
 void Watch::leave(const Leave& how, Instant now) {
-  if (phase_ != Phase::kWriting && (!how.last || leave_.last)) return;
+  const bool is_news = how.last > leave_.last;
+  const bool is_retry = how.last && phase_ == Phase::kLeft && leaving_failed_;
+  if (phase_ != Phase::kWriting && !is_news && !is_retry) return;
   hang_up();
   phase_ = Phase::kLeaving;
-  leave_ = how;
+  leave_ = {how.parting, std::max(how.last, leave_.last)};
+  if (is_news) end_is_told_ = how.parting == Parting::kAtExit;
+  if (how.parting == Parting::kAtExit) trail_->note_checked();
+  leaving_failed_ = false;
   blockage_.reset();
   awaited_serial_ = 0;
   due_ = left_ = last_headway_ = now;
@@ -110,7 +134,7 @@ void Watch::hang_up() {
 CheckRun Watch::question() {
   const bool leaving = phase_ == Phase::kLeaving;
   std::optional<Seat> seat;
-  if (!leaving || leave_.speaks_for_process) {
+  if (!leaving || leave_.parting != Parting::kOfThread) {
     seat = Seat{.launch = launch_.id,
                 .rank = launch_.rank,
                 .ranks = launch_.ranks,
@@ -118,12 +142,12 @@ CheckRun Watch::question() {
                 .awaited = blockage_ ? blockage_->awaited : std::nullopt};
   }
   CheckRun request{.run = declaration_.id, .visit = trail_->next_visit(seat)};
-  if (leaving) {
-    request.visit.slip = trail_->slip();
-    request.visit.last = leave_.last;
-  }
+  const bool at_exit = leaving && leave_.parting == Parting::kAtExit;
+  if (leaving) request.visit.slip = trail_->slip();
+  if (leaving && must_tell_end()) request.visit.last = leave_.last;
+  if (at_exit && request.visit.seat) request.visit.seat->exiting = true;
   asks_for_caller_ = blockage_ && std::exchange(blockage_->has_caller, false);
-  request.look_in_store = asks_for_caller_ || (leaving && sentry_ && due_ == left_);
+  request.look_in_store = asks_for_caller_ || (leaving && (sentry_ || at_exit) && due_ == left_);
   awaited_serial_ = request.visit.serial;
   due_ = Instant::max();
   return request;
@@ -132,6 +156,8 @@ CheckRun Watch::question() {
 bool Watch::answered(const CheckRun& question, const Result<RunProgress>& answer, Instant now) {
   if (question.visit.serial != awaited_serial_ || phase_ == Phase::kLeft) return false;
   awaited_serial_ = 0;
+  const bool is_heard = answer ? answer->state != State::kAsleep : answer.error().permanent();
+  joining_ &= !is_heard;
   if (answer) {
     judge(question, *answer, now);
     if (answer->published > published_) last_headway_ = now;
@@ -143,6 +169,11 @@ bool Watch::answered(const CheckRun& question, const Result<RunProgress>& answer
     due_ = Instant::max();
     return true;
   }
+  if (joining_) {
+    pause_ = std::clamp(2 * pause_, kFirstJoiningPause, kLongestPause);
+    due_ = now + pause_;
+    return false;
+  }
   const bool open = !answer || answer->state == State::kOpen;
   if (sentry_ && open && !doom_ && published_ < saved_before_ && now - last_saved_ < kWatchTime) {
     due_ = std::min(due_, now + pause_);
@@ -153,9 +184,10 @@ bool Watch::answered(const CheckRun& question, const Result<RunProgress>& answer
 
 void Watch::reopened(const Result<>& outcome, Instant now) {
   if (phase_ != Phase::kLeaving) return;
-  if (outcome) {
+  if (outcome || (outcome.error().code == Code::kClosed && must_tell_end())) {
     due_ = now + leaving_pause(now);
   } else if (outcome.error().code == Code::kClosed) {
+    trail_->note_checked();
     hang_up();
   } else {
     go_on_leaving(fail(outcome.error()), now);
@@ -167,20 +199,24 @@ Duration Watch::leaving_pause(Instant now) const {
 }
 
 void Watch::go_on_leaving(const Result<RunProgress>& answer, Instant now) {
+  if (settled()) return;
   const bool unfinished = !answer || answer->state == State::kAsleep || answer->is_working_before(end()) ||
                           (leave_.last && answer->is_complete_through(*leave_.last));
-  if (doom_ || !unfinished) return hang_up();
+  if (!unfinished) return hang_up();
   // One rank that learns of a fault is enough to fail a job, and many others are still to leave.
   if (answer && !sentry_ && answer->roll.present >= kSentries) return hang_up();
-  if ((answer || leave_.last) && now - last_headway_ < kLeavingPatience && now - left_ < kLongestLeaving) {
+  if ((answer || must_tell_end()) && now - last_headway_ < kLeavingPatience &&
+      now - left_ < kLongestLeaving) {
     due_ = now + leaving_pause(now);
     return;
   }
-  hang_up();
-  if (!answer && leave_.last) {
-    return found({answer.error().code, fmt::format("cannot tell the pool that {} is finished: {}",
-                                                   to_string(declaration_.id), answer.error().message)});
+  if (must_tell_end()) {
+    return fail_leaving(
+        {!answer && answer.error().permanent() ? answer.error().code : Code::kUnavailable,
+         fmt::format("cannot tell the pool that {} is finished: {}", to_string(declaration_.id),
+                     answer ? "its ledger has no members" : answer.error().message)});
   }
+  hang_up();
   if (!sentry_ || published_ >= end()) return;
   const std::string cause = answer ? answer->problem : answer.error().message;
   notices_.push_back(fmt::format("{} is not known to be published from step {} on{}{}. See `tidepool status`",
@@ -189,8 +225,11 @@ void Watch::go_on_leaving(const Result<RunProgress>& answer, Instant now) {
 }
 
 void Watch::judge(const CheckRun& question, const RunProgress& progress, Instant now) {
-  if (doom_) return;
   const std::string run = to_string(declaration_.id);
+  const bool leaving = phase_ == Phase::kLeaving;
+  // What the program has done with its results since it closed is its own affair.
+  if (progress.state == State::kRemoved && leaving && leave_.parting == Parting::kAtExit) return hang_up();
+  const bool is_news = !doom_;
   if (progress.state == State::kRemoved) {
     doom_ = {Code::kClosed, fmt::format("{} has been removed from the store while the pool still had it, so "
                                         "nothing more of it can be published. Use another run name",
@@ -199,42 +238,88 @@ void Watch::judge(const CheckRun& question, const RunProgress& progress, Instant
     doom_ = {Code::kInvalid,
              fmt::format("step {} of {} cannot be published, nor can any later step: {}",
                          declaration_.step_number(progress.published), run, progress.problem)};
-  } else if (progress.state == State::kOpen) {
-    judge_gap(question, progress, now);
   }
-  if (doom_) return found(*doom_);
+  if (progress.state == State::kOpen) refused_from_ = std::max(refused_from_, progress.refused_from);
+  if (doom_ && leaving && leave_.last) return fail_leaving(*doom_);
+  if (doom_ && is_news) found(*doom_);
+  if (doom_ && leaving) {
+    trail_->note_checked();
+    return hang_up();
+  }
+
   const StepRemark& remark = progress.remark;
-  if (remark.message.empty() || trail_->blocks_in(remark.step) == 0 || std::exchange(remarked_, true)) return;
-  found({Code::kInvalid,
-         fmt::format("in step {} of {}, {}", declaration_.step_number(remark.step), run, remark.message)});
+  if (!doom_ && !remark.message.empty() && trail_->blocks_in(remark.step) > 0 && trail_->is_first_remark()) {
+    found({Code::kInvalid,
+           fmt::format("in step {} of {}, {}", declaration_.step_number(remark.step), run, remark.message)});
+  }
+  if (question.visit.last) judge_end(progress);
+  if (question.visit.leaving) return judge_leaving(question.visit, progress, now);
+  if (progress.state != State::kOpen) return;
+  if (blockage_ && asks_for_caller_) judge_blockage(*blockage_, progress, now);
+  if (!doom_ && (!blockage_ || blockage_->step < refused_from_)) judge_skip(progress, now);
 }
 
-void Watch::judge_gap(const CheckRun& question, const RunProgress& progress, Instant now) {
-  const Gap gap{declaration_, launch_, *trail_, progress};
-  if (question.visit.leaving) {
-    if (gap.is_final_after_leaving(question.visit.seat.has_value())) {
-      doom_ = gap.error();
-    } else if (sentry_ && gap.is_suspect_after_leaving() && !progress.is_working_before(end())) {
-      notices_.push_back(gap.describe() +
-                         ". No later step is published until another process sends the rest");
-    }
-  } else if (blockage_ && asks_for_caller_ && blockage_->step >= progress.refused_from) {
-    if (progress.is_working_before(progress.incomplete)) return;
-    blockage_->gap = ". The cause is that " + gap.describe();
-    if (now - blockage_->since < kBlockedAfter) return;
-    if (gap.is_deadlock()) doom_ = gap.error();
-    if (gap.was_skipped() && std::exchange(blockage_->awaited, progress.incomplete) != progress.incomplete)
-      blockage_->next_question = now;
-  } else if (progress.overtaken && gap.was_skipped()) {
-    if (!skipped_since_ || skipped_since_->first != progress.incomplete)
-      skipped_since_ = {progress.incomplete, now};
-    if (now - kSkipNoticeAfter < skipped_since_->second) return;
-    skipped_since_->second = Instant::max();
-    notices_.push_back(gap.describe() + ". Later steps are saved, but not published until it is complete");
+void Watch::judge_end(const RunProgress& progress) {
+  const std::string run = to_string(declaration_.id);
+  if (progress.state == State::kClosed)
+    return fail_leaving({Code::kClosed, fmt::format("{} was closed before it was finished", run)});
+  if (progress.last > leave_.last) {
+    return fail_leaving(
+        {Code::kConflict, fmt::format("another writer has said that {} ends with step {}", run,
+                                      declaration_.step_number(progress.last.value_or(0)))});
   }
+  end_is_told_ = progress.state == State::kFinished || progress.last == leave_.last;
+}
+
+// A process that may yet come back says no more than it is sure of. It asks again as it exits, unless it
+// knows that neither it nor a fellow rank could learn anything from that.
+void Watch::judge_leaving(const Visit& visit, const RunProgress& progress, Instant now) {
+  if (settled() || progress.state == State::kAsleep) return;
+  if (progress.state != State::kOpen) return trail_->note_checked();
+  const Gap gap{declaration_, launch_, *trail_, progress};
+  if (gap.is_final_after_leaving(visit.seat.has_value())) return fail_leaving(gap.error());
+  const bool is_for_good = visit.seat && (visit.seat->exiting || !visit.seat->returned);
+  const bool is_open = gap.is_open(std::max(end(), leave_.last ? *leave_.last + 1 : 0));
+  if (is_for_good || (launch_.ranks == 1 && !is_open)) trail_->note_checked();
+  const bool asks_again =
+      progress.is_working_before(end()) || (leave_.last && progress.is_complete_through(*leave_.last));
+  if (is_for_good && is_open && !asks_again && gap.is_suspect_after_leaving(now - trail_->first_joined()))
+    notices_.push_back(gap.describe() + ". No later step is published until another process sends the rest");
+}
+
+void Watch::judge_blockage(Blockage& blockage, const RunProgress& progress, Instant now) {
+  blockage.dead_end.reset();
+  if (blockage.step < refused_from_ || progress.is_working_before(progress.incomplete)) return;
+  const Gap gap{declaration_, launch_, *trail_, progress};
+  blockage.gap = ". The cause is that " + (doom_ ? doom_->message : gap.describe());
+  if (now - blockage.since < kBlockedAfter) return;
+  blockage.dead_end = doom_;
+  const bool closing = blockage.closing && trail_->connections() == 1;
+  if (doom_ || !(closing || trail_->all_threads_wait(now))) return blockage.awaited.reset();
+  if (gap.is_deadlock(closing)) blockage.dead_end = gap.error();
+  if (!gap.was_skipped()) return blockage.awaited.reset();
+  if (std::exchange(blockage.awaited, progress.incomplete) != progress.incomplete)
+    blockage.next_question = now;
+}
+
+void Watch::judge_skip(const RunProgress& progress, Instant now) {
+  const Gap gap{declaration_, launch_, *trail_, progress};
+  if (!progress.overtaken || !gap.was_skipped()) return;
+  if (!skipped_since_ || skipped_since_->first != progress.incomplete)
+    skipped_since_ = {progress.incomplete, now};
+  if (now - kSkipNoticeAfter < skipped_since_->second) return;
+  skipped_since_->second = Instant::max();
+  notices_.push_back(gap.describe() + ". Later steps are saved, but not published until it is complete");
 }
 
 void Watch::found(Error error) { warning_ = failure_ = std::move(error); }
+
+void Watch::fail_leaving(Error error) {
+  leaving_failed_ = true;
+  trail_->note_checked();
+  found(std::move(error));
+  hang_up();
+}
 
 Result<> Watch::take_warning() {
   if (!warning_) return {};

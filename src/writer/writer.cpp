@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kAskTime = 3s;
 constexpr Duration kLookUpPeriod = 500ms;
+constexpr Duration kTurnKeptFor = 100ms;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -20,6 +21,8 @@ void print(const std::vector<std::string>& notices) {
 }
 
 tl::unexpected<Error> closed() { return fail(Code::kClosed, "the connection to the pool has been closed"); }
+
+Error not_taken(const Error& why) { return {why.code, "this block was not taken, because " + why.message}; }
 
 // Calls `start` with a callback, and waits for its argument.
 template <class T, class Start>
@@ -32,23 +35,32 @@ Result<T> wait_for_answer(Start start) {
 
 }  // namespace
 
-Writer::Run::Run(Declaration declared, Session::RunHandle opened, Launch launch, const Digest& pool)
+Writer::Run::Run(Declaration declared, Session::RunHandle opened, Launch launched, const Digest& pool)
     : declaration(std::move(declared)),
       handle(opened),
-      watch(declaration, std::move(launch), Trail::of(pool, declaration), mix(process_token(), opened),
-            now()) {}
+      launch(std::move(launched)),
+      trail(Trail::of(pool, declaration)),
+      watch(declaration, launch, trail, mix(process_token(), opened), now()) {}
 
 Result<> Writer::Run::take_failure() {
   Result<> wrong = watch.take_failure();
   Result<> lost = backlog.take_failure();
+  if (!wrong || !lost) trail->note_checked();
   if (lost) return wrong;
   if (!wrong && !lost.error().message.ends_with(wrong.error().message))
     lost.error().message += ". Also, " + wrong.error().message;
   return lost;
 }
 
+std::optional<Error> Writer::Run::dead_end() const {
+  const std::optional<Error> why = watch.dead_end(now());
+  return why && backlog.has_only_steps_from(watch.refused_from()) ? why : std::nullopt;
+}
+
 Writer::Writer(const std::filesystem::path& path, const PoolFile& pool, const WriterOptions& options)
-    : options_(options),
+    : path_(std::filesystem::absolute(path)),
+      pool_file_(pool),
+      options_(options),
       pool_(digest_of(std::as_bytes(std::span(pool.credentials.key)))),
       slabs_(options.buffer_bytes),
       connection_(path, pool, options.encode, options.sharing),
@@ -70,10 +82,21 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   if (!handle) return fail(handle.error());
   Lock lock(mutex_);
   const auto known = std::ranges::find(runs_, checked->id, [](const Run& run) { return run.declaration.id; });
-  if (known != runs_.end() && describe_difference(known->declaration, *checked).empty()) return &*known;
-  Run& run = runs_.emplace_back(std::move(*checked), *handle, std::move(launch), pool_);
-  attend(run, std::move(lock));
+  Run& run = known != runs_.end()
+                 ? *known
+                 : runs_.emplace_back(std::move(*checked), *handle, std::move(launch), pool_);
+  work_.notify_one();
+  // Another process that closes the run from now on must not take itself for the last.
+  if (!run.launch.owns_run || run.launch.ranks != 1)
+    await(lock, std::min(deadline, now() + kAskTime), [&] { return !run.watch.is_joining(); });
   return &run;
+}
+
+void Writer::say(const LastWord& word) {
+  Lock lock(mutex_);
+  Run& run = runs_.emplace_back(word.declaration, 0, word.launch, pool_);
+  run.watch.leave({Watch::Parting::kAtExit, word.last}, now());
+  attend(run, std::move(lock));
 }
 
 Result<SendReport> Writer::send(Run& run, const UserBlock& block) {
@@ -83,13 +106,15 @@ Result<SendReport> Writer::send(Run& run, const UserBlock& block) {
   auto outgoing = prepare(run, *placement, nullptr);
   if (!outgoing) return fail(outgoing.error());
   Lock lock(mutex_);
-  if (const Result<> admitted = admit(run); !admitted) return fail(admitted.error());
-  run.watch.took(placement->key);
+  if (const Result<> admitted = admit(run, placement->key.first); !admitted) return fail(admitted.error());
+  run.watch.took(placement->key, now());
   lock.unlock();
   Result<SendReport> answer = wait_for_answer<SendReport>(
       [&](auto done) { connection_.send(run.handle, std::move(*outgoing), called, done); });
   lock.lock();
   answer = run.watch.attempted(placement->key.first, std::move(answer), now());
+  if (answer && answer->outcome == Outcome::kBusy && placement->key.first >= run.watch.refused_from())
+    answer = run.watch.take_dead_end().and_then([&] { return answer; });
   run.watch.caller_waits(now());
   attend(run, std::move(lock));
   return answer;
@@ -99,7 +124,7 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout) {
   auto placement = place(run.declaration, block);
   if (!placement) return fail(placement.error());
   const size_t bytes = SlabCache::capacity_for(placement->values.size_bytes());
-  if (auto reserved = reserve(run, bytes, timeout); !reserved) return reserved;
+  if (auto reserved = reserve(run, placement->key.first, bytes, timeout); !reserved) return reserved;
   Slab slab;
   try {
     slab = slabs_.take(bytes);
@@ -113,77 +138,124 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout) {
   Lock lock(mutex_);
   copying_bytes_ -= bytes;
   if (closed_) return closed();
-  run.watch.took(placement->key);
+  run.watch.took(placement->key, now());
   copies_.push_back({&run, run.backlog.add(*placement), *placement, std::move(slab)});
   lock.unlock();
   work_.notify_one();
   return {};
 }
 
-Result<> Writer::reserve(Run& run, size_t bytes, Duration timeout) {
+Result<> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration timeout) {
   Lock lock(mutex_);
-  const auto turn = waiting_for_room_.insert(waiting_for_room_.end(), bytes);
-  const bool ready = await(lock, now() + timeout, [&] {
+  auto turn = std::ranges::find(waiting_for_room_, std::this_thread::get_id(), &Turn::thread);
+  if (turn == waiting_for_room_.end()) turn = waiting_for_room_.insert(turn, {std::this_thread::get_id()});
+  turn->kept_until = Instant::max();
+  const auto has_room = [&] {
+    while (waiting_for_room_.front().kept_until <= now()) waiting_for_room_.pop_front();
     const size_t held = held_bytes();
-    return turn == waiting_for_room_.begin() && (held == 0 || held + bytes <= options_.buffer_bytes);
-  });
-  waiting_for_room_.erase(turn);
+    if (turn == waiting_for_room_.begin() && (held == 0 || held + bytes <= options_.buffer_bytes))
+      return true;
+    // The puts that fill the buffer may be waiting for this very block, so one at a time may pass them.
+    const StepIndex refused = run.watch.refused_from();
+    return step < refused && copying_bytes_ == 0 && run.backlog.has_only_steps_from(refused);
+  };
+  await(lock, now() + timeout, [&] { return has_room() || dead_end() != nullptr; });
+  const bool ready = has_room();
+  if (ready || timeout <= 0s) {
+    waiting_for_room_.erase(turn);
+  } else {
+    turn->kept_until = now() + kTurnKeptFor;
+  }
   if (!waiting_for_room_.empty()) progress_.notify_all();
-  if (Result<> admitted = admit(run); !admitted) return admitted;
+  if (Result<> admitted = admit(run, step); !admitted) return admitted;
   if (const auto earlier = run.backlog.take_warning(); !earlier) {
     return fail(earlier.error().code, "this block was not taken, because earlier {}",
                 earlier.error().message);
   }
+  if (Run* const stuck = ready ? nullptr : dead_end())
+    return stuck->watch.take_dead_end().map_error(not_taken);
   if (!ready)
     return fail(Code::kTimeout, "this block was not taken: the buffer is full. {}", describe_unsaved());
   copying_bytes_ += bytes;
   return {};
 }
 
-Result<> Writer::admit(Run& run) {
+Result<> Writer::admit(Run& run, StepIndex step) {
   if (closed_) return closed();
-  if (run.watch.last_step())
-    return fail(Code::kClosed, "{} has been declared finished", to_string(run.declaration.id));
-  return run.watch.take_warning().map_error([](const Error& wrong) {
-    return Error{wrong.code, "this block was not taken, because " + wrong.message};
-  });
+  if (const std::optional<StepIndex> last = run.watch.last_step(); last && step > *last) {
+    return fail(Code::kClosed, "{} has been declared finished with step {}", to_string(run.declaration.id),
+                run.declaration.step_number(*last));
+  }
+  return run.watch.take_warning().map_error(not_taken);
 }
 
-Result<> Writer::flush(Run& run, Duration timeout) {
+Writer::Run* Writer::dead_end() {
+  Run* stuck = nullptr;
+  for (Run& run : runs_) {
+    if (run.backlog.empty()) continue;
+    if (!run.dead_end()) return nullptr;
+    stuck = &run;
+  }
+  return stuck;
+}
+
+Result<> Writer::flush(Run& run, Duration timeout, uint64_t& mark) {
   Lock lock(mutex_);
-  const Backlog::Ticket end = run.backlog.next_ticket();
-  if (!await(lock, now() + timeout, [&] { return run.backlog.settled_before(end); }))
-    return fail(Error{closed_ ? Code::kClosed : Code::kTimeout, run.backlog.describe_unsaved()});
-  return run.take_failure();
+  if (mark == 0) mark = run.backlog.next_ticket() + 1;
+  const Backlog::Ticket end = mark - 1;
+  await(lock, now() + timeout, [&] { return run.backlog.settled_before(end) || run.dead_end(); });
+  if (run.backlog.settled_before(end)) return run.take_failure();
+  Error unsaved{closed_ ? Code::kClosed : Code::kTimeout, run.backlog.describe_unsaved()};
+  if (closed_ || !run.dead_end()) return fail(std::move(unsaved));
+  return run.watch.take_dead_end().map_error([&](const Error& why) {
+    return Error{why.code, fmt::format("{}. Still being tried: {}", why.message, unsaved.message)};
+  });
 }
 
 Result<> Writer::finish(Run& run, int64_t last_step, Duration timeout) {
   const Instant deadline = now() + timeout;
   const Result<StepIndex> last = run.declaration.index_of(last_step);
   if (!last) return fail(last.error());
-  if (Result<> flushed = flush(run, timeout); !flushed) return flushed;
-  Lock lock(mutex_);
-  if (const StepIndex end = std::max(run.watch.end(), run.watch.last_step().value_or(0) + 1);
-      end > *last + 1) {
-    return fail(Code::kInvalid, "{} cannot end with step {}, since this process has given it step {}",
-                to_string(run.declaration.id), last_step, run.declaration.step_number(end - 1));
-  }
-  if (closed_) return closed();
-  begin_leaving(run, *last);
-  if (await(lock, deadline, [&] { return run.watch.settled(); }) && !closed_) return run.watch.take_failure();
-  if (closed_) return closed();
-  return fail(Code::kTimeout, "the pool is still publishing the steps of {}", to_string(run.declaration.id));
+  // Another thread's block undoes the leaving.
+  Result<bool> told = false;
+  while (told && !*told) told = try_finishing(run, *last, deadline);
+  return told.map([](bool /*told*/) {});
 }
 
-Result<> Writer::wait(Duration timeout) {
+Result<bool> Writer::try_finishing(Run& run, StepIndex last, Instant deadline) {
+  uint64_t mark = 0;
+  if (const Result<> flushed = flush(run, deadline - now(), mark); !flushed) return fail(flushed.error());
   Lock lock(mutex_);
-  if (await(lock, now() + timeout, [&] { return held_bytes() == 0; }) || closed_) return {};
-  return fail(Error{Code::kTimeout, describe_unsaved()});
+  if (const StepIndex end = std::max(run.watch.end(), run.watch.last_step().value_or(0) + 1);
+      end > last + 1) {
+    return fail(Code::kInvalid, "{} cannot end with step {}, since this process has given it step {}",
+                to_string(run.declaration.id), run.declaration.step_number(last),
+                run.declaration.step_number(end - 1));
+  }
+  if (closed_) return closed();
+  if (const Result<> earlier = run.take_failure(); !earlier) return fail(earlier.error());
+  begin_leaving(run, last);
+  if (await(lock, deadline, [&] { return run.watch.settled(); }) && !closed_)
+    return run.take_failure().map([&] { return !run.watch.must_tell_end(); });
+  if (closed_) return closed();
+  return fail(Code::kTimeout, "the pool has yet to confirm the end of {}, or to publish its steps",
+              to_string(run.declaration.id));
+}
+
+Result<> Writer::wait(Duration timeout, bool closing) {
+  Lock lock(mutex_);
+  await(
+      lock, now() + timeout, [&] { return held_bytes() == 0 || dead_end() != nullptr; }, closing);
+  if (held_bytes() == 0 || closed_) return {};
+  const Run* const stuck = dead_end();
+  const std::optional<Error> why = stuck == nullptr ? std::nullopt : stuck->dead_end();
+  return fail(why.value_or(Error{Code::kTimeout, describe_unsaved()}));
 }
 
 Result<> Writer::leave(Duration timeout) {
   const Instant deadline = now() + timeout;
-  if (Result<> saved = wait(timeout); !saved) return saved;
+  if (Result<> saved = wait(timeout, true); !saved)
+    return saved.error().code == Code::kTimeout ? saved : Result<>();
   Lock lock(mutex_);
   if (closed_) return {};
   if (now() < deadline) {
@@ -197,7 +269,8 @@ Result<> Writer::leave(Duration timeout) {
 // A program's ranks may be threads, each with a connection, and then the first can be done before the last
 // begins.
 void Writer::begin_leaving(Run& run, std::optional<StepIndex> last) {
-  run.watch.leave({.speaks_for_process = gettid() == getpid(), .last = last}, now());
+  run.watch.leave({gettid() == getpid() ? Watch::Parting::kOfProcess : Watch::Parting::kOfThread, last},
+                  now());
   work_.notify_one();
 }
 
@@ -215,7 +288,7 @@ Result<> Writer::close(Duration timeout) {
   return outcome;
 }
 
-bool Writer::await(Lock& lock, Instant deadline, const std::function<bool()>& done) {
+bool Writer::await(Lock& lock, Instant deadline, const std::function<bool()>& done, bool closing) {
   for (Instant look_up = Instant(); !closed_ && !done() && now() < deadline;) {
     if (now() < look_up) {
       progress_.wait_until(lock, std::min(deadline, look_up));
@@ -223,7 +296,7 @@ bool Writer::await(Lock& lock, Instant deadline, const std::function<bool()>& do
     }
     look_up = now() + kLookUpPeriod;
     for (Run& run : runs_) {
-      run.watch.caller_waits(now());
+      run.watch.caller_waits(now(), closing);
       print(run.watch.take_notices());
       if (run.watch.next_question() < work_due_) work_.notify_one();
     }
@@ -357,7 +430,11 @@ std::string Writer::describe_unsaved() const {
 Result<> Writer::collect_losses() {
   Error losses{Code::kTimeout, describe_unsaved()};
   for (Run& run : runs_) {
-    const Result<> failed = run.take_failure();
+    Result<> failed = run.take_failure();
+    if (!run.backlog.empty()) run.trail->note_checked();
+    if (failed && !run.backlog.empty()) failed = run.watch.take_dead_end();
+    run.trail->owe(std::make_shared<LastWord>(
+        LastWord{path_, pool_file_, run.declaration, run.launch, run.watch.last_step()}));
     if (failed) continue;
     losses.code = failed.error().code;
     losses.message += (losses.message.empty() ? "" : ". ") + failed.error().message;

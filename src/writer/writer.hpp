@@ -19,16 +19,29 @@ struct WriterOptions {
   Duration open_timeout = 30s;
 };
 
+// All that a process needs to ask about a run once more, when its connections have gone.
+struct LastWord {
+  std::filesystem::path path;
+  PoolFile pool;
+  Declaration declaration;
+  Launch launch;
+  std::optional<StepIndex> last;
+};
+
 class Writer {
  public:
   // Lives as long as its Writer.
   struct Run {
-    Run(Declaration declared, Session::RunHandle opened, Launch launch, const Digest& pool);
+    Run(Declaration declared, Session::RunHandle opened, Launch launched, const Digest& pool);
     // The puts that have failed, and what is wrong with the run, unless that has been taken already.
     Result<> take_failure();
+    // Why its puts seem to wait in vain, unless the pool would take one of them.
+    [[nodiscard]] std::optional<Error> dead_end() const;
 
     const Declaration declaration;
     const Session::RunHandle handle;
+    const Launch launch;
+    const std::shared_ptr<Trail> trail;
     Backlog backlog{declaration};  // These two are guarded by the Writer's mutex.
     Watch watch;
   };
@@ -40,21 +53,31 @@ class Writer {
   Result<Run*> open(Declaration declaration, Launch launch);
   Result<SendReport> send(Run& run, const UserBlock& block);
   Result<> put(Run& run, const UserBlock& block, Duration timeout);
-  Result<> flush(Run& run, Duration timeout);
+  // `mark` stands for the puts to wait for. If it is 0, it is set to those made so far.
+  Result<> flush(Run& run, Duration timeout, uint64_t& mark);
   Result<> finish(Run& run, int64_t last_step, Duration timeout);
 
-  // kTimeout unless, in every run, each put is saved or has failed for good by then.
-  Result<> wait(Duration timeout);
-  // The same, and unless the pool has also heard that this connection is done, and said what it can of each
-  // run.
+  // An error unless, in every run, each put is saved or has failed for good by then. It is not kTimeout if
+  // the rest seem to wait in vain. `closing`: the caller will send no more.
+  Result<> wait(Duration timeout, bool closing = false);
+  // kTimeout if that would be so, or unless the pool has also heard that this connection is done, and said
+  // what it can of each run.
   Result<> leave(Duration timeout);
-  // Names all that is not saved, or is known not to be published.
+  // Names all that is not saved, or is known not to be published. Runs that have not been checked for good
+  // are left to check_at_exit().
   Result<> take_losses();
   // Leaves, does the same, and then refuses all further work.
   Result<> close(Duration timeout);
+  // Begins to leave a run that it has not opened, for a process that is exiting.
+  void say(const LastWord& word);
 
  private:
   using Lock = std::unique_lock<std::mutex>;
+  // A put that has timed out keeps its place for a moment, since bindings wait in slices.
+  struct Turn {
+    std::thread::id thread;
+    Instant kept_until = Instant::max();
+  };
   struct Copy {
     Run* run = nullptr;
     Backlog::Ticket ticket = 0;
@@ -63,7 +86,9 @@ class Writer {
   };
 
   Result<OutgoingBlock> prepare(const Run& run, const Placement& placement, Slab slab);
-  Result<> reserve(Run& run, size_t bytes, Duration timeout);
+  Result<> reserve(Run& run, StepIndex step, size_t bytes, Duration timeout);
+  // True once the pool has the run's end.
+  Result<bool> try_finishing(Run& run, StepIndex last, Instant deadline);
   void work_in_background();
   void prepare_copy(Lock lock);
   void ask_about(Run& run, Lock lock);
@@ -72,16 +97,20 @@ class Writer {
   // Follows every change to a watch.
   void attend(Run& run, Lock lock);
   // Waits for `done`, and meanwhile lets the watches say what holds it up.
-  bool await(Lock& lock, Instant deadline, const std::function<bool()>& done);
+  bool await(Lock& lock, Instant deadline, const std::function<bool()>& done, bool closing = false);
   void stop();
 
   // These require the mutex.
-  Result<> admit(Run& run);
+  Result<> admit(Run& run, StepIndex step);
+  // A run whose puts seem to wait in vain, if that is so for all that have any.
+  Run* dead_end();
   void begin_leaving(Run& run, std::optional<StepIndex> last);
   [[nodiscard]] size_t held_bytes() const;
   [[nodiscard]] std::string describe_unsaved() const;
   Result<> collect_losses();
 
+  const std::filesystem::path path_;
+  const PoolFile pool_file_;
   const WriterOptions options_;
   const Digest pool_;  // Tells this pool from others.
   SlabCache slabs_;
@@ -91,7 +120,7 @@ class Writer {
   std::condition_variable work_;
   Instant work_due_ = Instant::max();  // When the background thread wakes by itself.
   std::list<Run> runs_;
-  std::list<size_t> waiting_for_room_;  // First come, first served.
+  std::list<Turn> waiting_for_room_;  // First come, first served.
   size_t copying_bytes_ = 0;
   std::deque<Copy> copies_;
   bool closed_ = false;

@@ -1,11 +1,15 @@
 """A run that its writers finish is closed once its last step is published, and not before."""
 
+import os
+import signal
+
 import numpy as np
 import pytest
 
 import tidepool
 from support.launchers import OPEN_MPI
-from support.processes import wait_until
+from support.processes import is_running, wait_until
+from support.writing import paused, save
 from writer.ranks import assert_quiet, launch, run, slow_rank, under_srun
 
 FIELDS = {"u": tidepool.Field((4,), "float32", 1, lossless=True)}
@@ -91,3 +95,93 @@ else:
         os.kill(int(note.resolve().name), signal.SIGCONT)"""
     assert_quiet(launch(OPEN_MPI, 2, shared_pool, "stopped", text, NOTE=tmp_path / "rank0"))
     assert_finished(shared_pool, "stopped", [0, 1, 2])
+
+
+def pair(client, name):
+    return client.open(name, fields={"u": tidepool.Field((8,), "float32", 2, lossless=True)})
+
+
+@pytest.mark.parametrize("ending", ["finish", "close"])
+def test_a_saved_block_is_saved_whenever_it_is_sent_again(shared_pool, ending):
+    name = f"again-{ending}"
+    with tidepool.connect(shared_pool.file) as client, tidepool.connect(shared_pool.file) as other:
+        sim, twin = pair(client, name), pair(other, name)
+        save(sim, 0, "u", 0, (0,), BLOCK)
+        if ending == "finish":
+            save(sim, 0, "u", 1, (4,), BLOCK)
+            sim.finish(0)
+            assert_finished(shared_pool, name, [0])
+            twin.finish(0)
+        else:
+            shared_pool.run("close", name)
+            with pytest.raises(tidepool.Closed, match="closed before it was finished"):
+                twin.finish(1)
+        for sender in sim, twin:
+            with pytest.raises(tidepool.Conflict):
+                save(sender, 0, "u", 0, (0,), 2 * BLOCK)
+            save(sender, 0, "u", 0, (0,), BLOCK)
+            with pytest.raises(tidepool.Closed):
+                save(sender, 1, "u", 0, (0,), BLOCK)
+
+
+def test_finish_asks_again_after_it_has_failed(make_pool):
+    pool = make_pool(3)
+    with tidepool.connect(pool.file) as client:
+        sim = client.open("jet", fields=FIELDS)
+        save(sim, 0, "u", 0, (0,), BLOCK)
+        with paused(pool), pytest.raises(tidepool.Unavailable, match="cannot tell the pool"):
+            sim.finish(0)
+        pool.kill()
+        pool.up()
+        sim.finish(0)
+    assert_finished(pool, "jet", [0])
+
+
+def test_a_writer_that_names_an_earlier_end_than_another_is_told(shared_pool):
+    with tidepool.connect(shared_pool.file) as client:
+        sim = client.open("two ends", run="r", fields=FIELDS)
+        assert_quiet(run(shared_pool, "two ends", "start(run='r'); sim.finish(3)"))
+        with pytest.raises(tidepool.Conflict, match="ends with step 3"):
+            sim.finish(2)
+
+
+def crash(pool):
+    pool.kill()
+    pool.up()
+
+
+def idle(pool):
+    wait_until(lambda: tidepool.results(pool.store)["jet"].state() == "idle", what="the run to go idle")
+
+
+@pytest.mark.parametrize("fate, options", [(crash, []), (idle, ["--idle-time", 1])], ids=["crash", "idle"])
+def test_the_end_outlasts_the_ledger_s_members(make_pool, fate, options):
+    pool = make_pool(3, *options)
+    assert run(pool, "jet", "start(2); put([0], rank); sim.finish(0)", **under_srun(0, 2)).returncode == 0
+    fate(pool)
+    assert run(pool, "jet", "start(2); put([0], rank)", **under_srun(1, 2)).returncode == 0
+    assert_finished(pool, "jet", [0])
+
+
+@pytest.mark.parametrize("fate", ["drain", "stop"])
+def test_a_run_closes_though_its_ledger_goes_before_its_last_step_is_published(make_pool, fate):
+    pool = make_pool(3)
+    members = list(pool.helper_pids().values())
+    away = pool.store.with_name("away")
+    with tidepool.connect(pool.file) as client:
+        sim = client.open("jet", fields=FIELDS)
+        if fate == "drain":
+            pool.scale(6)
+            members = [pid for helper, pid in pool.helper_pids().items() if helper in pool.ledger("jet")]
+        pool.store.rename(away)
+        sim.put(0, "u", 0, (0,), BLOCK)
+        sim.finish(0)
+    for pid in members:
+        os.kill(pid, signal.SIGTERM)
+    if fate == "drain":
+        wait_until(lambda: not any(map(is_running, members)), timeout=60)
+    away.rename(pool.store)
+    wait_until(lambda: not any(map(is_running, members)), timeout=60)
+    if fate == "stop":
+        pool.up()
+    assert_finished(pool, "jet", [0])

@@ -74,7 +74,7 @@ class LargeJob : public testing::Test {
       Watch& watch = ranks_.emplace_back(declaration_, Launch{"r", rank, kRanks, true},
                                          std::make_shared<Trail>(), mix(rank, 1), kStart);
       EXPECT_FALSE(watch.answered(watch.question(), RunProgress{}, kStart));
-      watch.took({1, rank});
+      watch.took({1, rank}, kStart);
     }
   }
 

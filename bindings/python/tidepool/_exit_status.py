@@ -6,7 +6,7 @@ import sys
 from typing import Any, TextIO, cast
 
 # What Python itself exits with when it cannot flush a standard stream.
-_UNFLUSHED = 120
+STATUS_AFTER_LOSS = 120
 
 
 class _FailsLastFlush:
@@ -26,7 +26,7 @@ class _FailsLastFlush:
 
 def _fail() -> None:
     if multiprocessing.parent_process() is not None:
-        raise SystemExit(_UNFLUSHED)  # A forked worker never reaches that flush.
+        raise SystemExit(STATUS_AFTER_LOSS)  # A forked worker never reaches that flush.
     sys.stderr = cast(TextIO, _FailsLastFlush(sys.stderr))
 
 

@@ -3,6 +3,7 @@
 import concurrent.futures
 import ctypes
 import enum
+import functools
 import math
 import multiprocessing.util
 import os
@@ -17,9 +18,9 @@ import numpy as np
 
 from . import _writing_abi as abi
 from ._declaration import DTYPES, Field, c_declaration, choice, integer
-from ._exit_status import fail_at_exit
+from ._exit_status import STATUS_AFTER_LOSS, fail_at_exit
 from ._library import Status, c_string, check
-from .errors import Invalid, InvalidBlock
+from .errors import Error, Invalid, InvalidBlock
 
 # Python handles Ctrl-C only between calls into C, so long waits are cut into slices.
 _SLICE_SECONDS = 0.2
@@ -71,6 +72,21 @@ def _close_or_report(handle: _Handle, timeout: Optional[float], raising: Optiona
                 fail_at_exit()
 
 
+def _check_as_worker_ends() -> None:
+    try:
+        check(abi.check_at_exit(), InvalidBlock)
+    except Error as loss:
+        print("tidepool:", loss, file=sys.stderr)
+        raise SystemExit(STATUS_AFTER_LOSS) from None
+
+
+@functools.cache
+def _check_when_ending(process: int) -> None:
+    """A worker of the multiprocessing module may end by os._exit(), which the library does not see."""
+    if multiprocessing.parent_process() is not None:
+        multiprocessing.util.Finalize(None, _check_as_worker_ends, exitpriority=1 - sys.maxsize)
+
+
 class Simulation:
     """An open run. Any thread may use it. Get one from Pool.open()."""
 
@@ -111,11 +127,11 @@ class Simulation:
             check(status, InvalidBlock)
 
     def flush(self, timeout: Optional[float] = None) -> None:
-        """Waits until every put is saved, or raises the error of those that failed.
+        """Waits until every earlier put is saved, or raises the error of those that failed.
 
         After Timeout, which names the unsaved blocks, they are still being retried.
         """
-        check(_in_slices(timeout, abi.flush, self._handle), InvalidBlock)
+        check(_in_slices(timeout, abi.flush, self._handle, ctypes.c_uint64()), InvalidBlock)
 
     def finish(self, last_step: int, timeout: Optional[float] = None) -> None:
         """Flushes, and declares that the run ends with `last_step`. Every rank gives the same step.
@@ -185,6 +201,7 @@ class Pool:
         self._exit_timeout = exit_timeout
         # Unlike atexit, this also runs when a worker of the multiprocessing module ends.
         multiprocessing.util.Finalize(self, _close_or_report, (handle, exit_timeout), exitpriority=0)
+        _check_when_ending(os.getpid())
 
     def open(self, name: str, run: Optional[str] = None, first_step: int = 0, step_stride: int = 1, *,
              fields: Mapping[str, Field], attributes: Optional[Mapping[str, Any]] = None) -> Simulation:
@@ -218,8 +235,8 @@ class Pool:
     def __enter__(self) -> "Pool":
         return self
 
-    def __exit__(self, failure: Optional[type[BaseException]], *_: object) -> None:
-        if failure is None:
+    def __exit__(self, failure: Optional[type[BaseException]], cause: object, *_: object) -> None:
+        if failure is None or (isinstance(cause, SystemExit) and cause.code in (None, 0)):
             self.close()
         else:
             _close_or_report(self._handle, self._exit_timeout, raising=failure)

@@ -1,0 +1,102 @@
+"""A put that was taken is saved, whatever other calls and threads do."""
+
+import os
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import tidepool
+from support.uplinks import uplinks
+from support.writing import paused, published
+from writer.ranks import run
+
+BLOCK = np.ones(4, "float32")
+FAR = 100_000  # The first step that a run of small steps refuses while its step 0 is open.
+
+
+def fields(blocks):
+    return {"u": tidepool.Field((4 * blocks,), "float32", blocks, lossless=True)}
+
+
+@pytest.mark.parametrize("uplink", ["shared", "private", "killed"])
+def test_a_refused_declaration_has_no_effect(shared_pool, uplink):
+    with (tidepool.connect(shared_pool.file, uplink=uplink.replace("killed", "shared")) as client,
+          ThreadPoolExecutor(1) as thread):
+        sim = client.open(uplink, fields=fields(2))
+        with paused(shared_pool):
+            second = thread.submit(client.open, uplink, fields=fields(1))
+            time.sleep(0.2)
+            for pid in uplinks(shared_pool.dir) if uplink == "killed" else []:
+                os.kill(pid, signal.SIGKILL)
+            for block in 0, 1:
+                sim.put(0, "u", block, (4 * block,), BLOCK)
+            time.sleep(0.2)
+        with pytest.raises(tidepool.Conflict):
+            second.result()
+    assert published(shared_pool, uplink, 0)["u"][...].tolist() == [1] * 8
+
+
+def assert_far_block_is_saved(pool, name, text):
+    """The program ends without closing, since the steps in between are never sent."""
+    rank = run(pool, name, text + f"""
+try:
+    sim.put({FAR}, "u", 0, (0,), numpy.zeros(4, "float32"))
+    sim.flush()
+except tidepool.Conflict:
+    os._exit(0)
+sys.exit("other values were saved")""")
+    assert rank.returncode == 0, rank.stderr
+
+
+def test_the_error_of_a_skipped_step_loses_no_put(shared_pool):
+    assert_far_block_is_saved(shared_pool, "healed", f"""
+start(); put([{FAR}])
+try:
+    sim.flush()
+    sys.exit("no error")
+except tidepool.InvalidBlock as error:
+    assert "step 0 of" in str(error) and "Still being tried" in str(error), error
+put([0]); sim.flush()""")
+
+
+@pytest.mark.parametrize("name, before, ahead", [("begun", "put([0], 1)", f"[{FAR}]"),
+                                                 ("unseen", "", f"[0, {FAR}]")])
+def test_a_thread_that_is_far_ahead_waits_for_the_other(shared_pool, name, before, ahead):
+    assert_far_block_is_saved(shared_pool, name, f"""
+import threading
+def slow():
+    {before}
+    time.sleep(10)
+    put([0], 0); put([0], 1)
+start(2)
+threading.Thread(target=slow).start()
+put({ahead}); sim.flush()""")
+
+
+def test_puts_that_wait_for_a_block_do_not_keep_it_out_of_the_buffer(shared_pool):
+    assert_far_block_is_saved(shared_pool, "full", f"""
+pool = tidepool.connect(sys.argv[1], buffer_bytes=1)
+sim = pool.open("full", fields={{"u": tidepool.Field((4,), "float32", 1, lossless=True)}})
+put([{FAR}, 0]); sim.flush()""")
+
+
+def test_flush_waits_only_for_earlier_puts(shared_pool):
+    """The later put is refused until the test ends."""
+    client = tidepool.connect(shared_pool.file)
+    sim = client.open("earlier", fields=fields(2))
+    with ThreadPoolExecutor(1) as thread:
+        with paused(shared_pool):
+            sim.put(0, "u", 0, (0,), BLOCK)
+            began = threading.Event()
+            flushed = thread.submit(lambda: (began.set(), sim.flush(timeout=20)))
+            began.wait()
+            time.sleep(0.5)
+            sim.put(FAR, "u", 0, (0,), BLOCK)
+            time.sleep(0.5)
+        flushed.result()
+    with pytest.raises(tidepool.Timeout, match=f"step {FAR}"):
+        client.close(timeout=0)
