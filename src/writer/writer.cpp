@@ -71,7 +71,7 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   auto checked = normalize(std::move(declaration));
   if (!checked) return fail(checked.error());
   const Instant deadline = now() + options_.open_timeout;
-  if (launch.owns_run && launch.starter) {
+  if (launch.starter) {
     const auto run = wait_for_answer<std::string>(
         [&](auto done) { connection_.find_run(*checked, *launch.starter, options_.open_timeout, done); });
     if (!run) return fail(run.error());
