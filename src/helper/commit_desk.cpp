@@ -101,6 +101,23 @@ Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks
   co_return outcomes;
 }
 
+// Both holders may have gone since they gave their receipts. The rank then stays in doubt, and stages again.
+Task<> CommitDesk::confirm_holders(const std::vector<Proposal>& proposals, Decisions& decisions,
+                                   Instant deadline) {
+  std::vector<size_t> positions;
+  std::vector<Holders> holders;
+  for (size_t i = 0; i < proposals.size(); ++i) {
+    if (!decisions[i] || decisions[i]->kind == Decision::Kind::kPublished || proposals[i].holders.empty())
+      continue;
+    positions.push_back(i);
+    holders.push_back(proposals[i].holders);
+  }
+  const std::vector<bool> confirmed = co_await presence_.confirm(std::move(holders), deadline);
+  for (size_t i = 0; i < positions.size(); ++i) {
+    if (!confirmed[i]) decisions[positions[i]] = fail(Code::kTimeout, "no holder of the block answers");
+  }
+}
+
 Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& request, RunRef run) {
   const StepName& step = request.step;
   const Instant came = node_.loop.now();
@@ -110,7 +127,9 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
       proposals.push_back({key.slot, key.digest, true, staged.holders, staged.binding});
     if (!staged.binding && run->closed) proposals.push_back({.slot = key.slot});
   }
-  const Decisions decisions = co_await proposer_.propose(step, proposals, came + kAnswerBy - kQueueSlack);
+  const Instant deadline = came + kAnswerBy - kQueueSlack;
+  Decisions decisions = co_await proposer_.propose(step, proposals, deadline);
+  co_await confirm_holders(proposals, decisions, deadline);
 
   Outcomes<CommitBlocks> outcomes;
   std::optional<Result<Digests>> published;

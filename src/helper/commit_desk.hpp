@@ -1,6 +1,7 @@
 // Answers senders' prepares and commits. It proposes only what other helpers have sealed.
 #pragma once
 
+#include "hold/presence.hpp"
 #include "ledger/proposer.hpp"
 #include "protocol/seals.hpp"
 
@@ -21,8 +22,10 @@ class CommitDesk {
   [[nodiscard]] Result<RunRef> screen(const Request& request, const Principal& who);
   Task<Outcomes<PrepareBlocks>> decide(const PrepareBlocks& request, RunRef run);
   Task<Outcomes<CommitBlocks>> decide(const CommitBlocks& request, RunRef run);
+  Task<> confirm_holders(const std::vector<Proposal>& proposals, Decisions& decisions, Instant deadline);
 
   Node& node_;
+  Presence presence_{node_};
   Proposer& proposer_;
   const Seals& seals_;
   std::function<void(const RunId&)> wake_run_;
