@@ -114,14 +114,15 @@ def test_a_saved_block_is_saved_whenever_it_is_sent_again(shared_pool, ending):
             twin.finish(0)
         else:
             shared_pool.run("close", name)
-            with pytest.raises(tidepool.Closed, match="closed before it was finished"):
-                twin.finish(1)
         for sender in sim, twin:
             with pytest.raises(tidepool.Conflict):
                 save(sender, 0, "u", 0, (0,), 2 * BLOCK)
             save(sender, 0, "u", 0, (0,), BLOCK)
             with pytest.raises(tidepool.Closed):
                 save(sender, 1, "u", 0, (0,), BLOCK)
+        if ending == "close":
+            with pytest.raises(tidepool.Closed, match="closed before it was finished"):
+                twin.finish(1)
 
 
 def test_finish_asks_again_after_it_has_failed(make_pool):
