@@ -94,8 +94,9 @@ Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
   if (!flushed) co_return flushed;
   // Only now: either mark tells readers, salvage and other pools that the store has all there is.
   const auto marking =
-      run->closed ? node.in_store(Lane::kControl, &Store::put, layout::closed(declaration.id), nothing)
-                  : node.in_store(Lane::kControl, free_run, declaration.id, run->ledger.generation);
+      run->closed
+          ? node.in_store(Lane::kControl, mark_closed, declaration.id, Closing{parked->generation, *step})
+          : node.in_store(Lane::kControl, free_run, declaration.id, run->ledger.generation);
   const Result<> marked = co_await marking;
   if (!marked) co_return marked;
   const Result<KvOutcome> outcome = co_await node.transact(replace(settled));
