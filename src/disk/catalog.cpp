@@ -18,7 +18,7 @@ void Catalog::let_go(Salt segment) {
 void Catalog::let_go_locked(Salt segment) {
   Segment& state = segments_.at(segment);
   if (--state.holds > 0) return;
-  if (!state.condemned && spares_.size() < kMaxSpares) return spares_.push_back(segment);
+  if (!state.condemned && spares_.size() < most_spares_) return spares_.push_back(segment);
   segments_.erase(segment);
   discard_(segment);
 }
@@ -39,6 +39,21 @@ std::optional<Salt> Catalog::take_spare() {
   const Salt spare = spares_.back();
   spares_.pop_back();
   return spare;
+}
+
+void Catalog::keep_spares(bool keeps) {
+  const std::lock_guard lock(mutex_);
+  most_spares_ = keeps ? kMaxSpares : 0;
+  for (; spares_.size() > most_spares_; spares_.pop_back()) {
+    segments_.erase(spares_.back());
+    discard_(spares_.back());
+  }
+}
+
+void Catalog::note_final_size(Salt segment, uint64_t file_bytes) {
+  const std::lock_guard lock(mutex_);
+  uint64_t& bytes = segments_.at(segment).bytes;
+  if (file_bytes < bytes) footprint_ -= std::exchange(bytes, file_bytes) - file_bytes;
 }
 
 std::set<Salt> Catalog::segments_with_entries() const {

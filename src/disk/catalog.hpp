@@ -32,6 +32,10 @@ class Catalog {
   void condemn(Salt segment);
   [[nodiscard]] bool has_one_hold(Salt segment) const;
   std::optional<Salt> take_spare();
+  // If not, those that it has are deleted too.
+  void keep_spares(bool keeps);
+  // The segment gets no more entries, so it counts only as what its file takes.
+  void note_final_size(Salt segment, uint64_t file_bytes);
   [[nodiscard]] std::set<Salt> segments_with_entries() const;
   // The size of those.
   [[nodiscard]] uint64_t footprint() const { return footprint_; }
@@ -56,6 +60,7 @@ class Catalog {
   mutable std::mutex mutex_;
   std::map<Salt, Segment> segments_;
   std::vector<Salt> spares_;
+  size_t most_spares_ = kMaxSpares;
   std::unordered_map<Journal::EntryId, Place> entries_;
   Journal::EntryId last_entry_ = 0;
 };

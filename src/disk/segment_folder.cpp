@@ -1,7 +1,9 @@
 #include "disk/segment_folder.hpp"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/statvfs.h>
 
 namespace tp::disk {
 
@@ -25,6 +27,22 @@ std::optional<Buffer> read_direct(const Descriptor& file, uint64_t offset, uint6
   if (got >= static_cast<ssize_t>(lead + size)) return fresh.buffer.slice(skip + lead, size);
   ::fcntl(file.number(), F_SETFL, 0);
   return std::nullopt;
+}
+
+// The whole file, with zeros for each page that the disk cannot read.
+SystemResult<Buffer> read_around_errors(const Descriptor& file, size_t& unreadable_pages) {
+  SystemResult<Buffer> whole = read_range(file, 0, UINT64_MAX);
+  if (whole || whole.error() != std::errc::io_error) return whole;
+  const off_t size = ::lseek(file.number(), 0, SEEK_END);
+  if (size < 0) return last_error();
+  Buffers pages;
+  for (uint64_t offset = 0; std::cmp_less(offset, size); offset += kPageBytes) {
+    SystemResult<Buffer> page = read_range(file, offset, kPageBytes);
+    if (!page && page.error() != std::errc::io_error) return page;
+    if (!page) ++unreadable_pages;
+    pages.push_back(page.value_or(Buffer(std::string(kPageBytes, '\0'))));
+  }
+  return join(pages);
 }
 
 }  // namespace
@@ -53,15 +71,28 @@ Result<std::vector<Salt>> SegmentFolder::list() const {
   return segments;
 }
 
-Result<std::vector<FoundEntry>> SegmentFolder::recover(Salt segment) const {
-  const SystemResult<Buffer> bytes =
-      Descriptor::open(folder_->number(), segment_name(segment), O_RDWR).and_then([](const Descriptor& file) {
-        return outcome_of(::fdatasync(file.number())).and_then([&] {
-          return read_range(file, 0, UINT64_MAX);
-        });
-      });
+Result<SegmentFolder::Recovered> SegmentFolder::recover(Salt segment) const {
+  Recovered recovered;
+  const SystemResult<Buffer> bytes = Descriptor::open(folder_->number(), segment_name(segment), O_RDWR)
+                                         .and_then([&](const Descriptor& file) {
+                                           return outcome_of(::fdatasync(file.number())).and_then([&] {
+                                             return read_around_errors(file, recovered.unreadable_pages);
+                                           });
+                                         });
   if (!bytes) return failure("recover", segment, bytes.error());
-  return scan_segment(segment, bytes->span());
+  recovered.entries = scan_segment(segment, bytes->span());
+  if (recovered.unreadable_pages > 0) {
+    spdlog::error("cannot read {} pages of {}; the file is kept for the next start",
+                  recovered.unreadable_pages, (path_ / segment_name(segment)).string());
+  }
+  return recovered;
+}
+
+bool SegmentFolder::is_short_of_space() const {
+  constexpr uint64_t kReserveBytes = uint64_t{256} << 20;
+  struct statvfs space {};
+  return ::fstatvfs(folder_->number(), &space) == 0 && space.f_bavail < space.f_blocks / 8 &&
+         space.f_bavail * space.f_frsize < kReserveBytes;
 }
 
 Result<Buffer> SegmentFolder::read(const Place& place) const {

@@ -14,10 +14,16 @@ class SegmentFolder {
 
   // Refuses a folder with a segment of another format version.
   [[nodiscard]] Result<std::vector<Salt>> list() const;
+  struct Recovered {
+    std::vector<FoundEntry> entries;
+    size_t unreadable_pages = 0;  // They count as damaged.
+  };
   // Also syncs the file: its writer may have died before it did.
-  [[nodiscard]] Result<std::vector<FoundEntry>> recover(Salt segment) const;
+  [[nodiscard]] Result<Recovered> recover(Salt segment) const;
   [[nodiscard]] Result<Buffer> read(const Place& place) const;
   void remove(Salt segment) const;
+  // True if less than an eighth of the file system is free, and less than 256 MiB.
+  [[nodiscard]] bool is_short_of_space() const;
 
   [[nodiscard]] const Descriptor& descriptor() const { return *folder_; }
   [[nodiscard]] tl::unexpected<Error> failure(std::string_view action, Salt segment,

@@ -18,6 +18,8 @@ constexpr uint64_t kMaxGroupBytes = uint64_t{8} << 20;
 // Less waits for the sync that is under way, to share a write with what comes meanwhile.
 constexpr uint64_t kWorthAWriteBytes = uint64_t{1} << 20;
 
+constexpr Duration kLookAtSpaceInterval = 50ms;
+
 struct Append {
   std::vector<Buffers> entries;
   uint64_t size = 0;  // As stored.
@@ -58,7 +60,7 @@ Salt random_salt() {
 class SegmentJournal final : public Journal {
  public:
   SegmentJournal(Loop& loop, SegmentFolder folder, uint64_t segment_bytes)
-      : courier_(loop), folder_(std::move(folder)), segment_bytes_(segment_bytes) {}
+      : loop_(loop), courier_(loop), folder_(std::move(folder)), segment_bytes_(segment_bytes) {}
   SegmentJournal(const SegmentJournal&) = delete;
   SegmentJournal& operator=(const SegmentJournal&) = delete;
   ~SegmentJournal() override;
@@ -69,6 +71,7 @@ class SegmentJournal final : public Journal {
   void read(EntryId entry, std::function<void(Result<Buffer>)> done) override;
   void release(EntryId entry) override { catalog_.release(entry); }
   [[nodiscard]] uint64_t footprint() const override { return catalog_.footprint() + waiting_bytes_; }
+  [[nodiscard]] bool is_short_of_space() override;
 
  private:
   // With the mutex held.
@@ -82,6 +85,7 @@ class SegmentJournal final : public Journal {
   // On a syncer's.
   void end_sync(Round& round, const SystemResult<>& outcome);
 
+  Loop& loop_;
   Courier courier_;
   const SegmentFolder folder_;
   const uint64_t segment_bytes_;
@@ -89,7 +93,11 @@ class SegmentJournal final : public Journal {
   Catalog catalog_{segment_bytes_,
                    [this](Salt segment) { readers_.add([this, segment] { folder_.remove(segment); }); }};
   std::vector<EntryId> recovered_;
+  std::set<Salt> unreadable_;  // In part. They may have more entries for another start.
   bool opened_ = false;
+  Instant next_look_at_space_;
+  std::atomic<bool> looking_at_space_ = false;
+  std::atomic<bool> short_of_space_ = false;
 
   std::mutex mutex_;
   std::deque<Append> waiting_;
@@ -116,7 +124,7 @@ SegmentJournal::~SegmentJournal() {
   // So that the next start does not find released entries in them.
   const std::set<Salt> needed = catalog_.segments_with_entries();
   for (const Salt segment : folder_.list().value_or(std::vector<Salt>())) {
-    if (!needed.contains(segment)) folder_.remove(segment);
+    if (!needed.contains(segment) && !unreadable_.contains(segment)) folder_.remove(segment);
   }
 }
 
@@ -125,10 +133,13 @@ Result<> SegmentJournal::recover() {
   if (!segments) return fail(segments.error());
   std::vector<Place> places;
   for (const Salt segment : *segments) {
-    const Result<std::vector<FoundEntry>> entries = folder_.recover(segment);
-    if (!entries) return fail(entries.error());
-    for (const FoundEntry& entry : *entries) places.push_back({entry, segment});
+    const Result<SegmentFolder::Recovered> found = folder_.recover(segment);
+    if (!found) return fail(found.error());
+    if (found->unreadable_pages > 0) unreadable_.insert(segment);
+    for (const FoundEntry& entry : found->entries) places.push_back({entry, segment});
   }
+  if (places.empty() && !unreadable_.empty())  // The whole disk may be away.
+    return folder_.failure("recover", *unreadable_.begin(), std::make_error_code(std::errc::io_error));
   std::ranges::stable_sort(places, {}, &Place::generation);
   if (!places.empty()) generation_ = places.back().generation;
 
@@ -137,9 +148,24 @@ Result<> SegmentJournal::recover() {
     catalog_.condemn(segment);  // Its damage, if any, may be the disk's.
   }
   for (const Place& place : places) recovered_.push_back(catalog_.add(place));
-  for (const Salt segment : *segments) catalog_.let_go(segment);
+  for (const Salt segment : *segments) {
+    if (!unreadable_.contains(segment)) catalog_.let_go(segment);
+  }
+  short_of_space_ = folder_.is_short_of_space();
   opened_ = true;
   return {};
+}
+
+bool SegmentJournal::is_short_of_space() {
+  if (loop_.now() >= next_look_at_space_ && !looking_at_space_.exchange(true)) {
+    next_look_at_space_ = loop_.now() + kLookAtSpaceInterval;
+    readers_.add([this] {
+      short_of_space_ = folder_.is_short_of_space();
+      catalog_.keep_spares(!short_of_space_);
+      looking_at_space_ = false;
+    });
+  }
+  return short_of_space_;
 }
 
 void SegmentJournal::append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) {
@@ -218,6 +244,7 @@ SystemResult<> SegmentJournal::make_room(uint64_t size) {
   if (segment_) {
     if (segment_->writer->offset() + size <= segment_bytes_) return {};
     if (const SystemResult<> ended = segment_->writer->end_group(0); !ended) return ended;
+    catalog_.note_final_size(segment_->salt, segment_->writer->file_size());
     segment_.reset();
   }
   const std::optional<Salt> spare = catalog_.take_spare();

@@ -20,6 +20,7 @@ class SegmentWriter {
 
   // Where the next entry goes.
   [[nodiscard]] uint64_t offset() const { return written_ + staged_; }
+  [[nodiscard]] uint64_t file_size() const { return file_size_; }
   SystemResult<> add(const Buffers& entry);
   // Writes the rest of the group. It makes the file no larger than `capacity` for the sake of later ones.
   SystemResult<> end_group(uint64_t capacity);

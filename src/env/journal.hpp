@@ -33,6 +33,8 @@ class Journal {
   // Bytes of the disk that its entries keep from reuse, or will once they are written. A few small entries
   // may keep much. Its files never take more than the most that this has been, and one segment.
   [[nodiscard]] virtual uint64_t footprint() const = 0;
+  // True if its file system, which the store may share, has only a reserve left. It may lag a little.
+  [[nodiscard]] virtual bool is_short_of_space() { return false; }
 };
 
 }  // namespace tp

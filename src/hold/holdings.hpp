@@ -82,9 +82,9 @@ class Holdings {
   [[nodiscard]] HeldRef find(const StepName& step, const RecordVersion& version) const;
   // Those that it holds, in every version.
   [[nodiscard]] std::vector<HeldRef> find(const StepName& step, std::span<const RecordKey> keys) const;
-  [[nodiscard]] bool crowded() const { return disk_bytes() > disk_limit_ / 2 || count_ > kMostRecords / 2; }
+  [[nodiscard]] bool crowded() const { return disk_bytes() > disk_limit() / 2 || count_ > kMostRecords / 2; }
   // The margin is for the last records that it takes.
-  [[nodiscard]] bool disk_full() const { return disk_bytes() > intake_limit() || count_ > kMostRecords; }
+  [[nodiscard]] bool disk_full() const { return disk_room() == 0 || count_ > kMostRecords; }
   [[nodiscard]] uint64_t disk_room() const { return intake_limit() - std::min(intake_limit(), disk_bytes()); }
   [[nodiscard]] bool cache_crowded() const { return cached_bytes_ > cache_limit_ / 2; }
   // Records that are not synced yet cannot leave the cache.
@@ -94,7 +94,9 @@ class Holdings {
   [[nodiscard]] uint64_t cached_bytes() const { return cached_bytes_; }
 
  private:
-  [[nodiscard]] uint64_t intake_limit() const { return disk_limit_ - disk_limit_ / 8; }
+  // What is left of a disk must serve to write records back, which frees more than it takes.
+  [[nodiscard]] uint64_t disk_limit() const { return journal_.is_short_of_space() ? 0 : disk_limit_; }
+  [[nodiscard]] uint64_t intake_limit() const { return disk_limit() / 8 * 7; }
   [[nodiscard]] uint64_t disk_bytes() const { return std::max(held_bytes_, journal_.footprint()); }
   // The second is true if it was not held before.
   std::pair<HeldRef, bool> emplace(const Record& record, uint64_t encoded_size);

@@ -14,12 +14,20 @@ std::atomic<int> sync_error = 0;
 std::atomic<int> write_error = 0;
 std::atomic<int> syncs = 0;
 std::atomic<bool> syncs_hang = false;
+std::atomic<off_t> unreadable_byte = -1;
 std::atomic<bool> refuse_direct_writes = false;
 }  // namespace
 
 extern "C" {
 int __real_fdatasync(int file);
 ssize_t __real_pwrite(int file, const void* bytes, size_t size, off_t offset);
+ssize_t __real_pread(int file, void* bytes, size_t size, off_t offset);
+
+ssize_t __wrap_pread(int file, void* bytes, size_t size, off_t offset) {
+  errno = EIO;
+  if (unreadable_byte >= offset && unreadable_byte < offset + static_cast<off_t>(size)) return -1;
+  return __real_pread(file, bytes, size, offset);
+}
 
 int __wrap_fdatasync(int file) {
   const int error = sync_error;
@@ -180,6 +188,35 @@ TEST_F(SegmentJournalTest, ASmallEntryCountsAsTheSegmentThatItKeeps) {
   EXPECT_GE(journal->footprint(), 3 * kSegmentBytes);
   for (const Id entry : small) journal->release(entry);
   EXPECT_EQ(journal->footprint(), 0);
+}
+
+TEST_F(SegmentJournalTest, EntriesOfJustOverHalfASegmentCountAsWhatTheyTake) {
+  for (int i = 0; i < 10; ++i) ASSERT_TRUE(append(noise(kSegmentBytes / 2 + 100)));
+  uint64_t taken = 0;
+  for (const fs::path& file : files()) taken += fs::file_size(file);
+  EXPECT_GE(journal->footprint(), taken);
+  EXPECT_LE(journal->footprint(), taken + kSegmentBytes);
+}
+
+TEST_F(SegmentJournalTest, APageThatCannotBeReadCostsOnlyItsEntryAndOnlyForNow) {
+  for (const char* text : {"first", "second", "third"}) ASSERT_TRUE(append(text));
+  unreadable_byte = disk::kPageBytes;
+  reopen();
+  unreadable_byte = -1;
+  EXPECT_EQ(journal->recovered().size(), 2);
+  for (const Id entry : journal->recovered()) journal->release(entry);
+  reopen();
+  EXPECT_EQ(journal->recovered().size(), 3);
+}
+
+TEST_F(SegmentJournalTest, AJournalOfWhichNothingCanBeReadIsNotTakenForAnEmptyOne) {
+  ASSERT_TRUE(append("only"));
+  journal.reset();
+  unreadable_byte = 0;
+  EXPECT_FALSE(open_segment_journal(*loop, folder, kSegmentBytes));
+  unreadable_byte = -1;
+  reopen();
+  EXPECT_EQ(journal->recovered().size(), 1);
 }
 
 TEST_F(SegmentJournalTest, DamageToAnyByteCostsAtMostThatEntry) {
