@@ -1,11 +1,13 @@
 #include "hold/store_room.hpp"
 
 #include "hold/messages.hpp"
+#include "store/results.hpp"
 
 namespace tp {
 namespace {
 
 constexpr Duration kPatience = 1s;
+constexpr Duration kDrainersPatience = 30s;
 
 }  // namespace
 
@@ -19,6 +21,14 @@ bool StoreRoom::has_backlog(const RunId& run) const {
 Task<bool> StoreRoom::is_needed_before(StepName step) {
   const RunRef entry = node_.directory.run(step.run);
   if (!entry || !has_backlog(step.run)) co_return false;
+  // A drainer passes on what is put off. If it cannot, it must not wait for ever for a step that is stuck.
+  if (node_.draining &&
+      (node_.directory.ring().size() < kCopies || node_.loop.now() - *failed_ > kDrainersPatience))
+    co_return false;
+  if (entry->ledger.parked() && !entry->settlers.empty()) {  // Which of them is at work may change.
+    const Result<StepIndex> next = co_await node_.in_store(Lane::kControl, count_published, step.run);
+    co_return !next || *next < step.step;
+  }
   const Inbox<Answer<WhichStepIsNext::Reply>> answers(node_.loop);
   const WhichStepIsNext question{step.run};
   for (const Identity& member : entry->ledger.members)

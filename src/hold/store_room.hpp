@@ -10,6 +10,7 @@ class StoreRoom {
  public:
   StoreRoom(Node& node, const Holdings& holdings) : node_(node), holdings_(holdings) {}
 
+  // Also for records from an earlier life, which may have had one.
   void note_failure() { failed_ = node_.loop.now(); }
   // True if this helper still has records of the run from before the last failure, and an earlier step is
   // being published. It waits only in the first case.

@@ -44,6 +44,7 @@ WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, std::func
   node_.serve(this, &WriteBack::on_still_packing);
   for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer(i == 0));
   scope_.spawn(holdings_.recover(stripes_, [this](const HeldRef& held) {
+    room_.note_failure();
     take(held->step, {&held, 1}, kRecoveryWait);
     Pending& pending = pending_[held->step];
     pending.whole = pending.urgent = true;
@@ -122,7 +123,7 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   if (mine.empty()) co_return;
   if (writes_++ == 0) last_move_ = node_.loop.now();
   bool put_off = false;
-  if (!awaited && !node_.draining) put_off = co_await room_.is_needed_before(step);
+  if (!awaited) put_off = co_await room_.is_needed_before(step);
   if (put_off) {
     node_.count("pack_put_off");
     puts_off_until_ = node_.loop.now() + 2 * kRetryPause;

@@ -2,12 +2,13 @@
 
 import contextlib
 import subprocess
+import time
 
 import numpy as np
 import pytest
 
 import tidepool
-from support.build import run_program
+from support.build import TIDEPOOL, run_program
 from support.processes import wait_until
 from support.writing import noise
 
@@ -27,15 +28,30 @@ def save_step(run, step):
     run.flush(timeout=60)
 
 
-@pytest.fixture
-def small_store(tmp_path):
-    """A folder with room for 20 MiB. Ask for it before the pool, which must be gone first."""
-    folder = tmp_path / "small"
+def small_disk(folder, size):
     folder.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=20m", "tmpfs", folder], check=False).returncode:
+    mount = ["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", folder]
+    if subprocess.run(mount, check=False).returncode:
         pytest.skip("mounting a small file system needs root")
     yield folder
     run_program("umount", "--lazy", folder)
+
+
+@pytest.fixture
+def small_store(tmp_path):
+    """A folder with room for 20 MiB. Ask for it before the pool, which must be gone first."""
+    yield from small_disk(tmp_path / "small", "20m")
+
+
+@pytest.fixture
+def shared_disk(tmp_path):
+    """The same, with room for a few steps beside three helpers' folders."""
+    yield from small_disk(tmp_path / "shared", "64m")
+
+
+def await_full_store(pool):
+    wait_until(lambda: any("cannot write to the store" in log.read_text()
+                           for log in pool.dir.glob("logs/h*.log")), what="the store to be full")
 
 
 def test_a_full_store_recovers_as_its_steps_are_deleted(small_store, make_pool):
@@ -52,12 +68,79 @@ def test_a_full_store_recovers_as_its_steps_are_deleted(small_store, make_pool):
             save_step(run, step)
             if step < 8:
                 results.wait(step, timeout=60)
-        wait_until(lambda: any("cannot write to the store" in log.read_text()
-                               for log in pool.dir.glob("logs/h*.log")), what="the store to be full")
+        await_full_store(pool)
         while (last := newest()) < steps - 1:
             pool.run("rm", "large", "--before", last)
             wait_until(lambda: newest() > last, timeout=30, what=f"a step after {last}")
     assert np.array_equal(results[steps - 1]["f"][:32], BLOCK)
+
+
+def delete_until_all_are_published(pool, store, steps):
+    """As the manual says, but it keeps the newest step for a look at its values."""
+    results = tidepool.results(str(store))["large"]
+    while (last := max(results.steps())) < steps - 1:
+        pool.run("rm", "large", "--before", last)
+        wait_until(lambda: max(results.steps()) > last, timeout=30, what=f"a step after {last}")
+        time.sleep(1)  # So that the store fills again.
+    assert np.array_equal(results[steps - 1]["f"][:32], BLOCK)
+
+
+def test_a_full_store_recovers_after_its_run_is_closed(small_store, make_pool):
+    steps = 40
+    pool = make_pool(4, "--store", small_store / "store")
+    with tidepool.connect(str(pool.file)) as client:
+        run = open_noise(client)
+        for step in range(steps):
+            save_step(run, step)
+            if step < 8:
+                tidepool.results(str(small_store / "store"))["large"].wait(step, timeout=60)
+        await_full_store(pool)
+        with subprocess.Popen([TIDEPOOL, "close", pool.dir, "large", "--run", "0"]) as closing:
+            try:
+                wait_until(lambda: pool.status()["simulations"][0]["closed"], what="the run to be closed")
+                delete_until_all_are_published(pool, small_store / "store", steps)
+            finally:
+                closing.kill()
+
+
+def test_a_disk_that_the_store_shares_with_the_helpers_recovers(shared_disk, make_pool):
+    steps = 70
+    pool = make_pool(0)
+    pool.dir.mkdir()
+    (pool.dir / "helpers").symlink_to(shared_disk)
+    pool.up(3, "--store", shared_disk / "store")
+    with tidepool.connect(str(pool.file)) as client:
+        run = open_noise(client)
+        results = tidepool.results(str(shared_disk / "store"))["large"]
+
+        def send_or_make_room(step, block):
+            saved = run.send(step, "f", block=block, start=(32 * block, 0, 0), data=BLOCK)
+            if not saved and (listed := results.steps()):
+                pool.run("rm", "large", "--before", min(min(listed) + 4, max(listed) + 1))
+            return saved
+
+        for step in range(steps):
+            for block in range(BLOCKS):
+                wait_until(lambda: send_or_make_room(step, block), what=f"room for step {step}")
+        results.wait(steps - 1, timeout=60)
+        assert min(results.steps()) > 0, "the disk never filled"
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError,
+                   reason="later steps fill the store while the oldest waits, and nothing can be deleted")
+def test_a_store_keeps_room_for_a_step_that_waits_for_a_straggler(small_store, make_pool):
+    pool = make_pool(4, "--store", small_store / "store", "--staging-limit", 32 * MIB)
+    client = tidepool.connect(str(pool.file))
+    run = open_noise(client)
+    for step in range(1, 20):
+        save_step(run, step)
+    await_full_store(pool)
+    save_step(run, 0)
+    try:
+        tidepool.results(str(small_store / "store"))["large"].wait(0, timeout=5)
+    finally:
+        with contextlib.suppress(tidepool.Error):
+            client.close(timeout=0)
 
 
 def disk_use(folder):
