@@ -3,6 +3,13 @@
 #include "hold/if_up.hpp"
 
 namespace tp {
+namespace {
+
+constexpr Duration kLeastLag = 500ms;
+constexpr int kLagFactor = 8;
+constexpr Duration kLaggardsRest = 10s;
+
+}  // namespace
 
 const HelperEntry* Flusher::holder(Incarnation incarnation) const {
   return if_up(node_.directory, incarnation);
@@ -12,12 +19,14 @@ std::vector<FlushOrder> Flusher::plan(const StepName& step, std::span<const Vote
                                       const std::set<HelperId>& failed, Need need) const {
   std::map<Incarnation, std::vector<Slot>> slots;
   for (const Vote* vote : votes) {
+    std::optional<Incarnation> chosen;
     for (const Incarnation incarnation : vote->holders) {
       const HelperEntry* helper = holder(incarnation);
       if (helper == nullptr || failed.contains(helper->identity.id)) continue;
-      slots[incarnation].push_back(vote->slot);
-      break;
+      chosen = incarnation;
+      if (!lags(helper->identity.id)) break;
     }
+    if (chosen) slots[*chosen].push_back(vote->slot);
   }
   std::vector<FlushOrder> orders;
   for (auto& [incarnation, held] : slots) {
@@ -27,21 +36,34 @@ std::vector<FlushOrder> Flusher::plan(const StepName& step, std::span<const Vote
   return orders;
 }
 
+// A store that is slow for all must not get each record twice, so it takes others who are quick.
+bool Flusher::lags(const HelperId& helper) const {
+  return laggard_.rounds > 1 && helper == laggard_.helper && node_.loop.now() - laggard_.last < kLaggardsRest;
+}
+
 Task<std::vector<HelperId>> Flusher::flush(std::vector<FlushOrder> orders) {
-  const Inbox<std::optional<HelperId>> failures(node_.loop);
+  const Inbox<Outcome> outcomes(node_.loop);
+  const Instant began = node_.loop.now();
   Scope calls;
-  for (FlushOrder& order : orders) calls.spawn(ask(std::move(order), failures));
+  for (FlushOrder& order : orders) calls.spawn(ask(std::move(order), outcomes));
   std::vector<HelperId> unheard;
+  Duration others_took = 0s;
   for (size_t awaited = orders.size(); awaited > 0; --awaited) {
-    const std::optional<HelperId> failed = co_await failures;
-    if (failed) unheard.push_back(*failed);
+    const Outcome outcome = co_await outcomes;
+    if (!outcome.is_done) unheard.push_back(outcome.helper);
+    const Duration took = node_.loop.now() - began;
+    if (awaited == 1 && orders.size() > 1 && took > std::max(kLeastLag, kLagFactor * others_took)) {
+      const bool is_again = outcome.helper == laggard_.helper && began - laggard_.last < 2 * kLaggardsRest;
+      laggard_ = {outcome.helper, is_again ? laggard_.rounds + 1 : 1, node_.loop.now()};
+    }
+    others_took = took;
   }
   co_return unheard;
 }
 
-Task<> Flusher::ask(FlushOrder order, Inbox<std::optional<HelperId>> failures) {
+Task<> Flusher::ask(FlushOrder order, Inbox<Outcome> outcomes) {
   const Result<NoReply> answer = co_await patience_.ask(node_.peers.link(order.address), order.request);
-  failures.push(answer ? std::nullopt : std::optional(order.request.to));
+  outcomes.push({order.request.to, answer.has_value()});
 }
 
 }  // namespace tp

@@ -20,7 +20,7 @@ class Flusher {
   // Fewer records than this might make too many files, if they were written apart from the rest of a step.
   [[nodiscard]] size_t least_for_a_round() const { return least_for_a_round_; }
   // Asks for each block from the first of its holders that is neither known to be away nor in `failed`.
-  // `votes` are in slot order.
+  // One that has lately been far slower than all others comes last. `votes` are in slot order.
   [[nodiscard]] std::vector<FlushOrder> plan(const StepName& step, std::span<const Vote* const> votes,
                                              const std::set<HelperId>& failed, Need need) const;
   // Gives the helpers that refused or were silent.
@@ -29,11 +29,24 @@ class Flusher {
   [[nodiscard]] const HelperEntry* holder(Incarnation incarnation) const;
 
  private:
-  Task<> ask(FlushOrder order, Inbox<std::optional<HelperId>> failures);
+  struct Outcome {
+    HelperId helper;
+    bool is_done = false;
+  };
+  // The helper that has held up the last rounds alone.
+  struct Laggard {
+    HelperId helper;
+    int rounds = 0;
+    Instant last;
+  };
+
+  Task<> ask(FlushOrder order, Inbox<Outcome> outcomes);
+  [[nodiscard]] bool lags(const HelperId& helper) const;
 
   Node& node_;
   size_t least_for_a_round_;
   WritingPatience patience_;
+  Laggard laggard_;
 };
 
 }  // namespace tp
