@@ -16,14 +16,18 @@ void Copier::refresh_view() {
   const Directory& pool = node_.directory;
   if (routes_.view().version == pool.view_version()) return;
   View view = pool.view();
-  if (view.helpers.size() <= kCopies) {  // An expired lease may only mean that etcd is in trouble.
+  const ViewEntry self = view_entry(node_.self.address, node_.self.domain);
+  const auto would_serve = [&](const ViewEntry& helper) {
+    return view.keeps_apart ? helper.domain != self.domain : helper.address != self.address;
+  };
+  // An expired lease may only mean that etcd is in trouble. But most silent helpers are long dead.
+  if (std::ranges::none_of(view.helpers, would_serve)) {
     for (const auto& [id, helper] : pool.helpers()) {
       if (pool.state_of(helper) == HelperState::kSilent)
         view.helpers.push_back(view_entry(helper.identity.address, helper.identity.domain));
     }
   }
-  std::erase_if(view.helpers,
-                [this](const ViewEntry& helper) { return helper.address == node_.self.address; });
+  std::erase_if(view.helpers, [&](const ViewEntry& helper) { return helper.address == self.address; });
   routes_.adopt(std::move(view));
 }
 

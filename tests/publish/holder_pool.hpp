@@ -75,8 +75,10 @@ class HolderPool {
   void destroy(size_t number) {
     holders[number].network.close_all();
     holders[number].process.kill();
-    world.scheduler.after(kLease, [this, number] { announce({{keys::alive(incarnation(number)), {}}}); });
+    world.scheduler.after(kLease, [this, number] { end_lease(number); });
   }
+
+  void end_lease(size_t number) { announce({{keys::alive(incarnation(number)), {}}}); }
 
   void begin_drain(size_t number) {
     Holder& holder = holders[number];

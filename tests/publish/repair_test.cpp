@@ -1,4 +1,6 @@
 // Helpers are lost and drain while the store takes nothing.
+#include <numeric>
+
 #include "publish/holder_pool.hpp"
 
 namespace tp::testing {
@@ -133,6 +135,37 @@ TEST_P(Outage, ARecordInOneDomainIsSpreadOnceThereIsAnother) {
   EXPECT_EQ(pool.domains_with(slot), "aab");
   pool.wait(30s);
   EXPECT_EQ(pool.domains_with(slot), "aab");
+}
+
+TEST(Repair, CopiesPassOverHelpersThatAreLongDead) {
+  HolderPool pool("abc");
+  for (int i = 0; i < 40; ++i) {
+    const size_t number = pool.join('d');
+    pool.holders[number].site.powered = false;
+    pool.destroy(number);
+  }
+  const Slot slot = pool.save(0, 1);
+  pool.wait(2 * HolderPool::kLease);
+  const sim::Undo paused = pool.holders[1].process.pause();
+  pool.break_store();
+  pool.end_lease(1);
+  pool.wait(1s);
+  EXPECT_EQ(pool.domains_with(slot), "abc");
+}
+
+TEST(Repair, AParityHolderKeepsToItsStagingLimit) {
+  constexpr uint64_t kLimit = 8 * kMiB;
+  HolderPool pool("abcd");
+  const size_t small = pool.join('e', kLimit);
+  for (int i = 0; i < 25; ++i) pool.save_stripe({0, 1, 2, 3}, small, 100'000);
+  pool.outage.push_back(pool.world.files.full.impose());
+  std::vector<Slot> all(100);
+  std::iota(all.begin(), all.end(), 0);
+  pool.flush(small, all);
+  pool.wait(2s);
+  size_t taken = 0;
+  for (const Slot slot : all) taken += std::ranges::count(pool.domains_with(slot), 'e');
+  EXPECT_THAT(taken * 100'000, ::testing::AllOf(::testing::Gt(kLimit / 2), ::testing::Le(kLimit)));
 }
 
 TEST(Repair, AStuckDiskDoesNotKeepADrainerWhoseRecordsAreStored) {
