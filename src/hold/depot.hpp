@@ -22,6 +22,8 @@ class Depot {
   void placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders);
   // Then senders should get no more room.
   [[nodiscard]] bool full() const { return holdings_.full(); }
+  // Then other helpers get none either, for records that are saved already.
+  [[nodiscard]] bool full_for_repairs() const { return holdings_.full_for_repairs(); }
 
   // Writes all that it holds. Call it once node.draining is set.
   void drain();

@@ -153,6 +153,13 @@ Task<> Holdings::recover(Stripes& stripes, std::function<void(const HeldRef&)> f
   recovered_ = true;
 }
 
+// A record that is rebuilt from parity gets two copies, so one loss among n adds up to 2 / (n - 1).
+bool Holdings::full() const {
+  const uint64_t parts = std::clamp<uint64_t>((node_.directory.ring().size() + 1) / 2, 3, 8);
+  return full_for_repairs() || disk_room() < intake_limit() / parts ||
+         count_ > kMostRecords - kMostRecords / parts;
+}
+
 std::vector<StepName> Holdings::steps() const {
   std::vector<StepName> steps;
   steps.reserve(batches_.size());

@@ -87,8 +87,10 @@ class Holdings {
   [[nodiscard]] bool disk_full() const { return disk_room() == 0 || count_ > kMostRecords; }
   [[nodiscard]] uint64_t disk_room() const { return intake_limit() - std::min(intake_limit(), disk_bytes()); }
   [[nodiscard]] bool cache_crowded() const { return cached_bytes_ > cache_limit_ / 2; }
-  // Records that are not synced yet cannot leave the cache.
-  [[nodiscard]] bool full() const { return disk_full() || cached_bytes_ > 2 * cache_limit_; }
+  // For records that are saved already. Those that are not synced yet cannot leave the cache.
+  [[nodiscard]] bool full_for_repairs() const { return disk_full() || cached_bytes_ > 2 * cache_limit_; }
+  // For new ones. They leave room for this helper's share of what another holds.
+  [[nodiscard]] bool full() const;
   [[nodiscard]] size_t count() const { return count_; }
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
   [[nodiscard]] uint64_t cached_bytes() const { return cached_bytes_; }

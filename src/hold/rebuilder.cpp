@@ -11,7 +11,9 @@ using Member = HeldStripe::Member;
 
 constexpr uint64_t kRoundBytes = uint64_t{24} << 20;  // A round needs about three times this in memory.
 constexpr size_t kStripesAtOnce = 16;
-constexpr Duration kRetryPause = 100ms;  // Times the attempts before.
+constexpr size_t kStepsAtOnce = 64;
+constexpr size_t kStepsAtOnceWithStore = 8;  // Others need its threads too.
+constexpr Duration kRetryPause = 100ms;      // Times the attempts before.
 constexpr Duration kLongestPause = 1s;
 constexpr Duration kLongestPauseWithoutStore = 5s;
 constexpr Duration kPoll = 20ms;
@@ -72,8 +74,8 @@ Task<Result<>> Rebuilder::await(Flush request) {
 
 Task<> Rebuilder::run(bool with_store) {
   for (;;) {
-    std::optional<Round> round = next_round(with_store);
-    if (!round) {
+    const std::vector<Round> rounds = next_rounds(with_store);
+    if (rounds.empty()) {
       const bool is_waiting = std::ranges::any_of(stripes_.by_step(), [&](const auto& item) {
         return std::ranges::any_of(item.second,
                                    [&](const StripeRef& one) { return has_work(*one, with_store); });
@@ -81,55 +83,72 @@ Task<> Rebuilder::run(bool with_store) {
       co_await work_[with_store].until(is_waiting ? node_.loop.now() + kPoll : Instant::max());
       continue;
     }
-    const Result<> outcome = co_await work(*round);
-    const auto is_done = [&](const StripeRef& stripe) { return !has_work(*stripe, with_store); };
-    if (with_store) {
-      store_due_ = Instant::max();
-      failure_ = outcome ? std::nullopt : std::optional(outcome.error());
-      if (outcome && std::ranges::any_of(round->stripes, is_done)) ++good_rounds_;
-    }
-    for (const StripeRef& stripe : round->stripes) {
-      auto& [attempts, rests_until] = stripe->efforts[with_store];
-      const Duration longest = with_store ? kLongestPause : kLongestPauseWithoutStore;
-      if (!is_done(stripe)) rests_until = node_.loop.now() + std::min(kRetryPause * attempts++, longest);
-    }
-    changed_.notify();
+    if (with_store) store_due_ = node_.loop.now() + kStoresTurn;
+    const auto see_to = [&](size_t index) -> Task<> {
+      const Result<> outcome = co_await work(rounds[index]);
+      note_outcome(rounds[index], outcome);
+    };
+    co_await side_by_side(node_.loop, rounds.size(), rounds.size(), see_to);
+    if (with_store) store_due_ = Instant::max();
   }
+}
+
+void Rebuilder::note_outcome(const Round& round, const Result<>& outcome) {
+  const auto is_done = [&](const StripeRef& stripe) { return !has_work(*stripe, round.with_store); };
+  if (round.with_store) {
+    failure_ = outcome ? std::nullopt : std::optional(outcome.error());
+    if (outcome && std::ranges::any_of(round.stripes, is_done)) ++good_rounds_;
+  }
+  const Duration longest = round.with_store ? kLongestPause : kLongestPauseWithoutStore;
+  for (const StripeRef& stripe : round.stripes) {
+    auto& [attempts, rests_until] = stripe->efforts[round.with_store];
+    if (!is_done(stripe)) rests_until = node_.loop.now() + std::min(kRetryPause * attempts++, longest);
+  }
+  changed_.notify();
 }
 
 bool Rebuilder::has_work(const HeldStripe& stripe, bool with_store) const {
   return is_due(stripe) && (with_store || !to_take(stripe, false).empty());
 }
 
-// With the store, what an assembler awaits goes first, and then the oldest step. Without it they take turns.
-std::optional<Rebuilder::Round> Rebuilder::next_round(bool with_store) {
-  const Instant now = node_.loop.now();
-  if (!holdings_.recovered() || (!with_store && !failure_ && now < store_due_)) return std::nullopt;
+// What an assembler awaits goes first, if the store is at hand. The rest take turns, oldest step first.
+std::vector<StripeRef> Rebuilder::due_stripes(bool with_store) const {
+  // Records that are only overdue must not take the room that is kept for repairs.
+  const bool is_short = holdings_.full() && !node_.draining;
+  std::vector<StripeRef> due;
+  for (const auto& [step, stripes] : stripes_.by_step()) {
+    std::ranges::copy_if(stripes, std::back_inserter(due), [&](const StripeRef& one) {
+      return one->efforts[with_store].rests_until <= node_.loop.now() && has_work(*one, with_store) &&
+             (!is_short || is_awaited(*one) || std::ranges::any_of(one->members, &Member::is_missing));
+    });
+  }
+  std::ranges::stable_sort(due, {}, [&](const StripeRef& one) {
+    return std::pair(with_store && !is_awaited(*one), one->efforts[with_store].rests_until);
+  });
+  return due;
+}
+
+// One for each of a few steps.
+std::vector<Rebuilder::Round> Rebuilder::next_rounds(bool with_store) const {
+  std::vector<Round> rounds;
+  if (!holdings_.recovered() || (!with_store && !failure_ && node_.loop.now() < store_due_)) return rounds;
   const bool in_margin = holdings_.disk_full();
   const uint64_t most_bytes = std::min(kRoundBytes, holdings_.disk_room());
-  std::optional<Round> next;
-  Instant next_turn = Instant::max();
-  for (const bool awaited : {true, false}) {
+  uint64_t bytes = 0;
+  for (const StripeRef& stripe : due_stripes(with_store)) {
+    const bool awaited = is_awaited(*stripe);
     if (in_margin && !std::ranges::all_of(in_margin_[awaited], is_gone)) continue;
-    for (const auto& [step, stripes] : stripes_.by_step()) {
-      Round round{step, with_store, awaited, in_margin};
-      uint64_t bytes = 0;
-      Instant turn = now;
-      for (const StripeRef& stripe : stripes) {
-        const Instant rests_until = stripe->efforts[with_store].rests_until;
-        if (rests_until > now || !has_work(*stripe, with_store) || is_awaited(*stripe) != awaited) continue;
-        round.stripes.push_back(stripe);
-        turn = std::min(turn, rests_until);
-        bytes += stripe->size * std::max<size_t>(1, to_take(*stripe, true).size());
-        if (bytes >= most_bytes || in_margin) break;
-      }
-      if (round.stripes.empty() || turn >= next_turn) continue;
-      if (with_store) return round;
-      next = std::move(round);
-      next_turn = turn;
+    if (with_store && !rounds.empty() && rounds.front().awaited != awaited) break;
+    auto round = std::ranges::find(rounds, stripe->step, &Round::step);
+    if (round == rounds.end()) {
+      if (rounds.size() == (with_store ? kStepsAtOnceWithStore : kStepsAtOnce)) continue;
+      round = rounds.insert(round, {stripe->step, with_store, awaited, in_margin});
     }
+    round->stripes.push_back(stripe);
+    bytes += stripe->size * std::max<size_t>(1, to_take(*stripe, true).size());
+    if (bytes >= most_bytes || in_margin) break;
   }
-  return next;
+  return rounds;
 }
 
 Task<Result<>> Rebuilder::work(Round round) {
@@ -144,7 +163,6 @@ Task<Result<>> Rebuilder::work(Round round) {
 
   std::optional<PackedBodies> packed;
   if (round.with_store) {
-    store_due_ = node_.loop.now() + kStoresTurn;
     Result<PackedBodies> found = co_await look_in_store(round);
     if (!found) co_return fail(found.error());
     packed = std::move(*found);
@@ -267,10 +285,11 @@ Task<Result<>> Rebuilder::leave_in_store(StripeRef held) {
     const std::string name =
         fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, layout::kStripeSuffix);
     held->owes_tidying = true;
-    put_ = node_.loop.now();
+    ++puts_;
+    last_put_ = node_.loop.now();
     const Result<> written =
         co_await node_.in_store(Lane::kBulk, put_step_file, held->step, name, encode_stripe(*stripe));
-    put_.reset();
+    --puts_;
     if (!written) co_return written;
   }
   node_.count(stripe ? "stripe_left_in_store" : "record_damaged");

@@ -22,7 +22,7 @@ class Rebuilder {
   Task<Result<>> await(Flush request);
   // True while a stripe is on its way to the store, whose writer may have to remove it again, unless it
   // hangs.
-  [[nodiscard]] bool writing() const { return put_ && node_.loop.now() <= *put_ + kHungWrite; }
+  [[nodiscard]] bool writing() const { return puts_ > 0 && node_.loop.now() <= last_put_ + kHungWrite; }
 
  private:
   struct Round {
@@ -35,7 +35,9 @@ class Rebuilder {
 
   Task<> run(bool with_store);
   [[nodiscard]] bool has_work(const HeldStripe& stripe, bool with_store) const;
-  [[nodiscard]] std::optional<Round> next_round(bool with_store);
+  [[nodiscard]] std::vector<StripeRef> due_stripes(bool with_store) const;
+  [[nodiscard]] std::vector<Round> next_rounds(bool with_store) const;
+  void note_outcome(const Round& round, const Result<>& outcome);
   Task<Result<>> work(Round round);
   Task<Result<PackedBodies>> look_in_store(const Round& round);
   [[nodiscard]] std::vector<size_t> to_take(const HeldStripe& stripe, bool with_store) const;
@@ -51,9 +53,10 @@ class Rebuilder {
   // What it last took beyond the limit for intake: for any step, and for an awaited one.
   std::array<std::vector<HeldRef>, 2> in_margin_;
   std::optional<Error> failure_;        // Of the last round with the store.
-  Instant store_due_ = Instant::max();  // From then on, the round in progress has waited too long.
+  Instant store_due_ = Instant::max();  // From then on, the rounds in progress have waited too long.
   uint64_t good_rounds_ = 0;
-  std::optional<Instant> put_;  // When the write in progress began.
+  int puts_ = 0;      // In progress.
+  Instant last_put_;  // When one last began.
   uint64_t last_name_ = 0;
   std::array<Bell, 2> work_;  // For the task without the store, and the one with it.
   Signal changed_;

@@ -4,7 +4,9 @@ namespace tp {
 namespace {
 
 constexpr uint64_t kMostParcelBytes = uint64_t{4} << 20;
-constexpr size_t kRecordsInALook = 20'000;  // With more it looks less often.
+constexpr uint64_t kMostBytesUnderWay = uint64_t{16} << 20;
+constexpr uint64_t kLeastParcelBytes = kMostBytesUnderWay / 128;  // That one counts for.
+constexpr size_t kRecordsInALook = 20'000;                        // With more it looks less often.
 
 }  // namespace
 
@@ -22,6 +24,19 @@ void StandIn::rescue(const StepName& step, std::span<const HeldRef> records) {
 }
 
 Task<> StandIn::run(Cover lack) {
+  std::set<const Held*> under_way;
+  uint64_t bytes_under_way = 0;
+  const Bell ended(node_.loop);
+  const auto send = [&](StepName step, std::vector<HeldRef> parcel, uint64_t bytes) -> Task<> {
+    const Errand errand = lack == Cover::kNear ? Errand::kSpread : Errand::kRepair;
+    bytes_under_way += bytes;
+    for (const HeldRef& held : parcel) under_way.insert(held.get());
+    co_await copy(step, parcel, node_.draining ? Errand::kPassOn : errand);
+    for (const HeldRef& held : parcel) under_way.erase(held.get());
+    bytes_under_way -= bytes;
+    ended.ring();
+  };
+  Scope parcels;
   for (;;) {
     if (holdings_.batches().empty()) co_await write_back_.next_work();
     co_await sleep(node_.loop, kLookInterval * static_cast<int64_t>(1 + holdings_.count() / kRecordsInALook));
@@ -29,7 +44,19 @@ Task<> StandIn::run(Cover lack) {
     if (node_.directory.ring().size() < kCopies) continue;
     std::vector<StepName> steps(rescued_.begin(), rescued_.end());
     if (write_back_.is_stuck()) steps = holdings_.steps();
-    for (const StepName& step : steps) co_await see_to(step, lack);
+    for (const StepName& step : steps) {
+      const std::vector<HeldRef> records = holdings_.of(step);
+      for (auto next = records.begin(); next != records.end();) {
+        while (bytes_under_way >= kMostBytesUnderWay) co_await ended;
+        std::vector<HeldRef> parcel;
+        uint64_t bytes = 0;
+        for (; next != records.end() && bytes < kMostParcelBytes; ++next) {
+          if (is_due(**next, lack) && !under_way.contains(next->get()))
+            bytes += parcel.emplace_back(*next)->memory;
+        }
+        if (bytes > 0) parcels.spawn(send(step, std::move(parcel), std::max(bytes, kLeastParcelBytes)));
+      }
+    }
   }
 }
 
@@ -43,27 +70,9 @@ bool StandIn::is_due(const Held& held, Cover lack) {
   return lack == Cover::kNone || (!node_.draining && presence_.is_there(held.packer) == false);
 }
 
-// It stops at the first parcel that finds no place at all.
-Task<> StandIn::see_to(StepName step, Cover lack) {
-  const std::vector<HeldRef> records = holdings_.of(step);
-  for (auto next = records.begin(); next != records.end();) {
-    std::vector<HeldRef> parcel;
-    for (uint64_t bytes = 0; next != records.end() && bytes < kMostParcelBytes; ++next) {
-      if (is_due(**next, lack)) bytes += parcel.emplace_back(*next)->memory;
-    }
-    if (parcel.empty()) break;
-    const Errand errand = node_.draining         ? Errand::kPassOn
-                          : lack == Cover::kNear ? Errand::kSpread
-                                                 : Errand::kRepair;
-    const bool has_moved = co_await copy(step, std::move(parcel), errand);
-    if (!has_moved) break;
-  }
-}
-
-// False if no helper has taken any of them.
-Task<bool> StandIn::copy(StepName step, std::vector<HeldRef> parcel, Errand errand) {
+Task<> StandIn::copy(StepName step, std::vector<HeldRef> parcel, Errand errand) {
   Loaded loaded = co_await holdings_.load(std::move(parcel));
-  if (loaded.held.empty()) co_return true;
+  if (loaded.held.empty()) co_return;
   const std::vector<Holders> placed = co_await copy_(std::move(loaded.records), errand);
   std::map<Holders, std::vector<HeldRef>> by_holders;
   for (size_t i = 0; i < placed.size(); ++i) {
@@ -78,7 +87,6 @@ Task<bool> StandIn::copy(StepName step, std::vector<HeldRef> parcel, Errand erra
       for (const HeldRef& held : records) held->add_partners(holders);
     }
   }
-  co_return !by_holders.empty();
 }
 
 }  // namespace tp

@@ -18,8 +18,7 @@ class StandIn {
  private:
   Task<> run(Cover lack);
   [[nodiscard]] bool is_due(const Held& held, Cover lack);
-  Task<> see_to(StepName step, Cover lack);
-  Task<bool> copy(StepName step, std::vector<HeldRef> parcel, Errand errand);
+  Task<> copy(StepName step, std::vector<HeldRef> parcel, Errand errand);
 
   Node& node_;
   Holdings& holdings_;

@@ -154,7 +154,7 @@ class HolderPool {
   void hang_store() { outage.push_back(world.files.hung.impose()); }
 
   Surroundings world;
-  const StepName step{{"sim", "0"}, 0};
+  StepName step{{"sim", "0"}, 0};  // Of new blocks, and of those that are flushed or looked for in the store.
   std::deque<Holder> holders;
   std::list<sim::Undo> outage;
 
@@ -164,7 +164,10 @@ class HolderPool {
     std::string text(bytes, 'x');
     text.replace(0, std::to_string(slot).size(), std::to_string(slot));
     Record record{step.run,
-                  {.slot = slot, .digest = digest_of(bytes_of(text)), .box = {{}, {1, 1, bytes / 4}}}};
+                  {.step = step.step,
+                   .slot = slot,
+                   .digest = digest_of(bytes_of(text)),
+                   .box = {{}, {1, 1, bytes / 4}}}};
     record.header.stats.nan_count = record.header.box.cells();
     const Buffer body(std::move(text));
     for (const Chunk& chunk : chunks_of(record.header.box, Dtype::kFloat32)) {

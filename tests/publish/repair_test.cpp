@@ -112,6 +112,35 @@ TEST_P(Outage, HelpersAreLostInTurnWithDrainsBetween) {
   }
 }
 
+TEST_P(Outage, ManyStepsAreRepairedSideBySide) {
+  HolderPool pool("abcde");
+  std::vector<Slot> slots;
+  for (; pool.step.step < 300; ++pool.step.step) {
+    slots.push_back(pool.save(0, 1));
+    slots.push_back(pool.save_stripe({0, 1}, 2));
+  }
+  for (Holder& holder : pool.holders) holder.site.sync_time = 20ms;
+  begin(pool);
+  pool.destroy(0);
+  pool.wait(kWellWithinALease);
+  EXPECT_EQ(pool.domains_with(slots.front()).size(), 2);
+  EXPECT_EQ(pool.domains_with(slots.back()).size(), 2);
+  EXPECT_EQ(pool.holders[1].node.counters["record_repaired"], 300);
+  EXPECT_EQ(pool.holders[2].node.counters["record_repaired"], 300);
+}
+
+TEST_P(Outage, SendersLeaveRoomForARepair) {
+  HolderPool pool("");
+  for (const char domain : {'a', 'b', 'c', 'd'}) pool.join(domain, 4 * kMiB);
+  std::vector<Slot> slots;
+  begin(pool);
+  for (size_t first = 0; !pool.holders[first].depot.full(); first = (first + 1) % 4)
+    slots.push_back(pool.save(first, (first + 1) % 4, 40'000));
+  pool.destroy(0);
+  pool.wait(HolderPool::kLease);
+  for (const Slot slot : slots) EXPECT_EQ(pool.domains_with(slot).size(), 2);
+}
+
 TEST_P(Outage, RepairsAndDrainsUseAnotherDomain) {
   HolderPool pool("aaaabbbbcc");
   const Slot repaired = pool.save(0, 8);
