@@ -132,7 +132,8 @@ void Placer::start_copy(Job& job) {
                          piece.from_helper,
                          hooks_.holdup(piece.run.id),
                          piece.parity_of,
-                         piece.parity_checksum};
+                         piece.parity_checksum,
+                         piece.repairs};
   rpc_.call(
       copy.control, offer,
       {kLongestRest, whole ? piece.bytes : Buffers(), std::bind_front(&Placer::on_progress, this, number)},

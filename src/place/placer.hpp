@@ -33,6 +33,7 @@ struct Piece {
   std::optional<Incarnation> packer;  // A holder that is not to be told.
   std::vector<ViewEntry> taken;       // Helpers that have a copy already.
   bool may_share_domain = false;      // As the last resort for a block that is acknowledged already.
+  bool repairs = false;               // As in OfferPiece.
   // For a piece of a stripe. It needs a domain of its own, and its holder is told of no other.
   std::shared_ptr<StripeHolders> stripe;
   Receipts parity_of;  // These two as in OfferPiece.

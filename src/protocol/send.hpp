@@ -107,7 +107,9 @@ struct OfferPiece {
   // The answer has a receipt for each record; the stripe is taken or refused as a whole.
   std::vector<Receipt> stripe;
   uint64_t parity_checksum = 0;
-  MSGPACK_DEFINE(piece, step, records, raw, waited_ms, counts, from_helper, holdup, stripe, parity_checksum)
+  bool repairs = false;  // Its records are saved already, so it may use the room that is kept for repairs.
+  MSGPACK_DEFINE(piece, step, records, raw, waited_ms, counts, from_helper, holdup, stripe, parity_checksum,
+                 repairs)
 };
 
 // On the bulk link. The payload is the piece's next bytes.
