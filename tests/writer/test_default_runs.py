@@ -1,8 +1,11 @@
 """A default run takes the blocks of one launch, and of no other."""
 
+import os
+
 import pytest
 
 import tidepool
+from faults.rig.members import FAKETIME
 from support.launchers import MPICH, MPICH_ON_TWO_HOSTS, OPEN_MPI
 from support.processes import free_port
 from support.writing import published
@@ -37,6 +40,34 @@ def test_launches_on_several_machines_that_have_one_address_get_a_run_each(share
     assert [each.steps() for each in tidepool.results(shared_pool.store).runs("one port")] == [[], [0], [0]]
 
 
+@pytest.fixture
+def through_ssh(tmp_path):
+    """Open MPI on two machines. As ssh does, the stand-in gives the second a fresh environment."""
+    agent = tmp_path / "agent"
+    agent.write_text(f'#!/bin/sh\nwhile [ "${{1#-}}" != "$1" ]; do shift; done\nshift\n'
+                     f'exec env -i PATH=/usr/bin:/bin HOME={tmp_path} TMPDIR={tmp_path} sh -c "$*"\n')
+    agent.chmod(0o755)
+    return [*(word.replace("isolated", "rsh") for word in OPEN_MPI), "--mca", "plm_rsh_agent", agent,
+            "--mca", "if_base_do_not_resolve", "1", "--mca", "rtc", "^hwloc", "-x", "PYTHONPATH",
+            "--host", "localhost:1,127.0.0.2:1"]
+
+
+@pytest.mark.parametrize("variable", ["PBS_JOBID", "LSB_JOBID"])
+def test_machines_that_lack_the_batch_job_s_variables_share_the_run(shared_pool, through_ssh, variable):
+    assert_quiet(launch(through_ssh, 2, shared_pool, variable, "start(2); put([0], rank)", **{variable: 47}))
+    assert [each.steps() for each in tidepool.results(shared_pool.store).runs(variable)] == [[0]]
+
+
+@pytest.mark.parametrize("late", [0, 1])
+def test_a_launch_fails_unless_every_machine_has_the_run_s_name(shared_pool, through_ssh, late):
+    name, text = f"partly-{late}", f"time.sleep(rank == {late}); start(2); put([0], rank)"
+    refused = launch(through_ssh, 2, shared_pool, name, text, TIDEPOOL_RUN="ours")
+    assert refused.returncode != 0 and "mpirun -x TIDEPOOL_RUN" in refused.stderr
+    passed_on = [*through_ssh, "-x", "TIDEPOOL_RUN"]
+    assert_quiet(launch(passed_on, 2, shared_pool, name, text, TIDEPOOL_RUN="again"))
+    assert tidepool.results(shared_pool.store).run(name, "again").steps() == [0]
+
+
 def test_a_machine_that_starts_late_joins_its_launch(shared_pool):
     with slow_rank(shared_pool, "late", "start(2); put([0], rank); pause()", **under_mpich(0, 2)):
         assert_quiet(run(shared_pool, "late", "start(2); put([0], rank)", **under_mpich(1, 2)))
@@ -48,6 +79,38 @@ def test_a_rank_that_cannot_tell_whose_run_it_has_met_is_refused(shared_pool):
     refused = run(shared_pool, "doubt", "start(2, open_timeout=1); put([0], rank)", **under_mpich(0, 2))
     assert refused.returncode != 0 and "earlier launch" in refused.stderr and "TIDEPOOL_RUN" in refused.stderr
     assert tidepool.results(shared_pool.store)["doubt"].steps() == []
+
+
+class Mixed(Exception):
+    """A step has the blocks of two simulations."""
+
+
+def check_not_mixed(pool, name):
+    for each in tidepool.results(pool.store).runs(name):
+        if each.steps() and len(set(each[0]["u"][...].tolist())) > 1:
+            raise Mixed(each.run)
+
+
+@pytest.mark.xfail(strict=True, raises=Mixed, reason="they look like one that starts a program at each step")
+def test_simulations_of_one_name_that_one_launch_runs_in_turn_are_kept_apart(shared_pool):
+    run(shared_pool, "in turn", "start(2); put([0], value=1); sim.flush(); os._exit(1)", **under_srun(0, 2))
+    run(shared_pool, "in turn", "start(2); os._exit(1)", **under_srun(1, 2))
+    assert_quiet(run(shared_pool, "in turn", "start(2); put([0], 1, value=2)", **under_srun(1, 2)))
+    check_not_mixed(shared_pool, "in turn")
+
+
+@pytest.mark.xfail(strict=True, raises=Mixed, reason="only clocks tell an earlier launch from this one")
+def test_launches_that_look_alike_are_kept_apart_if_the_helpers_clocks_go_back(make_pool):
+    assert FAKETIME, "needs libfaketime"
+    pool = make_pool(3)
+    pool.down()
+    pool.run("up", env=os.environ | dict(LD_PRELOAD=str(FAKETIME), FAKETIME="+1h", NO_FAKE_STAT="1",
+                                         FAKETIME_DONT_FAKE_MONOTONIC="1"))
+    run(pool, "jet", "start(2); put([0], rank, value=1); sim.flush(); os._exit(1)", **under_mpich(1, 2))
+    pool.down()
+    pool.run("up")
+    run(pool, "jet", "start(2, open_timeout=5); put([0], rank, value=2); pool.close()", **under_mpich(0, 2))
+    check_not_mixed(pool, "jet")
 
 
 def test_programs_in_one_batch_job_have_runs_of_their_own(shared_pool):
