@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "format/envelope.hpp"
+#include "format/labels.hpp"
 #include "format/layout.hpp"
 
 namespace tp {
@@ -93,15 +94,13 @@ Result<Manifest> decode_manifest(const Declaration& declaration, ByteSpan bytes)
 
 Manifest build_manifest(const Declaration& declaration, StepIndex step,
                         std::span<const PackedRecord> records) {
-  Manifest manifest{.step = step};
+  Manifest manifest{.step = step, .label = agreed_label(records)};
   std::vector<FieldResult> results(declaration.fields.size());
   std::map<std::string_view, uint32_t> file_numbers;
   for (const PackedRecord* record : one_for_each_slot(records)) {
     const RecordHeader& header = record->entry.header;
     const auto [file, is_new] = file_numbers.emplace(record->file, manifest.files.size());
     if (is_new) manifest.files.push_back(record->file);
-    if (!manifest.label.cycle) manifest.label.cycle = header.label.cycle;
-    if (!manifest.label.time) manifest.label.time = header.label.time;
     const FieldBlock place = declaration.block_at(header.slot);
     FieldResult& result = results[place.field];
     result.blocks.push_back(

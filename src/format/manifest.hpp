@@ -60,7 +60,7 @@ struct PackedRecord {
 };
 
 // Gathers one record for each of some slots of a step, in slot order, and merges their statistics.
-// The label is the first that a record has. It does not ask whether the step is complete.
+// The label has what the records agree on. It does not ask whether the step is complete.
 Manifest build_manifest(const Declaration& declaration, StepIndex step,
                         std::span<const PackedRecord> records);
 

@@ -82,10 +82,20 @@ TEST(Pack, ItsIndexPointsAtEachBody) {
                             [](const Buffer& bytes) { return decode_pack_index(bytes.span()); });
 }
 
+TEST(Manifest, LeavesOutALabelThatIsDisputed) {
+  std::vector<Record> records = sample_records();
+  records[1].header.label = {.cycle = 9, .time = 0.5};
+  records[3].header.label = {.cycle = 9, .time = 7};
+  const Manifest manifest =
+      build_manifest(sample_declaration(), 0, packed("a.pack", join(encode_pack(records))));
+  EXPECT_EQ(manifest.label.time, std::nullopt);
+  EXPECT_EQ(manifest.label.cycle, 9);
+}
+
 TEST(Manifest, CountsEachSlotOnceInAnyOrder) {
   std::vector<Record> records = sample_records();
   records[1].header.label.time = 0.5;
-  records[3].header.label = {.cycle = 9, .time = 7};
+  records[3].header.label = {.cycle = 9, .time = 0.5};
   std::vector<PackedRecord> found = packed("a.pack", join(encode_pack(records)));
   std::ranges::reverse(found);
   found.push_back({"repeat.pack", found.back().entry});

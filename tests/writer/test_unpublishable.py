@@ -155,10 +155,11 @@ def test_the_next_call_fails_once_the_pool_knows(shared_pool, verb):
             client.close()
 
 
-def test_a_step_with_two_times_is_published_with_the_first(shared_pool):
-    text = "start(2); put([0], 1, time=2); put([0], 0, time=1)"
+def test_a_step_with_two_times_is_published_with_neither(shared_pool):
+    text = "start(2); put([0], 1, time=2, cycle=7); put([0], 0, time=1, cycle=7)"
     assert_told(run(shared_pool, "two times", text), "disagree")
-    assert published(shared_pool, "two times", 0).time == 1
+    step = published(shared_pool, "two times", 0)
+    assert (step.time, step.cycle) == (None, 7)
 
 
 # The first rank is slow, so the second leaves while the run has a gap.
