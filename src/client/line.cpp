@@ -12,7 +12,10 @@ Line::Line(Loop& loop, Network& pool, Seeds seeds, std::optional<SharedUplink> s
 void Line::listen_to(Rpc& rpc) {
   rpc.serve<Fetch>(Access::kAnyKey,
                    [this](const Fetch& fetch, const Caller& /*caller*/) { on_fetch(fetch); });
-  rpc.serve<Beat>(Access::kAnyKey, [this](const Beat& beat, const Caller& /*caller*/) { on_beat(beat); });
+  rpc.serve<Beat>(Access::kAnyKey, [this, &rpc](const Beat& beat, const Caller& caller) {
+    if (beat.wants_answer) rpc.tell(caller.link(), Awake{});
+    on_beat(beat);
+  });
 }
 
 // An uplink that worked and has died is started again at once. One that never answered is left for a while.

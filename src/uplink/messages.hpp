@@ -81,7 +81,14 @@ struct Commit {
 struct Beat {
   static constexpr uint16_t kType = 24;
   std::map<uint64_t, std::string> reasons;  // By ticket.
-  MSGPACK_DEFINE(reasons)
+  bool wants_answer = false;
+  MSGPACK_DEFINE(reasons, wants_answer)
+};
+
+// That answer: the rank is not paused.
+struct Awake {
+  static constexpr uint16_t kType = 26;
+  MSGPACK_DEFINE()
 };
 
 // From each rank to its shared uplink, every kKeepOpenPeriod, so that a dead or silent one is replaced even

@@ -43,6 +43,7 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
   to_ranks_.serve<Submit>(Access::kAnyKey, std::bind_front(&Uplink::on_submit, this));
   to_ranks_.serve<Supply>(Access::kAnyKey, std::bind_front(&Uplink::on_supply, this));
   to_ranks_.serve<Withdraw>(Access::kAnyKey, std::bind_front(&Uplink::on_withdraw, this));
+  to_ranks_.serve<Awake>(Access::kAnyKey, std::bind_front(&Uplink::on_awake, this));
   to_ranks_.serve<Keep>(Access::kAnyKey, std::bind_front(&Uplink::on_keep, this));
   serve<Commit>(&Uplink::commit);
   serve<Join>(&Uplink::join);
@@ -103,17 +104,17 @@ void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer
   const Result<> fits = run->check_block(request.step.step, request.block.slot, request.block.box);
   if (!fits) return caller.refuse(fits.error());
   ranks_.at(caller.link()).recent.note_use(run->id);
-  Waitlist::Block block{.run = shape_of(*run),
-                        .step = request.step.step,
-                        .raw = request.block,
-                        .is_raw = request.is_raw,
-                        .size = request.bytes,
-                        .since = loop_.now() - request.waited_ms * 1ms,
-                        .serial = ++last_serial_,
-                        .rank = caller.link(),
-                        .fetch = [this, link = caller.link(), ticket = request.ticket] {
-                          to_ranks_.tell(link, Fetch{ticket});
-                        }};
+  Waitlist::Block block{
+      .run = shape_of(*run),
+      .step = request.step.step,
+      .raw = request.block,
+      .is_raw = request.is_raw,
+      .size = request.bytes,
+      .since = loop_.now() - request.waited_ms * 1ms,
+      .serial = ++last_serial_,
+      .rank = caller.link(),
+      .fetch = [this, link = caller.link(), ticket = request.ticket] { to_ranks_.tell(link, Fetch{ticket}); },
+      .heard = loop_.now()};
   const auto [place, is_new] =
       ranks_.at(caller.link()).blocks.try_emplace(request.ticket, *this, std::move(block), caller);
   if (!is_new) return caller.refuse({Code::kInvalid, "the ticket is in use"});
@@ -137,6 +138,13 @@ void Uplink::on_withdraw(const Withdraw& request, const Caller& caller) {
   if (rank == ranks_.end()) return;
   const auto withdrawn = rank->second.blocks.extract(request.ticket);
   if (withdrawn) withdrawn.mapped().caller.refuse({Code::kUnavailable, "the block was withdrawn"});
+  room_.ring();
+}
+
+void Uplink::on_awake(const Awake& /*notice*/, const Caller& caller) {
+  const auto rank = ranks_.find(caller.link());
+  if (rank == ranks_.end()) return;
+  for (auto& [ticket, submitted] : rank->second.blocks) submitted.block.heard = loop_.now();
   room_.ring();
 }
 
@@ -226,7 +234,7 @@ Task<> Uplink::beat() {
     for (const auto& [link, rank] : ranks_) {
       if (rank.blocks.empty() && rank.other_calls == 0) continue;
       any_waits = true;
-      Beat beat;
+      Beat beat{.wants_answer = waitlist_.is_wary()};
       for (const auto& [ticket, submitted] : rank.blocks) beat.reasons[ticket] = reason(submitted);
       to_ranks_.tell(link, beat);
     }

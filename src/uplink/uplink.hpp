@@ -44,6 +44,7 @@ class Uplink {
   void on_submit(const Submit& request, const Caller& caller, const Buffer& payload);
   void on_supply(const Supply& request, const Caller& caller, const Buffer& payload);
   void on_withdraw(const Withdraw& request, const Caller& caller);
+  void on_awake(const Awake& notice, const Caller& caller);
   void on_keep(const Keep& request, const Caller& caller);
   // Serves a request with the task that `start` gives, and beats meanwhile.
   template <class Request, class Start>

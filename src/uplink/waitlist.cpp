@@ -92,7 +92,9 @@ void Waitlist::pump() {
     for (const auto& [rank, bytes] : silent_ranks(run)) overdue += bytes;
   }
   std::ranges::stable_sort(in_turn, {}, &Run::last_turn);
-  for (Run* run : in_turn) fetch_ahead(*run, held, overdue);
+  // The ranks of a suspended job wake together, and send all that they were asked for.
+  is_wary_ = overdue > kMostHeldBytes / 2 && held + overdue >= kMostHeldBytes * 3 / 2;
+  for (Run* run : in_turn) fetch_ahead(*run, held);
 }
 
 bool Waitlist::send_stripe(Run& run) {
@@ -151,18 +153,19 @@ Piece Waitlist::take_piece(Run& run, std::span<Block* const> blocks) {
   return piece;
 }
 
-void Waitlist::fetch_ahead(Run& run, uint64_t& held, uint64_t overdue) {
+void Waitlist::fetch_ahead(Run& run, uint64_t& held) {
   const uint64_t enough = placer_.window() + 2 * kLeastCredit;
   // A rank that has let room lapse is still asked for its other blocks, but no room is kept for them.
   const std::map<LinkId, uint64_t> silent = silent_ranks(run);
-  // The ranks of a suspended job wake together, and send all that they were asked for.
-  if (!silent.empty() && held + overdue >= 2 * kMostHeldBytes) return;
-  for (uint64_t ahead = run.ready_bytes + promised_bytes(run); !run.unfetched.empty();) {
-    Block& block = **run.unfetched.begin();
+  const uint64_t most_held = is_wary_ ? 2 * kLeastCredit : kMostHeldBytes;
+  uint64_t ahead = run.ready_bytes + promised_bytes(run);
+  for (auto next = run.unfetched.begin(); next != run.unfetched.end() && held < most_held;) {
+    Block& block = **next++;
+    if (is_wary_ && (silent.contains(block.rank) || loop_.now() - block.heard >= 2 * kBeat)) continue;
     // A lower step must not wait for room that later ones have taken.
     const bool is_first = run.ready.empty() ? ahead == 0 : block.step < (*run.ready.begin())->step;
-    if ((ahead >= enough && !is_first) || held >= kMostHeldBytes) break;
-    run.fetching.insert(run.unfetched.extract(run.unfetched.begin()));
+    if (ahead >= enough && !is_first) break;
+    run.fetching.insert(run.unfetched.extract(&block));
     block.fetched = loop_.now() - (silent.contains(block.rank) ? kCreditLife : 0ms);
     const uint64_t room = has_lapsed(block) ? 0 : block.size;
     ahead += room;

@@ -22,6 +22,7 @@ class Waitlist {
     uint64_t serial = 0;
     LinkId rank = 0;
     std::function<void()> fetch;  // Asks its rank for the bytes.
+    Instant heard;                // When its rank last showed life.
 
     // The Waitlist's own.
     std::optional<Inbox<Result<Receipts>>> placed;
@@ -42,6 +43,8 @@ class Waitlist {
   // Nothing is sent before the first.
   void note_view(const View& view);
 
+  // True while ranks owe it so much that it asks only those that have just shown life.
+  [[nodiscard]] bool is_wary() const { return is_wary_; }
   [[nodiscard]] bool awaits_bytes(const Block& block) const;
 
  private:
@@ -64,7 +67,7 @@ class Waitlist {
   bool send_stripe(Run& run);
   void send_piece(Run& run);
   Piece take_piece(Run& run, std::span<Block* const> blocks);
-  void fetch_ahead(Run& run, uint64_t& held, uint64_t overdue);
+  void fetch_ahead(Run& run, uint64_t& held);
   void take_out(Run& run, Block& block);
   [[nodiscard]] uint64_t held_bytes() const;
   [[nodiscard]] bool has_lapsed(const Block& block) const;
@@ -77,6 +80,7 @@ class Waitlist {
   uint64_t least_striped_bytes_;
   std::optional<size_t> stripe_width_;
   uint64_t turns_ = 0;
+  bool is_wary_ = false;
 };
 
 }  // namespace tp

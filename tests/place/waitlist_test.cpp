@@ -77,6 +77,18 @@ TEST_F(Waiting, RoomThatARankDoesNotUseGoesToTheNext) {
   EXPECT_THAT(fetched, ElementsAre(0, 1));
 }
 
+TEST_F(Waiting, BehindPausedRanksOnlyThoseThatShowLifeAreAsked) {
+  for (const Slot slot : {0, 1, 2, 3}) add("jet", 0, slot, kMostHeldBytes);
+  for (int round = 0; round < 4; ++round) {
+    waitlist.pump();
+    loop.run_for(kCreditLife);
+  }
+  EXPECT_THAT(fetched, ElementsAre(0, 1));
+  blocks[3].heard = loop.now();
+  waitlist.pump();
+  EXPECT_THAT(fetched, ElementsAre(0, 1, 3));
+}
+
 TEST_F(Waiting, BytesOfAnotherSizeAreIgnored) {
   waitlist.supply(add("jet", 0, 0, 10), Buffer(std::string("short")));
   EXPECT_THAT(pieces(), ElementsAre());

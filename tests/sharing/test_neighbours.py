@@ -14,9 +14,9 @@ import pytest
 
 import tidepool
 from support.build import TIDEPOOL
-from support.processes import wait_until
+from support.processes import is_stopped, wait_until
 from support.uplinks import uplinks
-from support.writing import paused, published, save
+from support.writing import noise, paused, published, save
 
 BLOCKS, CELLS = 25, 1_200_000
 
@@ -64,6 +64,40 @@ def test_a_paused_rank_with_many_large_blocks_in_the_queue_holds_up_no_other(mak
         finally:
             eager.kill()
     assert published(pool, "eager", 0).analysis["u"]["count"] == BLOCKS * CELLS
+
+
+LARGE_CELLS = 25 << 20
+LARGE_RANK = f"""
+import os, signal, sys, numpy, tidepool
+sim = tidepool.connect(sys.argv[1], encode="helper").open(
+    "large", fields={{"u": tidepool.Field(({4 * LARGE_CELLS},), "float32", 4, lossless=True)}})
+block = int(sys.argv[2])
+print("open", flush=True); input()
+sim.send(0, "u", block, (block * {LARGE_CELLS},), numpy.zeros({LARGE_CELLS}, "float32"))
+os.kill(os.getpid(), signal.SIGSTOP)
+"""
+
+
+def test_nor_do_paused_ranks_that_owe_the_uplink_more_than_it_may_hold(make_pool):
+    """The uplink takes one block while the pool is stuck, and asks for the others after the ranks stop."""
+    pool = make_pool(3)
+    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    with tidepool.connect(pool.file) as client, contextlib.ExitStack() as stack:
+        field = tidepool.Field((4 * LARGE_CELLS,), "float32", 4, lossless=True)
+        sim = client.open("large", fields={"u": field})
+        ranks = []
+        for block in "012":
+            command = [sys.executable, "-c", LARGE_RANK, pool.file, block]
+            ranks.append(stack.enter_context(subprocess.Popen(command, **pipes)))
+            stack.callback(ranks[-1].kill)
+            assert ranks[-1].stdout.readline() == "open\n"
+        with paused(pool):
+            for rank in ranks:
+                print(file=rank.stdin, flush=True)
+            wait_until(lambda: all(is_stopped(rank.pid) for rank in ranks), what="the ranks to stop")
+        for step in range(5):
+            time.sleep(0.5)
+            save(sim, step, "u", 3, (3 * LARGE_CELLS,), noise(1 << 20))
 
 
 @pytest.mark.alone
