@@ -1,21 +1,60 @@
 #include "net/local_socket.hpp"
 
+#include <pthread.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <map>
+#include <mutex>
 
 namespace tp::net {
 namespace {
 
 constexpr int kSendBufferBytes = 2 << 20;  // The kernel lowers it to net.core.wmem_max.
 
+// Makes sockets that a forked child closes. With its copies, an uplink would not see the parent end.
+class ParentsOnly {
+ public:
+  static ParentsOnly& instance() {
+    static auto& sockets = *new ParentsOnly;  // Never destroyed, since an exit handler may connect.
+    return sockets;
+  }
+  int open() {
+    const std::lock_guard lock(mutex_);
+    const int socket = ::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+    if (socket >= 0) inodes_[socket] = inode_of(socket);
+    return socket;
+  }
+
+ private:
+  ParentsOnly() {
+    const auto close_all = [] {
+      for (const auto& [socket, inode] : instance().inodes_) {
+        if (inode_of(socket) == inode) ::close(socket);  // Or else its number has been used again.
+      }
+      instance().mutex_.unlock();
+    };
+    if (::pthread_atfork([] { instance().mutex_.lock(); }, [] { instance().mutex_.unlock(); }, close_all) !=
+        0)
+      throw std::bad_alloc();
+  }
+  static ino_t inode_of(int socket) {
+    struct stat status {};
+    return ::fstat(socket, &status) == 0 && S_ISSOCK(status.st_mode) ? status.st_ino : 0;
+  }
+
+  std::mutex mutex_;
+  std::map<int, ino_t> inodes_;
+};
+
 template <class Use>
 int open_local(const Address& address, Use use) {
   sockaddr_un name{.sun_family = AF_UNIX};
   const size_t size = address.copy(&name.sun_path[1], sizeof name.sun_path - 1, 1);
-  const int socket = ::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  const int socket = ParentsOnly::instance().open();
   if (socket < 0) return socket;
   ::setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof kSendBufferBytes);
   if (use(socket, reinterpret_cast<const sockaddr*>(&name), offsetof(sockaddr_un, sun_path) + 1 + size))

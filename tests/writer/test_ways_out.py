@@ -8,7 +8,7 @@ import pytest
 import tidepool
 from support.build import BUILD, run_program
 from support.processes import wait_until
-from support.uplinks import uplinks
+from support.uplinks import await_no_uplink, uplinks
 from writer.ranks import assert_quiet, environment, run, under_srun
 
 # Each is given a function that opens the run and puts its blocks.
@@ -106,3 +106,18 @@ def test_a_rank_replaces_its_uplink_between_steps(make_pool):
         [first] = uplinks(pool.dir)
         os.kill(first, signal.SIGKILL)
         wait_until(lambda: set(uplinks(pool.dir)) - {first}, what="another uplink")
+
+
+def test_a_forked_child_does_not_keep_its_parent_s_uplink(make_pool):
+    pool = make_pool(3)
+    child = int(run(pool, "jet", """
+start()
+if child := os.fork():
+    print(child)
+    os._exit(0)
+os.closerange(0, 3)
+time.sleep(60)""").stdout)
+    try:
+        await_no_uplink(pool.dir)
+    finally:
+        os.kill(child, signal.SIGKILL)
