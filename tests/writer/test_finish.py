@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import numpy as np
 import pytest
@@ -186,3 +187,32 @@ def test_a_run_closes_though_its_ledger_goes_before_its_last_step_is_published(m
     if fate == "stop":
         pool.up()
     assert_finished(pool, "jet", [0])
+
+
+def test_a_run_reads_as_idle_only_once_its_saved_blocks_are_in_the_store(make_pool):
+    """All helpers but the ledger's members are paused, and they hold some of the blocks."""
+    pool = make_pool(8, "--idle-time", 2)
+    blocks = 16
+    with tidepool.connect(pool.file) as client:
+        field = tidepool.Field((4 * blocks,), "float32", blocks, lossless=True)
+        sim = client.open("jet", fields={"u": field})
+        for step in range(blocks):
+            save(sim, step, "u", 0, (0,), BLOCK)
+    members = pool.ledger("jet")
+    others = [pid for helper, pid in pool.helper_pids().items() if helper not in members]
+    results = tidepool.results(pool.store)["jet"]
+
+    def stored():
+        return len({pack.parent for pack in pool.store.glob("jet/*/steps/*/*.pack")})
+
+    for pid in others:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        for _ in range(100):
+            assert results.state() != "idle" or stored() == blocks
+            time.sleep(0.05)
+    finally:
+        for pid in others:
+            os.kill(pid, signal.SIGCONT)
+    idle(pool)
+    assert stored() == blocks

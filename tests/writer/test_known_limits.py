@@ -1,0 +1,63 @@
+"""What the README lists as known issues of writing. journal/ says why each stays."""
+
+import numpy as np
+import pytest
+
+import tidepool
+from support.writing import save
+from writer.ranks import run, under_srun
+
+FIELDS = {"u": tidepool.Field((8,), "float32", 2, lossless=True)}
+BLOCK = np.ones(4, "float32")
+
+
+class Shown(Exception):
+    """The issue, and not a broken set-up."""
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=Shown, reason=reason)
+
+
+@known("steps are published in order, with no gap")
+def test_a_complete_step_is_published_behind_one_that_lacks_a_block(shared_pool):
+    with tidepool.connect(shared_pool.file) as client:
+        sim = client.open("behind", fields=FIELDS)
+        for step, block in (0, 0), (1, 0), (1, 1):
+            save(sim, step, "u", block, (4 * block,), BLOCK)
+    shared_pool.run("close", "behind")
+    if 1 not in tidepool.results(shared_pool.store)["behind"].steps():
+        raise Shown
+
+
+@known("a run's open steps are limited")
+def test_a_rank_may_be_any_number_of_steps_ahead_of_its_peer(shared_pool):
+    with tidepool.connect(shared_pool.file) as client:
+        sim = client.open("ahead", fields=FIELDS)
+        save(sim, 99_999, "u", 0, (0,), BLOCK)
+        if not any(sim.send(100_000, "u", 0, (0,), BLOCK) for _ in range(2)):
+            raise Shown
+
+
+@known("it looks exactly like a wrong first_step")
+def test_step_0_may_come_from_a_process_that_starts_after_the_others_have_closed(shared_pool):
+    first = run(shared_pool, "late", "start(run='r'); put([1, 2, 3])")
+    assert run(shared_pool, "late", "start(run='r'); put([0])").returncode == 0
+    if "step 0 of late/r has no blocks" in first.stderr and first.returncode != 0:
+        raise Shown
+    assert first.returncode == 0, first.stderr
+
+
+@known("it looks exactly like a job whose other process has yet to start")
+def test_a_plain_process_fails_if_nobody_sends_a_block_of_its_named_run(shared_pool):
+    rank = run(shared_pool, "unsent", "start(2, run='r'); put([0], 0)")
+    assert "step 0 of unsent/r is missing" in rank.stderr
+    if rank.returncode == 0:
+        raise Shown
+
+
+@known("its other rank may be about to open the run")
+def test_a_short_launch_is_told_of_a_rank_that_never_opens_the_run(shared_pool):
+    rank = run(shared_pool, "absent", "start(2); put([0], rank)", **under_srun(0, 2))
+    if (rank.returncode, rank.stderr) == (0, ""):
+        raise Shown
