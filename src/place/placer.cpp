@@ -292,7 +292,13 @@ void Placer::note_failure(Job& job, std::string reason) {
   hooks_.on_failure();
 }
 
-void Placer::note_speed(const Copy& copy) {
+void Placer::note_own_delay(Copy& copy) {
+  copy.was_held_up = copy.was_held_up || loop_.now() - copy.check_at > kLeastLate;
+}
+
+void Placer::note_speed(Copy& copy) {
+  note_own_delay(copy);
+  if (copy.was_held_up) return;
   const Instant now = loop_.now();
   routes_.note_wait(Routes::Wait::kBytes, copy.to, copy.flight.longest_wait(now), now);
   if (const std::optional<Duration> wait = copy.flight.longest_wait_to_arrive(now))
@@ -318,23 +324,24 @@ Duration Placer::late_after(const Copy& copy) const {
 }
 
 void Placer::watch(uint64_t number, Copy& copy) {
-  const Instant when =
+  copy.check_at =
       std::clamp(copy.flight.due(late_after(copy)), loop_.now() + kQueueSlack / 2, loop_.now() + kLeastLate);
-  copy.timer = loop_.at(when, [this, number, when] { check(number, when); });
+  copy.timer = loop_.at(copy.check_at, [this, number] { check(number); });
 }
 
-void Placer::check(uint64_t number, Instant meant_for) {
+void Placer::check(uint64_t number) {
   const auto found = copies_.find(number);
   Copy& copy = found->second;
   Job& job = copy.job;
   const Instant now = loop_.now();
+  note_own_delay(copy);
   const Duration limit = late_after(copy);
   const Duration usual = routes_.usual_time(job.size, copy.to, now);
   const bool is_late =
       now >= copy.flight.due(limit) || copy.flight.crawls(limit, usual, now) ||
       copy.flight.lingers(limit, usual, routes_.usual_wait(Routes::Wait::kReceipt, copy.to, now), now);
   // A process that has itself been held up may not even have sent what it waits for.
-  if (!is_late || (now - meant_for > kQueueSlack / 2 && !std::exchange(copy.excused, true)))
+  if (!is_late || (now - copy.check_at > kQueueSlack / 2 && !std::exchange(copy.excused, true)))
     return watch(number, copy);
 
   note_speed(copy);

@@ -113,8 +113,10 @@ class Placer {
     bool counts = false;
     Flight flight;
     Loop::TimerId timer = 0;
-    bool is_hedged = false;  // It may still win, but is not counted on.
-    bool excused = false;    // Once, for this process's own lateness.
+    Instant check_at;
+    bool was_held_up = false;  // This process was, so the copy's times say nothing of its helper.
+    bool is_hedged = false;    // It may still win, but is not counted on.
+    bool excused = false;      // Once, for this process's own lateness.
   };
   using Copies = std::map<uint64_t, Copy>;  // By the piece's number on the wire, so oldest first.
 
@@ -132,10 +134,11 @@ class Placer {
   void put_off(Copies::iterator copy, Duration busy_for, std::string reason);
   void give_up(Copies::iterator copy, const Error& why);
   void note_failure(Job& job, std::string reason);
-  void note_speed(const Copy& copy);
+  void note_own_delay(Copy& copy);
+  void note_speed(Copy& copy);
   [[nodiscard]] Duration late_after(const Copy& copy) const;
   void watch(uint64_t number, Copy& copy);
-  void check(uint64_t number, Instant meant_for);
+  void check(uint64_t number);
   void recall(uint64_t number, const Copy& copy);
   void end_copy(Copies::iterator copy, bool holds);
   void finish(Job& job, PieceReceipts receipts);

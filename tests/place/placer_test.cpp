@@ -88,6 +88,18 @@ TEST_F(Spreading, WithTwoDomainsOneWillDo) {
   EXPECT_TRUE(is_placed);
 }
 
+TEST_F(Spreading, ASendersOwnPauseDoesNotMakeHelpersLookSlow) {
+  place(false);
+  loop.skip(2s);
+  for (const Offer& offer : offers) {
+    const auto receipts = PerBlock<Receipts>::of(Receipts{{.disk = checksum(bytes_of(offer.to))}});
+    offer.caller.reply(PieceAnswer{1, 0, {receipts}});
+  }
+  loop.run_for(1ms);
+  ASSERT_TRUE(is_placed);
+  EXPECT_LE(routes.late_after(Routes::Wait::kBytes, "b", loop.now()), kMostLate);
+}
+
 TEST_F(Spreading, WithThreeDomainsAPieceWaitsForASecond) {
   place(true);
   answer({{"a1", 0}, {"a2", 0}}, 1, true);

@@ -21,11 +21,13 @@ class ManualLoop final : public Loop {
     std::erase_if(timers_, [timer](const auto& item) { return item.first.second == timer; });
   }
 
+  // As if the process were paused.
+  void skip(Duration time) { now_ += time; }
   void run_for(Duration time) {
     const Instant end = now_ + time;
     while (!timers_.empty() && timers_.begin()->first.first <= end) {
       const auto timer = timers_.extract(timers_.begin());
-      now_ = timer.key().first;
+      now_ = std::max(now_, timer.key().first);
       timer.mapped()();
     }
     now_ = end;
