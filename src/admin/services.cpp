@@ -24,8 +24,11 @@ class Hush {
   spdlog::level::level_enum before_ = spdlog::get_level();
 };
 
-Result<> check_and_mark(Store& store) {
-  return check_exclusive_create(store).and_then([&] { return mark_store(store); });
+// A server may slip in only some races. Helpers race once each, since hundreds may start together.
+constexpr int kOperatorsRaces = 8;
+
+Result<> check_and_mark(Store& store, int races) {
+  return check_exclusive_create(store, races).and_then([&] { return mark_store(store); });
 }
 
 Error unusable_store(const std::string& location, const Error& cause) {
@@ -63,7 +66,7 @@ Result<> check_etcd(const PoolFile& pool) {
 
 Result<> check_store(const PoolFile& pool, StoreAge age) {
   return open_store(pool.store, age)
-      .and_then([](const std::unique_ptr<Store>& store) { return check_and_mark(*store); })
+      .and_then([](const std::unique_ptr<Store>& store) { return check_and_mark(*store, kOperatorsRaces); })
       .map_error(std::bind_front(unusable_store, pool.store));
 }
 
@@ -72,7 +75,7 @@ Result<std::unique_ptr<Store>> open_checked_store(const PoolFile& pool) {
       .and_then([](std::unique_ptr<Store> store) {
         const std::vector<Store*> parts = store->parts();
         Store& part = *parts[std::random_device()() % parts.size()];
-        return check_and_mark(part).map([&] { return std::move(store); });
+        return check_and_mark(part, 1).map([&] { return std::move(store); });
       })
       .map_error(std::bind_front(unusable_store, pool.store));
 }

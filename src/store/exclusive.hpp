@@ -4,8 +4,8 @@
 
 namespace tp {
 
-// Races two creates of one key on each part of the store. kInvalid if both win. Any number of processes may
-// check at once.
-Result<> check_exclusive_create(Store& store);
+// Races two creates of one key on each part of the store, so many times. kInvalid if both win. Any number of
+// processes may check at once.
+Result<> check_exclusive_create(Store& store, int races = 1);
 
 }  // namespace tp
