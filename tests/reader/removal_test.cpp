@@ -89,6 +89,19 @@ TEST_F(Removal, FreesAStoreThatTakesNoWriteWhereverItIsInterrupted) {
   }
 }
 
+TEST_F(Removal, ARunWithNoIntactMarkIsLeftWholeInAFullStore) {
+  RunWriter writer = small_run("0", 0, 2);
+  writer.put(layout::declaration(writer.id()),
+             {wrap(FileKind::kRunInfo, RunInfo{reader.run("sim")->declaration()})});
+  ASSERT_TRUE(store->remove(layout::intact(writer.id())));
+  const tp::Run run = reader.run("sim").value();
+  store->full = true;
+  EXPECT_EQ(code_of(remove_steps(run, 1)), Code::kUnavailable);
+  EXPECT_TRUE(read_whole(run, 0));
+  ASSERT_TRUE(store->remove(layout::step_file(run.id(), 0, "all.pack")));
+  EXPECT_EQ(code_of(read_whole(run, 0)), Code::kCorrupt);
+}
+
 TEST_F(Removal, AWholeRunLeavesAFullStoreAndIsHiddenOnceThereIsRoom) {
   small_run("0", 0, 3).close();
   const tp::Run run = reader.run("sim").value();
