@@ -26,31 +26,42 @@ class Step:
 
     def __init__(self, site):
         self.site = site
-        self.records = [site.dir / f"record-{half}.tsv" for half in range(2)]
+        for attempt in range(5):  # A sender that is short of CPU builds up no queue, and makes no stripe.
+            self.prefix = f"try{attempt}"
+            self.name = f"{self.prefix}-0"
+            if self.begin():
+                return
+        pytest.fail("no block got parity")
+
+    def begin(self):
+        self.records = [self.site.dir / f"{self.prefix}-{half}.tsv" for half in range(2)]
         self.start = time.time() + 0.5
-        helpers = site.running()
+        helpers = self.site.running()
+        earlier = set().union(*(entries(helper, RECORD) | entries(helper, STRIPE) for helper in helpers))
         for helper in helpers:  # Only records that queue in the uplink make stripes.
             helper.shim.set(Call.SYNC, f"{helper.dir}/records", delay_s=0.04)
         self.send(0)
-        site.mend_files()
-        held = {helper: entries(helper, RECORD) for helper in helpers}
+        self.site.mend_files()
+        held = {helper: entries(helper, RECORD) - earlier for helper in helpers}
+        stripes = {helper: len(entries(helper, STRIPE) - earlier) for helper in helpers}
         copies = collections.Counter(record for records in held.values() for record in records)
         only_copies = {helper: sum(copies[record] == 1 for record in held[helper]) for helper in helpers}
         self.data_holders = sorted(helpers, key=only_copies.get, reverse=True)
-        self.parity_holder = max(helpers, key=lambda helper: len(entries(helper, STRIPE)))
-        assert only_copies[self.data_holders[0]] and entries(self.parity_holder, STRIPE)
+        self.parity_holder = max(helpers, key=stripes.get)
+        return only_copies[self.data_holders[0]] and stripes[self.parity_holder]
 
     def send(self, half):
         options = "--simulations 1 --ranks 64 --steps 1 --run 0 --block 16x128x128 --kind noise --encode rank"
         self.site.run("generate", *options.split(), "--processes", 1, "--no-watch", "--start-at", self.start,
-                      "--part", f"{half}/2", "--record", self.records[half])
+                      "--prefix", self.prefix, "--part", f"{half}/2", "--record", self.records[half])
 
     def break_store(self):
         self.site.break_store(Call.ANY_FILE, error=errno.EIO)
 
     def finish(self):
         self.send(1)
-        wait_until(lambda: any(self.site.store.glob("sim-0/0/manifests/0*")), 60, "the step to be published")
+        manifests = self.site.store / self.name / "0" / "manifests"
+        wait_until(lambda: any(manifests.glob("0*")), 60, "the step to be published")
         self.site.run("verify", "--allow-in-doubt", "--record", *self.records)
 
 
@@ -100,7 +111,7 @@ def test_the_whole_pool_drains(step):
 
 
 def test_half_of_the_pool_drains_while_the_store_is_down_and_then_a_disk_is_lost(step):
-    members = step.site.ledger_members("sim-0")  # They could not leave without the store.
+    members = step.site.ledger_members(step.name)  # They could not leave without the store.
     step.break_store()
     step.site.drain([helper for helper in step.data_holders if helper not in members][:4])
     max(step.site.running(), key=lambda helper: len(entries(helper, RECORD))).destroy()
@@ -110,7 +121,7 @@ def test_half_of_the_pool_drains_while_the_store_is_down_and_then_a_disk_is_lost
 
 @pytest.mark.parametrize("fault", [{"error": errno.EIO}, {"delay_s": 600}], ids=["down", "hung"])
 def test_what_is_rebuilt_while_the_store_is_down_survives_the_next_loss(step, fault):
-    members = step.site.ledger_members("sim-0")
+    members = step.site.ledger_members(step.name)
     first, second, *_ = (helper for helper in step.data_holders if helper not in members)
     step.site.break_store(Call.ANY_FILE, **fault)
     first.destroy()
