@@ -151,8 +151,11 @@ bool Directory::is_active(Incarnation incarnation) const {
 const View& Directory::view() const {
   if (!view_) {
     view_ = View{view_version_, {}};
-    for (const HelperEntry* entry : ring())
-      view_->helpers.push_back(view_entry(entry->identity.address, entry->identity.domain));
+    for (const HelperEntry* entry : ring()) {
+      const Identity& helper = entry->identity;
+      view_->helpers.push_back(
+          view_entry(helper.address, helper.domain, static_cast<uint64_t>(helper.incarnation)));
+    }
     std::set<std::string_view> domains;
     for (const auto& [id, entry] : helpers_) {
       if (entry.state == HelperState::kActive) domains.insert(entry.identity.domain);

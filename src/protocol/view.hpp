@@ -9,11 +9,13 @@ namespace tp {
 struct ViewEntry {
   Address address;
   uint32_t domain = 0;  // A hash of its failure domain's name.
-  MSGPACK_DEFINE(address, domain)
+  uint32_t life = 0;    // Part of its incarnation.
+  MSGPACK_DEFINE(address, domain, life)
 };
 
-inline ViewEntry view_entry(Address address, std::string_view domain) {
-  return {std::move(address), static_cast<uint32_t>(checksum(bytes_of(domain)))};
+inline ViewEntry view_entry(Address address, std::string_view domain, uint64_t incarnation = 0) {
+  return {std::move(address), static_cast<uint32_t>(checksum(bytes_of(domain))),
+          static_cast<uint32_t>(incarnation)};
 }
 
 struct View {

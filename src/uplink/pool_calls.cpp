@@ -1,6 +1,20 @@
 #include "uplink/pool_calls.hpp"
 
 namespace tp {
+namespace {
+
+std::optional<uint32_t> life_at(const View& view, const Address& address) {
+  const auto found = std::ranges::find(view.helpers, address, &ViewEntry::address);
+  return found == view.helpers.end() ? std::nullopt : std::optional(found->life);
+}
+
+// Versions go back when etcd is restored. But a helper that has started since `old` was made knows better.
+bool comes_after(const View& view, const Address& from, const View& old) {
+  const std::optional<uint32_t> now = life_at(view, from);
+  return view.version > old.version || (now && life_at(old, from).value_or(*now) != *now);
+}
+
+}  // namespace
 
 PoolCalls::PoolCalls(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Seeds seeds)
     : loop_(loop), rpc_(rpc), peers_(peers), routes_(routes), seeds_(std::move(seeds)) {}
@@ -95,18 +109,22 @@ void PoolCalls::reload_seeds() {
 
 // When nearly every lease has expired at once, the helpers are most likely still there. And versions start
 // again with a new etcd.
-void PoolCalls::adopt(View view) {
-  const bool is_newer = view.version > routes_.view().version;
+void PoolCalls::adopt(View view, const Address& from) {
+  const bool is_newer = comes_after(view, from, routes_.view());
   if (view.helpers.size() < kCopies || !(is_newer || routes_.all_are_resting(loop_.now()))) return;
   routes_.adopt(std::move(view));
+  adopted_ = loop_.now();
   if (is_newer) doubt_gap_ = kLeastLate;
   on_view();
 }
 
-// A resize brings a new view every few milliseconds, and one that still works is in no hurry.
+// A resize brings a new view every few milliseconds, and one that still works is in no hurry. A lower
+// version mostly means that the helper lags.
 void PoolCalls::heard_of_view(int64_t version, const Address& from) {
-  if (version > routes_.view().version && !fetching_ && loop_.now() - fetched_ >= kIdleTime)
-    scope_.spawn(fetch_view(from));
+  const int64_t mine = routes_.view().version;
+  const bool is_due = version > mine ? loop_.now() - fetched_ >= kIdleTime
+                                     : loop_.now() - std::max(fetched_, adopted_) >= kMemory;
+  if (version != 0 && version != mine && is_due && !fetching_) scope_.spawn(fetch_view(from));
 }
 
 void PoolCalls::doubt_view() {
@@ -130,7 +148,7 @@ Task<> PoolCalls::fetch_view(Address from) {
   fetching_ = false;
   fetched_ = loop_.now();
   doubt_gap_ = std::clamp(2 * doubt_gap_, kLeastLate, kMemory);  // Unless the view has changed.
-  if (answer) adopt(deserialize<View>(answer->reply.span()).value_or(View()));
+  if (answer) adopt(deserialize<View>(answer->reply.span()).value_or(View()), answer->from);
 }
 
 }  // namespace tp

@@ -30,7 +30,7 @@ class PoolCalls {
   // Asks one helper, and others too when it is late or fails, until one answers or the deadline passes.
   Task<Result<Answer>> ask(Question question);
 
-  void adopt(View view);
+  void adopt(View view, const Address& from = {});
   // These two fetch the view in the background.
   void heard_of_view(int64_t version, const Address& from);
   void doubt_view();
@@ -66,6 +66,7 @@ class PoolCalls {
   RunShape last_run_;  // Its helpers are the likeliest to be connected.
   Instant reloaded_;
   Instant fetched_;
+  Instant adopted_;
   Duration doubt_gap_{0};
   bool fetching_ = false;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
