@@ -7,6 +7,8 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
+#include <thread>
 
 #include "admin/services.hpp"
 #include "async/task.hpp"
@@ -111,6 +113,11 @@ void serve(EventLoop& loop, const HelperConfig& config, const HelperEnv& env) {
   loop.run();
   local::announce_phase(config.dir, Phase::kDrained);
   spdlog::info("drained; {} may be deleted", config.dir);
+  // Nothing here is needed any more, so a thread that hangs on the disk or in the store is not waited for.
+  std::thread([] {
+    std::this_thread::sleep_for(2s);
+    std::_Exit(0);
+  }).detach();
 }
 
 }  // namespace
