@@ -30,7 +30,7 @@ bool Duties::stands_by_for(const RunEntry& run) const {
 std::optional<Duty> Duties::of(const RunEntry& run) const {
   if (run.ledger.parked()) return while_parked(run);
   if (const std::optional<int64_t> position = position_in(run.ledger.members, node_.self.id, &Identity::id))
-    return as_member(run, *position);
+    return run.unrecorded ? Duty{Kind::kResume, (1 + *position) * kTurn} : as_member(run, *position);
   if (stands_by_for(run) && (must_move(node_.directory, run) || could_improve(node_.directory, run)))
     return Duty{.delay = kLastResortWait};
   return std::nullopt;
@@ -61,8 +61,9 @@ std::optional<Duty> Duties::as_member(const RunEntry& run, int64_t position) con
 std::optional<Duty> Duties::while_parked(const RunEntry& run) const {
   if (const std::optional<int64_t> position = position_in(run.settlers, node_.self.id))
     return Duty{Kind::kSettle, *position * kLongTurn};
+  if (!run.settlers.empty() && (stands_by_for(run) || (node_.draining && node_.directory.ring().empty())))
+    return Duty{Kind::kSettle, kLastResortWait};
   if (!stands_by_for(run)) return std::nullopt;
-  if (!run.settlers.empty()) return Duty{Kind::kSettle, kLastResortWait};
   const bool many = node_.directory.runs().size() > kManyRuns;
   return Duty{Kind::kLeave, many ? std::min(kBriefStay, idle_time_) : idle_time_};
 }

@@ -9,6 +9,7 @@
 #include "helper/operator_desk.hpp"
 #include "helper/service_check.hpp"
 #include "helper/writers_desk.hpp"
+#include "ledger/witness.hpp"
 #include "relay/feed.hpp"
 #include "stage/intake.hpp"
 
@@ -20,6 +21,7 @@ class Helper::Parts {
       : node_({config.id, Incarnation{env.loop.random()}, config.address, config.domain}, env.loop,
               env.network, env.kv, env.workers, env.store),
         members_(node_, env.votes),
+        witness_(node_, members_),
         proposer_(node_),
         copier_(node_),
         depot_(node_, env.records, config.staging_bytes, config.cache_bytes,
@@ -57,6 +59,7 @@ class Helper::Parts {
     const Instant now = node_.loop.now();
     HelperReport report{.runs = node_.traffic.totals(now), .clock_ms = TrafficLog::clock_ms(now)};
     report.backlogs = node_.traffic.backlogs(now);
+    report.id = node_.self.id;
     for (const auto& [event, count] : node_.counters) report.counters.emplace(event, count);
     const Credit& credit = intake_.credit();
     report.gauges = {{"pieces_waiting", credit.waiting()},  {"busy_seconds", to_seconds(credit.busy_time())},
@@ -75,6 +78,7 @@ class Helper::Parts {
     if (membership_.displaced()) return nullptr;
     if (!membership_.in_effect()) return "etcd does not answer";
     if (!keeper_.is_free()) return "it has ledgers to hand over";
+    if (!witness_.is_free()) return "its disk has votes that neither etcd nor the store accounts for";
     return nullptr;
   }
 
@@ -99,6 +103,7 @@ class Helper::Parts {
 
   Node node_;
   Members members_;
+  Witness witness_;
   Proposer proposer_;
   Copier copier_;
   Depot depot_;

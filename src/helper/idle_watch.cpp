@@ -58,9 +58,15 @@ Task<Result<>> IdleWatch::confirm_idle(RunRef run) {
   const std::optional<Result<bool>> read = co_await reading.within(kStorePatience);
   if (!read || !*read) co_return fail(Code::kUnavailable, "it is idle, and the store does not answer");
   const Inbox<Answer<bool>> answers(node_.loop);
-  for (const Identity& member : run->ledger.members) node_.ask(member.address, question, kPatience, answers);
+  size_t awaited = 0;
+  for (const Identity& member : run->ledger.members) {
+    const HelperEntry* now = node_.directory.helper(member.id);
+    if (now == nullptr) continue;
+    node_.ask(now->identity.address, question, kPatience, answers);
+    ++awaited;
+  }
   size_t idle = 0;
-  for (size_t awaited = run->ledger.members.size(); awaited > 0; --awaited) {
+  for (; awaited > 0; --awaited) {
     const Answer<bool> answer = co_await answers;
     if (answer.result.value_or(false))
       co_return fail(Code::kUnavailable, "a member has heard from its senders, or is publishing");

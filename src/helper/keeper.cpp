@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/correction.hpp"
 #include "ledger/left_runs.hpp"
 #include "ledger/succession.hpp"
 #include "publish/settle.hpp"
@@ -57,9 +58,11 @@ bool Keeper::is_free() const {
   return std::ranges::none_of(node_.directory.runs(), [this](const auto& item) {
     const RunEntry& run = *item.second;
     if (position_in(run.ledger.members, node_.self.id, &Identity::id)) return true;
-    if (!position_in(run.settlers, node_.self.id)) return false;
+    const bool nobody_stays = node_.directory.ring().empty();
+    if (nobody_stays ? run.settlers.empty() : !position_in(run.settlers, node_.self.id)) return false;
     const auto tending = tending_.find(item.first);
-    return tending == tending_.end() || tending->second.settle_tried != run.modified;
+    if (tending == tending_.end() || tending->second.settle_tried != run.modified) return true;
+    return nobody_stays && tending->second.settle_may_succeed;
   });
 }
 
@@ -112,7 +115,7 @@ bool Keeper::is_wished(const RunEntry& run) const {
 }
 
 std::optional<Duty> Keeper::duty(const RunEntry& run) const {
-  if (run.ledger.parked() && is_wished(run)) return Duty{Kind::kResume};
+  if (!run.takes_votes() && is_wished(run)) return Duty{Kind::kResume};
   return duties_.of(run);
 }
 
@@ -181,11 +184,13 @@ Task<Result<>> Keeper::perform(RunRef run, Duty duty, int failures, Tending& ten
   if (duty.kind == Kind::kSettle) {
     const Result<> settled = co_await unless_wished(run, settle(node_, assembler_, run), tending);
     tending.settle_tried = run->modified;
+    tending.settle_may_succeed = !settled && settled.error().code >= Code::kUnavailable;
     co_return settled;
   }
   // An idle ledger that finds no members to go to can still go to the store.
   const std::shared_ptr<Member> member = members_.find(run->declaration.id, run->ledger.id);
-  const bool park = duty.kind == Kind::kPark || (failures % 2 == 1 && member && !idle_.is_wanted(*member));
+  const bool park = duty.kind == Kind::kPark ||
+                    (duty.kind == Kind::kMove && failures % 2 == 1 && member && !idle_.is_wanted(*member));
   if (park) {
     const Result<> idle = co_await idle_.confirm_idle(run);
     if (!idle) co_return idle;
@@ -197,7 +202,7 @@ Task<Result<>> Keeper::perform(RunRef run, Duty duty, int failures, Tending& ten
   const Result<> done = co_await handover.attempt();
   if (const std::optional<LedgerConfig>& next = handover.successor()) {
     if (park) node_.count("idle_ledger_parked");
-    if (run->ledger.id != ConfigId{}) scope_.spawn(record(run->declaration.id, run->ledger.id, *next));
+    if (!run->ledger.parked() && !next->parked()) scope_.spawn(record(run->declaration.id, *next));
   }
   tending.handover.reset();
   co_return done;
@@ -217,6 +222,10 @@ Task<Result<>> Keeper::unless_wished(RunRef run, Task<Result<>> work, Tending& t
 }
 
 Task<Result<>> Keeper::leave(RunRef run) {
+  if (!run->closed) {
+    const Result<bool> corrected = co_await correct_entry(node_, *run);
+    if (!corrected || *corrected) co_return corrected.map([](bool /*corrected*/) {});
+  }
   const Result<> noted = co_await node_.in_store(Lane::kControl, note_leaving, *run, node_.pool);
   if (!noted) co_return noted;
   const Result<KvOutcome> outcome = co_await node_.transact(removal_of(*run));
@@ -224,20 +233,14 @@ Task<Result<>> Keeper::leave(RunRef run) {
   co_return outcome.map([](const KvOutcome& /*won_or_superseded*/) {});
 }
 
-// Nothing waits for this but a drain, briefly: a ledger must be able to move while the store is down.
-Task<> Keeper::record(RunId run, ConfigId old, LedgerConfig next) {
+// Nothing waits for this but a drain, briefly: a ledger must be able to move while the store is down. If it
+// fails, the old and new members keep trying.
+Task<> Keeper::record(RunId run, LedgerConfig next) {
   constexpr Duration kDrainWaits = 1s;
-  constexpr Duration kRetryPause = 10s;
-  constexpr int kMostRetries = 360;
-  const auto writing = node_.in_store(Lane::kControl, record_successor, run, old, next);
+  const auto writing = node_.in_store(Lane::kControl, record_members, run, next, node_.pool);
   ++unrecorded_;
-  std::optional<Result<>> written = co_await writing.within(kDrainWaits);
+  co_await writing.within(kDrainWaits);
   --unrecorded_;
-  if (!written) written = co_await writing;
-  for (int retries = 0; !*written && retries < kMostRetries; ++retries) {
-    co_await sleep(node_.loop, jittered(node_.loop, kRetryPause));
-    written = co_await node_.in_store(Lane::kControl, record_successor, run, old, next);
-  }
 }
 
 }  // namespace tp

@@ -18,7 +18,7 @@ class Keeper {
   void wake(const RunId& run);
   // Puts off the parking of a ledger that has members.
   void keep(const RunId& run) { idle_.keep(run); }
-  // True if no ledger depends on this helper.
+  // True if no ledger depends on this helper. The last to leave a pool see its complete steps published.
   [[nodiscard]] bool is_free() const;
 
  private:
@@ -26,6 +26,7 @@ class Keeper {
     explicit Tending(Loop& loop) : changed(loop) {}
     Bell changed;
     std::optional<Revision> settle_tried;
+    bool settle_may_succeed = false;   // If it is tried again.
     std::optional<Handover> handover;  // In progress.
   };
 
@@ -43,7 +44,7 @@ class Keeper {
   Task<Result<>> perform(RunRef run, Duty duty, int failures, Tending& tending);
   Task<Result<>> unless_wished(RunRef run, Task<Result<>> work, Tending& tending);
   Task<Result<>> leave(RunRef run);
-  Task<> record(RunId run, ConfigId old, LedgerConfig next);
+  Task<> record(RunId run, LedgerConfig next);
 
   Node& node_;
   Members& members_;

@@ -59,7 +59,7 @@ Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) con
   if (!run) return run.error().permanent() || late ? Verdict(run) : std::nullopt;
   if (const Result<> same = check_same((*run)->declaration, request.declaration); !same)
     return fail(same.error());
-  return !(*run)->ledger.parked() || late ? Verdict(run) : std::nullopt;
+  return (*run)->takes_votes() || late ? Verdict(run) : std::nullopt;
 }
 
 Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {

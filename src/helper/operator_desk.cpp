@@ -2,8 +2,10 @@
 
 #include "async/heartbeat.hpp"
 #include "helper/left_listing.hpp"
+#include "ledger/correction.hpp"
 #include "ledger/left_runs.hpp"
 #include "ledger/parked.hpp"
+#include "ledger/succession.hpp"
 #include "store/claims.hpp"
 
 namespace tp {
@@ -13,17 +15,33 @@ constexpr size_t kStepsShown = 8;
 constexpr Duration kPatience = 500ms;
 constexpr Duration kStoreTime = 2s;
 constexpr Duration kCloseTime = 60s;
+constexpr Duration kLookAgain = 20ms;
 
 // A parked ledger as the answer of a single member.
-Result<MemberStates> read_as_member(Store& store, const RunRef& run) {
+Result<MemberStates> read_as_member(Store& store, const RunRef& run, const PoolName& pool) {
+  const Result<LedgerConfig> newest = newest_in_store(store, run->declaration.id, pool);
+  if (!newest) return fail(newest.error());
+  if (!newest->parked() && !run->closed)
+    return fail(Code::kUnavailable, "its ledger has members that etcd does not name yet");
   Result<ParkedLedger> parked = read_parked(store, run->declaration.id, run->ledger.generation);
   if (!parked) return fail(parked.error());
-  const Result<std::vector<bool>> published = list_published(store, run->declaration.id);
+  const Result<StepIndex> published = count_published(store, run->declaration.id);
   if (!published) return fail(published.error());
-  LedgerState state{.published = std::max<StepIndex>(parked->ledger.published, published->size()),
+  LedgerState state{.published = std::max(parked->ledger.published, *published),
                     .votes = std::move(parked->ledger.votes),
                     .problem = run->problem};
   return MemberStates{std::move(state)};
+}
+
+// Those that joined after the backup from which etcd was restored, and have not come back.
+std::set<HelperId> absent_members(const Directory& directory) {
+  std::set<HelperId> absent;
+  for (const auto& [id, run] : directory.runs()) {
+    for (const Identity& member : run->ledger.members) {
+      if (directory.helper(member.id) == nullptr) absent.insert(member.id);
+    }
+  }
+  return absent;
 }
 
 OpenStep describe_step(const Declaration& declaration, const MergedLedger& ledger, StepIndex step) {
@@ -92,6 +110,8 @@ Task<Result<PoolStatus>> OperatorDesk::pool_status(GetPoolStatus /*request*/, Pr
     status.helpers.push_back({id, identity.address, identity.domain, directory.state_of(helper),
                               who.is_pool() ? helper.pid : 0, who.is_pool() ? helper.dir : ""});
   }
+  for (const HelperId& id : absent_members(directory))
+    status.helpers.push_back({id, {}, {}, HelperState::kSilent});
   for (const auto& [id, run] : directory.runs()) {
     if (!check_owner(id.name, run->owner, who)) continue;
     RunSummary& summary = status.runs.emplace_back(RunSummary{id, run->owner, {}, run->closed});
@@ -126,19 +146,22 @@ Task<Result<RunStatus>> OperatorDesk::run_status(GetRunStatus request, Principal
 
 Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {
   if (run->ledger.parked()) {
-    const auto reading = node_.in_store(Lane::kControl, read_as_member, run);
+    const auto reading = node_.in_store(Lane::kControl, read_as_member, run, node_.pool);
     const std::optional<Result<MemberStates>> states = co_await reading.within(kStoreTime);
     co_return states.value_or(fail(Code::kUnavailable, "the store does not answer"));
   }
   const Inbox<Answer<LedgerState>> answers(node_.loop);
+  size_t awaited = 0;
   for (const Identity& member : run->ledger.members) {
     const ReadLedger request{.to = {run->declaration.id, run->ledger.id, member.id},
                              .most_steps = kStepsShown + 1};
     const HelperEntry* now = node_.directory.helper(member.id);
-    node_.ask(now != nullptr ? now->identity.address : member.address, request, kPatience, answers);
+    if (now == nullptr) continue;
+    node_.ask(now->identity.address, request, kPatience, answers);
+    ++awaited;
   }
   MemberStates states;
-  for (size_t awaited = run->ledger.members.size(); awaited > 0; --awaited) {
+  for (; awaited > 0; --awaited) {
     Answer<LedgerState> answer = co_await answers;
     if (answer.result && answer.result->standing != Standing::kWiped)
       states.emplace_back(std::move(*answer.result));
@@ -161,6 +184,12 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
       RunEntry closed = *run;
       closed.closed = true;
       if (closed.ledger.parked()) {
+        const Result<bool> corrected = co_await correct_entry(node_, *run);
+        if (!corrected) co_return fail(corrected.error());
+        if (*corrected) {
+          co_await sleep(node_.loop, kLookAgain);
+          continue;
+        }
         // Another pool may have gone on with the run, or be about to.
         const auto claiming =
             node_.in_store(Lane::kControl, claim_run, request.run, node_.pool, run->ledger.generation);
@@ -173,7 +202,7 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
       const Result<KvOutcome> outcome = co_await node_.transact(replace(closed));
       if (!outcome) co_return fail(outcome.error());
     }
-    co_await sleep(node_.loop, 20ms);
+    co_await sleep(node_.loop, kLookAgain);
   }
   co_return fail(Code::kTimeout,
                  "the run is closed to ranks, but its ledger or last steps still wait for a helper or "
@@ -182,6 +211,8 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
 
 Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request, Principal /*who*/) {
   const HelperEntry* known = node_.directory.helper(request.helper);
+  const HelperEntry absent{.identity = {.id = request.helper}, .wire_version = kWireVersion};
+  if (known == nullptr && absent_members(node_.directory).contains(request.helper)) known = &absent;
   if (known == nullptr) co_return fail(Code::kNotFound, "the pool has no helper '{}'", request.helper);
   if (known->state == HelperState::kLost) co_return NoReply{};
   if (node_.directory.state_of(*known) != HelperState::kSilent) {

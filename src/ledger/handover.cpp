@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "async/side_by_side.hpp"
+#include "ledger/correction.hpp"
 #include "ledger/placement.hpp"
 #include "ledger/succession.hpp"
 #include "store/claims.hpp"
@@ -11,6 +12,7 @@ namespace tp {
 namespace {
 
 constexpr int kMostRounds = 6;
+constexpr int kSilentInHungDomain = 2;
 constexpr size_t kPagesAtOnce = 8;  // Of an install. They share a sync.
 constexpr Duration kDeference = 1s;
 constexpr Duration kPatiencePerVote = 10us;
@@ -19,6 +21,7 @@ constexpr Duration kSealPatience = 3s;  // It ends early once the answers suffic
 }  // namespace
 
 Task<Result<>> Handover::attempt() {
+  if (run_->unrecorded) co_return co_await enrol_members(node_, *run_);
   const bool forced =
       terms_.sealed || terms_.idle || run_->ledger.parked() || must_move(node_.directory, *run_);
   std::vector<Identity> targets;
@@ -53,6 +56,7 @@ Task<Result<>> Handover::attempt() {
 template <class Request>
 Task<bool> Handover::ask_targets(const std::vector<Identity>& targets, Request request, Duration patience) {
   const Inbox<Answer<NoReply>> answers(node_.loop);
+  request.driver = node_.self.incarnation;
   for (size_t i = 0; i < targets.size(); ++i) {
     request.to = targets[i].incarnation;
     node_.ask(targets[i].address, request, patience, answers, i);
@@ -63,9 +67,21 @@ Task<bool> Handover::ask_targets(const std::vector<Identity>& targets, Request r
     if (answer.result) continue;
     node_.count("handover_target_replaced");
     unfit_.insert(targets[answer.from].incarnation);
+    if (answer.result.error().code == Code::kTimeout) ++silent_in_[targets[answer.from].domain];
     all = false;
   }
   co_return all;
+}
+
+// When a whole domain hangs, its helpers would cost a round each.
+std::vector<Identity> Handover::suspects_now() {
+  std::vector<Identity> suspects;
+  for (const HelperEntry* helper : node_.directory.ring()) {
+    const Identity& identity = helper->identity;
+    if (silent_in_[identity.domain] >= kSilentInHungDomain && !unfit_.contains(identity.incarnation))
+      suspects.push_back(identity);
+  }
+  return suspects;
 }
 
 Task<std::vector<Identity>> Handover::find_targets() {
@@ -76,6 +92,8 @@ Task<std::vector<Identity>> Handover::find_targets() {
     std::vector<Identity> targets = choose_members(node_.directory, *run_, unfit_);
     const bool fit = co_await ask_targets(targets, probe, terms_.patience);
     if (fit) co_return targets;
+    const std::vector<Identity> suspects = suspects_now();
+    co_await ask_targets(suspects, probe, terms_.patience);
   }
   co_return std::vector<Identity>();
 }
@@ -87,19 +105,25 @@ bool Handover::is_overtaken() const {
 
 Task<Handover::Reading> Handover::take_from_store() {
   node_.count("ledger_unparked");
-  Result<ParkedLedger> parked = co_await node_.in_store(Lane::kControl, take_parked, run_->declaration.id,
-                                                        run_->ledger.generation, node_.pool);
-  if (parked || parked.error().code != Code::kClosed) co_return parked;
-  const Result<bool> corrected = co_await correct_entry();
+  const RunId& id = run_->declaration.id;
+  const Result<LedgerConfig> newest =
+      co_await node_.in_store(Lane::kControl, newest_in_store, id, node_.pool);
+  if (!newest) co_return fail(newest.error());
+  if (newest->parked()) {
+    Result<ParkedLedger> parked =
+        co_await node_.in_store(Lane::kControl, take_parked, id, run_->ledger.generation, node_.pool);
+    if (parked || parked.error().code != Code::kClosed) co_return parked;
+  }
+  const Result<bool> corrected = co_await correct_entry(node_, *run_);
   co_return corrected.map([](bool /*corrected*/) { return std::optional<ParkedLedger>(); });
 }
 
 Task<Handover::Reading> Handover::take_from_members() {
-  const MemberStates states = co_await seal_members();
+  MemberStates states = co_await seal_members();
   // Every helper restarts when etcd is restored. So without an intact member, only the store can be believed.
-  const bool doubtful = !has_intact_member(states);
+  const bool doubtful = !has_intact_member(states) || is_recovered(run_->ledger);
   if (doubtful) {
-    const Result<bool> corrected = co_await correct_entry();
+    const Result<bool> corrected = co_await correct_entry(node_, *run_);
     if (!corrected) co_return fail(corrected.error());
     if (*corrected) co_return std::nullopt;
   }
@@ -109,26 +133,15 @@ Task<Handover::Reading> Handover::take_from_members() {
                    "too few of its members answer with their disks; bring them back, or "
                    "declare them lost with `tidepool forget`");
   }
-  ParkedLedger sealed{run_->ledger.generation, merge_states(states)};
-  if (!doubtful && !lost_a_quorum(states)) co_return sealed;
-  co_return co_await node_.in_store(Lane::kControl, catch_up, run_->declaration.id, std::move(sealed));
-}
-
-// True if the entry was out of date: in etcd, or only in this helper's copy.
-Task<Result<bool>> Handover::correct_entry() {
-  Result<std::optional<RunEntry>> newer = co_await node_.in_store(Lane::kControl, newer_in_store, *run_);
-  if (!newer) co_return fail(newer.error());
-  if (!*newer) co_return false;
-  RunEntry& entry = **newer;
-  if (entry.ledger.parked()) entry.settlers = {node_.self.id};
-  const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
-  if (!outcome) co_return fail(outcome.error());
-  if (outcome->won) {
-    node_.count("entry_corrected_from_store");
-    spdlog::warn("etcd had generation {} of the ledger of {}, and the store has {}; going by the store",
-                 run_->ledger.generation, to_string(entry.declaration.id), entry.ledger.generation);
+  const bool has_gaps = lost_a_quorum(states);
+  if (has_gaps) {
+    Result<LedgerState> earlier = co_await node_.in_store(Lane::kControl, read_origin, run_->declaration.id);
+    if (!earlier) co_return fail(earlier.error());
+    states.emplace_back(std::move(*earlier));
   }
-  co_return true;
+  ParkedLedger sealed{run_->ledger.generation, merge_states(states)};
+  if (!doubtful && !has_gaps) co_return sealed;
+  co_return co_await node_.in_store(Lane::kControl, catch_up, run_->declaration.id, std::move(sealed));
 }
 
 // Ends once the answers suffice, or no more can come.
@@ -149,6 +162,7 @@ Task<MemberStates> Handover::seal_members() {
       states[i] = LedgerState{.standing = Standing::kForgotten};
       continue;
     }
+    if (now == nullptr && is_recovered(run_->ledger)) continue;  // It has not come back yet.
     readers.spawn(read(i));
     ++awaited;
   }
@@ -166,6 +180,7 @@ Task<MemberStates> Handover::seal_members() {
 Task<Result<LedgerState>> Handover::read_sealed(Identity member) {
   if (const HelperEntry* now = node_.directory.helper(member.id)) member.address = now->identity.address;
   ReadLedger request{{run_->declaration.id, run_->ledger.id, member.id}, VotePage{.most = terms_.page_votes}};
+  request.driver = node_.self.incarnation;
   const Inbox<Answer<LedgerState>> pages(node_.loop);
   for (LedgerState whole;;) {
     node_.ask(member.address, request, kSealPatience, pages);
@@ -190,17 +205,26 @@ Task<Result<LedgerConfig>> Handover::install(ParkedLedger old, std::vector<Ident
   for (Vote& vote : old.ledger.votes) vote.ballot = kDecided;
   for (int round = 0; round < kMostRounds && targets.size() >= kQuorum && !is_overtaken(); ++round) {
     const ConfigId config{node_.loop.random()};
-    const bool installed = co_await install_pages(old.ledger, config, targets);
-    if (installed) co_return LedgerConfig{config, old.generation + 1, std::move(targets)};
+    const uint64_t generation = old.generation + 1;
+    const LedgerConfig next{config, generation, targets,
+                            run_->ledger.parked() ? Origin{config, generation} : run_->ledger.origin};
+    const bool installed = co_await install_pages(old.ledger, next);
+    if (installed) co_return next;
     targets = choose_members(node_.directory, *run_, unfit_);
   }
   co_return fail(Code::kUnavailable, "too few helpers took the ledger");
 }
 
-Task<bool> Handover::install_pages(const MergedLedger& ledger, ConfigId config,
-                                   const std::vector<Identity>& targets) {
-  const LedgerPart empty{run_->declaration.id, config, run_->modified, open_step_limit(run_->declaration),
-                         ledger.published};
+Task<bool> Handover::install_pages(const MergedLedger& ledger, const LedgerConfig& config) {
+  const LedgerPart empty{.run = run_->declaration.id,
+                         .config = config.id,
+                         .base = run_->modified,
+                         .window = open_step_limit(run_->declaration),
+                         .published = ledger.published,
+                         .last = ledger.last,
+                         .generation = config.generation,
+                         .members = config.members,
+                         .origin = config.origin};
   bool taken = true;
   const auto install_page = [&](size_t index) -> Task<> {
     taken = taken && !is_overtaken();
@@ -208,12 +232,11 @@ Task<bool> Handover::install_pages(const MergedLedger& ledger, ConfigId config,
     const std::span<const Vote> rest = std::span(ledger.votes).subspan(index * terms_.page_votes);
     const std::span<const Vote> page = rest.first(std::min(rest.size(), terms_.page_votes));
     Install install{.ledger = empty};
-    install.ledger.last = ledger.last;
     if (index == 0) install.visits = ledger.visits;
     install.ledger.votes.assign(page.begin(), page.end());
     const Duration patience =
         2 * terms_.patience + kPatiencePerVote * std::ssize(page) * int64_t{kPagesAtOnce};
-    const bool all_took_it = co_await ask_targets(targets, std::move(install), patience);
+    const bool all_took_it = co_await ask_targets(config.members, std::move(install), patience);
     taken = taken && all_took_it;
   };
   co_await side_by_side(node_.loop, ledger.votes.size() / terms_.page_votes + 1, kPagesAtOnce, install_page);
@@ -236,6 +259,7 @@ Task<Result<>> Handover::switch_to(LedgerConfig config) {
   RunEntry next = *run_;
   next.ledger = std::move(config);
   next.claimed |= run_->ledger.parked();
+  next.unrecorded = run_->ledger.parked() && !next.ledger.parked();
   next.problem = {};
   next.settlers.clear();
   if (next.ledger.parked()) {
@@ -263,8 +287,9 @@ Task<Result<>> Handover::switch_to(LedgerConfig config) {
   if (!next.claimed && !next.ledger.parked())
     node_.in_store(Lane::kControl, claim_live_run, next.declaration.id, node_.pool, next.ledger.generation);
   for (const Identity& old : run_->ledger.members) {
-    node_.rpc.tell(node_.peers.link(old.address),
-                   Superseded{{next.declaration.id, run_->ledger.id, old.id}, next.ledger});
+    node_.rpc.tell(
+        node_.peers.link(old.address),
+        Superseded{{next.declaration.id, run_->ledger.id, old.id}, next.ledger, node_.self.incarnation});
   }
   if (next.ledger.members.size() == kQuorum) node_.count("ledger_of_two");
   spdlog::info("the ledger of {} now has {} members (generation {})", to_string(next.declaration.id),

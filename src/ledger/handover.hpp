@@ -31,13 +31,13 @@ class Handover {
   using Reading = Result<std::optional<ParkedLedger>>;
 
   Task<std::vector<Identity>> find_targets();
+  std::vector<Identity> suspects_now();
   Task<Reading> take_from_store();
   Task<Reading> take_from_members();
   Task<MemberStates> seal_members();
   Task<Result<LedgerState>> read_sealed(Identity member);
-  Task<Result<bool>> correct_entry();
   Task<Result<LedgerConfig>> install(ParkedLedger old, std::vector<Identity> targets);
-  Task<bool> install_pages(const MergedLedger& ledger, ConfigId config, const std::vector<Identity>& targets);
+  Task<bool> install_pages(const MergedLedger& ledger, const LedgerConfig& config);
   Task<Result<LedgerConfig>> park(ParkedLedger old);
   Task<Result<>> switch_to(LedgerConfig config);
   // Sends `request` to each target, and marks those that fail as unfit. True if none did.
@@ -50,6 +50,7 @@ class Handover {
   RunRef run_;
   Terms terms_;
   std::set<Incarnation> unfit_;
+  std::map<std::string, int> silent_in_;  // By domain.
   bool may_win_ = false;
   std::optional<LedgerConfig> successor_;
 };

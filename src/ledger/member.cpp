@@ -13,7 +13,22 @@ Member::Member(Journal& journal, const LedgerPart& part, Standing standing)
   if (standing == Standing::kRestarted) acceptor_.seal();
 }
 
+void Member::describe(const LedgerConfig& config) {
+  if (name_.generation != 0) return;
+  name_.generation = config.generation;
+  name_.members = config.members;
+  name_.origin = config.origin;
+}
+
+void Member::confirm(const LedgerConfig& config) {
+  if (std::exchange(name_.won, true)) return;
+  describe(config);
+  write({}, [](const Result<>& /*written*/) {});
+}
+
 void Member::load(const LedgerPart& part, Journal::EntryId entry) {
+  describe(config_of(part));
+  name_.won |= part.won;
   acceptor_.load(part);
   name_.last = std::max(name_.last, part.last);
   track(part, entry);
@@ -32,6 +47,7 @@ void Member::accept(const Accept& request, std::function<void(Result<VoteReply>)
     return is_repeated || std::ranges::binary_search(reply.outbid, vote.slot);
   });
   if (reply.verdict != Verdict::kYes || votes.empty()) return done(std::move(reply));
+  name_.won = true;  // Or no proposer would know of it.
   write(votes, [this, votes, reply, done = std::move(done)](const Result<>& written) {
     if (!written) return done(fail(written.error()));
     for (const Vote& vote : votes) acceptor_.mark_synced(vote);

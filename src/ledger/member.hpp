@@ -12,6 +12,8 @@ class Member : public std::enable_shared_from_this<Member> {
   // Takes its name and limits from `part`, but none of the votes.
   Member(Journal& journal, const LedgerPart& part, Standing standing);
 
+  // Notes on its disk that its configuration has won.
+  void confirm(const LedgerConfig& config);
   // Takes in an entry that is in the journal.
   void load(const LedgerPart& part, Journal::EntryId entry);
   VoteReply prepare(const Prepare& request);
@@ -24,7 +26,7 @@ class Member : public std::enable_shared_from_this<Member> {
   void end_with(StepIndex last, std::function<void(Result<>)> done);
   // If its last write failed, writes again how many steps are published, which frees their entries.
   void retry_write();
-  // Frees its journal entries. Call it only when its configuration can never be current again.
+  // Frees its journal entries. Call it only on proof that its votes are not needed.
   void discard();
 
   [[nodiscard]] LedgerState state(uint64_t most_steps) const;
@@ -32,7 +34,9 @@ class Member : public std::enable_shared_from_this<Member> {
   [[nodiscard]] const Acceptor& acceptor() const { return acceptor_; }
   [[nodiscard]] const RunId& run() const { return name_.run; }
   [[nodiscard]] ConfigId config() const { return name_.config; }
-  [[nodiscard]] Revision base() const { return name_.base; }
+  [[nodiscard]] const LedgerPart& name() const { return name_; }
+  // False for a mere note of where a ledger has gone, which a former member keeps until the store has it.
+  [[nodiscard]] bool holds_votes() const { return name_.window > 0; }
   [[nodiscard]] Standing standing() const { return standing_; }
   // The step with which the run ends, as far as that is synced.
   [[nodiscard]] std::optional<StepIndex> last() const { return synced_last_; }
@@ -43,6 +47,8 @@ class Member : public std::enable_shared_from_this<Member> {
   Instant copied;                         // When a driver last got on with a large handover.
   std::optional<LedgerConfig> successor;  // If the driver of its handover has named one.
 
+  bool recorded = false;  // The store has a record of its generation.
+
   Roster roster;
 
   // The publisher's part. It hears of each synced vote, and of each advance, by the step concerned.
@@ -52,6 +58,7 @@ class Member : public std::enable_shared_from_this<Member> {
   StepRemark remark;  // The latest, for the run's writers.
 
  private:
+  void describe(const LedgerConfig& config);
   void write(std::vector<Vote> votes, std::function<void(Result<>)> done);
   void track(const LedgerPart& part, Journal::EntryId entry);
 

@@ -21,14 +21,15 @@ Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) 
     if (member) member->advance(notice.published);
   });
   node_.rpc.serve<Superseded>(Access::kPoolKey, [this](const Superseded& notice, const Caller& /*caller*/) {
-    if (const auto member = addressed(notice.to)) member->successor = notice.by;
+    if (const auto member = addressed(notice.to); member && check_driver(notice.driver))
+      member->successor = notice.by;
   });
   node_.serve(this, &Members::on_accept);
   node_.serve(this, &Members::on_read);
   node_.serve(this, &Members::on_probe);
   node_.serve(this, &Members::on_install);
   node_.directory.observe([this] {
-    for (const RunId& run : node_.directory.changed_runs()) drop_superseded(run);
+    for (const RunId& run : node_.directory.changed_runs()) follow_etcd(of_run(run));
   });
   scope_.spawn(recover());
   scope_.spawn(retry_writes());
@@ -40,7 +41,7 @@ Task<> Members::retry_writes() {
   for (;;) {
     co_await sleep(node_.loop, kPeriod);
     for (const auto& [name, member] : members_) member->retry_write();
-    drop_superseded();
+    follow_etcd(all());
   }
 }
 
@@ -51,7 +52,7 @@ Task<> Members::recover() {
   co_await side_by_side(node_.loop, entries.size(), kReadsAtOnce, recover_one);
   node_.count("ledgers_recovered", members_.size());
   recovered_ = true;
-  drop_superseded();
+  follow_etcd(all());
   for (const auto& [id, run] : node_.directory.runs()) notify(id);
 }
 
@@ -71,13 +72,14 @@ Task<> Members::recover_entry(Journal::EntryId entry) {
 Member& Members::add(const LedgerPart& part, Standing standing) {
   std::shared_ptr<Member>& member = members_[{part.run, part.config}];
   if (!member) member = std::make_shared<Member>(journal_, part, standing);
-  if (standing == Standing::kIntact) member->asked_to_vote = node_.loop.now();
+  // Also after a restart: a living sender must get the time to show that it wants the ledger.
+  member->asked_to_vote = node_.loop.now();
   return *member;
 }
 
 std::shared_ptr<Member> Members::find(const RunId& run, ConfigId config) const {
   const auto found = members_.find({run, config});
-  return found == members_.end() ? nullptr : found->second;
+  return found == members_.end() || !found->second->holds_votes() ? nullptr : found->second;
 }
 
 std::shared_ptr<Member> Members::addressed(const MemberRef& to) const {
@@ -89,7 +91,7 @@ VoteReply Members::with_news(VoteReply reply, const MemberRef& to) const {
   reply.view = node_.directory.view_version();
   if (reply.verdict != Verdict::kSealed) return reply;
   const RunRef run = node_.directory.run(to.run);
-  if (run && run->ledger.id != to.config) {
+  if (run && run->ledger.id != to.config && !run->unrecorded) {
     reply.newest = run->ledger;
   } else if (const auto member = addressed(to)) {
     reply.newest = member->successor;
@@ -116,6 +118,10 @@ void Members::on_read(const ReadLedger& request, const Caller& caller) {
     return caller.refuse(
         {Code::kUnavailable, fmt::format("helper {} is not serving here", request.to.member)});
   }
+  if (const Result<> known = check_driver(request.driver); request.seal && !known)
+    return caller.refuse(known.error());
+  if (request.seal && (!member || member->standing() != Standing::kIntact) && knows_later_than(request.to))
+    return caller.refuse({Code::kUnavailable, "the ledger has moved on, and the store is yet to hear of it"});
   if (!member) return caller.reply(LedgerState{.standing = Standing::kWiped});
   if (!request.seal)
     return caller.reply(request.only ? member->state(*request.only) : member->state(request.most_steps));
@@ -128,14 +134,20 @@ void Members::on_read(const ReadLedger& request, const Caller& caller) {
   notify(member->run());
 }
 
-Result<> Members::check_target(Incarnation to) const {
+// A copy of this pool's etcd lists this helper too. A handover whose swap goes there would fork the ledger.
+Result<> Members::check_driver(Incarnation driver) const {
+  if (driver == node_.self.incarnation || node_.directory.helper(driver) != nullptr) return {};
+  return fail(Code::kUnavailable, "this helper's etcd does not list the driver");
+}
+
+Result<> Members::check_target(Incarnation to, Incarnation driver) const {
   if (to != node_.self.incarnation) return fail(Code::kUnavailable, "the helper has restarted");
   if (node_.draining) return fail(Code::kUnavailable, "the helper is draining");
-  return {};
+  return check_driver(driver);
 }
 
 void Members::on_probe(const Probe& request, const Caller& caller) {
-  if (const Result<> fit = check_target(request.to); !fit) return caller.refuse(fit.error());
+  if (const Result<> fit = check_target(request.to, request.driver); !fit) return caller.refuse(fit.error());
   journal_.append({wrap(FileKind::kLedgerEntry, LedgerPart{})},
                   [this, caller](const Result<Journal::EntryId>& entry) {
                     if (!entry) return caller.refuse(entry.error());
@@ -145,7 +157,7 @@ void Members::on_probe(const Probe& request, const Caller& caller) {
 }
 
 void Members::on_install(const Install& request, const Caller& caller) {
-  if (const Result<> fit = check_target(request.to); !fit) return caller.refuse(fit.error());
+  if (const Result<> fit = check_target(request.to, request.driver); !fit) return caller.refuse(fit.error());
   journal_.append(
       {wrap(FileKind::kLedgerEntry, request.ledger)},
       [this, part = request.ledger, visits = request.visits, caller](const Result<Journal::EntryId>& entry) {
@@ -155,7 +167,7 @@ void Members::on_install(const Install& request, const Caller& caller) {
         for (const Visit& visit : visits) member.roster.note(visit);
         note_copying(part.run, part.votes.size());
         caller.reply(NoReply{});
-        drop_superseded(part.run);
+        follow_etcd(of_run(part.run));
         notify(part.run);
       });
 }
@@ -167,20 +179,66 @@ void Members::note_copying(const RunId& run, size_t votes) {
   if (const auto member = find(run, entry->ledger.id)) member->copied = node_.loop.now();
 }
 
-bool Members::is_superseded(const Member& member) const {
-  if (member.run().name.empty()) return true;  // A probe.
-  const RunRef run = node_.directory.run(member.run());
-  if (!run) return node_.directory.revision() > member.base();
-  return run->modified > member.base() && run->ledger.id != member.config();
+size_t Members::size() const {
+  return std::ranges::count_if(members_, [](const auto& item) { return item.second->holds_votes(); });
 }
 
-void Members::drop_superseded(const std::optional<RunId>& only) {
-  auto it = only ? members_.lower_bound({*only, ConfigId{}}) : members_.begin();
-  while (it != members_.end() && (!only || it->first.first == *only)) {
-    const bool superseded = is_superseded(*it->second);
-    if (superseded) it->second->discard();
-    it = superseded ? members_.erase(it) : std::next(it);
+std::vector<std::shared_ptr<Member>> Members::all() const {
+  std::vector<std::shared_ptr<Member>> found;
+  found.reserve(members_.size());
+  for (const auto& [name, member] : members_) found.push_back(member);
+  return found;
+}
+
+std::vector<std::shared_ptr<Member>> Members::of_run(const RunId& run) const {
+  std::vector<std::shared_ptr<Member>> found;
+  for (auto it = members_.lower_bound({run, ConfigId{}}); it != members_.end() && it->first.first == run;
+       ++it)
+    found.push_back(it->second);
+  return found;
+}
+
+// An old copy can come back from the disk, and an etcd that has gone back may name it.
+bool Members::knows_later_than(const MemberRef& asked) const {
+  const RunRef entry = node_.directory.run(asked.run);
+  uint64_t generation = entry ? entry->ledger.generation : 0;
+  if (const auto member = find(asked.run, asked.config)) generation = member->name().generation;
+  return std::ranges::any_of(of_run(asked.run), [&](const std::shared_ptr<Member>& other) {
+    return other->name().won && other->name().generation > generation && !other->recorded;
+  });
+}
+
+Fate Members::fate(const Member& member) const {
+  return fate_of(member.name(), member.standing(), node_.directory);
+}
+
+void Members::drop(Member& member) {
+  member.discard();
+  const auto found = members_.find({member.run(), member.config()});
+  if (found != members_.end() && found->second.get() == &member) members_.erase(found);
+}
+
+void Members::follow_etcd(const std::vector<std::shared_ptr<Member>>& members) {
+  std::vector<std::shared_ptr<Member>> superseded;
+  for (const std::shared_ptr<Member>& member : members) {
+    if (!recovered_ && member->standing() != Standing::kIntact) continue;  // It has not been read in full.
+    const Fate fate = this->fate(*member);
+    const RunRef run = node_.directory.run(member->run());
+    if (fate == Fate::kCurrent && run->takes_votes()) member->confirm(run->ledger);
+    if (fate != Fate::kSuperseded) continue;
+    member->seal();
+    members_.erase({member->run(), member->config()});
+    superseded.push_back(member);
+    if (!member->name().won || !run || !run->takes_votes()) continue;
+    const LedgerConfig& next = run->ledger;
+    if (std::ranges::count(next.members, node_.self.id, &Identity::id) == 0)
+      add({.run = member->run(), .config = next.id}, Standing::kRestarted).confirm(next);
   }
+  if (superseded.empty()) return;
+  // Only once the disk says what has replaced them.
+  journal_.append_all({}, [superseded](const Result<Journal::EntryIds>& /*nothing*/) {
+    for (const std::shared_ptr<Member>& member : superseded) member->discard();
+  });
 }
 
 void Members::notify(const RunId& run) const {

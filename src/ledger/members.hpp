@@ -1,6 +1,7 @@
 // The ledgers that this helper is a member of: it recovers them, answers for them and drops them.
 #pragma once
 
+#include "ledger/fate.hpp"
 #include "ledger/member.hpp"
 #include "node/node.hpp"
 
@@ -15,7 +16,12 @@ class Members {
   [[nodiscard]] bool recovered() const { return recovered_; }
   // Null if it has no copy in that configuration.
   [[nodiscard]] std::shared_ptr<Member> find(const RunId& run, ConfigId config) const;
-  [[nodiscard]] size_t size() const { return members_.size(); }
+  [[nodiscard]] size_t size() const;
+  // Its copies, and its notes of where ledgers have gone.
+  [[nodiscard]] std::vector<std::shared_ptr<Member>> all() const;
+  [[nodiscard]] Fate fate(const Member& member) const;
+  // Call it only on proof that its votes are not needed.
+  void drop(Member& member);
   // `observer` runs when a copy is installed, sealed or fails to write, and for every run after recovery.
   void observe(std::function<void(const RunId&)> observer) { observers_.push_back(std::move(observer)); }
 
@@ -26,14 +32,16 @@ class Members {
   Member& add(const LedgerPart& part, Standing standing);
   [[nodiscard]] std::shared_ptr<Member> addressed(const MemberRef& to) const;
   [[nodiscard]] VoteReply with_news(VoteReply reply, const MemberRef& to) const;
-  [[nodiscard]] Result<> check_target(Incarnation to) const;
+  [[nodiscard]] Result<> check_driver(Incarnation driver) const;
+  [[nodiscard]] Result<> check_target(Incarnation to, Incarnation driver) const;
   void on_accept(const Accept& request, const Caller& caller);
   void on_read(const ReadLedger& request, const Caller& caller);
   void on_probe(const Probe& request, const Caller& caller);
   void on_install(const Install& request, const Caller& caller);
   void note_copying(const RunId& run, size_t votes);
-  [[nodiscard]] bool is_superseded(const Member& member) const;
-  void drop_superseded(const std::optional<RunId>& only = {});
+  [[nodiscard]] std::vector<std::shared_ptr<Member>> of_run(const RunId& run) const;
+  [[nodiscard]] bool knows_later_than(const MemberRef& asked) const;
+  void follow_etcd(const std::vector<std::shared_ptr<Member>>& members);
   void notify(const RunId& run) const;
 
   Node& node_;

@@ -109,7 +109,8 @@ struct ReadLedger {
   std::optional<VotePage> seal;      // Seals the member, and asks for this page.
   uint64_t most_steps = UINT64_MAX;  // The oldest that have votes.
   std::optional<SomeBlocks> only;    // Their votes will do instead.
-  MSGPACK_DEFINE(to, seal, most_steps, only)
+  Incarnation driver{};              // With `seal`.
+  MSGPACK_DEFINE(to, seal, most_steps, only, driver)
 };
 
 // Asks whether a helper could be a member: it answers after a synced write.
@@ -117,7 +118,8 @@ struct Probe {
   static constexpr uint16_t kType = 35;
   using Reply = NoReply;
   Incarnation to{};
-  MSGPACK_DEFINE(to)
+  Incarnation driver{};
+  MSGPACK_DEFINE(to, driver)
 };
 
 // A ledger or a part of one: what a member is given at the start, and what it writes to its journal.
@@ -129,8 +131,17 @@ struct LedgerPart {
   StepIndex published = 0;
   std::vector<Vote> votes;
   std::optional<StepIndex> last;  // Its writers have said that the run ends with this step.
-  MSGPACK_DEFINE(run, config, base, window, published, votes, last)
+  // Enough to put the configuration back into an etcd that has lost it. Earlier releases wrote none of this.
+  uint64_t generation = 0;
+  std::vector<Identity> members;
+  Origin origin;
+  bool won = false;  // Its members may vote.
+  MSGPACK_DEFINE(run, config, base, window, published, votes, last, generation, members, origin, won)
 };
+
+inline LedgerConfig config_of(const LedgerPart& part) {
+  return {part.config, part.generation, part.members, part.origin};
+}
 
 // Answered once synced. A large ledger takes several. Nobody else learns the configuration's id unless its
 // CAS wins, so until then it is inert.
@@ -140,7 +151,8 @@ struct Install {
   Incarnation to{};
   LedgerPart ledger;
   std::vector<Visit> visits;  // Not synced.
-  MSGPACK_DEFINE(to, ledger, visits)
+  Incarnation driver{};
+  MSGPACK_DEFINE(to, ledger, visits, driver)
 };
 
 // From the driver of a handover that has won, to the old members: sooner than etcd's news.
@@ -148,7 +160,8 @@ struct Superseded {
   static constexpr uint16_t kType = 38;
   MemberRef to;
   LedgerConfig by;
-  MSGPACK_DEFINE(to, by)
+  Incarnation driver{};
+  MSGPACK_DEFINE(to, by, driver)
 };
 
 // The manifests of the first `published` steps are durable.

@@ -17,18 +17,18 @@ Result<ParkedLedger> read_inherited(Store& store, const RunId& run) {
 }  // namespace
 
 Result<ParkedLedger> catch_up(Store& store, const RunId& run, ParkedLedger parked) {
-  const Result<std::vector<bool>> published = list_published(store, run);
+  const Result<StepIndex> published = count_published(store, run);
   if (!published) return fail(published.error());
-  if (!published->empty()) {
+  if (*published > 0) {
     if (const Result<> synced = store.sync(layout::manifest_folder(run)); !synced)
       return fail(synced.error());
   }
-  if (published->size() > parked.ledger.published) {
+  if (*published > parked.ledger.published) {
     // No assembler will look at the last step again. A damaged manifest must not stop the run.
-    const Result<bool> tidied = tidy_if_published(store, {run, published->size() - 1});
+    const Result<bool> tidied = tidy_if_published(store, {run, *published - 1});
     if (!tidied && tidied.error().code != Code::kCorrupt) return fail(tidied.error());
   }
-  parked.ledger.published = std::max<StepIndex>(parked.ledger.published, published->size());
+  parked.ledger.published = std::max(parked.ledger.published, *published);
   return parked;
 }
 
@@ -48,6 +48,25 @@ Result<ParkedLedger> read_parked(Store& store, const RunId& run, uint64_t genera
       .map([&](const LedgerSnapshot& snapshot) {
         return ParkedLedger{generation, from_snapshot(snapshot)};
       });
+}
+
+Result<LedgerState> read_origin(Store& store, const RunId& run) {
+  const Result<std::vector<StoreEntry>> files = store.list(layout::ledger_folder(run));
+  if (!files) return fail(files.error());
+  for (auto file = files->rbegin(); file != files->rend(); ++file) {
+    const std::optional<uint64_t> generation = layout::number_in(file->name);
+    if (!generation) continue;
+    const Result<bool> claimed = has_file(store, layout::claim(run, *generation));
+    if (!claimed) return fail(claimed.error());
+    if (!*claimed) continue;  // Its handover lost.
+    Result<ParkedLedger> parked = read_parked(store, run, *generation);
+    if (!parked && parked.error().code != Code::kCorrupt) return fail(parked.error());
+    if (!parked) continue;
+    MergedLedger& ledger = parked->ledger;
+    for (Vote& vote : ledger.votes) vote.ballot = {};
+    return LedgerState{.published = ledger.published, .votes = std::move(ledger.votes), .last = ledger.last};
+  }
+  return LedgerState();
 }
 
 Result<ParkedLedger> take_parked(Store& store, const RunId& run, uint64_t generation, const PoolName& pool) {

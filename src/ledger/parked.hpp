@@ -22,6 +22,9 @@ Result<> write_parked(Store& store, const RunId& run, uint64_t generation, const
 // Generation 0 is a run that is new to etcd. The store may know it all the same, from an earlier pool.
 Result<ParkedLedger> read_parked(Store& store, const RunId& run, uint64_t generation);
 
+// What the ledger held when it last came out of the store, as the answer of a member that any other outbids.
+Result<LedgerState> read_origin(Store& store, const RunId& run);
+
 // Claims the run for `pool`, and reads its newest snapshot: another pool may have parked it after
 // `generation`. kClosed if the store has the run closed.
 Result<ParkedLedger> take_parked(Store& store, const RunId& run, uint64_t generation, const PoolName& pool);

@@ -31,7 +31,7 @@ Task<Decisions> Proposer::propose(StepName step, std::vector<Proposal> proposals
     } else if (!config.parked()) {
       co_await prepare(batch, config);
       co_await accept(batch, config);
-    } else if (run && run->closed) {
+    } else if (run && run->closed && !run->unrecorded) {
       co_await look_up_closed(batch, config.generation);
     } else {
       batch.cause.message = "the run's ledger is being set up";
@@ -50,6 +50,7 @@ Task<Result<Decision>> Proposer::finish(BlockName block, Instant deadline) {
 LedgerConfig Proposer::newest_config(const RunId& run) {
   const RunRef entry = node_.directory.run(run);
   LedgerConfig known = entry ? entry->ledger : LedgerConfig{};
+  if (entry && entry->unrecorded) known.members.clear();
   const auto heard = heard_.find(run);
   if (heard == heard_.end()) return known;
   if (heard->second.generation > known.generation) return heard->second;

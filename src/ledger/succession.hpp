@@ -1,16 +1,25 @@
-// The store's record of where each ledger has gone. etcd may be restored from a backup, and then names
-// members that gave the ledger up long ago. These calls block.
+// The store's record of which helpers have had each ledger. etcd may be emptied or restored from a backup,
+// and then knows nothing of a ledger, or names members that gave it up long ago. These calls block.
 #pragma once
 
+#include "format/ledger_snapshot.hpp"
 #include "node/entries.hpp"
 #include "store/store.hpp"
 
 namespace tp {
 
-// Call it only after the swap has won.
-Result<> record_successor(Store& store, const RunId& run, ConfigId old, const LedgerConfig& next);
+// Call it only after the swap has won. Returns the configuration that counts for that generation: the first.
+Result<LedgerConfig> record_members(Store& store, const RunId& run, const LedgerConfig& config,
+                                    const PoolName& pool);
+
+// False if the run's folder has been removed from the store since, and perhaps been made anew.
+Result<bool> has_origin(Store& store, const RunId& run, const Origin& origin);
+
+// Where the ledger is, as far as the store knows: with the members that this pool recorded last, or parked if
+// there is a later snapshot. What it returns is durable.
+Result<LedgerConfig> newest_in_store(Store& store, const RunId& run, const PoolName& pool);
 
 // The entry as it should be, if the store shows that the run has moved on from it.
-Result<std::optional<RunEntry>> newer_in_store(Store& store, const RunEntry& run);
+Result<std::optional<RunEntry>> newer_in_store(Store& store, const RunEntry& run, const PoolName& pool);
 
 }  // namespace tp

@@ -34,13 +34,21 @@ struct HelperEntry {
   MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version)
 };
 
+// The configuration with which a ledger last came out of the store. Empty if an earlier release took it out.
+struct Origin {
+  ConfigId id{};
+  uint64_t generation = 0;
+  MSGPACK_DEFINE(id, generation)
+};
+
 struct LedgerConfig {
   ConfigId id{};
   uint64_t generation = 0;
   // Two or three, or none while the ledger is "parked": it is then the store's snapshot of this generation.
   std::vector<Identity> members;
+  Origin origin;
   [[nodiscard]] bool parked() const { return members.empty(); }
-  MSGPACK_DEFINE(id, generation, members)
+  MSGPACK_DEFINE(id, generation, members, origin)
 };
 
 // Why a complete step does not publish.
@@ -60,9 +68,12 @@ struct RunEntry {
   std::vector<HelperId> settlers;
   StepProblem problem;   // What stopped them.
   bool claimed = false;  // In the store. Version 0.1.0 gave ledgers members without that.
+  // The ledger has come out of the store, which does not name its members yet. Nobody asks them to vote.
+  bool unrecorded = false;
   Revision created = 0;  // These two are not stored: etcd's.
   Revision modified = 0;
-  MSGPACK_DEFINE(declaration, owner, ledger, closed, settlers, problem, claimed)
+  [[nodiscard]] bool takes_votes() const { return !ledger.parked() && !unrecorded; }
+  MSGPACK_DEFINE(declaration, owner, ledger, closed, settlers, problem, claimed, unrecorded)
 };
 
 namespace keys {

@@ -38,6 +38,10 @@ class MembersTest : public testing::Test {
     return reply;
   }
 
+  [[nodiscard]] ReadLedger seal(ConfigId config, VotePage page, Incarnation driver) const {
+    return {.to = {run, config, self.id}, .seal = page, .driver = driver};
+  }
+
   const Identity self{"h", Incarnation{1}, "node:0", "machine"};
   const RunId run{"jet", "0"};
   sim::Scheduler scheduler{1, false};
@@ -59,16 +63,26 @@ TEST_F(MembersTest, TakesNewLedgersWhileItReadsOldOnesBack) {
   const ConfigId new_config{2};
   LedgerPart part{run, new_config, 1, 4};
   for (Slot slot = 0; slot < 5; ++slot) part.votes.push_back({0, slot, kDecided});
-  EXPECT_TRUE(ask(Probe{self.incarnation}));
-  EXPECT_TRUE(ask(Install{self.incarnation, part}));
+  EXPECT_TRUE(ask(Probe{self.incarnation, self.incarnation}));
+  EXPECT_TRUE(ask(Install{self.incarnation, part, {}, self.incarnation}));
 
   const VotePage page{.most = 3};
-  const Result<LedgerState> state = ask(ReadLedger{{run, new_config, self.id}, page});
+  const Result<LedgerState> state = ask(seal(new_config, page, self.incarnation));
   ASSERT_TRUE(state);
   EXPECT_EQ(state->standing, Standing::kIntact);
   EXPECT_EQ(state->votes.size(), page.most);
   // It must not pass for wiped.
-  EXPECT_EQ(ask(ReadLedger{{run, old_config, self.id}, page}).error().code, Code::kUnavailable);
+  EXPECT_EQ(ask(seal(old_config, page, self.incarnation)).error().code, Code::kUnavailable);
+}
+
+TEST_F(MembersTest, TakesNoPartInAHandoverOfAnotherEtcd) {
+  const ConfigId config{1};
+  const Incarnation stranger{2};
+  const LedgerPart part{.run = run, .config = config, .base = 1, .window = 4, .generation = 1};
+  EXPECT_FALSE(ask(Install{self.incarnation, part, {}, stranger}));
+  ASSERT_TRUE(ask(Install{self.incarnation, part, {}, self.incarnation}));
+  EXPECT_FALSE(ask(seal(config, {.most = 1}, stranger)));
+  EXPECT_FALSE(members.find(run, config)->acceptor().sealed());
 }
 
 }  // namespace

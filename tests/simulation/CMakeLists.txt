@@ -15,6 +15,7 @@ add_test(NAME simulation.quick_share COMMAND simulate --seeds ${seeds} --jobs ${
 add_test(NAME simulation.crowded COMMAND simulate --seeds ${seeds} --jobs ${jobs} --crowded)
 add_test(NAME simulation.striped COMMAND simulate --seeds ${seeds} --jobs ${jobs} --striped)
 add_test(NAME simulation.moved COMMAND simulate --seeds ${seeds} --jobs ${jobs} --moved)
+add_test(NAME simulation.restores COMMAND simulate --seeds ${seeds} --jobs ${jobs} --restores)
 add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 10 --jobs ${jobs} --twice)
 foreach(plot idle restored slow-domain no-quorum dark)
   string(REPLACE - _ name simulation.${plot})
@@ -28,5 +29,5 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
     set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600)
   endforeach()
 endif()
-set_tests_properties(simulation.quick_share simulation.crowded simulation.striped simulation.moved simulation.seeds_replay
-                     PROPERTIES LABELS unit TIMEOUT 600)
+set_tests_properties(simulation.quick_share simulation.crowded simulation.striped simulation.moved simulation.restores
+                     simulation.seeds_replay PROPERTIES LABELS unit TIMEOUT 600)

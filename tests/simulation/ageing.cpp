@@ -77,7 +77,7 @@ Task<> play_restored(Scene& scene) {
   scene.add_ranks(plan_two_jobs(scene, closed, 2, 5, refused));
   co_await sleep(scene.loop, scene.random.around(10ms, 300ms));
   while (scene.history.runs.at(going).entry.ledger.parked()) co_await sleep(scene.loop, 1ms);
-  const Revision backup = scene.world.etcd.revision();
+  const Etcd::Backup backup = scene.world.etcd.back_up();
   co_await ending.every_send_ends(10s);
   for (uint64_t moves = scene.random.from_to(1, 5); moves > 0; --moves) {
     scene.cluster.add();
@@ -94,7 +94,7 @@ Task<> play_restored(Scene& scene) {
   co_await sleep(scene.loop, 10s);
   scene.scheduler.trace("etcd is restored");
   scene.world.etcd.restore(backup);
-  for (auto& [id, run] : scene.history.runs) run.has_left = true;  // The next entry tells of no handover.
+  scene.ledger.on_restored();
   for (Host* host : hosts) scene.cluster.start(*host);
   scene.answers.most_stall = 30s;
   scene.add_ranks(std::move(going_on));

@@ -68,6 +68,9 @@ class Cluster {
   // As a pool file lists them: with the dead, and with those that drained a moment ago.
   [[nodiscard]] std::vector<Address> seeds() const;
 
+  // For the helpers that are added from now on.
+  [[nodiscard]] HelperConfig& limits() { return shape_.limits; }
+
   std::list<Host> hosts;
   std::function<void(const Host&)> on_drained;
 

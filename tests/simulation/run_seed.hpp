@@ -16,6 +16,7 @@ enum class Plot : uint8_t {
   kPlain,
   kIdle,
   kRestored,
+  kRestores,
   kStriped,
   kCrowded,
   kBurst,

@@ -30,7 +30,6 @@ struct RunFacts {
   Declaration declaration;
   std::optional<StepIndex> badly_tiled;
   RunEntry entry;  // As in etcd, or as it was when the run left.
-  bool has_left = false;
   StepIndex durable_steps = 0;
 };
 

@@ -50,7 +50,9 @@ void LedgerChecks::on_synced(const Site& site, Label label) {
   conduct_[{site.name, part.config}].synced.push_back(&part);
   for (const Vote& vote : part.votes) {
     const BlockName block{part.run, vote.step, vote.slot};
-    const bool is_current = history_.runs.at(part.run).entry.ledger.id == part.config;
+    const bool is_current =
+        history_.runs.at(part.run).entry.ledger.id == part.config ||
+        (restored_.contains(part.config) && part.generation == newest_generation_[part.run]);
     const bool is_news = !history_.decision(block) && !history_.is_published(block);
     if (vote.ballot == kDecided) {
       scheduler_.require(!is_current || !is_news, "members_start_alike", "{} is told late that {} is decided",
@@ -113,7 +115,7 @@ void LedgerChecks::seal_shows_every_vote(const Site& site, const Conduct& conduc
 
 void LedgerChecks::only_destroyed_blocks_are_lost(const RunId& run, StepIndex step,
                                                   const StepProblem& problem) {
-  if (!problem.message.starts_with("lost")) return;
+  if (!problem.message.starts_with("lost") || holders_may_be_unknown) return;
   for (const Slot slot : problem.at_fault) {
     const BlockName block{run, step, slot};
     const std::optional<Digest> digest = history_.decision(block);
@@ -122,10 +124,22 @@ void LedgerChecks::only_destroyed_blocks_are_lost(const RunId& run, StepIndex st
   }
 }
 
+void LedgerChecks::on_restored() {
+  const auto& rows = history_.world.etcd.rows();
+  for (auto& [id, run] : history_.runs) {
+    restored_.insert(run.entry.ledger.id);
+    if (const auto row = rows.find(keys::run(id)); row != rows.end())
+      run.entry = deserialize<RunEntry>(bytes_of(row->second.value.value_or(""))).value();
+    restored_.insert(run.entry.ledger.id);
+  }
+}
+
 void LedgerChecks::on_run_changed(RunEntry entry) {
   RunFacts& run = history_.runs.at(entry.declaration.id);
-  const bool comes_back = std::exchange(run.has_left, false);
-  const bool moved = !comes_back && entry.ledger.generation != run.entry.ledger.generation;
+  uint64_t& newest = newest_generation_[entry.declaration.id];
+  const bool is_new = entry.ledger.id != ConfigId{} && configs_.insert(entry.ledger.id).second;
+  const bool moved = is_new || entry.ledger.generation > newest;
+  newest = std::max(newest, entry.ledger.generation);
   scheduler_.require(entry.ledger.parked() || !history_.world.files.has(layout::closed(entry.declaration.id)),
                      "closed_run_stays_closed", "{} has members again", to_string(entry.declaration.id));
   run.entry = std::move(entry);
@@ -143,7 +157,6 @@ void LedgerChecks::on_run_changed(RunEntry entry) {
 void LedgerChecks::on_run_left(const KvChange& change) {
   for (auto& [id, run] : history_.runs) {
     if (keys::run(id) != change.key) continue;
-    run.has_left = true;
     run.entry.modified = change.modified;
     Files& files = history_.world.files;
     scheduler_.require(run.entry.ledger.parked() && run.entry.settlers.empty() &&
@@ -199,6 +212,8 @@ void LedgerChecks::handover_keeps_decisions(const LedgerPart& start) {
 }
 
 void LedgerChecks::members_have_not_left(const RunEntry& run) {
+  if (restored_.contains(run.ledger.id) || run.ledger.generation < newest_generation_[run.declaration.id])
+    return;
   for (const Identity& member : run.ledger.members) {
     scheduler_.require(history_.cluster->find(member.id)->state != Host::State::kDrained,
                        "members_have_not_left", "{} has drained, and is a member of {}", member.id,

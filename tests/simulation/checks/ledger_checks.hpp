@@ -13,6 +13,12 @@ class LedgerChecks final : public DiskObserver {
   void members_have_not_left(const RunEntry& run);
   // An entry of the host's that no ledger needs any more.
   [[nodiscard]] std::optional<std::string> garbage_on(const Host& host) const;
+  // Call it when etcd has gone back in time.
+  void on_restored();
+
+  // Helpers that etcd does not list are still to come back. What only they hold is reported as lost till
+  // then.
+  bool holders_may_be_unknown = false;
 
  private:
   using Seat = std::pair<HelperId, ConfigId>;
@@ -46,6 +52,9 @@ class LedgerChecks final : public DiskObserver {
   Scheduler& scheduler_;
   std::deque<LedgerPart> parts_;  // By label.
   std::map<Seat, Conduct> conduct_;
+  std::set<ConfigId> configs_;   // That have won.
+  std::set<ConfigId> restored_;  // Named by etcd just before or after it went back, so perhaps out of date.
+  std::map<RunId, uint64_t> newest_generation_;  // That etcd has ever had.
   std::map<std::tuple<ConfigId, BlockName, Ballot>, Tally> tallies_;
 };
 

@@ -34,9 +34,9 @@ void Etcd::expire_all_leases() {
   for (EtcdClient* client : clients_) client->end_lease();
 }
 
-void Etcd::restore(Revision revision) {
-  revision_ = revision;
-  std::erase_if(log_, [&](const KvChange& change) { return change.modified > revision; });
+void Etcd::restore(Backup backup) {
+  log_ = std::move(backup);
+  revision_ = log_.empty() ? 1 : log_.back().modified;
   rows_.clear();
   for (const KvChange& change : log_) {
     rows_[change.key] = change;

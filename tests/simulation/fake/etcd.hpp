@@ -12,8 +12,10 @@ class Etcd {
  public:
   KvOutcome apply(const KvTransaction& transaction);
   void expire_all_leases();
-  // Goes back to what it held at that revision. Call it only while no client's process lives.
-  void restore(Revision revision);
+  using Backup = std::vector<KvChange>;
+  [[nodiscard]] Backup back_up() const { return log_; }
+  // Call it only while no client's process lives.
+  void restore(Backup backup);
   [[nodiscard]] Revision revision() const { return revision_; }
   [[nodiscard]] const std::map<std::string, KvChange>& rows() const { return rows_; }
 

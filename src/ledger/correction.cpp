@@ -1,0 +1,62 @@
+#include "ledger/correction.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/fate.hpp"
+#include "ledger/succession.hpp"
+
+namespace tp {
+
+Task<Result<bool>> correct_entry(Node& node, RunEntry run) {
+  Result<std::optional<RunEntry>> newer =
+      co_await node.in_store(Lane::kControl, newer_in_store, run, node.pool);
+  if (!newer) co_return fail(newer.error());
+  if (!*newer) co_return false;
+  RunEntry& entry = **newer;
+  entry.unrecorded = false;
+  entry.problem = {};
+  entry.settlers.clear();
+  if (entry.ledger.parked() && (entry.ledger.generation > 0 || entry.closed)) entry.settlers = {node.self.id};
+  std::vector<const HelperEntry*> not_lost;
+  for (Identity& member : entry.ledger.members) {
+    const HelperEntry* now = node.directory.helper(member.id);
+    // It may have been forgotten before the backup, and have come back since.
+    if (now != nullptr && now->state == HelperState::kLost && now->identity.incarnation != member.incarnation)
+      not_lost.push_back(now);
+    // Whoever is at the recorded address may follow another etcd, and must not be asked.
+    member = {.id = member.id, .address = now != nullptr ? now->identity.address : Address()};
+  }
+  KvTransaction change = replace(entry);
+  for (const HelperEntry* helper : not_lost) {
+    change.unchanged.emplace_back(keys::helper(helper->identity.id), helper->modified);
+    change.deletes.push_back(keys::helper(helper->identity.id));
+  }
+  const Result<KvOutcome> outcome = co_await node.transact(change);
+  if (!outcome) co_return fail(outcome.error());
+  if (outcome->won) {
+    node.count("entry_corrected_from_store");
+    spdlog::warn("etcd had generation {} of the ledger of {}, and the store has {}; going by the store",
+                 run.ledger.generation, to_string(entry.declaration.id), entry.ledger.generation);
+  }
+  co_return true;
+}
+
+Task<Result<>> enrol_members(Node& node, RunEntry run) {
+  const Result<LedgerConfig> first =
+      co_await node.in_store(Lane::kControl, record_members, run.declaration.id, run.ledger, node.pool);
+  if (!first) co_return fail(first.error());
+  if (first->id != run.ledger.id || !has_living_member(run.ledger, node.directory)) {
+    const Result<bool> corrected = co_await correct_entry(node, run);
+    if (!corrected) co_return fail(corrected.error());
+    if (*corrected || first->id != run.ledger.id) co_return Result<>();
+  }
+  run.unrecorded = false;
+  const Result<KvOutcome> outcome = co_await node.transact(replace(run));
+  co_return outcome.map([](const KvOutcome& /*won_or_superseded*/) {});
+}
+
+bool is_recovered(const LedgerConfig& config) {
+  return !config.parked() && config.members.front().incarnation == Incarnation{};
+}
+
+}  // namespace tp

@@ -1,0 +1,131 @@
+"""etcd is emptied or restored under a cluster. The votes on the helpers' disks outrank it, whatever comes next."""
+
+import contextlib
+import shutil
+
+import pytest
+
+import tidepool
+from support.cluster import Cluster
+from support.processes import wait_until
+from support.small_run import EDGE, assert_published, field_at, open_run, save
+
+OLD, NEW = ("s1", "s2", "s3"), ("n1", "n2", "n3")
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "site")) as made:
+        made.start(*OLD)
+        yield made
+
+
+def begin(cluster):
+    """Saves step 0, and half of step 1."""
+    run = open_run(cluster.file, run="r")
+    save(run, 0)
+    save(run, 1, [0, 1])
+    assert_published(cluster.store, [0])
+    return run
+
+
+def go_on(cluster):
+    save(open_run(cluster.file, run="r"), 1, [2, 3])
+    assert_published(cluster.store, [0, 1])
+
+
+def move_ledger(cluster):
+    """Leaves the ledger with NEW, and starts an empty helper as a seed. Returns a backup from before."""
+    run = open_run(cluster.file, run="r")
+    save(run, 0)
+    backup = cluster.back_up()
+    cluster.start(*NEW)
+    cluster.drain(*OLD)
+    cluster.start("s1")
+    save(run, 1, [0, 1])
+    return backup
+
+
+@pytest.mark.parametrize("backup", ["none", "before the run"])
+def test_a_run_that_etcd_has_lost_keeps_its_blocks(cluster, backup):
+    backup = None if backup == "none" else cluster.back_up()
+    begin(cluster)
+    cluster.restore(backup)
+    cluster.start(*OLD)
+    go_on(cluster)
+
+
+def test_new_helpers_wait_for_those_that_have_the_votes(cluster):
+    move_ledger(cluster)
+    cluster.restore(None)
+    cluster.start(*OLD)
+    run = open_run(cluster.file, run="r")
+    other = field_at(7)[:EDGE]
+    assert run.send(1, "rho", block=0, start=(0, 0, 0), data=other) == tidepool.Outcome.BUSY
+    assert {helper["id"] for helper in cluster.helpers("silent")} == set(NEW)
+    cluster.start(*NEW)
+    go_on(cluster)
+
+
+def test_helpers_that_drain_at_once_pass_their_votes_on(cluster):
+    cluster.restore(move_ledger(cluster))
+    cluster.start(*NEW)
+    cluster.drain(*NEW)
+    cluster.start(*OLD)
+    go_on(cluster)
+
+
+def test_a_run_that_is_closed_at_once_keeps_its_blocks(cluster, tmp_path):
+    cluster.restore(move_ledger(cluster))
+    cluster.start(*NEW, "s1")
+    cluster.run("close", "jet")
+    cluster.run("salvage", "jet", tmp_path / "out")
+    assert len(list((tmp_path / "out").rglob("*.npy"))) == 2
+
+
+def test_an_older_backup_and_then_a_newer_one(cluster):
+    older = cluster.back_up()
+    run = open_run(cluster.file, run="r")
+    save(run, 0)
+    for name in NEW:  # Takes etcd's revision far ahead.
+        cluster.start(name)
+        cluster.drain(name)
+    newer = cluster.back_up()
+    cluster.restore(older)
+    cluster.start(*OLD)
+    save(open_run(cluster.file, run="r"), 1, [0, 1])
+    cluster.restore(newer)
+    cluster.start(*OLD)
+    go_on(cluster)
+
+
+def test_a_member_that_the_backup_does_not_know_can_be_forgotten(cluster):
+    cluster.restore(move_ledger(cluster))
+    shutil.rmtree(cluster.dir / "n1")
+    cluster.start("n2", "n3", "s1")
+    wait_until(lambda: "n1" in [helper["id"] for helper in cluster.helpers("silent")], what="n1 to be listed")
+    cluster.run("forget", "n1")
+    go_on(cluster)
+
+
+def test_a_running_rank_takes_the_view_of_the_restored_pool(cluster):
+    backup = cluster.back_up()
+    for _ in range(3):
+        cluster.start(*NEW)
+        cluster.drain(*NEW)
+    cluster.start(*NEW)
+    cluster.drain("s2", "s3")
+    run = begin(cluster)
+    cluster.restore(backup)
+    cluster.start("s1", *NEW)  # Only s1 keeps its port.
+    save(run, 1, [2, 3])
+    assert_published(cluster.store, [0, 1])
+
+
+def test_votes_of_a_run_that_was_removed_from_the_store_keep_nobody(cluster):
+    begin(cluster)
+    cluster.restore(None)
+    shutil.rmtree(cluster.store / "jet")
+    cluster.start(*OLD)
+    cluster.drain(*OLD)
+    assert not (cluster.store / "jet" / "r" / "members").exists()
