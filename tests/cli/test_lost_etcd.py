@@ -1,4 +1,4 @@
-"""etcd is emptied or restored under a cluster. The votes on the helpers' disks outrank it, whatever comes next."""
+"""etcd is emptied or restored under a cluster. The votes on the helpers' disks outrank it."""
 
 import contextlib
 import shutil
