@@ -61,3 +61,16 @@ def test_a_short_launch_is_told_of_a_rank_that_never_opens_the_run(shared_pool):
     rank = run(shared_pool, "absent", "start(2); put([0], rank)", **under_srun(0, 2))
     if (rank.returncode, rank.stderr) == (0, ""):
         raise Shown
+
+
+@known("the roster is in the memory of the ledger's members")
+def test_the_last_rank_is_told_though_every_helper_has_crashed_since_its_peer_left(make_pool):
+    pool = make_pool(3)
+    text = "start(2); put(range(2 - rank), rank)"
+    assert run(pool, "jet", text, **under_srun(1, 2)).returncode == 0
+    pool.kill()
+    pool.up()
+    last = run(pool, "jet", text, **under_srun(0, 2))
+    if last.returncode == 0:
+        raise Shown
+    assert "step 1 of jet" in last.stderr

@@ -63,6 +63,12 @@ except tidepool.InvalidBlock:
 sys.exit("no error")"""))
 
 
+def test_a_failing_worker_keeps_its_status(shared_pool):
+    text = program("worker", "put([0], 0)").replace("thread.join()", "thread.join(); sys.exit(3)")
+    rank = run(shared_pool, "failing worker", text)
+    assert (rank.returncode, rank.stderr) == (3, "")
+
+
 def test_an_exit_handler_may_send_and_read(shared_pool):
     def write(ending):
         return run_program(BUILD / "bin/exiting_rank", shared_pool.file, shared_pool.store, ending,

@@ -72,7 +72,13 @@ def _close_or_report(handle: _Handle, timeout: Optional[float], raising: Optiona
                 fail_at_exit()
 
 
+def _is_success(ending: Optional[BaseException]) -> bool:
+    return ending is None or (isinstance(ending, SystemExit) and ending.code in (None, 0))
+
+
 def _check_as_worker_ends() -> None:
+    if not _is_success(sys.exc_info()[1]):
+        return
     try:
         check(abi.check_at_exit(), InvalidBlock)
     except Error as loss:
@@ -235,8 +241,9 @@ class Pool:
     def __enter__(self) -> "Pool":
         return self
 
-    def __exit__(self, failure: Optional[type[BaseException]], cause: object, *_: object) -> None:
-        if failure is None or (isinstance(cause, SystemExit) and cause.code in (None, 0)):
+    def __exit__(self, failure: Optional[type[BaseException]], cause: Optional[BaseException],
+                 *_: object) -> None:
+        if _is_success(cause):
             self.close()
         else:
             _close_or_report(self._handle, self._exit_timeout, raising=failure)
