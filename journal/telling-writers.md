@@ -64,7 +64,7 @@ Only the assembler sees all of a step's boxes. Carrying them in votes would find
 The first version had the helper hold a call until the step was published. An uplink takes a held call for a slow helper, and asks a second. So helpers answer at once, and only 16 ranks of a job, and the
 last 16 to leave, ask again. The rest cost the pool one call to open and one to close.
 
-A step whose blocks disagree on its time is still published. Refusing it would stop a run for good over a label.
+A step whose blocks disagree on its time is still published, with no time. Refusing it would stop a run for good over a label.
 
 ## Finishing
 

@@ -80,11 +80,13 @@ typedef enum tidepool_codec { TIDEPOOL_CODEC_FAST = 0, TIDEPOOL_CODEC_SMALL = 1 
 
 typedef struct tidepool_options {
   size_t struct_size;
-  int64_t encode;        /* A tidepool_encode. */
-  uint64_t buffer_bytes; /* The most that unsaved puts may hold (256 MiB). One larger block is taken alone. */
-  double open_timeout;   /* Seconds that tidepool_open() keeps trying (30). */
-  double exit_timeout;   /* Seconds that an unclosed pool waits for its puts: see tidepool_free(). */
-  int64_t uplink;        /* A tidepool_uplink. */
+  int64_t encode; /* A tidepool_encode. */
+  /* The most that unsaved puts may hold (256 MiB). One larger block is taken alone, and one more if all of
+   * its run's puts are too far ahead for the pool and it is not. */
+  uint64_t buffer_bytes;
+  double open_timeout; /* Seconds that tidepool_open() keeps trying (30). */
+  double exit_timeout; /* Seconds that an unclosed pool waits for its puts: see tidepool_free(). */
+  int64_t uplink;      /* A tidepool_uplink. */
 } tidepool_options;
 
 /* A note on a run or a field, for readers and exports. Set one of `text`, `integers` and `reals`. It has no
