@@ -37,7 +37,7 @@ Result<std::shared_ptr<const Declaration>> Intake::screen(const OfferPiece& offe
     declaration = {*run, &(*run)->declaration};
   }
   if (node_.draining) return fail(Code::kUnavailable, "the helper is draining");
-  if (offer.from_helper && who.is_pool() ? depot_.full_for_repairs() : depot_.full())
+  if (offer.repairs && who.is_pool() ? depot_.full_for_repairs() : depot_.full())
     return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
   return declaration;
 }
