@@ -210,13 +210,9 @@ TEST(Repair, APoolThatStopsRebuildsARecordWhileItsSiblingsGoToTheStore) {
   for (uint64_t seed = 1; seed <= 50; ++seed) {
     HolderPool pool("abcdefg", seed);
     pool.save_stripe({0, 1, 2, 3, 4, 5}, 6);
+    pool.outage.push_back(pool.world.files.slow.impose());
     pool.destroy(0);
-    pool.begin_drain(6);
-    pool.wait(80ms);
-    for (size_t number = 5; number > 0; --number) {
-      pool.begin_drain(number);
-      pool.wait(pool.world.scheduler.random.up_to(40ms));
-    }
+    for (const size_t number : pool.running()) pool.begin_drain(number);
     ASSERT_TRUE(pool.drain(6));
     ASSERT_THAT(pool.unstored(), IsEmpty()) << seed;
   }
