@@ -132,7 +132,9 @@ def test_plain_processes_that_forget_to_name_their_run_are_told(shared_pool, end
 
 def test_plain_processes_share_a_run_that_they_name(shared_pool):
     first = run(shared_pool, "named", "start(2); put([0], 0)", RANK=0, TIDEPOOL_RUN="ours")
-    assert first.returncode == 0, first.stderr
+    assert (first.returncode, first.stderr) == (0, (
+        "tidepool: step 0 of named/ours is missing 1 of its 2 blocks, the first being block 1 of field 'u'. "
+        "No later step is published until another process sends the rest\n"))
     assert_quiet(run(shared_pool, "named", "start(2, run='ours'); put([0], 1)", RANK=0, TIDEPOOL_RUN="other"))
     assert tidepool.results(shared_pool.store)["named"].steps() == [0]
 
