@@ -17,8 +17,9 @@ since each node is given the address that it saw.
 **Tests.** `test_a_requeued_job_that_inherited_its_count_of_restarts` and `test_two_clusters_that_give_out_one_job_number` in `tests/writer/test_slurm_runs.py`. Both fail on 598ee29.
 A heterogeneous step was run by hand only, since Slurm takes half a minute to start one.
 
-**Cost.** A default run under `srun`, or under Open MPI 4 or Intel MPI on several machines, costs each rank one more call at `open`, and the store two small files. That call needs the store unless the
-helper has answered it before, so a rank that opens such a run late, while the store is down, waits. FIND_RUN has changed, and `.launches` has two new kinds of file.
+**Cost.** A default run under `srun`, or under Open MPI 4 or Intel MPI on several machines, costs each rank one more call at `open`, and the store two small files. At first that call also
+[needed the store](late-ranks-needed-the-store.md).
+FIND_RUN has changed, and `.launches` has two new kinds of file.
 
 ## What is left
 

@@ -19,10 +19,14 @@ class LaunchDesk {
 
   void take(const FindRun& request, const Caller& caller);
   Task<> look(Key key, FindRun request, Principal who);
+  Task<Result<std::optional<PlacedRun>>> find(FindRun request, Principal who);
+  void hear(const LaunchNews& news, const Caller& caller);
+  void remember(const LaunchNews& news);
 
   Node& node_;
   std::map<Key, Known> known_;
   std::map<Key, std::vector<Caller>> waiting_;
+  std::map<std::pair<RunId, std::string>, LaunchNews> news_;  // The newest, by mark and user.
   Scope scope_;
 };
 

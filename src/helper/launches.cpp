@@ -15,6 +15,10 @@ Result<std::optional<T>> read_if_there(Store& store, const std::string& key) {
   return unwrap<T>(FileKind::kLaunch, bytes->span()).map([](T value) { return std::optional(value); });
 }
 
+uint64_t silence_ms(int64_t alive_ms, int64_t now_ms) {
+  return static_cast<uint64_t>(std::max<int64_t>(now_ms - alive_ms, 0));
+}
+
 Result<std::optional<Placing>> decide(Store& store, const RunId& mark, const Site& site, int64_t now_ms) {
   const Result<std::vector<StoreEntry>> files = store.list(layout::launch_folder(mark));
   if (!files) return fail(files.error());
@@ -30,7 +34,7 @@ Result<std::optional<Placing>> decide(Store& store, const RunId& mark, const Sit
 
   const auto alive_ms = read_if_there<int64_t>(store, layout::launch(mark, *newest));
   if (!alive_ms) return fail(alive_ms.error());
-  const auto silent_ms = static_cast<uint64_t>(std::max<int64_t>(now_ms - alive_ms->value_or(0), 0));
+  const uint64_t silent_ms = silence_ms(alive_ms->value_or(0), now_ms);
   if (silent_ms <= site.age_ms) return Placing{*newest, false};
   if (silent_ms - site.age_ms > static_cast<uint64_t>(to_ms(kLaunchSpread)))
     return Placing{*newest + 1, true};
@@ -65,19 +69,30 @@ Result<bool> reserve(Store& store, const RunId& run, const std::string& launch) 
   return first_of(store, key, FileKind::kLaunch, launch).map([&](auto holder) { return holder == launch; });
 }
 
-// Empty for a launch whose ranks have named their run.
-Result<std::string> name_run(Store& store, const FindRun& request, uint64_t number) {
+Result<PlacedRun> record_run(Store& store, const std::string& record, PlacedRun placed) {
+  const Result<bool> created = store.create(record, {wrap(FileKind::kLaunch, placed.run)});
+  if (!created) return fail(created.error());
+  placed.is_new = *created;
+  if (*created) return placed;
+  return first_of(store, record, FileKind::kLaunch, placed.run).map([&](std::string run) {
+    return PlacedRun{placed.placing, std::move(run)};
+  });
+}
+
+// The run is empty for a launch whose ranks have named it.
+Result<PlacedRun> name_run(Store& store, const FindRun& request, Placing placing) {
+  const uint64_t number = placing.launch;
   const std::string record = fmt::format("{}/runs/{}", layout::launch_folder(request.mark), number);
   const auto known = read_if_there<std::string>(store, record);
   if (!known) return fail(known.error());
-  if (*known) return **known;
-  if (request.is_named) return first_of(store, record, FileKind::kLaunch, std::string());
+  if (*known) return PlacedRun{placing, **known};
+  if (request.is_named) return record_run(store, record, {placing, ""});
   const std::string launch = fmt::format("{} {}", request.mark.run, number);
   for (uint64_t count = number + 1;; ++count) {
     const RunId run{request.mark.name, count == 1 ? request.wish : fmt::format("{}-{}", request.wish, count)};
     const Result<bool> reserved = reserve(store, run, launch);
     if (!reserved) return fail(reserved.error());
-    if (*reserved) return first_of(store, record, FileKind::kLaunch, run.run);
+    if (*reserved) return record_run(store, record, {placing, run.run});
   }
 }
 
@@ -95,15 +110,25 @@ Result<std::optional<PlacedRun>> find_run(Store& store, const FindRun& request, 
       request.site ? place_site(store, request.mark, *request.site, now_ms) : Placing();
   if (!placing) return fail(placing.error());
   if (!*placing) return std::nullopt;
-  const Result<std::string> run = name_run(store, request, (*placing)->launch);
-  if (!run) return fail(run.error());
-  if (run->empty() != request.is_named) {
+  const Result<PlacedRun> placed = name_run(store, request, **placing);
+  if (!placed) return fail(placed.error());
+  if (placed->run.empty() != request.is_named) {
     return fail(Code::kInvalid,
                 "only some ranks of this launch have TIDEPOOL_RUN, so they would write {} to different runs. "
                 "Pass it to all of them: mpirun -x TIDEPOOL_RUN",
                 request.mark.name);
   }
-  return PlacedRun{**placing, *run};
+  return *placed;
+}
+
+std::optional<PlacedRun> recall(const LaunchNews& news, const FindRun& request, int64_t now_ms) {
+  const std::optional<Site>& first = news.request.site;
+  const std::optional<Site>& site = request.site;
+  if (news.run.empty() != request.is_named || first.has_value() != site.has_value()) return std::nullopt;
+  if (first && site && first->starter != site->starter &&
+      (first->machine == site->machine || silence_ms(news.asked_ms, now_ms) > site->age_ms))
+    return std::nullopt;
+  return PlacedRun{{news.launch, false}, news.run};
 }
 
 }  // namespace tp

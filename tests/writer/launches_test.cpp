@@ -55,6 +55,15 @@ TEST_F(Launches, OneThatEndedLongAgoIsPassedOver) {
   EXPECT_EQ(ask(1, 1h, 1h), 1);
 }
 
+TEST_F(Launches, NewsOfOneServesOnlyMachinesThatHadStartedByThen) {
+  const LaunchNews news{{mark_, "wish", Site{0, 100, 0}}, "", 5000, 0, "wish"};
+  const auto joins = [&](Site site) { return recall(news, {mark_, "wish", site}, 9000).has_value(); };
+  EXPECT_TRUE(joins({0, 100, 4000}));
+  EXPECT_TRUE(joins({1, 101, 4000}));
+  EXPECT_FALSE(joins({1, 101, 3999}));
+  EXPECT_FALSE(joins({0, 102, 4000}));
+}
+
 TEST_F(Launches, TwoThatWishForOneNameGetARunEach) {
   for (int asked = 0; asked < 2; ++asked) {
     EXPECT_EQ(run_of("a", "7.0.0"), "7.0.0");
