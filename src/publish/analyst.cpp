@@ -135,7 +135,8 @@ Task<Result<FieldAnalysis>> Analyst::run_pass(const Declaration& declaration, co
   // Shares are merged in their order, so that what the merge holds does not depend on who is faster.
   const auto merger = std::make_shared<AnalysisMerger>(pass, field.stats, options_);
   for (Duration longest{0}; !under_way.empty();) {
-    Result<Mapping::Mapped> mapped = co_await under_way.front().result(std::max(kLeastLateShare, longest));
+    Result<Mapping::Mapped> mapped =
+        co_await under_way.front().result(std::max(kLeastLateShare, 2 * longest));
     if (!mapped) co_return fail(mapped.error());
     under_way.pop_front();
     longest = std::max(longest, mapped->took);

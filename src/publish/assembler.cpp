@@ -81,15 +81,16 @@ Assembler::Assembler(Node& node, Analyst& analyst, size_t least_early_flush)
 
 Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::vector<Vote> votes) {
   NextStep& last = next_[run->declaration.id];
-  const uint32_t tries = last.step == step ? last.tries + 1 : 1;
-  last = {step, node_.loop.now() + kLongestAttempt, tries};
+  const uint32_t failed = last.step == step ? last.failed_analyses : 0;
+  last = {step, node_.loop.now() + kLongestAttempt, failed};
   Result<Publication> outcome = co_await attempt(run, step, std::move(votes));
   const Instant now = node_.loop.now();
   NextStep& next = next_[run->declaration.id];
   if (outcome && outcome->visible()) {
     next = {step + 1, now + kNextStepWithin};
   } else {
-    next = {step, !outcome || outcome->kind == Publication::Kind::kWaiting ? now + kRetryWithin : now, tries};
+    next = {step, !outcome || outcome->kind == Publication::Kind::kWaiting ? now + kRetryWithin : now,
+            next.failed_analyses};
   }
   std::erase_if(next_, [&](const auto& item) { return item.second.until <= now; });
   co_return outcome;
@@ -139,8 +140,9 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     co_return Publication{Publication::Kind::kBadTiling,
                           problem_of(std::move(fault->message), std::move(fault->slots), true)};
   }
-  const bool is_last_try = next_[step.run].tries >= kMostAnalysisTries;
+  const bool is_last_try = next_[step.run].failed_analyses + 1 >= kMostAnalysisTries;
   const Result<> analysed = co_await analyst_.analyse(declaration, manifest, is_last_try);
+  if (!analysed) ++next_[step.run].failed_analyses;
   if (!analysed) co_return fail(analysed.error());
   manifest.published_unix_ms = node_.loop.unix_ms();
   scope_.spawn(sweep_later(step));  // Even a create that fails may have taken effect.

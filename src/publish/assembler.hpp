@@ -35,7 +35,7 @@ class Assembler {
   struct NextStep {
     StepIndex step = 0;
     Instant until;  // Then this helper is no longer taken to be at it.
-    uint32_t tries = 0;
+    uint32_t failed_analyses = 0;
   };
 
   Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes);

@@ -31,24 +31,33 @@ void Mapping::call(const Address& helper) {
   calls_.push_back(call);
 }
 
-// The last call goes to this helper, which is at least known to be there.
+// A mount of the store is a machine's, so another domain comes first. The last call goes to this helper,
+// which is at least known to be there.
 Address Mapping::another_helper() {
-  std::vector<const Address*> others;
-  for (const ViewEntry& helper : node_.directory.view().helpers) {
-    if (std::ranges::count(calls_, helper.address, &Call::to) == 0) others.push_back(&helper.address);
+  const std::vector<ViewEntry>& pool = node_.directory.view().helpers;
+  const auto is_asked = [this](const ViewEntry& helper) {
+    return std::ranges::count(calls_, helper.address, &Call::to) > 0;
+  };
+  const auto first = std::ranges::find_if(pool, is_asked);
+  std::vector<const Address*> near;
+  std::vector<const Address*> far;
+  for (const ViewEntry& helper : pool) {
+    const bool is_near = first != pool.end() && first->domain == helper.domain;
+    if (!is_asked(helper)) (is_near ? near : far).push_back(&helper.address);
   }
+  const std::vector<const Address*>& others = far.empty() ? near : far;
   if (others.empty() || calls_.size() + 1 == kMostCalls) return node_.self.address;
   return *others[node_.loop.random() % others.size()];
 }
 
 Task<Result<Mapping::Mapped>> Mapping::result(Duration late_after) {
-  for (size_t under_way = 1;;) {
+  Instant since = calls_.front().began;
+  for (size_t under_way = 1;; since = node_.loop.now()) {
     const bool may_call = calls_.size() < kMostCalls;
     const Instant late =
-        may_call ? node_.loop.now() + late_after * (under_way == 1 ? 1 : kLaterWithTwo) : Instant::max();
-    *plugin_lead_ = 0;
+        may_call ? since + late_after * (under_way == 1 ? 1 : kLaterWithTwo) : Instant::max();
     std::optional<Heard> heard = co_await answers_.until(late);
-    if (!heard && *plugin_lead_ > 0) continue;
+    if (std::exchange(*plugin_lead_, 0) > 0 && !heard) continue;
     if (heard) {
       Call& ended = calls_[heard->call];
       ended.is_over = heard->partial || heard->partial.error().code != Code::kTimeout;

@@ -39,7 +39,7 @@ class Mapping {
   // Stops the helpers that are still at it.
   ~Mapping();
 
-  // A second helper joins the race if the first has not answered after `late_after` more. But a plug-in would
+  // A second helper joins the race if the first has not answered within `late_after`. But a plug-in would
   // be as slow anywhere, and has its own time limit.
   Task<Result<Mapped>> result(Duration late_after);
 

@@ -15,6 +15,23 @@ BLOCKS = 5  # Each is a share, so each helper gets one.
 BLOCK = np.ones((8, 512, 512), "float32")
 
 
+def test_a_whole_machines_mount_delays_publishing_by_only_seconds(make_drill):
+    site = make_drill(9, helpers_per_domain=3).site
+    field = tidepool.Field((8 * 9, 512, 512), "float32", 9, abs_error=0.1, features_above=0)
+    with tidepool.connect(site.file) as pool:
+        sim = pool.open("jet", fields={"u": field})
+        helpers = site.running()
+        sound = helpers.index(site.in_role("assembler", "jet")) // 3
+        for helper in helpers[3:6] if sound == 0 else helpers[:3]:
+            helper.shim.set(Call.READ, ".pack", delay_s=600)
+        for step in range(4):
+            for block in range(9):
+                save(sim, step, "u", block, (8 * block, 0, 0), BLOCK)
+            began = time.monotonic()
+            assert published(site, "jet", step).analysis["u"]["features"]["status"] == "ok"
+            assert time.monotonic() - began < 10
+
+
 @pytest.mark.parametrize("delay_s", [600, 3], ids=["hung", "slow"])
 @pytest.mark.parametrize("analysis", [{"features_above": 0}, {"plugins": ["profile"]}], ids=["own", "plugin"])
 def test_its_mount_delays_publishing_by_only_seconds(make_drill, tmp_path, analysis, delay_s):
