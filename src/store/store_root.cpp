@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <random>
+
 #include "format/layout.hpp"
 #include "store/durable_folders.hpp"
 #include "store/shard_markers.hpp"
@@ -51,6 +53,9 @@ Result<Descriptor> StoreRoot::open() {
   if (!root) return away(root.error().message());
   if (const auto marker = look_for(*root, kStoreMarker); marker) {
     marked_ = true;
+    const SystemResult<bool> is_same = age_ == StoreAge::kMustExist ? has_same_id(*root) : true;
+    if (!is_same) return away(fmt::format("{}: {}", kStoreMarker, is_same.error().message()));
+    if (!*is_same) return away("another store has taken its place");
   } else if (was_marked || !is_absent(marker.error())) {
     return away(fmt::format("{}: {}", kStoreMarker, marker.error().message()));
   } else if (!may_be_new && !is_copy(*root)) {
@@ -61,11 +66,24 @@ Result<Descriptor> StoreRoot::open() {
 
 Result<Descriptor> StoreRoot::open_to_write() {
   if (auto root = open(); !is_new()) return root;
+  std::random_device random;
+  const Buffer id(fmt::format("{:08x}{:08x}{:08x}{:08x}\n", random(), random(), random(), random()));
   const auto made = make_durable_folder(path_).and_then(
-      [](const Descriptor& root) { return write_file(root, kStoreMarker, {}, IfPresent::kKeep); });
+      [&](const Descriptor& root) { return write_file(root, kStoreMarker, {id}, IfPresent::kKeep); });
   if (!made) return fail(Code::kUnavailable, "cannot make {}: {}", path_.string(), made.error().message());
   marked_ = true;
   return open();
+}
+
+SystemResult<bool> StoreRoot::has_same_id(const Descriptor& root) {
+  constexpr uint64_t kMostIdBytes = 64;
+  return Descriptor::open(root.number(), kStoreMarker, O_RDONLY)
+      .and_then([](const Descriptor& marker) { return read_range(marker, 0, kMostIdBytes); })
+      .map([this](const Buffer& id) {
+        const std::lock_guard lock(mutex_);
+        if (!id_) id_ = id.text();
+        return *id_ == id.text();
+      });
 }
 
 bool StoreRoot::is_copy(const Descriptor& root) {

@@ -14,7 +14,7 @@
 
 namespace tp {
 
-// An empty file in the root of every store that Tidepool has made.
+// A file in the root of every store that Tidepool has made. In a folder it holds a random id, or nothing.
 constexpr const char* kStoreMarker = ".tidepool-store";
 
 // Thread-safe.
@@ -32,6 +32,7 @@ class StoreRoot {
 
  private:
   [[nodiscard]] bool is_new() const { return age_ == StoreAge::kMayBeNew && !marked_; }
+  SystemResult<bool> has_same_id(const Descriptor& root);
   bool is_copy(const Descriptor& root);
 
   const std::filesystem::path path_;
@@ -39,6 +40,7 @@ class StoreRoot {
   std::atomic<bool> marked_;  // Once the marker has been seen, nothing else will do.
   std::mutex mutex_;
   std::optional<std::string> witness_;  // What stands for the marker in a copy.
+  std::optional<std::string> id_;       // The first that was seen.
 };
 
 }  // namespace tp
