@@ -26,7 +26,7 @@ def test_a_rank_is_told_at_once_that_the_helpers_are_old(shared_pool, tmp_path, 
         seeds = f'seeds = ["127.0.0.1:{server.server_address[1]}"]'
         (tmp_path / "pool.toml").write_text(re.sub(r"seeds = \[[^]]*]", seeds, shared_pool.file.read_text()))
         with tidepool.connect(tmp_path, uplink=uplink) as client:
-            with pytest.raises(tidepool.Denied, match="wire version 1 and this program version 2"):
+            with pytest.raises(tidepool.Denied, match="wire version 1 and this program version 3"):
                 client.open("jet", fields=FIELDS)
         server.shutdown()
 
@@ -36,4 +36,4 @@ def test_a_helper_gives_an_old_rank_its_version_and_hangs_up(shared_pool):
     host, port = shared_pool.helpers()[0]["address"].split(":")
     with socket.create_connection((host, int(port)), timeout=30) as link, link.makefile("rb") as answer:
         link.sendall(b"TIDEPL?\x01" + bytes(33))
-        assert answer.read() == b"TIDEPL!\x02"
+        assert answer.read() == b"TIDEPL!\x03"
