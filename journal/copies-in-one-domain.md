@@ -5,14 +5,17 @@ was lost 12 s later with 22 of 24 acknowledged blocks.
 
 **Cause.** `Routes::for_copy` took a second helper of the first copy's domain before one that rested, and nothing looked at the pair again.
 
-**Fix.** The view says whether the pool has three domains. Silent helpers count, or two faults would switch the rule off just when it is needed; drainers do not.
+**Fix.** The view says whether the active helpers are in three domains.
 The placer then offers no copy to a domain that has one, and the rank gets BUSY. A stale view must not decide this, so each receipt's answer carries its
 holder's own domain and rule, and a copy that turns out to share a domain is not counted. That also covers stripes, and an address that another machine has taken over.
 
 **Tests.** `tests/faults/test_domains.py` (the first fails without the fix, and the others hold one faulty helper to 2 s where it is a whole domain), and `Spreading` in
 `tests/place/placer_test.cpp`.
 
-**Cost.** While no helper of a second domain takes copies, sends are BUSY. If whole domains have died for good and one is left, they stay so until a helper joins
-elsewhere or the dead ones are forgotten. Where domains differ much in size, the small ones take a copy of every block, and set the pace.
+**Cost.** While no helper of a second domain takes copies, sends are BUSY.
+Where domains differ much in size, the small ones take a copy of every block, and set the pace.
+
+**A wrong guess.** At first silent helpers counted too. An independent test of the fix showed that a domain which had died long ago then let one paused helper stop every send. With only
+two domains alive the ledger cannot outlast either, so counting the third bought nothing. The same test showed the pace: with domains of 8, 1 and 1 helpers, a paused one left the other to take a whole burst.
 
 **Not taken.** Refusing every pair whose holders have a newer view needs no new field, but would stall a pool of one domain through each resize.

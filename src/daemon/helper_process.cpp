@@ -86,13 +86,13 @@ Result<std::unique_ptr<Network>> listen(EventLoop& loop, const PoolFile& pool, c
   return std::move(listening->network);
 }
 
-Task<> announce_when_serving(Loop& loop, const Helper& helper, const HelperConfig& config,
+Task<> announce_when_serving(EventLoop& loop, const Helper& helper, const HelperConfig& config,
                              const bool& leaving) {
   Instant remind = loop.now() + 5s;
   while (!helper.serving()) {
     co_await sleep(loop, 20ms);
-    if (leaving) co_return;
-    if (loop.now() < remind) continue;
+    if (helper.refusal()) co_return loop.stop();
+    if (leaving || loop.now() < remind) continue;
     spdlog::warn("not yet in the pool; is etcd reachable?");
     remind = loop.now() + 30s;
   }
@@ -100,7 +100,7 @@ Task<> announce_when_serving(Loop& loop, const Helper& helper, const HelperConfi
   spdlog::info("serving as {} at {}, in domain {}", config.id, config.address, config.domain);
 }
 
-void serve(EventLoop& loop, const HelperConfig& config, const HelperEnv& env) {
+Result<> serve(EventLoop& loop, const HelperConfig& config, const HelperEnv& env) {
   Helper helper(config, env);
   bool leaving = false;
   const StopSignals signals(loop, [&] {
@@ -111,6 +111,7 @@ void serve(EventLoop& loop, const HelperConfig& config, const HelperEnv& env) {
   Scope scope;
   scope.spawn(announce_when_serving(loop, helper, config, leaving));
   loop.run();
+  if (const std::optional<Error> refusal = helper.refusal()) return fail(*refusal);
   local::announce_phase(config.dir, Phase::kDrained);
   spdlog::info("drained; {} may be deleted", config.dir);
   // Nothing here is needed any more, so a thread that hangs on the disk or in the store is not waited for.
@@ -118,6 +119,7 @@ void serve(EventLoop& loop, const HelperConfig& config, const HelperEnv& env) {
     std::this_thread::sleep_for(2s);
     std::_Exit(0);
   }).detach();
+  return {};
 }
 
 }  // namespace
@@ -147,8 +149,7 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   if (!network) return fail(network.error());
   const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
   const std::unique_ptr<Workers> workers = loop->workers();
-  serve(*loop, config, {*loop, **network, *kv, *workers, **store, **records, **votes});
-  return {};
+  return serve(*loop, config, {*loop, **network, *kv, *workers, **store, **records, **votes});
 }
 
 }  // namespace tp

@@ -18,8 +18,10 @@ namespace tp {
 class Helper::Parts {
  public:
   Parts(HelperConfig config, const HelperEnv& env)
-      : node_({config.id, Incarnation{env.loop.random()}, config.address, config.domain}, env.loop,
-              env.network, env.kv, env.workers, env.store),
+      : workers_(env.workers),
+        node_({config.id, Incarnation{env.loop.random()}, config.address, config.domain}, env.loop,
+              env.network, env.kv, workers_, env.store),
+        proof_(node_, workers_, env.store),
         members_(node_, env.votes),
         witness_(node_, members_),
         proposer_(node_),
@@ -40,7 +42,7 @@ class Helper::Parts {
         writers_desk_(node_, members_),
         launch_desk_(node_),
         feed_(node_, env.kv, config.feed),
-        membership_(node_, env.kv, config.pid, std::move(config.dir)) {
+        membership_(node_, env.kv, proof_, config.pid, std::move(config.dir)) {
     node_.pool = std::move(config.pool);
     node_.rpc.serve<GetHelperReport>(
         Access::kPoolKey,
@@ -50,6 +52,8 @@ class Helper::Parts {
   [[nodiscard]] bool serving() const {
     return node_.directory.is_active(node_.self.incarnation) && !node_.draining;
   }
+
+  [[nodiscard]] std::optional<Error> refusal() const { return proof_.refusal(); }
 
   void drain(std::function<void()> done) {
     if (!std::exchange(node_.draining, true)) scope_.spawn(run_drain(std::move(done)));
@@ -101,7 +105,9 @@ class Helper::Parts {
     node_.loop.post(std::move(done));
   }
 
+  HeldWorkers workers_;
   Node node_;
+  StoreProof proof_;
   Members members_;
   Witness witness_;
   Proposer proposer_;
@@ -129,6 +135,7 @@ Helper::Helper(HelperConfig config, const HelperEnv& env)
 Helper::~Helper() = default;
 
 bool Helper::serving() const { return parts_->serving(); }
+std::optional<Error> Helper::refusal() const { return parts_->refusal(); }
 void Helper::drain(std::function<void()> done) { parts_->drain(std::move(done)); }
 HelperReport Helper::report() const { return parts_->report(); }
 

@@ -13,8 +13,8 @@ HelperState wanted_state(const Node& node) {
 
 }  // namespace
 
-Membership::Membership(Node& node, Kv& kv, int64_t pid, std::string dir)
-    : node_(node), pid_(pid), dir_(std::move(dir)), changed_(node.loop) {
+Membership::Membership(Node& node, Kv& kv, StoreProof& proof, int64_t pid, std::string dir)
+    : node_(node), proof_(proof), pid_(pid), dir_(std::move(dir)), changed_(node.loop) {
   node_.directory.observe([this] {
     joined_ = joined_ || node_.directory.helper(node_.self.incarnation) != nullptr;
     changed_.ring();
@@ -43,10 +43,23 @@ Task<> Membership::maintain() {
       co_return;
     }
     const HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified(), kWireVersion};
-    const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
+    const Revision started = node_.directory.start().modified;
+    KvTransaction write = replace(entry);
+    if (!joined_) {
+      const std::optional<KvTransaction> terms = co_await proof_.terms_of_joining();
+      if (!terms) {
+        co_await changed_.within(kRetryPause);
+        continue;
+      }
+      write.unchanged.insert(write.unchanged.end(), terms->unchanged.begin(), terms->unchanged.end());
+      write.puts.insert(write.puts.end(), terms->puts.begin(), terms->puts.end());
+    }
+    const Result<KvOutcome> outcome = co_await node_.transact(std::move(write));
     // The watch brings the outcome, or the entry that won instead.
     const Instant retry = node_.loop.now() + (outcome ? 10 : 1) * jittered(node_.loop, kRetryPause);
-    while (node_.loop.now() < retry && modified() == entry.modified) co_await changed_.until(retry);
+    while (node_.loop.now() < retry && modified() == entry.modified &&
+           node_.directory.start().modified == started)
+      co_await changed_.until(retry);
   }
 }
 

@@ -1,13 +1,13 @@
 // Keeps this helper's own entry in etcd true, from joining to leaving.
 #pragma once
 
-#include "node/node.hpp"
+#include "helper/store_proof.hpp"
 
 namespace tp {
 
 class Membership {
  public:
-  Membership(Node& node, Kv& kv, int64_t pid, std::string dir);
+  Membership(Node& node, Kv& kv, StoreProof& proof, int64_t pid, std::string dir);
 
   // True once etcd shows this incarnation in the state that node.draining calls for.
   [[nodiscard]] bool in_effect() const;
@@ -23,6 +23,7 @@ class Membership {
   [[nodiscard]] Revision modified() const;  // Of the entry under its id.
 
   Node& node_;
+  StoreProof& proof_;
   int64_t pid_;
   std::string dir_;
   bool joined_ = false;

@@ -48,10 +48,15 @@ void Directory::apply(const KvUpdate& update) {
     active_in_domain_.clear();
     alive_.clear();
     runs_.clear();
+    start_ = {};
   }
   helpers_changed_ = update.reset;
   for (const KvChange& change : update.changes) {
     if (change.key == keys::kBarrier) continue;
+    if (change.key == keys::kStart) {
+      start_ = change.value ? change : KvChange();
+      continue;
+    }
     if (change.key.starts_with(keys::kRuns)) {
       apply_run(change);
       continue;
@@ -156,11 +161,7 @@ const View& Directory::view() const {
       view_->helpers.push_back(
           view_entry(helper.address, helper.domain, static_cast<uint64_t>(helper.incarnation)));
     }
-    std::set<std::string_view> domains;
-    for (const auto& [id, entry] : helpers_) {
-      if (entry.state == HelperState::kActive) domains.insert(entry.identity.domain);
-    }
-    view_->keeps_apart = domains.size() >= kDomainsToLoseOne;
+    view_->keeps_apart = domain_count() >= kDomainsToLoseOne;
   }
   return *view_;
 }

@@ -4,6 +4,7 @@
 //   pool/alive/INCARNATION     under the helper's lease
 //   pool/runs/NAME/RUN         RunEntry, until the run has been parked for a while
 //   pool/barrier               written by a helper that must know that its watch has caught up
+//   pool/start                 the name of a file that the pool's first living helper left in the store
 //   intents/NAME/RUN           written before a handover seals anything; nobody watches it
 #pragma once
 
@@ -83,6 +84,7 @@ constexpr std::string_view kHelpers = "pool/helpers/";
 constexpr std::string_view kAlive = "pool/alive/";
 constexpr std::string_view kRuns = "pool/runs/";
 constexpr std::string_view kBarrier = "pool/barrier";
+constexpr std::string_view kStart = "pool/start";
 
 inline std::string helper(const HelperId& id) { return std::string(kHelpers) + id; }
 inline std::string alive(Incarnation incarnation) {

@@ -21,7 +21,7 @@ inline ViewEntry view_entry(Address address, std::string_view domain, uint64_t i
 struct View {
   int64_t version = 0;
   std::vector<ViewEntry> helpers;  // The active ones.
-  // The pool has three failure domains or more, silent helpers included. Two copies then never share one.
+  // The active helpers are in three failure domains or more. Two copies then never share one.
   bool keeps_apart = false;
   MSGPACK_DEFINE(version, helpers, keeps_apart)
 };

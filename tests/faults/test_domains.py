@@ -44,6 +44,18 @@ def test_blocks_sent_while_the_small_domains_stall_outlast_the_large_one(lopside
         assert np.array_equal(published(site, "jet", 0)["u"][...], values)
 
 
+def test_a_domain_that_died_long_ago_does_not_count(lopsided):
+    site = lopsided.site
+    *_, paused, dead = site.running()
+    dead.kill()
+    site.await_state(dead, "silent")
+    drill = lopsided.start_usual_load()
+    drill.await_burst()
+    with paused.paused():
+        drill.await_progress()
+    drill.finish()
+
+
 @pytest.mark.parametrize("fault", ["pause", "disk"])
 def test_one_faulty_helper_that_is_a_domain_costs_under_two_seconds(lopsided, fault):
     drill = lopsided.start_usual_load()

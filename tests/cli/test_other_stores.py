@@ -1,0 +1,53 @@
+"""A helper must not write acknowledged blocks to a store that is not its pool's."""
+
+import shutil
+import subprocess
+
+import numpy as np
+
+import tidepool
+from support.build import TIDEPOOL
+from support.processes import wait_until
+from support.writing import published, save
+
+FIELDS = {"u": tidepool.Field((4,), "float32", 1, lossless=True)}
+
+
+def files_in(folder):
+    return {file.relative_to(folder) for file in folder.rglob("*") if file.is_file()}
+
+
+def test_a_helper_that_has_a_copy_of_the_store_is_refused(make_pool, tmp_path):
+    pool = make_pool(3)
+    pool.down()
+    copy = shutil.copytree(pool.store, tmp_path / "copy")
+    before = files_in(copy)
+    pool.up(3)
+    stale = pool.dir / "stale.toml"
+    stale.write_text(pool.file.read_text().replace(f'"{pool.settings()["store"]}"', f'"{copy}"'))
+    stale.chmod(0o600)
+    command = [TIDEPOOL, "helper", stale, "--dir", tmp_path / "helper", "--listen", "127.0.0.1:0"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=30)
+    assert done.returncode > 0
+    assert "is not the one that the pool's running helpers use" in done.stderr
+    assert len(pool.status()["helpers"]) == 3
+    assert files_in(copy) == before
+
+
+def test_a_running_pool_takes_a_new_store_at_its_stores_path_for_an_outage(make_pool):
+    pool, other = make_pool(3), make_pool(3)
+    other.down()
+    untouched = files_in(other.store)
+    values = np.arange(4, dtype="float32")
+    with tidepool.connect(pool.file) as client:
+        sim = client.open("jet", fields=FIELDS)
+        save(sim, 0, "u", 0, (0,), values)
+        published(pool, "jet", 0)
+        aside = pool.store.rename(pool.dir / "aside")
+        other.store.rename(pool.store)
+        save(sim, 1, "u", 0, (0,), values + 1)
+        wait_until(lambda: "another store has taken its place" in pool.log_tails(), what="a complaint")
+        pool.store.rename(other.store)
+        aside.rename(pool.store)
+        assert np.array_equal(published(pool, "jet", 1)["u"][...], values + 1)
+    assert files_in(other.store) == untouched
