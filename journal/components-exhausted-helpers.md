@@ -1,0 +1,13 @@
+# A step of 10 MB took 3 GB in a helper
+
+**Found** by an independent test of the stated limits. 20,000 blocks of two cells with 64 components killed helpers of 1.5 GiB, one after another.
+
+**Cause.** Such a header has 66 sets of statistics: 40 KB once decoded, and three times that while it is parsed. Holders counted any header as 4 KB. The assembler read all indexes at once, and kept every header.
+
+**Fix.** A record counts for its real size in the cache and on the disk, and a helper takes at most 2^20 of them. A pack's headers take at most 2 MiB. The assembler reads 16 indexes at a time, and merges statistics whenever they pass 16 MiB. The same step now peaks at 204 MB.
+
+**A wrong guess.** With 8 MiB of headers in a pack the peak was still 728 MB, since 16 indexes are parsed at once.
+
+**Test.** `tests/faults/test_many_components.py`, `LargeHeadersCountInTheCacheAndInPacks` and `KeepsOnlyTheSumOfStatisticsThatWouldFillMemory`.
+
+**Cost.** Such a field makes a file for about 50 blocks. Where statistics are merged early, the last bits of a mean and a deviation depend on how the blocks were packed. Counts, ranges and histograms do not.
