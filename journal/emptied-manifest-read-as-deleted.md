@@ -10,8 +10,9 @@ Helpers read manifests as readers do. They remove a file only if the manifest fi
 
 **Tests.** `Damage.AnEmptiedManifestIsNoDeletion` and `NothingIsTidiedByAManifestThatIsNotTheStepsOwn`; `StepsThatWereDeletedWithNoMarkStayDeleted` for old stores.
 
-**Cost.** One empty file for each `rm`, and one listing for a reader that meets a deleted step. An earlier release's `rm` that was interrupted, or a late pack in a step that it deleted,
+**Cost.** One empty file for each run, and one listing for a reader that meets a deleted step. An earlier release's `rm` that was interrupted, or a late pack in a step that it deleted,
 leaves exactly what truncation does. Such a step is `Corrupt` until `rm` is repeated, and the message says so.
 
 **What failed.** A tombstone with contents was considered: a listing could not tell it from a short manifest without reading each one.
-At first helpers took an unmarked empty manifest for an error. A late holder then wrote its pack again and again, 20 times in a test. Now such a step counts as published if a listing agrees, and nothing in it is removed.
+At first the marks had a folder of their own. An independent test of the fix found that a full ext4 has no block for it, so `rm` failed there on older runs (`Removal.MakesNoFolderAndKeepsOneMark`).
+At first, too, helpers took an unmarked empty manifest for an error. A late holder then wrote its pack again and again, 20 times in a test. Now such a step counts as published if a listing agrees, and nothing in it is removed.

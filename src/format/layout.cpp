@@ -75,10 +75,9 @@ std::string successor(const RunId& run, uint64_t config) {
 
 std::string finished(const RunId& run) { return run_folder(run) + "/finished"; }
 std::string deleted(const RunId& run) { return run_folder(run) + "/deleted"; }
-std::string deletion_folder(const RunId& run) { return run_folder(run) + "/deletions"; }
 
 std::string deletion(const RunId& run, StepIndex from, StepIndex to) {
-  return fmt::format("{}/{}-{}", deletion_folder(run), numbered(from), numbered(to));
+  return fmt::format("{}/{}{}-{}", run_folder(run), kDeletionPrefix, numbered(from), numbered(to));
 }
 
 std::string intact(const RunId& run) { return run_folder(run) + "/intact"; }

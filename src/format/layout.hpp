@@ -12,7 +12,7 @@
 //   NAME/RUN/members/GENERATION-POOL  (the helpers that had the ledger then)
 //   NAME/RUN/successors/CONFIG      (the configuration that replaced that one; only earlier releases wrote
 //   it) NAME/RUN/finished               (empty; its writers ended it) NAME/RUN/deleted                (empty;
-//   present once the whole run is deleted) NAME/RUN/deletions/FROM-TO      (empty; the steps from one index
+//   present once the whole run is deleted) NAME/RUN/deleted-FROM-TO        (empty; the steps from one index
 //   to just below the other are deleted) NAME/RUN/intact                 (empty; absent while steps are
 //   deleted from a store that takes no write) NAME/.launches/MARK/N           (12 digits; when that launch
 //   with the mark last showed life) NAME/.launches/MARK/seats/...   (which process started the launch's ranks
@@ -47,7 +47,7 @@ std::string free(const RunId& run, uint64_t generation);
 std::string successor(const RunId& run, uint64_t config);
 std::string finished(const RunId& run);
 std::string deleted(const RunId& run);
-std::string deletion_folder(const RunId& run);
+// In a folder that exists, since a new one takes a block that a full disk lacks.
 std::string deletion(const RunId& run, StepIndex from, StepIndex to);
 std::string intact(const RunId& run);
 std::string launch_folder(const RunId& mark);
@@ -62,6 +62,7 @@ std::optional<uint64_t> number_in(std::string_view file_name);
 // True if `name` names a file directly inside a folder, and nothing outside it.
 bool is_file_name(std::string_view name);
 
+constexpr std::string_view kDeletionPrefix = "deleted-";
 constexpr std::string_view kPackSuffix = ".pack";
 constexpr std::string_view kStripeSuffix = ".stripe";
 

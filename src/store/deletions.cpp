@@ -8,15 +8,16 @@ namespace tp {
 namespace {
 
 Result<std::vector<StepRange>> read_marks(Store& store, const RunId& run) {
-  return store.list(layout::deletion_folder(run)).map([](const std::vector<StoreEntry>& files) {
+  return store.list(layout::run_folder(run)).map([](const std::vector<StoreEntry>& files) {
     std::vector<StepRange> marks;
     for (const StoreEntry& file : files) {
-      const size_t dash = file.name.find('-');
-      const auto from = layout::number_in(file.name.substr(0, dash));
-      const auto to = layout::number_in(file.name.substr(dash + 1));
+      if (!file.name.starts_with(layout::kDeletionPrefix)) continue;
+      const std::string range = file.name.substr(layout::kDeletionPrefix.size());
+      const size_t dash = range.find('-');
+      const auto from = layout::number_in(range.substr(0, dash));
+      const auto to = layout::number_in(range.substr(dash + 1));
       if (from && to && !file.is_folder) marks.push_back({*from, *to});
     }
-    std::ranges::sort(marks, std::greater(), &StepRange::to);  // The widest is found first.
     return marks;
   });
 }
@@ -40,7 +41,14 @@ Result<bool> has_files(Store& store, const RunId& run, StepIndex step) {
 }  // namespace
 
 Result<> mark_deleted(Store& store, const RunId& run, const StepRange& steps) {
-  return store.put(layout::deletion(run, steps.from, steps.to), {});
+  const Result<std::vector<StepRange>> older = read_marks(store, run);
+  if (!older) return fail(older.error());
+  Result<> done = store.put(layout::deletion(run, steps.from, steps.to), {});
+  for (const StepRange& mark : *older) {
+    if (done && mark.from == steps.from && mark.to < steps.to)
+      done = store.remove(layout::deletion(run, mark.from, mark.to));
+  }
+  return done;
 }
 
 Result<std::vector<StepIndex>> deleted_among(Store& store, const RunId& run,

@@ -17,6 +17,7 @@ struct StepRange {
   [[nodiscard]] bool has(StepIndex step) const { return from <= step && step < to; }
 };
 
+// Replaces the marks that this one covers.
 Result<> mark_deleted(Store& store, const RunId& run, const StepRange& steps);
 
 // Those of the steps with an empty manifest that were deleted. The manifests of the others are damaged.

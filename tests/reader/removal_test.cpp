@@ -22,6 +22,18 @@ TEST_F(Removal, OldStepsGoAndUnpublishedOnesStay) {
   EXPECT_EQ(store->list(layout::step_folder(run.id(), 3))->size(), 1);
 }
 
+// A folder takes a block, which a full disk lacks.
+TEST_F(Removal, MakesNoFolderAndKeepsOneMark) {
+  small_run("0", 0, 3);
+  const tp::Run run = reader.run("sim").value();
+  for (const int64_t before : {1, 11}) ASSERT_TRUE(remove_steps(run, before));
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(folder / "sim/0"))
+    names.push_back(entry.path().filename());
+  EXPECT_THAT(names, ::testing::UnorderedElementsAre("declaration", "intact", "manifests", "steps",
+                                                     "deleted-000000000000-000000000002"));
+}
+
 TEST_F(Removal, AnOpenRunIsLeftWhole) {
   small_run("0", 0, 2);
   EXPECT_EQ(code_of(remove_run(*reader.run("sim"))), Code::kInvalid);
