@@ -117,23 +117,6 @@ Result<StepIndex> count_published(Store& store, const RunId& run) {
   });
 }
 
-Result<std::vector<bool>> list_published(Store& store, const RunId& run) {
-  const auto sizes = list_numbered(store, layout::manifest_folder(run));
-  if (!sizes) return fail(sizes.error());
-  std::vector<bool> present;
-  for (const auto& [index, size] : *sizes) {
-    // A listing can miss a file that is created or replaced while it runs, and yet show a later one.
-    while (present.size() < index) {
-      const auto start = store.read(layout::manifest(run, present.size()), 0, 1);
-      if (!start && start.error().code == Code::kNotFound) return present;
-      if (!start) return fail(start.error());
-      present.push_back(!start->empty());
-    }
-    present.push_back(size > 0);
-  }
-  return present;
-}
-
 Result<std::optional<Manifest>> read_manifest(Store& store, const Declaration& declaration, StepIndex step) {
   Result<std::optional<Manifest>> manifest = read_unchecked_manifest(store, declaration.id, step);
   if (!manifest || !*manifest) return manifest;

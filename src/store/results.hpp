@@ -36,8 +36,6 @@ Result<std::vector<RunInfo>> list_runs(Store& store, const std::string& name);
 
 // Steps are published in order, so the last manifest tells how many are, even if an earlier one is lost.
 Result<StepIndex> count_published(Store& store, const RunId& run);
-// One entry for each published step, from index 0 with no gap: true if it is there, false if it was deleted.
-Result<std::vector<bool>> list_published(Store& store, const RunId& run);
 // Empty if the step was published and then deleted. kNotFound if it is not published.
 Result<std::optional<Manifest>> read_manifest(Store& store, const Declaration& declaration, StepIndex step);
 // The same, but for check_manifest().
