@@ -43,7 +43,8 @@ Result<RunInfo> read_declaration(Store& store, const RunId& run) {
     return info;
   info = read();  // It may have been declared in between.
   if (info || info.error().code != Code::kNotFound) return info;
-  return damaged(key, "it is missing, although the run has other files");
+  return damaged(key,
+                 "it is missing, although the run has other files. Restore it, or remove the run's folder");
 }
 
 }  // namespace
@@ -101,6 +102,9 @@ Result<std::vector<RunInfo>> list_runs(Store& store, const std::string& name) {
     const auto run = layout::unescape(entry.name);
     if (!entry.is_folder || !run) continue;
     auto info = read_run_info(store, {name, *run});
+    if (!info && info.error().code == Code::kCorrupt &&
+        has_file(store, layout::deleted({name, *run})).value_or(false))
+      continue;
     if (info) {
       runs.push_back(std::move(*info));
     } else if (info.error().code != Code::kNotFound) {

@@ -31,7 +31,7 @@ Result<T> first_of(Store& store, const std::string& key, FileKind kind, const T&
 Result<RunInfo> declare_run(Store& store, RunInfo mine);
 // kNotFound if the run was never declared, and kCorrupt if its declaration is damaged or lost.
 Result<RunInfo> read_run_info(Store& store, const RunId& run);
-// The declared runs of a simulation, oldest first.
+// The declared runs of a simulation, oldest first. kCorrupt if one is damaged, unless it was deleted.
 Result<std::vector<RunInfo>> list_runs(Store& store, const std::string& name);
 
 // Steps are published in order, so the last manifest tells how many are, even if an earlier one is lost.

@@ -62,6 +62,8 @@ TEST_F(Damage, ALostDeclarationDoesNotBringBackAnOlderRun) {
   EXPECT_EQ(code_of(reader.run("sim")), Code::kCorrupt);
   EXPECT_EQ(code_of(reader.timeline("sim")), Code::kCorrupt);
   EXPECT_TRUE(reader.run("sim", "a"));
+  writer.put(layout::deleted({"sim", "b"}), {});
+  EXPECT_EQ(reader.run("sim").value().id(), id);
 }
 
 TEST_F(Damage, AListingThatMissesManifestsLosesNoStep) {
