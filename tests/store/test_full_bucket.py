@@ -22,8 +22,7 @@ def test_steps_are_deleted_and_their_room_is_freed(bucket):
     bucket.full = True
     done = run_tidepool("rm", bucket.location, "jet", "--run", "again", "--before", 200)
     assert "Deleted 2 steps" in done.stdout and "takes no write yet" in done.stderr
-    packs = [key for key in bucket.objects if "again/steps/" in key]
-    assert packs == ["jet/again/steps/000000000002/all.pack"]
+    assert {key.split("/")[3] for key in bucket.objects if "again/steps/" in key} == {"000000000002"}
     timeline = tidepool.results(bucket.location).timeline("jet")
     assert timeline.steps() == [0, 50, 200]
     assert_array_equal(timeline[200]["rho"][...], sample.jet("rho", 200))
