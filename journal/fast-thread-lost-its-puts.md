@@ -11,8 +11,11 @@ Keeping the puts made a new deadlock: they could fill the buffer, and keep out t
 
 **Test.** `tests/writer/test_taken_puts.py`: the tests of a skipped step and of a thread that is far ahead fail on 598ee29. A third fills the buffer.
 
-**Cost.** The buffer may hold one block more in that state. A process that skips nothing, and never sends some block, now waits at the limit and names the block each minute. It fails only in `close`.
+**Cost.** The buffer may hold one block more in that state. A process that skips nothing, never sends some block, and has a thread that is not idle, such as MPI's, now waits at the limit and names the block each minute. It fails only in `close`.
 
 **What failed.** The first version still gave the verdict while the put that filled the gap was on its way. It now counts only while every waiting put is beyond the limit.
+
+An independent test of the fix found three more faults. A close on another thread still counted as the process's last word, and dropped puts; now only the main thread's does. And a process that skipped nothing, or
+had an idle worker, waited for ever. Both now get the error once `/proc` shows that every other thread is in a wait with no timeout. The same file tests all three.
 
 **What is left.** A thread that owns whole steps, and has sent nothing yet, cannot be told from a thread of OpenBLAS or MPI that never will. The other thread then gets the error, and loses nothing.

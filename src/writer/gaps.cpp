@@ -59,8 +59,8 @@ bool Gap::is_suspect_after_leaving(Duration stay) const {
          (was_skipped() || launch.ranks == 1 || is_abandoned() || stay >= kLaunchHasStarted);
 }
 
-bool Gap::is_deadlock(bool closing) const {
-  return (launch.owns_run && launch.ranks == 1 && (closing || was_skipped())) ||
+bool Gap::is_deadlock(bool has_no_more) const {
+  return (launch.owns_run && launch.ranks == 1 && (has_no_more || was_skipped())) ||
          (launch_is_all() && own_roll().awaited == progress.incomplete) || all_have_skipped_it(true);
 }
 

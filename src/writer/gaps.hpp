@@ -23,8 +23,8 @@ struct Gap {
   // program may yet be.
   [[nodiscard]] bool is_suspect_after_leaving(Duration stay) const;
   // For one that waits to save a step which lies too far beyond this one, and has no thread left to send it.
-  // `closing`: nor will it get one.
-  [[nodiscard]] bool is_deadlock(bool closing) const;
+  // `has_no_more`: nor will it get one.
+  [[nodiscard]] bool is_deadlock(bool has_no_more) const;
 
   // Such as: step 2 of jet/7 has no blocks, and this process went on with step 3.
   [[nodiscard]] std::string describe() const;

@@ -1,9 +1,12 @@
 #include "writer/trail.hpp"
 
 #include <pthread.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
+#include <fstream>
 #include <mutex>
 
 #include "writer/process.hpp"
@@ -30,6 +33,20 @@ struct Trails {
   std::mutex mutex;
   std::map<std::pair<Digest, Digest>, std::shared_ptr<Trail>> by_run;
 };
+
+constexpr Duration kLately = 3s;
+
+// One of the library's, or in a wait with no timeout, as an idle worker or one that joins another is.
+bool is_passive(const std::filesystem::path& thread) {
+  std::string name;
+  std::ifstream(thread / "comm") >> name;
+  if (name == "tidepool-net" || name == "tidepool-put") return true;
+  int64_t call = -1;
+  std::string skipped;
+  std::string timeout;
+  std::ifstream(thread / "syscall") >> call >> skipped >> skipped >> skipped >> timeout;
+  return call == SYS_futex && timeout == "0x0";
+}
 
 std::unique_lock<std::mutex> lock_trails() { return std::unique_lock(Trails::all().mutex); }
 
@@ -85,10 +102,24 @@ void Trail::forget_ended_threads() {
 void Trail::note_waiting(Instant now) {
   const auto lock = lock_trails();
   if (const auto thread = threads_.find(gettid()); thread != threads_.end()) thread->second = now;
+  std::erase_if(waiters_, [&](const auto& waiter) { return now - waiter.second >= kLately; });
+  waiters_[gettid()] = now;
+}
+
+bool Trail::is_process_stuck(Instant now) const {
+  auto lock = lock_trails();
+  const std::map<pid_t, Instant> waiters = waiters_;
+  lock.unlock();
+  std::error_code error;
+  std::filesystem::directory_iterator thread("/proc/self/task", error);
+  for (; !error && thread != std::filesystem::directory_iterator(); thread.increment(error)) {
+    const auto waiter = waiters.find(std::stoi(thread->path().filename()));
+    if ((waiter == waiters.end() || now - waiter->second >= kLately) && !is_passive(*thread)) return false;
+  }
+  return !error;
 }
 
 bool Trail::all_threads_wait(Instant now) {
-  constexpr Duration kLately = 3s;
   const auto lock = lock_trails();
   forget_ended_threads();
   return std::ranges::all_of(threads_, [&](const auto& thread) { return now - thread.second < kLately; });

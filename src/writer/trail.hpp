@@ -23,6 +23,8 @@ class Trail {
   void note_waiting(Instant now);
   // True if that has lately been so for every living thread that has handed over a block.
   [[nodiscard]] bool all_threads_wait(Instant now);
+  // True if /proc shows that each of the program's other threads sleeps until another thread wakes it.
+  [[nodiscard]] bool is_process_stuck(Instant now) const;
   // A connection begins or ends writing. The process has left once all have.
   void join(Instant now);
   void leave();
@@ -66,6 +68,7 @@ class Trail {
 
   std::map<Slot, Series> series_;
   std::map<pid_t, Instant> threads_;  // With the time at which each last waited.
+  std::map<pid_t, Instant> waiters_;  // The same, for any thread that has lately waited.
   size_t forget_at_ = 0;
   Instant first_joined_;
   bool remarked_ = false;

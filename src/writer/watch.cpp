@@ -294,9 +294,9 @@ void Watch::judge_blockage(Blockage& blockage, const RunProgress& progress, Inst
   blockage.gap = ". The cause is that " + (doom_ ? doom_->message : gap.describe());
   if (now - blockage.since < kBlockedAfter) return;
   blockage.dead_end = doom_;
-  const bool closing = blockage.closing && trail_->connections() == 1;
-  if (doom_ || !(closing || trail_->all_threads_wait(now))) return blockage.awaited.reset();
-  if (gap.is_deadlock(closing)) blockage.dead_end = gap.error();
+  const bool has_no_more = (blockage.closing && trail_->connections() == 1) || trail_->is_process_stuck(now);
+  if (doom_ || !(has_no_more || trail_->all_threads_wait(now))) return blockage.awaited.reset();
+  if (gap.is_deadlock(has_no_more)) blockage.dead_end = gap.error();
   if (!gap.was_skipped()) return blockage.awaited.reset();
   if (std::exchange(blockage.awaited, progress.incomplete) != progress.incomplete)
     blockage.next_question = now;

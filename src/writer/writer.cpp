@@ -254,7 +254,7 @@ Result<> Writer::wait(Duration timeout, bool closing) {
 
 Result<> Writer::leave(Duration timeout) {
   const Instant deadline = now() + timeout;
-  if (Result<> saved = wait(timeout, true); !saved)
+  if (Result<> saved = wait(timeout, gettid() == getpid()); !saved)
     return saved.error().code == Code::kTimeout ? saved : Result<>();
   Lock lock(mutex_);
   if (closed_) return {};

@@ -74,3 +74,19 @@ def test_the_last_rank_is_told_though_every_helper_has_crashed_since_its_peer_le
     if last.returncode == 0:
         raise Shown
     assert "step 1 of jet" in last.stderr
+
+
+@known("that thread may yet send the block")
+def test_a_process_with_a_busy_thread_is_told_of_a_block_that_it_never_sends(shared_pool):
+    rank = run(shared_pool, "busy", """
+import threading
+threading.Thread(target=time.sleep, args=[60]).start()
+start(2); put([0, 100_000])
+try:
+    sim.flush(timeout=12)
+except tidepool.Error as error:
+    print(type(error).__name__, flush=True)
+os._exit(0)""")
+    if rank.stdout == "Timeout\n":
+        raise Shown
+    assert rank.stdout == "InvalidBlock\n", rank.stderr

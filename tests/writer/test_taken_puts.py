@@ -77,6 +77,39 @@ threading.Thread(target=slow).start()
 put({ahead}); sim.flush()""")
 
 
+def test_so_does_one_that_closes_before_the_other_has_connected(shared_pool):
+    rank = run(shared_pool, "closing", f"""
+import threading
+from concurrent.futures import ThreadPoolExecutor
+def fast():
+    start(2); put([0, {FAR}], 0)
+    own = pool
+    opened.set()
+    own.close()
+opened = threading.Event()
+closed = ThreadPoolExecutor(1).submit(fast)
+opened.wait(); time.sleep(10)
+start(2); put([0], 1); sim.flush()
+print(closed.exception(), flush=True)
+os._exit(0)""")
+    assert rank.stdout == "None\n", rank.stdout + rank.stderr
+
+
+@pytest.mark.parametrize("name, text", [
+    ("unsent", f"start(2); put([0, {FAR}])"),
+    ("idle", f"start(); workers = ThreadPoolExecutor(1); workers.submit(put, [{FAR}]).result()")])
+def test_a_process_whose_other_threads_are_idle_is_told(shared_pool, name, text):
+    rank = run(shared_pool, name, f"""
+from concurrent.futures import ThreadPoolExecutor
+{text}
+try:
+    sim.flush(timeout=40)
+except tidepool.Error as error:
+    print(repr(error), flush=True)
+os._exit(0)""")
+    assert rank.stdout.startswith("InvalidBlock") and "step 0 of" in rank.stdout, rank.stdout + rank.stderr
+
+
 def test_puts_that_wait_for_a_block_do_not_keep_it_out_of_the_buffer(shared_pool):
     assert_far_block_is_saved(shared_pool, "full", f"""
 pool = tidepool.connect(sys.argv[1], buffer_bytes=1)
