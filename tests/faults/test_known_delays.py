@@ -1,0 +1,153 @@
+"""The delays that the README lists as known issues, each held to the limit that it breaks."""
+
+import contextlib
+import subprocess
+import sys
+import time
+
+import pytest
+
+import tidepool
+from faults.rig.members import Helper
+from faults.rig.shim import Call
+from support.writing import noise, published, save
+
+pytestmark = pytest.mark.alone
+LIMIT_S = 2
+FIELDS = {"u": tidepool.Field((64, 64), "float32", 1, lossless=True)}
+
+# Each rank has its own uplink, as if it had its own machine. For each line that is typed, all send a step,
+# and the time at which the last was saved is printed.
+RANKS = """
+import sys, time, numpy, tidepool
+from concurrent.futures import ThreadPoolExecutor
+fields = {"u": tidepool.Field((64, 64), "float32", 1, lossless=True)}
+pools = [tidepool.connect(sys.argv[1], uplink="private") for _ in range(int(sys.argv[2]))]
+sims = [pool.open(f"jet{number}", fields=fields) for number, pool in enumerate(pools)]
+def save(sim):
+    while not sim.send(step, "u", 0, (0, 0), numpy.full((64, 64), step, "float32")):
+        time.sleep(0.01)
+for step, _ in enumerate(sys.stdin):
+    with ThreadPoolExecutor(len(sims)) as threads:
+        list(threads.map(save, sims))
+    print(time.monotonic(), flush=True)
+"""
+
+
+class Shown(Exception):
+    """The issue, and not a broken set-up."""
+
+
+def known(reason, every_time=True):
+    return pytest.mark.xfail(strict=every_time, raises=Shown, reason=reason)
+
+
+def hold_to(limit, seconds):
+    if seconds > limit:
+        raise Shown(f"{seconds:.1f} s, against {limit:.1f} s")
+
+
+class Ranks:
+    def __init__(self, site, count):
+        command = [*site.network.on(0), "timeout", "180", sys.executable, "-c", RANKS, site.file, str(count)]
+        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def send(self):
+        print(file=self._process.stdin, flush=True)
+        return time.monotonic()
+
+    def await_saved(self):
+        return float(self._process.stdout.readline())
+
+    def close(self):
+        self._process.terminate()
+        self._process.communicate()
+
+
+@known("an uplink whose copies all go to departed helpers is slow to doubt its view", every_time=False)
+def test_no_block_waits_for_helpers_that_have_drained_and_gone_dark(make_drill):
+    site = make_drill(32, namespaces=True).site
+    with contextlib.closing(Ranks(site, 24)) as ranks:
+        ranks.send()
+        ranks.await_saved()
+        leavers = site.running()[4:]
+        site.drain(leavers)
+        site.run("seeds")
+        for helper in leavers:
+            site.network.cut(helper.host)
+        began = ranks.send()
+        hold_to(LIMIT_S, ranks.await_saved() - began)
+
+
+@known("only the store knows a published step's blocks")
+def test_a_resend_to_a_published_step_is_answered_while_the_store_is_slow(make_drill):
+    site = make_drill(3).site
+    block = (0, "u", 0, (0, 0), noise((64, 64)))
+    with tidepool.connect(site.file) as first, tidepool.connect(site.file) as second:
+        sim = first.open("jet", fields=FIELDS)
+        for step in range(3):
+            save(sim, step, *block[1:])
+            published(site, "jet", step)
+        again = second.open("jet", fields=FIELDS)
+        site.break_store(Call.OPEN, delay_s=3)
+        answer = again.send(*block)
+        site.mend_files()
+    if answer.name == "IN_DOUBT":
+        raise Shown
+
+
+@known("each wake of a run's writer goes through all its pending steps", every_time=False)
+def test_a_long_backlog_is_published_at_half_the_pace_of_a_short_one(make_drill):
+    site = make_drill(3).site
+    fields = {"u": tidepool.Field((1,), "float32", 1, lossless=True)}
+    one = noise((1,))
+
+    def time_for_100_steps(name, backlog):
+        sim = client.open(name, fields=fields)
+        for step in range(1, backlog):
+            sim.put(step, "u", 0, (0,), one)
+        sim.flush(timeout=120)
+        save(sim, 0, "u", 0, (0,), one)
+        published(site, name, 0)
+        began = time.monotonic()
+        published(site, name, 100)
+        return time.monotonic() - began
+
+    client = tidepool.connect(site.file)
+    try:
+        short = time_for_100_steps("short", 101)
+        hold_to(2 * short + 0.5, time_for_100_steps("long", 20_000))
+    finally:
+        with contextlib.suppress(tidepool.Error):
+            client.close(timeout=0.1)
+
+
+@known("the one helper that is left outside the large domain takes a copy of every block", every_time=False)
+def test_a_paused_helper_of_a_small_domain_adds_little_to_a_burst(make_drill):
+    site = make_drill(8, helpers_per_domain=8).site
+    rows = noise((200, 1 << 18))
+
+    def add_domain(host):
+        helper = site.members[f"h{host}"] = Helper(site.dir, site.network, host, ["--domain", f"small{host}"])
+        helper.start()
+        helper.await_serving()
+        return helper
+
+    def stall(name, fault):
+        for helper in site.running():
+            helper.shim.set(Call.WRITE | Call.SYNC, helper.dir / "records", delay_s=0.04)
+        with tidepool.connect(site.file) as client:
+            sim = client.open(name, fields={"u": tidepool.Field(rows.shape, "float32", 200, lossless=True)})
+            save(sim, 0, "u", 0, (0, 0), rows[:1])
+            with fault:
+                began = time.monotonic()
+                for row in range(1, len(rows)):
+                    sim.put(0, "u", row, (row, 0), rows[row:row + 1])
+                sim.flush(timeout=120)
+                return time.monotonic() - began
+
+    add_domain(9)
+    without = stall("without", contextlib.nullcontext())
+    helper = add_domain(10)
+    site.await_state(helper, "active")
+    hold_to(without + LIMIT_S, stall("paused", helper.paused()))
