@@ -112,7 +112,7 @@ ResizePlan plan_for(const PoolFolder& folder, int helpers) {
     present.insert(number);
     if (state.pid && state.phase >= Phase::kDraining) leaving.insert(number);
   }
-  return plan_resize(present, leaving, helpers);
+  return plan_resize(present, leaving, helpers, kMinHelpers);
 }
 
 Result<> write_seeds(const PoolFolder& folder, const std::vector<int>& helpers) {
@@ -181,7 +181,8 @@ Result<> resize(PoolFolder& folder, int helpers, const Waiting& waiting) {
       now_and_then("waiting: " + outcome.error().message);
       return !dead_among(folder, plan.keep).empty();
     });
-    if (outcome) break;
+    // One of the lowest numbers may have been draining, and is free only now.
+    if (outcome && plan.keep[kMinHelpers - 1] == kMinHelpers) break;
   }
   return outcome;
 }

@@ -14,7 +14,9 @@ struct ResizePlan {
 };
 
 // `present` have a folder, whether they run or not; `leaving` are those of them that are draining already.
-// The lowest numbers stay, since pool files name them, and new helpers take the lowest that are unused.
-ResizePlan plan_resize(const std::set<int>& present, const std::set<int>& leaving, size_t size);
+// The lowest numbers stay, since pool files name them, and new helpers take the lowest that are unused. The
+// numbers up to `fixed` are in every pool file and token, so they also take the place of higher ones.
+ResizePlan plan_resize(const std::set<int>& present, const std::set<int>& leaving, size_t size,
+                       int fixed = 0);
 
 }  // namespace tp::local

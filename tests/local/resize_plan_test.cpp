@@ -26,5 +26,12 @@ TEST(ResizePlan, OneThatIsLeavingIsReplaced) {
   EXPECT_THAT(plan.drain, ElementsAre(2));
 }
 
+TEST(ResizePlan, TheNumbersThatEveryTokenNamesComeBack) {
+  EXPECT_THAT(plan_resize({1, 2, 3}, {1, 2, 3}, 3, 3).keep, ElementsAre(4, 5, 6));
+  const ResizePlan plan = plan_resize({4, 5, 6}, {}, 4, 3);
+  EXPECT_THAT(plan.keep, ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(plan.drain, ElementsAre(5, 6));
+}
+
 }  // namespace
 }  // namespace tp::local
