@@ -4,6 +4,7 @@
 #include "bursts.hpp"
 #include "checks/ending.hpp"
 #include "faults/faults.hpp"
+#include "hung_domain.hpp"
 #include "restores.hpp"
 #include "shared_faults.hpp"
 
@@ -129,6 +130,7 @@ void measure_usual_stalls(Scene& measured, uint64_t seed, ComparedPlot plot) {
 Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kIdle) return play_idle(scene);
   if (plot == Plot::kRestored) return play_restored(scene);
+  if (plot == Plot::kHungDomain) return play_hung_domain(scene);
   if (plot == Plot::kRestores) return play_restores(scene);
   if (plot == Plot::kBurst) return play_burst(scene);
   if (plot == Plot::kMoved) return play_moved(scene);

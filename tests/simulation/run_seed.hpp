@@ -17,6 +17,7 @@ enum class Plot : uint8_t {
   kIdle,
   kRestored,
   kRestores,
+  kHungDomain,
   kStriped,
   kCrowded,
   kBurst,
