@@ -200,6 +200,7 @@ Task<Result<>> Keeper::perform(RunRef run, Duty duty, int failures, Tending& ten
   const Handover::Terms terms{duty.sealed, park, kPatience * (1 << (failures % 5)), options_.page_votes};
   Handover& handover = tending.handover.emplace(node_, run, terms);
   const Result<> done = co_await handover.attempt();
+  node_.taken.note(run->declaration.id, done, node_.loop.now());
   if (const std::optional<LedgerConfig>& next = handover.successor()) {
     if (park) node_.count("idle_ledger_parked");
     if (!run->ledger.parked() && !next->parked()) scope_.spawn(record(run->declaration.id, *next));
@@ -224,7 +225,8 @@ Task<Result<>> Keeper::unless_wished(RunRef run, Task<Result<>> work, Tending& t
 Task<Result<>> Keeper::leave(RunRef run) {
   if (!run->closed) {
     const Result<bool> corrected = co_await correct_entry(node_, *run);
-    if (!corrected || *corrected) co_return corrected.map([](bool /*corrected*/) {});
+    if (!corrected && corrected.error().code >= Code::kUnavailable) co_return fail(corrected.error());
+    if (corrected.value_or(false)) co_return Result<>();
   }
   const Result<> noted = co_await node_.in_store(Lane::kControl, note_leaving, *run, node_.pool);
   if (!noted) co_return noted;

@@ -12,9 +12,9 @@ constexpr size_t kReadsAtOnce = 8;
 constexpr Duration kStoreTime = 2s;  // For each answer.
 
 // Notes if `name` is empty, and otherwise that simulation's runs.
-Result<std::vector<std::string>> list_candidates(Store& store, const PoolName& pool, const std::string& name,
+Result<std::vector<std::string>> list_candidates(Store& store, const std::string& name,
                                                  const Principal& who) {
-  if (name.empty()) return list_notes(store, pool, who);
+  if (name.empty()) return list_notes(store, who);
   std::vector<std::string> runs;
   if (!check_name("a name", name)) return runs;
   return store.list(layout::name_folder(name)).map([&](const std::vector<StoreEntry>& entries) {
@@ -26,14 +26,23 @@ Result<std::vector<std::string>> list_candidates(Store& store, const PoolName& p
   });
 }
 
-Result<RunEntry> read_candidate(Store& store, const PoolName& pool, const std::string& name,
-                                const std::string& candidate) {
-  const Result<RunId> run = name.empty() ? read_note(store, pool, candidate) : RunId{name, candidate};
+// kCorrupt only for a damaged note. A damaged run is listed, and its status then says what is wrong.
+Result<RunSummary> read_candidate(Store& store, const PoolName& pool, const std::string& name,
+                                  const std::string& candidate) {
+  const Result<RunId> run = name.empty() ? read_note(store, candidate) : RunId{name, candidate};
   if (!run) return fail(run.error());
   const Result<bool> deleted = has_file(store, layout::deleted(*run));
   if (!deleted) return fail(deleted.error());
   if (*deleted) return fail(Code::kNotFound, "{} is deleted", to_string(*run));
-  return recall_run(store, *run, pool);
+  const Result<RunEntry> entry = recall_run(store, *run, pool);
+  if (entry) return RunSummary{*run, entry->owner, {}, entry->closed};
+  if (entry.error().code != Code::kCorrupt) return fail(entry.error());
+  const Result<std::string> owner =
+      store.read_all(layout::owner(run->name)).and_then([](const Buffer& bytes) {
+        return unwrap<std::string>(FileKind::kOwner, bytes.span());
+      });
+  if (!owner && owner.error().code >= Code::kUnavailable) return fail(owner.error());
+  return RunSummary{*run, owner.value_or("")};
 }
 
 tl::unexpected<Error> silent_store() { return fail(Code::kUnavailable, "the store does not answer"); }
@@ -41,24 +50,26 @@ tl::unexpected<Error> silent_store() { return fail(Code::kUnavailable, "the stor
 }  // namespace
 
 Task<Result<LeftRuns>> list_left_runs(Node& node, std::string name, Principal who) {
-  const auto listing = node.in_store(Lane::kControl, list_candidates, node.pool, name, who);
+  const auto listing = node.in_store(Lane::kControl, list_candidates, name, who);
   std::optional<Result<std::vector<std::string>>> listed = co_await listing.within(kStoreTime);
   if (!listed) co_return silent_store();
   if (!*listed) co_return fail(listed->error());
   std::vector<std::string>& candidates = **listed;
   LeftRuns left{.more = candidates.size() - std::min(candidates.size(), kMostListed)};
   Result<> outcome;
+  uint64_t unnamed = 0;
   const auto read = [&](size_t index) -> Task<> {
     if (!outcome) co_return;
     const auto reading =
         node.in_store(Lane::kControl, read_candidate, node.pool, name, candidates[left.more + index]);
-    const std::optional<Result<RunEntry>> found = co_await reading.within(kStoreTime);
-    const Result<RunEntry> run = found.value_or(silent_store());
-    if (run && check_owner(name, run->owner, who))
-      left.runs.push_back({run->declaration.id, run->owner, {}, run->closed});
+    const std::optional<Result<RunSummary>> found = co_await reading.within(kStoreTime);
+    const Result<RunSummary> run = found.value_or(silent_store());
+    if (run && check_owner(name, run->owner, who)) left.runs.push_back(*run);
+    if (!run && run.error().code == Code::kCorrupt) ++unnamed;
     if (!run && run.error().code >= Code::kUnavailable) outcome = fail(run.error());
   };
   co_await side_by_side(node.loop, candidates.size() - left.more, kReadsAtOnce, read);
+  left.more += unnamed;
   std::ranges::sort(left.runs, {}, &RunSummary::id);
   co_return outcome.map([&] { return std::move(left); });
 }

@@ -9,6 +9,7 @@ namespace tp {
 namespace {
 
 constexpr Duration kOpenTime = 3s;
+constexpr Duration kLookForConflict = 100ms;
 constexpr size_t kEntriesAtOnce = 8;
 constexpr Duration kFirstTurn = 400ms;  // The second is twice as long, and the third three times.
 
@@ -91,7 +92,8 @@ void Opener::wake(const RunId& run) {
 
 Task<> Opener::reopen(RunId run) {
   const ArrangeRun request{.run = std::move(run)};
-  co_await pursue(request);
+  const Result<RunRef> outcome = co_await pursue(request);
+  node_.taken.note(request.run, outcome, node_.loop.now());
 }
 
 // Succeeds once there is a verdict, whichever it is.
@@ -137,10 +139,12 @@ Task<> Opener::answer(ArrangeRun request, Caller caller) {
 }
 
 Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
-  const Instant deadline = node_.loop.now() + kOpenTime;
+  const Instant began = node_.loop.now();
+  const Instant deadline = began + kOpenTime;
   const RunId& id = request.run;
   for (bool checked = false;;) {
     if (Verdict reached = verdict(request, deadline)) co_return std::move(*reached);
+    if (const Result<> ours = node_.taken.check(id, began); !ours) co_return fail(ours.error());
     if (const RunRef run = node_.directory.run(id)) {
       keeper_.wake(id);
       if (!std::exchange(checked, true)) {
@@ -162,7 +166,7 @@ Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
       note_change(id);
       co_return fail(done.error());
     }
-    co_await await_change(request.run, deadline);
+    co_await await_change(request.run, std::min(deadline, node_.loop.now() + kLookForConflict));
   }
 }
 

@@ -6,6 +6,45 @@
 #include "ledger/succession.hpp"
 
 namespace tp {
+namespace {
+
+constexpr Duration kPatience = 300ms;
+
+// A member that still has its incarnation, although this helper's etcd does not list that.
+Task<std::optional<Identity>> find_stranger(Node& node, RunId run, LedgerConfig config) {
+  std::erase_if(config.members,
+                [&](const Identity& member) { return node.directory.is_active(member.incarnation); });
+  const Inbox<Answer<LedgerState>> answers(node.loop);
+  for (size_t i = 0; i < config.members.size(); ++i) {
+    const ReadLedger request{.to = {run, config.id, config.members[i].id}, .most_steps = 0};
+    node.ask(config.members[i].address, request, kPatience, answers, i);
+  }
+  for (size_t awaited = config.members.size(); awaited > 0; --awaited) {
+    const Answer<LedgerState> answer = co_await answers;
+    if (answer.result && answer.result->standing == Standing::kIntact) co_return config.members[answer.from];
+  }
+  co_return std::nullopt;
+}
+
+// Only etcd itself can tell that this helper's copy of it is not merely late.
+Task<Result<bool>> yield_to(Node& node, RunEntry run, Identity stranger) {
+  const bool has_members = !run.ledger.parked();
+  run.ledger = {};
+  run.closed = run.unrecorded = false;
+  KvTransaction change = replace(run);
+  if (!has_members) change.puts = {{keys::intent(run.declaration.id), node.self.id}};
+  change.unchanged.emplace_back(keys::alive(stranger.incarnation), 0);
+  const Result<KvOutcome> outcome = co_await node.transact(change);
+  if (!outcome) co_return fail(outcome.error());
+  if (!outcome->won) co_return true;
+  co_return fail(
+      Code::kConflict,
+      "{} belongs to another pool that uses this store, with a helper at {}. It has this pool's key "
+      "and another etcd; make each pool with `tidepool init`, and not from a copy of a pool file",
+      to_string(run.declaration.id), stranger.address);
+}
+
+}  // namespace
 
 Task<Result<bool>> correct_entry(Node& node, RunEntry run) {
   Result<std::optional<RunEntry>> newer =
@@ -13,6 +52,8 @@ Task<Result<bool>> correct_entry(Node& node, RunEntry run) {
   if (!newer) co_return fail(newer.error());
   if (!*newer) co_return false;
   RunEntry& entry = **newer;
+  const std::optional<Identity> stranger = co_await find_stranger(node, run.declaration.id, entry.ledger);
+  if (stranger) co_return co_await yield_to(node, run, *stranger);
   entry.unrecorded = false;
   entry.problem = {};
   entry.settlers.clear();

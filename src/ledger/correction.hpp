@@ -6,6 +6,7 @@
 namespace tp {
 
 // Puts right an entry that the store shows to be out of date. True if it was: in etcd, or only in `run`.
+// kConflict if the ledger is at work in a pool with the same name and another etcd.
 Task<Result<bool>> correct_entry(Node& node, RunEntry run);
 
 // The last step of giving a parked ledger members: records them in the store, and then lets them vote.

@@ -1,6 +1,7 @@
 #include "ledger/left_runs.hpp"
 
 #include "ledger/parked.hpp"
+#include "ledger/succession.hpp"
 #include "store/claims.hpp"
 
 namespace tp {
@@ -17,8 +18,18 @@ std::string prefix_for(const std::string& owner) {
   return fmt::format("{:016x}-", checksum(bytes_of(owner)));
 }
 
-std::string key_of(const PoolName& pool, const std::string& note) {
-  return layout::unfinished_folder(pool.id) + '/' + note;
+// Each pool writes to its own, and reads all: any pool may take a run that has left, and a pool has another
+// name once its key has changed or its folder has moved.
+Result<std::vector<std::string>> note_folders(Store& store) {
+  const std::string any = layout::unfinished_folder("");
+  const std::string root = any.substr(0, any.find('/'));
+  return store.list(root).map([&](const std::vector<StoreEntry>& entries) {
+    std::vector<std::string> folders;
+    for (const StoreEntry& entry : entries) {
+      if (entry.is_folder) folders.push_back(root + '/' + entry.name);
+    }
+    return folders;
+  });
 }
 
 // With the generation, so that a helper which acts late cannot undo a newer note.
@@ -50,13 +61,17 @@ Result<uint64_t> parked_generation(Store& store, const RunId& run, const PoolNam
 Result<> note_leaving(Store& store, const RunEntry& run, const PoolName& pool) {
   const RunId& id = run.declaration.id;
   const Result<ParkedLedger> parked = read_parked(store, id, run.ledger.generation);
-  if (!parked) return is_absent_or_damaged(parked.error()) ? Result<>() : fail(parked.error());
+  const auto write = [&](uint64_t generation) {
+    return store.put(layout::unfinished_folder(pool.id) + '/' + note_on(run, generation),
+                     {wrap(FileKind::kLeftRun, Note{id, generation, run.problem})});
+  };
+  if (!parked && !is_absent_or_damaged(parked.error())) return fail(parked.error());
+  if (!parked) return run.ledger.generation > 0 ? write(run.ledger.generation) : Result<>();
   if (parked->ledger.votes.empty()) return {};
   const Result<bool> all_published = has_file(store, layout::manifest(id, parked->ledger.votes.back().step));
   if (!all_published) return fail(all_published.error());
   if (*all_published) return {};
-  return store.put(key_of(pool, note_on(run, parked->generation)),
-                   {wrap(FileKind::kLeftRun, Note{id, parked->generation, run.problem})});
+  return write(parked->generation);
 }
 
 Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool) {
@@ -73,32 +88,44 @@ Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool
               : parked_generation(store, run, pool);
   if (!generation) return fail(generation.error());
   entry.ledger.generation = *generation;
-  Result<Note> note = read(store, key_of(pool, note_on(entry, *generation)));
-  if (!note && !is_absent_or_damaged(note.error())) return fail(note.error());
-  if (note) entry.problem = std::move(note->problem);
+  if (*generation == 0) return entry;
+  const Result<std::vector<std::string>> folders = note_folders(store);
+  if (!folders) return fail(folders.error());
+  for (const std::string& folder : *folders) {
+    Result<Note> note = read(store, folder + '/' + note_on(entry, *generation));
+    if (!note && !is_absent_or_damaged(note.error())) return fail(note.error());
+    if (note) entry.problem = std::move(note->problem);
+  }
   return entry;
 }
 
-Result<std::vector<std::string>> list_notes(Store& store, const PoolName& pool, const Principal& who) {
-  return store.list(layout::unfinished_folder(pool.id)).map([&](const std::vector<StoreEntry>& files) {
-    const std::string prefix = who.is_pool() ? "" : prefix_for(who.user);
-    std::vector<std::string> notes;
-    for (const StoreEntry& file : files) {
-      if (file.name.starts_with(prefix) && !file.name.starts_with('.')) notes.push_back(file.name);
+Result<std::vector<std::string>> list_notes(Store& store, const Principal& who) {
+  const Result<std::vector<std::string>> folders = note_folders(store);
+  if (!folders) return fail(folders.error());
+  const std::string prefix = who.is_pool() ? "" : prefix_for(who.user);
+  std::vector<std::string> notes;
+  for (const std::string& folder : *folders) {
+    const Result<std::vector<StoreEntry>> files = store.list(folder);
+    if (!files) return fail(files.error());
+    for (const StoreEntry& file : *files) {
+      if (file.name.starts_with(prefix) && !file.name.starts_with('.'))
+        notes.push_back(folder + '/' + file.name);
     }
-    return notes;
-  });
+  }
+  return notes;
 }
 
-Result<RunId> read_note(Store& store, const PoolName& pool, const std::string& note) {
-  const Result<Note> about = read(store, key_of(pool, note));
+Result<RunId> read_note(Store& store, const std::string& note) {
+  const Result<Note> about = read(store, note);
   if (!about) return fail(about.error());
   const Result<uint64_t> newest = newest_generation(store, about->run);
   if (!newest) return fail(newest.error());
   const Result<bool> deleted = has_file(store, layout::deleted(about->run));
   if (!deleted) return fail(deleted.error());
-  if (*newest == about->generation && !*deleted) return about->run;
-  if (const Result<> removed = store.remove(key_of(pool, note)); !removed) return fail(removed.error());
+  const Result<bool> declared = is_declared(store, about->run);
+  if (!declared) return fail(declared.error());
+  if (*newest <= about->generation && !*deleted && *declared) return about->run;
+  if (const Result<> removed = store.remove(note); !removed) return fail(removed.error());
   return fail(Code::kNotFound, "the note on {} is out of date", to_string(about->run));
 }
 

@@ -17,10 +17,10 @@ Result<> note_leaving(Store& store, const RunEntry& run, const PoolName& pool);
 // pool has it.
 Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool);
 
-// The names of the notes about the runs that `who` may see.
-Result<std::vector<std::string>> list_notes(Store& store, const PoolName& pool, const Principal& who);
+// The keys of the notes about the runs that `who` may see.
+Result<std::vector<std::string>> list_notes(Store& store, const Principal& who);
 // The run that a note is about. kNotFound if it has gone on or been deleted since, and the note is then
 // removed.
-Result<RunId> read_note(Store& store, const PoolName& pool, const std::string& note);
+Result<RunId> read_note(Store& store, const std::string& note);
 
 }  // namespace tp

@@ -47,6 +47,7 @@ class Member : public std::enable_shared_from_this<Member> {
   Instant copied;                         // When a driver last got on with a large handover.
   std::optional<LedgerConfig> successor;  // If the driver of its handover has named one.
 
+  Instant checked;        // When the store last showed that no other pool has adopted the run.
   bool recorded = false;  // The store has a record of its generation.
 
   Roster roster;

@@ -20,6 +20,7 @@ Task<Decisions> Proposer::propose(StepName step, std::vector<Proposal> proposals
   Batch batch{.step = std::move(step), .deadline = deadline, .decisions = Decisions(proposals.size())};
   for (size_t i = 0; i < proposals.size(); ++i)
     batch.open[proposals[i].slot] = {proposals[i], i, proposals[i].holders};
+  const Instant began = node_.loop.now();
   for (uint32_t attempt = 0; !batch.open.empty(); ++attempt) {
     if (attempt > 0) node_.count("proposal_retried");
     if (attempt > 1)
@@ -33,6 +34,8 @@ Task<Decisions> Proposer::propose(StepName step, std::vector<Proposal> proposals
       co_await accept(batch, config);
     } else if (run && run->closed && !run->unrecorded) {
       co_await look_up_closed(batch, config.generation);
+    } else if (const Result<> ours = node_.taken.check(batch.step.run, began); !ours) {
+      batch.settle_all(fail(ours.error()));
     } else {
       batch.cause.message = "the run's ledger is being set up";
     }

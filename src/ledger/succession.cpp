@@ -75,12 +75,14 @@ Result<LedgerConfig> record_members(Store& store, const RunId& run, const Ledger
   return store.put(key, {wrap(FileKind::kSuccessor, config)}).map([&] { return config; });
 }
 
+Result<bool> is_declared(Store& store, const RunId& run) {
+  const Result<RunInfo> info = read_run_info(store, run);
+  if (!info && info.error().code >= Code::kUnavailable) return fail(info.error());
+  return info || info.error().code != Code::kNotFound;
+}
+
 Result<bool> has_origin(Store& store, const RunId& run, const Origin& origin) {
-  if (origin.generation == 0) {
-    const Result<RunInfo> info = read_run_info(store, run);
-    if (!info && info.error().code >= Code::kUnavailable) return fail(info.error());
-    return info || info.error().code != Code::kNotFound;
-  }
+  if (origin.generation == 0) return is_declared(store, run);
   const std::string folder = records_folder(run);
   const Result<std::vector<StoreEntry>> files = store.list(folder);
   if (!files) return fail(files.error());
@@ -107,6 +109,18 @@ Result<LedgerConfig> newest_in_store(Store& store, const RunId& run, const PoolN
   }
   if (*snapshot == 0) return LedgerConfig();
   return store.sync(layout::ledger_folder(run)).map([&] { return LedgerConfig{.generation = *snapshot}; });
+}
+
+Result<std::vector<Identity>> foreign_members(Store& store, const RunId& run, const PoolName& pool) {
+  const std::string folder = records_folder(run);
+  const Result<std::vector<StoreEntry>> files = store.list(folder);
+  if (!files) return fail(files.error());
+  for (auto file = files->rbegin(); file != files->rend(); ++file) {
+    const std::string key = folder + '/' + file->name;
+    if (generation_in(*file) > 0 && key != record_key(run, generation_in(*file), pool.id))
+      return read_config(store, key).map([](LedgerConfig config) { return std::move(config.members); });
+  }
+  return std::vector<Identity>();
 }
 
 Result<std::optional<RunEntry>> newer_in_store(Store& store, const RunEntry& run, const PoolName& pool) {

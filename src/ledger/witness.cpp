@@ -5,13 +5,14 @@
 #include "async/side_by_side.hpp"
 #include "ledger/correction.hpp"
 #include "ledger/succession.hpp"
-#include "store/results.hpp"
+#include "store/claims.hpp"
 
 namespace tp {
 namespace {
 
 constexpr Duration kFirstLook = 20ms;
 constexpr Duration kPeriod = 1s;
+constexpr Duration kCheckPeriod = 5s;
 constexpr size_t kAtOnce = 2;  // The store's other work must not wait for this.
 
 }  // namespace
@@ -29,7 +30,27 @@ bool Witness::is_free() const {
 
 bool Witness::is_due(const Member& member) const {
   if (member.name().generation == 0) return false;
-  return (member.name().won && !member.recorded) || members_.fate(member) == Fate::kInDoubt;
+  return (member.name().won && !member.recorded) || members_.fate(member) == Fate::kInDoubt ||
+         needs_check(member);
+}
+
+// This pool may have been paused or cut off for so long that it was taken to be gone.
+bool Witness::needs_check(const Member& member) const {
+  return member.standing() == Standing::kIntact && member.recorded && member.asked_to_vote > member.checked &&
+         node_.loop.now() >= member.checked + kCheckPeriod;
+}
+
+Task<Result<>> Witness::check_adoption(std::shared_ptr<Member> member) {
+  const Instant began = node_.loop.now();
+  const Result<uint64_t> snapshot = co_await node_.in_store(Lane::kControl, newest_generation, member->run());
+  if (!snapshot) co_return fail(snapshot.error());
+  const RunRef run = node_.directory.run(member->run());
+  if (*snapshot < member->name().generation + kAdoptionLeap / 2 || !run) {
+    member->checked = began;
+    co_return Result<>();
+  }
+  const Result<bool> corrected = co_await correct_entry(node_, *run);
+  co_return corrected.map([](bool /*corrected*/) {});
 }
 
 Task<> Witness::watch() {
@@ -51,6 +72,8 @@ Task<> Witness::watch() {
 Task<Result<>> Witness::testify(std::shared_ptr<Member> member) {
   const LedgerPart copy = member->name();
   if (members_.fate(*member) == Fate::kSuperseded) co_return Result<>();
+  if (needs_check(*member) && members_.fate(*member) == Fate::kCurrent)
+    co_return co_await check_adoption(member);
   if (copy.won && !member->recorded) {
     if (members_.fate(*member) == Fate::kInDoubt) {
       const Result<bool> known = co_await node_.in_store(Lane::kControl, has_origin, copy.run, copy.origin);

@@ -18,6 +18,8 @@ class Witness {
   [[nodiscard]] bool is_due(const Member& member) const;
   Task<> watch();
   Task<Result<>> testify(std::shared_ptr<Member> member);
+  [[nodiscard]] bool needs_check(const Member& member) const;
+  Task<Result<>> check_adoption(std::shared_ptr<Member> member);
   Task<Result<>> reinstate(RunId id);
 
   Node& node_;

@@ -5,6 +5,7 @@
 #include "async/task.hpp"
 #include "format/ledger_snapshot.hpp"
 #include "node/directory.hpp"
+#include "node/taken_runs.hpp"
 #include "node/traffic.hpp"
 #include "store/store.hpp"
 
@@ -87,6 +88,7 @@ class Node {
   bool draining = false;
   std::map<std::string_view, uint64_t> counters;
   TrafficLog traffic;
+  TakenRuns taken;
   std::function<void(Revision)> on_written;  // Hears of each of this helper's writes to a watched key.
 
  private:

@@ -65,9 +65,15 @@ Result<> claim_live_run(Store& store, const RunId& run, const PoolName& pool, ui
 }
 
 Result<> adopt_run(Store& store, const RunId& run, const PoolName& pool) {
-  return read_newest_snapshot(store, run).and_then([&](const StoredSnapshot& newest) {
-    return store.put(layout::claim(run, newest.generation), {wrap(FileKind::kClaim, pool)});
-  });
+  Result<StoredSnapshot> newest = read_newest_snapshot(store, run);
+  if (!newest) return fail(newest.error());
+  const uint64_t generation = newest->generation + kAdoptionLeap;
+  newest->snapshot.pool = pool;
+  newest->snapshot.visits.clear();
+  if (const Result<> claimed = store.put(layout::claim(run, generation), {wrap(FileKind::kClaim, pool)});
+      !claimed)
+    return claimed;
+  return store.put(layout::ledger(run, generation), {wrap(FileKind::kLedgerSnapshot, newest->snapshot)});
 }
 
 Result<> free_run(Store& store, const RunId& run, uint64_t generation) {

@@ -19,7 +19,9 @@ Result<Claimable> check_claim(Store& store, const RunId& run, const PoolName& po
 Result<Claimable> claim_run(Store& store, const RunId& run, const PoolName& pool, uint64_t parked);
 // For a ledger that version 0.1.0 gave members, without a claim, and that has reached `generation`.
 Result<> claim_live_run(Store& store, const RunId& run, const PoolName& pool, uint64_t generation);
-// Claims the newest snapshot, whoever has it.
+// Far more generations than a ledger goes through between two snapshots.
+constexpr uint64_t kAdoptionLeap = 10'000'000;
+// Claims a copy of the newest snapshot, whoever has that. Its generation supersedes the former pool's ledger.
 Result<> adopt_run(Store& store, const RunId& run, const PoolName& pool);
 
 // Says that the ledger is parked at this snapshot. The snapshot alone does not: its handover may have lost.

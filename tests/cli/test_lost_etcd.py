@@ -2,10 +2,12 @@
 
 import contextlib
 import shutil
+import subprocess
 
 import pytest
 
 import tidepool
+from support.build import TIDEPOOL
 from support.cluster import Cluster
 from support.processes import wait_until
 from support.small_run import EDGE, assert_published, field_at, open_run, save
@@ -129,3 +131,21 @@ def test_votes_of_a_run_that_was_removed_from_the_store_keep_nobody(cluster):
     cluster.start(*OLD)
     cluster.drain(*OLD)
     assert not (cluster.store / "jet" / "r" / "members").exists()
+
+
+@pytest.mark.xfail(raises=LookupError, reason="unlisted holders count as gone; the holders are random")
+def test_a_close_waits_for_holders_that_are_still_to_come_back(cluster):
+    run = open_run(cluster.file, run="r")
+    later = [f"n{number}" for number in range(6)]
+    cluster.start(*later)
+    aside = cluster.store.rename(cluster.dir / "aside")
+    save(run, 0)
+    cluster.restore(None)
+    aside.rename(cluster.store)
+    cluster.start(*OLD)
+    with subprocess.Popen([TIDEPOOL, "close", cluster.file, "jet"]) as close:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            close.wait(6)
+        cluster.start(*later)
+    if list(tidepool.results(str(cluster.store))["jet"].steps()) != [0]:
+        raise LookupError("the complete step is not published")

@@ -5,11 +5,12 @@
 #include "fake/etcd.hpp"
 #include "fake/network.hpp"
 #include "fake/store_workers.hpp"
+#include "format/envelope.hpp"
 
 namespace tp {
 namespace {
 
-// Takes every write, and never gets to the end of what it held before.
+// Takes every write. It gets to the end of what it held before only when the test says what that is.
 class EndlessJournal final : public Journal {
  public:
   explicit EndlessJournal(Loop& loop) : loop_(loop) {}
@@ -17,9 +18,13 @@ class EndlessJournal final : public Journal {
   void append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) override {
     loop_.post([done, count = entries.size()] { done(EntryIds(count, 1)); });
   }
-  void read(EntryId /*entry*/, std::function<void(Result<Buffer>)> /*done*/) override {}
+  void read(EntryId /*entry*/, std::function<void(Result<Buffer>)> done) override {
+    finish_read = std::move(done);
+  }
   void release(EntryId /*entry*/) override {}
   [[nodiscard]] uint64_t footprint() const override { return 0; }
+
+  std::function<void(Result<Buffer>)> finish_read;
 
  private:
   Loop& loop_;
@@ -73,6 +78,16 @@ TEST_F(MembersTest, TakesNewLedgersWhileItReadsOldOnesBack) {
   EXPECT_EQ(state->votes.size(), page.most);
   // It must not pass for wiped.
   EXPECT_EQ(ask(seal(old_config, page, self.incarnation)).error().code, Code::kUnavailable);
+}
+
+TEST_F(MembersTest, ALedgerFromTheDiskIsNotIdleAtOnce) {
+  const LedgerPart part{.run = run, .config = ConfigId{1}, .base = 1, .window = 4, .generation = 1};
+  scheduler.run_for(100s);
+  const Instant restarted = process.now();
+  journal.finish_read(wrap(FileKind::kLedgerEntry, part));
+  scheduler.run_for(1s);
+  ASSERT_TRUE(members.recovered());
+  EXPECT_GE(members.find(run, part.config)->asked_to_vote, restarted);
 }
 
 TEST_F(MembersTest, TakesNoPartInAHandoverOfAnotherEtcd) {

@@ -1,5 +1,6 @@
 """A pool made with `init` on an etcd of its own, which a test can back up and restore."""
 
+import re
 import shutil
 import signal
 import subprocess
@@ -13,9 +14,8 @@ from support.processes import free_port, wait_until
 class Cluster(LocalPool):
     """Its seeds are s1, s2 and s3. Any other helper gets a new port at each start."""
 
-    def __init__(self, folder, store=None):
+    def __init__(self, folder, copy_of=None):
         super().__init__(folder)
-        self.store = store or self.store
         self.etcd_dir = self.dir.with_name(self.dir.name + "-etcd")
         self.etcd_dir.mkdir()
         self.etcd = Etcd(self.etcd_dir)
@@ -24,13 +24,20 @@ class Cluster(LocalPool):
         self.ports = {name: free_port() for name in ("s1", "s2", "s3")}
         seeds = ",".join(f"127.0.0.1:{port}" for port in self.ports.values())
         self.run("init", "--etcd", self.etcd.url, "--store", self.store, "--seeds", seeds)
+        if copy_of:  # As if its pool file had been copied, and pointed at another etcd and other seeds.
+            text = self.file.read_text().replace(self.settings()["key"], copy_of.settings()["key"])
+            self.file.write_text(re.sub(r"(?m)^store = .*", f'store = "{copy_of.store}"', text))
+            self.store = copy_of.store
 
-    def start(self, *names, options=()):
+    def spawn(self, *names):
         for name in names:
             with open(self.dir / f"{name}.log", "a") as log:
                 self.processes[name] = subprocess.Popen(
                     [TIDEPOOL, "helper", self.file, "--dir", self.dir / name, "--id", name, "--domain", name,
-                     "--listen", f"127.0.0.1:{self.ports.get(name) or free_port()}", *options], stderr=log)
+                     "--listen", f"127.0.0.1:{self.ports.get(name) or free_port()}"], stderr=log)
+
+    def start(self, *names):
+        self.spawn(*names)
         wait_until(lambda: all(map(self.serves, names)), what=f"{names} to serve")
 
     def serves(self, name):

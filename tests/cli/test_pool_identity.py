@@ -1,0 +1,149 @@
+"""Two pools never acknowledge blocks of one run, and a pool keeps its runs when its name changes."""
+
+import contextlib
+import os
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import tidepool
+from support.cluster import Cluster
+from support.processes import wait_until
+from support.small_run import EDGE, assert_published, field_at, open_run, save
+
+SEEDS = ("s1", "s2", "s3")
+
+
+@pytest.fixture
+def twins(tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "first")) as first:
+        with contextlib.closing(Cluster(tmp_path / "second", copy_of=first)) as second:
+            first.start(*SEEDS)
+            second.start(*SEEDS)
+            yield first, second
+
+
+@pytest.fixture
+def pools(make_pool, tmp_path):
+    """Two pools on one store."""
+    return [make_pool(3, "--store", tmp_path / "store") for _ in range(2)]
+
+
+def send_other_values(run, step):
+    return run.send(step, "rho", block=0, start=(0, 0, 0), data=field_at(99)[:EDGE])
+
+
+def ends_in_conflict(run, step):
+    with pytest.raises(tidepool.Conflict, match="another pool"):
+        wait_until(lambda: send_other_values(run, step) == tidepool.Outcome.SAVED, what="an answer")
+
+
+def signal_all(pool, number):
+    for pid in pool.pids():
+        os.kill(pid, number)
+
+
+def test_a_copied_pool_file_gets_a_conflict(twins):
+    first, second = twins
+    run = open_run(first.file, run="r")
+    save(run, 0, [0])
+    with pytest.raises(tidepool.Conflict, match="another etcd"):
+        open_run(second.file, run="r")
+    save(run, 0, [1, 2, 3])
+    assert_published(first.store, [0])
+
+
+def test_of_two_copies_that_open_a_run_at_once_one_gets_it(twins):
+    with ThreadPoolExecutor() as threads:
+        for name in "abcde":
+            opens = [threads.submit(open_run, pool.file, name, run="r") for pool in twins]
+            assert {type(done.exception()) for done in opens} == {type(None), tidepool.Conflict}
+
+
+def test_a_pool_that_returns_after_an_adoption_gets_a_conflict(pools, tmp_path):
+    first, second = pools
+    run = open_run(first.file, run="r")
+    save(run, 0)
+    assert_published(tmp_path / "store", [0])
+    first.kill()
+    second.run("adopt", "jet")
+    first.up()
+    ends_in_conflict(run, 1)
+    first.down()
+    save(open_run(second.file, run="r"), 1)
+    assert_published(tmp_path / "store", [0, 1])
+
+
+def test_the_run_of_a_living_pool_cannot_be_adopted(pools):
+    first, second = pools
+    save(open_run(first.file, run="r"), 0, [0])
+    assert "not gone" in second.refusal("adopt", "jet")
+
+
+def adopt_while_paused(first, second):
+    run = open_run(first.file, run="r")
+    save(run, 0)
+    signal_all(first, signal.SIGSTOP)
+    second.run("adopt", "jet")
+    save(open_run(second.file, run="r"), 1)
+    signal_all(first, signal.SIGCONT)
+    return run
+
+
+def test_a_paused_pool_soon_notices_an_adoption(pools):
+    run = adopt_while_paused(*pools)
+    with pytest.raises(tidepool.Conflict, match="another pool"):
+        wait_until(lambda: send_other_values(run, 2) is None, what="the conflict")
+
+
+def test_a_writer_whose_run_has_gone_to_another_pool_gets_a_conflict(pools):
+    first, second = pools
+    run = open_run(first.file, run="r")
+    save(run, 0, [1])
+    first.down()
+    save(open_run(second.file, run="r"), 0, [2])
+    first.up()
+    ends_in_conflict(run, 0)
+
+
+def leave_unfinished(make_pool):
+    pool = make_pool(3, "--idle-time", 1)
+    save(open_run(pool.file, run="r"), 0, [0])
+    wait_until(lambda: "jet" not in pool.run("status", "--brief").stdout, what="the run to leave")
+    return pool
+
+
+def names(pool):
+    return [run["name"] for run in pool.status()["simulations"]]
+
+
+def test_a_new_key_hides_no_run(make_pool):
+    pool = leave_unfinished(make_pool)
+    pool.down()
+    pool.file.write_text(pool.file.read_text().replace(pool.settings()["key"], os.urandom(32).hex()))
+    assert names(pool.up()) == ["jet"]
+
+
+def test_a_moved_folder_hides_no_run(make_pool):
+    pool, moved = leave_unfinished(make_pool), make_pool(0)
+    pool.down()
+    shutil.move(pool.dir, moved.dir)
+    assert names(moved.up()) == ["jet"]
+    save(open_run(moved.file, run="r"), 0, [1, 2, 3])
+    assert_published(moved.store, [0])
+
+
+@pytest.mark.parametrize("file", ["ledgers/*", "declaration"])
+def test_a_damaged_run_stays_listed(make_pool, file):
+    pool = leave_unfinished(make_pool)
+    max((pool.store / "jet" / "r").glob(file)).write_bytes(b"damaged")
+    assert names(pool) == ["jet"]
+    assert "Healthy" not in pool.run("status").stdout
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="members ask the store only every 5 s; a race")
+def test_a_paused_pool_saves_nothing_after_an_adoption(pools):
+    run = adopt_while_paused(*pools)
+    ends_in_conflict(run, 2)

@@ -1,0 +1,113 @@
+"""A pool is stopped, or started, while its store or etcd fails."""
+
+import base64
+import contextlib
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+
+import tidepool
+from support.build import TIDEPOOL
+from support.cluster import Cluster
+from support.processes import wait_until
+from support.small_run import EDGE, assert_published, field_at, open_run, save
+
+SEEDS = ("s1", "s2", "s3")
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "site")) as made:
+        made.start(*SEEDS)
+        yield made
+
+
+@contextlib.contextmanager
+def away(store):
+    aside = store.rename(store.with_name("aside"))
+    yield
+    aside.rename(store)
+
+
+def is_draining(folder):
+    return (folder / "phase").read_text().split()[1:] == ["draining"]
+
+
+def save_within(run, step, seconds):
+    deadline = time.monotonic() + seconds
+    data = field_at(step)[:EDGE]
+    while run.send(step, "rho", block=0, start=(0, 0, 0), data=data) != tidepool.Outcome.SAVED:
+        if time.monotonic() > deadline:
+            raise TimeoutError(tidepool.last_error())
+
+
+def test_the_last_helpers_stay_until_complete_steps_are_published(cluster):
+    run = open_run(cluster.file, run="r")
+    obstacle = cluster.store / "jet" / "r" / "manifests"
+    obstacle.touch()
+    save(run, 0)
+    cluster.signal(signal.SIGTERM, *SEEDS)
+    wait_until(lambda: any((cluster.store / "jet" / "r" / "ledgers").glob("0*")), what="a snapshot")
+    time.sleep(3)
+    obstacle.unlink()
+    assert [cluster.processes[name].wait(60) for name in SEEDS] == [0, 0, 0]
+    assert list(tidepool.results(str(cluster.store))["jet"].steps()) == [0]
+
+
+def test_tokens_work_after_an_interrupted_down(make_pool):
+    pool = make_pool(3)
+    token = pool.token("alice")
+    run = open_run(token, run="r")
+    with away(pool.store):
+        save(run, 0, [0])
+        with subprocess.Popen([TIDEPOOL, "down", pool.dir]) as down:
+            wait_until(lambda: all(map(is_draining, pool.dir.glob("helpers/h*"))), what="the drain to begin")
+            down.kill()
+    pool.up(3)
+    assert sorted(pool.helper_pids()) == ["h0001", "h0002", "h0003"]
+    save(open_run(token, run="r"), 0, [1, 2, 3])
+    assert_published(pool.store, [0])
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a sealed ledger needs etcd for its successor")
+def test_sends_go_on_if_etcd_fails_in_a_handover(cluster):
+    run = open_run(cluster.file, run="r")
+    save(run, 0)
+    cluster.start("n1", "n2", "n3")
+    cluster.signal(signal.SIGSTOP, "s2", "s3")  # The handover waits for them, after it has found etcd up.
+    cluster.signal(signal.SIGTERM, "s1")
+    everything = dict.fromkeys(("key", "range_end"), "AA==")
+    wait_until(lambda: any(b"intents/" in base64.b64decode(row["key"])
+                           for row in cluster.etcd.call("kv/range", everything)["kvs"]), what="the handover")
+    time.sleep(0.5)
+    cluster.etcd.kill()
+    cluster.signal(signal.SIGCONT, "s2", "s3")
+    time.sleep(0.5)
+    save_within(run, 1, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a helper checks the store before it serves")
+def test_helpers_that_start_while_the_store_is_down_take_blocks(cluster):
+    run = open_run(cluster.file, run="r")
+    save(run, 0)
+    cluster.kill()
+    with away(cluster.store):
+        cluster.spawn(*SEEDS)
+        save_within(run, 1, 4)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="`down` starts etcd only once, before the drain")
+def test_down_starts_etcd_again_if_it_dies_meanwhile(make_pool):
+    pool = make_pool(3)
+    run = open_run(pool.file, run="r")
+    etcd, = pool.status()["etcd_pids"]
+    with away(pool.store):
+        save(run, 0, [0])
+        down = subprocess.Popen([TIDEPOOL, "down", pool.dir, "--timeout", "6"])
+        wait_until(lambda: all(map(is_draining, pool.dir.glob("helpers/h*"))), what="the drain to begin")
+        os.kill(etcd, signal.SIGKILL)
+    if down.wait(60) != 0:
+        raise TimeoutError("the helpers did not drain")
