@@ -10,7 +10,7 @@
 - The store has a record for each generation. The driver writes it, and the old and new members repeat that until it is there, also after a restart.
 - A ledger that comes out of the store votes only after its record is created. So the store always shows that a run has members, and new helpers wait for them instead of starting from the snapshot.
 - A restarted member whose copy is the store's newest puts it back into etcd. One that the store shows to be old drops it, so an old disk brings nothing back.
-- A copy is also dropped if the store no longer has the record that its ledger began with. Someone has then removed the run's folder, and might use the name again.
+- A copy is also dropped if the store has nothing of its run, or another record than the one that its ledger began with. Someone has then removed the run's folder, or used the name again.
 
 **Tests.** `tests/cli/test_lost_etcd.py`, `simulate --restores` and the model `restore`.
 

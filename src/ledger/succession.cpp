@@ -87,13 +87,15 @@ Result<bool> has_origin(Store& store, const RunId& run, const Origin& origin) {
   const Result<std::vector<StoreEntry>> files = store.list(folder);
   if (!files) return fail(files.error());
   // Under any name that the pool has had.
+  bool has_another = false;
   for (const StoreEntry& file : *files) {
     if (generation_in(file) != origin.generation) continue;
     const Result<LedgerConfig> first = read_config(store, folder + '/' + file.name);
     if (!first && first.error().code != Code::kCorrupt) return fail(first.error());
     if (!first || first->id == origin.id) return true;
+    has_another = true;
   }
-  return false;
+  return has_another ? false : is_declared(store, run);
 }
 
 Result<LedgerConfig> newest_in_store(Store& store, const RunId& run, const PoolName& pool) {
