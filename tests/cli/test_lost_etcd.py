@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -138,8 +139,11 @@ def test_a_close_waits_for_holders_that_are_still_to_come_back(cluster):
     run = open_run(cluster.file, run="r")
     later = [f"n{number}" for number in range(6)]
     cluster.start(*later)
+    time.sleep(1)
+    save(run, 0)  # The rank hears of them.
+    assert_published(cluster.store, [0])
     aside = cluster.store.rename(cluster.dir / "aside")
-    save(run, 0)
+    save(run, 1)
     cluster.restore(None)
     aside.rename(cluster.store)
     cluster.start(*OLD)
@@ -147,5 +151,5 @@ def test_a_close_waits_for_holders_that_are_still_to_come_back(cluster):
         with contextlib.suppress(subprocess.TimeoutExpired):
             close.wait(6)
         cluster.start(*later)
-    if list(tidepool.results(str(cluster.store))["jet"].steps()) != [0]:
+    if list(tidepool.results(str(cluster.store))["jet"].steps()) != [0, 1]:
         raise LookupError("the complete step is not published")

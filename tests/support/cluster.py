@@ -26,6 +26,7 @@ class Cluster(LocalPool):
         self.run("init", "--etcd", self.etcd.url, "--store", self.store, "--seeds", seeds)
         if copy_of:  # As if its pool file had been copied, and pointed at another etcd and other seeds.
             text = self.file.read_text().replace(self.settings()["key"], copy_of.settings()["key"])
+            text = text.replace(self.settings()["etcd"]["prefix"], copy_of.settings()["etcd"]["prefix"])
             self.file.write_text(re.sub(r"(?m)^store = .*", f'store = "{copy_of.store}"', text))
             self.store = copy_of.store
 
