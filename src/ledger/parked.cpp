@@ -51,10 +51,11 @@ Result<ParkedLedger> read_parked(Store& store, const RunId& run, uint64_t genera
 }
 
 Result<LedgerState> read_origin(Store& store, const RunId& run) {
-  const Result<std::vector<StoreEntry>> files = store.list(layout::ledger_folder(run));
+  Result<std::vector<StoreEntry>> files = store.list(layout::ledger_folder(run));
   if (!files) return fail(files.error());
-  for (auto file = files->rbegin(); file != files->rend(); ++file) {
-    const std::optional<uint64_t> generation = layout::number_in(file->name);
+  std::ranges::reverse(*files);
+  for (const StoreEntry& file : *files) {
+    const std::optional<uint64_t> generation = layout::number_in(file.name);
     if (!generation) continue;
     const Result<bool> claimed = has_file(store, layout::claim(run, *generation));
     if (!claimed) return fail(claimed.error());

@@ -115,11 +115,12 @@ Result<LedgerConfig> newest_in_store(Store& store, const RunId& run, const PoolN
 
 Result<std::vector<Identity>> foreign_members(Store& store, const RunId& run, const PoolName& pool) {
   const std::string folder = records_folder(run);
-  const Result<std::vector<StoreEntry>> files = store.list(folder);
+  Result<std::vector<StoreEntry>> files = store.list(folder);
   if (!files) return fail(files.error());
-  for (auto file = files->rbegin(); file != files->rend(); ++file) {
-    const std::string key = folder + '/' + file->name;
-    if (generation_in(*file) > 0 && key != record_key(run, generation_in(*file), pool.id))
+  std::ranges::reverse(*files);
+  for (const StoreEntry& file : *files) {
+    const std::string key = folder + '/' + file.name;
+    if (generation_in(file) > 0 && key != record_key(run, generation_in(file), pool.id))
       return read_config(store, key).map([](LedgerConfig config) { return std::move(config.members); });
   }
   return std::vector<Identity>();
