@@ -75,14 +75,15 @@ Task<> play_burst(Scene& scene) {
   scene.scheduler.stop();
 }
 
-Task<> play_wide(Scene& scene) {
+Task<> play_wide(Scene& scene, bool private_and_narrow) {
   seat_a_job(scene);
+  if (private_and_narrow) scene.seating.sharing = 0;
   for (uint64_t left = scene.random.from_to(100, 200); left > 0; --left) scene.cluster.add();
   co_await sleep(scene.loop, 2s);
   // Each private uplink may have a chunk on the link. If those alone take it seconds, commits drown.
   const bool is_private = scene.seating.sharing == 0;
-  const bool is_narrow = !is_private || scene.random.chance(0.5);
-  scene.answers.allows_doubt = is_private && is_narrow;
+  if (is_private) scene.random.chance(0.5);  // Keeps each seed's later draws.
+  const bool is_narrow = !is_private || private_and_narrow;
   const Duration on_the_wire = is_narrow ? scene.random.around(4s, 16s) : scene.random.around(200ms, 1s);
   std::vector<RankPlan> ranks = plan_one_machine(scene.history);
   scene.seating.ranks_on_a_machine = ranks.size();

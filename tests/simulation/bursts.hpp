@@ -8,8 +8,9 @@ namespace tp::sim {
 // One helper's link is narrow throughout a burst of small blocks.
 Task<> play_burst(Scene& scene);
 // No helper is faulty, but one sending machine has blocks for all of a large pool, and a narrow link. In some
-// seeds most of the pool leaves meanwhile.
-Task<> play_wide(Scene& scene);
+// seeds most of the pool leaves meanwhile. Private uplinks get a wider link, unless they are asked for on the
+// narrow one, where they are known to end in doubt.
+Task<> play_wide(Scene& scene, bool private_and_narrow);
 
 // These are played twice, and only what the fault adds counts as stall. Without the fault, the pool never has
 // the faulty helper. The workload is the same.

@@ -27,6 +27,7 @@ enum class Plot : uint8_t {
   kHog,
   kLostUplink,
   kWide,
+  kWidePrivate,
   kSlowDomain,
   kNoQuorum,
   kDark,
