@@ -28,14 +28,17 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
   Instant next_call = loop_.now();
   uint32_t tries = 0;
   uint32_t failures = 0;
-  size_t denials = 0;  // One address may now be a stranger's.
+  std::set<Address> tried;  // In vain.
+  std::vector<Error> denials;
   while (loop_.now() < question.deadline) {
     if (loop_.now() >= next_call) {
-      const Address to = calls.size() < kCallsAtOnce ? choose(question, calls, tries++, failures) : Address();
+      const Address to = under_way(question, calls) < int64_t{kCallsAtOnce}
+                             ? choose(question, calls, tried, tries++, failures)
+                             : Address();
       if (!to.empty()) calls.push_back({to, loop_.now(), routes_.is_resting(to, loop_.now())});
-      if (!to.empty()) call(question, to, race, answers);
+      if (!to.empty()) call(question, calls.back(), race, answers);
       const Duration late = routes_.late_after(Routes::Wait::kVotes, to, loop_.now());
-      next_call = loop_.now() + late * std::max<int64_t>(std::ssize(calls), 1);
+      next_call = loop_.now() + late * std::max<int64_t>(under_way(question, calls), 1);
       if (tries >= kCallsAtOnce) reload_seeds();
       if (tries > kCallsAtOnce && question.is_vote) doubt_view();
     }
@@ -52,7 +55,14 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
     const bool has_just_gone = !ended->was_resting && routes_.is_resting(ended->to, now);
     calls.erase(ended);
     cause = heard->reply.error();
-    if (is_final(cause) || (cause.code == Code::kDenied && ++denials == kCallsAtOnce)) co_return fail(cause);
+    if (is_final(cause)) co_return fail(cause);
+    // An address may be a stranger's by now, so a key is wrong only if no seed takes it.
+    tried.insert(heard->from);
+    if (cause.code == Code::kDenied) denials.push_back(cause);
+    const auto is_tried = [&](const Address& seed) { return tried.contains(seed); };
+    if (denials.size() >= kCallsAtOnce &&
+        (question.is_vote || std::ranges::all_of(seeds_.addresses, is_tried)))
+      co_return fail(denials.back());
     if (cause.code == Code::kNotFound && question.is_vote) on_unknown_run(question.run.id);
     cause = {Code::kUnavailable, blame(heard->from, cause)};
     next_call = now + (has_just_gone ? kRetryPause : pause_after(failures));
@@ -61,10 +71,17 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
   co_return fail(cause);
 }
 
+// A machine that is switched off says nothing, and must not keep the other seeds from being asked.
+int64_t PoolCalls::under_way(const Question& question, const std::vector<Call>& calls) const {
+  return std::ranges::count_if(calls, [&](const Call& call) {
+    return question.is_vote || *call.has_spoken || loop_.now() - call.began < kIdleTime;
+  });
+}
+
 // From the third try on, every other one goes to a seed, since the whole view may be gone. Votes wait for a
 // new view instead: in a crowd they would all meet at the seeds.
-Address PoolCalls::choose(const Question& question, const std::vector<Call>& calls, uint32_t tries,
-                          uint32_t failures) {
+Address PoolCalls::choose(const Question& question, const std::vector<Call>& calls,
+                          const std::set<Address>& tried, uint32_t tries, uint32_t failures) {
   if (tries == 0 && !question.first.empty()) return question.first;
   std::vector<Address> asked;
   asked.reserve(calls.size());
@@ -75,20 +92,24 @@ Address PoolCalls::choose(const Question& question, const std::vector<Call>& cal
 
   const std::vector<Address>& seeds = seeds_.addresses;
   const size_t start = loop_.random() >> 1U;
+  std::optional<std::pair<std::pair<bool, bool>, Address>> best;
   for (size_t i = 0; i < seeds.size(); ++i) {
     const Address& seed = seeds[(start + i) % seeds.size()];
     if (std::ranges::count(asked, seed) > 0) continue;
-    if (!routes_.is_resting(seed, now)) return seed;
-    if (helper.empty()) helper = seed;
+    const std::pair rank(tried.contains(seed), routes_.is_resting(seed, now));
+    if (!best || rank < best->first) best.emplace(rank, seed);
   }
-  return helper;
+  const bool is_spent = best && best->first.first && best->first.second;
+  return !best || (is_spent && !helper.empty()) ? helper : best->second;
 }
 
-void PoolCalls::call(const Question& question, const Address& to, const Race& race,
+void PoolCalls::call(const Question& question, const Call& made, const Race& race,
                      const Inbox<Heard>& answers) {
+  const Address& to = made.to;
+  const auto note_word = [has_spoken = made.has_spoken](uint64_t /*progress*/) { *has_spoken = true; };
   const LinkId link = peers_.link(to);
-  const bool was_resting = routes_.is_resting(to, loop_.now());
-  rpc_.call_raw(link, question.type, question.request, {.patience = kMemory},
+  const bool was_resting = made.was_resting;
+  rpc_.call_raw(link, question.type, question.request, {.patience = kMemory, .on_progress = note_word},
                 [this, link, to, was_resting, race, answers](const Result<Buffer>& reply) {
                   const Instant now = loop_.now();
                   if (!reply && reply.error().code == Code::kTimeout) peers_.reset_if_dead(link, kMemory);
@@ -115,6 +136,7 @@ void PoolCalls::adopt(View view, const Address& from) {
   routes_.adopt(std::move(view));
   adopted_ = loop_.now();
   if (is_newer) doubt_gap_ = kLeastLate;
+  if (is_newer) fetched_in_vain_ = false;
   on_view();
 }
 
@@ -136,6 +158,18 @@ Address PoolCalls::besides(const Address& helper) {
   return other.empty() ? helper : other;
 }
 
+// The last helper of an old view that still answers may be one that has lost etcd, and knows no better.
+Address PoolCalls::second_opinion() {
+  const auto is_well = [this](const ViewEntry& helper) {
+    return !routes_.is_resting(helper.address, loop_.now());
+  };
+  if (!fetched_in_vain_ || seeds_.addresses.empty() ||
+      std::ranges::count_if(routes_.view().helpers, is_well) >= int64_t{kCopies})
+    return {};
+  reload_seeds();
+  return seeds_.addresses[loop_.random() % seeds_.addresses.size()];
+}
+
 Task<> PoolCalls::fetch_view(Address from) {
   fetching_ = true;
   co_await sleep(loop_, from.empty() ? fetched_ + doubt_gap_ - loop_.now() : seeds_.view_delay);
@@ -143,11 +177,12 @@ Task<> PoolCalls::fetch_view(Address from) {
                           .type = GetView::kType,
                           .request = serialize(GetView()),
                           .deadline = loop_.now() + kLongestRest,
-                          .first = from};
+                          .first = from.empty() ? second_opinion() : from};
   const Result<Answer> answer = co_await ask(question);
   fetching_ = false;
   fetched_ = loop_.now();
   doubt_gap_ = std::clamp(2 * doubt_gap_, kLeastLate, kMemory);  // Unless the view has changed.
+  fetched_in_vain_ = true;
   if (answer) adopt(deserialize<View>(answer->reply.span()).value_or(View()), answer->from);
 }
 

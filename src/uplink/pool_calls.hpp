@@ -1,6 +1,8 @@
 // An uplink's calls that any helper can answer, and the upkeep of its view.
 #pragma once
 
+#include <set>
+
 #include "async/inbox.hpp"
 #include "async/peers.hpp"
 #include "async/task.hpp"
@@ -45,6 +47,7 @@ class PoolCalls {
     Address to;
     Instant began;
     bool was_resting = false;
+    std::shared_ptr<bool> has_spoken = std::make_shared<bool>();
   };
   struct Heard {
     Address from;
@@ -52,9 +55,11 @@ class PoolCalls {
   };
   using Race = std::shared_ptr<std::optional<Instant>>;  // When it was won.
 
-  [[nodiscard]] Address choose(const Question& question, const std::vector<Call>& calls, uint32_t tries,
-                               uint32_t failures);
-  void call(const Question& question, const Address& to, const Race& race, const Inbox<Heard>& answers);
+  [[nodiscard]] int64_t under_way(const Question& question, const std::vector<Call>& calls) const;
+  [[nodiscard]] Address second_opinion();
+  [[nodiscard]] Address choose(const Question& question, const std::vector<Call>& calls,
+                               const std::set<Address>& tried, uint32_t tries, uint32_t failures);
+  void call(const Question& question, const Call& made, const Race& race, const Inbox<Heard>& answers);
   void reload_seeds();
   Task<> fetch_view(Address from);
 
@@ -69,6 +74,7 @@ class PoolCalls {
   Instant adopted_;
   Duration doubt_gap_{0};
   bool fetching_ = false;
+  bool fetched_in_vain_ = false;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   Scope scope_;
 };
