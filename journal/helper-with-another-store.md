@@ -12,4 +12,5 @@ One that does not find the file for 10 s, which outlasts the leases of a killed 
 **Test.** The first of `tests/cli/test_other_stores.py`, which fails without the fix.
 
 **Cost.** A join takes one more read of each shard, and needs them all. A helper that restarts while etcd is down keeps its records until etcd is back. Each start of a pool leaves an empty file.
-A copy that is made while the pool runs has the file too, and is not caught until the pool has been stopped.
+A copy that is made while the pool runs has the file too, and is not caught until the pool has been stopped. An independent test of the fix lost steps that way.
+The last test there expects that failure. A joiner would have to show a new file of its own to a living helper.

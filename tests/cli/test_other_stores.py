@@ -4,6 +4,7 @@ import shutil
 import subprocess
 
 import numpy as np
+import pytest
 
 import tidepool
 from support.build import TIDEPOOL
@@ -17,17 +18,20 @@ def files_in(folder):
     return {file.relative_to(folder) for file in folder.rglob("*") if file.is_file()}
 
 
+def helper_command(pool, store, folder):
+    stale = pool.dir / "stale.toml"
+    stale.write_text(pool.file.read_text().replace(f'"{pool.settings()["store"]}"', f'"{store}"'))
+    stale.chmod(0o600)
+    return [TIDEPOOL, "helper", stale, "--dir", folder / "helper", "--listen", "127.0.0.1:0"]
+
+
 def test_a_helper_that_has_a_copy_of_the_store_is_refused(make_pool, tmp_path):
     pool = make_pool(3)
     pool.down()
     copy = shutil.copytree(pool.store, tmp_path / "copy")
     before = files_in(copy)
     pool.up(3)
-    stale = pool.dir / "stale.toml"
-    stale.write_text(pool.file.read_text().replace(f'"{pool.settings()["store"]}"', f'"{copy}"'))
-    stale.chmod(0o600)
-    command = [TIDEPOOL, "helper", stale, "--dir", tmp_path / "helper", "--listen", "127.0.0.1:0"]
-    done = subprocess.run(command, capture_output=True, text=True, timeout=30)
+    done = subprocess.run(helper_command(pool, copy, tmp_path), capture_output=True, text=True, timeout=30)
     assert done.returncode > 0
     assert "is not the one that the pool's running helpers use" in done.stderr
     assert len(pool.status()["helpers"]) == 3
@@ -51,3 +55,13 @@ def test_a_running_pool_takes_a_new_store_at_its_stores_path_for_an_outage(make_
         aside.rename(pool.store)
         assert np.array_equal(published(pool, "jet", 1)["u"][...], values + 1)
     assert files_in(other.store) == untouched
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has the file that is looked for")
+def test_a_copy_that_was_made_while_the_pool_ran_is_refused_too(make_pool, tmp_path):
+    pool = make_pool(3)
+    copy = shutil.copytree(pool.store, tmp_path / "copy")
+    with subprocess.Popen(helper_command(pool, copy, tmp_path), stderr=subprocess.PIPE, text=True) as helper:
+        has_joined = any("serving as" in line for line in helper.stderr)
+        helper.kill()
+    assert not has_joined
