@@ -28,7 +28,8 @@ def test_read_salvage_and_delete(locate, tmp_path):
         rho = xarray.open_dataset(locate(path), engine="tidepool", chunks={})["rho"]
         assert_array_equal(rho[-1], sample.jet("rho", step, run))
 
-    assert "2 blocks written" in run_tidepool("salvage", store, "died", tmp_path / "out", check=False).stdout
+    salvage = run_tidepool("salvage", store, "died", tmp_path / "out", check=False)
+    assert salvage.returncode == 1 and "2 blocks written" in salvage.stdout
     assert_array_equal(np.load(tmp_path / "out/step-15/t/block-0.npy"), sample.cells(1, (4, 6)))
     run_tidepool("rm", store, "jet", "--run", "first", "--before", 50)
     run_tidepool("rm", store, "jet", "--run", "again", "--all")

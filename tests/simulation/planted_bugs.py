@@ -19,6 +19,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 SOURCES = HERE.parents[1] / "src"
 MOST_SEEDS = 20_000
+FIRST_SEEDS = 1000  # Most bugs show in these. The few others may then have the machine.
 
 
 @dataclass
@@ -27,6 +28,7 @@ class Bug:
     file: str
     sound: str
     broken: str
+    plot: str | None = None
 
     def planted(self) -> str:
         text = (SOURCES / self.file).read_text()
@@ -61,17 +63,20 @@ class Builder:
         subprocess.run(command, cwd=self.folder, check=True)
 
 
-def first_failure(program: Path, first: int, seeds: int) -> re.Match[str] | None:
-    options = ["--first", str(first), "--seeds", str(seeds), "--jobs", "1", "--most-failures", "1"]
+def first_failure(program: Path, bug: Bug, first: int, seeds: int, jobs: int = 1) -> re.Match[str] | None:
+    options = ["--first", str(first), "--seeds", str(seeds), "--jobs", str(jobs), "--most-failures", "1"]
+    options += [bug.plot] if bug.plot else []
     output = subprocess.run([str(program), *options], capture_output=True, text=True, errors="replace").stdout
     return re.search(r"^seed (\d+) FAILED (\w+)", output, re.MULTILINE)
 
 
-def is_caught(bug: Bug, builder: Builder, scratch: Path) -> bool:
-    failure = first_failure(builder.build(bug, scratch), 1, MOST_SEEDS)
+def is_caught(bug: Bug, builder: Builder, scratch: Path, jobs: int) -> bool:
+    program = builder.build(bug, scratch)
+    failure = (first_failure(program, bug, 1, FIRST_SEEDS)
+               or first_failure(program, bug, FIRST_SEEDS + 1, MOST_SEEDS - FIRST_SEEDS, jobs))
     if failure is None:
         verdict = f"SURVIVED {MOST_SEEDS} seeds"
-    elif first_failure(builder.folder / "bin/simulate", int(failure[1]), 1):
+    elif first_failure(builder.folder / "bin/simulate", bug, int(failure[1]), 1):
         verdict = f"NOT TESTED: seed {failure[1]} fails without it too"
     else:
         verdict = f"caught by seed {failure[1]}: {failure[2]}"
@@ -87,7 +92,7 @@ def main(folder: str, *names: str) -> int:
     builder = Builder(Path(folder).resolve())
     jobs = int(os.environ.get("TIDEPOOL_JOBS", len(os.sched_getaffinity(0))))
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(jobs) as pool:
-        caught = list(pool.map(lambda bug: is_caught(bug, builder, Path(scratch)), bugs))
+        caught = list(pool.map(lambda bug: is_caught(bug, builder, Path(scratch), jobs), bugs))
     print(f"{sum(caught)} of {len(bugs)} planted bugs were caught")
     return 0 if all(caught) else 1
 
