@@ -10,7 +10,7 @@ import pytest
 import tidepool
 from support.build import TIDEPOOL
 from support.cluster import Cluster
-from support.processes import wait_until
+from support.processes import kill_and_wait, wait_until
 from support.small_run import EDGE, assert_published, field_at, open_run, save
 
 OLD, NEW = ("s1", "s2", "s3"), ("n1", "n2", "n3")
@@ -79,8 +79,12 @@ def test_helpers_that_drain_at_once_pass_their_votes_on(cluster):
 
 
 def test_a_run_that_is_closed_at_once_keeps_its_blocks(cluster, tmp_path):
-    cluster.restore(move_ledger(cluster))
-    cluster.start(*NEW, "s1")
+    move_ledger(cluster)
+    backup = cluster.back_up()
+    cluster.start("s2", "s3")
+    cluster.drain(*NEW)  # None of the backup's members is left to correct its entry.
+    cluster.restore(backup)
+    cluster.start(*OLD)
     cluster.run("close", "jet")
     cluster.run("salvage", "jet", tmp_path / "out")
     assert len(list((tmp_path / "out").rglob("*.npy"))) == 2
@@ -153,3 +157,28 @@ def test_a_close_waits_for_holders_that_are_still_to_come_back(cluster):
         cluster.start(*later)
     if list(tidepool.results(str(cluster.store))["jet"].steps()) != [0, 1]:
         raise LookupError("the complete step is not published")
+
+
+def test_a_pool_that_has_lost_every_folder_goes_on_once_its_helpers_are_forgotten(cluster):
+    begin(cluster)
+    cluster.restore(None)
+    for name in OLD:
+        shutil.rmtree(cluster.dir / name)
+    cluster.ports = dict(zip(NEW, cluster.ports.values()))
+    cluster.start(*NEW)
+    run = open_run(cluster.file, run="r")
+    for name in OLD:
+        cluster.run("forget", name)
+    save(run, 1)
+    assert_published(cluster.store, [0, 1])
+
+
+def test_up_restarts_the_helpers_if_etcd_has_lost_its_data(make_pool):
+    pool = make_pool(3)
+    save(open_run(pool.file, run="r"), 0, [0, 1])
+    kill_and_wait(pool.status()["etcd_pids"])
+    shutil.rmtree(pool.dir / "etcd")
+    pool.up(3)
+    save(open_run(pool.file, "other"), 0)
+    save(open_run(pool.file, run="r"), 0, [2, 3])
+    assert_published(pool.store, [0])
