@@ -14,15 +14,15 @@ export function takeKeyFromAddress() {
 }
 
 // Throws an Error, which has a `status` if the server answered.
-export async function get(path, query = {}) {
+export async function get(path, query = {}, cancel = new AbortController().signal) {
   const response = await fetch(`api/${path}?${new URLSearchParams(query)}`, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem("key")}` },
-    signal: AbortSignal.timeout(15000),
+    signal: AbortSignal.any([cancel, AbortSignal.timeout(15000)]),
   });
   if (!response.ok) throw Object.assign(new Error(await response.text()), { status: response.status });
   return response;
 }
 
-export async function getJson(path, query) {
-  return (await get(path, query)).json();
+export async function getJson(path, query, cancel) {
+  return (await get(path, query, cancel)).json();
 }

@@ -2,10 +2,11 @@ import { getJson, hasKey, keepKey, takeKeyFromAddress } from "./api.js";
 import { LONG_STALL_S, showCharts } from "./charts.js";
 import { byId, bytes, element, fact, recall, remember, seconds } from "./elements.js";
 import { showHelpers } from "./helpers.js";
-import { inOrder, keyOf, needsAttention, showChosenRun, showRuns } from "./runs.js";
+import { keyOf, needsAttention, runsToShow, showChosenRun, showRuns } from "./runs.js";
 import { showSteps } from "./steps.js";
 
 const REFRESH_MS = 2000;
+const LATE_MS = 1500;  // The dashboard answers from memory.
 const RECENT_MS = 60000;
 let pool = null;
 let chosenKey = recall("run");
@@ -35,14 +36,13 @@ function showPictures() {
 }
 
 function showSimulations() {
-  const runs = inOrder(pool.runs);
+  const runs = runsToShow(pool.runs);
   const chosen = runs.find((run) => keyOf(run) === chosenKey) ?? runs[0];
   showRuns(runs, pool.run_count, chosen, (run) => {
     chosenKey = keyOf(run);
     showSimulations();
   });
-  if (!chosen) return;
-  chosenKey = keyOf(chosen);
+  if (chosen) chosenKey = keyOf(chosen);
   remember("run", chosenKey);
   showChosenRun(chosen);
   showSteps(chosen);
@@ -60,8 +60,9 @@ function showAlerts(alerts, stale) {
 
 async function refresh() {
   takeKeyFromAddress();
+  const late = setTimeout(showAlerts, LATE_MS, ["The dashboard has not answered yet, so this is how the pool last was."], true);
   try {
-    pool = await getJson("pool");
+    pool = await getJson("pool").finally(() => clearTimeout(late));
   } catch (error) {
     const locked = error.status === 401;
     byId("sign-in").hidden = !locked;
@@ -96,5 +97,6 @@ byId("filter").oninput = () => {
   showSimulations();
 };
 addEventListener("hashchange", refresh);
+addEventListener("visibilitychange", () => document.hidden || refresh());
 addEventListener("resize", () => pool && showPictures());
 keepRefreshing();

@@ -12,9 +12,12 @@ const TONES = {
 export const keyOf = (run) => JSON.stringify([run.name, run.run]);
 export const needsAttention = (run) => run.troubles.length > 0;
 
-export function inOrder(runs) {
+// Those that pass the filter, in order.
+export function runsToShow(runs) {
+  const filter = byId("filter").value.toLowerCase();
+  const passing = runs.filter((run) => `${run.name} ${run.run} ${run.owner}`.toLowerCase().includes(filter));
   const { compare } = new Intl.Collator("en", { numeric: true });
-  return [...runs].sort((a, b) => a.rank - b.rank || compare(a.name, b.name) || compare(b.run, a.run));
+  return passing.sort((a, b) => a.rank - b.rank || compare(a.name, b.name) || compare(b.run, a.run));
 }
 
 function cellsOf(run) {
@@ -32,9 +35,8 @@ function cellsOf(run) {
 }
 
 // Rows are kept from one refresh to the next, and with them the keyboard's focus.
-export function showRuns(runs, total, chosen, choose) {
-  const [body, filter] = [byId("runs"), byId("filter").value.toLowerCase()];
-  const shown = runs.filter((run) => `${run.name} ${run.run} ${run.owner}`.toLowerCase().includes(filter));
+export function showRuns(shown, total, chosen, choose) {
+  const body = byId("runs");
   const old = new Map([...body.children].map((row) => [row.dataset.key, row]));
   shown.forEach((run, i) => {
     const row = old.get(keyOf(run)) ?? element("tr");
@@ -60,6 +62,10 @@ function openStep(step) {
 }
 
 export function showChosenRun(run) {
+  if (!run) {
+    byId("run-name").textContent = "No simulation";
+    return ["run-facts", "troubles", "open-steps"].forEach((id) => byId(id).replaceChildren());
+  }
   const facts = [`run ${run.run}`, run.owner && `user ${run.owner}`,
     `at least ${bytes(run.raw_bytes)} taken in`, run.ledger.length ? `ledger on ${run.ledger.join(" ")}` : "ledger in the store"];
   byId("run-name").textContent = run.name;

@@ -5,10 +5,10 @@ import { bars, byId, bytes, digitsFor, element, fact, figure, ratio, recall, rem
 import { keyOf } from "./runs.js";
 
 const [position, field, follow] = ["position", "field", "follow"].map(byId);
-let run = null;
+let run;
 let listed = {};  // Whose steps the controls offer.
 let shown = "";
-let loading = false;
+let loading = null;  // The AbortController of the load that is under way.
 
 const withUnits = (text, units) => (units ? `${text} ${units}` : text);
 
@@ -44,9 +44,9 @@ function otherAnalyses({ features, pictures, plugins }) {
   });
 }
 
-async function picture(query, { name, kind, axis, range }, units) {
+async function picture(query, { name, kind, axis, range }, units, signal) {
   const image = Object.assign(new Image(), { alt: name });
-  image.src = URL.createObjectURL(await (await get("picture", { ...query, file: name })).blob());
+  image.src = URL.createObjectURL(await (await get("picture", { ...query, file: name }, signal)).blob());
   await image.decode().finally(() => URL.revokeObjectURL(image.src));
   const ends = range?.map((end) => figure(end, digitsFor(...range) - 1));
   const span = range ? withUnits(ends.join(" to "), units) : "no valid cell";
@@ -54,30 +54,32 @@ async function picture(query, { name, kind, axis, range }, units) {
     element("figcaption", "ends", element("span", "", `${kind} ${axis}`), element("span", "", span)));
 }
 
-async function describeField(query, result) {
+async function describeField(query, result, signal) {
   if (!result) return [element("p", "dim", "This field is not in this step.")];
   const { pictures } = result.analysis;
   const { units } = listed.fields[query.field];
   const images = [...(pictures?.images ?? [])].sort((a, b) => b.kind.localeCompare(a.kind));
-  const figures = await Promise.all(images.map((image) => picture(query, image, units)));
+  const figures = await Promise.all(images.map((image) => picture(query, image, units, signal)));
   const gallery = pictures ? element("div", "pictures", ...figures)
     : element("p", "dim", "Declare the field with pictures=True to see it here.");
   return [statistics(result, units), gallery, ...otherAnalyses(result.analysis)];
 }
 
 // Listing a long run is slow, so it is done once. The pool says how far the run has got since.
-async function updateControls() {
+async function updateControls(signal) {
   const { name, run: id } = run;
   if (listed.key !== keyOf(run)) {
     const key = keyOf(run);
-    listed = { key, ...(await getJson("run", { name, run: id })) };
+    const described = await getJson("run", { name, run: id }, signal);
+    signal.throwIfAborted();
+    listed = { key, ...described };
     field.replaceChildren(...Object.keys(listed.fields).map((text) => new Option(text, text)));
     const before = recall("step")?.key === key ? recall("step") : { follow: true };
     if (before.field in listed.fields) field.value = before.field;
     follow.checked = before.follow;
     Object.assign(position, { min: listed.first, max: listed.last, value: before.index });
   }
-  if (listed.key === keyOf(run)) listed.last = Math.max(listed.last, (run.published ?? 0) - 1);
+  listed.last = Math.max(listed.last, (run.published ?? 0) - 1);
   Object.assign(position, { min: listed.first, max: listed.last });
   if (follow.checked) position.value = listed.last;
   byId("controls").hidden = listed.last < listed.first;
@@ -86,16 +88,19 @@ async function updateControls() {
 }
 
 // Returns false if what is wanted is on show already.
-async function loadWanted() {
-  await updateControls();
+async function loadWanted(signal) {
+  await updateControls(signal);
+  signal.throwIfAborted();
   const query = { name: listed.name, run: listed.run, index: position.value, field: field.value };
   remember("step", { key: listed.key, field: field.value, index: position.value, follow: follow.checked });
   const wanted = JSON.stringify([query, byId("controls").hidden]);
   if (wanted === shown) return false;
   let parts = [element("p", "dim", "No step is published.")];
   if (!byId("controls").hidden) {
-    const step = await getJson("step", query);
-    parts = await describeField(query, step.fields[query.field]);
+    const step = await getJson("step", query, signal);
+    signal.throwIfAborted();
+    parts = await describeField(query, step.fields[query.field], signal);
+    signal.throwIfAborted();
     byId("step-name").textContent = `Step ${step.step}${step.time === null ? "" : `, t = ${figure(step.time, 12)}`}`;
   }
   byId("step").replaceChildren(...parts);
@@ -103,18 +108,30 @@ async function loadWanted() {
   return true;
 }
 
+function showNoStep(note) {
+  shown = "";
+  byId("step-name").textContent = "";
+  byId("step").replaceChildren(note);
+}
+
 // One load at a time: a slider that is dragged skips steps rather than queueing them.
 async function refresh() {
-  if (loading) return;
-  loading = true;
+  if (loading || !run) return;
+  const { signal } = (loading = new AbortController());
   try {
-    while (await loadWanted());
+    while (!signal.aborted && (await loadWanted(signal)));
   } catch (error) {
-    shown = "";
-    byId("step-name").textContent = "";
-    byId("step").replaceChildren(element("p", "bad", error.message));
+    if (!signal.aborted) showNoStep(element("p", "bad", error.message));
   }
-  loading = false;
+  if (!signal.aborted) loading = null;
+}
+
+// Nothing of one run or field may stand under the name of another, however slow the store is.
+function startAgain() {
+  loading?.abort();
+  loading = null;
+  showNoStep(run ? element("p", "dim", "Reading from the store…") : "");
+  refresh();
 }
 
 function move(by) {
@@ -126,9 +143,15 @@ function move(by) {
 position.oninput = () => move(0);
 byId("previous").onclick = () => move(-1);
 byId("next").onclick = () => move(1);
-field.onchange = follow.onchange = refresh;
+follow.onchange = refresh;
+field.onchange = startAgain;
 
+// `chosen` is undefined if no run is.
 export function showSteps(chosen) {
+  const same = (run && keyOf(run)) === (chosen && keyOf(chosen));
   run = chosen;
-  refresh();
+  if (same) return void refresh();
+  listed = {};
+  byId("controls").hidden = true;
+  startAgain();
 }
