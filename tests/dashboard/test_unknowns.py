@@ -157,3 +157,16 @@ def test_an_etcd_that_has_lost_a_member_is_an_alert(make_pool):
     kill_and_wait(pool.status()["etcd_pids"][:1])
     status = wait_until(lambda: (status := pool.status())["etcd"]["ok"] and status)
     expect(any("etcd" in alert for alert in status["alerts"]))
+
+
+@known_bug("the page keeps a run that has left for ten minutes, and never looks whether it was deleted")
+def test_a_deleted_run_leaves_the_page(make_pool):
+    pool = make_pool(3, "--idle-time", 1)
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
+        save(open_run(pool.file), 0)
+        wait_until(lambda: dashboard.pool()["runs"])
+        pool.run("close", "jet")
+        wait_until(lambda: not json.loads(pool.run("status", "--json", "--brief").stdout)["simulations"])
+        pool.run("rm", "jet", "--run", "0", "--all")
+        time.sleep(5)
+        expect(not dashboard.pool()["runs"])

@@ -3,6 +3,10 @@
 import subprocess
 import sys
 
+import pytest
+
+from support.build import TIDEPOOL, run_program
+
 RANKS_HOST = 100
 RANK = """
 import sys, time, numpy, tidepool
@@ -32,3 +36,16 @@ def test_a_running_rank_finds_the_new_helpers_through_the_seeds(make_drill):
             assert rank.stdout.readline() == "SAVED\n"
         finally:
             rank.kill()
+
+
+@pytest.mark.xfail(strict=False, raises=LookupError, reason="a helper never says that its view is old")
+def test_seeds_does_not_keep_helpers_that_have_drained(make_drill):
+    site = make_drill(4, namespaces=True).site
+    frozen, *leavers = site.running()
+    site.network.cut(frozen.host, others=[0])
+    site.grow(4)
+    site.drain(leavers)
+    run_program(*site.network.on(RANKS_HOST), TIDEPOOL, "seeds", site.file)
+    hosts = {seed.partition(":")[0] for seed in site.settings()["seeds"]}
+    if kept := hosts & {site.network.address(helper.host) for helper in leavers}:
+        raise LookupError(f"{kept} have drained")

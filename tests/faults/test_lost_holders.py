@@ -1,11 +1,13 @@
-"""A block's holders are lost between their receipts and the answer to its commit."""
+"""Both of a block's holders are lost, before or after the answer to its commit."""
 
 import contextlib
+import errno
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 import tidepool
 from faults.rig.shim import Call
@@ -37,3 +39,27 @@ def test_a_block_with_no_copy_left_is_not_acknowledged(make_drill):
             for saving in savings:
                 saving.result()
         assert np.array_equal(published(site, "jet", 0)["f"][:], np.concatenate([one[-1] for one in blocks]))
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="two copies cannot bear two losses at once")
+def test_both_holders_are_lost_at_once_after_the_acknowledgement(make_drill):
+    site = make_drill(helpers=5).site
+    client = tidepool.connect(str(site.file), uplink="private")
+    try:
+        field = tidepool.Field(shape=(200,), dtype="float32", blocks=2, lossless=True)
+        sim = client.open("jet", fields={"f": field})
+        members = site.ledger_members("jet")
+        for helper in members:  # So the other two hold the block.
+            helper.shim.set(Call.WRITE, f"{helper.dir}/records", error=errno.ENOSPC)
+        save(sim, 0, "f", 0, (0,), noise((100,)))
+        holders = [helper for helper in site.running() if helper not in members]
+        for helper in holders:
+            helper.signal(signal.SIGSTOP)
+        for helper in holders:
+            helper.destroy()
+        site.mend_files()
+        save(sim, 0, "f", 1, (100,), noise((100,)))
+        tidepool.results(site.store)["jet"].wait(0, timeout=3)
+    finally:
+        with contextlib.suppress(tidepool.Error):
+            client.close(timeout=0)

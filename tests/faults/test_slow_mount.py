@@ -10,7 +10,8 @@ from support.writing import noise, published, save
 
 BLOCKS = 16
 STEPS = 60
-SETS_THE_PACE = pytest.mark.xfail(strict=True, raises=TimeoutError,
+# Not strict, since now and then another member takes over.
+SETS_THE_PACE = pytest.mark.xfail(strict=False, raises=TimeoutError,
                                   reason="an assembler whose own mount is slow goes on publishing every step")
 
 
