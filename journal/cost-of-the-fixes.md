@@ -1,0 +1,17 @@
+# What the fixes for lost data and wrong answers cost
+
+`bench/run.py peak burst drain analyses` ran three times on each version in turn, on a 32-core AMD EPYC VM that ran nothing else. The runs are in order.
+
+| Figure | 598ee29 | 93e4d45 |
+|---|---|---|
+| Peak, raw GB/s | 6.59, 5.76, 4.60 | 6.14, 4.62, 4.81 |
+| Peak, raw GB per service CPU-s | 2.32, 2.32, 2.11 | 2.31, 2.18, 2.23 |
+| Worst stall in a burst, s | 0.39, 0.55, 0.58 | 0.47, 0.50, 0.51 |
+| Draining half the pool, s | 0.33, 0.49, 0.39 | 0.39, 0.55, 0.45 |
+| With analyses, raw GB per service CPU-s | 0.57, 0.50, 0.52 | 0.52, 0.47, 0.49 |
+| With analyses, worst lag, s | 0.40, 0.40, 0.44 | 0.39, 0.48, 0.43 |
+
+The machine slowed from run to run, by more than the versions differ. In each pair, the drain took 0.06 s longer and analyses did 4 to 8% less for their CPU. The median peak is 16% lower,
+but within the old version's range, so three runs do not settle it.
+
+Not timed: opening a run, which has more calls to the store and to etcd; a crowd of small blocks, whose commits now ask the holders; `down` with many open steps; and exports, which now sync.
