@@ -7,11 +7,14 @@ namespace tp {
 namespace {
 
 constexpr Duration kPatience = 1s;
+constexpr Duration kWaryFor = 30s;
 constexpr Duration kDrainersPatience = 30s;
 
 }  // namespace
 
 bool StoreRoom::has_backlog(const RunId& run) const {
+  // A helper may have written its own share of the backlog, while others have not.
+  if (failed_ && node_.loop.now() - *failed_ < kWaryFor) return true;
   const auto oldest = holdings_.batches().lower_bound({run, 0});
   return failed_ && oldest != holdings_.batches().end() && oldest->first.run == run &&
          std::ranges::any_of(oldest->second,

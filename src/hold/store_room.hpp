@@ -12,8 +12,8 @@ class StoreRoom {
 
   // Also for records from an earlier life, which may have had one.
   void note_failure() { failed_ = node_.loop.now(); }
-  // True if this helper still has records of the run from before the last failure, and an earlier step is
-  // being published. It waits only in the first case.
+  // True if the last failure is recent or this helper still has records of the run from before it, and an
+  // earlier step is being published. It waits only in the first case.
   Task<bool> is_needed_before(StepName step);
 
  private:
