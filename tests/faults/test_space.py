@@ -122,8 +122,16 @@ def test_a_disk_that_the_store_shares_with_the_helpers_recovers(shared_disk, mak
         for step in range(steps):
             for block in range(BLOCKS):
                 wait_until(lambda: send_or_make_room(step, block), what=f"room for step {step}")
-        results.wait(steps - 1, timeout=60)
-        assert min(results.steps()) > 0, "the disk never filled"
+
+        def published_or_make_room():  # The disk may be full again when the last block is saved.
+            listed = results.steps()
+            if listed and max(listed) < steps - 1:
+                pool.run("rm", "large", "--before", max(listed) + 1)
+            return steps - 1 in listed
+
+        deleted = 0 not in results.steps()
+        wait_until(published_or_make_room, timeout=60, what="the last step")
+        assert deleted, "the disk never filled"
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError,
