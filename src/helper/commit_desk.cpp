@@ -1,5 +1,6 @@
 #include "helper/commit_desk.hpp"
 
+#include "hold/vouching.hpp"
 #include "protocol/tuning.hpp"
 #include "store/results.hpp"
 
@@ -102,17 +103,18 @@ Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks
 }
 
 // Both holders may have gone since they gave their receipts. The rank then stays in doubt, and stages again.
-Task<> CommitDesk::confirm_holders(const std::vector<Proposal>& proposals, Decisions& decisions,
-                                   Instant deadline) {
+Task<> CommitDesk::confirm_holders(const StepName& step, const std::vector<Proposal>& proposals,
+                                   Decisions& decisions, Instant deadline) {
   std::vector<size_t> positions;
-  std::vector<Holders> holders;
+  std::vector<HeldBlock> blocks;
   for (size_t i = 0; i < proposals.size(); ++i) {
     if (!decisions[i] || decisions[i]->kind == Decision::Kind::kPublished || proposals[i].holders.empty())
       continue;
     positions.push_back(i);
-    holders.push_back(proposals[i].holders);
+    blocks.push_back({{proposals[i].slot, *proposals[i].own}, proposals[i].holders});
   }
-  const std::vector<bool> confirmed = co_await presence_.confirm(std::move(holders), deadline);
+  const std::vector<bool> confirmed =
+      co_await confirm_blocks(node_, presence_, step, std::move(blocks), deadline);
   for (size_t i = 0; i < positions.size(); ++i) {
     if (!confirmed[i]) decisions[positions[i]] = fail(Code::kTimeout, "no holder of the block answers");
   }
@@ -129,7 +131,7 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
   }
   const Instant deadline = came + kAnswerBy - kQueueSlack;
   Decisions decisions = co_await proposer_.propose(step, proposals, deadline);
-  co_await confirm_holders(proposals, decisions, deadline);
+  co_await confirm_holders(step, proposals, decisions, deadline);
 
   Outcomes<CommitBlocks> outcomes;
   std::optional<Result<Digests>> published;

@@ -22,7 +22,8 @@ class CommitDesk {
   [[nodiscard]] Result<RunRef> screen(const Request& request, const Principal& who);
   Task<Outcomes<PrepareBlocks>> decide(const PrepareBlocks& request, RunRef run);
   Task<Outcomes<CommitBlocks>> decide(const CommitBlocks& request, RunRef run);
-  Task<> confirm_holders(const std::vector<Proposal>& proposals, Decisions& decisions, Instant deadline);
+  Task<> confirm_holders(const StepName& step, const std::vector<Proposal>& proposals, Decisions& decisions,
+                         Instant deadline);
 
   Node& node_;
   Presence presence_{node_};

@@ -1,6 +1,7 @@
 #include "hold/depot.hpp"
 
 #include "async/heartbeat.hpp"
+#include "hold/vouching.hpp"
 
 namespace tp {
 namespace {
@@ -16,8 +17,8 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
       presence_(node),
       write_back_(node, holdings_, stripes_, std::move(hooks.intake_is_busy)),
       stand_in_(node, holdings_, write_back_, presence_, std::move(hooks.copy_elsewhere)),
-      watch_(node, holdings_, write_back_, stand_in_),
-      parity_watch_(node, holdings_, stripes_),
+      watch_(node, holdings_, write_back_, stand_in_, presence_),
+      parity_watch_(node, holdings_, stripes_, presence_),
       parity_copier_(node, stripes_, presence_),
       rebuilder_(node, holdings_, stripes_, stand_in_, watch_) {
   stripes_.on_change = [this] {
@@ -30,6 +31,7 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
   node_.serve(this, &Depot::on_fetch);
   node_.serve(this, &Depot::on_given_up);
   node_.serve(this, &Depot::on_are_you_there);
+  node_.serve(this, &Depot::on_can_you_give);
   node_.serve(this, &Depot::on_take_stripe);
 }
 
@@ -155,7 +157,12 @@ void Depot::on_given_up(const GivenUp& notice, const Caller& /*caller*/) {
 void Depot::on_are_you_there(const AreYouThere& question, const Caller& caller) {
   caller.expedite_next();
   if (question.to != node_.self.incarnation) return caller.refuse({Code::kUnavailable, kNotThisHelper});
-  caller.reply(AreYouThere::Reply{parity_watch_.any_lacks_two()});
+  caller.reply(AreYouThere::Reply{stripes_.has_had_any()});
+}
+
+void Depot::on_can_you_give(const CanYouGive& question, const Caller& caller) {
+  if (question.to != node_.self.incarnation) return caller.refuse({Code::kUnavailable, kNotThisHelper});
+  scope_.spawn(answer_can_give(node_, presence_, holdings_, stripes_, question, caller));
 }
 
 void Depot::on_take_stripe(const TakeStripe& request, const Caller& caller, const Buffer& payload) {

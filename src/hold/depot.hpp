@@ -46,6 +46,7 @@ class Depot {
   Task<> answer_fetch(HeldRef held, Caller caller);
   void on_given_up(const GivenUp& notice, const Caller& caller);
   void on_are_you_there(const AreYouThere& question, const Caller& caller);
+  void on_can_you_give(const CanYouGive& question, const Caller& caller);
   void on_take_stripe(const TakeStripe& request, const Caller& caller, const Buffer& payload);
 
   Node& node_;

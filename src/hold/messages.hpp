@@ -1,4 +1,4 @@
-// What the holders of records say to each other, and the assembler to them. Types 48 to 55 and 59.
+// What the holders of records say to each other, and the assembler to them. Types 48 to 55, 59 and 63.
 #pragma once
 
 #include "async/rpc.hpp"
@@ -53,11 +53,22 @@ struct GivenUp {
 struct AreYouThere {
   static constexpr uint16_t kType = 48;
   struct Reply {
-    bool has_broken_stripe = false;  // With two records missing.
-    MSGPACK_DEFINE(has_broken_stripe)
+    bool has_parity = false;  // Then it may have given a receipt for a record that it cannot give.
+    MSGPACK_DEFINE(has_parity)
   };
   Incarnation to{};
   MSGPACK_DEFINE(to)
+};
+
+// For records that the helper has given receipts for: whether each is safe, is on its disk, or can be rebuilt
+// from holders that answer now.
+struct CanYouGive {
+  static constexpr uint16_t kType = 63;
+  using Reply = std::vector<bool>;
+  Incarnation to{};
+  StepName step;
+  std::vector<RecordKey> keys;
+  MSGPACK_DEFINE(to, step, keys)
 };
 
 // The payload is an encoded stripe. The answer comes once it is synced.

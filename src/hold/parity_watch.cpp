@@ -1,6 +1,5 @@
 #include "hold/parity_watch.hpp"
 
-#include "hold/if_up.hpp"
 #include "hold/pack_rules.hpp"
 
 namespace tp {
@@ -27,10 +26,8 @@ Task<> ParityWatch::run() {
 
 void ParityWatch::look() {
   std::map<uint64_t, std::vector<Watched>> by_disk;
-  any_lacks_two_ = false;
   for (const auto& [step, stripes] : stripes_.by_step()) {
     for (const StripeRef& stripe : stripes) {
-      any_lacks_two_ |= std::ranges::count_if(stripe->members, &HeldStripe::Member::is_missing) > 1;
       for (HeldStripe::Member& member : stripe->members) {
         if (!member.is_safe()) by_disk[member.disk].push_back({stripe, &member});
       }
@@ -40,32 +37,36 @@ void ParityWatch::look() {
                 [&](const auto& item) { return !item.second.is_asked && !by_disk.contains(item.first); });
   for (auto& [disk, records] : by_disk) {
     const HelperEntry* helper = helper_with(node_.directory, records.back().member->holder, disk);
-    if (helper == nullptr || if_up(node_.directory, helper->identity.incarnation) == nullptr) {
+    Holder& holder = holders_.try_emplace(disk, Holder{.asked = node_.loop.now()}).first->second;
+    if (helper == nullptr || presence_.is_there(helper->identity.incarnation) == false) {
+      holder.is_in_doubt = true;
       for (const Watched& watched : records) stripes_.note(*watched.stripe, *watched.member, State::kMissing);
       continue;
     }
-    Holder& holder = holders_.try_emplace(disk, Holder{.asked = node_.loop.now()}).first->second;
-    if (!holder.link) holder.link = node_.peers.link(helper->identity.address);
+    const Incarnation known = holder.incarnation.value_or(records.front().member->holder);
+    holder.is_in_doubt |= known != helper->identity.incarnation;
     if (is_time_to_ask(holder)) scope_.spawn(ask(disk, helper->identity, std::move(records)));
   }
 }
 
 bool ParityWatch::is_time_to_ask(const Holder& holder) const {
   if (holder.is_asked) return false;
-  if (!node_.rpc.is_open(*holder.link) || (drain_began_ && holder.asked <= *drain_began_)) return true;
+  if (holder.is_in_doubt || (drain_began_ && holder.asked <= *drain_began_)) return true;
   const bool hurry = node_.draining || holdings_.crowded();
   return node_.loop.now() - holder.asked >= (hurry ? kCrowdedSurveyInterval : kSurveyInterval);
 }
 
 Task<> ParityWatch::ask(uint64_t disk, Identity helper, std::vector<Watched> records) {
   Holder& holder = holders_.at(disk);
-  holder = {node_.peers.link(helper.address), node_.loop.now(), true};
+  holder = {.asked = node_.loop.now(), .is_asked = true, .incarnation = helper.incarnation};
   StillHolding question{helper.id, node_.self.incarnation, {}, node_.draining || holdings_.crowded()};
   for (const auto& [stripe, member] : records) question.records.emplace_back(stripe->step, member->version);
-  const Result<StillHolding::Reply> answer = co_await node_.rpc.ask(*holder.link, question, kPartnerPatience);
+  const LinkId link = node_.peers.link(helper.address);
+  const Result<StillHolding::Reply> answer = co_await node_.rpc.ask(link, question, kPartnerPatience);
   holder.is_asked = false;
   const Instant now = node_.loop.now();
   const bool is_answered = answer && answer->held.size() == records.size();
+  holder.is_in_doubt |= !is_answered;
   const bool cannot_wait =
       is_answered && drain_began_ && (answer->store_failing || now - *drain_began_ > kDrainersTrust);
   for (size_t i = 0; i < records.size(); ++i) {

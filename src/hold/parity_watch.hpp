@@ -3,24 +3,24 @@
 #pragma once
 
 #include "hold/holdings.hpp"
+#include "hold/presence.hpp"
 
 namespace tp {
 
 class ParityWatch {
  public:
-  ParityWatch(Node& node, const Holdings& holdings, Stripes& stripes)
-      : node_(node), holdings_(holdings), stripes_(stripes) {}
+  ParityWatch(Node& node, const Holdings& holdings, Stripes& stripes, Presence& presence)
+      : node_(node), holdings_(holdings), stripes_(stripes), presence_(presence) {}
 
   // Call it when the stripes have changed.
   void start();
-  // True if a stripe had two records missing at the last look.
-  [[nodiscard]] bool any_lacks_two() const { return any_lacks_two_; }
 
  private:
   struct Holder {
-    std::optional<LinkId> link;
     Instant asked;
     bool is_asked = false;
+    bool is_in_doubt = false;                // It has been silent, or has restarted.
+    std::optional<Incarnation> incarnation;  // That was asked.
   };
   struct Watched {
     StripeRef stripe;
@@ -35,8 +35,8 @@ class ParityWatch {
   Node& node_;
   const Holdings& holdings_;
   Stripes& stripes_;
+  Presence& presence_;
   bool running_ = false;
-  bool any_lacks_two_ = false;
   std::optional<Instant> drain_began_;
   std::map<uint64_t, Holder> holders_;  // By disk.
   Scope scope_;

@@ -1,7 +1,5 @@
 #include "hold/partner_watch.hpp"
 
-#include "hold/if_up.hpp"
-
 namespace tp {
 namespace {
 
@@ -22,11 +20,7 @@ void PartnerWatch::start() {
 }
 
 void PartnerWatch::watch(const Holders& partners) {
-  for (const Incarnation partner : partners) {
-    const auto [link, is_new] = links_.try_emplace(partner);
-    if (const HelperEntry* helper = is_new ? if_up(node_.directory, partner) : nullptr)
-      link->second = node_.peers.link(helper->identity.address);
-  }
+  partners_.insert(partners.begin(), partners.end());
   start();
 }
 
@@ -42,7 +36,7 @@ Task<> PartnerWatch::run() {
     survey();
   }
   arrivals_.clear();
-  links_.clear();
+  partners_.clear();
   running_ = false;
 }
 
@@ -62,13 +56,12 @@ void PartnerWatch::look_for_strays() {
 // Until such a record is stored, one more fault loses it.
 void PartnerWatch::look_for_lost_partners() {
   std::set<Incarnation> lost;
-  for (const auto& [partner, link] : links_) {
-    if (!link || !node_.rpc.is_open(*link) || if_up(node_.directory, partner) == nullptr)
-      lost.insert(partner);
+  for (const Incarnation partner : partners_) {
+    if (presence_.is_there(partner) == false) lost.insert(partner);
   }
   if (lost.empty()) return;
   const auto is_lost = [&](Incarnation partner) { return lost.contains(partner); };
-  std::erase_if(links_, [&](const auto& item) { return is_lost(item.first); });
+  std::erase_if(partners_, is_lost);
   for (const auto& [step, batch] : holdings_.batches()) {
     std::vector<HeldRef> alone;
     for (const auto& [key, held] : batch) {
@@ -83,9 +76,7 @@ void PartnerWatch::look_for_lost_partners() {
 // Senders use one domain twice if the pool has only one, or if the other of two is busy.
 void PartnerWatch::look_for_near_partners() {
   const auto shares_domain = [this](Incarnation partner) { return is_near(node_, partner); };
-  if (node_.loop.now() < next_look_at_domains_ ||
-      std::ranges::none_of(links_, [&](const auto& item) { return shares_domain(item.first); }))
-    return;
+  if (node_.loop.now() < next_look_at_domains_ || std::ranges::none_of(partners_, shares_domain)) return;
   next_look_at_domains_ = node_.loop.now() + kCrowdedSurveyInterval;
   for (const auto& [step, batch] : holdings_.batches()) {
     std::vector<HeldRef> near;
@@ -111,7 +102,7 @@ void PartnerWatch::survey() {
         backups[held->packer][step].push_back(held);
     }
   }
-  std::erase_if(links_, [&](const auto& item) { return !partners.contains(item.first); });
+  std::erase_if(partners_, [&](Incarnation partner) { return !partners.contains(partner); });
   for (auto& [packer, records] : backups) {
     if (being_asked_.insert(packer).second) scope_.spawn(check_packer(packer, std::move(records)));
   }

@@ -9,11 +9,11 @@ namespace tp {
 
 class PartnerWatch {
  public:
-  PartnerWatch(Node& node, const Holdings& holdings, WriteBack& write_back, StandIn& stand_in)
-      : node_(node), holdings_(holdings), write_back_(write_back), stand_in_(stand_in) {}
+  PartnerWatch(Node& node, const Holdings& holdings, WriteBack& write_back, StandIn& stand_in,
+               Presence& presence)
+      : node_(node), holdings_(holdings), write_back_(write_back), stand_in_(stand_in), presence_(presence) {}
 
   void await_placing(std::span<const HeldRef> records);
-  // Sends nothing: a dead process closes its links, and a paused or cut-off one is left to its lease.
   void watch(const Holders& partners);
 
  private:
@@ -31,10 +31,11 @@ class PartnerWatch {
   const Holdings& holdings_;
   WriteBack& write_back_;
   StandIn& stand_in_;
+  Presence& presence_;
   bool running_ = false;
   Instant next_look_at_domains_;
   std::deque<HeldRef> arrivals_;  // Oldest first.
-  std::map<Incarnation, std::optional<LinkId>> links_;
+  std::set<Incarnation> partners_;
   std::set<Incarnation> being_asked_;
   Scope scope_;
 };

@@ -6,6 +6,9 @@
 namespace tp {
 namespace {
 
+// A machine that loses power closes no link. These two leave a repair over half of its lease.
+constexpr Duration kAskAfter = 1s;  // Of silence.
+constexpr Duration kSuspectAfter = 1s;
 constexpr Duration kPatience = 2s;
 constexpr Duration kRemembered = 10min;  // Far longer than a receipt or a commit stays good.
 
@@ -21,11 +24,13 @@ Presence::Presence(Node& node) : node_(node), news_(node.loop) {
 // Only a drain takes an id out of the directory. A restart keeps it, under another incarnation.
 void Presence::note_helpers() {
   const Instant now = node_.loop.now();
-  std::erase_if(replaced_, [&](const auto& item) { return now - item.second > kRemembered; });
+  std::erase_if(drained_, [&](const auto& item) {
+    return now - item.second > kRemembered || node_.directory.helper(item.first) != nullptr;
+  });
   std::erase_if(known_, [&](const auto& item) {
     const auto& [incarnation, id] = item;
     if (node_.directory.helper(incarnation) != nullptr) return false;
-    if (node_.directory.helper(id) != nullptr) replaced_[incarnation] = now;
+    if (node_.directory.helper(id) == nullptr) drained_[incarnation] = now;
     sightings_.erase(incarnation);
     return true;
   });
@@ -35,62 +40,52 @@ void Presence::note_helpers() {
 }
 
 bool Presence::is_lasting(const Sighting& sighting) const {
-  return sighting.answer && *sighting.answer && node_.rpc.is_open(sighting.link);
+  return sighting.answer && node_.rpc.is_open(sighting.link);
 }
 
-void Presence::ask(const HelperEntry& helper, Sighting& sighting) {
-  const Instant now = node_.loop.now();
-  const bool has_just_failed = sighting.answer && !*sighting.answer && now - sighting.asked < kLookInterval;
-  if (has_just_failed || std::exchange(sighting.is_asked, true)) return;
-  const Incarnation incarnation = helper.identity.incarnation;
-  const LinkId link = node_.peers.link(helper.identity.address);
-  node_.rpc.call(link, AreYouThere{incarnation}, {.patience = kPatience},
-                 [this, incarnation, link, now](Result<AreYouThere::Reply> answer) {
-                   if (!answer && answer.error().code == Code::kTimeout)
-                     node_.peers.reset_if_dead(link, kPatience);
-                   if (const auto asked = sightings_.find(incarnation); asked != sightings_.end())
-                     asked->second = {link, now, std::move(answer)};
-                   news_.notify();
-                 });
+void Presence::ask(Incarnation incarnation) {
+  const HelperEntry* helper = node_.directory.helper(incarnation);
+  if (helper == nullptr) return;
+  Sighting& sighting = sightings_[incarnation];
+  const bool is_recent = sighting.link != 0 && node_.loop.now() - sighting.asked < kLookInterval;
+  if ((is_recent && (is_lasting(sighting) || !sighting.answer)) || std::exchange(sighting.is_asked, true))
+    return;
+  scope_.spawn(question(incarnation, node_.peers.link(helper->identity.address)));
+}
+
+// It waits in two parts, so that a helper which was itself held up reads its links before it suspects
+// another.
+Task<> Presence::question(Incarnation helper, LinkId link) {
+  const Instant asked = node_.loop.now();
+  const Inbox<Result<AreYouThere::Reply>> answers = node_.rpc.ask(link, AreYouThere{helper}, kPatience);
+  std::optional<Result<AreYouThere::Reply>> answer = co_await answers.within(kSuspectAfter - kLookInterval);
+  if (!answer) answer = co_await answers.within(kLookInterval);
+  if (!answer) {
+    if (sightings_.contains(helper)) sightings_[helper].suspected_until = Instant::max();
+    answer = co_await answers;
+  }
+  if (!*answer && answer->error().code == Code::kTimeout) node_.peers.reset_if_dead(link, kPatience);
+  if (!sightings_.contains(helper)) co_return;
+  Sighting& sighting = sightings_[helper] = {link, asked};
+  if (*answer) sighting.answer = **answer;
+  if (!*answer) sighting.suspected_until = node_.loop.now() + kPatience;  // It bridges to the next question.
+  news_.notify();
 }
 
 std::optional<bool> Presence::is_there(Incarnation incarnation) {
-  const HelperEntry* helper = if_up(node_.directory, incarnation);
-  if (helper == nullptr) return false;
-  Sighting& sighting = sightings_[incarnation];
-  if (is_lasting(sighting)) return true;
-  ask(*helper, sighting);
-  return sighting.answer && !*sighting.answer ? std::optional(false) : std::nullopt;
+  if (if_up(node_.directory, incarnation) == nullptr) return false;
+  const Sighting& sighting = sightings_[incarnation];
+  if (is_lasting(sighting) && node_.rpc.silence(sighting.link) < kAskAfter) return true;
+  ask(incarnation);
+  if (node_.loop.now() < sighting.suspected_until) return false;
+  return is_lasting(sighting) ? std::optional(true) : std::nullopt;
 }
 
-bool Presence::vouches(const Holders& holders, Instant since) {
-  for (const Incarnation holder : holders) {
-    const auto sighting = sightings_.find(holder);
-    if (sighting == sightings_.end()) {
-      // It has drained, or has joined so lately that this helper has not heard of it.
-      if (node_.directory.helper(holder) == nullptr && !replaced_.contains(holder)) return true;
-    } else if (is_lasting(sighting->second) && sighting->second.asked >= since) {
-      // Any holder but the first may have only parity.
-      if (holder == holders.front() || !(*sighting->second.answer)->has_broken_stripe) return true;
-    }
-  }
-  for (const Incarnation holder : holders) {
-    const HelperEntry* helper = node_.directory.helper(holder);
-    if (helper == nullptr) continue;
-    Sighting& sighting = sightings_[holder];
-    if (!is_lasting(sighting) || node_.loop.now() - sighting.asked >= kLookInterval) ask(*helper, sighting);
-  }
-  return false;
-}
-
-Task<std::vector<bool>> Presence::confirm(std::vector<Holders> blocks, Instant deadline) {
-  const Instant since = node_.loop.now() - kLookInterval;
-  std::vector<bool> confirmed(blocks.size());
-  for (;;) {
-    for (size_t i = 0; i < blocks.size(); ++i) confirmed[i] = confirmed[i] || vouches(blocks[i], since);
-    if (std::ranges::count(confirmed, false) == 0 || node_.loop.now() >= deadline) co_return confirmed;
-    co_await news_.until(std::min(deadline, node_.loop.now() + kLookInterval));
-  }
+std::optional<AreYouThere::Reply> Presence::answer_since(Incarnation helper, Instant since) const {
+  const auto found = sightings_.find(helper);
+  if (found == sightings_.end() || !is_lasting(found->second) || found->second.asked < since)
+    return std::nullopt;
+  return found->second.answer;
 }
 
 }  // namespace tp

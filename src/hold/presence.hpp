@@ -11,30 +11,38 @@ class Presence {
  public:
   explicit Presence(Node& node);
 
-  // No if it has left or lost its lease, or if its link has closed and it does not answer on a new one.
-  // Nothing while the first answer is awaited. It sends nothing while the link stays open.
+  // For repairs, which ask again and again. No if it has left or lost its lease, refuses a new link, or has
+  // left a question unanswered for a second. Nothing while the first answer is awaited.
   std::optional<bool> is_there(Incarnation helper);
-  // For each block, whether one of its holders shows by the deadline that it is there now, or has drained.
-  Task<std::vector<bool>> confirm(std::vector<Holders> blocks, Instant deadline);
+
+  // Its answer to a question that was put at `since` or later, on a link that is still open.
+  [[nodiscard]] std::optional<AreYouThere::Reply> answer_since(Incarnation helper, Instant since) const;
+  // Unless it has only just been asked.
+  void ask(Incarnation helper);
+  // True only if this helper has seen it leave.
+  [[nodiscard]] bool has_drained(Incarnation helper) const { return drained_.contains(helper); }
+  // To be awaited: an answer, or a change in the pool.
+  [[nodiscard]] auto news(Instant deadline) { return news_.until(deadline); }
 
  private:
   struct Sighting {
     LinkId link = 0;
     Instant asked;  // The last question that was answered or has failed.
-    std::optional<Result<AreYouThere::Reply>> answer;
+    std::optional<AreYouThere::Reply> answer;
+    Instant suspected_until;
     bool is_asked = false;
   };
 
   void note_helpers();
   [[nodiscard]] bool is_lasting(const Sighting& sighting) const;
-  bool vouches(const Holders& holders, Instant since);
-  void ask(const HelperEntry& helper, Sighting& sighting);
+  Task<> question(Incarnation helper, LinkId link);
 
   Node& node_;
   std::map<Incarnation, Sighting> sightings_;
-  std::map<Incarnation, HelperId> known_;    // As of the directory's last update.
-  std::map<Incarnation, Instant> replaced_;  // Lately, by a restart or by `forget`.
+  std::map<Incarnation, HelperId> known_;   // As of the directory's last update.
+  std::map<Incarnation, Instant> drained_;  // Lately.
   Signal news_;
+  Scope scope_;
 };
 
 }  // namespace tp

@@ -293,7 +293,7 @@ Task<Result<>> Rebuilder::leave_in_store(StripeRef held) {
     if (!written) co_return written;
   }
   node_.count(stripe ? "stripe_left_in_store" : "record_damaged");
-  stripes_.drop(held);
+  stripes_.abandon(held);
   co_return Result<>();
 }
 

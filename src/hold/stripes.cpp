@@ -106,6 +106,22 @@ void Stripes::drop(const StripeRef& held) {
   on_change();
 }
 
+void Stripes::abandon(const StripeRef& held) {
+  constexpr Duration kRemembered = 1min;
+  if (node_.loop.now() >= abandoned_until_) abandoned_.clear();
+  abandoned_until_ = node_.loop.now() + kRemembered;
+  for (const HeldStripe::Member& member : held->members) {
+    if (!member.is_safe()) abandoned_.emplace(held->step, member.version.key);
+  }
+  drop(held);
+}
+
+bool Stripes::was_abandoned(const StepName& step, const RecordKey& key) const {
+  return abandoned_.contains({step, key});
+}
+
+bool Stripes::has_had_any() const { return !by_step_.empty() || node_.loop.now() < abandoned_until_; }
+
 std::vector<StripeRef> Stripes::of(const StepName& step) const {
   const auto stripes = by_step_.find(step);
   return stripes == by_step_.end() ? std::vector<StripeRef>() : stripes->second;

@@ -69,6 +69,11 @@ class Stripes {
   void note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Member::State state) const;
   // Only if its records are safe, its step is published, or it is in the store or on two other disks.
   void drop(const StripeRef& held);
+  // The same, for one that is damaged or has been left in the store, so that its records may be lost.
+  void abandon(const StripeRef& held);
+  // These two remember such a stripe for longer than a commit of its records can take.
+  [[nodiscard]] bool was_abandoned(const StepName& step, const RecordKey& key) const;
+  [[nodiscard]] bool has_had_any() const;
 
   [[nodiscard]] const std::map<StepName, std::vector<StripeRef>>& by_step() const { return by_step_; }
   [[nodiscard]] std::vector<StripeRef> of(const StepName& step) const;
@@ -85,6 +90,8 @@ class Stripes {
   Journal& journal_;
   uint64_t held_bytes_ = 0;
   std::map<StepName, std::vector<StripeRef>> by_step_;
+  std::set<std::pair<StepName, RecordKey>> abandoned_;
+  Instant abandoned_until_;
 };
 
 // The helper's name in receipts, which outlasts its incarnations.

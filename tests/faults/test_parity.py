@@ -12,6 +12,7 @@ import pytest
 from faults.rig.shim import Call
 from support.processes import wait_until
 
+LEASE_S = 5
 RECORD, STRIPE = b"TIDE\x02\x00\x01\x00", b"TIDE\x0c\x00\x01\x00"  # How their envelopes start.
 
 
@@ -127,5 +128,19 @@ def test_what_is_rebuilt_while_the_store_is_down_survives_the_next_loss(step, fa
     first.destroy()
     step.site.await_state(first, "silent")
     second.destroy()
+    step.site.mend_files()
+    step.finish()
+
+
+@pytest.mark.parametrize("fault", [{"error": errno.EIO}, {"delay_s": 600}], ids=["down", "hung"])
+def test_two_machines_lose_power_a_lease_apart_while_the_store_is_down(step, fault):
+    members = step.site.ledger_members(step.name)
+    first, second, *_ = (helper for helper in step.data_holders if helper not in members)
+    step.site.break_store(Call.ANY_FILE, **fault)
+    first.signal(signal.SIGSTOP)  # As with a power loss, no link closes.
+    time.sleep(LEASE_S)
+    second.signal(signal.SIGSTOP)
+    for helper in first, second:
+        helper.destroy()
     step.site.mend_files()
     step.finish()

@@ -78,6 +78,14 @@ class HolderPool {
     world.scheduler.after(kLease, [this, number] { end_lease(number); });
   }
 
+  // The same, but no link closes and no packet is answered.
+  void cut_power(size_t number) {
+    holders[number].site.powered = false;
+    destroy(number);
+  }
+
+  [[nodiscard]] RecordKey key(Slot slot) const { return version_of(records_[slot].header).key; }
+
   void end_lease(size_t number) { announce({{keys::alive(incarnation(number)), {}}}); }
 
   void begin_drain(size_t number) {

@@ -1,4 +1,5 @@
 // What a commit learns of a block's holders.
+#include "hold/vouching.hpp"
 #include "publish/holder_pool.hpp"
 
 namespace tp::testing {
@@ -7,20 +8,23 @@ namespace {
 class Confirming : public ::testing::Test {
  protected:
   // Whether a block on helpers 0 and 1 is confirmed in this time.
-  bool is_confirmed(Duration time) {
+  bool is_confirmed(Duration time, RecordKey key = {}) {
+    return outcome({{key, {pool.incarnation(0), pool.incarnation(1)}}}, time, time + 10ms).at(0);
+  }
+
+  std::vector<bool> outcome(std::vector<HeldBlock> blocks, Duration limit, Duration waited) {
     std::vector<bool> confirmed;
     Scope scope;
-    scope.spawn(ask(time, confirmed));
-    pool.wait(time + 10ms);
-    return confirmed.at(0);
+    scope.spawn(ask(std::move(blocks), limit, confirmed));
+    pool.wait(waited);
+    return confirmed;
   }
 
-  Task<> ask(Duration time, std::vector<bool>& confirmed) {
-    const std::vector<Holders> blocks{{pool.incarnation(0), pool.incarnation(1)}};
-    confirmed = co_await presence.confirm(blocks, asker.loop.now() + time);
+  Task<> ask(std::vector<HeldBlock> blocks, Duration time, std::vector<bool>& confirmed) {
+    confirmed = co_await confirm_blocks(asker, presence, pool.step, blocks, asker.loop.now() + time);
   }
 
-  HolderPool pool{"abcd"};
+  HolderPool pool{"abcdef"};
   Node& asker = pool.holders[3].node;
   Presence presence{asker};
 };
@@ -66,13 +70,42 @@ TEST_F(Confirming, AHolderThatHasDrainedHasSeenToItsRecords) {
 }
 
 TEST_F(Confirming, ParityServesForOneMissingRecordAndNotForTwo) {
-  pool.save_stripe({0, 2}, 1);
+  const RecordKey key = pool.key(pool.save_stripe({0, 2}, 1));
   pool.hang_store();
   pool.destroy(0);
-  EXPECT_TRUE(is_confirmed(20ms));
+  EXPECT_TRUE(is_confirmed(80ms, key));
   pool.destroy(2);
+  pool.wait(10ms);
+  EXPECT_FALSE(is_confirmed(1s, key));
+}
+
+TEST_F(Confirming, ParityDoesNotServeOnceTwoOfItsMachinesHaveLostPower) {
+  const RecordKey key = pool.key(pool.save_stripe({0, 2}, 1));
+  for (const size_t number : {0, 2}) pool.cut_power(number);
+  pool.wait(110ms);
+  EXPECT_FALSE(is_confirmed(30s, key));  // Also once the stripe has been left in the store.
+  EXPECT_EQ(pool.holders[1].node.counters["stripe_left_in_store"], 1);
+}
+
+TEST_F(Confirming, ABrokenStripeCostsAnotherNothing) {
+  const RecordKey key = pool.key(pool.save_stripe({0, 2}, 1));
+  pool.save_stripe({4, 5}, 1);
+  pool.hang_store();
+  for (const size_t number : {4, 5}) pool.destroy(number);
   pool.wait(500ms);
-  EXPECT_FALSE(is_confirmed(1s));
+  const sim::Undo paused = pool.holders[0].process.pause();
+  EXPECT_TRUE(is_confirmed(80ms, key));
+}
+
+TEST_F(Confirming, HoldersThatItHasNeverHeardOfProveNothing) {
+  EXPECT_THAT(outcome({{{}, {Incarnation{100}, Incarnation{101}}}}, 1s, 2s), ::testing::ElementsAre(false));
+}
+
+TEST_F(Confirming, ABlockWithoutHoldersDoesNotHoldUpItsBatch) {
+  for (const size_t number : {0, 1}) pool.cut_power(number);
+  const std::vector<HeldBlock> blocks{{{}, {pool.incarnation(0), pool.incarnation(1)}},
+                                      {{}, {pool.incarnation(0), pool.incarnation(2)}}};
+  EXPECT_THAT(outcome(blocks, 2s, 200ms), ::testing::ElementsAre(false, true));
 }
 
 }  // namespace

@@ -11,6 +11,16 @@ using ::testing::IsEmpty;
 constexpr size_t kLarge = 600'000;  // One fills a piece, and several a parcel.
 constexpr Duration kWellWithinALease = 2500ms;
 
+void save_at_random(HolderPool& pool) {
+  sim::Random& random = pool.world.scheduler.random;
+  for (int i = 0; i < 12; ++i) {
+    std::vector<size_t> order = pool.running();
+    for (size_t j = 0; j < 5; ++j) std::swap(order[j], order[random.from_to(j, order.size() - 1)]);
+    pool.save(order[0], order[1]);
+    pool.save_stripe({order.begin(), order.begin() + 2 + i % 3}, order[4]);
+  }
+}
+
 class Outage : public ::testing::TestWithParam<bool> {
  protected:
   static void begin(HolderPool& pool) { GetParam() ? pool.hang_store() : pool.break_store(); }
@@ -35,6 +45,35 @@ TEST_P(Outage, ARecordIsRebuiltAndCopiedAsSoonAsItsHoldersProcessEnds) {
   pool.destroy(0);
   pool.wait(2s);
   EXPECT_EQ(pool.domains_with(slot).size(), 2);
+}
+
+TEST_P(Outage, RecordsOfAMachineThatLosesPowerAreRepairedWellWithinItsLease) {
+  for (Duration age = 0ms; age < 2s; age += 150ms) {
+    HolderPool pool("abcde");
+    const std::vector slots{pool.save(0, 1), pool.save(1, 0), pool.save_stripe({0, 1}, 2),
+                            pool.save_stripe({1, 3}, 0)};
+    begin(pool);
+    pool.wait(age);
+    pool.cut_power(0);
+    pool.wait(HolderPool::kLease - 1s);
+    for (const Slot slot : slots) EXPECT_GE(pool.domains_with(slot).size(), 2) << slot << " " << to_ms(age);
+  }
+}
+
+TEST_P(Outage, MachinesLosePowerInTurnALeaseApart) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    HolderPool pool("abcdefghij", seed);
+    save_at_random(pool);
+    begin(pool);
+    for (char domain = 'k'; domain <= 'z'; ++domain) {
+      const std::vector<size_t> running = pool.running();
+      pool.cut_power(pool.world.scheduler.random.pick(running));
+      pool.join(domain);
+      pool.wait(HolderPool::kLease);
+    }
+    ASSERT_THAT(pool.lost(), IsEmpty());
+  }
 }
 
 TEST_P(Outage, EachRecordOfAParcelIsRepairedAgain) {
@@ -88,12 +127,7 @@ TEST_P(Outage, HelpersAreLostInTurnWithDrainsBetween) {
     SCOPED_TRACE(seed);
     HolderPool pool("abcdefghij", seed);
     sim::Random& random = pool.world.scheduler.random;
-    for (int i = 0; i < 12; ++i) {
-      std::vector<size_t> order = pool.running();
-      for (size_t j = 0; j < 5; ++j) std::swap(order[j], order[random.from_to(j, order.size() - 1)]);
-      pool.save(order[0], order[1]);
-      pool.save_stripe({order.begin(), order.begin() + 2 + i % 3}, order[4]);
-    }
+    save_at_random(pool);
     for (size_t number = 0; number < seed % 4; ++number) pool.flush(number);
     pool.wait(1s);
     begin(pool);
@@ -164,6 +198,21 @@ TEST_P(Outage, ARecordInOneDomainIsSpreadOnceThereIsAnother) {
   EXPECT_EQ(pool.domains_with(slot), "aab");
   pool.wait(30s);
   EXPECT_EQ(pool.domains_with(slot), "aab");
+}
+
+TEST(Repair, AHelperThatWasItselfPausedSuspectsNobody) {
+  for (Duration age = 0ms; age < 2s; age += 50ms) {
+    HolderPool pool("abc");
+    pool.save(0, 1);
+    pool.break_store();
+    pool.wait(age);
+    {
+      const sim::Undo paused = pool.holders[0].process.pause();
+      pool.wait(3s);
+    }
+    pool.wait(2s);
+    EXPECT_EQ(pool.holders[0].node.counters["record_packed_for_lost_partner"], 0);
+  }
 }
 
 TEST(Repair, CopiesPassOverHelpersThatAreLongDead) {

@@ -1,0 +1,24 @@
+// Whether a block can still be had, as a commit must know before it answers. Both holders may have gone since
+// they gave their receipts, and parity is worth only as much as the holders of its other records.
+#pragma once
+
+#include "hold/holdings.hpp"
+#include "hold/presence.hpp"
+
+namespace tp {
+
+struct HeldBlock {
+  RecordKey key;
+  Holders holders;
+};
+
+// For each block, whether one of its holders has drained, or shows now that it can give the block. Once some
+// are confirmed, the others get only a little longer, and all have until the deadline at most.
+Task<std::vector<bool>> confirm_blocks(Node& node, Presence& presence, StepName step,
+                                       std::vector<HeldBlock> blocks, Instant deadline);
+
+// The answer of a helper that holds parity.
+Task<> answer_can_give(Node& node, Presence& presence, const Holdings& holdings, const Stripes& stripes,
+                       CanYouGive question, Caller caller);
+
+}  // namespace tp
