@@ -5,12 +5,16 @@ and told the other holders to drop their copies.
 
 **Cause.** Nothing tied a helper to the store of its fellows.
 
-**Fix.** An id in the store cannot tell a copy from its original. So the first helper of a pool with no living one leaves a new file in each part of its store, and names it in etcd in the transaction
-by which it joins. Every other joiner must read that file, and joins only if the name has not changed. Until it has joined, a helper does no work in the store, not even for the records on its disk.
-One that does not find the file for 10 s, which outlasts the leases of a killed pool, exits with the cause. If the wrong helper starts first, the right ones refuse: that loses nothing.
+**What failed.** The first fix had the pool's first helper leave a file in the store, which every joiner had to find. A copy that was made while the pool ran had that file too, and an
+independent test lost steps that way. Purging the file refused every joiner. No file that is already there can tell a copy from its original.
 
-**Test.** The first of `tests/cli/test_other_stores.py`, which fails without the fix.
+**Fix.** One helper, the anchor, names itself in etcd. Any other writes a new file in each part of its store, and the anchor or a helper that has done the same must find it. The joiner writes
+and the fellow reads, so a mirror that follows the store fails too. Until then every call of the store fails as in an outage, which all parts of a helper already survive. So a helper
+that cannot be checked yet may join, hold blocks and vote. If it turns out to have another store, it drains and exits with the cause.
 
-**Cost.** A join takes one more read of each shard, and needs them all. A helper that restarts while etcd is down keeps its records until etcd is back. Each start of a pool leaves an empty file.
-A copy that is made while the pool runs has the file too, and is not caught until the pool has been stopped. An independent test of the fix lost steps that way.
-The last test there expects that failure. A joiner would have to show a new file of its own to a living helper.
+A helper becomes the anchor when no proved one has a lease or answers, or when the only one cannot check a file for 5 s. All others then prove their store again, so two stores are never in use together.
+If the wrong helper starts first, the right ones refuse.
+
+**Tests.** `tests/cli/test_other_stores.py`. The last three fail without the fix.
+
+**Cost.** A join takes a write, a read and a removal in each shard, and one call. After a power loss, helpers that start within 5 s wait that long for the store if two others stay dark.

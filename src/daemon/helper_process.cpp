@@ -91,13 +91,17 @@ Task<> announce_when_serving(EventLoop& loop, const Helper& helper, const Helper
   Instant remind = loop.now() + 5s;
   while (!helper.serving()) {
     co_await sleep(loop, 20ms);
-    if (helper.refusal()) co_return loop.stop();
     if (leaving || loop.now() < remind) continue;
     spdlog::warn("not yet in the pool; is etcd reachable?");
     remind = loop.now() + 30s;
   }
   local::announce_phase(config.dir, Phase::kServing);
   spdlog::info("serving as {} at {}, in domain {}", config.id, config.address, config.domain);
+}
+
+Task<> stop_when_refused(EventLoop& loop, const Helper& helper) {
+  while (!helper.refusal()) co_await sleep(loop, 500ms);
+  loop.stop();
 }
 
 Result<> serve(EventLoop& loop, const HelperConfig& config, const HelperEnv& env) {
@@ -110,6 +114,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const HelperEnv& env
   });
   Scope scope;
   scope.spawn(announce_when_serving(loop, helper, config, leaving));
+  scope.spawn(stop_when_refused(loop, helper));
   loop.run();
   if (const std::optional<Error> refusal = helper.refusal()) return fail(*refusal);
   local::announce_phase(config.dir, Phase::kDrained);

@@ -18,10 +18,10 @@ namespace tp {
 class Helper::Parts {
  public:
   Parts(HelperConfig config, const HelperEnv& env)
-      : workers_(env.workers),
+      : workers_(env.workers, env.store),
         node_({config.id, Incarnation{env.loop.random()}, config.address, config.domain}, env.loop,
-              env.network, env.kv, workers_, env.store),
-        proof_(node_, workers_, env.store),
+              env.network, env.kv, workers_, workers_.gate()),
+        proof_(node_, workers_),
         members_(node_, env.votes),
         witness_(node_, members_),
         proposer_(node_),
@@ -47,13 +47,16 @@ class Helper::Parts {
     node_.rpc.serve<GetHelperReport>(
         Access::kPoolKey,
         [this](GetHelperReport /*request*/, const Caller& caller) { caller.reply(report()); });
+    proof_.observe([this] {
+      if (proof_.refusal()) give_up(*proof_.refusal());
+    });
   }
 
   [[nodiscard]] bool serving() const {
     return node_.directory.is_active(node_.self.incarnation) && !node_.draining;
   }
 
-  [[nodiscard]] std::optional<Error> refusal() const { return proof_.refusal(); }
+  [[nodiscard]] std::optional<Error> refusal() const { return refusal_; }
 
   void drain(std::function<void()> done) {
     if (!std::exchange(node_.draining, true)) scope_.spawn(run_drain(std::move(done)));
@@ -74,6 +77,16 @@ class Helper::Parts {
   }
 
  private:
+  // One that has joined may have been given blocks and votes.
+  void give_up(const Error& why) {
+    if (!membership_.may_have_joined()) {
+      refusal_ = why;
+    } else if (!node_.draining) {
+      spdlog::error("{}. It drains, and then exits", why.message);
+      drain([this, why] { refusal_ = why; });
+    }
+  }
+
   // What keeps a draining helper from leaving, if anything does.
   [[nodiscard]] const char* drain_obstacle() const {
     if (!members_.recovered()) return "it is reading its disk";
@@ -127,6 +140,7 @@ class Helper::Parts {
   LaunchDesk launch_desk_;
   Feed feed_;
   Membership membership_;
+  std::optional<Error> refusal_;
   Scope scope_;
 };
 

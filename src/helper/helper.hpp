@@ -51,7 +51,7 @@ class Helper {
 
   // True once it has joined and takes blocks.
   [[nodiscard]] bool serving() const;
-  // Why it will never join, if that is so. It has then left its journals and the store as they were.
+  // Why it can take no part in the pool, if that is so. It has then either never joined, or drained.
   [[nodiscard]] std::optional<Error> refusal() const;
   // Refuses new work, passes on its records and ledgers and leaves the pool. After `done`, the process may
   // exit and its folder may be deleted.

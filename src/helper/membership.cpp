@@ -19,6 +19,7 @@ Membership::Membership(Node& node, Kv& kv, StoreProof& proof, int64_t pid, std::
     joined_ = joined_ || node_.directory.helper(node_.self.incarnation) != nullptr;
     changed_.ring();
   });
+  proof_.observe([this] { changed_.ring(); });
   kv.hold(keys::alive(node_.self.incarnation), node_.self.id);
   scope_.spawn(maintain());
 }
@@ -28,10 +29,14 @@ bool Membership::in_effect() const {
   return entry != nullptr && entry->state == wanted_state(node_);
 }
 
+bool Membership::is_up_to_date() const {
+  return in_effect() && node_.directory.helper(node_.self.incarnation)->anchor == proof_.anchor();
+}
+
 // Every write is conditional, so one that an earlier incarnation left in flight cannot undo a later one.
 Task<> Membership::maintain() {
   while (!leaving_) {
-    if (!node_.directory.loaded() || in_effect() || pool_is_foreign()) {
+    if (!node_.directory.loaded() || is_up_to_date() || pool_is_foreign()) {
       co_await changed_;
       continue;
     }
@@ -42,24 +47,17 @@ Task<> Membership::maintain() {
       displaced_ = true;
       co_return;
     }
-    const HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified(), kWireVersion};
-    const Revision started = node_.directory.start().modified;
-    KvTransaction write = replace(entry);
-    if (!joined_) {
-      const std::optional<KvTransaction> terms = co_await proof_.terms_of_joining();
-      if (!terms) {
-        co_await changed_.within(kRetryPause);
-        continue;
-      }
-      write.unchanged.insert(write.unchanged.end(), terms->unchanged.begin(), terms->unchanged.end());
-      write.puts.insert(write.puts.end(), terms->puts.begin(), terms->puts.end());
+    if (!joined_ && !proof_.may_join()) {
+      co_await changed_.within(kRetryPause);
+      continue;
     }
-    const Result<KvOutcome> outcome = co_await node_.transact(std::move(write));
+    HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified(), kWireVersion};
+    entry.anchor = proof_.anchor();
+    asked_to_join_ = true;
+    const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
     // The watch brings the outcome, or the entry that won instead.
     const Instant retry = node_.loop.now() + (outcome ? 10 : 1) * jittered(node_.loop, kRetryPause);
-    while (node_.loop.now() < retry && modified() == entry.modified &&
-           node_.directory.start().modified == started)
-      co_await changed_.until(retry);
+    while (node_.loop.now() < retry && modified() == entry.modified) co_await changed_.until(retry);
   }
 }
 

@@ -13,12 +13,14 @@ class Membership {
   [[nodiscard]] bool in_effect() const;
   // True if another process has joined under this helper's id. This one then stays out of the pool.
   [[nodiscard]] bool displaced() const { return displaced_; }
+  [[nodiscard]] bool may_have_joined() const { return asked_to_join_; }
   // Call it when node.draining has been set.
   void update() { changed_.ring(); }
   Task<> leave();
 
  private:
   Task<> maintain();
+  [[nodiscard]] bool is_up_to_date() const;
   [[nodiscard]] bool pool_is_foreign() const;
   [[nodiscard]] Revision modified() const;  // Of the entry under its id.
 
@@ -26,6 +28,7 @@ class Membership {
   StoreProof& proof_;
   int64_t pid_;
   std::string dir_;
+  bool asked_to_join_ = false;
   bool joined_ = false;
   bool displaced_ = false;
   bool leaving_ = false;

@@ -5,88 +5,220 @@
 namespace tp {
 namespace {
 
-constexpr Duration kLeasesOutlasted = 10s;  // The others may be dead, and the store new on purpose.
+constexpr size_t kAskedAtOnce = 3;
+constexpr int kClosuresOfTheGone = 2;
+constexpr Duration kRetryPause = 200ms;
+constexpr Duration kJoinPatience = 2s;
+constexpr Duration kPatience = 10s;  // The store may be slow. It ends early if the anchor changes.
+constexpr Duration kPatienceWithSilent = 300ms;
+constexpr Duration kPatienceWithLast = 5s;
+constexpr Duration kMissedForCertain = 3s;
 
-std::string key_of(const std::string& name) { return ".starts/" + name; }
+// Always a new name in a folder that exists, so that no cache can say that it is absent.
+std::string key_of(uint64_t file) { return fmt::format(".probe-{:016x}", file); }
 
-Result<> leave_file(Store& store, const std::string& name) {
+template <class Work>
+Result<> in_each_part(Store& store, const Work& work) {
   for (Store* part : store.parts()) {
-    if (const Result<bool> created = part->create(key_of(name), {}); !created) return fail(created.error());
+    if (const auto done = work(*part); !done) return fail(done.error());
   }
   return {};
 }
 
-Result<> find_file(Store& store, const std::string& name) {
-  for (Store* part : store.parts()) {
-    if (const Result<Buffer> read = part->read_all(key_of(name)); !read) return fail(read.error());
-  }
-  return {};
+Result<> remove_file(Store& store, uint64_t file) {
+  return in_each_part(store, [&](Store& part) { return part.remove(key_of(file)); });
+}
+
+Result<> leave_file(Store& store, uint64_t file) {
+  return in_each_part(store, [&](Store& part) { return part.put(key_of(file), {}); });
+}
+
+Result<> find_file(Store& store, uint64_t file) {
+  return in_each_part(store, [&](Store& part) { return part.read_all(key_of(file)); });
 }
 
 }  // namespace
 
-void HeldWorkers::run(Lane lane, std::function<void()> work, std::function<void()> done) {
-  if (released_) return workers_.run(lane, std::move(work), std::move(done));
-  held_.push_back({lane, std::move(work), std::move(done)});
-}
-
-void HeldWorkers::release() {
-  released_ = true;
-  for (Job& job : std::exchange(held_, {})) workers_.run(job.lane, std::move(job.work), std::move(job.done));
-}
-
-StoreProof::StoreProof(Node& node, HeldWorkers& workers, Store& store)
-    : node_(node), workers_(workers), store_(store) {
+StoreProof::StoreProof(Node& node, HeldWorkers& workers)
+    : node_(node), workers_(workers), changed_(node.loop) {
+  node_.serve(this, &StoreProof::on_find);
   node_.directory.observe([this] {
+    if (node_.directory.anchor().identity.incarnation == node_.self.incarnation)
+      anchor_ = node_.self.incarnation;
+    update();
     if (node_.directory.helper(node_.self.incarnation) != nullptr) workers_.release();
   });
+  scope_.spawn(keep_proved());
 }
 
-const HelperEntry* StoreProof::living_fellow() const {
-  for (const auto& [id, entry] : node_.directory.helpers()) {
-    const HelperState state = node_.directory.state_of(entry);
-    if (id != node_.self.id && (state == HelperState::kActive || state == HelperState::kDraining))
-      return &entry;
+bool StoreProof::is_proved() const {
+  return anchor_ != Incarnation{} && anchor_ == node_.directory.anchor().identity.incarnation;
+}
+
+bool StoreProof::may_join() const {
+  if (is_proved()) return true;
+  return !missed_since_ && (put_off_ || (trying_since_ && node_.loop.now() > *trying_since_ + kJoinPatience));
+}
+
+void StoreProof::update() {
+  workers_.gate().set_open(is_proved());
+  if (is_proved()) {
+    ever_proved_ = true;
+    unanswered_since_ = missed_since_ = std::nullopt;
+  } else {
+    changed_.ring();
   }
-  return nullptr;
+  for (const auto& observer : observers_) observer();
 }
 
-Inbox<Result<>> StoreProof::in_store(Result<> (*work)(Store&, const std::string&), std::string name) {
+// Those with a lease, or for want of them those without: they may only be cut off from etcd.
+StoreProof::Witnesses StoreProof::witnesses() const {
+  const Directory& directory = node_.directory;
+  const HelperEntry& anchor = directory.anchor();
+  Witnesses living;
+  Witnesses silent{.have_leases = false};
+  const auto add = [&](const HelperEntry& entry) {
+    const auto closures = closures_.find(entry.identity.incarnation);
+    const bool has_ended =
+        !ever_proved_ && closures != closures_.end() && closures->second >= kClosuresOfTheGone;
+    if (has_ended || entry.identity.id == node_.self.id || entry.state == HelperState::kLost) return;
+    (directory.state_of(entry) == HelperState::kSilent ? silent : living).helpers.push_back(entry.identity);
+  };
+  if (anchor.modified == 0) return silent;
+  for (const auto& [id, entry] : directory.helpers()) {
+    if (entry.anchor == anchor.identity.incarnation ||
+        entry.identity.incarnation == anchor.identity.incarnation)
+      add(entry);
+  }
+  const HelperEntry* entry = directory.helper(anchor.identity.id);
+  const bool is_joining = entry == nullptr || (entry->modified < anchor.modified &&
+                                               entry->identity.incarnation != anchor.identity.incarnation);
+  if (is_joining && directory.state_of(anchor) == HelperState::kActive) add(anchor);
+  return living.helpers.empty() ? silent : living;
+}
+
+// One faulty helper must not keep all others from the store.
+bool StoreProof::may_become_anchor() const {
+  const Witnesses left = witnesses();
+  if (!left.have_leases) return true;
+  return left.helpers.size() == 1 && unanswered_since_ &&
+         node_.loop.now() >= *unanswered_since_ + kPatienceWithLast;
+}
+
+Inbox<Result<>> StoreProof::in_store(Result<> (*work)(Store&, uint64_t), uint64_t file) {
   const Inbox<Result<>> outcome(node_.loop);
   offload(
       workers_.unheld(), Lane::kControl,
-      [work, &store = store_, name = std::move(name)] { return work(store, name); }, outcome);
+      [work, &store = workers_.gate().behind(), file] { return work(store, file); }, outcome);
   return outcome;
 }
 
-Task<std::optional<KvTransaction>> StoreProof::terms_of_joining() {
-  const KvChange start = node_.directory.start();
-  KvTransaction terms{.unchanged = {{std::string(keys::kStart), start.modified}}};
-  const HelperEntry* fellow = living_fellow();
-  if (fellow == nullptr || !start.value) {
-    // Whoever sees the name must see this helper alive, or it would begin again.
-    const HelperEntry own{.identity = node_.self, .wire_version = kWireVersion};
-    if (node_.directory.state_of(own) != HelperState::kActive) co_return std::nullopt;
-    const std::string name = fmt::format("{:016x}", static_cast<uint64_t>(node_.self.incarnation));
-    terms.puts.emplace_back(keys::kStart, name);
-    const Result<> left = co_await in_store(leave_file, name);
-    if (!left) spdlog::warn("cannot join yet: {}", left.error().message);
-    co_return left ? std::optional(terms) : std::nullopt;
+void StoreProof::on_find(const FindProof& request, const Caller& caller) {
+  if (request.to != node_.self.incarnation)
+    return caller.refuse({Code::kUnavailable, "the helper has restarted"});
+  const auto answer = [](Inbox<Result<>> finding, Caller asker) -> Task<> {
+    using enum FindProof::Reply;
+    const Result<> found = co_await finding;
+    asker.reply(found ? kFound : found.error().code == Code::kNotFound ? kMissing : kStoreFails);
+  };
+  scope_.spawn(answer(in_store(find_file, request.file), caller));
+}
+
+Task<> StoreProof::keep_proved() {
+  // Whoever sees an anchor must see its lease.
+  const HelperEntry own{.identity = node_.self, .wire_version = kWireVersion};
+  while (!refusal_) {
+    if (is_proved() || node_.directory.state_of(own) != HelperState::kActive) {
+      co_await changed_;
+      continue;
+    }
+    trying_since_ = trying_since_.value_or(node_.loop.now());
+    const Revision anchored = node_.directory.anchor().modified;
+    co_await attempt();
+    update();
+    const Instant retry = node_.loop.now() + jittered(node_.loop, kRetryPause);
+    while (!is_proved() && node_.directory.anchor().modified == anchored && node_.loop.now() < retry)
+      co_await changed_.until(retry);
   }
-  const Identity other = fellow->identity;
-  const Result<> found = co_await in_store(find_file, *start.value);
-  if (found) co_return terms;
-  if (found.error().code != Code::kNotFound) {
-    spdlog::warn("cannot join yet: {}", found.error().message);
-  } else if (missed_since_ = missed_since_.value_or(node_.loop.now());
-             node_.loop.now() - *missed_since_ > kLeasesOutlasted) {
-    refusal_ = {
-        Code::kConflict,
-        fmt::format("this helper's store is not the one that the pool's running helpers use, such as '{}' "
-                    "at {}: it lacks their file {}. Give every helper the same store",
-                    other.id, other.address, key_of(*start.value))};
+}
+
+Task<> StoreProof::attempt() {
+  const uint64_t file = node_.loop.random();
+  const Result<> left = co_await in_store(leave_file, file);
+  const HelperEntry anchor = node_.directory.anchor();
+  Verdict verdict;
+  if (left) verdict = co_await show(file);
+  const Inbox<Result<>> removal = in_store(remove_file, file);
+  if (!left) {
+    if (!std::exchange(put_off_, true)) spdlog::warn("cannot check the store yet: {}", left.error().message);
+    unanswered_since_.reset();
+  } else if (verdict.found) {
+    anchor_ = anchor.identity.incarnation;
+  } else if (verdict.missed_by) {
+    co_await removal.within(kPatience);
+    note_missing(*verdict.missed_by);
+  } else if (anchor.modified != node_.directory.anchor().modified) {
+    unanswered_since_.reset();
+  } else if (may_become_anchor()) {
+    co_await become_anchor(anchor.modified);
+  } else {
+    put_off_ = true;
+    unanswered_since_ = unanswered_since_.value_or(node_.loop.now());
   }
-  co_return std::nullopt;
+}
+
+// Asks a few at a time, and goes on to others at once only while they turn out to have ended.
+Task<StoreProof::Verdict> StoreProof::show(uint64_t file) {
+  const Revision anchored = node_.directory.anchor().modified;
+  Verdict verdict;
+  for (bool all_closed = true; all_closed && node_.directory.anchor().modified == anchored;) {
+    auto [asked, have_leases] = witnesses();
+    if (asked.empty()) break;
+    std::ranges::rotate(asked, asked.begin() + static_cast<int64_t>(node_.loop.random() % asked.size()));
+    asked.resize(std::min(asked.size(), kAskedAtOnce));
+    const Duration patience = !have_leases ? kPatienceWithSilent : kPatience;
+    const Inbox<Answer<FindProof::Reply>> answers(node_.loop);
+    for (size_t i = 0; i < asked.size(); ++i)
+      node_.ask(asked[i].address, FindProof{asked[i].incarnation, file}, patience, answers, i);
+    all_closed = !ever_proved_;
+    for (size_t awaited = asked.size(); awaited > 0;) {
+      const std::optional<Answer<FindProof::Reply>> answer = co_await answers.within(kRetryPause);
+      if (!answer) {
+        unanswered_since_ = unanswered_since_.value_or(node_.loop.now());
+        if (verdict.missed_by || node_.directory.anchor().modified != anchored) co_return verdict;
+        if (have_leases && may_become_anchor()) co_return verdict;
+        continue;
+      }
+      --awaited;
+      const Result<FindProof::Reply>& reply = answer->result;
+      if (reply == FindProof::Reply::kFound) co_return Verdict{.found = true};
+      if (reply == FindProof::Reply::kMissing) verdict.missed_by = asked[answer->from];
+      const bool closed = !reply && reply.error().code == Code::kUnavailable;
+      int& closures = closures_[asked[answer->from].incarnation];
+      closures = closed ? closures + 1 : 0;
+      all_closed = all_closed && closed;
+    }
+  }
+  co_return verdict;
+}
+
+Task<> StoreProof::become_anchor(Revision replaced) {
+  const std::string key(keys::kAnchor);
+  const HelperEntry own{.identity = node_.self, .wire_version = kWireVersion};
+  const KvTransaction change{.unchanged = {{key, replaced}}, .puts = {{key, serialize(own)}}};
+  const Result<KvOutcome> outcome = co_await node_.transact(change);
+  if (outcome && outcome->won && ever_proved_) node_.count("store_anchor_taken_over");
+}
+
+void StoreProof::note_missing(const Identity& fellow) {
+  unanswered_since_.reset();
+  missed_since_ = missed_since_.value_or(node_.loop.now());
+  if (node_.loop.now() < *missed_since_ + kMissedForCertain) return;
+  refusal_ = {
+      Code::kConflict,
+      fmt::format("this helper's store is not the one that the pool's running helpers use: '{}' at {} "
+                  "does not find what this one writes there. Give every helper the same store",
+                  fellow.id, fellow.address)};
 }
 
 }  // namespace tp

@@ -1,51 +1,69 @@
-// Shows that a starting helper has the store of the pool's other helpers, and not another one or a copy. The
-// first helper of a pool that has none leaves a new file in its store, and names it in etcd as it joins.
-// Every later one must find that file. Until then, nothing else of the helper touches the store.
+// Shows that a helper has the store of the pool's other helpers, and not another one or a copy. One helper,
+// the anchor, names itself in etcd. Any other writes a new file, which the anchor or a helper that has done
+// the same must find. Until then its gate is shut. When the anchor changes, all begin again.
 #pragma once
 
+#include "helper/store_gate.hpp"
 #include "node/node.hpp"
 
 namespace tp {
 
-// Keeps all work back until release().
-class HeldWorkers final : public Workers {
- public:
-  explicit HeldWorkers(Workers& workers) : workers_(workers) {}
-
-  void run(Lane lane, std::function<void()> work, std::function<void()> done) override;
-  void release();
-  [[nodiscard]] Workers& unheld() const { return workers_; }
-
- private:
-  struct Job {
-    Lane lane;
-    std::function<void()> work;
-    std::function<void()> done;
-  };
-
-  Workers& workers_;
-  bool released_ = false;
-  std::vector<Job> held_;
+struct FindProof {
+  static constexpr uint16_t kType = 100;
+  enum class Reply : uint8_t { kFound, kMissing, kStoreFails };
+  Incarnation to{};
+  uint64_t file = 0;
+  MSGPACK_DEFINE(to, file)
 };
 
 class StoreProof {
  public:
-  StoreProof(Node& node, HeldWorkers& workers, Store& store);
+  StoreProof(Node& node, HeldWorkers& workers);
 
-  // What to add to the transaction by which the helper joins. Nothing if it must not join now.
-  Task<std::optional<KvTransaction>> terms_of_joining();
+  // The anchor whose store this helper has shown itself to have, if any.
+  [[nodiscard]] Incarnation anchor() const { return anchor_; }
+  // A helper joins without its proof if the store or its fellows fail, since it can still hold blocks.
+  [[nodiscard]] bool may_join() const;
   // Set once it is certain that this helper has another store.
   [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
+  // `observer` runs when one of those may have changed.
+  void observe(std::function<void()> observer) { observers_.push_back(std::move(observer)); }
 
  private:
-  [[nodiscard]] const HelperEntry* living_fellow() const;
-  Inbox<Result<>> in_store(Result<> (*work)(Store&, const std::string&), std::string name);
+  struct Witnesses {
+    std::vector<Identity> helpers;
+    bool have_leases = true;
+  };
+  struct Verdict {
+    bool found = false;
+    std::optional<Identity> missed_by;
+  };
+
+  [[nodiscard]] bool is_proved() const;
+  [[nodiscard]] Witnesses witnesses() const;
+  [[nodiscard]] bool may_become_anchor() const;
+  void update();
+  Task<> keep_proved();
+  Task<> attempt();
+  Task<Verdict> show(uint64_t file);
+  Task<> become_anchor(Revision replaced);
+  void note_missing(const Identity& fellow);
+  void on_find(const FindProof& request, const Caller& caller);
+  Inbox<Result<>> in_store(Result<> (*work)(Store&, uint64_t), uint64_t file);
 
   Node& node_;
   HeldWorkers& workers_;
-  Store& store_;
+  Incarnation anchor_{};
+  bool ever_proved_ = false;
+  bool put_off_ = false;
+  std::optional<Instant> trying_since_;
+  std::optional<Instant> unanswered_since_;  // While its own store works.
   std::optional<Instant> missed_since_;
+  std::map<Incarnation, int> closures_;
   std::optional<Error> refusal_;
+  std::vector<std::function<void()>> observers_;
+  Bell changed_;
+  Scope scope_;
 };
 
 }  // namespace tp

@@ -48,13 +48,14 @@ void Directory::apply(const KvUpdate& update) {
     active_in_domain_.clear();
     alive_.clear();
     runs_.clear();
-    start_ = {};
+    anchor_ = {};
   }
   helpers_changed_ = update.reset;
   for (const KvChange& change : update.changes) {
     if (change.key == keys::kBarrier) continue;
-    if (change.key == keys::kStart) {
-      start_ = change.value ? change : KvChange();
+    if (change.key == keys::kAnchor) {
+      anchor_ =
+          parse<HelperEntry>(change).value_or(HelperEntry{.modified = change.value ? change.modified : 0});
       continue;
     }
     if (change.key.starts_with(keys::kRuns)) {

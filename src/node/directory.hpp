@@ -39,7 +39,7 @@ class Directory {
   [[nodiscard]] size_t domain_count() const { return active_in_domain_.size(); }  // Of the active helpers.
   [[nodiscard]] int64_t view_version() const { return view_version_; }
   [[nodiscard]] const View& view() const;
-  [[nodiscard]] const KvChange& start() const { return start_; }  // keys::kStart.
+  [[nodiscard]] const HelperEntry& anchor() const { return anchor_; }  // Empty if there is none yet.
 
   [[nodiscard]] const std::map<RunId, RunRef>& runs() const { return runs_; }
   [[nodiscard]] RunRef run(const RunId& id) const;  // Null if unknown, or if it has left the pool.
@@ -61,7 +61,7 @@ class Directory {
   std::map<HelperId, HelperEntry> helpers_;
   std::map<Incarnation, const HelperEntry*> by_incarnation_;
   std::set<Incarnation> alive_;
-  KvChange start_;
+  HelperEntry anchor_;
   HelperOrder ring_;
   HelperOrder by_age_;
   std::map<std::string, size_t> active_in_domain_;

@@ -4,7 +4,7 @@
 //   pool/alive/INCARNATION     under the helper's lease
 //   pool/runs/NAME/RUN         RunEntry, until the run has been parked for a while
 //   pool/barrier               written by a helper that must know that its watch has caught up
-//   pool/start                 the name of a file that the pool's first living helper left in the store
+//   pool/anchor                HelperEntry of the helper whose store counts as the pool's
 //   intents/NAME/RUN           written before a handover seals anything; nobody watches it
 #pragma once
 
@@ -32,7 +32,8 @@ struct HelperEntry {
   Revision modified = 0;        // Not stored: etcd's.
   uint8_t wire_version = 1;     // Version 0.1.0 stored none.
   std::vector<Address> unused;  // It stored former addresses in this place.
-  MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version)
+  Incarnation anchor{};         // The helper whose store this one has shown itself to have.
+  MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version, anchor)
 };
 
 // The configuration with which a ledger last came out of the store. Empty if an earlier release took it out.
@@ -84,7 +85,7 @@ constexpr std::string_view kHelpers = "pool/helpers/";
 constexpr std::string_view kAlive = "pool/alive/";
 constexpr std::string_view kRuns = "pool/runs/";
 constexpr std::string_view kBarrier = "pool/barrier";
-constexpr std::string_view kStart = "pool/start";
+constexpr std::string_view kAnchor = "pool/anchor";
 
 inline std::string helper(const HelperId& id) { return std::string(kHelpers) + id; }
 inline std::string alive(Incarnation incarnation) {

@@ -2,9 +2,9 @@
 
 import shutil
 import subprocess
+import time
 
 import numpy as np
-import pytest
 
 import tidepool
 from support.build import TIDEPOOL
@@ -12,6 +12,7 @@ from support.processes import wait_until
 from support.writing import published, save
 
 FIELDS = {"u": tidepool.Field((4,), "float32", 1, lossless=True)}
+IN_FLUX = shutil.ignore_patterns(".probe*", ".tmp*")
 
 
 def files_in(folder):
@@ -57,11 +58,43 @@ def test_a_running_pool_takes_a_new_store_at_its_stores_path_for_an_outage(make_
     assert files_in(other.store) == untouched
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has the file that is looked for")
 def test_a_copy_that_was_made_while_the_pool_ran_is_refused_too(make_pool, tmp_path):
     pool = make_pool(3)
-    copy = shutil.copytree(pool.store, tmp_path / "copy")
+    copy = shutil.copytree(pool.store, tmp_path / "copy", ignore=IN_FLUX)
     with subprocess.Popen(helper_command(pool, copy, tmp_path), stderr=subprocess.PIPE, text=True) as helper:
         has_joined = any("serving as" in line for line in helper.stderr)
         helper.kill()
     assert not has_joined
+
+
+def test_a_helper_that_joined_while_nobody_could_check_its_store_never_uses_it(make_pool, tmp_path):
+    pool = make_pool(3)
+    values = np.arange(4, dtype="float32")
+    with tidepool.connect(pool.file) as client:
+        sim = client.open("jet", fields=FIELDS)
+        copy = shutil.copytree(pool.store, tmp_path / "copy", ignore=IN_FLUX)
+        before = files_in(copy)
+        aside = pool.store.rename(pool.dir / "aside")
+        command = helper_command(pool, copy, tmp_path)
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as helper:
+            try:
+                assert any("serving as" in line for line in helper.stderr)
+                for step in range(40):
+                    save(sim, step, "u", 0, (0,), values + step)
+                    time.sleep(0.05)
+                aside.rename(pool.store)
+                assert helper.wait(60) > 0
+            finally:
+                helper.kill()
+            assert "is not the one that the pool's running helpers use" in helper.stderr.read()
+        for step in range(40):
+            assert np.array_equal(published(pool, "jet", step)["u"][...], values + step)
+    assert files_in(copy) == before
+    assert len(pool.status()["helpers"]) == 3
+
+
+def test_helpers_join_after_the_stores_hidden_files_were_purged(make_pool):
+    pool = make_pool(3)
+    shutil.rmtree(pool.store / ".starts", ignore_errors=True)
+    pool.run("scale", 4)
+    assert [helper["state"] for helper in pool.status()["helpers"]] == ["active"] * 4
