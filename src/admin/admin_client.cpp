@@ -111,8 +111,34 @@ std::vector<Result<typename Request::Reply>> AdminClient::ask_all(const std::vec
   return replies;
 }
 
-void AdminClient::learn(const PoolStatus& status) {
-  candidates_.resize(1);
+template <class Request>
+std::vector<Result<typename Request::Reply>> AdminClient::ask_each(
+    const std::vector<Address>& helpers, Duration patience,
+    const std::function<bool(const typename Request::Reply&)>& suffices) {
+  using Reply = Result<typename Request::Reply>;
+  std::vector<Reply> replies(helpers.size(), fail(Code::kTimeout, "no answer yet"));
+  const Inbox<std::pair<size_t, Reply>> answers(*loop_);
+  const auto gather = [&]() -> Task<> {
+    for (size_t awaited = helpers.size(); awaited > 0; --awaited) {
+      std::pair<size_t, Reply> answer = co_await answers;
+      const Reply& reply = replies[answer.first] = std::move(answer.second);
+      if (reply && suffices && suffices(*reply)) break;
+    }
+    loop_->post([this] { loop_->stop(); });
+  };
+  run([&](Scope& scope) {
+    for (size_t i = 0; i < helpers.size(); ++i) {
+      rpc_.call(link_to(helpers[i]), Request{}, {.patience = patience}, [answers, i](Reply reply) {
+        answers.push({i, std::move(reply)});
+      });
+    }
+    scope.spawn(gather());
+  });
+  return replies;
+}
+
+void AdminClient::learn(const PoolStatus& status, const Address& from) {
+  candidates_ = {from};
   std::set<Address> known{candidates_.front()};
   const auto add = [&](const Address& address) {
     if (known.insert(address).second) candidates_.push_back(address);
@@ -123,10 +149,31 @@ void AdminClient::learn(const PoolStatus& status) {
   std::ranges::for_each(seeds_, add);
 }
 
+// The seeds may be newer than any helper that the doubtful one knows. Its own are sampled from all over its
+// list, since a whole rack may have lost etcd.
+PoolStatus AdminClient::second_opinion(PoolStatus doubtful) {
+  std::set<Address> chosen(seeds_.begin(), seeds_.end());
+  for (size_t i = 1; i < candidates_.size(); i += 1 + candidates_.size() / kRequestsAtOnce)
+    chosen.insert(candidates_[i]);
+  chosen.erase(candidates_.front());
+  const std::vector<Address> others(chosen.begin(), chosen.end());
+  std::vector<Result<PoolStatus>> opinions =
+      ask_each<GetPoolStatus>(others, 500ms, [](const PoolStatus& status) { return status.doubt.empty(); });
+  const auto worth = [](const PoolStatus& status) { return std::pair(status.doubt.empty(), status.view); };
+  PoolStatus best = std::move(doubtful);
+  for (size_t i = 0; i < others.size(); ++i) {
+    if (!opinions[i] || worth(*opinions[i]) <= worth(best)) continue;
+    best = std::move(*opinions[i]);
+    learn(best, others[i]);
+  }
+  return best;
+}
+
 Result<PoolStatus> AdminClient::pool_status() {
   Result<PoolStatus> status = std::move(ask_all<GetPoolStatus>({GetPoolStatus{}}, {200ms, 3s}).front());
-  if (status) learn(*status);
-  return status;
+  if (!status) return status;
+  learn(*status, Address(candidates_.front()));
+  return status->doubt.empty() ? std::move(*status) : second_opinion(std::move(*status));
 }
 
 Result<uint64_t> AdminClient::add_left_runs(std::vector<RunSummary>& runs, const std::string& name) {
@@ -148,19 +195,7 @@ std::vector<Result<RunStatus>> AdminClient::run_statuses(const std::vector<RunId
 
 std::vector<Result<HelperReport>> AdminClient::helper_reports(const std::vector<Address>& helpers,
                                                               Duration patience) {
-  std::vector<Result<HelperReport>> reports(helpers.size());
-  if (helpers.empty()) return reports;
-  size_t unanswered = helpers.size();
-  run([&](Scope&) {
-    for (size_t i = 0; i < helpers.size(); ++i) {
-      rpc_.call(link_to(helpers[i]), GetHelperReport{}, {.patience = patience},
-                [&, i](Result<HelperReport> report) {
-                  reports[i] = std::move(report);
-                  if (--unanswered == 0) loop_->stop();
-                });
-    }
-  });
-  return reports;
+  return ask_each<GetHelperReport>(helpers, patience);
 }
 
 HelperReports AdminClient::reports_of(const PoolStatus& pool) {

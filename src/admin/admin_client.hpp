@@ -15,7 +15,9 @@ namespace tp {
 class AdminClient {
  public:
   explicit AdminClient(const PoolFile& pool);
+  void set_seeds(std::vector<Address> seeds) { seeds_ = std::move(seeds); }
 
+  // From a helper that etcd vouches for. If none is found, it is the newest of those that have a `doubt`.
   Result<PoolStatus> pool_status();
   // Adds to a status's runs those that have left etcd with unpublished blocks. With a `name`, it makes them
   // all the runs of that simulation instead. Returns how many more there are than it has looked at.
@@ -45,9 +47,15 @@ class AdminClient {
   Task<Result<typename Request::Reply>> ask_any(Request request, Pace pace);
   template <class Request>
   std::vector<Result<typename Request::Reply>> ask_all(const std::vector<Request>& requests, Pace pace);
+  // Asks these helpers side by side, until all have answered or one answer `suffices`.
+  template <class Request>
+  std::vector<Result<typename Request::Reply>> ask_each(
+      const std::vector<Address>& helpers, Duration patience,
+      const std::function<bool(const typename Request::Reply&)>& suffices = {});
+  PoolStatus second_opinion(PoolStatus doubtful);
   void run(const std::function<void(Scope&)>& spawn_tasks);
   LinkId link_to(const Address& address);
-  void learn(const PoolStatus& status);
+  void learn(const PoolStatus& status, const Address& from);
 
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Network> network_;

@@ -142,6 +142,7 @@ RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<R
 std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports& reports,
                                      const Result<ServiceHealth>& services) {
   std::vector<std::string> alerts;
+  if (!pool.doubt.empty()) alerts.push_back("The list of helpers and runs may be old, since " + pool.doubt);
   if (!services) alerts.push_back("etcd and the store could not be checked: " + services.error().message);
   if (services && !services->etcd_error.empty())
     alerts.push_back("etcd takes no writes, so new runs and resizes wait: " + services->etcd_error);

@@ -101,6 +101,7 @@ void add_helpers(std::vector<std::string>& lines, const PoolStatus& pool) {
   totals.reserve(counts.size());
   for (const auto& [state, count] : counts) totals.push_back(fmt::format("{} {}", count, state_name(state)));
   lines.push_back(fmt::format("View {}. Helpers: {}", pool.view, fmt::join(totals, ", ")));
+  if (!pool.doubt.empty()) lines.push_back("This view may be old, since " + pool.doubt);
   for (const HelperStatus& helper : pool.helpers) {
     lines.push_back(fmt::format("  {:<{}}  {:<8}  {:<21}  pid {:<7}  domain {}", helper.id, id_width,
                                 state_name(helper.state), helper.address, helper.pid, helper.domain));
@@ -210,6 +211,7 @@ Json status_json(const StatusReport& report) {
     }
   }
   Json json{{"view", report.pool.view},
+            {"view_doubt", report.pool.doubt.empty() ? Json() : Json(report.pool.doubt)},
             {"etcd_pids", report.etcd_pids},
             {"helpers", std::move(helpers)},
             {"simulations", std::move(simulations)},

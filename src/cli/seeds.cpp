@@ -31,6 +31,10 @@ Result<> refresh(const PoolFile& pool, const Options& options) {
   if (!options.via.empty()) contact.seeds = {options.via};
   const Result<PoolStatus> status = AdminClient(contact).pool_status();
   if (!status) return fail(status.error());
+  if (!status->doubt.empty()) {
+    return fail(Code::kUnavailable, "the list of helpers may be old, since {}. Mend etcd, or use --via",
+                status->doubt);
+  }
   const std::vector<Address> seeds = choose_seeds(identify_seeds(pool, *status), *status);
   if (seeds.empty()) return fail(Code::kUnavailable, "no helper is active");
   std::vector<std::string> paths = options.others;

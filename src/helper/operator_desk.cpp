@@ -103,8 +103,9 @@ Task<> OperatorDesk::answer(Task<Result<Reply>> work, Caller caller) {
 }
 
 Task<Result<PoolStatus>> OperatorDesk::pool_status(GetPoolStatus /*request*/, Principal who) {
+  std::string doubt = co_await view_check_.doubt();
   const Directory& directory = node_.directory;
-  PoolStatus status{.view = directory.view_version()};
+  PoolStatus status{.view = directory.view_version(), .doubt = std::move(doubt)};
   for (const auto& [id, helper] : directory.helpers()) {
     const Identity& identity = helper.identity;
     status.helpers.push_back({id, identity.address, identity.domain, directory.state_of(helper),
@@ -210,6 +211,8 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
 }
 
 Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request, Principal /*who*/) {
+  const std::string doubt = co_await view_check_.doubt();
+  if (!doubt.empty()) co_return fail(Code::kUnavailable, "the list of helpers may be old, since {}", doubt);
   const HelperEntry* known = node_.directory.helper(request.helper);
   const HelperEntry absent{.identity = {.id = request.helper}, .wire_version = kWireVersion};
   if (known == nullptr && absent_members(node_.directory).contains(request.helper)) known = &absent;

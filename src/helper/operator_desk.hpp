@@ -1,6 +1,7 @@
 // Answers the requests of operators, and of runs' owners, about the pool and its runs.
 #pragma once
 
+#include "helper/view_check.hpp"
 #include "ledger/rules.hpp"
 #include "node/node.hpp"
 
@@ -27,6 +28,7 @@ class OperatorDesk {
   Task<Result<NoReply>> forget(ForgetHelper request, Principal who);
 
   Node& node_;
+  ViewCheck view_check_{node_};
   Scope scope_;
 };
 

@@ -41,7 +41,8 @@ struct PoolStatus {
   int64_t view = 0;
   std::vector<HelperStatus> helpers;  // A helper that has finished draining is not listed.
   std::vector<RunSummary> runs;       // Those that are in etcd: in use, or idle or closed a moment ago.
-  MSGPACK_DEFINE(view, helpers, runs)
+  std::string doubt;                  // Why all this may be old. Empty if etcd has just confirmed it.
+  MSGPACK_DEFINE(view, helpers, runs, doubt)
 };
 
 // Answered from the helper's own copy of etcd.

@@ -1,6 +1,7 @@
 #include "publish/collector.hpp"
 
 #include "hold/step_files.hpp"
+#include "node/catch_up.hpp"
 #include "store/results.hpp"
 
 namespace tp {
@@ -13,17 +14,6 @@ using PackIndex = std::pair<std::string, Result<std::vector<PackEntry>>>;
 
 PackIndex read_index(Store& store, const StepName& step, const std::string& name) {
   return {name, read_pack_index(store, layout::step_file(step.run, step.step, name))};
-}
-
-// True once the directory has every helper that had joined before this call.
-Task<bool> catch_up_with_etcd(Node& node) {
-  const KvTransaction barrier{.puts = {{std::string(keys::kBarrier), node.self.id}}};
-  const Result<KvOutcome> written = co_await node.transact(barrier);
-  if (!written) co_return false;
-  const Instant deadline = node.loop.now() + 2s;
-  while (node.directory.revision() < written->revision && node.loop.now() < deadline)
-    co_await sleep(node.loop, 10ms);
-  co_return node.directory.revision() >= written->revision;
 }
 
 }  // namespace
@@ -48,7 +38,7 @@ Task<Result<Collection>> Collector::collect() {
     if (round == Round::kEveryone && explained_by(collection.unheard)) break;
     if (round == Round::kOtherHolders && failed_.empty()) continue;
     if (round == Round::kEveryoneAgain) {
-      const bool current = co_await catch_up_with_etcd(node_);
+      const Result<> current = co_await catch_up_with_etcd(node_);
       if (!current)
         co_return fail(Code::kUnavailable, "some blocks are on no known helper, and etcd does not answer");
     } else if (round == Round::kOtherHolders) {

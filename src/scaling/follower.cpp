@@ -93,7 +93,9 @@ Result<> follow(const std::filesystem::path& pool_file, const Limits& limits, co
   Follower follower(limits, resize);
   bool answered = true;
   do {
-    const Result<Survey> survey = surveyor->take();
+    Result<Survey> survey = surveyor->take();
+    if (survey && !survey->pool.doubt.empty())
+      survey = fail(Code::kUnavailable, "the list of helpers may be old, since {}", survey->pool.doubt);
     if (survey) follower.take(*survey);
     if (!survey && revive) follower.call(revive);
     if (std::exchange(answered, survey.has_value()) && !survey)

@@ -34,11 +34,13 @@ Result<Surveyor> Surveyor::open(const std::filesystem::path& pool_file) {
 
 Result<Survey> Surveyor::take() {
   Result<PoolStatus> pool = client_->pool_status();
-  if (!pool) {
-    if (const Result<PoolFile> file = read_operator_file(file_))
-      client_ = std::make_unique<AdminClient>(*file);
-    return fail(pool.error());
+  if (!pool || !pool->doubt.empty()) {
+    if (const Result<PoolFile> file = read_operator_file(file_)) {
+      if (!pool) client_ = std::make_unique<AdminClient>(*file);
+      client_->set_seeds(file->seeds);
+    }
   }
+  if (!pool) return fail(pool.error());
   Survey survey{Instant::clock::now(), std::move(*pool)};
   survey.reports = client_->reports_of(survey.pool);
   return survey;

@@ -18,7 +18,7 @@ class Surveyor {
   // Fails if the file is bad, or the pool refuses its key. A pool that is down is no failure.
   static Result<Surveyor> open(const std::filesystem::path& pool_file);
 
-  // Blocks. After a failure it reads the pool file again, for its seeds.
+  // Blocks. After a failure or a doubt it reads the pool file again, for its seeds.
   Result<Survey> take();
   [[nodiscard]] AdminClient& client() const { return *client_; }
 

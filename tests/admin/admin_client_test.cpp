@@ -29,9 +29,10 @@ class AdminClientTest : public testing::Test {
     networks_.pop_back();
   }
 
-  static void answer_with_view(Rpc& helper, int64_t view) {
-    helper.serve<GetPoolStatus>(
-        Access::kPoolKey, [view](GetPoolStatus, const Caller& caller) { caller.reply(PoolStatus{view}); });
+  static void answer_with_view(Rpc& helper, int64_t view, const std::string& doubt = "") {
+    helper.serve<GetPoolStatus>(Access::kPoolKey, [view, doubt](GetPoolStatus, const Caller& caller) {
+      caller.reply(PoolStatus{.view = view, .doubt = doubt});
+    });
   }
 
   AdminClient start() {
@@ -57,6 +58,20 @@ TEST_F(AdminClientTest, PassesOverForeignSilentAndDeadHelpers) {
   AdminClient client = start();
   EXPECT_EQ(client.pool_status().value().view, 7);
   EXPECT_EQ(client.pool_status().value().view, 7);
+}
+
+TEST_F(AdminClientTest, PassesOverHelpersThatHaveLostEtcd) {
+  answer_with_view(add_helper(), 9, "no etcd");
+  answer_with_view(add_helper(), 8, "no etcd");
+  answer_with_view(add_helper(), 7);
+  EXPECT_EQ(start().pool_status().value().view, 7);
+}
+
+TEST_F(AdminClientTest, IfAllHaveLostEtcdTheNewestViewComesWithItsDoubt) {
+  for (const int view : {3, 5, 4}) answer_with_view(add_helper(), view, "no etcd");
+  const PoolStatus status = start().pool_status().value();
+  EXPECT_EQ(status.view, 5);
+  EXPECT_EQ(status.doubt, "no etcd");
 }
 
 TEST_F(AdminClientTest, AWrongKeyIsReportedRatherThanADeadSeed) {

@@ -1,11 +1,13 @@
 """The one helper that is left of a rank's view has lost etcd, and takes that view for the newest."""
 
+import json
 import subprocess
 import sys
 
 import pytest
 
 from support.build import TIDEPOOL, run_program
+from support.processes import wait_until
 
 RANKS_HOST = 100
 RANK = """
@@ -38,14 +40,51 @@ def test_a_running_rank_finds_the_new_helpers_through_the_seeds(make_drill):
             rank.kill()
 
 
-@pytest.mark.xfail(strict=False, raises=LookupError, reason="a helper never says that its view is old")
-def test_seeds_does_not_keep_helpers_that_have_drained(make_drill):
+@pytest.fixture
+def site(make_drill):
+    """The first seed has lost etcd. It believes in helpers 1 to 4, and the pool is 5 to 8."""
     site = make_drill(4, namespaces=True).site
     frozen, *leavers = site.running()
     site.network.cut(frozen.host, others=[0])
     site.grow(4)
     site.drain(leavers)
-    run_program(*site.network.on(RANKS_HOST), TIDEPOOL, "seeds", site.file)
+    site.await_state(frozen, "silent")
+    return site
+
+
+def command_line(site, command, *args):
+    """On a machine that reaches every helper."""
+    return [*site.network.on(RANKS_HOST), TIDEPOOL, command, site.file, *args]
+
+
+def test_status_and_seeds_ask_another_helper(site):
+    _, *new = site.running()
+    status = json.loads(run_program(*command_line(site, "status", "--json")).stdout)
+    assert {helper["id"] for helper in status["helpers"] if helper["state"] == "active"} == {h.id for h in new}
+    assert status["view_doubt"] is None and status["etcd"]["ok"]
+    run_program(*command_line(site, "seeds"))
     hosts = {seed.partition(":")[0] for seed in site.settings()["seeds"]}
-    if kept := hosts & {site.network.address(helper.host) for helper in leavers}:
-        raise LookupError(f"{kept} have drained")
+    assert hosts == {site.network.address(helper.host) for helper in new}
+
+
+def test_with_no_other_helper_to_ask_status_says_so_and_seeds_writes_nothing(site):
+    for helper in site.running()[1:]:
+        site.network.cut(helper.host, others=[RANKS_HOST])
+    status = json.loads(run_program(*command_line(site, "status", "--json", "--brief")).stdout)
+    assert "etcd" in status["view_doubt"]
+    before = site.file.read_text()
+    done = run_program(*command_line(site, "seeds"), check=False)
+    assert done.returncode != 0 and "may be old" in done.stderr and site.file.read_text() == before
+
+
+def test_autoscale_counts_the_helpers_that_are_there(site, tmp_path):
+    _, *new = site.running()
+    hook, told = tmp_path / "hook", tmp_path / "told"
+    hook.write_text(f'#!/bin/sh\necho $TIDEPOOL_ACTIVE_HELPERS > {told}.new && mv {told}.new {told}\n')
+    hook.chmod(0o755)
+    with subprocess.Popen(command_line(site, "autoscale", "--min=6", "--max=8", "--hook", hook)) as autoscale:
+        try:
+            wait_until(told.exists, what="the hook to run")
+        finally:
+            autoscale.kill()
+    assert set(told.read_text().split()) == {helper.id for helper in new}
