@@ -60,7 +60,8 @@ def command_line(site, command, *args):
 def test_status_and_seeds_ask_another_helper(site):
     _, *new = site.running()
     status = json.loads(run_program(*command_line(site, "status", "--json")).stdout)
-    assert {helper["id"] for helper in status["helpers"] if helper["state"] == "active"} == {h.id for h in new}
+    active = {helper["id"] for helper in status["helpers"] if helper["state"] == "active"}
+    assert active == {helper.id for helper in new}
     assert status["view_doubt"] is None and status["etcd"]["ok"]
     run_program(*command_line(site, "seeds"))
     hosts = {seed.partition(":")[0] for seed in site.settings()["seeds"]}
