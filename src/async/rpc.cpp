@@ -116,7 +116,7 @@ void Rpc::on_frame(LinkId link, const Principal& peer, Frame frame) {
 
 void Rpc::on_closed(LinkId link, const Error& why) {
   fail_calls(link, why);
-  if (link_lost_) link_lost_(link);
+  for (const auto& observer : link_lost_) observer(link);
 }
 
 }  // namespace tp

@@ -127,8 +127,8 @@ class Rpc final : private Network::Handler {
                                  }};
   }
 
-  // Called for every link that fails or that its peer closes.
-  void on_link_lost(std::function<void(LinkId)> observer) { link_lost_ = std::move(observer); }
+  // Each observer is called for every link that fails or that its peer closes.
+  void on_link_lost(std::function<void(LinkId)> observer) { link_lost_.push_back(std::move(observer)); }
 
  private:
   using Done = std::function<void(const Result<Buffer>&)>;
@@ -157,7 +157,7 @@ class Rpc final : private Network::Handler {
   std::map<CallKey, Pending> pending_;
   std::unordered_map<uint16_t, Service> services_;
   CallsInProgress in_progress_;
-  std::function<void(LinkId)> link_lost_;
+  std::vector<std::function<void(LinkId)>> link_lost_;
   uint64_t last_call_ = 0;
 };
 
