@@ -54,7 +54,7 @@ bool Keeper::is_free() const {
   const auto is_swapping = [](const auto& item) {
     return item.second.handover && item.second.handover->may_win();
   };
-  if (unrecorded_ > 0 || std::ranges::any_of(tending_, is_swapping)) return false;
+  if (unrecorded_ > 0 || members_.is_pledged() || std::ranges::any_of(tending_, is_swapping)) return false;
   return std::ranges::none_of(node_.directory.runs(), [this](const auto& item) {
     const RunEntry& run = *item.second;
     if (position_in(run.ledger.members, node_.self.id, &Identity::id)) return true;
@@ -90,7 +90,7 @@ Task<> Keeper::review_runs() {
 
 void Keeper::review(const RunId& id) {
   const RunRef run = node_.directory.run(id);
-  update_publisher(id, run);
+  update_publisher(id);
   if (const auto tending = tending_.find(id); tending != tending_.end()) {
     tending->second.changed.ring();
   } else if (run && duty(*run)) {
@@ -98,7 +98,8 @@ void Keeper::review(const RunId& id) {
   }
 }
 
-void Keeper::update_publisher(const RunId& id, const RunRef& run) {
+void Keeper::update_publisher(const RunId& id) {
+  const RunRef run = node_.hearsay.run(id);
   const auto running = publishers_.find(id);
   if (running != publishers_.end()) {
     if (run && running->second->config() == run->ledger.id) return;
@@ -198,7 +199,7 @@ Task<Result<>> Keeper::perform(RunRef run, Duty duty, int failures, Tending& ten
   if (duty.sealed) node_.count("handover_driven_by_sealed_member");
   // Patience starts again now and then, so that a silent helper does not cost ever more.
   const Handover::Terms terms{duty.sealed, park, kPatience * (1 << (failures % 5)), options_.page_votes};
-  Handover& handover = tending.handover.emplace(node_, run, terms);
+  Handover& handover = tending.handover.emplace(node_, run, terms, tending.turn);
   const Result<> done = co_await handover.attempt();
   node_.taken.note(run->declaration.id, done, node_.loop.now());
   if (const std::optional<LedgerConfig>& next = handover.successor()) {

@@ -26,7 +26,8 @@ class Keeper {
     explicit Tending(Loop& loop) : changed(loop) {}
     Bell changed;
     std::optional<Revision> settle_tried;
-    bool settle_may_succeed = false;   // If it is tried again.
+    bool settle_may_succeed = false;  // If it is tried again.
+    Turn turn;
     std::optional<Handover> handover;  // In progress.
   };
 
@@ -34,7 +35,7 @@ class Keeper {
   void review_all_soon();
   Task<> review_runs();
   void review(const RunId& id);
-  void update_publisher(const RunId& id, const RunRef& run);
+  void update_publisher(const RunId& id);
   [[nodiscard]] bool is_wished(const RunEntry& run) const;
   [[nodiscard]] std::optional<Duty> duty(const RunEntry& run) const;
   [[nodiscard]] Instant earliest_start(const RunEntry& run, const Duty& duty) const;

@@ -1,5 +1,6 @@
 #include "helper/roll_call.hpp"
 
+#include "ledger/election.hpp"
 #include "ledger/rules.hpp"
 
 namespace tp {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr Duration kPatience = 1s;
 constexpr Duration kWaitForLast = 50ms;
+constexpr Duration kWaitForNews = 200ms;
 constexpr int kMostRounds = 64;
 constexpr int kStepsLookedAhead = 1024;
 
@@ -85,6 +87,7 @@ void RollCall::answer(const Survey& survey, const Caller& caller) {
 }
 
 Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
+  if (RunRef newest = node_.hearsay.run(run->declaration.id)) run = std::move(newest);
   std::vector<Identity> members = run->ledger.members;
   survey.to = {run->declaration.id, run->ledger.id, {}};
   Roll roll;
@@ -107,6 +110,7 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
     merged.refused_from = merged.published + open_step_limit(run->declaration);
     co_return merged;
   }
+  co_await ask_for_successor(node_, run, kWaitForNews);  // For the next call, in case etcd is down.
   co_return fail(Code::kUnavailable, "the run's ledger did not answer");
 }
 

@@ -14,6 +14,8 @@ namespace {
 constexpr int kMostRounds = 6;
 constexpr int kSilentInHungDomain = 2;
 constexpr size_t kPagesAtOnce = 8;  // Of an install. They share a sync.
+constexpr Duration kEtcdPatience = 300ms;
+constexpr Duration kElectionPatience = 1s;
 constexpr Duration kDeference = 1s;
 constexpr Duration kPatiencePerVote = 10us;
 constexpr Duration kSealPatience = 3s;  // It ends early once the answers suffice.
@@ -24,33 +26,94 @@ Task<Result<>> Handover::attempt() {
   if (run_->unrecorded) co_return co_await enrol_members(node_, *run_);
   const bool forced =
       terms_.sealed || terms_.idle || run_->ledger.parked() || must_move(node_.directory, *run_);
-  std::vector<Identity> targets;
-  if (!run_->closed && !terms_.idle) targets = co_await find_targets();
+  if (!run_->closed && !terms_.idle) targets_ = co_await find_targets();
   const bool pool_is_stopping = node_.draining && node_.directory.ring().size() < kQuorum;
-  const bool parking = run_->closed || terms_.idle || (pool_is_stopping && !run_->ledger.parked());
-  if (targets.size() < kQuorum && !parking) co_return fail(Code::kUnavailable, "too few helpers answer");
-  if (!parking && targets.size() < kLedgerMembers && node_.directory.ring().size() > kLedgerMembers) {
+  parking_ = run_->closed || terms_.idle || (pool_is_stopping && !run_->ledger.parked());
+  if (targets_.size() < kQuorum && !parking_) co_return fail(Code::kUnavailable, "too few helpers answer");
+  if (!parking_ && targets_.size() < kLedgerMembers && node_.directory.ring().size() > kLedgerMembers) {
     // It may be this driver that is half cut off, and two members must both vote. So others get their turn.
     co_await sleep(node_.loop, kDeference);
   }
-  if (!forced && !improves(node_.directory, *run_, targets, unfit_)) {
+  if (!forced && !improves(node_.directory, *run_, targets_, unfit_)) {
     co_return fail(Code::kUnavailable, "no better members are to be had");
   }
-  if (!terms_.sealed && !run_->ledger.parked()) {
-    const RunId& id = run_->declaration.id;
-    const KvTransaction intent{{{keys::run(id), run_->modified}}, {{keys::intent(id), node_.self.id}}, {}};
-    const Result<KvOutcome> written = co_await node_.transact(intent);
-    if (!written) co_return fail(written.error());
-    if (!written->won) co_return Result<>();
+  if (turn_.base != run_->modified || run_->ledger.parked()) turn_ = {.base = run_->modified};
+  if (!run_->ledger.parked()) {
+    const Result<bool> taken = co_await take_turn();
+    if (!taken) co_return fail(taken.error());
+    if (!*taken) co_return Result<>();
   }
+  const Result<> made = co_await make_offer();
+  if (!made || !turn_.offered) co_return made;
+  co_return co_await switch_to(*turn_.offered);
+}
+
+// False if the run's entry has changed.
+Task<Result<bool>> Handover::take_turn() {
+  const RunId& id = run_->declaration.id;
+  const KvTransaction intent{{{keys::run(id), run_->modified}}, {{keys::intent(id), node_.self.id}}, {}};
+  const Result<KvOutcome> written = co_await ask_etcd(intent);
+  if (!written) co_return fail(written.error());
+  if (!written->won) co_return false;
+  turn_.number = written->revision;
+  turn_.is_nominee = false;
+  co_return true;
+}
+
+// A ledger that has been sealed does not wait for an etcd that is late or fails.
+Task<Result<KvOutcome>> Handover::ask_etcd(KvTransaction transaction) {
+  const Inbox<Result<KvOutcome>> outcome = node_.transact(std::move(transaction));
+  const std::optional<Result<KvOutcome>> prompt = co_await outcome.within(kEtcdPatience);
+  if (!prompt || !*prompt) co_await go_on_without_etcd();
+  if (prompt) co_return *prompt;
+  co_return co_await outcome;
+}
+
+Task<> Handover::go_on_without_etcd() {
+  if (turn_.number == 0 || parking_ || is_overtaken()) co_return;
+  if (!may_still_win(turn_, node_.directory)) {
+    turn_.offered.reset();
+    co_await make_offer();
+  }
+  const bool elected = co_await elect(node_, run_, turn_, kElectionPatience);
+  if (!elected || !turn_.offered) co_return;
+  if (node_.hearsay.note(run_->declaration.id, *turn_.offered)) node_.count("successor_chosen_without_etcd");
+  announce(node_, *run_, *turn_.offered);
+}
+
+// Leaves the turn with no offer if etcd's entry was out of date, and has been corrected instead.
+Task<Result<>> Handover::make_offer() {
+  const bool is_ready = co_await can_offer_again();
+  if (is_ready) co_return Result<>();
+  turn_.offered.reset();
   Task<Reading> reading = run_->ledger.parked() ? take_from_store() : take_from_members();
   Reading old = co_await reading;
   if (!old) co_return fail(old.error());
   if (!*old) co_return Result<>();
-  Task<Result<LedgerConfig>> placing = parking ? park(std::move(**old)) : install(std::move(**old), targets);
+  Task<Result<LedgerConfig>> placing = parking_ ? park(std::move(**old)) : install(std::move(**old));
   const Result<LedgerConfig> config = co_await placing;
-  if (!config) co_return fail(config.error());
-  co_return co_await switch_to(*config);
+  co_return config.map([this](const LedgerConfig& placed) { turn_.offered = placed; });
+}
+
+// A driver whose turn a rival has taken copies nothing twice, or the two could undo each other's work for
+// ever.
+Task<bool> Handover::can_offer_again() {
+  const auto incarnation = &Identity::incarnation;
+  if (!turn_.offered || parking_ ||
+      !std::ranges::is_permutation(turn_.offered->members, targets_, {}, incarnation, incarnation))
+    co_return false;
+  const VotePage no_votes{.step = kMaxSteps, .most = 1};
+  const MemberStates states = co_await seal_members(no_votes);
+  if (!has_intact_member(states) || !may_hand_over(states)) co_return false;
+  if (std::optional<LedgerConfig> nominee = latest_nominee(states)) adopt(std::move(*nominee));
+  node_.count("handover_offered_again");
+  co_return true;
+}
+
+void Handover::adopt(LedgerConfig nominee) {
+  node_.count("handover_adopted_nominee");
+  turn_.offered = std::move(nominee);
+  turn_.is_nominee = true;
 }
 
 template <class Request>
@@ -119,7 +182,8 @@ Task<Handover::Reading> Handover::take_from_store() {
 }
 
 Task<Handover::Reading> Handover::take_from_members() {
-  MemberStates states = co_await seal_members();
+  const VotePage first{.most = terms_.page_votes};
+  MemberStates states = co_await seal_members(first);
   // Every helper restarts when etcd is restored. So without an intact member, only the store can be believed.
   const bool doubtful = !has_intact_member(states) || is_recovered(run_->ledger);
   if (doubtful) {
@@ -133,6 +197,10 @@ Task<Handover::Reading> Handover::take_from_members() {
                    "too few of its members answer with their disks; bring them back, or "
                    "declare them lost with `tidepool forget`");
   }
+  if (std::optional<LedgerConfig> nominee = latest_nominee(states)) {
+    adopt(std::move(*nominee));
+    co_return std::nullopt;
+  }
   const bool has_gaps = lost_a_quorum(states);
   if (has_gaps) {
     Result<LedgerState> earlier = co_await node_.in_store(Lane::kControl, read_origin, run_->declaration.id);
@@ -145,12 +213,12 @@ Task<Handover::Reading> Handover::take_from_members() {
 }
 
 // Ends once the answers suffice, or no more can come.
-Task<MemberStates> Handover::seal_members() {
+Task<MemberStates> Handover::seal_members(VotePage from) {
   const std::vector<Identity>& members = run_->ledger.members;
   MemberStates states(members.size());
   const Inbox<Answer<LedgerState>> answers(node_.loop);
   const auto read = [&](size_t index) -> Task<> {
-    Result<LedgerState> state = co_await read_sealed(members[index]);
+    Result<LedgerState> state = co_await read_sealed(members[index], from);
     answers.push({index, std::move(state)});
   };
   Scope readers;
@@ -177,9 +245,10 @@ Task<MemberStates> Handover::seal_members() {
 }
 
 // A sealed member gains no votes, and drops only those of published steps. So its pages make one answer.
-Task<Result<LedgerState>> Handover::read_sealed(Identity member) {
+Task<Result<LedgerState>> Handover::read_sealed(Identity member, VotePage from) {
   if (const HelperEntry* now = node_.directory.helper(member.id)) member.address = now->identity.address;
-  ReadLedger request{{run_->declaration.id, run_->ledger.id, member.id}, VotePage{.most = terms_.page_votes}};
+  ReadLedger request{{run_->declaration.id, run_->ledger.id, member.id}, from};
+  request.turn = turn_.number;
   request.driver = node_.self.incarnation;
   const Inbox<Answer<LedgerState>> pages(node_.loop);
   for (LedgerState whole;;) {
@@ -191,6 +260,7 @@ Task<Result<LedgerState>> Handover::read_sealed(Identity member) {
       co_return fail(Code::kUnavailable, "member {} has restarted meanwhile", member.id);
     whole.standing = page.standing;
     whole.published = std::max(whole.published, page.published);
+    whole.nominee = std::move(page.nominee);
     whole.last = std::max(whole.last, page.last);
     if (!page.visits.empty()) whole.visits = std::move(page.visits);
     std::ranges::move(page.votes, std::back_inserter(whole.votes));
@@ -200,17 +270,17 @@ Task<Result<LedgerState>> Handover::read_sealed(Identity member) {
   }
 }
 
-Task<Result<LedgerConfig>> Handover::install(ParkedLedger old, std::vector<Identity> targets) {
+Task<Result<LedgerConfig>> Handover::install(ParkedLedger old) {
   std::erase_if(old.ledger.votes, [&](const Vote& vote) { return vote.step < old.ledger.published; });
   for (Vote& vote : old.ledger.votes) vote.ballot = kDecided;
-  for (int round = 0; round < kMostRounds && targets.size() >= kQuorum && !is_overtaken(); ++round) {
+  for (int round = 0; round < kMostRounds && targets_.size() >= kQuorum && !is_overtaken(); ++round) {
     const ConfigId config{node_.loop.random()};
     const uint64_t generation = old.generation + 1;
-    const LedgerConfig next{config, generation, targets,
+    const LedgerConfig next{config, generation, targets_,
                             run_->ledger.parked() ? Origin{config, generation} : run_->ledger.origin};
     const bool installed = co_await install_pages(old.ledger, next);
     if (installed) co_return next;
-    targets = choose_members(node_.directory, *run_, unfit_);
+    targets_ = choose_members(node_.directory, *run_, unfit_);
   }
   co_return fail(Code::kUnavailable, "too few helpers took the ledger");
 }
@@ -269,8 +339,10 @@ Task<Result<>> Handover::switch_to(LedgerConfig config) {
     }
   }
   KvTransaction change = replace(next);
+  if (!run_->ledger.parked()) change.unchanged.emplace_back(keys::intent(next.declaration.id), turn_.number);
   // A drainer marks itself and then looks for its ledgers, so none may reach it after the mark.
   for (const Identity& member : next.ledger.members) {
+    if (turn_.is_nominee) break;  // They have pledged to stay.
     const HelperEntry* now = node_.directory.helper(member.incarnation);
     if (now == nullptr || now->state != HelperState::kActive) {
       co_return fail(Code::kUnavailable, "new member {} is no longer active", member.id);
@@ -278,19 +350,16 @@ Task<Result<>> Handover::switch_to(LedgerConfig config) {
     change.unchanged.emplace_back(keys::helper(member.id), now->modified);
   }
   may_win_ = true;
-  const Result<KvOutcome> outcome = co_await node_.transact(change);
+  const Result<KvOutcome> outcome = co_await ask_etcd(change);
   if (!outcome) co_return fail(outcome.error());
   node_.count(outcome->won ? "handover_won" : "handover_lost");
-  if (!outcome->won) co_return fail(Code::kUnavailable, "the run or a new member changed meanwhile");
+  if (!outcome->won)
+    co_return fail(Code::kUnavailable, "the run, its driver or a new member changed meanwhile");
   successor_ = next.ledger;
   // Not waited for: a ledger must be able to move while the store is down.
   if (!next.claimed && !next.ledger.parked())
     node_.in_store(Lane::kControl, claim_live_run, next.declaration.id, node_.pool, next.ledger.generation);
-  for (const Identity& old : run_->ledger.members) {
-    node_.rpc.tell(
-        node_.peers.link(old.address),
-        Superseded{{next.declaration.id, run_->ledger.id, old.id}, next.ledger, node_.self.incarnation});
-  }
+  announce(node_, *run_, next.ledger);
   if (next.ledger.members.size() == kQuorum) node_.count("ledger_of_two");
   spdlog::info("the ledger of {} now has {} members (generation {})", to_string(next.declaration.id),
                next.ledger.members.size(), next.ledger.generation);

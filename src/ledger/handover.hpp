@@ -1,7 +1,8 @@
 // One attempt to move a run's ledger: to new members, into the store or out of it. Any helper may drive one,
-// and attempts may race: the compare-and-swap in etcd picks the one that counts.
+// and attempts may race: the compare-and-swap in etcd picks the one that counts, or else the old members do.
 #pragma once
 
+#include "ledger/election.hpp"
 #include "ledger/parked.hpp"
 #include "node/node.hpp"
 
@@ -16,10 +17,11 @@ class Handover {
     size_t page_votes = 0;
   };
 
-  Handover(Node& node, RunRef run, Terms terms) : node_(node), run_(std::move(run)), terms_(terms) {}
+  Handover(Node& node, RunRef run, Terms terms, Turn& turn)
+      : node_(node), run_(std::move(run)), terms_(terms), turn_(turn) {}
 
-  // Succeeds if the run's entry has changed, by this attempt or another. It seals nothing unless etcd is up
-  // and the ledger has somewhere to go.
+  // Succeeds if the run's entry has changed, by this attempt or another. It seals nothing unless etcd has
+  // given it a turn and the ledger has somewhere to go.
   Task<Result<>> attempt();
   // True once it has asked etcd for the swap.
   [[nodiscard]] bool may_win() const { return may_win_; }
@@ -27,16 +29,22 @@ class Handover {
   [[nodiscard]] const std::optional<LedgerConfig>& successor() const { return successor_; }
 
  private:
-  // Empty if etcd's entry was out of date, and has been corrected instead.
+  // Empty if there is nothing to copy: etcd's entry has been corrected instead, or the turn has a nominee.
   using Reading = Result<std::optional<ParkedLedger>>;
 
   Task<std::vector<Identity>> find_targets();
   std::vector<Identity> suspects_now();
+  Task<Result<bool>> take_turn();
+  Task<Result<KvOutcome>> ask_etcd(KvTransaction transaction);
+  Task<> go_on_without_etcd();
+  Task<Result<>> make_offer();
+  Task<bool> can_offer_again();
+  void adopt(LedgerConfig nominee);
   Task<Reading> take_from_store();
   Task<Reading> take_from_members();
-  Task<MemberStates> seal_members();
-  Task<Result<LedgerState>> read_sealed(Identity member);
-  Task<Result<LedgerConfig>> install(ParkedLedger old, std::vector<Identity> targets);
+  Task<MemberStates> seal_members(VotePage from);
+  Task<Result<LedgerState>> read_sealed(Identity member, VotePage from);
+  Task<Result<LedgerConfig>> install(ParkedLedger old);
   Task<bool> install_pages(const MergedLedger& ledger, const LedgerConfig& config);
   Task<Result<LedgerConfig>> park(ParkedLedger old);
   Task<Result<>> switch_to(LedgerConfig config);
@@ -49,6 +57,9 @@ class Handover {
   Node& node_;
   RunRef run_;
   Terms terms_;
+  Turn& turn_;
+  std::vector<Identity> targets_;
+  bool parking_ = false;
   std::set<Incarnation> unfit_;
   std::map<std::string, int> silent_in_;  // By domain.
   bool may_win_ = false;

@@ -29,6 +29,8 @@ void Member::confirm(const LedgerConfig& config) {
 void Member::load(const LedgerPart& part, Journal::EntryId entry) {
   describe(config_of(part));
   name_.won |= part.won;
+  name_.pledged = std::max(name_.pledged, part.pledged);
+  if (part.nominee.turn > name_.nominee.turn) name_.nominee = part.nominee;
   acceptor_.load(part);
   name_.last = std::max(name_.last, part.last);
   track(part, entry);
@@ -54,6 +56,24 @@ void Member::accept(const Accept& request, std::function<void(Result<VoteReply>)
     done(reply);
     if (on_change) on_change(votes.front().step);
   });
+}
+
+void Member::seal(Revision turn) {
+  acceptor_.seal();
+  latest_turn_ = std::max(latest_turn_, turn);
+}
+
+void Member::nominate(const Nominee& nominee, std::function<void(Result<>)> done) {
+  if (standing_ != Standing::kIntact) return done(fail(Code::kUnavailable, "the member has restarted"));
+  if (nominee.turn < latest_turn_) return done(fail(Code::kUnavailable, "another driver has a later turn"));
+  seal(nominee.turn);
+  name_.nominee = nominee;
+  write({}, std::move(done));
+}
+
+void Member::pledge(ConfigId after, std::function<void(Result<>)> done) {
+  name_.pledged = after;
+  write({}, std::move(done));
 }
 
 void Member::advance(StepIndex published) {
@@ -107,6 +127,7 @@ LedgerState Member::state(uint64_t most_steps) const {
       standing_, acceptor_.published(), acceptor_.votes(most_steps), acceptor_.open_steps(), assembling,
       problem};
   state.last = name_.last;
+  state.nominee = name_.nominee;
   return state;
 }
 

@@ -19,7 +19,11 @@ class Member : public std::enable_shared_from_this<Member> {
   VoteReply prepare(const Prepare& request);
   // `done` runs at once on a refusal, and otherwise once the votes are synced or the disk has failed.
   void accept(const Accept& request, std::function<void(Result<VoteReply>)> done);
-  void seal() { acceptor_.seal(); }
+  // It then refuses votes, and the nominees of turns before `turn`.
+  void seal(Revision turn = 0);
+  // These two run `done` at once on a refusal, and otherwise once they are synced.
+  void nominate(const Nominee& nominee, std::function<void(Result<>)> done);
+  void pledge(ConfigId after, std::function<void(Result<>)> done);
   // Call it only when the manifests of the first `published` steps are durable.
   void advance(StepIndex published);
   // Notes that the run ends with `last`, unless it knows of a later end. `done` runs once that is synced.
@@ -43,9 +47,8 @@ class Member : public std::enable_shared_from_this<Member> {
   // True if its last write failed.
   [[nodiscard]] bool ailing() const { return ailing_; }
 
-  Instant asked_to_vote;                  // When a proposer last called, or a sender showed life.
-  Instant copied;                         // When a driver last got on with a large handover.
-  std::optional<LedgerConfig> successor;  // If the driver of its handover has named one.
+  Instant asked_to_vote;  // When a proposer last called, or a sender showed life.
+  Instant copied;         // When a driver last got on with a large handover.
 
   Instant checked;        // When the store last showed that no other pool has adopted the run.
   bool recorded = false;  // The store has a record of its generation.
@@ -67,6 +70,7 @@ class Member : public std::enable_shared_from_this<Member> {
   LedgerPart name_;  // Every entry repeats it, and so the run's last step too.
   Standing standing_;
   Acceptor acceptor_;
+  Revision latest_turn_ = 0;
   bool ailing_ = false;
   bool discarded_ = false;
   // Each entry is needed until a later one is synced whose `published` is at least its key. So a member never

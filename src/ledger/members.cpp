@@ -7,6 +7,13 @@
 #include "node/read_entry.hpp"
 
 namespace tp {
+namespace {
+
+std::function<void(Result<>)> answer_to(const Caller& caller) {
+  return [caller](const Result<>& done) { caller.reply(done.map([] { return NoReply{}; })); };
+}
+
+}  // namespace
 
 Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) {
   node_.rpc.serve<Prepare>(Access::kPoolKey, [this](const Prepare& request, const Caller& caller) {
@@ -20,14 +27,13 @@ Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) 
     if (member && !notice.remark.message.empty()) member->remark = notice.remark;
     if (member) member->advance(notice.published);
   });
-  node_.rpc.serve<Superseded>(Access::kPoolKey, [this](const Superseded& notice, const Caller& /*caller*/) {
-    if (const auto member = addressed(notice.to); member && check_driver(notice.driver))
-      member->successor = notice.by;
-  });
   node_.serve(this, &Members::on_accept);
   node_.serve(this, &Members::on_read);
   node_.serve(this, &Members::on_probe);
   node_.serve(this, &Members::on_install);
+  node_.serve(this, &Members::on_pledge);
+  node_.serve(this, &Members::on_nominate);
+  node_.serve(this, &Members::on_superseded);
   node_.directory.observe([this] {
     for (const RunId& run : node_.directory.changed_runs()) follow_etcd(of_run(run));
   });
@@ -87,15 +93,15 @@ std::shared_ptr<Member> Members::addressed(const MemberRef& to) const {
   return member && (recovered_ || member->standing() == Standing::kIntact) ? member : nullptr;
 }
 
+std::optional<LedgerConfig> Members::successor_of(const MemberRef& to) const {
+  const RunRef run = node_.hearsay.run(to.run);
+  if (!run || run->ledger.id == to.config || run->unrecorded) return std::nullopt;
+  return run->ledger;
+}
+
 VoteReply Members::with_news(VoteReply reply, const MemberRef& to) const {
   reply.view = node_.directory.view_version();
-  if (reply.verdict != Verdict::kSealed) return reply;
-  const RunRef run = node_.directory.run(to.run);
-  if (run && run->ledger.id != to.config && !run->unrecorded) {
-    reply.newest = run->ledger;
-  } else if (const auto member = addressed(to)) {
-    reply.newest = member->successor;
-  }
+  if (reply.verdict == Verdict::kSealed) reply.newest = successor_of(to);
   return reply;
 }
 
@@ -103,6 +109,8 @@ void Members::on_accept(const Accept& request, const Caller& caller) {
   const auto member = addressed(request.to);
   if (!member) return caller.reply(with_news({}, request.to));
   member->asked_to_vote = node_.loop.now();
+  if (!member->name().won && node_.hearsay.note(member->run(), config_of(member->name())))
+    notify(member->run());
   caller.expedite_next();
   member->accept(request, [this, to = request.to, caller](const Result<VoteReply>& reply) {
     if (reply) return caller.reply(with_news(*reply, to));
@@ -122,10 +130,13 @@ void Members::on_read(const ReadLedger& request, const Caller& caller) {
     return caller.refuse(known.error());
   if (request.seal && (!member || member->standing() != Standing::kIntact) && knows_later_than(request.to))
     return caller.refuse({Code::kUnavailable, "the ledger has moved on, and the store is yet to hear of it"});
-  if (!member) return caller.reply(LedgerState{.standing = Standing::kWiped});
-  if (!request.seal)
-    return caller.reply(request.only ? member->state(*request.only) : member->state(request.most_steps));
-  member->seal();
+  if (!member) return caller.reply(LedgerState{.newest = successor_of(request.to)});
+  if (!request.seal) {
+    LedgerState state = request.only ? member->state(*request.only) : member->state(request.most_steps);
+    state.newest = successor_of(request.to);
+    return caller.reply(state);
+  }
+  member->seal(request.turn);
   LedgerState state = member->state(0);
   state.votes = member->acceptor().votes(*request.seal);
   if (request.seal->step == 0 && request.seal->slot == 0) state.visits = member->roster.visits();
@@ -172,6 +183,30 @@ void Members::on_install(const Install& request, const Caller& caller) {
       });
 }
 
+// A drainer leaves only after it has seen its mark in etcd, so until then it can still pledge.
+void Members::on_pledge(const Pledge& request, const Caller& caller) {
+  if (const Result<> known = check_driver(request.driver); !known) return caller.refuse(known.error());
+  const auto member = addressed(request.to);
+  const HelperEntry* self = node_.directory.helper(node_.self.incarnation);
+  if (!member || self == nullptr || self->state != HelperState::kActive)
+    return caller.refuse({Code::kUnavailable, "the helper cannot keep the ledger"});
+  member->pledge(request.after, answer_to(caller));
+}
+
+void Members::on_nominate(const Nominate& request, const Caller& caller) {
+  if (const Result<> known = check_driver(request.driver); !known) return caller.refuse(known.error());
+  const auto member = addressed(request.to);
+  if (!member) return caller.refuse({Code::kUnavailable, "the helper has no such ledger"});
+  member->nominate(request.nominee, answer_to(caller));
+  notify(member->run());
+}
+
+void Members::on_superseded(const Superseded& notice, const Caller& /*caller*/) {
+  if (!addressed(notice.to) || !check_driver(notice.driver)) return;
+  node_.hearsay.note(notice.to.run, notice.by);
+  notify(notice.to.run);
+}
+
 void Members::note_copying(const RunId& run, size_t votes) {
   constexpr size_t kLargePage = 1024;
   const RunRef entry = node_.directory.run(run);
@@ -210,6 +245,12 @@ bool Members::knows_later_than(const MemberRef& asked) const {
 
 Fate Members::fate(const Member& member) const {
   return fate_of(member.name(), member.standing(), node_.directory);
+}
+
+bool Members::is_pledged() const {
+  return std::ranges::any_of(members_, [this](const auto& item) {
+    return item.second->name().pledged != ConfigId{} && fate(*item.second) == Fate::kAwaited;
+  });
 }
 
 void Members::drop(Member& member) {

@@ -20,9 +20,12 @@ class Members {
   // Its copies, and its notes of where ledgers have gone.
   [[nodiscard]] std::vector<std::shared_ptr<Member>> all() const;
   [[nodiscard]] Fate fate(const Member& member) const;
+  // True while it has a copy that may win without etcd.
+  [[nodiscard]] bool is_pledged() const;
   // Call it only on proof that its votes are not needed.
   void drop(Member& member);
-  // `observer` runs when a copy is installed, sealed or fails to write, and for every run after recovery.
+  // `observer` runs when a copy is installed, sealed, wins or fails to write, and for every run after
+  // recovery.
   void observe(std::function<void(const RunId&)> observer) { observers_.push_back(std::move(observer)); }
 
  private:
@@ -31,6 +34,7 @@ class Members {
   Task<> retry_writes();
   Member& add(const LedgerPart& part, Standing standing);
   [[nodiscard]] std::shared_ptr<Member> addressed(const MemberRef& to) const;
+  [[nodiscard]] std::optional<LedgerConfig> successor_of(const MemberRef& to) const;
   [[nodiscard]] VoteReply with_news(VoteReply reply, const MemberRef& to) const;
   [[nodiscard]] Result<> check_driver(Incarnation driver) const;
   [[nodiscard]] Result<> check_target(Incarnation to, Incarnation driver) const;
@@ -38,6 +42,9 @@ class Members {
   void on_read(const ReadLedger& request, const Caller& caller);
   void on_probe(const Probe& request, const Caller& caller);
   void on_install(const Install& request, const Caller& caller);
+  void on_pledge(const Pledge& request, const Caller& caller);
+  void on_nominate(const Nominate& request, const Caller& caller);
+  void on_superseded(const Superseded& notice, const Caller& caller);
   void note_copying(const RunId& run, size_t votes);
   [[nodiscard]] std::vector<std::shared_ptr<Member>> of_run(const RunId& run) const;
   [[nodiscard]] bool knows_later_than(const MemberRef& asked) const;

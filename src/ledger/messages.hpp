@@ -76,6 +76,13 @@ enum class Standing : uint8_t {
   kForgotten = 3,  // Not an answer: the operator has declared it lost.
 };
 
+// A successor that a member has accepted. Once a quorum has, in one turn, no other can win.
+struct Nominee {
+  Revision turn = 0;  // 0 if there is none.
+  LedgerConfig config;
+  MSGPACK_DEFINE(turn, config)
+};
+
 struct LedgerState {
   Standing standing = Standing::kWiped;
   StepIndex published = 0;
@@ -85,7 +92,9 @@ struct LedgerState {
   StepProblem problem;        // With step `published`.
   std::vector<Visit> visits;  // Only with the first page of a sealed member.
   std::optional<StepIndex> last;
-  MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem, visits, last)
+  Nominee nominee;                     // Synced or not.
+  std::optional<LedgerConfig> newest;  // If a later configuration has won.
+  MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem, visits, last, nominee, newest)
 };
 
 // The first `most` votes from this block on. A large ledger in one message would hold up every other run.
@@ -110,7 +119,8 @@ struct ReadLedger {
   uint64_t most_steps = UINT64_MAX;  // The oldest that have votes.
   std::optional<SomeBlocks> only;    // Their votes will do instead.
   Incarnation driver{};              // With `seal`.
-  MSGPACK_DEFINE(to, seal, most_steps, only, driver)
+  Revision turn = 0;                 // With `seal`: it accepts no nominee of an earlier turn any more.
+  MSGPACK_DEFINE(to, seal, most_steps, only, driver, turn)
 };
 
 // Asks whether a helper could be a member: it answers after a synced write.
@@ -135,16 +145,19 @@ struct LedgerPart {
   uint64_t generation = 0;
   std::vector<Identity> members;
   Origin origin;
-  bool won = false;  // Its members may vote.
-  MSGPACK_DEFINE(run, config, base, window, published, votes, last, generation, members, origin, won)
+  bool won = false;    // Its members may vote.
+  ConfigId pledged{};  // If set, it may win without etcd, for as long as etcd names that configuration.
+  Nominee nominee;
+  MSGPACK_DEFINE(run, config, base, window, published, votes, last, generation, members, origin, won, pledged,
+                 nominee)
 };
 
 inline LedgerConfig config_of(const LedgerPart& part) {
   return {part.config, part.generation, part.members, part.origin};
 }
 
-// Answered once synced. A large ledger takes several. Nobody else learns the configuration's id unless its
-// CAS wins, so until then it is inert.
+// Answered once synced. A large ledger takes several. Nobody else learns the configuration's id unless it
+// wins or is nominated, so until then it is inert.
 struct Install {
   static constexpr uint16_t kType = 36;
   using Reply = NoReply;
@@ -155,7 +168,28 @@ struct Install {
   MSGPACK_DEFINE(to, ledger, visits, driver)
 };
 
-// From the driver of a handover that has won, to the old members: sooner than etcd's news.
+// To a new member: keep this copy, and stay in the pool, until etcd names a successor of `after`. Answered
+// once synced.
+struct Pledge {
+  static constexpr uint16_t kType = 39;
+  using Reply = NoReply;
+  MemberRef to;
+  ConfigId after{};
+  Incarnation driver{};
+  MSGPACK_DEFINE(to, after, driver)
+};
+
+// To an old member, once all the new ones have pledged. Answered once synced.
+struct Nominate {
+  static constexpr uint16_t kType = 40;
+  using Reply = NoReply;
+  MemberRef to;
+  Nominee nominee;
+  Incarnation driver{};
+  MSGPACK_DEFINE(to, nominee, driver)
+};
+
+// From the driver of a handover that has won, to the old and new members: sooner than etcd's news.
 struct Superseded {
   static constexpr uint16_t kType = 38;
   MemberRef to;

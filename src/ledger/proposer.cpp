@@ -50,14 +50,10 @@ Task<Result<Decision>> Proposer::finish(BlockName block, Instant deadline) {
   co_return decisions.front();
 }
 
-LedgerConfig Proposer::newest_config(const RunId& run) {
-  const RunRef entry = node_.directory.run(run);
+LedgerConfig Proposer::newest_config(const RunId& run) const {
+  const RunRef entry = node_.hearsay.run(run);
   LedgerConfig known = entry ? entry->ledger : LedgerConfig{};
   if (entry && entry->unrecorded) known.members.clear();
-  const auto heard = heard_.find(run);
-  if (heard == heard_.end()) return known;
-  if (heard->second.generation > known.generation) return heard->second;
-  heard_.erase(heard);
   return known;
 }
 
@@ -176,10 +172,8 @@ void Proposer::count_reply(const VoteReply& reply, Batch& batch, const std::vect
   if (reply.verdict == Verdict::kTooFarAhead) ++tally.too_far;
   if (reply.verdict == Verdict::kSealed) {
     node_.count("member_sealed");
-    if (reply.newest && reply.newest->generation > newest_config(batch.step.run).generation) {
+    if (reply.newest && node_.hearsay.note(batch.step.run, *reply.newest))
       node_.count("config_heard_from_member");
-      heard_[batch.step.run] = *reply.newest;
-    }
     batch.cause.message = "the run's ledger is being handed over";
   }
   if (reply.verdict != Verdict::kYes) return;

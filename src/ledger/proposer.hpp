@@ -75,12 +75,11 @@ class Proposer {
   template <class Request>
   Task<> poll(Batch& batch, const LedgerConfig& config, Request request, const std::vector<Slot>& slots);
   void count_reply(const VoteReply& reply, Batch& batch, const std::vector<Slot>& slots, Tally& tally);
-  [[nodiscard]] LedgerConfig newest_config(const RunId& run);
+  [[nodiscard]] LedgerConfig newest_config(const RunId& run) const;
 
   Node& node_;
   uint64_t last_serial_ = 0;
   int64_t members_view_ = 0;
-  std::map<RunId, LedgerConfig> heard_;  // Newer than the directory's.
 };
 
 }  // namespace tp

@@ -46,6 +46,14 @@ bool may_hand_over(const MemberStates& states) {
 
 bool lost_a_quorum(const MemberStates& states) { return count(states, Standing::kForgotten) >= kQuorum; }
 
+std::optional<LedgerConfig> latest_nominee(const MemberStates& states) {
+  Nominee latest;
+  for (const auto& state : states) {
+    if (state && state->nominee.turn > latest.turn) latest = state->nominee;
+  }
+  return latest.turn > 0 ? std::optional(latest.config) : std::nullopt;
+}
+
 MergedLedger merge_states(const MemberStates& states) {
   MergedLedger merged;
   Roster roster;

@@ -20,6 +20,10 @@ bool may_hand_over(const MemberStates& states);
 // published.
 bool lost_a_quorum(const MemberStates& states);
 
+// The nominee of the latest turn among the answers to a seal. If the members have chosen a successor, it is
+// that.
+std::optional<LedgerConfig> latest_nominee(const MemberStates& states);
+
 struct MergedLedger {
   StepIndex published = 0;
   std::vector<Vote> votes;  // By step and slot.

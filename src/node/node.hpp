@@ -4,7 +4,7 @@
 #include "async/peers.hpp"
 #include "async/task.hpp"
 #include "format/ledger_snapshot.hpp"
-#include "node/directory.hpp"
+#include "node/hearsay.hpp"
 #include "node/taken_runs.hpp"
 #include "node/traffic.hpp"
 #include "store/store.hpp"
@@ -85,6 +85,7 @@ class Node {
   Rpc rpc;
   Peers peers;
   Directory directory;
+  Hearsay hearsay{directory};
   bool draining = false;
   std::map<std::string_view, uint64_t> counters;
   TrafficLog traffic;

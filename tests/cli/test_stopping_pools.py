@@ -72,7 +72,6 @@ def test_tokens_work_after_an_interrupted_down(make_pool):
     assert_published(pool.store, [0])
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a sealed ledger needs etcd for its successor")
 def test_sends_go_on_if_etcd_fails_in_a_handover(cluster):
     run = open_run(cluster.file, run="r")
     save(run, 0)
@@ -87,6 +86,12 @@ def test_sends_go_on_if_etcd_fails_in_a_handover(cluster):
     cluster.signal(signal.SIGCONT, "s2", "s3")
     time.sleep(0.5)
     save_within(run, 1, 3)
+    save(run, 1)
+    assert_published(cluster.store, [0, 1])
+    cluster.etcd.start()
+    assert cluster.processes["s1"].wait(30) == 0
+    save(run, 2)
+    assert_published(cluster.store, [0, 1, 2])
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a helper checks the store before it serves")

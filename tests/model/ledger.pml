@@ -16,6 +16,11 @@
 #define FORGOTTEN_IS_NO_SEAL 12
 #define FIRST_SNAPSHOT_COUNTS 13
 #define DISCARD_ONLY_SUPERSEDED 14
+#define SWAP_NEEDS_TURN 15       /* Rule 11, like the rest */
+#define SEAL_ENDS_EARLIER_TURNS 16
+#define ADOPT_NOMINEE 17
+#define NOMINEE_IS_SYNCED 18
+#define PLEDGE_BEFORE_NOMINATION 19
 
 /* Bounds. Each proposer has one ballot and a digest of its own, and each driver makes one attempt. */
 #ifndef PROPOSERS
@@ -37,6 +42,10 @@
 #define DISCARDS 0
 #endif
 
+#ifndef OUTAGE /* 1: drivers may turn to the old members, whatever becomes of their swap. */
+#define OUTAGE 0
+#endif
+
 #define HELPERS 4
 #define EVERYONE 15
 #define CONFIGS (DRIVERS + 1)
@@ -52,21 +61,26 @@ typedef Copy {
   unsigned ballot : 3;
   unsigned digest : 2;
   unsigned disk_ballot : 3;
-  unsigned disk_digest : 2
+  unsigned disk_digest : 2;
+  unsigned latest_turn : 2;
+  unsigned nominee_turn : 2;
+  unsigned nominee : 2
 }
 Copy copies[CONFIGS * HELPERS];
 #define copy(c, h) copies[(c) * HELPERS + (h)]
 
 byte members[CONFIGS];    /* None: parked. */
+byte offered[CONFIGS];    /* Its members, if it wins. */
+byte successor[CONFIGS];
 byte generation[CONFIGS];
 byte installed[CONFIGS];  /* The digest in its Install message, or 0. */
 byte addressed[CONFIGS];  /* The helpers that are still the incarnation which that message names. */
 byte current;             /* In etcd. */
 byte known = 1;           /* Configurations that a proposer, however stale, may use. */
-byte draining, left, forgotten;
+byte draining, left, forgotten, pledged;
 byte snapshot[CONFIGS];   /* In the store, by generation: 0 for no file, or else 1 + digest. */
-byte syncing[PROPOSERS];  /* Members whose write of this proposer's vote is in flight. */
-byte started;             /* Drivers are alike, so they start in order. */
+byte syncing[PROPOSERS + 1]; /* Members whose write of this proposer's vote is in flight. */
+byte started;             /* Drivers are alike, so they start in order. That is their turn. */
 byte saved;               /* The digest that anyone has taken as decided. */
 byte newest_empty;        /* The newest generation that began without a vote. */
 
@@ -81,7 +95,8 @@ inline learn(value, c) {
 
 inline erase(c, h) {
   copy(c, h).standing = WIPED; copy(c, h).sealed = 0; copy(c, h).promised = 0;
-  copy(c, h).ballot = 0; copy(c, h).digest = 0; copy(c, h).disk_ballot = 0; copy(c, h).disk_digest = 0
+  copy(c, h).ballot = 0; copy(c, h).digest = 0; copy(c, h).disk_ballot = 0; copy(c, h).disk_digest = 0;
+  copy(c, h).latest_turn = 0; copy(c, h).nominee_turn = 0; copy(c, h).nominee = 0
 }
 
 /* Members::on_install */
@@ -156,6 +171,16 @@ proctype proposer(byte me) {
 /* Members::on_read, as Handover::seal_members counts it. */
 inline seal(c, h) {
   if
+  :: OUTAGE && keeps(SEAL_ENDS_EARLIER_TURNS) && copy(c, h).standing == INTACT && copy(c, h).latest_turn < me ->
+     copy(c, h).latest_turn = me
+  :: else
+  fi;
+  if
+  :: keeps(ADOPT_NOMINEE) && copy(c, h).nominee_turn > nominee_turn ->
+     nominee_turn = copy(c, h).nominee_turn; nominee = copy(c, h).nominee
+  :: else
+  fi;
+  if
   :: copy(c, h).standing == WIPED -> wiped++
   :: copy(c, h).standing == INTACT -> intact++; copy(c, h).sealed = 1; copy(c, h).promised = 0
   :: copy(c, h).standing == RESTARTED -> intact = intact + drops(DISTRUST_RESTARTED)
@@ -173,9 +198,20 @@ inline seal(c, h) {
   (intact + (keeps(MEET_EVERY_QUORUM) -> 2 : 3) > size(members[c]) && intact > 0 || \
    heard == members[c] && (wiped == 0 || wiped + lost <= 1))
 
+inline win() {
+  promise(P2_right, successor[old] == 0 || successor[old] == c);
+  successor[old] = c; members[c] = targets; known = known | only(c);
+  value = (targets == 0 -> snapshot[generation[c]] - 1 : installed[c]);
+  promise(P5_elastic, (targets & left) == 0);
+  promise(P1_saved, saved == 0 || value != 0);
+  if :: value == 0 -> newest_empty = generation[c] :: else -> learn(value, c) fi;
+  value = 0
+}
+
 /* Handover::attempt */
 proctype driver(byte me) {
-  byte old, c, h, heard, intact, wiped, lost, highest, value, targets;
+  byte old, c, h, heard, intact, wiped, lost, highest, value, targets, nominee, nominee_turn;
+  bit is_nominee, swapped;
   atomic { me == started + 1 -> started++; old = current }
   do
   :: atomic { members[old] == 0 -> value = snapshot[generation[old]] - 1; break }
@@ -191,6 +227,11 @@ proctype driver(byte me) {
      }
   od;
   atomic {
+    if
+    :: nominee != 0 ->
+       c = nominee; targets = offered[c]; is_nominee = 1; nominee = 0; nominee_turn = 0; value = 0; goto offer
+    :: else
+    fi;
     c = (keeps(OWN_CONFIG_ID) -> me : generation[old] + 1);
     generation[c] = generation[old] + 1;
     if /* One member replaced, a ledger of two, or parked. */
@@ -208,22 +249,41 @@ proctype driver(byte me) {
     }
     h = 0;
     if :: targets != 0 -> addressed[c] = targets; installed[c] = value :: else fi;
+    offered[c] = targets;
     if :: drops(INERT_UNTIL_SWAP) -> members[c] = targets; known = known | only(c) :: else fi;
     value = 0;
     if :: (targets & left) != 0 -> goto done :: else fi
   }
-  atomic { /* Handover::switch_to */
-    if
-    :: current == old && (drops(SWAP_NEEDS_ACTIVE) || (targets & (draining | forgotten)) == 0) ->
-       current = c; members[c] = targets; known = known | only(c);
-       value = (targets == 0 -> snapshot[generation[c]] - 1 : installed[c]);
-       promise(P5_elastic, (targets & left) == 0);
-       promise(P1_saved, saved == 0 || value != 0);
-       if :: value == 0 -> newest_empty = generation[c] :: else -> learn(value, c) fi
-    :: else
-    fi;
-    old = 0; c = 0; targets = 0; value = 0
-  }
+offer:
+  do
+  :: atomic { /* Handover::switch_to */
+       !swapped -> swapped = 1;
+       if
+       :: current == old && (started == me || members[old] == 0 || drops(SWAP_NEEDS_TURN)) &&
+          (is_nominee || drops(SWAP_NEEDS_ACTIVE) || (targets & (draining | forgotten)) == 0) ->
+          if :: successor[old] != c -> win() :: else fi;
+          current = c; pledged = 0
+       :: else
+       fi;
+       if :: !OUTAGE -> old = 0; c = 0; targets = 0; swapped = 0; break :: else fi
+     }
+  :: atomic { /* Members::on_pledge */
+       OUTAGE && !is_nominee && members[old] != 0 && targets != 0 && (targets & left) == 0 -> is_nominee = 1;
+       if :: keeps(PLEDGE_BEFORE_NOMINATION) && current == old -> pledged = pledged | targets :: else fi
+     }
+  :: atomic { /* Member::nominate */
+       is_nominee && size(heard) < 2 -> pick(h, members[old] & ~heard);
+       if
+       :: copy(old, h).standing == INTACT && copy(old, h).latest_turn <= me ->
+          copy(old, h).sealed = 1; copy(old, h).promised = 0;
+          copy(old, h).latest_turn = me; copy(old, h).nominee_turn = me; copy(old, h).nominee = c;
+          heard = heard | only(h);
+          if :: size(heard) == 2 && successor[old] != c -> win() :: else fi
+       :: else
+       fi;
+       h = 0
+     }
+  od;
 done:
   false
 }
@@ -237,7 +297,11 @@ inline restart(h, disk) {
       :: else ->
          if :: disk == old_disk -> copy(c, h).disk_ballot = 0; copy(c, h).disk_digest = 0 :: else fi;
          copy(c, h).ballot = copy(c, h).disk_ballot; copy(c, h).digest = copy(c, h).disk_digest;
-         copy(c, h).promised = 0; copy(c, h).sealed = 0;
+         if
+         :: disk == old_disk || drops(NOMINEE_IS_SYNCED) -> copy(c, h).nominee_turn = 0; copy(c, h).nominee = 0
+         :: else
+         fi;
+         copy(c, h).promised = 0; copy(c, h).sealed = 0; copy(c, h).latest_turn = 0;
          if :: keeps(RESTART_SEALS) -> copy(c, h).standing = RESTARTED :: else fi
       fi
     }
@@ -247,6 +311,8 @@ inline restart(h, disk) {
 }
 
 mtype = { same_disk, old_disk, wiped_disk }
+
+#define free_to_leave (draining & ~members[current] & ~pledged)
 
 proctype world() {
   byte c, h, restarts, bad_disks, discards;
@@ -261,7 +327,7 @@ proctype world() {
        fi
      }
   :: atomic { size(draining) < DRAINS -> pick(h, EVERYONE); draining = draining | only(h); h = 0 }
-  :: atomic { (draining & ~members[current]) != 0 -> left = left | (draining & ~members[current]) }
+  :: atomic { free_to_leave != 0 -> left = left | free_to_leave }
   :: atomic { /* An Install comes a second time. */
        bad_disks > 0 -> select (c : 1 .. DRIVERS);
        if
@@ -273,7 +339,8 @@ proctype world() {
   :: atomic { /* Members::drop_superseded. A stale driver then takes the member for wiped. */
        discards < DISCARDS -> pick(c, known); pick(h, EVERYONE);
        if
-       :: copy(c, h).standing != WIPED && (c != current || drops(DISCARD_ONLY_SUPERSEDED) && copy(c, h).sealed) ->
+       :: copy(c, h).standing != WIPED &&
+          (c != current && generation[c] <= generation[current] || drops(DISCARD_ONLY_SUPERSEDED) && copy(c, h).sealed) ->
           discards++; erase(c, h)
        :: else
        fi;

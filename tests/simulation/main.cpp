@@ -33,6 +33,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kRestored, "--restored", "etcd is restored from a backup, after ledgers have moved and closed"},
     {Plot::kRestores, "--restores", "etcd is emptied or restored several times, under running jobs"},
     {Plot::kHungDomain, "--hung-domain", "The disks of one of three large failure domains hang"},
+    {Plot::kEtcdOutage, "--etcd-outage", "etcd fails during a handover, and stays down while ranks send"},
     {Plot::kCrowded, "--crowded", "The same faults, with dozens of ranks that send at once, and a large run"},
     {Plot::kStriped, "--striped", "The same faults, with crowds whose records get parity instead of a copy"},
     {Plot::kBurst, "--burst", "A burst of 3,000 small blocks, with one helper on a narrow link"},

@@ -22,6 +22,8 @@ constexpr std::array kRarePaths{
     "staging_failed", "step_badly_tiled", "step_published_by_another", "step_published_by_backup",
     "step_published_from_parked_ledger", "step_waits_for_holder", "surplus_record_ignored", "too_far_ahead",
     "vote_write_failed",
+    // With rival drivers, or without etcd.
+    "handover_adopted_nominee", "handover_offered_again", "successor_chosen_without_etcd",
     // With parity.
     "record_fetched_for_stripe", "record_rebuilt", "record_rebuilt_in_store", "sibling_fetched",
     "sibling_read_from_store", "stripe_flushed_on_request", "stripe_left_in_store",

@@ -3,6 +3,7 @@
 #include "ageing.hpp"
 #include "bursts.hpp"
 #include "checks/ending.hpp"
+#include "etcd_outage.hpp"
 #include "faults/faults.hpp"
 #include "hung_domain.hpp"
 #include "restores.hpp"
@@ -131,6 +132,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kIdle) return play_idle(scene);
   if (plot == Plot::kRestored) return play_restored(scene);
   if (plot == Plot::kHungDomain) return play_hung_domain(scene);
+  if (plot == Plot::kEtcdOutage) return play_etcd_outage(scene);
   if (plot == Plot::kRestores) return play_restores(scene);
   if (plot == Plot::kBurst) return play_burst(scene);
   if (plot == Plot::kMoved) return play_moved(scene);

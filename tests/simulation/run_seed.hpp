@@ -18,6 +18,7 @@ enum class Plot : uint8_t {
   kRestored,
   kRestores,
   kHungDomain,
+  kEtcdOutage,
   kStriped,
   kCrowded,
   kBurst,

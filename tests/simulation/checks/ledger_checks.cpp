@@ -48,10 +48,12 @@ void LedgerChecks::member_keeps_its_word(const Site& site, const LedgerPart& par
 void LedgerChecks::on_synced(const Site& site, Label label) {
   const LedgerPart& part = parts_.at(label);
   conduct_[{site.name, part.config}].synced.push_back(&part);
+  if (part.nominee.turn > 0) on_nominated(site, part);
   for (const Vote& vote : part.votes) {
     const BlockName block{part.run, vote.step, vote.slot};
+    const ConfigId listed = history_.runs.at(part.run).entry.ledger.id;
     const bool is_current =
-        history_.runs.at(part.run).entry.ledger.id == part.config ||
+        (chosen_.contains(listed) ? chosen_.at(listed) : listed) == part.config ||
         (restored_.contains(part.config) && part.generation == newest_generation_[part.run]);
     const bool is_news = !history_.decision(block) && !history_.is_published(block);
     if (vote.ballot == kDecided) {
@@ -66,6 +68,22 @@ void LedgerChecks::on_synced(const Site& site, Label label) {
                        "{} is decided in a configuration that has been replaced", to_text(block));
     decide(block, vote.digest);
   }
+}
+
+void LedgerChecks::on_nominated(const Site& site, const LedgerPart& part) {
+  std::set<HelperId>& members = nominations_[{part.config, part.nominee.turn}];
+  if (!members.insert(site.name).second || members.size() != kQuorum) return;
+  const LedgerConfig& next = part.nominee.config;
+  RunEntry entry = history_.runs.at(part.run).entry;
+  const bool is_listed = entry.ledger.id == part.config;
+  const bool is_only = chosen_.try_emplace(part.config, next.id).first->second == next.id;
+  scheduler_.require(is_only && (is_listed || configs_.contains(next.id) || restored_.contains(part.config)),
+                     "ledger_has_one_successor", "the members of {} choose a second", to_string(part.run));
+  if (!is_listed || !configs_.insert(next.id).second) return;
+  entry.ledger = next;
+  uint64_t& newest = newest_generation_[part.run];
+  newest = std::max(newest, next.generation);
+  on_won(entry);
 }
 
 void LedgerChecks::decide(const BlockName& block, const Digest& digest) {
@@ -142,11 +160,18 @@ void LedgerChecks::on_run_changed(RunEntry entry) {
   newest = std::max(newest, entry.ledger.generation);
   scheduler_.require(entry.ledger.parked() || !history_.world.files.has(layout::closed(entry.declaration.id)),
                      "closed_run_stays_closed", "{} has members again", to_string(entry.declaration.id));
+  const auto chosen = chosen_.find(run.entry.ledger.id);
+  scheduler_.require(!moved || chosen == chosen_.end() || restored_.contains(chosen->first),
+                     "ledger_has_one_successor", "etcd overrules the members of {}",
+                     to_string(run.declaration.id));
   run.entry = std::move(entry);
   only_destroyed_blocks_are_lost(run.declaration.id, run.durable_steps, run.entry.problem);
-  if (!moved) return;
-  members_have_not_left(run.entry);
-  const std::vector<LedgerPart> starts = successors(run.entry);
+  if (moved) on_won(run.entry);
+}
+
+void LedgerChecks::on_won(const RunEntry& entry) {
+  members_have_not_left(entry);
+  const std::vector<LedgerPart> starts = successors(entry);
   for (const LedgerPart& start : starts) {
     for (const Vote& vote : start.votes) decide({start.run, vote.step, vote.slot}, vote.digest);
   }

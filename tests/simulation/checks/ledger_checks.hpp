@@ -39,6 +39,8 @@ class LedgerChecks final : public DiskObserver {
   void on_synced(const Site& site, Label label) override;
   void on_reply(const Site& from, const Frame& request, const Frame& reply);
   void on_run_changed(RunEntry entry);
+  void on_nominated(const Site& site, const LedgerPart& part);
+  void on_won(const RunEntry& entry);
   void on_run_left(const KvChange& change);
   void member_keeps_its_word(const Site& site, const LedgerPart& part, const Vote& vote);
   void seal_shows_every_vote(const Site& site, const Conduct& conduct, const VotePage& page,
@@ -54,6 +56,8 @@ class LedgerChecks final : public DiskObserver {
   std::map<Seat, Conduct> conduct_;
   std::set<ConfigId> configs_;   // That have won.
   std::set<ConfigId> restored_;  // Named by etcd just before or after it went back, so perhaps out of date.
+  std::map<std::pair<ConfigId, Revision>, std::set<HelperId>> nominations_;  // Synced, by turn.
+  std::map<ConfigId, ConfigId> chosen_;          // By the members of the first, as their successor.
   std::map<RunId, uint64_t> newest_generation_;  // That etcd has ever had.
   std::map<std::tuple<ConfigId, BlockName, Ballot>, Tally> tallies_;
 };

@@ -1,0 +1,10 @@
+// etcd fails at some point of a handover, and stays down while the run goes on.
+#pragma once
+
+#include "scene.hpp"
+
+namespace tp::sim {
+
+Task<> play_etcd_outage(Scene& scene);
+
+}  // namespace tp::sim
