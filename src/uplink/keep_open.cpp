@@ -5,7 +5,7 @@
 namespace tp {
 
 void RecentRuns::note_use(const RunId& run) {
-  constexpr size_t kMostKept = 8;
+  constexpr size_t kMostKept = 64;
   if (!runs_.empty() && runs_.back() == run) return;
   std::erase(runs_, run);
   if (runs_.size() == kMostKept) runs_.erase(runs_.begin());
