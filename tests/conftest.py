@@ -15,6 +15,15 @@ os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [sys.path[0], os.environ
 os.environ["TIDEPOOL_RUN"] = "0"  # A test and the programs that it starts share their runs.
 
 
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """CI has root and installs every package, so a test that is skipped there has failed."""
+    report = (yield).get_result()
+    may_skip = hasattr(report, "wasxfail") or item.get_closest_marker("outside_data")
+    if report.skipped and os.environ.get("CI") and not may_skip:
+        report.outcome, report.longrepr = "failed", f"CI skips no test. {report.longrepr[2]}"
+
+
 def _pools(tmp_path_factory):
     pools = []
 

@@ -115,6 +115,7 @@ def plugin_pool(make_module_pool, tmp_path_factory):
     return make_module_pool(3, "--plugin-dir", folder)
 
 
+@pytest.mark.outside_data
 @pytest.mark.parametrize("name", REAL_NAMES)
 def test_features_of_real_fields_equal_scipy(plugin_pool, name):
     check_thresholds(plugin_pool, name, real(name))
@@ -127,7 +128,8 @@ def test_features_of_synthetic_fields_equal_scipy(plugin_pool, shape, dtype, fil
     check_thresholds(plugin_pool, f"synthetic-{shape[0]}", synthetic(shape, dtype, fill))
 
 
-@pytest.mark.parametrize("names", [[], REAL_NAMES], ids=["synthetic", "real"])
+@pytest.mark.parametrize("names", [[], pytest.param(REAL_NAMES, marks=pytest.mark.outside_data)],
+                         ids=["synthetic", "real"])
 def test_a_resize_and_a_killed_helper_change_nothing(make_pool, names):
     samples = {name: real(name) for name in names} or {"rho": synthetic((90, 100, 110), fill=1e20)}
     fields = {name: sample.field(pictures=True) for name, sample in samples.items()}

@@ -32,7 +32,8 @@ def synthetic_fields():
     yield "broken", np.select([smooth > 500, smooth < -500], [np.nan, -np.inf], smooth), None
 
 
-@pytest.mark.parametrize("source", [real_fields, synthetic_fields])
+@pytest.mark.parametrize("source", [pytest.param(real_fields, marks=pytest.mark.outside_data),
+                                    synthetic_fields])
 def test_fields_cut_unevenly_and_shuffled_read_back_after_down(make_pool, source):
     fields, random, expected = list(source()), np.random.default_rng(2), []
     pool = make_pool(4)

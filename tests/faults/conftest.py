@@ -9,15 +9,6 @@ from faults.rig.network import Loopback, Namespaces, namespaces_unavailable
 from faults.rig.site import Site
 
 
-def pytest_configure(config):
-    config.addinivalue_line("markers", "slow: too long for every run, so it runs only with -m slow")
-
-
-def pytest_runtest_setup(item):
-    if item.get_closest_marker("slow") and "slow" not in item.config.option.markexpr:
-        pytest.skip("runs only with -m slow")
-
-
 @pytest.fixture(autouse=True)
 def report_on_the_machine(tmp_path):
     with contextlib.closing(MachineWatch(tmp_path)) as machine:

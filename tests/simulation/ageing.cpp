@@ -66,6 +66,25 @@ Task<> play_idle(Scene& scene) {
   scene.scheduler.stop();
 }
 
+// Computing takes no time here, so the helpers' turns are counted instead.
+Task<> play_herd(Scene& scene) {
+  constexpr uint64_t kRuns = 1000;
+  constexpr uint64_t kMostTurnsForARun = 600;
+  Ending ending(scene);
+  co_await start_helpers(scene);
+  scene.seating = {kRuns, 1};
+  scene.answers.most_stall = 30s;
+  const std::vector<Duration> once(1, 0s);
+  for (uint64_t number = 0; number < kRuns; ++number)
+    scene.add_ranks(plan_steps(scene.history, {fmt::format("herd{}", number), "0"}, 1, 1, once));
+  co_await ending.every_send_ends(30s);
+  uint64_t turns = 0;
+  for (Host* host : scene.cluster.running()) turns += host->process().turns;
+  scene.scheduler.require(turns < kRuns * kMostTurnsForARun, "opens_wake_only_their_own",
+                          "helpers took {} turns for each run", turns / kRuns);
+  scene.scheduler.stop();
+}
+
 Task<> play_restored(Scene& scene) {
   const RunId going{"going", "0"};
   const RunId closed{"closed", "0"};

@@ -17,7 +17,8 @@ void seat_a_job(Scene& scene) { scene.seating = {kRanksOnAMachine, scene.random.
 
 // Two copies of its burst keep one disk busy for so long.
 std::vector<RankPlan> plan_saturation(Scene& scene, const RunId& run, Duration work) {
-  const uint64_t kilobytes = scene.random.chance(0.5) ? 96 : 160;  // The larger blocks wait for credit.
+  uint64_t kilobytes = scene.random.chance(0.5) ? 96 : 160;  // The larger blocks wait for credit.
+  if (scene.seating.sharing == 0 && scene.random.chance(0.1)) kilobytes = 4;  // Each is a message of its own.
   const auto bytes = static_cast<double>(kCopies * ((kilobytes << 10U) + kMessageBytes));
   const auto ranks = static_cast<uint32_t>(to_seconds(work) * kDiskBytesPerSecond / bytes);
   return plan_load(scene.history, {run, ranks, kilobytes, 2, kBurstAt, kBurstAt * 3 / 4, 0.2});

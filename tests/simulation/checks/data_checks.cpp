@@ -175,8 +175,9 @@ std::optional<std::string> DataChecks::garbage_in_store() {
     for (const StoreEntry& file : files) {
       const std::string key = layout::step_file(step.run, step.step, file.name);
       const Process* writer = files_.writer_of(key);
-      const bool gave_up =
-          writer == nullptr || writer->crashed || (!writer->alive() && writer->hung_writes > 0);
+      const auto has_key = [&](const auto& written) { return written->contains(key); };
+      const bool gave_up = writer == nullptr || writer->crashed ||
+                           (!writer->alive() && std::ranges::any_of(writer->hung_writes, has_key));
       if (!named_.contains(key) && (is_swept || !gave_up)) return fmt::format("the store keeps {}", key);
     }
   }

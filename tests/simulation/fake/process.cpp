@@ -49,6 +49,7 @@ void Process::wake() {
 
 void Process::take_turn() {
   while (pauses_ == 0 && !(posted_.empty() && due_.empty())) {
+    ++turns;
     if (!posted_.empty()) {
       const std::function<void()> work = std::move(posted_.front());
       posted_.pop_front();

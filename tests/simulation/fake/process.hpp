@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <unordered_map>
 
 #include "fake/scheduler.hpp"
@@ -55,8 +56,11 @@ class Process final : public Loop {
 
   Scheduler& scheduler;
   Site& site;
+  uint64_t turns = 0;    // Posted calls and timers that it has run.
   bool crashed = false;  // Rather than drained.
-  int hung_writes = 0;   // To the store: those that have been under way for 10 s.
+  // For each piece of work in the store that has been under way for 10 s, the keys that it has begun to
+  // write.
+  std::set<std::shared_ptr<const std::set<std::string>>> hung_writes;
 
  private:
   void wake();

@@ -3,20 +3,18 @@
 namespace tp::sim {
 
 void StoreWorkers::run(Lane lane, std::function<void()> work, std::function<void()> done) {
+  const auto written = std::make_shared<std::set<std::string>>();
   if (lane == Lane::kBulk) {
-    const auto is_hung = std::make_shared<bool>(false);
-    const Loop::TimerId timer = process_.at(process_.now() + 10s, [this, is_hung] {
-      *is_hung = true;
-      ++process_.hung_writes;
-    });
-    done = [this, is_hung, timer, then = std::move(done)] {
+    const Loop::TimerId timer =
+        process_.at(process_.now() + 10s, [this, written] { process_.hung_writes.insert(written); });
+    done = [this, written, timer, then = std::move(done)] {
       process_.cancel(timer);
-      if (*is_hung) --process_.hung_writes;
+      process_.hung_writes.erase(written);
       then();
     };
   }
-  process_.after(random_.up_to(200us),
-                 [this, job = std::make_shared<Job>(Job{std::move(work), std::move(done)})] { resume(job); });
+  const auto job = std::make_shared<Job>(Job{std::move(work), std::move(done), written});
+  process_.after(random_.up_to(200us), [this, job] { resume(job); });
 }
 
 void StoreWorkers::resume(const JobRef& job) {
@@ -67,6 +65,7 @@ Result<T> StoreWorkers::call_once(Effect effect) {
 Result<bool> StoreWorkers::write(const std::string& key, const Buffers& contents, bool replace) {
   return call<bool>([&](const Answer<bool>& answer) {
     const std::string temporary = fmt::format("{}/.tmp-{:x}", folder_of(key), random_.next());
+    running_->written->insert({key, temporary});
     next_stage(answer, [=, this, bytes = join(contents)] {
       if (files_.full) return answer(fail(Code::kUnavailable, "the store is full"));
       if (files_.flaky && random_.chance(0.1)) {  // A request that timed out may land all the same.
