@@ -20,5 +20,5 @@ def test_half_of_the_helpers_leave_under_a_crowd(make_drill):
         site.drain(site.running()[3:])
         assert not load.done(), "no burst met the smaller pool"
         load.result()
-    undisturbed = json.loads(site.run("generate", "--prefix", "calm", "--steps", 2, "--json", *options).stdout)
-    site.run("verify", "--record", record, "--max-stall", undisturbed["stall"]["max_s"] + 2)
+    calm = json.loads(site.run("generate", "--prefix", "calm", "--steps", 2, "--json", *options).stdout)
+    site.run("verify", "--record", record, "--max-stall", calm["stall"]["max_s"] + 2)
