@@ -1,6 +1,11 @@
 #include "async/peers.hpp"
 
 namespace tp {
+namespace {
+
+constexpr Duration kLongWait = 750ms;
+
+}  // namespace
 
 LinkId Peers::link(const Address& address, Traffic traffic) {
   const auto known = links_.find({address, traffic});
@@ -12,8 +17,13 @@ LinkId Peers::link(const Address& address, Traffic traffic) {
   return links_[{address, traffic}] = rpc_.open(address);
 }
 
+void Peers::reset_old(const Address& address) {
+  for (auto known = links_.lower_bound({address, {}}); known != links_.end() && known->first.first == address;
+       ++known)
+    reset_if_dead(known->second, kLongWait);
+}
+
 void Peers::reset_if_dead(LinkId link, Duration waited) {
-  constexpr Duration kLongWait = 750ms;
   if (waited >= kLongWait && rpc_.is_open(link) && rpc_.silence(link) >= waited) reset(link);
 }
 

@@ -18,6 +18,8 @@ class Peers {
   void reset(LinkId link) { rpc_.close(link); }
   // After a call has timed out: does so if the wait was long, and nothing else came meanwhile either.
   void reset_if_dead(LinkId link, Duration waited);
+  // Closes the links to a helper that has restarted, unless they have lately been in use.
+  void reset_old(const Address& address);
 
  private:
   Rpc& rpc_;

@@ -76,6 +76,10 @@ class Rpc final : private Network::Handler {
 
   LinkId open(const Address& address);
   [[nodiscard]] bool is_open(LinkId link) const { return opened_.contains(link); }
+  // As in Network.
+  [[nodiscard]] bool is_connecting(LinkId link) const {
+    return is_open(link) && network_.is_connecting(link);
+  }
   // Since anything last came back on an open link, or else since it was opened.
   [[nodiscard]] Duration silence(LinkId link) const { return loop_.now() - opened_.at(link); }
   // Calls that wait on the link fail with kUnavailable.

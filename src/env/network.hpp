@@ -46,6 +46,8 @@ class Network {
   virtual void set_handler(Handler* handler) = 0;
   // Returns at once. Frames may be sent before the link is up.
   virtual LinkId connect(const Address& address) = 0;
+  // True while the peer's machine has not answered connect(). Its kernel does that, however busy the peer is.
+  [[nodiscard]] virtual bool is_connecting(LinkId /*link*/) { return false; }
   // Never blocks. Does nothing on a closed link.
   virtual void send(LinkId link, Frame frame) = 0;
   // Copies the unsent bytes, so that the buffers which they came in are never read again. A network that

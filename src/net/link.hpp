@@ -23,6 +23,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void accept(Socket socket, const Key& pool_key, bool admits_users);
 
   [[nodiscard]] LinkId id() const { return id_; }
+  [[nodiscard]] bool is_connecting() { return opening_ && socket_ && !socket_->has_peer(); }
   void send(Frame frame);
   void expedite() { expedited_at_ = reactor_.now(); }
   void copy_backlog() { (opening_ ? opening_->held : outbox_).copy_pieces(); }

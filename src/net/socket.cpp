@@ -116,6 +116,12 @@ Result<> Socket::connect_outcome() {
   return {};
 }
 
+bool Socket::has_peer() {
+  Endpoint endpoint;
+  auto size = static_cast<socklen_t>(endpoint.capacity());
+  return ::getpeername(number(), endpoint.data(), &size) == 0;
+}
+
 uint16_t Socket::local_port() {
   Endpoint endpoint;
   auto size = static_cast<socklen_t>(endpoint.capacity());

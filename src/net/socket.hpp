@@ -33,6 +33,7 @@ class Socket {
   // Makes closing it discard what the kernel has not sent.
   void discard_on_close();
   Result<> connect_outcome();
+  [[nodiscard]] bool has_peer();
   uint16_t local_port();
   int number() { return watch_->number(); }
 

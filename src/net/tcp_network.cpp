@@ -24,6 +24,11 @@ LinkId TcpNetwork::connect(const Address& address) {
   return link.id();
 }
 
+bool TcpNetwork::is_connecting(LinkId link) {
+  const auto found = links_.find(link);
+  return found != links_.end() && found->second->is_connecting();
+}
+
 void TcpNetwork::send(LinkId link, Frame frame) {
   if (const auto found = links_.find(link); found != links_.end()) found->second->send(std::move(frame));
 }

@@ -65,6 +65,27 @@ std::string Placer::trouble(const RunId& run) const {
   return {};
 }
 
+// What was learnt of the old view's helpers is no reason to wait with the new one's.
+void Placer::note_view() {
+  for (auto next = copies_.begin(); next != copies_.end();) {
+    const auto copy = next++;
+    const auto is_its = [&](const ViewEntry& helper) {
+      return helper.address == copy->second.to && helper.life == copy->second.life;
+    };
+    if (copy->second.flight.is_granted() || copy->second.flight.age(loop_.now()) < kLeastLate ||
+        std::ranges::any_of(routes_.view().helpers, is_its))
+      continue;
+    Job& job = copy->second.job;
+    job.silences = job.failures = 0;
+    recall(copy->first, copy->second);
+    end_copy(copy, false);
+  }
+  for (auto& [serial, job] : jobs_) {
+    if (job.failures > 0 && !job.has_no_place) job.not_before = std::min(job.not_before, loop_.now());
+  }
+  wake_at(loop_.now());
+}
+
 void Placer::wake_at(Instant when) {
   if (when >= wakes_at_) return;
   loop_.cancel(wake_timer_);
@@ -119,8 +140,9 @@ void Placer::start_copy(Job& job) {
   const bool counts = !std::exchange(job.counted, true);
   // After a hedge even a small piece waits for credit, which tells a slow helper from a dead one.
   const Flight flight(piece.bytes, now, job.hedges > 0);
-  Copy& copy = copies_.emplace(number, Copy{job, to->address, peers_.link(to->address), 0, counts, flight})
-                   .first->second;
+  Copy& copy =
+      copies_.emplace(number, Copy{job, to->address, to->life, peers_.link(to->address), 0, counts, flight})
+          .first->second;
   const bool whole = copy.flight.goes_with_offer();
   if (!whole) copy.bulk = peers_.link(copy.to, Traffic::kBulk);
   const OfferPiece offer{number,
@@ -317,6 +339,7 @@ Duration Placer::late_after(const Copy& copy) const {
   const bool is_on_its_way = !copy.flight.goes_with_offer() && !copy.flight.has_arrived();
   Duration limit =
       routes_.late_after(is_on_its_way ? Routes::Wait::kArrival : Routes::Wait::kBytes, copy.to, loop_.now());
+  if (rpc_.is_connecting(copy.control)) return limit;
   // One hedge has shown that it is not the helpers, if all of them are as silent as the first.
   if (hedges > 0 && job.in_flight > 1 && heard_ < job.began && routes_.is_in_view(copy.to)) return kMemory;
   for (uint32_t hedge = 1; hedge < hedges && 2 * limit < kLongestRest; ++hedge) limit *= 2;
@@ -344,6 +367,13 @@ void Placer::check(uint64_t number) {
   if (!is_late || (now - copy.check_at > kQueueSlack / 2 && !std::exchange(copy.excused, true)))
     return watch(number, copy);
 
+  // A machine that is switched off says nothing of how long others may take.
+  if (rpc_.is_connecting(copy.control)) {
+    if (hooks_.on_dark) hooks_.on_dark(copy.to);
+    recall(number, copy);
+    give_up(found, {Code::kUnavailable, "its machine does not answer"});
+    return pump();
+  }
   note_speed(copy);
   // TCP would take long to notice that a cut has healed. But in an overload, connecting again only adds to
   // it.

@@ -58,6 +58,7 @@ class Placer {
     std::function<void()> on_failure;                      // The view may be stale.
     std::function<void(const RunId&)> on_unknown_run;
     std::function<Holdup(const RunId&)> holdup;
+    std::function<void(const Address&)> on_dark;  // Optional. Its machine does not answer.
   };
   // The piece is given up, with no callback, when the last copy of this goes. That must precede the Placer.
   using Ticket = std::shared_ptr<void>;
@@ -73,6 +74,8 @@ class Placer {
                              std::function<void()> on_headway = {});
   // Tells some holders of a piece who has it.
   void tell_holders(const Piece& piece, const PieceReceipts& receipts, const std::vector<ViewEntry>& holders);
+  // Call it when the routes have a new view.
+  void note_view();
   // True if a new piece of this run would leave at once.
   [[nodiscard]] bool wants(const RunId& run);
   [[nodiscard]] uint64_t window() { return window_.limit(loop_.now()); }
@@ -108,6 +111,7 @@ class Placer {
   struct Copy {
     Job& job;
     Address to;
+    uint32_t life = 0;
     LinkId control = 0;
     LinkId bulk = 0;
     bool counts = false;

@@ -29,7 +29,15 @@ std::vector<uint32_t> rank_helpers(const View& view, const RunId& run) {
 
 size_t set_size(size_t blocks) { return std::max(kLeastSet, blocks / kBlocksForAHelper); }
 
-void Routes::adopt(View view) {
+std::vector<Address> Routes::adopt(View view) {
+  std::map<std::string_view, uint32_t> lives;
+  for (const ViewEntry& helper : view_.helpers) lives[helper.address] = helper.life;
+  std::vector<Address> restarted;
+  for (const ViewEntry& helper : view.helpers) {
+    const auto earlier = lives.find(helper.address);
+    if (earlier != lives.end() && earlier->second != helper.life)
+      note_well(restarted.emplace_back(helper.address));
+  }
   view_ = std::move(view);
   apart_at_ = 0;
   orders_.clear();
@@ -37,6 +45,7 @@ void Routes::adopt(View view) {
   for (const ViewEntry& helper : view_.helpers) present.insert(helper.address);
   std::erase_if(known_,
                 [&](const auto& item) { return item.second.bytes == 0 && !present.contains(item.first); });
+  return restarted;
 }
 
 const std::vector<uint32_t>& Routes::order(const RunShape& run) {

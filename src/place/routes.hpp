@@ -26,7 +26,8 @@ class Routes {
   // The seed gives this sender its own order within each run's set.
   explicit Routes(uint64_t seed) : seed_(seed) {}
 
-  void adopt(View view);
+  // Gives the addresses at which a helper has restarted. They get a fresh start.
+  std::vector<Address> adopt(View view);
   [[nodiscard]] const View& view() const { return view_; }
 
   // A helper whose view has this version keeps copies apart. That holds until this view has caught up.

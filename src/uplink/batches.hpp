@@ -44,11 +44,19 @@ class Batches {
     while (!lane.waiting.empty()) {
       Request request{.step = {run.id, step}, .holdup = holdup_(run.id)};
       const std::vector<Inbox<Outcome>> outcomes = take_batch(lane, request);
-      const Question question{run, Request::kType, serialize(request), loop_.now() + kMemory, true, {}};
-      const Result<PoolCalls::Answer> answer = co_await calls_.ask(question);
-      hand_out(answer, outcomes);
+      const Bell answered(loop_);
+      scope_.spawn(send(run, serialize(request), outcomes, answered));
+      co_await answered.within(kMostLate);  // A batch that is stuck must not keep the next ones waiting.
     }
     if (--lane.callers == 0) lanes_.erase({run.id, step});
+  }
+
+  Task<> send(RunShape run, std::string request, std::vector<Inbox<Outcome>> outcomes, Bell answered) {
+    const Address last = loop_.now() < shunned_until_ ? shunned_ : Address();
+    const Question question{run, Request::kType, std::move(request), loop_.now() + kMemory, true, {}, last};
+    const Result<PoolCalls::Answer> answer = co_await calls_.ask(question);
+    hand_out(answer, outcomes);
+    answered.ring();
   }
 
   static std::vector<Inbox<Outcome>> take_batch(Lane& lane, Request& request) {
@@ -72,6 +80,10 @@ class Batches {
     for (size_t i = 0; i < outcomes.size(); ++i)
       outcomes[i].push(reply ? reply->blocks[i].result() : Outcome(fail(reply.error())));
     if (!reply) return;
+    if (std::ranges::any_of(reply->blocks, [](const auto& block) { return block.error == Code::kTimeout; })) {
+      shunned_ = answer->from;
+      shunned_until_ = loop_.now() + kIdleTime;
+    }
     calls_.heard_of_view(reply->view, answer->from);
     if (reply->members_view > reply->view)
       calls_.heard_of_view(reply->members_view, calls_.besides(answer->from));
@@ -81,6 +93,8 @@ class Batches {
   PoolCalls& calls_;
   std::function<Holdup(const RunId&)> holdup_;
   std::map<StepName, Lane> lanes_;
+  Address shunned_;  // It has left some blocks undecided, and another helper may do better.
+  Instant shunned_until_;
   Scope scope_;
 };
 

@@ -3,6 +3,10 @@
 namespace tp {
 namespace {
 
+constexpr size_t kScoutsForEach = 4;
+constexpr size_t kMostScouts =
+    4 * kMostUsed;  // If an eighth is left, all of them miss once in 370,000 times.
+
 std::optional<uint32_t> life_at(const View& view, const Address& address) {
   const auto found = std::ranges::find(view.helpers, address, &ViewEntry::address);
   return found == view.helpers.end() ? std::nullopt : std::optional(found->life);
@@ -21,74 +25,110 @@ PoolCalls::PoolCalls(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Seeds s
 
 Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
   last_run_ = question.run;
-  const Inbox<Heard> answers(loop_);
-  const Race race = std::make_shared<std::optional<Instant>>();
-  std::vector<Call> calls;
+  const size_t scouts = question.type == GetView::kType ? kMostScouts : 0;
+  Asking asking{question, Inbox<Heard>(loop_), loop_.now(), loop_.now(), views_, scouts};
   Error cause{Code::kTimeout, "no helper answers"};
-  Instant next_call = loop_.now();
-  uint32_t tries = 0;
-  uint32_t failures = 0;
-  std::set<Address> tried;  // In vain.
   std::vector<Error> denials;
   while (loop_.now() < question.deadline) {
-    if (loop_.now() >= next_call) {
-      const Address to = under_way(question, calls) < int64_t{kCallsAtOnce}
-                             ? choose(question, calls, tried, tries++, failures)
-                             : Address();
-      if (!to.empty()) calls.push_back({to, loop_.now(), routes_.is_resting(to, loop_.now())});
-      if (!to.empty()) call(question, calls.back(), race, answers);
-      const Duration late = routes_.late_after(Routes::Wait::kVotes, to, loop_.now());
-      next_call = loop_.now() + late * std::max<int64_t>(under_way(question, calls), 1);
-      if (tries >= kCallsAtOnce) reload_seeds();
-      if (tries > kCallsAtOnce && question.is_vote) doubt_view();
-    }
-    std::optional<Heard> heard = co_await answers.until(std::min(next_call, question.deadline));
+    if (loop_.now() >= asking.next_call) call_in_turn(asking);
+    const Instant next_look = look_for_dark(asking) ? loop_.now() + kQueueSlack : Instant::max();
+    const Instant wake = std::min(std::min(asking.next_call, next_look), question.deadline);
+    std::optional<Heard> heard = co_await asking.answers.until(wake);
     if (!heard) continue;
-    const auto ended = std::ranges::find(calls, heard->from, &Call::to);
-    const Instant now = loop_.now();
+    const auto ended = std::ranges::find(asking.calls, heard->from, &Call::to);
     if (heard->reply) {
-      *race = now;
-      if (question.is_vote) routes_.note_wait(Routes::Wait::kVotes, ended->to, now - ended->began, now);
-      for (const Call& overtaken : std::span(calls.begin(), ended)) routes_.note_failed(overtaken.to, now);
+      note_winner(asking, *ended);
       co_return Answer{std::move(heard->from), std::move(*heard->reply)};
     }
+    const Instant now = loop_.now();
     const bool has_just_gone = !ended->was_resting && routes_.is_resting(ended->to, now);
-    calls.erase(ended);
+    const bool was_dark = ended->is_dark;
+    asking.calls.erase(ended);
     cause = heard->reply.error();
     if (is_final(cause)) co_return fail(cause);
     // An address may be a stranger's by now, so a key is wrong only if no seed takes it.
-    tried.insert(heard->from);
+    asking.tried.insert(heard->from);
     if (cause.code == Code::kDenied) denials.push_back(cause);
-    const auto is_tried = [&](const Address& seed) { return tried.contains(seed); };
+    const auto is_tried = [&](const Address& seed) { return asking.tried.contains(seed); };
     if (denials.size() >= kCallsAtOnce &&
         (question.is_vote || std::ranges::all_of(seeds_.addresses, is_tried)))
       co_return fail(denials.back());
     if (cause.code == Code::kNotFound && question.is_vote) on_unknown_run(question.run.id);
     cause = {Code::kUnavailable, blame(heard->from, cause)};
-    next_call = now + (has_just_gone ? kRetryPause : pause_after(failures));
-    ++failures;
+    if (was_dark) continue;  // Another has been called in its place.
+    asking.next_call = now + (has_just_gone ? kRetryPause : pause_after(asking.failures));
+    ++asking.failures;
   }
   co_return fail(cause);
 }
 
-// A machine that is switched off says nothing, and must not keep the other seeds from being asked.
-int64_t PoolCalls::under_way(const Question& question, const std::vector<Call>& calls) const {
-  return std::ranges::count_if(calls, [&](const Call& call) {
-    return question.is_vote || *call.has_spoken || loop_.now() - call.began < kIdleTime;
+void PoolCalls::call_in_turn(Asking& asking) {
+  const Address to = under_way(asking) < int64_t{kCallsAtOnce} ? call_another(asking) : Address();
+  const Duration late = routes_.late_after(Routes::Wait::kVotes, to, loop_.now());
+  asking.next_call = loop_.now() + late * std::max<int64_t>(under_way(asking), 1);
+  if (asking.tries >= kCallsAtOnce) reload_seeds();
+  if (asking.tries > kCallsAtOnce && asking.question.is_vote) doubt_view();
+}
+
+// After a shrink, most of a view and of the seeds may be switched off. So for each such machine the fetch of
+// the view calls several more, which costs a busy pool nothing. Other questions wait for that view.
+bool PoolCalls::look_for_dark(Asking& asking) {
+  const Instant now = loop_.now();
+  size_t newly_dark = 0;
+  bool any_connects = false;
+  for (Call& call : asking.calls) {
+    const bool connects = rpc_.is_connecting(call.link);
+    any_connects |= connects;
+    if (!connects || now - call.began < kLeastLate || std::exchange(call.is_dark, true)) continue;
+    ++newly_dark;
+    note_dark(call.to);
+    routes_.note_failed(call.to, now);
+  }
+  if (newly_dark > 0) reload_seeds();
+  for (size_t more = newly_dark * kScoutsForEach; more > 0 && asking.scouts > 0; --more) {
+    if (call_another(asking).empty()) break;
+    --asking.scouts;
+  }
+  if (std::exchange(asking.views_seen, views_) != views_ && under_way(asking) == 0) asking.next_call = now;
+  return any_connects;
+}
+
+void PoolCalls::note_winner(Asking& asking, const Call& winner) {
+  const Instant now = loop_.now();
+  *asking.race = now;
+  if (asking.question.is_vote) routes_.note_wait(Routes::Wait::kVotes, winner.to, now - winner.began, now);
+  for (const Call& call : asking.calls) {
+    if (call.began + kQueueSlack < winner.began) routes_.note_failed(call.to, now);
+  }
+}
+
+// A machine that is switched off says nothing, and must not keep others from being asked.
+int64_t PoolCalls::under_way(const Asking& asking) const {
+  return std::ranges::count_if(asking.calls, [&](const Call& call) {
+    if (call.is_dark && rpc_.is_connecting(call.link)) return false;
+    return asking.question.is_vote || *call.has_spoken || loop_.now() - call.began < kIdleTime;
   });
 }
 
 // From the third try on, every other one goes to a seed, since the whole view may be gone. Votes wait for a
 // new view instead: in a crowd they would all meet at the seeds.
-Address PoolCalls::choose(const Question& question, const std::vector<Call>& calls,
-                          const std::set<Address>& tried, uint32_t tries, uint32_t failures) {
-  if (tries == 0 && !question.first.empty()) return question.first;
+Address PoolCalls::choose(const Asking& asking) {
+  const Question& question = asking.question;
+  if (asking.tries == 0 && !question.first.empty()) return question.first;
   std::vector<Address> asked;
-  asked.reserve(calls.size());
-  for (const Call& call : calls) asked.push_back(call.to);
+  asked.reserve(asking.calls.size());
+  for (const Call& call : asking.calls) asked.push_back(call.to);
   const Instant now = loop_.now();
-  Address helper = routes_.for_call(question.run, failures, asked, now);
-  if (!helper.empty() && (question.is_vote || tries < kCopies || tries % 2 == 1)) return helper;
+  if (!question.last.empty() && now - asking.began < kIdleTime && routes_.view().helpers.size() > 1)
+    asked.push_back(question.last);
+  Address helper = routes_.for_call(question.run, asking.failures, asked, now);
+  const bool has_new_view =
+      std::ranges::any_of(asking.calls,
+                          [this](const Call& call) { return call.is_dark && call.began < adopted_; }) &&
+      now - adopted_ < kIdleTime;
+  if (!helper.empty() &&
+      (question.is_vote || has_new_view || asking.tries < kCopies || asking.tries % 2 == 1))
+    return helper;
 
   const std::vector<Address>& seeds = seeds_.addresses;
   const size_t start = loop_.random() >> 1U;
@@ -96,21 +136,26 @@ Address PoolCalls::choose(const Question& question, const std::vector<Call>& cal
   for (size_t i = 0; i < seeds.size(); ++i) {
     const Address& seed = seeds[(start + i) % seeds.size()];
     if (std::ranges::count(asked, seed) > 0) continue;
-    const std::pair rank(tried.contains(seed), routes_.is_resting(seed, now));
+    const std::pair rank(asking.tried.contains(seed), routes_.is_resting(seed, now));
     if (!best || rank < best->first) best.emplace(rank, seed);
   }
   const bool is_spent = best && best->first.first && best->first.second;
   return !best || (is_spent && !helper.empty()) ? helper : best->second;
 }
 
-void PoolCalls::call(const Question& question, const Call& made, const Race& race,
-                     const Inbox<Heard>& answers) {
-  const Address& to = made.to;
-  const auto note_word = [has_spoken = made.has_spoken](uint64_t /*progress*/) { *has_spoken = true; };
+// Gives the one that it has called, if any is left.
+Address PoolCalls::call_another(Asking& asking) {
+  const Question& question = asking.question;
+  Address to = choose(asking);
+  ++asking.tries;
+  if (to.empty()) return to;
   const LinkId link = peers_.link(to);
-  const bool was_resting = made.was_resting;
+  const bool was_resting = routes_.is_resting(to, loop_.now());
+  const Call& made = asking.calls.emplace_back(Call{to, link, loop_.now(), was_resting});
+  const auto note_word = [has_spoken = made.has_spoken](uint64_t /*progress*/) { *has_spoken = true; };
   rpc_.call_raw(link, question.type, question.request, {.patience = kMemory, .on_progress = note_word},
-                [this, link, to, was_resting, race, answers](const Result<Buffer>& reply) {
+                [this, link, to, was_resting, race = asking.race,
+                 answers = asking.answers](const Result<Buffer>& reply) {
                   const Instant now = loop_.now();
                   if (!reply && reply.error().code == Code::kTimeout) peers_.reset_if_dead(link, kMemory);
                   if (!rpc_.is_open(link)) routes_.note_failed(to, now);
@@ -118,6 +163,7 @@ void PoolCalls::call(const Question& question, const Call& made, const Race& rac
                   if (reply && *race && now - **race < kQueueSlack && !was_resting) routes_.note_well(to);
                   answers.push({to, reply});
                 });
+  return to;
 }
 
 void PoolCalls::reload_seeds() {
@@ -133,10 +179,11 @@ void PoolCalls::reload_seeds() {
 void PoolCalls::adopt(View view, const Address& from) {
   const bool is_newer = comes_after(view, from, routes_.view());
   if (view.helpers.size() < kCopies || !(is_newer || routes_.all_are_resting(loop_.now()))) return;
-  routes_.adopt(std::move(view));
+  for (const Address& restarted : routes_.adopt(std::move(view))) peers_.reset_old(restarted);
+  ++views_;
   adopted_ = loop_.now();
   if (is_newer) doubt_gap_ = kLeastLate;
-  if (is_newer) fetched_in_vain_ = false;
+  if (is_newer) fetched_in_vain_.reset();
   on_view();
 }
 
@@ -151,6 +198,14 @@ void PoolCalls::heard_of_view(int64_t version, const Address& from) {
 
 void PoolCalls::doubt_view() {
   if (!fetching_) scope_.spawn(fetch_view({}));
+}
+
+void PoolCalls::note_dark(const Address& helper) {
+  if (!routes_.is_resting(helper, loop_.now())) {
+    doubt_gap_ = std::min(doubt_gap_, kLeastLate);
+    gap_shortened_.ring();
+  }
+  doubt_view();
 }
 
 Address PoolCalls::besides(const Address& helper) {
@@ -172,17 +227,20 @@ Address PoolCalls::second_opinion() {
 
 Task<> PoolCalls::fetch_view(Address from) {
   fetching_ = true;
-  co_await sleep(loop_, from.empty() ? fetched_ + doubt_gap_ - loop_.now() : seeds_.view_delay);
+  co_await sleep(loop_, from.empty() ? 0ms : seeds_.view_delay);
+  while (from.empty() && loop_.now() < fetched_ + doubt_gap_)
+    co_await gap_shortened_.until(fetched_ + doubt_gap_);
   const Question question{.run = last_run_,
                           .type = GetView::kType,
                           .request = serialize(GetView()),
                           .deadline = loop_.now() + kLongestRest,
-                          .first = from.empty() ? second_opinion() : from};
+                          .first = from.empty() ? second_opinion() : from,
+                          .last = from.empty() ? fetched_in_vain_.value_or(Address()) : Address()};
   const Result<Answer> answer = co_await ask(question);
   fetching_ = false;
   fetched_ = loop_.now();
   doubt_gap_ = std::clamp(2 * doubt_gap_, kLeastLate, kMemory);  // Unless the view has changed.
-  fetched_in_vain_ = true;
+  fetched_in_vain_ = answer ? answer->from : Address();
   if (answer) adopt(deserialize<View>(answer->reply.span()).value_or(View()), answer->from);
 }
 

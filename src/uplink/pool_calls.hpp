@@ -18,6 +18,7 @@ struct Question {
   Instant deadline;
   bool is_vote = false;  // Its time tells of the helper, and not of etcd or the store.
   Address first;         // Optional.
+  Address last;          // Optional. It is asked only if no other has answered within a second.
 };
 
 class PoolCalls {
@@ -33,9 +34,10 @@ class PoolCalls {
   Task<Result<Answer>> ask(Question question);
 
   void adopt(View view, const Address& from = {});
-  // These two fetch the view in the background.
+  // These three fetch the view in the background.
   void heard_of_view(int64_t version, const Address& from);
   void doubt_view();
+  void note_dark(const Address& helper);  // Its machine does not answer.
   // Another helper, or else this one.
   [[nodiscard]] Address besides(const Address& helper);
 
@@ -45,8 +47,10 @@ class PoolCalls {
  private:
   struct Call {
     Address to;
+    LinkId link = 0;
     Instant began;
     bool was_resting = false;
+    bool is_dark = false;
     std::shared_ptr<bool> has_spoken = std::make_shared<bool>();
   };
   struct Heard {
@@ -54,12 +58,29 @@ class PoolCalls {
     Result<Buffer> reply;
   };
   using Race = std::shared_ptr<std::optional<Instant>>;  // When it was won.
+  // One question, from its first call to its answer.
+  struct Asking {
+    Question question;
+    Inbox<Heard> answers;
+    Instant began;
+    Instant next_call;
+    uint64_t views_seen = 0;
+    size_t scouts = 0;  // Calls that it may yet make out of turn.
+    Race race = std::make_shared<std::optional<Instant>>();
+    std::vector<Call> calls;
+    uint32_t tries = 0;
+    uint32_t failures = 0;
+    std::set<Address> tried;  // In vain.
+  };
 
-  [[nodiscard]] int64_t under_way(const Question& question, const std::vector<Call>& calls) const;
+  void call_in_turn(Asking& asking);
+  // True if it is to look again soon.
+  bool look_for_dark(Asking& asking);
+  void note_winner(Asking& asking, const Call& winner);
+  [[nodiscard]] int64_t under_way(const Asking& asking) const;
   [[nodiscard]] Address second_opinion();
-  [[nodiscard]] Address choose(const Question& question, const std::vector<Call>& calls,
-                               const std::set<Address>& tried, uint32_t tries, uint32_t failures);
-  void call(const Question& question, const Call& made, const Race& race, const Inbox<Heard>& answers);
+  [[nodiscard]] Address choose(const Asking& asking);
+  Address call_another(Asking& asking);
   void reload_seeds();
   Task<> fetch_view(Address from);
 
@@ -73,8 +94,10 @@ class PoolCalls {
   Instant fetched_;
   Instant adopted_;
   Duration doubt_gap_{0};
+  Bell gap_shortened_{loop_};
+  uint64_t views_ = 0;  // That it has adopted.
   bool fetching_ = false;
-  bool fetched_in_vain_ = false;
+  std::optional<Address> fetched_in_vain_;  // From that helper, which may lag.
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   Scope scope_;
 };

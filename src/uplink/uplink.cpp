@@ -30,11 +30,13 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
                .on_view = std::bind_front(&PoolCalls::heard_of_view, &calls_),
                .on_failure = std::bind_front(&PoolCalls::doubt_view, &calls_),
                .on_unknown_run = std::bind_front(&Uplink::reopen, this),
-               .holdup = std::bind_front(&Uplink::holdup, this)}),
+               .holdup = std::bind_front(&Uplink::holdup, this),
+               .on_dark = std::bind_front(&PoolCalls::note_dark, &calls_)}),
       waitlist_(loop, placer_, least_striped_bytes),
       prepares_(loop, calls_, std::bind_front(&Uplink::holdup, this)),
       commits_(loop, calls_, std::bind_front(&Uplink::holdup, this)) {
   calls_.on_view = [this] {
+    placer_.note_view();
     waitlist_.note_view(routes_.view());
     room_.ring();
   };

@@ -49,6 +49,11 @@ LinkId Fabric::connect(Endpoint& from, const Address& address) {
   return link;
 }
 
+bool Fabric::is_connecting(LinkId link) {
+  end(link).is_connected |= end(far_end(link)).is_reached && !is_cut(far_end(link));
+  return !end(link).is_connected;
+}
+
 void Fabric::send(LinkId link, Frame frame) {
   if (!end(link).open) return;
   observe(link, frame);
@@ -184,6 +189,8 @@ void Fabric::reset(LinkId link) {
 void Fabric::deliver(LinkId to, Packet packet) {
   Endpoint* owner = end(to).owner;
   if (owner == nullptr || !owner->process_.alive()) return close(to);
+  end(to).is_reached = true;
+  end(to).is_connected |= packet.kind == Packet::Kind::kFrame;
   if (packet.kind == Packet::Kind::kOpen) return;
   owner->process_.post([this, to, owner, packet = std::move(packet)]() mutable {
     if (!end(to).open || owner->handler_ == nullptr) return;

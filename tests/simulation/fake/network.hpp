@@ -46,7 +46,9 @@ class Fabric {
   struct End {
     Endpoint* owner = nullptr;
     bool open = true;
-    bool losing = false;  // Its process died with these frames unsent.
+    bool is_reached = false;    // By the other end's connect.
+    bool is_connected = false;  // And that has been answered.
+    bool losing = false;        // Its process died with these frames unsent.
     Duration last_arrival{0};
     std::list<Packet> unsent;  // For want of room on a narrow link.
     std::vector<Packet> held;
@@ -57,6 +59,7 @@ class Fabric {
   End& end(LinkId link) { return ends_.at(link - 2); }
   bool is_local(LinkId link);
   LinkId connect(Endpoint& from, const Address& address);
+  bool is_connecting(LinkId link);
   void send(LinkId link, Frame frame);
   void observe(LinkId link, const Frame& frame);
   void close(LinkId link);
@@ -86,6 +89,7 @@ class Endpoint final : public Network {
 
   void set_handler(Handler* handler) override { handler_ = handler; }
   LinkId connect(const Address& address) override { return fabric_.connect(*this, address); }
+  bool is_connecting(LinkId link) override { return fabric_.is_connecting(link); }
   void send(LinkId link, Frame frame) override { fabric_.send(link, std::move(frame)); }
   void close(LinkId link) override { fabric_.close(link); }
   // What the kernel does when the process ends.
