@@ -20,5 +20,7 @@ If etcd fails or takes 0.3 s, the driver has the new members pledge to keep thei
 **Test.** `test_sends_go_on_if_etcd_fails_in_a_handover`, which fails without the fix. `simulate --etcd-outage` cuts etcd at a random point, with rival drivers, and restarts helpers before it returns:
 in 3,000 seeds the members chose 1,199 successors, and the longest stall was 0.58 s. The `ledger` model has the five new rules.
 
+**A wrong guess.** At first a drainer that had seen its mark refused to pledge, and the driver was to learn from its own copy of etcd that its swap could not win. In seed 12292 that copy was too old. Now a drainer stays until the handover of each copy that it has is decided.
+
 **Cost.** A sealed member that drives now writes an intent too. A later intent undoes an earlier driver's swap, so a driver keeps what it has installed, and offers it again without a second copy.
 A run still waits for etcd if a second fault meets the outage, such as the death of the driver.

@@ -54,7 +54,8 @@ bool Keeper::is_free() const {
   const auto is_swapping = [](const auto& item) {
     return item.second.handover && item.second.handover->may_win();
   };
-  if (unrecorded_ > 0 || members_.is_pledged() || std::ranges::any_of(tending_, is_swapping)) return false;
+  if (unrecorded_ > 0 || members_.awaits_handover() || std::ranges::any_of(tending_, is_swapping))
+    return false;
   return std::ranges::none_of(node_.directory.runs(), [this](const auto& item) {
     const RunEntry& run = *item.second;
     if (position_in(run.ledger.members, node_.self.id, &Identity::id)) return true;

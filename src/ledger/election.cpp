@@ -23,14 +23,6 @@ Task<bool> ask_members(Node& node, const LedgerConfig& config, Request request, 
 
 }  // namespace
 
-bool may_still_win(const Turn& turn, const Directory& directory) {
-  const auto stays = [&](const Identity& member) {
-    const HelperEntry* now = directory.helper(member.incarnation);
-    return now != nullptr && now->state == HelperState::kActive;
-  };
-  return turn.offered && (turn.is_nominee || std::ranges::all_of(turn.offered->members, stays));
-}
-
 Task<bool> elect(Node& node, RunRef run, Turn& turn, Duration patience) {
   if (!turn.offered || turn.offered->parked()) co_return false;
   const LedgerConfig next = *turn.offered;

@@ -16,9 +16,6 @@ struct Turn {
   bool is_nominee = false;  // Its members have pledged, and the old ones may have chosen it.
 };
 
-// False if the directory, which must still have the turn's entry, shows that its offer can never win.
-bool may_still_win(const Turn& turn, const Directory& directory);
-
 // Has the old members choose the turn's offer. True if they have, which etcd is then bound to follow.
 Task<bool> elect(Node& node, RunRef run, Turn& turn, Duration patience);
 

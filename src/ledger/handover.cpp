@@ -71,10 +71,7 @@ Task<Result<KvOutcome>> Handover::ask_etcd(KvTransaction transaction) {
 
 Task<> Handover::go_on_without_etcd() {
   if (turn_.number == 0 || parking_ || is_overtaken()) co_return;
-  if (!may_still_win(turn_, node_.directory)) {
-    turn_.offered.reset();
-    co_await make_offer();
-  }
+  if (!turn_.offered) co_await make_offer();
   const bool elected = co_await elect(node_, run_, turn_, kElectionPatience);
   if (!elected || !turn_.offered) co_return;
   if (node_.hearsay.note(run_->declaration.id, *turn_.offered)) node_.count("successor_chosen_without_etcd");

@@ -173,6 +173,10 @@ void Members::on_install(const Install& request, const Caller& caller) {
       {wrap(FileKind::kLedgerEntry, request.ledger)},
       [this, part = request.ledger, visits = request.visits, caller](const Result<Journal::EntryId>& entry) {
         if (!entry) return caller.refuse(entry.error());
+        if (node_.draining) {
+          journal_.release(*entry);
+          return caller.refuse({Code::kUnavailable, "the helper is draining"});
+        }
         Member& member = add(part, Standing::kIntact);
         member.load(part, *entry);
         for (const Visit& visit : visits) member.roster.note(visit);
@@ -183,12 +187,12 @@ void Members::on_install(const Install& request, const Caller& caller) {
       });
 }
 
-// A drainer leaves only after it has seen its mark in etcd, so until then it can still pledge.
+// A drainer can pledge too: it takes no new copy, and stays for those that it has.
 void Members::on_pledge(const Pledge& request, const Caller& caller) {
   if (const Result<> known = check_driver(request.driver); !known) return caller.refuse(known.error());
   const auto member = addressed(request.to);
-  const HelperEntry* self = node_.directory.helper(node_.self.incarnation);
-  if (!member || self == nullptr || self->state != HelperState::kActive)
+  if (!member || member->standing() != Standing::kIntact ||
+      node_.directory.helper(node_.self.incarnation) == nullptr)
     return caller.refuse({Code::kUnavailable, "the helper cannot keep the ledger"});
   member->pledge(request.after, answer_to(caller));
 }
@@ -247,9 +251,10 @@ Fate Members::fate(const Member& member) const {
   return fate_of(member.name(), member.standing(), node_.directory);
 }
 
-bool Members::is_pledged() const {
+bool Members::awaits_handover() const {
   return std::ranges::any_of(members_, [this](const auto& item) {
-    return item.second->name().pledged != ConfigId{} && fate(*item.second) == Fate::kAwaited;
+    const RunRef run = node_.directory.run(item.first.first);
+    return fate(*item.second) == Fate::kAwaited && !(run && run->ledger.parked());
   });
 }
 

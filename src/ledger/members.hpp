@@ -21,7 +21,7 @@ class Members {
   [[nodiscard]] std::vector<std::shared_ptr<Member>> all() const;
   [[nodiscard]] Fate fate(const Member& member) const;
   // True while it has a copy that may win without etcd.
-  [[nodiscard]] bool is_pledged() const;
+  [[nodiscard]] bool awaits_handover() const;
   // Call it only on proof that its votes are not needed.
   void drop(Member& member);
   // `observer` runs when a copy is installed, sealed, wins or fails to write, and for every run after
