@@ -30,6 +30,7 @@ struct PlotFlag {
 
 constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kIdle, "--idle", "One job sends seldom and another dies, and then its run is needed again"},
+    {Plot::kHerd, "--herd", "One machine opens 1,000 runs at once"},
     {Plot::kRestored, "--restored", "etcd is restored from a backup, after ledgers have moved and closed"},
     {Plot::kRestores, "--restores", "etcd is emptied or restored several times, under running jobs"},
     {Plot::kHungDomain, "--hung-domain", "The disks of one of three large failure domains hang"},

@@ -130,6 +130,7 @@ void measure_usual_stalls(Scene& measured, uint64_t seed, ComparedPlot plot) {
 
 Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kIdle) return play_idle(scene);
+  if (plot == Plot::kHerd) return play_herd(scene);
   if (plot == Plot::kRestored) return play_restored(scene);
   if (plot == Plot::kHungDomain) return play_hung_domain(scene);
   if (plot == Plot::kEtcdOutage) return play_etcd_outage(scene);

@@ -15,6 +15,7 @@ struct SeedReport {
 enum class Plot : uint8_t {
   kPlain,
   kIdle,
+  kHerd,
   kRestored,
   kRestores,
   kHungDomain,
