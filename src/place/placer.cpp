@@ -119,12 +119,25 @@ bool Placer::keeps_apart(const Piece& piece) const {
   return piece.stripe || (routes_.keeps_apart() && !piece.may_share_domain);
 }
 
+// A whole domain may be silent, so a hedge goes to another if one has a helper that is well.
+std::optional<ViewEntry> Placer::choose(Job& job) {
+  const Piece& piece = job.piece;
+  const Instant now = loop_.now();
+  const size_t width = std::min<uint64_t>(kCopies + 1 + piece.bytes_behind / kPieceBytes, kMostUsed);
+  if (job.silent) {
+    std::vector<ViewEntry> avoided = job.taken();
+    avoided.push_back(*job.silent);
+    std::optional<ViewEntry> elsewhere = routes_.for_copy(piece.run, width, avoided, now, true);
+    if (elsewhere && !routes_.is_resting(elsewhere->address, now)) return elsewhere;
+  }
+  return routes_.for_copy(piece.run, width, job.taken(), now, keeps_apart(piece));
+}
+
 void Placer::start_copy(Job& job) {
   Piece& piece = job.piece;
   const Instant now = loop_.now();
-  const size_t width = std::min<uint64_t>(kCopies + 1 + piece.bytes_behind / kPieceBytes, kMostUsed);
   const bool apart = keeps_apart(piece);
-  const std::optional<ViewEntry> to = routes_.for_copy(piece.run, width, job.taken(), now, apart);
+  const std::optional<ViewEntry> to = choose(job);
   if (piece.stripe && (!to || now > piece.stripe->deadline || routes_.is_resting(to->address, now))) {
     job.has_no_place = true;
     job.not_before = Instant::max();
@@ -140,9 +153,10 @@ void Placer::start_copy(Job& job) {
   const bool counts = !std::exchange(job.counted, true);
   // After a hedge even a small piece waits for credit, which tells a slow helper from a dead one.
   const Flight flight(piece.bytes, now, job.hedges > 0);
-  Copy& copy =
-      copies_.emplace(number, Copy{job, to->address, to->life, peers_.link(to->address), 0, counts, flight})
-          .first->second;
+  Copy& copy = copies_
+                   .emplace(number, Copy{job, to->address, to->domain, to->life, peers_.link(to->address), 0,
+                                         counts, flight})
+                   .first->second;
   const bool whole = copy.flight.goes_with_offer();
   if (!whole) copy.bulk = peers_.link(copy.to, Traffic::kBulk);
   const OfferPiece offer{number,
@@ -289,6 +303,7 @@ void Placer::put_off(Copies::iterator copy, Duration busy_for, std::string reaso
   routes_.note_busy(copy->second.to, free);
   end_copy(copy, false);
   job.trouble = std::move(reason);
+  if (job.first_refusal_ends) job.silent.reset();  // The other domains are busy.
   if (job.first_refusal_ends) job.not_before = std::min(free, *job.first_refusal_ends);
   job.first_refusal_ends = job.first_refusal_ends ? std::nullopt : std::optional(free);
 }
@@ -367,6 +382,7 @@ void Placer::check(uint64_t number) {
   if (!is_late || (now - copy.check_at > kQueueSlack / 2 && !std::exchange(copy.excused, true)))
     return watch(number, copy);
 
+  if (!copy.flight.is_granted()) job.silent = {copy.to, copy.domain};
   // A machine that is switched off says nothing of how long others may take.
   if (rpc_.is_connecting(copy.control)) {
     if (hooks_.on_dark) hooks_.on_dark(copy.to);

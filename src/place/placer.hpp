@@ -94,6 +94,7 @@ class Placer {
     PieceReceipts receipts;
     std::vector<ViewEntry> holders;
     std::vector<uint64_t> disks;
+    std::optional<ViewEntry> silent;  // The last helper that was late without a word.
     size_t in_flight = 0;
     bool counted = false;
     bool has_no_place = false;  // In its stripe.
@@ -111,6 +112,7 @@ class Placer {
   struct Copy {
     Job& job;
     Address to;
+    uint32_t domain = 0;
     uint32_t life = 0;
     LinkId control = 0;
     LinkId bulk = 0;
@@ -129,6 +131,7 @@ class Placer {
   void start_copies();
   [[nodiscard]] bool has_room();
   [[nodiscard]] bool keeps_apart(const Piece& piece) const;
+  [[nodiscard]] std::optional<ViewEntry> choose(Job& job);
   void start_copy(Job& job);
   void send_parts();
   void on_progress(uint64_t number, uint64_t bytes);

@@ -103,15 +103,23 @@ std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
 }
 
 Address Routes::for_call(const RunShape& run, size_t skip, const std::vector<Address>& asked, Instant now) {
+  std::set<uint32_t> silent;  // A whole domain may be.
+  for (const Address& address : asked) {
+    const auto helper = std::ranges::find(view_.helpers, address, &ViewEntry::address);
+    if (helper != view_.helpers.end()) silent.insert(helper->domain);
+  }
   std::vector<const Address*> well;
+  std::vector<const Address*> near;
   std::vector<const Address*> resting;
   for (const uint32_t position : order(run)) {
     const Address& helper = view_.helpers[position].address;
     if (std::ranges::count(asked, helper) > 0) continue;
-    (is_resting(helper, now) ? resting : well).push_back(&helper);
+    const bool is_near = silent.contains(view_.helpers[position].domain);
+    (is_resting(helper, now) ? resting : is_near ? near : well).push_back(&helper);
     if (well.size() > skip) return helper;
   }
   std::ranges::stable_sort(resting, {}, [this](const Address* helper) { return known(*helper).rests_until; });
+  well.insert(well.end(), near.begin(), near.end());
   well.insert(well.end(), resting.begin(), resting.end());
   return well.empty() ? Address() : *well[skip % well.size()];
 }

@@ -40,7 +40,8 @@ class Routes {
   [[nodiscard]] std::optional<ViewEntry> for_copy(const RunShape& run, size_t width,
                                                   const std::vector<ViewEntry>& taken, Instant now,
                                                   bool apart = false);
-  // Passes over `skip` of those that are well and not among `asked`. Empty if all are among them.
+  // Passes over `skip` of those that are well and not among `asked`, in another domain than theirs if it can.
+  // Empty if all are among them.
   [[nodiscard]] Address for_call(const RunShape& run, size_t skip, const std::vector<Address>& asked,
                                  Instant now);
   [[nodiscard]] bool is_resting(const Address& helper, Instant now) const;

@@ -53,6 +53,39 @@ TEST_F(Placing, SlowHelpersEarnADeadOneNoTime) {
   EXPECT_LE(patience(), 2 * kMostLate + kQueueSlack);
 }
 
+using Hedging = test::ScriptedPool;
+
+TEST_F(Hedging, ASilentDomainCostsOneHedge) {
+  View view{1, {}, true};
+  for (uint32_t i = 0; i < 24; ++i) view.helpers.push_back({std::to_string(i), i % 3});
+  const auto domain_of = [](const Address& helper) { return static_cast<uint32_t>(std::stoi(helper) % 3); };
+  for (int run = 0; run < 50; ++run) {
+    routes = Routes(run);
+    routes.adopt(view);
+    const Piece piece{.run = {{"jet", std::to_string(run)}, 8},
+                      .keys = {{}},
+                      .records = {4},
+                      .bytes = {Buffer(std::string("four"))},
+                      .since = loop.now()};
+    bool is_placed = false;
+    const Placer::Ticket ticket =
+        placer.place(piece, [&](const PieceReceipts& /*receipts*/) { is_placed = true; });
+    for (const Instant end = loop.now() + kMostLate; !is_placed && loop.now() < end; loop.run_for(1ms)) {
+      for (; !offers.empty(); offers.pop_front()) {
+        const Address to = offers.front().to;
+        const auto receipts = PerBlock<Receipts>::of(Receipts{{.disk = checksum(bytes_of(to))}});
+        if (domain_of(to) != 0)
+          offers.front().caller.reply(PieceAnswer{1, 0, {receipts}, domain_of(to), true});
+      }
+    }
+    EXPECT_TRUE(is_placed) << run;
+    routes = Routes(run);
+    routes.adopt(view);
+    const Address first = routes.for_call(piece.run, 0, {}, loop.now());
+    EXPECT_NE(domain_of(routes.for_call(piece.run, 0, {first}, loop.now())), domain_of(first));
+  }
+}
+
 // Two copies, from a sender whose view has helpers "a1" and "a2" in domain 0, and "b" in domain 1.
 class Spreading : public test::ScriptedPool {
  protected:
