@@ -16,7 +16,9 @@ struct Seat {
   bool returned = false;             // It has connected more than once, and so may again.
   std::optional<StepIndex> awaited;  // It has skipped this step, and cannot go on until that is complete.
   bool exiting = false;              // Its process is ending, so it will not connect again.
-  MSGPACK_DEFINE(launch, rank, ranks, end, returned, awaited, exiting)
+  uint64_t program = 0;              // Unless it is 0, no other program may write as this rank.
+  bool operator==(const Seat&) const = default;
+  MSGPACK_DEFINE(launch, rank, ranks, end, returned, awaited, exiting, program)
 };
 
 struct Visit {
@@ -26,7 +28,8 @@ struct Visit {
   std::optional<Seat> seat;
   std::optional<StepSlot> slip;   // A block that it seems to have left out by mistake.
   std::optional<StepIndex> last;  // The run ends with this step.
-  MSGPACK_DEFINE(writer, serial, leaving, seat, slip, last)
+  bool is_dead = false;           // The run went idle before it left. It only keeps its seat from others.
+  MSGPACK_DEFINE(writer, serial, leaving, seat, slip, last, is_dead)
 };
 
 }  // namespace tp

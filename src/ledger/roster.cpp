@@ -7,9 +7,12 @@ constexpr size_t kMostWriters = 2 * size_t{kMaxBlocksPerStep};
 constexpr size_t kMostHandedOver = 16384;
 constexpr size_t kMostSlips = 16;
 
+uint64_t program_of(const Visit& visit) { return visit.seat ? visit.seat->program : 0; }
+
 }  // namespace
 
 void Roster::count(const Visit& visit, int times) {
+  if (visit.is_dead) return;
   const int present = visit.leaving ? 0 : times;
   present_ += present;
   if (!visit.seat) return;
@@ -19,20 +22,34 @@ void Roster::count(const Visit& visit, int times) {
   if (crew.present == 0 && crew.halted == 0) crews_.erase(visit.seat->launch);
 }
 
-void Roster::note(const Visit& visit) {
-  if (writers_.size() >= kMostWriters && !writers_.contains(visit.writer)) return;
-  const auto [known, is_new] = writers_.try_emplace(visit.writer);
-  if (!is_new && visit.serial <= known->second.serial) return;
-  if (!is_new) count(known->second, -1);
-  known->second = visit;
+bool Roster::note(Visit visit) {
+  if (writers_.size() >= kMostWriters && !writers_.contains(visit.writer)) return false;
+  const auto [entry, is_new] = writers_.try_emplace(visit.writer);
+  Visit& known = entry->second;
+  if (!is_new && visit.serial <= known.serial) return false;
+  const bool is_news = is_new || known.is_dead || known.leaving != visit.leaving ||
+                       (visit.leaving && (known.seat != visit.seat || known.slip != visit.slip));
+  if (!is_new) count(known, -1);
+  visit.last.reset();
+  known = visit;
   count(visit, 1);
+  if (visit.seat && visit.seat->program != 0)
+    programs_.try_emplace({visit.seat->launch, visit.seat->rank}, visit.seat->program);
   if (visit.leaving && visit.slip) slips_.insert(*visit.slip);
   if (slips_.size() > kMostSlips) slips_.erase(std::prev(slips_.end()));
+  return is_news;
+}
+
+bool Roster::admits(const Visit& visit) const {
+  if (!visit.seat || visit.seat->program == 0) return true;
+  const auto seated = programs_.find({visit.seat->launch, visit.seat->rank});
+  return seated == programs_.end() || seated->second == visit.seat->program;
 }
 
 Roll Roster::roll(const std::vector<Visit>& visitors) const {
   Roll roll{writers_.size(), present_, {slips_.begin(), slips_.end()}};
   for (const Visit& visit : visitors) {
+    if (!admits(visit)) roll.unseated.insert(visit.writer);
     if (visit.seat && !roll.launches.contains(visit.seat->launch))
       roll.launches[visit.seat->launch] = roll_of(*visit.seat);
   }
@@ -75,6 +92,12 @@ std::vector<Visit> Roster::visits() const {
       if (visit.leaving == leaving && visits.size() < kMostHandedOver) visits.push_back(visit);
     }
   }
+  return visits;
+}
+
+std::vector<Visit> keep_while_idle(std::vector<Visit> visits) {
+  for (Visit& visit : visits) visit.is_dead = !visit.leaving;
+  std::erase_if(visits, [](const Visit& visit) { return visit.is_dead && program_of(visit) == 0; });
   return visits;
 }
 

@@ -11,7 +11,10 @@ namespace tp {
 
 class Roster {
  public:
-  void note(const Visit& visit);
+  // True if the visit must outlast a crash: a writer has come or left. It keeps no run's last step.
+  bool note(Visit visit);
+  // False if another program has the visitor's seat.
+  [[nodiscard]] bool admits(const Visit& visit) const;
   // It covers the launches of these visitors.
   [[nodiscard]] Roll roll(const std::vector<Visit>& visitors) const;
   // For a handover. They are too few to hold it up, so a very large roster loses some, departed writers
@@ -29,8 +32,12 @@ class Roster {
 
   std::map<uint64_t, Visit> writers_;
   uint64_t present_ = 0;
-  std::map<uint64_t, Crew> crews_;  // By launch.
-  std::set<StepSlot> slips_;        // The first few.
+  std::map<uint64_t, Crew> crews_;                              // By launch.
+  std::set<StepSlot> slips_;                                    // The first few.
+  std::map<std::pair<uint64_t, uint32_t>, uint64_t> programs_;  // By launch and rank.
 };
+
+// What an idle run keeps of its visits. Whoever has not left it is dead.
+std::vector<Visit> keep_while_idle(std::vector<Visit> visits);
 
 }  // namespace tp

@@ -3,6 +3,7 @@
 
 #include <bit>
 #include <map>
+#include <set>
 
 #include "format/visit.hpp"
 
@@ -49,13 +50,14 @@ struct LaunchRoll {
   MSGPACK_DEFINE(present, abandoned_before, awaited)
 };
 
-// What the visits add up to. It is kept in memory, so it lacks those from before a crash of the members.
+// What the visits add up to.
 struct Roll {
   uint64_t seen = 0;
   uint64_t present = 0;
   std::vector<StepSlot> slips;              // Of those who have left.
   std::map<uint64_t, LaunchRoll> launches;  // Of those who ask.
-  MSGPACK_DEFINE(seen, present, slips, launches)
+  std::set<uint64_t> unseated;              // Those who ask, and whose seat another program has taken.
+  MSGPACK_DEFINE(seen, present, slips, launches, unseated)
 };
 
 // Something wrong with a step that was published all the same.
@@ -86,8 +88,9 @@ struct RunProgress {
   StepIndex refused_from = 0;  // Steps this far ahead cannot be saved yet.
   Roll roll;
   std::optional<StepIndex> last;  // The run ends with this step. A quorum has synced the asker's.
+  StepIndex end = 0;              // Past the last step that is published or has a block.
   MSGPACK_DEFINE(state, published, problem, problem_is_permanent, remark, incomplete, lacking, overtaken,
-                 has_open_steps, refused_from, roll, last)
+                 has_open_steps, refused_from, roll, last, end)
 
   // True while the pool has complete steps before `end` to check and publish.
   [[nodiscard]] bool is_working_before(StepIndex end) const {
@@ -101,14 +104,15 @@ struct RunProgress {
 };
 
 // Any helper answers with what the ledger's members know: at once, unless they must first sync the run's last
-// step. It is safe to repeat.
+// step, or that a writer has come or left. It is safe to repeat.
 struct CheckRun {
   static constexpr uint16_t kType = 82;
   using Reply = RunProgress;
   RunId run;
   Visit visit;
   bool look_in_store = false;
-  MSGPACK_DEFINE(run, visit, look_in_store)
+  bool is_just_opened = false;  // So a helper that takes the run for asleep is behind, and refuses.
+  MSGPACK_DEFINE(run, visit, look_in_store, is_just_opened)
 };
 
 }  // namespace tp
