@@ -30,6 +30,12 @@ const char* misbehave(void* state, const std::string& function, tidepool_plugin_
   for (std::vector<std::vector<char>> hoard; wanted("hoard");) hoard.emplace_back().reserve(1 << 24);
   if (wanted("garble")) write("{", 1);
   if (wanted("nest")) write((std::string(30000, '[') + std::string(30000, ']')).data(), 60000);
+  if (name.starts_with("levels ") && function == "report") {
+    const size_t levels = std::stoul(name.substr(name.find(' ')));
+    const bool is_filled = name.ends_with("filled");
+    const std::string json = std::string(levels, '[') + (is_filled ? "1" : "") + std::string(levels, ']');
+    write(json.data(), json.size());
+  }
   if (name.starts_with('/') && name.ends_with(" once in " + function)) {  // As a scheduler would end it.
     if (open(name.c_str(), O_CREAT | O_EXCL, 0600) >= 0) raise(SIGTERM);
   } else if (name.starts_with('/') &&

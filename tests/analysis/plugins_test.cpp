@@ -76,6 +76,14 @@ TEST(Plugins, BadOutputIsRecordedWithItsCause) {
   expect_failure({"nest in report", {"faulty"}}, "levels deep");
 }
 
+TEST(Plugins, AReportHasAtMost32Levels) {
+  for (const std::string filling : {"", " filled"}) {
+    const json result = PluginField("levels 32" + filling, {"faulty"}).analyse(1);
+    EXPECT_TRUE(result["plugins"]["faulty"].contains("result")) << result;
+    expect_failure({"levels 33" + filling, {"faulty"}}, "levels deep");
+  }
+}
+
 TEST(Plugins, OneThatNeverEndsIsStopped) {
   for (const std::string fault : {"hang in create", "print in map", "hang in report"}) {
     PluginField field(fault, {"faulty"});

@@ -60,8 +60,10 @@ Result<> start_plugin(HostProcess& process, const PluginJob& job) {
 Result<Json> parse_report(const std::string& text) {
   constexpr int kMaxDepth = 32;  // Writing JSON out recurses, here and in every reader.
   bool too_deep = false;
-  const auto watch_depth = [&](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
-    too_deep = too_deep || depth > kMaxDepth;
+  const auto watch_depth = [&](int depth, Json::parse_event_t event, Json& /*value*/) {
+    const bool opens =
+        event == Json::parse_event_t::array_start || event == Json::parse_event_t::object_start;
+    too_deep = too_deep || (opens && depth >= kMaxDepth);  // `depth` counts the levels around it.
     return !too_deep;
   };
   try {
