@@ -29,6 +29,12 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
     add_test(NAME ${name} COMMAND simulate --seeds 12 --jobs ${jobs} --${plot})
     set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600)
   endforeach()
+  foreach(seed 806 979 1006)  # These once ended in doubt.
+    add_test(NAME simulation.wide_${seed} COMMAND simulate --first ${seed} --wide)
+    set_tests_properties(simulation.wide_${seed} PROPERTIES LABELS unit TIMEOUT 600)
+  endforeach()
+  add_test(NAME simulation.herd COMMAND simulate --seeds 2 --jobs 2 --herd)
+  set_tests_properties(simulation.herd PROPERTIES LABELS unit TIMEOUT 600)
 endif()
 set_tests_properties(simulation.quick_share simulation.crowded simulation.striped simulation.moved simulation.restores
                      simulation.etcd_outage simulation.seeds_replay PROPERTIES LABELS unit TIMEOUT 600)
