@@ -17,7 +17,7 @@ constexpr uint64_t kLeastDirectBytes = uint64_t{64} << 10;
 // Past the page cache, which would cost a copy and fresh memory for bytes that are read once. Nothing if the
 // file system refuses, or the file is short.
 std::optional<Buffer> read_direct(const Descriptor& file, uint64_t offset, uint64_t size) {
-  if (size < kLeastDirectBytes || ::fcntl(file.number(), F_SETFL, O_DIRECT) != 0) return std::nullopt;
+  if (::fcntl(file.number(), F_SETFL, O_DIRECT) != 0) return std::nullopt;
   const uint64_t lead = offset % kPageBytes;
   const uint64_t length = round_up(lead + size, kPageBytes);
   const FreshBuffer fresh(length + kPageBytes);
@@ -99,10 +99,12 @@ Result<Buffer> SegmentFolder::read(const Place& place) const {
   const SystemResult<Buffer> bytes =
       Descriptor::open(folder_->number(), segment_name(place.segment), O_RDONLY)
           .and_then([&](const Descriptor& file) -> SystemResult<Buffer> {
-            if (auto direct = read_direct(file, place.offset, kEntryHeaderBytes + place.size)) return *direct;
+            const uint64_t size = kEntryHeaderBytes + place.size;
+            if (auto direct = size < kLeastDirectBytes ? std::nullopt : read_direct(file, place.offset, size))
+              return *direct;
             // Reading ahead could cache pages that a direct write is about to change.
             ::posix_fadvise(file.number(), 0, 0, POSIX_FADV_RANDOM);
-            return read_range(file, place.offset, kEntryHeaderBytes + place.size);
+            return read_range(file, place.offset, size);
           });
   if (!bytes && bytes.error() != std::errc::no_such_file_or_directory) {
     return failure("read", place.segment, bytes.error());
@@ -113,6 +115,22 @@ Result<Buffer> SegmentFolder::read(const Place& place) const {
                 (path_ / segment_name(place.segment)).string());
   }
   return bytes->slice(kEntryHeaderBytes, entry->size);
+}
+
+Result<> SegmentFolder::probe(const Place& place) const {
+  const SystemResult<Descriptor> file =
+      Descriptor::open(folder_->number(), segment_name(place.segment), O_RDONLY);
+  const SystemResult<Buffer> bytes = file.and_then([&](const Descriptor& opened) -> SystemResult<Buffer> {
+    if (auto direct = read_direct(opened, place.offset, kEntryHeaderBytes)) return *direct;
+    ::posix_fadvise(opened.number(), 0, 0, POSIX_FADV_RANDOM);
+    return read_range(opened, place.offset, kEntryHeaderBytes);
+  });
+  // A want of descriptors or memory is no fault of the disk's.
+  const auto is = [&](std::errc error) { return bytes.error() == error; };
+  if (bytes || is(std::errc::too_many_files_open) || is(std::errc::too_many_files_open_in_system) ||
+      is(std::errc::not_enough_memory))
+    return {};
+  return failure("read", place.segment, bytes.error());
 }
 
 void SegmentFolder::remove(Salt segment) const {

@@ -21,6 +21,7 @@ class SegmentFolder {
   // Also syncs the file: its writer may have died before it did.
   [[nodiscard]] Result<Recovered> recover(Salt segment) const;
   [[nodiscard]] Result<Buffer> read(const Place& place) const;
+  [[nodiscard]] Result<> probe(const Place& place) const;
   void remove(Salt segment) const;
   // True if less than an eighth of the file system is free, and less than 256 MiB.
   [[nodiscard]] bool is_short_of_space() const;

@@ -69,6 +69,7 @@ class SegmentJournal final : public Journal {
   std::vector<EntryId> recovered() override { return recovered_; }
   void append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) override;
   void read(EntryId entry, std::function<void(Result<Buffer>)> done) override;
+  void probe(EntryId entry, std::function<void(Result<>)> done) override;
   void release(EntryId entry) override { catalog_.release(entry); }
   [[nodiscard]] uint64_t footprint() const override { return catalog_.footprint() + waiting_bytes_; }
   [[nodiscard]] bool is_short_of_space() override;
@@ -193,6 +194,14 @@ void SegmentJournal::read(EntryId entry, std::function<void(Result<Buffer>)> don
         place ? folder_.read(*place) : fail(Code::kNotFound, "the journal has no such entry");
     if (place) catalog_.let_go(place->segment);
     courier_.deliver([done = std::move(done), bytes = std::move(bytes)] { done(bytes); });
+  });
+}
+
+void SegmentJournal::probe(EntryId entry, std::function<void(Result<>)> done) {
+  readers_.add([this, place = catalog_.begin_read(entry), done = std::move(done)]() mutable {
+    Result<> outcome = place ? folder_.probe(*place) : Result<>();
+    if (place) catalog_.let_go(place->segment);
+    courier_.deliver([done = std::move(done), outcome = std::move(outcome)] { done(outcome); });
   });
 }
 

@@ -28,6 +28,11 @@ class Journal {
   }
   // kCorrupt if the entry is damaged; kUnavailable if the disk failed this time.
   virtual void read(EntryId entry, std::function<void(Result<Buffer>)> done) = 0;
+  // Fails if the disk itself, and no cache, cannot read the start of the entry.
+  virtual void probe(EntryId entry, std::function<void(Result<>)> done) {
+    read(entry,
+         [done = std::move(done)](const Result<Buffer>& bytes) { done(bytes.map([](const Buffer&) {})); });
+  }
   // Lets the entry's space be reused. A read that was started before still completes.
   virtual void release(EntryId entry) = 0;
   // Bytes of the disk that its entries keep from reuse, or will once they are written. A few small entries

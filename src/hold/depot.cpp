@@ -14,6 +14,7 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
     : node_(node),
       holdings_(node, journal, disk_bytes, cache_bytes),
       stripes_(node, journal),
+      disk_watch_(node, journal, holdings_, stripes_),
       presence_(node),
       write_back_(node, holdings_, stripes_, std::move(hooks.intake_is_busy)),
       stand_in_(node, holdings_, write_back_, presence_, std::move(hooks.copy_elsewhere)),
@@ -94,6 +95,12 @@ bool Depot::can_answer(const HelperId& to, const Caller& caller) const {
   return false;
 }
 
+bool Depot::can_vouch(Incarnation to, const Caller& caller) const {
+  if (to == node_.self.incarnation && !disk_failing()) return true;
+  caller.refuse({Code::kUnavailable, to == node_.self.incarnation ? "its disk fails" : kNotThisHelper});
+  return false;
+}
+
 void Depot::on_flush(const Flush& request, const Caller& caller) {
   if (!can_answer(request.to, caller)) return;
   if (request.need != Need::kAwaited || !rebuilder_.want(request)) return write_back_.flush(request, caller);
@@ -156,13 +163,12 @@ void Depot::on_given_up(const GivenUp& notice, const Caller& /*caller*/) {
 
 void Depot::on_are_you_there(const AreYouThere& question, const Caller& caller) {
   caller.expedite_next();
-  if (question.to != node_.self.incarnation) return caller.refuse({Code::kUnavailable, kNotThisHelper});
-  caller.reply(AreYouThere::Reply{stripes_.has_had_any()});
+  if (can_vouch(question.to, caller)) caller.reply(AreYouThere::Reply{stripes_.has_had_any()});
 }
 
 void Depot::on_can_you_give(const CanYouGive& question, const Caller& caller) {
-  if (question.to != node_.self.incarnation) return caller.refuse({Code::kUnavailable, kNotThisHelper});
-  scope_.spawn(answer_can_give(node_, presence_, holdings_, stripes_, question, caller));
+  if (can_vouch(question.to, caller))
+    scope_.spawn(answer_can_give(node_, presence_, holdings_, stripes_, question, caller));
 }
 
 void Depot::on_take_stripe(const TakeStripe& request, const Caller& caller, const Buffer& payload) {

@@ -1,6 +1,7 @@
 // Keeps records from their arrival until they are in the store.
 #pragma once
 
+#include "hold/disk_watch.hpp"
 #include "hold/parity_copier.hpp"
 #include "hold/parity_watch.hpp"
 #include "hold/rebuilder.hpp"
@@ -32,6 +33,7 @@ class Depot {
 
   [[nodiscard]] uint64_t held_bytes() const { return holdings_.held_bytes() + stripes_.held_bytes(); }
   [[nodiscard]] uint64_t cached_bytes() const { return holdings_.cached_bytes(); }
+  [[nodiscard]] bool disk_failing() const { return disk_watch_.fails(); }
   [[nodiscard]] bool store_failing() const { return write_back_.store_failing(); }
 
  private:
@@ -39,6 +41,7 @@ class Depot {
   std::function<void(Result<>)> admit(std::function<void(Result<>)> done);
   // False if it has refused the call.
   [[nodiscard]] bool can_answer(const HelperId& to, const Caller& caller) const;
+  [[nodiscard]] bool can_vouch(Incarnation to, const Caller& caller) const;
   void on_flush(const Flush& request, const Caller& caller);
   Task<> rebuild_and_flush(Flush request, Caller caller);
   void on_still_holding(const StillHolding& question, const Caller& caller);
@@ -52,6 +55,7 @@ class Depot {
   Node& node_;
   Holdings holdings_;
   Stripes stripes_;
+  DiskWatch disk_watch_;
   Presence presence_;
   WriteBack write_back_;
   StandIn stand_in_;

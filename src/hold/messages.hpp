@@ -49,7 +49,7 @@ struct GivenUp {
   MSGPACK_DEFINE(step, records, from, heirs)
 };
 
-// Any other incarnation refuses it.
+// Any other incarnation refuses it, and so does a helper whose disk fails.
 struct AreYouThere {
   static constexpr uint16_t kType = 48;
   struct Reply {

@@ -7,7 +7,7 @@ namespace tp {
 namespace {
 
 // A machine that loses power closes no link. These two leave a repair over half of its lease.
-constexpr Duration kAskAfter = 1s;  // Of silence.
+constexpr Duration kAskAfter = 1s;
 constexpr Duration kSuspectAfter = 1s;
 constexpr Duration kPatience = 2s;
 constexpr Duration kRemembered = 10min;  // Far longer than a receipt or a commit stays good.
@@ -75,7 +75,7 @@ Task<> Presence::question(Incarnation helper, LinkId link) {
 std::optional<bool> Presence::is_there(Incarnation incarnation) {
   if (if_up(node_.directory, incarnation) == nullptr) return false;
   const Sighting& sighting = sightings_[incarnation];
-  if (is_lasting(sighting) && node_.rpc.silence(sighting.link) < kAskAfter) return true;
+  if (is_lasting(sighting) && node_.loop.now() - sighting.asked < kAskAfter) return true;
   ask(incarnation);
   if (node_.loop.now() < sighting.suspected_until) return false;
   return is_lasting(sighting) ? std::optional(true) : std::nullopt;

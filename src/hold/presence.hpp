@@ -11,7 +11,7 @@ class Presence {
  public:
   explicit Presence(Node& node);
 
-  // For repairs, which ask again and again. No if it has left or lost its lease, refuses a new link, or has
+  // For repairs, which ask again and again. No if it has left or lost its lease, refuses, or has
   // left a question unanswered for a second. Nothing while the first answer is awaited.
   std::optional<bool> is_there(Incarnation helper);
 

@@ -11,6 +11,7 @@ import pytest
 
 import tidepool
 from faults.rig.shim import Call
+from support.processes import wait_until
 from support.writing import noise, published, save
 
 BLOCKS = 24
@@ -39,6 +40,26 @@ def test_a_block_with_no_copy_left_is_not_acknowledged(make_drill):
             for saving in savings:
                 saving.result()
         assert np.array_equal(published(site, "jet", 0)["f"][:], np.concatenate([one[-1] for one in blocks]))
+
+
+def test_a_disk_dies_under_its_helper_and_later_the_other_holder_is_lost(make_drill):
+    site = make_drill(helpers=5).site
+    with contextlib.closing(tidepool.connect(str(site.file), uplink="private")) as client:
+        field = tidepool.Field(shape=(200,), dtype="float32", blocks=2, lossless=True)
+        sim = client.open("jet", fields={"f": field})
+        members = site.ledger_members("jet")
+        for helper in members:  # So the other two hold the block.
+            helper.shim.set(Call.WRITE, f"{helper.dir}/records", error=errno.ENOSPC)
+        save(sim, 0, "f", 0, (0,), noise((100,)))
+        site.mend_files()
+        first, second = (helper for helper in site.running() if helper not in members)
+        first.shim.set(Call.ANY_FILE, f"{first.dir}/records", error=errno.EIO)
+        wait_until(lambda: any(site.store.glob("jet/**/*.pack")), 20, "the block to be stored")
+        assert "the disk fails" in first.log.read_text()
+        for helper in first, second:
+            helper.destroy()
+        save(sim, 0, "f", 1, (100,), noise((100,)))
+        assert np.array_equal(published(site, "jet", 0)["f"][:100], noise((100,)))
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="two copies cannot bear two losses at once")

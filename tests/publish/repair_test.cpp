@@ -60,6 +60,20 @@ TEST_P(Outage, RecordsOfAMachineThatLosesPowerAreRepairedWellWithinItsLease) {
   }
 }
 
+TEST_P(Outage, RecordsOfADiskThatDiesUnderItsHelperAreRepaired) {
+  for (const bool hangs : {false, true}) {
+    HolderPool pool("abcde");
+    const std::vector slots{pool.save(0, 1), pool.save(1, 0), pool.save_stripe({0, 1}, 2),
+                            pool.save_stripe({1, 3}, 0)};
+    begin(pool);
+    sim::Site& site = pool.holders[0].site;
+    pool.outage.push_back(hangs ? site.stuck_disk.impose() : site.failing_disk.impose());
+    pool.wait(HolderPool::kLease + (hangs ? 5s : 0s));
+    pool.cut_power(0);
+    for (const Slot slot : slots) EXPECT_GE(pool.domains_with(slot).size(), 2) << slot << " " << hangs;
+  }
+}
+
 TEST_P(Outage, MachinesLosePowerInTurnALeaseApart) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);

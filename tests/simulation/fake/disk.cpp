@@ -86,6 +86,13 @@ void FakeJournal::read(EntryId entry, std::function<void(Result<Buffer>)> done) 
   enqueue([this, result, done = std::move(done)] { process_.post([done, result] { done(result); }); });
 }
 
+void FakeJournal::probe(EntryId entry, std::function<void(Result<>)> done) {
+  const Site& site = process_.site;
+  if (site.stuck_disk) return process_.after(200ms, [this, entry, done] { probe(entry, done); });
+  const Result<> outcome = site.failing_disk ? fail(Code::kUnavailable, "the disk cannot read") : Result<>();
+  process_.post([done, outcome] { done(outcome); });
+}
+
 void FakeJournal::release(EntryId entry) {
   Disk::Entry& stored = disk_.entries_.at(entry);
   process_.scheduler.require(stored.state == State::kSynced, "journal_is_used_as_documented",

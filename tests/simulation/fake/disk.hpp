@@ -65,6 +65,7 @@ class FakeJournal final : public Journal {
   std::vector<EntryId> recovered() override { return recovered_; }
   void append_all(std::vector<Buffers> entries, std::function<void(Result<EntryIds>)> done) override;
   void read(EntryId entry, std::function<void(Result<Buffer>)> done) override;
+  void probe(EntryId entry, std::function<void(Result<>)> done) override;
   void release(EntryId entry) override;
   [[nodiscard]] uint64_t footprint() const override { return 0; }  // It wastes no space.
 
