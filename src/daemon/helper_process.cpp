@@ -14,11 +14,11 @@
 #include "async/task.hpp"
 #include "base/machine.hpp"
 #include "daemon/addresses.hpp"
+#include "daemon/late_store.hpp"
 #include "daemon/stop_signals.hpp"
 #include "disk/segment_journal.hpp"
 #include "local/helper_folder.hpp"
 #include "net/event_loop.hpp"
-#include "store/open.hpp"
 
 namespace tp {
 namespace {
@@ -29,6 +29,7 @@ using local::Phase;
 constexpr uint64_t kRecordSegmentBytes = uint64_t{16} << 20;
 constexpr uint64_t kLeastSegments = 32;  // In the staging space, so that the last few fit in its margin.
 constexpr uint64_t kVoteSegmentBytes = uint64_t{1} << 20;
+constexpr Duration kStorePatience = 2s;
 
 void tune_process() {
   raise_descriptor_limit();
@@ -57,17 +58,6 @@ Result<> take_identity(HelperConfig& config) {
   return local::claim_helper_folder(config.dir, config.id, fresh).map([&](const HelperId& id) {
     config.id = id;
   });
-}
-
-// A store that is merely down is waited for. One that is unfit is refused.
-Result<std::unique_ptr<Store>> await_store(const PoolFile& pool) {
-  for (Duration pause = 250ms;; pause = std::min<Duration>(2 * pause, 5s)) {
-    Result<std::unique_ptr<Store>> store = open_checked_store(pool);
-    if (store || store.error().permanent()) return store;
-    spdlog::warn("{}; trying again", store.error().message);
-    if (StopSignals::arrives_within(pause))
-      return fail(Code::kUnavailable, "stopped while waiting for the store; its folder is not drained");
-  }
 }
 
 // Sets `advertised` to the whole address that others are to use.
@@ -104,15 +94,38 @@ Task<> stop_when_refused(EventLoop& loop, const Helper& helper) {
   loop.stop();
 }
 
-Result<> serve(EventLoop& loop, const HelperConfig& config, const HelperEnv& env) {
+Task<> drain_when_unfit(Loop& loop, const LateStore& store, std::function<void()> drain) {
+  while (!store.refusal()) co_await sleep(loop, 500ms);
+  drain();
+}
+
+// Only work that must come to an end counts.
+Task<> show_headway(const HelperEnv& env, const Helper& helper, std::string dir) {
+  for (uint64_t shown = 0;;) {
+    co_await sleep(env.loop, 250ms);
+    HelperReport report = helper.report();
+    const uint64_t done =
+        report.counters["packs_written"] + report.counters["step_published_from_parked_ledger"];
+    if (std::exchange(shown, done) == done) continue;
+    const Inbox<bool> written(env.loop);
+    offload(
+        env.workers, Lane::kControl, [dir] { return local::announce_headway(dir); }, written);
+    co_await written;
+  }
+}
+
+Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& store, const HelperEnv& env) {
   Helper helper(config, env);
   bool leaving = false;
-  const StopSignals signals(loop, [&] {
-    leaving = true;
+  Scope scope;
+  const auto drain = [&] {
+    if (std::exchange(leaving, true)) return;
     local::announce_phase(config.dir, Phase::kDraining);
     helper.drain([&] { loop.stop(); });
-  });
-  Scope scope;
+    scope.spawn(show_headway(env, helper, config.dir));
+  };
+  const StopSignals signals(loop, drain);
+  scope.spawn(drain_when_unfit(loop, store, drain));
   scope.spawn(announce_when_serving(loop, helper, config, leaving));
   scope.spawn(stop_when_refused(loop, helper));
   loop.run();
@@ -124,6 +137,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const HelperEnv& env
     std::this_thread::sleep_for(2s);
     std::_Exit(0);
   }).detach();
+  if (const std::optional<Error> refusal = store.refusal()) return fail(*refusal);
   return {};
 }
 
@@ -141,8 +155,9 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   config.seal_key = derive_seal_key(pool.credentials.key);
   if (Result<> taken = take_identity(config); !taken) return taken;
 
-  const Result<std::unique_ptr<Store>> store = await_store(pool);
-  if (!store) return fail(store.error());
+  LateStore store(pool);
+  store.await_first_try(kStorePatience);
+  if (const std::optional<Error> refusal = store.refusal()) return fail(*refusal);
   const std::unique_ptr<EventLoop> loop = EventLoop::create();
   const auto records =
       open_segment_journal(*loop, fs::path(config.dir) / "records",
@@ -154,7 +169,7 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   if (!network) return fail(network.error());
   const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
   const std::unique_ptr<Workers> workers = loop->workers();
-  return serve(*loop, config, {*loop, **network, *kv, *workers, **store, **records, **votes});
+  return serve(*loop, config, store, {*loop, **network, *kv, *workers, store, **records, **votes});
 }
 
 }  // namespace tp

@@ -8,11 +8,12 @@ namespace tp {
 
 struct Duty {
   enum class Kind : uint8_t {
-    kMove,    // A handover to new members, or to the store if the run is closed or the pool stops.
-    kPark,    // A handover to the store, once no sender has wanted the ledger for `delay`.
-    kResume,  // A handover from the store.
-    kSettle,  // Publishing the complete steps of a parked ledger.
-    kLeave,   // Removing a parked run from etcd.
+    kMove,     // A handover to new members, or to the store if the run is closed or the pool stops.
+    kPark,     // A handover to the store, once no sender has wanted the ledger for `delay`.
+    kResume,   // A handover from the store.
+    kRelease,  // A handover from the store to the store, which ends a claim that led to nothing.
+    kSettle,   // Publishing the complete steps of a parked ledger.
+    kLeave,    // Removing a parked run from etcd.
   };
   Kind kind = Kind::kMove;
   Duration delay{0};  // Those that should act first get the time to.

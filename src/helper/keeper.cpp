@@ -6,6 +6,7 @@
 #include "ledger/left_runs.hpp"
 #include "ledger/succession.hpp"
 #include "publish/settle.hpp"
+#include "store/claims.hpp"
 
 namespace tp {
 namespace {
@@ -18,7 +19,9 @@ constexpr Duration kPatience = 150ms;
 constexpr Duration kPauseAfterSuccess = 1s;
 constexpr Duration kLongestPause = 2s;
 constexpr Duration kWishTime = 5s;
-constexpr Duration kSendingTime = 1s;  // A run counts as sending for this long after a vote.
+constexpr Duration kResumeTime = 1s;    // That a drainer gives other helpers, before it ends a claim.
+constexpr Duration kReleaseTime = 10s;  // That it waits for a store that hangs.
+constexpr Duration kSendingTime = 1s;   // A run counts as sending for this long after a vote.
 constexpr size_t kUrgentMoves = 32;
 constexpr size_t kOtherMoves = 4;
 constexpr size_t kResumes = 16;
@@ -58,6 +61,7 @@ bool Keeper::is_free() const {
     return false;
   return std::ranges::none_of(node_.directory.runs(), [this](const auto& item) {
     const RunEntry& run = *item.second;
+    if (may_have_claimed(run) && node_.loop.now() < wished_until_.at(item.first) + kReleaseTime) return true;
     if (position_in(run.ledger.members, node_.self.id, &Identity::id)) return true;
     const bool nobody_stays = node_.directory.ring().empty();
     if (nobody_stays ? run.settlers.empty() : !position_in(run.settlers, node_.self.id)) return false;
@@ -80,7 +84,10 @@ void Keeper::review_all_soon() {
 Task<> Keeper::review_runs() {
   for (;;) {
     co_await review_;
-    std::erase_if(wished_until_, [now = node_.loop.now()](const auto& item) { return item.second <= now; });
+    std::erase_if(wished_until_, [this](const auto& item) {
+      const RunRef run = node_.directory.run(item.first);
+      return !run || run->takes_votes() || run->closed;
+    });
     for (const RunId& id : std::exchange(to_review_, {})) review(id);
     if (std::exchange(review_all_, false)) {
       for (const auto& [id, run] : node_.directory.runs()) review(id);
@@ -116,8 +123,14 @@ bool Keeper::is_wished(const RunEntry& run) const {
   return wish != wished_until_.end() && wish->second > node_.loop.now() && !run.closed && !node_.draining;
 }
 
+bool Keeper::may_have_claimed(const RunEntry& run) const {
+  return run.ledger.parked() && !run.closed && wished_until_.contains(run.declaration.id);
+}
+
 std::optional<Duty> Keeper::duty(const RunEntry& run) const {
   if (!run.takes_votes() && is_wished(run)) return Duty{Kind::kResume};
+  if (may_have_claimed(run))
+    return Duty{Kind::kRelease, node_.directory.ring().size() < kQuorum ? 0s : kResumeTime};
   return duties_.of(run);
 }
 
@@ -183,6 +196,7 @@ Task<> Keeper::tend(RunId id, Tending& tending) {
 
 Task<Result<>> Keeper::perform(RunRef run, Duty duty, int failures, Tending& tending) {
   if (duty.kind == Kind::kLeave) co_return co_await unless_wished(run, leave(run), tending);
+  if (duty.kind == Kind::kRelease) co_return co_await release(run, tending);
   if (duty.kind == Kind::kSettle) {
     const Result<> settled = co_await unless_wished(run, settle(node_, assembler_, run), tending);
     tending.settle_tried = run->modified;
@@ -222,6 +236,28 @@ Task<Result<>> Keeper::unless_wished(RunRef run, Task<Result<>> work, Tending& t
   working.spawn(finish(std::move(work)));
   while (!done && !is_wished(*run)) co_await tending.changed;
   co_return done.value_or(fail(Code::kUnavailable, "a sender wants it"));
+}
+
+// Only a later snapshot ends a claim. Without one, no other pool could take the run, nor this one with a new
+// key.
+Task<Result<>> Keeper::release(RunRef run, Tending& tending) {
+  const RunId& id = run->declaration.id;
+  const uint64_t generation = run->ledger.generation;
+  const Result<Claimable> claim =
+      co_await node_.in_store(Lane::kControl, check_claim, id, node_.pool, generation);
+  Result<> done;
+  if (!claim && !claim.error().permanent()) done = fail(claim.error());
+  if (claim && claim->mine && claim->newest.generation == generation && !is_wished(*run)) {
+    const Handover::Terms terms{.idle = true, .patience = kPatience, .page_votes = options_.page_votes};
+    Handover handover(node_, run, terms, tending.turn);
+    done = co_await handover.attempt();
+    if (handover.successor()) {
+      node_.count("unused_claim_ended");
+      co_return done;  // The wish stays until this helper has heard that it is to settle the run.
+    }
+  }
+  if ((done || node_.draining) && !is_wished(*run)) wished_until_.erase(id);
+  co_return done;
 }
 
 Task<Result<>> Keeper::leave(RunRef run) {

@@ -37,6 +37,7 @@ class Keeper {
   void review(const RunId& id);
   void update_publisher(const RunId& id);
   [[nodiscard]] bool is_wished(const RunEntry& run) const;
+  [[nodiscard]] bool may_have_claimed(const RunEntry& run) const;
   [[nodiscard]] std::optional<Duty> duty(const RunEntry& run) const;
   [[nodiscard]] Instant earliest_start(const RunEntry& run, const Duty& duty) const;
   void queue(std::optional<WorkQueue::Ticket>& ticket, const RunEntry& run, const Duty& duty,
@@ -44,6 +45,7 @@ class Keeper {
   Task<> tend(RunId id, Tending& tending);
   Task<Result<>> perform(RunRef run, Duty duty, int failures, Tending& tending);
   Task<Result<>> unless_wished(RunRef run, Task<Result<>> work, Tending& tending);
+  Task<Result<>> release(RunRef run, Tending& tending);
   Task<Result<>> leave(RunRef run);
   Task<> record(RunId run, LedgerConfig next);
 
@@ -52,7 +54,7 @@ class Keeper {
   Proposer& proposer_;
   Assembler& assembler_;
   LedgerOptions options_;
-  std::map<RunId, Instant> wished_until_;
+  std::map<RunId, Instant> wished_until_;  // Until the run has members, or its claim has been seen to.
   std::map<RunId, Tending> tending_;
   std::map<RunId, std::unique_ptr<Publisher>> publishers_;
   std::set<RunId> to_review_;

@@ -33,6 +33,9 @@ class Opener {
   // A closed run comes back closed.
   void wake(const RunId& run);
 
+  // True while it may have claimed a run that etcd does not list yet.
+  [[nodiscard]] bool is_entering() const { return !declaring_.empty(); }
+
  private:
   using Verdict = std::optional<Result<RunRef>>;
 

@@ -48,6 +48,7 @@ WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, std::func
     take(held->step, {&held, 1}, kRecoveryWait);
     Pending& pending = pending_[held->step];
     pending.whole = pending.urgent = true;
+    requeue(held->step, pending);
   }));
 }
 
@@ -57,13 +58,17 @@ void WriteBack::take(const StepName& step, std::span<const HeldRef> records, Dur
     if (held->entry && std::exchange(held->role, Held::Role::kPacker) != Held::Role::kPacker)
       enqueue(pending, held);
   }
-  schedule(pending, node_.loop.now() + std::min(longest, wait_of(step, pending)));
+  const Instant due = node_.loop.now() + std::min(longest, wait_of(step, pending));
+  if (due < pending.due) work_.notify();
+  pending.due = std::min(pending.due, due);
+  requeue(step, pending);
 }
 
 void WriteBack::take_now(const StepName& step, std::span<const HeldRef> records) {
   take(step, records, 0s);
   Pending& pending = pending_[step];
   pending.whole = pending.urgent = true;
+  requeue(step, pending);
   work_.notify();
 }
 
@@ -72,10 +77,11 @@ void WriteBack::enqueue(Pending& pending, const HeldRef& held) {
   pending.bytes += held->size;
 }
 
-void WriteBack::schedule(Pending& pending, Instant due) {
-  if (due >= pending.due) return;
-  pending.due = due;
-  work_.notify();
+void WriteBack::requeue(const StepName& step, const Pending& pending) {
+  const Instant due = pending.resting ? Instant::max() : pending.due;
+  const bool yields = !pending.urgent && !pending.queue.empty();
+  turns_.set(step, {due, yields ? std::max(due, pending.queue.front()->since + kLongestYield) : due,
+                    pending.awaited});
 }
 
 Duration WriteBack::wait_of(const StepName& step, const Pending& pending) const {
@@ -83,31 +89,24 @@ Duration WriteBack::wait_of(const StepName& step, const Pending& pending) const 
                        holdings_.cache_crowded());
 }
 
-Instant WriteBack::turn_of(const Pending& pending, bool crowded, bool yielding) const {
-  if (pending.resting || pending.due == Instant::max()) return Instant::max();
-  if (crowded) return std::min(pending.due, node_.loop.now());
-  if (!yielding || pending.urgent || pending.queue.empty()) return pending.due;
-  return std::max(pending.due, pending.queue.front()->since + kLongestYield);
-}
-
 // One writer is kept for assemblers, so that they never wait behind a backlog or its retries.
 Task<> WriteBack::run_writer(bool only_awaited) {
   for (;;) {
     const bool crowded = holdings_.crowded();
     const bool yielding = !pending_.empty() && !crowded && !node_.draining && intake_is_busy_();
-    const auto turn = [&](const auto& item) {
-      return only_awaited && !item.second.awaited ? Instant::max() : turn_of(item.second, crowded, yielding);
-    };
-    const auto next = std::ranges::min_element(pending_, {}, turn);
-    const Instant due = next == pending_.end() ? Instant::max() : turn(*next);
-    if (due > node_.loop.now()) {
+    const std::optional<PackQueue::Turn> turn =
+        turns_.next({only_awaited, yielding, crowded}, node_.loop.now());
+    if (const Instant due = turn ? turn->first : Instant::max(); !turn || due > node_.loop.now()) {
       co_await work_.until(yielding && !only_awaited ? std::min(due, node_.loop.now() + kIntakePoll) : due);
       continue;
     }
+    const auto next = pending_.find(turn->second);
     Pending& pending = next->second;
     ++pending.writers;
     co_await see_to(next->first, pending);
-    if (--pending.writers == 0 && pending.queue.empty()) pending_.erase(next);
+    if (--pending.writers > 0 || !pending.queue.empty()) continue;
+    turns_.set(next->first, {});
+    pending_.erase(next);
   }
 }
 
@@ -120,6 +119,7 @@ bool WriteBack::is_stuck() const {
 Task<> WriteBack::see_to(StepName step, Pending& pending) {
   const bool awaited = pending.awaited;
   const std::vector<HeldRef> mine = next_pack(step, pending);
+  requeue(step, pending);
   if (mine.empty()) co_return;
   if (writes_++ == 0) last_move_ = node_.loop.now();
   bool put_off = false;
@@ -136,10 +136,12 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   put_back(pending, mine);
   pending.awaited |= awaited;
   if (std::exchange(pending.resting, true)) co_return;
+  requeue(step, pending);
   co_await sleep(node_.loop, kRetryPause);
   pending.resting = false;
   pending.whole = pending.urgent = true;
   pending.due = node_.loop.now();
+  requeue(step, pending);
   work_.notify();
 }
 
@@ -273,6 +275,7 @@ std::vector<HeldRef> WriteBack::start_flush(const Flush& request) {
   pending.whole = true;
   pending.urgent |= request.need != Need::kFilling;
   pending.awaited |= request.need == Need::kAwaited;
+  requeue(request.step, pending);
   work_.notify();
   return awaited;
 }

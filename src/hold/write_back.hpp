@@ -6,6 +6,7 @@
 
 #include "hold/holdings.hpp"
 #include "hold/messages.hpp"
+#include "hold/pack_queue.hpp"
 #include "hold/pack_rules.hpp"
 #include "hold/store_room.hpp"
 
@@ -47,9 +48,8 @@ class WriteBack {
   };
 
   void enqueue(Pending& pending, const HeldRef& held);
-  void schedule(Pending& pending, Instant due);
+  void requeue(const StepName& step, const Pending& pending);
   [[nodiscard]] Duration wait_of(const StepName& step, const Pending& pending) const;
-  [[nodiscard]] Instant turn_of(const Pending& pending, bool crowded, bool yielding) const;
   Task<> run_writer(bool only_awaited);
   std::vector<HeldRef> next_pack(const StepName& step, Pending& pending);
   Task<> see_to(StepName step, Pending& pending);
@@ -67,6 +67,7 @@ class WriteBack {
   std::function<bool()> intake_is_busy_;
   StoreRoom room_;
   std::map<StepName, Pending> pending_;
+  PackQueue turns_;                   // Of those. Call requeue() after each change.
   std::optional<Error> store_error_;  // Of the last write.
   int writes_ = 0;                    // In progress.
   int puts_ = 0;                      // Those of them that have got as far as the store.

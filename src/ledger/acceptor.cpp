@@ -62,7 +62,10 @@ VoteReply Acceptor::accept(StepIndex step, std::span<const Vote> votes) {
 void Acceptor::record(const Vote& vote) {
   Step& step = steps_[vote.step];
   std::optional<Vote>& held = step.registers[vote.slot].vote;
-  if (!held) ++step.votes;
+  if (!held) {
+    ++vote_count_;
+    if (step.votes++ == 0) ++open_steps_;
+  }
   if (!held || held->ballot < vote.ballot) held = vote;
 }
 
@@ -84,7 +87,11 @@ void Acceptor::load(const LedgerPart& part) {
 bool Acceptor::advance(StepIndex published) {
   if (published <= published_) return false;
   published_ = published;
-  steps_.erase(steps_.begin(), steps_.lower_bound(published));
+  for (auto step = steps_.begin(); step != steps_.end() && step->first < published;
+       step = steps_.erase(step)) {
+    vote_count_ -= step->second.votes;
+    if (step->second.votes > 0) --open_steps_;
+  }
   return true;
 }
 
@@ -93,26 +100,12 @@ size_t Acceptor::votes_in(StepIndex step) const {
   return found == steps_.end() ? 0 : found->second.votes;
 }
 
-uint64_t Acceptor::open_steps() const {
-  return std::ranges::count_if(steps_, [](const auto& step) { return step.second.votes > 0; });
-}
-
 std::vector<StepIndex> Acceptor::steps_with_votes() const {
   std::vector<StepIndex> steps;
   for (const auto& [index, step] : steps_) {
     if (step.votes > 0) steps.push_back(index);
   }
   return steps;
-}
-
-uint64_t Acceptor::vote_count() const {
-  uint64_t count = 0;
-  for (const auto& [index, step] : steps_) count += step.votes;
-  return count;
-}
-
-bool Acceptor::has_votes() const {
-  return std::ranges::any_of(steps_, [](const auto& step) { return step.second.votes > 0; });
 }
 
 std::vector<Vote> Acceptor::votes_of(StepIndex step) const {

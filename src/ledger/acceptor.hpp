@@ -25,10 +25,10 @@ class Acceptor {
   [[nodiscard]] bool sealed() const { return sealed_; }
   [[nodiscard]] StepIndex published() const { return published_; }
   [[nodiscard]] size_t votes_in(StepIndex step) const;
-  [[nodiscard]] uint64_t open_steps() const;
+  [[nodiscard]] uint64_t open_steps() const { return open_steps_; }
   [[nodiscard]] std::vector<StepIndex> steps_with_votes() const;  // Ascending.
-  [[nodiscard]] uint64_t vote_count() const;
-  [[nodiscard]] bool has_votes() const;
+  [[nodiscard]] uint64_t vote_count() const { return vote_count_; }
+  [[nodiscard]] bool has_votes() const { return vote_count_ > 0; }
   // Includes votes whose sync is in flight.
   [[nodiscard]] std::vector<Vote> votes(uint64_t most_steps) const;
   [[nodiscard]] std::vector<Vote> votes(const VotePage& page) const;
@@ -52,6 +52,8 @@ class Acceptor {
   bool sealed_ = false;
   StepIndex published_ = 0;
   std::map<StepIndex, Step> steps_;
+  uint64_t open_steps_ = 0;  // That have votes.
+  uint64_t vote_count_ = 0;
 };
 
 }  // namespace tp

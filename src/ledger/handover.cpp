@@ -87,6 +87,8 @@ Task<Result<>> Handover::make_offer() {
   Reading old = co_await reading;
   if (!old) co_return fail(old.error());
   if (!*old) co_return Result<>();
+  // A snapshot that etcd does not name may have lost to members, whose own snapshot must be the next.
+  if (parking_ && (*old)->generation != run_->ledger.generation) co_return Result<>();
   Task<Result<LedgerConfig>> placing = parking_ ? park(std::move(**old)) : install(std::move(**old));
   const Result<LedgerConfig> config = co_await placing;
   co_return config.map([this](const LedgerConfig& placed) { turn_.offered = placed; });

@@ -80,6 +80,17 @@ void announce_phase(const fs::path& folder, Phase phase) {
   std::fstream(folder / "phase", std::ios::in | std::ios::out) << fmt::format("{:<32}", phase_line(phase));
 }
 
+bool announce_headway(const fs::path& folder) {
+  std::error_code error;
+  fs::last_write_time(folder / "phase", fs::file_time_type::clock::now(), error);
+  return !error;
+}
+
+fs::file_time_type last_headway(const fs::path& folder) {
+  std::error_code absent;
+  return fs::last_write_time(folder / "phase", absent);
+}
+
 FolderState inspect_helper_folder(const fs::path& folder) {
   const std::optional<pid_t> holder = folder_holder(folder);
   const FolderState written = read_phase(folder);

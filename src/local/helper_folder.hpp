@@ -2,7 +2,7 @@
 //
 //   lock                held by the helper while it runs
 //   id                  whose journals these are
-//   phase               "PID PHASE", for whoever manages the process
+//   phase               "PID PHASE", for whoever manages the process. Touched as a drain gets on
 //   records/, votes/    the journals
 #pragma once
 
@@ -28,6 +28,11 @@ Result<HelperId> claim_helper_folder(const std::filesystem::path& folder, const 
 
 // Not synced: losing kDrained only makes the folder be started and drained once more.
 void announce_phase(const std::filesystem::path& folder, Phase phase);
+
+// False if the folder could not be written to.
+bool announce_headway(const std::filesystem::path& folder);
+// When its helper last announced a phase or headway.
+std::filesystem::file_time_type last_headway(const std::filesystem::path& folder);
 
 struct FolderState {
   std::optional<pid_t> pid;  // Of the helper that runs in it.

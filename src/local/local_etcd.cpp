@@ -70,6 +70,12 @@ Result<> follow_ports(const PoolFolder& folder, PoolFile& pool, const Progress& 
   return replace_etcd_endpoints(folder.pool_file(), pool.etcd_endpoints);
 }
 
+// Helpers that outlive etcd's data would keep their copy of it, and never follow the new one.
+void end_helpers_of_a_lost_etcd(const PoolFolder& folder) {
+  const auto has_data = [](const fs::path& member) { return fs::exists(member / "data"); };
+  if (std::ranges::none_of(folder.etcd_folders(), has_data)) kill_holders(folder.helper_folders());
+}
+
 // Starts the members that are not running, and counts how often it has.
 Result<> launch_stopped(PoolFolder& folder, std::map<std::string, int>& starts) {
   for (const fs::path& home : folder.etcd_folders()) {
@@ -99,6 +105,7 @@ std::vector<std::string> etcd_endpoints(const PoolFolder& folder) {
 Result<> start_etcd(PoolFolder& folder, const Progress& progress) {
   Result<PoolFile> pool = read_pool_file(folder.pool_file());
   if (!pool) return fail(pool.error());
+  end_helpers_of_a_lost_etcd(folder);
   const Progress now_and_then = throttled(progress);
   std::map<std::string, int> starts;
   Result<> outcome;
@@ -110,6 +117,11 @@ Result<> start_etcd(PoolFolder& folder, const Progress& progress) {
     return outcome.has_value();
   });
   return outcome;
+}
+
+bool etcd_has_stopped_member(const PoolFolder& folder) {
+  return std::ranges::any_of(folder.etcd_folders(),
+                             [](const fs::path& home) { return !folder_holder(home); });
 }
 
 void stop_etcd(const PoolFolder& folder) {

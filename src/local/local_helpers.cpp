@@ -6,6 +6,7 @@
 
 #include "local/helper_folder.hpp"
 #include "local/launcher.hpp"
+#include "local/local_etcd.hpp"
 #include "local/process.hpp"
 
 namespace tp::local {
@@ -14,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kMaxStarts = 3;  // Another process may take a port between the look and the start.
+constexpr int kMaxEtcdStarts = 10;
 
 enum class Standing : uint8_t { kArrived, kOnItsWay, kStopped };
 
@@ -120,12 +122,20 @@ Result<> pursue(const Goal& goal, PoolFolder& folder, std::vector<int> pending, 
   Turnstile turnstile(goal.slow);
   Launcher launcher;
   Result<> launched;
+  int etcd_starts = 0;
+  fs::file_time_type headway = fs::file_time_type::min();
   while (!pending.empty() && launched) {
     const bool advanced = poll_until(patience, [&] {
+      if (etcd_has_stopped_member(folder) && ++etcd_starts <= kMaxEtcdStarts) {
+        launched = start_etcd(folder, progress);
+        return true;
+      }
+      const fs::file_time_type before = headway;
       turnstile.recount();
       std::vector<int> stopped;
       const size_t settled = std::erase_if(pending, [&](int number) {
         if (!turnstile.admit(number)) return false;
+        headway = std::max(headway, last_headway(folder.helper(number)));
         const Standing standing = goal.advance(folder.helper(number));
         if (standing == Standing::kArrived) turnstile.release(number);
         if (standing != Standing::kStopped) return standing == Standing::kArrived;
@@ -135,7 +145,7 @@ Result<> pursue(const Goal& goal, PoolFolder& folder, std::vector<int> pending, 
       });
       launched = launch(launcher, folder, stopped);
       progress(fmt::format("{} helpers: {} of {} done", goal.doing, total - pending.size(), total));
-      return settled > 0 || !launched;
+      return settled > 0 || headway > before || !launched;
     });
     if (!advanced) {
       const std::string what = fmt::format("did not {} within {:g} s", goal.verb, to_seconds(patience));

@@ -6,7 +6,8 @@
 
 namespace tp::local {
 
-// Both give up when no further helper has got there for `patience`, and name those that have not.
+// Both start etcd again if it dies. They give up when no helper has got any further for `patience`, and name
+// those that have not got there.
 
 // Starts those that are not running, each in its old folder if it has one, and returns when they serve. One
 // that is paused or draining is not waited for.

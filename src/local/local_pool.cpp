@@ -152,12 +152,6 @@ std::vector<int> dead_among(const PoolFolder& folder, std::vector<int> numbers) 
   return numbers;
 }
 
-// Helpers that outlive etcd's data would keep their copy of it, and never follow the new one.
-void end_helpers_of_a_lost_etcd(const PoolFolder& folder) {
-  const auto has_data = [](const fs::path& member) { return fs::exists(member / "data"); };
-  if (std::ranges::none_of(folder.etcd_folders(), has_data)) kill_holders(folder.helper_folders());
-}
-
 // Every folder is started before any helper drains: after a crash, a ledger may need all of its members.
 Result<> carry_out(PoolFolder& folder, const ResizePlan& plan, const Waiting& waiting) {
   const auto start = [&] {
@@ -165,7 +159,6 @@ Result<> carry_out(PoolFolder& folder, const ResizePlan& plan, const Waiting& wa
     numbers.insert(numbers.begin(), plan.keep.begin(), plan.keep.end());
     return start_helpers(folder, numbers, waiting.patience, waiting.progress);
   };
-  end_helpers_of_a_lost_etcd(folder);
   return start_etcd(folder, waiting.progress)
       .and_then(start)
       .and_then([&] { return write_seeds(folder, plan.keep); })
@@ -186,7 +179,7 @@ Result<> resize(PoolFolder& folder, int helpers, const Waiting& waiting) {
       outcome = compare_view(folder, plan);
       if (outcome) return true;
       now_and_then("waiting: " + outcome.error().message);
-      return !dead_among(folder, plan.keep).empty();
+      return !dead_among(folder, plan.keep).empty() || etcd_has_stopped_member(folder);
     });
     // One of the lowest numbers may have been draining, and is free only now.
     if (outcome && plan.keep[kMinHelpers - 1] == kMinHelpers) break;
@@ -198,7 +191,6 @@ Result<> drain_all(PoolFolder& folder, const Waiting& waiting) {
   const ResizePlan plan = plan_for(folder, 0);
   if (plan.drain.empty()) return {};
   for (const fs::path& home : folder.process_folders()) signal_holder(home, SIGCONT);
-  end_helpers_of_a_lost_etcd(folder);
   if (Result<> started = start_etcd(folder, waiting.progress); !started) return started;
   // One that does not start must not keep the others from draining, and is reported with those that cannot.
   const std::vector<int> dead = dead_among(folder, plan.drain);

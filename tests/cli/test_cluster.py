@@ -60,17 +60,16 @@ def test_a_helper_refuses_an_unfit_store(site):
     assert "cannot use the store" in site.refusal("helper", "--dir", site.dir / "a")
 
 
-def test_a_helper_that_starts_while_the_store_is_away_waits_and_does_not_remake_it(site):
+def test_a_helper_that_starts_while_the_store_is_away_does_not_remake_it(site):
     site.store.rename(site.dir / "aside")
     site.spawn("a")
     log = site.dir / "a.log"
     wait_until(lambda: "is it mounted" in log.read_text(), 60)
-    assert not site.store.exists()
-    (site.dir / "aside").rename(site.store)
     wait_until(lambda: "serving as" in log.read_text(), 60)
+    assert not site.store.exists()
 
 
-def test_a_helper_waits_for_a_store_that_is_down_until_it_is_stopped(site, monkeypatch):
+def test_a_helper_drains_though_its_store_has_never_answered(site, monkeypatch):
     monkeypatch.setenv("AWS_ACCESS_KEY_ID", "test")
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "test")
     with socket.socket() as deaf:
@@ -80,8 +79,15 @@ def test_a_helper_waits_for_a_store_that_is_down_until_it_is_stopped(site, monke
         helper = site.spawn("a")
         wait_until(lambda: "trying again" in (site.dir / "a.log").read_text(), 60)
         helper.terminate()
-        assert helper.wait(60) == 1
-    assert "not drained" in (site.dir / "a.log").read_text()
+        assert helper.wait(60) == 0
+
+
+def test_a_helper_leaves_if_its_store_turns_out_to_be_unfit(site):
+    site.store.rename(site.dir / "aside")
+    helper, = site.start("a")
+    site.store.write_text("not a folder")
+    assert helper.wait(60) == 1
+    assert "cannot use the store" in (site.dir / "a.log").read_text().splitlines()[-1]
 
 
 def test_seeds_follow_the_pool(site, shared_pool):

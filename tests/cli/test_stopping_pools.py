@@ -94,8 +94,22 @@ def test_sends_go_on_if_etcd_fails_in_a_handover(cluster):
     assert_published(cluster.store, [0, 1, 2])
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a helper checks the store before it serves")
 def test_helpers_that_start_while_the_store_is_down_take_blocks(cluster):
+    run = open_run(cluster.file, run="r")
+    save(run, 0)
+    with away(cluster.store):
+        for name in "s2", "s3":
+            cluster.signal(signal.SIGKILL, name)
+            cluster.processes[name].wait()
+        cluster.start("s2", "s3", "n1")
+        save(run, 1)
+        cluster.drain("s1")
+        save(run, 2)
+    assert_published(cluster.store, [0, 1, 2])
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the store can say that the run has not moved on")
+def test_a_run_goes_on_if_its_whole_ledger_restarts_while_the_store_is_down(cluster):
     run = open_run(cluster.file, run="r")
     save(run, 0)
     cluster.kill()
@@ -104,7 +118,6 @@ def test_helpers_that_start_while_the_store_is_down_take_blocks(cluster):
         save_within(run, 1, 4)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="`down` starts etcd only once, before the drain")
 def test_down_starts_etcd_again_if_it_dies_meanwhile(make_pool):
     pool = make_pool(3)
     run = open_run(pool.file, run="r")
@@ -116,3 +129,48 @@ def test_down_starts_etcd_again_if_it_dies_meanwhile(make_pool):
         os.kill(etcd, signal.SIGKILL)
     if down.wait(60) != 0:
         raise TimeoutError("the helpers did not drain")
+
+
+def test_scale_starts_etcd_again_if_it_dies_meanwhile(make_pool):
+    pool = make_pool(4)
+    etcd, = pool.status()["etcd_pids"]
+    with subprocess.Popen([TIDEPOOL, "scale", pool.dir, "24", "--timeout", "10"]) as scale:
+        wait_until((pool.dir / "helpers" / "h0005").exists, what="a new helper")
+        os.kill(etcd, signal.SIGKILL)
+    assert scale.returncode == 0
+    assert len(pool.helpers()) == 24
+
+
+def test_down_waits_for_as_long_as_steps_are_published(make_pool):
+    steps = 1500
+    pool = make_pool(3)
+    field = tidepool.Field((1,), "float32", 1, lossless=True)
+    client = tidepool.connect(str(pool.file))
+    sim = client.open("jet", run="r", fields={"u": field})
+    obstacle = pool.store / "jet" / "r" / "manifests"
+    obstacle.touch()
+    for step in range(steps):
+        sim.put(step, "u", 0, (0,), field_at(0)[0, 0, :1])
+    sim.flush(timeout=60)
+    with contextlib.suppress(tidepool.Error):
+        client.close(timeout=0)
+    obstacle.unlink()
+    pool.run("down", "--timeout", 3)
+    assert len(tidepool.results(str(pool.store))["jet"].steps()) == steps
+
+
+def test_a_pool_that_stops_keeps_no_run_that_it_was_opening(make_pool):
+    first = make_pool(3)
+    field = tidepool.Field((1,), "float32", 1, lossless=True)
+    helpers = first.helper_pids()
+    for name in "h0002", "h0003":  # The run is claimed, and finds no members.
+        os.kill(helpers[name], signal.SIGTERM)
+    wait_until(lambda: len(first.helpers()) == 1, what="two helpers to leave")
+    with tidepool.connect(str(first.file), open_timeout=1) as client, contextlib.suppress(tidepool.Error):
+        client.open("jet", run="r", fields={"u": field})
+    assert any((first.store / "jet" / "r" / "claims").iterdir())
+    first.down()
+    second = make_pool(3, "--store", first.store)
+    with tidepool.connect(str(second.file)) as client:
+        client.open("jet", run="r", fields={"u": field}).put(0, "u", 0, (0,), field_at(0)[0, 0, :1])
+    tidepool.results(str(first.store))["jet"].wait(0, timeout=30)

@@ -1,0 +1,43 @@
+// A helper's store, which may be down when the helper starts. Until it has been opened and checked, every
+// call fails as in an outage.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "env/loop.hpp"
+#include "pool/pool_file.hpp"
+#include "store/store.hpp"
+
+namespace tp {
+
+class LateStore final : public Store {
+ public:
+  // Keeps trying in a thread of its own.
+  explicit LateStore(PoolFile pool);
+
+  // Returns once the first try has ended, or after `patience`.
+  void await_first_try(Duration patience);
+  // Set once the store has turned out to be unfit. It then stays down.
+  [[nodiscard]] std::optional<Error> refusal() const;
+
+  Result<> put(const std::string& key, const Buffers& contents) override;
+  Result<bool> create(const std::string& key, const Buffers& contents) override;
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override;
+  Result<> remove(const std::string& key) override;
+  Result<> sync(const std::string& folder) override;
+  std::vector<Store*> parts() override;
+
+ private:
+  void keep_trying(const std::stop_token& stop, const PoolFile& pool);
+  [[nodiscard]] Result<Store*> opened() const;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::optional<Result<std::unique_ptr<Store>>> outcome_;  // Of the last try.
+  std::jthread opener_;
+};
+
+}  // namespace tp
