@@ -108,7 +108,7 @@ def test_helpers_that_start_while_the_store_is_down_take_blocks(cluster):
     assert_published(cluster.store, [0, 1, 2])
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the store can say that the run has not moved on")
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the store knows if the run has moved")
 def test_a_run_goes_on_if_its_whole_ledger_restarts_while_the_store_is_down(cluster):
     run = open_run(cluster.file, run="r")
     save(run, 0)
