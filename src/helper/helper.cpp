@@ -94,6 +94,7 @@ class Helper::Parts {
     if (const char* obstacle = depot_.drain_obstacle()) return obstacle;
     if (membership_.displaced()) return nullptr;
     if (!membership_.in_effect()) return "etcd does not answer";
+    if (opener_.is_entering()) return "it is opening a run";
     if (!keeper_.is_free()) return "it has ledgers to hand over";
     if (!witness_.is_free()) return "its disk has votes that neither etcd nor the store accounts for";
     return nullptr;

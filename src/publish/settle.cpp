@@ -49,7 +49,8 @@ Task<Result<StepIndex>> publish_complete(Node& node, Assembler& assembler, RunRe
       problem = publication->problem;
       break;
     }
-    node.count("step_published_from_parked_ledger");
+    if (publication->kind == Publication::Kind::kByThisHelper)
+      node.count("step_published_from_parked_ledger");
   }
   co_return step;
 }
