@@ -1,14 +1,22 @@
 # A store whose exclusive create slips
 
-**Found** in the project's own tests of S3 servers: some test the condition and write in two steps. Two assemblers can then both create a step's manifest. The values are the same, but the files and the time differ, and each may remove packs that only the other names.
+**Found** in the project's own tests of S3 servers: some test the condition and write in two steps. Two assemblers could then both create a step's manifest. The values were the same, but the files and the time differed, and each could remove packs that only the other named.
 
-**Done.** `init` and `up` race eight times on each shard, not once. `test_up_refuses_a_server_that_slips_in_only_some_races` fails without that. Helpers' later sweeps remove nothing while a file that the manifest names is missing.
-
-**Not fixed.** No check at the start can rule out a later slip, and `test_a_slip_after_the_start_gives_no_second_result` is expected to fail. These designs were worked through, and none was built:
+**What failed.** `init` and `up` race eight times on each shard, but no check at the start rules out a later slip. These designs were worked through and dropped:
 
 | Idea | Why not |
 |---|---|
 | Read the manifest back | The other write can land after any wait. |
 | A lock in etcd | A paused holder's write lands after its lease, and publishing must go on while etcd is down. |
-| Announce the manifest, list, and go on if alone | Safe only if others then adopt the announced bytes. Two assemblers that die after announcing different ones block the step for good. |
-| Agree on the bytes first, in rounds of writes and listings or in the ledger | This would work, since a late write is then harmless. It adds at least one durable round to every step on every store. Declarations and claims need it too, and a late write could still replace a tombstone. |
+| Announce the manifest, list, and go on if alone | Two assemblers that die after announcing different bytes block the step for good. |
+| Agree in the ledger | Declarations, claims and parked ledgers have no members. |
+
+**Fix.** On S3, every create of a file with contents first agrees on the bytes, by Paxos over plain writes and listings. A caller writes a ballot, lists, takes the highest vote's bytes or else its own, writes its vote, and lists again.
+If no ballot is higher, it makes the conditional write. Whichever writes slip through then have the same bytes. Ballots go only once the file is there, and from then on even such a server refuses every create.
+A folder needs none of this, since `link` is one step on the server, also on NFS.
+
+**Tests.** `test_a_slip_after_the_start_gives_no_second_result` fails without the fix. `tests/store/agreeing_store_test.cpp` races callers on a store that always slips, and ends them at every call.
+
+**Cost.** On S3 a manifest takes a read, two writes, two listings and two removals more, in six round trips. Packs and folders are not affected. A caller that dies leaves two small files in the run's folder.
+
+**What it still rests on.** Listings must show a write that has been answered, and a caller whose own ballot is missing does not go on. A write that the server holds back until its step has been deleted can put the manifest back, without its packs.

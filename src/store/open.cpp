@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/agreeing_store.hpp"
 #include "store/keys.hpp"
 #include "store/posix_store.hpp"
 #include "store/s3_store.hpp"
@@ -15,7 +16,7 @@ constexpr size_t kMaxShards = 64;
 
 Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge age) {
   if (location.starts_with(kS3Scheme)) {
-    return parse_s3_location(location, process_environment).map(make_s3_store);
+    return parse_s3_location(location, process_environment).map(make_s3_store).map(make_agreeing_store);
   }
   const size_t scheme_end = location.find("://");
   if (scheme_end < location.find('/')) {

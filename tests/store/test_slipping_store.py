@@ -32,8 +32,6 @@ def test_up_refuses_a_server_that_slips_in_only_some_races(bucket, make_pool):
     assert "does not create files exclusively" in make_pool(0).refusal("up", "--store", bucket.location)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="publishing at most once rests on the store's exclusive create")
 def test_a_slip_after_the_start_gives_no_second_result(bucket, make_pool):
     held = slip(bucket, lambda key: "/manifests/" in key)
     pool = make_pool(3, "--store", bucket.location)
@@ -46,5 +44,5 @@ def test_a_slip_after_the_start_gives_no_second_result(bucket, make_pool):
             return [body for key, body in list(bucket.written) if key in held]
 
         wait_until(lambda: len(results()) == 2, 90, "a second assembler")
-    if len(set(results())) > 1:
-        pytest.fail("the step's manifest was replaced by another")
+    assert len(set(results())) == 1
+    assert list(tidepool.results(bucket.location)["jet"][0]["u"][...]) == [1, 2]

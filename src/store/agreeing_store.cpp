@@ -1,0 +1,163 @@
+#include "store/agreeing_store.hpp"
+
+#include <future>
+#include <random>
+#include <thread>
+
+#include "base/digest.hpp"
+#include "format/layout.hpp"
+#include "store/keys.hpp"
+
+namespace tp {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kMostTries = 10;
+constexpr auto kFirstPause = 20ms;
+constexpr auto kLongestPause = 1000ms;
+constexpr size_t kRoundDigits = 12;
+constexpr std::string_view kValueSuffix = ".value";
+
+// Inside the run's folder, if the key is, so that they go with it.
+std::string ballots_folder(const std::string& key) {
+  const std::vector<std::string_view> parts = split(key, '/');
+  std::string folder;
+  for (size_t depth = 0; depth < std::min<size_t>(2, parts.size() - 1); ++depth)
+    folder += fmt::format("{}/", parts[depth]);
+  return fmt::format("{}.ballots-{:016x}", folder, checksum(bytes_of(key)));
+}
+
+// One caller's part in choosing a file's bytes. A ballot is an empty file, ROUND-RANDOM, and its vote is the
+// same name with a suffix. Each caller writes and then lists, so of any two at least one sees the other.
+// Ballots are removed only once the file is there, and from then on the server refuses every create.
+class Agreement {
+ public:
+  Agreement(Store& store, const std::string& key) : store_(store), folder_(ballots_folder(key)) {}
+
+  // Nothing if a higher ballot is in the way.
+  Result<std::optional<Buffer>> propose(const Buffer& mine) {
+    const std::string ballot = fmt::format("{:0{}}-{}", round_, kRoundDigits, random_name());
+    if (const Result<bool> leads = cast(ballot, ballot, {}); !leads.value_or(false)) return nothing(leads);
+    Buffer value = mine;
+    const auto vote = std::ranges::find_if(seen_.rbegin(), seen_.rend(), is_vote);
+    if (vote != seen_.rend()) {
+      Result<Buffer> earlier = store_.read_all(folder_ + '/' + vote->name);
+      if (!earlier && earlier.error().code == Code::kNotFound) return std::nullopt;
+      if (!earlier) return fail(earlier.error());
+      value = std::move(*earlier);
+    }
+    has_voted_ = true;
+    const Result<bool> chosen = cast(ballot, ballot + std::string(kValueSuffix), {value});
+    if (!chosen.value_or(false)) return nothing(chosen);
+    return value;
+  }
+
+  [[nodiscard]] bool has_voted() const { return has_voted_; }
+
+  // Call it only once the file exists. What it fails to remove does no harm.
+  void clear() {
+    std::vector<std::future<Result<>>> removals;
+    removals.reserve(seen_.size());
+    for (const StoreEntry& file : seen_) {
+      if (std::ranges::count(own_, file.name) == 0) own_.push_back(file.name);
+    }
+    for (const std::string& name : own_) {
+      const auto when = removals.size() < 4 ? std::launch::async : std::launch::deferred;
+      removals.push_back(std::async(when, [&] { return store_.remove(folder_ + '/' + name); }));
+    }
+    for (const auto& removal : removals) removal.wait();
+  }
+
+ private:
+  static bool is_vote(const StoreEntry& file) { return file.is_file_ending(kValueSuffix); }
+
+  static Result<std::optional<Buffer>> nothing(const Result<bool>& cast) {
+    return cast.map([](bool /*leads*/) { return std::optional<Buffer>(); });
+  }
+
+  // True if no ballot is higher.
+  Result<bool> cast(const std::string& ballot, const std::string& name, const Buffers& contents) {
+    own_.push_back(name);
+    if (const Result<> written = store_.put(folder_ + '/' + name, contents); !written)
+      return fail(written.error());
+    Result<std::vector<StoreEntry>> files = store_.list(folder_);
+    if (!files) return fail(files.error());
+    seen_ = std::move(*files);
+    const auto round_of = [](const StoreEntry& file) {
+      return layout::number_in(file.name.substr(0, kRoundDigits));
+    };
+    std::erase_if(seen_, [&](const StoreEntry& file) { return !round_of(file); });
+    // Either another has cleared up, or the listing cannot be trusted.
+    if (std::ranges::count(seen_, name, &StoreEntry::name) == 0) return false;
+    round_ = round_of(seen_.back()).value_or(0) + 1;
+    return seen_.back().name.starts_with(ballot);
+  }
+
+  Store& store_;
+  std::string folder_;
+  uint64_t round_ = 0;
+  bool has_voted_ = false;
+  std::vector<std::string> own_;
+  std::vector<StoreEntry> seen_;
+};
+
+class AgreeingStore final : public Store {
+ public:
+  explicit AgreeingStore(std::unique_ptr<Store> store) : store_(std::move(store)) {}
+
+  Result<bool> create(const std::string& key, const Buffers& contents) override {
+    // Empty files cannot differ, and a probe is there to test the server itself.
+    if (total_size(contents) == 0 || key.starts_with(".probe") || !check_key(key))
+      return store_->create(key, contents);
+    const Buffer mine = join(contents);
+    Agreement agreement(*store_, key);
+    for (int tries = 0; tries < kMostTries; ++tries) {
+      const Result<Buffer> there = store_->read(key, 0, 1);
+      if (!there && there.error().code != Code::kNotFound) return fail(there.error());
+      if (there) {
+        agreement.clear();
+        return agreement.has_voted() ? holds(key, mine) : false;
+      }
+      const Result<std::optional<Buffer>> chosen = agreement.propose(mine);
+      if (!chosen) return fail(chosen.error());
+      if (const std::optional<Buffer>& value = *chosen) {
+        const Result<bool> created = store_->create(key, {*value});
+        if (!created) return created;
+        agreement.clear();
+        if (value->text() != mine.text()) return false;
+        return *created ? true : holds(key, mine);
+      }
+      const auto longest = std::min(kFirstPause * (1 << tries), kLongestPause);
+      std::this_thread::sleep_for(longest / 2 + 1ms * (std::random_device()() % longest.count()));
+    }
+    return fail(Code::kUnavailable, "cannot create {}: others keep trying to, or listings lack new files",
+                key);
+  }
+
+  Result<> put(const std::string& key, const Buffers& contents) override {
+    return store_->put(key, contents);
+  }
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
+    return store_->read(key, offset, size);
+  }
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override { return store_->list(folder); }
+  Result<> remove(const std::string& key) override { return store_->remove(key); }
+  Result<> sync(const std::string& folder) override { return store_->sync(folder); }
+
+ private:
+  // Another caller may have written this one's bytes for it.
+  Result<bool> holds(const std::string& key, const Buffer& mine) {
+    return store_->read_all(key).map([&](const Buffer& bytes) { return bytes.text() == mine.text(); });
+  }
+
+  std::unique_ptr<Store> store_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> make_agreeing_store(std::unique_ptr<Store> store) {
+  return std::make_unique<AgreeingStore>(std::move(store));
+}
+
+}  // namespace tp

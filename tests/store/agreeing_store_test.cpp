@@ -1,0 +1,103 @@
+#include "store/agreeing_store.hpp"
+
+#include <mutex>
+#include <random>
+#include <thread>
+
+#include "store/fixtures.hpp"
+
+namespace tp {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Versions {
+  std::mutex mutex;
+  std::map<std::string, std::set<std::string>> by_key;
+};
+
+// Every create tests and writes far apart. From its call number `last` on, it does nothing, as if it had
+// died.
+class SlippingStore final : public Store {
+ public:
+  SlippingStore(Store& store, Versions& versions, int last)
+      : store_(store), versions_(versions), left_(last) {}
+
+  Result<bool> create(const std::string& key, const Buffers& contents) override {
+    if (const Result<> alive = step(); !alive) return fail(alive.error());
+    if (store_.read_all(key)) return false;
+    std::this_thread::sleep_for(20ms);
+    must(store_.put(key, contents));
+    const std::lock_guard lock(versions_.mutex);
+    versions_.by_key[key].emplace(join(contents).text());
+    return true;
+  }
+  Result<> put(const std::string& key, const Buffers& contents) override {
+    return step().and_then([&] { return store_.put(key, contents); });
+  }
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
+    return step().and_then([&] { return store_.read(key, offset, size); });
+  }
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override {
+    return step().and_then([&] { return store_.list(folder); });
+  }
+  Result<> remove(const std::string& key) override {
+    return step().and_then([&] { return store_.remove(key); });
+  }
+  Result<> sync(const std::string& folder) override { return store_.sync(folder); }
+
+ private:
+  Result<> step() {
+    std::this_thread::sleep_for(1us * (std::random_device()() % 3000));
+    return left_-- > 0 ? Result<>() : fail(Code::kUnavailable, "dead");
+  }
+
+  Store& store_;
+  Versions& versions_;
+  std::atomic<int> left_;
+};
+
+class AgreeingStore : public testing::Test {
+ protected:
+  Result<bool> create(const std::string& key, int caller, int calls = INT32_MAX) {
+    return make_agreeing_store(std::make_unique<SlippingStore>(*store, versions, calls))
+        ->create(key, text(std::to_string(caller)));
+  }
+
+  ScratchFolder scratch;
+  std::unique_ptr<Store> store = must(open_store(scratch.path));
+  Versions versions;
+};
+
+TEST_F(AgreeingStore, RacingCreatesWriteOneVersionAndItsAuthorWins) {
+  for (int race = 0; race < 30; ++race) {
+    const std::string key = fmt::format("jet/r/manifests/{}", race);
+    std::array<bool, 4> won{};
+    at_once(won.size(), [&](int caller) { won.at(caller) = must(create(key, caller)); });
+    ASSERT_EQ(versions.by_key[key].size(), 1);
+    for (int caller = 0; caller < std::ssize(won); ++caller)
+      EXPECT_EQ(won.at(caller), text_at(*store, key) == std::to_string(caller));
+  }
+}
+
+TEST_F(AgreeingStore, CallersThatDieAtAnyPointNeitherBlockTheFileNorChangeIt) {
+  constexpr int kCalls = 8;
+  for (int deaths = 0; deaths < kCalls * kCalls; ++deaths) {
+    const std::string key = fmt::format("jet/r/manifests/{}", deaths);
+    at_once(2,
+            [&](int caller) { (void)create(key, caller, caller == 0 ? deaths % kCalls : deaths / kCalls); });
+    must(create(key, 9));
+    ASSERT_EQ(versions.by_key[key].size(), 1);
+  }
+}
+
+TEST_F(AgreeingStore, ALoneCreateWinsAndLeavesOnlyItsFile) {
+  EXPECT_TRUE(must(create("jet/r/declaration", 1)));
+  EXPECT_FALSE(must(create("jet/r/declaration", 2)));
+  const auto is_file = [](const auto& entry) { return entry.is_regular_file(); };
+  EXPECT_EQ(std::ranges::count_if(std::filesystem::recursive_directory_iterator(scratch / "jet"), is_file),
+            1);
+}
+
+}  // namespace
+}  // namespace tp
