@@ -7,6 +7,8 @@
 namespace tp {
 namespace {
 
+std::atomic<bool> arrived = false;
+
 sigset_t stop_signals() {
   sigset_t set;
   sigemptyset(&set);
@@ -29,19 +31,23 @@ bool StopSignals::arrives_within(Duration time) {
   return sigtimedwait(&set, nullptr, &limit) > 0;
 }
 
+bool StopSignals::has_arrived() { return arrived; }
+
 StopSignals::StopSignals(Loop& loop, std::function<void()> on_stop)
     : waiter_([this, &loop, on_stop = std::move(on_stop)] {
         const sigset_t set = stop_signals();
-        bool stopping = false;
         bool interrupted = false;
         for (int signal = 0; sigwait(&set, &signal) == 0 && !closing_;) {
-          if (!std::exchange(stopping, true)) loop.post(on_stop);
+          if (!arrived.exchange(true)) loop.post(on_stop);
           if (signal != SIGINT || !std::exchange(interrupted, true)) continue;
           spdlog::error(
               "interrupted twice: leaving undrained. Keep the folder, and start a helper in it again");
           std::_Exit(1);
         }
-      }) {}
+      }) {
+  // One that restart_process() has left for this thread alone.
+  if (arrives_within(0s)) pthread_kill(waiter_.native_handle(), SIGTERM);
+}
 
 StopSignals::~StopSignals() {
   closing_ = true;

@@ -14,6 +14,8 @@ class StopSignals {
   static void block();
   // Until a StopSignals exists: true if one of them comes within `time`.
   static bool arrives_within(Duration time);
+  // True once a StopSignals has taken one.
+  static bool has_arrived();
 
   // Posts `on_stop` for the first signal. Later ones are ignored, except that a second SIGINT exits at once.
   StopSignals(Loop& loop, std::function<void()> on_stop);

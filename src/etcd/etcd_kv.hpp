@@ -16,6 +16,8 @@ struct EtcdConfig {
   std::string key_file;
   std::string user;  // For an etcd with authentication on.
   std::string password_file;
+  // Runs once if etcd has been emptied or restored under this client. Its watch then brings nothing more.
+  std::function<void()> on_gone_back;
 };
 
 // Returns at once, and connects in the background. `loop.post()` must be thread-safe.

@@ -10,7 +10,8 @@ struct SavedBlock {
   StepIndex step = 0;
   Slot slot = 0;
   Digest digest;
-  MSGPACK_DEFINE(step, slot, digest)
+  std::vector<uint64_t> holders;  // Their incarnations. Earlier releases wrote none.
+  MSGPACK_DEFINE(step, slot, digest, holders)
 };
 
 // Tells apart the pools that use one store. Stored alone as FileKind::kClaim.

@@ -11,6 +11,14 @@ HelperState wanted_state(const Node& node) {
   return node.draining ? HelperState::kDraining : HelperState::kActive;
 }
 
+std::vector<Incarnation> incarnations_before(Incarnation own, const HelperEntry& listed) {
+  constexpr size_t kMost = 8;
+  std::vector<Incarnation> former = listed.former;
+  if (listed.identity.incarnation != own) former.push_back(listed.identity.incarnation);
+  if (former.size() > kMost) former.erase(former.begin());
+  return former;
+}
+
 }  // namespace
 
 Membership::Membership(Node& node, Kv& kv, StoreProof& proof, int64_t pid, std::string dir)
@@ -53,6 +61,7 @@ Task<> Membership::maintain() {
     }
     HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified(), kWireVersion};
     entry.anchor = proof_.anchor();
+    if (now != nullptr) entry.former = incarnations_before(node_.self.incarnation, *now);
     asked_to_join_ = true;
     const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
     // The watch brings the outcome, or the entry that won instead.

@@ -8,6 +8,7 @@ namespace tp {
 namespace {
 
 constexpr size_t kDomainsToLoseOne = 3;
+constexpr size_t kMostRemembered = 32'768;
 
 uint64_t ring_place(const Identity& helper) { return checksum(bytes_of(helper.id)); }
 
@@ -87,8 +88,21 @@ void Directory::apply_helper(const KvChange& change) {
   if (std::optional<HelperEntry> parsed = parse<HelperEntry>(change)) {
     const HelperEntry& entry = helpers_[id] = std::move(*parsed);
     by_incarnation_[entry.identity.incarnation] = &entry;
+    for (const Incarnation former : entry.former) remember(former);
+    remember(entry.identity.incarnation);
     take_in(entry);
   }
+}
+
+void Directory::remember(Incarnation incarnation) {
+  if (remembered_.insert(incarnation).second) remembered_by_age_.push_back(incarnation);
+  if (remembered_.size() <= kMostRemembered) return;
+  remembered_.erase(remembered_by_age_.front());
+  remembered_by_age_.pop_front();
+}
+
+bool Directory::has_listed(Incarnation incarnation) const {
+  return remembered_.contains(incarnation) || by_incarnation_.contains(incarnation);
 }
 
 void Directory::apply_lease(const KvChange& change) {

@@ -1,6 +1,7 @@
 // A helper's copy of etcd. It may lag, and it stays as it was while etcd is away.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -32,6 +33,8 @@ class Directory {
   // True if it runs, but speaks another wire version. It counts as silent.
   [[nodiscard]] bool is_foreign(const HelperEntry& entry) const;
   [[nodiscard]] bool is_active(Incarnation incarnation) const;
+  // True if it is listed, or was while this copy was kept, or the entry of a later incarnation has named it.
+  [[nodiscard]] bool has_listed(Incarnation incarnation) const;
   // The active helpers, in an order that mixes failure domains and that every node derives alike.
   [[nodiscard]] const std::vector<const HelperEntry*>& ring() const { return ring_.helpers(); }
   // The same helpers, in the order in which they joined.
@@ -50,6 +53,7 @@ class Directory {
 
  private:
   void apply_helper(const KvChange& change);
+  void remember(Incarnation incarnation);
   void apply_lease(const KvChange& change);
   void take_in(const HelperEntry& entry);
   void set_active(const HelperEntry& entry, bool active);
@@ -61,6 +65,8 @@ class Directory {
   std::map<HelperId, HelperEntry> helpers_;
   std::map<Incarnation, const HelperEntry*> by_incarnation_;
   std::set<Incarnation> alive_;
+  std::set<Incarnation> remembered_;
+  std::deque<Incarnation> remembered_by_age_;
   HelperEntry anchor_;
   HelperOrder ring_;
   HelperOrder by_age_;

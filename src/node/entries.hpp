@@ -5,6 +5,7 @@
 //   pool/runs/NAME/RUN         RunEntry, until the run has been parked for a while
 //   pool/barrier               written by a helper that must know that its watch has caught up
 //   pool/anchor                HelperEntry of the helper whose store counts as the pool's
+//   history                    changed by a helper that finds etcd emptied or restored
 //   intents/NAME/RUN           written before a handover seals anything; nobody watches it
 #pragma once
 
@@ -29,18 +30,20 @@ struct HelperEntry {
   HelperState state = HelperState::kActive;  // Never kSilent: that follows from the lease.
   int64_t pid = 0;
   std::string dir;
-  Revision modified = 0;        // Not stored: etcd's.
-  uint8_t wire_version = 1;     // Version 0.1.0 stored none.
-  std::vector<Address> unused;  // It stored former addresses in this place.
-  Incarnation anchor{};         // The helper whose store this one has shown itself to have.
-  MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version, anchor)
+  Revision modified = 0;            // Not stored: etcd's.
+  uint8_t wire_version = 1;         // Version 0.1.0 stored none.
+  std::vector<Address> unused;      // It stored former addresses in this place.
+  Incarnation anchor{};             // The helper whose store this one has shown itself to have.
+  std::vector<Incarnation> former;  // Its last few.
+  MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version, anchor, former)
 };
 
 // The configuration with which a ledger last came out of the store. Empty if an earlier release took it out.
 struct Origin {
   ConfigId id{};
   uint64_t generation = 0;
-  MSGPACK_DEFINE(id, generation)
+  std::optional<uint64_t> sequence;  // The run's.
+  MSGPACK_DEFINE(id, generation, sequence)
 };
 
 struct LedgerConfig {
@@ -72,11 +75,18 @@ struct RunEntry {
   bool claimed = false;  // In the store. Version 0.1.0 gave ledgers members without that.
   // The ledger has come out of the store, which does not name its members yet. Nobody asks them to vote.
   bool unrecorded = false;
+  // Its RunInfo's, which tells it from a run of the same name that was removed. Earlier releases left it out.
+  std::optional<uint64_t> sequence;
   Revision created = 0;  // These two are not stored: etcd's.
   Revision modified = 0;
   [[nodiscard]] bool takes_votes() const { return !ledger.parked() && !unrecorded; }
-  MSGPACK_DEFINE(declaration, owner, ledger, closed, settlers, problem, claimed, unrecorded)
+  MSGPACK_DEFINE(declaration, owner, ledger, closed, settlers, problem, claimed, unrecorded, sequence)
 };
+
+inline RunEntry entry_of(RunInfo info) {
+  return {
+      .declaration = std::move(info.declaration), .owner = std::move(info.owner), .sequence = info.sequence};
+}
 
 namespace keys {
 

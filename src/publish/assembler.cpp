@@ -6,6 +6,7 @@
 #include "format/labels.hpp"
 #include "node/tidy.hpp"
 #include "publish/collector.hpp"
+#include "publish/holder_census.hpp"
 
 namespace tp {
 namespace {
@@ -60,6 +61,14 @@ Publication without_records(const Declaration& declaration, StepIndex step, Coll
             problem_of(fmt::format("lost: no copy is left of {}; sending again repairs this", blocks),
                        std::move(collection.missing))};
   }
+  if (collection.unheard.front().starts_with(kUnlistedPrefix)) {
+    return {
+        Publication::Kind::kWaiting,
+        problem_of(fmt::format("waiting for {}: its holders have not been started since etcd was restored. "
+                               "Start every helper that has a folder, or else send again, or forget {}",
+                               blocks, fmt::join(collection.unheard, ", ")),
+                   std::move(collection.missing))};
+  }
   return {
       Publication::Kind::kWaiting,
       problem_of(fmt::format("waiting for {}: no copy is in the store, and these helpers cannot flush: {}",
@@ -71,6 +80,7 @@ Publication without_records(const Declaration& declaration, StepIndex step, Coll
 
 Assembler::Assembler(Node& node, Analyst& analyst, size_t least_early_flush)
     : node_(node), analyst_(analyst), flusher_(node, least_early_flush) {
+  serve_holder_census(node_);
   node_.rpc.serve<WhichStepIsNext>(
       Access::kPoolKey, [this](const WhichStepIsNext& question, const Caller& caller) {
         const auto next = next_.find(question.run);

@@ -29,6 +29,7 @@ class Collector {
 
   [[nodiscard]] std::vector<const Vote*> missing_votes() const;
   [[nodiscard]] std::vector<Slot> missing_slots() const;
+  [[nodiscard]] std::set<Incarnation> holders_of_missing() const;
   [[nodiscard]] std::vector<FlushOrder> orders_for(Round round) const;
   [[nodiscard]] bool explained_by(const std::vector<HelperId>& unheard) const;
   Task<Result<>> scan();

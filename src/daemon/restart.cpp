@@ -1,0 +1,36 @@
+#include "daemon/restart.hpp"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+#include "daemon/stop_signals.hpp"
+
+namespace tp {
+
+void restart_process(std::string_view why) {
+  spdlog::warn("{}; restarting", why);
+  std::vector<std::string> words;
+  std::ifstream command("/proc/self/cmdline");
+  for (std::string word; std::getline(command, word, '\0');) words.push_back(word);
+  std::vector<char*> arguments(words.size() + 1);
+  std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
+
+  constexpr const char* kProgram = "/proc/self/exe";
+  std::error_code unknown;
+  const std::filesystem::path path = std::filesystem::read_symlink(kProgram, unknown);
+  // It is blocked in this thread, and so waits for the new program.
+  if (StopSignals::has_arrived()) raise(SIGTERM);
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  execv(path.c_str(), arguments.data());  // By its path, which gives the process its name.
+  execv(kProgram, arguments.data());      // The file has been replaced.
+  spdlog::error("cannot restart: {}. Start a helper in its folder again",
+                std::generic_category().message(errno));
+  std::_Exit(1);
+}
+
+}  // namespace tp
