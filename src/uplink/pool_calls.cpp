@@ -3,10 +3,6 @@
 namespace tp {
 namespace {
 
-constexpr size_t kScoutsForEach = 4;
-constexpr size_t kMostScouts =
-    4 * kMostUsed;  // If an eighth is left, all of them miss once in 370,000 times.
-
 std::optional<uint32_t> life_at(const View& view, const Address& address) {
   const auto found = std::ranges::find(view.helpers, address, &ViewEntry::address);
   return found == view.helpers.end() ? std::nullopt : std::optional(found->life);
@@ -25,8 +21,7 @@ PoolCalls::PoolCalls(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Seeds s
 
 Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
   last_run_ = question.run;
-  const size_t scouts = question.type == GetView::kType ? kMostScouts : 0;
-  Asking asking{question, Inbox<Heard>(loop_), loop_.now(), loop_.now(), views_, scouts};
+  Asking asking{question, Inbox<Heard>(loop_), loop_.now(), loop_.now(), views_, Scouts(loop_, rpc_)};
   Error cause{Code::kTimeout, "no helper answers"};
   std::vector<Error> denials;
   while (loop_.now() < question.deadline) {
@@ -63,32 +58,46 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
 }
 
 void PoolCalls::call_in_turn(Asking& asking) {
-  const Address to = under_way(asking) < int64_t{kCallsAtOnce} ? call_another(asking) : Address();
+  Address to;
+  if (under_way(asking) < int64_t{kCallsAtOnce}) {
+    to = choose(asking);
+    ++asking.tries;
+    call(asking, to);
+  }
   const Duration late = routes_.late_after(Routes::Wait::kVotes, to, loop_.now());
   asking.next_call = loop_.now() + late * std::max<int64_t>(under_way(asking), 1);
   if (asking.tries >= kCallsAtOnce) reload_seeds();
   if (asking.tries > kCallsAtOnce && asking.question.is_vote) doubt_view();
 }
 
-// After a shrink, most of a view and of the seeds may be switched off. So for each such machine the fetch of
-// the view calls several more, which costs a busy pool nothing. Other questions wait for that view.
+// After a shrink, most of a view and of the seeds may be switched off. The fetch of the view then sends
+// scouts, and other questions wait for that view. A commit cannot wait, and may only have met a link that
+// drops packets, so it tries one helper after another until it gets through to one.
 bool PoolCalls::look_for_dark(Asking& asking) {
   const Instant now = loop_.now();
-  size_t newly_dark = 0;
   bool any_connects = false;
+  bool any_is_dark = false;
   for (Call& call : asking.calls) {
-    const bool connects = rpc_.is_connecting(call.link);
-    any_connects |= connects;
-    if (!connects || now - call.began < kLeastLate || std::exchange(call.is_dark, true)) continue;
-    ++newly_dark;
+    if (!rpc_.is_connecting(call.link)) continue;
+    any_connects = true;
+    any_is_dark |= now - call.began >= kLeastLate;
+    if (now - call.began < kLeastLate || std::exchange(call.is_dark, true)) continue;
     note_dark(call.to);
     routes_.note_failed(call.to, now);
+    reload_seeds();
   }
-  if (newly_dark > 0) reload_seeds();
-  for (size_t more = newly_dark * kScoutsForEach; more > 0 && asking.scouts > 0; --more) {
-    if (call_another(asking).empty()) break;
-    --asking.scouts;
+  const auto is_promising = [&](const Call& call) {
+    return now - call.began < (rpc_.is_connecting(call.link) ? kQueueSlack : kMostLate);
+  };
+  if (any_is_dark && asking.question.type == GetView::kType &&
+      std::ranges::none_of(asking.calls, is_promising)) {
+    const Address found = asking.scouts.look(routes_.view(), seeds_.addresses);
+    if (found != asking.question.last && std::ranges::count(asking.calls, found, &Call::to) == 0)
+      call(asking, found);
   }
+  if (any_connects && asking.question.type == CommitBlocks::kType && now - asking.began < kAnswerBy &&
+      rpc_.is_connecting(asking.calls.back().link) && !is_promising(asking.calls.back()))
+    asking.next_call = now;
   if (std::exchange(asking.views_seen, views_) != views_ && under_way(asking) == 0) asking.next_call = now;
   return any_connects;
 }
@@ -99,13 +108,14 @@ void PoolCalls::note_winner(Asking& asking, const Call& winner) {
   if (asking.question.is_vote) routes_.note_wait(Routes::Wait::kVotes, winner.to, now - winner.began, now);
   for (const Call& call : asking.calls) {
     if (call.began + kQueueSlack < winner.began) routes_.note_failed(call.to, now);
+    if (rpc_.is_connecting(call.link)) peers_.reset(call.link);  // Or it would put the question again.
   }
 }
 
 // A machine that is switched off says nothing, and must not keep others from being asked.
 int64_t PoolCalls::under_way(const Asking& asking) const {
   return std::ranges::count_if(asking.calls, [&](const Call& call) {
-    if (call.is_dark && rpc_.is_connecting(call.link)) return false;
+    if (loop_.now() - call.began >= kQueueSlack && rpc_.is_connecting(call.link)) return false;
     return asking.question.is_vote || *call.has_spoken || loop_.now() - call.began < kIdleTime;
   });
 }
@@ -143,12 +153,9 @@ Address PoolCalls::choose(const Asking& asking) {
   return !best || (is_spent && !helper.empty()) ? helper : best->second;
 }
 
-// Gives the one that it has called, if any is left.
-Address PoolCalls::call_another(Asking& asking) {
+void PoolCalls::call(Asking& asking, const Address& to) {
+  if (to.empty()) return;
   const Question& question = asking.question;
-  Address to = choose(asking);
-  ++asking.tries;
-  if (to.empty()) return to;
   const LinkId link = peers_.link(to);
   const bool was_resting = routes_.is_resting(to, loop_.now());
   const Call& made = asking.calls.emplace_back(Call{to, link, loop_.now(), was_resting});
@@ -163,7 +170,6 @@ Address PoolCalls::call_another(Asking& asking) {
                   if (reply && *race && now - **race < kQueueSlack && !was_resting) routes_.note_well(to);
                   answers.push({to, reply});
                 });
-  return to;
 }
 
 void PoolCalls::reload_seeds() {

@@ -7,6 +7,7 @@
 #include "async/peers.hpp"
 #include "async/task.hpp"
 #include "place/routes.hpp"
+#include "uplink/scouts.hpp"
 #include "uplink/seeds.hpp"
 
 namespace tp {
@@ -65,7 +66,7 @@ class PoolCalls {
     Instant began;
     Instant next_call;
     uint64_t views_seen = 0;
-    size_t scouts = 0;  // Calls that it may yet make out of turn.
+    Scouts scouts;
     Race race = std::make_shared<std::optional<Instant>>();
     std::vector<Call> calls;
     uint32_t tries = 0;
@@ -80,7 +81,7 @@ class PoolCalls {
   [[nodiscard]] int64_t under_way(const Asking& asking) const;
   [[nodiscard]] Address second_opinion();
   [[nodiscard]] Address choose(const Asking& asking);
-  Address call_another(Asking& asking);
+  void call(Asking& asking, const Address& to);
   void reload_seeds();
   Task<> fetch_view(Address from);
 
