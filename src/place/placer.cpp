@@ -34,22 +34,33 @@ Placer::Ticket Placer::place(Piece piece, std::function<void(PieceReceipts)> don
   return {nullptr, [this, serial](void* /*nothing*/) { drop(serial); }};
 }
 
-// Two copies may always be under way, so that one slow helper never has the whole window.
-bool Placer::has_room() {
+// Two copies may always be under way, so that one slow helper never has the whole window. And a run that has
+// none may pass a few others, so that a large one never has it either.
+bool Placer::has_room(const RunId& run) {
   uint64_t owed = 0;
   size_t under_way = 0;
+  bool has_one = false;
+  std::vector<const RunId*> others;
   for (const auto& [number, copy] : copies_) {
+    if (copy.flight.has_arrived() || copy.is_hedged) continue;
+    ++under_way;
     owed += copy.flight.owed();
-    under_way += copy.flight.has_arrived() ? 0 : 1;
+    const RunId& its = copy.job.piece.run.id;
+    if (its == run) {
+      has_one = true;
+    } else if (others.size() < kCallsAtOnce &&
+               std::ranges::none_of(others, [&](const RunId* one) { return *one == its; })) {
+      others.push_back(&its);
+    }
   }
-  return under_way < kCopies || owed < window();
+  return under_way < kCopies || (!has_one && others.size() < kCallsAtOnce) || owed < window();
 }
 
 bool Placer::wants(const RunId& run) {
   const auto waits = [&](const auto& item) {
     return item.second.lacks_a_copy() && item.second.piece.run.id == run;
   };
-  return has_room() && std::ranges::none_of(jobs_, waits);
+  return has_room(run) && std::ranges::none_of(jobs_, waits);
 }
 
 uint64_t Placer::waiting_bytes() const {
@@ -110,7 +121,7 @@ void Placer::pump() {
 void Placer::start_copies() {
   const Instant now = loop_.now();  // Read once, or a pause could end between the two looks at it.
   for (auto& [serial, job] : jobs_) {
-    while (job.lacks_a_copy() && job.not_before <= now && has_room()) start_copy(job);
+    while (job.lacks_a_copy() && job.not_before <= now && has_room(job.piece.run.id)) start_copy(job);
     if (job.lacks_a_copy() && job.not_before > now) wake_at(job.not_before);
   }
 }
@@ -398,9 +409,12 @@ void Placer::check(uint64_t number) {
   if (!copy.flight.is_granted()) ++job.silences;
   routes_.note_failed(copy.to, now);
   job.trouble = fmt::format("{}: it is late", copy.to);
-  // Bytes that have arrived take no room, and the hedge may well do worse. Where two copies must keep to
-  // different domains, it has to be known who is in the race.
-  if (copy.flight.has_arrived() && job.piece.copies == 1 && !job.piece.stripe) {
+  // Bytes that have arrived take no room, nor can those that went with the offer be taken back. And the hedge
+  // may well do worse. Where two copies must keep to different domains, it has to be known who is in the
+  // race.
+  const bool may_have_arrived =
+      copy.flight.has_arrived() || (copy.flight.goes_with_offer() && !job.piece.raw.empty());
+  if (may_have_arrived && job.piece.copies == 1 && !job.piece.stripe) {
     copy.is_hedged = true;
     --job.in_flight;
   } else {

@@ -129,7 +129,7 @@ class Placer {
   void wake_at(Instant when);
   void pump();
   void start_copies();
-  [[nodiscard]] bool has_room();
+  [[nodiscard]] bool has_room(const RunId& run);
   [[nodiscard]] bool keeps_apart(const Piece& piece) const;
   [[nodiscard]] std::optional<ViewEntry> choose(Job& job);
   void start_copy(Job& job);

@@ -93,8 +93,8 @@ std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
       std::tie(tier.helper, tier.load) = std::pair(&helper, load);
     if (best[kOtherDomain].free == width) break;
   }
-  // A helper that is alone in the other domains must not set the pace for all.
-  const bool one_holds_up = best[kOtherDomain].seen == 1 && best[kOtherDomain].free == 0;
+  // A helper that is alone in the other domains must not set the pace for all, nor if its fellow is slow.
+  const bool one_holds_up = best[kOtherDomain].seen <= kCopies && best[kOtherDomain].free == 0;
   if (one_holds_up && best[kSameDomain].free > 0) return *best[kSameDomain].helper;
   for (const Best& tier : best) {
     if (tier.helper != nullptr) return *tier.helper;
@@ -126,9 +126,9 @@ Address Routes::for_call(const RunShape& run, size_t skip, const std::vector<Add
 
 bool Routes::is_resting(const Address& helper, Instant now) const { return known(helper).rests_until > now; }
 
-bool Routes::all_are_resting(Instant now) const {
-  return std::ranges::all_of(view_.helpers,
-                             [&](const ViewEntry& helper) { return is_resting(helper.address, now); });
+bool Routes::has_too_few_well(Instant now) const {
+  const auto is_well = [&](const ViewEntry& helper) { return !is_resting(helper.address, now); };
+  return std::ranges::count_if(view_.helpers, is_well) < int64_t{kCopies};
 }
 
 void Routes::note_begun(const Address& helper, uint64_t bytes) {

@@ -48,7 +48,7 @@ class Routes {
   [[nodiscard]] bool is_in_view(const Address& helper) const {
     return std::ranges::count(view_.helpers, helper, &ViewEntry::address) > 0;
   }
-  [[nodiscard]] bool all_are_resting(Instant now) const;
+  [[nodiscard]] bool has_too_few_well(Instant now) const;  // For two copies.
 
   void note_begun(const Address& helper, uint64_t bytes);
   void note_ended(const Address& helper, uint64_t bytes, Duration took);

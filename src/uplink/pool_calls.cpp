@@ -184,7 +184,7 @@ void PoolCalls::reload_seeds() {
 // again with a new etcd.
 void PoolCalls::adopt(View view, const Address& from) {
   const bool is_newer = comes_after(view, from, routes_.view());
-  if (view.helpers.size() < kCopies || !(is_newer || routes_.all_are_resting(loop_.now()))) return;
+  if (view.helpers.size() < kCopies || !(is_newer || routes_.has_too_few_well(loop_.now()))) return;
   for (const Address& restarted : routes_.adopt(std::move(view))) peers_.reset_old(restarted);
   ++views_;
   adopted_ = loop_.now();
@@ -221,12 +221,7 @@ Address PoolCalls::besides(const Address& helper) {
 
 // The last helper of an old view that still answers may be one that has lost etcd, and knows no better.
 Address PoolCalls::second_opinion() {
-  const auto is_well = [this](const ViewEntry& helper) {
-    return !routes_.is_resting(helper.address, loop_.now());
-  };
-  if (!fetched_in_vain_ || seeds_.addresses.empty() ||
-      std::ranges::count_if(routes_.view().helpers, is_well) >= int64_t{kCopies})
-    return {};
+  if (!fetched_in_vain_ || seeds_.addresses.empty() || !routes_.has_too_few_well(loop_.now())) return {};
   reload_seeds();
   return seeds_.addresses[loop_.random() % seeds_.addresses.size()];
 }

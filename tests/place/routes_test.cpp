@@ -53,6 +53,11 @@ TEST_F(Routing, TheSameDomainComesBeforeARestingHelperAndThatBeforeNone) {
   EXPECT_FALSE(routes.for_copy(run, kMostUsed, routes.view().helpers, kNow));
 }
 
+TEST_F(Routing, WithTwoDomainsTheFirstTakesACopyWhileBothHelpersOfTheOtherAreBusy) {
+  for (const char* helper : {"1", "3"}) routes.note_busy(helper, kNow + 1s);
+  EXPECT_EQ(choose({{"0", 0}}), "2");
+}
+
 TEST_F(Routing, ARestDoublesUntilTheHelperAnswersWell) {
   routes.note_failed("0", kNow);
   routes.note_failed("0", kNow);  // The same failure, seen by another call.

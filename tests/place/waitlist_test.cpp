@@ -58,6 +58,13 @@ TEST_F(Waiting, RunsTakeTurnsAndTheRestWaitsForTheWindow) {
   EXPECT_THAT(pieces(), ElementsAre("flame 0: 0", "jet 9: 0"));
 }
 
+TEST_F(Waiting, ARunWithNothingUnderWayPassesOneThatHasTheWholeWindow) {
+  for (const Slot slot : {0, 1, 2}) add_ready("flame", 0, slot, kPieceBytes);
+  ASSERT_THAT(pieces(), ElementsAre("flame 0: 0", "flame 0: 1"));
+  add_ready("jet", 9, 0);
+  EXPECT_THAT(pieces(), ElementsAre("flame 0: 0", "flame 0: 1", "jet 9: 0"));
+}
+
 TEST_F(Waiting, AWithdrawnBlockIsNotSentAndAPieceEndsWithItsLastBlock) {
   for (const Slot slot : {0, 1, 2}) add_ready("jet", 0, slot);
   waitlist.remove(blocks[1]);
