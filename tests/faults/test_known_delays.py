@@ -45,7 +45,6 @@ def test_a_resend_to_a_published_step_is_answered_while_the_store_is_slow(make_d
         raise Shown
 
 
-@known("each wake of a run's writer goes through all its pending steps", every_time=False)
 def test_a_long_backlog_is_published_at_half_the_pace_of_a_short_one(make_drill):
     site = make_drill(3).site
     fields = {"u": tidepool.Field((1,), "float32", 1, lossless=True)}
