@@ -203,7 +203,9 @@ std::vector<HeldRef> WriteBack::next_pack(const StepName& step, Pending& pending
 Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, bool awaited) {
   const Instant stale = node_.loop.now() - kMayBePublished;
   const auto is_old = [&](const HeldRef& held) { return !held->fresh || held->since < stale; };
-  if (!awaited && std::ranges::any_of(mine, is_old)) {
+  // A write that failed may have got as far as that look, and each further one would leave another pack.
+  const bool is_retry = std::ranges::any_of(mine, [](const HeldRef& held) { return held->owes_tidying; });
+  if (is_retry || (!awaited && std::ranges::any_of(mine, is_old))) {
     const Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, step);
     if (!published) co_return fail(published.error());
     if (*published) {
