@@ -156,6 +156,7 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   if (!analysed) co_return fail(analysed.error());
   manifest.published_unix_ms = node_.loop.unix_ms();
   scope_.spawn(sweep_later(step));  // Even a create that fails may have taken effect.
+  const Instant writing = node_.loop.now();
   const Result<bool> created =
       co_await node_.in_store(Lane::kControl, create_manifest, step, std::move(manifest));
   if (!created) co_return fail(created.error());
@@ -168,8 +169,10 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   }
   if (!remark.empty())
     spdlog::warn("in step {} of {}, {}", declaration.step_number(step.step), to_string(step.run), remark);
-  co_return Publication{
-      *created ? Publication::Kind::kByThisHelper : Publication::Kind::kByAnother, {}, std::move(remark)};
+  co_return Publication{*created ? Publication::Kind::kByThisHelper : Publication::Kind::kByAnother,
+                        {},
+                        std::move(remark),
+                        node_.loop.now() - writing};
 }
 
 // Catches the file of a late writer that died before it could look for the manifest.

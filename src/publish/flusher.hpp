@@ -28,6 +28,9 @@ class Flusher {
   // Null if it has left, restarted, lost its lease or been forgotten.
   [[nodiscard]] const HelperEntry* holder(Incarnation incarnation) const;
 
+  // For a helper that is known to be slow with the store.
+  void pass_over(const HelperId& helper) { laggard_ = {helper, 2, node_.loop.now()}; }
+
  private:
   struct Outcome {
     HelperId helper;
