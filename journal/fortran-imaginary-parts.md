@@ -7,6 +7,10 @@
 | Other argument | Why not |
 |---|---|
 | `type(*) :: x(..)` | Crashes too |
+| `contiguous :: x(..)` | Crashes too |
+| `pointer, intent(in)` | Does not match `z%im`, or any array that is not a target |
+| `x(*)` | Right, but has no shape, and copies every section |
+| `x(..)` in a `bind(c)` procedure | Right, but such a procedure cannot be bound to a type, as `sim%put` is. It also reads a section of a pointer to a component wrongly |
 | `class(*)` | Compiles, but an array of it is given the real parts |
 | One of assumed shape for each rank | Compiles, but hides [pointers to components](fortran-pointers-to-components.md), which would again be published wrongly |
 

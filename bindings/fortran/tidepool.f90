@@ -31,14 +31,22 @@ module tidepool
     type(c_ptr), private :: handle = c_null_ptr
   contains
     procedure :: run => sim_run
-    procedure, private :: send_real32, send_real64, send_int8, send_int16, send_int32, send_int64
-    generic :: send => send_real32, send_real64, send_int8, send_int16, send_int32, send_int64
-    procedure, private :: send_real32_far, send_real64_far, send_int8_far, send_int16_far, send_int32_far, send_int64_far
-    generic :: send => send_real32_far, send_real64_far, send_int8_far, send_int16_far, send_int32_far, send_int64_far
-    procedure, private :: put_real32, put_real64, put_int8, put_int16, put_int32, put_int64
-    generic :: put => put_real32, put_real64, put_int8, put_int16, put_int32, put_int64
-    procedure, private :: put_real32_far, put_real64_far, put_int8_far, put_int16_far, put_int32_far, put_int64_far
-    generic :: put => put_real32_far, put_real64_far, put_int8_far, put_int16_far, put_int32_far, put_int64_far
+    procedure, private :: send_real32_int32, send_real64_int32, send_int8_int32, &
+      send_int16_int32, send_int32_int32, send_int64_int32
+    generic :: send => send_real32_int32, send_real64_int32, send_int8_int32, &
+      send_int16_int32, send_int32_int32, send_int64_int32
+    procedure, private :: send_real32_int64, send_real64_int64, send_int8_int64, &
+      send_int16_int64, send_int32_int64, send_int64_int64
+    generic :: send => send_real32_int64, send_real64_int64, send_int8_int64, &
+      send_int16_int64, send_int32_int64, send_int64_int64
+    procedure, private :: put_real32_int32, put_real64_int32, put_int8_int32, &
+      put_int16_int32, put_int32_int32, put_int64_int32
+    generic :: put => put_real32_int32, put_real64_int32, put_int8_int32, &
+      put_int16_int32, put_int32_int32, put_int64_int32
+    procedure, private :: put_real32_int64, put_real64_int64, put_int8_int64, &
+      put_int16_int64, put_int32_int64, put_int64_int64
+    generic :: put => put_real32_int64, put_real64_int64, put_int8_int64, &
+      put_int16_int64, put_int32_int64, put_int64_int64
     procedure :: flush => sim_flush
     procedure :: finish => sim_finish
   end type
@@ -167,149 +175,9 @@ contains
   ! `data` is an array or a section, such as u(1:nx, 1:ny, 1:nz). `block` counts from 0, as MPI ranks do.
   ! `step`, `start` and `cycle` are integers of 32 or 64 bits.
   ! Components are the first dimension, as in v(3, nx, ny, nz), or else the one that `component_axis` numbers.
-  integer function send_real32(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
-    integer(int32), intent(in), target :: start(..)
-    real(real32), intent(in), target :: data(..)
-    include "tidepool_send.inc"
-  end function
+  include "tidepool_send.inc"
 
-  integer function send_real64(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
-    integer(int32), intent(in), target :: start(..)
-    real(real64), intent(in), target :: data(..)
-    include "tidepool_send.inc"
-  end function
-
-  integer function send_int8(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
-    integer(int32), intent(in), target :: start(..)
-    integer(int8), intent(in), target :: data(..)
-    include "tidepool_send.inc"
-  end function
-
-  integer function send_int16(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
-    integer(int32), intent(in), target :: start(..)
-    integer(int16), intent(in), target :: data(..)
-    include "tidepool_send.inc"
-  end function
-
-  integer function send_int32(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
-    integer(int32), intent(in), target :: start(..)
-    integer(int32), intent(in), target :: data(..)
-    include "tidepool_send.inc"
-  end function
-
-  integer function send_int64(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
-    integer(int32), intent(in), target :: start(..)
-    integer(int64), intent(in), target :: data(..)
-    include "tidepool_send.inc"
-  end function
-
-  integer function send_real32_far(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
-    integer(int64), intent(in), target :: start(..)
-    real(real32), intent(in), target :: data(..)
-    include "tidepool_send.inc"
-  end function
-
-  integer function send_real64_far(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
-    integer(int64), intent(in), target :: start(..)
-    real(real64), intent(in), target :: data(..)
-    include "tidepool_send.inc"
-  end function
-
-  integer function send_int8_far(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
-    integer(int64), intent(in), target :: start(..)
-    integer(int8), intent(in), target :: data(..)
-    include "tidepool_send.inc"
-  end function
-
-  integer function send_int16_far(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
-    integer(int64), intent(in), target :: start(..)
-    integer(int16), intent(in), target :: data(..)
-    include "tidepool_send.inc"
-  end function
-
-  integer function send_int32_far(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
-    integer(int64), intent(in), target :: start(..)
-    integer(int32), intent(in), target :: data(..)
-    include "tidepool_send.inc"
-  end function
-
-  integer function send_int64_far(sim, step, field, block, start, data, cycle, time, component_axis) result(status)
-    integer(int64), intent(in), target :: start(..)
-    integer(int64), intent(in), target :: data(..)
-    include "tidepool_send.inc"
-  end function
-
-  integer function put_real32(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
-    integer(int32), intent(in), target :: start(..)
-    real(real32), intent(in), target :: data(..)
-    include "tidepool_put.inc"
-  end function
-
-  integer function put_real64(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
-    integer(int32), intent(in), target :: start(..)
-    real(real64), intent(in), target :: data(..)
-    include "tidepool_put.inc"
-  end function
-
-  integer function put_int8(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
-    integer(int32), intent(in), target :: start(..)
-    integer(int8), intent(in), target :: data(..)
-    include "tidepool_put.inc"
-  end function
-
-  integer function put_int16(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
-    integer(int32), intent(in), target :: start(..)
-    integer(int16), intent(in), target :: data(..)
-    include "tidepool_put.inc"
-  end function
-
-  integer function put_int32(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
-    integer(int32), intent(in), target :: start(..)
-    integer(int32), intent(in), target :: data(..)
-    include "tidepool_put.inc"
-  end function
-
-  integer function put_int64(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
-    integer(int32), intent(in), target :: start(..)
-    integer(int64), intent(in), target :: data(..)
-    include "tidepool_put.inc"
-  end function
-
-  integer function put_real32_far(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
-    integer(int64), intent(in), target :: start(..)
-    real(real32), intent(in), target :: data(..)
-    include "tidepool_put.inc"
-  end function
-
-  integer function put_real64_far(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
-    integer(int64), intent(in), target :: start(..)
-    real(real64), intent(in), target :: data(..)
-    include "tidepool_put.inc"
-  end function
-
-  integer function put_int8_far(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
-    integer(int64), intent(in), target :: start(..)
-    integer(int8), intent(in), target :: data(..)
-    include "tidepool_put.inc"
-  end function
-
-  integer function put_int16_far(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
-    integer(int64), intent(in), target :: start(..)
-    integer(int16), intent(in), target :: data(..)
-    include "tidepool_put.inc"
-  end function
-
-  integer function put_int32_far(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
-    integer(int64), intent(in), target :: start(..)
-    integer(int32), intent(in), target :: data(..)
-    include "tidepool_put.inc"
-  end function
-
-  integer function put_int64_far(sim, step, field, block, start, data, cycle, time, timeout, component_axis) result(status)
-    integer(int64), intent(in), target :: start(..)
-    integer(int64), intent(in), target :: data(..)
-    include "tidepool_put.inc"
-  end function
+  include "tidepool_put.inc"
 
   integer function sim_flush(sim, timeout) result(status)
     class(tidepool_sim), intent(in) :: sim

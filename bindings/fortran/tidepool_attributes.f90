@@ -34,33 +34,7 @@ contains
     call set(attribute, text, transfer(to_c(value(:min(len(value), 8*most_words)))//repeat(c_null_char, 7), [0_int64]))
   end function
 
-  type(tidepool_attribute) function of_int32(name, value, field) result(attribute)
-    character(*), intent(in) :: name
-    integer(int32), intent(in), target :: value(..)
-    character(*), intent(in), optional :: field
-    attribute = of_numbers(name, locate(value), field)
-  end function
-
-  type(tidepool_attribute) function of_int64(name, value, field) result(attribute)
-    character(*), intent(in) :: name
-    integer(int64), intent(in), target :: value(..)
-    character(*), intent(in), optional :: field
-    attribute = of_numbers(name, locate(value), field)
-  end function
-
-  type(tidepool_attribute) function of_real32(name, value, field) result(attribute)
-    character(*), intent(in) :: name
-    real(real32), intent(in), target :: value(..)
-    character(*), intent(in), optional :: field
-    attribute = of_numbers(name, locate(value), field)
-  end function
-
-  type(tidepool_attribute) function of_real64(name, value, field) result(attribute)
-    character(*), intent(in) :: name
-    real(real64), intent(in), target :: value(..)
-    character(*), intent(in), optional :: field
-    attribute = of_numbers(name, locate(value), field)
-  end function
+  include "tidepool_attribute.inc"
 
   ! Without this, the compiler's message would be about the type's private components.
   type(tidepool_attribute) function of_logical(name, value, field) result(attribute)

@@ -28,47 +28,7 @@ module tidepool_blocks
 
 contains
 
-  type(located) function locate_real32(array) result(found)
-    implicit real(real32) (a)
-    real(real32), intent(in), target :: array(..)
-    integer, parameter :: dtype = TIDEPOOL_FLOAT32
-    include "tidepool_locate.inc"
-  end function
-
-  type(located) function locate_real64(array) result(found)
-    implicit real(real64) (a)
-    real(real64), intent(in), target :: array(..)
-    integer, parameter :: dtype = TIDEPOOL_FLOAT64
-    include "tidepool_locate.inc"
-  end function
-
-  type(located) function locate_int8(array) result(found)
-    implicit integer(int8) (a)
-    integer(int8), intent(in), target :: array(..)
-    integer, parameter :: dtype = TIDEPOOL_INT8
-    include "tidepool_locate.inc"
-  end function
-
-  type(located) function locate_int16(array) result(found)
-    implicit integer(int16) (a)
-    integer(int16), intent(in), target :: array(..)
-    integer, parameter :: dtype = TIDEPOOL_INT16
-    include "tidepool_locate.inc"
-  end function
-
-  type(located) function locate_int32(array) result(found)
-    implicit integer(int32) (a)
-    integer(int32), intent(in), target :: array(..)
-    integer, parameter :: dtype = TIDEPOOL_INT32
-    include "tidepool_locate.inc"
-  end function
-
-  type(located) function locate_int64(array) result(found)
-    implicit integer(int64) (a)
-    integer(int64), intent(in), target :: array(..)
-    integer, parameter :: dtype = TIDEPOOL_INT64
-    include "tidepool_locate.inc"
-  end function
+  include "tidepool_locate.inc"
 
   ! Whether the array is a pointer to a component, as after p => cells%pressure, or a section of one.
   ! gfortran passes a section of such a pointer with the address of other values, and nothing tells that from
