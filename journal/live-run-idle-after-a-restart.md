@@ -6,6 +6,6 @@
 
 **Fix.** It counts as wanted from the restart on, which gives writers the idle time to show life.
 
-**Test.** `MembersTest.ALedgerFromTheDiskIsNotIdleAtOnce`.
+**Test.** `MembersTest.ALedgerFromTheDiskIsNotIdleAtOnce`, which fails with the fix taken out.
 
 **Cost.** After a restart, a dead writer's run is idle a minute later.

@@ -13,6 +13,8 @@
 
 namespace {
 
+int merges = 0;
+
 const char* misbehave(void* state, const std::string& function, tidepool_plugin_write write = nullptr) {
   const std::string name = static_cast<const tidepool_plugin_field*>(state)->name;
   const auto wanted = [&](const std::string& fault) { return name == fault + " in " + function; };
@@ -30,6 +32,7 @@ const char* misbehave(void* state, const std::string& function, tidepool_plugin_
   for (std::vector<std::vector<char>> hoard; wanted("hoard");) hoard.emplace_back().reserve(1 << 24);
   if (wanted("garble")) write("{", 1);
   if (wanted("nest")) write((std::string(30000, '[') + std::string(30000, ']')).data(), 60000);
+  if (wanted("count")) write(std::to_string(merges).data(), std::to_string(merges).size());
   if (name.starts_with("levels ") && function == "report") {
     const size_t levels = std::stoul(name.substr(name.find(' ')));
     const bool is_filled = name.ends_with("filled");
@@ -55,7 +58,10 @@ const char* map(void* state, const tidepool_plugin_chunk* /*chunk*/) { return mi
 
 const char* save(void* state, tidepool_plugin_write write) { return misbehave(state, "save", write); }
 
-const char* merge(void* state, const void* /*saved*/, size_t /*size*/) { return misbehave(state, "merge"); }
+const char* merge(void* state, const void* /*saved*/, size_t /*size*/) {
+  ++merges;
+  return misbehave(state, "merge");
+}
 
 const char* report(void* state, tidepool_plugin_write write) {
   const std::string name = static_cast<const tidepool_plugin_field*>(state)->name;
