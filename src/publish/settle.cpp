@@ -8,6 +8,7 @@ namespace tp {
 namespace {
 
 constexpr Duration kSecondLook = 2s;
+constexpr StepIndex kMostEmptyStepsInADrain = 10'000;
 
 // Salvage and other pools read the store alone, so holders must not keep a parked run's records waiting for
 // fuller packs. A record that is lost holds up nothing: salvage names it.
@@ -35,6 +36,9 @@ Task<Result<StepIndex>> publish_complete(Node& node, Assembler& assembler, RunRe
   for (; !ledger.votes.empty() && step <= ledger.votes.back().step; ++step) {
     const std::span<const Vote> saved = votes_in_step(ledger, step);
     if (saved.size() < declaration.slots_in(step).size()) break;
+    // Each step with no field due takes a manifest too. The entry keeps its settlers, so others go on.
+    if (node.draining && next_due(declaration, step) - step > kMostEmptyStepsInADrain)
+      co_return fail(Code::kInvalid, "its next output is too many steps away for a helper that drains");
     const std::vector<Vote> votes(saved.begin(), saved.end());
     Result<Publication> publication = co_await assembler.publish(run, step, votes);
     if (publication && publication->kind == Publication::Kind::kLostBlocks) {
