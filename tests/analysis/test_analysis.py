@@ -160,6 +160,16 @@ def test_a_resize_and_a_killed_helper_change_nothing(make_pool, names):
             assert dict(step[name].attachments) == dict(calm[name].attachments)
 
 
+def test_pools_of_two_sizes_cut_a_field_into_the_same_shares(make_pool):
+    """Near the limits on memory, the shares decide whether an analysis fails."""
+    noise = Sample(np.random.default_rng(3).random((256, 256, 256), "float32"))
+    fields = {"count in report": noise.field(0.999, plugins=["faulty"])}
+    pools = (make_pool(helpers, "--plugin-dir", BUILD / "test_plugins") for helpers in (3, 7))
+    small, large = (publish(pool, "noise", noise, fields).analysis["count in report"] for pool in pools)
+    assert small["plugins"]["faulty"]["result"] > 1 and small["features"]["count"] > 0
+    np.testing.assert_equal(small, large)
+
+
 def test_pictures_show_the_published_array(plugin_pool):
     sample = synthetic((40, 60, 128), fill=1e20)
     step = publish(plugin_pool, "pictured", sample, {"rho": sample.field(pictures=True)})
