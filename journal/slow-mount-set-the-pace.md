@@ -10,4 +10,10 @@
 
 **Cost.** Some records are written twice, or rebuilt from parity, while a helper is passed over.
 
-**What is left.** An assembler whose own mount is slow still sets the pace. It has nobody to compare itself with, and the other members defer to it. That case of the test is expected to fail.
+## An assembler's own mount
+
+It has nobody to compare itself with, and the other members defer to it. So the members now tell each other how long each manifest took to write. One that is behind and took over 0.1 s passes the lead to a member
+that has not been timed for a minute, or was three times as fast. That one also passes it over as a packer. If the store is slow for all, the lead goes round once and stays.
+
+Letting a second member race the first was not built: under a store that is slow for all it would do each step's reads and analyses twice.
+The assembler's case of the test fails without this. The step at which the mount turns slow is still late, by 6 s in that test, and a mount that is slow only for reads is not noticed.

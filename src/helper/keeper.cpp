@@ -27,6 +27,17 @@ constexpr size_t kOtherMoves = 4;
 constexpr size_t kResumes = 16;
 constexpr size_t kUrgentStoreWork = 8;
 constexpr size_t kOtherStoreWork = 8;
+constexpr Duration kChoosyTime = 6s;  // Every member has tried by then, and any link must do.
+
+// A run waits while its ledger is copied, and some five copies pass the driver's link. This is a quarter of
+// one.
+size_t ballast_for(const Member& member) {
+  constexpr uint64_t kFewVotes = 512;
+  constexpr uint64_t kBytesForVote = 20;
+  constexpr uint64_t kMostBytes = uint64_t{2} << 20;
+  const uint64_t votes = member.acceptor().vote_count();
+  return votes < kFewVotes ? 0 : std::min(votes * kBytesForVote, kMostBytes);
+}
 
 }  // namespace
 
@@ -169,6 +180,7 @@ Task<> Keeper::tend(RunId id, Tending& tending) {
     if (task != std::pair(run->modified, *duty)) {
       task.emplace(run->modified, *duty);
       due = node_.loop.now() + (duty->kind == Kind::kPark ? 0ms : duty->delay);
+      tending.first_due = due;
       failures = 0;
       ticket.reset();
     }
@@ -213,7 +225,10 @@ Task<Result<>> Keeper::perform(RunRef run, Duty duty, int failures, Tending& ten
   }
   if (duty.sealed) node_.count("handover_driven_by_sealed_member");
   // Patience starts again now and then, so that a silent helper does not cost ever more.
-  const Handover::Terms terms{duty.sealed, park, kPatience * (1 << (failures % 5)), options_.page_votes};
+  Handover::Terms terms{duty.sealed, park, kPatience * (1 << (failures % 5)), options_.page_votes};
+  if (member && !member->acceptor().sealed() && node_.loop.now() < tending.first_due + kChoosyTime)
+    terms.ballast = ballast_for(*member);
+  if (terms.ballast > 0) terms.patience = kPatience;
   Handover& handover = tending.handover.emplace(node_, run, terms, tending.turn);
   const Result<> done = co_await handover.attempt();
   node_.taken.note(run->declaration.id, done, node_.loop.now());

@@ -27,6 +27,7 @@ class Keeper {
     Bell changed;
     std::optional<Revision> settle_tried;
     bool settle_may_succeed = false;  // If it is tried again.
+    Instant first_due;                // Of its present duty.
     Turn turn;
     std::optional<Handover> handover;  // In progress.
   };

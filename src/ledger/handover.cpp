@@ -149,7 +149,7 @@ std::vector<Identity> Handover::suspects_now() {
 Task<std::vector<Identity>> Handover::find_targets() {
   // A helper that refuses at once costs little, and in a large shrink most do.
   const Instant give_up = node_.loop.now() + kMostRounds * terms_.patience;
-  const Probe probe;
+  const Probe probe{.ballast = std::string(terms_.ballast, '\0')};
   while (node_.loop.now() < give_up) {
     std::vector<Identity> targets = choose_members(node_.directory, *run_, unfit_);
     const bool fit = co_await ask_targets(targets, probe, terms_.patience);

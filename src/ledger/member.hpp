@@ -57,6 +57,7 @@ class Member : public std::enable_shared_from_this<Member> {
 
   // The publisher's part. It hears of each synced vote, and of each advance, by the step concerned.
   std::function<void(StepIndex)> on_change;
+  std::function<void(const Handoff&)> on_handoff;
   bool assembling = false;
   StepProblem problem;
   StepRemark remark;  // The latest, for the run's writers.

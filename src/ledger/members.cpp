@@ -24,8 +24,14 @@ Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) 
   });
   node_.rpc.serve<Published>(Access::kPoolKey, [this](const Published& notice, const Caller& /*caller*/) {
     const auto member = addressed(notice.to);
-    if (member && !notice.remark.message.empty()) member->remark = notice.remark;
-    if (member) member->advance(notice.published);
+    if (!member) return;
+    if (!notice.remark.message.empty()) member->remark = notice.remark;
+    node_.published.note(member->name().origin, notice.published - 1, notice.blocks);
+    if (notice.handoff && member->on_handoff) member->on_handoff(*notice.handoff);
+    member->advance(notice.published);
+  });
+  node_.rpc.serve<Recall>(Access::kPoolKey, [this](const Recall& request, const Caller& caller) {
+    caller.reply(node_.published.find(request.origin, request.step, request.slots));
   });
   node_.serve(this, &Members::on_accept);
   node_.serve(this, &Members::on_read);

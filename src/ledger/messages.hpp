@@ -1,7 +1,7 @@
 // What proposers, members and the drivers of handovers say to each other. Types 32 to 47.
 #pragma once
 
-#include "node/entries.hpp"
+#include "node/digest_memory.hpp"
 #include "protocol/check.hpp"
 
 namespace tp {
@@ -129,7 +129,8 @@ struct Probe {
   using Reply = NoReply;
   Incarnation to{};
   Incarnation driver{};
-  MSGPACK_DEFINE(to, driver)
+  std::string ballast;  // So that a link which is too slow for the ledger shows before the seal.
+  MSGPACK_DEFINE(to, driver, ballast)
 };
 
 // A ledger or a part of one: what a member is given at the start, and what it writes to its journal.
@@ -198,13 +199,34 @@ struct Superseded {
   MSGPACK_DEFINE(to, by, driver)
 };
 
+// Members are named by their positions.
+struct Handoff {
+  size_t from = 0;        // It has published a step,
+  uint64_t store_ms = 0;  // and its own calls to the store took this long.
+  size_t leader = 0;      // The first to try from now on.
+  bool yields = false;    // That is so because `from` is slow.
+  MSGPACK_DEFINE(from, store_ms, leader, yields)
+};
+
 // The manifests of the first `published` steps are durable.
 struct Published {
   static constexpr uint16_t kType = 37;
   MemberRef to;
   StepIndex published = 0;
   StepRemark remark;
-  MSGPACK_DEFINE(to, published, remark)
+  std::vector<BlockDigest> blocks;  // These two are about the last of them, and come only from its assembler.
+  std::optional<Handoff> handoff;
+  MSGPACK_DEFINE(to, published, remark, blocks, handoff)
+};
+
+// Asks for digests of a published step. The answer is empty if the helper does not remember them.
+struct Recall {
+  static constexpr uint16_t kType = 41;
+  using Reply = std::vector<BlockDigest>;
+  ConfigId origin{};
+  StepIndex step = 0;
+  std::vector<Slot> slots;
+  MSGPACK_DEFINE(origin, step, slots)
 };
 
 }  // namespace tp

@@ -4,6 +4,7 @@
 #include "async/peers.hpp"
 #include "async/task.hpp"
 #include "format/ledger_snapshot.hpp"
+#include "node/digest_memory.hpp"
 #include "node/hearsay.hpp"
 #include "node/taken_runs.hpp"
 #include "node/traffic.hpp"
@@ -90,6 +91,7 @@ class Node {
   std::map<std::string_view, uint64_t> counters;
   TrafficLog traffic;
   TakenRuns taken;
+  DigestMemory published;
   std::function<void(Revision)> on_written;  // Hears of each of this helper's writes to a watched key.
 
  private:

@@ -22,6 +22,13 @@ Duration longest_deference(const Declaration& declaration) {
   return kLongestDeference + 1s * AnalysisOptions().plugin_seconds * plugins;
 }
 
+std::vector<BlockDigest> digests_of(std::span<const Vote> votes) {
+  std::vector<BlockDigest> blocks;
+  if (votes.size() > DigestMemory::kWidestStep) return blocks;
+  for (const Vote& vote : votes) blocks.push_back({vote.slot, vote.digest});
+  return blocks;
+}
+
 SomeBlocks not_chosen(StepIndex step, std::span<const Vote> votes) {
   SomeBlocks blocks{step, {}};
   for (const Vote& vote : votes) {
@@ -41,6 +48,7 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
       member_(std::move(member)),
       position_(std::ranges::find(run_->ledger.members, node.self.id, &Identity::id) -
                 run_->ledger.members.begin()),
+      lead_(run_->ledger.members.size()),
       leading_(position_ == 0),
       oldest_(member_->acceptor().published()),
       clock_(member_->run(), oldest_),
@@ -52,6 +60,7 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
     clock_.note(step, acceptor.votes_in(step), is_full(step), news_);
   node_.traffic.add(clock_);
   member_->on_change = [this](StepIndex step) { on_change(step); };
+  member_->on_handoff = [this](const Handoff& news) { on_handoff(news); };
   scope_.spawn(this->run());
   if (leading_ && !is_full(oldest_))
     watch_filling(oldest_);  // A ledger that has moved may get no more votes.
@@ -60,6 +69,7 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
 Publisher::~Publisher() {
   node_.traffic.remove(clock_);
   member_->on_change = nullptr;
+  member_->on_handoff = nullptr;
   member_->assembling = false;
 }
 
@@ -75,7 +85,7 @@ void Publisher::on_change(StepIndex step) {
     stuck_ = false;
     member_->assembling = false;  // It may hang in an older step, which must not make the others defer.
     deferring_since_.reset();
-    leading_ = position_ == 0;
+    leading_ = lead_.rank_of(position_) == 0;
     flushed_ahead_.erase(flushed_ahead_.begin(), flushed_ahead_.lower_bound(published));
     filling_.erase(filling_.begin(), filling_.lower_bound(published));
   }
@@ -134,7 +144,8 @@ Task<> Publisher::send(std::vector<FlushOrder> orders) {
 
 Instant Publisher::next_poll() const {
   if (stuck_ || !member_->acceptor().has_votes()) return Instant::max();
-  const int64_t turns = (leading_ ? 0 : static_cast<int64_t>(position_)) + (is_full(oldest_) ? 0 : 1);
+  const int64_t turns =
+      (leading_ ? 0 : static_cast<int64_t>(lead_.rank_of(position_))) + (is_full(oldest_) ? 0 : 1);
   return std::max(news_ + turns * kTurn, not_before_);
 }
 
@@ -158,16 +169,23 @@ Task<> Publisher::try_step(StepIndex step) {
   if (!votes || step != oldest_) co_return;
   clock_.found_complete(step);
   const Instant completed = node_.loop.now() - clock_.since_last_block(step, node_.loop.now());
+  Published notice{.published = step + 1, .blocks = digests_of(*votes)};
   member_->assembling = true;
   Result<Publication> publication = co_await assembler_.publish(run_, step, std::move(*votes));
   member_->assembling = false;
   if (publication && publication->visible()) {
     if (!publication->remark.empty()) member_->remark = {step, std::move(publication->remark)};
-    announce(step + 1);
-    if (publication->kind != Publication::Kind::kByThisHelper) co_return;
+    if (publication->kind != Publication::Kind::kByThisHelper) co_return announce({.published = step + 1});
+    const bool is_backup = lead_.rank_of(position_) != 0;
+    const bool is_behind = member_->acceptor().open_steps() > 2;
+    const Handoff handoff = lead_.after_step(position_, publication->store_time, is_behind, node_.loop.now());
+    notice.handoff = handoff;
+    node_.published.note(run_->ledger.origin, step, notice.blocks);
+    announce(std::move(notice));
     node_.traffic.published(member_->run(), step, node_.loop.now() - completed);
-    if (position_ != 0) node_.count("step_published_by_backup");
-    leading_ = true;
+    if (is_backup) node_.count("step_published_by_backup");
+    if (handoff.yields) node_.count("slow_assembler_yielded");
+    leading_ = !handoff.yields;
   } else if (step == oldest_) {
     StepProblem problem =
         publication ? std::move(publication->problem) : StepProblem{publication.error().message, {}};
@@ -180,13 +198,19 @@ Task<> Publisher::try_step(StepIndex step) {
   }
 }
 
-void Publisher::announce(StepIndex published) {
+void Publisher::on_handoff(const Handoff& news) {
+  lead_.note(news, node_.loop.now());
+  if (news.yields) assembler_.flusher().pass_over(run_->ledger.members.at(news.from).id);
+}
+
+void Publisher::announce(Published notice) {
+  notice.remark = member_->remark;
   for (const Identity& other : run_->ledger.members) {
     if (other.id == node_.self.id) continue;
-    node_.rpc.tell(node_.peers.link(other.address),
-                   Published{{member_->run(), config(), other.id}, published, member_->remark});
+    notice.to = {member_->run(), config(), other.id};
+    node_.rpc.tell(node_.peers.link(other.address), notice);
   }
-  member_->advance(published);
+  member_->advance(notice.published);
 }
 
 // Gives the step's full set of decided votes, if it has one and this member is the one to publish it.
@@ -228,7 +252,7 @@ Task<std::optional<std::vector<Vote>>> Publisher::look(StepIndex step, std::opti
   const MemberStates states = co_await poll(step, std::move(only));
   const MergedLedger merged = merge_states(states);
   const auto lags = [&](const auto& state) { return state && state->published < merged.published; };
-  if (std::ranges::any_of(states, lags)) announce(merged.published);
+  if (std::ranges::any_of(states, lags)) announce({.published = merged.published});
   if (merged.published > step) co_return std::nullopt;
   if (std::ranges::any_of(states, [](const auto& state) { return state && state->assembling; })) {
     if (!deferring_since_) deferring_since_ = node_.loop.now();

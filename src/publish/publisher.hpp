@@ -1,4 +1,4 @@
-// A ledger member's watch on its run's oldest unpublished step. The first member publishes it at once, and
+// A ledger member's watch on its run's oldest unpublished step. The leader publishes it at once, and
 // the others back it up. Each polls the rest, because it may hold only two thirds of a full ledger.
 #pragma once
 
@@ -7,6 +7,7 @@
 #include "ledger/rules.hpp"
 #include "publish/assembler.hpp"
 #include "publish/finished_holders.hpp"
+#include "publish/lead.hpp"
 
 namespace tp {
 
@@ -40,7 +41,8 @@ class Publisher {
   Task<MemberStates> poll(StepIndex step, std::optional<SomeBlocks> only);
   Task<bool> finish_votes(std::vector<Vote>& votes);
   Task<> finish_in_turn(std::vector<Vote>& votes, size_t& next, Inbox<bool> done);
-  void announce(StepIndex published);
+  void announce(Published notice);
+  void on_handoff(const Handoff& news);
 
   Node& node_;
   Proposer& proposer_;
@@ -48,7 +50,8 @@ class Publisher {
   RunRef run_;
   std::shared_ptr<Member> member_;
   size_t position_ = 0;
-  bool leading_ = false;  // The first member, or whichever published the last step.
+  Lead lead_;
+  bool leading_ = false;  // The leader, or whichever published the last step.
   bool stuck_ = false;    // The oldest step can never publish.
   StepIndex oldest_ = 0;
   StepClock clock_;

@@ -10,12 +10,9 @@ from support.writing import noise, published, save
 
 BLOCKS = 16
 STEPS = 60
-# Not strict, since now and then another member takes over.
-SETS_THE_PACE = pytest.mark.xfail(strict=False, raises=TimeoutError,
-                                  reason="an assembler whose own mount is slow goes on publishing every step")
 
 
-@pytest.mark.parametrize("role", ["holder", pytest.param("assembler", marks=SETS_THE_PACE)])
+@pytest.mark.parametrize("role", ["holder", "assembler"])
 def test_it_does_not_set_the_pace_of_publishing(make_drill, role):
     site = make_drill(helpers=5).site
     client = tidepool.connect(str(site.file), uplink="private")

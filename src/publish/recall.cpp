@@ -1,0 +1,48 @@
+#include "publish/recall.hpp"
+
+#include "ledger/messages.hpp"
+#include "store/results.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kPatience = 150ms;
+
+Result<Digests> read_digests(Store& store, const RunRef& run, StepIndex step) {
+  const Declaration& declaration = run->declaration;
+  const Result<std::optional<Manifest>> manifest = read_manifest(store, declaration, step);
+  if (!manifest)
+    return fail(Code::kUnavailable, "cannot read the published step: {}", manifest.error().message);
+  if (!*manifest)
+    return fail(Code::kConflict, "step {} was published and then deleted", declaration.step_number(step));
+  Digests digests;
+  for (const FieldResult& field : (*manifest)->fields) {
+    for (const StoredBlock& block : field.blocks) {
+      if (const Result<Slot> slot = declaration.slot_of(step, field.field, block.block))
+        digests[*slot] = block.digest;
+    }
+  }
+  return digests;
+}
+
+}  // namespace
+
+Task<Result<Digests>> recall_digests(Node& node, RunRef run, StepIndex step, std::vector<Slot> slots) {
+  const RunRef newest = node.hearsay.run(run->declaration.id);
+  const LedgerConfig ledger = newest && newest->created == run->created ? newest->ledger : run->ledger;
+  const Inbox<Answer<Recall::Reply>> answers(node.loop);
+  const Recall request{ledger.origin.id, step, std::move(slots)};
+  for (const Identity& member : ledger.members) node.ask(member.address, request, kPatience, answers);
+  for (size_t awaited = ledger.members.size(); awaited > 0; --awaited) {
+    const Answer<Recall::Reply> answer = co_await answers;
+    if (!answer.result || answer.result->size() != request.slots.size()) continue;
+    Digests digests;
+    for (const auto& [slot, digest] : *answer.result) digests[slot] = digest;
+    node.count("commit_answered_from_memory");
+    co_return digests;
+  }
+  node.count("commit_answered_from_manifest");
+  co_return co_await node.in_store(Lane::kControl, read_digests, run, step);
+}
+
+}  // namespace tp
