@@ -50,7 +50,10 @@ Command::Command(const char* name, const char* summary, Action (*define)(CLI::Ap
 
 int main(int argc, char** argv) {
   try {
-    return tp::cli::run(argc, argv);
+    const int status = tp::cli::run(argc, argv);
+    if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
+    std::fputs("tidepool: cannot write to standard output\n", stderr);
+    return 1;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "tidepool: %s\n", error.what());
     return 1;
