@@ -15,6 +15,7 @@
 #include "base/machine.hpp"
 #include "daemon/addresses.hpp"
 #include "daemon/late_store.hpp"
+#include "daemon/restart.hpp"
 #include "daemon/stop_signals.hpp"
 #include "disk/segment_journal.hpp"
 #include "local/helper_folder.hpp"
@@ -167,7 +168,10 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   if (!votes) return fail(votes.error());
   const Result<std::unique_ptr<Network>> network = listen(*loop, pool, options.listen, config.address);
   if (!network) return fail(network.error());
-  const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
+  EtcdConfig etcd = etcd_config(pool);
+  // Only a new incarnation weighs its disk against etcd.
+  etcd.on_gone_back = [] { restart_process("etcd has been emptied or restored"); };
+  const std::unique_ptr<Kv> kv = open_etcd(*loop, std::move(etcd));
   const std::unique_ptr<Workers> workers = loop->workers();
   return serve(*loop, config, store, {*loop, **network, *kv, *workers, store, **records, **votes});
 }

@@ -11,6 +11,7 @@ constexpr Duration kWaitForLast = 50ms;
 constexpr Duration kWaitForNews = 200ms;
 constexpr int kMostRounds = 64;
 constexpr int kStepsLookedAhead = 1024;
+constexpr const char* kHandedOver = "the run's ledger is being handed over";
 
 RunProgress read_member(const Declaration& declaration, const Member& member, const Survey& survey) {
   const Acceptor& ledger = member.acceptor();
@@ -23,7 +24,8 @@ RunProgress read_member(const Declaration& declaration, const Member& member, co
                        .problem_is_permanent = member.problem.permanent,
                        .remark = member.remark,
                        .has_open_steps = ledger.has_votes(),
-                       .last = member.last()};
+                       .last = member.last(),
+                       .end = ledger.end()};
   StepIndex step = next_due(declaration, std::max(survey.from, ledger.published()));
   while (is_full(step)) step = next_due(declaration, step + 1);
   progress.incomplete = step;
@@ -50,12 +52,14 @@ RunProgress merge(const std::vector<RunProgress>& answers) {
   for (const RunProgress& answer : answers) {
     merged.has_open_steps |= answer.has_open_steps && answer.published == merged.published;
     merged.last = std::max(merged.last, answer.last);
+    merged.end = std::max(merged.end, answer.end);
     if (!answer.remark.message.empty() && answer.remark.step >= merged.remark.step)
       merged.remark = answer.remark;
     if (answer.incomplete != merged.incomplete) continue;
     merged.lacking.keep_only(answer.lacking);
     if (!merged.overtaken) merged.overtaken = answer.overtaken;
   }
+  if (merged.last && merged.end > *merged.last + 1) merged.last.reset();
   return merged;
 }
 
@@ -70,20 +74,23 @@ void RollCall::answer(const Survey& survey, const Caller& caller) {
   const std::shared_ptr<Member> member = members_.find(survey.to.run, survey.to.config);
   // A sealed member may have a successor that has saved more.
   if (!run || !member || member->acceptor().sealed() || survey.from > kMaxSteps)
-    return caller.refuse({Code::kUnavailable, "the run's ledger is being handed over"});
+    return caller.refuse({Code::kUnavailable, kHandedOver});
   std::optional<StepIndex> last;
   for (const Visit& visit : survey.visits) last = std::max(last, visit.last);
-  if (last > member->last()) {
+  if (last && last > member->last() && member->acceptor().end() <= *last + 1) {
     return member->end_with(*last, [this, survey, caller](const Result<>& synced) {
       if (!synced) return caller.refuse({Code::kUnavailable, synced.error().message});
       on_end(survey.to.run);
       answer(survey, caller);
     });
   }
-  for (const Visit& visit : survey.visits) member->roster.note(visit);
-  RunProgress progress = read_member(run->declaration, *member, survey);
-  progress.roll = member->roster.roll(survey.visits);
-  caller.reply(progress);
+  member->roster.note(survey.visits, [run, member, survey, caller](const Result<>& synced) {
+    if (!synced) return caller.refuse(synced.error());
+    if (member->acceptor().sealed()) return caller.refuse({Code::kUnavailable, kHandedOver});
+    RunProgress progress = read_member(run->declaration, *member, survey);
+    progress.roll = member->roster.roster().roll(survey.visits);
+    caller.reply(progress);
+  });
 }
 
 Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
@@ -97,6 +104,8 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
     // One member's word, since writers that leave at once reach the members in different orders.
     if (round == 0) {
       roll = std::ranges::max_element(answers, {}, [](const auto& answer) { return answer.roll.seen; })->roll;
+      for (const RunProgress& answer : answers)
+        roll.unseated.insert(answer.roll.unseated.begin(), answer.roll.unseated.end());
       survey.visits.clear();
     }
     RunProgress merged = merge(answers);

@@ -17,6 +17,8 @@ VoteReply Acceptor::screen(StepIndex step) const {
     reply.verdict = Verdict::kPublished;
   } else if (sealed_) {
     reply.verdict = Verdict::kSealed;
+  } else if (last_ && step > *last_) {
+    reply.verdict = Verdict::kPastTheEnd;
   } else if (step - published_ >= window_) {
     reply.verdict = Verdict::kTooFarAhead;
   }
@@ -77,6 +79,7 @@ void Acceptor::mark_synced(const Vote& vote) {
 
 void Acceptor::load(const LedgerPart& part) {
   advance(part.published);
+  last_ = std::max(last_, part.last);
   for (const Vote& vote : part.votes) {
     if (vote.step < published_) continue;
     record(vote);
@@ -93,6 +96,18 @@ bool Acceptor::advance(StepIndex published) {
     if (step->second.votes > 0) --open_steps_;
   }
   return true;
+}
+
+bool Acceptor::end_with(StepIndex last) {
+  if (end() > last + 1) return false;
+  last_ = std::max(last_, std::optional(last));
+  return true;
+}
+
+StepIndex Acceptor::end() const {
+  const auto latest =
+      std::find_if(steps_.rbegin(), steps_.rend(), [](const auto& step) { return step.second.votes > 0; });
+  return latest == steps_.rend() ? published_ : latest->first + 1;
 }
 
 size_t Acceptor::votes_in(StepIndex step) const {

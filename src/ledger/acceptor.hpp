@@ -18,12 +18,15 @@ class Acceptor {
   // Takes in votes that are on this member's disk.
   void load(const LedgerPart& part);
 
+  // Takes no vote after step `last`, or after a later one that is named. False if it has such a vote.
+  bool end_with(StepIndex last);
   void seal() { sealed_ = true; }
   // Drops the registers of the steps before `published`. False if that is no news.
   bool advance(StepIndex published);
 
   [[nodiscard]] bool sealed() const { return sealed_; }
   [[nodiscard]] StepIndex published() const { return published_; }
+  [[nodiscard]] StepIndex end() const;  // Past the last step that is published or has a vote.
   [[nodiscard]] size_t votes_in(StepIndex step) const;
   [[nodiscard]] uint64_t open_steps() const { return open_steps_; }
   [[nodiscard]] std::vector<StepIndex> steps_with_votes() const;  // Ascending.
@@ -51,6 +54,7 @@ class Acceptor {
   uint64_t window_;
   bool sealed_ = false;
   StepIndex published_ = 0;
+  std::optional<StepIndex> last_;
   std::map<StepIndex, Step> steps_;
   uint64_t open_steps_ = 0;  // That have votes.
   uint64_t vote_count_ = 0;

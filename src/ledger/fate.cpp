@@ -11,6 +11,8 @@ Fate fate_of(const LedgerPart& copy, Standing standing, const Directory& directo
     const bool is_past = !run || run->ledger.parked() || has_living_member(run->ledger, directory);
     return directory.loaded() && is_past ? Fate::kSuperseded : Fate::kInDoubt;
   }
+  // Each run of one name counts its own generations.
+  if (run && copy.origin.sequence && copy.origin.sequence != run->sequence) return Fate::kInDoubt;
   if (run && supersedes(run->ledger, copy)) return Fate::kSuperseded;
   if (standing != Standing::kIntact) return Fate::kInDoubt;
   // Revisions can be compared only within the life of one process.

@@ -5,6 +5,7 @@
 #include "async/side_by_side.hpp"
 #include "ledger/correction.hpp"
 #include "ledger/placement.hpp"
+#include "ledger/roster.hpp"
 #include "ledger/succession.hpp"
 #include "store/claims.hpp"
 
@@ -275,8 +276,9 @@ Task<Result<LedgerConfig>> Handover::install(ParkedLedger old) {
   for (int round = 0; round < kMostRounds && targets_.size() >= kQuorum && !is_overtaken(); ++round) {
     const ConfigId config{node_.loop.random()};
     const uint64_t generation = old.generation + 1;
-    const LedgerConfig next{config, generation, targets_,
-                            run_->ledger.parked() ? Origin{config, generation} : run_->ledger.origin};
+    const LedgerConfig next{
+        config, generation, targets_,
+        run_->ledger.parked() ? Origin{config, generation, run_->sequence} : run_->ledger.origin};
     const bool installed = co_await install_pages(old.ledger, next);
     if (installed) co_return next;
     targets_ = choose_members(node_.directory, *run_, unfit_);
@@ -313,9 +315,8 @@ Task<bool> Handover::install_pages(const MergedLedger& ledger, const LedgerConfi
 }
 
 Task<Result<LedgerConfig>> Handover::park(ParkedLedger old) {
-  // In an idle run, whoever has not left is dead.
-  std::erase_if(old.ledger.visits,
-                [this](const Visit& visit) { return run_->closed || (terms_.idle && !visit.leaving); });
+  if (run_->closed) old.ledger.visits.clear();
+  if (terms_.idle) old.ledger.visits = keep_while_idle(std::move(old.ledger.visits));
   const uint64_t generation = old.generation + 1;
   const Result<> written = co_await node_.in_store(Lane::kControl, write_parked, run_->declaration.id,
                                                    generation, std::move(old.ledger), node_.pool);

@@ -5,7 +5,8 @@
 namespace tp {
 
 Member::Member(Journal& journal, const LedgerPart& part, Standing standing)
-    : journal_(journal),
+    : roster(journal, std::bind_front(&Member::write_visits, this)),
+      journal_(journal),
       name_{part.run, part.config, part.base, part.window},
       standing_(standing),
       acceptor_(part.window) {
@@ -33,6 +34,7 @@ void Member::load(const LedgerPart& part, Journal::EntryId entry) {
   if (part.nominee.turn > name_.nominee.turn) name_.nominee = part.nominee;
   acceptor_.load(part);
   name_.last = std::max(name_.last, part.last);
+  if (!part.visits.empty()) return roster.load(part.visits, entry);
   track(part, entry);
 }
 
@@ -84,7 +86,7 @@ void Member::advance(StepIndex published) {
 }
 
 void Member::end_with(StepIndex last, std::function<void(Result<>)> done) {
-  if (synced_last_ >= last) return done({});
+  if (synced_last_ >= last || !acceptor_.end_with(last)) return done({});
   name_.last = std::max(name_.last, std::optional(last));
   write({}, std::move(done));
 }
@@ -106,6 +108,13 @@ void Member::write(std::vector<Vote> votes, std::function<void(Result<>)> done) 
   });
 }
 
+void Member::write_visits(std::vector<Visit> visits, RosterLog::Written done) {
+  LedgerPart part = name_;
+  part.visits = std::move(visits);
+  journal_.append({wrap(FileKind::kLedgerEntry, part)},
+                  [self = shared_from_this(), done = std::move(done)](const auto& entry) { done(entry); });
+}
+
 void Member::track(const LedgerPart& part, Journal::EntryId entry) {
   StepIndex last = part.published;
   for (const Vote& vote : part.votes) last = std::max(last, vote.step);
@@ -118,6 +127,7 @@ void Member::track(const LedgerPart& part, Journal::EntryId entry) {
 
 void Member::discard() {
   discarded_ = true;
+  roster.discard();
   acceptor_.seal();
   for (const auto& [step, entry] : std::exchange(entries_, {})) journal_.release(entry);
 }

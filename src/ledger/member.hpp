@@ -3,7 +3,7 @@
 
 #include "env/journal.hpp"
 #include "ledger/acceptor.hpp"
-#include "ledger/roster.hpp"
+#include "ledger/roster_log.hpp"
 
 namespace tp {
 
@@ -26,7 +26,8 @@ class Member : public std::enable_shared_from_this<Member> {
   void pledge(ConfigId after, std::function<void(Result<>)> done);
   // Call it only when the manifests of the first `published` steps are durable.
   void advance(StepIndex published);
-  // Notes that the run ends with `last`, unless it knows of a later end. `done` runs once that is synced.
+  // Notes that the run ends with `last`, unless it knows of a later end or block. `done` runs once that is
+  // synced.
   void end_with(StepIndex last, std::function<void(Result<>)> done);
   // If its last write failed, writes again how many steps are published, which frees their entries.
   void retry_write();
@@ -53,7 +54,7 @@ class Member : public std::enable_shared_from_this<Member> {
   Instant checked;        // When the store last showed that no other pool has adopted the run.
   bool recorded = false;  // The store has a record of its generation.
 
-  Roster roster;
+  RosterLog roster;
 
   // The publisher's part. It hears of each synced vote, and of each advance, by the step concerned.
   std::function<void(StepIndex)> on_change;
@@ -65,6 +66,7 @@ class Member : public std::enable_shared_from_this<Member> {
  private:
   void describe(const LedgerConfig& config);
   void write(std::vector<Vote> votes, std::function<void(Result<>)> done);
+  void write_visits(std::vector<Visit> visits, RosterLog::Written done);
   void track(const LedgerPart& part, Journal::EntryId entry);
 
   Journal& journal_;

@@ -19,7 +19,8 @@ Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) 
   node_.rpc.serve<Prepare>(Access::kPoolKey, [this](const Prepare& request, const Caller& caller) {
     const auto member = addressed(request.to);
     if (member) member->asked_to_vote = node_.loop.now();
-    caller.expedite_next();  // The vote.
+    if (member) admit(*member);  // So that the vote need not wait.
+    caller.expedite_next();      // The vote.
     caller.reply(with_news(member ? member->prepare(request) : VoteReply{}, request.to));
   });
   node_.rpc.serve<Published>(Access::kPoolKey, [this](const Published& notice, const Caller& /*caller*/) {
@@ -111,12 +112,21 @@ VoteReply Members::with_news(VoteReply reply, const MemberRef& to) const {
   return reply;
 }
 
+Admission Members::admit(const Member& member) {
+  return screen_ != nullptr ? screen_->admit(member) : Admission::kNow;
+}
+
 void Members::on_accept(const Accept& request, const Caller& caller) {
   const auto member = addressed(request.to);
   if (!member) return caller.reply(with_news({}, request.to));
   member->asked_to_vote = node_.loop.now();
   if (!member->name().won && node_.hearsay.note(member->run(), config_of(member->name())))
     notify(member->run());
+  const Admission admission = admit(*member);
+  if (admission == Admission::kLater)
+    return screen_->hold(member->run(), [this, request, caller] { on_accept(request, caller); });
+  if (admission == Admission::kRefused)
+    return caller.refuse({Code::kUnavailable, "another pool has adopted the run"});
   caller.expedite_next();
   member->accept(request, [this, to = request.to, caller](const Result<VoteReply>& reply) {
     if (reply) return caller.reply(with_news(*reply, to));
@@ -145,7 +155,7 @@ void Members::on_read(const ReadLedger& request, const Caller& caller) {
   member->seal(request.turn);
   LedgerState state = member->state(0);
   state.votes = member->acceptor().votes(*request.seal);
-  if (request.seal->step == 0 && request.seal->slot == 0) state.visits = member->roster.visits();
+  if (request.seal->step == 0 && request.seal->slot == 0) state.visits = member->roster.roster().visits();
   note_copying(member->run(), state.votes.size());
   caller.reply(state);
   notify(member->run());
@@ -185,7 +195,7 @@ void Members::on_install(const Install& request, const Caller& caller) {
         }
         Member& member = add(part, Standing::kIntact);
         member.load(part, *entry);
-        for (const Visit& visit : visits) member.roster.note(visit);
+        member.roster.note(visits, [](const Result<>& /*synced*/) {});
         note_copying(part.run, part.votes.size());
         caller.reply(NoReply{});
         follow_etcd(of_run(part.run));

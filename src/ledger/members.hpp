@@ -7,6 +7,17 @@
 
 namespace tp {
 
+enum class Admission : uint8_t { kNow, kLater, kRefused };
+
+// Decides whether a member may vote.
+class VoteScreen {
+ public:
+  virtual ~VoteScreen() = default;
+  virtual Admission admit(const Member& member) = 0;
+  // After kLater. It runs `retry` soon.
+  virtual void hold(const RunId& run, std::function<void()> retry) = 0;
+};
+
 class Members {
  public:
   Members(Node& node, Journal& journal);
@@ -27,6 +38,7 @@ class Members {
   // `observer` runs when a copy is installed, sealed, wins or fails to write, and for every run after
   // recovery.
   void observe(std::function<void(const RunId&)> observer) { observers_.push_back(std::move(observer)); }
+  void screen_votes(VoteScreen& screen) { screen_ = &screen; }
 
  private:
   Task<> recover();
@@ -38,6 +50,7 @@ class Members {
   [[nodiscard]] VoteReply with_news(VoteReply reply, const MemberRef& to) const;
   [[nodiscard]] Result<> check_driver(Incarnation driver) const;
   [[nodiscard]] Result<> check_target(Incarnation to, Incarnation driver) const;
+  Admission admit(const Member& member);
   void on_accept(const Accept& request, const Caller& caller);
   void on_read(const ReadLedger& request, const Caller& caller);
   void on_probe(const Probe& request, const Caller& caller);
@@ -56,6 +69,7 @@ class Members {
   bool recovered_ = false;
   std::map<std::pair<RunId, ConfigId>, std::shared_ptr<Member>> members_;
   std::vector<std::function<void(const RunId&)>> observers_;
+  VoteScreen* screen_ = nullptr;
   Scope scope_;
 };
 

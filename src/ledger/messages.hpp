@@ -36,6 +36,7 @@ enum class Verdict : uint8_t {
   kSealed = 1,       // It no longer votes in this configuration.
   kPublished = 2,    // The registers are gone: ask the manifest.
   kTooFarAhead = 3,  // The run has too many open steps.
+  kPastTheEnd = 4,   // A writer has said that the run ends before this step.
 };
 
 struct VoteReply {
@@ -149,8 +150,9 @@ struct LedgerPart {
   bool won = false;    // Its members may vote.
   ConfigId pledged{};  // If set, it may win without etcd, for as long as etcd names that configuration.
   Nominee nominee;
+  std::vector<Visit> visits;  // Only in the entries of the roster, which have no votes.
   MSGPACK_DEFINE(run, config, base, window, published, votes, last, generation, members, origin, won, pledged,
-                 nominee)
+                 nominee, visits)
 };
 
 inline LedgerConfig config_of(const LedgerPart& part) {
@@ -164,7 +166,7 @@ struct Install {
   using Reply = NoReply;
   Incarnation to{};
   LedgerPart ledger;
-  std::vector<Visit> visits;  // Not synced.
+  std::vector<Visit> visits;  // Synced just after the answer.
   Incarnation driver{};
   MSGPACK_DEFINE(to, ledger, visits, driver)
 };

@@ -158,6 +158,8 @@ Task<> Proposer::poll(Batch& batch, const LedgerConfig& config, Request request,
   if (!std::ranges::any_of(slots, lacks_quorum)) co_return;
   if (batch.published > batch.step.step) {
     batch.settle_all(Decision{Kind::kPublished});
+  } else if (tally.has_ended) {
+    batch.settle_all(fail(Code::kUnavailable, "a writer has declared the run finished with an earlier step"));
   } else if (tally.too_far > 0) {
     node_.count("too_far_ahead");
     batch.settle_all(fail(Code::kUnavailable,
@@ -170,6 +172,7 @@ void Proposer::count_reply(const VoteReply& reply, Batch& batch, const std::vect
   batch.published = std::max(batch.published, reply.published);
   members_view_ = std::max(members_view_, reply.view);
   if (reply.verdict == Verdict::kTooFarAhead) ++tally.too_far;
+  tally.has_ended |= reply.verdict == Verdict::kPastTheEnd;
   if (reply.verdict == Verdict::kSealed) {
     node_.count("member_sealed");
     if (reply.newest && node_.hearsay.note(batch.step.run, *reply.newest))

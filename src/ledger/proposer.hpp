@@ -66,6 +66,7 @@ class Proposer {
   };
   struct Tally {
     size_t too_far = 0;
+    bool has_ended = false;
     bool outbid = false;
   };
 

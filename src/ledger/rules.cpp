@@ -84,12 +84,18 @@ MergedLedger merge_states(const MemberStates& states) {
     highest.synced = highest.ballot == kDecided || synced >= kQuorum;
     merged.votes.push_back(std::move(highest));
   }
+  // One member may have taken an end just as the others saved a later block.
+  const StepIndex end = merged.votes.empty() ? merged.published : merged.votes.back().step + 1;
+  if (merged.last && end > *merged.last + 1) merged.last.reset();
   return merged;
 }
 
 LedgerSnapshot to_snapshot(const MergedLedger& ledger) {
   LedgerSnapshot snapshot{.published = ledger.published, .visits = ledger.visits, .last = ledger.last};
-  for (const Vote& vote : ledger.votes) snapshot.blocks.push_back({vote.step, vote.slot, vote.digest});
+  for (const Vote& vote : ledger.votes) {
+    SavedBlock& block = snapshot.blocks.emplace_back(SavedBlock{vote.step, vote.slot, vote.digest});
+    for (const Incarnation holder : vote.holders) block.holders.push_back(static_cast<uint64_t>(holder));
+  }
   return snapshot;
 }
 
@@ -99,6 +105,7 @@ MergedLedger from_snapshot(const LedgerSnapshot& snapshot) {
   for (const Visit& visit : snapshot.visits) ledger.last = std::max(ledger.last, visit.last);
   for (const SavedBlock& block : snapshot.blocks) {
     ledger.votes.push_back({block.step, block.slot, kDecided, block.digest, {}, true});
+    for (const uint64_t holder : block.holders) ledger.votes.back().holders.push_back(Incarnation{holder});
   }
   return ledger;
 }
