@@ -83,6 +83,16 @@ Task<Result<Reply>> Gateway::send(Request request, Instant deadline, std::string
   }
 }
 
+Task<Result<Reply>> Gateway::call_at(std::string url, Request request, Duration timeout) {
+  const Inbox<HttpReply> answer(loop_);
+  HttpRequest post = addressed(request, timeout, login_.token());
+  post.url = url + request.path;
+  post.done = answer.sink();
+  http_.start(std::move(post));
+  const HttpReply http = co_await answer;
+  co_return http.failure ? fail(*http.failure) : messages_.parse(http.body);
+}
+
 Duration Gateway::patience() const {
   if (loop_.now() < wary_until_) return wary_patience_;
   return endpoints_.size() == 1 ? kPatienceWithNoAlternative : kShortPatience;

@@ -15,6 +15,8 @@ class Gateway {
 
   // Goes on to other endpoints while there is time, unless that could apply the request twice.
   Task<Result<Reply>> call(Request request, Duration timeout);
+  // To this one URL, once. It has no effect on other calls.
+  Task<Result<Reply>> call_at(std::string url, Request request, Duration timeout);
   // The timeout for a call that nobody waits on: short, so that a stuck member is left in time. It doubles
   // with each timeout, since a new connection only adds to the load of a busy etcd.
   [[nodiscard]] Duration patience() const;
@@ -36,6 +38,7 @@ class Gateway {
   // `observer` gets the revision in each answer to a call.
   void on_revision(std::function<void(Revision)> observer) { observer_ = std::move(observer); }
   [[nodiscard]] Revision newest_revision() const { return newest_revision_; }
+  [[nodiscard]] const std::vector<std::string>& endpoints() const { return endpoints_; }
   [[nodiscard]] const Messages& messages() const { return messages_; }
 
  private:

@@ -86,6 +86,10 @@ Reply reply_from(const Json& json, size_t prefix_size) {
   if (const auto kvs = json.find("kvs"); kvs != json.end()) {
     for (const Json& kv : *kvs) reply.keys.push_back(stored_key(kv, prefix_size));
   }
+  for (const Json& member : json.value("members", Json::array())) {
+    if (!member.value("isLearner", false))
+      reply.members.push_back({member.value("clientURLs", std::vector<std::string>())});
+  }
   if (const auto events = json.find("events"); events != json.end()) {
     for (const Json& event : *events) {
       reply.keys.push_back(stored_key(event.at("kv"), prefix_size));

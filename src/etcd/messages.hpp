@@ -17,6 +17,10 @@ struct StoredKey : KvChange {
   LeaseId lease = 0;
 };
 
+struct ClusterMember {
+  std::vector<std::string> urls;  // For clients. None until it has first started.
+};
+
 // The fields that Tidepool reads, from any kind of reply.
 struct Reply {
   Revision revision = 0;        // The answering member's.
@@ -28,6 +32,7 @@ struct Reply {
   bool canceled = false;
   Revision compacted = 0;
   std::string token;
+  std::vector<ClusterMember> members;  // That vote.
 };
 
 // Writes and reads keys relative to one prefix.
@@ -44,6 +49,7 @@ class Messages {
   [[nodiscard]] Request any_newer(const std::string& prefix, Revision revision) const;
   [[nodiscard]] Request watch(const std::string& prefix, Revision from) const;
   [[nodiscard]] Request transact(const KvTransaction& transaction, LeaseId lease = 0) const;
+  static Request list_members() { return {"/v3/cluster/member/list", "{}"}; }
   static Request grant(int64_t ttl_s);
   static Request keep_alive(LeaseId lease);
   static Request revoke(LeaseId lease);

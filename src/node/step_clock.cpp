@@ -2,11 +2,38 @@
 
 namespace tp {
 
+StepClock::StepClock(const StepAges& ages, Instant now) : run_(ages.run), fill_(ages.fill_ms * 1ms) {
+  if (ages.quiet_ms) last_block_ = now - *ages.quiet_ms * 1ms;
+  for (const StepAges::Step& step : ages.steps)
+    steps_[step.index] = {now - step.first_ms * 1ms, now - step.last_ms * 1ms};
+}
+
 void StepClock::note(StepIndex step, size_t blocks, bool complete, Instant now) {
   if (step < published_ || blocks == 0) return;
   Step& known = steps_.try_emplace(step, Step{now, now}).first->second;
   known.complete = known.complete || complete;
-  if (std::exchange(known.blocks, blocks) < blocks) last_block_ = known.last = now;
+  if (std::exchange(known.blocks, blocks) >= blocks) return;
+  last_block_ = known.last = now;
+  known.timing = Timing::kSeen;
+}
+
+void StepClock::take_over(StepIndex step, size_t blocks, bool complete, Instant now) {
+  steps_[step] = {now, now, blocks, complete, Timing::kUnknown};
+}
+
+// A former member may have missed a step's last blocks, so the latest time counts.
+void StepClock::inherit(const StepClock& former) {
+  last_block_ = std::max(last_block_, former.last_block_);
+  if (fill_ == 0s) fill_ = former.fill_;
+  for (const auto& [index, theirs] : former.steps_) {
+    const auto found = steps_.find(index);
+    if (found == steps_.end() || theirs.timing == Timing::kUnknown) continue;
+    Step& mine = found->second;
+    mine.first = std::min(mine.first, theirs.first);
+    if (mine.timing == Timing::kSeen) continue;
+    mine.last = mine.timing == Timing::kUnknown ? theirs.last : std::max(mine.last, theirs.last);
+    mine.timing = Timing::kInherited;
+  }
 }
 
 void StepClock::found_complete(StepIndex step) {
@@ -29,14 +56,27 @@ RunBacklog StepClock::backlog(Instant now) const {
   if (last_block_) backlog.quiet_ms = to_ms(now - *last_block_);
   for (const auto& [index, step] : steps_) {
     if (!step.complete) continue;
-    ++backlog.complete_steps;
+    if (backlog.complete_steps++ == 0) backlog.untimed = step.timing == Timing::kUnknown;
     backlog.complete_ms = std::max(backlog.complete_ms, to_ms(now - step.last));
   }
   if (steps_.empty()) return backlog;
   const auto& [index, oldest] = *steps_.begin();
+  backlog.untimed = backlog.untimed || oldest.timing == Timing::kUnknown;
   if (index != published_) backlog.lacking_ms = to_ms(now - oldest.first);
   if (index == published_ && !oldest.complete) backlog.lacking_ms = to_ms(now - oldest.last);
   return backlog;
+}
+
+StepAges StepClock::ages(Instant now) const {
+  constexpr size_t kMostSteps = 4096;
+  StepAges ages{.run = run_, .fill_ms = to_ms(fill_)};
+  if (last_block_) ages.quiet_ms = to_ms(now - *last_block_);
+  for (const auto& [index, step] : steps_) {
+    if (ages.steps.size() == kMostSteps) break;
+    if (step.timing != Timing::kUnknown)
+      ages.steps.push_back({index, to_ms(now - step.first), to_ms(now - step.last)});
+  }
+  return ages;
 }
 
 }  // namespace tp

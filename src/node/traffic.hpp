@@ -28,8 +28,9 @@ class TrafficLog {
 
   void saved(const RunId& run, StepIndex step, Duration stall, Instant now) {
     RunTraffic& totals = touch(run, step);
-    totals.recent_wait_ms = std::max<uint64_t>(totals.recent_wait_ms, to_ms(stall));
-    const EndedStall ended{clock_ms(now), static_cast<uint64_t>(to_ms(stall))};
+    if (step == totals.newest_step)  // At least 1, since 0 stands for none.
+      totals.recent_wait_ms = std::max<uint64_t>({totals.recent_wait_ms, as_ms(stall), 1});
+    const EndedStall ended{clock_ms(now), as_ms(stall), step};
     std::vector<EndedStall>& stalls = totals.stalls;
     while (!stalls.empty() && stalls.back().waited_ms <= ended.waited_ms) stalls.pop_back();
     if (!stalls.empty() && now - Instant(stalls.back().clock_ms * 1ms) < kStallGrain) return;
@@ -70,8 +71,37 @@ class TrafficLog {
   }
 
   // A clock is reported on from add() until remove().
-  void add(const StepClock& clock) { clocks_.insert(&clock); }
-  void remove(const StepClock& clock) { clocks_.erase(&clock); }
+  void add(StepClock& clock) {
+    const auto [first, end] = former_.equal_range(clock.run());
+    for (auto former = first; former != end; ++former) clock.inherit(former->second);
+    former_.erase(first, end);
+    clocks_.insert(&clock);
+  }
+  void remove(StepClock& clock) {
+    clocks_.erase(&clock);
+    keep(clock);
+  }
+
+  // Another helper's clock. This one's may still be that of the old ledger, or be yet to start.
+  void inherit(const StepClock& former) {
+    for (StepClock* clock : clocks_) {
+      if (clock->run() == former.run()) clock->inherit(former);
+    }
+    keep(former);
+  }
+  void forget_former_clocks(const RunId& run) { former_.erase(run); }
+
+  // All that it knows of when the run's blocks came.
+  [[nodiscard]] std::vector<StepAges> ages(const RunId& run, Instant now) const {
+    std::vector<StepAges> all;
+    for (const StepClock* clock : clocks_) {
+      if (clock->run() == run) all.push_back(clock->ages(now));
+    }
+    const auto [first, end] = former_.equal_range(run);
+    for (auto former = first; former != end; ++former) all.push_back(former->second.ages(now));
+    std::erase_if(all, [](const StepAges& ages) { return !ages.quiet_ms; });
+    return all;
+  }
 
   [[nodiscard]] std::vector<RunBacklog> backlogs(Instant now) const {
     std::vector<RunBacklog> all;
@@ -98,6 +128,13 @@ class TrafficLog {
                   [&](const EndedStall& old) { return now - Instant(old.clock_ms * 1ms) > kStallLasts; });
   }
 
+  void keep(const StepClock& former) {
+    constexpr size_t kMostOfARun = 4;
+    if (former_.count(former.run()) == kMostOfARun) former_.erase(former_.lower_bound(former.run()));
+    if (former_.size() == kMostOfARun * kMostRuns) former_.erase(former_.begin());
+    former_.emplace(former.run(), former);
+  }
+
   RunTraffic& touch(const RunId& run) {
     Entry& entry = entries_[run];
     entry.touched = ++touches_;
@@ -116,7 +153,8 @@ class TrafficLog {
 
   std::map<RunId, Entry> entries_;
   uint64_t touches_ = 0;
-  std::set<const StepClock*> clocks_;
+  std::set<StepClock*> clocks_;
+  std::multimap<RunId, StepClock> former_;  // For the run's next clock here, or its next members.
 };
 
 }  // namespace tp

@@ -7,6 +7,7 @@
 
 #include "async/rpc.hpp"
 #include "format/declaration.hpp"
+#include "protocol/pulse.hpp"
 
 namespace tp {
 
@@ -54,8 +55,9 @@ struct GetPoolStatus {
 
 struct LeftRuns {
   std::vector<RunSummary> runs;
-  uint64_t more = 0;  // That were not looked at, to keep the answer quick.
-  MSGPACK_DEFINE(runs, more)
+  uint64_t more = 0;     // That were not looked at, to keep the answer quick.
+  uint64_t unnamed = 0;  // Whose notes are damaged.
+  MSGPACK_DEFINE(runs, more, unnamed)
 };
 
 // From the store: one simulation's runs, or else all that have left etcd with unpublished blocks. Some may be
@@ -82,10 +84,13 @@ struct RunStatus {
   StepIndex published = 0;  // How many steps are.
   uint64_t open_step_count = 0;
   std::vector<OpenStep> open_steps;  // The oldest few. The first is step `published`, even if it is empty.
-  MSGPACK_DEFINE(declaration, published, open_step_count, open_steps)
+  // These two only of a ledger that lies in the store.
+  std::optional<uint64_t> complete_steps;
+  bool settling = false;  // Its last members still try to publish those.
+  MSGPACK_DEFINE(declaration, published, open_step_count, open_steps, complete_steps, settling)
 };
 
-// Answers within 3 s.
+// Answers within 3 s. kNotFound if the run is deleted, or never was.
 struct GetRunStatus {
   static constexpr uint16_t kType = 65;
   using Reply = RunStatus;
@@ -96,7 +101,8 @@ struct GetRunStatus {
 struct EndedStall {
   uint64_t clock_ms = 0;  // When the block was saved, by HelperReport::clock_ms.
   uint64_t waited_ms = 0;
-  MSGPACK_DEFINE(clock_ms, waited_ms)
+  StepIndex step = 0;
+  MSGPACK_DEFINE(clock_ms, waited_ms, step)
 };
 
 // Totals since the helper started.
@@ -112,7 +118,6 @@ struct RunTraffic {
   uint64_t first_tried_ms = 0;  // When those attempts began, by HelperReport::clock_ms. Also summed.
   StepIndex newest_step = 0;
   StepIndex published_step = 0;  // The one that recent_lag_ms is about.
-  // As a sender has told this helper in the last few seconds: how long its oldest unsaved block has waited.
   uint64_t blocked_ms = 0;
   std::string blocked_by;
   // The longest of the last minute, then the longest since that one, and so on. However seldom an operator
@@ -122,8 +127,7 @@ struct RunTraffic {
                  wait_ms, newest_step, published_step, first_tried_ms, blocked_ms, blocked_by, stalls)
 };
 
-// A run's unpublished steps, as one member of its ledger has them. Times count from when it became a member
-// at the earliest.
+// A run's unpublished steps, as one member of its ledger has them.
 struct RunBacklog {
   RunId run;
   StepIndex published = 0;
@@ -132,7 +136,30 @@ struct RunBacklog {
   int64_t lacking_ms = 0;           // If the oldest step lacks blocks: how long it has had none.
   int64_t fill_ms = 0;              // From the first block to the last, of the newest published step.
   std::optional<int64_t> quiet_ms;  // Since the last block of any step.
-  MSGPACK_DEFINE(run, published, complete_steps, complete_ms, lacking_ms, fill_ms, quiet_ms)
+  bool untimed = false;  // The steps came with the ledger, at no known age. Those times may be far too short.
+  MSGPACK_DEFINE(run, published, complete_steps, complete_ms, lacking_ms, fill_ms, quiet_ms, untimed)
+};
+
+// From a ledger's former member to its new ones. Times are ages, since helpers' clocks differ.
+struct StepAges {
+  static constexpr uint16_t kType = 70;
+  struct Step {
+    StepIndex index = 0;
+    int64_t first_ms = 0;  // Since its first block, and its last.
+    int64_t last_ms = 0;
+    MSGPACK_DEFINE(index, first_ms, last_ms)
+  };
+  RunId run;
+  std::vector<Step> steps;  // The oldest that are not published.
+  int64_t fill_ms = 0;      // These two as in RunBacklog.
+  std::optional<int64_t> quiet_ms;
+  MSGPACK_DEFINE(run, steps, fill_ms, quiet_ms)
+};
+
+struct SenderState {
+  Pulse last;  // With no runs, it has ended or gone to another helper.
+  int64_t silent_ms = 0;
+  MSGPACK_DEFINE(last, silent_ms)
 };
 
 struct HelperReport {
@@ -142,7 +169,8 @@ struct HelperReport {
   uint64_t clock_ms = 0;  // The helper's monotonic clock.
   std::vector<RunBacklog> backlogs;
   HelperId id;
-  MSGPACK_DEFINE(counters, gauges, runs, clock_ms, backlogs, id)
+  std::vector<SenderState> senders;
+  MSGPACK_DEFINE(counters, gauges, runs, clock_ms, backlogs, id, senders)
 };
 
 // About the helper that is asked.
@@ -152,14 +180,15 @@ struct GetHelperReport {
   MSGPACK_DEFINE()
 };
 
-// Each is empty if a write has just succeeded.
+// The first two are empty if a write has just succeeded.
 struct ServiceHealth {
   std::string etcd_error;
   std::string store_error;
-  MSGPACK_DEFINE(etcd_error, store_error)
+  std::string etcd_members_error;  // Empty if all of etcd's members answer, or it takes no write anyway.
+  MSGPACK_DEFINE(etcd_error, store_error, etcd_members_error)
 };
 
-// Answers within about 2 s.
+// Answers within a few seconds.
 struct CheckServices {
   static constexpr uint16_t kType = 79;
   using Reply = ServiceHealth;
