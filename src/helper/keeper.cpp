@@ -29,6 +29,14 @@ constexpr size_t kUrgentStoreWork = 8;
 constexpr size_t kOtherStoreWork = 8;
 constexpr Duration kChoosyTime = 6s;  // Every member has tried by then, and any link must do.
 
+// A backlog can take any time to publish. It then goes on as an open run's does, and keeps no other run
+// waiting.
+Task<> give_up_turn(Loop& loop, std::optional<WorkQueue::Ticket>& ticket) {
+  constexpr Duration kLongestTurn = 1s;
+  co_await sleep(loop, kLongestTurn);
+  ticket.reset();
+}
+
 // A run waits while its ledger is copied, and some five copies pass the driver's link. This is a quarter of
 // one.
 size_t ballast_for(const Member& member) {
@@ -193,9 +201,13 @@ Task<> Keeper::tend(RunId id, Tending& tending) {
       co_await tending.changed.until(is_due ? look : std::min(start, look));
       continue;
     }
+    Scope timer;
+    if (duty->kind == Kind::kSettle) timer.spawn(give_up_turn(node_.loop, ticket));
     const Result<> done = co_await perform(run, *duty, failures, tending);
     ticket.reset();
-    if (!done && failures > 1 && std::exchange(last_error, done.error().message) != done.error().message) {
+    const bool is_rescue = run->closed && failures % 2 == 1;  // The store's error says more.
+    if (!done && failures > 1 && !is_rescue &&
+        std::exchange(last_error, done.error().message) != done.error().message) {
       spdlog::warn("the ledger of {} waits: {}", to_string(id), last_error);
     }
     const Duration pause =
@@ -217,8 +229,8 @@ Task<Result<>> Keeper::perform(RunRef run, Duty duty, int failures, Tending& ten
   }
   // An idle ledger that finds no members to go to can still go to the store.
   const std::shared_ptr<Member> member = members_.find(run->declaration.id, run->ledger.id);
-  const bool park = duty.kind == Kind::kPark ||
-                    (duty.kind == Kind::kMove && failures % 2 == 1 && member && !idle_.is_wanted(*member));
+  const bool park = duty.kind == Kind::kPark || (duty.kind == Kind::kMove && !run->closed &&
+                                                 failures % 2 == 1 && member && !idle_.is_wanted(*member));
   if (park) {
     const Result<> idle = co_await idle_.confirm_idle(run);
     if (!idle) co_return idle;
@@ -226,6 +238,7 @@ Task<Result<>> Keeper::perform(RunRef run, Duty duty, int failures, Tending& ten
   if (duty.sealed) node_.count("handover_driven_by_sealed_member");
   // Patience starts again now and then, so that a silent helper does not cost ever more.
   Handover::Terms terms{duty.sealed, park, kPatience * (1 << (failures % 5)), options_.page_votes};
+  terms.rescue = run->closed && failures % 2 == 1;
   if (member && !member->acceptor().sealed() && node_.loop.now() < tending.first_due + kChoosyTime)
     terms.ballast = ballast_for(*member);
   if (terms.ballast > 0) terms.patience = kPatience;

@@ -29,9 +29,7 @@ RunProgress read_member(const Declaration& declaration, const Member& member, co
   StepIndex step = next_due(declaration, std::max(survey.from, ledger.published()));
   while (is_full(step)) step = next_due(declaration, step + 1);
   progress.incomplete = step;
-  for (const Slot slot : declaration.slots_in(step)) {
-    if (ledger.vote_at(step, slot) == nullptr) progress.lacking.insert(slot);
-  }
+  for (const Slot slot : ledger.lacking(step, declaration.slots_in(step))) progress.lacking.insert(slot);
   for (int looks = 0; looks < kStepsLookedAhead && progress.has_open_steps && !progress.overtaken; ++looks) {
     step = next_due(declaration, step + 1);
     if (is_full(step)) progress.overtaken = step;

@@ -132,6 +132,19 @@ std::vector<Vote> Acceptor::votes_of(StepIndex step) const {
   return found;
 }
 
+std::vector<Slot> Acceptor::lacking(StepIndex step, std::vector<Slot> slots) const {
+  const auto open = steps_.find(step);
+  if (open == steps_.end()) return slots;
+  const std::map<Slot, Register>& registers = open->second.registers;
+  std::vector<Slot> found;
+  auto held = registers.begin();
+  for (const Slot slot : slots) {
+    while (held != registers.end() && held->first < slot) ++held;
+    if (held == registers.end() || held->first != slot || !held->second.vote) found.push_back(slot);
+  }
+  return found;
+}
+
 const Vote* Acceptor::vote_at(StepIndex step, Slot slot) const {
   const auto open = steps_.find(step);
   if (open == steps_.end()) return nullptr;

@@ -36,6 +36,8 @@ class Acceptor {
   [[nodiscard]] std::vector<Vote> votes(uint64_t most_steps) const;
   [[nodiscard]] std::vector<Vote> votes(const VotePage& page) const;
   [[nodiscard]] std::vector<Vote> votes_of(StepIndex step) const;
+  // Those of `slots`, which ascend, that have no vote.
+  [[nodiscard]] std::vector<Slot> lacking(StepIndex step, std::vector<Slot> slots) const;
   [[nodiscard]] const Vote* vote_at(StepIndex step, Slot slot) const;  // Or null.
 
  private:

@@ -17,6 +17,7 @@ constexpr int kSilentInHungDomain = 2;
 constexpr size_t kPagesAtOnce = 8;  // Of an install. They share a sync.
 constexpr Duration kEtcdPatience = 300ms;
 constexpr Duration kElectionPatience = 1s;
+constexpr Duration kParkPatience = 5s;  // A write that ends later counts for the next attempt.
 constexpr Duration kDeference = 1s;
 constexpr Duration kPatiencePerVote = 10us;
 constexpr Duration kSealPatience = 3s;  // It ends early once the answers suffice.
@@ -25,11 +26,12 @@ constexpr Duration kSealPatience = 3s;  // It ends early once the answers suffic
 
 Task<Result<>> Handover::attempt() {
   if (run_->unrecorded) co_return co_await enrol_members(node_, *run_);
-  const bool forced =
-      terms_.sealed || terms_.idle || run_->ledger.parked() || must_move(node_.directory, *run_);
-  if (!run_->closed && !terms_.idle) targets_ = co_await find_targets();
+  const bool for_the_store = terms_.idle || (run_->closed && !terms_.rescue);
+  const bool forced = for_the_store || (terms_.sealed && !run_->closed) || run_->ledger.parked() ||
+                      lacks_a_member(node_.directory, *run_);
+  if (!for_the_store) targets_ = co_await find_targets();
   const bool pool_is_stopping = node_.draining && node_.directory.ring().size() < kQuorum;
-  parking_ = run_->closed || terms_.idle || (pool_is_stopping && !run_->ledger.parked());
+  parking_ = for_the_store || (pool_is_stopping && !run_->ledger.parked());
   if (targets_.size() < kQuorum && !parking_) co_return fail(Code::kUnavailable, "too few helpers answer");
   if (!parking_ && targets_.size() < kLedgerMembers && node_.directory.ring().size() > kLedgerMembers) {
     // It may be this driver that is half cut off, and two members must both vote. So others get their turn.
@@ -318,9 +320,11 @@ Task<Result<LedgerConfig>> Handover::park(ParkedLedger old) {
   if (run_->closed) old.ledger.visits.clear();
   if (terms_.idle) old.ledger.visits = keep_while_idle(std::move(old.ledger.visits));
   const uint64_t generation = old.generation + 1;
-  const Result<> written = co_await node_.in_store(Lane::kControl, write_parked, run_->declaration.id,
-                                                   generation, std::move(old.ledger), node_.pool);
-  if (!written) co_return fail(written.error());
+  const auto writing = node_.in_store(Lane::kControl, write_parked, run_->declaration.id, generation,
+                                      std::move(old.ledger), node_.pool);
+  const std::optional<Result<>> written = co_await writing.within(kParkPatience);
+  if (!written) co_return fail(Code::kTimeout, "the store is slow to take its snapshot");
+  if (!*written) co_return fail(written->error());
   node_.count("ledger_parked");
   co_return LedgerConfig{ConfigId{node_.loop.random()}, generation, {}};
 }

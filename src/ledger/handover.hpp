@@ -15,7 +15,8 @@ class Handover {
     bool idle = false;     // It is to be parked, although its run is open.
     Duration patience{0};  // For each helper's answer.
     size_t page_votes = 0;
-    size_t ballast = 0;  // Bytes that the link to each new member must carry within `patience`.
+    bool rescue = false;  // Its run is closed, but the store has not taken it. So it may go to new members.
+    size_t ballast = 0;   // Bytes that the link to each new member must carry within `patience`.
   };
 
   Handover(Node& node, RunRef run, Terms terms, Turn& turn)

@@ -41,10 +41,14 @@ std::vector<Identity> choose_members(const Directory& directory, const RunEntry&
 }
 
 bool must_move(const Directory& directory, const RunEntry& run) {
-  return run.closed || std::ranges::any_of(run.ledger.members, [&](const Identity& member) {
-           const HelperEntry* now = directory.helper(member.incarnation);
-           return now == nullptr || now->state != HelperState::kActive;
-         });
+  return run.closed || lacks_a_member(directory, run);
+}
+
+bool lacks_a_member(const Directory& directory, const RunEntry& run) {
+  return std::ranges::any_of(run.ledger.members, [&](const Identity& member) {
+    const HelperEntry* now = directory.helper(member.incarnation);
+    return now == nullptr || now->state != HelperState::kActive;
+  });
 }
 
 bool could_improve(const Directory& directory, const RunEntry& run) {

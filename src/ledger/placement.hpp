@@ -9,7 +9,9 @@ namespace tp {
 std::vector<Identity> choose_members(const Directory& directory, const RunEntry& run,
                                      const std::set<Incarnation>& unfit);
 
-// True if the ledger cannot stay: the run is closed, or a member is draining, has restarted or is lost.
+// True if a member is draining, has restarted or is lost.
+bool lacks_a_member(const Directory& directory, const RunEntry& run);
+// True if the ledger cannot stay: it lacks a member, or the run is closed.
 bool must_move(const Directory& directory, const RunEntry& run);
 
 // True if the pool has more helpers or domains to offer than the ledger's active members cover.

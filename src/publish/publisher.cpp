@@ -11,6 +11,8 @@ constexpr Duration kPollPatience = 2s;  // For the first answer, without which n
 constexpr Duration kSecondAnswerWait = 250ms;
 constexpr Duration kStragglerWait = 20ms;
 constexpr Duration kLongestDeference = 8s;
+constexpr Duration kPausePerVote =
+    10us;  // Between looks at a wide step, so that they take little of the loop.
 constexpr int kPollsBeforeFinishing = 5;
 constexpr size_t kFinishers = 64;
 constexpr size_t kSampleBlocks = 32;
@@ -119,7 +121,7 @@ Task<> Publisher::flush_early(StepIndex step) {
       filling_.at(step).watched = false;
       break;
     }
-    co_await sleep(node_.loop, kLull);
+    co_await sleep(node_.loop, std::max<Duration>(kLull, kPausePerVote * std::ssize(votes)));
   }
 }
 
@@ -238,12 +240,12 @@ Task<std::optional<std::vector<Vote>>> Publisher::learn(StepIndex step) {
   co_return votes;
 }
 
+// Spread evenly: if blocks come in order, the first that this member lacks are those that the others have.
 SomeBlocks Publisher::sample_of_lacking(StepIndex step) const {
   SomeBlocks sample{step, {}};
-  for (const Slot slot : run_->declaration.slots_in(step)) {
-    if (member_->acceptor().vote_at(step, slot) == nullptr) sample.slots.push_back(slot);
-    if (sample.slots.size() == kSampleBlocks) break;
-  }
+  const std::vector<Slot> lacking = member_->acceptor().lacking(step, run_->declaration.slots_in(step));
+  const size_t count = std::min(lacking.size(), kSampleBlocks);
+  for (size_t i = 1; i <= count; ++i) sample.slots.push_back(lacking[i * lacking.size() / count - 1]);
   return sample;
 }
 
