@@ -58,8 +58,12 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
       not_before_(news_),
       changed_(node.loop) {
   const Acceptor& acceptor = member_->acceptor();
-  for (const StepIndex step : acceptor.steps_with_votes())
-    clock_.note(step, acceptor.votes_in(step), is_full(step), news_);
+  for (const StepIndex step : acceptor.steps_with_votes()) {
+    const bool is_old = std::ranges::all_of(acceptor.votes_of(step),
+                                            [](const Vote& vote) { return vote.ballot == kDecided; });
+    if (is_old) clock_.take_over(step, acceptor.votes_in(step), is_full(step), news_);
+    if (!is_old) clock_.note(step, acceptor.votes_in(step), is_full(step), news_);
+  }
   node_.traffic.add(clock_);
   member_->on_change = [this](StepIndex step) { on_change(step); };
   member_->on_handoff = [this](const Handoff& news) { on_handoff(news); };
