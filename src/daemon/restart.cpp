@@ -1,5 +1,6 @@
 #include "daemon/restart.hpp"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -25,7 +26,11 @@ void restart_process(std::string_view why) {
   const std::filesystem::path path = std::filesystem::read_symlink(kProgram, unknown);
   // It is blocked in this thread, and so waits for the new program.
   if (StopSignals::has_arrived()) raise(SIGTERM);
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  // Libraries may have left theirs inheritable. The lock on the helper's folder must stay.
+  for (const auto& open : std::filesystem::directory_iterator("/proc/self/fd", unknown)) {
+    const int descriptor = std::stoi(open.path().filename());
+    if (descriptor > STDERR_FILENO && open.is_socket(unknown)) fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  }
   execv(path.c_str(), arguments.data());  // By its path, which gives the process its name.
   execv(kProgram, arguments.data());      // The file has been replaced.
   spdlog::error("cannot restart: {}. Start a helper in its folder again",

@@ -14,14 +14,15 @@ constexpr size_t kTransactionsAtOnce = 5;
 
 class EtcdKv final : public Kv {
  public:
-  EtcdKv(Loop& loop, const EtcdConfig& config) : loop_(loop), courier_(loop), gateway_(loop, config) {}
+  EtcdKv(Loop& loop, const EtcdConfig& config)
+      : loop_(loop), courier_(loop), gateway_(loop, config), history_(loop, gateway_, config.on_gone_back) {}
 
   void watch_from(KvPosition from, const std::string& prefix,
                   std::function<void(const KvUpdate&)> on_update) override {
     invariant(!watcher_, "a Kv has one watch");
     // Callbacks run outside this object's tasks, so they may destroy it.
     const auto shared = std::make_shared<std::function<void(const KvUpdate&)>>(std::move(on_update));
-    watcher_.emplace(loop_, gateway_, prefix, from, [this, shared](KvUpdate update) {
+    watcher_.emplace(loop_, gateway_, history_, prefix, from, [this, shared](KvUpdate update) {
       courier_.deliver([shared, update = std::move(update)] { (*shared)(update); });
     });
   }
@@ -59,6 +60,7 @@ class EtcdKv final : public Kv {
   Loop& loop_;
   Courier courier_;
   Gateway gateway_;
+  History history_;
   LeaseHolder holder_{loop_, gateway_};
   Turns turns_{loop_, kTransactionsAtOnce};
   std::optional<Watcher> watcher_;

@@ -18,10 +18,11 @@ constexpr Duration kRestAfterFalseAlarm = 15s;
 
 }  // namespace
 
-Watcher::Watcher(Loop& loop, Gateway& gateway, std::string prefix, KvPosition from,
+Watcher::Watcher(Loop& loop, Gateway& gateway, History& history, std::string prefix, KvPosition from,
                  std::function<void(KvUpdate)> on_update)
     : loop_(loop),
       gateway_(gateway),
+      history_(history),
       prefix_(std::move(prefix)),
       on_update_(std::move(on_update)),
       listed_(from.revision != 0),
@@ -69,6 +70,7 @@ void Watcher::apply(const std::vector<StoredKey>& events) {
   const Revision known = revision_;
   for (const StoredKey& event : events) {
     if (event.modified <= known) continue;
+    history_.note(event);
     advance(event.modified);
     undelivered_->changes.push_back(event);
     if (!event.value) --key_count_;
@@ -91,9 +93,12 @@ Task<> Watcher::list() {
   Backoff backoff(loop_, 50ms, 1s);
   size_t most_keys = kMostKeysInPage;
   for (Duration limit = kShortestListing; true;) {
-    Result<KvUpdate> listing = co_await read_pages(most_keys, limit);
+    const bool has_past = co_await history_.confirm(revision_);
+    Result<KvUpdate> listing = fail(Code::kUnavailable, "etcd may have gone back");
+    if (has_past) listing = co_await read_pages(most_keys, limit);
     if (listing && listing->revision >= revision_) {
       key_count_ = std::ssize(listing->changes);
+      for (const KvChange& row : listing->changes) history_.note(row);
       undelivered_ = std::move(*listing);
       advance(undelivered_->revision);
       listed_ = true;
@@ -128,6 +133,8 @@ Task<Result<KvUpdate>> Watcher::read_pages(size_t most_keys, Duration limit) {
 // It repeats the last revision: etcd 3.4 omits deletions from a watch that starts exactly at a compaction,
 // without an error.
 Task<> Watcher::stream() {
+  const bool has_past = co_await history_.confirm(revision_);
+  if (!has_past) co_return;
   const Result<> logged_in = co_await gateway_.log_in();
   if (!logged_in) co_return;
   const Inbox<Result<Reply>> replies = replies_.emplace(loop_);

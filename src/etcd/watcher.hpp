@@ -1,6 +1,6 @@
 #pragma once
 
-#include "etcd/gateway.hpp"
+#include "etcd/history.hpp"
 
 namespace tp::etcd {
 
@@ -11,7 +11,7 @@ namespace tp::etcd {
 // read is made when other calls have seen a newer revision and the stream says nothing.
 class Watcher {
  public:
-  Watcher(Loop& loop, Gateway& gateway, std::string prefix, KvPosition from,
+  Watcher(Loop& loop, Gateway& gateway, History& history, std::string prefix, KvPosition from,
           std::function<void(KvUpdate)> on_update);
   Watcher(const Watcher&) = delete;
   Watcher& operator=(const Watcher&) = delete;
@@ -34,6 +34,7 @@ class Watcher {
 
   Loop& loop_;
   Gateway& gateway_;
+  History& history_;
   std::string prefix_;
   std::function<void(KvUpdate)> on_update_;
 

@@ -1,0 +1,90 @@
+"""etcd is emptied or restored under helpers that keep running."""
+
+import contextlib
+import signal
+
+import pytest
+
+from support.cluster import Cluster
+from support.processes import wait_until
+from support.small_run import assert_published, open_run, save
+
+OLD, NEW = ("s1", "s2", "s3"), ("n1", "n2", "n3")
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "site")) as made:
+        made.start(*OLD)
+        yield made
+
+
+def restarts(cluster, name):
+    return (cluster.dir / f"{name}.log").read_text().count("etcd has been emptied or restored")
+
+
+def all_restart_once(cluster):
+    wait_until(lambda: all(restarts(cluster, name) for name in cluster.processes), 20, "all to notice")
+    save(open_run(cluster.file, "other"), 0)
+    assert {restarts(cluster, name) for name in cluster.processes} == {1}
+
+
+@pytest.mark.parametrize("backup", ["none", "before the run", "before a handover"])
+def test_a_run_goes_on_with_every_block(cluster, backup):
+    backups = {"none": None, "before the run": cluster.back_up()}
+    run = open_run(cluster.file, run="r")
+    save(run, 0)
+    backups["before a handover"] = cluster.back_up()
+    cluster.start(*NEW)
+    cluster.drain("s2", "s3")
+    save(run, 1, [0, 1])
+    cluster.restore_etcd(backups[backup])
+    all_restart_once(cluster)
+    save(run, 1, [2, 3])
+    assert_published(cluster.store, [0, 1])
+    cluster.drain(*cluster.processes)
+
+
+def test_helpers_that_look_only_after_others_have_written_more_than_was_lost(cluster):
+    backup = cluster.back_up()
+    run = open_run(cluster.file, run="r")
+    save(run, 0, [0, 1])
+    cluster.signal(signal.SIGSTOP, *OLD)
+    cluster.restore_etcd(backup)
+    cluster.start(*NEW)
+    cluster.drain(*NEW)
+    cluster.signal(signal.SIGCONT, *OLD)
+    all_restart_once(cluster)
+    save(run, 0, [2, 3])
+    assert_published(cluster.store, [0])
+
+
+def test_a_helper_that_had_seen_nothing_since_the_backup_restarts_too(cluster):
+    cluster.start("n1")
+    cluster.signal(signal.SIGSTOP, "n1")
+    backup = cluster.back_up()
+    cluster.start("n2")
+    cluster.restore_etcd(backup)
+    wait_until(lambda: restarts(cluster, "n2"), 20, "the others to notice")
+    cluster.signal(signal.SIGCONT, "n1")
+    all_restart_once(cluster)
+
+
+def test_a_drain_goes_on(cluster):
+    save(open_run(cluster.file, run="r"), 0, [0, 1])
+    cluster.etcd.kill()
+    cluster.signal(signal.SIGTERM, "s3")
+    cluster.restore_etcd(None)
+    assert cluster.processes["s3"].wait(30) == 0
+    save(open_run(cluster.file, run="r"), 0, [2, 3])
+    assert_published(cluster.store, [0])
+
+
+def test_a_mere_restart_of_etcd_restarts_nobody(cluster):
+    cluster.start("n1")
+    cluster.drain("n1")
+    cluster.etcd.kill()
+    cluster.etcd.start()
+    save(open_run(cluster.file, run="r"), 0)
+    cluster.drain(*OLD)
+    assert not any(restarts(cluster, name) for name in OLD)
