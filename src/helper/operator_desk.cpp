@@ -6,6 +6,7 @@
 #include "ledger/left_runs.hpp"
 #include "ledger/parked.hpp"
 #include "ledger/succession.hpp"
+#include "publish/holder_census.hpp"
 #include "store/claims.hpp"
 
 namespace tp {
@@ -214,8 +215,12 @@ Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request, Principal /*who
   const std::string doubt = co_await view_check_.doubt();
   if (!doubt.empty()) co_return fail(Code::kUnavailable, "the list of helpers may be old, since {}", doubt);
   const HelperEntry* known = node_.directory.helper(request.helper);
-  const HelperEntry absent{.identity = {.id = request.helper}, .wire_version = kWireVersion};
-  if (known == nullptr && absent_members(node_.directory).contains(request.helper)) known = &absent;
+  const std::optional<Incarnation> unlisted = unlisted_holder(request.helper);
+  const HelperEntry absent{.identity = {request.helper, unlisted.value_or(Incarnation{})},
+                           .wire_version = kWireVersion};
+  const bool is_awaited = unlisted ? node_.directory.helper(*unlisted) == nullptr
+                                   : absent_members(node_.directory).contains(request.helper);
+  if (known == nullptr && is_awaited) known = &absent;
   if (known == nullptr) co_return fail(Code::kNotFound, "the pool has no helper '{}'", request.helper);
   if (known->state == HelperState::kLost) co_return NoReply{};
   if (node_.directory.state_of(*known) != HelperState::kSilent) {

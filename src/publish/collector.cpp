@@ -2,6 +2,7 @@
 
 #include "hold/step_files.hpp"
 #include "node/catch_up.hpp"
+#include "publish/holder_census.hpp"
 #include "store/results.hpp"
 
 namespace tp {
@@ -51,6 +52,8 @@ Task<Result<Collection>> Collector::collect() {
     const Result<> scanned = co_await scan();
     if (!scanned) co_return fail(scanned.error());
   }
+  if (!missing_.empty() && collection.unheard.empty())
+    collection.unheard = co_await unlisted_among(node_, holders_of_missing());
   collection.missing = missing_slots();
   collection.records.reserve(found_.size());
   while (!found_.empty()) collection.records.push_back(std::move(found_.extract(found_.begin()).mapped()));
@@ -71,10 +74,15 @@ std::vector<Slot> Collector::missing_slots() const {
   return slots;
 }
 
-std::vector<FlushOrder> Collector::orders_for(Round round) const {
-  if (round <= Round::kOtherHolders) return flusher_.plan(step_, missing_votes(), failed_, Need::kAwaited);
+std::set<Incarnation> Collector::holders_of_missing() const {
   std::set<Incarnation> holders;
   for (const auto& [slot, vote] : missing_) holders.insert(vote->holders.begin(), vote->holders.end());
+  return holders;
+}
+
+std::vector<FlushOrder> Collector::orders_for(Round round) const {
+  if (round <= Round::kOtherHolders) return flusher_.plan(step_, missing_votes(), failed_, Need::kAwaited);
+  const std::set<Incarnation> holders = holders_of_missing();
   const std::vector<Slot> slots = missing_slots();
   std::vector<FlushOrder> orders;
   for (const auto& [id, helper] : node_.directory.helpers()) {

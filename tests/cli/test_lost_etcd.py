@@ -1,6 +1,7 @@
 """etcd is emptied or restored under a cluster. The votes on the helpers' disks outrank it."""
 
 import contextlib
+import re
 import shutil
 import subprocess
 import time
@@ -138,8 +139,8 @@ def test_votes_of_a_run_that_was_removed_from_the_store_keep_nobody(cluster):
     assert not (cluster.store / "jet" / "r" / "members").exists()
 
 
-@pytest.mark.xfail(raises=LookupError, reason="unlisted holders count as gone; the holders are random")
-def test_a_close_waits_for_holders_that_are_still_to_come_back(cluster):
+def save_on_helpers_that_etcd_forgets(cluster):
+    """Step 1 is complete, and some of its blocks are most likely only on the helpers that it returns."""
     run = open_run(cluster.file, run="r")
     later = [f"n{number}" for number in range(6)]
     cluster.start(*later)
@@ -151,12 +152,37 @@ def test_a_close_waits_for_holders_that_are_still_to_come_back(cluster):
     cluster.restore(None)
     aside.rename(cluster.store)
     cluster.start(*OLD)
+    return later
+
+
+def test_a_close_waits_for_holders_that_are_still_to_come_back(cluster):
+    later = save_on_helpers_that_etcd_forgets(cluster)
     with subprocess.Popen([TIDEPOOL, "close", cluster.file, "jet"]) as close:
         with contextlib.suppress(subprocess.TimeoutExpired):
             close.wait(6)
         cluster.start(*later)
-    if list(tidepool.results(str(cluster.store))["jet"].steps()) != [0, 1]:
-        raise LookupError("the complete step is not published")
+    assert list(tidepool.results(str(cluster.store))["jet"].steps()) == [0, 1]
+
+
+def test_blocks_are_lost_only_once_their_unlisted_holders_are_forgotten(cluster):
+    save_on_helpers_that_etcd_forgets(cluster)
+
+    def has_verdict(words):
+        return words in cluster.run("status").stdout or any(cluster.store.glob("jet/r/manifests/*1"))
+
+    wait_until(lambda: has_verdict("have not been started since etcd was restored"), what="the wait")
+    for holder in set(re.findall(r"unlisted-\w+", cluster.run("status").stdout)):
+        cluster.run("forget", holder)
+    wait_until(lambda: has_verdict("no copy is left"), what="the loss")
+
+
+def test_a_lost_record_of_the_members_is_written_again(cluster):
+    begin(cluster)
+    cluster.restore(None)
+    shutil.rmtree(cluster.store / "jet" / "r" / "members")
+    cluster.start(*OLD)
+    wait_until(lambda: "jet" in cluster.run("status", "--brief").stdout, what="the run")
+    go_on(cluster)
 
 
 def test_a_pool_that_has_lost_every_folder_goes_on_once_its_helpers_are_forgotten(cluster):

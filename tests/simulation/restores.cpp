@@ -62,7 +62,6 @@ Task<> play_restores(Scene& scene) {
   Ending ending(scene);
   Scope operators;
   scene.answers.allows_doubt = true;
-  scene.ledger.holders_may_be_unknown = true;
   scene.answers.most_stall = 1h;
   if (scene.random.chance(0.5)) scene.cluster.limits().ledger.idle_time = scene.random.around(300ms, 3s);
   std::vector<Etcd::Backup> backups{scene.world.etcd.back_up()};
