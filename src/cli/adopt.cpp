@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "admin/admin_client.hpp"
 #include "admin/services.hpp"
 #include "cli/results_options.hpp"
@@ -11,17 +13,24 @@
 namespace tp::cli {
 namespace {
 
-// A helper of another pool refuses this one's key. One such may have come by the address since, but hardly
-// two.
+// A helper of another pool refuses this one's key, unless one pool was copied from the other. A stranger may
+// have come by an address since, but hardly two.
 Result<> check_gone(const PoolFile& pool, const std::vector<Identity>& members) {
   std::vector<Address> addresses;
   addresses.reserve(members.size());
   for (const Identity& member : members) addresses.push_back(member.address);
-  const auto refuses = [](const Result<HelperReport>& report) {
-    return !report && report.error().code == Code::kDenied;
-  };
-  if (std::ranges::count_if(AdminClient(pool).helper_reports(addresses, 2s), refuses) < int64_t{kQuorum})
-    return {};
+  AdminClient admin(pool);
+  const std::vector<HelperStatus> own = admin.pool_status().value_or(PoolStatus()).helpers;
+  const std::vector<Result<HelperReport>> reports = admin.helper_reports(addresses, 2s);
+  size_t living = 0;
+  for (size_t i = 0; i < members.size(); ++i) {
+    const bool is_own = std::ranges::any_of(own, [&](const HelperStatus& helper) {
+      return helper.address == addresses[i] && helper.state != HelperState::kSilent;
+    });
+    living +=
+        reports[i] ? reports[i]->id == members[i].id && !is_own : reports[i].error().code == Code::kDenied;
+  }
+  if (living < kQuorum) return {};
   return fail(
       Code::kConflict,
       "the run's pool is not gone: its helpers answer at {}. Stop it with `tidepool down` or SIGTERM, and "
@@ -36,17 +45,21 @@ Result<> adopt(const RunOptions& options) {
   if (!run) return fail(run.error());
   const PoolName name = local::name_of_pool(*pool, options.store);
   const Result<Claimable> claimable = check_claim(run->store(), run->id(), name, 0);
-  if (claimable) {
+  if (!claimable && claimable.error().code != Code::kConflict) return fail(claimable.error());
+  const Result<LedgerConfig> foreign = foreign_members(run->store(), run->id(), name);
+  const Result<LedgerConfig> own = newest_in_store(run->store(), run->id(), name);
+  for (const Result<LedgerConfig>& record : {foreign, own}) {
+    if (!record && record.error().code != Code::kCorrupt) return fail(record.error());
+  }
+  // The claim has this pool's former name, if its key has changed or its folder has moved.
+  const bool is_served_here = own && foreign && !own->parked() && own->generation >= foreign->generation;
+  if (claimable || is_served_here) {
     fmt::print("No other pool has {}.\n", to_string(run->id()));
     return {};
   }
-  if (claimable.error().code != Code::kConflict) return fail(claimable.error());
-  const Result<> gone =
-      foreign_members(run->store(), run->id(), name).and_then([&](const std::vector<Identity>& members) {
-        return check_gone(*pool, members);
-      });
-  if (!gone && gone.error().code != Code::kCorrupt) return gone;
+  if (Result<> gone = check_gone(*pool, foreign.value_or(LedgerConfig()).members); !gone) return gone;
   return adopt_run(run->store(), run->id(), name).map([&] {
+    std::this_thread::sleep_for(kClaimLasts + kClaimLasts / 10);  // The pool may be alive after all.
     fmt::print("Adopted {}. Send its unpublished steps again.\n", to_string(run->id()));
   });
 }

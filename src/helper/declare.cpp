@@ -14,7 +14,7 @@ Result<std::string> claim_name(Store& store, const std::string& name, const Prin
 }
 
 Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
-                                  const PoolName& pool) {
+                                  const PoolName& pool, int64_t unix_ms) {
   const RunId& id = declaration.id;
   // Any other run's first opener may have died before its files were durable.
   if (Result<RunEntry> left = recall_run(store, id, pool);
@@ -26,7 +26,9 @@ Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, 
 
   const Result<uint64_t> sequence = next_sequence(store, id);
   if (!sequence) return fail(sequence.error());
-  Result<RunInfo> info = declare_run(store, {declaration, *owner, *sequence});
+  // The clock puts it after runs that have been moved out of the store, and tells it from one of its name.
+  Result<RunInfo> info =
+      declare_run(store, {declaration, *owner, std::max(*sequence, static_cast<uint64_t>(unix_ms))});
   if (!info) return fail(info.error());
 
   const Result<bool> closed = has_file(store, layout::closed(id));
@@ -35,7 +37,9 @@ Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, 
     if (const Result<Claimable> claimed = claim_run(store, id, pool, 0); !claimed)
       return fail(claimed.error());
   }
-  return RunEntry{.declaration = std::move(info->declaration), .owner = info->owner, .closed = *closed};
+  RunEntry entry = entry_of(std::move(*info));
+  entry.closed = *closed;
+  return entry;
 }
 
 }  // namespace tp

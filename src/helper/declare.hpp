@@ -13,6 +13,6 @@ Result<std::string> claim_name(Store& store, const std::string& name, const Prin
 // claims the simulation's name for `who`, and declares the run in the store. It claims a new run for the
 // pool, unless that is declared otherwise. Blocks.
 Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
-                                  const PoolName& pool);
+                                  const PoolName& pool, int64_t unix_ms);
 
 }  // namespace tp

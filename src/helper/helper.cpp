@@ -9,6 +9,7 @@
 #include "helper/operator_desk.hpp"
 #include "helper/service_check.hpp"
 #include "helper/writers_desk.hpp"
+#include "ledger/tenure.hpp"
 #include "ledger/witness.hpp"
 #include "relay/feed.hpp"
 #include "stage/intake.hpp"
@@ -24,6 +25,7 @@ class Helper::Parts {
         proof_(node_, workers_),
         members_(node_, env.votes),
         witness_(node_, members_),
+        tenure_(node_, members_),
         proposer_(node_),
         copier_(node_),
         depot_(node_, env.records, config.staging_bytes, config.cache_bytes,
@@ -124,6 +126,7 @@ class Helper::Parts {
   StoreProof proof_;
   Members members_;
   Witness witness_;
+  Tenure tenure_;
   Proposer proposer_;
   Copier copier_;
   Depot depot_;

@@ -175,10 +175,10 @@ Task<Result<>> Opener::enter(ArrangeRun request, Instant deadline) {
   const Turns::Turn turn = co_await entering_.take();
   if (node_.loop.now() >= deadline) co_return fail(Code::kUnavailable, "many runs are being opened");
   const Principal who{request.user};
-  const auto reading =
-      request.declaration
-          ? node_.in_store(Lane::kControl, declare_in_store, *request.declaration, who, node_.pool)
-          : node_.in_store(Lane::kControl, recall_run, request.run, node_.pool);
+  const auto reading = request.declaration
+                           ? node_.in_store(Lane::kControl, declare_in_store, *request.declaration, who,
+                                            node_.pool, node_.loop.unix_ms())
+                           : node_.in_store(Lane::kControl, recall_run, request.run, node_.pool);
   const std::optional<Result<RunEntry>> found = co_await reading.within(kOpenTime);
   if (!found) co_return fail(Code::kUnavailable, "the store does not answer");
   if (!*found) co_return fail(found->error());

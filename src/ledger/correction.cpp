@@ -4,6 +4,7 @@
 
 #include "ledger/fate.hpp"
 #include "ledger/succession.hpp"
+#include "store/results.hpp"
 
 namespace tp {
 namespace {
@@ -40,20 +41,41 @@ Task<Result<bool>> yield_to(Node& node, RunEntry run, Identity stranger) {
   co_return fail(
       Code::kConflict,
       "{} belongs to another pool that uses this store, with a helper at {}. It has this pool's key "
-      "and another etcd; make each pool with `tidepool init`, and not from a copy of a pool file",
+      "and another etcd; make each pool with `tidepool init`, and not from a copy of a pool file or folder",
       to_string(run.declaration.id), stranger.address);
 }
 
 }  // namespace
 
+Task<Result<bool>> drop_if_removed(Node& node, RunEntry run) {
+  const Result<Whereabouts> found = co_await node.in_store(Lane::kControl, whereabouts_of_entry, run);
+  if (!found) co_return fail(found.error());
+  if (*found == Whereabouts::kInStore) co_return false;
+  const Result<KvOutcome> outcome = co_await node.transact(removal_of(run));
+  if (outcome && outcome->won)
+    spdlog::info("{} has been removed from the store, and so leaves the pool", to_string(run.declaration.id));
+  co_return outcome.map([](const KvOutcome& /*won_or_superseded*/) { return true; });
+}
+
 Task<Result<bool>> correct_entry(Node& node, RunEntry run) {
+  const Result<bool> dropped = co_await drop_if_removed(node, run);
+  if (!dropped || *dropped) co_return dropped;
   Result<std::optional<RunEntry>> newer =
       co_await node.in_store(Lane::kControl, newer_in_store, run, node.pool);
   if (!newer) co_return fail(newer.error());
+  std::optional<Identity> stranger;
+  if (*newer) stranger = co_await find_stranger(node, run.declaration.id, (*newer)->ledger);
+  // A copy of a local pool's folder has the votes too, and another name.
+  if (const LedgerConfig own = newer->value_or(run).ledger; !stranger && !own.parked()) {
+    const Result<LedgerConfig> foreign =
+        co_await node.in_store(Lane::kControl, foreign_members, run.declaration.id, node.pool);
+    if (!foreign && !is_damage(foreign.error())) co_return fail(foreign.error());
+    if (foreign && foreign->generation >= own.generation)
+      stranger = co_await find_stranger(node, run.declaration.id, *foreign);
+  }
+  if (stranger) co_return co_await yield_to(node, run, *stranger);
   if (!*newer) co_return false;
   RunEntry& entry = **newer;
-  const std::optional<Identity> stranger = co_await find_stranger(node, run.declaration.id, entry.ledger);
-  if (stranger) co_return co_await yield_to(node, run, *stranger);
   entry.unrecorded = false;
   entry.problem = {};
   entry.settlers.clear();

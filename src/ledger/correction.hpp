@@ -9,6 +9,9 @@ namespace tp {
 // kConflict if the ledger is at work in a pool with the same name and another etcd.
 Task<Result<bool>> correct_entry(Node& node, RunEntry run);
 
+// Removes the entry of a run that is no longer in the store. True if it is not.
+Task<Result<bool>> drop_if_removed(Node& node, RunEntry run);
+
 // The last step of giving a parked ledger members: records them in the store, and then lets them vote.
 Task<Result<>> enrol_members(Node& node, RunEntry run);
 

@@ -79,7 +79,7 @@ Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool
   if (!info && info.error().code == Code::kNotFound)
     return fail(Code::kNotFound, "the pool has no run {}", to_string(run));
   if (!info) return fail(info.error());
-  RunEntry entry{.declaration = std::move(info->declaration), .owner = std::move(info->owner)};
+  RunEntry entry = entry_of(std::move(*info));
   const Result<bool> closed = has_file(store, layout::closed(run));
   if (!closed) return fail(closed.error());
   entry.closed = *closed;

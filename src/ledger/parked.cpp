@@ -2,6 +2,7 @@
 
 #include "format/envelope.hpp"
 #include "format/layout.hpp"
+#include "ledger/succession.hpp"
 #include "node/tidy.hpp"
 #include "store/claims.hpp"
 
@@ -12,6 +13,13 @@ Result<ParkedLedger> read_inherited(Store& store, const RunId& run) {
   const Result<StoredSnapshot> newest = read_newest_snapshot(store, run);
   if (!newest) return fail(newest.error());
   return catch_up(store, run, {newest->generation, from_snapshot(newest->snapshot)});
+}
+
+// A write would make a part of the run's folder anew.
+Result<> check_not_removed(Store& store, const RunId& run, Code code) {
+  const Result<bool> declared = is_declared(store, run);
+  if (!declared) return fail(declared.error());
+  return *declared ? Result<>() : fail(code, "{} has been removed from the store", to_string(run));
 }
 
 }  // namespace
@@ -34,6 +42,7 @@ Result<ParkedLedger> catch_up(Store& store, const RunId& run, ParkedLedger parke
 
 Result<> write_parked(Store& store, const RunId& run, uint64_t generation, const MergedLedger& ledger,
                       const PoolName& pool) {
+  if (const Result<> there = check_not_removed(store, run, Code::kUnavailable); !there) return there;
   LedgerSnapshot snapshot = to_snapshot(ledger);
   snapshot.pool = pool;
   return store.create(layout::ledger(run, generation), {wrap(FileKind::kLedgerSnapshot, snapshot)})
@@ -74,6 +83,7 @@ Result<ParkedLedger> take_parked(Store& store, const RunId& run, uint64_t genera
   const Result<bool> closed = has_file(store, layout::closed(run));
   if (!closed) return fail(closed.error());
   if (*closed) return fail(closed_error(run));
+  if (const Result<> there = check_not_removed(store, run, Code::kClosed); !there) return fail(there.error());
   const Result<Claimable> claim = claim_run(store, run, pool, generation);
   if (!claim) return fail(claim.error());
   ParkedLedger parked{claim->newest.generation, from_snapshot(claim->newest.snapshot)};

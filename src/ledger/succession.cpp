@@ -65,6 +65,18 @@ Result<RunEntry> parked_at(Store& store, RunEntry run, uint64_t generation, cons
   return run;
 }
 
+// `declaration` may be null. A damaged one in the store proves nothing.
+Result<Whereabouts> find_run(Store& store, const RunId& run, std::optional<uint64_t> sequence,
+                             const Declaration* declaration) {
+  const Result<RunInfo> info = read_run_info(store, run);
+  if (!info && info.error().code >= Code::kUnavailable) return fail(info.error());
+  if (!info) return info.error().code == Code::kNotFound ? Whereabouts::kRemoved : Whereabouts::kInStore;
+  const bool differs =
+      sequence.value_or(info->sequence) != info->sequence ||
+      (declaration != nullptr && !describe_difference(info->declaration, *declaration).empty());
+  return differs ? Whereabouts::kReplaced : Whereabouts::kInStore;
+}
+
 }  // namespace
 
 Result<LedgerConfig> record_members(Store& store, const RunId& run, const LedgerConfig& config,
@@ -81,21 +93,12 @@ Result<bool> is_declared(Store& store, const RunId& run) {
   return info || info.error().code != Code::kNotFound;
 }
 
-Result<bool> has_origin(Store& store, const RunId& run, const Origin& origin) {
-  if (origin.generation == 0) return is_declared(store, run);
-  const std::string folder = records_folder(run);
-  const Result<std::vector<StoreEntry>> files = store.list(folder);
-  if (!files) return fail(files.error());
-  // Under any name that the pool has had.
-  bool has_another = false;
-  for (const StoreEntry& file : *files) {
-    if (generation_in(file) != origin.generation) continue;
-    const Result<LedgerConfig> first = read_config(store, folder + '/' + file.name);
-    if (!first && first.error().code != Code::kCorrupt) return fail(first.error());
-    if (!first || first->id == origin.id) return true;
-    has_another = true;
-  }
-  return has_another ? false : is_declared(store, run);
+Result<Whereabouts> whereabouts_of(Store& store, const RunId& run, const Origin& origin) {
+  return find_run(store, run, origin.sequence, nullptr);
+}
+
+Result<Whereabouts> whereabouts_of_entry(Store& store, const RunEntry& run) {
+  return find_run(store, run.declaration.id, run.sequence, &run.declaration);
 }
 
 Result<LedgerConfig> newest_in_store(Store& store, const RunId& run, const PoolName& pool) {
@@ -113,7 +116,7 @@ Result<LedgerConfig> newest_in_store(Store& store, const RunId& run, const PoolN
   return store.sync(layout::ledger_folder(run)).map([&] { return LedgerConfig{.generation = *snapshot}; });
 }
 
-Result<std::vector<Identity>> foreign_members(Store& store, const RunId& run, const PoolName& pool) {
+Result<LedgerConfig> foreign_members(Store& store, const RunId& run, const PoolName& pool) {
   const std::string folder = records_folder(run);
   Result<std::vector<StoreEntry>> files = store.list(folder);
   if (!files) return fail(files.error());
@@ -121,9 +124,9 @@ Result<std::vector<Identity>> foreign_members(Store& store, const RunId& run, co
   for (const StoreEntry& file : *files) {
     const std::string key = folder + '/' + file.name;
     if (generation_in(file) > 0 && key != record_key(run, generation_in(file), pool.id))
-      return read_config(store, key).map([](LedgerConfig config) { return std::move(config.members); });
+      return read_config(store, key);
   }
-  return std::vector<Identity>();
+  return LedgerConfig();
 }
 
 Result<std::optional<RunEntry>> newer_in_store(Store& store, const RunEntry& run, const PoolName& pool) {

@@ -14,15 +14,22 @@ Result<LedgerConfig> record_members(Store& store, const RunId& run, const Ledger
 
 // Also true if its declaration is damaged or lost.
 Result<bool> is_declared(Store& store, const RunId& run);
-// False if the run's folder has been removed from the store since, and perhaps been made anew.
-Result<bool> has_origin(Store& store, const RunId& run, const Origin& origin);
+
+enum class Whereabouts : uint8_t {
+  kInStore,
+  kRemoved,   // Its folder is gone.
+  kReplaced,  // Another run has its name.
+};
+// Of the run that a ledger belongs to, and of the one that an entry describes.
+Result<Whereabouts> whereabouts_of(Store& store, const RunId& run, const Origin& origin);
+Result<Whereabouts> whereabouts_of_entry(Store& store, const RunEntry& run);
 
 // Where the ledger is, as far as the store knows: with the members that this pool recorded last, or parked if
 // there is a later snapshot. What it returns is durable.
 Result<LedgerConfig> newest_in_store(Store& store, const RunId& run, const PoolName& pool);
 
-// The members in the newest record of any other pool. None if there is none.
-Result<std::vector<Identity>> foreign_members(Store& store, const RunId& run, const PoolName& pool);
+// The newest record of any other pool, or of this one under a former name. Parked if there is none.
+Result<LedgerConfig> foreign_members(Store& store, const RunId& run, const PoolName& pool);
 
 // The entry as it should be, if the store shows that the run has moved on from it.
 Result<std::optional<RunEntry>> newer_in_store(Store& store, const RunEntry& run, const PoolName& pool);

@@ -4,15 +4,14 @@
 
 #include "async/side_by_side.hpp"
 #include "ledger/correction.hpp"
-#include "ledger/succession.hpp"
-#include "store/claims.hpp"
+#include "ledger/old_copies.hpp"
+#include "store/results.hpp"
 
 namespace tp {
 namespace {
 
 constexpr Duration kFirstLook = 20ms;
 constexpr Duration kPeriod = 1s;
-constexpr Duration kCheckPeriod = 5s;
 constexpr size_t kAtOnce = 2;  // The store's other work must not wait for this.
 
 }  // namespace
@@ -29,28 +28,7 @@ bool Witness::is_free() const {
 }
 
 bool Witness::is_due(const Member& member) const {
-  if (member.name().generation == 0) return false;
-  return (member.name().won && !member.recorded) || members_.fate(member) == Fate::kInDoubt ||
-         needs_check(member);
-}
-
-// This pool may have been paused or cut off for so long that it was taken to be gone.
-bool Witness::needs_check(const Member& member) const {
-  return member.standing() == Standing::kIntact && member.recorded && member.asked_to_vote > member.checked &&
-         node_.loop.now() >= member.checked + kCheckPeriod;
-}
-
-Task<Result<>> Witness::check_adoption(std::shared_ptr<Member> member) {
-  const Instant began = node_.loop.now();
-  const Result<uint64_t> snapshot = co_await node_.in_store(Lane::kControl, newest_generation, member->run());
-  if (!snapshot) co_return fail(snapshot.error());
-  const RunRef run = node_.directory.run(member->run());
-  if (*snapshot < member->name().generation + kAdoptionLeap / 2 || !run) {
-    member->checked = began;
-    co_return Result<>();
-  }
-  const Result<bool> corrected = co_await correct_entry(node_, *run);
-  co_return corrected.map([](bool /*corrected*/) {});
+  return (member.name().won && !member.recorded) || members_.fate(member) == Fate::kInDoubt;
 }
 
 Task<> Witness::watch() {
@@ -72,18 +50,12 @@ Task<> Witness::watch() {
 Task<Result<>> Witness::testify(std::shared_ptr<Member> member) {
   const LedgerPart copy = member->name();
   if (members_.fate(*member) == Fate::kSuperseded) co_return Result<>();
-  if (needs_check(*member) && members_.fate(*member) == Fate::kCurrent)
-    co_return co_await check_adoption(member);
+  const Result<Whereabouts> run =
+      co_await node_.in_store(Lane::kControl, whereabouts_of, copy.run, copy.origin);
+  if (!run) co_return fail(run.error());
+  if (*run != Whereabouts::kInStore) co_return let_go(*member, *run);
+  if (copy.generation == 0) co_return co_await testify_old(member);
   if (copy.won && !member->recorded) {
-    if (members_.fate(*member) == Fate::kInDoubt) {
-      const Result<bool> known = co_await node_.in_store(Lane::kControl, has_origin, copy.run, copy.origin);
-      if (!known) co_return fail(known.error());
-      if (!*known) {
-        spdlog::warn("dropping the votes of {}, which has been removed from the store", to_string(copy.run));
-        members_.drop(*member);
-        co_return Result<>();
-      }
-    }
     const Result<LedgerConfig> first =
         co_await node_.in_store(Lane::kControl, record_members, copy.run, config_of(copy), node_.pool);
     if (!first) co_return fail(first.error());
@@ -110,6 +82,31 @@ Task<Result<>> Witness::testify(std::shared_ptr<Member> member) {
   co_return Result<>();
 }
 
+Task<Result<>> Witness::testify_old(std::shared_ptr<Member> member) {
+  const RunRef run = node_.directory.run(member->run());
+  if (run && !run->ledger.parked()) co_return Result<>();  // Its members decide.
+  const Result<LedgerConfig> newest = co_await record_old_copy(node_, member->run(), member->config());
+  if (!newest) co_return fail(newest.error());
+  if (newest->id == member->config()) {
+    member->confirm(*newest);
+  } else if (members_.fate(*member) == Fate::kInDoubt) {
+    members_.drop(*member);
+  }
+  co_return Result<>();
+}
+
+// The run of a member is no longer in the store.
+Result<> Witness::let_go(Member& member, Whereabouts run) {
+  if (member.holds_votes() && members_.fate(member) != Fate::kInDoubt) return {};
+  if (member.acceptor().has_votes()) {
+    if (run == Whereabouts::kRemoved && !node_.draining)
+      return fail(Code::kNotFound, "its folder is not in the store, and may be put back");
+    spdlog::warn("dropping the votes of {}, which has been removed from the store", to_string(member.run()));
+  }
+  members_.drop(member);
+  return {};
+}
+
 Task<Result<>> Witness::reinstate(RunId id) {
   RunEntry entry;
   if (const RunRef run = node_.directory.run(id)) {
@@ -119,7 +116,7 @@ Task<Result<>> Witness::reinstate(RunId id) {
   } else {
     Result<RunInfo> info = co_await node_.in_store(Lane::kControl, read_run_info, id);
     if (!info) co_return fail(info.error());
-    entry = {.declaration = std::move(info->declaration), .owner = std::move(info->owner)};
+    entry = entry_of(std::move(*info));
   }
   node_.count("ledger_found_on_disk");
   const Result<bool> corrected = co_await correct_entry(node_, std::move(entry));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "ledger/members.hpp"
+#include "ledger/succession.hpp"
 
 namespace tp {
 
@@ -18,8 +19,8 @@ class Witness {
   [[nodiscard]] bool is_due(const Member& member) const;
   Task<> watch();
   Task<Result<>> testify(std::shared_ptr<Member> member);
-  [[nodiscard]] bool needs_check(const Member& member) const;
-  Task<Result<>> check_adoption(std::shared_ptr<Member> member);
+  Task<Result<>> testify_old(std::shared_ptr<Member> member);
+  Result<> let_go(Member& member, Whereabouts run);
   Task<Result<>> reinstate(RunId id);
 
   Node& node_;

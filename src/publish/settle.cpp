@@ -1,5 +1,6 @@
 #include "publish/settle.hpp"
 
+#include "ledger/correction.hpp"
 #include "ledger/parked.hpp"
 #include "publish/collector.hpp"
 #include "store/claims.hpp"
@@ -75,6 +76,8 @@ Task<Result<bool>> close_finished(Node& node, RunEntry run) {
 
 Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
   const Declaration& declaration = run->declaration;
+  const Result<bool> dropped = co_await drop_if_removed(node, *run);
+  if (!dropped || *dropped) co_return dropped.map([](bool /*dropped*/) {});
   const Result<ParkedLedger> parked =
       co_await node.in_store(Lane::kControl, read_parked, declaration.id, run->ledger.generation);
   if (!parked) co_return fail(parked.error());

@@ -3,6 +3,8 @@
 // can therefore pass to another pool only while its ledger is parked. Every call blocks.
 #pragma once
 
+#include <chrono>
+
 #include "store/results.hpp"
 
 namespace tp {
@@ -21,6 +23,8 @@ Result<Claimable> claim_run(Store& store, const RunId& run, const PoolName& pool
 Result<> claim_live_run(Store& store, const RunId& run, const PoolName& pool, uint64_t generation);
 // Far more generations than a ledger goes through between two snapshots.
 constexpr uint64_t kAdoptionLeap = 10'000'000;
+// How long a member goes on voting after the store has shown no adoption.
+constexpr std::chrono::nanoseconds kClaimLasts = std::chrono::seconds(5);
 // Claims a copy of the newest snapshot, whoever has that. Its generation supersedes the former pool's ledger.
 Result<> adopt_run(Store& store, const RunId& run, const PoolName& pool);
 

@@ -25,26 +25,43 @@ Result<T> read_wrapped(Store& store, const std::string& key, FileKind kind) {
   return value;
 }
 
-// A run gets these only once it is declared.
-bool shows_use(const RunId& run, const StoreEntry& entry) {
-  const std::string key = layout::run_folder(run) + '/' + entry.name;
-  return key == layout::manifest_folder(run) || key == layout::steps_folder(run) ||
-         key == layout::ledger_folder(run) || key == layout::closed(run);
+bool has_entry(const RunId& run, std::span<const StoreEntry> entries, const std::string& key) {
+  return std::ranges::any_of(
+      entries, [&](const StoreEntry& entry) { return key == layout::run_folder(run) + '/' + entry.name; });
+}
+
+bool has_ledger(const RunId& run, std::span<const StoreEntry> entries) {
+  return has_entry(run, entries, layout::ledger_folder(run)) || has_entry(run, entries, layout::closed(run));
+}
+
+// Helpers that had not heard of a folder's removal may have written a little there since, but never what
+// comes with the declaration.
+Result<bool> was_declared(Store& store, const RunId& run) {
+  const auto entries = store.list(layout::run_folder(run));
+  if (!entries) return fail(entries.error());
+  if (has_entry(run, *entries, layout::manifest_folder(run))) return true;
+  if (!has_ledger(run, *entries) && !has_entry(run, *entries, layout::steps_folder(run))) return false;
+  if (has_entry(run, *entries, layout::intact(run))) return true;
+  return has_file(store, layout::claim(run, 0));
+}
+
+tl::unexpected<Error> lost_declaration(const RunId& run) {
+  return damaged(layout::declaration(run),
+                 "it is missing, although the run has other files. Restore it, or remove the run's folder");
 }
 
 Result<RunInfo> read_declaration(Store& store, const RunId& run) {
-  const std::string key = layout::declaration(run);
-  const auto read = [&] { return read_wrapped<RunInfo>(store, key, FileKind::kRunInfo); };
+  const auto read = [&] {
+    return read_wrapped<RunInfo>(store, layout::declaration(run), FileKind::kRunInfo);
+  };
   Result<RunInfo> info = read();
   if (info || info.error().code != Code::kNotFound) return info;
-  const auto entries = store.list(layout::run_folder(run));
-  if (!entries) return fail(entries.error());
-  if (std::ranges::none_of(*entries, [&](const StoreEntry& entry) { return shows_use(run, entry); }))
-    return info;
+  const Result<bool> declared = was_declared(store, run);
+  if (!declared) return fail(declared.error());
+  if (!*declared) return info;
   info = read();  // It may have been declared in between.
   if (info || info.error().code != Code::kNotFound) return info;
-  return damaged(key,
-                 "it is missing, although the run has other files. Restore it, or remove the run's folder");
+  return lost_declaration(run);
 }
 
 }  // namespace
@@ -70,6 +87,10 @@ Result<RunInfo> declare_run(Store& store, RunInfo mine) {
   const RunId& run = mine.declaration.id;
   if (const Result<RunInfo> known = read_declaration(store, run); !known) {
     if (known.error().code != Code::kNotFound) return known;
+    // It would inherit the ledger of a run that was removed.
+    const auto entries = store.list(layout::run_folder(run));
+    if (!entries) return fail(entries.error());
+    if (has_ledger(run, *entries) && !read_declaration(store, run)) return lost_declaration(run);
     for (const FieldSpec& field : mine.declaration.fields) {
       if (const Result<> exact = check_missing_value(field); !exact) return fail(exact.error());
     }

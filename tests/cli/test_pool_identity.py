@@ -82,6 +82,47 @@ def test_the_run_of_a_living_pool_cannot_be_adopted(pools):
     assert "not gone" in second.refusal("adopt", "jet")
 
 
+def test_adopt_leaves_a_pool_its_own_run_after_its_folder_has_moved(make_pool, tmp_path):
+    pool, moved = make_pool(3, "--store", tmp_path / "store"), make_pool(0)
+    save(open_run(pool.file, run="r"), 0, [0, 1])
+    pool.kill()
+    shutil.move(pool.dir, moved.dir)
+    run = open_run(moved.up().file, run="r")
+    save(run, 0, [2])
+    assert "No other pool" in moved.run("adopt", "jet").stdout
+    save(run, 0, [3])
+    assert_published(tmp_path / "store", [0])
+
+
+def copy_folder(pool, copy):
+    shutil.copytree(pool.dir, copy.dir, ignore=shutil.ignore_patterns("*:1", "*.tmp"))
+    return copy
+
+
+def test_a_copy_of_a_pool_cannot_adopt_from_it(make_pool, tmp_path):
+    pool = make_pool(3, "--store", tmp_path / "store")
+    pool.down()
+    copy = copy_folder(pool, make_pool(0))
+    save(open_run(pool.up().file, run="r"), 0, [0])
+    assert "not gone" in copy.up().refusal("adopt", "jet")
+
+
+def test_a_started_copy_of_a_running_pool_leaves_its_run_alone(make_pool, tmp_path):
+    pool = make_pool(3, "--store", tmp_path / "store")
+    run = open_run(pool.file, run="r")
+    save(run, 0, [0, 1])
+    signal_all(pool, signal.SIGSTOP)
+    copy = copy_folder(pool, make_pool(0))
+    signal_all(pool, signal.SIGCONT)
+    copy.up()
+    wait_until(lambda: "belongs to another pool" in copy.log_tails(), what="the copy to yield")
+    with pytest.raises(tidepool.Conflict, match="another pool"):
+        open_run(copy.file, run="r")
+    save(run, 0, [2, 3])
+    assert_published(tmp_path / "store", [0])
+    copy.kill()
+
+
 def adopt_while_paused(first, second):
     run = open_run(first.file, run="r")
     save(run, 0)
@@ -143,7 +184,6 @@ def test_a_damaged_run_stays_listed(make_pool, file):
     assert "Healthy" not in pool.run("status").stdout
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="members ask the store only every 5 s; a race")
 def test_a_paused_pool_saves_nothing_after_an_adoption(pools):
     run = adopt_while_paused(*pools)
     ends_in_conflict(run, 2)

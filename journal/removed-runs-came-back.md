@@ -1,0 +1,14 @@
+# A run whose folder was moved away came back, or passed for a later one of its name
+
+**Found** by an independent test of the operator's tools. Archiving a run within a minute of its job made the pool write a part of its folder again, and every run of the simulation read as damaged. A backup of etcd with such a run kept three helpers
+from draining. If the name had been used again, the new run's votes were dropped, or it got the old run's ledger from a helper that returned, or every helper aborted. Runs that came back from an archive outranked a later one.
+
+**Cause.** Nothing told one life of a run's name from the next, and nothing asked whether the run was still there before writing.
+
+**Fix.** A run's place in the order is now at least the time of its declaration, in milliseconds. Entries and ledgers carry that number, and generations are compared only if it is the same. An entry whose run is gone or replaced is removed.
+Parking, settling and recording look for the declaration first. Members keep the votes of a run that is only absent until they drain, since the folder may be put back.
+Holders may still write late packs, so a folder has lost its declaration only if it has manifests, or a file that is written together with the declaration.
+
+**Test.** `tests/cli/test_removed_runs.py`.
+
+**Cost.** One read of the declaration in each of those steps. Order across an archive rests on the helpers' clocks; among the runs in the store it does not.

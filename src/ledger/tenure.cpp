@@ -1,0 +1,105 @@
+#include "ledger/tenure.hpp"
+
+#include "ledger/correction.hpp"
+#include "ledger/succession.hpp"
+#include "store/claims.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kPatience = 100ms;  // Under the time after which a vote is late.
+constexpr Duration kRetryPause = 250ms;
+constexpr Duration kForgetPeriod = 60s;
+
+struct Word {
+  uint64_t snapshot = 0;
+  bool declared = true;
+};
+
+Result<Word> read_word(Store& store, const RunId& run) {
+  const Result<uint64_t> snapshot = newest_generation(store, run);
+  if (!snapshot) return fail(snapshot.error());
+  return Word{*snapshot, *snapshot > 0 || is_declared(store, run).value_or(true)};
+}
+
+}  // namespace
+
+Tenure::Tenure(Node& node, Members& members) : node_(node), members_(members) {
+  members_.screen_votes(*this);
+  members_.observe([this](const RunId& id) {
+    const RunRef entry = node_.directory.run(id);
+    const std::shared_ptr<Member> member = entry ? members_.find(id, entry->ledger.id) : nullptr;
+    if (member && member->standing() == Standing::kIntact && member->acceptor().sealed()) renewed(id);
+  });
+  scope_.spawn(forget_old());
+}
+
+Admission Tenure::admit(const Member& member) {
+  const Run& run = renewed(member.run());
+  if (is_adopted(run, member)) return Admission::kRefused;
+  return node_.loop.now() < run.good_until ? Admission::kNow : Admission::kLater;
+}
+
+void Tenure::hold(const RunId& run, std::function<void()> retry) {
+  renewed(run).waiting.push_back(std::move(retry));
+}
+
+bool Tenure::is_adopted(const Run& run, const Member& member) {
+  return run.snapshot >= member.name().generation + kAdoptionLeap / 2;
+}
+
+Tenure::Run& Tenure::renewed(const RunId& id) {
+  Run& run = runs_[id];
+  if (node_.loop.now() >= run.renew_at && !std::exchange(run.asking, true)) scope_.spawn(ask(id, run));
+  return run;
+}
+
+void Tenure::grant(Run& run, Instant from) {
+  run.good_until = std::max(run.good_until, from + kClaimLasts);
+  if (node_.loop.now() >= run.good_until) return;
+  for (const auto& vote : std::exchange(run.waiting, {})) vote();
+}
+
+// Neither an answer nor a silence counts from before a pause of this helper.
+Task<> Tenure::ask(RunId id, Run& run) {
+  do {
+    const Instant began = node_.loop.now();
+    const Inbox<Result<Word>> asking = node_.in_store(Lane::kControl, read_word, id);
+    std::optional<Result<Word>> word;
+    while (!word) {
+      const Instant waited_from = node_.loop.now();
+      word = co_await asking.within(kPatience);
+      if (!word) grant(run, waited_from);
+    }
+    if (*word) run.snapshot = (*word)->snapshot;
+    if (*word && !std::exchange(run.acting, true)) scope_.spawn(give_up(id, run, !(*word)->declared));
+    run.renew_at = began + (*word ? kClaimLasts / 2 : kRetryPause);
+    grant(run, began);
+  } while (!run.waiting.empty());
+  run.asking = false;
+}
+
+Task<> Tenure::give_up(RunId id, Run& run, bool removed) {
+  const RunRef entry = node_.directory.run(id);
+  const std::shared_ptr<Member> member = entry ? members_.find(id, entry->ledger.id) : nullptr;
+  if (member && removed) {
+    const Result<bool> dropped = co_await drop_if_removed(node_, *entry);
+    if (dropped.value_or(false)) node_.count("removal_noticed");
+  } else if (member && is_adopted(run, *member)) {
+    const Result<bool> corrected = co_await correct_entry(node_, *entry);
+    if (corrected.value_or(false)) node_.count("adoption_noticed");
+  }
+  run.acting = false;
+}
+
+Task<> Tenure::forget_old() {
+  for (;;) {
+    co_await sleep(node_.loop, kForgetPeriod);
+    std::erase_if(runs_, [now = node_.loop.now()](const auto& item) {
+      const Run& run = item.second;
+      return !run.asking && !run.acting && run.good_until < now;
+    });
+  }
+}
+
+}  // namespace tp

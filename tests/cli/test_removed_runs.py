@@ -1,0 +1,104 @@
+"""A run's folder is moved out of the store while the pool, or a backup of its etcd, still knows the run."""
+
+import contextlib
+import shutil
+
+import pytest
+
+import tidepool
+from support.cluster import Cluster
+from support.processes import wait_until
+from support.small_run import BLOCKS, assert_published, field_at, open_run, save
+
+SEEDS = ("s1", "s2", "s3")
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "site")) as made:
+        made.start(*SEEDS)
+        yield made
+
+
+def write(pool, run, steps=1):
+    field = tidepool.Field(field_at(0).shape, "float32", BLOCKS, abs_error=1e-3)
+    with tidepool.connect(pool.file) as client:
+        sim = client.open("jet", fields={"rho": field}, run=run)
+        for step in range(steps):
+            save(sim, step)
+    wait_until(lambda: len(tidepool.results(str(pool.store)).run("jet", run).steps()) == steps, what="steps")
+
+
+def has_left(pool):
+    return "jet" not in pool.run("status", "--brief").stdout
+
+
+@pytest.mark.parametrize("ending", ["idle", "down"])
+def test_the_pool_does_not_make_the_folder_again(make_pool, tmp_path, ending):
+    pool = make_pool(3, "--idle-time", 3)
+    write(pool, "kept")
+    write(pool, "old")
+    shutil.move(pool.store / "jet" / "old", tmp_path)
+    pool.down() if ending == "down" else wait_until(lambda: has_left(pool), what="the runs to leave")
+    assert not list(pool.store.glob("jet/old/**/*"))
+    assert "kept" in pool.run("ls").stdout
+
+
+def test_late_packs_do_not_pass_for_a_run_that_has_lost_its_declaration(pool):
+    write(pool, "kept")
+    late = pool.store / "jet" / "old" / "steps" / f"{0:012}"
+    late.mkdir(parents=True)
+    (late / "late.pack").touch()
+    assert "kept" in pool.run("ls").stdout
+
+
+def test_a_folder_that_is_put_back_keeps_its_unpublished_blocks(cluster, tmp_path):
+    save(open_run(cluster.file, run="r"), 0, [0, 1])
+    cluster.kill()
+    shutil.move(cluster.store / "jet" / "r", tmp_path)
+    cluster.start(*SEEDS)
+    wait_until(lambda: has_left(cluster), what="the run to leave")
+    shutil.copytree(tmp_path / "r", cluster.store / "jet" / "r", dirs_exist_ok=True)
+    save(open_run(cluster.file, run="r"), 0, [2, 3])
+    assert_published(cluster.store, [0])
+
+
+def test_runs_that_come_back_from_an_archive_are_older_than_a_later_one(pool, tmp_path):
+    for run in "ab":
+        write(pool, run)
+    pool.down()
+    shutil.move(pool.store / "jet", tmp_path / "archive")
+    write(pool.up(), "c", steps=2)
+    for run in "ab":
+        shutil.move(tmp_path / "archive" / run, pool.store / "jet")
+    assert_published(pool.store, [0, 1])
+
+
+def archive_after_a_backup(cluster, archive):
+    """The backup has the run open, in a later generation than the first."""
+    write(cluster, "r")
+    for _ in range(2):
+        cluster.kill()
+        cluster.start(*SEEDS)
+        write(cluster, "r")
+    backup = cluster.back_up()
+    cluster.run("close", "jet")
+    shutil.move(cluster.store / "jet" / "r", archive)
+    cluster.restore(None)
+    cluster.start(*SEEDS)
+    return backup
+
+
+def test_a_backup_with_an_archived_run_keeps_nobody(cluster, tmp_path):
+    cluster.restore(archive_after_a_backup(cluster, tmp_path))
+    cluster.start(*SEEDS)
+    cluster.drain(*SEEDS)
+
+
+def test_a_backup_with_an_earlier_run_of_the_name_costs_no_block(cluster, tmp_path):
+    backup = archive_after_a_backup(cluster, tmp_path)
+    save(open_run(cluster.file, run="r"), 0, [0, 1])
+    cluster.restore(backup)
+    cluster.start(*SEEDS)
+    save(open_run(cluster.file, run="r"), 0, [2, 3])
+    assert_published(cluster.store, [0])
