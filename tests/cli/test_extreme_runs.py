@@ -16,14 +16,21 @@ def cell_field(**options):
     return tidepool.Field((1,), "float32", 1, lossless=True, **options)
 
 
-def test_a_run_of_nothing_but_very_rare_fields_is_refused_with_the_remedy(shared_pool):
-    with tidepool.connect(shared_pool.file) as pool:
-        with pytest.raises(tidepool.Invalid, match="every = 10001.*step_stride"):
-            pool.open("rare", fields={"u": cell_field(every=10_001), "grid": cell_field(static=True)})
-        sim = pool.open("mixed", fields={"u": cell_field(), "v": cell_field(every=2**32 - 1)})
-        for field in "uv":
-            save(sim, 0, field, 0, (0,), CELL)
-    assert published(shared_pool, "mixed", 0)["v"][...] == CELL
+def test_a_run_of_very_rare_fields_goes_on_through_a_stop_of_the_pool_and_does_not_hold_that_up(make_pool):
+    site = make_pool(3)
+    every = 2**32 - 1
+    with tidepool.connect(site.file) as pool:
+        sim = pool.open("rare", fields={"u": cell_field(every=every)})
+        save(sim, 0, "u", 0, (0,), CELL)
+        assert published(site, "rare", 0)["u"][...] == CELL
+        save(sim, every, "u", 0, (0,), CELL)
+        site.run("down", "--timeout", 30)
+        so_far = len(tidepool.results(site.store)["rare"].steps())
+        site.up(3)
+        published(site, "rare", so_far + 10)
+        save(pool.open("other", fields={"u": cell_field()}), 0, "u", 0, (0,), CELL)
+        published(site, "other", 0)
+        pool.close(timeout=0)
 
 
 def test_a_block_far_ahead_does_not_hold_up_the_helpers_that_its_ledger_moves_to(make_pool):
