@@ -1,12 +1,15 @@
 #include "helper/launch_desk.hpp"
 
+#include "helper/news.hpp"
+
 namespace tp {
 namespace {
 
 constexpr size_t kMostKnown = 16384;
 constexpr Duration kLeastNotePeriod = 200ms;
 constexpr Duration kStorePatience = 1s;
-constexpr Duration kNewsPatience = 10s;
+constexpr Duration kStampPatience = 500ms;
+constexpr uint64_t kMostAgeMs = uint64_t{1} << 40;
 
 FoundRun found(const std::optional<PlacedRun>& placed) {
   return placed ? FoundRun{placed->run, placed->placing.is_first} : FoundRun();
@@ -17,6 +20,9 @@ FoundRun found(const std::optional<PlacedRun>& placed) {
 LaunchDesk::LaunchDesk(Node& node) : node_(node) {
   node_.serve(this, &LaunchDesk::take, Access::kAnyKey);
   node_.serve(this, &LaunchDesk::hear);
+  node_.rpc.serve<GetStamp>(Access::kAnyKey, [this](GetStamp /*request*/, const Caller& caller) {
+    caller.reply(Stamp{node_.self.incarnation, static_cast<uint64_t>((node_.loop.now() - Instant()) / 1ms)});
+  });
 }
 
 void LaunchDesk::take(const FindRun& request, const Caller& caller) {
@@ -28,9 +34,9 @@ void LaunchDesk::take(const FindRun& request, const Caller& caller) {
                 request.is_named};
   if (const auto known = known_.find(key); known != known_.end()) {
     auto& [placed, noted] = known->second;
-    if (placed.placing.is_first && node_.loop.now() - noted >= kLeastNotePeriod) {
+    if (request.site && placed.placing.is_first && node_.loop.now() - noted >= kLeastNotePeriod) {
       noted = node_.loop.now();
-      node_.in_store(Lane::kControl, note_life, request.mark, placed.placing.launch, node_.loop.unix_ms());
+      node_.in_store(Lane::kControl, note_life, request.mark, placed.placing.launch, request.site->alive);
     }
     return caller.reply(found(placed));
   }
@@ -50,35 +56,62 @@ Task<> LaunchDesk::look(Key key, FindRun request, Principal who) {
 
 // Of a mark that may recur, the store knows more than the news: every machine of the earlier launches.
 Task<Result<std::optional<PlacedRun>>> LaunchDesk::find(FindRun request, Principal who) {
-  const int64_t asked_ms = node_.loop.unix_ms();
+  const Mark mark{request.mark, who.user};
+  const Instant began = node_.loop.now() - std::min(request.site.value_or(Site()).age_ms, kMostAgeMs) * 1ms;
   const auto from_news = [&] {
-    const auto news = news_.find({request.mark, who.user});
-    return news == news_.end() ? std::nullopt : recall(news->second, request, asked_ms);
+    const auto news = news_.find(mark);
+    return news == news_.end() ? std::nullopt : recall(news->second, request, alive_since(mark, began));
   };
   if (!request.site && from_news()) co_return from_news();
-  const auto looking = node_.in_store(Lane::kControl, find_run, request, who, asked_ms);
-  std::optional<Result<std::optional<PlacedRun>>> answer;
-  while (!answer) {
-    answer = co_await looking.until(node_.loop.now() + kStorePatience);
-    const bool store_fails = !answer || (!*answer && !answer->error().permanent());
-    if (store_fails && from_news()) co_return from_news();
-  }
-  if (const std::optional<PlacedRun> placed = answer->value_or(std::nullopt)) {
-    const LaunchNews news{request, who.user, asked_ms, placed->placing.launch, placed->run};
-    remember(news);
-    if (placed->is_new) {
-      const Inbox<Answer<NoReply>> unread(node_.loop);
-      for (const HelperEntry* helper : node_.directory.ring()) {
-        if (helper->identity.id != node_.self.id)
-          node_.ask(helper->identity.address, news, kNewsPatience, unread);
-      }
+  for (;;) {
+    const std::optional<uint64_t> overlapping = alive_since(mark, began);
+    const auto looking = node_.in_store(Lane::kControl, find_run, request, who, overlapping);
+    std::optional<Result<Finding>> answer;
+    while (!answer) {
+      answer = co_await looking.until(node_.loop.now() + kStorePatience);
+      const bool store_fails = !answer || (!*answer && !answer->error().permanent());
+      if (store_fails && from_news()) co_return from_news();
     }
+    if (!*answer) co_return fail(answer->error());
+    if (const PlacedRun* placed = std::get_if<PlacedRun>(&**answer)) {
+      const LaunchNews news{request, who.user, placed->placing.launch, placed->run};
+      remember(news);
+      if (placed->is_new) tell_all(node_, news);
+      co_return *placed;
+    }
+    const Doubt doubt = std::get<Doubt>(**answer);
+    if (doubt.alive) co_await date(mark, doubt.launch, *doubt.alive);
+    if (overlapping == doubt.launch || alive_since(mark, began) != doubt.launch) co_return std::nullopt;
   }
-  co_return std::move(*answer);
+}
+
+// Every delay makes the launch seem older.
+Task<> LaunchDesk::date(Mark mark, uint64_t launch, Stamp stamp) {
+  const HelperEntry* const witness = node_.directory.helper(stamp.incarnation);
+  if (witness == nullptr) co_return;
+  const Instant asked = node_.loop.now();
+  const Inbox<Answer<Stamp>> answers(node_.loop);
+  node_.ask(witness->identity.address, GetStamp(), kStampPatience, answers);
+  const Answer<Stamp> answer = co_await answers;
+  const Result<Stamp>& present = answer.result;
+  if (!present || present->incarnation != stamp.incarnation || present->ticks_ms < stamp.ticks_ms) co_return;
+  const Life life{launch, asked - std::min(present->ticks_ms - stamp.ticks_ms + 1, kMostAgeMs) * 1ms};
+  if (lives_.size() >= kMostKnown) lives_.clear();
+  Life& known = lives_.try_emplace(mark, life).first->second;
+  if (std::pair(known.launch, known.alive) < std::pair(life.launch, life.alive)) known = life;
+}
+
+std::optional<uint64_t> LaunchDesk::alive_since(const Mark& mark, Instant since) const {
+  const auto life = lives_.find(mark);
+  if (life == lives_.end() || life->second.alive < since) return std::nullopt;
+  return life->second.launch;
 }
 
 void LaunchDesk::hear(const LaunchNews& news, const Caller& caller) {
   remember(news);
+  // Now, since that helper may be gone when a late machine asks.
+  if (news.request.site)
+    scope_.spawn(date({news.request.mark, news.user}, news.launch, news.request.site->alive));
   caller.reply(NoReply());
 }
 

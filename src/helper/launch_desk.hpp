@@ -17,16 +17,26 @@ class LaunchDesk {
     Instant noted;  // When the store last heard that the launch lives.
   };
 
+  using Mark = std::pair<RunId, std::string>;  // With the user.
+  struct Life {
+    uint64_t launch = 0;
+    Instant alive;  // At this time or later.
+  };
+
   void take(const FindRun& request, const Caller& caller);
   Task<> look(Key key, FindRun request, Principal who);
   Task<Result<std::optional<PlacedRun>>> find(FindRun request, Principal who);
+  // Asks the helper that made the stamp how long ago that was.
+  Task<> date(Mark mark, uint64_t launch, Stamp stamp);
+  [[nodiscard]] std::optional<uint64_t> alive_since(const Mark& mark, Instant since) const;
   void hear(const LaunchNews& news, const Caller& caller);
   void remember(const LaunchNews& news);
 
   Node& node_;
   std::map<Key, Known> known_;
   std::map<Key, std::vector<Caller>> waiting_;
-  std::map<std::pair<RunId, std::string>, LaunchNews> news_;  // The newest, by mark and user.
+  std::map<Mark, LaunchNews> news_;  // These two are of the newest launch.
+  std::map<Mark, Life> lives_;
   Scope scope_;
 };
 

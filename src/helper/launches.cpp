@@ -15,11 +15,9 @@ Result<std::optional<T>> read_if_there(Store& store, const std::string& key) {
   return unwrap<T>(FileKind::kLaunch, bytes->span()).map([](T value) { return std::optional(value); });
 }
 
-uint64_t silence_ms(int64_t alive_ms, int64_t now_ms) {
-  return static_cast<uint64_t>(std::max<int64_t>(now_ms - alive_ms, 0));
-}
+using Place = std::variant<Placing, Doubt>;
 
-Result<std::optional<Placing>> decide(Store& store, const RunId& mark, const Site& site, int64_t now_ms) {
+Result<Place> decide(Store& store, const RunId& mark, const Site& site, std::optional<uint64_t> overlapping) {
   const Result<std::vector<StoreEntry>> files = store.list(layout::launch_folder(mark));
   if (!files) return fail(files.error());
   std::optional<uint64_t> newest;
@@ -31,30 +29,32 @@ Result<std::optional<Placing>> decide(Store& store, const RunId& mark, const Sit
   if (*seated && **seated != site.starter) return Placing{*newest + 1, true};
   // Another helper is at work on the same request, which may be the launch's first.
   if (*seated) return Placing{*newest, true};
+  if (overlapping == newest) return Placing{*newest, false};
 
-  const auto alive_ms = read_if_there<int64_t>(store, layout::launch(mark, *newest));
-  if (!alive_ms) return fail(alive_ms.error());
-  const uint64_t silent_ms = silence_ms(alive_ms->value_or(0), now_ms);
-  if (silent_ms <= site.age_ms) return Placing{*newest, false};
-  if (silent_ms - site.age_ms > static_cast<uint64_t>(to_ms(kLaunchSpread)))
-    return Placing{*newest + 1, true};
-  return std::nullopt;
+  // Earlier releases kept the time of day there, which proves nothing.
+  const Result<Buffer> life = store.read_all(layout::launch(mark, *newest));
+  if (!life) return fail(Code::kUnavailable, "{}", life.error().message);
+  const Result<Stamp> alive = unwrap<Stamp>(FileKind::kLaunch, life->span());
+  return Doubt{*newest, alive ? std::optional(*alive) : std::nullopt};
 }
 
-Result<std::optional<Placing>> place_site(Store& store, const RunId& mark, const Site& site, int64_t now_ms) {
+Result<Place> place_site(Store& store, const RunId& mark, const Site& site,
+                         std::optional<uint64_t> overlapping) {
   const std::string record = layout::launch_starter(mark, site.starter);
-  if (auto known = read_if_there<Placing>(store, record); !known || *known) return known;
-  Result<std::optional<Placing>> decided = decide(store, mark, site, now_ms);
-  if (!decided || !*decided) return decided;
-  const Placing placing = **decided;
+  const auto known = read_if_there<Placing>(store, record);
+  if (!known) return fail(known.error());
+  if (*known) return **known;
+  Result<Place> decided = decide(store, mark, site, overlapping);
+  if (!decided || std::holds_alternative<Doubt>(*decided)) return decided;
+  const Placing placing = std::get<Placing>(*decided);
   if (placing.is_first) {
-    if (const Result<> noted = note_life(store, mark, placing.launch, now_ms); !noted)
+    if (const Result<> noted = note_life(store, mark, placing.launch, site.alive); !noted)
       return fail(noted.error());
   }
   return first_of(store, layout::launch_seat(mark, placing.launch, site.machine), FileKind::kLaunch,
                   site.starter)
-      .and_then([&](uint64_t seated) -> Result<std::optional<Placing>> {
-        if (seated != site.starter) return std::nullopt;
+      .and_then([&](uint64_t seated) -> Result<Place> {
+        if (seated != site.starter) return Doubt{placing.launch};
         return first_of(store, record, FileKind::kLaunch, placing);
       });
 }
@@ -98,19 +98,19 @@ Result<PlacedRun> name_run(Store& store, const FindRun& request, Placing placing
 
 }  // namespace
 
-Result<> note_life(Store& store, const RunId& mark, uint64_t launch, int64_t now_ms) {
-  return store.put(layout::launch(mark, launch), {wrap(FileKind::kLaunch, now_ms)});
+Result<> note_life(Store& store, const RunId& mark, uint64_t launch, const Stamp& alive) {
+  return store.put(layout::launch(mark, launch), {wrap(FileKind::kLaunch, alive)});
 }
 
-Result<std::optional<PlacedRun>> find_run(Store& store, const FindRun& request, const Principal& who,
-                                          int64_t now_ms) {
+Result<Finding> find_run(Store& store, const FindRun& request, const Principal& who,
+                         std::optional<uint64_t> overlapping) {
   if (const Result<std::string> owner = claim_name(store, request.mark.name, who); !owner)
     return fail(owner.error());
-  const Result<std::optional<Placing>> placing =
-      request.site ? place_site(store, request.mark, *request.site, now_ms) : Placing();
-  if (!placing) return fail(placing.error());
-  if (!*placing) return std::nullopt;
-  const Result<PlacedRun> placed = name_run(store, request, **placing);
+  const Result<Place> place =
+      request.site ? place_site(store, request.mark, *request.site, overlapping) : Place();
+  if (!place) return fail(place.error());
+  if (const Doubt* doubt = std::get_if<Doubt>(&*place)) return *doubt;
+  const Result<PlacedRun> placed = name_run(store, request, std::get<Placing>(*place));
   if (!placed) return fail(placed.error());
   if (placed->run.empty() != request.is_named) {
     return fail(Code::kInvalid,
@@ -121,12 +121,13 @@ Result<std::optional<PlacedRun>> find_run(Store& store, const FindRun& request, 
   return *placed;
 }
 
-std::optional<PlacedRun> recall(const LaunchNews& news, const FindRun& request, int64_t now_ms) {
+std::optional<PlacedRun> recall(const LaunchNews& news, const FindRun& request,
+                                std::optional<uint64_t> overlapping) {
   const std::optional<Site>& first = news.request.site;
   const std::optional<Site>& site = request.site;
   if (news.run.empty() != request.is_named || first.has_value() != site.has_value()) return std::nullopt;
   if (first && site && first->starter != site->starter &&
-      (first->machine == site->machine || silence_ms(news.asked_ms, now_ms) > site->age_ms))
+      (first->machine == site->machine || overlapping != news.launch))
     return std::nullopt;
   return PlacedRun{{news.launch, false}, news.run};
 }

@@ -2,6 +2,8 @@
 // with a store blocks.
 #pragma once
 
+#include <variant>
+
 #include "async/rpc.hpp"
 #include "env/network.hpp"
 #include "protocol/find_run.hpp"
@@ -28,19 +30,26 @@ struct LaunchNews {
   using Reply = NoReply;
   FindRun request;
   std::string user;
-  int64_t asked_ms = 0;
   uint64_t launch = 0;
   std::string run;
-  MSGPACK_DEFINE(request, user, asked_ms, launch, run)
+  MSGPACK_DEFINE(request, user, launch, run)
 };
 
-// Empty unless the request, which has the same mark, is from that launch.
-std::optional<PlacedRun> recall(const LaunchNews& news, const FindRun& request, int64_t now_ms);
+// The newest launch with a mark has no seat for a machine, which may or may not belong to it.
+struct Doubt {
+  uint64_t launch = 0;
+  std::optional<Stamp> alive;  // Its latest sign of life.
+};
 
-// Empty if it cannot be told yet. A machine joins a launch only if that has been alive since the machine's
-// own ranks were started. `now_ms` is the helper's time when the request came.
-Result<std::optional<PlacedRun>> find_run(Store& store, const FindRun& request, const Principal& who,
-                                          int64_t now_ms);
-Result<> note_life(Store& store, const RunId& mark, uint64_t launch, int64_t now_ms);
+using Finding = std::variant<PlacedRun, Doubt>;
+
+// `overlapping` is a launch that is known to have been alive since the machine's ranks were started. Only
+// that takes a machine into a launch that another has begun.
+Result<Finding> find_run(Store& store, const FindRun& request, const Principal& who,
+                         std::optional<uint64_t> overlapping);
+// The same, from news of the request's mark. Empty unless the request is from that launch.
+std::optional<PlacedRun> recall(const LaunchNews& news, const FindRun& request,
+                                std::optional<uint64_t> overlapping);
+Result<> note_life(Store& store, const RunId& mark, uint64_t launch, const Stamp& alive);
 
 }  // namespace tp

@@ -3,19 +3,30 @@
 #pragma once
 
 #include "env/loop.hpp"
-#include "format/declaration.hpp"
+#include "protocol/names.hpp"
 
 namespace tp {
 
-// A launch's machines are taken to start within this time of each other.
-constexpr Duration kLaunchSpread = 10min;
+// A reading of one helper's stopwatch, which is never set. Only that helper can tell how long ago it was.
+struct Stamp {
+  Incarnation incarnation{};
+  uint64_t ticks_ms = 0;
+  MSGPACK_DEFINE(incarnation, ticks_ms)
+};
+
+struct GetStamp {
+  static constexpr uint16_t kType = 89;
+  using Reply = Stamp;
+  MSGPACK_DEFINE()
+};
 
 // One machine's part in a launch.
 struct Site {
   uint64_t machine = 0;  // Differs within a launch, and recurs in the next.
   uint64_t starter = 0;  // The process that started its ranks. It never recurs.
   uint64_t age_ms = 0;   // At most the time since that process began.
-  MSGPACK_DEFINE(machine, starter, age_ms)
+  Stamp alive;           // The rank has been given this, so its launch was alive after it.
+  MSGPACK_DEFINE(machine, starter, age_ms, alive)
 };
 
 struct FoundRun {

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kAskTime = 3s;
 constexpr Duration kLeastPause = 250ms;
 constexpr Duration kLongestPause = 8s;
+constexpr Duration kLaunchSpread = 10min;  // A machine that starts later than that may be refused.
 
 Duration pause_at(Duration age) { return std::clamp(age / 4, kLeastPause, kLongestPause); }
 
@@ -16,15 +17,21 @@ void RunFinder::find(Declaration declaration, Starter starter, Duration timeout,
   scope_.spawn(pursue(std::move(declaration), std::move(starter), timeout, std::move(done)));
 }
 
-Inbox<Result<FoundRun>> RunFinder::ask(const Declaration& declaration, const Starter& starter,
-                                       Duration timeout) {
-  const Inbox<Result<FoundRun>> answer(loop_);
+Task<Result<FoundRun>> RunFinder::ask(const Declaration& declaration, const Starter& starter,
+                                      Duration timeout) {
+  const Instant deadline = loop_.now() + timeout;
   FindRun request{{declaration.id.name, starter.mark}, declaration.id.run, std::nullopt, starter.is_named};
-  if (const std::optional<Branch>& branch = starter.branch)
+  if (const std::optional<Branch>& branch = starter.branch) {
+    const Inbox<Result<Stamp>> stamping(loop_);
+    session_.ask(declaration, GetStamp(), timeout, stamping.sink());
+    const Result<Stamp> stamp = co_await stamping;
+    if (!stamp) co_return fail(stamp.error());
     request.site = {branch->machine, branch->identity,
-                    static_cast<uint64_t>((loop_.now() - branch->began) / 1ms)};
-  session_.ask(declaration, request, timeout, answer.sink());
-  return answer;
+                    static_cast<uint64_t>((loop_.now() - branch->began) / 1ms), *stamp};
+  }
+  const Inbox<Result<FoundRun>> answer(loop_);
+  session_.ask(declaration, request, deadline - loop_.now(), answer.sink());
+  co_return co_await answer;
 }
 
 Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration timeout,
@@ -33,9 +40,7 @@ Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration time
   const Instant deadline = began + timeout;
   Result<FoundRun> found = fail(Code::kTimeout, "no answer");
   while (loop_.now() < deadline) {
-    const Inbox<Result<FoundRun>> asking =
-        ask(declaration, starter, std::min(kAskTime, deadline - loop_.now()));
-    Result<FoundRun> answer = co_await asking;
+    Result<FoundRun> answer = co_await ask(declaration, starter, std::min(kAskTime, deadline - loop_.now()));
     if (!answer && answer.error().permanent()) co_return done(fail(answer.error()));
     if (answer && answer->is_first) scope_.spawn(show_life(declaration, starter));
     if (answer && starter.is_named) co_return done(declaration.id.run);
@@ -60,8 +65,7 @@ Task<> RunFinder::show_life(Declaration declaration, Starter starter) {
   const Instant began = loop_.now();
   while (starter.branch && loop_.now() - starter.branch->began < kLaunchSpread) {
     co_await sleep(loop_, pause_at(loop_.now() - began));
-    const Inbox<Result<FoundRun>> asking = ask(declaration, starter, kAskTime);
-    (void)co_await asking;
+    (void)co_await ask(declaration, starter, kAskTime);
   }
 }
 

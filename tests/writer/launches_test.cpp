@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "format/envelope.hpp"
 #include "format/layout.hpp"
 #include "store/fixtures.hpp"
 
@@ -12,15 +13,19 @@ constexpr int kInDoubt = -1;
 
 class Launches : public testing::Test {
  protected:
-  // The number of the launch, for a rank that asks at `now` on a machine that was started at `began`.
-  int ask(uint64_t machine, Duration began, Duration now) {
-    const Site site{machine, machine + began.count(), static_cast<uint64_t>(to_ms(now - began))};
-    const std::optional<PlacedRun> placed = find_run(*store_, {mark_, "wish", site}, {}, to_ms(now)).value();
-    return placed ? static_cast<int>(placed->placing.launch) : kInDoubt;
+  // The number of the launch, for a machine whose ranks were started by process `starter`.
+  int ask(uint64_t machine, uint64_t starter, std::optional<uint64_t> overlapping = std::nullopt) {
+    const Finding finding = find(Site{machine, starter}, overlapping);
+    const PlacedRun* const placed = std::get_if<PlacedRun>(&finding);
+    return placed != nullptr ? static_cast<int>(placed->placing.launch) : kInDoubt;
+  }
+
+  Finding find(const Site& site, std::optional<uint64_t> overlapping = std::nullopt) {
+    return find_run(*store_, {mark_, "wish", site}, {}, overlapping).value();
   }
 
   std::string run_of(const char* mark, const char* wish) {
-    return find_run(*store_, {{"jet", mark}, wish}, {}, 0).value().value_or(PlacedRun()).run;
+    return std::get<PlacedRun>(find_run(*store_, {{"jet", mark}, wish}, {}, std::nullopt).value()).run;
   }
 
   ScratchFolder folder_;
@@ -29,39 +34,42 @@ class Launches : public testing::Test {
 };
 
 TEST_F(Launches, AMachineThatWasInTheLastLaunchBeginsTheNextAndTheOthersFollow) {
-  EXPECT_EQ(ask(1, 1s, 2s), 0);
-  EXPECT_EQ(ask(0, 3s, 4s), kInDoubt);
-  EXPECT_EQ(ask(1, 3s, 5s), 1);
-  EXPECT_EQ(ask(0, 3s, 6s), 1);
-  EXPECT_EQ(ask(2, 3s, 100h), 1);
+  EXPECT_EQ(ask(1, 101), 0);
+  EXPECT_EQ(ask(0, 200), kInDoubt);
+  EXPECT_EQ(ask(1, 201), 1);
+  EXPECT_EQ(ask(0, 200, 0), kInDoubt);
+  EXPECT_EQ(ask(0, 200, 1), 1);
 }
 
 TEST_F(Launches, ALateRequestOfAnEndedLaunchDoesNotDisturbTheNext) {
-  EXPECT_EQ(ask(0, 1s, 2s), 0);
-  EXPECT_EQ(ask(0, 3s, 4s), 1);
-  EXPECT_EQ(ask(0, 1s, 5s), 0);
-  EXPECT_EQ(ask(1, 3s, 6s), 1);
+  EXPECT_EQ(ask(0, 100), 0);
+  EXPECT_EQ(ask(0, 200), 1);
+  EXPECT_EQ(ask(0, 100), 0);
+  EXPECT_EQ(ask(1, 201, 1), 1);
 }
 
-TEST_F(Launches, ALateMachineJoinsOnceTheLaunchShowsLife) {
-  EXPECT_EQ(ask(0, 1s, 2s), 0);
-  EXPECT_EQ(ask(1, 60s, 61s), kInDoubt);
-  ASSERT_TRUE(note_life(*store_, mark_, 0, to_ms(62s)));
-  EXPECT_EQ(ask(1, 60s, 63s), 0);
+TEST_F(Launches, AMachineInDoubtGetsTheLatestSignOfLife) {
+  const auto ticks = [&] { return std::get<Doubt>(find({1, 101})).alive.value_or(Stamp()).ticks_ms; };
+  find({0, 100, 0, {Incarnation{7}, 5}});
+  EXPECT_EQ(ticks(), 5);
+  ASSERT_TRUE(note_life(*store_, mark_, 0, {Incarnation{7}, 9}));
+  EXPECT_EQ(ticks(), 9);
 }
 
-TEST_F(Launches, OneThatEndedLongAgoIsPassedOver) {
-  EXPECT_EQ(ask(0, 1s, 2s), 0);
-  EXPECT_EQ(ask(1, 1h, 1h), 1);
+TEST_F(Launches, TheTimeOfDayThatAnEarlierReleaseHasLeftIsNoSignOfLife) {
+  ASSERT_TRUE(store_->put(layout::launch(mark_, 0), {wrap(FileKind::kLaunch, INT64_MAX)}));
+  EXPECT_FALSE(std::get<Doubt>(find({1, 101})).alive);
 }
 
 TEST_F(Launches, NewsOfOneServesOnlyMachinesThatHadStartedByThen) {
-  const LaunchNews news{{mark_, "wish", Site{0, 100, 0}}, "", 5000, 0, "wish"};
-  const auto joins = [&](Site site) { return recall(news, {mark_, "wish", site}, 9000).has_value(); };
-  EXPECT_TRUE(joins({0, 100, 4000}));
-  EXPECT_TRUE(joins({1, 101, 4000}));
-  EXPECT_FALSE(joins({1, 101, 3999}));
-  EXPECT_FALSE(joins({0, 102, 4000}));
+  const LaunchNews news{{mark_, "wish", Site{0, 100}}, "", 0, "wish"};
+  const auto joins = [&](Site site, std::optional<uint64_t> overlapping) {
+    return recall(news, {mark_, "wish", site}, overlapping).has_value();
+  };
+  EXPECT_TRUE(joins({0, 100}, std::nullopt));
+  EXPECT_TRUE(joins({1, 101}, 0));
+  EXPECT_FALSE(joins({1, 101}, std::nullopt));
+  EXPECT_FALSE(joins({0, 102}, 0));
 }
 
 TEST_F(Launches, TwoThatWishForOneNameGetARunEach) {
