@@ -71,9 +71,20 @@ class Array {
     strides_[shape.size() - 1] = 1;
     for (int axis = shape.size() - 1; axis > 0; --axis) strides_[axis - 1] = strides_[axis] * shape[axis];
   }
-  // `strides` count values, and may be negative.
+  // `strides` count values. They may be negative, and all but one may be 0.
   Array(const T* data, Axes shape, Axes strides) : data_(data), shape_(shape), strides_(strides) {
     strides.require_size(shape.size(), "strides");
+    bool has_stride = false;
+    bool has_neighbours = false;
+    bool is_empty = false;
+    for (int axis = 0; axis < shape.size(); ++axis) {
+      has_stride |= strides[axis] != 0;
+      has_neighbours |= shape[axis] > 1;
+      is_empty |= shape[axis] == 0;
+    }
+    // To the C interface they would stand for a contiguous array.
+    if (!has_stride && has_neighbours && !is_empty)
+      throw Error(TIDEPOOL_INVALID, "the strides are all 0: repeat the value along one axis");
   }
   // Contiguous, with the first axis varying fastest.
   static Array fortran_order(const T* data, Axes shape) {

@@ -109,6 +109,13 @@ TEST(Cpp, ASolversFloatModeChangesNothing) {
   }).join();
 }
 
+TEST(Cpp, StridesThatAreAllZeroAreRefused) {
+  const float value = 7;
+  EXPECT_THAT([&] { Array(&value, {2, 3}, {0, 0}); }, ThrowsMessage<tidepool::Error>(HasSubstr("all 0")));
+  EXPECT_NO_THROW(Array(&value, {1, 1}, {0, 0}));
+  EXPECT_NO_THROW(Array(&value, {2, 1}, {0, 1}));
+}
+
 TEST(Cpp, CloseRacesWithThreadsThatPutAndSend) {
   const tidepool::Pool pool(pool_file, {.buffer_bytes = 3 << 12});
   const tidepool::Simulation sim =
