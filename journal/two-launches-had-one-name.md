@@ -21,11 +21,33 @@ A heterogeneous step was run by hand only, since Slurm takes half a minute to st
 [needed the store](late-ranks-needed-the-store.md).
 FIND_RUN has changed, and `.launches` has two new kinds of file.
 
+## Simulations in turn
+
+A rank's script that ran two simulations of one name gave both one run, and a step could get blocks of each. Ranks that start a program for each output make the very same calls, so nothing but a name tells them apart.
+The run's roster now gives each rank's seat to the first program that opens it, and a second is asked for a name. The seat outlasts a crash of the members and an idle run.
+
+Letting a second program in if its steps all lie after the first's was weighed. It would keep such scripts working, but ranks that deal out steps could still mix two simulations.
+
+**Cost.** A program for each output needs a named run. `open` of a launch's default run fails if the ledger does not answer within `open_timeout`.
+
+## Clocks
+
+A machine finds a run that another began, whose ranks have gone. They may be this launch's quick ranks, or all that opened of an earlier launch. That was decided by comparing two helpers' times of day, so a clock that
+went back joined two launches. Now the first machine fetches a stamp from one helper's monotonic clock, and hands it back, which shows that it was alive afterwards. The same helper later says how long ago that was.
+If it has gone, the machine waits for a new sign of life, or is refused.
+
+Doing without elapsed time altogether is not possible for a short launch: when the second machine first speaks, the pool has heard the same in both cases. Each such launch would have to be refused.
+The rule that began a new launch after 10 minutes of silence is gone, since it split a launch with a very late machine.
+
+**Cost.** Two more calls for a launch that may look like another, and one from each helper.
+
+**Tests.** `test_simulations_of_one_name_that_one_launch_runs_in_turn_are_kept_apart` and the test of clocks that go back, in `tests/writer/test_default_runs.py`. They fail without the fixes.
+
 ## What is left
 
-- **Simulations of one name that one launch runs in turn share a run.** Ranks that start a program for each output make the very same calls, and must share one. Nothing but a name tells them apart.
-- **Launches that look alike depend on the helpers' clocks.** A machine finds a run that another began, whose ranks have gone. They may be this launch's quick ranks, or all that opened of an earlier launch, and only the
-  time tells which. Joining only after a fresh sign of life needs no clock, but fails every short launch whose first machine has closed before the next asks. That was judged worse, and not tried.
+- A rank's first simulation dies before it opens the run, and its second opens it. The pool hears exactly what it would from a rank that is slow to start, and the process sees only a script above it, as most do.
+  Refusing every rank under a script would fail most correct jobs. `tests/writer/test_known_limits.py` has the expected failure.
+- One program that runs two simulations of one name makes the calls of one that connects for each output.
+- A roster of over 16,384 ranks loses seats in a handover or a crash.
+- A helper whose monotonic clock stands still, as in a frozen virtual machine, makes a launch seem younger.
 - A cluster whose job numbers start again can give a step the port of its namesake. For the default range of ports that is one chance in about 28,000.
-
-The first two have tests that are expected to fail, in `tests/writer/test_default_runs.py`.

@@ -196,6 +196,7 @@ TIDEPOOL_API const char* tidepool_run(const tidepool_sim* sim);
 TIDEPOOL_API tidepool_status tidepool_send(tidepool_sim* sim, const tidepool_block* block);
 
 /* Copies a block, and sends it in the background until it is saved. Waits while the buffer is full.
+ * A block that the puts in a full buffer are waiting for is sent at once instead, if 2 s are allowed.
  * On any error this block was not taken. The error may be that of an earlier put to this run. */
 TIDEPOOL_API tidepool_status tidepool_put(tidepool_sim* sim, const tidepool_block* block);
 
@@ -203,9 +204,14 @@ TIDEPOOL_API tidepool_status tidepool_put(tidepool_sim* sim, const tidepool_bloc
 TIDEPOOL_API tidepool_status tidepool_put_within(tidepool_sim* sim, const tidepool_block* block,
                                                  double seconds);
 
+/* The same, for callers that must wait in slices, and will go on calling for `left` seconds from now. */
+TIDEPOOL_API tidepool_status tidepool_put_sliced(tidepool_sim* sim, const tidepool_block* block,
+                                                 double seconds, double left);
+
 /* Waits until every earlier put to this run is saved. Otherwise the error names the puts that have failed for
  * good since the last flush, or those that are still being retried: with TIDEPOOL_TIMEOUT, or with
- * TIDEPOOL_INVALID if they wait for a step that cannot be published. */
+ * TIDEPOOL_INVALID if they wait for a step that cannot be published. A failed put is also an error of the
+ * next flush of the thread that made it, and of every flush that is under way. */
 TIDEPOOL_API tidepool_status tidepool_flush(tidepool_sim* sim, double seconds);
 
 /* The same, for callers that must wait in slices. Set `*mark` to 0 first. Calls that pass it on do not wait
@@ -239,10 +245,14 @@ TIDEPOOL_API tidepool_status tidepool_close(tidepool_pool* pool, double seconds)
  * named on standard error, and turns an exit status of 0 into 120. To handle it yourself, close first. */
 TIDEPOOL_API void tidepool_free(tidepool_pool* pool);
 
-/* A process that has closed a run on another thread than its main one, for a second time, or without asking
- * the pool, might have had more to send. So exit() checks that run again, and fails as above. This call does
- * the same for a process that is about to end by _exit(), and returns what closing would have reported. */
+/* A process that has closed a run as a rank of a launch, on another thread than its main one, for a second
+ * time, or without asking the pool, might have had more to send. So exit() checks that run again, and fails
+ * as above. This call does the same for a process that is about to end by _exit(), and returns what closing
+ * would have reported. */
 TIDEPOOL_API tidepool_status tidepool_check_at_exit(void);
+
+/* Turns this process's exit status of 0 into 120. It is for a binding that cannot raise a loss. */
+TIDEPOOL_API tidepool_status tidepool_fail_at_exit(void);
 
 #ifdef __cplusplus
 }

@@ -9,6 +9,7 @@
 #include "base/home.hpp"
 #include "capi/arguments.hpp"
 #include "capi/boundary.hpp"
+#include "net/credentials.hpp"
 #include "writer/exit_check.hpp"
 
 struct tidepool_sim {
@@ -143,6 +144,13 @@ class ExitGuard {
   std::atomic<pid_t> loser_ = 0;  // A forked child is not to blame for its parent's loss.
 };
 
+// As the library loads: a fork in the midst of a first use would leave the child waiting for ever.
+[[gnu::constructor]] void load() {
+  (void)ExitGuard::instance();
+  (void)process_token();
+  (void)random_key();
+}
+
 [[gnu::destructor]] void unload() {
   (void)guarded([] {
     ExitGuard::instance().unload();
@@ -235,9 +243,15 @@ tidepool_status tidepool_put(tidepool_sim* sim, const tidepool_block* block) {
 }
 
 tidepool_status tidepool_put_within(tidepool_sim* sim, const tidepool_block* block, double seconds) {
+  return tidepool_put_sliced(sim, block, seconds, seconds);
+}
+
+tidepool_status tidepool_put_sliced(tidepool_sim* sim, const tidepool_block* block, double seconds,
+                                    double left) {
   return with_writer(sim, [&](Writer& writer) {
-    return convert(block).and_then(
-        [&](const auto& given) { return writer.put(sim->run, given, timeout_of(seconds)); });
+    return convert(block).and_then([&](const auto& given) {
+      return writer.put(sim->run, given, timeout_of(seconds), timeout_of(left));
+    });
   });
 }
 
@@ -275,6 +289,13 @@ tidepool_status tidepool_close(tidepool_pool* pool, double seconds) {
 
 tidepool_status tidepool_check_at_exit() { return guarded(tp::check_at_exit); }
 
+tidepool_status tidepool_fail_at_exit() {
+  return guarded([] {
+    ExitGuard::instance().note_loss();
+    return TIDEPOOL_OK;
+  });
+}
+
 void tidepool_free(tidepool_pool* pool) {
   if (pool == nullptr || pool->inherited()) return;
   const std::unique_ptr<tidepool_pool> owned(pool);
@@ -284,8 +305,5 @@ void tidepool_free(tidepool_pool* pool) {
   const tidepool_status loss = print_losses(*pool, failing, time_left(*pool, failing, began));
   // An exception that reports this very failure leaves the decision to whoever catches it.
   if (loss == TIDEPOOL_OK || (unwinding && loss == pool->latest_status)) return;
-  (void)guarded([] {
-    ExitGuard::instance().note_loss();
-    return TIDEPOOL_OK;
-  });
+  (void)tidepool_fail_at_exit();
 }

@@ -14,7 +14,7 @@ struct Seat {
   uint32_t ranks = 1;
   StepIndex end = 0;                 // One past the last step that it has begun.
   bool returned = false;             // It has connected more than once, and so may again.
-  std::optional<StepIndex> awaited;  // It has skipped this step, and cannot go on until that is complete.
+  std::optional<StepIndex> awaited;  // It will add nothing to this step until that is complete.
   bool exiting = false;              // Its process is ending, so it will not connect again.
   uint64_t program = 0;              // Unless it is 0, no other program may write as this rank.
   bool operator==(const Seat&) const = default;

@@ -1,5 +1,6 @@
 #include "helper/writers_desk.hpp"
 
+#include "helper/news.hpp"
 #include "store/results.hpp"
 
 namespace tp {
@@ -11,24 +12,41 @@ constexpr Duration kGathering = 2ms;
 constexpr Duration kStoreTime = 500ms;
 constexpr Duration kCloseTime = 1s;
 constexpr Duration kFollowPeriod = 1s;
+constexpr size_t kMostNews = 16384;
 
 bool has_ended(const RunProgress& progress) {
   return progress.last && progress.is_complete_through(*progress.last) &&
          !progress.is_working_before(*progress.last + 1);
 }
 
+// Past the last published step, which most likely is the one that the asker names.
+Result<StepIndex> read_end(Store& store, const RunId& id, StepIndex last) {
+  const bool is_right = has_file(store, layout::manifest(id, last)).value_or(false) &&
+                        !has_file(store, layout::manifest(id, last + 1)).value_or(true);
+  return is_right ? last + 1 : count_published(store, id);
+}
+
 // Of a run that has no ledger in this pool.
-Result<State> read_state(Store& store, const RunId& id, const Principal& who) {
+Result<RunProgress> read_state(Store& store, const CheckRun& request, const Principal& who) {
+  const RunId& id = request.run;
   const Result<RunInfo> info = read_run_info(store, id);
-  if (!info && info.error().code == Code::kNotFound) return State::kRemoved;
+  if (!info && info.error().code == Code::kNotFound) return RunProgress{.state = State::kRemoved};
   if (!info) return fail(Code::kUnavailable, "{}", info.error().message);
   if (const Result<> allowed = check_owner(id.name, info->owner, who); !allowed) return fail(allowed.error());
   // In this order, since the marks are made in the other.
   const Result<bool> closed = has_file(store, layout::closed(id));
   const Result<bool> finished = closed.and_then([&](bool) { return has_file(store, layout::finished(id)); });
   if (!finished) return fail(Code::kUnavailable, "{}", finished.error().message);
-  if (*finished) return State::kFinished;
-  return *closed ? State::kClosed : State::kAsleep;
+  if (!*finished) return RunProgress{.state = *closed ? State::kClosed : State::kAsleep};
+  const Result<StepIndex> end = request.visit.last ? read_end(store, id, *request.visit.last) : 0;
+  if (!end) return fail(Code::kUnavailable, "{}", end.error().message);
+  return RunProgress{.state = State::kFinished, .end = *end};
+}
+
+void answer(const CheckRun& request, const Caller& caller, const Result<RunProgress>& progress) {
+  if (progress && progress->state == State::kAsleep && request.is_just_opened)
+    return caller.refuse({Code::kUnavailable, "this helper knows of no ledger for the run"});
+  caller.reply(progress);
 }
 
 }  // namespace
@@ -36,20 +54,26 @@ Result<State> read_state(Store& store, const RunId& id, const Principal& who) {
 WritersDesk::WritersDesk(Node& node, Members& members)
     : node_(node), members_(members), roll_call_(node, members) {
   node_.serve(this, &WritersDesk::take, Access::kAnyKey);
+  node_.serve(this, &WritersDesk::hear);
   roll_call_.on_end = std::bind_front(&WritersDesk::follow, this);
   members_.observe(std::bind_front(&WritersDesk::follow, this));
   node_.directory.observe([this] {
-    for (const RunId& run : node_.directory.changed_runs()) follow(run);
+    for (const RunId& run : node_.directory.changed_runs()) {
+      follow(run);
+      // Its name may be used again once it has been deleted.
+      const RunRef entry = node_.directory.run(run);
+      if (entry && entry->ledger.parked() && !entry->closed) finished_.erase(run);
+    }
   });
 }
 
 void WritersDesk::take(const CheckRun& request, const Caller& caller) {
+  if (request.visit.last >= kMaxSteps) return caller.refuse({Code::kInvalid, "no run has such a step"});
   const Result<RunRef> run = node_.directory.run_for(request.run, caller.principal());
   if (!run && run.error().permanent()) return caller.refuse(run.error());
   if (!run && (request.look_in_store || request.visit.last))
-    return scope_.spawn(answer_from_store(request.run, caller));
-  if (!run) return caller.reply(RunProgress{.state = State::kAsleep});
-  if (request.visit.last >= kMaxSteps) return caller.refuse({Code::kInvalid, "no run has such a step"});
+    return scope_.spawn(answer_from_store(request, caller));
+  if (!run) return answer(request, caller, RunProgress{.state = State::kAsleep});
   node_.count("runs_checked");
   const auto [queue, is_new] = queues_.try_emplace(request.run);
   queue->second.emplace_back(request, caller);
@@ -66,25 +90,45 @@ Task<> WritersDesk::serve(RunId id) {
       survey.visits.push_back(request.visit);
       in_store |= request.look_in_store;
     }
-    const Result<RunProgress> progress = co_await look(id, survey, in_store);
+    const Result<RunProgress> progress = co_await look_and_end(id, survey, in_store);
     for (const auto& [request, caller] : calls) {
       if (progress && progress->state == State::kClosed && request.visit.last) {
-        scope_.spawn(answer_from_store(id, caller));
+        scope_.spawn(answer_from_store(request, caller));
         continue;
       }
-      caller.reply(progress);
+      answer(request, caller, progress);
     }
-    if (progress && has_ended(*progress)) scope_.spawn(close_as_finished(id));
+    if (progress && has_ended(*progress)) scope_.spawn(close_as_finished(id, progress->published));
   }
   queues_.erase(id);
 }
 
-Task<> WritersDesk::answer_from_store(RunId id, Caller caller) {
-  const Result<State> state = co_await node_.in_store(Lane::kControl, read_state, id, caller.principal());
-  const RunRef run = node_.directory.run(id);
-  const bool is_closing = state == State::kAsleep && run && run->closed;
-  caller.reply(
-      state.map([&](State found) { return RunProgress{.state = is_closing ? State::kClosed : found}; }));
+Task<> WritersDesk::answer_from_store(CheckRun request, Caller caller) {
+  const auto looking = node_.in_store(Lane::kControl, read_state, request, caller.principal());
+  std::optional<Result<RunProgress>> progress;
+  while (!progress) {
+    progress = co_await looking.within(kStoreTime);
+    const bool store_fails = !progress || (!*progress && !progress->error().permanent());
+    const auto news = finished_.find(request.run);
+    if (!store_fails || news == finished_.end()) continue;
+    progress = check_owner(request.run.name, news->second.owner, caller.principal()).map([&] {
+      return RunProgress{.state = State::kFinished, .end = news->second.end};
+    });
+  }
+  const RunRef run = node_.directory.run(request.run);
+  if (*progress && (*progress)->state == State::kAsleep && run && run->closed)
+    (*progress)->state = State::kClosed;
+  answer(request, caller, *progress);
+}
+
+// An end that would cut off a saved block must reach no member, not even one that lacks that block's vote.
+Task<Result<RunProgress>> WritersDesk::look_and_end(RunId id, Survey survey, bool in_store) {
+  Survey no_end = survey;
+  std::optional<StepIndex> last;
+  for (Visit& visit : no_end.visits) last = std::max(last, std::exchange(visit.last, std::nullopt));
+  const Result<RunProgress> before = co_await look(id, no_end, in_store);
+  if (!last || !before || before->state != State::kOpen || before->end > *last + 1) co_return before;
+  co_return co_await look(id, survey, false);
 }
 
 Task<Result<RunProgress>> WritersDesk::look(RunId id, Survey survey, bool in_store) {
@@ -101,17 +145,26 @@ Task<Result<RunProgress>> WritersDesk::look(RunId id, Survey survey, bool in_sto
 }
 
 // A failure is mended by the next call, or by close_when_published().
-Task<> WritersDesk::close_as_finished(RunId id) {
+Task<> WritersDesk::close_as_finished(RunId id, StepIndex end) {
   if (!closing_.insert(id).second) co_return;
   const Buffers nothing;
   const std::string mark = layout::finished(id);
   const Result<bool> marked = co_await node_.in_store(Lane::kControl, &Store::create, mark, nothing);
-  if (marked) {
+  const RunRef run = node_.directory.run(id);
+  if (marked && run) {
+    const FinishNews news{id, run->owner, end};
+    if (!finished_.contains(id)) tell_all(node_, news);
     const Inbox<Answer<NoReply>> closed(node_.loop);
     node_.ask(node_.self.address, CloseRun{id}, kCloseTime, closed);
     co_await closed;
   }
   closing_.erase(id);
+}
+
+void WritersDesk::hear(const FinishNews& news, const Caller& caller) {
+  if (finished_.size() >= kMostNews) finished_.clear();
+  finished_[news.run] = news;
+  caller.reply(NoReply());
 }
 
 bool WritersDesk::knows_end(const RunId& id) const {
@@ -132,7 +185,8 @@ Task<> WritersDesk::close_when_published(RunId id) {
     co_await sleep(node_.loop, kFollowPeriod);
     const Result<RunProgress> progress = co_await look(id, survey, false);
     // Not at the first sight, so that writers who ask can still hear a remark on the last step.
-    if (progress && std::exchange(ended, has_ended(*progress))) scope_.spawn(close_as_finished(id));
+    if (progress && std::exchange(ended, has_ended(*progress)) && ended)
+      scope_.spawn(close_as_finished(id, progress->published));
   }
   followed_.erase(id);
 }

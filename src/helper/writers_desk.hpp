@@ -6,6 +6,17 @@
 
 namespace tp {
 
+// From a helper that has marked a run as finished to all others, so that a late `finish` needs no store. It
+// is sent once, and kept in memory.
+struct FinishNews {
+  static constexpr uint16_t kType = 88;
+  using Reply = NoReply;
+  RunId run;
+  std::string owner;
+  StepIndex end = 0;  // Past its last published step.
+  MSGPACK_DEFINE(run, owner, end)
+};
+
 class WritersDesk {
  public:
   WritersDesk(Node& node, Members& members);
@@ -15,9 +26,11 @@ class WritersDesk {
 
   void take(const CheckRun& request, const Caller& caller);
   Task<> serve(RunId id);
-  Task<> answer_from_store(RunId id, Caller caller);
+  Task<> answer_from_store(CheckRun request, Caller caller);
+  Task<Result<RunProgress>> look_and_end(RunId id, Survey survey, bool in_store);
   Task<Result<RunProgress>> look(RunId id, Survey survey, bool in_store);
-  Task<> close_as_finished(RunId id);
+  Task<> close_as_finished(RunId id, StepIndex end);
+  void hear(const FinishNews& news, const Caller& caller);
   // True if this helper is a member of an open run's ledger, and knows the run's last step.
   [[nodiscard]] bool knows_end(const RunId& id) const;
   void follow(const RunId& id);
@@ -29,6 +42,7 @@ class WritersDesk {
   std::map<RunId, Calls> queues_;  // That no roll call has covered yet.
   std::set<RunId> followed_;
   std::set<RunId> closing_;
+  std::map<RunId, FinishNews> finished_;
   Scope scope_;
 };
 

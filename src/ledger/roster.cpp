@@ -62,26 +62,36 @@ LaunchRoll Roster::roll_of(const Seat& asker) const {
   LaunchRoll roll{.present = crew->second.present};
   if (crew->second.halted < asker.ranks) return roll;
 
-  std::map<uint32_t, StepIndex> ends;  // By rank.
+  struct Rank {
+    StepIndex end = 0;
+    bool is_present = false;
+    bool has_returned = false;
+    bool has_exited = false;
+  };
+  std::map<uint32_t, Rank> ranks;
   std::set<std::optional<StepIndex>> awaited;
-  bool returned = false;
-  bool all_exit = true;  // And each rank has been one process.
+  bool has_several_processes = false;  // Then a rank that has exited may start another.
   for (const auto& [writer, visit] : writers_) {
-    if (!visit.seat || visit.seat->launch != asker.launch) continue;
-    const auto [end, is_first] = ends.try_emplace(visit.seat->rank);
-    end->second = std::max(end->second, visit.seat->end);
-    returned |= visit.seat->returned || !is_first;
-    all_exit &= visit.seat->exiting && is_first;
+    if (!visit.seat || visit.seat->launch != asker.launch || visit.is_dead) continue;
+    const auto [known, is_first] = ranks.try_emplace(visit.seat->rank);
+    Rank& rank = known->second;
+    rank = {std::max(rank.end, visit.seat->end), rank.is_present || !visit.leaving,
+            visit.seat->returned || !is_first, visit.seat->exiting};
+    has_several_processes |= !is_first;
     if (!visit.leaving) awaited.insert(visit.seat->awaited);
   }
-  if (ends.empty() || ends.size() != asker.ranks) return roll;
-  if (awaited.size() == 1 && (!returned || roll.present == asker.ranks)) roll.awaited = *awaited.begin();
-  if (roll.present > 0) return roll;
-  // Ranks that connect, or start a program, for each output are all away between two outputs, and not in
-  // step. Of them it is only known that each is done with the steps before its latest.
-  const auto [least, most] =
-      std::ranges::minmax_element(ends, {}, [](const auto& end) { return end.second; });
-  roll.abandoned_before = returned && !all_exit ? std::max<StepIndex>(least->second, 1) - 1 : most->second;
+  if (ranks.size() != asker.ranks) return roll;
+  // A rank that has left may connect again for its next output, unless it has exited. One that has come back
+  // before may even add to its latest step.
+  StepIndex end = 0;
+  StepIndex done_before = kMaxSteps;
+  for (const auto& [number, rank] : ranks) {
+    end = std::max(end, rank.end);
+    if (rank.is_present || (rank.has_exited && !has_several_processes)) continue;
+    done_before = std::min(done_before, rank.end - (rank.has_returned && rank.end > 0 ? 1 : 0));
+  }
+  if (awaited.size() == 1 && *awaited.begin() < done_before) roll.awaited = *awaited.begin();
+  if (roll.present == 0) roll.abandoned_before = std::min(end, done_before);
   return roll;
 }
 

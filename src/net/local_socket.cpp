@@ -50,6 +50,9 @@ class ParentsOnly {
   std::map<int, ino_t> inodes_;
 };
 
+// As the library loads: a fork in the midst of a first use would leave the child waiting for ever.
+[[gnu::constructor]] void prepare() { (void)ParentsOnly::instance(); }
+
 template <class Use>
 int open_local(const Address& address, Use use) {
   sockaddr_un name{.sun_family = AF_UNIX};

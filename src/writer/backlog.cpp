@@ -17,8 +17,8 @@ std::string list_blocks(const std::vector<std::string>& first_names, size_t coun
 
 }  // namespace
 
-Backlog::Ticket Backlog::add(const Placement& placement) {
-  entries_.emplace(next_ticket_, Entry{placement});
+Backlog::Ticket Backlog::add(const Placement& placement, pid_t thread) {
+  entries_.emplace(next_ticket_, Entry{placement, thread});
   held_bytes_ += SlabCache::capacity_for(placement.values.size_bytes());
   return next_ticket_++;
 }
@@ -89,10 +89,18 @@ Result<> Backlog::take_warning() {
 Result<> Backlog::take_failure() {
   if (failed_ == 0) return {};
   Error error = failure();
+  for (const pid_t thread : std::exchange(failed_threads_, {})) owed_.try_emplace(thread, error);
+  for (const pid_t thread : flushing_) owed_.try_emplace(thread, error);
   failed_ = 0;
   failed_names_.clear();
   warning_due_ = false;
   return fail(std::move(error));
+}
+
+Result<> Backlog::end_flush(pid_t thread) {
+  flushing_.erase(thread);
+  auto owed = owed_.extract(thread);
+  return owed ? fail(std::move(owed.mapped())) : Result<>();
 }
 
 void Backlog::remove(Ticket ticket) {
@@ -105,6 +113,7 @@ void Backlog::give_up(Ticket ticket, const Error& why) {
     failed_names_.push_back(describe(declaration_, entries_.at(ticket).placement));
   }
   warning_due_ = true;
+  failed_threads_.insert(entries_.at(ticket).thread);
   remove(ticket);
 }
 

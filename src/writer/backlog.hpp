@@ -2,6 +2,8 @@
 // I/O.
 #pragma once
 
+#include <sys/types.h>
+
 #include <map>
 #include <set>
 
@@ -24,7 +26,7 @@ class Backlog {
 
   explicit Backlog(const Declaration& declaration) : declaration_(declaration) {}
 
-  Ticket add(const Placement& placement);
+  Ticket add(const Placement& placement, pid_t thread = 0);
   void prepared(Ticket ticket, Result<OutgoingBlock> block);
   // The attempts to start now. The lowest step goes first, since the pool may refuse later ones until it has
   // it.
@@ -43,10 +45,15 @@ class Backlog {
   // Puts that failed for good. Each is an error of one take_warning(), and of one take_failure() as well.
   Result<> take_warning();
   Result<> take_failure();
+  // A thread begins to flush, and ends with the failures that others have taken: those of its own puts, and
+  // any since it began.
+  void begin_flush(pid_t thread) { flushing_.insert(thread); }
+  Result<> end_flush(pid_t thread);
 
  private:
   struct Entry {
     Placement placement;
+    pid_t thread = 0;
     OutgoingBlock block;
   };
 
@@ -68,6 +75,9 @@ class Backlog {
   std::vector<std::string> failed_names_;  // The first few.
   size_t failed_ = 0;
   bool warning_due_ = false;
+  std::set<pid_t> failed_threads_;
+  std::set<pid_t> flushing_;
+  std::map<pid_t, Error> owed_;
 };
 
 }  // namespace tp

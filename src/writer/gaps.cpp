@@ -53,10 +53,10 @@ bool Gap::is_open(StepIndex end) const {
   return progress.incomplete < kMaxSteps && (progress.incomplete < end || !is_empty() || progress.overtaken);
 }
 
-bool Gap::is_suspect_after_leaving(Duration stay) const {
+bool Gap::is_suspect_after_leaving(bool is_exiting, Duration stay) const {
   constexpr Duration kLaunchHasStarted = 10s;  // Sooner, its other ranks may be about to open the run.
   return progress.roll.present == 0 &&
-         (was_skipped() || launch.ranks == 1 || is_abandoned() || stay >= kLaunchHasStarted);
+         (is_exiting || was_skipped() || launch.ranks == 1 || is_abandoned() || stay >= kLaunchHasStarted);
 }
 
 bool Gap::is_deadlock(bool has_no_more) const {

@@ -21,7 +21,7 @@ struct Gap {
   [[nodiscard]] bool is_open(StepIndex end) const;
   // For a process that has left for good, `stay` after it came: nobody is at work on the step, though another
   // program may yet be.
-  [[nodiscard]] bool is_suspect_after_leaving(Duration stay) const;
+  [[nodiscard]] bool is_suspect_after_leaving(bool is_exiting, Duration stay) const;
   // For one that waits to save a step which lies too far beyond this one, and has no thread left to send it.
   // `has_no_more`: nor will it get one.
   [[nodiscard]] bool is_deadlock(bool has_no_more) const;

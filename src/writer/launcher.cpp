@@ -221,6 +221,8 @@ Result<Launch> choose_run(const char* given, const Surroundings& surroundings) {
         "container that hides the launcher, or in a script under `srun --pty`. Name the run: pass "
         "`run`, or set {} to a new name for each launch",
         kRunVariable);
+  } else if (launch.ranks > 1) {
+    launch.program = Ancestry(surroundings).program();
   }
   return launch;
 }

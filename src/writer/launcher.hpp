@@ -35,6 +35,9 @@ struct Launch {
   bool owns_run = false;  // Set by choose_run(): the run is the default one, so no other launch writes to it.
   std::optional<Starter> starter;  // If set, the pool has the last word on `run`.
   uint64_t id = 0;  // Set by choose_run(): tells it from the other launches that share a named run.
+  // Set by choose_run() for the default run of several ranks. A second program of one rank may be another
+  // simulation, so the pool lets only one open the run.
+  uint64_t program = 0;
 };
 
 Launch find_launch(const Surroundings& surroundings);

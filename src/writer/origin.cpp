@@ -23,6 +23,13 @@ bool is_step_daemon(const ProcessInfo& process) {
   return !process.arguments.empty() && process.arguments.front().starts_with("slurmstepd: [");
 }
 
+bool is_worker_of(const ProcessInfo& process, const ProcessInfo& parent) {
+  const auto starts_worker = [](const std::string& word) {
+    return word.starts_with("from multiprocessing.");
+  };
+  return process.arguments == parent.arguments || std::ranges::any_of(process.arguments, starts_worker);
+}
+
 bool is_number(const std::string& word) {
   return !word.empty() && std::ranges::all_of(word, [](unsigned char c) { return std::isdigit(c) != 0; });
 }
@@ -59,6 +66,12 @@ Ancestry::Ancestry(const Surroundings& surroundings) : surroundings_(surrounding
   if (task == processes_.end() || task->pid == 0) return;
   task_ = *task;
   processes_.erase(task + 1, processes_.end());
+}
+
+uint64_t Ancestry::program() const {
+  if (processes_.empty()) return surroundings_.process;
+  const auto first = std::ranges::adjacent_find(processes_, std::not_fn(is_worker_of));
+  return (first == processes_.end() ? processes_.back() : *first).identity;
 }
 
 bool Ancestry::differs(const ProcessInfo& ancestor, std::initializer_list<const char*> names) const {

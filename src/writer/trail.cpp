@@ -1,15 +1,13 @@
 #include "writer/trail.hpp"
 
 #include <pthread.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
-#include <filesystem>
-#include <fstream>
 #include <mutex>
 
 #include "writer/process.hpp"
+#include "writer/threads.hpp"
 
 namespace tp {
 namespace {
@@ -34,19 +32,10 @@ struct Trails {
   std::map<std::pair<Digest, Digest>, std::shared_ptr<Trail>> by_run;
 };
 
-constexpr Duration kLately = 3s;
+// As the library loads: a fork in the midst of a first use would leave the child waiting for ever.
+[[gnu::constructor]] void prepare() { (void)Trails::all(); }
 
-// One of the library's, or in a wait with no timeout, as an idle worker or one that joins another is.
-bool is_passive(const std::filesystem::path& thread) {
-  std::string name;
-  std::ifstream(thread / "comm") >> name;
-  if (name == "tidepool-net" || name == "tidepool-put") return true;
-  int64_t call = -1;
-  std::string skipped;
-  std::string timeout;
-  std::ifstream(thread / "syscall") >> call >> skipped >> skipped >> skipped >> timeout;
-  return call == SYS_futex && timeout == "0x0";
-}
+constexpr Duration kLately = 3s;
 
 std::unique_lock<std::mutex> lock_trails() { return std::unique_lock(Trails::all().mutex); }
 
@@ -82,7 +71,7 @@ std::optional<uint64_t> Trail::Series::slip() const {
 
 void Trail::note(StepIndex step, Slot slot, uint32_t every) {
   const auto lock = lock_trails();
-  checked_ = false;
+  checked_ = waited_ = false;
   if (threads_.try_emplace(gettid()).second && threads_.size() > forget_at_) forget_ended_threads();
   end_ = std::max(end_, step + 1);
   Series& series = series_.try_emplace(slot, Series{every, {}}).first->second;
@@ -110,13 +99,12 @@ bool Trail::is_process_stuck(Instant now) const {
   auto lock = lock_trails();
   const std::map<pid_t, Instant> waiters = waiters_;
   lock.unlock();
-  std::error_code error;
-  std::filesystem::directory_iterator thread("/proc/self/task", error);
-  for (; !error && thread != std::filesystem::directory_iterator(); thread.increment(error)) {
-    const auto waiter = waiters.find(std::stoi(thread->path().filename()));
-    if ((waiter == waiters.end() || now - waiter->second >= kLately) && !is_passive(*thread)) return false;
-  }
-  return !error;
+  const auto waits = [&](pid_t thread) {
+    const auto waiter = waiters.find(thread);
+    return waiter != waiters.end() && now - waiter->second < kLately;
+  };
+  const std::optional<std::vector<pid_t>> active = active_threads();
+  return active && std::ranges::all_of(*active, waits);
 }
 
 bool Trail::all_threads_wait(Instant now) {
@@ -147,9 +135,24 @@ Instant Trail::first_joined() const {
   return first_joined_;
 }
 
-bool Trail::is_first_remark() {
+bool Trail::is_first_remark(StepIndex step) {
   const auto lock = lock_trails();
-  return !std::exchange(remarked_, true);
+  return std::exchange(remarked_, step) != step;
+}
+
+bool Trail::is_first_notice(StepIndex step) {
+  const auto lock = lock_trails();
+  return std::exchange(noticed_, step) != step;
+}
+
+void Trail::note_waited() {
+  const auto lock = lock_trails();
+  waited_ = true;
+}
+
+bool Trail::has_waited() const {
+  const auto lock = lock_trails();
+  return waited_;
 }
 
 void Trail::note_checked() {
@@ -176,7 +179,7 @@ Visit Trail::next_visit(std::optional<Seat> seat) {
   const auto lock = lock_trails();
   if (seat) {
     seat->end = std::max(seat->end, end_);
-    seat->returned = joins_ > 1;
+    seat->returned = joins_ > (seat->exiting ? 2 : 1);  // The connection at exit does not count.
   }
   return {.writer = process_token(), .serial = ++visits_, .leaving = connections_ == 0, .seat = seat};
 }

@@ -31,8 +31,13 @@ class Trail {
   [[nodiscard]] uint64_t connections() const;
   [[nodiscard]] Instant first_joined() const;
 
-  // True only once, so that the process hears of disputed labels once.
-  bool is_first_remark();
+  // True only once for a step, so that the process hears of its disputed label once.
+  bool is_first_remark(StepIndex step);
+  // The same, for a line about an incomplete step.
+  bool is_first_notice(StepIndex step);
+  // A connection has left, and has given the pool its time to publish. The next block undoes that.
+  void note_waited();
+  [[nodiscard]] bool has_waited() const;
   // The user has been told all that the pool can say of the run. The next block or connection undoes that.
   void note_checked();
   // Unless that is so, keeps what the process needs to ask as it exits.
@@ -71,7 +76,9 @@ class Trail {
   std::map<pid_t, Instant> waiters_;  // The same, for any thread that has lately waited.
   size_t forget_at_ = 0;
   Instant first_joined_;
-  bool remarked_ = false;
+  std::optional<StepIndex> remarked_;
+  std::optional<StepIndex> noticed_;
+  bool waited_ = false;
   bool checked_ = false;
   std::shared_ptr<const LastWord> owed_;
   StepIndex end_ = 0;

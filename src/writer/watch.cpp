@@ -7,6 +7,7 @@ using State = RunProgress::State;
 
 constexpr Slot kSentries = 16;
 constexpr Duration kFirstJoiningPause = 5ms;
+constexpr Duration kLongestJoiningPause = 2s;
 constexpr Duration kFirstPause = 250ms;
 constexpr Duration kLongestPause = 8s;
 constexpr Duration kWatchTime = 50s;  // After its last block.
@@ -27,6 +28,11 @@ constexpr Duration kLongestLeaving = 60s;
 
 }  // namespace
 
+Error finished_error(const Declaration& declaration, StepIndex last) {
+  return {Code::kClosed, fmt::format("{} has been declared finished with step {}", to_string(declaration.id),
+                                     declaration.step_number(last))};
+}
+
 Watch::Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Trail> trail, uint64_t lot,
              Instant now)
     : declaration_(declaration),
@@ -36,6 +42,17 @@ Watch::Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Trai
       sentry_(launch_.ranks > 1 && launch_.ranks <= kSentries),
       due_(now) {
   trail_->join(now);
+}
+
+Result<> Watch::check_seat() const {
+  if (unseated_) {
+    return fail(Code::kInvalid,
+                "another program has opened {} as rank {} of this launch, and may have been another "
+                "simulation. Name the run: pass `run`, or set {}, to one name for each simulation",
+                to_string(declaration_.id), launch_.rank, kRunVariable);
+  }
+  if (!joining_ || launch_.program == 0) return {};
+  return fail(Code::kUnavailable, "cannot open {}: its ledger does not answer", to_string(declaration_.id));
 }
 
 Duration Watch::share_of(Duration time) const {
@@ -76,6 +93,8 @@ Result<SendReport> Watch::attempted(StepIndex step, Result<SendReport> answer, I
   blockage_->step = std::min(blockage_->step, step);
   blockage_->reason = answer->reason;
   if (doom_ && doom_->code == Code::kClosed) return fail(*doom_);
+  if (ends_with_ && step > *ends_with_ && answer->outcome == Outcome::kBusy)
+    return fail(finished_error(declaration_, *ends_with_));
   return answer;
 }
 
@@ -120,6 +139,7 @@ void Watch::leave(const Leave& how, Instant now) {
   leave_ = {how.parting, std::max(how.last, leave_.last)};
   if (is_news) end_is_told_ = how.parting == Parting::kAtExit;
   if (how.parting == Parting::kAtExit) trail_->note_checked();
+  joining_ = just_opened_ = false;
   leaving_failed_ = false;
   blockage_.reset();
   awaited_serial_ = 0;
@@ -133,19 +153,21 @@ void Watch::hang_up() {
 
 CheckRun Watch::question() {
   const bool leaving = phase_ == Phase::kLeaving;
+  const bool at_exit = leaving && leave_.parting == Parting::kAtExit;
   std::optional<Seat> seat;
   if (!leaving || leave_.parting != Parting::kOfThread) {
     seat = Seat{.launch = launch_.id,
                 .rank = launch_.rank,
                 .ranks = launch_.ranks,
                 .end = leave_.last ? *leave_.last + 1 : 0,
-                .awaited = blockage_ ? blockage_->awaited : std::nullopt};
+                .awaited = blockage_ ? blockage_->awaited : std::nullopt,
+                .exiting = at_exit,
+                .program = launch_.program};
   }
   CheckRun request{.run = declaration_.id, .visit = trail_->next_visit(seat)};
-  const bool at_exit = leaving && leave_.parting == Parting::kAtExit;
   if (leaving) request.visit.slip = trail_->slip();
   if (leaving && must_tell_end()) request.visit.last = leave_.last;
-  if (at_exit && request.visit.seat) request.visit.seat->exiting = true;
+  request.is_just_opened = std::exchange(just_opened_, false);
   asks_for_caller_ = blockage_ && std::exchange(blockage_->has_caller, false);
   request.look_in_store = asks_for_caller_ || (leaving && (sentry_ || at_exit) && due_ == left_);
   awaited_serial_ = request.visit.serial;
@@ -156,8 +178,8 @@ CheckRun Watch::question() {
 bool Watch::answered(const CheckRun& question, const Result<RunProgress>& answer, Instant now) {
   if (question.visit.serial != awaited_serial_ || phase_ == Phase::kLeft) return false;
   awaited_serial_ = 0;
-  const bool is_heard = answer ? answer->state != State::kAsleep : answer.error().permanent();
-  joining_ &= !is_heard;
+  if (joining_) go_on_joining(answer, now);
+  if (unseated_) return false;
   if (answer) {
     judge(question, *answer, now);
     if (answer->published > published_) last_headway_ = now;
@@ -165,15 +187,12 @@ bool Watch::answered(const CheckRun& question, const Result<RunProgress>& answer
   }
   if (phase_ == Phase::kLeaving) {
     go_on_leaving(answer, now);
+    if (settled()) trail_->note_waited();
     if (settled() || !answer || answer->state != State::kAsleep) return false;
     due_ = Instant::max();
     return true;
   }
-  if (joining_) {
-    pause_ = std::clamp(2 * pause_, kFirstJoiningPause, kLongestPause);
-    due_ = now + pause_;
-    return false;
-  }
+  if (joining_) return answer.has_value();
   const bool open = !answer || answer->state == State::kOpen;
   if (sentry_ && open && !doom_ && published_ < saved_before_ && now - last_saved_ < kWatchTime) {
     due_ = std::min(due_, now + pause_);
@@ -182,7 +201,22 @@ bool Watch::answered(const CheckRun& question, const Result<RunProgress>& answer
   return false;
 }
 
+void Watch::go_on_joining(const Result<RunProgress>& answer, Instant now) {
+  joining_ = answer ? answer->state == State::kAsleep : !answer.error().permanent();
+  if (joining_ && !answer) {
+    pause_ = std::clamp(2 * pause_, kFirstJoiningPause, kLongestJoiningPause);
+    due_ = now + pause_;
+  }
+  unseated_ = answer && answer->roll.unseated.contains(process_token());
+  if (!unseated_) return;
+  trail_->note_checked();
+  hang_up();
+}
+
 void Watch::reopened(const Result<>& outcome, Instant now) {
+  just_opened_ = outcome.has_value();
+  if (joining_ && outcome) due_ = now;
+  if (joining_ && !outcome) go_on_joining(fail(outcome.error()), now);
   if (phase_ != Phase::kLeaving) return;
   if (outcome || (outcome.error().code == Code::kClosed && must_tell_end())) {
     due_ = now + leaving_pause(now);
@@ -200,6 +234,7 @@ Duration Watch::leaving_pause(Instant now) const {
 
 void Watch::go_on_leaving(const Result<RunProgress>& answer, Instant now) {
   if (settled()) return;
+  if (!answer && leave_.parting == Parting::kAtExit && trail_->has_waited()) return hang_up();
   const bool unfinished = !answer || answer->state == State::kAsleep || answer->is_working_before(end()) ||
                           (leave_.last && answer->is_complete_through(*leave_.last));
   if (!unfinished) return hang_up();
@@ -240,6 +275,7 @@ void Watch::judge(const CheckRun& question, const RunProgress& progress, Instant
                          declaration_.step_number(progress.published), run, progress.problem)};
   }
   if (progress.state == State::kOpen) refused_from_ = std::max(refused_from_, progress.refused_from);
+  if (progress.state == State::kOpen) ends_with_ = progress.last;
   if (doom_ && leaving && leave_.last) return fail_leaving(*doom_);
   if (doom_ && is_news) found(*doom_);
   if (doom_ && leaving) {
@@ -248,43 +284,59 @@ void Watch::judge(const CheckRun& question, const RunProgress& progress, Instant
   }
 
   const StepRemark& remark = progress.remark;
-  if (!doom_ && !remark.message.empty() && trail_->blocks_in(remark.step) > 0 && trail_->is_first_remark()) {
+  if (!doom_ && !remarked_ && !remark.message.empty() && trail_->blocks_in(remark.step) > 0 &&
+      trail_->is_first_remark(remark.step)) {
+    remarked_ = true;
     found({Code::kInvalid,
            fmt::format("in step {} of {}, {}", declaration_.step_number(remark.step), run, remark.message)});
   }
-  if (question.visit.last) judge_end(progress);
+  if (question.visit.last) judge_end(*question.visit.last, progress);
   if (question.visit.leaving) return judge_leaving(question.visit, progress, now);
   if (progress.state != State::kOpen) return;
   if (blockage_ && asks_for_caller_) judge_blockage(*blockage_, progress, now);
   if (!doom_ && (!blockage_ || blockage_->step < refused_from_)) judge_skip(progress, now);
 }
 
-void Watch::judge_end(const RunProgress& progress) {
+void Watch::judge_end(StepIndex last, const RunProgress& progress) {
   const std::string run = to_string(declaration_.id);
   if (progress.state == State::kClosed)
     return fail_leaving({Code::kClosed, fmt::format("{} was closed before it was finished", run)});
-  if (progress.last > leave_.last) {
+  if (progress.last > last) {
     return fail_leaving(
         {Code::kConflict, fmt::format("another writer has said that {} ends with step {}", run,
                                       declaration_.step_number(progress.last.value_or(0)))});
   }
-  end_is_told_ = progress.state == State::kFinished || progress.last == leave_.last;
+  if (progress.end > last + 1) {
+    return fail_leaving({Code::kConflict, fmt::format("{} cannot end with step {}, since another writer has "
+                                                      "given it step {}",
+                                                      run, declaration_.step_number(last),
+                                                      declaration_.step_number(progress.end - 1))});
+  }
+  if (progress.state == State::kFinished && next_due(declaration_, progress.end) <= last)
+    return fail_leaving(finished_error(declaration_, std::max<StepIndex>(progress.end, 1) - 1));
+  end_is_told_ = progress.state == State::kFinished || progress.last == last;
 }
 
 // A process that may yet come back says no more than it is sure of. It asks again as it exits, unless it
-// knows that neither it nor a fellow rank could learn anything from that.
+// knows that it could learn nothing from that. A rank of a launch always does, for its fellows' sake.
 void Watch::judge_leaving(const Visit& visit, const RunProgress& progress, Instant now) {
   if (settled() || progress.state == State::kAsleep) return;
   if (progress.state != State::kOpen) return trail_->note_checked();
   const Gap gap{declaration_, launch_, *trail_, progress};
   if (gap.is_final_after_leaving(visit.seat.has_value())) return fail_leaving(gap.error());
-  const bool is_for_good = visit.seat && (visit.seat->exiting || !visit.seat->returned);
+  const bool is_exiting = visit.seat && visit.seat->exiting;
+  const bool is_for_good = is_exiting || (visit.seat && !visit.seat->returned);
   const bool is_open = gap.is_open(std::max(end(), leave_.last ? *leave_.last + 1 : 0));
-  if (is_for_good || (launch_.ranks == 1 && !is_open)) trail_->note_checked();
-  const bool asks_again =
-      progress.is_working_before(end()) || (leave_.last && progress.is_complete_through(*leave_.last));
-  if (is_for_good && is_open && !asks_again && gap.is_suspect_after_leaving(now - trail_->first_joined()))
+  if (is_exiting || (launch_.ranks <= 1 && is_for_good) || (launch_.ranks == 1 && !is_open))
+    trail_->note_checked();
+  // It has waited for its steps to be published when it closed.
+  const bool has_waited = is_exiting && trail_->has_waited();
+  const bool asks_again = !has_waited && (progress.is_working_before(end()) ||
+                                          (leave_.last && progress.is_complete_through(*leave_.last)));
+  const bool is_suspect = gap.is_suspect_after_leaving(is_exiting, now - trail_->first_joined());
+  if (is_for_good && is_open && !asks_again && is_suspect && trail_->is_first_notice(progress.incomplete))
     notices_.push_back(gap.describe() + ". No later step is published until another process sends the rest");
+  if (has_waited) hang_up();
 }
 
 void Watch::judge_blockage(Blockage& blockage, const RunProgress& progress, Instant now) {
@@ -297,7 +349,7 @@ void Watch::judge_blockage(Blockage& blockage, const RunProgress& progress, Inst
   const bool has_no_more = (blockage.closing && trail_->connections() == 1) || trail_->is_process_stuck(now);
   if (doom_ || !(has_no_more || trail_->all_threads_wait(now))) return blockage.awaited.reset();
   if (gap.is_deadlock(has_no_more)) blockage.dead_end = gap.error();
-  if (!gap.was_skipped()) return blockage.awaited.reset();
+  if (!gap.was_skipped() && !(has_no_more && launch_.owns_run)) return blockage.awaited.reset();
   if (std::exchange(blockage.awaited, progress.incomplete) != progress.incomplete)
     blockage.next_question = now;
 }

@@ -7,6 +7,8 @@
 
 namespace tp {
 
+Error finished_error(const Declaration& declaration, StepIndex last);
+
 class Watch {
  public:
   // How sure it is that the process has no more to send.
@@ -29,6 +31,8 @@ class Watch {
 
   // True until the run's roster has heard of this process.
   [[nodiscard]] bool is_joining() const { return joining_; }
+  // An error unless the process may write to the run.
+  [[nodiscard]] Result<> check_seat() const;
   // The user has handed over a block.
   void took(const BlockKey& block, Instant now);
   // The answer to an attempt, or the error that ends the block's attempts if it can never be saved.
@@ -81,7 +85,8 @@ class Watch {
   };
 
   void judge(const CheckRun& question, const RunProgress& progress, Instant now);
-  void judge_end(const RunProgress& progress);
+  void go_on_joining(const Result<RunProgress>& answer, Instant now);
+  void judge_end(StepIndex last, const RunProgress& progress);
   void judge_leaving(const Visit& visit, const RunProgress& progress, Instant now);
   void judge_blockage(Blockage& blockage, const RunProgress& progress, Instant now);
   void judge_skip(const RunProgress& progress, Instant now);
@@ -100,6 +105,9 @@ class Watch {
 
   Phase phase_ = Phase::kWriting;
   bool joining_ = true;
+  bool just_opened_ = true;
+  bool unseated_ = false;
+  bool remarked_ = false;
   Leave leave_;
   bool end_is_told_ = false;  // The pool has leave_.last for good.
   bool leaving_failed_ = false;
@@ -110,6 +118,7 @@ class Watch {
   StepIndex saved_before_ = 0;
   StepIndex published_ = 0;
   StepIndex refused_from_ = 0;
+  std::optional<StepIndex> ends_with_;  // By any writer's word.
   Instant last_saved_;
   Instant left_;
   Instant last_headway_;

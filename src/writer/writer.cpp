@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <future>
 
+#include "protocol/tuning.hpp"
 #include "writer/thread.hpp"
 
 namespace tp {
@@ -87,9 +88,11 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
                  : runs_.emplace_back(std::move(*checked), *handle, std::move(launch), pool_);
   work_.notify_one();
   // Another process that closes the run from now on must not take itself for the last.
-  if (!run.launch.owns_run || run.launch.ranks != 1)
-    await(lock, std::min(deadline, now() + kAskTime), [&] { return !run.watch.is_joining(); });
-  return &run;
+  if (!run.launch.owns_run || run.launch.ranks != 1) {
+    const Instant limit = run.launch.program != 0 ? deadline : std::min(deadline, now() + kAskTime);
+    await(lock, limit, [&] { return !run.watch.is_joining(); });
+  }
+  return run.watch.check_seat().map([&] { return &run; });
 }
 
 void Writer::say(const LastWord& word) {
@@ -120,11 +123,27 @@ Result<SendReport> Writer::send(Run& run, const UserBlock& block) {
   return answer;
 }
 
-Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout) {
+Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout, Duration left) {
   auto placement = place(run.declaration, block);
   if (!placement) return fail(placement.error());
   const size_t bytes = SlabCache::capacity_for(placement->values.size_bytes());
-  if (auto reserved = reserve(run, placement->key.first, bytes, timeout); !reserved) return reserved;
+  // A block that passes a full buffer is sent from the caller's memory, if there is time for an attempt.
+  for (const Instant began = now();;) {
+    const auto has_time = [&](Duration needed) { return left - (now() - began) >= needed; };
+    const Result<bool> reserved =
+        reserve(run, placement->key.first, bytes, timeout - (now() - began), has_time(kAnswerBy));
+    if (!reserved) return fail(reserved.error());
+    if (*reserved) break;
+    const Result<SendReport> report = send(run, block);
+    if (!report || report->outcome == Outcome::kSaved) return report.map([](const SendReport& /*saved*/) {});
+    // It cannot be called "not taken" any more.
+    if (report->outcome == Outcome::kInDoubt && !has_time(kAnswerBy + kTurnKeptFor)) {
+      const Lock lock(mutex_);
+      copying_bytes_ += bytes;
+      break;
+    }
+    if (now() - began >= timeout) return fail(not_taken({Code::kTimeout, report->reason}));
+  }
   Slab slab;
   try {
     slab = slabs_.take(bytes);
@@ -139,13 +158,13 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout) {
   copying_bytes_ -= bytes;
   if (closed_) return closed();
   run.watch.took(placement->key, now());
-  copies_.push_back({&run, run.backlog.add(*placement), *placement, std::move(slab)});
+  copies_.push_back({&run, run.backlog.add(*placement, gettid()), *placement, std::move(slab)});
   lock.unlock();
   work_.notify_one();
   return {};
 }
 
-Result<> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration timeout) {
+Result<bool> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration timeout, bool may_pass) {
   Lock lock(mutex_);
   auto turn = std::ranges::find(waiting_for_room_, std::this_thread::get_id(), &Turn::thread);
   if (turn == waiting_for_room_.end()) turn = waiting_for_room_.insert(turn, {std::this_thread::get_id()});
@@ -153,39 +172,39 @@ Result<> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration timeou
   const auto has_room = [&] {
     while (waiting_for_room_.front().kept_until <= now()) waiting_for_room_.pop_front();
     const size_t held = held_bytes();
-    if (turn == waiting_for_room_.begin() && (held == 0 || held + bytes <= options_.buffer_bytes))
-      return true;
-    // The puts that fill the buffer may be waiting for this very block, so one at a time may pass them.
-    const StepIndex refused = run.watch.refused_from();
-    return step < refused && copying_bytes_ == 0 && run.backlog.has_only_steps_from(refused);
+    return turn == waiting_for_room_.begin() && (held == 0 || held + bytes <= options_.buffer_bytes);
   };
-  await(lock, now() + timeout, [&] { return has_room() || dead_end() != nullptr; });
-  const bool ready = has_room();
+  const auto is_awaited = [&] {
+    const StepIndex refused = run.watch.refused_from();
+    return step < refused && run.backlog.has_only_steps_from(refused);
+  };
+  const auto is_stuck = [&] { return !is_awaited() && dead_end() != nullptr; };
+  await(lock, now() + timeout, [&] { return has_room() || (may_pass && is_awaited()) || is_stuck(); });
+  const bool fits = has_room();
+  const bool ready = fits || (may_pass && is_awaited());
   if (ready || timeout <= 0s) {
     waiting_for_room_.erase(turn);
   } else {
     turn->kept_until = now() + kTurnKeptFor;
   }
   if (!waiting_for_room_.empty()) progress_.notify_all();
-  if (Result<> admitted = admit(run, step); !admitted) return admitted;
+  if (Result<> admitted = admit(run, step); !admitted) return fail(admitted.error());
   if (const auto earlier = run.backlog.take_warning(); !earlier) {
     return fail(earlier.error().code, "this block was not taken, because earlier {}",
                 earlier.error().message);
   }
-  if (Run* const stuck = ready ? nullptr : dead_end())
-    return stuck->watch.take_dead_end().map_error(not_taken);
+  if (Run* const stuck = ready || is_awaited() ? nullptr : dead_end())
+    return stuck->watch.take_dead_end().map_error(not_taken).map([] { return false; });
   if (!ready)
     return fail(Code::kTimeout, "this block was not taken: the buffer is full. {}", describe_unsaved());
-  copying_bytes_ += bytes;
-  return {};
+  if (fits) copying_bytes_ += bytes;
+  return fits;
 }
 
 Result<> Writer::admit(Run& run, StepIndex step) {
   if (closed_) return closed();
-  if (const std::optional<StepIndex> last = run.watch.last_step(); last && step > *last) {
-    return fail(Code::kClosed, "{} has been declared finished with step {}", to_string(run.declaration.id),
-                run.declaration.step_number(*last));
-  }
+  if (const std::optional<StepIndex> last = run.watch.last_step(); last && step > *last)
+    return fail(finished_error(run.declaration, *last));
   return run.watch.take_warning().map_error(not_taken);
 }
 
@@ -203,8 +222,13 @@ Result<> Writer::flush(Run& run, Duration timeout, uint64_t& mark) {
   Lock lock(mutex_);
   if (mark == 0) mark = run.backlog.next_ticket() + 1;
   const Backlog::Ticket end = mark - 1;
+  run.backlog.begin_flush(gettid());
   await(lock, now() + timeout, [&] { return run.backlog.settled_before(end) || run.dead_end(); });
-  if (run.backlog.settled_before(end)) return run.take_failure();
+  if (run.backlog.settled_before(end)) {
+    const Result<> fresh = run.take_failure();
+    const Result<> taken_by_others = run.backlog.end_flush(gettid());
+    return fresh ? taken_by_others : fresh;
+  }
   Error unsaved{closed_ ? Code::kClosed : Code::kTimeout, run.backlog.describe_unsaved()};
   if (closed_ || !run.dead_end()) return fail(std::move(unsaved));
   return run.watch.take_dead_end().map_error([&](const Error& why) {

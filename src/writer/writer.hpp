@@ -52,7 +52,8 @@ class Writer {
   // `launch` names the run.
   Result<Run*> open(Declaration declaration, Launch launch);
   Result<SendReport> send(Run& run, const UserBlock& block);
-  Result<> put(Run& run, const UserBlock& block, Duration timeout);
+  // `left`: for how long the caller will go on trying, in this call or later ones.
+  Result<> put(Run& run, const UserBlock& block, Duration timeout, Duration left);
   // `mark` stands for the puts to wait for. If it is 0, it is set to those made so far.
   Result<> flush(Run& run, Duration timeout, uint64_t& mark);
   Result<> finish(Run& run, int64_t last_step, Duration timeout);
@@ -86,7 +87,8 @@ class Writer {
   };
 
   Result<OutgoingBlock> prepare(const Run& run, const Placement& placement, Slab slab);
-  Result<> reserve(Run& run, StepIndex step, size_t bytes, Duration timeout);
+  // False if the buffer is full of puts that may be waiting for this very block, and it `may_pass` them.
+  Result<bool> reserve(Run& run, StepIndex step, size_t bytes, Duration timeout, bool may_pass);
   // True once the pool has the run's end.
   Result<bool> try_finishing(Run& run, StepIndex last, Instant deadline);
   void work_in_background();

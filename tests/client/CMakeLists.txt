@@ -3,7 +3,7 @@ tidepool_test(client tp_client tp_net)
 # Ranks in the compiled languages. They need a pool, so test_languages.py runs them.
 add_executable(cpp_rank cpp_rank.cpp)
 target_link_libraries(cpp_rank PRIVATE Tidepool::tidepool GTest::gmock)
-foreach(rank forgetful_rank losing_rank)
+foreach(rank forgetful_rank forking_rank losing_rank)
   add_executable(${rank} ${rank}.cpp)
   target_link_libraries(${rank} PRIVATE Tidepool::tidepool)
 endforeach()

@@ -83,6 +83,21 @@ def test_a_late_failure_surfaces_at_the_next_put_at_flush_and_at_close(shared_po
             call(2, "u", 0, (0, 0), BLOCK)
 
 
+def test_a_thread_hears_of_its_failed_put_though_another_has_flushed_first(shared_pool):
+    with tidepool.connect(shared_pool.file) as client, concurrent.futures.ThreadPoolExecutor(1) as other:
+        sim = client.open("two threads", fields=FIELDS)
+        save(sim, 0, "u", 0, (0, 0), BLOCK)
+        other.submit(sim.put, 0, "u", 0, (0, 0), BLOCK + 1).result()
+        for flush in sim.flush, lambda: other.submit(sim.flush).result():
+            with pytest.raises(tidepool.Conflict, match="step 0, field 'u', block 0"):
+                flush()
+            flush()
+
+
+def test_a_child_connects_though_it_was_forked_during_the_first_connection(shared_pool):
+    run_program(BUILD / "bin/forking_rank", shared_pool.file)
+
+
 def test_close_names_what_was_unsaved_and_releases_other_threads(pool):
     client = tidepool.connect(pool.file)
     sim = client.open("closed", fields=FIELDS)

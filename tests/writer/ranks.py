@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import subprocess
 import sys
 
@@ -31,8 +32,8 @@ def environment(**variables):
     return inherited | {name: str(value) for name, value in variables.items()}
 
 
-def command(pool, name, text, under=()):
-    return [*under, sys.executable, "-u", "-c", PRELUDE + text, str(pool.file), name]
+def command(pool, name, text, under=(), first=""):
+    return [*under, sys.executable, "-u", "-c", first + PRELUDE + text, str(pool.file), name]
 
 
 def under_srun(rank, ranks, step=0):
@@ -46,8 +47,8 @@ def under_mpich(rank, ranks):
     return dict(under=proxy, PMI_RANK=rank, PMI_SIZE=ranks, MPI_LOCALNRANKS=1)
 
 
-def run(pool, name, text, under=(), **variables):
-    return run_program(*command(pool, name, text, under), env=environment(**variables or {"RANK": 0}),
+def run(pool, name, text, under=(), first="", **variables):
+    return run_program(*command(pool, name, text, under, first), env=environment(**variables or {"RANK": 0}),
                        check=False)
 
 
@@ -58,6 +59,12 @@ def launch(launcher, ranks, pool, name, text, **variables):
 
 def assert_quiet(rank):
     assert (rank.returncode, rank.stderr) == (0, ""), rank.stderr
+
+
+def assert_passes(rank):
+    """A rank that exits while no other has the run open names the block that is still to come."""
+    rest = re.sub(r"tidepool: step .* until another process sends the rest\n", "", rank.stderr)
+    assert (rank.returncode, rest) == (0, ""), rank.stderr
 
 
 @contextlib.contextmanager
@@ -71,3 +78,15 @@ def slow_rank(pool, name, text, under=(), **variables):
             assert (rank.communicate("\n", timeout=60)[1], rank.returncode) == ("", 0)
         finally:
             rank.kill()
+
+
+@contextlib.contextmanager
+def store_away(pool):
+    away = pool.store.with_name("away")
+    pool.store.rename(away)
+    pool.store.touch()
+    try:
+        yield
+    finally:
+        pool.store.unlink()
+        away.rename(pool.store)

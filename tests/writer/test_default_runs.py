@@ -7,9 +7,9 @@ import pytest
 import tidepool
 from faults.rig.members import FAKETIME
 from support.launchers import MPICH, MPICH_ON_TWO_HOSTS, OPEN_MPI
-from support.processes import free_port
+from support.processes import free_port, wait_until
 from support.writing import published
-from writer.ranks import assert_quiet, launch, run, slow_rank, under_mpich, under_srun
+from writer.ranks import PRELUDE, assert_passes, assert_quiet, launch, run, slow_rank, under_mpich, under_srun
 
 
 def test_a_job_does_not_complete_the_step_of_one_that_died(shared_pool):
@@ -23,7 +23,7 @@ def test_a_job_does_not_complete_the_step_of_one_that_died(shared_pool):
                                             ("mpich-on-two", MPICH_ON_TWO_HOSTS)])
 def test_the_ranks_of_an_mpirun_share_a_run_and_the_next_gets_another(shared_pool, name, launcher):
     launch(launcher, 2, shared_pool, name, "start(2); put([0] * rank, 1, value=1); sim.flush(); os._exit(0)")
-    assert_quiet(launch(launcher, 2, shared_pool, name, "start(2); put([0], rank, value=2); pool.close()"))
+    assert_passes(launch(launcher, 2, shared_pool, name, "start(2); put([0], rank, value=2); pool.close()"))
     assert published(shared_pool, name, 0)["u"][...].tolist() == [2] * 8
     assert [each.steps() for each in tidepool.results(shared_pool.store).runs(name)] == [[], [0]]
 
@@ -35,7 +35,7 @@ def test_launches_on_several_machines_that_have_one_address_get_a_run_each(share
     ports = "{0}:{0}".format(free_port())
     mpiexec("start(4); put([0] * (rank > 0), rank, value=1); sim.flush(); os._exit(0)")
     for value in 2, 3:
-        assert_quiet(mpiexec(f"start(4); put([0], rank, value={value}); pool.close()"))
+        assert_passes(mpiexec(f"start(4); put([0], rank, value={value}); pool.close()"))
         assert published(shared_pool, "one port", 0)["u"][...].tolist() == [value] * 16
     assert [each.steps() for each in tidepool.results(shared_pool.store).runs("one port")] == [[], [0], [0]]
 
@@ -54,7 +54,7 @@ def through_ssh(tmp_path):
 
 @pytest.mark.parametrize("variable", ["PBS_JOBID", "LSB_JOBID"])
 def test_machines_that_lack_the_batch_job_s_variables_share_the_run(shared_pool, through_ssh, variable):
-    assert_quiet(launch(through_ssh, 2, shared_pool, variable, "start(2); put([0], rank)", **{variable: 47}))
+    assert_passes(launch(through_ssh, 2, shared_pool, variable, "start(2); put([0], rank)", **{variable: 47}))
     assert [each.steps() for each in tidepool.results(shared_pool.store).runs(variable)] == [[0]]
 
 
@@ -64,7 +64,7 @@ def test_a_launch_fails_unless_every_machine_has_the_run_s_name(shared_pool, thr
     refused = launch(through_ssh, 2, shared_pool, name, text, TIDEPOOL_RUN="ours")
     assert refused.returncode != 0 and "mpirun -x TIDEPOOL_RUN" in refused.stderr
     passed_on = [*through_ssh, "-x", "TIDEPOOL_RUN"]
-    assert_quiet(launch(passed_on, 2, shared_pool, name, text, TIDEPOOL_RUN="again"))
+    assert_passes(launch(passed_on, 2, shared_pool, name, text, TIDEPOOL_RUN="again"))
     assert tidepool.results(shared_pool.store).run(name, "again").steps() == [0]
 
 
@@ -81,25 +81,40 @@ def test_a_rank_that_cannot_tell_whose_run_it_has_met_is_refused(shared_pool):
     assert tidepool.results(shared_pool.store)["doubt"].steps() == []
 
 
-class Mixed(Exception):
-    """A step has the blocks of two simulations."""
+def assert_asks_for_a_name(rank, cause):
+    assert rank.returncode != 0 and cause in rank.stderr and "TIDEPOOL_RUN" in rank.stderr, rank.stderr
 
 
-def check_not_mixed(pool, name):
-    for each in tidepool.results(pool.store).runs(name):
-        if each.steps() and len(set(each[0]["u"][...].tolist())) > 1:
-            raise Mixed(each.run)
+def go_idle(pool):
+    wait_until(lambda: tidepool.results(pool.store)["jet"].state() == "idle", what="the run to go idle")
 
 
-@pytest.mark.xfail(strict=True, raises=Mixed, reason="they look like one that starts a program at each step")
-def test_simulations_of_one_name_that_one_launch_runs_in_turn_are_kept_apart(shared_pool):
-    run(shared_pool, "in turn", "start(2); put([0], value=1); sim.flush(); os._exit(1)", **under_srun(0, 2))
-    run(shared_pool, "in turn", "start(2); os._exit(1)", **under_srun(1, 2))
-    assert_quiet(run(shared_pool, "in turn", "start(2); put([0], 1, value=2)", **under_srun(1, 2)))
-    check_not_mixed(shared_pool, "in turn")
+@pytest.mark.parametrize("meanwhile", [lambda pool: None, lambda pool: (pool.kill(), pool.up()), go_idle],
+                         ids=["nothing", "crash", "idle"])
+def test_simulations_of_one_name_that_one_launch_runs_in_turn_are_kept_apart(make_pool, meanwhile):
+    pool = make_pool(3, "--idle-time", 2)
+    run(pool, "jet", "start(2); put([0], value=1); sim.flush(); os._exit(1)", **under_srun(0, 2))
+    run(pool, "jet", "start(2); os._exit(1)", **under_srun(1, 2))
+    meanwhile(pool)
+    second = run(pool, "jet", "start(2); put([0], 1, value=2)", **under_srun(1, 2))
+    assert_asks_for_a_name(second, "another program has opened jet/41.0.0 as rank 1")
+    assert tidepool.results(pool.store)["jet"].steps() == []
 
 
-@pytest.mark.xfail(strict=True, raises=Mixed, reason="only clocks tell an earlier launch from this one")
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+def test_the_workers_of_a_rank_are_one_program(shared_pool, method):
+    text = f"""
+import multiprocessing
+for step in 0, 1:
+    code = os.environ["PRELUDE"] + f"start(2); put([{{step}}], rank); pool.close()"
+    worker = multiprocessing.get_context("{method}").Process(target=exec, args=(code, {{}}))
+    worker.start(); worker.join()
+    assert worker.exitcode == 0"""
+    for rank in 0, 1:
+        assert_passes(run(shared_pool, method, text, PRELUDE=PRELUDE, **under_srun(rank, 2)))
+    assert tidepool.results(shared_pool.store)[method].steps() == [0, 1]
+
+
 def test_launches_that_look_alike_are_kept_apart_if_the_helpers_clocks_go_back(make_pool):
     assert FAKETIME, "needs libfaketime"
     pool = make_pool(3)
@@ -109,8 +124,15 @@ def test_launches_that_look_alike_are_kept_apart_if_the_helpers_clocks_go_back(m
     run(pool, "jet", "start(2); put([0], rank, value=1); sim.flush(); os._exit(1)", **under_mpich(1, 2))
     pool.down()
     pool.run("up")
-    run(pool, "jet", "start(2, open_timeout=5); put([0], rank, value=2); pool.close()", **under_mpich(0, 2))
-    check_not_mixed(pool, "jet")
+    text = "start(2, open_timeout=5); put([0], rank, value=2); pool.close()"
+    assert_asks_for_a_name(run(pool, "jet", text, **under_mpich(0, 2)), "earlier launch")
+    assert tidepool.results(pool.store)["jet"].steps() == []
+
+
+def test_a_machine_joins_a_launch_whose_other_ranks_have_gone_since_it_started(shared_pool):
+    with slow_rank(shared_pool, "gone", "pause(); start(2); put([0], rank)", **under_mpich(1, 2)):
+        assert_passes(run(shared_pool, "gone", "start(2); put([0], rank)", **under_mpich(0, 2)))
+    assert published(shared_pool, "gone", 0)
 
 
 def test_programs_in_one_batch_job_have_runs_of_their_own(shared_pool):

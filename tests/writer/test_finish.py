@@ -1,5 +1,7 @@
 """A run that its writers finish is closed once its last step is published, and not before."""
 
+import contextlib
+import itertools
 import os
 import signal
 import time
@@ -11,7 +13,7 @@ import tidepool
 from support.launchers import OPEN_MPI
 from support.processes import is_running, wait_until
 from support.writing import paused, save
-from writer.ranks import assert_quiet, launch, run, slow_rank, under_srun
+from writer.ranks import assert_passes, assert_quiet, launch, run, slow_rank, store_away, under_srun
 
 FIELDS = {"u": tidepool.Field((4,), "float32", 1, lossless=True)}
 BLOCK = np.ones(4, "float32")
@@ -27,7 +29,7 @@ def assert_finished(pool, name, steps):
 
 
 def test_every_rank_may_finish_at_once(shared_pool):
-    assert_quiet(launch(OPEN_MPI, 8, shared_pool, "all", "start(8); put(range(5), rank); sim.finish(4)"))
+    assert_passes(launch(OPEN_MPI, 8, shared_pool, "all", "start(8); put(range(5), rank); sim.finish(4)"))
     assert_finished(shared_pool, "all", [0, 1, 2, 3, 4])
 
 
@@ -94,7 +96,7 @@ else:
         put(range(3), 1); sim.finish(2); pool.close()
     finally:
         os.kill(int(note.resolve().name), signal.SIGCONT)"""
-    assert_quiet(launch(OPEN_MPI, 2, shared_pool, "stopped", text, NOTE=tmp_path / "rank0"))
+    assert_passes(launch(OPEN_MPI, 2, shared_pool, "stopped", text, NOTE=tmp_path / "rank0"))
     assert_finished(shared_pool, "stopped", [0, 1, 2])
 
 
@@ -145,6 +147,48 @@ def test_a_writer_that_names_an_earlier_end_than_another_is_told(shared_pool):
         assert_quiet(run(shared_pool, "two ends", "start(run='r'); sim.finish(3)"))
         with pytest.raises(tidepool.Conflict, match="ends with step 3"):
             sim.finish(2)
+
+
+@pytest.mark.parametrize("blocks", [1, 2], ids=["open", "published"])
+def test_an_end_before_a_saved_block_is_refused_and_has_no_effect(shared_pool, blocks):
+    name = f"beyond-{blocks}"
+    with tidepool.connect(shared_pool.file) as client:
+        sim = pair(client, name)
+        for step, block in itertools.islice(itertools.product(range(4), range(2)), 6 + blocks):
+            save(sim, step, "u", block, (4 * block,), BLOCK)
+        early = run(shared_pool, name, f"start(2, run='{sim.run}'); sim.finish(2)")
+        assert "Conflict" in early.stderr and "has given it step 3" in early.stderr, early.stderr
+        for step, block in (3, 1), (4, 0), (4, 1):
+            save(sim, step, "u", block, (4 * block,), BLOCK)
+        sim.finish(4)
+    assert_finished(shared_pool, name, [0, 1, 2, 3, 4])
+
+
+def test_no_block_past_the_end_is_saved_while_the_run_waits_for_its_last(shared_pool):
+    with tidepool.connect(shared_pool.file) as client:
+        sim = pair(client, "past")
+        assert_quiet(run(shared_pool, "past", f"start(2, run='{sim.run}'); put([0], 1); sim.finish(0)"))
+        with pytest.raises(tidepool.Closed, match="finished with step 0"):
+            save(sim, 1, "u", 0, (0,), BLOCK)
+        save(sim, 0, "u", 0, (0,), BLOCK)
+    assert_finished(shared_pool, "past", [0])
+
+
+@pytest.mark.parametrize("store", ["up", "down"])
+def test_a_late_finish_is_held_against_the_run_s_real_end(make_pool, store):
+    pool = make_pool(4)
+    with contextlib.ExitStack() as stack:
+        early, right, late = (stack.enter_context(tidepool.connect(pool.file)).open("jet", "r", fields=FIELDS)
+                              for _ in range(3))
+        assert_quiet(run(pool, "jet", "start(run='r'); put([0, 1]); sim.finish(1)"))
+        assert_finished(pool, "jet", [0, 1])
+        if store == "down":
+            stack.enter_context(store_away(pool))
+        right.finish(1)
+        with pytest.raises(tidepool.Conflict, match="has given it step 1"):
+            early.finish(0)
+        with pytest.raises(tidepool.Closed, match="finished with step 1"):
+            late.finish(2)
 
 
 def crash(pool):

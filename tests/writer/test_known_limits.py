@@ -57,23 +57,20 @@ def test_a_plain_process_fails_if_nobody_sends_a_block_of_its_named_run(shared_p
 
 
 @known("its other rank may be about to open the run")
-def test_a_short_launch_is_told_of_a_rank_that_never_opens_the_run(shared_pool):
+def test_a_launch_fails_if_one_of_its_ranks_never_opens_the_run(shared_pool):
     rank = run(shared_pool, "absent", "start(2); put([0], rank)", **under_srun(0, 2))
-    if (rank.returncode, rank.stderr) == (0, ""):
+    assert "step 0 of absent/41.0.0 is missing" in rank.stderr
+    if rank.returncode == 0:
         raise Shown
 
 
-@known("the roster is in the memory of the ledger's members")
-def test_the_last_rank_is_told_though_every_helper_has_crashed_since_its_peer_left(make_pool):
-    pool = make_pool(3)
-    text = "start(2); put(range(2 - rank), rank)"
-    assert run(pool, "jet", text, **under_srun(1, 2)).returncode == 0
-    pool.kill()
-    pool.up()
-    last = run(pool, "jet", text, **under_srun(0, 2))
-    if last.returncode == 0:
+@known("the pool sees the same as from a rank that is slow to start")
+def test_a_simulation_that_dies_before_all_its_ranks_have_opened_is_kept_from_the_next(shared_pool):
+    """Rank 1's first program has ended before it could open the run."""
+    run(shared_pool, "unopened", "start(2); put([0], value=1); sim.flush(); os._exit(1)", **under_srun(0, 2))
+    run(shared_pool, "unopened", "start(2); put([0], 1, value=2)", **under_srun(1, 2))
+    if tidepool.results(shared_pool.store)["unopened"].steps():
         raise Shown
-    assert "step 1 of jet" in last.stderr
 
 
 @known("that thread may yet send the block")

@@ -7,19 +7,7 @@ import types
 import pytest
 
 from support.writing import published
-from writer.ranks import slow_rank, under_srun
-
-
-@contextlib.contextmanager
-def store_away(pool):
-    away = pool.store.with_name("away")
-    pool.store.rename(away)
-    pool.store.touch()
-    try:
-        yield
-    finally:
-        pool.store.unlink()
-        away.rename(pool.store)
+from writer.ranks import slow_rank, store_away, under_srun
 
 
 def with_one_seed(pool, helper):

@@ -10,9 +10,10 @@ import numpy as np
 import pytest
 
 import tidepool
+from support.launchers import OPEN_MPI
 from support.uplinks import uplinks
 from support.writing import paused, published
-from writer.ranks import run
+from writer.ranks import launch, run
 
 BLOCK = np.ones(4, "float32")
 FAR = 100_000  # The first step that a run of small steps refuses while its step 0 is open.
@@ -110,11 +111,40 @@ os._exit(0)""")
     assert rank.stdout.startswith("InvalidBlock") and "step 0 of" in rank.stdout, rank.stdout + rank.stderr
 
 
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_so_is_a_launch_whose_other_threads_are_mpi_s(shared_pool, ranks):
+    job = launch(OPEN_MPI, ranks, shared_pool, f"mpi {ranks}", f"""
+from mpi4py import MPI
+start(3); put([0, {FAR}], rank)
+try:
+    sim.flush(timeout=40)
+except tidepool.Error as error:
+    print(repr(error), flush=True)
+MPI.COMM_WORLD.Abort(1)""")
+    assert job.stdout.startswith("InvalidBlock") and "step 0 of" in job.stdout, job.stdout + job.stderr
+
+
 def test_puts_that_wait_for_a_block_do_not_keep_it_out_of_the_buffer(shared_pool):
     assert_far_block_is_saved(shared_pool, "full", f"""
 pool = tidepool.connect(sys.argv[1], buffer_bytes=1)
 sim = pool.open("full", fields={{"u": tidepool.Field((4,), "float32", 1, lossless=True)}})
 put([{FAR}, 0]); sim.flush()""")
+
+
+def test_such_a_block_does_not_add_to_a_full_buffer(shared_pool):
+    client = tidepool.connect(shared_pool.file, buffer_bytes=1)
+    sim = client.open("bounded", fields=fields(1))
+    sim.put(0, "u", 0, (0,), BLOCK)
+    sim.flush()
+    sim.put(FAR + 50, "u", 0, (0,), BLOCK)
+    with paused(shared_pool):
+        for timeout in 0, 3:
+            with pytest.raises(tidepool.Timeout, match="not taken"):
+                sim.put(1, "u", 0, (0,), BLOCK, timeout=timeout)
+    sim.put(1, "u", 0, (0,), 2 * BLOCK, timeout=30)
+    with pytest.raises(tidepool.Timeout, match="^1 block"):
+        client.close(timeout=0)
+    assert published(shared_pool, "bounded", 1)["u"][0] == 2
 
 
 def test_flush_waits_only_for_earlier_puts(shared_pool):

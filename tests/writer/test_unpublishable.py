@@ -14,7 +14,7 @@ from support.build import BUILD, run_program
 from support.launchers import MPICH, OPEN_MPI
 from support.processes import is_running, wait_until
 from support.writing import paused, published
-from writer.ranks import assert_quiet, command, environment, launch, run, slow_rank, under_srun
+from writer.ranks import assert_passes, assert_quiet, command, environment, launch, run, slow_rank, under_srun
 
 # What each of two ranks does, and what one of them must hear.
 MISTAKES = {
@@ -85,15 +85,32 @@ def restart(pool):
     pool.up()
 
 
-@pytest.mark.parametrize("move_ledgers", [drain_all_members, restart])
+def crash(pool):
+    pool.kill()
+    pool.up()
+
+
+@pytest.mark.parametrize("move_ledgers", [drain_all_members, restart, crash])
 def test_what_a_rank_said_as_it_left_outlasts_a_handover(make_pool, move_ledgers):
     pool = make_pool(3)
-    assert_quiet(run(pool, "jet", "start(3); put([0], rank)", **under_srun(0, 2)))
-    assert_quiet(run(pool, "ends", "start(2); put([0], rank); sim.finish(0)", **under_srun(0, 2)))
+    assert_passes(run(pool, "jet", "start(3); put([0], rank)", **under_srun(0, 2)))
+    assert_passes(run(pool, "ends", "start(2); put([0], rank); sim.finish(0)", **under_srun(0, 2)))
     move_ledgers(pool)
     assert_told(run(pool, "jet", "start(3); put([0], rank)", **under_srun(1, 2)), "the first being block 2")
     assert_quiet(run(pool, "ends", "start(2); put([0], rank)", **under_srun(1, 2)))
     wait_until(lambda: any(pool.store.glob("ends/*/finished")), what="the run to be finished")
+
+
+def test_and_so_does_a_long_roster_through_two_crashes(make_pool):
+    pool = make_pool(3)
+    ranks = 12
+    for rank in range(ranks - 1):
+        assert_passes(run(pool, "jet", f"start({ranks + 1}); put([0], rank)", **under_srun(rank, ranks)))
+    crash(pool)
+    wait_until(lambda: pool.ledger("jet"))
+    crash(pool)
+    last = run(pool, "jet", f"start({ranks + 1}); put([0], rank)", **under_srun(ranks - 1, ranks))
+    assert_told(last, f"the first being block {ranks}")
 
 
 def test_the_only_rank_that_writes_is_told(shared_pool):
@@ -162,6 +179,18 @@ def test_a_step_with_two_times_is_published_with_neither(shared_pool):
     assert (step.time, step.cycle) == (None, 7)
 
 
+def test_each_connection_hears_of_its_own_step_s_two_times(shared_pool):
+    rank = run(shared_pool, "times again", """
+for step in 0, 1:
+    start(2); put([step], 0, time=1); put([step], 1, time=2)
+    try:
+        pool.close()
+    except tidepool.InvalidBlock as error:
+        print(error)""")
+    assert_quiet(rank)
+    assert re.findall(r"in step (\d) .*disagree", rank.stdout) == ["0", "1"]
+
+
 # The first rank is slow, so the second leaves while the run has a gap.
 CORRECT = {
     "slow-peer": ("start(2)", "put([0, 1, 2], 0)", "put([2, 0, 1], 1, time=0.3)", 3),
@@ -224,10 +253,10 @@ put(range(rank, 6, 2))"""
 
 
 def test_nor_do_ranks_that_start_a_program_for_each_output(shared_pool):
-    for rank, step in (1, 0), (1, 1), (0, 0), (0, 1):
-        text = f"start(2); put([{step}], rank)"
+    for rank, step in (0, 0), (1, 0), (1, 1), (1, 2), (0, 1), (0, 2):
+        text = f"start(2, run='r'); put([{step}], rank)"
         assert run(shared_pool, "programs", text, **under_srun(rank, 2)).returncode == 0
-    assert published(shared_pool, "programs", 1)
+    assert published(shared_pool, "programs", 2)
 
 
 def test_nor_do_ranks_that_connect_for_each_output(shared_pool):
@@ -236,8 +265,28 @@ for step in 0, 1, 2:
     start(2); put([step], rank); pool.close()
     if (rank, step) == (0, 0): pause()"""
     with slow_rank(shared_pool, "each output", text, **under_srun(0, 2)):
-        assert_quiet(run(shared_pool, "each output", text, **under_srun(1, 2)))
+        assert_passes(run(shared_pool, "each output", text, **under_srun(1, 2)))
     assert steps(shared_pool, "each output") == [0, 1, 2]
+
+
+def test_nor_does_a_launch_in_which_only_one_rank_does(shared_pool):
+    text = "for step in 0, 1, 2:\n    start(2); put([step], 0); pool.close(); step or pause()"
+    with slow_rank(shared_pool, "one returns", text, **under_srun(0, 2)):
+        assert_passes(run(shared_pool, "one returns", "start(2); put([0, 1, 2], 1)", **under_srun(1, 2)))
+    assert steps(shared_pool, "one returns") == [0, 1, 2]
+
+
+@pytest.mark.parametrize("last", [0, 1])
+def test_such_a_launch_is_told_of_a_missing_block_by_its_last_exit(shared_pool, last):
+    texts = ["for step in 0, 1: start(2); put([step], 0); pool.close()",
+             "start(2); put([0], 1); pool.close()"]
+    assert_passes(run(shared_pool, f"mixed {last}", texts[1 - last], **under_srun(1 - last, 2)))
+    assert_told(run(shared_pool, f"mixed {last}", texts[last], **under_srun(last, 2)), "step 1 of .*block 1")
+
+
+def test_a_short_launch_names_the_block_of_a_rank_that_never_opens_the_run(shared_pool):
+    rank = run(shared_pool, "absent", "start(2); put([0], rank); pool.close()", **under_srun(0, 2))
+    assert rank.stderr.count("is missing 1 of its 2 blocks, the first being block 1") == 1, rank.stderr
 
 
 def test_a_job_that_is_too_far_past_a_skipped_step_fails_instead_of_hanging(shared_pool):

@@ -9,7 +9,7 @@ import tidepool
 from support.build import BUILD, run_program
 from support.processes import wait_until
 from support.uplinks import await_no_uplink, uplinks
-from writer.ranks import assert_quiet, environment, run, under_srun
+from writer.ranks import assert_passes, assert_quiet, environment, run, under_srun
 
 # Each is given a function that opens the run and puts its blocks.
 WAYS = {
@@ -48,7 +48,7 @@ def test_a_process_s_last_block_is_missed(shared_pool, way):
 @pytest.mark.parametrize("way", WAYS)
 def test_and_so_is_that_of_a_rank_that_has_gone(shared_pool, way):
     text = program(way, "put(range(2 - rank), rank)")
-    assert_quiet(run(shared_pool, f"launch {way}", text, **under_srun(1, 2)))
+    assert_passes(run(shared_pool, f"launch {way}", text, **under_srun(1, 2)))
     rank = run(shared_pool, f"launch {way}", text, **under_srun(0, 2))
     assert rank.returncode != 0 and LACKS_BLOCK_1 in rank.stderr, rank.stderr
 
@@ -91,7 +91,7 @@ def test_the_last_plain_process_names_a_block_that_nobody_has_sent(shared_pool):
 def test_the_pool_remembers_who_has_left_an_idle_run(make_pool):
     pool = make_pool(3, "--idle-time", 1)
     text = "start(2); put(range(2 - rank), rank)"
-    assert_quiet(run(pool, "jet", text, **under_srun(1, 2)))
+    assert_passes(run(pool, "jet", text, **under_srun(1, 2)))
     wait_until(lambda: tidepool.results(pool.store)["jet"].state() == "idle", what="the run to go idle")
     rank = run(pool, "jet", text, **under_srun(0, 2))
     assert rank.returncode != 0 and LACKS_BLOCK_1 in rank.stderr, rank.stderr

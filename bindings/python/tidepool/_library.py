@@ -2,11 +2,15 @@
 
 import ctypes
 import enum
+import math
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, Optional
 
 from . import errors
 
+_SLICE_SECONDS = 0.2
 _library = ctypes.CDLL(str(Path(__file__).with_name("libtidepool.so")))
 
 
@@ -69,3 +73,19 @@ def c_string(text: str) -> bytes:
     if "\0" in text:
         raise errors.Invalid(f"{text!r} contains a NUL character")
     return text.encode(errors="surrogateescape")
+
+
+def slices(timeout: Optional[float]) -> Iterator[tuple[float, float]]:
+    """Python handles Ctrl-C only between calls into C. Gives the seconds of each slice, and those left."""
+    left = math.inf if timeout is None else max(0, timeout)
+    deadline = time.monotonic() + left
+    while True:
+        yield min(left, _SLICE_SECONDS), left
+        if (left := deadline - time.monotonic()) <= 0:
+            return
+
+
+def in_slices(timeout: Optional[float], call: Callable[..., int], *arguments: Any) -> int:
+    """Repeats `call(*arguments, seconds)` while it times out. Returns its last status."""
+    statuses = (call(*arguments, seconds) for seconds, _ in slices(timeout))
+    return next((status for status in statuses if status != Status.TIMEOUT), Status.TIMEOUT)

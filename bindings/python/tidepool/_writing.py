@@ -3,27 +3,20 @@
 import concurrent.futures
 import ctypes
 import enum
-import functools
 import math
-import multiprocessing.util
 import os
 import struct
-import sys
 import threading
-import time as clock
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, Optional, Union
 
 import numpy as np
 
 from . import _writing_abi as abi
 from ._declaration import DTYPES, Field, c_declaration, choice, integer
-from ._exit_status import STATUS_AFTER_LOSS, fail_at_exit
-from ._library import Status, c_string, check
-from .errors import Error, Invalid, InvalidBlock
-
-# Python handles Ctrl-C only between calls into C, so long waits are cut into slices.
-_SLICE_SECONDS = 0.2
+from ._ending import Handle, close_or_report, is_success, watch_over
+from ._library import Status, c_string, check, in_slices, slices
+from .errors import Invalid, InvalidBlock
 
 
 class Outcome(enum.Enum):
@@ -38,59 +31,6 @@ class Outcome(enum.Enum):
 
     def __bool__(self) -> bool:
         return self is Outcome.SAVED
-
-
-def _in_slices(timeout: Optional[float], call: Callable[..., int], *arguments: Any) -> int:
-    """Repeats `call(*arguments, seconds)` while it times out. Returns its last status."""
-    left = math.inf if timeout is None else max(0, timeout)
-    deadline = clock.monotonic() + left
-    while True:
-        status = call(*arguments, min(left, _SLICE_SECONDS))
-        if status != Status.TIMEOUT or (left := deadline - clock.monotonic()) <= 0:
-            return status
-
-
-class _Handle(ctypes.c_void_p):
-    """A tidepool_pool. Every call holds a reference to it, so none overlaps its freeing."""
-
-    def __del__(self, free: Callable[..., None] = abi.free) -> None:
-        free(self)
-
-
-def _close_or_report(handle: _Handle, timeout: Optional[float], raising: Optional[type] = None) -> None:
-    """Closes where no exception can be raised. A loss fails the process, unless it is `raising` it."""
-    try:
-        # That a failing program leaves its last step incomplete is no news.
-        failing = raising is not None or (hasattr(sys, "last_value") and not hasattr(sys, "ps1"))
-        _in_slices(timeout, abi.wait if failing else abi.leave, handle)
-    finally:
-        try:
-            check(abi.close(handle, 0), InvalidBlock)
-        except Exception as loss:
-            print("tidepool:", loss, file=sys.stderr)
-            if type(loss) is not raising:
-                fail_at_exit()
-
-
-def _is_success(ending: Optional[BaseException]) -> bool:
-    return ending is None or (isinstance(ending, SystemExit) and ending.code in (None, 0))
-
-
-def _check_as_worker_ends() -> None:
-    if not _is_success(sys.exc_info()[1]):
-        return
-    try:
-        check(abi.check_at_exit(), InvalidBlock)
-    except Error as loss:
-        print("tidepool:", loss, file=sys.stderr)
-        raise SystemExit(STATUS_AFTER_LOSS) from None
-
-
-@functools.cache
-def _check_when_ending(process: int) -> None:
-    """A worker of the multiprocessing module may end by os._exit(), which the library does not see."""
-    if multiprocessing.parent_process() is not None:
-        multiprocessing.util.Finalize(None, _check_as_worker_ends, exitpriority=1 - sys.maxsize)
 
 
 class Simulation:
@@ -129,7 +69,9 @@ class Simulation:
         status = abi.put_within(self._handle, packed, 0)
         if status:
             if status == Status.TIMEOUT:
-                status = _in_slices(timeout, abi.put_within, self._handle, packed)
+                for seconds, left in slices(timeout):
+                    if (status := abi.put_sliced(self._handle, packed, seconds, left)) != Status.TIMEOUT:
+                        break
             check(status, InvalidBlock)
 
     def flush(self, timeout: Optional[float] = None) -> None:
@@ -137,7 +79,7 @@ class Simulation:
 
         After Timeout, which names the unsaved blocks, they are still being retried.
         """
-        check(_in_slices(timeout, abi.flush, self._handle, ctypes.c_uint64()), InvalidBlock)
+        check(in_slices(timeout, abi.flush, self._handle, ctypes.c_uint64()), InvalidBlock)
 
     def finish(self, last_step: int, timeout: Optional[float] = None) -> None:
         """Flushes, and declares that the run ends with `last_step`. Every rank gives the same step.
@@ -145,7 +87,7 @@ class Simulation:
         It waits for no other rank. The pool closes the run as finished once that step is published.
         """
         last = integer("last_step", last_step)
-        check(_in_slices(timeout, abi.finish, self._handle, last), InvalidBlock)
+        check(in_slices(timeout, abi.finish, self._handle, last), InvalidBlock)
 
     def _pack(self, step: int, field: str, block: int, start: Sequence[int], data: Any, cycle: Optional[int],
               time: Optional[float]) -> tuple[bytes, object]:
@@ -202,12 +144,9 @@ class Simulation:
 class Pool:
     """One rank's connection. Any thread may use it. Get one from connect()."""
 
-    def __init__(self, handle: _Handle, exit_timeout: Optional[float]):
+    def __init__(self, handle: Handle):
         self._handle = handle
-        self._exit_timeout = exit_timeout
-        # Unlike atexit, this also runs when a worker of the multiprocessing module ends.
-        multiprocessing.util.Finalize(self, _close_or_report, (handle, exit_timeout), exitpriority=0)
-        _check_when_ending(os.getpid())
+        watch_over(self, handle)
 
     def open(self, name: str, run: Optional[str] = None, first_step: int = 0, step_stride: int = 1, *,
              fields: Mapping[str, Field], attributes: Optional[Mapping[str, Any]] = None) -> Simulation:
@@ -235,7 +174,7 @@ class Pool:
 
     def close(self, timeout: Optional[float] = None) -> None:
         """Flushes every run and hangs up. An exception names what was not saved, or cannot be published."""
-        _in_slices(timeout, abi.leave, self._handle)
+        in_slices(timeout, abi.leave, self._handle)
         check(abi.close(self._handle, 0), InvalidBlock)
 
     def __enter__(self) -> "Pool":
@@ -243,10 +182,10 @@ class Pool:
 
     def __exit__(self, failure: Optional[type[BaseException]], cause: Optional[BaseException],
                  *_: object) -> None:
-        if _is_success(cause):
+        if is_success(cause):
             self.close()
         else:
-            _close_or_report(self._handle, self._exit_timeout, raising=failure)
+            close_or_report(self._handle, raising=failure)
 
 
 def _c_timeout(what: str, seconds: Optional[float]) -> float:
@@ -271,6 +210,7 @@ def connect(path: Union[str, "os.PathLike[str]"], *, encode: str = "auto", buffe
         ctypes.sizeof(abi.Options), choice("encode", encode, abi.ENCODERS),
         integer("buffer_bytes", buffer_bytes, 1), _c_timeout("open_timeout", open_timeout),
         _c_timeout("exit_timeout", exit_timeout), choice("uplink", uplink, abi.UPLINKS))
-    handle = _Handle()
+    handle = Handle()
+    handle.exit_timeout = exit_timeout
     check(abi.connect(c_string(os.fsdecode(path)), options, handle))
-    return Pool(handle, exit_timeout)
+    return Pool(handle)

@@ -1,0 +1,11 @@
+# `open` waited 3 s for a helper that had not heard of the run
+
+**Found** by reading the code, and then shown with a helper that only ranks could reach.
+
+**Cause.** `open` waits for the roster. A helper that knew nothing of the run answered that it was asleep. That is an answer, so the uplink asked the same helper again and again.
+
+**Fix.** The first call after an `open` says so, and such a helper refuses it. The uplink then asks another. If all refuse, the rank opens the run again.
+
+**Test.** `tests/faults/test_opening.py`. The slowest of 24 opens took 3.3 s without the fix.
+
+**Cost.** None was seen. Cutting the helper off from etcd alone did not show the fault, since its fellows keep it informed.

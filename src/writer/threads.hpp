@@ -1,0 +1,16 @@
+// What this process's threads are doing, as far as Linux shows it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <vector>
+
+namespace tp {
+
+// Those that might hand over a block without being woken by another. That leaves out this library's, those
+// that MPI or another runtime has started for itself, and any in a wait with no timeout, as an idle worker
+// is. Empty if /proc cannot be read.
+std::optional<std::vector<pid_t>> active_threads();
+
+}  // namespace tp

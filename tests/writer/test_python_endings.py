@@ -1,0 +1,42 @@
+"""However Python ends, its puts are saved, and a loss shows in its status."""
+
+import pytest
+
+import tidepool
+from writer.ranks import assert_quiet, run
+
+# Each is given a function that opens the run and puts its blocks.
+ENDINGS = {
+    "thread of a worker": """
+import multiprocessing, threading
+def late():
+    threading.main_thread().join(); write()
+worker = multiprocessing.Process(target=lambda: threading.Thread(target=late).start())
+worker.start(); worker.join(); sys.exit(worker.exitcode)""",
+    "thread of a worker that has connected": """
+import multiprocessing, threading
+def late(first):
+    threading.main_thread().join(); first.open(sys.argv[2], fields=sim._fields); write()
+def work():
+    start(2); threading.Thread(target=late, args=[pool]).start()
+worker = multiprocessing.Process(target=work)
+worker.start(); worker.join(); sys.exit(worker.exitcode)""",
+    "early exit handler": "EARLY.append(lambda: send()); start(2)",
+    "exit handler that connects": "EARLY.append(lambda: (write(), globals().update(pool=None, sim=None)))",
+    "restored stderr": "EARLY.append(lambda: setattr(sys, 'stderr', sys.__stderr__)); write()",
+    "closed stderr": "sys.stderr = open(os.devnull, 'w'); write(); sys.stderr.close(); del pool, sim",
+}
+# Registered before the package is imported, so it runs after the package's own.
+EARLY = "import atexit; EARLY = []; atexit.register(lambda: [handler() for handler in EARLY])"
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_steps_are_saved_and_a_gap_fails_the_process(shared_pool, ending):
+    def write(name, last):
+        text = f"def send(): put(range(5), 0); put(range({last}), 1)\ndef write(): start(2); send()\n"
+        return run(shared_pool, name, text + ENDINGS[ending], first=EARLY)
+
+    assert_quiet(write(ending, 5))
+    assert tidepool.results(shared_pool.store)[ending].steps() == [0, 1, 2, 3, 4]
+    rank = write(f"{ending} gap", 4)
+    assert rank.returncode == 120 and rank.stderr.count("step 4 of") == 1, rank.stderr
