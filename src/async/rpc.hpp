@@ -76,9 +76,12 @@ class Rpc final : private Network::Handler {
 
   LinkId open(const Address& address);
   [[nodiscard]] bool is_open(LinkId link) const { return opened_.contains(link); }
-  // As in Network.
+  // These two as in Network.
   [[nodiscard]] bool is_connecting(LinkId link) const {
     return is_open(link) && network_.is_connecting(link);
+  }
+  [[nodiscard]] bool is_stuck(LinkId link, Duration time) const {
+    return is_open(link) && network_.is_stuck(link, time);
   }
   // Since anything last came back on an open link, or else since it was opened.
   [[nodiscard]] Duration silence(LinkId link) const { return loop_.now() - opened_.at(link); }

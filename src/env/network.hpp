@@ -5,6 +5,7 @@
 #include "base/buffer.hpp"
 #include "base/result.hpp"
 #include "env/address.hpp"
+#include "env/loop.hpp"
 
 namespace tp {
 
@@ -48,6 +49,9 @@ class Network {
   virtual LinkId connect(const Address& address) = 0;
   // True while the peer's machine has not answered connect(). Its kernel does that, however busy the peer is.
   [[nodiscard]] virtual bool is_connecting(LinkId /*link*/) { return false; }
+  // True if it is connecting, or has bytes to deliver and the peer's machine has acknowledged none for so
+  // long.
+  [[nodiscard]] virtual bool is_stuck(LinkId link, Duration /*time*/) { return is_connecting(link); }
   // Never blocks. Does nothing on a closed link.
   virtual void send(LinkId link, Frame frame) = 0;
   // Copies the unsent bytes, so that the buffers which they came in are never read again. A network that

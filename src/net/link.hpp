@@ -24,6 +24,9 @@ class Link : public std::enable_shared_from_this<Link> {
 
   [[nodiscard]] LinkId id() const { return id_; }
   [[nodiscard]] bool is_connecting() { return opening_ && socket_ && !socket_->has_peer(); }
+  [[nodiscard]] bool is_stuck(Duration time) {
+    return is_connecting() || (socket_ && socket_->awaits_ack(time));
+  }
   void send(Frame frame);
   void expedite() { expedited_at_ = reactor_.now(); }
   void copy_backlog() { (opening_ ? opening_->held : outbox_).copy_pieces(); }

@@ -122,6 +122,13 @@ bool Socket::has_peer() {
   return ::getpeername(number(), endpoint.data(), &size) == 0;
 }
 
+bool Socket::awaits_ack(Duration time) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return ::getsockopt(number(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_unacked > 0 &&
+         info.tcpi_last_ack_recv * 1ms >= time;
+}
+
 uint16_t Socket::local_port() {
   Endpoint endpoint;
   auto size = static_cast<socklen_t>(endpoint.capacity());

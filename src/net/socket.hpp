@@ -34,6 +34,8 @@ class Socket {
   void discard_on_close();
   Result<> connect_outcome();
   [[nodiscard]] bool has_peer();
+  // True if packets are out, and no acknowledgement has come for so long.
+  [[nodiscard]] bool awaits_ack(Duration time);
   uint16_t local_port();
   int number() { return watch_->number(); }
 

@@ -29,6 +29,11 @@ bool TcpNetwork::is_connecting(LinkId link) {
   return found != links_.end() && found->second->is_connecting();
 }
 
+bool TcpNetwork::is_stuck(LinkId link, Duration time) {
+  const auto found = links_.find(link);
+  return found != links_.end() && found->second->is_stuck(time);
+}
+
 void TcpNetwork::send(LinkId link, Frame frame) {
   if (const auto found = links_.find(link); found != links_.end()) found->second->send(std::move(frame));
 }

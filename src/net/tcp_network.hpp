@@ -21,6 +21,7 @@ class TcpNetwork final : public Network, private Network::Handler {
   void set_handler(Network::Handler* handler) override { handler_ = handler; }
   LinkId connect(const Address& address) override;
   [[nodiscard]] bool is_connecting(LinkId link) override;
+  [[nodiscard]] bool is_stuck(LinkId link, Duration time) override;
   void send(LinkId link, Frame frame) override;
   void copy_backlog(LinkId link) override;
   void expedite(LinkId link) override;

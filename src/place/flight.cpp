@@ -15,10 +15,12 @@ Flight::Flight(const Buffers& bytes, Instant now, bool asks_first)
 
 Buffers Flight::next_part(uint64_t room, Instant now) {
   const uint64_t left = size_ - sent_;
-  if (!granted_ || left == 0 || (on_wire() > 0 && room < std::min(left, kChunkBytes))) return {};
+  if (!granted_ || left == 0 || (on_wire() > 0 && (gentle_bytes_ || room < std::min(left, kChunkBytes))))
+    return {};
   // A part ends where a raw chunk is likely to, so that the helper need not copy it together.
   uint64_t most = std::min(std::max(room, kChunkBytes), kPieceBytes - sent_ % kPieceBytes);
   if (left <= most + kChunkBytes) most = left;  // So that no crumb is left over.
+  if (gentle_bytes_) most = std::min(most, *gentle_bytes_);
   Buffers part;
   for (uint64_t taken = 0; taken < most;) {
     const Buffer& buffer = bytes_[buffer_];
@@ -50,6 +52,11 @@ std::optional<Flight::Delivery> Flight::note_arrived(uint64_t bytes, Instant now
     delivery->latency = now - left;
     on_its_way_ = now - *granted_;
   }
+  if (gentle_bytes_ && delivery) {
+    const bool queues = delivery->latency > 2 * kQueueSlack;
+    gentle_bytes_ =
+        std::min(queues ? *gentle_bytes_ + kLeastPartBytes / 16 : *gentle_bytes_ * 3 / 2, kPieceBytes);
+  }
   return delivery;
 }
 
@@ -63,6 +70,7 @@ Instant Flight::due(Duration late_after) const {
 }
 
 bool Flight::crawls(Duration late_after, Duration usual, Instant now) const {
+  if (gentle_bytes_ && usual == 0ms) return false;  // Nothing shows that another helper would do better.
   if (!seconds_per_byte(now) || has_arrived() || now - *granted_ < late_after) return false;
   const double rest = *seconds_per_byte(now) * static_cast<double>(size_ - arrived_);
   return rest > to_seconds(late_after + kLateFactor * usual);

@@ -16,6 +16,9 @@ class Flight {
   // The piece's bytes must outlive it. A small piece goes with its offer unless it `asks_first`, and so
   // counts as sent.
   Flight(const Buffers& bytes, Instant now, bool asks_first = false);
+  // For a sender whose own link drops packets. It has one small part on the wire at a time, which grows
+  // slowly while a queue forms.
+  void go_gently() { gentle_bytes_ = kLeastPartBytes; }
 
   [[nodiscard]] bool goes_with_offer() const { return goes_with_offer_; }
   [[nodiscard]] bool is_granted() const { return granted_.has_value(); }
@@ -61,6 +64,7 @@ class Flight {
   const Buffers& bytes_;
   uint64_t size_;
   bool goes_with_offer_;
+  std::optional<uint64_t> gentle_bytes_;
   uint64_t sent_ = 0;
   uint64_t arrived_ = 0;
   size_t buffer_ = 0;  // With the next byte to send, which is at `offset_`.

@@ -92,6 +92,7 @@ void Placer::note_view() {
     end_copy(copy, false);
   }
   for (auto& [serial, job] : jobs_) {
+    std::erase_if(job.unreached, [this](const Address& helper) { return !routes_.is_in_view(helper); });
     if (job.failures > 0 && !job.has_no_place) job.not_before = std::min(job.not_before, loop_.now());
   }
   wake_at(loop_.now());
@@ -163,7 +164,8 @@ void Placer::start_copy(Job& job) {
   const uint64_t number = ++last_copy_;
   const bool counts = !std::exchange(job.counted, true);
   // After a hedge even a small piece waits for credit, which tells a slow helper from a dead one.
-  const Flight flight(piece.bytes, now, job.hedges > 0);
+  Flight flight(piece.bytes, now, job.hedges > 0 || job.unreached.size() >= kCopies);
+  if (job.unreached.size() >= kCopies) flight.go_gently();
   Copy& copy = copies_
                    .emplace(number, Copy{job, to->address, to->domain, to->life, peers_.link(to->address), 0,
                                          counts, flight})
@@ -394,6 +396,8 @@ void Placer::check(uint64_t number) {
     return watch(number, copy);
 
   if (!copy.flight.is_granted()) job.silent = {copy.to, copy.domain};
+  if (rpc_.is_stuck(copy.control, kLeastLate) || rpc_.is_stuck(copy.bulk, kLeastLate))
+    job.unreached.insert(copy.to);
   // A machine that is switched off says nothing of how long others may take.
   if (rpc_.is_connecting(copy.control)) {
     if (hooks_.on_dark) hooks_.on_dark(copy.to);

@@ -3,6 +3,8 @@
 // late.
 #pragma once
 
+#include <set>
+
 #include "async/peers.hpp"
 #include "place/flight.hpp"
 #include "place/routes.hpp"
@@ -95,6 +97,7 @@ class Placer {
     std::vector<ViewEntry> holders;
     std::vector<uint64_t> disks;
     std::optional<ViewEntry> silent;  // The last helper that was late without a word.
+    std::set<Address> unreached;      // Packets to them were lost.
     size_t in_flight = 0;
     bool counted = false;
     bool has_no_place = false;  // In its stripe.

@@ -11,6 +11,7 @@ namespace tp {
 // Windows.
 constexpr uint64_t kChunkBytes = uint64_t{128} << 10;    // May always be in flight, and needs no credit.
 constexpr uint64_t kPieceBytes = uint64_t{1} << 20;      // The most in a batch of records, and in a frame.
+constexpr uint64_t kLeastPartBytes = uint64_t{4} << 10;  // Of a sender whose link drops packets.
 constexpr uint64_t kMessageBytes = uint64_t{32} << 10;   // What a piece counts for beyond its bytes.
 constexpr uint64_t kLeastCredit = uint64_t{4} << 20;     // A helper's window after idling.
 constexpr uint64_t kMostHeldBytes = uint64_t{96} << 20;  // On their way through one uplink or helper.

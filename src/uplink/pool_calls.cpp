@@ -26,7 +26,7 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
   std::vector<Error> denials;
   while (loop_.now() < question.deadline) {
     if (loop_.now() >= asking.next_call) call_in_turn(asking);
-    const Instant next_look = look_for_dark(asking) ? loop_.now() + kQueueSlack : Instant::max();
+    const Instant next_look = std::min(look_for_dark(asking), look_for_loss(asking));
     const Instant wake = std::min(std::min(asking.next_call, next_look), question.deadline);
     std::optional<Heard> heard = co_await asking.answers.until(wake);
     if (!heard) continue;
@@ -71,9 +71,8 @@ void PoolCalls::call_in_turn(Asking& asking) {
 }
 
 // After a shrink, most of a view and of the seeds may be switched off. The fetch of the view then sends
-// scouts, and other questions wait for that view. A commit cannot wait, and may only have met a link that
-// drops packets, so it tries one helper after another until it gets through to one.
-bool PoolCalls::look_for_dark(Asking& asking) {
+// scouts, and other questions wait for that view.
+Instant PoolCalls::look_for_dark(Asking& asking) {
   const Instant now = loop_.now();
   bool any_connects = false;
   bool any_is_dark = false;
@@ -95,11 +94,21 @@ bool PoolCalls::look_for_dark(Asking& asking) {
     if (found != asking.question.last && std::ranges::count(asking.calls, found, &Call::to) == 0)
       call(asking, found);
   }
-  if (any_connects && asking.question.type == CommitBlocks::kType && now - asking.began < kAnswerBy &&
-      rpc_.is_connecting(asking.calls.back().link) && !is_promising(asking.calls.back()))
-    asking.next_call = now;
   if (std::exchange(asking.views_seen, views_) != views_ && under_way(asking) == 0) asking.next_call = now;
-  return any_connects;
+  return any_connects ? now + kQueueSlack : Instant::max();
+}
+
+// A rank is in doubt if its commit is late, and TCP waits ever longer to send a lost packet again. So while
+// no helper's machine has the commit, it goes to one after another.
+Instant PoolCalls::look_for_loss(Asking& asking) {
+  const Instant now = loop_.now();
+  if (asking.question.type != CommitBlocks::kType || now - asking.began >= kAnswerBy || asking.calls.empty())
+    return Instant::max();
+  const Instant due = std::max(asking.began + kLeastLate, asking.calls.back().began + kQueueSlack);
+  if (now < due) return due;
+  const auto is_lost = [&](const Call& call) { return rpc_.is_stuck(call.link, now - call.began); };
+  if (std::ranges::all_of(asking.calls, is_lost)) call(asking, choose(asking));
+  return now + kQueueSlack;
 }
 
 void PoolCalls::note_winner(Asking& asking, const Call& winner) {

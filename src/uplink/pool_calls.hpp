@@ -75,8 +75,9 @@ class PoolCalls {
   };
 
   void call_in_turn(Asking& asking);
-  // True if it is to look again soon.
-  bool look_for_dark(Asking& asking);
+  // These two say when to look again.
+  Instant look_for_dark(Asking& asking);
+  Instant look_for_loss(Asking& asking);
   void note_winner(Asking& asking, const Call& winner);
   [[nodiscard]] int64_t under_way(const Asking& asking) const;
   [[nodiscard]] Address second_opinion();

@@ -54,6 +54,13 @@ bool Fabric::is_connecting(LinkId link) {
   return !end(link).is_connected;
 }
 
+bool Fabric::is_stuck(LinkId link, Duration time) {
+  const End& from = end(link);
+  const bool has_packets_out =
+      !from.unsent.empty() || !from.held.empty() || from.last_arrival > scheduler_.now();
+  return is_connecting(link) || (has_packets_out && scheduler_.now() - from.last_delivery >= time);
+}
+
 void Fabric::send(LinkId link, Frame frame) {
   if (!end(link).open) return;
   observe(link, frame);
@@ -190,6 +197,7 @@ void Fabric::deliver(LinkId to, Packet packet) {
   Endpoint* owner = end(to).owner;
   if (owner == nullptr || !owner->process_.alive()) return close(to);
   end(to).is_reached = true;
+  end(far_end(to)).last_delivery = scheduler_.now();
   end(to).is_connected |= packet.kind == Packet::Kind::kFrame;
   if (packet.kind == Packet::Kind::kOpen) return;
   owner->process_.post([this, to, owner, packet = std::move(packet)]() mutable {

@@ -50,6 +50,7 @@ class Fabric {
     bool is_connected = false;  // And that has been answered.
     bool losing = false;        // Its process died with these frames unsent.
     Duration last_arrival{0};
+    Duration last_delivery{0};
     std::list<Packet> unsent;  // For want of room on a narrow link.
     std::vector<Packet> held;
     std::map<uint64_t, Frame> requests;  // That it has not answered, by call. Without payloads.
@@ -60,6 +61,7 @@ class Fabric {
   bool is_local(LinkId link);
   LinkId connect(Endpoint& from, const Address& address);
   bool is_connecting(LinkId link);
+  bool is_stuck(LinkId link, Duration time);
   void send(LinkId link, Frame frame);
   void observe(LinkId link, const Frame& frame);
   void close(LinkId link);
@@ -90,6 +92,7 @@ class Endpoint final : public Network {
   void set_handler(Handler* handler) override { handler_ = handler; }
   LinkId connect(const Address& address) override { return fabric_.connect(*this, address); }
   bool is_connecting(LinkId link) override { return fabric_.is_connecting(link); }
+  bool is_stuck(LinkId link, Duration time) override { return fabric_.is_stuck(link, time); }
   void send(LinkId link, Frame frame) override { fabric_.send(link, std::move(frame)); }
   void close(LinkId link) override { fabric_.close(link); }
   // What the kernel does when the process ends.
