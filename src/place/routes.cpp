@@ -180,15 +180,16 @@ std::optional<Routes::Usual> Routes::usual(size_t sample, const Address& besides
 }
 
 Duration Routes::late_after(Wait kind, const Address& helper, Instant now) const {
-  const bool is_copy = kind == Wait::kBytes || kind == Wait::kArrival;
-  const std::optional<Usual> others = usual(static_cast<size_t>(is_copy ? Wait::kBytes : kind), helper, now);
+  // Others' slow disks are no excuse for a slow link, so a copy on its way goes by others on theirs.
+  std::optional<Usual> others = usual(static_cast<size_t>(kind), helper, now);
+  const bool is_alike = others.has_value();
+  if (!others && kind == Wait::kArrival) others = usual(static_cast<size_t>(Wait::kBytes), helper, now);
   if (!others) return (kLeastLate + kMostLate) / 2;
   const Duration limit = std::clamp(2 * kLateFactor * from_seconds(others->seconds), kLeastLate, kMostLate);
-  // Two that are slow are no single fault, and hedging would only add to the load. But others' slow disks are
-  // no excuse for a slow link.
-  const std::optional<Usual> alike = usual(static_cast<size_t>(kind), helper, now);
-  if (!is_copy || !alike || alike->fresh < 2) return limit;
-  const Duration usual_wait = from_seconds(alike->seconds);
+  // Two that are slow are no single fault, and hedging would only add to the load.
+  const bool is_copy = kind == Wait::kBytes || kind == Wait::kArrival;
+  if (!is_copy || !is_alike || others->fresh < 2) return limit;
+  const Duration usual_wait = from_seconds(others->seconds);
   return std::clamp(kLateFactor * usual_wait, limit, usual_wait + kIdleTime);
 }
 

@@ -91,7 +91,7 @@ TEST_F(Routing, SlowDisksDoNotExcuseASlowLink) {
     routes.note_wait(Routes::Wait::kBytes, helper, 1s, kNow);
     routes.note_wait(Routes::Wait::kArrival, helper, 1ms, kNow);
   }
-  EXPECT_EQ(routes.late_after(Routes::Wait::kArrival, "0", kNow), kMostLate);
+  EXPECT_EQ(routes.late_after(Routes::Wait::kArrival, "0", kNow), kLeastLate);
   for (const char* helper : {"1", "2"}) routes.note_wait(Routes::Wait::kArrival, helper, 1s, kNow);
   EXPECT_GT(routes.late_after(Routes::Wait::kArrival, "0", kNow), kMostLate);
 }
