@@ -2,31 +2,9 @@
 
 #include "hold/vouching.hpp"
 #include "protocol/tuning.hpp"
-#include "store/results.hpp"
+#include "publish/recall.hpp"
 
 namespace tp {
-namespace {
-
-using Digests = std::map<Slot, Digest>;
-
-Result<Digests> published_digests(Store& store, const RunRef& run, StepIndex step) {
-  const Declaration& declaration = run->declaration;
-  const Result<std::optional<Manifest>> manifest = read_manifest(store, declaration, step);
-  if (!manifest)
-    return fail(Code::kUnavailable, "cannot read the published step: {}", manifest.error().message);
-  if (!*manifest)
-    return fail(Code::kConflict, "step {} was published and then deleted", declaration.step_number(step));
-  Digests digests;
-  for (const FieldResult& field : (*manifest)->fields) {
-    for (const StoredBlock& block : field.blocks) {
-      if (const Result<Slot> slot = declaration.slot_of(step, field.field, block.block))
-        digests[*slot] = block.digest;
-    }
-  }
-  return digests;
-}
-
-}  // namespace
 
 CommitDesk::CommitDesk(Node& node, Proposer& proposer, const Seals& seals,
                        std::function<void(const RunId&)> wake_run)
@@ -148,8 +126,12 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
     if (decision && decision->kind == Decision::Kind::kEmpty)
       decision = fail(Code::kTimeout, "the run is being closed");
     if (decision && decision->kind == Decision::Kind::kPublished) {
-      node_.count("commit_answered_from_manifest");
-      if (!published) published = co_await node_.in_store(Lane::kControl, published_digests, run, step.step);
+      if (!published) {
+        std::vector<Slot> slots;
+        slots.reserve(request.blocks.size());
+        for (const CommitBlocks::Block& any : request.blocks) slots.push_back(any.key.slot);
+        published = co_await recall_digests(node_, run, step.step, std::move(slots));
+      }
       if (!*published)
         decision = fail(Error{published->error().permanent() ? published->error().code : Code::kTimeout,
                               published->error().message});

@@ -28,7 +28,6 @@ def hold_to(limit, seconds):
         raise Shown(f"{seconds:.1f} s, against {limit:.1f} s")
 
 
-@known("only the store knows a published step's blocks")
 def test_a_resend_to_a_published_step_is_answered_while_the_store_is_slow(make_drill):
     site = make_drill(3).site
     block = (0, "u", 0, (0, 0), noise((64, 64)))
@@ -41,8 +40,7 @@ def test_a_resend_to_a_published_step_is_answered_while_the_store_is_slow(make_d
         site.break_store(Call.OPEN, delay_s=3)
         answer = again.send(*block)
         site.mend_files()
-    if answer.name == "IN_DOUBT":
-        raise Shown
+    assert answer == tidepool.Outcome.SAVED
 
 
 def test_a_long_backlog_is_published_at_half_the_pace_of_a_short_one(make_drill):
