@@ -3,6 +3,8 @@
 namespace tp {
 namespace {
 
+constexpr const char* kLedgerIsAsked = "the run's ledger has not answered yet";
+
 RunShape shape_of(const Declaration& declaration) { return {declaration.id, declaration.slot_count()}; }
 
 Error unattached() { return {Code::kInvalid, "the run is not attached to this uplink"}; }
@@ -34,7 +36,11 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
                .on_dark = std::bind_front(&PoolCalls::note_dark, &calls_)}),
       waitlist_(loop, placer_, least_striped_bytes),
       prepares_(loop, calls_, std::bind_front(&Uplink::holdup, this)),
-      commits_(loop, calls_, std::bind_front(&Uplink::holdup, this)) {
+      commits_(loop, calls_, std::bind_front(&Uplink::holdup, this)),
+      pulses_(loop, to_pool_, peers_, routes_,
+              {.waits = std::bind_front(&Uplink::waits, this),
+               .some_run = std::bind_front(&Uplink::some_run, this),
+               .on_no_helper = std::bind_front(&PoolCalls::doubt_view, &calls_)}) {
   calls_.on_view = [this] {
     placer_.note_view();
     waitlist_.note_view(routes_.view());
@@ -81,6 +87,7 @@ void Uplink::on_attach(Attach request, const Caller& caller) {
   ranks_[caller.link()].recent.note_use(declaration->id);
   DeclarationRef& run = ranks_[caller.link()].runs[declaration->id];
   run = std::make_shared<const Declaration>(std::move(*declaration));
+  pulses_.look();
 }
 
 // If another uplink has kept the rank's runs so far, the pool has not heard of them for a while.
@@ -173,7 +180,7 @@ Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
     if (!receipts) co_return fail(receipts.error());
     const Instant placed = loop_.now();
     const PrepareBlocks::Block claim{{block.raw.slot, block.raw.digest}, *receipts};
-    submitted.ledger_trouble = "the run's ledger has not answered yet";
+    submitted.ledger_trouble = kLedgerIsAsked;
     for (;;) {
       const Duration age = loop_.now() - placed;
       const Inbox<Result<Staged>> preparing = prepares_.ask(block.run, block.step, claim);
@@ -191,7 +198,10 @@ Task<Result<Saved>> Uplink::commit(Commit request, LinkId link) {
   const DeclarationRef run = attached(link, request.step.run);
   if (!run) co_return fail(unattached());
   const Inbox<Result<Saved>> committing = commits_.ask(shape_of(*run), request.step.step, request.block);
-  co_return co_await committing;
+  const auto wait = committing_.emplace(run->id, loop_.now() - request.block.waited_ms * 1ms);
+  Result<Saved> saved = co_await committing;
+  committing_.erase(wait);
+  co_return saved;
 }
 
 Task<Result<NoReply>> Uplink::join(Join request, LinkId /*link*/) {
@@ -240,6 +250,7 @@ Task<> Uplink::beat() {
       for (const auto& [ticket, submitted] : rank.blocks) beat.reasons[ticket] = reason(submitted);
       to_ranks_.tell(link, beat);
     }
+    pulses_.look();
     room_.ring();
   }
 }
@@ -256,6 +267,29 @@ Holdup Uplink::holdup(const RunId& run) const {
   const auto oldest = by_age_.lower_bound({run, Instant::min(), 0});
   if (oldest == by_age_.end() || std::get<RunId>(oldest->first) != run) return {};
   return {as_ms(loop_.now() - oldest->second->block.since), reason(*oldest->second)};
+}
+
+std::vector<RunWait> Uplink::waits() const {
+  std::vector<RunWait> waits;
+  for (const RunId& run : runs_in_use()) {
+    RunWait& wait = waits.emplace_back(RunWait{run, 0, {}});
+    const auto staging = by_age_.lower_bound({run, Instant::min(), 0});
+    if (staging != by_age_.end() && std::get<RunId>(staging->first) == run)
+      wait = {run, as_ms(loop_.now() - staging->second->block.since), reason(*staging->second)};
+    const auto commit = committing_.lower_bound({run, Instant::min()});
+    if (commit != committing_.end() && commit->first == run &&
+        as_ms(loop_.now() - commit->second) > wait.waited_ms)
+      wait = {run, as_ms(loop_.now() - commit->second), kLedgerIsAsked};
+  }
+  return waits;
+}
+
+RunShape Uplink::some_run() const {
+  for (const auto& [link, rank] : ranks_) {
+    if (rank.recent.runs().empty()) continue;
+    if (const DeclarationRef run = attached(link, rank.recent.runs().back())) return shape_of(*run);
+  }
+  return {};
 }
 
 }  // namespace tp

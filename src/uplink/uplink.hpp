@@ -6,6 +6,7 @@
 #include "uplink/keep_open.hpp"
 #include "uplink/messages.hpp"
 #include "uplink/opens.hpp"
+#include "uplink/pulses.hpp"
 #include "uplink/waitlist.hpp"
 
 namespace tp {
@@ -63,6 +64,8 @@ class Uplink {
   [[nodiscard]] DeclarationRef attached(LinkId link, const RunId& run) const;
   [[nodiscard]] std::string reason(const Submitted& submitted) const;
   [[nodiscard]] Holdup holdup(const RunId& run) const;
+  [[nodiscard]] std::vector<RunWait> waits() const;
+  [[nodiscard]] RunShape some_run() const;
   [[nodiscard]] std::set<RunId> runs_in_use() const;
   void reopen(const RunId& run);
 
@@ -82,7 +85,9 @@ class Uplink {
   Bell run_taken_over_{loop_};
   uint64_t last_serial_ = 0;
   std::map<std::tuple<RunId, Instant, uint64_t>, const Submitted*> by_age_;
+  std::multiset<std::pair<RunId, Instant>> committing_;  // With the start of each block's wait.
   std::map<LinkId, Rank> ranks_;
+  Pulses pulses_;
   Scope scope_;
 };
 
