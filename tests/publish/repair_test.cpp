@@ -229,6 +229,15 @@ TEST(Repair, AHelperThatWasItselfPausedSuspectsNobody) {
   }
 }
 
+TEST(Repair, APackIsNotWrittenAgainAndAgainWhileItsManifestCannotBeRead) {
+  HolderPool pool("abc");
+  pool.save(0, 1);
+  ASSERT_TRUE(pool.world.files.put(layout::manifest(pool.step.run, 0), {Buffer(std::string("unreadable"))}));
+  pool.flush(0);
+  pool.wait(20s);
+  EXPECT_EQ(pool.world.files.list(layout::step_folder(pool.step.run, 0)).value().size(), 1);
+}
+
 TEST(Repair, CopiesPassOverHelpersThatAreLongDead) {
   HolderPool pool("abc");
   for (int i = 0; i < 40; ++i) {
