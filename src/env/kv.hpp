@@ -65,6 +65,8 @@ class Kv {
   [[nodiscard]] virtual Revision newest_revision() const = 0;
   // Answers within about two seconds. After an error the transaction may still take effect.
   virtual void transact(KvTransaction transaction, std::function<void(Result<KvOutcome>)> done) = 0;
+  // Asks every member of etcd. The error names those that do not serve. Answers within a few seconds.
+  virtual void check_members(std::function<void(Result<>)> done) = 0;
   // Keeps one key alive under a lease of a few seconds, and puts it back whenever the lease has expired.
   virtual void hold(const std::string& key, const std::string& value) = 0;
 };

@@ -2,6 +2,7 @@
 
 #include "async/turns.hpp"
 #include "etcd/lease_holder.hpp"
+#include "etcd/member_check.hpp"
 #include "etcd/watcher.hpp"
 
 namespace tp {
@@ -34,6 +35,8 @@ class EtcdKv final : public Kv {
     scope_.spawn(apply(gateway_.messages().transact(transaction), std::move(done)));
   }
 
+  void check_members(std::function<void(Result<>)> done) override { scope_.spawn(check(std::move(done))); }
+
   void hold(const std::string& key, const std::string& value) override { holder_.hold(key, value); }
 
  private:
@@ -54,6 +57,11 @@ class EtcdKv final : public Kv {
     });
     // etcd's operator can mend that, so it is no verdict on the rank or operator whose request this serves.
     if (!outcome && outcome.error().code == Code::kDenied) outcome.error().code = Code::kUnavailable;
+    courier_.deliver([done = std::move(done), outcome] { done(outcome); });
+  }
+
+  Task<> check(std::function<void(Result<>)> done) {
+    const Result<> outcome = co_await etcd::check_members(loop_, gateway_);
     courier_.deliver([done = std::move(done), outcome] { done(outcome); });
   }
 

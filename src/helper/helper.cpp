@@ -4,6 +4,7 @@
 
 #include "helper/commit_desk.hpp"
 #include "helper/front_desk.hpp"
+#include "helper/health_desk.hpp"
 #include "helper/launch_desk.hpp"
 #include "helper/membership.hpp"
 #include "helper/operator_desk.hpp"
@@ -40,7 +41,7 @@ class Helper::Parts {
         commit_desk_(node_, proposer_, seals_, std::bind_front(&Opener::wake, &opener_)),
         front_desk_(node_, opener_),
         operator_desk_(node_),
-        service_check_(node_),
+        service_check_(node_, env.kv),
         writers_desk_(node_, members_),
         launch_desk_(node_),
         feed_(node_, env.kv, config.feed),
@@ -68,13 +69,15 @@ class Helper::Parts {
     const Instant now = node_.loop.now();
     HelperReport report{.runs = node_.traffic.totals(now), .clock_ms = TrafficLog::clock_ms(now)};
     report.backlogs = node_.traffic.backlogs(now);
+    report.senders = health_desk_.senders();
     report.id = node_.self.id;
     for (const auto& [event, count] : node_.counters) report.counters.emplace(event, count);
     const Credit& credit = intake_.credit();
-    report.gauges = {{"pieces_waiting", credit.waiting()},  {"busy_seconds", to_seconds(credit.busy_time())},
-                     {"staged_bytes", depot_.held_bytes()}, {"cached_bytes", depot_.cached_bytes()},
-                     {"staging_full", depot_.full()},       {"store_failing", depot_.store_failing()},
-                     {"ledgers", members_.size()},          {"watches_etcd", feed_.watches_etcd()}};
+    report.gauges = {{"pieces_waiting", credit.waiting()},   {"busy_seconds", to_seconds(credit.busy_time())},
+                     {"staged_bytes", depot_.held_bytes()},  {"cached_bytes", depot_.cached_bytes()},
+                     {"staging_full", depot_.full()},        {"store_failing", depot_.store_failing()},
+                     {"ledgers", members_.size()},           {"watches_etcd", feed_.watches_etcd()},
+                     {"disk_failing", depot_.disk_failing()}};
     return report;
   }
 
@@ -140,6 +143,7 @@ class Helper::Parts {
   FrontDesk front_desk_;
   OperatorDesk operator_desk_;
   ServiceCheck service_check_;
+  HealthDesk health_desk_{node_};
   WritersDesk writers_desk_;
   LaunchDesk launch_desk_;
   Feed feed_;

@@ -18,7 +18,7 @@ Result<> write_and_remove(Store& store, size_t part) {
 
 }  // namespace
 
-ServiceCheck::ServiceCheck(Node& node) : node_(node), tried_(node.loop) {
+ServiceCheck::ServiceCheck(Node& node, Kv& kv) : node_(node), kv_(kv), tried_(node.loop) {
   node_.serve(this, &ServiceCheck::serve);
 }
 
@@ -43,6 +43,13 @@ Task<> ServiceCheck::try_etcd() {
   const auto trying = node_.transact(write_probe());
   const Result<KvOutcome> outcome = co_await trying;
   health_.etcd_error = outcome ? "" : outcome.error().message;
+  health_.etcd_members_error.clear();
+  if (outcome) {
+    const Inbox<Result<>> checking(node_.loop);
+    kv_.check_members(checking.sink());
+    const Result<> members = co_await checking;
+    if (!members) health_.etcd_members_error = members.error().message;
+  }
   trying_etcd_ = false;
   tried_.notify();
 }

@@ -8,7 +8,7 @@ namespace tp {
 
 class ServiceCheck {
  public:
-  explicit ServiceCheck(Node& node);
+  ServiceCheck(Node& node, Kv& kv);
 
  private:
   void serve(const CheckServices& request, const Caller& caller);
@@ -17,6 +17,7 @@ class ServiceCheck {
   Task<> try_store();
 
   Node& node_;
+  Kv& kv_;
   // One try of each at a time serves all callers, so a store that hangs takes one thread.
   bool trying_etcd_ = false;
   std::optional<Instant> trying_store_since_;

@@ -40,6 +40,9 @@ class EtcdClient final : public Kv {
   void end_watch() override { on_update_ = nullptr; }
   [[nodiscard]] Revision newest_revision() const override { return newest_; }
   void transact(KvTransaction transaction, std::function<void(Result<KvOutcome>)> done) override;
+  void check_members(std::function<void(Result<>)> done) override {  // It has only one.
+    transact({}, [done = std::move(done)](const Result<KvOutcome>& read) { done(read.map([](auto&&) {})); });
+  }
   void hold(const std::string& key, const std::string& value) override;
   void end_lease();
 
