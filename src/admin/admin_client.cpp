@@ -176,14 +176,15 @@ Result<PoolStatus> AdminClient::pool_status() {
   return status->doubt.empty() ? std::move(*status) : second_opinion(std::move(*status));
 }
 
-Result<uint64_t> AdminClient::add_left_runs(std::vector<RunSummary>& runs, const std::string& name) {
+Result<LeftRuns> AdminClient::add_left_runs(std::vector<RunSummary>& runs, const std::string& name) {
   std::erase_if(runs, [&](const RunSummary& run) { return !name.empty() && run.id.name != name; });
   Result<LeftRuns> left = std::move(ask_all<ListLeftRuns>({ListLeftRuns{name}}, {500ms, 2s}).front());
   if (!left) return fail(left.error());
   std::ranges::move(left->runs, std::back_inserter(runs));
   std::ranges::stable_sort(runs, {}, &RunSummary::id);
   runs.erase(std::ranges::unique(runs, {}, &RunSummary::id).begin(), runs.end());
-  return left->more;
+  left->runs.clear();
+  return left;
 }
 
 std::vector<Result<RunStatus>> AdminClient::run_statuses(const std::vector<RunId>& runs) {

@@ -20,8 +20,8 @@ class AdminClient {
   // From a helper that etcd vouches for. If none is found, it is the newest of those that have a `doubt`.
   Result<PoolStatus> pool_status();
   // Adds to a status's runs those that have left etcd with unpublished blocks. With a `name`, it makes them
-  // all the runs of that simulation instead. Returns how many more there are than it has looked at.
-  Result<uint64_t> add_left_runs(std::vector<RunSummary>& runs, const std::string& name);
+  // all the runs of that simulation instead. Returns the counts of those that it leaves out.
+  Result<LeftRuns> add_left_runs(std::vector<RunSummary>& runs, const std::string& name);
   // One answer for each run, in order. They are asked side by side.
   std::vector<Result<RunStatus>> run_statuses(const std::vector<RunId>& runs);
   // One answer from each of these helpers, in order. A silent one costs `patience`, and gives kTimeout.

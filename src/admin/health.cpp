@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 namespace tp {
 namespace {
 
-constexpr double kLongStall = 2;           // The promise to ranks.
-constexpr uint64_t kLeastBlockedMs = 500;  // Any block waits a moment, and that has no cause worth naming.
+constexpr double kLongStall = 2;  // The promise to ranks.
+constexpr Duration kLongSilence = 2 * kPulsePeriod + 1s;
+constexpr size_t kLeastMembers = 2;  // That can save a block.
+constexpr int64_t kMinuteMs = 60'000;
 constexpr int64_t kQuietMs = 120'000;
 constexpr int64_t kLongLagMs = 10'000;         // Analyses of one large step may take seconds.
 constexpr int64_t kLongLagOfSeveralMs = 2000;  // When steps queue, publishing does not keep up.
@@ -21,13 +24,8 @@ void add_traffic(RunFigures& run, const RunTraffic& traffic) {
     if (std::exchange(run.newest_step, traffic.newest_step) != traffic.newest_step) run.newest_stall.reset();
     run.newest_stall = std::max(run.newest_stall.value_or(0), seconds_in(traffic.recent_wait_ms));
   }
-  if (traffic.blocked_ms >= kLeastBlockedMs && seconds_in(traffic.blocked_ms) > run.blocked) {
-    run.blocked = seconds_in(traffic.blocked_ms);
-    run.blocked_by = traffic.blocked_by;
-  }
   if (!traffic.stalls.empty())
     run.worst_stall = std::max(run.worst_stall, seconds_in(traffic.stalls[0].waited_ms));
-  run.worst_stall = std::max(run.worst_stall, run.blocked);
   if (traffic.steps_published > 0 && traffic.published_step >= run.published_step) {
     run.published_step = traffic.published_step;
     run.published_lag = seconds_in(traffic.recent_lag_ms);
@@ -38,6 +36,11 @@ void add_traffic(RunFigures& run, const RunTraffic& traffic) {
 RunBacklog merge(RunBacklog one, const RunBacklog& other) {
   if (one.published != other.published) return one.published > other.published ? one : other;
   one.complete_steps = std::max(one.complete_steps, other.complete_steps);
+  if (one.untimed != other.untimed) {
+    RunBacklog timed = one.untimed ? other : one;
+    timed.complete_steps = one.complete_steps;
+    return timed;
+  }
   one.complete_ms = std::max(one.complete_ms, other.complete_ms);
   one.fill_ms = std::max(one.fill_ms, other.fill_ms);
   if (!one.quiet_ms || !other.quiet_ms) {
@@ -65,6 +68,58 @@ std::string counted(size_t count, std::string_view thing) {
   return fmt::format("{} {}{}", count, thing, count == 1 ? "" : "s");
 }
 
+std::string age(const RunBacklog& backlog, int64_t ms) {
+  return fmt::format("{}{:.0f} s", backlog.untimed ? "at least " : "", seconds_in(ms));
+}
+
+void add_senders(std::map<RunId, RunFigures>& runs, const HelperReports& reports) {
+  std::map<uint64_t, const SenderState*> newest;
+  for (const std::optional<HelperReport>& report : reports) {
+    if (!report) continue;
+    for (const SenderState& sender : report->senders) {
+      const SenderState*& known = newest[sender.last.sender];
+      if (known == nullptr || known->last.serial < sender.last.serial) known = &sender;
+    }
+  }
+  std::map<RunId, std::vector<int64_t>> silences_ms;
+  for (const auto& [id, sender] : newest) {
+    for (const RunWait& wait : sender->last.runs) {
+      RunFigures& run = runs[wait.run];
+      if (sender->silent_ms < kMinuteMs)
+        run.worst_stall = std::max(run.worst_stall, seconds_in(wait.waited_ms));
+      if (sender->silent_ms * 1ms >= kLongSilence) {
+        silences_ms[wait.run].push_back(sender->silent_ms);
+      } else if (seconds_in(wait.waited_ms) > run.blocked) {
+        run.blocked = seconds_in(wait.waited_ms);
+        run.blocked_by = wait.cause;
+      }
+    }
+  }
+  for (const auto& [id, silences] : silences_ms) {
+    runs[id].doubt = fmt::format("{} cut off, paused or switched off for up to {:.0f} s",
+                                 counted(silences.size(), "uplink"), seconds_in(std::ranges::max(silences)));
+  }
+}
+
+void add_absent_members(std::map<RunId, RunFigures>& runs, const HelperReports& reports,
+                        const PoolStatus& pool) {
+  std::set<HelperId> heard;
+  for (size_t i = 0; i < std::min(reports.size(), pool.helpers.size()); ++i) {
+    if (reports[i]) heard.insert(pool.helpers[i].id);
+  }
+  for (const RunSummary& run : pool.runs) {
+    std::vector<HelperId> absent = run.ledger;
+    std::erase_if(absent, [&](const HelperId& member) { return heard.contains(member); });
+    if (absent.empty() || run.ledger.size() - absent.size() >= kLeastMembers) continue;
+    std::ranges::sort(absent);
+    RunFigures& figures = runs[run.id];
+    figures.lacks_quorum = true;
+    figures.doubt = fmt::format("members of the run's ledger do not answer: {}", fmt::join(absent, " "));
+    // No block can be saved so. A sender knows only whom it has asked, and that one may wait for the others.
+    if (figures.blocked > 0) figures.blocked_by = figures.doubt;
+  }
+}
+
 void add_helpers(std::vector<std::string>& alerts, std::vector<HelperId> ids, std::string_view what) {
   constexpr size_t kNamed = 8;
   if (ids.empty()) return;
@@ -79,24 +134,30 @@ void add_helpers(std::vector<std::string>& alerts, std::vector<HelperId> ids, st
 }  // namespace
 
 std::optional<double> RunFigures::stall() const {
-  return blocked > 0 ? std::max(newest_stall, std::optional(blocked)) : newest_stall;
+  if (blocked > 0) return std::max(newest_stall, std::optional(blocked));
+  return doubt.empty() ? newest_stall : std::nullopt;
 }
 
 std::optional<double> RunFigures::lag() const {
   if (backlog.complete_steps == 0) return published_lag;
+  if (backlog.untimed) return std::nullopt;
   return std::max(published_lag.value_or(0), seconds_in(backlog.complete_ms));
 }
 
 bool RunFigures::running() const { return blocked > 0 || backlog.quiet_ms.value_or(kQuietMs) < kQuietMs; }
 
-std::map<RunId, RunFigures> figures_of(const HelperReports& reports) {
+std::map<RunId, RunFigures> figures_of(const HelperReports& reports, const PoolStatus& pool) {
   std::map<RunId, RunFigures> runs;
   for (const std::optional<HelperReport>& report : reports) {
     if (!report) continue;
     for (const RunTraffic& traffic : report->runs) add_traffic(runs[traffic.run], traffic);
-    for (const RunBacklog& backlog : report->backlogs)
-      runs[backlog.run].backlog = merge(backlog, runs[backlog.run].backlog);
+    for (const RunBacklog& backlog : report->backlogs) {
+      RunFigures& run = runs[backlog.run];
+      run.backlog = std::exchange(run.has_backlog, true) ? merge(backlog, run.backlog) : backlog;
+    }
   }
+  add_senders(runs, reports);
+  add_absent_members(runs, reports, pool);
   return runs;
 }
 
@@ -107,12 +168,22 @@ std::string_view state_name(Condition state) {
 }
 
 RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<RunStatus>* status) {
-  if (run.closed && run.ledger.empty()) return {Condition::kClosed};
+  const RunStatus* read = status != nullptr && *status ? &**status : nullptr;
+  const OpenStep* oldest = read != nullptr && !read->open_steps.empty() ? &read->open_steps.front() : nullptr;
   const RunBacklog& backlog = figures.backlog;
-  const bool has_open_step = status != nullptr && *status && !(*status)->open_steps.empty();
+  const bool is_stored = run.ledger.empty();
   RunHealth health{figures.running() ? Condition::kRunning : Condition::kIdle};
-  if (has_open_step && run.ledger.empty()) health.state = Condition::kIncomplete;
+  if (oldest != nullptr && is_stored) health.state = Condition::kIncomplete;
   if (run.closed) health.state = Condition::kClosed;
+  if (figures.has_backlog) {
+    health.backlog = backlog.complete_steps;
+  } else if (read != nullptr && !figures.lacks_quorum) {
+    health.backlog = oldest == nullptr ? 0 : read->complete_steps;
+  }
+  if (figures.has_backlog || health.backlog == 0) health.lag = figures.lag();
+  // Closing is how an operator gives up a run's stuck steps.
+  if (run.closed && is_stored && (status == nullptr || (read != nullptr && !read->settling))) return health;
+
   const auto add = [&](Condition state, std::string trouble) {
     health.state = std::min(health.state, state);
     health.troubles.push_back(std::move(trouble));
@@ -120,20 +191,31 @@ RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<R
   if (figures.blocked > kLongStall)
     add(Condition::kBlocked,
         fmt::format("ranks have waited {:.0f} s: {}", figures.blocked, figures.blocked_by));
-  if (has_open_step && !(*status)->open_steps.front().problem.empty())
-    add(Condition::kProblem, "a step cannot be published: " + (*status)->open_steps.front().problem);
+  if (oldest != nullptr && !oldest->problem.empty())
+    add(Condition::kProblem, "a step cannot be published: " + oldest->problem);
   if (is_held_up(backlog)) {
-    add(Condition::kHeldUp,
-        fmt::format("its oldest unpublished step lacks blocks, and has had none for {:.0f} s",
-                    seconds_in(backlog.lacking_ms)));
+    add(Condition::kHeldUp, fmt::format("its oldest unpublished step lacks blocks, and has had none for {}",
+                                        age(backlog, backlog.lacking_ms)));
   }
   if (is_behind(backlog)) {
     add(Condition::kBehind,
-        fmt::format("publishing is {} and {:.0f} s behind", counted(backlog.complete_steps, "step"),
-                    seconds_in(backlog.complete_ms)));
+        fmt::format("publishing is {} and {} behind", counted(backlog.complete_steps, "step"),
+                    age(backlog, backlog.complete_ms)));
+  }
+  if (!figures.has_backlog && health.backlog > 0) {
+    const std::string steps = counted(*health.backlog, "complete step");
+    if (!oldest->missing.empty() && !run.closed)
+      add(Condition::kHeldUp,
+          fmt::format("its oldest unpublished step lacks blocks, and holds up {}", steps));
+    if (oldest->missing.empty()) add(Condition::kBehind, fmt::format("it has {} to publish", steps));
   }
   if (status != nullptr && !*status)
     add(Condition::kUnknown, "its ledger cannot be read: " + status->error().message);
+  if (!figures.doubt.empty() && !run.closed && !(figures.lacks_quorum && figures.blocked > kLongStall))
+    add(Condition::kUnknown, "its ranks may be waiting: " + figures.doubt);
+  if (health.troubles.empty() && (figures.has_backlog ? backlog.untimed : oldest != nullptr && !is_stored))
+    add(Condition::kUnknown,
+        "its ledger has moved, and how long its unpublished steps have waited is not known");
   if (figures.running() && figures.blocked <= kLongStall && figures.newest_stall > kLongStall)
     add(Condition::kSlow, fmt::format("ranks waited {:.1f} s in its newest step", *figures.newest_stall));
   return health;
@@ -146,11 +228,14 @@ std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports
   if (!services) alerts.push_back("etcd and the store could not be checked: " + services.error().message);
   if (services && !services->etcd_error.empty())
     alerts.push_back("etcd takes no writes, so new runs and resizes wait: " + services->etcd_error);
+  if (services && !services->etcd_members_error.empty())
+    alerts.push_back("etcd has members that do not answer: " + services->etcd_members_error);
   if (services && !services->store_error.empty())
     alerts.push_back("The store takes no writes, so publishing waits: " + services->store_error);
   std::vector<HelperId> silent;
   std::vector<HelperId> failing;
   std::vector<HelperId> full;
+  std::vector<HelperId> ailing;
   for (size_t i = 0; i < reports.size(); ++i) {
     const HelperStatus& helper = pool.helpers[i];
     // One that drains may have left since the pool's status was read.
@@ -158,11 +243,20 @@ std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports
     if (missed || helper.state == HelperState::kSilent) silent.push_back(helper.id);
     if (reports[i] && gauge(*reports[i], "store_failing") > 0) failing.push_back(helper.id);
     if (reports[i] && gauge(*reports[i], "staging_full") > 0) full.push_back(helper.id);
+    if (reports[i] && gauge(*reports[i], "disk_failing") > 0) ailing.push_back(helper.id);
   }
   add_helpers(alerts, std::move(silent), "not answering");
   add_helpers(alerts, std::move(failing), "unable to write to the store");
   add_helpers(alerts, std::move(full), "out of staging space");
+  add_helpers(alerts, std::move(ailing), "with a failing disk, to be replaced");
   return alerts;
+}
+
+std::vector<std::string> listing_alerts(const Result<LeftRuns>& left) {
+  if (!left) return {"Runs that have left the pool could not be checked: " + left.error().message};
+  if (left->unnamed == 0) return {};
+  return {fmt::format("The store has {} on runs that left the pool with unpublished blocks",
+                      counted(left->unnamed, "damaged note"))};
 }
 
 void add_alerts(std::vector<std::string>& alerts, const RunId& run, const RunHealth& health) {

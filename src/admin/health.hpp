@@ -17,17 +17,22 @@ struct RunFigures {
   std::optional<double> newest_stall;  // The longest wait among that step's saved blocks.
   double blocked = 0;                  // The longest among blocks that are not saved yet.
   std::string blocked_by;
+  std::string doubt;       // Why ranks may wait, or wait longer, unknown to the pool.
   double worst_stall = 0;  // Of the last minute, ended or not.
   StepIndex published_step = 0;
   std::optional<double> published_lag;  // From that step's last block until it was visible.
   RunBacklog backlog;
+  bool lacks_quorum = false;  // Among the members of its ledger that answer.
+  bool has_backlog = false;   // A member of its ledger has told it.
 
   [[nodiscard]] std::optional<double> stall() const;
   [[nodiscard]] std::optional<double> lag() const;
   [[nodiscard]] bool running() const;
+  // Such a run is shown even if it has left the pool.
+  [[nodiscard]] bool may_wait() const { return blocked > 0 || !doubt.empty(); }
 };
 
-std::map<RunId, RunFigures> figures_of(const HelperReports& reports);
+std::map<RunId, RunFigures> figures_of(const HelperReports& reports, const PoolStatus& pool = {});
 
 // The worst first. Those before kRunning need attention.
 enum class Condition : uint8_t {
@@ -47,6 +52,9 @@ std::string_view state_name(Condition state);
 struct RunHealth {
   Condition state = Condition::kIdle;
   std::vector<std::string> troubles;  // In words. The first is the reason for the state.
+  // Empty if unknown, and the lag also if there is none yet.
+  std::optional<uint64_t> backlog;
+  std::optional<double> lag;
 };
 
 // `status` is null if the run's ledger has not been read.
@@ -55,6 +63,8 @@ RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<R
 // What is wrong with etcd, the store and the helpers, in words.
 std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports& reports,
                                      const Result<ServiceHealth>& services);
+// What is wrong with a listing of the runs that have left the pool.
+std::vector<std::string> listing_alerts(const Result<LeftRuns>& left);
 void add_alerts(std::vector<std::string>& alerts, const RunId& run, const RunHealth& health);
 
 // 0 if the report has none of that name.

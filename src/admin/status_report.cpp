@@ -116,7 +116,12 @@ std::string headline(const RunSummary& run) {
                                     : fmt::format(", ledger on {}", fmt::join(run.ledger, " ")));
 }
 
-Json or_null(std::optional<double> value) { return value ? Json(*value) : Json(); }
+template <class T>
+Json or_null(std::optional<T> value) {
+  return value ? Json(*value) : Json();
+}
+
+uint64_t unlisted_count(const LeftRuns& left) { return left.more + left.unnamed; }
 
 struct Verdict {
   std::vector<std::string> alerts;
@@ -126,7 +131,8 @@ struct Verdict {
 Verdict verdict_of(const StatusReport& report) {
   if (!report.checkup) return {};
   Verdict verdict{pool_alerts(report.pool, report.checkup->reports, report.checkup->services)};
-  std::map<RunId, RunFigures> figures = figures_of(report.checkup->reports);
+  std::ranges::copy(listing_alerts(report.unlisted), std::back_inserter(verdict.alerts));
+  std::map<RunId, RunFigures> figures = figures_of(report.checkup->reports, report.pool);
   for (size_t i = 0; i < report.runs.size(); ++i) {
     const RunSummary& run = report.pool.runs[i];
     verdict.runs.emplace_back(figures[run.id], judge(run, figures[run.id], &report.runs[i]));
@@ -139,10 +145,13 @@ Verdict verdict_of(const StatusReport& report) {
 std::string health_line(const RunFigures& figures, const RunHealth& health) {
   std::string line = fmt::format("  {}", state_name(health.state));
   if (const auto stall = figures.stall()) line += fmt::format("; stall {:.3f} s", *stall);
+  if (!figures.stall() && !figures.doubt.empty()) line += "; stall unknown";
   if (figures.worst_stall > figures.stall().value_or(0))
     line += fmt::format(" (up to {:.3f} s in the last minute)", figures.worst_stall);
-  if (const auto lag = figures.lag()) line += fmt::format("; lag {:.3f} s", *lag);
-  if (figures.backlog.complete_steps > 0) line += fmt::format("; backlog {}", figures.backlog.complete_steps);
+  if (health.lag) line += fmt::format("; lag {:.3f} s", *health.lag);
+  if (!health.lag && health.backlog != 0) line += "; lag unknown";
+  if (health.backlog > 0) line += fmt::format("; backlog {}", *health.backlog);
+  if (!health.backlog) line += "; backlog unknown";
   return line;
 }
 
@@ -151,28 +160,34 @@ void add_health(Json& json, const StatusReport& report) {
   const Verdict verdict = verdict_of(report);
   json["healthy"] = verdict.alerts.empty();
   json["alerts"] = verdict.alerts;
-  json["etcd"] = service_json(report.checkup->services, &ServiceHealth::etcd_error);
-  json["store"] = service_json(report.checkup->services, &ServiceHealth::store_error);
+  json.update(services_json(report.checkup->services));
   for (size_t i = 0; i < verdict.runs.size(); ++i)
     json["simulations"][i].update(std::apply(health_json, verdict.runs[i]));
 }
 
 }  // namespace
 
-Json service_json(const Result<ServiceHealth>& services, std::string ServiceHealth::*error) {
-  const std::string& text = services ? (*services).*error : services.error().message;
-  return {{"ok", text.empty()}, {"error", text.empty() ? Json() : Json(text)}};
+Json services_json(const Result<ServiceHealth>& services) {
+  const auto or_nothing = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
+  const auto service = [&](std::string ServiceHealth::*error) -> Json {
+    const std::string& text = services ? (*services).*error : services.error().message;
+    return {{"ok", text.empty()}, {"error", or_nothing(text)}};
+  };
+  Json json{{"etcd", service(&ServiceHealth::etcd_error)}, {"store", service(&ServiceHealth::store_error)}};
+  json["etcd"]["members_error"] = or_nothing(services ? services->etcd_members_error : "");
+  return json;
 }
 
 Json health_json(const RunFigures& figures, const RunHealth& health) {
   return {{"state", state_name(health.state)},
           {"troubles", health.troubles},
           {"stall_s", or_null(figures.stall())},
+          {"stall_unknown", !figures.doubt.empty()},
           {"worst_stall_s", figures.worst_stall},
           {"blocked_s", figures.blocked},
           {"blocked_by", figures.blocked > 0 ? Json(figures.blocked_by) : Json()},
-          {"lag_s", or_null(figures.lag())},
-          {"backlog", figures.backlog.complete_steps}};
+          {"lag_s", or_null(health.lag)},
+          {"backlog", or_null(health.backlog)}};
 }
 
 std::string_view state_name(HelperState state) {
@@ -215,7 +230,7 @@ Json status_json(const StatusReport& report) {
             {"etcd_pids", report.etcd_pids},
             {"helpers", std::move(helpers)},
             {"simulations", std::move(simulations)},
-            {"unlisted_runs", report.unlisted_runs ? Json(*report.unlisted_runs) : Json()}};
+            {"unlisted_runs", report.unlisted ? Json(unlisted_count(*report.unlisted)) : Json()}};
   add_health(json, report);
   return json;
 }
@@ -235,10 +250,10 @@ std::string status_text(const StatusReport& report) {
       lines.push_back("  its steps are unknown: " + report.runs[i].error().message);
     }
   }
-  if (!report.unlisted_runs) {
-    lines.push_back("Runs that have left the pool are unknown: " + report.unlisted_runs.error().message);
-  } else if (*report.unlisted_runs > 0) {
-    lines.push_back(fmt::format("... and {} more runs that have left the pool", *report.unlisted_runs));
+  if (!report.unlisted) {
+    lines.push_back("Runs that have left the pool are unknown: " + report.unlisted.error().message);
+  } else if (const uint64_t count = unlisted_count(*report.unlisted); count > 0) {
+    lines.push_back(fmt::format("... and {} more runs that have left the pool", count));
   }
   if (report.checkup && verdict.alerts.empty())
     lines.emplace_back("Healthy. etcd and the store take writes.");

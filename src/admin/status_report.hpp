@@ -17,7 +17,7 @@ struct StatusReport {
   std::optional<Checkup> checkup;       // Needs `runs`, and the pool's key.
   std::vector<int64_t> etcd_pids;       // Known only for a local pool.
   std::vector<Result<RunStatus>> runs;  // One for each of pool.runs, or none if they were not asked for.
-  Result<uint64_t> unlisted_runs = 0;   // That have left etcd, and that pool.runs should have too.
+  Result<LeftRuns> unlisted;            // Counts those that have left etcd, and that pool.runs lacks.
 };
 
 // "active", "draining", "silent" or "lost".
@@ -26,8 +26,8 @@ std::string_view state_name(HelperState state);
 // "rho 0-3, 7; u 2", cut short if it is long.
 std::string describe_blocks(const Declaration& declaration, const std::vector<Slot>& slots);
 
-// {"ok", "error"}, for etcd or the store.
-nlohmann::ordered_json service_json(const Result<ServiceHealth>& services, std::string ServiceHealth::*error);
+// "etcd" and "store", each with "ok" and "error".
+nlohmann::ordered_json services_json(const Result<ServiceHealth>& services);
 // "state", "troubles" and the figures.
 nlohmann::ordered_json health_json(const RunFigures& figures, const RunHealth& health);
 

@@ -18,9 +18,9 @@ struct Options {
 Result<RunId> choose_run(AdminClient& client, const std::string& name) {
   Result<PoolStatus> status = client.pool_status();
   if (!status) return fail(status.error());
-  const Result<uint64_t> unlisted = client.add_left_runs(status->runs, name);
+  const Result<LeftRuns> unlisted = client.add_left_runs(status->runs, name);
   if (!unlisted) return fail(unlisted.error());
-  if (*unlisted > 0) return fail(Code::kInvalid, "\"{}\" has many runs; choose one with --run", name);
+  if (unlisted->more > 0) return fail(Code::kInvalid, "\"{}\" has many runs; choose one with --run", name);
   std::vector<std::string> open;
   std::vector<std::string> closed;
   for (const RunSummary& run : status->runs) {

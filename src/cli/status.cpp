@@ -16,6 +16,20 @@ struct Options {
   bool brief = false;
 };
 
+// For the runs that have none yet. It drops those that have been deleted.
+void add_statuses(AdminClient& client, StatusReport& report) {
+  std::vector<RunSummary>& runs = report.pool.runs;
+  std::vector<RunId> ids;
+  for (size_t i = report.runs.size(); i < runs.size(); ++i) ids.push_back(runs[i].id);
+  for (Result<RunStatus>& status : client.run_statuses(ids)) {
+    if (status || status.error().code != Code::kNotFound) {
+      report.runs.push_back(std::move(status));
+    } else {
+      runs.erase(runs.begin() + std::ssize(report.runs));
+    }
+  }
+}
+
 Result<StatusReport> gather(const PoolFile& pool, const Options& options) {
   AdminClient client(pool);
   Result<PoolStatus> status = client.pool_status();
@@ -25,19 +39,20 @@ Result<StatusReport> gather(const PoolFile& pool, const Options& options) {
   }
   StatusReport report{std::move(*status)};
   if (!options.brief || !options.simulation.empty())
-    report.unlisted_runs = client.add_left_runs(report.pool.runs, options.simulation);
-  if (!options.simulation.empty() && report.pool.runs.empty() && report.unlisted_runs)
+    report.unlisted = client.add_left_runs(report.pool.runs, options.simulation);
+  if (!options.simulation.empty() && report.pool.runs.empty() && report.unlisted)
     return fail(Code::kNotFound, "the pool has no simulation \"{}\"", options.simulation);
-  if (!options.brief) {
-    std::vector<RunId> runs;
-    runs.reserve(report.pool.runs.size());
-    for (const RunSummary& run : report.pool.runs) runs.push_back(run.id);
-    report.runs = client.run_statuses(runs);
-  }
+  if (!options.brief) add_statuses(client, report);
   report.etcd_pids = local::observe(options.pool, report.pool);
   if (!options.brief && pool.credentials.user.empty()) {
     Result<ServiceHealth> services = client.check_services();
     report.checkup = {client.reports_of(report.pool), std::move(services)};
+    for (const auto& [id, figures] : figures_of(report.checkup->reports)) {
+      const bool is_wanted = options.simulation.empty() || id.name == options.simulation;
+      if (is_wanted && figures.may_wait() && std::ranges::count(report.pool.runs, id, &RunSummary::id) == 0)
+        report.pool.runs.push_back({id});
+    }
+    add_statuses(client, report);
   }
   return report;
 }

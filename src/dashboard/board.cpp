@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kStepsKept = 16;
 constexpr size_t kChecksAtOnce = 16;
 constexpr Duration kQuietCheckPeriod = 60s;
+constexpr Duration kClosedCheckPeriod = 2s;  // For whether it has been deleted.
+constexpr size_t kClosedChecksAtOnce = 4;
 constexpr Duration kKeptAfterLeaving = 600s;
 
 char mark_of(HelperState state, const std::optional<HelperReport>& report, double busy_share) {
@@ -24,6 +26,19 @@ void add(scaling::RunActivity& totals, const auto& more) {
   totals.blocks += more.blocks;
   totals.raw_bytes += more.raw_bytes;
   totals.encoded_bytes += more.encoded_bytes;
+}
+
+// The cause of the longer of a look's two stalls. One that has ended gets the cause that lasted longest.
+std::string follow(Blockage& blockage, const RunFigures& now, double ended_stall) {
+  std::string cause = now.blocked_by;
+  if (ended_stall > now.blocked && blockage.seconds > 0 && 2 * ended_stall > blockage.seconds) {
+    const auto looks = [](const auto& item) { return item.second; };
+    cause = std::ranges::max_element(blockage.looks_by_cause, {}, looks)->first;
+  }
+  if (2 * now.blocked < blockage.seconds) blockage.looks_by_cause.clear();
+  blockage.seconds = now.blocked;
+  if (now.blocked > 0) ++blockage.looks_by_cause[now.blocked_by];
+  return cause;
 }
 
 std::string outage_of(const Result<ServiceHealth>& services) {
@@ -44,13 +59,16 @@ void Board::take(scaling::Survey survey, int64_t unix_ms) {
   error_.clear();
   survey_ = std::move(survey);
   const scaling::Activity activity = meter_.advance(survey_);
+  std::map<RunId, RunFigures> figures = figures_of(survey_.reports, survey_.pool);
+  for (const auto& [id, run] : figures) {
+    if (run.may_wait() && !deleted_.contains(id)) entry(id).summary.id = id;
+  }
   update_runs(activity);
   Sample sample{
       .unix_ms = unix_ms, .active = scaling::count_active(survey_.pool), .outage = outage_of(services_)};
   for (const auto& [id, run] : activity.runs)
     sample.raw_bytes_per_second += static_cast<double>(run.raw_bytes) / to_seconds(activity.interval);
-  std::map<RunId, RunFigures> figures = figures_of(survey_.reports);
-  std::map<RunId, double> ended = take_ended_stalls();
+  std::map<RunId, EndedStall> ended = take_ended_stalls();
   for (auto& [id, run] : runs_) take_figures(run, std::move(figures[id]), ended[id], sample);
   add_sample(std::move(sample));
   mark_helpers(activity);
@@ -65,6 +83,7 @@ void Board::take_failure(const Error& error, int64_t unix_ms) {
 std::vector<std::string> Board::alerts() const {
   if (!error_.empty()) return {"The pool does not answer, so this is how it last was: " + error_};
   std::vector<std::string> alerts = pool_alerts(survey_.pool, survey_.reports, services_);
+  std::ranges::copy(listing_alerts_, std::back_inserter(alerts));
   for (const auto& [id, run] : runs_) add_alerts(alerts, id, run.health());
   return alerts;
 }
@@ -100,7 +119,14 @@ RunBoard& Board::entry(const RunId& id) {
 }
 
 void Board::update_runs(const scaling::Activity& activity) {
+  const std::set<RunId> deleted = std::exchange(deleted_, {});
+  std::set<RunId> listed;
   for (const RunSummary& summary : survey_.pool.runs) {
+    if (summary.closed && deleted.contains(summary.id)) {
+      deleted_.insert(summary.id);
+      continue;
+    }
+    listed.insert(summary.id);
     RunBoard& run = entry(summary.id);
     // Members that have left may have published steps which no report shows.
     run.changed_since_check |= run.summary.closed != summary.closed || run.summary.ledger != summary.ledger;
@@ -114,7 +140,7 @@ void Board::update_runs(const scaling::Activity& activity) {
   }
   // A run that is finished or idle leaves the pool's list, and stays on the page for a while.
   for (auto& [id, run] : runs_) {
-    if (run.listed != survey_.when && !std::exchange(run.summary.ledger, {}).empty())
+    if (!listed.contains(id) && !std::exchange(run.summary.ledger, {}).empty())
       run.changed_since_check = true;
   }
   std::erase_if(runs_, [&](const auto& run) { return survey_.when - run.second.listed > kKeptAfterLeaving; });
@@ -127,8 +153,8 @@ void Board::update_runs(const scaling::Activity& activity) {
   }
 }
 
-std::map<RunId, double> Board::take_ended_stalls() {
-  std::map<RunId, double> longest;
+std::map<RunId, EndedStall> Board::take_ended_stalls() {
+  std::map<RunId, EndedStall> longest;
   std::map<HelperId, uint64_t> clocks_ms;
   for (size_t i = 0; i < survey_.reports.size(); ++i) {
     const HelperId& helper = survey_.pool.helpers[i].id;
@@ -139,14 +165,14 @@ std::map<RunId, double> Board::take_ended_stalls() {
       const auto stall =
           std::ranges::lower_bound(traffic.stalls, clocks_ms_[helper], {}, &EndedStall::clock_ms);
       if (stall == traffic.stalls.end()) continue;
-      longest[traffic.run] = std::max(longest[traffic.run], static_cast<double>(stall->waited_ms) / 1e3);
+      longest[traffic.run] = std::ranges::max(longest[traffic.run], *stall, {}, &EndedStall::waited_ms);
     }
   }
   clocks_ms_ = std::move(clocks_ms);
   return longest;
 }
 
-void Board::take_figures(RunBoard& run, RunFigures now, double ended_stall, Sample& sample) {
+void Board::take_figures(RunBoard& run, RunFigures now, const EndedStall& ended, Sample& sample) {
   const RunFigures& before = run.figures;
   // Helpers that have left took their part of the figures with them.
   const auto stall_of = [](const RunFigures& one) { return std::pair(one.newest_step, one.newest_stall); };
@@ -156,29 +182,35 @@ void Board::take_figures(RunBoard& run, RunFigures now, double ended_stall, Samp
   const bool is_news = (surveyed_ || now.running()) && lag_of(now) != lag_of(before);
   const double lagged = is_news ? now.published_lag.value_or(0) : 0;
 
+  const double ended_stall = static_cast<double>(ended.waited_ms) / 1e3;
   const double stall = std::max(ended_stall, now.blocked);
+  const std::string cause = follow(run.blockage, now, ended_stall);
   if (stall > sample.stall_seconds) {
-    const std::string& cause = now.blocked > 0 ? now.blocked_by : before.blocked_by;
     sample.stall_seconds = stall;
     sample.stall_cause = run.summary.id.name + (cause.empty() ? "" : ": " + cause);
   }
   sample.lag_seconds =
       std::max({sample.lag_seconds, lagged, static_cast<double>(now.backlog.complete_ms) / 1e3});
-  sample.backlog += now.backlog.complete_steps;
 
-  if (now.newest_stall) {  // It stands for the steps that came and went since the last look, too.
-    double& longest = run.stalls[now.newest_step];
-    longest = std::max({longest, *now.newest_stall, ended_stall});
-  }
-  if (run.stalls.size() > kStepsKept) run.stalls.erase(run.stalls.begin());
+  if (now.newest_stall)
+    run.stalls[now.newest_step] = std::max(run.stalls[now.newest_step], *now.newest_stall);
+  if (ended_stall > 0) run.stalls[ended.step] = std::max(run.stalls[ended.step], ended_stall);
+  while (run.stalls.size() > kStepsKept) run.stalls.erase(run.stalls.begin());
   run.changed_since_check |= run.status && now.published_lag && run.status->published <= now.published_step;
   run.figures = std::move(now);
+
+  const RunHealth health = run.health();
+  if (health.troubles.empty() && run.summary.closed) return;
+  sample.backlog += health.backlog.value_or(0);
+  sample.has_unknowns |= health.state <= Condition::kUnknown &&
+                         (!run.figures.doubt.empty() || (!health.lag && health.backlog != 0));
 }
 
 // Runs in motion go first, and among equals the one that has waited longest.
 std::vector<RunId> Board::runs_to_check() const {
   std::vector<std::tuple<bool, std::optional<Instant>, RunId>> due;
   for (const auto& [id, run] : runs_) {
+    if (run.figures.lacks_quorum) continue;  // It would hold up the next look for seconds.
     const bool wanted = run.changed_since_check || (run.has_open_step() && !run.summary.ledger.empty());
     const bool may_change = !run.summary.closed || run.has_open_step() || run.status_error;
     if (!wanted && !(may_change && survey_.when - *run.checked >= kQuietCheckPeriod)) continue;
@@ -192,12 +224,23 @@ std::vector<RunId> Board::runs_to_check() const {
   // One place goes to the others, so that none waits for ever.
   const auto other = std::ranges::find_if(due, [](const auto& run) { return std::get<bool>(run); });
   if (other != due.end() && other - due.begin() >= std::ssize(runs)) runs.back() = std::get<RunId>(*other);
+
+  std::vector<std::pair<Instant, RunId>> closed;
+  for (const auto& [id, run] : runs_) {
+    if (run.summary.closed && run.checked && survey_.when - *run.checked >= kClosedCheckPeriod &&
+        std::ranges::count(runs, id) == 0)
+      closed.emplace_back(*run.checked, id);
+  }
+  std::ranges::sort(closed);
+  closed.resize(std::min({closed.size(), kClosedChecksAtOnce, kChecksAtOnce - runs.size()}));
+  for (const auto& [checked, id] : closed) runs.push_back(id);
   return runs;
 }
 
 void Board::take(const RunId& id, Result<RunStatus> status) {
   if (!status && status.error().code == Code::kNotFound) {  // It has been deleted.
     runs_.erase(id);
+    deleted_.insert(id);
     return;
   }
   RunBoard& run = runs_.at(id);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "dashboard/volume.hpp"
 #include "scaling/survey.hpp"
@@ -18,13 +19,20 @@ struct Sample {
   double stall_seconds = 0;
   std::string stall_cause;
   double lag_seconds = 0;
-  uint64_t backlog = 0;  // Of all runs.
-  std::string outage;    // What did not work: the pool, etcd or the store.
+  uint64_t backlog = 0;       // Of all runs.
+  bool has_unknowns = false;  // The last three may be too low.
+  std::string outage;         // What did not work: the pool, etcd or the store.
 };
 
 // A helper's state in one sample. An active helper has a digit instead: the tenths of the time that it was
 // busy.
 enum Mark : char { kAbsent = ' ', kDraining = 'd', kSilent = 's', kLost = 'l', kMute = 'm', kBlocked = 'b' };
+
+// What the looks have shown of a wait that is going on, or was at the last one.
+struct Blockage {
+  double seconds = 0;
+  std::map<std::string, int> looks_by_cause;
+};
 
 struct RunBoard {
   RunSummary summary;
@@ -32,6 +40,7 @@ struct RunBoard {
   // From step 0 for a run that appears later than the first survey, and otherwise from its first status.
   std::optional<Volume> volume;
   RunFigures figures;
+  Blockage blockage;
   std::map<StepIndex, double> stalls;  // Of the most recent steps.
   Instant listed;                      // When the pool last named it.
 
@@ -52,6 +61,7 @@ class Board {
   void take_failure(const Error& error, int64_t unix_ms);
   // It counts from the next survey on.
   void take(Result<ServiceHealth> services) { services_ = std::move(services); }
+  void take(const Result<LeftRuns>& listing) { listing_alerts_ = listing_alerts(listing); }
 
   // The few runs whose ledgers are most worth reading now. That costs the pool far more than a survey.
   [[nodiscard]] std::vector<RunId> runs_to_check() const;
@@ -80,9 +90,9 @@ class Board {
   void mark_helpers(const scaling::Activity& activity);
   void update_runs(const scaling::Activity& activity);
   RunBoard& entry(const RunId& id);
-  void take_figures(RunBoard& run, RunFigures now, double ended_stall, Sample& sample);
+  void take_figures(RunBoard& run, RunFigures now, const EndedStall& ended, Sample& sample);
   // The longest of each run since its helpers were last heard.
-  std::map<RunId, double> take_ended_stalls();
+  std::map<RunId, EndedStall> take_ended_stalls();
 
   scaling::Meter meter_;
   scaling::Survey survey_;
@@ -93,6 +103,8 @@ class Board {
   std::deque<Sample> samples_;
   std::map<HelperId, std::string> marks_;
   std::map<RunId, RunBoard> runs_;
+  std::set<RunId> deleted_;  // Which the pool still lists.
+  std::vector<std::string> listing_alerts_;
 };
 
 }  // namespace tp::dashboard

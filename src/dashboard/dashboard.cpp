@@ -25,7 +25,8 @@ class Watcher {
     std::optional<Result<ServiceHealth>> services;
     if (survey && looks_until_check_-- == 0) {
       services = surveyor.client().check_services();
-      const bool well = *services && (*services)->etcd_error.empty() && (*services)->store_error.empty();
+      const bool well = *services && (*services)->etcd_error.empty() && (*services)->store_error.empty() &&
+                        (*services)->etcd_members_error.empty();
       looks_until_check_ = well ? kLooksBetweenChecks : 0;
     }
     if (survey) add_left_runs(surveyor.client(), survey->pool.runs);
@@ -65,7 +66,12 @@ class Watcher {
   void add_left_runs(AdminClient& client, std::vector<RunSummary>& runs) {
     if (looks_until_listing_-- == 0) {
       looks_until_listing_ = kLooksBetweenListings;
-      if (std::vector<RunSummary> left; client.add_left_runs(left, "")) left_ = std::move(left);
+      std::vector<RunSummary> left;
+      const Result<LeftRuns> listing = client.add_left_runs(left, "");
+      if (listing) left_ = std::move(left);
+      if (!listing) looks_until_listing_ = 0;
+      const std::lock_guard lock(mutex_);
+      board_.take(listing);
     }
     for (const RunSummary& run : left_) {
       if (std::ranges::count(runs, run.id, &RunSummary::id) == 0) runs.push_back(run);

@@ -46,7 +46,7 @@ struct HelperGauge {
   const char* help;
 };
 
-constexpr std::array<HelperGauge, 7> kHelperGauges{{
+constexpr std::array<HelperGauge, 8> kHelperGauges{{
     {"busy_seconds", "helper_busy_seconds_total", "Time with data in transfer or waiting."},
     {"pieces_waiting", "helper_pieces_waiting", "Pieces that senders wait to send to it."},
     {"staged_bytes", "helper_staged_bytes", "Records that are not yet known to be in the store."},
@@ -54,6 +54,7 @@ constexpr std::array<HelperGauge, 7> kHelperGauges{{
     {"staging_full", "helper_staging_full", "1 if it refuses blocks for lack of staging space."},
     {"store_failing", "helper_store_failing",
      "1 if it holds records and its last write to the store failed."},
+    {"disk_failing", "helper_disk_failing", "1 if its own disk gives errors or hangs."},
     {"ledgers", "helper_ledgers", "Ledgers that it is a member of."},
 }};
 
@@ -89,8 +90,9 @@ void add_run(Families& families, const RunBoard& run) {
     add("encoded_bytes_total", "Compressed size of those blocks.", run.volume->encoded_bytes);
   }
   const RunFigures& figures = run.figures;
+  const RunHealth health = run.health();
   families.add("run_state", "1, with the state as a label.",
-               labels + ',' + label("state", state_name(run.health().state)), 1);
+               labels + ',' + label("state", state_name(health.state)), 1);
   add("stall_seconds", "The longest that a rank waited in the newest step, or has waited so far.",
       figures.stall());
   add("worst_stall_seconds", "The longest such wait in the last minute.", figures.worst_stall);
@@ -99,8 +101,8 @@ void add_run(Families& families, const RunBoard& run) {
                  labels + ',' + label("cause", figures.blocked_by), figures.blocked);
   }
   add("lag_seconds", "From a step's last block until it was visible, or until now if that is longer.",
-      figures.lag());
-  add("backlog_steps", "Steps that are complete and not published.", figures.backlog.complete_steps);
+      health.lag);
+  add("backlog_steps", "Steps that are complete and not published.", health.backlog);
   if (!run.status) return;
   const OpenStep none;
   const OpenStep& oldest = run.has_open_step() ? run.status->open_steps.front() : none;

@@ -99,16 +99,13 @@ std::string pool_json(const Board& board) {
                        {"stall_cause", sample.stall_cause},
                        {"lag_s", sample.lag_seconds},
                        {"backlog", sample.backlog},
+                       {"has_unknowns", sample.has_unknowns},
                        {"outage", sample.outage}});
   }
-  const Json json{{"error", board.error()},
-                  {"alerts", board.alerts()},
-                  {"etcd", service_json(board.services(), &ServiceHealth::etcd_error)},
-                  {"store", service_json(board.services(), &ServiceHealth::store_error)},
-                  {"samples", std::move(samples)},
-                  {"helpers", helpers_json(board)},
-                  {"run_count", board.runs().size()},
-                  {"runs", runs_json(board)}};
+  Json json{{"error", board.error()},           {"alerts", board.alerts()},
+            {"samples", std::move(samples)},    {"helpers", helpers_json(board)},
+            {"run_count", board.runs().size()}, {"runs", runs_json(board)}};
+  json.update(services_json(board.services()));
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 

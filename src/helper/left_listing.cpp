@@ -57,7 +57,6 @@ Task<Result<LeftRuns>> list_left_runs(Node& node, std::string name, Principal wh
   std::vector<std::string>& candidates = **listed;
   LeftRuns left{.more = candidates.size() - std::min(candidates.size(), kMostListed)};
   Result<> outcome;
-  uint64_t unnamed = 0;
   const auto read = [&](size_t index) -> Task<> {
     if (!outcome) co_return;
     const auto reading =
@@ -65,11 +64,10 @@ Task<Result<LeftRuns>> list_left_runs(Node& node, std::string name, Principal wh
     const std::optional<Result<RunSummary>> found = co_await reading.within(kStoreTime);
     const Result<RunSummary> run = found.value_or(silent_store());
     if (run && check_owner(name, run->owner, who)) left.runs.push_back(*run);
-    if (!run && run.error().code == Code::kCorrupt) ++unnamed;
+    if (!run && run.error().code == Code::kCorrupt) ++left.unnamed;
     if (!run && run.error().code >= Code::kUnavailable) outcome = fail(run.error());
   };
   co_await side_by_side(node.loop, candidates.size() - left.more, kReadsAtOnce, read);
-  left.more += unnamed;
   std::ranges::sort(left.runs, {}, &RunSummary::id);
   co_return outcome.map([&] { return std::move(left); });
 }

@@ -20,11 +20,18 @@ constexpr Duration kLookAgain = 20ms;
 
 // A parked ledger as the answer of a single member.
 Result<MemberStates> read_as_member(Store& store, const RunRef& run, const PoolName& pool) {
+  const Result<bool> deleted = has_file(store, layout::deleted(run->declaration.id));
+  if (!deleted) return fail(deleted.error());
+  if (*deleted) return fail(Code::kNotFound, "{} is deleted", to_string(run->declaration.id));
   const Result<LedgerConfig> newest = newest_in_store(store, run->declaration.id, pool);
   if (!newest) return fail(newest.error());
   if (!newest->parked() && !run->closed)
     return fail(Code::kUnavailable, "its ledger has members that etcd does not name yet");
   Result<ParkedLedger> parked = read_parked(store, run->declaration.id, run->ledger.generation);
+  if (!parked && parked.error().code == Code::kNotFound) {  // A newer one may have taken its place.
+    const Result<bool> declared = is_declared(store, run->declaration.id);
+    if (declared.value_or(true)) return fail(Code::kUnavailable, "{}", parked.error().message);
+  }
   if (!parked) return fail(parked.error());
   const Result<StepIndex> published = count_published(store, run->declaration.id);
   if (!published) return fail(published.error());
@@ -54,12 +61,19 @@ OpenStep describe_step(const Declaration& declaration, const MergedLedger& ledge
   return open;
 }
 
-RunStatus describe_run(const Declaration& declaration, const MemberStates& states) {
+RunStatus describe_run(const RunEntry& run, const MemberStates& states) {
+  const Declaration& declaration = run.declaration;
   const MergedLedger ledger = merge_states(states);
   RunStatus status{declaration, ledger.published, 0, {}};
   std::set<StepIndex> steps;
   for (const Vote& vote : ledger.votes) steps.insert(vote.step);
   status.open_step_count = steps.size();
+  status.settling = !run.settlers.empty();
+  if (run.ledger.parked()) {
+    status.complete_steps = std::ranges::count_if(steps, [&](StepIndex step) {
+      return votes_in_step(ledger, step).size() == declaration.blocks_in(step);
+    });
+  }
   if (steps.empty()) return status;
   steps.insert(ledger.published);
   for (const StepIndex step : steps) {
@@ -143,7 +157,7 @@ Task<Result<RunStatus>> OperatorDesk::run_status(GetRunStatus request, Principal
   if (!run) co_return fail(run.error());
   const Result<MemberStates> states = co_await read_members(*run);
   if (!states) co_return fail(states.error());
-  co_return describe_run((*run)->declaration, *states);
+  co_return describe_run(**run, *states);
 }
 
 Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {

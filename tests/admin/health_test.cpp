@@ -2,7 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "node/step_clock.hpp"
+#include "node/sender_log.hpp"
+#include "node/traffic.hpp"
 
 namespace tp {
 namespace {
@@ -68,12 +69,76 @@ TEST(Health, TheStallIsTheNewestStepsWorstOrWhatRanksAreStillWaiting) {
   };
   HelperReports reports{seen(6, 9000), seen(7, 250), std::nullopt, seen(7, 100), seen(6, 9000)};
   EXPECT_EQ(figures_of(reports).at(kJet.id).stall(), 0.25);
-  reports.emplace_back(
-      HelperReport{.runs = {{.run = kJet.id, .blocked_ms = 45000, .blocked_by = "no room"}}});
+  reports.emplace_back(HelperReport{.senders = {{{1, 1, {{kJet.id, 45000, "no room"}}}}}});
   const RunFigures figures = figures_of(reports).at(kJet.id);
   EXPECT_EQ(figures.stall(), 45);
   EXPECT_EQ(judge(kJet, figures, nullptr).state, Condition::kBlocked);
   EXPECT_THAT(judge(kJet, figures, nullptr).troubles, ElementsAre("ranks have waited 45 s: no room"));
+}
+
+TEST(Health, ASenderThatFallsSilentMakesTheStallUnknownUnlessItHasEndedOrMoved) {
+  SenderLog first;
+  SenderLog second;
+  const auto stall_is_unknown = [&](int ticks) {
+    for (int i = 0; i < ticks; ++i) first.tick();
+    return !figures_of(
+                {HelperReport{.senders = first.states()}, HelperReport{.senders = second.states()}})[kJet.id]
+                .doubt.empty();
+  };
+  first.hear(1, {7, 1, {{kJet.id}}});
+  EXPECT_FALSE(stall_is_unknown(4));
+  EXPECT_TRUE(stall_is_unknown(1));
+  EXPECT_TRUE(stall_is_unknown(60));
+  first.lose(1);
+  EXPECT_TRUE(stall_is_unknown(1)) << "TCP has only given up";
+  second.hear(1, {7, 2, {{kJet.id}}});
+  EXPECT_FALSE(stall_is_unknown(1));
+  second.lose(1);
+  for (int i = 0; i < 10; ++i) second.tick();
+  EXPECT_FALSE(stall_is_unknown(10));
+}
+
+TEST(Health, ARunWhoseLedgerLacksAQuorumIsUnknown) {
+  const PoolStatus pool{.helpers = {{.id = "h1"}, {.id = "h2"}, {.id = "h3"}}, .runs = {kJet}};
+  const HelperReport good{.runs = {{.run = kJet.id, .recent_wait_ms = 8}}};
+  EXPECT_EQ(figures_of({good, good, std::nullopt}, pool).at(kJet.id).stall(), 0.008);
+  const RunFigures figures = figures_of({good, std::nullopt, std::nullopt}, pool).at(kJet.id);
+  EXPECT_EQ(figures.stall(), std::nullopt);
+  EXPECT_EQ(judge(kJet, figures, nullptr).state, Condition::kUnknown);
+}
+
+TEST(Health, StepsThatCameWithALedgerHaveNoAgeUntilAFormerMemberTellsIt) {
+  StepClock former(kJet.id, 0);
+  StepClock heir(kJet.id, 0);
+  former.note(0, 3, false, at(10s));
+  former.note(1, 4, true, at(20s));
+  heir.take_over(0, 3, false, at(1070s));  // Its machine has another clock.
+  heir.take_over(1, 4, true, at(1070s));
+  EXPECT_EQ(condition_at(1071s, {heir}), Condition::kUnknown);
+  EXPECT_EQ(figures_at(1071s, {heir}).lag(), std::nullopt);
+  heir.inherit(StepClock(former.ages(at(72s)), at(1072s)));
+  EXPECT_EQ(condition_at(1073s, {heir}), Condition::kHeldUp);
+  EXPECT_EQ(figures_at(1073s, {heir}).lag(), 53);
+}
+
+TEST(Health, ALateBlocksWaitIsNotTheNewestSteps) {
+  TrafficLog helper;
+  helper.saved(kJet.id, 2, 29ms, at(100s));
+  helper.saved(kJet.id, 1, 13700ms, at(100s));
+  const RunFigures figures = figures_of({HelperReport{.runs = helper.totals(at(101s))}}).at(kJet.id);
+  EXPECT_EQ(figures.stall(), 0.029);
+  EXPECT_EQ(figures.worst_stall, 13.7);
+}
+
+TEST(Health, AClosedRunIsAnAlertOnlyIfItIsDamagedOrStillHasStepsToPublish) {
+  const RunSummary closed{.id = kJet.id, .closed = true};
+  Result<RunStatus> status = RunStatus{.open_steps = {{0, 4}}, .complete_steps = 1, .settling = true};
+  EXPECT_EQ(judge(closed, {}, &status).state, Condition::kBehind);
+  status = RunStatus{.open_steps = {{0, 3, {3}}, {1, 4}}, .complete_steps = 1};
+  EXPECT_EQ(judge(closed, {}, &status).state, Condition::kClosed);
+  EXPECT_EQ(judge(closed, {}, &status).backlog, 1);
+  status = fail(Code::kCorrupt, "its checksum is wrong");
+  EXPECT_THAT(judge(closed, {}, &status).troubles, ElementsAre(HasSubstr("checksum")));
 }
 
 TEST(Health, AHelperThatDoesNotAnswerIsAnAlertWhateverEtcdLastSaid) {
@@ -82,6 +147,9 @@ TEST(Health, AHelperThatDoesNotAnswerIsAnAlertWhateverEtcdLastSaid) {
               testing::IsEmpty());
   EXPECT_THAT(pool_alerts(pool, {HelperReport(), std::nullopt, std::nullopt}, ServiceHealth{"no leader"}),
               ElementsAre(HasSubstr("no leader"), "1 helper not answering: h2"));
+  const HelperReport ailing{.gauges = {{"disk_failing", 1}}};
+  EXPECT_THAT(pool_alerts(pool, {HelperReport(), ailing, std::nullopt}, ServiceHealth()),
+              ElementsAre("1 helper with a failing disk, to be replaced: h2"));
 }
 
 }  // namespace

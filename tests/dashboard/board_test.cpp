@@ -32,11 +32,11 @@ TEST(Board, MarksFollowHelpersAndFadeOnceTheyHaveLeft) {
 TEST(Board, NoStallFallsBetweenTwoLooksAndEachIsChartedOnce) {
   Board board;
   TrafficLog helper;
-  const auto look = [&](Duration time) {
+  const auto look = [&](Duration time, uint32_t waited_ms = 0, const std::string& cause = "") {
     const Instant now(time);
-    board.take(
-        survey_at(time, {HelperReport{.runs = helper.totals(now), .clock_ms = TrafficLog::clock_ms(now)}}),
-        0);
+    HelperReport report{.runs = helper.totals(now), .clock_ms = TrafficLog::clock_ms(now)};
+    report.senders = {{{1, 1, {{kJet, waited_ms, cause}}}}};
+    board.take(survey_at(time, {report}), 0);
     return board.samples().back().stall_seconds;
   };
   const auto figures = [&] { return board.runs().at(kJet).figures; };
@@ -44,20 +44,24 @@ TEST(Board, NoStallFallsBetweenTwoLooksAndEachIsChartedOnce) {
   EXPECT_EQ(look(101s), 0) << "that ended before the dashboard began";
   EXPECT_EQ(figures().worst_stall, 9);
 
-  helper.held_up(kJet, {44000, "full"}, Instant(149s));
-  EXPECT_EQ(look(150s), 44);
+  look(147s, 42000, "full");
+  EXPECT_EQ(look(149s, 44000, "full"), 44);
   EXPECT_THAT(metrics_text(board),
               HasSubstr(R"(run_blocked_seconds{simulation="jet",run="0",cause="full"} 44)"));
+  look(150s, 44900, "the last instant's");
   helper.saved(kJet, 2, 45s, Instant(150s + 100ms));
   helper.saved(kJet, 3, 32ms, Instant(151s));
   EXPECT_EQ(look(153s), 45);
   EXPECT_EQ(board.samples().back().stall_cause, "jet: full");
   EXPECT_EQ(figures().stall(), 0.032);
+  EXPECT_THAT(board.runs().at(kJet).stalls,
+              testing::IsSupersetOf({testing::Pair(2, 45.0), testing::Pair(3, 0.032)}));
   EXPECT_EQ(look(155s), 0);
 
   helper.saved(kJet, 4, 3s, Instant(156s));
   helper.saved(kJet, 5, 10ms, Instant(156s + 500ms));
   EXPECT_EQ(look(157s), 3);
+  EXPECT_EQ(board.samples().back().stall_cause, "jet");
   EXPECT_EQ(figures().worst_stall, 45);
   EXPECT_EQ(look(212s), 0);
   EXPECT_EQ(figures().worst_stall, 3);

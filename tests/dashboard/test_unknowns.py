@@ -26,19 +26,6 @@ for step in sys.stdin:
 """
 
 
-class Untrue(Exception):
-    pass
-
-
-def known_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=Untrue, reason=reason)
-
-
-def expect(truth):
-    if not truth:
-        raise Untrue
-
-
 @pytest.fixture
 def start_rank():
     """A rank in a process of its own, which saves each step that it is told to."""
@@ -71,24 +58,54 @@ def leave_steps_stuck(run):
         save(run, step)
 
 
-@pytest.mark.xfail(strict=False, raises=Untrue, reason="only a rank's requests tell the pool of its wait")
-def test_a_run_is_not_green_while_all_helpers_but_one_are_paused(pool, start_rank):
+def resume(pids):
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("in_ledger", [True, False], ids=["a member is awake", "the whole ledger is paused"])
+def test_the_stall_grows_while_all_helpers_but_one_are_paused(make_pool, start_rank, browser, in_ledger):
+    pool = make_pool(4)
     rank = start_rank(pool)
-    pids = pool.helper_pids()
+    helpers, ledger = pool.helpers(), pool.ledger("jet")
+    awake = next(helper for helper in helpers if (helper["id"] in ledger) == in_ledger)
+    paused = [helper["pid"] for helper in helpers if helper is not awake]
     with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
-        awake = pool.ledger("jet")[0]
-        for helper in pids.keys() - {awake}:
-            os.kill(pids[helper], signal.SIGSTOP)
+        def shown():
+            return dashboard.pool()["runs"][0]
+
+        browser.get(dashboard.url)
+        await_text(browser, "#runs", "running")
+        for pid in paused:
+            os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: shown()["state"] == "unknown")
+        assert shown()["stall_s"] is None
+        await_text(browser, "#tiles", "Worst stall, last minute\nunknown")
+
         print(1, file=rank.stdin)
-        states = set()
-        time.sleep(5)
-        for _ in range(20):
+        began = time.monotonic()
+        wait_until(lambda: shown()["state"] == "blocked")
+        while (run := shown())["stall_s"] < 8:
+            assert run["state"] == "blocked" and time.monotonic() - began < 20
             time.sleep(LOOK_S)
-            states.add(dashboard.pool()["runs"][0]["state"])
-    expect(not states & {"running", "idle"})
+        asked = time.monotonic() - began
+        run = run_of(pool)
+        assert run["state"] == "blocked" and asked - 2 < run["stall_s"] < time.monotonic() - began
+        assert "blocked" in text_of(browser, "#runs") and "In trouble\n1" in text_of(browser, "#tiles")
+        during = {sample["stall_cause"] for sample in dashboard.pool()["samples"] if sample["stall_s"] > 4}
+        asleep = " ".join(sorted(set(ledger) - {awake["id"]}))
+        assert during == {f"jet: members of the run's ledger do not answer: {asleep}"}
+
+        resume(paused)
+        assert rank.stdout.readline() == "1\n"
+        waited = time.monotonic() - began
+        print(2, file=rank.stdin)
+        assert rank.stdout.readline() == "2\n"
+        wait_until(lambda: shown()["state"] == "running" and shown()["stall_s"] < 2)
+        longest = max(dashboard.pool()["samples"], key=lambda sample: sample["stall_s"])
+        assert run["stall_s"] <= longest["stall_s"] < waited + 0.5 and longest["stall_cause"] in during
 
 
-@known_bug("the backlog comes only from the members of a ledger")
 def test_complete_steps_of_a_run_that_has_left_are_a_backlog_and_an_alert(make_pool):
     pool = make_pool(3, "--idle-time", 1)
     script = ("import os, sys; from dashboard.test_unknowns import leave_steps_stuck, open_run;"
@@ -96,20 +113,42 @@ def test_complete_steps_of_a_run_that_has_left_are_a_backlog_and_an_alert(make_p
     subprocess.run([sys.executable, "-c", script, pool.file], check=True,
                    cwd=os.path.dirname(os.path.dirname(__file__)))
     wait_until(lambda: not json.loads(pool.run("status", "--json", "--brief").stdout)["simulations"])
-    expect(run_of(pool)["backlog"] == 7 and not pool.status()["healthy"])
+    run = run_of(pool)
+    assert (run["state"], run["backlog"], run["lag_s"]) == ("held up", 7, None)
+    assert not pool.status()["healthy"]
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
+        assert dashboard.metric("run_backlog_steps") + dashboard.metric("healthy") == [7, 0]
+    pool.run("close", "jet")
+    assert run_of(pool)["backlog"] == 7 and pool.status()["healthy"]
 
 
-@known_bug("each ledger's clock starts from nothing")
-def test_a_stuck_run_keeps_its_lag_when_its_ledger_changes(pool):
+@pytest.mark.parametrize("leaving", [signal.SIGKILL, signal.SIGTERM], ids=["one is killed", "all drain"])
+def test_a_stuck_run_keeps_its_lag_when_its_ledger_changes(make_pool, leaving):
+    pool = make_pool(6)
     leave_steps_stuck(open_run(pool.file))
     stuck = time.monotonic()
     wait_until(lambda: (run_of(pool)["lag_s"] or 0) > 3)
-    victim = pool.ledger("jet")[0]
-    kill_and_wait([pool.helper_pids()[victim]])
-    wait_until(lambda: victim not in pool.ledger("jet"), timeout=60)
-    time.sleep(2)
+    victims = set(pool.ledger("jet")[:1 if leaving == signal.SIGKILL else 3])
+    pids = pool.helper_pids()
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
+        for victim in victims:
+            os.kill(pids[victim], leaving)
+
+        def has_moved():
+            run, = dashboard.pool()["runs"]
+            assert run["troubles"] and (run["lag_s"] is None or run["lag_s"] > 3)
+            return run["lag_s"] and not victims & set(run["ledger"])
+        wait_until(has_moved, timeout=60)
     least = time.monotonic() - stuck
-    expect((run_of(pool)["lag_s"] or 0) > least - 1)
+    run = run_of(pool)
+    assert run["lag_s"] > least - 0.1 and run["state"] == "held up"
+
+
+def test_a_closed_run_that_is_damaged_is_an_alert(pool):
+    save(open_run(pool.file), 0, [0])
+    pool.run("close", "jet")
+    max((pool.store / "jet/0/ledgers").iterdir()).write_bytes(b"not a ledger")
+    assert any("cannot be read" in alert for alert in pool.status()["alerts"])
 
 
 def test_a_slow_store_never_leaves_one_runs_results_under_anothers_name(pool, browser, tmp_path, monkeypatch):
@@ -151,22 +190,25 @@ def test_the_page_says_at_once_that_its_dashboard_is_silent(pool, browser):
         await_text(browser, "#tiles", "etcd\nok")
 
 
-@known_bug("the check asks only whether etcd takes a write")
-def test_an_etcd_that_has_lost_a_member_is_an_alert(make_pool):
+def test_an_etcd_that_has_lost_a_member_is_an_alert(make_pool, browser):
     pool = make_pool(3, "--etcd-members", 3)
-    kill_and_wait(pool.status()["etcd_pids"][:1])
+    kill_and_wait(wait_until(lambda: (status := pool.status())["healthy"] and status)["etcd_pids"][:1])
     status = wait_until(lambda: (status := pool.status())["etcd"]["ok"] and status)
-    expect(any("etcd" in alert for alert in status["alerts"]))
+    assert any("etcd has members that do not answer" in alert for alert in status["alerts"])
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
+        browser.get(dashboard.url)
+        await_text(browser, "#tiles", "etcd\ndegraded")
 
 
-@known_bug("the page keeps a run that has left for ten minutes, and never looks whether it was deleted")
-def test_a_deleted_run_leaves_the_page(make_pool):
-    pool = make_pool(3, "--idle-time", 1)
+@pytest.mark.parametrize("idle_s", [1, 60], ids=["out of etcd", "still in etcd"])
+def test_a_deleted_run_leaves_the_page(make_pool, idle_s):
+    pool = make_pool(3, "--idle-time", idle_s)
     with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
         save(open_run(pool.file), 0)
         wait_until(lambda: dashboard.pool()["runs"])
         pool.run("close", "jet")
-        wait_until(lambda: not json.loads(pool.run("status", "--json", "--brief").stdout)["simulations"])
+        if idle_s == 1:
+            wait_until(lambda: not json.loads(pool.run("status", "--json", "--brief").stdout)["simulations"])
         pool.run("rm", "jet", "--run", "0", "--all")
         time.sleep(5)
-        expect(not dashboard.pool()["runs"])
+        assert not dashboard.pool()["runs"] and not pool.status()["simulations"]

@@ -12,8 +12,9 @@ function axisTop(value) {
 }
 
 // `bars` and `line` each have a sample's `key`, the `least` top of an axis, a `text` for values, and a `tone`.
-function draw(id, samples, { bars, line }, describe) {
-  const { pen, width, height, column, label, x } = plotOn(byId(id), samples, (i) => describe(samples[i]));
+function draw(id, samples, { bars, line, partial }, describe) {
+  const { pen, width, height, column, label, x } = plotOn(byId(id), samples,
+    (i) => [...describe(samples[i]), partial && samples[i].has_unknowns && "some runs' figures are unknown"]);
   const y = (share) => TOP + height * (1 - share);
   const topOf = ({ key, least }) => axisTop(Math.max(least, ...samples.map((sample) => sample[key] * 1.05)));
   const [barsTop, lineTop] = [topOf(bars), line && topOf(line)];
@@ -25,6 +26,8 @@ function draw(id, samples, { bars, line }, describe) {
   }
   samples.forEach((sample, i) => {
     const value = sample[bars.key];
+    pen.fillStyle = colour("dim");
+    if (partial && sample.has_unknowns) pen.fillRect(x(i), TOP - 5, column, 3);
     pen.fillStyle = colour(value > bars.limit ? "blocked" : bars.tone);
     pen.fillRect(x(i), y(0), column > 4 ? column - 1 : column, value && -Math.max(1, (height * value) / barsTop));
   });
@@ -43,10 +46,12 @@ export function showCharts(samples) {
   const perSecond = (count) => `${bytes(count)}/s`;
   draw("stall-chart", samples, {
     bars: { key: "stall_s", least: 0.1, text: seconds, tone: "intake", limit: LONG_STALL_S },
+    partial: true,
   }, (sample) => [sample.stall_s && `stall ${seconds(sample.stall_s)}`, sample.stall_cause]);
   draw("lag-chart", samples, {
     bars: { key: "lag_s", least: 0.1, text: seconds, tone: "intake" },
     line: { key: "backlog", least: 4, text: String, tone: "draining" },
+    partial: true,
   }, (sample) => [sample.lag_s && `lag ${seconds(sample.lag_s)}`, `backlog ${sample.backlog}`]);
   draw("chart", samples, {
     bars: { key: "bytes_per_s", least: 2e6, text: perSecond, tone: "intake" },

@@ -16,15 +16,20 @@ function showTiles({ samples, helpers, runs, etcd, store }) {
   const recent = samples.filter((sample) => sample.unix_ms > samples.at(-1).unix_ms - RECENT_MS);
   const stall = Math.max(0, ...recent.map((sample) => sample.stall_s), ...runs.map((run) => run.worst_stall_s));
   const sum = (list, key) => list.reduce((total, item) => total + (item[key] ?? 0), 0);
-  const service = (name, { ok }) => fact(name, ok ? "ok" : "failing", ok ? "good" : "bad");
+  const service = (name, { ok, members_error }) =>
+    fact(name, ...(!ok ? ["failing", "bad"] : members_error ? ["degraded", "warning"] : ["ok", "good"]));
+  const unsure = runs.some((run) => run.stall_unknown);
+  const worst = unsure ? (stall > LONG_STALL_S ? `≥ ${seconds(stall)}` : "unknown") : stall ? seconds(stall) : "–";
+  const backlog = samples.at(-1).backlog;
+  const backlogUnsure = runs.some((run) => run.backlog === null && needsAttention(run));
   byId("tiles").replaceChildren(
     service("etcd", etcd),
     service("Store", store),
     fact("Active helpers", samples.at(-1).active),
     fact("Running", runs.filter((run) => run.running).length),
     fact("In trouble", troubled, troubled ? "warning" : ""),
-    fact("Worst stall, last minute", stall ? seconds(stall) : "–", stall > LONG_STALL_S ? "warning" : ""),
-    fact("Backlog, steps", samples.at(-1).backlog),
+    fact("Worst stall, last minute", worst, unsure || stall > LONG_STALL_S ? "warning" : ""),
+    fact("Backlog, steps", !backlogUnsure ? backlog : backlog ? `≥ ${backlog}` : "unknown"),
     fact("Intake, last minute", `${bytes(sum(recent, "bytes_per_s") / recent.length)}/s`),
     fact("Staged", bytes(sum(helpers, "staged_bytes"))),
   );

@@ -22,14 +22,15 @@ export function runsToShow(runs) {
 
 function cellsOf(run) {
   const state = run.state === "closed" && run.open.length ? "closed, incomplete" : run.state;
+  const stall = run.stall_s === null && run.stall_unknown ? "unknown" : seconds(run.stall_s);
   return [
     element("td", "", run.name, " ", element("span", "dim", run.run)),
     element("td", "", element("span", `chip ${TONES[run.state] ?? "quiet"}`, state)),
     element("td", "number", run.published ?? "–"),
-    element("td", run.stall_s > LONG_STALL_S ? "number warning" : "number", seconds(run.stall_s)),
+    element("td", run.stall_s > LONG_STALL_S ? "number warning" : "number", stall),
     element("td", "", bars(run.stalls_s, 16)),
-    element("td", "number", seconds(run.lag_s)),
-    element("td", "number", run.backlog),
+    element("td", "number", run.lag_s === null && run.backlog !== 0 ? "unknown" : seconds(run.lag_s)),
+    element("td", "number", run.backlog ?? "unknown"),
     element("td", "number", ratio(run.raw_bytes, run.encoded_bytes)),
   ];
 }
