@@ -8,8 +8,7 @@ Fate fate_of(const LedgerPart& copy, Standing standing, const Directory& directo
   if (run && run->ledger.id == copy.config) return Fate::kCurrent;
   if (run && copy.pledged != ConfigId{} && run->ledger.id == copy.pledged) return Fate::kAwaited;
   if (copy.generation == 0) {  // An earlier release wrote it, so any ledger that is made now comes after it.
-    const bool is_past = !run || run->ledger.parked() || has_living_member(run->ledger, directory);
-    return directory.loaded() && is_past ? Fate::kSuperseded : Fate::kInDoubt;
+    return run && has_living_member(run->ledger, directory) ? Fate::kSuperseded : Fate::kInDoubt;
   }
   // Each run of one name counts its own generations.
   if (run && copy.origin.sequence && copy.origin.sequence != run->sequence) return Fate::kInDoubt;

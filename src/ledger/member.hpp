@@ -51,7 +51,6 @@ class Member : public std::enable_shared_from_this<Member> {
   Instant asked_to_vote;  // When a proposer last called, or a sender showed life.
   Instant copied;         // When a driver last got on with a large handover.
 
-  Instant checked;        // When the store last showed that no other pool has adopted the run.
   bool recorded = false;  // The store has a record of its generation.
 
   RosterLog roster;

@@ -133,7 +133,7 @@ void LedgerChecks::seal_shows_every_vote(const Site& site, const Conduct& conduc
 
 void LedgerChecks::only_destroyed_blocks_are_lost(const RunId& run, StepIndex step,
                                                   const StepProblem& problem) {
-  if (!problem.message.starts_with("lost") || holders_may_be_unknown) return;
+  if (!problem.message.starts_with("lost")) return;
   for (const Slot slot : problem.at_fault) {
     const BlockName block{run, step, slot};
     const std::optional<Digest> digest = history_.decision(block);

@@ -16,10 +16,6 @@ class LedgerChecks final : public DiskObserver {
   // Call it when etcd has gone back in time.
   void on_restored();
 
-  // Helpers that etcd does not list are still to come back. What only they hold is reported as lost till
-  // then.
-  bool holders_may_be_unknown = false;
-
  private:
   using Seat = std::pair<HelperId, ConfigId>;
   using Register = std::pair<StepIndex, Slot>;
