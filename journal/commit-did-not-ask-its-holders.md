@@ -5,11 +5,18 @@
 **Cause.** A commit asked only the ledger.
 
 **Fix.** Once the vote is decided, the helper that commits needs one of the holders to have answered, in the incarnation of its receipt, a question of the last 100 ms, on a link that is still open. One answer serves for all blocks of that holder.
-A holder that has drained counts too, or one paused helper in a resize would leave ranks in doubt. The holder of parity counts only while none of its stripes lacks two records. Otherwise the rank stays in doubt, and its retry stages the block again.
+A holder that it has seen drain counts too, or one paused helper in a resize would leave ranks in doubt. If the first holder is silent for 50 ms and the second holds any parity, that one is asked for the very block,
+and asks the holders of its stripe in turn. Otherwise the rank stays in doubt, and its retry stages the block again.
 
-**Test.** `test_a_block_with_no_copy_left_is_not_acknowledged` in `tests/faults/test_lost_holders.py`, and `tests/publish/presence_test.cpp`.
+**What the first fix got wrong.**
 
-**Cost.** A commit may take one more round trip, and a helper asks each holder up to ten times a second. Two holders that both restart during a commit now leave it in doubt.
+- Parity counted unless a stripe was known to lack two records, which took 5 s after a power loss. And one such stripe spoiled all others on that helper.
+- A holder that the committing helper had never heard of was taken to have drained or just joined.
+- One block without holders kept its whole batch waiting until all were in doubt, and two such batches stopped an uplink's commits for that step. Now the others are answered after 0.15 s, a batch holds up the next for 0.5 s at most,
+  and the retry goes to another helper.
+
+**Tests.** `test_a_block_with_no_copy_left_is_not_acknowledged` in `tests/faults/test_lost_holders.py`, `tests/publish/presence_test.cpp`, and `CommitsThatAreStuckDoNotHoldUpTheNext`.
+
+**Cost.** A commit may take one more round trip, and a helper asks each holder up to ten times a second. A striped block whose holder is paused takes 50 ms and two round trips more. Two holders that both restart during a commit leave it in doubt.
 
 **What is left.** Both holders can be lost after the last answer and before the rank hears SAVED. No protocol can close that gap, since any check precedes its message, and the outcome is that of [two losses just after the acknowledgement](repair-waited-for-the-lease.md).
-Two narrower cases could be closed, and are not. A stripe's holder learns only after 5 s that two of its records' machines have lost power. And a holder that the committing helper has never heard of is taken to have drained or just joined.

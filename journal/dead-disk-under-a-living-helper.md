@@ -1,0 +1,15 @@
+# A disk that died under a living helper was never repaired
+
+**Found** by an independent test of the records. One helper's file system was shut down, so that every call gave EIO. A second helper was lost 30 s later, and 7 to 11 of 99 saved blocks with it.
+The first had logged nothing. Draining it took 90 s.
+
+**Cause.** Partners counted on a helper for as long as its process answered, and a helper with nothing to read or write did not touch its disk.
+
+**Fix.** A helper that holds records reads a page of one twice a second, past the cache. If that fails, or hangs for 5 s, it logs an error and stops vouching for its records. Its partners then [repair](repair-waited-for-the-lease.md) them,
+and their word that a record is stored frees a drainer. It drops nothing, in case the disk comes back. A write would be a worse probe, since a full disk still has its records.
+
+**Tests.** `test_a_disk_dies_under_its_helper_and_later_the_other_holder_is_lost`, which failed before, and `RecordsOfADiskThatDiesUnderItsHelperAreRepaired`.
+
+**Cost.** Two reads of 4 KiB a second. Partners are asked every second even while their links are in use.
+
+**What is left.** The probe reads one page, so it finds a dead disk and not a bad sector. A damaged record is still found only when it is read.

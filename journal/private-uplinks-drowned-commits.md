@@ -1,0 +1,19 @@
+# Private uplinks on a narrow link drowned their commits
+
+**Found** by the simulation, whose check was then loosened. 320 private uplinks behind a link of 50 to 200 Mbit/s got IN_DOUBT with no fault, in every seed of `--wide-private`.
+
+**Cause.** Each uplink may have a chunk on the wire, and together those take the link seconds. Its queue stayed full and dropped most frames. A commit had three calls, 0.3 to 1 s apart, and each that was dropped waited ever longer for TCP.
+
+**Fix.** The kernel knows whether a peer's machine has acknowledged anything, which tells lost packets from a slow helper.
+
+- A piece whose packets to two different helpers were lost goes in parts of 4 KiB, one at a time. They grow by half while they arrive within 0.1 s, and otherwise by 256 bytes. The queue then drains.
+- A commit that no machine has acknowledged after 0.15 s goes to a further helper every 50 ms. That adds no work to a pool that is only slow.
+
+**Test.** `simulate --wide-private`, with the same checks as `--wide`, passed 200 seeds. The simulation's links drop whole frames and have no congestion window, so they are harsher than TCP.
+
+**Cost.** A sender far from the pool whose piece meets two dead machines sends that piece slowly.
+
+**Wrong guesses.** Repeating only commits whose connection was not yet made left 7 of 8 seeds failing. Refusing a block when the link looks full cannot be enough either: at the start of such a burst the queue grows by 13 ms in each
+millisecond, so it is empty for the prepare and full for the commit.
+
+**What is left.** A link that drops every packet for 0.9 s from the moment that a commit leaves gives IN_DOUBT. The rank cannot tell a lost commit from a lost answer, so neither SAVED nor BUSY is sure to be true.
