@@ -24,7 +24,7 @@ foreach(plot idle restored hung-domain slow-domain no-quorum dark)
   set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600)
 endforeach()
 if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
-  foreach(plot burst long-queue shrink hog lost-uplink wide)
+  foreach(plot burst long-queue shrink hog lost-uplink wide wide-private)
     string(REPLACE - _ name simulation.${plot})
     add_test(NAME ${name} COMMAND simulate --seeds 12 --jobs ${jobs} --${plot})
     set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600)
