@@ -6,6 +6,6 @@
 
 **Fix.** They are set up when the library loads. The statics that are left take a few instructions each.
 
-**Test.** `tests/client/forking_rank.cpp` forks at 200 moments.
+**Test.** `tests/client/forking_rank.cpp` forks at 200 moments, and hangs without the fix.
 
 **Cost.** Loading the library reads a few random bytes.

@@ -8,4 +8,6 @@
 
 **Test.** `tests/faults/test_opening.py`. The slowest of 24 opens took 3.3 s without the fix.
 
-**Cost.** None was seen. Cutting the helper off from etcd alone did not show the fault, since its fellows keep it informed.
+**Cost.** None was seen.
+
+**What failed.** Opening runs one after another seldom showed the fault: the helper soon rests, and then loses its lease.

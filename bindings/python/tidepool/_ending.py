@@ -6,7 +6,6 @@ module may end by os._exit(), which the library does not see, so its verdict is 
 
 import contextlib
 import ctypes
-import functools
 import multiprocessing.util
 import os
 import sys
@@ -56,15 +55,13 @@ class _Ending:
         self._is_failing = False
         self._guard: Optional[threading.Thread] = None
         self._lock = threading.Lock()
-        # Unlike atexit, this also runs in a worker, where it must be last, since it may raise.
-        multiprocessing.util.Finalize(None, self._end, exitpriority=-sys.maxsize)
 
     def add(self, handle: Handle) -> None:
         self.handles[id(handle)] = handle
         if multiprocessing.parent_process() is not None and multiprocessing.util.is_exiting():
             self._start_guard()
 
-    def _end(self) -> None:
+    def end(self) -> None:
         if multiprocessing.parent_process() is None:
             return self._await_puts()
         self._is_failing = not is_success(sys.exc_info()[1])
@@ -119,9 +116,16 @@ def _other_threads() -> list[threading.Thread]:
             if thread.is_alive() and not thread.daemon and thread is not threading.current_thread()]
 
 
-@functools.cache
-def _ending(process: int) -> _Ending:
-    return _Ending()
+_endings: dict[int, _Ending] = {}  # By process.
+
+
+def _ending() -> _Ending:
+    new = _Ending()
+    ending = _endings.setdefault(os.getpid(), new)
+    if ending is new:
+        # Unlike atexit, this also runs in a worker, where it must be last, since it may raise.
+        multiprocessing.util.Finalize(None, ending.end, exitpriority=-sys.maxsize)
+    return ending
 
 
 def _hang_up(handle: Handle, raising: Optional[type] = None) -> None:
@@ -129,7 +133,7 @@ def _hang_up(handle: Handle, raising: Optional[type] = None) -> None:
         check(abi.close(handle, 0), InvalidBlock)
     except Error as loss:
         if type(loss) is not raising:
-            _ending(os.getpid()).has_lost = True
+            _ending().has_lost = True
             abi.fail_at_exit()
         _report(loss)
 
@@ -144,7 +148,12 @@ def close_or_report(handle: Handle, raising: Optional[type] = None) -> None:
         _hang_up(handle, raising)
 
 
+def _drop(handle: Handle) -> None:
+    if not sys.is_finalizing():  # By then only the library can be relied on.
+        close_or_report(handle)
+
+
 def watch_over(pool: object, handle: Handle) -> None:
     """Closes the handle when `pool` is dropped, or the process ends."""
-    multiprocessing.util.Finalize(pool, close_or_report, (handle,))
-    _ending(os.getpid()).add(handle)
+    multiprocessing.util.Finalize(pool, _drop, (handle,))
+    _ending().add(handle)
