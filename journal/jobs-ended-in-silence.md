@@ -24,4 +24,4 @@ In each row, two histories look the same to the process and the pool up to the e
 | Some ranks of its launch have not opened the run | They never will | They are slow | The line |
 | Another writer has opened the run, and not closed it | That one was killed | It is at work | Nothing, since every correct job's quick ranks would print the line |
 
-`tests/writer/test_known_limits.py` has an expected failure for the first three.
+`tests/writer/test_known_limits.py` has an expected failure for each.

@@ -64,6 +64,14 @@ def test_a_launch_fails_if_one_of_its_ranks_never_opens_the_run(shared_pool):
         raise Shown
 
 
+@known("a writer that has gone without closing looks like one that is at work")
+def test_the_last_rank_names_the_block_of_a_peer_that_has_gone_without_closing(shared_pool):
+    assert run(shared_pool, "vanished", "start(2); os._exit(0)", **under_srun(1, 2)).returncode == 0
+    last = run(shared_pool, "vanished", "start(2); put([0], rank)", **under_srun(0, 2))
+    if (last.returncode, last.stderr) == (0, ""):
+        raise Shown
+
+
 @known("the pool sees the same as from a rank that is slow to start")
 def test_a_simulation_that_dies_before_all_its_ranks_have_opened_is_kept_from_the_next(shared_pool):
     """Rank 1's first program has ended before it could open the run."""
