@@ -66,9 +66,9 @@ def bucket(store, tmp_path_factory):
 
 
 @pytest.mark.parametrize("marked", [True, False])
-@pytest.mark.parametrize("path, options", [
-    ("/jet/again", {}), ("/jet", {"run": "again"}), ("", {"simulation": "jet", "run": "again"})])
-def test_a_named_run_opens_without_a_look_at_the_others(bucket, monkeypatch, path, options, marked):
+@pytest.mark.parametrize("path, options, most", [
+    ("/jet/again", {}, 15), ("/jet", {"run": "again"}, 11), ("", {"simulation": "jet", "run": "again"}, 11)])
+def test_a_named_run_opens_without_a_look_at_the_others(bucket, monkeypatch, path, options, most, marked):
     for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
         monkeypatch.setenv(name, "test")
     monkeypatch.setenv("no_proxy", "127.0.0.1")
@@ -78,5 +78,5 @@ def test_a_named_run_opens_without_a_look_at_the_others(bucket, monkeypatch, pat
     location = f"s3://bucket/store{path}?endpoint=http://127.0.0.1:{bucket.server_port}"
     jet = xarray.open_dataset(location, engine="tidepool", **options)
     others = [request for request in bucket.asked if "/manifests/" not in request]
-    assert len(others) <= (15 if marked else 18), others
+    assert len(others) <= most + (0 if marked else 3), others
     assert_array_equal(jet["rho"][-1], sample.jet("rho", 200))
