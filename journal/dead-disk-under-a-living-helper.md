@@ -8,6 +8,8 @@ The first had logged nothing. Draining it took 90 s.
 **Fix.** A helper that holds records reads a page of one twice a second, past the cache. If that fails, or hangs for 5 s, it logs an error and stops vouching for its records. Its partners then [repair](repair-waited-for-the-lease.md) them,
 and their word that a record is stored frees a drainer. It drops nothing, in case the disk comes back. A write would be a worse probe, since a full disk still has its records.
 
+**A mistake in the first fix,** which a second independent test found with a loop device: when the direct read failed, the probe read again through the cache, which has all that a restarted helper has recovered.
+
 **Tests.** `test_a_disk_dies_under_its_helper_and_later_the_other_holder_is_lost`, which failed before, and `RecordsOfADiskThatDiesUnderItsHelperAreRepaired`.
 
 **Cost.** Two reads of 4 KiB a second. Partners are asked every second even while their links are in use.

@@ -14,10 +14,10 @@ namespace {
 // Smaller entries share pages, which the cache then reads once.
 constexpr uint64_t kLeastDirectBytes = uint64_t{64} << 10;
 
-// Past the page cache, which would cost a copy and fresh memory for bytes that are read once. Nothing if the
+// Past the page cache, which would cost a copy and fresh memory for bytes that are read once. EINVAL if the
 // file system refuses, or the file is short.
-std::optional<Buffer> read_direct(const Descriptor& file, uint64_t offset, uint64_t size) {
-  if (::fcntl(file.number(), F_SETFL, O_DIRECT) != 0) return std::nullopt;
+SystemResult<Buffer> read_direct(const Descriptor& file, uint64_t offset, uint64_t size) {
+  if (::fcntl(file.number(), F_SETFL, O_DIRECT) != 0) return last_error();
   const uint64_t lead = offset % kPageBytes;
   const uint64_t length = round_up(lead + size, kPageBytes);
   const FreshBuffer fresh(length + kPageBytes);
@@ -25,8 +25,9 @@ std::optional<Buffer> read_direct(const Descriptor& file, uint64_t offset, uint6
   const size_t skip = round_up(address, kPageBytes) - address;
   const ssize_t got = ::pread(file.number(), &fresh.bytes[skip], length, static_cast<off_t>(offset - lead));
   if (got >= static_cast<ssize_t>(lead + size)) return fresh.buffer.slice(skip + lead, size);
+  const std::error_code error(got < 0 ? errno : EINVAL, std::generic_category());
   ::fcntl(file.number(), F_SETFL, 0);
-  return std::nullopt;
+  return tl::unexpected(error);
 }
 
 // The whole file, with zeros for each page that the disk cannot read.
@@ -100,8 +101,9 @@ Result<Buffer> SegmentFolder::read(const Place& place) const {
       Descriptor::open(folder_->number(), segment_name(place.segment), O_RDONLY)
           .and_then([&](const Descriptor& file) -> SystemResult<Buffer> {
             const uint64_t size = kEntryHeaderBytes + place.size;
-            if (auto direct = size < kLeastDirectBytes ? std::nullopt : read_direct(file, place.offset, size))
-              return *direct;
+            if (size >= kLeastDirectBytes) {
+              if (SystemResult<Buffer> direct = read_direct(file, place.offset, size)) return direct;
+            }
             // Reading ahead could cache pages that a direct write is about to change.
             ::posix_fadvise(file.number(), 0, 0, POSIX_FADV_RANDOM);
             return read_range(file, place.offset, size);
@@ -121,7 +123,8 @@ Result<> SegmentFolder::probe(const Place& place) const {
   const SystemResult<Descriptor> file =
       Descriptor::open(folder_->number(), segment_name(place.segment), O_RDONLY);
   const SystemResult<Buffer> bytes = file.and_then([&](const Descriptor& opened) -> SystemResult<Buffer> {
-    if (auto direct = read_direct(opened, place.offset, kEntryHeaderBytes)) return *direct;
+    SystemResult<Buffer> direct = read_direct(opened, place.offset, kEntryHeaderBytes);
+    if (direct || direct.error() != std::errc::invalid_argument) return direct;
     ::posix_fadvise(opened.number(), 0, 0, POSIX_FADV_RANDOM);
     return read_range(opened, place.offset, kEntryHeaderBytes);
   });

@@ -42,7 +42,8 @@ def test_a_block_with_no_copy_left_is_not_acknowledged(make_drill):
         assert np.array_equal(published(site, "jet", 0)["f"][:], np.concatenate([one[-1] for one in blocks]))
 
 
-def test_a_disk_dies_under_its_helper_and_later_the_other_holder_is_lost(make_drill):
+@pytest.mark.parametrize("calls", [Call.ANY_FILE, Call.DIRECT_READ], ids=["file system", "device"])
+def test_a_disk_dies_under_its_helper_and_later_the_other_holder_is_lost(make_drill, calls):
     site = make_drill(helpers=5).site
     with contextlib.closing(tidepool.connect(str(site.file), uplink="private")) as client:
         field = tidepool.Field(shape=(200,), dtype="float32", blocks=2, lossless=True)
@@ -53,7 +54,7 @@ def test_a_disk_dies_under_its_helper_and_later_the_other_holder_is_lost(make_dr
         save(sim, 0, "f", 0, (0,), noise((100,)))
         site.mend_files()
         first, second = (helper for helper in site.running() if helper not in members)
-        first.shim.set(Call.ANY_FILE, f"{first.dir}/records", error=errno.EIO)
+        first.shim.set(calls, f"{first.dir}/records", error=errno.EIO)
         wait_until(lambda: any(site.store.glob("jet/**/*.pack")), 20, "the block to be stored")
         assert "the disk fails" in first.log.read_text()
         for helper in first, second:

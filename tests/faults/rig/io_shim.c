@@ -15,7 +15,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-enum { kOpen = 1, kRead = 2, kWrite = 4, kSync = 8, kName = 16, kSend = 32, kPathBytes = 1024 };
+enum { kOpen = 1, kRead = 2, kWrite = 4, kSync = 8, kName = 16, kSend = 32, kDirectRead = 64 };
+enum { kPathBytes = 1024 };
 
 struct Rule {
   atomic_int calls;  // The kinds of call that it applies to. Set last.
@@ -87,7 +88,8 @@ int openat(int folder, const char* name, int flags, ...) {
 }
 
 ssize_t pread(int file, void* bytes, size_t size, off_t at) {
-  return fails_at(kRead, file, "") ? -1 : REAL(pread)(file, bytes, size, at);
+  const int is_direct = watches(kDirectRead) && (fcntl(file, F_GETFL) & O_DIRECT) != 0;
+  return fails_at(is_direct ? kDirectRead : kRead, file, "") ? -1 : REAL(pread)(file, bytes, size, at);
 }
 
 ssize_t write(int file, const void* bytes, size_t size) {

@@ -18,6 +18,7 @@ class Call(enum.IntFlag):
     SYNC = 8
     NAME = 16  # Linking or renaming a finished file.
     SEND = 32
+    DIRECT_READ = 64  # Only those reads that go past the cache.
     ANY_FILE = OPEN | READ | WRITE | SYNC | NAME
 
 
