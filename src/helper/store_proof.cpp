@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kAskedAtOnce = 3;
 constexpr int kClosuresOfTheGone = 2;
 constexpr Duration kRetryPause = 200ms;
-constexpr Duration kJoinPatience = 2s;
+constexpr Duration kJoinPatience = 1s;
 constexpr Duration kPatience = 10s;  // The store may be slow. It ends early if the anchor changes.
 constexpr Duration kPatienceWithSilent = 300ms;
 constexpr Duration kPatienceWithLast = 5s;
@@ -37,6 +37,12 @@ Result<> find_file(Store& store, uint64_t file) {
   return in_each_part(store, [&](Store& part) { return part.read_all(key_of(file)); });
 }
 
+Result<> try_file(Store& store, uint64_t file) {
+  const Result<> left = leave_file(store, file);
+  const Result<> removed = remove_file(store, file);
+  return left ? removed : left;
+}
+
 }  // namespace
 
 StoreProof::StoreProof(Node& node, HeldWorkers& workers)
@@ -55,10 +61,7 @@ bool StoreProof::is_proved() const {
   return anchor_ != Incarnation{} && anchor_ == node_.directory.anchor().identity.incarnation;
 }
 
-bool StoreProof::may_join() const {
-  if (is_proved()) return true;
-  return !missed_since_ && (put_off_ || (trying_since_ && node_.loop.now() > *trying_since_ + kJoinPatience));
-}
+bool StoreProof::may_join() const { return is_proved() || (!missed_since_ && (put_off_ || node_.draining)); }
 
 void StoreProof::update() {
   workers_.gate().set_open(is_proved());
@@ -121,7 +124,7 @@ void StoreProof::on_find(const FindProof& request, const Caller& caller) {
     const Result<> found = co_await finding;
     asker.reply(found ? kFound : found.error().code == Code::kNotFound ? kMissing : kStoreFails);
   };
-  scope_.spawn(answer(in_store(find_file, request.file), caller));
+  scope_.spawn(answer(in_store(request.is_own ? try_file : find_file, request.file), caller));
 }
 
 Task<> StoreProof::keep_proved() {
@@ -132,7 +135,6 @@ Task<> StoreProof::keep_proved() {
       co_await changed_;
       continue;
     }
-    trying_since_ = trying_since_.value_or(node_.loop.now());
     const Revision anchored = node_.directory.anchor().modified;
     co_await attempt();
     update();
@@ -144,13 +146,13 @@ Task<> StoreProof::keep_proved() {
 
 Task<> StoreProof::attempt() {
   const uint64_t file = node_.loop.random();
-  const Result<> left = co_await in_store(leave_file, file);
+  const Result<> left = co_await write(file);
   const HelperEntry anchor = node_.directory.anchor();
   Verdict verdict;
   if (left) verdict = co_await show(file);
   const Inbox<Result<>> removal = in_store(remove_file, file);
   if (!left) {
-    if (!std::exchange(put_off_, true)) spdlog::warn("cannot check the store yet: {}", left.error().message);
+    co_await join_if_all_fail(left.error());
     unanswered_since_.reset();
   } else if (verdict.found) {
     anchor_ = anchor.identity.incarnation;
@@ -167,19 +169,58 @@ Task<> StoreProof::attempt() {
   }
 }
 
+Task<Result<>> StoreProof::write(uint64_t file) {
+  const Inbox<Result<>> writing = in_store(leave_file, file);
+  for (;;) {
+    const std::optional<Result<>> left = co_await writing.within(kJoinPatience);
+    if (left) co_return *left;
+    const Error silence{Code::kTimeout, "it does not answer"};
+    co_await join_if_all_fail(silence);
+  }
+}
+
+// Blocks whose holders all lack the store would not be published, so this helper's own trouble keeps it out.
+Task<> StoreProof::join_if_all_fail(Error trouble) {
+  if (put_off_ || ever_proved_) co_return;
+  const Answers answers(node_.loop);
+  const FindProof request{.file = node_.loop.random(), .is_own = true};
+  bool works = false;
+  for (size_t awaited = ask_some(request, kJoinPatience, answers).size(); awaited > 0 && !works; --awaited) {
+    const Answer<FindProof::Reply> answer = co_await answers;
+    works = answer.result == FindProof::Reply::kFound;
+  }
+  put_off_ = !works;
+  if (std::exchange(last_trouble_, trouble.message) != trouble.message || put_off_) {
+    spdlog::warn("{}: {}",
+                 works ? "not joining, since the store fails here and works for the others"
+                       : "cannot check the store yet",
+                 trouble.message);
+  }
+  update();
+  if (works) co_await sleep(node_.loop, kJoinPatience);
+}
+
+std::vector<Identity> StoreProof::ask_some(FindProof request, Duration patience, const Answers& answers) {
+  auto [asked, have_leases] = witnesses();
+  if (asked.empty()) return {};
+  std::ranges::rotate(asked, asked.begin() + static_cast<int64_t>(node_.loop.random() % asked.size()));
+  asked.resize(std::min(asked.size(), kAskedAtOnce));
+  for (size_t i = 0; i < asked.size(); ++i) {
+    request.to = asked[i].incarnation;
+    node_.ask(asked[i].address, request, have_leases ? patience : kPatienceWithSilent, answers, i);
+  }
+  return asked;
+}
+
 // Asks a few at a time, and goes on to others at once only while they turn out to have ended.
 Task<StoreProof::Verdict> StoreProof::show(uint64_t file) {
   const Revision anchored = node_.directory.anchor().modified;
   Verdict verdict;
   for (bool all_closed = true; all_closed && node_.directory.anchor().modified == anchored;) {
-    auto [asked, have_leases] = witnesses();
+    const bool have_leases = witnesses().have_leases;
+    const Answers answers(node_.loop);
+    const std::vector<Identity> asked = ask_some({.file = file}, kPatience, answers);
     if (asked.empty()) break;
-    std::ranges::rotate(asked, asked.begin() + static_cast<int64_t>(node_.loop.random() % asked.size()));
-    asked.resize(std::min(asked.size(), kAskedAtOnce));
-    const Duration patience = !have_leases ? kPatienceWithSilent : kPatience;
-    const Inbox<Answer<FindProof::Reply>> answers(node_.loop);
-    for (size_t i = 0; i < asked.size(); ++i)
-      node_.ask(asked[i].address, FindProof{asked[i].incarnation, file}, patience, answers, i);
     all_closed = !ever_proved_;
     for (size_t awaited = asked.size(); awaited > 0;) {
       const std::optional<Answer<FindProof::Reply>> answer = co_await answers.within(kRetryPause);
@@ -187,6 +228,7 @@ Task<StoreProof::Verdict> StoreProof::show(uint64_t file) {
         unanswered_since_ = unanswered_since_.value_or(node_.loop.now());
         if (verdict.missed_by || node_.directory.anchor().modified != anchored) co_return verdict;
         if (have_leases && may_become_anchor()) co_return verdict;
+        put_off_ = put_off_ || node_.loop.now() > *unanswered_since_ + 2 * kJoinPatience;
         continue;
       }
       --awaited;

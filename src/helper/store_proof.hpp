@@ -13,7 +13,8 @@ struct FindProof {
   enum class Reply : uint8_t { kFound, kMissing, kStoreFails };
   Incarnation to{};
   uint64_t file = 0;
-  MSGPACK_DEFINE(to, file)
+  bool is_own = false;  // The helper writes the file itself, to show whether its store works.
+  MSGPACK_DEFINE(to, file, is_own)
 };
 
 class StoreProof {
@@ -22,7 +23,7 @@ class StoreProof {
 
   // The anchor whose store this helper has shown itself to have, if any.
   [[nodiscard]] Incarnation anchor() const { return anchor_; }
-  // A helper joins without its proof if the store or its fellows fail, since it can still hold blocks.
+  // A helper joins without its proof if its fellows' store fails too, since it can still hold blocks.
   [[nodiscard]] bool may_join() const;
   // Set once it is certain that this helper has another store.
   [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
@@ -34,6 +35,7 @@ class StoreProof {
     std::vector<Identity> helpers;
     bool have_leases = true;
   };
+  using Answers = Inbox<Answer<FindProof::Reply>>;
   struct Verdict {
     bool found = false;
     std::optional<Identity> missed_by;
@@ -45,6 +47,9 @@ class StoreProof {
   void update();
   Task<> keep_proved();
   Task<> attempt();
+  Task<Result<>> write(uint64_t file);
+  Task<> join_if_all_fail(Error trouble);
+  std::vector<Identity> ask_some(FindProof request, Duration patience, const Answers& answers);
   Task<Verdict> show(uint64_t file);
   Task<> become_anchor(Revision replaced);
   void note_missing(const Identity& fellow);
@@ -56,7 +61,7 @@ class StoreProof {
   Incarnation anchor_{};
   bool ever_proved_ = false;
   bool put_off_ = false;
-  std::optional<Instant> trying_since_;
+  std::string last_trouble_;
   std::optional<Instant> unanswered_since_;  // While its own store works.
   std::optional<Instant> missed_since_;
   std::map<Incarnation, int> closures_;

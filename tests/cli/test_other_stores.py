@@ -1,5 +1,6 @@
 """A helper must not write acknowledged blocks to a store that is not its pool's."""
 
+import re
 import shutil
 import subprocess
 import time
@@ -91,6 +92,19 @@ def test_a_helper_that_joined_while_nobody_could_check_its_store_never_uses_it(m
             assert np.array_equal(published(pool, "jet", step)["u"][...], values + step)
     assert files_in(copy) == before
     assert len(pool.status()["helpers"]) == 3
+
+
+def test_a_helper_that_alone_lacks_the_store_stays_out_until_it_is_there(make_pool, tmp_path):
+    pool = make_pool(3)
+    mount = tmp_path / "mount"
+    with subprocess.Popen(helper_command(pool, mount, tmp_path), stderr=subprocess.PIPE, text=True) as helper:
+        try:
+            assert "not joining" in next(line for line in helper.stderr if re.search("joining|serving", line))
+            assert len(pool.status()["helpers"]) == 3
+            mount.symlink_to(pool.store)
+            assert any("serving as" in line for line in helper.stderr)
+        finally:
+            helper.kill()
 
 
 def test_helpers_join_after_the_stores_hidden_files_were_purged(make_pool):
