@@ -11,73 +11,88 @@ bool is_same(const KvChange& a, const KvChange& b) {
   return std::tie(a.key, a.modified, a.value) == std::tie(b.key, b.modified, b.value);
 }
 
-Task<Result<Reply>> change_mark(Loop& loop, Gateway& gateway, Revision modified) {
-  const KvTransaction change{.unchanged = {{kMark, modified}},
-                             .puts = {{kMark, std::to_string(loop.random())}}};
-  return gateway.call(gateway.messages().transact(change), gateway.patience());
-}
-
 }  // namespace
 
 History::History(Loop& loop, Gateway& gateway, std::function<void()> on_gone_back)
-    : loop_(loop), gateway_(gateway), on_gone_back_(std::move(on_gone_back)) {
+    : loop_(loop),
+      gateway_(gateway),
+      on_gone_back_(std::move(on_gone_back)),
+      began_ms_(loop.unix_ms()),
+      sure_ms_(began_ms_) {
   if (on_gone_back_) scope_.spawn(begin());
+}
+
+History::Mark History::mark_in(const Reply& reply) {
+  const KvChange row = first_key(reply);
+  Mark mark = deserialize<Mark>(bytes_of(row.value.value_or(""))).value_or(Mark());
+  mark.modified = row.modified;
+  return mark;
+}
+
+Task<Result<Reply>> History::read(const std::string& key) {
+  return gateway_.call(gateway_.messages().get(key), gateway_.patience());
+}
+
+Task<Result<Reply>> History::write(Mark mark) {
+  if (mark.id == 0) mark.id = loop_.random() | 1;
+  const KvTransaction change{.unchanged = {{kMark, mark.modified}}, .puts = {{kMark, serialize(mark)}}};
+  return gateway_.call(gateway_.messages().transact(change), gateway_.patience());
 }
 
 // A client that gets its copy from others may watch only much later.
 Task<> History::begin() {
-  for (Backoff backoff(loop_, 50ms, 1s); !mark_;) {
-    const Result<KvChange> mark = co_await read(kMark);
-    if (mark && mark->value) mark_ = mark_.value_or(*mark);
-    Result<Reply> made = mark.map([](const KvChange& /*mark*/) { return Reply(); });
-    if (mark && !mark->value) {
-      Task making = change_mark(loop_, gateway_, 0);
-      made = co_await making;
-    }
-    if (!made) co_await sleep(loop_, backoff.next());
+  for (Backoff backoff(loop_, 50ms, 1s); mark_.id == 0;) {
+    Task reading = read(kMark);
+    Result<Reply> reply = co_await reading;
+    if (reply) mark_ = mark_in(*reply);
+    if (reply && mark_.id == 0) reply = co_await write(mark_);
+    if (!reply) co_await sleep(loop_, backoff.next());
   }
 }
 
 void History::note(const KvChange& change) {
+  sure_ms_ = loop_.unix_ms();
   if (change.value && change.modified > witness_.modified) witness_ = change;
-}
-
-Task<Result<KvChange>> History::read(std::string key) {
-  Task call = gateway_.call(gateway_.messages().get(key), gateway_.patience());
-  const Result<Reply> reply = co_await call;
-  co_return reply.map(first_key);
 }
 
 // Others may have taken etcd's revision past the old one again.
 Task<Result<bool>> History::has_witness() {
   const KvChange witness = witness_;
   if (witness.modified == 0) co_return true;
-  const Result<KvChange> now = co_await read(witness.key);
-  if (!now) co_return fail(now.error());
-  if (now->value && now->modified <= witness.modified) co_return is_same(*now, witness);
+  const Result<Reply> reply = co_await read(witness.key);
+  if (!reply) co_return fail(reply.error());
+  if (const KvChange now = first_key(*reply); now.value && now.modified <= witness.modified)
+    co_return is_same(now, witness);
   Task call =
       gateway_.call(gateway_.messages().list(witness.key, "", 1, witness.modified), gateway_.patience());
   const Result<Reply> then = co_await call;
   if (!then && then.error().message.ends_with("has been compacted")) co_return true;
-  co_return then.map([&](const Reply& reply) { return is_same(first_key(reply), witness); });
+  co_return then.map([&](const Reply& past) { return is_same(first_key(past), witness); });
 }
 
 Task<bool> History::confirm(Revision seen) {
-  if (!on_gone_back_ || (seen == 0 && !mark_)) co_return true;
+  if (!on_gone_back_ || (seen == 0 && mark_.id == 0)) co_return true;
   if (gone_back_) co_return false;
   seen = std::max(seen, gateway_.newest_revision());
-  const std::optional<KvChange> known = mark_;
-  Task call = gateway_.call(gateway_.messages().get(kMark), gateway_.patience());
-  const Result<Reply> reply = co_await call;
+  const Mark known = mark_;
+  const int64_t asked_ms = loop_.unix_ms();
+  Task reading = read(kMark);
+  const Result<Reply> reply = co_await reading;
   if (!reply) co_return false;
-  const KvChange mark = first_key(*reply);
-  if (!known || is_same(mark, *known)) {
-    Result<bool> intact = reply->revision >= seen;
-    if (*intact) intact = co_await has_witness();
-    if (!intact || *intact) co_return intact.has_value();
-    Task telling = change_mark(loop_, gateway_, mark.modified);
-    const Result<Reply> told = co_await telling;
-    if (!told) co_return false;
+  Mark mark = mark_in(*reply);
+  Result<bool> intact =
+      reply->revision >= seen && (known.id == 0 || (mark.id == known.id && mark.modified >= known.modified));
+  if (*intact) intact = co_await has_witness();
+  if (!intact) co_return false;
+  const bool has_word = known.id != 0 && mark.broken_ms > known.broken_ms && mark.broken_ms >= began_ms_;
+  if (*intact && !has_word) {
+    sure_ms_ = asked_ms;
+    co_return true;
+  }
+  if (!*intact && mark.broken_ms < sure_ms_) {
+    mark.broken_ms = sure_ms_;
+    const Result<Reply> told = co_await write(mark);
+    if (!told || !told->succeeded) co_return false;
   }
   gone_back_ = true;
   on_gone_back_();

@@ -1,6 +1,6 @@
 // Notices that etcd has gone back in time: it was emptied, or restored from a backup. That breaks every
-// watch, so it looks before each new one. The first client to notice changes a mark, for those that had not
-// seen enough to tell.
+// watch, so it looks before each new one. A client that notices leaves word in a mark, for those that
+// began before but had not seen enough to tell.
 #pragma once
 
 #include "etcd/gateway.hpp"
@@ -18,14 +18,25 @@ class History {
   Task<bool> confirm(Revision seen);
 
  private:
+  struct Mark {
+    uint64_t id = 0;        // Random, and 0 if there is no mark.
+    int64_t broken_ms = 0;  // etcd has gone back since this time of day.
+    Revision modified = 0;  // Not stored: etcd's.
+    MSGPACK_DEFINE(id, broken_ms)
+  };
+
+  static Mark mark_in(const Reply& reply);
+  Task<Result<Reply>> write(Mark mark);
   Task<> begin();
-  Task<Result<KvChange>> read(std::string key);
+  Task<Result<Reply>> read(const std::string& key);
   Task<Result<bool>> has_witness();
 
   Loop& loop_;
   Gateway& gateway_;
   std::function<void()> on_gone_back_;
-  std::optional<KvChange> mark_;
+  Mark mark_;
+  int64_t began_ms_;
+  int64_t sure_ms_;   // When it last had word from etcd as it knows it.
   KvChange witness_;  // The latest put.
   bool gone_back_ = false;
   Scope scope_;

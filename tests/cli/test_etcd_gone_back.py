@@ -70,6 +70,20 @@ def test_a_helper_that_had_seen_nothing_since_the_backup_restarts_too(cluster):
     all_restart_once(cluster)
 
 
+def test_one_that_notices_late_restarts_nobody_that_began_afterwards(cluster):
+    backup = cluster.back_up()
+    save(open_run(cluster.file, run="r"), 0)
+    cluster.signal(signal.SIGSTOP, *OLD)
+    cluster.restore_etcd(backup)
+    cluster.start(*NEW)
+    cluster.signal(signal.SIGCONT, *OLD)
+    wait_until(lambda: all(restarts(cluster, name) for name in OLD), 20, "the old ones to notice")
+    cluster.etcd.kill()
+    cluster.etcd.start()
+    cluster.drain(*NEW)
+    assert not any(restarts(cluster, name) for name in NEW)
+
+
 def test_a_drain_goes_on(cluster):
     save(open_run(cluster.file, run="r"), 0, [0, 1])
     cluster.etcd.kill()
