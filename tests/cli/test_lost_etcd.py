@@ -1,6 +1,8 @@
 """etcd is emptied or restored under a cluster. The votes on the helpers' disks outrank it."""
 
 import contextlib
+import json
+import pathlib
 import re
 import shutil
 import subprocess
@@ -208,3 +210,16 @@ def test_up_restarts_the_helpers_if_etcd_has_lost_its_data(make_pool):
     save(open_run(pool.file, "other"), 0)
     save(open_run(pool.file, run="r"), 0, [2, 3])
     assert_published(pool.store, [0])
+
+
+def test_a_killed_pool_of_the_last_release_keeps_its_blocks_on_an_empty_etcd(tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "site")) as cluster:
+        shutil.rmtree(cluster.store)
+        shutil.unpack_archive(pathlib.Path(__file__).with_name("released") / "killed.tar.xz", cluster.dir)
+        key, prefix = json.loads((cluster.dir / "name.json").read_text())
+        own, text = cluster.settings(), cluster.file.read_text()
+        cluster.file.write_text(text.replace(own["key"], key).replace(own["etcd"]["prefix"], prefix))
+        cluster.start(*OLD)
+        wait_until(lambda: "jet" in cluster.run("status", "--brief").stdout, what="the run")
+        save(open_run(cluster.file, run="r"), 1, [3])
+        assert_published(cluster.store, [0, 1])
