@@ -16,6 +16,7 @@ constexpr Duration kPausePerVote =
 constexpr int kPollsBeforeFinishing = 5;
 constexpr size_t kFinishers = 64;
 constexpr size_t kSampleBlocks = 32;
+constexpr size_t kPageBlocks = 8192;
 
 // A plug-in that hangs holds up any assembler for its time limit, so a second one would gain nothing.
 Duration longest_deference(const Declaration& declaration) {
@@ -226,7 +227,7 @@ Task<std::optional<std::vector<Vote>>> Publisher::learn(StepIndex step) {
     const std::optional<std::vector<Vote>> seen = co_await look(step, sample);
     if (!seen || seen->size() < sample.slots.size()) co_return std::nullopt;
   }
-  std::optional<std::vector<Vote>> votes = co_await look(step, std::nullopt);
+  std::optional<std::vector<Vote>> votes = co_await look_at_all(step);
   if (!votes || votes->size() < run_->declaration.blocks_in(step)) co_return std::nullopt;
   for (int polls = 1;; ++polls) {
     const SomeBlocks undecided = not_chosen(step, *votes);
@@ -251,6 +252,22 @@ SomeBlocks Publisher::sample_of_lacking(StepIndex step) const {
   const size_t count = std::min(lacking.size(), kSampleBlocks);
   for (size_t i = 1; i <= count; ++i) sample.slots.push_back(lacking[i * lacking.size() / count - 1]);
   return sample;
+}
+
+// A wide step in one message would hold up every other run. It stops at a page that is incomplete.
+Task<std::optional<std::vector<Vote>>> Publisher::look_at_all(StepIndex step) {
+  if (run_->declaration.blocks_in(step) <= kPageBlocks) co_return co_await look(step, std::nullopt);
+  const std::vector<Slot> slots = run_->declaration.slots_in(step);
+  std::vector<Vote> votes;
+  for (size_t first = 0; first < slots.size() && votes.size() == first; first += kPageBlocks) {
+    const std::span<const Slot> some =
+        std::span(slots).subspan(first, std::min(kPageBlocks, slots.size() - first));
+    const SomeBlocks page{step, {some.begin(), some.end()}};
+    std::optional<std::vector<Vote>> seen = co_await look(step, page);
+    if (!seen) co_return std::nullopt;
+    std::ranges::move(*seen, std::back_inserter(votes));
+  }
+  co_return votes;
 }
 
 // The members' merged votes in the step. Nothing if it is published, or another member is at it.

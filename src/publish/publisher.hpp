@@ -37,6 +37,7 @@ class Publisher {
   Task<> try_step(StepIndex step);
   Task<std::optional<std::vector<Vote>>> learn(StepIndex step);
   [[nodiscard]] SomeBlocks sample_of_lacking(StepIndex step) const;
+  Task<std::optional<std::vector<Vote>>> look_at_all(StepIndex step);
   Task<std::optional<std::vector<Vote>>> look(StepIndex step, std::optional<SomeBlocks> only);
   Task<MemberStates> poll(StepIndex step, std::optional<SomeBlocks> only);
   Task<bool> finish_votes(std::vector<Vote>& votes);
