@@ -44,10 +44,10 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kHog, "--hog", "Small runs beside one that overloads the pool, with and without a slow helper"},
     {Plot::kLostUplink, "--lost-uplink", "A burst that queues, with and without a killed or paused uplink"},
     {Plot::kWide, "--wide", "320 ranks behind one narrow link, and a pool of 100 to 200"},
-    {Plot::kWidePrivate, "--wide-private", "The same with private uplinks, which is known to fail"},
+    {Plot::kWidePrivate, "--wide-private", "The same with private uplinks"},
     {Plot::kSlowDomain, "--slow-domain", "Two failure domains, one of which has slower disks"},
     {Plot::kNoQuorum, "--no-quorum", "One run's ledger loses two members, while another run sends"},
-    {Plot::kDark, "--dark", "The pool moves, and the machines that ranks know are switched off"},
+    {Plot::kDark, "--dark", "The pool moves or shrinks, and the machines that ranks know are switched off"},
 });
 
 struct Options {

@@ -164,9 +164,15 @@ void LedgerChecks::on_run_changed(RunEntry entry) {
   scheduler_.require(!moved || chosen == chosen_.end() || restored_.contains(chosen->first),
                      "ledger_has_one_successor", "etcd overrules the members of {}",
                      to_string(run.declaration.id));
+  scheduler_.require(!restored_.empty() || entry.ledger.id == ConfigId{} ||
+                         entry.ledger.generation >= run.entry.ledger.generation,
+                     "generation_never_falls", "{} goes from {} to {}", to_string(run.declaration.id),
+                     run.entry.ledger.generation, entry.ledger.generation);
+  const bool is_another = entry.ledger.id != run.entry.ledger.id;
   run.entry = std::move(entry);
   only_destroyed_blocks_are_lost(run.declaration.id, run.durable_steps, run.entry.problem);
-  if (moved) on_won(run.entry);
+  if (moved) return on_won(run.entry);
+  if (is_another && restored_.empty()) members_have_not_left(run.entry);
 }
 
 void LedgerChecks::on_won(const RunEntry& entry) {
@@ -236,8 +242,8 @@ void LedgerChecks::handover_keeps_decisions(const LedgerPart& start) {
 }
 
 void LedgerChecks::members_have_not_left(const RunEntry& run) {
-  if (restored_.contains(run.ledger.id) || run.ledger.generation < newest_generation_[run.declaration.id])
-    return;
+  const bool is_old = run.ledger.generation < newest_generation_[run.declaration.id];
+  if (restored_.contains(run.ledger.id) || (is_old && !restored_.empty())) return;
   for (const Identity& member : run.ledger.members) {
     scheduler_.require(history_.cluster->find(member.id)->state != Host::State::kDrained,
                        "members_have_not_left", "{} has drained, and is a member of {}", member.id,
