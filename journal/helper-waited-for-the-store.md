@@ -9,9 +9,9 @@
 **Test.** `test_helpers_that_start_while_the_store_is_down_take_blocks`, which fails without the fix.
 
 **A wrong guess.** At first a helper joined whenever its own write failed, on the thought that its partners would do the writing. An independent test of the fix started two on machines without the mount. They were each other's partners,
-and publishing stopped. Now such a helper asks three fellows to write, and stays out while one can. `test_a_helper_stays_out_while_the_store_is_missing_only_for_it` holds that.
+and publishing stopped. Now such a helper [stays out](helper-with-another-store.md) while a fellow can write.
 
-**Cost.** A join in an outage takes 1 to 2 s more, or up to 6 s if the store hangs. Helpers without the mount that join during an outage still hold up publishing after it, until they are drained. `status` names them.
+**Cost.** Helpers without the mount that join during an outage still hold up publishing after it, until they are drained. `status` names them.
 
 ## What must still wait
 
