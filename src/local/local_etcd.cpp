@@ -40,7 +40,8 @@ bool misleads_etcd(std::string_view variable) {
 // and unlike a port they can never be taken.
 std::string peer_url(const std::string& name) { return fmt::format("unix://{}:1", name); }
 
-Launch launch_of(const PoolFolder& folder, const std::string& program, const std::string& name) {
+Launch launch_of(const PoolFolder& folder, const std::string& program, const std::string& name,
+                 const std::string& state) {
   std::vector<std::string> members;
   for (const fs::path& member : folder.etcd_folders())
     members.push_back(member.filename().string() + "=" + peer_url(member.filename()));
@@ -51,7 +52,8 @@ Launch launch_of(const PoolFolder& folder, const std::string& program, const std
       .command = {program, "--name=" + name, "--data-dir=" + (home / "data").string(),
                   "--listen-client-urls=" + url, "--advertise-client-urls=" + url,
                   "--listen-peer-urls=" + peer_url(name), "--initial-advertise-peer-urls=" + peer_url(name),
-                  fmt::format("--initial-cluster={}", fmt::join(members, ",")), "--client-cert-auth",
+                  fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+                  "--initial-cluster-state=" + state, "--client-cert-auth",
                   "--trusted-ca-file=" + (folder.tls() / "ca.pem").string(),
                   "--cert-file=" + (folder.tls() / "server.pem").string(),
                   "--key-file=" + (folder.tls() / "server.key").string(), "--pre-vote",
@@ -76,19 +78,31 @@ void end_helpers_of_a_lost_etcd(const PoolFolder& folder) {
   if (std::ranges::none_of(folder.etcd_folders(), has_data)) kill_holders(folder.helper_folders());
 }
 
+// The member that has lost its data, if the others have theirs.
+fs::path only_empty_member(const PoolFolder& folder) {
+  std::vector<fs::path> empty = folder.etcd_folders();
+  std::erase_if(empty, [](const fs::path& home) { return fs::exists(home / "data" / "member" / "wal"); });
+  const bool is_alone = empty.size() == 1 && folder.etcd_folders().size() > 1;
+  return is_alone && !folder_holder(empty.front()) ? empty.front() : fs::path();
+}
+
+// `state` is that of the cluster, for a member that has no data.
+Result<> launch(PoolFolder& folder, const fs::path& home, const std::string& state) {
+  const std::string name = home.filename();
+  if (Result<> made = make_private_folder(home); !made) return made;
+  return folder.assign_ports({name}).and_then(find_etcd).and_then([&](const std::string& program) {
+    return Launcher(misleads_etcd).launch(launch_of(folder, program, name, state));
+  });
+}
+
 // Starts the members that are not running, and counts how often it has.
-Result<> launch_stopped(PoolFolder& folder, std::map<std::string, int>& starts) {
+Result<> launch_stopped(PoolFolder& folder, const fs::path& left_out, std::map<std::string, int>& starts) {
   for (const fs::path& home : folder.etcd_folders()) {
-    if (folder_holder(home)) continue;
+    if (home == left_out || folder_holder(home)) continue;
     const std::string name = home.filename();
     if (++starts[name] > kMaxStarts)
       return fail(Code::kUnavailable, "{} does not start: {}", name, last_line(folder.log(name)));
-    if (Result<> made = make_private_folder(home); !made) return made;
-    Result<> launched =
-        folder.assign_ports({name}).and_then(find_etcd).and_then([&](const std::string& program) {
-          return Launcher(misleads_etcd).launch(launch_of(folder, program, name));
-        });
-    if (!launched) return launched;
+    if (Result<> launched = launch(folder, home, "new"); !launched) return launched;
   }
   return {};
 }
@@ -106,17 +120,22 @@ Result<> start_etcd(PoolFolder& folder, const Progress& progress) {
   Result<PoolFile> pool = read_pool_file(folder.pool_file());
   if (!pool) return fail(pool.error());
   end_helpers_of_a_lost_etcd(folder);
+  const fs::path emptied = only_empty_member(folder);
+  if (!emptied.empty()) stop_etcd(folder);  // A leader that remembers its log would make it abort.
   const Progress now_and_then = throttled(progress);
   std::map<std::string, int> starts;
   Result<> outcome;
   poll_until(kStartLimit, [&] {
-    outcome = launch_stopped(folder, starts).and_then([&] { return follow_ports(folder, *pool, progress); });
+    outcome = launch_stopped(folder, emptied, starts).and_then([&] {
+      return follow_ports(folder, *pool, progress);
+    });
     if (!outcome) return true;
     now_and_then("waiting for etcd");
     outcome = check_etcd(*pool);
     return outcome.has_value();
   });
-  return outcome;
+  if (!outcome || emptied.empty()) return outcome;
+  return launch(folder, emptied, "existing").and_then([&] { return follow_ports(folder, *pool, progress); });
 }
 
 bool etcd_has_stopped_member(const PoolFolder& folder) {

@@ -223,3 +223,17 @@ def test_a_killed_pool_of_the_last_release_keeps_its_blocks_on_an_empty_etcd(tmp
         wait_until(lambda: "jet" in cluster.run("status", "--brief").stdout, what="the run")
         save(open_run(cluster.file, run="r"), 1, [3])
         assert_published(cluster.store, [0, 1])
+
+
+def test_up_brings_back_a_member_of_etcd_that_has_lost_its_folder(make_pool):
+    pool = make_pool(3, "--etcd-members", 3)
+    run = open_run(pool.file, run="r")
+    save(run, 0, [0, 1])
+    kill_and_wait(pool.status()["etcd_pids"][:1])
+    shutil.rmtree(pool.dir / "etcd" / "etcd1")
+    pool.up(3)
+    wait_until(lambda: pool.status()["healthy"], 15, "all three members to serve")
+    kill_and_wait(pool.status()["etcd_pids"][-1:])
+    save(open_run(pool.file, "other"), 0)
+    save(run, 0, [2, 3])
+    assert_published(pool.store, [0])
