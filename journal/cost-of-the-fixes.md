@@ -14,4 +14,17 @@
 The machine slowed from run to run, by more than the versions differ. In each pair, the drain took 0.06 s longer and analyses did 4 to 8% less for their CPU. The median peak is 16% lower,
 but within the old version's range, so three runs do not settle it.
 
+The later fixes were timed in the same way. They include repair on suspicion, the probe of each disk, pulses, and a look at the store before a vote.
+
+| Figure | 188a6f5 | 549a1f8 |
+|---|---|---|
+| Peak, raw GB/s | 6.83, 6.00, 5.66 | 5.65, 5.60, 5.39 |
+| Peak, raw GB per service CPU-s | 2.44, 2.41, 2.38 | 2.29, 2.13, 2.41 |
+| Peak, worst lag, s | 0.31, 0.33, 0.32 | 0.67, 0.35, 0.99 |
+| Worst stall in a burst, s | 0.42, 0.52, 0.55 | 0.43, 0.51, 0.48 |
+| Draining half the pool, s | 0.30, 0.41, 0.54 | 0.37, 0.44, 0.47 |
+| With analyses, raw GB per service CPU-s | 0.54, 0.56, 0.53 | 0.57, 0.50, 0.55 |
+
+The peak was lower in each pair, by 7% in the median, and its lag longer. The rest is within the scatter.
+
 Not timed: opening a run, which has more calls to the store and to etcd; a crowd of small blocks, whose commits now ask the holders; `down` with many open steps; and exports, which now sync.
