@@ -71,7 +71,7 @@ Copy copies[CONFIGS * HELPERS];
 
 byte members[CONFIGS];    /* None: parked. */
 byte offered[CONFIGS];    /* Its members, if it wins. */
-byte successor[CONFIGS];
+byte successor[CONFIGS];  /* These two only with OUTAGE, since they add states. */
 byte generation[CONFIGS];
 byte installed[CONFIGS];  /* The digest in its Install message, or 0. */
 byte addressed[CONFIGS];  /* The helpers that are still the incarnation which that message names. */
@@ -200,7 +200,7 @@ inline seal(c, h) {
 
 inline win() {
   promise(P2_right, successor[old] == 0 || successor[old] == c);
-  successor[old] = c; members[c] = targets; known = known | only(c);
+  successor[old] = OUTAGE * c; members[c] = targets; known = known | only(c);
   value = (targets == 0 -> snapshot[generation[c]] - 1 : installed[c]);
   promise(P5_elastic, (targets & left) == 0);
   promise(P1_saved, saved == 0 || value != 0);
@@ -249,7 +249,7 @@ proctype driver(byte me) {
     }
     h = 0;
     if :: targets != 0 -> addressed[c] = targets; installed[c] = value :: else fi;
-    offered[c] = targets;
+    offered[c] = OUTAGE * targets;
     if :: drops(INERT_UNTIL_SWAP) -> members[c] = targets; known = known | only(c) :: else fi;
     value = 0;
     if :: (targets & left) != 0 -> goto done :: else fi
@@ -265,7 +265,7 @@ offer:
           current = c; pledged = 0
        :: else
        fi;
-       if :: !OUTAGE -> old = 0; c = 0; targets = 0; swapped = 0; break :: else fi
+       if :: !OUTAGE -> old = 0; c = 0; targets = 0; swapped = 0; goto done :: else fi
      }
   :: atomic { /* Members::on_pledge */
        OUTAGE && !is_nominee && members[old] != 0 && targets != 0 && (targets & left) == 0 -> is_nominee = 1;
