@@ -107,13 +107,17 @@ TEST(Board, LedgersAreReadAFewAtATimeAndQuietOnesSeldom) {
 
 TEST(Board, ALedgerIsReadAgainAtOnceIfItFailedToAnswerOrHasMoved) {
   Board board;
-  scaling::Survey survey = survey_at(0s, {});
+  scaling::Survey survey = survey_at(0s, {HelperReport(), HelperReport(), HelperReport()});
   board.take(survey, 0);
   board.take(kJet, fail(Code::kTimeout, "no answer"));
   EXPECT_THAT(board.runs_to_check(), testing::ElementsAre(kJet));
   board.take(kJet, RunStatus());
   EXPECT_THAT(board.runs_to_check(), testing::IsEmpty());
   survey.pool.runs[0].ledger = {"h3", "h4", "h5"};
+  board.take(survey, 0);
+  EXPECT_THAT(board.runs_to_check(), testing::IsEmpty()) << "none of its members answers";
+  EXPECT_EQ(board.runs().at(kJet).health().state, Condition::kUnknown);
+  survey.pool.runs[0].ledger = {"h0", "h1", "h2"};
   board.take(survey, 0);
   EXPECT_THAT(board.runs_to_check(), testing::ElementsAre(kJet));
 }
