@@ -1,0 +1,67 @@
+#include "hold/reserve.hpp"
+
+#include <random>
+
+#include "format/layout.hpp"
+#include "node/tidy.hpp"
+
+namespace tp {
+namespace {
+
+constexpr std::string_view kSuffix = ".reserve";
+constexpr uint64_t kMostPartBytes = uint64_t{8} << 20;
+
+// Random, for stores that compress or deduplicate.
+Buffer filler(uint64_t bytes, std::mt19937_64& random) {
+  std::vector<uint64_t> words(bytes / sizeof(uint64_t) + 1);
+  std::ranges::generate(words, std::ref(random));
+  return Buffer(std::string(reinterpret_cast<const char*>(words.data()), bytes));
+}
+
+Result<std::map<std::string, uint64_t>> list_parts(Store& store, const StepName& step) {
+  return store.list(layout::step_folder(step.run, step.step)).map([](const std::vector<StoreEntry>& files) {
+    std::map<std::string, uint64_t> sizes;
+    for (const StoreEntry& file : files) {
+      if (file.is_file_ending(kSuffix)) sizes.emplace(file.name, file.size);
+    }
+    return sizes;
+  });
+}
+
+}  // namespace
+
+Result<> fill_reserve(Store& store, const StepName& step, uint64_t bytes, uint64_t seed) {
+  const uint64_t parts = (bytes + kMostPartBytes - 1) / kMostPartBytes;
+  std::mt19937_64 random(seed);
+  for (uint64_t written = 0; written < parts; ++written) {
+    const Result<std::map<std::string, uint64_t>> there = list_parts(store, step);
+    if (!there) return fail(there.error());
+    uint64_t kept = 0;
+    for (const auto& [name, size] : *there) kept += size;
+    if (kept >= bytes - bytes / 8) break;  // Helpers' estimates differ a little.
+    // Those that are at it together then seldom write the same part, and never too many.
+    uint64_t part = random() % parts;
+    const auto name = [&] { return fmt::format("{}{}", part, kSuffix); };
+    while (there->contains(name())) ++part;
+    const Buffer contents = filler(std::min(bytes - kept, kMostPartBytes), random);
+    const Result<bool> published =
+        store.put(layout::step_file(step.run, step.step, name()), {contents}).and_then([&] {
+          return tidy_if_published(store, step);
+        });
+    if (!published) return fail(published.error());
+    if (*published) break;
+  }
+  return {};
+}
+
+Result<> free_reserve(Store& store, const StepName& step) {
+  const Result<std::map<std::string, uint64_t>> there = list_parts(store, step);
+  if (!there) return fail(there.error());
+  for (const auto& [name, size] : *there) {
+    if (Result<> removed = store.remove(layout::step_file(step.run, step.step, name)); !removed)
+      return removed;
+  }
+  return {};
+}
+
+}  // namespace tp
