@@ -31,7 +31,6 @@ Result<RunRef> CommitDesk::screen(const Request& request, const Principal& who) 
       return fail(valid.error());
     if (!slots.insert(block.key.slot).second) return fail(Code::kInvalid, "a batch names a block twice");
   }
-  node_.traffic.held_up(id, request.holdup, node_.loop.now());
   return run;
 }
 
@@ -142,7 +141,9 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
     outcomes.push_back(decision.map([](const Decision& chosen) { return Saved{chosen.published}; }));
     if (!decision) continue;
     node_.count("commits_saved");
-    node_.traffic.saved(step.run, step.step, block.waited_ms * 1ms + node_.loop.now() - came,
+    // If this helper has been held up for longer, the rank has most likely had its answer from another.
+    const Duration took = node_.loop.now() - came;
+    node_.traffic.saved(step.run, step.step, block.waited_ms * 1ms + (took < kAnswerBy ? took : 0ms),
                         node_.loop.now());
   }
   co_return outcomes;

@@ -90,6 +90,7 @@ class Node {
   bool draining = false;
   std::map<std::string_view, uint64_t> counters;
   TrafficLog traffic;
+  std::map<RunId, StepIndex> gaps;  // The step for which each run last had room reserved in the store.
   TakenRuns taken;
   DigestMemory published;
   std::function<void(Revision)> on_written;  // Hears of each of this helper's writes to a watched key.
