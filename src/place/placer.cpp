@@ -386,6 +386,13 @@ void Placer::check(uint64_t number) {
   Job& job = copy.job;
   const Instant now = loop_.now();
   note_own_delay(copy);
+  // No call waits on that link, so nothing else tells that its parts are lost.
+  if (copy.bulk != 0 && !rpc_.is_open(copy.bulk) && !copy.flight.has_arrived()) {
+    job.trouble = fmt::format("{}: the connection was closed", copy.to);
+    recall(number, copy);
+    end_copy(found, false);
+    return pump();
+  }
   const Duration limit = late_after(copy);
   const Duration usual = routes_.usual_time(job.size, copy.to, now);
   const bool is_late =
@@ -430,7 +437,7 @@ void Placer::check(uint64_t number) {
 }
 
 // Closing the bulk link is the only way to take back bytes that have not arrived. The helper's other copies
-// lose theirs too, and are late in their turn.
+// lose theirs too, and start again.
 void Placer::recall(uint64_t number, const Copy& copy) {
   rpc_.tell(copy.control, CancelPiece{number});
   if (copy.bulk != 0 && copy.flight.on_wire() > 0) peers_.reset(copy.bulk);

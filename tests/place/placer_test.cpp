@@ -86,6 +86,22 @@ TEST_F(Hedging, ASilentDomainCostsOneHedge) {
   }
 }
 
+TEST_F(Hedging, ACopyWhosePartsAreLostWithTheirLinkStartsAgainAtOnce) {
+  start_helpers({"a", "b", "c"});
+  const Piece piece{.run = {{"jet", "0"}, 8},
+                    .keys = {{}},
+                    .records = {kPieceBytes},
+                    .bytes = {Buffer(std::string(kPieceBytes, 'x'))},
+                    .since = loop.now(),
+                    .copies = 1};
+  const Placer::Ticket ticket = placer.place(piece, [](const PieceReceipts& /*receipts*/) {});
+  while (offers.size() < 7) loop.run_for(1ms);  // An outage, which earns it seconds of patience.
+  offers.back().caller.report_progress(0);
+  peers.reset(peers.link(offers.back().to, Traffic::kBulk));
+  loop.run_for(kLeastLate + 10ms);
+  EXPECT_EQ(offers.size(), 8);
+}
+
 // Two copies, from a sender whose view has helpers "a1" and "a2" in domain 0, and "b" in domain 1.
 class Spreading : public test::ScriptedPool {
  protected:

@@ -112,8 +112,7 @@ Task<> play_no_quorum(Scene& scene) {
   for (const Identity& member : scene.history.runs.at(stuck).entry.ledger.members | std::views::take(2))
     pauses.push_back(scene.cluster.find(member.id)->process().pause());
   scene.answers.excused_run = stuck;
-  co_await sleep(scene.loop, 10s);  // Their leases have expired, and a poll that began before has ended.
-  scene.answers.most_stall = 3s;    // An open may meet both.
+  co_await sleep(scene.loop, 1s);
   scene.add_ranks(plan_steps(scene.history, other, 12, 12, every(12s, 3)));
   co_await sleep(scene.loop, 30s);
   pauses.clear();
