@@ -96,6 +96,15 @@ bool SegmentFolder::is_short_of_space() const {
          space.f_bavail * space.f_frsize < kReserveBytes;
 }
 
+uint64_t SegmentFolder::fitting_segment_bytes(uint64_t wanted) const {
+  constexpr uint64_t kSegmentsOfADisk = 256;
+  constexpr uint64_t kLeastBytes = uint64_t{256} << 10;
+  struct statvfs space {};
+  if (::fstatvfs(folder_->number(), &space) != 0 || space.f_blocks == 0) return wanted;
+  const uint64_t share = round_up(space.f_blocks * space.f_frsize / kSegmentsOfADisk, kPageBytes);
+  return std::min(wanted, std::max(share, kLeastBytes));
+}
+
 Result<Buffer> SegmentFolder::read(const Place& place) const {
   const SystemResult<Buffer> bytes =
       Descriptor::open(folder_->number(), segment_name(place.segment), O_RDONLY)

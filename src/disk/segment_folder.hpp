@@ -25,6 +25,9 @@ class SegmentFolder {
   void remove(Salt segment) const;
   // True if less than an eighth of the file system is free, and less than 256 MiB.
   [[nodiscard]] bool is_short_of_space() const;
+  // A segment's room comes back only once all its records are in the store, which may share the disk. So what
+  // is kept free must have room for a segment of each helper.
+  [[nodiscard]] uint64_t fitting_segment_bytes(uint64_t wanted) const;
 
   [[nodiscard]] const Descriptor& descriptor() const { return *folder_; }
   [[nodiscard]] tl::unexpected<Error> failure(std::string_view action, Salt segment,

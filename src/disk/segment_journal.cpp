@@ -19,6 +19,7 @@ constexpr uint64_t kMaxGroupBytes = uint64_t{8} << 20;
 constexpr uint64_t kWorthAWriteBytes = uint64_t{1} << 20;
 
 constexpr Duration kLookAtSpaceInterval = 50ms;
+constexpr uint64_t kLookAtSpaceBytes = uint64_t{256} << 10;
 
 struct Append {
   std::vector<Buffers> entries;
@@ -112,6 +113,7 @@ class SegmentJournal final : public Journal {
   std::shared_ptr<OpenSegment> segment_;
   std::shared_ptr<Round> round_ = std::make_shared<Round>();
   Generation generation_ = 0;
+  uint64_t bytes_since_look_ = 0;
 
   Crew syncers_{"tp-journal-sync", 8};
   Crew writer_thread_{"tp-journal", 1};
@@ -214,7 +216,13 @@ void SegmentJournal::write_next_group() {
   }
   for (Append& append : group) {
     waiting_bytes_ -= append.size;
+    bytes_since_look_ += append.size;
     round_->appends.push_back(std::move(append));
+  }
+  // Before the appends are answered, or a fast sender could use up what is kept free between two looks.
+  if (bytes_since_look_ >= kLookAtSpaceBytes) {
+    bytes_since_look_ = 0;
+    if (folder_.is_short_of_space()) short_of_space_ = true;
   }
   const std::lock_guard lock(mutex_);
   if (!syncing_ && !round_->appends.empty()) start_syncs();
@@ -315,6 +323,7 @@ Result<std::unique_ptr<Journal>> open_segment_journal(Loop& loop, const std::fil
                                                       uint64_t segment_bytes) {
   Result<disk::SegmentFolder> files = disk::SegmentFolder::open(folder);
   if (!files) return fail(files.error());
+  segment_bytes = files->fitting_segment_bytes(segment_bytes);
   auto journal = std::make_unique<disk::SegmentJournal>(loop, std::move(*files), segment_bytes);
   if (const Result<> recovered = journal->recover(); !recovered) return fail(recovered.error());
   return journal;
