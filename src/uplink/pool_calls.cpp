@@ -106,7 +106,9 @@ Instant PoolCalls::look_for_loss(Asking& asking) {
     return Instant::max();
   const Instant due = std::max(asking.began + kLeastLate, asking.calls.back().began + kQueueSlack);
   if (now < due) return due;
-  const auto is_lost = [&](const Call& call) { return rpc_.is_stuck(call.link, now - call.began); };
+  const auto is_lost = [&](const Call& call) {
+    return rpc_.is_stuck(call.link, std::min(now - call.began, kLeastLate));
+  };
   if (std::ranges::all_of(asking.calls, is_lost)) call(asking, choose(asking));
   return now + kQueueSlack;
 }
