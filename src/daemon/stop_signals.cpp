@@ -1,6 +1,7 @@
 #include "daemon/stop_signals.hpp"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -46,7 +47,7 @@ StopSignals::StopSignals(Loop& loop, std::function<void()> on_stop)
         }
       }) {
   // One that restart_process() has left for this thread alone.
-  if (arrives_within(0s)) pthread_kill(waiter_.native_handle(), SIGTERM);
+  if (arrives_within(0s)) kill(getpid(), SIGTERM);
 }
 
 StopSignals::~StopSignals() {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/fate.hpp"
+#include "ledger/parked.hpp"
 #include "ledger/succession.hpp"
 #include "store/results.hpp"
 
@@ -10,6 +11,7 @@ namespace tp {
 namespace {
 
 constexpr Duration kPatience = 300ms;
+constexpr Duration kEtcdPatience = 2s;
 
 // A member that still has its incarnation, although this helper's etcd does not list that.
 Task<std::optional<Identity>> find_stranger(Node& node, RunId run, LedgerConfig config) {
@@ -27,8 +29,16 @@ Task<std::optional<Identity>> find_stranger(Node& node, RunId run, LedgerConfig 
   co_return std::nullopt;
 }
 
-// Only etcd itself can tell that this helper's copy of it is not merely late.
+// Only etcd itself can tell that this helper's copy of it is not merely late, or that the stranger's is
+// another and has not merely been restored.
 Task<Result<bool>> yield_to(Node& node, RunEntry run, Identity stranger) {
+  const Inbox<Answer<bool>> answers(node.loop);
+  node.ask(stranger.address, HasOtherEtcd{node.self.incarnation}, kEtcdPatience, answers);
+  const Answer<bool> other = co_await answers;
+  const HelperEntry own{.identity = node.self, .wire_version = kWireVersion};
+  if (!other.result.value_or(false) || node.directory.state_of(own) == HelperState::kSilent)
+    co_return fail(Code::kUnavailable, "its member '{}' has yet to notice that etcd has gone back",
+                   stranger.id);
   const bool has_members = !run.ledger.parked();
   run.ledger = {};
   run.closed = run.unrecorded = false;
@@ -47,10 +57,15 @@ Task<Result<bool>> yield_to(Node& node, RunEntry run, Identity stranger) {
 
 }  // namespace
 
+Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller) {
+  const KvTransaction absent{.unchanged = {{keys::alive(request.than), 0}}};
+  const Result<KvOutcome> outcome = co_await node.transact(absent);
+  caller.reply(outcome.map([](const KvOutcome& found) { return found.won; }));
+}
+
 Task<Result<bool>> drop_if_removed(Node& node, RunEntry run) {
-  const Result<Whereabouts> found = co_await node.in_store(Lane::kControl, whereabouts_of_entry, run);
-  if (!found) co_return fail(found.error());
-  if (*found == Whereabouts::kInStore) co_return false;
+  const Result<bool> found = co_await node.in_store(Lane::kControl, take_back, run);
+  if (!found || *found) co_return found.map(std::logical_not());
   const Result<KvOutcome> outcome = co_await node.transact(removal_of(run));
   if (outcome && outcome->won)
     spdlog::info("{} has been removed from the store, and so leaves the pool", to_string(run.declaration.id));
@@ -107,6 +122,10 @@ Task<Result<bool>> correct_entry(Node& node, RunEntry run) {
 Task<Result<>> enrol_members(Node& node, RunEntry run) {
   const Result<LedgerConfig> first =
       co_await node.in_store(Lane::kControl, record_members, run.declaration.id, run.ledger, node.pool);
+  if (!first && first.error().code == Code::kNotFound) {
+    const Result<bool> dropped = co_await drop_if_removed(node, run);
+    if (dropped.value_or(false)) co_return Result<>();
+  }
   if (!first) co_return fail(first.error());
   if (first->id != run.ledger.id || !has_living_member(run.ledger, node.directory)) {
     const Result<bool> corrected = co_await correct_entry(node, run);

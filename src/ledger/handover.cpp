@@ -320,8 +320,8 @@ Task<Result<LedgerConfig>> Handover::park(ParkedLedger old) {
   if (run_->closed) old.ledger.visits.clear();
   if (terms_.idle) old.ledger.visits = keep_while_idle(std::move(old.ledger.visits));
   const uint64_t generation = old.generation + 1;
-  const auto writing = node_.in_store(Lane::kControl, write_parked, run_->declaration.id, generation,
-                                      std::move(old.ledger), node_.pool);
+  const auto writing =
+      node_.in_store(Lane::kControl, write_parked, *run_, generation, std::move(old.ledger), node_.pool);
   const std::optional<Result<>> written = co_await writing.within(kParkPatience);
   if (!written) co_return fail(Code::kTimeout, "the store is slow to take its snapshot");
   if (!*written) co_return fail(written->error());

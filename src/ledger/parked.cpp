@@ -15,11 +15,14 @@ Result<ParkedLedger> read_inherited(Store& store, const RunId& run) {
   return catch_up(store, run, {newest->generation, from_snapshot(newest->snapshot)});
 }
 
-// A write would make a part of the run's folder anew.
-Result<> check_not_removed(Store& store, const RunId& run, Code code) {
-  const Result<bool> declared = is_declared(store, run);
-  if (!declared) return fail(declared.error());
-  return *declared ? Result<>() : fail(code, "{} has been removed from the store", to_string(run));
+// Where a ledger is parked while its run's folder is out of the store.
+std::string aside_folder(const RunEntry& run) {
+  return fmt::format(".removed/{:016x}-{}", checksum(bytes_of(layout::run_folder(run.declaration.id))),
+                     run.sequence.value_or(0));
+}
+
+std::string aside(const RunEntry& run, uint64_t generation) {
+  return fmt::format("{}/{:012}", aside_folder(run), generation);
 }
 
 }  // namespace
@@ -40,13 +43,33 @@ Result<ParkedLedger> catch_up(Store& store, const RunId& run, ParkedLedger parke
   return parked;
 }
 
-Result<> write_parked(Store& store, const RunId& run, uint64_t generation, const MergedLedger& ledger,
+Result<> write_parked(Store& store, const RunEntry& run, uint64_t generation, const MergedLedger& ledger,
                       const PoolName& pool) {
-  if (const Result<> there = check_not_removed(store, run, Code::kUnavailable); !there) return there;
+  const Result<Whereabouts> found = whereabouts_of_entry(store, run);
+  if (!found) return fail(found.error());
+  const std::string key = *found == Whereabouts::kInStore ? layout::ledger(run.declaration.id, generation)
+                                                          : aside(run, generation);
   LedgerSnapshot snapshot = to_snapshot(ledger);
   snapshot.pool = pool;
-  return store.create(layout::ledger(run, generation), {wrap(FileKind::kLedgerSnapshot, snapshot)})
-      .map([](bool /*created*/) {});
+  return store.create(key, {wrap(FileKind::kLedgerSnapshot, snapshot)}).map([](bool /*created*/) {});
+}
+
+Result<bool> take_back(Store& store, const RunEntry& run) {
+  const Result<Whereabouts> found = whereabouts_of_entry(store, run);
+  if (!found) return fail(found.error());
+  if (*found != Whereabouts::kInStore) return false;
+  const auto snapshots = list_numbered(store, aside_folder(run));
+  if (!snapshots) return fail(snapshots.error());
+  for (const auto& [generation, size] : *snapshots) {
+    const Result<> moved =
+        store.read_all(aside(run, generation))
+            .and_then([&, key = layout::ledger(run.declaration.id, generation)](const Buffer& bytes) {
+              return store.create(key, {bytes});
+            })
+            .and_then([&, key = aside(run, generation)](bool /*created*/) { return store.remove(key); });
+    if (!moved && moved.error().code != Code::kNotFound) return fail(moved.error());
+  }
+  return true;
 }
 
 Result<ParkedLedger> read_parked(Store& store, const RunId& run, uint64_t generation) {
@@ -83,7 +106,9 @@ Result<ParkedLedger> take_parked(Store& store, const RunId& run, uint64_t genera
   const Result<bool> closed = has_file(store, layout::closed(run));
   if (!closed) return fail(closed.error());
   if (*closed) return fail(closed_error(run));
-  if (const Result<> there = check_not_removed(store, run, Code::kClosed); !there) return fail(there.error());
+  const Result<bool> declared = is_declared(store, run);  // A claim would make a part of its folder anew.
+  if (!declared) return fail(declared.error());
+  if (!*declared) return fail(closed_error(run));
   const Result<Claimable> claim = claim_run(store, run, pool, generation);
   if (!claim) return fail(claim.error());
   ParkedLedger parked{claim->newest.generation, from_snapshot(claim->newest.snapshot)};

@@ -16,8 +16,11 @@ struct ParkedLedger {
 Result<ParkedLedger> catch_up(Store& store, const RunId& run, ParkedLedger parked);
 
 // Racing drivers may offer different snapshots for one generation. Each is a valid one, and the first counts.
-Result<> write_parked(Store& store, const RunId& run, uint64_t generation, const MergedLedger& ledger,
+Result<> write_parked(Store& store, const RunEntry& run, uint64_t generation, const MergedLedger& ledger,
                       const PoolName& pool);
+// False if the run's folder is out of the store. Otherwise gives it any snapshot that was written while it
+// was.
+Result<bool> take_back(Store& store, const RunEntry& run);
 
 // Generation 0 is a run that is new to etcd. The store may know it all the same, from an earlier pool.
 Result<ParkedLedger> read_parked(Store& store, const RunId& run, uint64_t generation);

@@ -81,6 +81,9 @@ Result<Whereabouts> find_run(Store& store, const RunId& run, std::optional<uint6
 
 Result<LedgerConfig> record_members(Store& store, const RunId& run, const LedgerConfig& config,
                                     const PoolName& pool) {
+  const Result<Whereabouts> found = whereabouts_of(store, run, config.origin);
+  if (!found) return fail(found.error());
+  if (*found != Whereabouts::kInStore) return fail(Code::kNotFound, "{} is not in the store", to_string(run));
   const std::string key = record_key(run, config.generation, pool.id);
   Result<LedgerConfig> first = first_of(store, key, FileKind::kSuccessor, config);
   if (first || first.error().code != Code::kCorrupt) return first;

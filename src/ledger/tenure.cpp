@@ -1,7 +1,6 @@
 #include "ledger/tenure.hpp"
 
 #include "ledger/correction.hpp"
-#include "ledger/succession.hpp"
 #include "store/claims.hpp"
 
 namespace tp {
@@ -11,41 +10,24 @@ constexpr Duration kPatience = 100ms;  // Under the time after which a vote is l
 constexpr Duration kRetryPause = 250ms;
 constexpr Duration kForgetPeriod = 60s;
 
-struct Word {
-  uint64_t snapshot = 0;
-  bool declared = true;
-};
-
-Result<Word> read_word(Store& store, const RunId& run) {
-  const Result<uint64_t> snapshot = newest_generation(store, run);
-  if (!snapshot) return fail(snapshot.error());
-  return Word{*snapshot, *snapshot > 0 || is_declared(store, run).value_or(true)};
-}
-
 }  // namespace
 
 Tenure::Tenure(Node& node, Members& members) : node_(node), members_(members) {
   members_.screen_votes(*this);
-  members_.observe([this](const RunId& id) {
-    const RunRef entry = node_.directory.run(id);
-    const std::shared_ptr<Member> member = entry ? members_.find(id, entry->ledger.id) : nullptr;
-    if (member && member->standing() == Standing::kIntact && member->acceptor().sealed()) renewed(id);
-  });
   scope_.spawn(forget_old());
 }
 
 Admission Tenure::admit(const Member& member) {
-  const Run& run = renewed(member.run());
-  if (is_adopted(run, member)) return Admission::kRefused;
+  Run& run = renewed(member.run());
+  if (!run.tenancy.allows(member.name().generation, member.name().origin.sequence)) {
+    run.renew_at = std::min(run.renew_at, node_.loop.now() + kRetryPause);
+    return Admission::kRefused;
+  }
   return node_.loop.now() < run.good_until ? Admission::kNow : Admission::kLater;
 }
 
 void Tenure::hold(const RunId& run, std::function<void()> retry) {
   renewed(run).waiting.push_back(std::move(retry));
-}
-
-bool Tenure::is_adopted(const Run& run, const Member& member) {
-  return run.snapshot >= member.name().generation + kAdoptionLeap / 2;
 }
 
 Tenure::Run& Tenure::renewed(const RunId& id) {
@@ -64,28 +46,25 @@ void Tenure::grant(Run& run, Instant from) {
 Task<> Tenure::ask(RunId id, Run& run) {
   do {
     const Instant began = node_.loop.now();
-    const Inbox<Result<Word>> asking = node_.in_store(Lane::kControl, read_word, id);
-    std::optional<Result<Word>> word;
+    const Inbox<Result<Tenancy>> asking = node_.in_store(Lane::kControl, read_tenancy, id);
+    std::optional<Result<Tenancy>> word;
     while (!word) {
       const Instant waited_from = node_.loop.now();
       word = co_await asking.within(kPatience);
       if (!word) grant(run, waited_from);
     }
-    if (*word) run.snapshot = (*word)->snapshot;
-    if (*word && !std::exchange(run.acting, true)) scope_.spawn(give_up(id, run, !(*word)->declared));
+    if (*word) run.tenancy = **word;
+    if (*word && !std::exchange(run.acting, true)) scope_.spawn(give_up(id, run));
     run.renew_at = began + (*word ? kClaimLasts / 2 : kRetryPause);
     grant(run, began);
   } while (!run.waiting.empty());
   run.asking = false;
 }
 
-Task<> Tenure::give_up(RunId id, Run& run, bool removed) {
+Task<> Tenure::give_up(RunId id, Run& run) {
   const RunRef entry = node_.directory.run(id);
   const std::shared_ptr<Member> member = entry ? members_.find(id, entry->ledger.id) : nullptr;
-  if (member && removed) {
-    const Result<bool> dropped = co_await drop_if_removed(node_, *entry);
-    if (dropped.value_or(false)) node_.count("removal_noticed");
-  } else if (member && is_adopted(run, *member)) {
+  if (member && run.tenancy.is_adopted(member->name().generation)) {
     const Result<bool> corrected = co_await correct_entry(node_, *entry);
     if (corrected.value_or(false)) node_.count("adoption_noticed");
   }

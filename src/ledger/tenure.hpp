@@ -4,6 +4,7 @@
 #pragma once
 
 #include "ledger/members.hpp"
+#include "ledger/tenancy.hpp"
 
 namespace tp {
 
@@ -18,17 +19,16 @@ class Tenure final : public VoteScreen {
   struct Run {
     Instant good_until;
     Instant renew_at;
-    uint64_t snapshot = 0;  // The newest generation in the store.
+    Tenancy tenancy;
     bool asking = false;
     bool acting = false;
     std::vector<std::function<void()>> waiting;
   };
 
   Run& renewed(const RunId& id);
-  [[nodiscard]] static bool is_adopted(const Run& run, const Member& member);
   Task<> ask(RunId id, Run& run);
   void grant(Run& run, Instant from);
-  Task<> give_up(RunId id, Run& run, bool removed);
+  Task<> give_up(RunId id, Run& run);
   Task<> forget_old();
 
   Node& node_;

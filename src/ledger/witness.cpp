@@ -16,7 +16,12 @@ constexpr size_t kAtOnce = 2;  // The store's other work must not wait for this.
 
 }  // namespace
 
-Witness::Witness(Node& node, Members& members) : node_(node), members_(members) { scope_.spawn(watch()); }
+Witness::Witness(Node& node, Members& members) : node_(node), members_(members) {
+  node_.rpc.serve<HasOtherEtcd>(Access::kPoolKey, [this](HasOtherEtcd request, const Caller& caller) {
+    scope_.spawn(answer_other_etcd(node_, request, caller));
+  });
+  scope_.spawn(watch());
+}
 
 // Its copy of etcd is then newer than anything on its disk, unless etcd has gone back.
 bool Witness::has_joined() const { return node_.directory.helper(node_.self.incarnation) != nullptr; }
@@ -75,6 +80,7 @@ Task<Result<>> Witness::testify(std::shared_ptr<Member> member) {
       members_.drop(*member);
     } else if (is_newest && member->standing() != Standing::kIntact) {
       const Result<> done = co_await reinstate(copy.run);
+      if (!done && done.error().code == Code::kConflict) co_await drop_if_duplicate(member, done.error());
       if (!done) co_return done;
     }
   }
@@ -105,6 +111,21 @@ Result<> Witness::let_go(Member& member, Whereabouts run) {
   }
   members_.drop(member);
   return {};
+}
+
+// This helper's folder is a copy if a helper of its id is at work on the same ledger. Its votes are then
+// stale.
+Task<> Witness::drop_if_duplicate(std::shared_ptr<Member> member, Error conflict) {
+  const std::vector<Identity>& members = member->name().members;
+  const auto self = std::ranges::find(members, node_.self.id, &Identity::id);
+  if (self == members.end()) co_return;
+  const Inbox<Answer<LedgerState>> answers(node_.loop);
+  const ReadLedger request{.to = {member->run(), member->config(), node_.self.id}, .most_steps = 0};
+  node_.ask(self->address, request, kPeriod, answers);
+  const Answer<LedgerState> answer = co_await answers;
+  if (!answer.result || answer.result->standing != Standing::kIntact) co_return;
+  spdlog::warn("dropping a copy of another helper's votes: {}", conflict.message);
+  members_.drop(*member);
 }
 
 Task<Result<>> Witness::reinstate(RunId id) {

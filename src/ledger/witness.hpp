@@ -21,6 +21,7 @@ class Witness {
   Task<Result<>> testify(std::shared_ptr<Member> member);
   Task<Result<>> testify_old(std::shared_ptr<Member> member);
   Result<> let_go(Member& member, Whereabouts run);
+  Task<> drop_if_duplicate(std::shared_ptr<Member> member, Error conflict);
   Task<Result<>> reinstate(RunId id);
 
   Node& node_;

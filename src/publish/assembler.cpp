@@ -4,9 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include "format/labels.hpp"
+#include "ledger/tenancy.hpp"
 #include "node/tidy.hpp"
 #include "publish/collector.hpp"
 #include "publish/holder_census.hpp"
+#include "store/claims.hpp"
 
 namespace tp {
 namespace {
@@ -154,6 +156,8 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   const Result<> analysed = co_await analyst_.analyse(declaration, manifest, is_last_try);
   if (!analysed) ++next_[step.run].failed_analyses;
   if (!analysed) co_return fail(analysed.error());
+  const Result<> allowed = co_await check_tenancy(run);
+  if (!allowed) co_return fail(allowed.error());
   manifest.published_unix_ms = node_.loop.unix_ms();
   scope_.spawn(sweep_later(step));  // Even a create that fails may have taken effect.
   const Instant writing = node_.loop.now();
@@ -173,6 +177,18 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
                         {},
                         std::move(remark),
                         node_.loop.now() - writing};
+}
+
+// A pool that wakes after an adoption must not publish over the blocks that the adopter has saved.
+Task<Result<>> Assembler::check_tenancy(RunRef run) {
+  const Instant began = node_.loop.now();
+  std::erase_if(checked_, [&](const auto& item) { return item.second + kClaimLasts / 2 < began; });
+  if (checked_.contains(run->declaration.id)) co_return Result<>();
+  const Result<Tenancy> tenancy = co_await node_.in_store(Lane::kControl, read_tenancy, run->declaration.id);
+  if (!tenancy) co_return fail(tenancy.error());
+  const Result<> allowed = tenancy->allows(run->ledger.generation, run->sequence);
+  if (allowed) checked_[run->declaration.id] = began;
+  co_return allowed;
 }
 
 // Catches the file of a late writer that died before it could look for the manifest.

@@ -41,12 +41,14 @@ class Assembler {
 
   Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes);
   Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes);
+  Task<Result<>> check_tenancy(RunRef run);
   Task<> sweep_later(StepName step);
 
   Node& node_;
   Analyst& analyst_;
   Flusher flusher_;
   std::map<RunId, NextStep> next_;
+  std::map<RunId, Instant> checked_;  // When the store last showed these to be this pool's.
   Scope scope_;
 };
 

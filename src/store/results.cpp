@@ -31,7 +31,9 @@ bool has_entry(const RunId& run, std::span<const StoreEntry> entries, const std:
 }
 
 bool has_ledger(const RunId& run, std::span<const StoreEntry> entries) {
-  return has_entry(run, entries, layout::ledger_folder(run)) || has_entry(run, entries, layout::closed(run));
+  return has_entry(run, entries, layout::ledger_folder(run)) ||
+         has_entry(run, entries, layout::closed(run)) ||
+         has_entry(run, entries, layout::manifest_folder(run));
 }
 
 // Helpers that had not heard of a folder's removal may have written a little there since, but never what
@@ -39,10 +41,11 @@ bool has_ledger(const RunId& run, std::span<const StoreEntry> entries) {
 Result<bool> was_declared(Store& store, const RunId& run) {
   const auto entries = store.list(layout::run_folder(run));
   if (!entries) return fail(entries.error());
-  if (has_entry(run, *entries, layout::manifest_folder(run))) return true;
   if (!has_ledger(run, *entries) && !has_entry(run, *entries, layout::steps_folder(run))) return false;
   if (has_entry(run, *entries, layout::intact(run))) return true;
-  return has_file(store, layout::claim(run, 0));
+  return has_file(store, layout::claim(run, 0)).and_then([&](bool claimed) {
+    return claimed ? Result<bool>(true) : has_file(store, layout::manifest(run, 0));
+  });
 }
 
 tl::unexpected<Error> lost_declaration(const RunId& run) {

@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from support.cluster import Cluster
+from support.etcd import Etcd
 from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
 
@@ -82,6 +83,27 @@ def test_one_that_notices_late_restarts_nobody_that_began_afterwards(cluster):
     cluster.etcd.start()
     cluster.drain(*NEW)
     assert not any(restarts(cluster, name) for name in NEW)
+
+
+@pytest.mark.parametrize("old_etcd", ["lost", "running"])
+def test_helpers_may_move_to_an_empty_etcd_one_by_one(cluster, tmp_path, old_etcd):
+    save(open_run(cluster.file, run="r"), 0, [0, 1])
+    old, cluster.etcd = cluster.etcd, Etcd(tmp_path)
+    try:
+        if old_etcd == "lost":
+            old.kill()
+        cluster.file.write_text(cluster.file.read_text().replace(old.url, cluster.etcd.url))
+        for name in OLD:
+            cluster.signal(signal.SIGKILL, name)
+            cluster.processes[name].wait()
+            cluster.start(name)
+            if name == "s1":
+                wait_until(lambda: "keeping the votes" in (cluster.dir / "s1.log").read_text(), what="a try")
+    finally:
+        old.kill()
+    assert old_etcd == "running" or "another pool" not in (cluster.dir / "s1.log").read_text()
+    save(open_run(cluster.file, run="r"), 0, [2, 3])
+    assert_published(cluster.store, [0])
 
 
 def test_a_drain_goes_on(cluster):

@@ -120,7 +120,7 @@ def test_a_started_copy_of_a_running_pool_leaves_its_run_alone(make_pool, tmp_pa
         open_run(copy.file, run="r")
     save(run, 0, [2, 3])
     assert_published(tmp_path / "store", [0])
-    copy.kill()
+    copy.down()
 
 
 def adopt_while_paused(first, second):
@@ -137,6 +137,22 @@ def test_a_paused_pool_soon_notices_an_adoption(pools):
     run = adopt_while_paused(*pools)
     with pytest.raises(tidepool.Conflict, match="another pool"):
         wait_until(lambda: send_other_values(run, 2) is None, what="the conflict")
+
+
+def test_a_pool_that_wakes_publishes_nothing_over_the_adopters_blocks(pools, tmp_path):
+    first, second = pools
+    run = open_run(first.file, run="r")
+    store = tmp_path / "store"
+    aside = store.rename(tmp_path / "aside")
+    save(run, 0)
+    signal_all(first, signal.SIGSTOP)
+    aside.rename(store)
+    second.run("adopt", "jet")
+    run = open_run(second.file, run="r")
+    wait_until(lambda: send_other_values(run, 0) == tidepool.Outcome.SAVED, what="the adopter's block")
+    signal_all(first, signal.SIGCONT)
+    wait_until(lambda: "adopted" in first.log_tails() or any(store.glob("jet/r/manifests/0*")), what="a try")
+    assert not any(store.glob("jet/r/manifests/0*"))
 
 
 def test_a_writer_whose_run_has_gone_to_another_pool_gets_a_conflict(pools):

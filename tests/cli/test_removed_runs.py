@@ -44,6 +44,28 @@ def test_the_pool_does_not_make_the_folder_again(make_pool, tmp_path, ending):
     assert "kept" in pool.run("ls").stdout
 
 
+def test_a_run_that_was_moved_out_while_it_was_live_goes_on_when_it_is_back(pool, tmp_path):
+    write(pool, "r")
+    shutil.move(pool.store / "jet" / "r", tmp_path)
+    pool.down()
+    shutil.move(tmp_path / "r", pool.store / "jet")
+    save(open_run(pool.up().file, run="r"), 1)
+    assert_published(pool.store, [0, 1])
+
+
+def test_a_live_run_writes_nothing_into_another_that_takes_its_place(pool, tmp_path):
+    folder = pool.store / "jet" / "r"
+    write(pool, "r")
+    pool.down()
+    first = folder.rename(tmp_path / "first")
+    write(pool.up(), "r", steps=2)
+    files = sorted(file.relative_to(first) for file in first.rglob("*"))
+    folder.rename(tmp_path / "second")
+    first.rename(folder)
+    pool.down()
+    assert sorted(file.relative_to(folder) for file in folder.rglob("*")) == files
+
+
 def test_late_packs_do_not_pass_for_a_run_that_has_lost_its_declaration(pool):
     write(pool, "kept")
     late = pool.store / "jet" / "old" / "steps" / f"{0:012}"
