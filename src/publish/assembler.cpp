@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "format/labels.hpp"
+#include "hold/reserve.hpp"
 #include "ledger/tenancy.hpp"
 #include "node/tidy.hpp"
 #include "publish/collector.hpp"
@@ -101,6 +102,7 @@ Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::ve
   if (outcome && outcome->visible()) {
     next = {step + 1, now + kNextStepWithin};
   } else {
+    node_.in_store(Lane::kControl, free_reserve, StepName{run->declaration.id, step});  // It may lack room.
     next = {step, !outcome || outcome->kind == Publication::Kind::kWaiting ? now + kRetryWithin : now,
             next.failed_analyses};
   }
