@@ -92,8 +92,25 @@ Error lost_manifest(const Declaration& declaration, StepIndex step) {
 
 StepIndex first_unneeded(const Declaration& declaration) { return declaration.has_static_fields() ? 1 : 0; }
 
+std::string intact_mark(const RunInfo& run) {
+  const RunId& id = run.declaration.id;
+  return run.has_intact_mark ? layout::intact(id) : layout::owner(id.name);
+}
+
+Result<std::optional<std::string>> second_intact_mark(Store& store, const RunInfo& run) {
+  if (run.has_intact_mark) return std::nullopt;
+  const Result<Buffer> closed = store.read_all(layout::closed(run.declaration.id));
+  if (!closed && closed.error().code != Code::kNotFound) return fail(closed.error());
+  if (!closed || !closed->empty()) return std::nullopt;  // This release never leaves it empty.
+  return layout::claim(run.declaration.id, 0);
+}
+
 Result<bool> is_intact(Store& store, const RunInfo& run) {
-  return run.has_intact_mark ? has_file(store, layout::intact(run.declaration.id)) : true;
+  const Result<bool> marked = has_file(store, intact_mark(run));
+  if (!marked || *marked) return marked;
+  return second_intact_mark(store, run).and_then([&](const std::optional<std::string>& mark) {
+    return mark ? has_file(store, *mark) : false;
+  });
 }
 
 Result<StepRange> cleared_steps(Store& store, const RunInfo& run) {

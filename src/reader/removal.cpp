@@ -1,5 +1,6 @@
 #include "reader/removal.hpp"
 
+#include "format/envelope.hpp"
 #include "format/layout.hpp"
 #include "reader/published.hpp"
 
@@ -44,17 +45,42 @@ Result<> write_tombstones(const Run& run, const StepRange& steps) {
 }
 
 Result<> remove_intact_mark(const Run& run) {
-  return run.store().remove(layout::intact(run.id())).and_then([&] {
-    return run.store().sync(layout::run_folder(run.id()));
+  Store& store = run.store();
+  const auto remove_durably = [&](const std::string& key) {
+    return store.remove(key).and_then([&] { return store.sync(key.substr(0, key.rfind('/'))); });
+  };
+  return second_intact_mark(store, run.info())
+      .and_then(
+          [&](const std::optional<std::string>& mark) { return mark ? remove_durably(*mark) : Result<>(); })
+      .and_then([&] { return remove_durably(intact_mark(run.info())); });
+}
+
+// Whether a step of the run reads as deleted only while its mark is absent.
+Result<bool> depends_on_absence(Store& store, const RunInfo& run) {
+  const Result<StepRange> cleared = cleared_steps(store, run);
+  if (!cleared) return fail(cleared.error());
+  return list_numbered(store, layout::manifest_folder(run.declaration.id)).map([&](const auto& sizes) {
+    return std::ranges::any_of(sizes,
+                               [&](const auto& item) { return cleared->has(item.first) && item.second > 0; });
   });
 }
 
-// Only once no step depends on its absence to read as deleted.
-Result<> restore_intact_mark(const Run& run, const StepRange& with_tombstones) {
-  return cleared_steps(run.store(), run.info()).and_then([&](const StepRange& cleared) {
-    const bool is_due = cleared.from < cleared.to && cleared.to <= with_tombstones.to;
-    return is_due ? run.store().put(layout::intact(run.id()), {}) : Result<>();
-  });
+// Only once no step depends on its absence.
+Result<> restore_intact_mark(const Run& run) {
+  Store& store = run.store();
+  const RunInfo& info = run.info();
+  const Result<bool> intact = has_file(store, intact_mark(info));
+  if (!intact || *intact) return intact.map([](bool /*intact*/) {});
+  const Result<std::vector<RunInfo>> runs =
+      info.has_intact_mark ? std::vector{info} : list_runs(store, run.id().name);
+  if (!runs) return fail(runs.error());
+  for (const RunInfo& other : *runs) {
+    const Result<bool> depends =
+        intact_mark(other) == intact_mark(info) ? depends_on_absence(store, other) : false;
+    if (!depends || *depends) return depends.map([](bool /*depends*/) {});
+  }
+  const Buffers contents = info.has_intact_mark ? Buffers() : Buffers{wrap(FileKind::kOwner, info.owner)};
+  return store.create(intact_mark(info), contents).map([](bool /*created*/) {});
 }
 
 // Deletes the published steps in `steps`, and the files of all in it. `listed` is from list_steps().
@@ -65,12 +91,16 @@ Result<> remove(const Run& run, const std::vector<StepState>& listed, const Step
     removed.steps += listed[step] == StepState::kDeleted ? 0 : 1;
   Result<> written = write_tombstones(run, published);
   if (!written) {  // The store may be full. See cleared_steps().
-    if (!run.info().has_intact_mark || steps.from < first_unneeded(run.declaration())) return written;
+    if (steps.from < first_unneeded(run.declaration())) return written;
     if (!remove_intact_mark(run)) return written;
   }
   if (Result<> done = remove_files(run, steps, removed); !done) return done;
   if (!written) written = write_tombstones(run, published);
-  if (written) return restore_intact_mark(run, published);
+  if (written) {
+    // The steps are deleted either way. If others have taken the room meanwhile, the next deletion does it.
+    std::ignore = restore_intact_mark(run);
+    return {};
+  }
   removed.unrecorded = written.error();
   return remove_intact_mark(run);  // Another deletion may have put it back meanwhile.
 }

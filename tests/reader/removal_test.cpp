@@ -101,17 +101,21 @@ TEST_F(Removal, FreesAStoreThatTakesNoWriteWhereverItIsInterrupted) {
   }
 }
 
-TEST_F(Removal, ARunWithNoIntactMarkIsLeftWholeInAFullStore) {
-  RunWriter writer = small_run("0", 0, 2);
+TEST_F(Removal, ARunWithNoIntactMarkIsFreedTooAndItsDamageIsNoDeletion) {
+  RunWriter writer = small_run("0", 0, 3);
   writer.put(layout::declaration(writer.id()),
              {wrap(FileKind::kRunInfo, RunInfo{reader.run("sim")->declaration()})});
+  writer.put(layout::owner("sim"), {wrap(FileKind::kOwner, std::string())});
   ASSERT_TRUE(store->remove(layout::intact(writer.id())));
   const tp::Run run = reader.run("sim").value();
-  store->full = true;
-  EXPECT_EQ(code_of(remove_steps(run, 1)), Code::kUnavailable);
-  EXPECT_TRUE(read_whole(run, 0));
-  ASSERT_TRUE(store->remove(layout::step_file(run.id(), 0, "all.pack")));
-  EXPECT_EQ(code_of(read_whole(run, 0)), Code::kCorrupt);
+  for (const bool full : {true, false}) {
+    store->full = full;
+    EXPECT_EQ(remove_steps(run, 1)->unrecorded.has_value(), full);
+    EXPECT_THAT(*run.steps(), ElementsAre(10, 20));
+    EXPECT_EQ(code_of(read_whole(run, 0)), Code::kNotFound);
+  }
+  ASSERT_TRUE(store->remove(layout::step_file(run.id(), 1, "all.pack")));
+  EXPECT_EQ(code_of(read_whole(run, 10)), Code::kCorrupt);
 }
 
 TEST_F(Removal, AWholeRunLeavesAFullStoreAndIsHiddenOnceThereIsRoom) {
