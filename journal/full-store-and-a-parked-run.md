@@ -9,6 +9,3 @@
 **Test.** `test_a_full_store_recovers_after_its_run_is_closed` in `tests/faults/test_space.py`. The changes for drainers and restarts came from reading the code, and have no test of their own.
 
 **Cost.** A listing before each pack, after a failed write. A restarted helper may put later steps off by half a second at a time.
-
-**What is left.** A store that later steps have filled while the oldest waited for a straggler, with nothing published to delete, must still be enlarged. Their packs are the only copies, and a store cannot be asked to keep room.
-`test_a_store_keeps_room_for_a_step_that_waits_for_a_straggler` is expected to fail.

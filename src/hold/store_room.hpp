@@ -1,5 +1,5 @@
-// A store that has failed may be full, and then the room that its operator makes must go to each run's oldest
-// step. Later steps' packs could use it all up, with nothing published that could be deleted.
+// Later steps' packs could use up a store, with nothing published that could be deleted. So room is reserved
+// for a run's oldest step while it waits for blocks, and the room that an operator makes goes to that step.
 #pragma once
 
 #include "hold/holdings.hpp"
@@ -8,16 +8,19 @@ namespace tp {
 
 class StoreRoom {
  public:
-  StoreRoom(Node& node, const Holdings& holdings) : node_(node), holdings_(holdings) {}
+  StoreRoom(Node& node, const Holdings& holdings);
 
   // Also for records from an earlier life, which may have had one.
   void note_failure() { failed_ = node_.loop.now(); }
   // True if the last failure is recent or this helper still has records of the run from before it, and an
   // earlier step is being published. It waits only in the first case.
   Task<bool> is_needed_before(StepName step);
+  // Call it before writing a pack of this step. It fails if a reserve is due and the store does not take it.
+  Task<Result<>> reserve_before(StepName step, std::span<const HeldRef> records);
 
  private:
   [[nodiscard]] bool has_backlog(const RunId& run) const;
+  Task<std::optional<Gap>> find_gap(RunRef run);
 
   Node& node_;
   const Holdings& holdings_;

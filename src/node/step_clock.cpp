@@ -60,11 +60,17 @@ RunBacklog StepClock::backlog(Instant now) const {
     backlog.complete_ms = std::max(backlog.complete_ms, to_ms(now - step.last));
   }
   if (steps_.empty()) return backlog;
-  const auto& [index, oldest] = *steps_.begin();
-  backlog.untimed = backlog.untimed || oldest.timing == Timing::kUnknown;
-  if (index != published_) backlog.lacking_ms = to_ms(now - oldest.first);
-  if (index == published_ && !oldest.complete) backlog.lacking_ms = to_ms(now - oldest.last);
+  backlog.untimed = backlog.untimed || steps_.begin()->second.timing == Timing::kUnknown;
+  backlog.lacking_ms = gap(now).value_or(Gap()).lacking_ms;
   return backlog;
+}
+
+std::optional<Gap> StepClock::gap(Instant now) const {
+  if (steps_.empty()) return Gap{published_};
+  const auto& [index, oldest] = *steps_.begin();
+  if (index != published_) return Gap{published_, 0, to_ms(now - oldest.first)};
+  if (oldest.complete) return std::nullopt;
+  return Gap{published_, oldest.blocks, to_ms(now - oldest.last)};
 }
 
 StepAges StepClock::ages(Instant now) const {

@@ -38,17 +38,6 @@ class TrafficLog {
     stalls.push_back(ended);
   }
 
-  // Of what senders say, the longest wait counts, until it has not been confirmed for a while.
-  void held_up(const RunId& run, const Holdup& holdup, Instant now) {
-    constexpr size_t kLongestCause = 512;
-    RunTraffic& totals = touch(run);
-    Instant& heard = entries_.at(run).heard_of_holdup;
-    if (holdup.waited_ms < totals.blocked_ms && now - heard < kHoldupLasts) return;
-    totals.blocked_ms = holdup.waited_ms;
-    totals.blocked_by = holdup.cause.substr(0, kLongestCause);
-    heard = now;
-  }
-
   void published(const RunId& run, StepIndex step, Duration lag) {
     RunTraffic& totals = touch(run);
     ++totals.steps_published;
@@ -63,9 +52,6 @@ class TrafficLog {
       RunTraffic& totals = all.emplace_back(entry.totals);
       totals.run = run;
       forget_old(totals.stalls, now);
-      if (now - entry.heard_of_holdup < kHoldupLasts) continue;
-      totals.blocked_ms = 0;
-      totals.blocked_by.clear();
     }
     return all;
   }
@@ -91,6 +77,12 @@ class TrafficLog {
   }
   void forget_former_clocks(const RunId& run) { former_.erase(run); }
 
+  // Null unless this helper is a member of the run's ledger.
+  [[nodiscard]] const StepClock* clock_of(const RunId& run) const {
+    const auto found = std::ranges::find(clocks_, run, &StepClock::run);
+    return found == clocks_.end() ? nullptr : *found;
+  }
+
   // All that it knows of when the run's blocks came.
   [[nodiscard]] std::vector<StepAges> ages(const RunId& run, Instant now) const {
     std::vector<StepAges> all;
@@ -113,14 +105,12 @@ class TrafficLog {
 
  private:
   static constexpr size_t kMostRuns = 256;
-  static constexpr Duration kHoldupLasts = 3s;
   static constexpr Duration kStallLasts = 60s;
   static constexpr Duration kStallGrain = 100ms;
 
   struct Entry {
     RunTraffic totals;
     uint64_t touched = 0;
-    Instant heard_of_holdup;
   };
 
   static void forget_old(std::vector<EndedStall>& stalls, Instant now) {

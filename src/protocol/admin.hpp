@@ -118,13 +118,11 @@ struct RunTraffic {
   uint64_t first_tried_ms = 0;  // When those attempts began, by HelperReport::clock_ms. Also summed.
   StepIndex newest_step = 0;
   StepIndex published_step = 0;  // The one that recent_lag_ms is about.
-  uint64_t blocked_ms = 0;
-  std::string blocked_by;
   // The longest of the last minute, then the longest since that one, and so on. However seldom an operator
   // looks, and however fast steps follow each other, the worst since the last look is among them.
   std::vector<EndedStall> stalls;
   MSGPACK_DEFINE(run, blocks, raw_bytes, encoded_bytes, recent_wait_ms, recent_lag_ms, steps_published,
-                 wait_ms, newest_step, published_step, first_tried_ms, blocked_ms, blocked_by, stalls)
+                 wait_ms, newest_step, published_step, first_tried_ms, stalls)
 };
 
 // A run's unpublished steps, as one member of its ledger has them.
@@ -154,6 +152,22 @@ struct StepAges {
   int64_t fill_ms = 0;      // These two as in RunBacklog.
   std::optional<int64_t> quiet_ms;
   MSGPACK_DEFINE(run, steps, fill_ms, quiet_ms)
+};
+
+// A run's oldest unpublished step, which lacks blocks.
+struct Gap {
+  StepIndex step = 0;
+  uint64_t saved = 0;
+  int64_t lacking_ms = 0;  // As in RunBacklog.
+  MSGPACK_DEFINE(step, saved, lacking_ms)
+};
+
+// To a member of the run's ledger.
+struct FindGap {
+  static constexpr uint16_t kType = 71;
+  using Reply = std::optional<Gap>;
+  RunId run;
+  MSGPACK_DEFINE(run)
 };
 
 struct SenderState {

@@ -33,11 +33,13 @@ Result<std::shared_ptr<const Declaration>> Intake::screen(const OfferPiece& offe
     const Result<RunRef> run = node_.directory.writable_run(offer.step.run, who);
     if (run ? (*run)->ledger.parked() : run.error().code == Code::kNotFound) wake_run_(offer.step.run);
     if (!run) return fail(run.error());
-    node_.traffic.held_up(offer.step.run, offer.holdup, node_.loop.now());
     declaration = {*run, &(*run)->declaration};
   }
   if (node_.draining) return fail(Code::kUnavailable, "the helper is draining");
-  if (offer.repairs && who.is_pool() ? depot_.full_for_repairs() : depot_.full())
+  // Nothing that fills the staging space can leave it for a full store until that step has its blocks.
+  const auto gap = node_.gaps.find(offer.step.run);
+  const bool fills_gap = gap != node_.gaps.end() && gap->second == offer.step.step;
+  if (fills_gap || (offer.repairs && who.is_pool()) ? depot_.full_for_repairs() : depot_.full())
     return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
   return declaration;
 }

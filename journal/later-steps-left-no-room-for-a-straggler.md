@@ -1,0 +1,17 @@
+# Later steps left no room for a straggler
+
+**Found** while mending [full stores](running-out-of-space.md). Later steps filled the store while the oldest waited for a block. Nothing was published, so nothing could be deleted, and the store had to be enlarged.
+
+**Cause.** The later packs are the only copies, and a store cannot be asked to keep room.
+
+**Fix.** It can be given filler. Before a holder writes a pack, it asks the ledger whether an older step lacks blocks. If so, it sees to it that this step's folder has random bytes for one and a half times what the step has yet to store. The assembler removes them when an attempt fails, and the publication does otherwise.
+Staging fills up behind a full store, so the straggler's blocks may also use the room that is kept for repairs.
+
+**Test.** `test_a_store_keeps_room_for_a_step_that_waits_for_a_straggler`, with nothing published and with all deleted. Both fail without the fix.
+
+**Cost.** Three small calls for each pack that no assembler awaits, and the filler. So that ranks which are merely apart do not double the store's load, a reserve is made only for a pack two steps ahead of a step that is the run's first, or has had no block for a second. After a failed write, any step ahead will do.
+A step that is never completed keeps its filler until the run is deleted.
+
+**Where it ends.** The size is estimated from the later step's records. A step that is far larger may not fit, and so may one whose store fills within that second while its published steps are deleted as fast.
+
+**Rejected.** One reserve for a run or a store, which nothing would clear away after a crash. Taking later packs back into staging, which is full by then.
