@@ -58,7 +58,7 @@ def test_so_are_those_of_a_run_that_an_earlier_release_declared(released):
 @pytest.mark.parametrize("run, step, copied", [
     ("first", 1, False), ("again", 0, False), ("first", 1, True),
     pytest.param("again", 0, True, id="copied while open",
-                 marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no file to spare"))])
+                 marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file to spare"))])
 def test_a_lost_pack_of_such_a_run_is_no_deletion(released, run, step, copied):
     before = steps_of(released, run)
     if copied:
