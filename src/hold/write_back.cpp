@@ -128,7 +128,9 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
     node_.count("pack_put_off");
     puts_off_until_ = node_.loop.now() + 2 * kRetryPause;
   } else {
-    const Result<> written = co_await write_pack(step, mine, awaited);
+    Result<> written;
+    if (!awaited) written = co_await room_.reserve_before(step, mine);
+    if (written) written = co_await write_pack(step, mine, awaited);
     note_outcome(written);
   }
   --writes_;

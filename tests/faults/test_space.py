@@ -1,6 +1,10 @@
 """The store or the staging space runs out."""
 
 import contextlib
+import errno
+import itertools
+import os
+import shutil
 import subprocess
 import time
 
@@ -8,6 +12,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from faults.rig.shim import Call, Shim
 from support.build import TIDEPOOL, run_program
 from support.processes import wait_until
 from support.writing import noise
@@ -20,6 +25,10 @@ BLOCK = noise((32, 64, 64))  # Half a MiB, however it is compressed.
 def open_noise(client):
     field = tidepool.Field(shape=(32 * BLOCKS, 64, 64), dtype="float32", blocks=BLOCKS, lossless=True)
     return client.open("large", fields={"f": field})
+
+
+def send(run, step, block):
+    return run.send(step, "f", block=block, start=(32 * block, 0, 0), data=BLOCK)
 
 
 def save_step(run, step):
@@ -114,7 +123,7 @@ def test_a_disk_that_the_store_shares_with_the_helpers_recovers(shared_disk, mak
         results = tidepool.results(str(shared_disk / "store"))["large"]
 
         def send_or_make_room(step, block):
-            saved = run.send(step, "f", block=block, start=(32 * block, 0, 0), data=BLOCK)
+            saved = send(run, step, block)
             if not saved and (listed := results.steps()):
                 pool.run("rm", "large", "--before", min(min(listed) + 4, max(listed) + 1))
             return saved
@@ -122,30 +131,56 @@ def test_a_disk_that_the_store_shares_with_the_helpers_recovers(shared_disk, mak
         for step in range(steps):
             for block in range(BLOCKS):
                 wait_until(lambda: send_or_make_room(step, block), what=f"room for step {step}")
-
-        def published_or_make_room():  # The disk may be full again when the last block is saved.
-            listed = results.steps()
-            if listed and max(listed) < steps - 1:
-                pool.run("rm", "large", "--before", max(listed) + 1)
-            return steps - 1 in listed
-
-        deleted = 0 not in results.steps()
-        wait_until(published_or_make_room, timeout=60, what="the last step")
-        assert deleted, "the disk never filled"
+        results.wait(steps - 1, timeout=60)
+        assert min(results.steps()) > 0, "the disk never filled"
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError,
-                   reason="later steps fill the store while the oldest waits, and nothing can be deleted")
-def test_a_store_keeps_room_for_a_step_that_waits_for_a_straggler(small_store, make_pool):
+def test_a_shared_disk_that_staging_has_filled_needs_no_deletion(shared_disk, make_pool, tmp_path):
+    """Each record is staged twice and stored once."""
+    pool, shim = make_pool(0), Shim(tmp_path / "rule")
+    pool.dir.mkdir()
+    (pool.dir / "helpers").symlink_to(shared_disk)
+    pool.run("up", "--helpers", 3, "--store", shared_disk / "store", env=os.environ | shim.variables)
+    shim.set(Call.WRITE, shared_disk / "store/large/0/steps", error=errno.EIO)
+    client = tidepool.connect(str(pool.file))
+    try:
+        run = open_noise(client)
+        for step, block in itertools.product(range(100), range(BLOCKS)):
+            if not any(send(run, step, block) for _ in range(3)):
+                break
+        assert step > 8 and shutil.disk_usage(shared_disk).free > 4 * MIB
+        shim.clear()
+        tidepool.results(str(shared_disk / "store"))["large"].wait(step - 1, timeout=30)
+    finally:
+        with contextlib.suppress(tidepool.Error):
+            client.close(timeout=0)
+
+
+@pytest.mark.parametrize("late", [0, 3], ids=["nothing is published", "all that was is deleted"])
+def test_a_store_keeps_room_for_a_step_that_waits_for_a_straggler(small_store, make_pool, late):
+    """The staging space fills too."""
     pool = make_pool(4, "--store", small_store / "store", "--staging-limit", 32 * MIB)
     client = tidepool.connect(str(pool.file))
-    run = open_noise(client)
-    for step in range(1, 20):
-        save_step(run, step)
-    await_full_store(pool)
-    save_step(run, 0)
     try:
-        tidepool.results(str(small_store / "store"))["large"].wait(0, timeout=5)
+        run = open_noise(client)
+        results = tidepool.results(str(small_store / "store"))["large"]
+        for step in range(late):
+            save_step(run, step)
+            results.wait(step, timeout=60)
+        pool.run("rm", "large", "--before", late)
+        save_step(run, late + 1)
+        time.sleep(1.5 if late else 0)
+        for step, block in itertools.product(range(late + 2, 100), range(BLOCKS)):
+            if not any(send(run, step, block) for _ in range(3)):
+                break
+        await_full_store(pool)
+        for block in range(BLOCKS):
+            wait_until(lambda: send(run, late, block), timeout=20, what="room for the straggler")
+        results.wait(late, timeout=20)
+        assert np.array_equal(results[late]["f"][:32], BLOCK)
+        for step in range(late + 1, late + 12):
+            pool.run("rm", "large", "--before", step)
+            results.wait(step, timeout=30)
     finally:
         with contextlib.suppress(tidepool.Error):
             client.close(timeout=0)
