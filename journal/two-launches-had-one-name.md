@@ -23,12 +23,13 @@ FIND_RUN has changed, and `.launches` has two new kinds of file.
 
 ## Simulations in turn
 
-A rank's script that ran two simulations of one name gave both one run, and a step could get blocks of each. Ranks that start a program for each output make the very same calls, so nothing but a name tells them apart.
-The run's roster now gives each rank's seat to the first program that opens it, and a second is asked for a name. The seat outlasts a crash of the members and an idle run.
+A rank's script that ran two simulations of one name gave both one run, and a step could get blocks of each. Ranks that start a program for each output make the same calls at `open`, and differ in that they never go back.
+The run's roster now keeps how far each program of a rank has come, through a crash of the members and an idle run. The next may send only later steps, and none at all if an earlier one is not known to have sent any.
+That one may have been a simulation that failed at once, or the first, refused, program of a second simulation.
 
-Letting a second program in if its steps all lie after the first's was weighed. It would keep such scripts working, but ranks that deal out steps could still mix two simulations.
+The first version refused every second program, which broke scripts that had worked.
 
-**Cost.** A program for each output needs a named run. `open` of a launch's default run fails if the ledger does not answer within `open_timeout`.
+**Cost.** Programs of one rank that share a step, run at once, or send nothing need a named run. `open` of a launch's default run fails if the ledger does not answer within `open_timeout`.
 
 ## Clocks
 
@@ -37,7 +38,7 @@ went back joined two launches. Now the first machine fetches a stamp from one he
 If it has gone, the machine waits for a new sign of life, or is refused.
 
 Doing without elapsed time altogether is not possible for a short launch: when the second machine first speaks, the pool has heard the same in both cases. Each such launch would have to be refused.
-The rule that began a new launch after 10 minutes of silence is gone, since it split a launch with a very late machine.
+After 10 minutes of silence a machine still begins a new launch, by the time of day if the stamp's helper has gone. A clock that is wrong by that much can then split a launch, but never join two.
 
 **Cost.** Two more calls for a launch that may look like another, and one from each helper.
 
@@ -47,6 +48,7 @@ The rule that began a new launch after 10 minutes of silence is gone, since it s
 
 - A rank's first simulation dies before it opens the run, and its second opens it. The pool hears exactly what it would from a rank that is slow to start, and the process sees only a script above it, as most do.
   Refusing every rank under a script would fail most correct jobs. `tests/writer/test_known_limits.py` has the expected failure.
+- If ranks deal out steps differently each time, a second simulation's rank may happen to send only later steps than the first's did.
 - One program that runs two simulations of one name makes the calls of one that connects for each output.
 - A roster of over 16,384 ranks loses seats in a handover or a crash.
 - A helper whose monotonic clock stands still, as in a frozen virtual machine, makes a launch seem younger.

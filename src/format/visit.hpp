@@ -16,7 +16,7 @@ struct Seat {
   bool returned = false;             // It has connected more than once, and so may again.
   std::optional<StepIndex> awaited;  // It will add nothing to this step until that is complete.
   bool exiting = false;              // Its process is ending, so it will not connect again.
-  uint64_t program = 0;              // Unless it is 0, no other program may write as this rank.
+  uint64_t program = 0;              // In a default run: tells this rank's programs apart.
   bool operator==(const Seat&) const = default;
   MSGPACK_DEFINE(launch, rank, ranks, end, returned, awaited, exiting, program)
 };
@@ -28,7 +28,7 @@ struct Visit {
   std::optional<Seat> seat;
   std::optional<StepSlot> slip;   // A block that it seems to have left out by mistake.
   std::optional<StepIndex> last;  // The run ends with this step.
-  bool is_dead = false;           // The run went idle before it left. It only keeps its seat from others.
+  bool is_dead = false;           // The run went idle before it left. Only its rank's next program cares.
   MSGPACK_DEFINE(writer, serial, leaving, seat, slip, last, is_dead)
 };
 

@@ -20,9 +20,8 @@ FoundRun found(const std::optional<PlacedRun>& placed) {
 LaunchDesk::LaunchDesk(Node& node) : node_(node) {
   node_.serve(this, &LaunchDesk::take, Access::kAnyKey);
   node_.serve(this, &LaunchDesk::hear);
-  node_.rpc.serve<GetStamp>(Access::kAnyKey, [this](GetStamp /*request*/, const Caller& caller) {
-    caller.reply(Stamp{node_.self.incarnation, static_cast<uint64_t>((node_.loop.now() - Instant()) / 1ms)});
-  });
+  node_.rpc.serve<GetStamp>(Access::kAnyKey,
+                            [this](GetStamp /*request*/, const Caller& caller) { caller.reply(present()); });
 }
 
 void LaunchDesk::take(const FindRun& request, const Caller& caller) {
@@ -63,9 +62,8 @@ Task<Result<std::optional<PlacedRun>>> LaunchDesk::find(FindRun request, Princip
     return news == news_.end() ? std::nullopt : recall(news->second, request, alive_since(mark, began));
   };
   if (!request.site && from_news()) co_return from_news();
-  for (;;) {
-    const std::optional<uint64_t> overlapping = alive_since(mark, began);
-    const auto looking = node_.in_store(Lane::kControl, find_run, request, who, overlapping);
+  for (Evidence evidence{alive_since(mark, began)};;) {
+    const auto looking = node_.in_store(Lane::kControl, find_run, request, who, evidence);
     std::optional<Result<Finding>> answer;
     while (!answer) {
       answer = co_await looking.until(node_.loop.now() + kStorePatience);
@@ -80,25 +78,40 @@ Task<Result<std::optional<PlacedRun>>> LaunchDesk::find(FindRun request, Princip
       co_return *placed;
     }
     const Doubt doubt = std::get<Doubt>(**answer);
-    if (doubt.alive) co_await date(mark, doubt.launch, *doubt.alive);
-    if (overlapping == doubt.launch || alive_since(mark, began) != doubt.launch) co_return std::nullopt;
+    if (!doubt.alive) co_return std::nullopt;
+    const Stamp now = co_await date(mark, doubt.launch, *doubt.alive);
+    Evidence found{alive_since(mark, began)};
+    if (is_long_over(*doubt.alive, now, node_.loop.now() - began)) found.long_over = doubt.launch;
+    if (std::exchange(evidence, found) == found) co_return std::nullopt;
   }
 }
 
 // Every delay makes the launch seem older.
-Task<> LaunchDesk::date(Mark mark, uint64_t launch, Stamp stamp) {
+Task<Stamp> LaunchDesk::date(Mark mark, uint64_t launch, Stamp stamp) {
   const HelperEntry* const witness = node_.directory.helper(stamp.incarnation);
-  if (witness == nullptr) co_return;
+  if (witness == nullptr) co_return present();
   const Instant asked = node_.loop.now();
   const Inbox<Answer<Stamp>> answers(node_.loop);
   node_.ask(witness->identity.address, GetStamp(), kStampPatience, answers);
   const Answer<Stamp> answer = co_await answers;
-  const Result<Stamp>& present = answer.result;
-  if (!present || present->incarnation != stamp.incarnation || present->ticks_ms < stamp.ticks_ms) co_return;
-  const Life life{launch, asked - std::min(present->ticks_ms - stamp.ticks_ms + 1, kMostAgeMs) * 1ms};
+  const Result<Stamp>& later = answer.result;
+  if (!later || later->incarnation != stamp.incarnation || later->ticks_ms < stamp.ticks_ms)
+    co_return present();
+  const Life life{launch, asked - std::min(later->ticks_ms - stamp.ticks_ms + 1, kMostAgeMs) * 1ms};
   if (lives_.size() >= kMostKnown) lives_.clear();
   Life& known = lives_.try_emplace(mark, life).first->second;
   if (std::pair(known.launch, known.alive) < std::pair(life.launch, life.alive)) known = life;
+  co_return *later;
+}
+
+Task<> LaunchDesk::date_news(LaunchNews news) {
+  const Mark mark{news.request.mark, news.user};
+  if (news.request.site) (void)co_await date(mark, news.launch, news.request.site->alive);
+}
+
+Stamp LaunchDesk::present() const {
+  return {node_.self.incarnation, static_cast<uint64_t>((node_.loop.now() - Instant()) / 1ms),
+          node_.loop.unix_ms()};
 }
 
 std::optional<uint64_t> LaunchDesk::alive_since(const Mark& mark, Instant since) const {
@@ -110,8 +123,7 @@ std::optional<uint64_t> LaunchDesk::alive_since(const Mark& mark, Instant since)
 void LaunchDesk::hear(const LaunchNews& news, const Caller& caller) {
   remember(news);
   // Now, since that helper may be gone when a late machine asks.
-  if (news.request.site)
-    scope_.spawn(date({news.request.mark, news.user}, news.launch, news.request.site->alive));
+  scope_.spawn(date_news(news));
   caller.reply(NoReply());
 }
 

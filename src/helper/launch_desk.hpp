@@ -26,8 +26,11 @@ class LaunchDesk {
   void take(const FindRun& request, const Caller& caller);
   Task<> look(Key key, FindRun request, Principal who);
   Task<Result<std::optional<PlacedRun>>> find(FindRun request, Principal who);
-  // Asks the helper that made the stamp how long ago that was.
-  Task<> date(Mark mark, uint64_t launch, Stamp stamp);
+  // Asks the helper that made the stamp how long ago that was. Gives its stamp of the present, or else this
+  // helper's.
+  Task<Stamp> date(Mark mark, uint64_t launch, Stamp stamp);
+  Task<> date_news(LaunchNews news);
+  [[nodiscard]] Stamp present() const;
   [[nodiscard]] std::optional<uint64_t> alive_since(const Mark& mark, Instant since) const;
   void hear(const LaunchNews& news, const Caller& caller);
   void remember(const LaunchNews& news);

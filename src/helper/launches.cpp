@@ -17,7 +17,7 @@ Result<std::optional<T>> read_if_there(Store& store, const std::string& key) {
 
 using Place = std::variant<Placing, Doubt>;
 
-Result<Place> decide(Store& store, const RunId& mark, const Site& site, std::optional<uint64_t> overlapping) {
+Result<Place> decide(Store& store, const RunId& mark, const Site& site, const Evidence& evidence) {
   const Result<std::vector<StoreEntry>> files = store.list(layout::launch_folder(mark));
   if (!files) return fail(files.error());
   std::optional<uint64_t> newest;
@@ -29,22 +29,23 @@ Result<Place> decide(Store& store, const RunId& mark, const Site& site, std::opt
   if (*seated && **seated != site.starter) return Placing{*newest + 1, true};
   // Another helper is at work on the same request, which may be the launch's first.
   if (*seated) return Placing{*newest, true};
-  if (overlapping == newest) return Placing{*newest, false};
+  if (evidence.overlapping == newest) return Placing{*newest, false};
+  if (evidence.long_over == newest) return Placing{*newest + 1, true};
 
-  // Earlier releases kept the time of day there, which proves nothing.
   const Result<Buffer> life = store.read_all(layout::launch(mark, *newest));
   if (!life) return fail(Code::kUnavailable, "{}", life.error().message);
-  const Result<Stamp> alive = unwrap<Stamp>(FileKind::kLaunch, life->span());
+  Result<Stamp> alive = unwrap<Stamp>(FileKind::kLaunch, life->span());
+  if (const auto unix_ms = unwrap<int64_t>(FileKind::kLaunch, life->span()))  // From an earlier release.
+    alive = Stamp{.unix_ms = *unix_ms};
   return Doubt{*newest, alive ? std::optional(*alive) : std::nullopt};
 }
 
-Result<Place> place_site(Store& store, const RunId& mark, const Site& site,
-                         std::optional<uint64_t> overlapping) {
+Result<Place> place_site(Store& store, const RunId& mark, const Site& site, const Evidence& evidence) {
   const std::string record = layout::launch_starter(mark, site.starter);
   const auto known = read_if_there<Placing>(store, record);
   if (!known) return fail(known.error());
   if (*known) return **known;
-  Result<Place> decided = decide(store, mark, site, overlapping);
+  Result<Place> decided = decide(store, mark, site, evidence);
   if (!decided || std::holds_alternative<Doubt>(*decided)) return decided;
   const Placing placing = std::get<Placing>(*decided);
   if (placing.is_first) {
@@ -98,16 +99,24 @@ Result<PlacedRun> name_run(Store& store, const FindRun& request, Placing placing
 
 }  // namespace
 
+bool is_long_over(const Stamp& alive, const Stamp& present, Duration age_of_machine) {
+  const auto between = [](auto from, auto to) { return static_cast<double>(to) - static_cast<double>(from); };
+  const double silent_ms = alive.incarnation == present.incarnation
+                               ? between(alive.ticks_ms, present.ticks_ms)
+                               : between(alive.unix_ms, present.unix_ms);
+  return silent_ms > static_cast<double>(to_ms(age_of_machine + kLaunchSpread));
+}
+
 Result<> note_life(Store& store, const RunId& mark, uint64_t launch, const Stamp& alive) {
   return store.put(layout::launch(mark, launch), {wrap(FileKind::kLaunch, alive)});
 }
 
 Result<Finding> find_run(Store& store, const FindRun& request, const Principal& who,
-                         std::optional<uint64_t> overlapping) {
+                         const Evidence& evidence) {
   if (const Result<std::string> owner = claim_name(store, request.mark.name, who); !owner)
     return fail(owner.error());
   const Result<Place> place =
-      request.site ? place_site(store, request.mark, *request.site, overlapping) : Place();
+      request.site ? place_site(store, request.mark, *request.site, evidence) : Place();
   if (!place) return fail(place.error());
   if (const Doubt* doubt = std::get_if<Doubt>(&*place)) return *doubt;
   const Result<PlacedRun> placed = name_run(store, request, std::get<Placing>(*place));

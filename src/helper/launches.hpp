@@ -43,10 +43,19 @@ struct Doubt {
 
 using Finding = std::variant<PlacedRun, Doubt>;
 
-// `overlapping` is a launch that is known to have been alive since the machine's ranks were started. Only
-// that takes a machine into a launch that another has begun.
+// Of the time since a machine's ranks were started.
+struct Evidence {
+  std::optional<uint64_t>
+      overlapping;                    // This launch has been alive in it. Nothing else lets the machine join.
+  std::optional<uint64_t> long_over;  // This one has been silent since long before.
+  bool operator==(const Evidence&) const = default;
+};
+
+// By the stopwatch if both stamps are of one, and otherwise by the time of day.
+bool is_long_over(const Stamp& alive, const Stamp& present, Duration age_of_machine);
+
 Result<Finding> find_run(Store& store, const FindRun& request, const Principal& who,
-                         std::optional<uint64_t> overlapping);
+                         const Evidence& evidence);
 // The same, from news of the request's mark. Empty unless the request is from that launch.
 std::optional<PlacedRun> recall(const LaunchNews& news, const FindRun& request,
                                 std::optional<uint64_t> overlapping);

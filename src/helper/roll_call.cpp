@@ -103,7 +103,7 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
     if (round == 0) {
       roll = std::ranges::max_element(answers, {}, [](const auto& answer) { return answer.roll.seen; })->roll;
       for (const RunProgress& answer : answers)
-        roll.unseated.insert(answer.roll.unseated.begin(), answer.roll.unseated.end());
+        roll.forerunners.insert(answer.roll.forerunners.begin(), answer.roll.forerunners.end());
       survey.visits.clear();
     }
     RunProgress merged = merge(answers);

@@ -33,25 +33,33 @@ bool Roster::note(Visit visit) {
   visit.last.reset();
   known = visit;
   count(visit, 1);
-  if (visit.seat && visit.seat->program != 0)
-    programs_.try_emplace({visit.seat->launch, visit.seat->rank}, visit.seat->program);
+  if (visit.seat && visit.seat->program != 0) {
+    StepIndex& end = programs_[{visit.seat->launch, visit.seat->rank}][visit.seat->program];
+    end = std::max(end, visit.seat->end);
+  }
   if (visit.leaving && visit.slip) slips_.insert(*visit.slip);
   if (slips_.size() > kMostSlips) slips_.erase(std::prev(slips_.end()));
   return is_news;
 }
 
-bool Roster::admits(const Visit& visit) const {
-  if (!visit.seat || visit.seat->program == 0) return true;
-  const auto seated = programs_.find({visit.seat->launch, visit.seat->rank});
-  return seated == programs_.end() || seated->second == visit.seat->program;
+Forerunners Roster::forerunners_of(uint64_t writer, const Seat& seat) const {
+  Forerunners others{writer};
+  const auto programs = programs_.find({seat.launch, seat.rank});
+  if (seat.program == 0 || programs == programs_.end()) return others;
+  for (const auto& [program, end] : programs->second) {
+    if (program == seat.program) continue;
+    others = {writer, others.programs + 1, others.senders + (end > 0 ? 1 : 0), std::max(others.end, end)};
+  }
+  return others;
 }
 
 Roll Roster::roll(const std::vector<Visit>& visitors) const {
   Roll roll{writers_.size(), present_, {slips_.begin(), slips_.end()}};
   for (const Visit& visit : visitors) {
-    if (!admits(visit)) roll.unseated.insert(visit.writer);
-    if (visit.seat && !roll.launches.contains(visit.seat->launch))
-      roll.launches[visit.seat->launch] = roll_of(*visit.seat);
+    if (!visit.seat) continue;
+    if (const Forerunners others = forerunners_of(visit.writer, *visit.seat); others.programs > 0)
+      roll.forerunners.insert(others);
+    if (!roll.launches.contains(visit.seat->launch)) roll.launches[visit.seat->launch] = roll_of(*visit.seat);
   }
   return roll;
 }

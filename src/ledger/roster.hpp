@@ -13,8 +13,6 @@ class Roster {
  public:
   // True if the visit must outlast a crash: a writer has come or left. It keeps no run's last step.
   bool note(Visit visit);
-  // False if another program has the visitor's seat.
-  [[nodiscard]] bool admits(const Visit& visit) const;
   // It covers the launches of these visitors.
   [[nodiscard]] Roll roll(const std::vector<Visit>& visitors) const;
   // For a handover. They are too few to hold it up, so a very large roster loses some, departed writers
@@ -28,13 +26,15 @@ class Roster {
   };
 
   void count(const Visit& visit, int times);
+  [[nodiscard]] Forerunners forerunners_of(uint64_t writer, const Seat& seat) const;
   [[nodiscard]] LaunchRoll roll_of(const Seat& asker) const;
 
   std::map<uint64_t, Visit> writers_;
   uint64_t present_ = 0;
-  std::map<uint64_t, Crew> crews_;                              // By launch.
-  std::set<StepSlot> slips_;                                    // The first few.
-  std::map<std::pair<uint64_t, uint32_t>, uint64_t> programs_;  // By launch and rank.
+  std::map<uint64_t, Crew> crews_;  // By launch.
+  std::set<StepSlot> slips_;        // The first few.
+  // By launch and rank, the end of each program's steps.
+  std::map<std::pair<uint64_t, uint32_t>, std::map<uint64_t, StepIndex>> programs_;
 };
 
 // What an idle run keeps of its visits. Whoever has not left it is dead.

@@ -10,7 +10,7 @@ constexpr size_t kMostEntries = 16;  // Each may keep a segment from reuse for a
 void RosterLog::note(const std::vector<Visit>& visits, std::function<void(Result<>)> done) {
   std::vector<Visit> news;
   for (const Visit& visit : visits) {
-    if (roster_.admits(visit) && roster_.note(visit)) news.push_back(visit);
+    if (roster_.note(visit)) news.push_back(visit);
   }
   // A visit that is repeated may be part of a write that has not ended well.
   const bool is_synced = news.empty() && under_way_ == 0 && !has_failed_;

@@ -15,7 +15,7 @@ class RosterLog {
   RosterLog(Journal& journal, Write write) : journal_(journal), write_(std::move(write)) {}
 
   [[nodiscard]] const Roster& roster() const { return roster_; }
-  // Notes the visits that the roster admits. `done` runs once all who have come or left are synced.
+  // `done` runs once all who have come or left are synced.
   void note(const std::vector<Visit>& visits, std::function<void(Result<>)> done);
   // Takes in an entry from before a restart.
   void load(const std::vector<Visit>& visits, Journal::EntryId entry);

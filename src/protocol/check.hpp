@@ -50,14 +50,25 @@ struct LaunchRoll {
   MSGPACK_DEFINE(present, abandoned_before, awaited)
 };
 
+// The other programs that have opened a default run as one writer's rank. Of two members' accounts, the
+// greater is the fuller.
+struct Forerunners {
+  uint64_t writer = 0;
+  uint64_t programs = 0;
+  uint64_t senders = 0;  // Those that are known to have begun a step.
+  StepIndex end = 0;     // Past the last of those steps.
+  auto operator<=>(const Forerunners&) const = default;
+  MSGPACK_DEFINE(writer, programs, senders, end)
+};
+
 // What the visits add up to.
 struct Roll {
   uint64_t seen = 0;
   uint64_t present = 0;
   std::vector<StepSlot> slips;              // Of those who have left.
   std::map<uint64_t, LaunchRoll> launches;  // Of those who ask.
-  std::set<uint64_t> unseated;              // Those who ask, and whose seat another program has taken.
-  MSGPACK_DEFINE(seen, present, slips, launches, unseated)
+  std::set<Forerunners> forerunners;        // Of those who ask, if they have any.
+  MSGPACK_DEFINE(seen, present, slips, launches, forerunners)
 };
 
 // Something wrong with a step that was published all the same.

@@ -7,11 +7,15 @@
 
 namespace tp {
 
+// A launch's machines are taken to start within this time of each other.
+constexpr Duration kLaunchSpread = 10min;
+
 // A reading of one helper's stopwatch, which is never set. Only that helper can tell how long ago it was.
 struct Stamp {
   Incarnation incarnation{};
   uint64_t ticks_ms = 0;
-  MSGPACK_DEFINE(incarnation, ticks_ms)
+  int64_t unix_ms = 0;  // Never joins two machines. It only shows that a launch is long over.
+  MSGPACK_DEFINE(incarnation, ticks_ms, unix_ms)
 };
 
 struct GetStamp {

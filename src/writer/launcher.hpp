@@ -36,7 +36,7 @@ struct Launch {
   std::optional<Starter> starter;  // If set, the pool has the last word on `run`.
   uint64_t id = 0;  // Set by choose_run(): tells it from the other launches that share a named run.
   // Set by choose_run() for the default run of several ranks. A second program of one rank may be another
-  // simulation, so the pool lets only one open the run.
+  // simulation, so it may only go on where the first has ended.
   uint64_t program = 0;
 };
 

@@ -6,7 +6,6 @@ namespace {
 constexpr Duration kAskTime = 3s;
 constexpr Duration kLeastPause = 250ms;
 constexpr Duration kLongestPause = 8s;
-constexpr Duration kLaunchSpread = 10min;  // A machine that starts later than that may be refused.
 
 Duration pause_at(Duration age) { return std::clamp(age / 4, kLeastPause, kLongestPause); }
 

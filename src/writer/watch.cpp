@@ -44,15 +44,15 @@ Watch::Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Trai
   trail_->join(now);
 }
 
-Result<> Watch::check_seat() const {
-  if (unseated_) {
-    return fail(Code::kInvalid,
-                "another program has opened {} as rank {} of this launch, and may have been another "
-                "simulation. Name the run: pass `run`, or set {}, to one name for each simulation",
-                to_string(declaration_.id), launch_.rank, kRunVariable);
-  }
-  if (!joining_ || launch_.program == 0) return {};
-  return fail(Code::kUnavailable, "cannot open {}: its ledger does not answer", to_string(declaration_.id));
+Result<> Watch::check_turn(StepIndex step) {
+  if (step >= first_own_step_) return {};
+  first_own_step_ = kMaxSteps;
+  return fail(
+      Code::kInvalid,
+      "another program has opened {} as rank {} of this launch, and this one does not go on after its "
+      "steps, so it may be another simulation. Name the run: pass `run`, or set {}, to one name for "
+      "each simulation",
+      to_string(declaration_.id), launch_.rank, kRunVariable);
 }
 
 Duration Watch::share_of(Duration time) const {
@@ -179,7 +179,6 @@ bool Watch::answered(const CheckRun& question, const Result<RunProgress>& answer
   if (question.visit.serial != awaited_serial_ || phase_ == Phase::kLeft) return false;
   awaited_serial_ = 0;
   if (joining_) go_on_joining(answer, now);
-  if (unseated_) return false;
   if (answer) {
     judge(question, *answer, now);
     if (answer->published > published_) last_headway_ = now;
@@ -207,10 +206,12 @@ void Watch::go_on_joining(const Result<RunProgress>& answer, Instant now) {
     pause_ = std::clamp(2 * pause_, kFirstJoiningPause, kLongestJoiningPause);
     due_ = now + pause_;
   }
-  unseated_ = answer && answer->roll.unseated.contains(process_token());
-  if (!unseated_) return;
-  trail_->note_checked();
-  hang_up();
+  if (!answer) return;
+  // A program that has sent nothing may have been a simulation that failed, or have been refused itself.
+  for (const Forerunners& others : answer->roll.forerunners) {
+    if (others.writer == process_token())
+      first_own_step_ = others.senders == others.programs ? others.end : kMaxSteps;
+  }
 }
 
 void Watch::reopened(const Result<>& outcome, Instant now) {

@@ -31,8 +31,9 @@ class Watch {
 
   // True until the run's roster has heard of this process.
   [[nodiscard]] bool is_joining() const { return joining_; }
-  // An error unless the process may write to the run.
-  [[nodiscard]] Result<> check_seat() const;
+  // An error if the step may be one that another program of this rank has sent for another simulation. All
+  // later calls then fail too.
+  Result<> check_turn(StepIndex step);
   // The user has handed over a block.
   void took(const BlockKey& block, Instant now);
   // The answer to an attempt, or the error that ends the block's attempts if it can never be saved.
@@ -106,7 +107,6 @@ class Watch {
   Phase phase_ = Phase::kWriting;
   bool joining_ = true;
   bool just_opened_ = true;
-  bool unseated_ = false;
   bool remarked_ = false;
   Leave leave_;
   bool end_is_told_ = false;  // The pool has leave_.last for good.
@@ -115,6 +115,7 @@ class Watch {
   Duration pause_{0};
   uint64_t awaited_serial_ = 0;   // Of the question that is out, if one is.
   bool asks_for_caller_ = false;  // That question is on behalf of a caller who is blocked.
+  StepIndex first_own_step_ = 0;  // Those before it are its rank's other programs'.
   StepIndex saved_before_ = 0;
   StepIndex published_ = 0;
   StepIndex refused_from_ = 0;

@@ -92,7 +92,10 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
     const Instant limit = run.launch.program != 0 ? deadline : std::min(deadline, now() + kAskTime);
     await(lock, limit, [&] { return !run.watch.is_joining(); });
   }
-  return run.watch.check_seat().map([&] { return &run; });
+  if (run.launch.program != 0 && run.watch.is_joining())
+    return fail(Code::kUnavailable, "cannot open {}: its ledger does not answer",
+                to_string(run.declaration.id));
+  return &run;
 }
 
 void Writer::say(const LastWord& word) {
@@ -205,7 +208,7 @@ Result<> Writer::admit(Run& run, StepIndex step) {
   if (closed_) return closed();
   if (const std::optional<StepIndex> last = run.watch.last_step(); last && step > *last)
     return fail(finished_error(run.declaration, *last));
-  return run.watch.take_warning().map_error(not_taken);
+  return run.watch.check_turn(step).and_then([&] { return run.watch.take_warning(); }).map_error(not_taken);
 }
 
 Writer::Run* Writer::dead_end() {
@@ -257,6 +260,7 @@ Result<bool> Writer::try_finishing(Run& run, StepIndex last, Instant deadline) {
                 run.declaration.step_number(end - 1));
   }
   if (closed_) return closed();
+  if (const Result<> own = run.watch.check_turn(last + 1); !own) return fail(own.error());
   if (const Result<> earlier = run.take_failure(); !earlier) return fail(earlier.error());
   begin_leaving(run, last);
   if (await(lock, deadline, [&] { return run.watch.settled(); }) && !closed_)

@@ -15,17 +15,17 @@ class Launches : public testing::Test {
  protected:
   // The number of the launch, for a machine whose ranks were started by process `starter`.
   int ask(uint64_t machine, uint64_t starter, std::optional<uint64_t> overlapping = std::nullopt) {
-    const Finding finding = find(Site{machine, starter}, overlapping);
+    const Finding finding = find(Site{machine, starter}, {overlapping});
     const PlacedRun* const placed = std::get_if<PlacedRun>(&finding);
     return placed != nullptr ? static_cast<int>(placed->placing.launch) : kInDoubt;
   }
 
-  Finding find(const Site& site, std::optional<uint64_t> overlapping = std::nullopt) {
-    return find_run(*store_, {mark_, "wish", site}, {}, overlapping).value();
+  Finding find(const Site& site, const Evidence& evidence = {}) {
+    return find_run(*store_, {mark_, "wish", site}, {}, evidence).value();
   }
 
   std::string run_of(const char* mark, const char* wish) {
-    return std::get<PlacedRun>(find_run(*store_, {{"jet", mark}, wish}, {}, std::nullopt).value()).run;
+    return std::get<PlacedRun>(find_run(*store_, {{"jet", mark}, wish}, {}, {}).value()).run;
   }
 
   ScratchFolder folder_;
@@ -56,9 +56,22 @@ TEST_F(Launches, AMachineInDoubtGetsTheLatestSignOfLife) {
   EXPECT_EQ(ticks(), 9);
 }
 
-TEST_F(Launches, TheTimeOfDayThatAnEarlierReleaseHasLeftIsNoSignOfLife) {
-  ASSERT_TRUE(store_->put(layout::launch(mark_, 0), {wrap(FileKind::kLaunch, INT64_MAX)}));
-  EXPECT_FALSE(std::get<Doubt>(find({1, 101})).alive);
+TEST_F(Launches, OneThatEndedLongAgoIsPassedOver) {
+  const Stamp alive{Incarnation{7}, 2000, 5000};
+  EXPECT_TRUE(is_long_over(alive, {Incarnation{7}, 3'600'000, 0}, 0s));
+  EXPECT_FALSE(is_long_over(alive, {Incarnation{7}, 3'600'000, 0}, 55min));
+  EXPECT_FALSE(is_long_over(alive, {Incarnation{7}, 3000, 3'600'000}, 0s));
+  EXPECT_TRUE(is_long_over(alive, {Incarnation{8}, 0, 3'600'000}, 0s));
+  EXPECT_FALSE(is_long_over(alive, {Incarnation{8}, 3'600'000, -3'600'000}, 0s));
+  EXPECT_EQ(ask(0, 100), 0);
+  EXPECT_EQ(std::get<PlacedRun>(find({1, 201}, {.long_over = 0})).placing.launch, 1);
+}
+
+TEST_F(Launches, WhatAnEarlierReleaseHasLeftIsOfNoHelpersStopwatch) {
+  ASSERT_TRUE(store_->put(layout::launch(mark_, 0), {wrap(FileKind::kLaunch, int64_t{5000})}));
+  const Stamp alive = std::get<Doubt>(find({1, 101})).alive.value_or(Stamp());
+  EXPECT_EQ(alive.incarnation, Incarnation{});
+  EXPECT_EQ(alive.unix_ms, 5000);
 }
 
 TEST_F(Launches, NewsOfOneServesOnlyMachinesThatHadStartedByThen) {

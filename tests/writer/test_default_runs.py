@@ -101,6 +101,18 @@ def test_simulations_of_one_name_that_one_launch_runs_in_turn_are_kept_apart(mak
     assert tidepool.results(pool.store)["jet"].steps() == []
 
 
+def test_so_are_those_that_start_a_program_for_each_output(shared_pool):
+    def output(rank, step, value):
+        text = f"start(2); put([{step}], rank, value={value})"
+        return run(shared_pool, "scripts", text, **under_srun(rank, 2))
+
+    for rank, step in (0, 0), (1, 0), (0, 1):
+        assert_passes(output(rank, step, 1))
+    for step in 0, 1:
+        assert_asks_for_a_name(output(1, step, 2), "another program has opened")
+    assert tidepool.results(shared_pool.store)["scripts"].steps() == [0]
+
+
 @pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
 def test_the_workers_of_a_rank_are_one_program(shared_pool, method):
     text = f"""
@@ -115,12 +127,24 @@ for step in 0, 1:
     assert tidepool.results(shared_pool.store)[method].steps() == [0, 1]
 
 
-def test_launches_that_look_alike_are_kept_apart_if_the_helpers_clocks_go_back(make_pool):
+def restart_an_hour_later(pool):
     assert FAKETIME, "needs libfaketime"
-    pool = make_pool(3)
     pool.down()
     pool.run("up", env=os.environ | dict(LD_PRELOAD=str(FAKETIME), FAKETIME="+1h", NO_FAKE_STAT="1",
                                          FAKETIME_DONT_FAKE_MONOTONIC="1"))
+
+
+def test_a_launch_that_looks_like_one_of_an_hour_ago_gets_its_own_run(make_pool):
+    pool = make_pool(3)
+    run(pool, "jet", "start(2); put([0], rank, value=1); sim.flush(); os._exit(1)", **under_mpich(1, 2))
+    restart_an_hour_later(pool)
+    assert_passes(run(pool, "jet", "start(2); put([0], 0); put([0], 1)", **under_mpich(0, 2)))
+    assert [each.steps() for each in tidepool.results(pool.store).runs("jet")] == [[], [0]]
+
+
+def test_launches_that_look_alike_are_kept_apart_if_the_helpers_clocks_go_back(make_pool):
+    pool = make_pool(3)
+    restart_an_hour_later(pool)
     run(pool, "jet", "start(2); put([0], rank, value=1); sim.flush(); os._exit(1)", **under_mpich(1, 2))
     pool.down()
     pool.run("up")

@@ -47,6 +47,8 @@ TEST(Roster, AVisitThatComesLateDoesNotUndoALaterOne) {
   EXPECT_EQ(roster.roll({}).present, 0);
   EXPECT_EQ(roll_of(roster, 7).abandoned_before, 0);
   roster.note({.writer = 2, .serial = 1, .leaving = true, .seat = Seat{7, 1, 2, 3}});
+  EXPECT_EQ(roll_of(roster, 7).abandoned_before, 3);  // It may connect again.
+  roster.note({.writer = 2, .serial = 2, .leaving = true, .seat = Seat{7, 1, 2, 3, false, {}, true}});
   EXPECT_EQ(roll_of(roster, 7).abandoned_before, 5);
 }
 
