@@ -6,6 +6,7 @@
 the roster heard of the writer, so another process could take itself for the last, and fail.
 
 **Fix.** The last process to leave names the missing block, at the latest as it exits. Members sync each coming and leaving, in at most 16 journal entries, after which one entry with the whole roster replaces them.
+Of the members' rosters, the one with the most visits counts, since one may have missed a leaving.
 An idle run's snapshot keeps those that have left. `open` waits for the roster.
 
 **Test.** In `tests/writer/test_ways_out.py`, the tests of a plain process, an idle run and the roster. In `test_unpublishable.py`, those of a crash, two crashes and a short launch. Each fails without its fix.

@@ -12,6 +12,8 @@ threads still running starts one more, which waits for them and then closes its 
 
 Leaving all to the library would not do: after Ctrl-C, Python ends by the signal, and runs no handler of C.
 
-**Test.** `tests/writer/test_python_endings.py`. All six cases fail without the fix.
+An independent test of the fix found that a `forkserver` worker forgets the finalizer if its module connects as it is imported. It is now set again when the worker starts.
+
+**Test.** `tests/writer/test_python_endings.py`. All its cases fail without the fix.
 
 **Cost.** A worker that fails, and whose thread first connects after that and loses a block, exits with 120 instead of its own status.

@@ -26,3 +26,11 @@ The manual promises the error from the last rank's `close`, and none for a corre
 An error from `close` would end the correct job under Open MPI, with its acknowledged blocks unpublished. An error at exit fails the wrong job all the same, with the same words. So it comes at exit.
 All other errors still come from `close` or `finish`: a block that is missing from a step which every rank has reached, an overlap, a hole and a disputed label. A disputed label had come to be told
 only once for each process. Each connection now hears of its own step's, as before.
+
+## Workers
+
+An independent test of the fix found the same false error for a rank that starts a worker for each output: the first worker's exit passed for the rank's. A worker now says that it is one, and no exit counts once some ranks
+write through workers and others do not. `test_nor_if_that_rank_starts_a_worker_for_each_output` holds that.
+
+The same test found that such a launch, if its last step lacks a block, gets only the line. The rank's own process never connects, so nothing says that no further worker will add to that step.
+`tests/writer/test_known_limits.py` has the expected failure.

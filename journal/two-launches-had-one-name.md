@@ -35,7 +35,8 @@ The first version refused every second program, which broke scripts that had wor
 
 A machine finds a run that another began, whose ranks have gone. They may be this launch's quick ranks, or all that opened of an earlier launch. That was decided by comparing two helpers' times of day, so a clock that
 went back joined two launches. Now the first machine fetches a stamp from one helper's monotonic clock, and hands it back, which shows that it was alive afterwards. The same helper later says how long ago that was.
-If it has gone, the machine waits for a new sign of life, or is refused.
+Every other helper asks it at once, and the four oldest answer in its place if it has gone. An independent test found that without that, one helper's restart failed a correct launch.
+If none of them knows, as after a restart of all, the machine waits for a new sign of life, or is refused.
 
 Doing without elapsed time altogether is not possible for a short launch: when the second machine first speaks, the pool has heard the same in both cases. Each such launch would have to be refused.
 After 10 minutes of silence a machine still begins a new launch, by the time of day if the stamp's helper has gone. A clock that is wrong by that much can then split a launch, but never join two.

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMostKnown = 16384;
 constexpr Duration kLeastNotePeriod = 200ms;
 constexpr Duration kStorePatience = 1s;
+constexpr size_t kElders = 4;
 constexpr Duration kStampPatience = 500ms;
 constexpr uint64_t kMostAgeMs = uint64_t{1} << 40;
 
@@ -20,6 +21,7 @@ FoundRun found(const std::optional<PlacedRun>& placed) {
 LaunchDesk::LaunchDesk(Node& node) : node_(node) {
   node_.serve(this, &LaunchDesk::take, Access::kAnyKey);
   node_.serve(this, &LaunchDesk::hear);
+  node_.serve(this, &LaunchDesk::tell_silence);
   node_.rpc.serve<GetStamp>(Access::kAnyKey,
                             [this](GetStamp /*request*/, const Caller& caller) { caller.reply(present()); });
 }
@@ -80,6 +82,7 @@ Task<Result<std::optional<PlacedRun>>> LaunchDesk::find(FindRun request, Princip
     const Doubt doubt = std::get<Doubt>(**answer);
     if (!doubt.alive) co_return std::nullopt;
     const Stamp now = co_await date(mark, doubt.launch, *doubt.alive);
+    if (now.incarnation != doubt.alive->incarnation) co_await ask_elders(mark, began);
     Evidence found{alive_since(mark, began)};
     if (is_long_over(*doubt.alive, now, node_.loop.now() - began)) found.long_over = doubt.launch;
     if (std::exchange(evidence, found) == found) co_return std::nullopt;
@@ -97,11 +100,37 @@ Task<Stamp> LaunchDesk::date(Mark mark, uint64_t launch, Stamp stamp) {
   const Result<Stamp>& later = answer.result;
   if (!later || later->incarnation != stamp.incarnation || later->ticks_ms < stamp.ticks_ms)
     co_return present();
-  const Life life{launch, asked - std::min(later->ticks_ms - stamp.ticks_ms + 1, kMostAgeMs) * 1ms};
+  note_silence(mark, {launch, later->ticks_ms - stamp.ticks_ms + 1}, asked);
+  co_return *later;
+}
+
+// The oldest helpers are the likeliest to have had the launch's news.
+Task<> LaunchDesk::ask_elders(Mark mark, Instant since) {
+  const std::vector<const HelperEntry*>& elders = node_.directory.by_age();
+  const size_t count = std::min(elders.size(), kElders);
+  const Instant asked = node_.loop.now();
+  const Inbox<Answer<Silence>> answers(node_.loop);
+  for (const HelperEntry* elder : std::span(elders).first(count))
+    node_.ask(elder->identity.address, AskSilence{mark.first, mark.second}, kStampPatience, answers);
+  for (size_t awaited = count; awaited > 0 && !alive_since(mark, since); --awaited) {
+    const Answer<Silence> answer = co_await answers;
+    if (answer.result) note_silence(mark, *answer.result, asked);
+  }
+}
+
+void LaunchDesk::tell_silence(const AskSilence& request, const Caller& caller) {
+  const auto life = lives_.find({request.mark, request.user});
+  if (life == lives_.end())
+    return caller.refuse({Code::kNotFound, "this helper has not heard of the launch"});
+  caller.reply(
+      Silence{life->second.launch, static_cast<uint64_t>((node_.loop.now() - life->second.alive) / 1ms) + 1});
+}
+
+void LaunchDesk::note_silence(const Mark& mark, const Silence& silence, Instant asked) {
+  const Life life{silence.launch, asked - std::min(silence.ms, kMostAgeMs) * 1ms};
   if (lives_.size() >= kMostKnown) lives_.clear();
   Life& known = lives_.try_emplace(mark, life).first->second;
   if (std::pair(known.launch, known.alive) < std::pair(life.launch, life.alive)) known = life;
-  co_return *later;
 }
 
 Task<> LaunchDesk::date_news(LaunchNews news) {

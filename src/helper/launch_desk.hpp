@@ -29,6 +29,9 @@ class LaunchDesk {
   // Asks the helper that made the stamp how long ago that was. Gives its stamp of the present, or else this
   // helper's.
   Task<Stamp> date(Mark mark, uint64_t launch, Stamp stamp);
+  Task<> ask_elders(Mark mark, Instant since);
+  void tell_silence(const AskSilence& request, const Caller& caller);
+  void note_silence(const Mark& mark, const Silence& silence, Instant asked);
   Task<> date_news(LaunchNews news);
   [[nodiscard]] Stamp present() const;
   [[nodiscard]] std::optional<uint64_t> alive_since(const Mark& mark, Instant since) const;

@@ -35,6 +35,21 @@ struct LaunchNews {
   MSGPACK_DEFINE(request, user, launch, run)
 };
 
+struct Silence {
+  uint64_t launch = 0;
+  uint64_t ms = 0;  // At least the time since it was last alive.
+  MSGPACK_DEFINE(launch, ms)
+};
+
+// What another helper knows of the newest launch with a mark, for when the helper of its stamp has gone.
+struct AskSilence {
+  static constexpr uint16_t kType = 93;
+  using Reply = Silence;
+  RunId mark;
+  std::string user;
+  MSGPACK_DEFINE(mark, user)
+};
+
 // The newest launch with a mark has no seat for a machine, which may or may not belong to it.
 struct Doubt {
   uint64_t launch = 0;

@@ -101,7 +101,8 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
     if (answers.size() < kQuorum) break;
     // One member's word, since writers that leave at once reach the members in different orders.
     if (round == 0) {
-      roll = std::ranges::max_element(answers, {}, [](const auto& answer) { return answer.roll.seen; })->roll;
+      roll =
+          std::ranges::max_element(answers, {}, [](const auto& answer) { return answer.roll.visits; })->roll;
       for (const RunProgress& answer : answers)
         roll.forerunners.insert(answer.roll.forerunners.begin(), answer.roll.forerunners.end());
       survey.visits.clear();

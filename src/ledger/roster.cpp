@@ -30,6 +30,7 @@ bool Roster::note(Visit visit) {
   const bool is_news = is_new || known.is_dead || known.leaving != visit.leaving ||
                        (visit.leaving && (known.seat != visit.seat || known.slip != visit.slip));
   if (!is_new) count(known, -1);
+  visits_ += visit.serial - known.serial;
   visit.last.reset();
   known = visit;
   count(visit, 1);
@@ -55,6 +56,7 @@ Forerunners Roster::forerunners_of(uint64_t writer, const Seat& seat) const {
 
 Roll Roster::roll(const std::vector<Visit>& visitors) const {
   Roll roll{writers_.size(), present_, {slips_.begin(), slips_.end()}};
+  roll.visits = visits_;
   for (const Visit& visit : visitors) {
     if (!visit.seat) continue;
     if (const Forerunners others = forerunners_of(visit.writer, *visit.seat); others.programs > 0)
@@ -85,7 +87,7 @@ LaunchRoll Roster::roll_of(const Seat& asker) const {
     Rank& rank = known->second;
     rank = {std::max(rank.end, visit.seat->end), rank.is_present || !visit.leaving,
             visit.seat->returned || !is_first, visit.seat->exiting};
-    has_several_processes |= !is_first;
+    has_several_processes |= !is_first || visit.seat->is_worker != asker.is_worker;
     if (!visit.leaving) awaited.insert(visit.seat->awaited);
   }
   if (ranks.size() != asker.ranks) return roll;

@@ -31,6 +31,7 @@ class Roster {
 
   std::map<uint64_t, Visit> writers_;
   uint64_t present_ = 0;
+  uint64_t visits_ = 0;
   std::map<uint64_t, Crew> crews_;  // By launch.
   std::set<StepSlot> slips_;        // The first few.
   // By launch and rank, the end of each program's steps.

@@ -68,7 +68,8 @@ struct Roll {
   std::vector<StepSlot> slips;              // Of those who have left.
   std::map<uint64_t, LaunchRoll> launches;  // Of those who ask.
   std::set<Forerunners> forerunners;        // Of those who ask, if they have any.
-  MSGPACK_DEFINE(seen, present, slips, launches, forerunners)
+  uint64_t visits = 0;  // Up to the latest of each writer. A member that has missed one counts fewer.
+  MSGPACK_DEFINE(seen, present, slips, launches, forerunners, visits)
 };
 
 // Something wrong with a step that was published all the same.

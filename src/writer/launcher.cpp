@@ -221,8 +221,12 @@ Result<Launch> choose_run(const char* given, const Surroundings& surroundings) {
         "container that hides the launcher, or in a script under `srun --pty`. Name the run: pass "
         "`run`, or set {} to a new name for each launch",
         kRunVariable);
-  } else if (launch.ranks > 1) {
-    launch.program = Ancestry(surroundings).program();
+  }
+  if (launch.ranks > 1) {
+    const Ancestry ancestry(surroundings);
+    if (launch.owns_run) launch.program = ancestry.program();
+    launch.is_worker =
+        !ancestry.processes().empty() && ancestry.processes()[0].identity != ancestry.program();
   }
   return launch;
 }

@@ -38,6 +38,7 @@ struct Launch {
   // Set by choose_run() for the default run of several ranks. A second program of one rank may be another
   // simulation, so it may only go on where the first has ended.
   uint64_t program = 0;
+  bool is_worker = false;  // Set by choose_run(), as in Seat.
 };
 
 Launch find_launch(const Surroundings& surroundings);

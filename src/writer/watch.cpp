@@ -162,7 +162,8 @@ CheckRun Watch::question() {
                 .end = leave_.last ? *leave_.last + 1 : 0,
                 .awaited = blockage_ ? blockage_->awaited : std::nullopt,
                 .exiting = at_exit,
-                .program = launch_.program};
+                .program = launch_.program,
+                .is_worker = launch_.is_worker};
   }
   CheckRun request{.run = declaration_.id, .visit = trail_->next_visit(seat)};
   if (leaving) request.visit.slip = trail_->slip();

@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 import sys
+import types
 
 from support.build import run_program
 
@@ -90,3 +91,9 @@ def store_away(pool):
     finally:
         pool.store.unlink()
         away.rename(pool.store)
+
+
+def with_one_seed(pool, helper):
+    file = pool.dir / f"{helper['id']}.toml"
+    file.write_text(re.sub(r"seeds = \[[^]]*]", f'seeds = ["{helper["address"]}"]', pool.file.read_text()))
+    return types.SimpleNamespace(file=file)

@@ -7,9 +7,10 @@ import pytest
 import tidepool
 from faults.rig.members import FAKETIME
 from support.launchers import MPICH, MPICH_ON_TWO_HOSTS, OPEN_MPI
-from support.processes import free_port, wait_until
+from support.processes import free_port, kill_and_wait, wait_until
 from support.writing import published
-from writer.ranks import PRELUDE, assert_passes, assert_quiet, launch, run, slow_rank, under_mpich, under_srun
+from writer.ranks import (PRELUDE, assert_passes, assert_quiet, launch, run, slow_rank, under_mpich,
+                          under_srun, with_one_seed)
 
 
 def test_a_job_does_not_complete_the_step_of_one_that_died(shared_pool):
@@ -151,6 +152,17 @@ def test_launches_that_look_alike_are_kept_apart_if_the_helpers_clocks_go_back(m
     text = "start(2, open_timeout=5); put([0], rank, value=2); pool.close()"
     assert_asks_for_a_name(run(pool, "jet", text, **under_mpich(0, 2)), "earlier launch")
     assert tidepool.results(pool.store)["jet"].steps() == []
+
+
+def test_a_machine_joins_it_too_though_a_helper_has_restarted_since(make_pool):
+    pool = make_pool(3)
+    for helper in pool.helpers():
+        name, through = helper["id"], with_one_seed(pool, helper)
+        with slow_rank(through, name, "pause(); start(2, open_timeout=10); put([0], 1)", **under_mpich(1, 2)):
+            assert_passes(run(through, name, "start(2); put([0], 0)", **under_mpich(0, 2)))
+            kill_and_wait([pool.helper_pids()[name]])
+            pool.scale(3)
+        assert published(pool, name, 0)
 
 
 def test_a_machine_joins_a_launch_whose_other_ranks_have_gone_since_it_started(shared_pool):

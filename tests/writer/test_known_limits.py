@@ -64,6 +64,20 @@ def test_a_launch_fails_if_one_of_its_ranks_never_opens_the_run(shared_pool):
         raise Shown
 
 
+@known("a rank's next worker may add to its latest step")
+def test_a_launch_that_writes_through_workers_fails_if_its_last_step_lacks_a_block(shared_pool):
+    run(shared_pool, "workers", "start(2); put([0], 1)", **under_srun(1, 2))
+    last = run(shared_pool, "workers", """
+import multiprocessing
+for step in 0, 1:
+    worker = multiprocessing.Process(target=lambda: (start(2), put([step], 0), pool.close()))
+    worker.start(); worker.join()
+    assert worker.exitcode == 0""", **under_srun(0, 2))
+    assert "step 1 of workers/41.0.0 is missing" in last.stderr
+    if last.returncode == 0:
+        raise Shown
+
+
 @known("a writer that has gone without closing looks like one that is at work")
 def test_the_last_rank_names_the_block_of_a_peer_that_has_gone_without_closing(shared_pool):
     assert run(shared_pool, "vanished", "start(2); os._exit(0)", **under_srun(1, 2)).returncode == 0

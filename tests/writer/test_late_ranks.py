@@ -1,19 +1,11 @@
 """A rank that opens its launch's default run late does not need the store."""
 
 import contextlib
-import re
-import types
 
 import pytest
 
 from support.writing import published
-from writer.ranks import slow_rank, store_away, under_srun
-
-
-def with_one_seed(pool, helper):
-    file = pool.dir / f"{helper['id']}.toml"
-    file.write_text(re.sub(r"seeds = \[[^]]*]", f'seeds = ["{helper["address"]}"]', pool.file.read_text()))
-    return types.SimpleNamespace(file=file)
+from writer.ranks import slow_rank, store_away, under_srun, with_one_seed
 
 
 @pytest.mark.parametrize("restarts", [0, 1])

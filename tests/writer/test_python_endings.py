@@ -1,9 +1,13 @@
 """However Python ends, its puts are saved, and a loss shows in its status."""
 
+import sys
+
 import pytest
 
 import tidepool
-from writer.ranks import assert_quiet, run
+from support.build import run_program
+from support.writing import published
+from writer.ranks import PRELUDE, assert_quiet, environment, run
 
 # Each is given a function that opens the run and puts its blocks.
 ENDINGS = {
@@ -40,3 +44,16 @@ def test_steps_are_saved_and_a_gap_fails_the_process(shared_pool, ending):
     assert tidepool.results(shared_pool.store)[ending].steps() == [0, 1, 2, 3, 4]
     rank = write(f"{ending} gap", 4)
     assert rank.returncode == 120 and rank.stderr.count("step 4 of") == 1, rank.stderr
+
+
+def test_a_worker_whose_module_connects_as_it_is_imported(shared_pool, tmp_path):
+    (tmp_path / "main.py").write_text(PRELUDE + """
+import multiprocessing
+start(run="r")
+def work():
+    put(range(50))
+if __name__ == "__main__":
+    worker = multiprocessing.get_context("forkserver").Process(target=work)
+    worker.start(); worker.join(); sys.exit(worker.exitcode)""")
+    run_program(sys.executable, tmp_path / "main.py", shared_pool.file, "imported", env=environment(RANK=0))
+    assert published(shared_pool, "imported", 49)

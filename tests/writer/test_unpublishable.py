@@ -276,6 +276,21 @@ def test_nor_does_a_launch_in_which_only_one_rank_does(shared_pool):
     assert steps(shared_pool, "one returns") == [0, 1, 2]
 
 
+def test_nor_if_that_rank_starts_a_worker_for_each_output(shared_pool):
+    text = """
+import multiprocessing
+def write(step):
+    start(2); put([step], 0)
+    if step == 0: put([0], 1)  # So that it leaves no step open.
+    pool.close()
+for step in 0, 1:
+    worker = multiprocessing.Process(target=write, args=[step])
+    worker.start(); worker.join(); step or pause()"""
+    with slow_rank(shared_pool, "one forks", text, **under_srun(0, 2)):
+        assert_passes(run(shared_pool, "one forks", "start(2); put([0, 1], 1)", **under_srun(1, 2)))
+    assert steps(shared_pool, "one forks") == [0, 1]
+
+
 @pytest.mark.parametrize("last", [0, 1])
 def test_such_a_launch_is_told_of_a_missing_block_by_its_last_exit(shared_pool, last):
     texts = ["for step in 0, 1: start(2); put([step], 0); pool.close()",

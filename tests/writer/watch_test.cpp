@@ -52,6 +52,15 @@ TEST(Roster, AVisitThatComesLateDoesNotUndoALaterOne) {
   EXPECT_EQ(roll_of(roster, 7).abandoned_before, 5);
 }
 
+TEST(Roster, OneThatHasMissedALeavingCountsFewerVisits) {
+  Roster roster;
+  roster.note({.writer = 1, .serial = 1});
+  const Roll stale = roster.roll({});
+  roster.note({.writer = 1, .serial = 2, .leaving = true});
+  EXPECT_EQ(roster.roll({}).seen, stale.seen);
+  EXPECT_GT(roster.roll({}).visits, stale.visits);
+}
+
 TEST(Roster, TheRanksOfTwoLaunchesDoNotAddUp) {
   Roster roster;
   roster.note({.writer = 1, .serial = 1, .leaving = true, .seat = Seat{7, 0, 2, 5}});

@@ -56,12 +56,17 @@ class _Ending:
         self._guard: Optional[threading.Thread] = None
         self._lock = threading.Lock()
 
+    def arm(self) -> None:
+        """Unlike atexit, a finalizer also runs in a worker, where it must be last, since it may raise."""
+        if _endings.get(os.getpid()) is self:
+            multiprocessing.util.Finalize(None, self._end, exitpriority=-sys.maxsize)
+
     def add(self, handle: Handle) -> None:
         self.handles[id(handle)] = handle
         if multiprocessing.parent_process() is not None and multiprocessing.util.is_exiting():
             self._start_guard()
 
-    def end(self) -> None:
+    def _end(self) -> None:
         if multiprocessing.parent_process() is None:
             return self._await_puts()
         self._is_failing = not is_success(sys.exc_info()[1])
@@ -123,8 +128,9 @@ def _ending() -> _Ending:
     new = _Ending()
     ending = _endings.setdefault(os.getpid(), new)
     if ending is new:
-        # Unlike atexit, this also runs in a worker, where it must be last, since it may raise.
-        multiprocessing.util.Finalize(None, ending.end, exitpriority=-sys.maxsize)
+        ending.arm()
+        # A worker that is starting forgets the finalizers of the modules that it has imported.
+        multiprocessing.util.register_after_fork(ending, _Ending.arm)
     return ending
 
 
@@ -148,12 +154,7 @@ def close_or_report(handle: Handle, raising: Optional[type] = None) -> None:
         _hang_up(handle, raising)
 
 
-def _drop(handle: Handle) -> None:
-    if not sys.is_finalizing():  # By then only the library can be relied on.
-        close_or_report(handle)
-
-
 def watch_over(pool: object, handle: Handle) -> None:
     """Closes the handle when `pool` is dropped, or the process ends."""
-    multiprocessing.util.Finalize(pool, _drop, (handle,))
+    weakref.finalize(pool, close_or_report, handle).atexit = False
     _ending().add(handle)
