@@ -6,6 +6,7 @@
 |---|---|---|
 | A run had left the pool with seven complete steps behind an incomplete one | Only a ledger's members gave a backlog | The snapshot's complete steps are counted, and are an alert until the run is closed |
 | A closed run's snapshot was damaged, or the runs that had left could not be listed | A closed run was never judged, and the listing's error was only printed | Both are alerts |
+| Over 200 runs had left with unpublished blocks, and a stuck one was among the rest | Only 200 are read | That some are unchecked is an alert. It lasts until runs are archived or deleted |
 | etcd had lost a member | The check was one write, which needs only a quorum | Each member is read from too |
 | A run stayed on the page after `rm --all` | A closed run was never read again | Up to four are in each look |
 

@@ -15,3 +15,5 @@ Waits in a commit now count too. Blocks' requests no longer carry a wait.
 The first pulse came 200 ms after the open, and a rank that was cut off sooner stayed unseen.
 
 **Rejected.** Timing the silence by the clock: a helper that was paused would take all its senders for silent. It counts its own ticks.
+
+**Found in the fix,** by an independent test of the writers. A forked child kept a closed writer's sockets open, so that it seemed silent; an uplink now ends with an empty pulse. In a pool of one active helper an uplink has no view, and nobody to tell; such a pool is now an alert itself.

@@ -232,6 +232,9 @@ std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports
     alerts.push_back("etcd has members that do not answer: " + services->etcd_members_error);
   if (services && !services->store_error.empty())
     alerts.push_back("The store takes no writes, so publishing waits: " + services->store_error);
+  if (!pool.helpers.empty() &&
+      std::ranges::count(pool.helpers, HelperState::kActive, &HelperStatus::state) < 2)
+    alerts.emplace_back("Fewer than two helpers are active, so any rank that sends must wait");
   std::vector<HelperId> silent;
   std::vector<HelperId> failing;
   std::vector<HelperId> full;
@@ -254,9 +257,18 @@ std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports
 
 std::vector<std::string> listing_alerts(const Result<LeftRuns>& left) {
   if (!left) return {"Runs that have left the pool could not be checked: " + left.error().message};
-  if (left->unnamed == 0) return {};
-  return {fmt::format("The store has {} on runs that left the pool with unpublished blocks",
-                      counted(left->unnamed, "damaged note"))};
+  std::vector<std::string> alerts;
+  if (left->unnamed > 0) {
+    alerts.push_back(fmt::format("The store has {} on runs that left the pool with unpublished blocks",
+                                 counted(left->unnamed, "damaged note")));
+  }
+  if (left->more > 0) {
+    alerts.push_back(
+        fmt::format("{} that left the pool could not be checked for stuck steps, since there are too many; "
+                    "archive or delete some",
+                    counted(left->more, "run")));
+  }
+  return alerts;
 }
 
 void add_alerts(std::vector<std::string>& alerts, const RunId& run, const RunHealth& health) {

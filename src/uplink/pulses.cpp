@@ -28,6 +28,11 @@ Pulses::Pulses(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Hooks hooks)
   scope_.spawn(keep_telling());
 }
 
+// Closing the links would say the same, but a child that this process has forked keeps them open.
+Pulses::~Pulses() {
+  for (const auto& [helper, told] : told_) rpc_.tell(told.link, Pulse{pulse_.sender, pulse_.serial + 1, {}});
+}
+
 void Pulses::look() {
   take_waits();
   if (has_news_) changed_.ring();

@@ -20,6 +20,9 @@ class Pulses {
   };
 
   Pulses(Loop& loop, Rpc& rpc, Peers& peers, Routes& routes, Hooks hooks);
+  Pulses(const Pulses&) = delete;
+  Pulses& operator=(const Pulses&) = delete;
+  ~Pulses();
 
   // Call it when a run comes into use, every kBeat while any rank waits, and once afterwards.
   void look();

@@ -141,6 +141,13 @@ TEST(Health, AClosedRunIsAnAlertOnlyIfItIsDamagedOrStillHasStepsToPublish) {
   EXPECT_THAT(judge(closed, {}, &status).troubles, ElementsAre(HasSubstr("checksum")));
 }
 
+TEST(Health, OneHelperIsNoPoolAndRunsThatWereNotCheckedAreNotHealthy) {
+  EXPECT_THAT(pool_alerts({.helpers = {{.id = "h1"}}}, {HelperReport()}, ServiceHealth()),
+              ElementsAre(HasSubstr("Fewer than two")));
+  EXPECT_THAT(listing_alerts(LeftRuns()), testing::IsEmpty());
+  EXPECT_THAT(listing_alerts(LeftRuns{.more = 401}), ElementsAre(HasSubstr("401 runs")));
+}
+
 TEST(Health, AHelperThatDoesNotAnswerIsAnAlertWhateverEtcdLastSaid) {
   const PoolStatus pool{.helpers = {{.id = "h1"}, {.id = "h2"}, {.id = "h3", .state = HelperState::kLost}}};
   EXPECT_THAT(pool_alerts(pool, {HelperReport(), HelperReport(), std::nullopt}, ServiceHealth()),

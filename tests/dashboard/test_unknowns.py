@@ -144,6 +144,23 @@ def test_a_stuck_run_keeps_its_lag_when_its_ledger_changes(make_pool, leaving):
     assert run["lag_s"] > least - 0.1 and run["state"] == "held up"
 
 
+def test_a_writer_that_has_closed_is_not_silent_though_its_child_has_its_sockets(pool):
+    script = """
+import os, sys, time, numpy, tidepool
+with tidepool.connect(sys.argv[1], uplink="private") as client:
+    run = client.open("jet", fields={"u": tidepool.Field((1,), "float32", 1, lossless=True)})
+    run.put(0, "u", 0, (0,), numpy.ones(1, "float32"))
+    run.flush()
+    if os.fork() == 0:
+        sys.stdin.read()
+        os._exit(0)
+"""
+    with subprocess.Popen([sys.executable, "-c", script, pool.file], stdin=subprocess.PIPE) as writer:
+        assert writer.wait(timeout=60) == 0
+        time.sleep(7)
+        assert not run_of(pool)["stall_unknown"]
+
+
 def test_a_closed_run_that_is_damaged_is_an_alert(pool):
     save(open_run(pool.file), 0, [0])
     pool.run("close", "jet")
