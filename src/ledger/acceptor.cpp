@@ -66,6 +66,7 @@ void Acceptor::record(const Vote& vote) {
   std::optional<Vote>& held = step.registers[vote.slot].vote;
   if (!held) {
     ++vote_count_;
+    step.voted[vote.slot / kGroupSlots].set(vote.slot % kGroupSlots);
     if (step.votes++ == 0) ++open_steps_;
   }
   if (!held || held->ballot < vote.ballot) held = vote;
@@ -135,12 +136,13 @@ std::vector<Vote> Acceptor::votes_of(StepIndex step) const {
 std::vector<Slot> Acceptor::lacking(StepIndex step, std::vector<Slot> slots) const {
   const auto open = steps_.find(step);
   if (open == steps_.end()) return slots;
-  const std::map<Slot, Register>& registers = open->second.registers;
+  const auto& voted = open->second.voted;
   std::vector<Slot> found;
-  auto held = registers.begin();
+  auto group = voted.begin();
   for (const Slot slot : slots) {
-    while (held != registers.end() && held->first < slot) ++held;
-    if (held == registers.end() || held->first != slot || !held->second.vote) found.push_back(slot);
+    while (group != voted.end() && group->first < slot / kGroupSlots) ++group;
+    if (group == voted.end() || group->first != slot / kGroupSlots || !group->second.test(slot % kGroupSlots))
+      found.push_back(slot);
   }
   return found;
 }

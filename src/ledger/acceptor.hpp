@@ -1,6 +1,7 @@
 // One member's write-once registers: the acceptor of single-decree Paxos, once for each block. No I/O.
 #pragma once
 
+#include <bitset>
 #include <map>
 
 #include "ledger/messages.hpp"
@@ -41,12 +42,15 @@ class Acceptor {
   [[nodiscard]] const Vote* vote_at(StepIndex step, Slot slot) const;  // Or null.
 
  private:
+  static constexpr Slot kGroupSlots = 256;
+
   struct Register {
     Ballot promised;
     std::optional<Vote> vote;
   };
   struct Step {
     std::map<Slot, Register> registers;
+    std::map<Slot, std::bitset<kGroupSlots>> voted;  // By group. Far quicker to go through, in a wide step.
     size_t votes = 0;
   };
 
