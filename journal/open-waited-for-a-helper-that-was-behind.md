@@ -11,3 +11,6 @@
 **Cost.** None was seen.
 
 **What failed.** Opening runs one after another seldom showed the fault: the helper soon rests, and then loses its lease.
+
+The test then failed about once in 50 runs, with every helper unable to reach etcd for some 5 s. The likely cause was in the rig: its bridge changed its hardware address when the ranks' host was added, and the helpers
+still had the old one. Forcing that change stalled a plain connection for a second, and with a fixed address it did not.

@@ -45,7 +45,8 @@ class Namespaces(Loopback):
         self._holders = {}
         self._cut_sides = {}
         self._create(0)
-        self._ip(0, "link add name hub type bridge", *self._bring_up(0, "hub"))
+        # A bridge with no address takes the lowest of its ports', so a late host could cut the others off.
+        self._ip(0, "link add name hub address 02:00:00:00:00:01 type bridge", *self._bring_up(0, "hub"))
 
     def on(self, host):
         if host not in self._holders:
