@@ -51,6 +51,8 @@ After 10 minutes of silence a machine still begins a new launch, by the time of 
   Refusing every rank under a script would fail most correct jobs. `tests/writer/test_known_limits.py` has the expected failure.
 - If ranks deal out steps differently each time, a second simulation's rank may happen to send only later steps than the first's did.
 - One program that runs two simulations of one name makes the calls of one that connects for each output.
+- If every helper restarts between the first machine's close and another's `open`, that one is refused, though 598ee29 let it join. A starting helper could take over what its fellows know, which would cover a
+  rolling restart. That has not been tried. The same file has the expected failure.
 - A roster of over 16,384 ranks loses seats in a handover or a crash.
 - A helper whose monotonic clock stands still, as in a frozen virtual machine, makes a launch seem younger.
 - A cluster whose job numbers start again can give a step the port of its namesake. For the default range of ports that is one chance in about 28,000.

@@ -5,7 +5,7 @@ import pytest
 
 import tidepool
 from support.writing import save
-from writer.ranks import run, under_srun
+from writer.ranks import run, slow_rank, under_mpich, under_srun
 
 FIELDS = {"u": tidepool.Field((8,), "float32", 2, lossless=True)}
 BLOCK = np.ones(4, "float32")
@@ -75,6 +75,25 @@ for step in 0, 1:
     assert worker.exitcode == 0""", **under_srun(0, 2))
     assert "step 1 of workers/41.0.0 is missing" in last.stderr
     if last.returncode == 0:
+        raise Shown
+
+
+@known("only helpers that ran when the launch began can tell how long ago that was")
+def test_a_machine_joins_its_launch_after_every_helper_has_restarted(make_pool):
+    pool = make_pool(3)
+    text = """
+pause()
+try:
+    start(2, open_timeout=3)
+except tidepool.Invalid as error:
+    assert "earlier launch" in str(error)
+    sys.exit(0)
+put([0], 1)"""
+    with slow_rank(pool, "jet", text, **under_mpich(1, 2)):
+        assert run(pool, "jet", "start(2); put([0], 0)", **under_mpich(0, 2)).returncode == 0
+        pool.down()
+        pool.up()
+    if not tidepool.results(pool.store)["jet"].steps():
         raise Shown
 
 
