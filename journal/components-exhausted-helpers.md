@@ -11,3 +11,15 @@
 **Test.** `tests/faults/test_many_components.py`, `LargeHeadersCountInTheCacheAndInPacks` and `KeepsOnlyTheSumOfStatisticsThatWouldFillMemory`.
 
 **Cost.** Such a field makes a file for about 50 blocks. Where statistics are merged early, the last bits of a mean and a deviation depend on how the blocks were packed. Counts, ranges and histograms do not.
+
+## At the full 524,288 blocks
+
+On three helpers of 1.5 GiB, on a busy machine, the step was saved in 258 s and published 221 s later. The peak was 847 MB. Memory was not the trouble, but time on the loop was:
+
+| Cause | Fix |
+|---|---|
+| A member sampled the first blocks that it lacked, which the others had, and so read the whole step on each poll | The sample is spread out, and a wide step is read in pages |
+| Finding those blocks went through every register | A bitmap |
+| The assembler took in 16 heavy indexes in a row | It pauses after each |
+
+With the first two, another run waited 0.7 s at most while the step was sent, and not 6.6 s. It still waited 32 s while the step was published. The third fix was tried only at 40,000 blocks, where that wait fell from 11.7 s to 0.5 s.

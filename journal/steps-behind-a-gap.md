@@ -19,6 +19,7 @@ A rank that never waits for a stalled peer has its blocks acknowledged without e
 that refusal. So some limit must stay.
 
 It could be that of the store and not 524,288 blocks, if the ledger moved the votes of far steps there. That was not tried. Each commit would then have to look in the store for an earlier vote, so sends would
-fail with the store. The ledger's size also bounds a handover, which has to fit into the 2 s that a faulty helper may cost. At the intended load, the limit is 262 steps, or over two hours.
+fail with the store. The ledger's size also bounds a handover, which has to fit into the 2 s that a faulty helper may cost. A drain with 500,000 votes held its run up for 2.6 s on a busy machine, so the limit is already too high for that.
+Counting the votes that are there, and not those that are due, would help a lone fast rank. It would not help the peers of one straggler, and would double the largest ledger. At the intended load, the limit is 262 steps, or over two hours.
 
 The wait is not silent: a blocked writer names the missing block on standard error, and every call takes a timeout.
