@@ -12,3 +12,5 @@ If all doubt, `status` and the dashboard show the newest view and say so, `seeds
 **Cost.** One read of etcd for each look, and a write if the newest revision is of a key that helpers do not watch. The first look of an outage takes up to 3 s longer.
 
 **Rejected.** The age of the last lease renewal: a drain takes less time than a lease, and a helper that has just been resumed renews before it has caught up. The highest view among several helpers: it proves nothing when only one answers.
+
+**Found in the fix,** by an independent test. `forget` asked only the seeds, and failed if those had lost etcd. It now finds a helper as `status` does: `test_forget_turns_to_a_helper_that_is_no_seed`.

@@ -13,7 +13,12 @@ Action define(CLI::App& app) {
   app.add_option("HELPER", *helper, "The id of a silent helper")->required();
   return [path, helper] {
     return read_operator_file(*path)
-        .and_then([&](const PoolFile& pool) { return AdminClient(pool).forget_helper(*helper); })
+        .and_then([&](const PoolFile& pool) {
+          AdminClient client(pool);
+          // That finds a helper that has etcd, which the seeds may have lost.
+          return client.pool_status().and_then(
+              [&](const PoolStatus& /*status*/) { return client.forget_helper(*helper); });
+        })
         .map([&] { fmt::print("Helper {} is declared lost.\n", *helper); });
   };
 }

@@ -89,3 +89,14 @@ def test_autoscale_counts_the_helpers_that_are_there(site, tmp_path):
         finally:
             autoscale.kill()
     assert set(told.read_text().split()) == {helper.id for helper in new}
+
+
+def test_forget_turns_to_a_helper_that_is_no_seed(make_drill):
+    site = make_drill(4, namespaces=True).site
+    frozen, dead, *_ = site.running()
+    site.network.cut(frozen.host, others=[0])
+    dead.kill()
+    site.await_state(dead, "silent")
+    for host in range(2, 5):
+        site.file.write_text(site.file.read_text().replace(f'"{site.network.address(host)}:', '"127.0.0.1:'))
+    run_program(*command_line(site, "forget", dead.id))
