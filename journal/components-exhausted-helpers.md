@@ -23,3 +23,4 @@ On three helpers of 1.5 GiB, on a busy machine, the step was saved in 258 s and 
 | The assembler took in 16 heavy indexes in a row | It pauses after each |
 
 With the first two, another run waited 0.7 s at most while the step was sent, and not 6.6 s. It still waited 32 s while the step was published. The third fix was tried only at 40,000 blocks, where that wait fell from 11.7 s to 0.5 s.
+It is held by `tests/faults/test_heavy_step.py`.

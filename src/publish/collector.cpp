@@ -9,6 +9,7 @@ namespace tp {
 namespace {
 
 constexpr size_t kIndexesAtOnce = 16;
+constexpr uint64_t kHeavyIndexBytes = uint64_t{1} << 20;
 constexpr uint64_t kMostStatsBytes = uint64_t{16} << 20;
 
 using PackIndex = std::pair<std::string, Result<std::vector<PackEntry>>>;
@@ -141,7 +142,11 @@ Task<Result<>> Collector::read_packs() {
     PackIndex index = co_await indexes;
     if (!index.second && index.second.error().code == Code::kCorrupt) continue;
     if (!index.second) co_return fail(index.second.error());
+    const uint64_t unmerged = stats_bytes_;
     for (PackEntry& entry : *index.second) take(index.first, std::move(entry));
+    // Heavy indexes come faster than they are taken in, and many in a row would hold up every other run.
+    if (stats_bytes_ < unmerged || stats_bytes_ > unmerged + kHeavyIndexBytes)
+      co_await sleep(node_.loop, 1ms);
   }
   co_return Result<>();
 }
