@@ -1,4 +1,4 @@
-"""A ledger with many unpublished blocks is handed over while one of its members has a slow link."""
+"""A ledger with many unpublished blocks is handed over."""
 
 import signal
 import subprocess
@@ -13,11 +13,11 @@ pytestmark = pytest.mark.alone
 RANK = """
 import os, select, sys, time, numpy, tidepool
 votes, one = int(sys.argv[2]), numpy.ones(1, "float32")
-field = tidepool.Field((200_000,), "float32", 200_000, lossless=True)
+field = tidepool.Field((520_000,), "float32", 520_000, lossless=True)
 sim = tidepool.connect(sys.argv[1], uplink="private").open("jet", fields={"u": field})
 for block in range(votes):
     sim.put(0, "u", block, (block,), one)
-sim.flush(timeout=120)
+sim.flush(timeout=400)
 print(flush=True)
 longest = 0
 while not select.select([sys.stdin], [], [], 0.02)[0]:
@@ -30,14 +30,28 @@ os._exit(0)
 """
 
 
-def test_a_drainer_with_a_slow_link_does_not_hold_the_run_up(make_drill):
-    site = make_drill(5, namespaces=True).site
-    command = [*site.network.on(0), "timeout", "180", sys.executable, "-c", RANK, site.file, "100000"]
+class HeldUp(Exception):
+    pass
+
+
+def longest_wait_in_a_drain(site, votes, rate=None):
+    command = [*site.network.on(0), "timeout", "480", sys.executable, "-c", RANK, site.file, str(votes)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as rank:
         assert rank.stdout.readline()
         drainer = site.in_role("assembler", "jet")
-        site.network.throttle(drainer.host, "50mbit")
+        if rate:
+            site.network.throttle(drainer.host, rate)
         drainer.signal(signal.SIGTERM)
         site.await_replaced(drainer)
-        longest = float(rank.communicate()[0])
-    assert longest < 2
+        return float(rank.communicate()[0])
+
+
+def test_a_drainer_with_a_slow_link_does_not_hold_the_run_up(make_drill):
+    assert longest_wait_in_a_drain(make_drill(5, namespaces=True).site, 100_000, "50mbit") < 2
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=False, raises=HeldUp, reason="a ledger is sealed while all its votes are copied")
+def test_the_largest_ledger_is_handed_over_within_two_seconds(make_drill):
+    if (longest := longest_wait_in_a_drain(make_drill(5).site, 500_000)) >= 2:
+        raise HeldUp(f"{longest:.1f} s")
