@@ -13,8 +13,8 @@ and the fellow reads, so a mirror that follows the store fails too. Until then e
 that cannot be checked yet may join, hold blocks and vote. It does so only if its fellows cannot write either, or do not answer: at first two helpers without the mount joined, and an independent test saw them stop all publishing. If it turns out to have another store, it drains and exits with the cause.
 
 A helper becomes the anchor when no proved one has a lease or answers, or when the only one cannot check a file for 5 s. All others then prove their store again, so two stores are never in use together.
-If the wrong helper starts first, the right ones refuse.
+If they turn out to have another store and are the larger group, they take the anchor back: at first one helper with a copy could oust a paused pool. If the wrong helper starts first, the right ones refuse.
 
-**Tests.** `tests/cli/test_other_stores.py`. The last four fail without the fix.
+**Tests.** `tests/cli/test_other_stores.py`. The last five fail without the fix.
 
 **Cost.** A join takes a write, a read and a removal in each shard, and one call. After a power loss, helpers that start within 5 s wait that long for the store if two others stay dark.

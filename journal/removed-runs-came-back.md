@@ -6,7 +6,7 @@ from draining. If the name had been used again, the new run's votes were dropped
 **Cause.** Nothing told one life of a run's name from the next, and nothing asked whether the run was still there before writing.
 
 **Fix.** A run's place in the order is now at least the time of its declaration, in milliseconds. Entries and ledgers carry that number, and generations are compared only if it is the same. A parked or restarted entry whose run is gone or replaced is removed.
-Members and assemblers stop within seconds, and nothing is recorded in the folder. A live ledger is parked under `.removed/`, and its snapshot goes into the folder if that comes back. Restarted members keep the votes of a run that is only absent until they drain.
+Opening a run that the pool still has looks for the declaration, for 0.1 s at most, and fails if it is gone. Members and assemblers stop within seconds, and nothing is recorded in the folder. A live ledger is parked under `.removed/`, and its snapshot goes into the folder if that comes back. Restarted members keep the votes of a run that is only absent until they drain.
 Holders may still write late packs, so a folder has lost its declaration only if it has its first manifest, or a file that is written together with the declaration.
 
 **What failed.** At first a live entry was simply removed. A review showed that the folder, once it was back, named members that had dropped the ledger.

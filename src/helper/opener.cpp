@@ -1,8 +1,10 @@
 #include "helper/opener.hpp"
 
 #include "helper/declare.hpp"
+#include "ledger/correction.hpp"
 #include "ledger/left_runs.hpp"
 #include "ledger/placement.hpp"
+#include "ledger/succession.hpp"
 #include "store/claims.hpp"
 
 namespace tp {
@@ -10,6 +12,7 @@ namespace {
 
 constexpr Duration kOpenTime = 3s;
 constexpr Duration kLookForConflict = 100ms;
+constexpr Duration kLookForRemoval = 100ms;  // Opening goes on while the store is down.
 constexpr size_t kEntriesAtOnce = 8;
 constexpr Duration kFirstTurn = 400ms;  // The second is twice as long, and the third three times.
 
@@ -64,9 +67,27 @@ Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) con
 }
 
 Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
-  keeper_.keep(declaration.id);
-  RunId run = declaration.id;
-  return pursue({std::move(run), std::move(declaration), std::move(who.user)});
+  const RunId id = declaration.id;
+  // A new job must not be answered from the ledger of an earlier run, whose folder has just been moved away.
+  if (const Result<RunRef> known = node_.directory.run_for(id, who)) {
+    const auto looking = node_.in_store(Lane::kControl, whereabouts_of_entry, **known);
+    const std::optional<Result<Whereabouts>> found = co_await looking.within(kLookForRemoval);
+    const bool is_gone = found && found->value_or(Whereabouts::kInStore) != Whereabouts::kInStore;
+    if (is_gone && (*known)->ledger.parked()) {
+      const Result<bool> dropped = co_await drop_if_removed(node_, **known);
+      if (!dropped) co_return fail(dropped.error());
+      if (*dropped) co_return fail(Code::kUnavailable, "an earlier run of that name is leaving the pool");
+    } else if (is_gone) {
+      co_return fail(
+          Code::kClosed,
+          "{} has been removed from the store while the pool still had it. Use another run name, or "
+          "wait until it has left the pool",
+          to_string(id));
+    }
+  }
+  keeper_.keep(id);
+  ArrangeRun request{id, std::move(declaration), std::move(who.user)};
+  co_return co_await pursue(std::move(request));
 }
 
 Task<Result<RunRef>> Opener::pursue(ArrangeRun request) {

@@ -100,6 +100,20 @@ StoreProof::Witnesses StoreProof::witnesses() const {
   return living.helpers.empty() ? silent : living;
 }
 
+// A helper with another store may have become the anchor while the pool was paused or cut off.
+bool StoreProof::has_larger_group() const {
+  const Incarnation current = node_.directory.anchor().identity.incarnation;
+  int64_t lead = 0;
+  for (const HelperEntry* helper : node_.directory.ring()) {
+    if (helper->anchor == current || helper->identity.incarnation == current) {
+      --lead;
+    } else if (helper->anchor == anchor_) {
+      ++lead;
+    }
+  }
+  return ever_proved_ && lead > 0;
+}
+
 // One faulty helper must not keep all others from the store.
 bool StoreProof::may_become_anchor() const {
   const Witnesses left = witnesses();
@@ -156,6 +170,10 @@ Task<> StoreProof::attempt() {
     unanswered_since_.reset();
   } else if (verdict.found) {
     anchor_ = anchor.identity.incarnation;
+  } else if (verdict.missed_by && anchor.modified != node_.directory.anchor().modified) {
+    missed_since_.reset();
+  } else if (verdict.missed_by && has_larger_group()) {
+    co_await become_anchor(anchor.modified);
   } else if (verdict.missed_by) {
     co_await removal.within(kPatience);
     note_missing(*verdict.missed_by);

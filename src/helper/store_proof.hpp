@@ -44,6 +44,7 @@ class StoreProof {
   [[nodiscard]] bool is_proved() const;
   [[nodiscard]] Witnesses witnesses() const;
   [[nodiscard]] bool may_become_anchor() const;
+  [[nodiscard]] bool has_larger_group() const;
   void update();
   Task<> keep_proved();
   Task<> attempt();

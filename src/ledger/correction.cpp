@@ -14,6 +14,7 @@ constexpr Duration kPatience = 300ms;
 constexpr Duration kEtcdPatience = 2s;
 
 // A member that still has its incarnation, although this helper's etcd does not list that.
+// On this machine, silence shows one too: a process that has ended refuses the connection.
 Task<std::optional<Identity>> find_stranger(Node& node, RunId run, LedgerConfig config) {
   std::erase_if(config.members,
                 [&](const Identity& member) { return node.directory.is_active(member.incarnation); });
@@ -22,8 +23,11 @@ Task<std::optional<Identity>> find_stranger(Node& node, RunId run, LedgerConfig 
     const ReadLedger request{.to = {run, config.id, config.members[i].id}, .most_steps = 0};
     node.ask(config.members[i].address, request, kPatience, answers, i);
   }
-  for (size_t awaited = config.members.size(); awaited > 0; --awaited) {
+  for (size_t awaited = config.members.size(), paused = 0; awaited > 0; --awaited) {
     const Answer<LedgerState> answer = co_await answers;
+    const bool is_silent = !answer.result && answer.result.error().code == Code::kTimeout;
+    if (is_silent && config.members[answer.from].address.starts_with("127.") && ++paused == kQuorum)
+      co_return config.members[answer.from];
     if (answer.result && answer.result->standing == Standing::kIntact) co_return config.members[answer.from];
   }
   co_return std::nullopt;
@@ -37,8 +41,8 @@ Task<Result<bool>> yield_to(Node& node, RunEntry run, Identity stranger) {
   const Answer<bool> other = co_await answers;
   const HelperEntry own{.identity = node.self, .wire_version = kWireVersion};
   if (!other.result.value_or(false) || node.directory.state_of(own) == HelperState::kSilent)
-    co_return fail(Code::kUnavailable, "its member '{}' has yet to notice that etcd has gone back",
-                   stranger.id);
+    co_return fail(Code::kUnavailable,
+                   "its member '{}' is paused, or has yet to notice that etcd has gone back", stranger.id);
   const bool has_members = !run.ledger.parked();
   run.ledger = {};
   run.closed = run.unrecorded = false;

@@ -8,11 +8,12 @@ namespace {
 
 constexpr Duration kPatience = 100ms;  // Under the time after which a vote is late.
 constexpr Duration kRetryPause = 250ms;
-constexpr Duration kForgetPeriod = 60s;
+constexpr Duration kPatienceAfterPause = 1500ms;  // A pause is what lets a living pool be taken for gone.
+constexpr Duration kBeat = 1s;
 
 }  // namespace
 
-Tenure::Tenure(Node& node, Members& members) : node_(node), members_(members) {
+Tenure::Tenure(Node& node, Members& members) : node_(node), members_(members), awake_(node.loop.now()) {
   members_.screen_votes(*this);
   scope_.spawn(forget_old());
 }
@@ -42,6 +43,13 @@ void Tenure::grant(Run& run, Instant from) {
   for (const auto& vote : std::exchange(run.waiting, {})) vote();
 }
 
+// When this helper last came out of a pause.
+Instant Tenure::woke() {
+  const Instant now = node_.loop.now();
+  if (now - std::exchange(awake_, now) > kClaimLasts / 2) woke_ = now;
+  return woke_;
+}
+
 // Neither an answer nor a silence counts from before a pause of this helper.
 Task<> Tenure::ask(RunId id, Run& run) {
   do {
@@ -51,7 +59,7 @@ Task<> Tenure::ask(RunId id, Run& run) {
     while (!word) {
       const Instant waited_from = node_.loop.now();
       word = co_await asking.within(kPatience);
-      if (!word) grant(run, waited_from);
+      if (!word && node_.loop.now() >= woke() + kPatienceAfterPause) grant(run, waited_from);
     }
     if (*word) run.tenancy = **word;
     if (*word && !std::exchange(run.acting, true)) scope_.spawn(give_up(id, run));
@@ -73,7 +81,8 @@ Task<> Tenure::give_up(RunId id, Run& run) {
 
 Task<> Tenure::forget_old() {
   for (;;) {
-    co_await sleep(node_.loop, kForgetPeriod);
+    co_await sleep(node_.loop, kBeat);
+    woke();
     std::erase_if(runs_, [now = node_.loop.now()](const auto& item) {
       const Run& run = item.second;
       return !run.asking && !run.acting && run.good_until < now;

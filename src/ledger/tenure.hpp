@@ -26,6 +26,7 @@ class Tenure final : public VoteScreen {
   };
 
   Run& renewed(const RunId& id);
+  Instant woke();
   Task<> ask(RunId id, Run& run);
   void grant(Run& run, Instant from);
   Task<> give_up(RunId id, Run& run);
@@ -34,6 +35,8 @@ class Tenure final : public VoteScreen {
   Node& node_;
   Members& members_;
   std::map<RunId, Run> runs_;
+  Instant awake_;
+  Instant woke_ = Instant::min();
   Scope scope_;
 };
 

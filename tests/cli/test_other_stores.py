@@ -1,7 +1,9 @@
 """A helper must not write acknowledged blocks to a store that is not its pool's."""
 
+import os
 import re
 import shutil
+import signal
 import subprocess
 import time
 
@@ -92,6 +94,24 @@ def test_a_helper_that_joined_while_nobody_could_check_its_store_never_uses_it(m
             assert np.array_equal(published(pool, "jet", step)["u"][...], values + step)
     assert files_in(copy) == before
     assert len(pool.status()["helpers"]) == 3
+
+
+def test_a_paused_pool_is_not_ousted_by_a_helper_with_a_copy(make_pool, tmp_path):
+    pool = make_pool(3)
+    copy = shutil.copytree(pool.store, tmp_path / "copy", ignore=IN_FLUX)
+    pids = pool.helper_pids().values()
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(7)  # Their leases end.
+    with subprocess.Popen(helper_command(pool, copy, tmp_path), stderr=subprocess.PIPE, text=True) as helper:
+        try:
+            assert any("serving as" in line for line in helper.stderr)
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+            assert helper.wait(20) > 0
+        finally:
+            helper.kill()
+    assert [helper["state"] for helper in pool.status()["helpers"]] == ["active"] * 3
 
 
 def test_a_helper_that_alone_lacks_the_store_stays_out_until_it_is_there(make_pool, tmp_path):

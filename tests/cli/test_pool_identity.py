@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -113,8 +114,9 @@ def test_a_started_copy_of_a_running_pool_leaves_its_run_alone(make_pool, tmp_pa
     save(run, 0, [0, 1])
     signal_all(pool, signal.SIGSTOP)
     copy = copy_folder(pool, make_pool(0))
-    signal_all(pool, signal.SIGCONT)
     copy.up()
+    time.sleep(2)  # The first pool is only paused, which the copy must not take for its end.
+    signal_all(pool, signal.SIGCONT)
     wait_until(lambda: "belongs to another pool" in copy.log_tails(), what="the copy to yield")
     with pytest.raises(tidepool.Conflict, match="another pool"):
         open_run(copy.file, run="r")

@@ -53,6 +53,13 @@ def test_a_run_that_was_moved_out_while_it_was_live_goes_on_when_it_is_back(pool
     assert_published(pool.store, [0, 1])
 
 
+def test_a_rerun_is_not_answered_from_the_ledger_of_the_run_that_was_moved(pool, tmp_path):
+    write(pool, "r")
+    shutil.move(pool.store / "jet" / "r", tmp_path)
+    with pytest.raises(tidepool.Closed, match="removed from the store"):
+        open_run(pool.file, run="r")
+
+
 def test_a_live_run_writes_nothing_into_another_that_takes_its_place(pool, tmp_path):
     folder = pool.store / "jet" / "r"
     write(pool, "r")
