@@ -170,17 +170,13 @@ Task<> StoreProof::attempt() {
     unanswered_since_.reset();
   } else if (verdict.found) {
     anchor_ = anchor.identity.incarnation;
-  } else if (verdict.missed_by && anchor.modified != node_.directory.anchor().modified) {
-    missed_since_.reset();
-  } else if (verdict.missed_by && has_larger_group()) {
+  } else if (anchor.modified != node_.directory.anchor().modified) {
+    (verdict.missed_by ? missed_since_ : unanswered_since_).reset();
+  } else if (verdict.missed_by ? has_larger_group() : may_become_anchor()) {
     co_await become_anchor(anchor.modified);
   } else if (verdict.missed_by) {
     co_await removal.within(kPatience);
     note_missing(*verdict.missed_by);
-  } else if (anchor.modified != node_.directory.anchor().modified) {
-    unanswered_since_.reset();
-  } else if (may_become_anchor()) {
-    co_await become_anchor(anchor.modified);
   } else {
     put_off_ = true;
     unanswered_since_ = unanswered_since_.value_or(node_.loop.now());
