@@ -367,6 +367,11 @@ Duration Placer::late_after(const Copy& copy) const {
   const bool is_on_its_way = !copy.flight.goes_with_offer() && !copy.flight.has_arrived();
   Duration limit =
       routes_.late_after(is_on_its_way ? Routes::Wait::kArrival : Routes::Wait::kBytes, copy.to, loop_.now());
+  // Only the kernel can tell that a piece which went with its offer is still on its way.
+  if (job.hedges == 0 && !job.piece.raw.empty() && copy.flight.goes_with_offer() &&
+      !copy.flight.is_granted() && routes_.has_quick_link(loop_.now()) &&
+      rpc_.is_stuck(copy.control, kLeastLate))
+    return kLeastLate;
   if (rpc_.is_connecting(copy.control)) return limit;
   // One hedge has shown that it is not the helpers, if all of them are as silent as the first.
   if (hedges > 0 && job.in_flight > 1 && heard_ < job.began && routes_.is_in_view(copy.to)) return kMemory;

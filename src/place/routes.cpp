@@ -157,6 +157,7 @@ void Routes::note_well(const Address& helper) {
 
 void Routes::note_wait(Wait kind, const Address& helper, Duration took, Instant now) {
   known_[helper].samples.at(static_cast<size_t>(kind)) = {to_seconds(took), now};
+  if (took < kQueueSlack) quick_until_ = now + kMemory;
 }
 
 void Routes::note_pace(const Address& helper, double seconds_per_byte, Instant now) {

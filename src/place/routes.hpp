@@ -59,6 +59,8 @@ class Routes {
 
   void note_wait(Wait kind, const Address& helper, Duration took, Instant now);
   void note_pace(const Address& helper, double seconds_per_byte, Instant now);
+  // True if some helper has lately answered at once, so that this sender's own link is not slow.
+  [[nodiscard]] bool has_quick_link(Instant now) const { return now < quick_until_; }
   // These three go by other helpers, so that a slow one never sets its own standard.
   [[nodiscard]] Duration late_after(Wait kind, const Address& helper, Instant now) const;
   [[nodiscard]] Duration usual_wait(Wait kind, const Address& helper, Instant now) const;
@@ -90,6 +92,7 @@ class Routes {
   Duration time_given_{0};  // Of the last one chosen.
   View view_;
   int64_t apart_at_ = 0;
+  Instant quick_until_ = Instant::min();
   std::map<RunId, std::vector<uint32_t>> orders_;  // Positions in the view.
   std::map<Address, Known> known_;
 };

@@ -102,6 +102,27 @@ TEST_F(Hedging, ACopyWhosePartsAreLostWithTheirLinkStartsAgainAtOnce) {
   EXPECT_EQ(offers.size(), 8);
 }
 
+class Unacknowledged : public test::ScriptedPool {
+  bool is_stuck(LinkId /*link*/, Duration /*time*/) override { return true; }
+};
+
+TEST_F(Unacknowledged, SlowDisksElsewhereEarnASmallRawPieceNoTimeOnItsWay) {
+  start_helpers({"a", "b", "c"});
+  for (const char* helper : {"a", "b", "c"}) {
+    routes.note_wait(Routes::Wait::kBytes, helper, kMostLate, loop.now());
+    routes.note_wait(Routes::Wait::kVotes, helper, 1ms, loop.now());
+  }
+  const Piece piece{.run = {{"jet", "0"}, 8},
+                    .keys = {{}},
+                    .raw = {{}},
+                    .bytes = {Buffer(std::string("four"))},
+                    .since = loop.now(),
+                    .copies = 1};
+  const Placer::Ticket ticket = placer.place(piece, [](const PieceReceipts& /*receipts*/) {});
+  loop.run_for(kLeastLate + kQueueSlack);
+  EXPECT_EQ(offers.size(), 2);
+}
+
 // Two copies, from a sender whose view has helpers "a1" and "a2" in domain 0, and "b" in domain 1.
 class Spreading : public test::ScriptedPool {
  protected:
