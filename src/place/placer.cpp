@@ -179,7 +179,6 @@ void Placer::start_copy(Job& job) {
                          as_ms(now - piece.since),
                          counts,
                          piece.from_helper,
-                         hooks_.holdup(piece.run.id),
                          piece.parity_of,
                          piece.parity_checksum,
                          piece.repairs};

@@ -59,7 +59,6 @@ class Placer {
     std::function<void(int64_t, const Address&)> on_view;  // A helper has this version.
     std::function<void()> on_failure;                      // The view may be stale.
     std::function<void(const RunId&)> on_unknown_run;
-    std::function<Holdup(const RunId&)> holdup;
     std::function<void(const Address&)> on_dark;  // Optional. Its machine does not answer.
   };
   // The piece is given up, with no callback, when the last copy of this goes. That must precede the Placer.

@@ -51,13 +51,6 @@ struct Open {
   MSGPACK_DEFINE(declaration)
 };
 
-// The oldest block of a run that a sender has not saved, for the pool's metrics.
-struct Holdup {
-  uint32_t waited_ms = 0;
-  std::string cause;
-  MSGPACK_DEFINE(waited_ms, cause)
-};
-
 // All but the values of a block that has yet to be compressed.
 struct RawBlock {
   Slot slot = 0;
@@ -101,15 +94,13 @@ struct OfferPiece {
   uint32_t waited_ms = 0;         // Since a rank first sent one of them.
   bool counts = false;            // In the run's traffic, as one copy of each block does.
   bool from_helper = false;       // Its records are checked, and the sender's own credit may depend on them.
-  Holdup holdup;
   // Makes the piece a stripe's parity. These are the receipts of its records' holders, which were sent the
   // very bytes that it is made of. `records` then has the size of each one's envelope, and last the parity's.
   // The answer has a receipt for each record; the stripe is taken or refused as a whole.
   std::vector<Receipt> stripe;
   uint64_t parity_checksum = 0;
   bool repairs = false;  // Its records are saved already, so it may use the room that is kept for repairs.
-  MSGPACK_DEFINE(piece, step, records, raw, waited_ms, counts, from_helper, holdup, stripe, parity_checksum,
-                 repairs)
+  MSGPACK_DEFINE(piece, step, records, raw, waited_ms, counts, from_helper, stripe, parity_checksum, repairs)
 };
 
 // On the bulk link. The payload is the piece's next bytes.
@@ -164,8 +155,7 @@ struct PrepareBlocks {
   using Reply = BatchAnswer<Staged>;
   StepName step;
   std::vector<Block> blocks;  // Each slot once.
-  Holdup holdup;
-  MSGPACK_DEFINE(step, blocks, holdup)
+  MSGPACK_DEFINE(step, blocks)
 };
 
 struct Saved {
@@ -187,8 +177,7 @@ struct CommitBlocks {
   using Reply = BatchAnswer<Saved>;
   StepName step;
   std::vector<Block> blocks;  // Each slot once.
-  Holdup holdup;
-  MSGPACK_DEFINE(step, blocks, holdup)
+  MSGPACK_DEFINE(step, blocks)
 };
 
 }  // namespace tp

@@ -9,8 +9,7 @@ Copier::Copier(Node& node)
               {.on_room = [this] { on_room(); },
                .on_view = [](int64_t /*version*/, const Address& /*from*/) {},
                .on_failure = std::bind_front(&Copier::refresh_view, this),
-               .on_unknown_run = [](const RunId& /*run*/) {},
-               .holdup = [](const RunId& /*run*/) { return Holdup(); }}) {}
+               .on_unknown_run = [](const RunId& /*run*/) {}}) {}
 
 void Copier::refresh_view() {
   const Directory& pool = node_.directory;

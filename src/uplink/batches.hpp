@@ -13,8 +13,7 @@ class Batches {
  public:
   using Outcome = Result<typename Request::Outcome>;
 
-  Batches(Loop& loop, PoolCalls& calls, std::function<Holdup(const RunId&)> holdup)
-      : loop_(loop), calls_(calls), holdup_(std::move(holdup)) {}
+  Batches(Loop& loop, PoolCalls& calls) : loop_(loop), calls_(calls) {}
 
   // One try, of up to kMemory once its batch has left.
   Inbox<Outcome> ask(const RunShape& run, StepIndex step, typename Request::Block block) {
@@ -42,7 +41,7 @@ class Batches {
     co_await sleep(loop_, 0ms);  // For the blocks that this turn of the loop brings.
     lane.gathering = false;
     while (!lane.waiting.empty()) {
-      Request request{.step = {run.id, step}, .holdup = holdup_(run.id)};
+      Request request{.step = {run.id, step}};
       const std::vector<Inbox<Outcome>> outcomes = take_batch(lane, request);
       const Bell answered(loop_);
       scope_.spawn(send(run, serialize(request), outcomes, answered));
@@ -91,7 +90,6 @@ class Batches {
 
   Loop& loop_;
   PoolCalls& calls_;
-  std::function<Holdup(const RunId&)> holdup_;
   std::map<StepName, Lane> lanes_;
   Address shunned_;  // It has left some blocks undecided, and another helper may do better.
   Instant shunned_until_;

@@ -32,11 +32,10 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
                .on_view = std::bind_front(&PoolCalls::heard_of_view, &calls_),
                .on_failure = std::bind_front(&PoolCalls::doubt_view, &calls_),
                .on_unknown_run = std::bind_front(&Uplink::reopen, this),
-               .holdup = std::bind_front(&Uplink::holdup, this),
                .on_dark = std::bind_front(&PoolCalls::note_dark, &calls_)}),
       waitlist_(loop, placer_, least_striped_bytes),
-      prepares_(loop, calls_, std::bind_front(&Uplink::holdup, this)),
-      commits_(loop, calls_, std::bind_front(&Uplink::holdup, this)),
+      prepares_(loop, calls_),
+      commits_(loop, calls_),
       pulses_(loop, to_pool_, peers_, routes_,
               {.waits = std::bind_front(&Uplink::waits, this),
                .some_run = std::bind_front(&Uplink::some_run, this),
@@ -261,12 +260,6 @@ std::string Uplink::reason(const Submitted& submitted) const {
   if (std::string trouble = placer_.trouble(submitted.block.run.id); !trouble.empty()) return trouble;
   if (waitlist_.awaits_bytes(submitted.block)) return "its rank has yet to hand the block over";
   return "the link to the helpers is full";
-}
-
-Holdup Uplink::holdup(const RunId& run) const {
-  const auto oldest = by_age_.lower_bound({run, Instant::min(), 0});
-  if (oldest == by_age_.end() || std::get<RunId>(oldest->first) != run) return {};
-  return {as_ms(loop_.now() - oldest->second->block.since), reason(*oldest->second)};
 }
 
 std::vector<RunWait> Uplink::waits() const {

@@ -63,7 +63,6 @@ class Uplink {
 
   [[nodiscard]] DeclarationRef attached(LinkId link, const RunId& run) const;
   [[nodiscard]] std::string reason(const Submitted& submitted) const;
-  [[nodiscard]] Holdup holdup(const RunId& run) const;
   [[nodiscard]] std::vector<RunWait> waits() const;
   [[nodiscard]] RunShape some_run() const;
   [[nodiscard]] std::set<RunId> runs_in_use() const;

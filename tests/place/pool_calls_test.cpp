@@ -86,7 +86,7 @@ TEST_F(Calling, AnyViewIsBetterThanOneWithASingleHelperLeft) {
 
 TEST_F(Calling, CommitsThatAreStuckDoNotHoldUpTheNext) {
   calls.adopt(view_of(1, 0, 8));
-  Batches<CommitBlocks> commits(loop, calls, [](const RunId& /*run*/) { return Holdup(); });
+  Batches<CommitBlocks> commits(loop, calls);
   for (const Slot slot : {0, 1, 2}) {
     commits.ask({{"jet", "0"}, 8}, 0, {.key = {.slot = slot}});
     loop.run_for(10ms);

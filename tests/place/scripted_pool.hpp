@@ -53,11 +53,7 @@ class ScriptedPool : public testing::Test, private Network {
   Rpc rpc{loop, *this};
   Peers peers{rpc};
   Routes routes{1};
-  Placer placer{loop,
-                rpc,
-                peers,
-                routes,
-                {[] {}, [](auto&&...) {}, [] {}, [](auto&&...) {}, [](auto&&...) { return Holdup(); }}};
+  Placer placer{loop, rpc, peers, routes, {[] {}, [](auto&&...) {}, [] {}, [](auto&&...) {}}};
 };
 
 }  // namespace tp::test

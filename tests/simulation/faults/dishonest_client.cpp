@@ -119,14 +119,14 @@ Task<std::vector<Receipts>> DishonestClient::offer_to_two(std::vector<Forged> bl
 }
 
 Task<std::optional<Staged>> DishonestClient::prepare(RecordKey key, Receipts receipts) {
-  const PrepareBlocks request{step_, {{key, std::move(receipts)}}, {}};
+  const PrepareBlocks request{step_, {{key, std::move(receipts)}}};
   const Result<PrepareBlocks::Reply> reply = co_await ask(any_helper(), request);
   if (!reply || reply->blocks.at(0).error) co_return std::nullopt;
   co_return reply->blocks.front().value;
 }
 
 Task<> DishonestClient::commit(RecordKey key, Staged staged) {
-  const CommitBlocks request{step_, {{key, std::move(staged)}}, {}};
+  const CommitBlocks request{step_, {{key, std::move(staged)}}};
   co_await ask(any_helper(), request);
 }
 
