@@ -13,7 +13,8 @@
 
 **Cost.** A sender far from the pool whose piece meets two dead machines sends that piece slowly.
 
-**Wrong guesses.** Repeating only commits whose connection was not yet made left 7 of 8 seeds failing. Refusing a block when the link looks full cannot be enough either: at the start of such a burst the queue grows by 13 ms in each
+**Wrong guesses.** Any acknowledgement since the commit had left was at first taken for its own. Once uplinks sent other small messages on that link, one seed in ten failed again.
+Repeating only commits whose connection was not yet made left 7 of 8 seeds failing. Refusing a block when the link looks full cannot be enough either: at the start of such a burst the queue grows by 13 ms in each
 millisecond, so it is empty for the prepare and full for the commit.
 
 **What is left.** A link that drops every packet for 0.9 s from the moment that a commit leaves gives IN_DOUBT. The rank cannot tell a lost commit from a lost answer, so neither SAVED nor BUSY is sure to be true.
