@@ -85,12 +85,14 @@ Revision Membership::modified() const {
 Task<> Membership::leave() {
   leaving_ = true;
   const std::string key = keys::helper(node_.self.id);
-  const KvTransaction removal{{{key, modified()}}, {}, {key}};
   // It holds nothing now, so if etcd stays away the entry is only clutter.
   for (int tries = 0; tries < 3 && !displaced_; ++tries) {
+    const KvTransaction removal{{{key, modified()}}, {}, {key}};
     const Result<KvOutcome> outcome = co_await node_.transact(removal);
-    if (outcome) break;
+    if (outcome && outcome->won) break;
+    // A write of its own may have been under way. The watch brings that.
     co_await sleep(node_.loop, kRetryPause);
+    if (node_.directory.helper(node_.self.incarnation) == nullptr) break;
   }
 }
 
