@@ -161,6 +161,21 @@ with tidepool.connect(sys.argv[1], uplink="private") as client:
         assert not run_of(pool)["stall_unknown"]
 
 
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="its note is removed while its folder is away")
+def test_an_unfinished_run_that_is_moved_back_is_listed_again(make_pool, tmp_path):
+    pool = make_pool(3, "--idle-time", 1)
+    save(open_run(pool.file), 0, [0])
+    pool.run("close", "jet")
+    wait_until(lambda: not json.loads(pool.run("status", "--json", "--brief").stdout)["simulations"])
+    assert run_of(pool)["unpublished_count"] == 1
+    (pool.store / "jet/0").rename(tmp_path / "archived")
+    assert not pool.status()["simulations"]
+    (tmp_path / "archived").rename(pool.store / "jet/0")
+    assert json.loads(pool.run("status", "--json", "--simulation", "jet").stdout)["simulations"]
+    if not pool.status()["simulations"]:
+        raise LookupError("the run is not listed")
+
+
 def test_a_closed_run_that_is_damaged_is_an_alert(pool):
     save(open_run(pool.file), 0, [0])
     pool.run("close", "jet")

@@ -186,6 +186,26 @@ def test_a_store_keeps_room_for_a_step_that_waits_for_a_straggler(small_store, m
             client.close(timeout=0)
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the reserve is sized by later steps' records")
+def test_a_store_keeps_room_for_a_late_step_that_is_far_larger_than_the_others(small_store, make_pool):
+    pool = make_pool(4, "--store", small_store / "store", "--staging-limit", 64 * MIB)
+    mesh = noise((160, 128, 128))  # 10 MiB.
+    fields = {"f": tidepool.Field((32 * BLOCKS, 64, 64), "float32", BLOCKS, lossless=True),
+              "mesh": tidepool.Field(mesh.shape, "float32", 1, lossless=True, static=True)}
+    client = tidepool.connect(str(pool.file))
+    try:
+        run = client.open("large", fields=fields)
+        for step in range(1, 14):
+            save_step(run, step)
+        await_full_store(pool)
+        run.put(0, "mesh", block=0, start=(0, 0, 0), data=mesh)
+        save_step(run, 0)
+        tidepool.results(str(small_store / "store"))["large"].wait(0, timeout=5)
+    finally:
+        with contextlib.suppress(tidepool.Error):
+            client.close(timeout=0)
+
+
 def disk_use(folder):
     total = 0
     for file in folder.iterdir():
