@@ -1,0 +1,76 @@
+"""A manifest's write is on its way for so long that the run changes meanwhile."""
+
+import os
+import signal
+import threading
+
+import numpy as np
+import pytest
+
+import tidepool
+from support.bucket import serve_bucket
+from support.build import run_tidepool
+from support.processes import wait_until
+
+
+@pytest.fixture
+def bucket(monkeypatch):
+    with serve_bucket(monkeypatch) as server:
+        yield server
+
+
+def hold_first_manifest(bucket, rivals_too=False):
+    """Returns its key, in a list, and a function that lets the write land and gives the file."""
+    held, landed, released = [], [], threading.Event()
+
+    def between(key):
+        if (rivals_too or not held) and "/manifests/" in key:
+            held.append(key)
+            bucket.lock.wait_for(released.is_set, 60)
+            landed.append(key)
+
+    def release():
+        with bucket.lock:
+            released.set()
+            bucket.lock.notify_all()
+        wait_until(lambda: landed, what="the write to land")
+        with bucket.lock:  # The server writes before it lets go of this.
+            return bucket.objects.get(held[0])
+
+    bucket.between = between
+    return held, release
+
+
+def save(pool, blocks, value):
+    sim = tidepool.connect(pool.file).open("jet", run="r", fields={"u": tidepool.Field((2,), "int8", 2)})
+    for step, block in blocks:
+        sim.put(step, "u", block, (block,), np.int8([value]))
+    sim.flush(60)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a store cannot fence a write")
+def test_a_manifest_that_is_on_its_way_in_an_adoption_replaces_no_block(bucket, make_pool):
+    held, release = hold_first_manifest(bucket, rivals_too=True)
+    first, second = (make_pool(3, "--store", bucket.location) for _ in range(2))
+    save(first, [(0, 0), (0, 1)], 1)
+    wait_until(lambda: held, what="the manifest")
+    for pid in first.pids():
+        os.kill(pid, signal.SIGSTOP)
+    second.run("adopt", "jet")
+    save(second, [(0, 0)], 2)
+    release()
+    first.kill()
+    if tidepool.results(bucket.location)["jet"][0]["u"][...][0] != 2:
+        pytest.fail("the adopter's block is not in the result")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the server has passed its condition")
+def test_a_slipping_write_does_not_bring_back_a_deleted_manifest(bucket, make_pool):
+    held, release = hold_first_manifest(bucket)
+    pool = make_pool(3, "--store", bucket.location)
+    save(pool, [(step, block) for step in (0, 1) for block in (0, 1)], 1)
+    wait_until(lambda: sum("/manifests/" in key for key in list(bucket.objects)) == 2, what="two steps")
+    run_tidepool("rm", bucket.location, "jet", "--before", 1)
+    assert bucket.objects[held[0]] == b""
+    if release():
+        pytest.fail("the deleted step has its manifest again")
