@@ -4,6 +4,7 @@
 
 #include "format/envelope.hpp"
 #include "format/layout.hpp"
+#include "helper/declare.hpp"
 #include "store/fixtures.hpp"
 
 namespace tp {
@@ -98,6 +99,7 @@ TEST_F(Launches, RanksThatWishForDifferentNamesShareTheFirst) {
 }
 
 TEST_F(Launches, ARunThatWasOpenedByNameIsPassedOver) {
+  ASSERT_TRUE(claim_name(*store_, "jet", {}));
   ASSERT_TRUE(store_->put(layout::declaration({"jet", "7.0.0"}), {}));
   EXPECT_EQ(run_of("a", "7.0.0"), "7.0.0-2");
 }
