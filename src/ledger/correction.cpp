@@ -16,8 +16,11 @@ constexpr Duration kEtcdPatience = 2s;
 // A member that still has its incarnation, although this helper's etcd does not list that.
 // On this machine, silence shows one too: a process that has ended refuses the connection.
 Task<std::optional<Identity>> find_stranger(Node& node, RunId run, LedgerConfig config) {
-  std::erase_if(config.members,
-                [&](const Identity& member) { return node.directory.is_active(member.incarnation); });
+  std::erase_if(config.members, [&](const Identity& member) {
+    const HelperEntry* listed = node.directory.helper(member.incarnation);
+    const HelperState state = listed != nullptr ? node.directory.state_of(*listed) : HelperState::kSilent;
+    return state == HelperState::kActive || state == HelperState::kDraining;
+  });
   const Inbox<Answer<LedgerState>> answers(node.loop);
   for (size_t i = 0; i < config.members.size(); ++i) {
     const ReadLedger request{.to = {run, config.id, config.members[i].id}, .most_steps = 0};
