@@ -11,6 +11,6 @@
 | A small raw piece has no such wait to judge, and took 1.5 s through a distant helper | It is hedged if that machine has not acknowledged it in 0.15 s, while others answer at once |
 
 **Tests.** The plots, `ARunWithNothingUnderWayPassesOneThatHasTheWholeWindow`, and two cases in `tests/place/routes_test.cpp`. After the first three fixes 400 `--hog` seeds passed, with up to 1.70 s.
-After the fourth, 120 seeds of each plot added at most 1.31 and 1.39 s. After the fifth, 240 `--hog` seeds added at most 1.74 s.
+After the fourth, 120 seeds of each plot added at most 1.31 and 1.39 s. After the fifth, 240 `--hog` seeds added at most 1.74 s. At 991e1d1, seeds 121 to 1,000 added at most 1.80 s; before the fifth fix, two of them failed.
 
 **Cost.** Up to three more chunks on a sender's link. In a pool whose disks are slow, a copy that is held up on its way is hedged sooner.
