@@ -6,6 +6,6 @@
 
 **Fix.** They are kept if the store shows this pool's claim on the newest snapshot, and no successor. The helpers that have the same configuration find each other, and two of them make the record that the release did not write. The rest is any restore.
 
-**Test.** The last of `tests/cli/test_lost_etcd.py`, on folders that 598ee29 left.
+**Test.** `test_a_killed_pool_of_the_last_release_keeps_its_blocks_on_an_empty_etcd`, on folders that 598ee29 left.
 
 **Limit.** The store cannot tell such a run from one that never had members. A job that opens it before two of its members have started begins with the snapshot.

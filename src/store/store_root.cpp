@@ -65,7 +65,8 @@ Result<Descriptor> StoreRoot::open() {
 }
 
 Result<Descriptor> StoreRoot::open_to_write() {
-  if (auto root = open(); !is_new()) return root;
+  if (is_new()) static_cast<void>(open());  // Finds the marker, if there is one.
+  if (!is_new()) return open();
   std::random_device random;
   const Buffer id(fmt::format("{:08x}{:08x}{:08x}{:08x}\n", random(), random(), random(), random()));
   const auto made = make_durable_folder(path_).and_then(

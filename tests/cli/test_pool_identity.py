@@ -108,15 +108,19 @@ def test_a_copy_of_a_pool_cannot_adopt_from_it(make_pool, tmp_path):
     assert "not gone" in copy.up().refusal("adopt", "jet")
 
 
-def test_a_started_copy_of_a_running_pool_leaves_its_run_alone(make_pool, tmp_path):
+@pytest.mark.parametrize("paused", [False, True])
+def test_a_started_copy_of_a_running_pool_leaves_its_run_alone(make_pool, tmp_path, paused):
     pool = make_pool(3, "--store", tmp_path / "store")
     run = open_run(pool.file, run="r")
     save(run, 0, [0, 1])
     signal_all(pool, signal.SIGSTOP)
     copy = copy_folder(pool, make_pool(0))
+    if not paused:
+        signal_all(pool, signal.SIGCONT)
     copy.up()
-    time.sleep(2)  # The first pool is only paused, which the copy must not take for its end.
-    signal_all(pool, signal.SIGCONT)
+    if paused:
+        time.sleep(2)  # The copy must not take that for the first pool's end.
+        signal_all(pool, signal.SIGCONT)
     wait_until(lambda: "belongs to another pool" in copy.log_tails(), what="the copy to yield")
     with pytest.raises(tidepool.Conflict, match="another pool"):
         open_run(copy.file, run="r")

@@ -17,7 +17,7 @@ field = tidepool.Field((520_000,), "float32", 520_000, lossless=True)
 sim = tidepool.connect(sys.argv[1], uplink="private").open("jet", fields={"u": field})
 for block in range(votes):
     sim.put(0, "u", block, (block,), one)
-sim.flush(timeout=400)
+sim.flush(timeout=int(sys.argv[3]))
 print(flush=True)
 longest = 0
 while not select.select([sys.stdin], [], [], 0.02)[0]:
@@ -34,8 +34,9 @@ class HeldUp(Exception):
     pass
 
 
-def longest_wait_in_a_drain(site, votes, rate=None):
-    command = [*site.network.on(0), "timeout", "480", sys.executable, "-c", RANK, site.file, str(votes)]
+def longest_wait_in_a_drain(site, votes, rate=None, saving_s=120):
+    command = [*site.network.on(0), "timeout", str(saving_s + 60), sys.executable, "-c", RANK, site.file,
+               str(votes), str(saving_s)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as rank:
         assert rank.stdout.readline()
         drainer = site.in_role("assembler", "jet")
@@ -53,5 +54,5 @@ def test_a_drainer_with_a_slow_link_does_not_hold_the_run_up(make_drill):
 @pytest.mark.slow
 @pytest.mark.xfail(strict=False, raises=HeldUp, reason="a ledger is sealed while all its votes are copied")
 def test_the_largest_ledger_is_handed_over_within_two_seconds(make_drill):
-    if (longest := longest_wait_in_a_drain(make_drill(5).site, 500_000)) >= 2:
+    if (longest := longest_wait_in_a_drain(make_drill(5).site, 500_000, saving_s=400)) >= 2:
         raise HeldUp(f"{longest:.1f} s")

@@ -175,7 +175,7 @@ def test_a_store_keeps_room_for_a_step_that_waits_for_a_straggler(small_store, m
                 break
         await_full_store(pool)
         for block in range(BLOCKS):
-            wait_until(lambda: send(run, late, block), timeout=20, what="room for the straggler")
+            wait_until(lambda: send(run, late, block), timeout=5, what="room for the straggler")
         results.wait(late, timeout=20)
         assert np.array_equal(results[late]["f"][:32], BLOCK)
         for step in range(late + 1, late + 12):

@@ -129,6 +129,18 @@ TEST_P(StoreContract, ListsMoreThanOnePage) {
   EXPECT_EQ(names_in(*store_, "many"), names);
 }
 
+TEST(NewFolderStore, TakesFirstWritesThatComeAtOnce) {
+  const std::string folder = "/dev/shm/tidepool-" + random_name();
+  for (int round = 0; round < 500; ++round) {
+    const std::unique_ptr<Store> store = must(open_store(folder));
+    at_once(16, [&](int writer) {
+      const Result<> written = store->put(std::to_string(writer), {});
+      EXPECT_TRUE(written) << written.error().message;
+    });
+    std::filesystem::remove_all(folder);
+  }
+}
+
 TEST_P(StoreContract, KeepsAnyEscapedName) {
   for (const std::string& name : {std::string("../.."), std::string("a b+c%20?#&=<x>'\""),
                                   std::string("流れ"), std::string(kMaxNameBytes, '/')}) {

@@ -259,6 +259,13 @@ def test_nor_do_ranks_that_start_a_program_for_each_output(shared_pool):
     assert published(shared_pool, "programs", 1)
 
 
+def test_nor_do_they_in_a_named_run(shared_pool):
+    for rank, step in (0, 0), (1, 0), (1, 1), (1, 2), (0, 1), (0, 2):
+        text = f"start(2, run='r'); put([{step}], rank)"
+        assert run(shared_pool, "named programs", text, **under_srun(rank, 2)).returncode == 0
+    assert published(shared_pool, "named programs", 2)
+
+
 def test_nor_do_ranks_that_connect_for_each_output(shared_pool):
     text = """
 for step in 0, 1, 2:
