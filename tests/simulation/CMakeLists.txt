@@ -18,7 +18,7 @@ add_test(NAME simulation.moved COMMAND simulate --seeds ${seeds} --jobs ${jobs} 
 add_test(NAME simulation.restores COMMAND simulate --seeds ${seeds} --jobs ${jobs} --restores)
 add_test(NAME simulation.etcd_outage COMMAND simulate --seeds ${seeds} --jobs ${jobs} --etcd-outage)
 add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 10 --jobs ${jobs} --twice)
-foreach(plot idle restored hung-domain slow-domain no-quorum dark)
+foreach(plot idle restored hung-domain lost-stripe slow-domain no-quorum dark)
   string(REPLACE - _ name simulation.${plot})
   add_test(NAME ${name} COMMAND simulate --seeds 10 --jobs ${jobs} --${plot})
   set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600)

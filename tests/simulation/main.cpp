@@ -37,6 +37,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kEtcdOutage, "--etcd-outage", "etcd fails during a handover, and stays down while ranks send"},
     {Plot::kCrowded, "--crowded", "The same faults, with dozens of ranks that send at once, and a large run"},
     {Plot::kStriped, "--striped", "The same faults, with crowds whose records get parity instead of a copy"},
+    {Plot::kLostStripe, "--lost-stripe", "A record with parity loses its disk, and a sibling may be down"},
     {Plot::kBurst, "--burst", "A burst of 3,000 small blocks, with one helper on a narrow link"},
     {Plot::kMoved, "--moved", "A helper that is cut off, and restarts at another address that ranks know"},
     {Plot::kLongQueue, "--long-queue", "A burst that queues for seconds, with and without a slow helper"},

@@ -6,6 +6,7 @@
 #include "etcd_outage.hpp"
 #include "faults/faults.hpp"
 #include "hung_domain.hpp"
+#include "lost_stripe.hpp"
 #include "restores.hpp"
 #include "shared_faults.hpp"
 
@@ -128,11 +129,18 @@ void measure_usual_stalls(Scene& measured, uint64_t seed, ComparedPlot plot) {
     measured.scheduler.trace("Without the fault, {} stalls for {} ms", to_string(run), to_ms(stall));
 }
 
+// None if the seed chooses.
+std::optional<Regime> regime_of(Plot plot) {
+  if (plot == Plot::kPlain || plot == Plot::kCrowded || plot == Plot::kStriped) return std::nullopt;
+  return plot == Plot::kLostStripe ? Regime::kChaos : Regime::kOneFaultyHelper;
+}
+
 Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kIdle) return play_idle(scene);
   if (plot == Plot::kHerd) return play_herd(scene);
   if (plot == Plot::kRestored) return play_restored(scene);
   if (plot == Plot::kHungDomain) return play_hung_domain(scene);
+  if (plot == Plot::kLostStripe) return play_lost_stripe(scene, aim);
   if (plot == Plot::kEtcdOutage) return play_etcd_outage(scene);
   if (plot == Plot::kRestores) return play_restores(scene);
   if (plot == Plot::kBurst) return play_burst(scene);
@@ -149,8 +157,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
 
 SeedReport run_seed(uint64_t seed, Plot plot, bool tracing) {
   if (plot == Plot::kPlain && seed % 4 == 0) plot = Plot::kStriped;
-  const bool is_directed = plot != Plot::kPlain && plot != Plot::kCrowded && plot != Plot::kStriped;
-  Scene scene(seed, tracing, is_directed ? std::optional(Regime::kOneFaultyHelper) : std::nullopt);
+  Scene scene(seed, tracing, regime_of(plot));
   const char* regime = std::array{"one_faulty_helper", "one_faulty_uplink", "chaos", "double_fault"}.at(
       static_cast<size_t>(scene.regime));
   scene.scheduler.count(fmt::format("seeds_of_{}", regime));

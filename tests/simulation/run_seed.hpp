@@ -21,6 +21,7 @@ enum class Plot : uint8_t {
   kHungDomain,
   kEtcdOutage,
   kStriped,
+  kLostStripe,
   kCrowded,
   kBurst,
   kMoved,

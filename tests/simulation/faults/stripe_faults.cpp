@@ -1,9 +1,7 @@
 #include "faults/stripe_faults.hpp"
 
 namespace tp::sim {
-namespace {
 
-// Of one stripe's parity and records. Empty if no running helper has a stripe.
 std::vector<Host*> holders_of_a_stripe(Scene& scene) {
   const std::vector<Host*> running = scene.cluster.running();
   std::vector<Label> stripes;
@@ -19,8 +17,6 @@ std::vector<Host*> holders_of_a_stripe(Scene& scene) {
   });
   return holders;
 }
-
-}  // namespace
 
 Task<> break_stripe(Scene& scene, HelperFaults& faults) {
   Random& random = scene.random;
