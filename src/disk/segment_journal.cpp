@@ -265,11 +265,13 @@ SystemResult<> SegmentJournal::make_room(uint64_t size) {
     segment_.reset();
   }
   const std::optional<Salt> spare = catalog_.take_spare();
-  round_->has_new_file |= !spare;
   segment_ = std::make_shared<OpenSegment>(catalog_, spare ? *spare : random_salt());
   if (size > segment_bytes_) catalog_.condemn(segment_->salt);  // Too large to keep as a spare.
   return SegmentWriter::open(folder_.descriptor(), segment_->salt, ++generation_, stage_)
-      .map([this](SegmentWriter writer) { segment_->writer.emplace(std::move(writer)); });
+      .map([this](SegmentWriter writer) {
+        round_->has_new_file |= writer.file_size() == 0;  // Also a spare that has been deleted.
+        segment_->writer.emplace(std::move(writer));
+      });
 }
 
 void SegmentJournal::start_syncs() {

@@ -27,7 +27,7 @@ SystemResult<SegmentWriter> SegmentWriter::open(const Descriptor& folder, Salt s
   ::fcntl(file->number(), F_SETFL, O_DIRECT);  // Where that is refused, the same writes go through the cache.
   struct stat status {};
   if (::fstat(file->number(), &status) < 0) return last_error();
-  return SegmentWriter(std::move(*file), salt, generation, status.st_size, stage);
+  return SegmentWriter(std::move(*file), salt, generation, status.st_size, status.st_nlink > 0, stage);
 }
 
 SystemResult<> SegmentWriter::add(const Buffers& entry) {
@@ -49,7 +49,13 @@ SystemResult<> SegmentWriter::end_group(uint64_t capacity) {
   return write_stage(size);
 }
 
-SystemResult<> SegmentWriter::sync() const { return outcome_of(::fdatasync(file_.number())); }
+SystemResult<> SegmentWriter::sync() const {
+  struct stat status {};
+  if (::fdatasync(file_.number()) < 0 || ::fstat(file_.number(), &status) < 0) return last_error();
+  if (has_link_count_ && status.st_nlink == 0)
+    return tl::unexpected(std::make_error_code(std::errc::no_such_file_or_directory));
+  return {};
+}
 
 void SegmentWriter::rewind(Generation generation) {
   generation_ = generation;

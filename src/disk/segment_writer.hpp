@@ -24,18 +24,20 @@ class SegmentWriter {
   SystemResult<> add(const Buffers& entry);
   // Writes the rest of the group. It makes the file no larger than `capacity` for the sake of later ones.
   SystemResult<> end_group(uint64_t capacity);
-  // Covers the groups that have ended. Another thread may call it while more are added.
+  // Covers the groups that have ended. Another thread may call it while more are added. It fails if the file
+  // has been deleted, since what is written to it then ends with this process.
   [[nodiscard]] SystemResult<> sync() const;
   // Goes back to the start. Only between groups.
   void rewind(Generation generation);
 
  private:
-  SegmentWriter(Descriptor file, Salt salt, Generation generation, uint64_t file_size,
+  SegmentWriter(Descriptor file, Salt salt, Generation generation, uint64_t file_size, bool has_link_count,
                 const DirectBuffer& stage)
       : file_(std::move(file)),
         salt_(salt),
         generation_(generation),
         file_size_(file_size),
+        has_link_count_(has_link_count),
         stage_(stage.bytes) {}
   SystemResult<> put(ByteSpan bytes);
   void pad_to(size_t unit);
@@ -45,6 +47,7 @@ class SegmentWriter {
   Salt salt_;
   Generation generation_;
   uint64_t file_size_;
+  bool has_link_count_;  // A file system need not keep one.
   std::span<std::byte> stage_;
   uint64_t written_ = 0;
   size_t staged_ = 0;

@@ -14,7 +14,7 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
     : node_(node),
       holdings_(node, journal, disk_bytes, cache_bytes),
       stripes_(node, journal),
-      disk_watch_(node, journal, holdings_, stripes_),
+      disk_watch_(node, journal, "records", [this] { return any_entry(); }),
       presence_(node),
       write_back_(node, holdings_, stripes_, std::move(hooks.intake_is_busy)),
       stand_in_(node, holdings_, write_back_, presence_, std::move(hooks.copy_elsewhere)),
@@ -34,6 +34,15 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
   node_.serve(this, &Depot::on_are_you_there);
   node_.serve(this, &Depot::on_can_you_give);
   node_.serve(this, &Depot::on_take_stripe);
+}
+
+std::optional<Journal::EntryId> Depot::any_entry() const {
+  for (const auto& [step, batch] : holdings_.batches()) {
+    for (const auto& [version, held] : batch) {
+      if (held->entry) return held->entry;
+    }
+  }
+  return stripes_.by_step().empty() ? std::nullopt : stripes_.by_step().begin()->second.front()->entry;
 }
 
 std::function<void(Result<>)> Depot::admit(std::function<void(Result<>)> done) {

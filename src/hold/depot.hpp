@@ -1,10 +1,10 @@
 // Keeps records from their arrival until they are in the store.
 #pragma once
 
-#include "hold/disk_watch.hpp"
 #include "hold/parity_copier.hpp"
 #include "hold/parity_watch.hpp"
 #include "hold/rebuilder.hpp"
+#include "node/disk_watch.hpp"
 
 namespace tp {
 
@@ -37,6 +37,7 @@ class Depot {
   [[nodiscard]] bool store_failing() const { return write_back_.store_failing(); }
 
  private:
+  [[nodiscard]] std::optional<Journal::EntryId> any_entry() const;
   // Empty if it has refused. Otherwise what to call once the bytes are synced.
   std::function<void(Result<>)> admit(std::function<void(Result<>)> done);
   // False if it has refused the call.

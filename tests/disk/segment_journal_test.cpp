@@ -322,6 +322,21 @@ TEST_F(SegmentJournalTest, FailsWhileTheDiskDoesAndWorksAfterwards) {
   EXPECT_THAT(recovered(), testing::IsSupersetOf(saved));
 }
 
+TEST_F(SegmentJournalTest, AWriteToADeletedFileFails) {
+  ASSERT_TRUE(append("first"));
+  fs::remove(files().at(0));
+  EXPECT_FALSE(append("to the deleted file"));
+  ASSERT_TRUE(append("to a new one"));
+  crash();
+  EXPECT_THAT(recovered(), ElementsAre("to a new one"));
+}
+
+TEST_F(SegmentJournalTest, TakesNothingOnceItsFolderIsDeleted) {
+  ASSERT_TRUE(append("first"));
+  fs::remove_all(folder);
+  for (int i = 0; i < 3; ++i) EXPECT_FALSE(append("later"));
+}
+
 TEST_F(SegmentJournalTest, RefusesANewerVersionAndTouchesNothing) {
   ASSERT_TRUE(append("kept"));
   journal.reset();
