@@ -11,8 +11,15 @@ A step reads as deleted only if `intact` is gone, its own data is, and so is tha
 
 **Cost.** One more create for a new run, and one more read when a step is opened. While `intact` is gone, damage to the oldest remaining step reads as a deletion.
 
-**Runs of earlier releases** have no such file. The first removal of any `rm` leaves what the loss of that file would, so it must be one that can be spared. The simulation's `.owner` is, since each declaration names the owner too. While it is absent, helpers take the owner from those runs, and only `rm` puts it back, once none of them has a step without its tombstone.
-A copy of a run's folder has no `.owner`, so for a run that the earlier release also closed, its first claim must be gone as well. A copy of one that was still open has no second file to spare, and damage to its oldest step reads as a deletion. That case of `test_a_lost_pack_of_such_a_run_is_no_deletion` is expected to fail. The other tests are beside it, in `tests/store/test_full_bucket.py`. It costs one more read for each open of a run.
+**Runs of earlier releases** have no such file. The first removal of any `rm` leaves what the loss of that file would, so it must be one that can be spared. It must lie in the run's folder too, since a copy of the folder lacks all else.
+The claim of generation 0 is such a file once the run has a snapshot, because pools then go by that snapshot and its claim. Its absence counts only if the store proves that it was there: the snapshot names a pool, and the next claim, if there is one, follows a `.free` mark. `rm` puts it back as it does `intact`.
+If the proof goes while steps depend on it, they read as damaged until the next `rm`.
+
+A run that has never left its pool has no snapshot. Its claim is then all that keeps a second pool out, and each of its other files is needed. So `rm` cannot both free room and keep every listed step whole, without making a lost pack read as a deletion. It deletes nothing there, as before, and names the two ways out. That is
+`test_rm_frees_a_full_store_of_an_earlier_run_that_was_never_idle`, which is expected to fail. The other tests are beside it, in `tests/store/test_full_bucket.py`, and the `EarlierRun` cases in `tests/reader/removal_test.cpp`.
+
+**What failed.** At first the simulation's `.owner` stood in, which served those runs too. But in a run that was copied without it, a lost pack read as a deletion. And helpers had to take the owner from the declarations while it was absent, so one damaged declaration kept the name from being opened.
+`test_a_lost_pack_of_such_a_run_is_no_deletion` and `test_a_name_with_a_damaged_declaration_and_no_owner_takes_new_runs` fail with that design.
 
 An independent test of the commands saw `rm` fail after it had deleted everything, because others had taken the room before it could put the mark back. That is now left to the next `rm`, and has no test.
 

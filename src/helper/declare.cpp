@@ -6,26 +6,11 @@
 #include "store/run_order.hpp"
 
 namespace tp {
-namespace {
-
-// `rm` in a full store removes the owner's file, to tell that an earlier release's run has deleted steps. The
-// name is still taken, and only `rm` may put the file back.
-Result<std::string> find_owner(Store& store, const std::string& name, const std::string& claimant) {
-  const Result<bool> known = has_file(store, layout::owner(name));
-  if (!known) return fail(known.error());
-  const Result<std::vector<RunInfo>> runs = *known ? std::vector<RunInfo>() : list_runs(store, name);
-  if (!runs) return fail(runs.error());
-  const auto earlier = std::ranges::find(*runs, false, &RunInfo::has_intact_mark);
-  if (earlier != runs->end()) return earlier->owner;
-  return first_of(store, layout::owner(name), FileKind::kOwner, claimant);
-}
-
-}  // namespace
 
 Result<std::string> claim_name(Store& store, const std::string& name, const Principal& who) {
-  return find_owner(store, name, who.user).and_then([&](const std::string& owner) {
-    return check_owner(name, owner, who).map([&] { return owner; });
-  });
+  return first_of(store, layout::owner(name), FileKind::kOwner, who.user)
+      .and_then(
+          [&](const std::string& owner) { return check_owner(name, owner, who).map([&] { return owner; }); });
 }
 
 Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,

@@ -1,6 +1,7 @@
 #include "reader/published.hpp"
 
 #include "format/layout.hpp"
+#include "store/claims.hpp"
 
 namespace tp {
 namespace {
@@ -94,23 +95,20 @@ StepIndex first_unneeded(const Declaration& declaration) { return declaration.ha
 
 std::string intact_mark(const RunInfo& run) {
   const RunId& id = run.declaration.id;
-  return run.has_intact_mark ? layout::intact(id) : layout::owner(id.name);
+  return run.has_intact_mark ? layout::intact(id) : layout::claim(id, 0);
 }
 
-Result<std::optional<std::string>> second_intact_mark(Store& store, const RunInfo& run) {
-  if (run.has_intact_mark) return std::nullopt;
-  const Result<Buffer> closed = store.read_all(layout::closed(run.declaration.id));
-  if (!closed && closed.error().code != Code::kNotFound) return fail(closed.error());
-  if (!closed || !closed->empty()) return std::nullopt;  // This release never leaves it empty.
-  return layout::claim(run.declaration.id, 0);
+Result<std::optional<Buffers>> intact_mark_contents(Store& store, const RunInfo& run) {
+  if (run.has_intact_mark) return Buffers();
+  return heir_of_first_claim(store, run.declaration.id).map([](const std::optional<PoolName>& pool) {
+    return pool ? std::optional(Buffers{wrap(FileKind::kClaim, *pool)}) : std::nullopt;
+  });
 }
 
 Result<bool> is_intact(Store& store, const RunInfo& run) {
   const Result<bool> marked = has_file(store, intact_mark(run));
   if (!marked || *marked) return marked;
-  return second_intact_mark(store, run).and_then([&](const std::optional<std::string>& mark) {
-    return mark ? has_file(store, *mark) : false;
-  });
+  return intact_mark_contents(store, run).map([](const std::optional<Buffers>& mark) { return !mark; });
 }
 
 Result<StepRange> cleared_steps(Store& store, const RunInfo& run) {

@@ -23,11 +23,10 @@ StepIndex first_unneeded(const Declaration& declaration);
 // mark goes, and then the files of its oldest steps. These are the steps that have gone so, with those
 // before them. Either sign alone means nothing.
 Result<StepRange> cleared_steps(Store& store, const RunInfo& run);
-// An earlier release left no such mark, so files that can be spared stand in for it. The first is that of the
-// simulation's owner, whom each declaration names too. A copy of the run's folder lacks that one.
+// Earlier releases wrote no such mark, so the run's first claim stands in for it, if that can be spared.
 std::string intact_mark(const RunInfo& run);
-// So if that release has also closed the run, its first claim must go as well.
-Result<std::optional<std::string>> second_intact_mark(Store& store, const RunInfo& run);
+// What the mark holds. Nothing if the run has no file that can serve as one.
+Result<std::optional<Buffers>> intact_mark_contents(Store& store, const RunInfo& run);
 // True if there can be no cleared steps.
 Result<bool> is_intact(Store& store, const RunInfo& run);
 // Whether this step is one of them.

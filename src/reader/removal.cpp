@@ -1,8 +1,8 @@
 #include "reader/removal.hpp"
 
-#include "format/envelope.hpp"
 #include "format/layout.hpp"
 #include "reader/published.hpp"
+#include "store/keys.hpp"
 
 namespace tp {
 namespace {
@@ -45,42 +45,39 @@ Result<> write_tombstones(const Run& run, const StepRange& steps) {
 }
 
 Result<> remove_intact_mark(const Run& run) {
-  Store& store = run.store();
-  const auto remove_durably = [&](const std::string& key) {
-    return store.remove(key).and_then([&] { return store.sync(key.substr(0, key.rfind('/'))); });
-  };
-  return second_intact_mark(store, run.info())
-      .and_then(
-          [&](const std::optional<std::string>& mark) { return mark ? remove_durably(*mark) : Result<>(); })
-      .and_then([&] { return remove_durably(intact_mark(run.info())); });
+  const std::string key = intact_mark(run.info());
+  return run.store().remove(key).and_then([&] { return run.store().sync(folder_of(key)); });
 }
 
-// Whether a step of the run reads as deleted only while its mark is absent.
-Result<bool> depends_on_absence(Store& store, const RunInfo& run) {
-  const Result<StepRange> cleared = cleared_steps(store, run);
-  if (!cleared) return fail(cleared.error());
-  return list_numbered(store, layout::manifest_folder(run.declaration.id)).map([&](const auto& sizes) {
-    return std::ranges::any_of(sizes,
-                               [&](const auto& item) { return cleared->has(item.first) && item.second > 0; });
-  });
+// In a store that refused a write with this error. See cleared_steps().
+Result<> begin_clearing(const Run& run, const Error& refusal) {
+  const Result<std::optional<Buffers>> mark = intact_mark_contents(run.store(), run.info());
+  if (mark && !*mark) {
+    return fail(
+        refusal.code,
+        "{}. An earlier release declared {}, and left no file whose removal could tell that steps are "
+        "deleted. Delete steps of another run first, or remove the oldest folder in {} by hand. Then "
+        "repeat the command",
+        refusal.message, to_string(run.id()), layout::steps_folder(run.id()));
+  }
+  return mark && remove_intact_mark(run) ? Result<>() : fail(refusal);
 }
 
 // Only once no step depends on its absence.
 Result<> restore_intact_mark(const Run& run) {
   Store& store = run.store();
-  const RunInfo& info = run.info();
-  const Result<bool> intact = has_file(store, intact_mark(info));
+  const Result<bool> intact = is_intact(store, run.info());
   if (!intact || *intact) return intact.map([](bool /*intact*/) {});
-  const Result<std::vector<RunInfo>> runs =
-      info.has_intact_mark ? std::vector{info} : list_runs(store, run.id().name);
-  if (!runs) return fail(runs.error());
-  for (const RunInfo& other : *runs) {
-    const Result<bool> depends =
-        intact_mark(other) == intact_mark(info) ? depends_on_absence(store, other) : false;
-    if (!depends || *depends) return depends.map([](bool /*depends*/) {});
-  }
-  const Buffers contents = info.has_intact_mark ? Buffers() : Buffers{wrap(FileKind::kOwner, info.owner)};
-  return store.create(intact_mark(info), contents).map([](bool /*created*/) {});
+  const Result<StepRange> cleared = cleared_steps(store, run.info());
+  if (!cleared) return fail(cleared.error());
+  const Result<std::map<uint64_t, uint64_t>> sizes = list_numbered(store, layout::manifest_folder(run.id()));
+  if (!sizes) return fail(sizes.error());
+  if (std::ranges::any_of(*sizes,
+                          [&](const auto& item) { return cleared->has(item.first) && item.second > 0; }))
+    return {};
+  return intact_mark_contents(store, run.info()).and_then([&](const std::optional<Buffers>& mark) {
+    return mark ? store.create(intact_mark(run.info()), *mark).map([](bool /*created*/) {}) : Result<>();
+  });
 }
 
 // Deletes the published steps in `steps`, and the files of all in it. `listed` is from list_steps().
@@ -90,9 +87,9 @@ Result<> remove(const Run& run, const std::vector<StepState>& listed, const Step
   for (StepIndex step = published.from; step < published.to; ++step)
     removed.steps += listed[step] == StepState::kDeleted ? 0 : 1;
   Result<> written = write_tombstones(run, published);
-  if (!written) {  // The store may be full. See cleared_steps().
+  if (!written) {  // The store may be full.
     if (steps.from < first_unneeded(run.declaration())) return written;
-    if (!remove_intact_mark(run)) return written;
+    if (Result<> begun = begin_clearing(run, written.error()); !begun) return begun;
   }
   if (Result<> done = remove_files(run, steps, removed); !done) return done;
   if (!written) written = write_tombstones(run, published);

@@ -2,6 +2,7 @@
 
 #include "format/envelope.hpp"
 #include "format/layout.hpp"
+#include "store/keys.hpp"
 
 namespace tp {
 namespace {
@@ -78,6 +79,18 @@ Result<> adopt_run(Store& store, const RunId& run, const PoolName& pool) {
 
 Result<> free_run(Store& store, const RunId& run, uint64_t generation) {
   return store.put(layout::free(run, generation), {});
+}
+
+Result<std::optional<PoolName>> heir_of_first_claim(Store& store, const RunId& run) {
+  const Result<StoredSnapshot> newest = read_newest_snapshot(store, run);
+  if (!newest && !is_damage(newest.error())) return fail(newest.error());
+  if (!newest || newest->snapshot.pool.id.empty()) return std::nullopt;
+  const auto claims = list_numbered(store, folder_of(layout::claim(run, 0)));
+  if (!claims) return fail(claims.error());
+  // If version 0.1.0 parked the run, its claims begin at a snapshot that is not marked as free.
+  const auto next = claims->upper_bound(0);
+  const Result<bool> had_one = next == claims->end() ? true : has_file(store, layout::free(run, next->first));
+  return had_one.map([&](bool had) { return had ? std::optional(newest->snapshot.pool) : std::nullopt; });
 }
 
 Result<Currency> currency_of(Store& store, const RunId& run, const StoredSnapshot& stored) {

@@ -31,6 +31,10 @@ Result<> adopt_run(Store& store, const RunId& run, const PoolName& pool);
 // Says that the ledger is parked at this snapshot. The snapshot alone does not: its handover may have lost.
 Result<> free_run(Store& store, const RunId& run, uint64_t generation);
 
+// The pool of the newest snapshot, if the store proves that the run was given a claim of generation 0 which
+// that snapshot has made needless. That claim itself may be gone.
+Result<std::optional<PoolName>> heir_of_first_claim(Store& store, const RunId& run);
+
 enum class Currency : uint8_t {
   kCurrent,
   kSuperseded,  // The ledger has had members since, which may have saved more.

@@ -1,6 +1,7 @@
 #include "reader/removal.hpp"
 
 #include "fixture.hpp"
+#include "store/claims.hpp"
 
 namespace tp::testing {
 namespace {
@@ -101,21 +102,72 @@ TEST_F(Removal, FreesAStoreThatTakesNoWriteWhereverItIsInterrupted) {
   }
 }
 
-TEST_F(Removal, ARunWithNoIntactMarkIsFreedTooAndItsDamageIsNoDeletion) {
-  RunWriter writer = small_run("0", 0, 3);
+TEST_F(Removal, ARunWithNoIntactMarkIsLeftWholeInAFullStore) {
+  RunWriter writer = small_run("0", 0, 2);
   writer.put(layout::declaration(writer.id()),
              {wrap(FileKind::kRunInfo, RunInfo{reader.run("sim")->declaration()})});
-  writer.put(layout::owner("sim"), {wrap(FileKind::kOwner, std::string())});
   ASSERT_TRUE(store->remove(layout::intact(writer.id())));
   const tp::Run run = reader.run("sim").value();
+  store->full = true;
+  EXPECT_EQ(code_of(remove_steps(run, 1)), Code::kUnavailable);
+  EXPECT_TRUE(read_whole(run, 0));
+  ASSERT_TRUE(store->remove(layout::step_file(run.id(), 0, "all.pack")));
+  EXPECT_EQ(code_of(read_whole(run, 0)), Code::kCorrupt);
+}
+
+class EarlierRun : public WithStore {
+ protected:
+  tp::Run declare_as_earlier_releases_did() {
+    writer.put(layout::declaration(id),
+               {wrap(FileKind::kRunInfo, RunInfo{reader.run("sim")->declaration()})});
+    EXPECT_TRUE(store->remove(layout::intact(id)));
+    return reader.run("sim").value();
+  }
+  void park(uint64_t generation, const PoolName& by) {
+    writer.put(layout::ledger(id, generation), {wrap(FileKind::kLedgerSnapshot, LedgerSnapshot{.pool = by})});
+  }
+  void expect_that_a_loss_is_damage(StepIndex step) {
+    ASSERT_TRUE(store->remove(layout::step_file(id, step, "all.pack")));
+    EXPECT_EQ(code_of(read_whole(run, run.declaration().step_number(step))), Code::kCorrupt);
+  }
+
+  const RunId id{"sim", "0"};
+  const PoolName pool{"id", "place"};
+  RunWriter writer = small_run("0", 0, 3);
+  const tp::Run run = declare_as_earlier_releases_did();
+};
+
+TEST_F(EarlierRun, WithASnapshotIsFreedAndStaysItsPools) {
+  ASSERT_TRUE(claim_run(*store, id, pool, 0));
+  park(2, pool);
   for (const bool full : {true, false}) {
     store->full = full;
     EXPECT_EQ(remove_steps(run, 1)->unrecorded.has_value(), full);
     EXPECT_THAT(*run.steps(), ElementsAre(10, 20));
     EXPECT_EQ(code_of(read_whole(run, 0)), Code::kNotFound);
+    EXPECT_EQ(code_of(check_claim(*store, id, {"other", ""}, 0)), Code::kConflict);
   }
-  ASSERT_TRUE(store->remove(layout::step_file(run.id(), 1, "all.pack")));
-  EXPECT_EQ(code_of(read_whole(run, 10)), Code::kCorrupt);
+  expect_that_a_loss_is_damage(1);
+}
+
+TEST_F(EarlierRun, WithNoSnapshotKeepsItsClaim) {
+  ASSERT_TRUE(claim_run(*store, id, pool, 0));
+  store->full = true;
+  EXPECT_THAT(remove_steps(run, 1).error().message, ::testing::HasSubstr("sim/0/steps by hand"));
+  EXPECT_EQ(code_of(check_claim(*store, id, {"other", ""}, 0)), Code::kConflict);
+  expect_that_a_loss_is_damage(0);
+  store->full = false;
+  ASSERT_TRUE(remove_steps(run, 1));
+  EXPECT_THAT(*run.steps(), ElementsAre(10, 20));
+}
+
+TEST_F(EarlierRun, ThatNeverHadAFirstClaimHasNoClearedSteps) {
+  park(2, {});
+  expect_that_a_loss_is_damage(0);
+  ASSERT_TRUE(claim_run(*store, id, pool, 0));
+  park(4, pool);
+  ASSERT_TRUE(free_run(*store, id, 4));
+  expect_that_a_loss_is_damage(0);
 }
 
 TEST_F(Removal, AWholeRunLeavesAFullStoreAndIsHiddenOnceThereIsRoom) {

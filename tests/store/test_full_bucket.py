@@ -2,6 +2,7 @@
 
 import tarfile
 
+import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
@@ -41,40 +42,59 @@ def steps_of(bucket, run):
     return tidepool.results(bucket.location).run("jet", run).steps()
 
 
-def test_so_are_those_of_a_run_that_an_earlier_release_declared(released):
-    owner, others = released.objects["jet/.owner"], steps_of(released, "again")
+@pytest.mark.parametrize("run, other", [("first", "again"), ("again", "first")], ids=["closed", "idle"])
+def test_so_are_those_of_a_run_that_an_earlier_release_declared(released, run, other):
+    claim = f"jet/{run}/claims/000000000000"
+    owner, holder = released.objects["jet/.owner"], released.objects[claim]
+    kept, others = steps_of(released, run)[1:], steps_of(released, other)
+    size = sum(map(len, released.objects.values()))
+    for released.full in True, False:
+        run_tidepool("rm", released.location, "jet", "--run", run, "--before", kept[0])
+        assert steps_of(released, run) == kept and steps_of(released, other) == others
+        assert sum(map(len, released.objects.values())) < size - 10_000
+        assert released.objects["jet/.owner"] == owner
+    assert released.objects[claim] == holder
+
+
+def drop_snapshots(bucket, run):
+    """As it was before it first went idle."""
+    for key in [key for key in bucket.objects if f"{run}/ledgers/" in key or key.endswith(".free")]:
+        del bucket.objects[key]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has no file to spare")
+def test_rm_frees_a_full_store_of_an_earlier_run_that_was_never_idle(released):
+    drop_snapshots(released, "again")
+    steps = steps_of(released, "again")
     released.full = True
-    run_tidepool("rm", released.location, "jet", "--run", "first", "--before", 20)
-    assert steps_of(released, "first") == [20, 30] and steps_of(released, "again") == others
-    assert not any("first/steps/000000000001" in key for key in released.objects)
-
-    released.full = False
-    run_tidepool("rm", released.location, "jet", "--run", "again", "--before", others[1])
-    assert steps_of(released, "first") == [20, 30], "its step has no tombstone yet"
-    run_tidepool("rm", released.location, "jet", "--run", "first", "--before", 20)
-    assert steps_of(released, "first") == [20, 30] and released.objects["jet/.owner"] == owner
+    done = run_tidepool("rm", released.location, "jet", "--run", "again", "--before", steps[1], check=False)
+    if done.returncode:
+        assert "by hand" in done.stderr and steps_of(released, "again") == steps
+        pytest.fail("nothing is deleted")
 
 
-@pytest.mark.parametrize("run, step, copied", [
-    ("first", 1, False), ("again", 0, False), ("first", 1, True),
-    pytest.param("again", 0, True, id="copied while open",
-                 marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file to spare"))])
-def test_a_lost_pack_of_such_a_run_is_no_deletion(released, run, step, copied):
+@pytest.mark.parametrize("copied", [False, True], ids=["in place", "copied"])
+@pytest.mark.parametrize("run, step, live", [("first", 1, False), ("again", 0, False), ("again", 0, True)],
+                         ids=["closed", "idle", "live"])
+def test_a_lost_pack_of_such_a_run_is_no_deletion(released, run, step, live, copied):
     before = steps_of(released, run)
+    if live:
+        drop_snapshots(released, run)
     if copied:
         del released.objects["jet/.owner"]
     del released.objects[max(key for key in released.objects if f"{run}/steps/{step:012}" in key)]
     assert steps_of(released, run) == before
 
 
-def test_the_name_of_such_a_run_stays_its_owners(make_pool, tmp_path):
+def test_a_name_with_a_damaged_declaration_and_no_owner_takes_new_runs(make_pool, tmp_path):
     with tarfile.open(ROOT / "tests/reader/released/store.tar.xz") as archive:
         archive.extractall(tmp_path)
-    (tmp_path / "store/jet/.owner").unlink()  # As that `rm` leaves it.
+    (tmp_path / "store/jet/.owner").unlink()
+    (tmp_path / "store/jet/first/declaration").write_bytes(b"damaged")
     pool = make_pool(3, "--store", tmp_path / "store")
-    fields = {"u": tidepool.Field((1,), "float32", 1, lossless=True)}
-    with tidepool.connect(str(pool.token("bob"))) as client, pytest.raises(tidepool.Denied):
-        client.open("jet", run="new", fields=fields)
     with tidepool.connect(str(pool.file)) as client:
-        client.open("jet", run="new", fields=fields)
-    assert not (tmp_path / "store/jet/.owner").exists()
+        run = client.open("jet", run="new", fields={"u": tidepool.Field((1,), "int8", 1)})
+        run.put(0, "u", 0, (0,), np.int8([7]))
+    results = tidepool.results(str(tmp_path / "store")).run("jet", "new")
+    results.wait(0, timeout=30)
+    assert results[0]["u"][0] == 7
