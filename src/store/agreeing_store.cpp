@@ -30,7 +30,8 @@ std::string ballots_folder(const std::string& key) {
 
 // One caller's part in choosing a file's bytes. A ballot is an empty file, ROUND-RANDOM, and its vote is the
 // same name with a suffix. Each caller writes and then lists, so of any two at least one sees the other.
-// Ballots are removed only once the file is there, and from then on the server refuses every create.
+// The highest ballot and vote go only once the file is there, and from then on the server refuses every
+// create.
 class Agreement {
  public:
   Agreement(Store& store, const std::string& key) : store_(store), folder_(ballots_folder(key)) {}
@@ -67,6 +68,15 @@ class Agreement {
       removals.push_back(std::async(when, [&] { return store_.remove(folder_ + '/' + name); }));
     }
     for (const auto& removal : removals) removal.wait();
+  }
+
+  // For a caller that gives up, and may call again and again. The highest ballot stops whoever a lower one
+  // would, and only the highest vote is ever read.
+  void prune() {
+    const auto vote = std::ranges::find_if(seen_.rbegin(), seen_.rend(), is_vote);
+    for (auto file = seen_.rbegin(); file != seen_.rend(); ++file) {
+      if (file != seen_.rbegin() && file != vote && !store_.remove(folder_ + '/' + file->name)) return;
+    }
   }
 
  private:
@@ -110,8 +120,24 @@ class AgreeingStore final : public Store {
     // Empty files cannot differ, and a probe is there to test the server itself.
     if (total_size(contents) == 0 || key.starts_with(".probe") || !check_key(key))
       return store_->create(key, contents);
-    const Buffer mine = join(contents);
     Agreement agreement(*store_, key);
+    Result<bool> created = create_by(agreement, key, join(contents));
+    if (!created) agreement.prune();
+    return created;
+  }
+
+  Result<> put(const std::string& key, const Buffers& contents) override {
+    return store_->put(key, contents);
+  }
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
+    return store_->read(key, offset, size);
+  }
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override { return store_->list(folder); }
+  Result<> remove(const std::string& key) override { return store_->remove(key); }
+  Result<> sync(const std::string& folder) override { return store_->sync(folder); }
+
+ private:
+  Result<bool> create_by(Agreement& agreement, const std::string& key, const Buffer& mine) {
     for (int tries = 0; tries < kMostTries; ++tries) {
       const Result<Buffer> there = store_->read(key, 0, 1);
       if (!there && there.error().code != Code::kNotFound) return fail(there.error());
@@ -135,17 +161,6 @@ class AgreeingStore final : public Store {
                 key);
   }
 
-  Result<> put(const std::string& key, const Buffers& contents) override {
-    return store_->put(key, contents);
-  }
-  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
-    return store_->read(key, offset, size);
-  }
-  Result<std::vector<StoreEntry>> list(const std::string& folder) override { return store_->list(folder); }
-  Result<> remove(const std::string& key) override { return store_->remove(key); }
-  Result<> sync(const std::string& folder) override { return store_->sync(folder); }
-
- private:
   // Another caller may have written this one's bytes for it.
   Result<bool> holds(const std::string& key, const Buffer& mine) {
     return store_->read_all(key).map([&](const Buffer& bytes) { return bytes.text() == mine.text(); });

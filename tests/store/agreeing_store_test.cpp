@@ -57,11 +57,43 @@ class SlippingStore final : public Store {
   std::atomic<int> left_;
 };
 
+// Takes files of up to `most` bytes, and no create.
+class CrampedStore final : public Store {
+ public:
+  CrampedStore(Store& store, size_t most) : store_(store), most_(most) {}
+
+  Result<bool> create(const std::string& /*key*/, const Buffers& /*contents*/) override { return full(); }
+  Result<> put(const std::string& key, const Buffers& contents) override {
+    return total_size(contents) > most_ ? full() : store_.put(key, contents);
+  }
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
+    return store_.read(key, offset, size);
+  }
+  Result<std::vector<StoreEntry>> list(const std::string& folder) override { return store_.list(folder); }
+  Result<> remove(const std::string& key) override { return store_.remove(key); }
+  Result<> sync(const std::string& folder) override { return store_.sync(folder); }
+
+ private:
+  static tl::unexpected<Error> full() { return fail(Code::kUnavailable, "full"); }
+
+  Store& store_;
+  size_t most_;
+};
+
 class AgreeingStore : public testing::Test {
  protected:
   Result<bool> create(const std::string& key, int caller, int calls = INT32_MAX) {
     return make_agreeing_store(std::make_unique<SlippingStore>(*store, versions, calls))
         ->create(key, text(std::to_string(caller)));
+  }
+
+  void fail_to_create(const std::string& key, int caller, size_t most) {
+    EXPECT_FALSE(make_agreeing_store(std::make_unique<CrampedStore>(*store, most))
+                     ->create(key, text(std::to_string(caller))));
+  }
+  ptrdiff_t files() {
+    const auto is_file = [](const auto& entry) { return entry.is_regular_file(); };
+    return std::ranges::count_if(std::filesystem::recursive_directory_iterator(scratch / "jet"), is_file);
   }
 
   ScratchFolder scratch;
@@ -94,9 +126,31 @@ TEST_F(AgreeingStore, CallersThatDieAtAnyPointNeitherBlockTheFileNorChangeIt) {
 TEST_F(AgreeingStore, ALoneCreateWinsAndLeavesOnlyItsFile) {
   EXPECT_TRUE(must(create("jet/r/declaration", 1)));
   EXPECT_FALSE(must(create("jet/r/declaration", 2)));
-  const auto is_file = [](const auto& entry) { return entry.is_regular_file(); };
-  EXPECT_EQ(std::ranges::count_if(std::filesystem::recursive_directory_iterator(scratch / "jet"), is_file),
-            1);
+  EXPECT_EQ(files(), 1);
+}
+
+TEST_F(AgreeingStore, CreatesThatFailLeaveOneBallotAndTheVoteThatCounts) {
+  const std::string key = "jet/r/manifests/0";
+  for (int caller = 0; caller < 20; ++caller) {
+    fail_to_create(key, caller, caller % 10 < 5 ? 0 : 100);
+    ASSERT_LE(files(), 2) << caller;
+  }
+  fail_to_create(key, 20, 0);
+  EXPECT_FALSE(must(create(key, 21)));
+  EXPECT_EQ(text_at(*store, key), "5");
+  EXPECT_EQ(files(), 1);
+}
+
+TEST_F(AgreeingStore, CallersThatFailDoNotLetOthersWriteTwoVersions) {
+  for (int race = 0; race < 30; ++race) {
+    const std::string key = fmt::format("jet/r/manifests/{}", race);
+    at_once(5, [&](int caller) {
+      if (caller < 3) return void(create(key, caller));
+      const auto cramped = make_agreeing_store(std::make_unique<CrampedStore>(*store, caller == 3 ? 0 : 100));
+      for (int tries = 0; tries < 3; ++tries) (void)cramped->create(key, text(std::to_string(caller)));
+    });
+    ASSERT_EQ(versions.by_key[key].size(), 1);
+  }
 }
 
 }  // namespace
