@@ -10,7 +10,8 @@ Opening a run that the pool still has looks for the declaration, for 0.1 s at mo
 Holders may still write late packs, so a folder has lost its declaration only if it has its first manifest, or a file that is written together with the declaration.
 
 **What failed.** At first a live entry was simply removed. A review showed that the folder, once it was back, named members that had dropped the ledger.
+At first, too, the note that lists an unfinished run in `status` went while the folder was away, so the run was not listed once it was back. The note now stays, and names the run's number. An empty file beside it keeps it out of the limit of 200, and each listing looks for 16 such runs.
 
-**Test.** `tests/cli/test_removed_runs.py`.
+**Test.** `tests/cli/test_removed_runs.py`, and `test_an_unfinished_run_that_is_moved_back_is_listed_again`.
 
-**Cost.** One read of the declaration in each of those steps, and a small file for each run that is moved while it is live. Order across an archive rests on the helpers' clocks; among the runs in the store it does not.
+**Cost.** One read of the declaration in each of those steps, and a small file for each run that is moved while it is live or unfinished. Order across an archive rests on the helpers' clocks; among the runs in the store it does not.

@@ -8,19 +8,20 @@ namespace tp {
 namespace {
 
 constexpr size_t kMostListed = 200;
+constexpr size_t kMostAway =
+    16;  // Runs that were removed for good stay away, so each listing looks for a few.
 constexpr size_t kReadsAtOnce = 8;
 constexpr Duration kStoreTime = 2s;  // For each answer.
 
 // Notes if `name` is empty, and otherwise that simulation's runs.
-Result<std::vector<std::string>> list_candidates(Store& store, const std::string& name,
-                                                 const Principal& who) {
+Result<Notes> list_candidates(Store& store, const std::string& name, const Principal& who) {
   if (name.empty()) return list_notes(store, who);
-  std::vector<std::string> runs;
+  Notes runs;
   if (!check_name("a name", name)) return runs;
   return store.list(layout::name_folder(name)).map([&](const std::vector<StoreEntry>& entries) {
     for (const StoreEntry& entry : entries) {
       if (std::optional<std::string> run = layout::unescape(entry.name); run && entry.is_folder)
-        runs.push_back(std::move(*run));
+        runs.present.push_back(std::move(*run));
     }
     return std::move(runs);
   });
@@ -28,8 +29,8 @@ Result<std::vector<std::string>> list_candidates(Store& store, const std::string
 
 // kCorrupt only for a damaged note. A damaged run is listed, and its status then says what is wrong.
 Result<RunSummary> read_candidate(Store& store, const PoolName& pool, const std::string& name,
-                                  const std::string& candidate) {
-  const Result<RunId> run = name.empty() ? read_note(store, candidate) : RunId{name, candidate};
+                                  const std::string& candidate, bool was_away) {
+  const Result<RunId> run = name.empty() ? read_note(store, candidate, was_away) : RunId{name, candidate};
   if (!run) return fail(run.error());
   const Result<bool> deleted = has_file(store, layout::deleted(*run));
   if (!deleted) return fail(deleted.error());
@@ -51,16 +52,22 @@ tl::unexpected<Error> silent_store() { return fail(Code::kUnavailable, "the stor
 
 Task<Result<LeftRuns>> list_left_runs(Node& node, std::string name, Principal who) {
   const auto listing = node.in_store(Lane::kControl, list_candidates, name, who);
-  std::optional<Result<std::vector<std::string>>> listed = co_await listing.within(kStoreTime);
+  std::optional<Result<Notes>> listed = co_await listing.within(kStoreTime);
   if (!listed) co_return silent_store();
   if (!*listed) co_return fail(listed->error());
-  std::vector<std::string>& candidates = **listed;
+  std::vector<std::string>& candidates = (*listed)->present;
   LeftRuns left{.more = candidates.size() - std::min(candidates.size(), kMostListed)};
+  const size_t first_away = candidates.size();
+  const std::vector<std::string>& away = (*listed)->away;
+  const uint64_t start = away.size() > kMostAway ? node.loop.random() % away.size() : 0;
+  for (size_t taken = 0; taken < std::min(away.size(), kMostAway); ++taken)
+    candidates.push_back(away[(start + taken) % away.size()]);
   Result<> outcome;
   const auto read = [&](size_t index) -> Task<> {
     if (!outcome) co_return;
-    const auto reading =
-        node.in_store(Lane::kControl, read_candidate, node.pool, name, candidates[left.more + index]);
+    const size_t place = left.more + index;
+    const auto reading = node.in_store(Lane::kControl, read_candidate, node.pool, name, candidates[place],
+                                       place >= first_away);
     const std::optional<Result<RunSummary>> found = co_await reading.within(kStoreTime);
     const Result<RunSummary> run = found.value_or(silent_store());
     if (run && check_owner(name, run->owner, who)) left.runs.push_back(*run);

@@ -1,8 +1,8 @@
 #include "ledger/left_runs.hpp"
 
 #include "ledger/parked.hpp"
-#include "ledger/succession.hpp"
 #include "store/claims.hpp"
+#include "store/keys.hpp"
 
 namespace tp {
 namespace {
@@ -11,8 +11,19 @@ struct Note {
   RunId run;
   uint64_t generation = 0;
   StepProblem problem;
-  MSGPACK_DEFINE(run, generation, problem)
+  std::optional<uint64_t> sequence;  // The run's. Earlier releases wrote none, and no intact mark.
+  MSGPACK_DEFINE(run, generation, problem, sequence)
+
+  // False for another run of the same name.
+  [[nodiscard]] bool is_about(const RunInfo& info) const {
+    return sequence ? *sequence == info.sequence : !info.has_intact_mark;
+  }
 };
+
+// An empty file beside the note. It only keeps that from being counted, and from crowding out the others.
+std::string away_mark(const std::string& note) {
+  return folder_of(note) + "/.away-" + note.substr(note.rfind('/') + 1);
+}
 
 std::string prefix_for(const std::string& owner) {
   return fmt::format("{:016x}-", checksum(bytes_of(owner)));
@@ -63,7 +74,7 @@ Result<> note_leaving(Store& store, const RunEntry& run, const PoolName& pool) {
   const Result<ParkedLedger> parked = read_parked(store, id, run.ledger.generation);
   const auto write = [&](uint64_t generation) {
     return store.put(layout::unfinished_folder(pool.id) + '/' + note_on(run, generation),
-                     {wrap(FileKind::kLeftRun, Note{id, generation, run.problem})});
+                     {wrap(FileKind::kLeftRun, Note{id, generation, run.problem, run.sequence})});
   };
   if (!parked && !is_absent_or_damaged(parked.error())) return fail(parked.error());
   if (!parked) return run.ledger.generation > 0 ? write(run.ledger.generation) : Result<>();
@@ -75,11 +86,11 @@ Result<> note_leaving(Store& store, const RunEntry& run, const PoolName& pool) {
 }
 
 Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool) {
-  Result<RunInfo> info = read_run_info(store, run);
+  const Result<RunInfo> info = read_run_info(store, run);
   if (!info && info.error().code == Code::kNotFound)
     return fail(Code::kNotFound, "the pool has no run {}", to_string(run));
   if (!info) return fail(info.error());
-  RunEntry entry = entry_of(std::move(*info));
+  RunEntry entry = entry_of(*info);
   const Result<bool> closed = has_file(store, layout::closed(run));
   if (!closed) return fail(closed.error());
   entry.closed = *closed;
@@ -94,37 +105,46 @@ Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool
   for (const std::string& folder : *folders) {
     Result<Note> note = read(store, folder + '/' + note_on(entry, *generation));
     if (!note && !is_absent_or_damaged(note.error())) return fail(note.error());
-    if (note) entry.problem = std::move(note->problem);
+    if (note && note->is_about(*info)) entry.problem = std::move(note->problem);
   }
   return entry;
 }
 
-Result<std::vector<std::string>> list_notes(Store& store, const Principal& who) {
+Result<Notes> list_notes(Store& store, const Principal& who) {
   const Result<std::vector<std::string>> folders = note_folders(store);
   if (!folders) return fail(folders.error());
   const std::string prefix = who.is_pool() ? "" : prefix_for(who.user);
-  std::vector<std::string> notes;
+  Notes notes;
   for (const std::string& folder : *folders) {
     const Result<std::vector<StoreEntry>> files = store.list(folder);
     if (!files) return fail(files.error());
     for (const StoreEntry& file : *files) {
-      if (file.name.starts_with(prefix) && !file.name.starts_with('.'))
-        notes.push_back(folder + '/' + file.name);
+      if (!file.name.starts_with(prefix) || file.name.starts_with('.')) continue;
+      const std::string note = folder + '/' + file.name;
+      const std::string mark = away_mark(note).substr(folder.size() + 1);
+      (std::ranges::binary_search(*files, mark, {}, &StoreEntry::name) ? notes.away : notes.present)
+          .push_back(note);
     }
   }
   return notes;
 }
 
-Result<RunId> read_note(Store& store, const std::string& note) {
+Result<RunId> read_note(Store& store, const std::string& note, bool was_away) {
   const Result<Note> about = read(store, note);
   if (!about) return fail(about.error());
   const Result<uint64_t> newest = newest_generation(store, about->run);
   if (!newest) return fail(newest.error());
   const Result<bool> deleted = has_file(store, layout::deleted(about->run));
   if (!deleted) return fail(deleted.error());
-  const Result<bool> declared = is_declared(store, about->run);
-  if (!declared) return fail(declared.error());
-  if (*newest <= about->generation && !*deleted && *declared) return about->run;
+  const Result<RunInfo> info = read_run_info(store, about->run);
+  if (!info && !is_absent_or_damaged(info.error())) return fail(info.error());
+  if (info ? !about->is_about(*info) : info.error().code == Code::kNotFound) {
+    if (!was_away) std::ignore = store.put(away_mark(note), {});  // A full store must not fail the listing.
+    return fail(Code::kNotFound, "{} is not in the store", to_string(about->run));
+  }
+  if (const Result<> back = was_away ? store.remove(away_mark(note)) : Result<>(); !back)
+    return fail(back.error());
+  if (*newest <= about->generation && !*deleted) return about->run;
   if (const Result<> removed = store.remove(note); !removed) return fail(removed.error());
   return fail(Code::kNotFound, "the note on {} is out of date", to_string(about->run));
 }

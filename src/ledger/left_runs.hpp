@@ -17,10 +17,15 @@ Result<> note_leaving(Store& store, const RunEntry& run, const PoolName& pool);
 // pool has it.
 Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool);
 
+// A run's folder may be moved back from an archive, so its note stays while it is away.
+struct Notes {
+  std::vector<std::string> present;
+  std::vector<std::string> away;  // Their runs were not in the store when they were last read.
+};
 // The keys of the notes about the runs that `who` may see.
-Result<std::vector<std::string>> list_notes(Store& store, const Principal& who);
-// The run that a note is about. kNotFound if it has gone on or been deleted since, and the note is then
-// removed.
-Result<RunId> read_note(Store& store, const std::string& note);
+Result<Notes> list_notes(Store& store, const Principal& who);
+// The run that a note is about. kNotFound if it is away, or has gone on or been deleted since. In the last
+// two cases the note is removed.
+Result<RunId> read_note(Store& store, const std::string& note, bool was_away);
 
 }  // namespace tp

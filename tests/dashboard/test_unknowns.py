@@ -161,19 +161,36 @@ with tidepool.connect(sys.argv[1], uplink="private") as client:
         assert not run_of(pool)["stall_unknown"]
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="its note is removed while its folder is away")
-def test_an_unfinished_run_that_is_moved_back_is_listed_again(make_pool, tmp_path):
-    pool = make_pool(3, "--idle-time", 1)
-    save(open_run(pool.file), 0, [0])
+def leave_unfinished(pool, blocks):
+    save(open_run(pool.file), 0, blocks)
     pool.run("close", "jet")
     wait_until(lambda: not json.loads(pool.run("status", "--json", "--brief").stdout)["simulations"])
+
+
+def test_an_unfinished_run_that_is_moved_back_is_listed_again(make_pool, tmp_path):
+    pool = make_pool(3, "--idle-time", 1)
+    leave_unfinished(pool, [0])
+    for _ in range(2):
+        assert run_of(pool)["unpublished_count"] == 1
+        (pool.store / "jet/0").rename(tmp_path / "archived")
+        assert not pool.status()["simulations"] and not pool.status()["simulations"]
+        (tmp_path / "archived").rename(pool.store / "jet/0")
     assert run_of(pool)["unpublished_count"] == 1
+    pool.run("rm", "jet", "--all")
+    assert not pool.status()["simulations"] and not list(pool.store.glob(".unfinished/*/*"))
+
+
+def test_runs_that_are_away_are_not_counted_or_taken_for_others(make_pool, tmp_path):
+    pool = make_pool(3, "--idle-time", 1)
+    leave_unfinished(pool, [0])
+    [note] = pool.store.glob(".unfinished/*/*")
+    for copy in range(250):
+        note.with_name(f"{note.name}{copy}").write_bytes(note.read_bytes())
     (pool.store / "jet/0").rename(tmp_path / "archived")
-    assert not pool.status()["simulations"]
-    (tmp_path / "archived").rename(pool.store / "jet/0")
-    assert json.loads(pool.run("status", "--json", "--simulation", "jet").stdout)["simulations"]
-    if not pool.status()["simulations"]:
-        raise LookupError("the run is not listed")
+    wait_until(lambda: not pool.status()["alerts"], what="the notes not to count")
+    leave_unfinished(pool, [0, 1])
+    status = pool.status()
+    assert not status["simulations"] and not status["alerts"]
 
 
 def test_a_closed_run_that_is_damaged_is_an_alert(pool):

@@ -197,10 +197,10 @@ void LedgerChecks::on_run_left(const KvChange& change) {
       return item.first.run == id && !history_.is_published(item.first);
     };
     const auto is_about_it = [&, &id = id](const std::string& note) {
-      return read_note(files, note).value_or(RunId()) == id;
+      return read_note(files, note, false).value_or(RunId()) == id;
     };
     scheduler_.require(std::ranges::none_of(history_.decided, is_unpublished) ||
-                           std::ranges::any_of(list_notes(files, {}).value(), is_about_it),
+                           std::ranges::any_of(list_notes(files, {}).value().present, is_about_it),
                        "unfinished_run_stays_listed", "{} leaves no note", to_string(id));
   }
 }
