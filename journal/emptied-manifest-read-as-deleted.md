@@ -10,7 +10,7 @@ Helpers read manifests as readers do. They remove a file only if the manifest fi
 
 **Tests.** `Damage.AnEmptiedManifestIsNoDeletion` and `NothingIsTidiedByAManifestThatIsNotTheStepsOwn`; `StepsThatWereDeletedWithNoMarkStayDeleted` for old stores.
 
-**Cost.** One empty file for each run, and one listing for a reader that meets a deleted step. An earlier release's `rm` that was interrupted, or a late pack in a step that it deleted,
+**Cost.** One empty file for each run, and one listing for a reader. An earlier release's `rm` that was interrupted, or a late pack in a step that it deleted,
 leaves exactly what truncation does. Such a step is `Corrupt` until `rm` is repeated, and the message says so.
 
 **What failed.** A tombstone with contents was considered: a listing could not tell it from a short manifest without reading each one.

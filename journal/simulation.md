@@ -69,7 +69,7 @@ Seeds are as they were when the bug was found; any change to the code changes wh
 
 Seed 15619 is not fixed. A helper assembled a step, wrote a late pack, and lost its disk within 30 s, so nobody looked at that
 folder again. A sweep by every member would triple the sweeps and still miss a pool that stops. The file costs space and changes no
-result, so the check allows that case, and the docs name it.
+result, so the check allows that case. `test_a_pack_that_lands_after_its_pool_has_gone_is_removed` is expected to fail, and `rm` frees such a file with its step.
 
 No number of sweeps closes this. A store cannot refuse a file because a manifest exists, and a paused writer's file can land at any time after the last
 look. Only that writer knows of it, and here it is gone with its disk. A drainer could do its pending sweeps first, but that adds three store calls

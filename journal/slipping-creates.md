@@ -18,5 +18,10 @@ A folder needs none of this, since `link` is one step on the server, also on NFS
 **Tests.** `test_a_slip_after_the_start_gives_no_second_result` fails without the fix. `tests/store/agreeing_store_test.cpp` races callers on a store that always slips, and ends them at every call.
 
 **Cost.** On S3 a manifest takes a read, two writes, two listings and two removals more, in six round trips. Packs and folders are not affected. A caller that dies leaves two small files in the run's folder.
+One that fails removes all but the highest ballot and the highest vote, which is safe: that ballot stops whoever a lower one would, and no other vote is read. At first it removed nothing, so a bucket that refused the manifest got more ballots with each try (`CreatesThatFailLeaveOneBallotAndTheVoteThatCounts`).
 
-**What it still rests on.** Listings must show a write that has been answered, and a caller whose own ballot is missing does not go on. A write that the server holds back until its step has been deleted can put the manifest back, without its packs.
+**What it still rests on.** Listings must show a write that has been answered, and a caller whose own ballot is missing does not go on.
+
+**A write that is held back** until its step has been deleted replaces the tombstone, as a reading of this design showed. The step was then listed again, without its packs. No client can stop that write, and its sender may be dead, so it cannot be left to mend it.
+Readers now go by the mark `deleted-FROM-TO`, whatever the manifest holds, and the next `rm` empties the manifest again. `test_a_slipping_write_does_not_bring_back_a_deleted_manifest` and `Damage.ADeletedStepStaysSoIfItsManifestComesBackOrIsLost` fail without that.
+It costs a listing of the run's folder when a step is opened.

@@ -74,9 +74,17 @@ Result<std::vector<StepState>> list_steps(Store& store, const RunInfo& run) {
     if (start) note(step, start->size());
     absent += start ? 0 : 1;
   }
+  const Result<Marks> marks = read_marks(store, id);
+  if (!marks) return fail(marks.error());
+  for (const StepRange& mark : marks->deleted) {
+    for (StepIndex step = mark.from; step < std::min(mark.to, count); ++step)
+      steps[step] = StepState::kDeleted;
+  }
+  std::erase_if(emptied, [&](StepIndex step) { return steps[step] == StepState::kDeleted; });
   const Result<std::vector<StepIndex>> deleted = deleted_among(store, id, emptied);
   if (!deleted) return fail(deleted.error());
   for (const StepIndex step : *deleted) steps[step] = StepState::kDeleted;
+  if (marks->has_intact) return steps;
   return cleared_steps(store, run).map([&](const StepRange& cleared) {
     for (StepIndex step = cleared.from; step < std::min(cleared.to, count); ++step) {
       if (steps[step] == StepState::kThere) steps[step] = StepState::kDeleted;
@@ -122,7 +130,11 @@ Result<StepRange> cleared_steps(Store& store, const RunInfo& run) {
   });
 }
 
-Result<bool> is_cleared(Store& store, const RunInfo& run, const Manifest& manifest) {
+Result<bool> is_deleted(Store& store, const RunInfo& run, const Manifest& manifest) {
+  const Result<Marks> marks = read_marks(store, run.declaration.id);
+  if (!marks) return fail(marks.error());
+  if (marks->cover(manifest.step)) return true;
+  if (marks->has_intact) return false;
   const Result<bool> intact = is_intact(store, run);
   if (!intact) return intact;
   if (*intact) return false;

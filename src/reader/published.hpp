@@ -29,7 +29,8 @@ std::string intact_mark(const RunInfo& run);
 Result<std::optional<Buffers>> intact_mark_contents(Store& store, const RunInfo& run);
 // True if there can be no cleared steps.
 Result<bool> is_intact(Store& store, const RunInfo& run);
-// Whether this step is one of them.
-Result<bool> is_cleared(Store& store, const RunInfo& run, const Manifest& manifest);
+
+// Whether the step is cleared or marked as deleted, although it has this manifest.
+Result<bool> is_deleted(Store& store, const RunInfo& run, const Manifest& manifest);
 
 }  // namespace tp

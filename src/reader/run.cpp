@@ -49,9 +49,9 @@ Result<std::vector<int64_t>> Run::steps() const {
 Result<Step> Run::step(int64_t number) const {
   Result<Step> found = listed_step(number);
   if (!found) return found;
-  const Result<bool> cleared = is_cleared(*store_, info(), found->manifest());
-  if (!cleared) return fail(cleared.error());
-  return *cleared ? deleted_step(id(), number) : found;
+  const Result<bool> gone = is_deleted(*store_, info(), found->manifest());
+  if (!gone) return fail(gone.error());
+  return *gone ? deleted_step(id(), number) : found;
 }
 
 Result<Step> Run::listed_step(int64_t number) const {
@@ -72,6 +72,7 @@ Result<Run::SharedManifest> Run::manifest(StepIndex index) const {
     if (!listed) return fail(listed.error());
     if (index < listed->size() && (*listed)[index] == StepState::kLost)
       return fail(lost_manifest(declaration(), index));
+    if (index < listed->size() && (*listed)[index] == StepState::kDeleted) return deleted_step(id(), number);
     return fail(Code::kNotFound, "step {} of {} is not published", number, to_string(id()));
   }
   std::optional<Manifest>& present = *stored;
@@ -133,9 +134,11 @@ Result<std::optional<int64_t>> Run::first_published(int64_t from, bool ended, bo
   const auto head_of = [&](StepIndex step) { return store_->read(layout::manifest(id(), step), 0, 1); };
   Result<Buffer> head = head_of(index);
   if (head && !head->empty()) {
-    const Result<bool> intact = is_intact(*store_, info());
+    const Result<Marks> marks = read_marks(*store_, id());
+    if (!marks) return fail(marks.error());
+    const Result<bool> intact = marks->has_intact ? true : is_intact(*store_, info());
     if (!intact) return fail(intact.error());
-    if (*intact) return declaration().step_number(index);
+    if (*intact && !marks->cover(index)) return declaration().step_number(index);
   }
   if (!head && head.error().code == Code::kNotFound && !ended && look_ahead) head = head_of(index + 1);
   if (!head && head.error().code != Code::kNotFound) return fail(head.error());

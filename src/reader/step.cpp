@@ -180,7 +180,7 @@ Error Step::explain(const FieldResult& field, const Error& error) const {
       fmt::format("step {} of {}", declaration().step_number(index), to_string(declaration().id));
   const auto now = read_manifest(*store_, declaration(), index);
   const Result<bool> deleted = now.and_then([&](const std::optional<Manifest>& manifest) {
-    return manifest ? is_cleared(*store_, *info_, *manifest) : true;
+    return manifest ? is_deleted(*store_, *info_, *manifest) : true;
   });
   if (!deleted && !is_damage(deleted.error())) return deleted.error();
   if (deleted.value_or(false)) return {Code::kNotFound, step + " has been deleted"};

@@ -7,21 +7,6 @@
 namespace tp {
 namespace {
 
-Result<std::vector<StepRange>> read_marks(Store& store, const RunId& run) {
-  return store.list(layout::run_folder(run)).map([](const std::vector<StoreEntry>& files) {
-    std::vector<StepRange> marks;
-    for (const StoreEntry& file : files) {
-      if (!file.name.starts_with(layout::kDeletionPrefix)) continue;
-      const std::string range = file.name.substr(layout::kDeletionPrefix.size());
-      const size_t dash = range.find('-');
-      const auto from = layout::number_in(range.substr(0, dash));
-      const auto to = layout::number_in(range.substr(dash + 1));
-      if (from && to && !file.is_folder) marks.push_back({*from, *to});
-    }
-    return marks;
-  });
-}
-
 Result<std::set<StepIndex>> steps_with_a_folder(Store& store, const RunId& run) {
   return store.list(layout::steps_folder(run)).map([](const std::vector<StoreEntry>& folders) {
     std::set<StepIndex> steps;
@@ -40,11 +25,32 @@ Result<bool> has_files(Store& store, const RunId& run, StepIndex step) {
 
 }  // namespace
 
+bool Marks::cover(StepIndex step) const {
+  return std::ranges::any_of(deleted, [&](const StepRange& mark) { return mark.has(step); });
+}
+
+Result<Marks> read_marks(Store& store, const RunId& run) {
+  const std::string folder = layout::run_folder(run);
+  return store.list(folder).map([&](const std::vector<StoreEntry>& files) {
+    Marks marks;
+    for (const StoreEntry& file : files) {
+      if (folder + '/' + file.name == layout::intact(run)) marks.has_intact = true;
+      if (!file.name.starts_with(layout::kDeletionPrefix)) continue;
+      const std::string range = file.name.substr(layout::kDeletionPrefix.size());
+      const size_t dash = range.find('-');
+      const auto from = layout::number_in(range.substr(0, dash));
+      const auto to = layout::number_in(range.substr(dash + 1));
+      if (from && to && !file.is_folder) marks.deleted.push_back({*from, *to});
+    }
+    return marks;
+  });
+}
+
 Result<> mark_deleted(Store& store, const RunId& run, const StepRange& steps) {
-  const Result<std::vector<StepRange>> older = read_marks(store, run);
+  const Result<Marks> older = read_marks(store, run);
   if (!older) return fail(older.error());
   Result<> done = store.put(layout::deletion(run, steps.from, steps.to), {});
-  for (const StepRange& mark : *older) {
+  for (const StepRange& mark : older->deleted) {
     if (done && mark.from == steps.from && mark.to < steps.to)
       done = store.remove(layout::deletion(run, mark.from, mark.to));
   }
@@ -55,13 +61,10 @@ Result<std::vector<StepIndex>> deleted_among(Store& store, const RunId& run,
                                              std::span<const StepIndex> emptied) {
   std::vector<StepIndex> deleted;
   if (emptied.empty()) return deleted;
-  const Result<std::vector<StepRange>> marks = read_marks(store, run);
+  const Result<Marks> marks = read_marks(store, run);
   if (!marks) return fail(marks.error());
   std::vector<StepIndex> unmarked;
-  for (const StepIndex step : emptied) {
-    const bool marked = std::ranges::any_of(*marks, [&](const StepRange& mark) { return mark.has(step); });
-    (marked ? deleted : unmarked).push_back(step);
-  }
+  for (const StepIndex step : emptied) (marks->cover(step) ? deleted : unmarked).push_back(step);
   // One listing of the run spares one for each step.
   const Result<std::set<StepIndex>> doubtful =
       unmarked.size() > 1 ? steps_with_a_folder(store, run) : std::set(unmarked.begin(), unmarked.end());

@@ -1,8 +1,8 @@
 // What proves that a published step was deleted, and not damaged. No one empty or absent file does. Every
 // call blocks.
 //
-// A deleted step has an empty manifest, so that it is never published again, and a mark that was written
-// first. Earlier versions wrote no mark, but left none of the step's files.
+// A deleted step has a mark, and then an empty manifest, so that it is never published again. The mark counts
+// whatever becomes of the manifest. Earlier versions wrote no mark, but left none of the step's files.
 #pragma once
 
 #include "format/declaration.hpp"
@@ -19,6 +19,14 @@ struct StepRange {
 
 // Replaces the marks that this one covers.
 Result<> mark_deleted(Store& store, const RunId& run, const StepRange& steps);
+
+// What one listing of a run's folder shows.
+struct Marks {
+  std::vector<StepRange> deleted;
+  bool has_intact = false;  // A listing can miss a file, so false proves nothing.
+  [[nodiscard]] bool cover(StepIndex step) const;
+};
+Result<Marks> read_marks(Store& store, const RunId& run);
 
 // Those of the steps with an empty manifest that were deleted. The manifests of the others are damaged.
 Result<std::vector<StepIndex>> deleted_among(Store& store, const RunId& run,

@@ -100,6 +100,22 @@ TEST_F(Damage, ALatePackOfADeletedStepGoes) {
   EXPECT_EQ(files_in(0), 0);
 }
 
+TEST_F(Damage, ADeletedStepStaysSoIfItsManifestComesBackOrIsLost) {
+  const Buffer manifest = store->read_all(layout::manifest(id, 0)).value();
+  const Step opened = run.step(0).value();
+  ASSERT_TRUE(remove_steps(run, 21));
+  writer.put(layout::manifest(id, 0), {manifest});
+  writer.publish(1, 1);
+  lose(layout::manifest(id, 2));
+  EXPECT_THAT(*run.steps(), ElementsAre(30));
+  EXPECT_EQ(run.wait(0, 0ms), 30);
+  for (const int64_t number : {0, 10, 20}) EXPECT_EQ(code_of(run.step(number)), Code::kNotFound);
+  EXPECT_EQ(code_of(opened.read(**opened.field("f"), Box{{}, {3, 5, 10}}, FreshBuffer(600).bytes)),
+            Code::kNotFound);
+  ASSERT_TRUE(remove_steps(run, 21));
+  EXPECT_EQ(files_in(1), 0);
+}
+
 TEST_F(Damage, NothingIsTidiedByAManifestThatIsNotTheStepsOwn) {
   for (const StepIndex step : {1, 2, 3}) writer.pack("other.pack", {writer.record(step, 0, 0)});
   writer.put(layout::manifest(id, 1), {store->read_all(layout::manifest(id, 0)).value()});

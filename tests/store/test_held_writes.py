@@ -64,7 +64,6 @@ def test_a_manifest_that_is_on_its_way_in_an_adoption_replaces_no_block(bucket, 
         pytest.fail("the adopter's block is not in the result")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the server has passed its condition")
 def test_a_slipping_write_does_not_bring_back_a_deleted_manifest(bucket, make_pool):
     held, release = hold_first_manifest(bucket)
     pool = make_pool(3, "--store", bucket.location)
@@ -72,5 +71,29 @@ def test_a_slipping_write_does_not_bring_back_a_deleted_manifest(bucket, make_po
     wait_until(lambda: sum("/manifests/" in key for key in list(bucket.objects)) == 2, what="two steps")
     run_tidepool("rm", bucket.location, "jet", "--before", 1)
     assert bucket.objects[held[0]] == b""
-    if release():
-        pytest.fail("the deleted step has its manifest again")
+    assert release(), "no store can stop the write, so it must not count"
+    run = tidepool.results(bucket.location)["jet"]
+    assert run.steps() == [1] and run.wait(0, timeout=0).number == 1
+    with pytest.raises(KeyError, match="deleted"):
+        run[0]
+    save(pool, [(0, 0), (2, 0), (2, 1)], 1)
+    run.wait(2, timeout=30)
+    assert run.steps() == [1, 2]
+    run_tidepool("rm", bucket.location, "jet", "--before", 1)
+    assert bucket.objects[held[0]] == b""
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nobody is left who knows of it")
+def test_a_pack_that_lands_after_its_pool_has_gone_is_removed(bucket, make_pool):
+    pool = make_pool(3, "--store", bucket.location)
+    save(pool, [(0, 0), (0, 1)], 1)
+    tidepool.results(bucket.location)["jet"].wait(0, timeout=30)
+    pool.down()
+    key, pack = next((key, body) for key, body in bucket.objects.items() if key.endswith(".pack"))
+    late = key.replace(".pack", "0.pack")
+    bucket.objects[late] = pack  # The server has held a second holder's write back.
+    pool.up(3)
+    pool.run("close", "jet")
+    assert list(tidepool.results(bucket.location)["jet"][0]["u"][...]) == [1, 1]
+    if late in bucket.objects:
+        pytest.fail("the pack stays")
