@@ -14,6 +14,9 @@ Leaving all to the library would not do: after Ctrl-C, Python ends by the signal
 
 An independent test of the fix found that a `forkserver` worker forgets the finalizer if its module connects as it is imported. It is now set again when the worker starts.
 
+Another found that a worker hung if one of its threads joined all the others, since that one and the package's waited for each other. The package's thread now takes itself off the list that `threading` shows.
+A daemon thread would not do, since Python does not wait for it.
+
 **Test.** `tests/writer/test_python_endings.py`. All its cases fail without the fix.
 
 **Cost.** A worker that fails, and whose thread first connects after that and loses a block, exits with 120 instead of its own status.

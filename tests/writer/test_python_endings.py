@@ -57,3 +57,26 @@ if __name__ == "__main__":
     worker.start(); worker.join(); sys.exit(worker.exitcode)""")
     run_program(sys.executable, tmp_path / "main.py", shared_pool.file, "imported", env=environment(RANK=0))
     assert published(shared_pool, "imported", 49)
+
+
+WAITS = {
+    "joins": """
+    for other in threading.enumerate():
+        if other is not threading.current_thread(): other.join()""",
+    "counts": """
+    while threading.active_count() > 2: time.sleep(0.01)""",
+}
+
+
+@pytest.mark.parametrize("wait", WAITS)
+def test_a_worker_ends_though_one_of_its_threads_waits_for_all_others(shared_pool, wait):
+    assert_quiet(run(shared_pool, wait, f"""
+import multiprocessing, threading
+def last():
+    threading.main_thread().join(){WAITS[wait]}
+    put([1])
+def work():
+    start(); put([0]); threading.Thread(target=last).start()
+worker = multiprocessing.Process(target=work)
+worker.start(); worker.join(20); worker.kill(); sys.exit(worker.exitcode != 0)"""))
+    assert tidepool.results(shared_pool.store)[wait].steps() == [0, 1]

@@ -10,6 +10,7 @@ import multiprocessing.util
 import os
 import sys
 import threading
+import time
 import weakref
 from collections.abc import Callable
 from typing import Optional
@@ -46,6 +47,28 @@ def is_success(ending: Optional[BaseException]) -> bool:
     return ending is None or (isinstance(ending, SystemExit) and ending.code in (None, 0))
 
 
+class _Guard(threading.Thread):
+    """Python waits for it, and the program's threads must not, since it waits for them."""
+
+    def __init__(self, last_act: Callable[[], None]) -> None:
+        super().__init__(name="tidepool-exit", daemon=False)
+        self._last_act = last_act
+
+    def run(self) -> None:
+        with contextlib.suppress(OSError), open("/proc/thread-self/comm", "w") as name:
+            name.write(self.name)  # So the library knows that it sends nothing.
+        # Unlisted, for threads that count the others. Thread.join() would list it again.
+        listed = getattr(threading, "_active", {})
+        listed.pop(threading.get_ident(), None)
+        while _has_other_threads():
+            time.sleep(0.02)
+        listed[threading.get_ident()] = self
+        self._last_act()
+
+    def join(self, timeout: Optional[float] = None) -> None:
+        """For a thread that has seen it as it started."""
+
+
 class _Ending:
     """Of one process."""
 
@@ -53,7 +76,7 @@ class _Ending:
         self.handles: weakref.WeakValueDictionary[int, Handle] = weakref.WeakValueDictionary()
         self.has_lost = False
         self._is_failing = False
-        self._guard: Optional[threading.Thread] = None
+        self._guard: Optional[_Guard] = None
         self._lock = threading.Lock()
 
     def arm(self) -> None:
@@ -70,7 +93,7 @@ class _Ending:
         if multiprocessing.parent_process() is None:
             return self._await_puts()
         self._is_failing = not is_success(sys.exc_info()[1])
-        if _other_threads():
+        if _has_other_threads():
             self._start_guard()
         elif not self._close_all():
             raise SystemExit(_STATUS_AFTER_LOSS)
@@ -101,13 +124,10 @@ class _Ending:
         """Python waits for a worker's threads only after its finalizers, and runs nothing after that."""
         with self._lock:
             if self._guard is None:
-                self._guard = threading.Thread(target=self._end_last, name="tidepool-exit", daemon=False)
+                self._guard = _Guard(self._end_last)
                 self._guard.start()
 
     def _end_last(self) -> None:
-        threading.main_thread().join()
-        while others := _other_threads():
-            others[0].join()
         if self._close_all():
             return
         for stream in sys.stdout, sys.stderr:
@@ -116,9 +136,12 @@ class _Ending:
         os._exit(_STATUS_AFTER_LOSS)
 
 
-def _other_threads() -> list[threading.Thread]:
-    return [thread for thread in threading.enumerate()
-            if thread.is_alive() and not thread.daemon and thread is not threading.current_thread()]
+def _has_other_threads() -> bool:
+    """A thread is listed until it ends, but for the main one."""
+    main = threading.main_thread()
+    ignored = (threading.get_ident(), main.ident)
+    return (main.ident != threading.get_ident() and main.is_alive()) or any(
+        not thread.daemon and thread.ident not in ignored for thread in threading.enumerate())
 
 
 _endings: dict[int, _Ending] = {}  # By process.
