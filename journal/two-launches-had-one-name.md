@@ -36,14 +36,15 @@ The first version refused every second program, which broke scripts that had wor
 A machine finds a run that another began, whose ranks have gone. They may be this launch's quick ranks, or all that opened of an earlier launch. That was decided by comparing two helpers' times of day, so a clock that
 went back joined two launches. Now the first machine fetches a stamp from one helper's monotonic clock, and hands it back, which shows that it was alive afterwards. The same helper later says how long ago that was.
 Every other helper asks it at once, and the four oldest answer in its place if it has gone. An independent test found that without that, one helper's restart failed a correct launch.
-If none of them knows, as after a restart of all, the machine waits for a new sign of life, or is refused.
+The next test found that a restart of all did so too, which 598ee29 had survived. So a helper that joins now asks the four oldest for all that they know, and a stamp names its machine's boot, so that any helper there can date it.
+If the whole pool stops, and comes back only on other machines or after their restart, no clock has lasted but the time of day. The machine then waits for a new sign of life, or is refused.
 
 Doing without elapsed time altogether is not possible for a short launch: when the second machine first speaks, the pool has heard the same in both cases. Each such launch would have to be refused.
 After 10 minutes of silence a machine still begins a new launch, by the time of day if the stamp's helper has gone. A clock that is wrong by that much can then split a launch, but never join two.
 
-**Cost.** Two more calls for a launch that may look like another, and one from each helper.
+**Cost.** Two more calls for a launch that may look like another, and one from each helper. Four calls as a helper starts.
 
-**Tests.** `test_simulations_of_one_name_that_one_launch_runs_in_turn_are_kept_apart` and the test of clocks that go back, in `tests/writer/test_default_runs.py`. They fail without the fixes.
+**Tests.** `test_simulations_of_one_name_that_one_launch_runs_in_turn_are_kept_apart` and the tests of clocks that go back and of restarts, in `tests/writer/test_default_runs.py`. They fail without the fixes.
 
 ## What is left
 
@@ -51,8 +52,6 @@ After 10 minutes of silence a machine still begins a new launch, by the time of 
   Refusing every rank under a script would fail most correct jobs. `tests/writer/test_known_limits.py` has the expected failure.
 - If ranks deal out steps differently each time, a second simulation's rank may happen to send only later steps than the first's did.
 - One program that runs two simulations of one name makes the calls of one that connects for each output.
-- If every helper restarts between the first machine's close and another's `open`, that one is refused, though 598ee29 let it join. A starting helper could take over what its fellows know, which would cover a
-  rolling restart. That has not been tried. The same file has the expected failure.
 - A roster of over 16,384 ranks loses seats in a handover or a crash.
 - A helper whose monotonic clock stands still, as in a frozen virtual machine, makes a launch seem younger.
 - A cluster whose job numbers start again can give a step the port of its namesake. For the default range of ports that is one chance in about 28,000.

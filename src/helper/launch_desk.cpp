@@ -10,6 +10,7 @@ constexpr Duration kLeastNotePeriod = 200ms;
 constexpr Duration kStorePatience = 1s;
 constexpr size_t kElders = 4;
 constexpr Duration kStampPatience = 500ms;
+constexpr Duration kInheritPatience = 10s;
 constexpr uint64_t kMostAgeMs = uint64_t{1} << 40;
 
 FoundRun found(const std::optional<PlacedRun>& placed) {
@@ -24,6 +25,7 @@ LaunchDesk::LaunchDesk(Node& node) : node_(node) {
   node_.serve(this, &LaunchDesk::tell_silence);
   node_.rpc.serve<GetStamp>(Access::kAnyKey,
                             [this](GetStamp /*request*/, const Caller& caller) { caller.reply(present()); });
+  node_.directory.observe(std::bind_front(&LaunchDesk::inherit, this));
 }
 
 void LaunchDesk::take(const FindRun& request, const Caller& caller) {
@@ -82,54 +84,77 @@ Task<Result<std::optional<PlacedRun>>> LaunchDesk::find(FindRun request, Princip
     const Doubt doubt = std::get<Doubt>(**answer);
     if (!doubt.alive) co_return std::nullopt;
     const Stamp now = co_await date(mark, doubt.launch, *doubt.alive);
-    if (now.incarnation != doubt.alive->incarnation) co_await ask_elders(mark, began);
+    const AskSilence question{mark};
+    const std::function<bool()> is_dated = [&] { return alive_since(mark, began).has_value(); };
+    if (!now.has_stopwatch_of(*doubt.alive)) co_await ask_elders(question, kStampPatience, is_dated);
     Evidence found{alive_since(mark, began)};
     if (is_long_over(*doubt.alive, now, node_.loop.now() - began)) found.long_over = doubt.launch;
     if (std::exchange(evidence, found) == found) co_return std::nullopt;
   }
 }
 
+const HelperEntry* LaunchDesk::witness_of(const Stamp& stamp) const {
+  if (node_.directory.is_active(stamp.incarnation)) return node_.directory.helper(stamp.incarnation);
+  for (const HelperEntry* helper : node_.directory.ring()) {
+    if (host_of(helper->identity.address) == stamp.host) return helper;
+  }
+  return node_.directory.helper(stamp.incarnation);
+}
+
 // Every delay makes the launch seem older.
 Task<Stamp> LaunchDesk::date(Mark mark, uint64_t launch, Stamp stamp) {
-  const HelperEntry* const witness = node_.directory.helper(stamp.incarnation);
-  if (witness == nullptr) co_return present();
   const Instant asked = node_.loop.now();
-  const Inbox<Answer<Stamp>> answers(node_.loop);
-  node_.ask(witness->identity.address, GetStamp(), kStampPatience, answers);
-  const Answer<Stamp> answer = co_await answers;
-  const Result<Stamp>& later = answer.result;
-  if (!later || later->incarnation != stamp.incarnation || later->ticks_ms < stamp.ticks_ms)
-    co_return present();
-  note_silence(mark, {launch, later->ticks_ms - stamp.ticks_ms + 1}, asked);
+  Result<Stamp> later = present();
+  if (const HelperEntry* witness = later->has_stopwatch_of(stamp) ? nullptr : witness_of(stamp)) {
+    const Inbox<Answer<Stamp>> answers(node_.loop);
+    node_.ask(witness->identity.address, GetStamp(), kStampPatience, answers);
+    const Answer<Stamp> answer = co_await answers;
+    later = answer.result;
+  }
+  if (!later || !later->has_stopwatch_of(stamp) || later->ticks_ms < stamp.ticks_ms) co_return present();
+  note_silence({mark, launch, later->ticks_ms - stamp.ticks_ms + 1}, asked);
   co_return *later;
 }
 
-// The oldest helpers are the likeliest to have had the launch's news.
-Task<> LaunchDesk::ask_elders(Mark mark, Instant since) {
-  const std::vector<const HelperEntry*>& elders = node_.directory.by_age();
-  const size_t count = std::min(elders.size(), kElders);
+// The oldest helpers are the likeliest to have had a launch's news.
+Task<> LaunchDesk::ask_elders(AskSilence question, Duration patience, std::function<bool()> enough) {
   const Instant asked = node_.loop.now();
-  const Inbox<Answer<Silence>> answers(node_.loop);
-  for (const HelperEntry* elder : std::span(elders).first(count))
-    node_.ask(elder->identity.address, AskSilence{mark.first, mark.second}, kStampPatience, answers);
-  for (size_t awaited = count; awaited > 0 && !alive_since(mark, since); --awaited) {
-    const Answer<Silence> answer = co_await answers;
-    if (answer.result) note_silence(mark, *answer.result, asked);
+  const Inbox<Answer<std::vector<Silence>>> answers(node_.loop);
+  size_t awaited = 0;
+  for (const HelperEntry* elder : node_.directory.by_age()) {
+    if (elder->identity.incarnation == node_.self.incarnation) continue;
+    node_.ask(elder->identity.address, question, patience, answers);
+    if (++awaited == kElders) break;
+  }
+  for (; awaited > 0 && !enough(); --awaited) {
+    const Answer<std::vector<Silence>> answer = co_await answers;
+    if (!answer.result) continue;
+    for (const Silence& silence : *answer.result) note_silence(silence, asked);
   }
 }
 
-void LaunchDesk::tell_silence(const AskSilence& request, const Caller& caller) {
-  const auto life = lives_.find({request.mark, request.user});
-  if (life == lives_.end())
-    return caller.refuse({Code::kNotFound, "this helper has not heard of the launch"});
-  caller.reply(
-      Silence{life->second.launch, static_cast<uint64_t>((node_.loop.now() - life->second.alive) / 1ms) + 1});
+// So that what the pool knows outlasts the helpers that learnt it. Later news comes by itself.
+void LaunchDesk::inherit() {
+  if (has_inherited_ || !node_.directory.is_active(node_.self.incarnation)) return;
+  has_inherited_ = true;
+  scope_.spawn(ask_elders({}, kInheritPatience, [] { return false; }));
 }
 
-void LaunchDesk::note_silence(const Mark& mark, const Silence& silence, Instant asked) {
+void LaunchDesk::tell_silence(const AskSilence& request, const Caller& caller) {
+  const auto [first, last] =
+      request.mark ? lives_.equal_range(*request.mark) : std::pair(lives_.begin(), lives_.end());
+  std::vector<Silence> silences;
+  for (auto life = first; life != last; ++life) {
+    const auto silent_ms = static_cast<uint64_t>((node_.loop.now() - life->second.alive) / 1ms);
+    silences.push_back({life->first, life->second.launch, silent_ms + 1});
+  }
+  caller.reply(silences);
+}
+
+void LaunchDesk::note_silence(const Silence& silence, Instant asked) {
   const Life life{silence.launch, asked - std::min(silence.ms, kMostAgeMs) * 1ms};
   if (lives_.size() >= kMostKnown) lives_.clear();
-  Life& known = lives_.try_emplace(mark, life).first->second;
+  Life& known = lives_.try_emplace(silence.mark, life).first->second;
   if (std::pair(known.launch, known.alive) < std::pair(life.launch, life.alive)) known = life;
 }
 
@@ -140,7 +165,7 @@ Task<> LaunchDesk::date_news(LaunchNews news) {
 
 Stamp LaunchDesk::present() const {
   return {node_.self.incarnation, static_cast<uint64_t>((node_.loop.now() - Instant()) / 1ms),
-          node_.loop.unix_ms()};
+          node_.loop.unix_ms(), stopwatch_, std::string(host_of(node_.self.address))};
 }
 
 std::optional<uint64_t> LaunchDesk::alive_since(const Mark& mark, Instant since) const {

@@ -17,7 +17,7 @@ class LaunchDesk {
     Instant noted;  // When the store last heard that the launch lives.
   };
 
-  using Mark = std::pair<RunId, std::string>;  // With the user.
+  using Mark = LaunchMark;
   struct Life {
     uint64_t launch = 0;
     Instant alive;  // At this time or later.
@@ -26,12 +26,15 @@ class LaunchDesk {
   void take(const FindRun& request, const Caller& caller);
   Task<> look(Key key, FindRun request, Principal who);
   Task<Result<std::optional<PlacedRun>>> find(FindRun request, Principal who);
-  // Asks the helper that made the stamp how long ago that was. Gives its stamp of the present, or else this
-  // helper's.
+  // The helper that made the stamp, or else one that may have the same stopwatch. Null if there is none.
+  [[nodiscard]] const HelperEntry* witness_of(const Stamp& stamp) const;
+  // Asks that helper how long ago the stamp was made. Gives its stamp of the present, or else this helper's.
   Task<Stamp> date(Mark mark, uint64_t launch, Stamp stamp);
-  Task<> ask_elders(Mark mark, Instant since);
+  // Ends early once it has `enough`.
+  Task<> ask_elders(AskSilence question, Duration patience, std::function<bool()> enough);
+  void inherit();
   void tell_silence(const AskSilence& request, const Caller& caller);
-  void note_silence(const Mark& mark, const Silence& silence, Instant asked);
+  void note_silence(const Silence& silence, Instant asked);
   Task<> date_news(LaunchNews news);
   [[nodiscard]] Stamp present() const;
   [[nodiscard]] std::optional<uint64_t> alive_since(const Mark& mark, Instant since) const;
@@ -39,6 +42,8 @@ class LaunchDesk {
   void remember(const LaunchNews& news);
 
   Node& node_;
+  const uint64_t stopwatch_ = node_.loop.stopwatch();
+  bool has_inherited_ = false;
   std::map<Key, Known> known_;
   std::map<Key, std::vector<Caller>> waiting_;
   std::map<Mark, LaunchNews> news_;  // These two are of the newest launch.

@@ -35,19 +35,21 @@ struct LaunchNews {
   MSGPACK_DEFINE(request, user, launch, run)
 };
 
+using LaunchMark = std::pair<RunId, std::string>;  // With the user.
+
 struct Silence {
+  LaunchMark mark;
   uint64_t launch = 0;
   uint64_t ms = 0;  // At least the time since it was last alive.
-  MSGPACK_DEFINE(launch, ms)
+  MSGPACK_DEFINE(mark, launch, ms)
 };
 
 // What another helper knows of the newest launch with a mark, for when the helper of its stamp has gone.
 struct AskSilence {
   static constexpr uint16_t kType = 93;
-  using Reply = Silence;
-  RunId mark;
-  std::string user;
-  MSGPACK_DEFINE(mark, user)
+  using Reply = std::vector<Silence>;
+  std::optional<LaunchMark> mark;  // Or else every mark, for a helper that has just joined.
+  MSGPACK_DEFINE(mark)
 };
 
 // The newest launch with a mark has no seat for a machine, which may or may not belong to it.
@@ -66,7 +68,7 @@ struct Evidence {
   bool operator==(const Evidence&) const = default;
 };
 
-// By the stopwatch if both stamps are of one, and otherwise by the time of day.
+// By the stopwatch if both stamps are of one helper, and otherwise by the time of day.
 bool is_long_over(const Stamp& alive, const Stamp& present, Duration age_of_machine);
 
 Result<Finding> find_run(Store& store, const FindRun& request, const Principal& who,

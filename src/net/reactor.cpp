@@ -1,5 +1,8 @@
 #include "net/reactor.hpp"
 
+#include <fstream>
+
+#include "base/digest.hpp"
 #include "net/resolver.hpp"
 #include "net/tcp_network.hpp"
 #include "net/thread_workers.hpp"
@@ -31,6 +34,16 @@ Reactor::~Reactor() {
     std::exchange(posted_, {});
     if (!timers_.empty()) timers_.remove_first();
   }
+}
+
+// Linux has one for each boot, which a time namespace may shift.
+uint64_t Reactor::stopwatch() {
+  std::string boot;
+  std::string shifts;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  std::ifstream offsets("/proc/self/timens_offsets");
+  std::getline(offsets, shifts, '\0');
+  return boot.empty() ? 0 : checksum(bytes_of(boot + shifts));
 }
 
 int64_t Reactor::unix_ms() { return to_ms(std::chrono::system_clock::now().time_since_epoch()); }

@@ -10,12 +10,19 @@ namespace tp {
 // A launch's machines are taken to start within this time of each other.
 constexpr Duration kLaunchSpread = 10min;
 
-// A reading of one helper's stopwatch, which is never set. Only that helper can tell how long ago it was.
+// A reading of a helper's stopwatch, which is never set. Only a helper with the same one can tell how long
+// ago it was: that helper, or another on its machine, until the machine restarts.
 struct Stamp {
   Incarnation incarnation{};
   uint64_t ticks_ms = 0;
-  int64_t unix_ms = 0;  // Never joins two machines. It only shows that a launch is long over.
-  MSGPACK_DEFINE(incarnation, ticks_ms, unix_ms)
+  int64_t unix_ms = 0;     // Never joins two machines. It only shows that a launch is long over.
+  uint64_t stopwatch = 0;  // As in Loop.
+  std::string host;
+  MSGPACK_DEFINE(incarnation, ticks_ms, unix_ms, stopwatch, host)
+
+  [[nodiscard]] bool has_stopwatch_of(const Stamp& other) const {
+    return incarnation == other.incarnation || (stopwatch != 0 && stopwatch == other.stopwatch);
+  }
 };
 
 struct GetStamp {

@@ -1,11 +1,14 @@
 """A default run takes the blocks of one launch, and of no other."""
 
+import contextlib
 import os
 
 import pytest
 
 import tidepool
 from faults.rig.members import FAKETIME
+from support import cluster
+from support.build import TIDEPOOL, run_program
 from support.launchers import MPICH, MPICH_ON_TWO_HOSTS, OPEN_MPI
 from support.processes import free_port, kill_and_wait, wait_until
 from support.writing import published
@@ -163,6 +166,61 @@ def test_a_machine_joins_it_too_though_a_helper_has_restarted_since(make_pool):
             kill_and_wait([pool.helper_pids()[name]])
             pool.scale(3)
         assert published(pool, name, 0)
+
+
+@contextlib.contextmanager
+def between_two_machines(pool):
+    with slow_rank(pool, "jet", "pause(); start(2, open_timeout=10); put([0], 1)", **under_mpich(1, 2)):
+        assert_passes(run(pool, "jet", "start(2); put([0], 0)", **under_mpich(0, 2)))
+        yield
+    assert published(pool, "jet", 0)
+
+
+def test_or_though_the_whole_pool_has(make_pool):
+    pool = make_pool(3)
+    with between_two_machines(pool):
+        pool.down()
+        pool.up()
+
+
+@pytest.fixture
+def on_new_machines(tmp_path, monkeypatch):
+    """A cluster whose helpers each start with a monotonic clock of their own."""
+    if reason := run_program("unshare", "--time", "true", check=False).stderr:
+        pytest.skip(reason)
+    with contextlib.closing(cluster.Cluster(tmp_path / "site")) as pool:
+        shifted = tmp_path / "shifted"
+        shifted.write_text(f'#!/bin/sh\nexec unshare --time --monotonic $$ {TIDEPOOL} "$@"\n')
+        shifted.chmod(0o755)
+        monkeypatch.setattr(cluster, "TIDEPOOL", shifted)
+        pool.start("s1", "s2", "s3")
+        yield pool
+
+
+def test_or_though_every_helper_has_been_replaced(on_new_machines):
+    pool = on_new_machines
+    with between_two_machines(pool):
+        for name in "s1", "s2", "s3":
+            pool.drain(name)
+            pool.start(name)
+
+
+def test_but_not_a_machine_that_started_after_the_launch_had_died(on_new_machines):
+    pool = on_new_machines
+    run(pool, "jet", "start(2); put([0], rank); sim.flush(); os._exit(1)", **under_mpich(1, 2))
+    for name in "s1", "s2", "s3":
+        pool.drain(name)
+        pool.start(name)
+    refused = run(pool, "jet", "start(2, open_timeout=3); put([0], rank)", **under_mpich(0, 2))
+    assert_asks_for_a_name(refused, "earlier launch")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no clock has lasted through the stop")
+def test_a_machine_joins_its_launch_after_the_pool_has_moved_to_other_machines(on_new_machines):
+    pool = on_new_machines
+    with between_two_machines(pool):
+        pool.kill()
+        pool.start("s1", "s2", "s3")
 
 
 def test_a_machine_joins_a_launch_whose_other_ranks_have_gone_since_it_started(shared_pool):
