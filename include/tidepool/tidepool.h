@@ -1,8 +1,8 @@
 /* Tidepool's C interface: statuses, and writing blocks to a pool. Reading is in <tidepool/results.h>.
  *
  * Any thread may call any function, except that nothing may overlap or follow tidepool_free(). The library
- * installs no signal handler, raises no SIGPIPE and never starts an exit. After fork() the child must connect
- * anew.
+ * installs no signal handler, raises no SIGPIPE and never starts an exit. Its threads keep no process alive.
+ * After fork() the child must connect anew.
  *
  * Set each struct's `struct_size` to its sizeof, and zero what you do not use: zero is always the default.
  * Later versions only append members. No call keeps a pointer that it was given. */

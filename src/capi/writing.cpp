@@ -11,6 +11,7 @@
 #include "capi/boundary.hpp"
 #include "net/credentials.hpp"
 #include "writer/exit_check.hpp"
+#include "writer/main_thread.hpp"
 
 struct tidepool_sim {
   tidepool_pool& pool;
@@ -77,10 +78,14 @@ class ExitGuard {
     const std::lock_guard lock(mutex_);
     pools_.emplace(pool, std::nullopt);
   }
-  // Returns when the exit began to wait for the pool, or else the present.
-  Instant remove(tidepool_pool* pool) {
+  void remove(tidepool_pool* pool) {
     const std::lock_guard lock(mutex_);
-    return pools_.extract(pool).mapped().value_or(std::chrono::steady_clock::now());
+    pools_.erase(pool);
+  }
+  // When the exit began to wait for the pool, or else the present.
+  Instant waiting_since(tidepool_pool* pool) {
+    const std::lock_guard lock(mutex_);
+    return pools_.at(pool).value_or(std::chrono::steady_clock::now());
   }
   // Precedes every call on a pool, since some may come after the handler has run.
   void arm() {
@@ -102,7 +107,8 @@ class ExitGuard {
  private:
   ExitGuard() {
     const auto unlock = [] { instance().mutex_.unlock(); };
-    if (pthread_atfork([] { instance().mutex_.lock(); }, unlock, unlock) != 0) throw std::bad_alloc();
+    const auto renew = [] { std::construct_at(&instance().mutex_); };  // Its owner is the parent's thread.
+    if (pthread_atfork([] { instance().mutex_.lock(); }, unlock, renew) != 0) throw std::bad_alloc();
   }
   void add_handler() {
     if (armed_.exchange(true)) return;
@@ -113,29 +119,50 @@ class ExitGuard {
   void handle_exit(int status) {
     failing_ = static_cast<uint8_t>(status) != 0;  // The parent sees only that byte.
     armed_ = false;
-    if (!unloaded_) {  // Already now, since another handler may end the process.
-      return for_each_pool([](tidepool_pool& pool, Duration limit) { (void)pool.writer.wait(limit, true); });
-    }
+    if (!unloaded_) return await_puts();  // Already now, since another handler may end the process.
     judge();
     // glibc lets a handler call exit() again. The other handlers still run, and files are still flushed.
     if (!failing_ && loser_ == getpid()) std::exit(kStatusAfterLoss);  // NOLINT(concurrency-mt-unsafe)
   }
+  void await_puts() {
+    if (Activity::is_interrupted()) return (void)poll_until_saved();
+    const Activity call(Activity::kInCall);
+    for_each_pool(failing_, [](tidepool_pool& pool, Duration limit) { (void)pool.writer.wait(limit, true); });
+  }
+  // The interrupted call may hold a lock that the puts need, so this wait always has a limit.
+  bool poll_until_saved() {
+    bool are_saved = true;
+    for_each_pool(
+        true, [&](tidepool_pool& pool, Duration limit) { are_saved &= pool.writer.poll_until_saved(limit); });
+    return are_saved;
+  }
   void judge() {
     if (!has_news_.exchange(false)) return;
-    for_each_pool([this](tidepool_pool& pool, Duration limit) {
+    if (Activity::is_interrupted()) {
+      if (poll_until_saved()) return;
+      (void)std::fputs(
+          "tidepool: a signal handler has called exit() in the midst of a call, and some puts are not known "
+          "to be saved\n",
+          stderr);
+      loser_ = getpid();
+      return;
+    }
+    const Activity call(Activity::kInCall);
+    for_each_pool(failing_, [this](tidepool_pool& pool, Duration limit) {
       if (print_losses(pool, failing_, limit) != TIDEPOOL_OK) loser_ = getpid();
     });
     if (!failing_ && loser_ != getpid() && print_failure(check_at_exit) != TIDEPOOL_OK) loser_ = getpid();
   }
-  void for_each_pool(const std::function<void(tidepool_pool&, Duration)>& wait) {
+  template <class Wait>
+  void for_each_pool(bool gives_up, Wait wait) {
     const std::lock_guard lock(mutex_);
     for (auto& [pool, began] : pools_) {
       if (!began) began = std::chrono::steady_clock::now();
-      if (!pool->inherited()) wait(*pool, time_left(*pool, failing_, *began));
+      if (!pool->inherited()) wait(*pool, time_left(*pool, gives_up, *began));
     }
   }
 
-  std::mutex mutex_;
+  std::recursive_mutex mutex_;  // A signal handler may call exit() while the exit waits.
   std::map<tidepool_pool*, std::optional<Instant>> pools_;
   std::atomic<bool> armed_ = false;
   std::atomic<bool> has_news_ = false;
@@ -149,6 +176,7 @@ class ExitGuard {
   (void)ExitGuard::instance();
   (void)process_token();
   (void)random_key();
+  watch_main_thread();
 }
 
 [[gnu::destructor]] void unload() {
@@ -159,8 +187,16 @@ class ExitGuard {
 }
 
 template <class Body>
+tidepool_status as_call(Body body) {
+  if (Activity::is_interrupted())
+    return report(TIDEPOOL_CLOSED, "a signal handler has interrupted another call of this thread");
+  const Activity call(Activity::kInCall);
+  return guarded(body);
+}
+
+template <class Body>
 tidepool_status with_writer(tidepool_pool* pool, Body body) {
-  return guarded([&] {
+  return as_call([&] {
     if (pool == nullptr) return report(TIDEPOOL_INVALID, "the pool or simulation is null");
     if (pool->inherited()) {
       return report(TIDEPOOL_CLOSED,
@@ -192,7 +228,7 @@ using tp::Writer;
 using namespace tp::capi;  // NOLINT(google-build-using-namespace)
 
 tidepool_status tidepool_connect(const char* path, const tidepool_options* options, tidepool_pool** pool) {
-  return guarded([&]() -> Result<> {
+  return as_call([&]() -> Result<> {
     if (pool == nullptr) return null_argument("pool");
     *pool = nullptr;
     if (path == nullptr) return null_argument("path");
@@ -203,6 +239,7 @@ tidepool_status tidepool_connect(const char* path, const tidepool_options* optio
     const auto file = tp::read_pool_file(expanded);
     if (!file) return tp::fail(file.error());
     auto made = std::make_unique<tidepool_pool>(expanded, *file, *settings);
+    tp::watch_main_thread();
     ExitGuard::instance().add(made.get());
     *pool = made.release();
     return {};
@@ -287,7 +324,7 @@ tidepool_status tidepool_close(tidepool_pool* pool, double seconds) {
   return with_writer(pool, [&](Writer& writer) { return writer.close(timeout_of(seconds)); });
 }
 
-tidepool_status tidepool_check_at_exit() { return guarded(tp::check_at_exit); }
+tidepool_status tidepool_check_at_exit() { return as_call(tp::check_at_exit); }
 
 tidepool_status tidepool_fail_at_exit() {
   return guarded([] {
@@ -297,13 +334,15 @@ tidepool_status tidepool_fail_at_exit() {
 }
 
 void tidepool_free(tidepool_pool* pool) {
-  if (pool == nullptr || pool->inherited()) return;
+  // After an interrupted call, the pool is left to the exit.
+  if (pool == nullptr || pool->inherited() || tp::Activity::is_interrupted()) return;
+  const tp::Activity call(tp::Activity::kInCall);
   const std::unique_ptr<tidepool_pool> owned(pool);
-  const tp::Instant began = ExitGuard::instance().remove(pool);
+  const tp::Instant began = ExitGuard::instance().waiting_since(pool);
   const bool unwinding = std::uncaught_exceptions() > 0;
   const bool failing = unwinding || ExitGuard::instance().is_failing();
   const tidepool_status loss = print_losses(*pool, failing, time_left(*pool, failing, began));
   // An exception that reports this very failure leaves the decision to whoever catches it.
-  if (loss == TIDEPOOL_OK || (unwinding && loss == pool->latest_status)) return;
-  (void)tidepool_fail_at_exit();
+  if (loss != TIDEPOOL_OK && !(unwinding && loss == pool->latest_status)) (void)tidepool_fail_at_exit();
+  ExitGuard::instance().remove(pool);  // Only now, for an exit that comes meanwhile.
 }

@@ -38,6 +38,7 @@ class Backlog {
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   // True if puts are waiting, and none is of a step before this one.
   [[nodiscard]] bool has_only_steps_from(StepIndex step) const;
+  [[nodiscard]] bool has_failure() const { return failed_ > 0; }
   [[nodiscard]] size_t held_bytes() const { return held_bytes_; }
   // Names the blocks that are waiting, and why. Empty if there are none.
   [[nodiscard]] std::string describe_unsaved() const;

@@ -43,9 +43,15 @@ uint64_t process_token() {
   return token;
 }
 
+std::vector<std::string> stat_fields(const std::string& folder) {
+  const std::vector<std::string> stat = read_pieces(folder + "stat", ')');
+  std::istringstream rest(stat.empty() ? "" : stat.back());
+  return {std::istream_iterator<std::string>(rest), {}};
+}
+
 std::vector<ProcessInfo> lineage() {
   constexpr size_t kMostAncestors = 64;
-  constexpr size_t kParent = 1;  // Among the fields of `stat` that follow the program's name.
+  constexpr size_t kParent = 1;
   constexpr size_t kGroup = 2;
   constexpr size_t kSession = 3;
   constexpr size_t kTerminal = 4;
@@ -55,9 +61,7 @@ std::vector<ProcessInfo> lineage() {
   std::vector<ProcessInfo> found;
   for (std::string pid = std::to_string(getpid()); found.size() < kMostAncestors;) {
     const std::string folder = fmt::format("/proc/{}/", pid);
-    const std::vector<std::string> stat = read_pieces(folder + "stat", ')');
-    std::istringstream rest(stat.empty() ? "" : stat.back());
-    const std::vector<std::string> fields(std::istream_iterator<std::string>(rest), {});
+    const std::vector<std::string> fields = stat_fields(folder);
     if (fields.size() <= kStartTime) break;
     const Terminal terminal = fields[kGroup] == fields[kSession] ? Terminal::kOther : Terminal::kShellsJob;
     found.push_back({read_pieces(folder + "cmdline", '\0'),

@@ -24,6 +24,9 @@ struct ProcessInfo {
 // Random. A forked child gets another.
 uint64_t process_token();
 
+// The fields of the file `stat` in a folder such as "/proc/self/" that follow the program's name.
+std::vector<std::string> stat_fields(const std::string& folder);
+
 // This process, its parent and so on, as far as /proc shows them.
 std::vector<ProcessInfo> lineage();
 

@@ -10,6 +10,8 @@
 #include <fstream>
 #include <span>
 
+#include "writer/process.hpp"
+
 namespace tp {
 namespace {
 
@@ -58,10 +60,15 @@ bool is_started_by_a_runtime(pid_t thread) {
   return false;
 }
 
-bool is_passive(const std::filesystem::path& thread) {
+bool is_library_s(const std::filesystem::path& thread) {
+  constexpr std::array kNames{"tidepool-net", "tidepool-put", "tidepool-exit",
+                              "tp-control",   "tp-bulk",      "tp-lookup"};
   std::string name;
   std::ifstream(thread / "comm") >> name;
-  if (name == "tidepool-net" || name == "tidepool-put") return true;
+  return std::ranges::find(kNames, name) != kNames.end();
+}
+
+bool is_asleep(const std::filesystem::path& thread) {
   int64_t call = -1;
   std::string skipped;
   std::string timeout;
@@ -69,17 +76,36 @@ bool is_passive(const std::filesystem::path& thread) {
   return call == SYS_futex && timeout == "0x0";
 }
 
-}  // namespace
-
-std::optional<std::vector<pid_t>> active_threads() {
-  std::vector<pid_t> active;
+template <class Wanted>
+std::optional<std::vector<pid_t>> find_threads(Wanted is_wanted) {
+  std::vector<pid_t> found;
   std::error_code error;
   std::filesystem::directory_iterator thread("/proc/self/task", error);
   for (; !error && thread != std::filesystem::directory_iterator(); thread.increment(error)) {
     const pid_t id = std::stoi(thread->path().filename());
-    if (!is_passive(*thread) && !is_started_by_a_runtime(id)) active.push_back(id);
+    if (is_wanted(thread->path(), id)) found.push_back(id);
   }
-  return error ? std::nullopt : std::optional(std::move(active));
+  return error ? std::nullopt : std::optional(std::move(found));
+}
+
+}  // namespace
+
+std::optional<std::vector<pid_t>> active_threads() {
+  return find_threads([](const std::filesystem::path& thread, pid_t id) {
+    return !is_library_s(thread) && !is_asleep(thread) && !is_started_by_a_runtime(id);
+  });
+}
+
+// A listing can miss a thread that starts meanwhile. The kernel's count cannot, and includes the ended main
+// one.
+std::optional<bool> is_left_to_library() {
+  constexpr size_t kThreads = 17;
+  const auto is_ours = [](const std::filesystem::path& thread, pid_t /*id*/) { return is_library_s(thread); };
+  const std::optional<std::vector<pid_t>> ours = find_threads(is_ours);
+  const std::vector<std::string> fields = stat_fields("/proc/self/");
+  if (std::error_code ignored; !std::filesystem::exists("/proc/self/stat", ignored)) return std::nullopt;
+  return ours && fields.size() > kThreads && fields[0] == "Z" &&
+         fields[kThreads] == std::to_string(ours->size() + 1) && find_threads(is_ours) == ours;
 }
 
 }  // namespace tp

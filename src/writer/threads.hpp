@@ -13,4 +13,8 @@ namespace tp {
 // is. Empty if /proc cannot be read.
 std::optional<std::vector<pid_t>> active_threads();
 
+// True if the main thread has ended, and so have all others but this library's. Empty if /proc cannot be
+// read.
+std::optional<bool> is_left_to_library();
+
 }  // namespace tp

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kAskTime = 3s;
 constexpr Duration kLookUpPeriod = 500ms;
 constexpr Duration kTurnKeptFor = 100ms;
+constexpr Duration kPollPeriod = 10ms;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -31,6 +32,10 @@ Result<T> wait_for_answer(Start start) {
   const auto answer = std::make_shared<std::promise<Result<T>>>();
   auto future = answer->get_future();
   start([answer](Result<T> result) { answer->set_value(std::move(result)); });
+  {
+    const Activity sleeping(Activity::kAtRest);
+    future.wait();
+  }
   return future.get();
 }
 
@@ -278,6 +283,16 @@ Result<> Writer::wait(Duration timeout, bool closing) {
   const Run* const stuck = dead_end();
   const std::optional<Error> why = stuck == nullptr ? std::nullopt : stuck->dead_end();
   return fail(why.value_or(Error{Code::kTimeout, describe_unsaved()}));
+}
+
+bool Writer::poll_until_saved(Duration timeout) {
+  const auto waits = [](const Run& run) { return !run.backlog.empty(); };
+  const auto has_lost = [](const Run& run) { return run.backlog.has_failure(); };
+  for (const Instant began = now();; std::this_thread::sleep_for(kPollPeriod)) {
+    const Lock lock(mutex_, std::try_to_lock);
+    if (lock && (closed_ || std::ranges::none_of(runs_, waits))) return std::ranges::none_of(runs_, has_lost);
+    if (now() - began >= timeout) return false;
+  }
 }
 
 Result<> Writer::leave(Duration timeout) {

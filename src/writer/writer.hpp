@@ -7,6 +7,7 @@
 
 #include "writer/backlog.hpp"
 #include "writer/connection.hpp"
+#include "writer/interruption.hpp"
 #include "writer/slabs.hpp"
 #include "writer/watch.hpp"
 
@@ -69,6 +70,9 @@ class Writer {
   Result<> take_losses();
   // Leaves, does the same, and then refuses all further work.
   Result<> close(Duration timeout);
+  // True once each put is saved. It allocates nothing and waits for no lock, so it may follow an interrupted
+  // call.
+  [[nodiscard]] bool poll_until_saved(Duration timeout);
   // Begins to leave a run that it has not opened, for a process that is exiting.
   void say(const LastWord& word);
 
@@ -118,7 +122,7 @@ class Writer {
   SlabCache slabs_;
 
   std::mutex mutex_;
-  std::condition_variable progress_;
+  Wakeup progress_;
   std::condition_variable work_;
   Instant work_due_ = Instant::max();  // When the background thread wakes by itself.
   std::list<Run> runs_;
