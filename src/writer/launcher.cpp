@@ -107,7 +107,8 @@ class Launchers {
   // would disturb MPI. But each machine's ranks descend from a proxy, whose arguments have the address at
   // which mpiexec listens.
   [[nodiscard]] Launch hydra() const {
-    Launch launch{"", number("PMI_RANK"), number("PMI_SIZE")};
+    // With -pmi-port, the number of ranks is not given.
+    Launch launch{"", number(text("PMI_RANK").empty() ? "PMI_ID" : "PMI_RANK"), number("PMI_SIZE")};
     const uint32_t ranks_here = number("MPI_LOCALNRANKS");
     if (const std::string key = text(kIntelKey); !key.empty()) return marked(launch, key, ranks_here);
     for (const ProcessInfo& process : ancestry_.processes()) {
@@ -134,13 +135,18 @@ class Launchers {
     if (origin == Origin::kUnknown) return in_doubt(launch);
 
     // Job numbers recur, as on another cluster. The parts of a heterogeneous step each have their own port.
-    const bool has_parts = !text("SLURM_HET_SIZE").empty();
+    // In an ordinary job, only the daemon's title shows such a part, as in "[77.3+1]".
+    const std::optional<ProcessInfo>& daemon = ancestry_.step_daemon();
+    const bool job_has_parts = !text("SLURM_HET_SIZE").empty();
+    const bool has_parts =
+        job_has_parts || (daemon && daemon->arguments.front().find('+') != std::string::npos);
     const std::string address =
         text("SLURM_CLUSTER_NAME") + ' ' + (has_parts ? "" : text("SLURM_STEP_LAUNCHER_PORT"));
     launch.starter = {launch.run + label(".srun", hash_of(address))};
+    launch.starter->may_be_a_part =
+        !job_has_parts && number("SLURM_STEP_NUM_NODES") > 1 && (has_parts || !daemon);
     // A job inherits the count of restarts from the one that submitted it, and may then reach it itself.
     if (has_parts || number("SLURM_RESTART_COUNT") != 0) {
-      const std::optional<ProcessInfo>& daemon = ancestry_.step_daemon();
       launch.starter->branch = daemon ? branch(*daemon, text("SLURM_NODEID"))
                                       : branch(ancestry_.task().value_or(self()), launch.rank);
     }
@@ -222,7 +228,7 @@ Result<Launch> choose_run(const char* given, const Surroundings& surroundings) {
         "`run`, or set {} to a new name for each launch",
         kRunVariable);
   }
-  if (launch.ranks > 1) {
+  if (launch.ranks != 1) {
     const Ancestry ancestry(surroundings);
     if (launch.owns_run) launch.program = ancestry.program();
     launch.is_worker =

@@ -24,6 +24,8 @@ struct Starter {
   std::optional<Branch> branch;  // Set if an earlier launch may have had the same mark.
   // The launcher has kRunVariable, and may have passed it to only some machines. The pool checks that.
   bool is_named = false;
+  // Other ranks of the launch may have another mark, so a name that is taken may be theirs.
+  bool may_be_a_part = false;
 };
 
 // A process that no launcher has started is a launch of its own.

@@ -43,6 +43,13 @@ Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration time
     if (!answer && answer.error().permanent()) co_return done(fail(answer.error()));
     if (answer && answer->is_first) scope_.spawn(show_life(declaration, starter));
     if (answer && starter.is_named) co_return done(declaration.id.run);
+    if (answer && answer->run && starter.may_be_a_part && *answer->run != declaration.id.run) {
+      co_return done(fail(Code::kInvalid,
+                          "cannot tell whether {} belongs to an earlier launch or to another part of this "
+                          "heterogeneous step. "
+                          "Name the run: pass `run`, or set {} to a new name for each launch",
+                          to_string(declaration.id), kRunVariable));
+    }
     if (answer && answer->run) co_return done(*answer->run);
     if (answer || !found) found = std::move(answer);
     co_await sleep(loop_, std::min(pause_at(loop_.now() - began), deadline - loop_.now()));

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shlex
 
 import pytest
 
@@ -12,8 +13,8 @@ from support.build import TIDEPOOL, run_program
 from support.launchers import MPICH, MPICH_ON_TWO_HOSTS, OPEN_MPI
 from support.processes import free_port, kill_and_wait, wait_until
 from support.writing import published
-from writer.ranks import (PRELUDE, assert_passes, assert_quiet, launch, run, slow_rank, under_mpich,
-                          under_srun, with_one_seed)
+from writer.ranks import (PRELUDE, assert_passes, assert_quiet, command, environment, launch, run, slow_rank,
+                          under_mpich, under_srun, with_one_seed)
 
 
 def test_a_job_does_not_complete_the_step_of_one_that_died(shared_pool):
@@ -115,6 +116,21 @@ def test_so_are_those_that_start_a_program_for_each_output(shared_pool):
     for step in 0, 1:
         assert_asks_for_a_name(output(1, step, 2), "another program has opened")
     assert tidepool.results(shared_pool.store)["scripts"].steps() == [0]
+
+
+def test_a_launch_that_does_not_give_its_size_keeps_simulations_in_turn_apart(shared_pool):
+    def script(name, *texts):
+        programs = [shlex.join(command(shared_pool, name, text, first=first)) for text in texts]
+        return run_program(*MPICH_ON_TWO_HOSTS, "-pmi-port", "-n", 2, "sh", "-c", "; ".join(programs),
+                           env=environment(), check=False)
+
+    first = "import os; os.environ['RANK'] = os.environ['PMI_ID']"
+    assert script("outputs", "start(2); put([0], rank)", "start(2); put([1], rank)").returncode == 0
+    assert tidepool.results(shared_pool.store)["outputs"].steps() == [0, 1]
+    in_turn = script("no size", "start(2); put([0] * rank, 1); sim.flush(); os._exit(1)",
+                     "start(2); put([0], rank, value=2)")
+    assert_asks_for_a_name(in_turn, "another program has opened")
+    assert tidepool.results(shared_pool.store)["no size"].steps() == []
 
 
 @pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])

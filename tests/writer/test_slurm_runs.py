@@ -146,6 +146,17 @@ def test_a_container_that_hides_slurm_is_refused_only_where_it_could_be_in_a_bat
     assert not (site.pool.store / "refused").exists()
 
 
+def test_the_parts_of_a_heterogeneous_step_share_a_run_or_ask_for_a_name(site):
+    def step(task):
+        return f"salloc -N2 -n8 --ntasks-per-node=4 srun -N1 -n2 {task} : -N1 -n2 {task}"
+
+    site.submit(step("./task parts 4 1"))
+    assert site.values("parts") == [[1] * 4]
+    hidden = site.slurm.shell(step("unshare --pid --fork --mount-proc ./task hidden-parts 4 1"), check=False)
+    assert hidden.returncode != 0 and "TIDEPOOL_RUN" in hidden.stderr
+    assert len(site.runs("hidden-parts")) == 1
+
+
 def test_two_clusters_that_give_out_one_job_number(make_pool):
     pool = make_pool(0)
     for name, arguments in ("east", "1 half"), ("west", "2"):
