@@ -13,7 +13,8 @@ struct Turn {
   Revision number = 0;  // Of its intent. No swap of an earlier turn can win any more.
   // Installed in full, and perhaps sent to etcd. A swap that has failed may have won.
   std::optional<LedgerConfig> offered;
-  bool is_nominee = false;  // Its members have pledged, and the old ones may have chosen it.
+  bool is_nominee = false;    // Its members have pledged, and the old ones may have chosen it.
+  bool store_agrees = false;  // The store was read after the seal, and knew of no later ledger.
 };
 
 // Has the old members choose the turn's offer. True if they have, which etcd is then bound to follow.

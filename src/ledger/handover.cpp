@@ -97,16 +97,17 @@ Task<Result<>> Handover::make_offer() {
   co_return config.map([this](const LedgerConfig& placed) { turn_.offered = placed; });
 }
 
-// A driver whose turn a rival has taken copies nothing twice, or the two could undo each other's work for
-// ever.
+// A driver whose turn a rival has taken neither copies anything nor goes to the store twice, or the two could
+// undo each other's work for ever.
 Task<bool> Handover::can_offer_again() {
   const auto incarnation = &Identity::incarnation;
-  if (!turn_.offered || parking_ ||
+  if (!turn_.offered || turn_.offered->parked() != parking_) co_return false;
+  if (!parking_ &&
       !std::ranges::is_permutation(turn_.offered->members, targets_, {}, incarnation, incarnation))
     co_return false;
   const VotePage no_votes{.step = kMaxSteps, .most = 1};
   const MemberStates states = co_await seal_members(no_votes);
-  if (!has_intact_member(states) || !may_hand_over(states)) co_return false;
+  if (!(has_intact_member(states) || turn_.store_agrees) || !may_hand_over(states)) co_return false;
   if (std::optional<LedgerConfig> nominee = latest_nominee(states)) adopt(std::move(*nominee));
   node_.count("handover_offered_again");
   co_return true;
@@ -193,6 +194,7 @@ Task<Handover::Reading> Handover::take_from_members() {
     if (!corrected) co_return fail(corrected.error());
     if (*corrected) co_return std::nullopt;
   }
+  turn_.store_agrees = doubtful;
   if (!may_hand_over(states)) {
     node_.count("handover_waits_for_member");
     co_return fail(Code::kUnavailable,
