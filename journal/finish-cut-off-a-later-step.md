@@ -7,8 +7,8 @@ succeeded with any step, and failed with the right one while the store was down.
 
 **Cause.** The last step and the votes were never compared. And only the store knew that a closed run was finished.
 
-**Fix.** A member takes no end before one of its votes, and no vote past its end. Each needs two of three members, so both cannot succeed. The helper first asks for the latest vote, or else the one member that lacks it would take
-the end, and then refuse blocks. A handover drops an end that lost such a race. A late `finish` is held against the published steps, and the helper that marks a run as finished tells all others.
+**Fix.** A member takes no end before one of its votes, and no vote past its end. Each needs two of three members, so both cannot succeed. [Another file](end-was-moved.md) says how a race between them is settled.
+A late `finish` is held against the published steps, and the helper that marks a run as finished tells all others.
 
 **Test.** Three tests in `tests/writer/test_finish.py`, from `test_an_end_before_a_saved_block_is_refused_and_has_no_effect` on. All fail without the fix.
 

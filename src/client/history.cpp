@@ -19,6 +19,11 @@ void History::note_saved(const OutgoingBlock& block) {
   heard.label = block.label;
 }
 
+void History::note_refused(const OutgoingBlock& block) {
+  const auto earlier = committed_.find(block.key());
+  if (earlier != committed_.end() && !earlier->second.saved) committed_.erase(earlier);
+}
+
 StepLabel History::label_for(const OutgoingBlock& block) const {
   const auto earlier = committed_.find(block.key());
   return earlier != committed_.end() && earlier->second.saved ? earlier->second.label : block.label;

@@ -17,6 +17,8 @@ class History {
   [[nodiscard]] std::shared_ptr<void> begin_commit(const OutgoingBlock& block);
   void note_saved(const OutgoingBlock& block);
   void note_rejected(const OutgoingBlock& block) { committed_[block.key()].rejected = block.digest; }
+  // The run has ended without this block, whatever commits are still on their way.
+  void note_refused(const OutgoingBlock& block);
 
   // A repeat's record may take the place of the saved one, so it must bear the same labels.
   [[nodiscard]] StepLabel label_for(const OutgoingBlock& block) const;

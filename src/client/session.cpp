@@ -116,6 +116,7 @@ class Session::State {
       if (!resumes || block.step < history.published()) co_return SendReport{Outcome::kSaved, {}};
     } else if (is_final(saved.error())) {
       if (saved.error().code == Code::kConflict) history.note_rejected(block);
+      if (saved.error().code == Code::kClosed) history.note_refused(block);
       co_return fail(saved.error());
     }
     if (effort->commit) keep_for_retry(run, block.key(), effort);

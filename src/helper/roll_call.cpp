@@ -49,7 +49,6 @@ RunProgress merge(const std::vector<RunProgress>& answers) {
   merged.has_open_steps = false;
   for (const RunProgress& answer : answers) {
     merged.has_open_steps |= answer.has_open_steps && answer.published == merged.published;
-    merged.last = std::max(merged.last, answer.last);
     merged.end = std::max(merged.end, answer.end);
     if (!answer.remark.message.empty() && answer.remark.step >= merged.remark.step)
       merged.remark = answer.remark;
@@ -57,7 +56,10 @@ RunProgress merge(const std::vector<RunProgress>& answers) {
     merged.lacking.keep_only(answer.lacking);
     if (!merged.overtaken) merged.overtaken = answer.overtaken;
   }
-  if (merged.last && merged.end > *merged.last + 1) merged.last.reset();
+  // A handover may miss an end that only one member has.
+  merged.last = std::ranges::max_element(answers, {}, &RunProgress::last)->last;
+  if (std::cmp_less(std::ranges::count(answers, merged.last, &RunProgress::last), kQuorum))
+    merged.last.reset();
   return merged;
 }
 
@@ -73,15 +75,6 @@ void RollCall::answer(const Survey& survey, const Caller& caller) {
   // A sealed member may have a successor that has saved more.
   if (!run || !member || member->acceptor().sealed() || survey.from > kMaxSteps)
     return caller.refuse({Code::kUnavailable, kHandedOver});
-  std::optional<StepIndex> last;
-  for (const Visit& visit : survey.visits) last = std::max(last, visit.last);
-  if (last && last > member->last() && member->acceptor().end() <= *last + 1) {
-    return member->end_with(*last, [this, survey, caller](const Result<>& synced) {
-      if (!synced) return caller.refuse({Code::kUnavailable, synced.error().message});
-      on_end(survey.to.run);
-      answer(survey, caller);
-    });
-  }
   member->roster.note(survey.visits, [run, member, survey, caller](const Result<>& synced) {
     if (!synced) return caller.refuse(synced.error());
     if (member->acceptor().sealed()) return caller.refuse({Code::kUnavailable, kHandedOver});

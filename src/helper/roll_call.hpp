@@ -22,9 +22,6 @@ class RollCall {
   // The ledger must have members. Blocks that it calls lacking were so after the roll was taken.
   Task<Result<RunProgress>> take(RunRef run, Survey survey);
 
-  // A member here has synced a writer's word that the run ends.
-  std::function<void(const RunId&)> on_end;
-
  private:
   void answer(const Survey& survey, const Caller& caller);
   // In the order of `members`, from which the silent are removed.

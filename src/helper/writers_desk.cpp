@@ -52,10 +52,12 @@ void answer(const CheckRun& request, const Caller& caller, const Result<RunProgr
 }  // namespace
 
 WritersDesk::WritersDesk(Node& node, Members& members)
-    : node_(node), members_(members), roll_call_(node, members) {
+    : node_(node),
+      members_(members),
+      roll_call_(node, members),
+      end_desk_(node, members, std::bind_front(&WritersDesk::follow, this)) {
   node_.serve(this, &WritersDesk::take, Access::kAnyKey);
   node_.serve(this, &WritersDesk::hear);
-  roll_call_.on_end = std::bind_front(&WritersDesk::follow, this);
   members_.observe(std::bind_front(&WritersDesk::follow, this));
   node_.directory.observe([this] {
     for (const RunId& run : node_.directory.changed_runs()) {
@@ -85,12 +87,14 @@ Task<> WritersDesk::serve(RunId id) {
     co_await sleep(node_.loop, kGathering);
     const Calls calls = std::exchange(queues_.at(id), {});
     Survey survey;
+    std::optional<StepIndex> last;
     bool in_store = false;
     for (const auto& [request, caller] : calls) {
       survey.visits.push_back(request.visit);
+      last = std::max(last, request.visit.last);
       in_store |= request.look_in_store;
     }
-    const Result<RunProgress> progress = co_await look_and_end(id, survey, in_store);
+    const Result<RunProgress> progress = co_await look_and_end(id, survey, last, in_store);
     for (const auto& [request, caller] : calls) {
       if (progress && progress->state == State::kClosed && request.visit.last) {
         scope_.spawn(answer_from_store(request, caller));
@@ -121,14 +125,17 @@ Task<> WritersDesk::answer_from_store(CheckRun request, Caller caller) {
   answer(request, caller, *progress);
 }
 
-// An end that would cut off a saved block must reach no member, not even one that lacks that block's vote.
-Task<Result<RunProgress>> WritersDesk::look_and_end(RunId id, Survey survey, bool in_store) {
-  Survey no_end = survey;
-  std::optional<StepIndex> last;
-  for (Visit& visit : no_end.visits) last = std::max(last, std::exchange(visit.last, std::nullopt));
-  const Result<RunProgress> before = co_await look(id, no_end, in_store);
-  if (!last || !before || before->state != State::kOpen || before->end > *last + 1) co_return before;
-  co_return co_await look(id, survey, false);
+Task<Result<RunProgress>> WritersDesk::look_and_end(RunId id, Survey survey, std::optional<StepIndex> last,
+                                                    bool in_store) {
+  Result<RunProgress> progress = co_await look(id, std::move(survey), in_store);
+  if (!last || !progress || progress->state != State::kOpen || progress->last) co_return progress;
+  const RunRef run = node_.hearsay.run(id);
+  if (!run) co_return fail(Code::kUnavailable, "the run has just left the pool");
+  const Result<EndState> agreed = co_await agree_on_end(node_, run, *last);
+  if (!agreed) co_return fail(Code::kUnavailable, "{}", agreed.error().message);
+  progress->last = agreed->last;
+  progress->end = std::max(progress->end, agreed->end);
+  co_return progress;
 }
 
 Task<Result<RunProgress>> WritersDesk::look(RunId id, Survey survey, bool in_store) {
@@ -167,23 +174,23 @@ void WritersDesk::hear(const FinishNews& news, const Caller& caller) {
   caller.reply(NoReply());
 }
 
-bool WritersDesk::knows_end(const RunId& id) const {
+std::optional<StepIndex> WritersDesk::known_end(const RunId& id) const {
   const RunRef run = node_.directory.run(id);
   const std::shared_ptr<Member> member = run && !run->closed ? members_.find(id, run->ledger.id) : nullptr;
-  return member && member->last();
+  return member ? member->last() : std::nullopt;
 }
 
 void WritersDesk::follow(const RunId& id) {
-  if (knows_end(id) && followed_.insert(id).second) scope_.spawn(close_when_published(id));
+  if (known_end(id) && followed_.insert(id).second) scope_.spawn(close_when_published(id));
 }
 
 // For when the writer of the last block does not ask, or gives up before the last step is published. Each
 // member does this for as long as it is one. For a parked ledger, settle() does.
 Task<> WritersDesk::close_when_published(RunId id) {
   const Survey survey;
-  for (bool ended = false; knows_end(id);) {
+  for (bool ended = false; known_end(id);) {
     co_await sleep(node_.loop, kFollowPeriod);
-    const Result<RunProgress> progress = co_await look(id, survey, false);
+    const Result<RunProgress> progress = co_await look_and_end(id, survey, known_end(id), false);
     // Not at the first sight, so that writers who ask can still hear a remark on the last step.
     if (progress && std::exchange(ended, has_ended(*progress)) && ended)
       scope_.spawn(close_as_finished(id, progress->published));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "helper/roll_call.hpp"
+#include "ledger/ending.hpp"
 
 namespace tp {
 
@@ -27,18 +28,20 @@ class WritersDesk {
   void take(const CheckRun& request, const Caller& caller);
   Task<> serve(RunId id);
   Task<> answer_from_store(CheckRun request, Caller caller);
-  Task<Result<RunProgress>> look_and_end(RunId id, Survey survey, bool in_store);
+  Task<Result<RunProgress>> look_and_end(RunId id, Survey survey, std::optional<StepIndex> last,
+                                         bool in_store);
   Task<Result<RunProgress>> look(RunId id, Survey survey, bool in_store);
   Task<> close_as_finished(RunId id, StepIndex end);
   void hear(const FinishNews& news, const Caller& caller);
   // True if this helper is a member of an open run's ledger, and knows the run's last step.
-  [[nodiscard]] bool knows_end(const RunId& id) const;
+  [[nodiscard]] std::optional<StepIndex> known_end(const RunId& id) const;
   void follow(const RunId& id);
   Task<> close_when_published(RunId id);
 
   Node& node_;
   Members& members_;
   RollCall roll_call_;
+  EndDesk end_desk_;
   std::map<RunId, Calls> queues_;  // That no roll call has covered yet.
   std::set<RunId> followed_;
   std::set<RunId> closing_;

@@ -80,7 +80,7 @@ void Acceptor::mark_synced(const Vote& vote) {
 
 void Acceptor::load(const LedgerPart& part) {
   advance(part.published);
-  last_ = std::max(last_, part.last);
+  if (part.last) last_ = part.last;
   for (const Vote& vote : part.votes) {
     if (vote.step < published_) continue;
     record(vote);
@@ -91,18 +91,27 @@ void Acceptor::load(const LedgerPart& part) {
 bool Acceptor::advance(StepIndex published) {
   if (published <= published_) return false;
   published_ = published;
-  for (auto step = steps_.begin(); step != steps_.end() && step->first < published;
+  drop_steps(0, published);
+  return true;
+}
+
+void Acceptor::drop_steps(StepIndex from, StepIndex before) {
+  for (auto step = steps_.lower_bound(from); step != steps_.end() && step->first < before;
        step = steps_.erase(step)) {
     vote_count_ -= step->second.votes;
     if (step->second.votes > 0) --open_steps_;
   }
+}
+
+bool Acceptor::propose_end(StepIndex last) {
+  if (last_ || end() > last + 1) return false;
+  last_ = last;
   return true;
 }
 
-bool Acceptor::end_with(StepIndex last) {
-  if (end() > last + 1) return false;
-  last_ = std::max(last_, std::optional(last));
-  return true;
+void Acceptor::end_with(StepIndex last) {
+  last_ = last;
+  drop_steps(last + 1, std::numeric_limits<StepIndex>::max());
 }
 
 StepIndex Acceptor::end() const {

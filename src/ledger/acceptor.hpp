@@ -19,14 +19,17 @@ class Acceptor {
   // Takes in votes that are on this member's disk.
   void load(const LedgerPart& part);
 
-  // Takes no vote after step `last`, or after a later one that is named. False if it has such a vote.
-  bool end_with(StepIndex last);
+  // Takes no vote past step `last` any more. False if it has such a vote, or has taken a proposal before.
+  bool propose_end(StepIndex last);
+  // Call it only when a quorum has taken that proposal, so that no vote past it can have been chosen.
+  void end_with(StepIndex last);
   void seal() { sealed_ = true; }
   // Drops the registers of the steps before `published`. False if that is no news.
   bool advance(StepIndex published);
 
   [[nodiscard]] bool sealed() const { return sealed_; }
   [[nodiscard]] StepIndex published() const { return published_; }
+  [[nodiscard]] std::optional<StepIndex> last() const { return last_; }  // Proposed or chosen.
   [[nodiscard]] StepIndex end() const;  // Past the last step that is published or has a vote.
   [[nodiscard]] size_t votes_in(StepIndex step) const;
   [[nodiscard]] uint64_t open_steps() const { return open_steps_; }
@@ -56,6 +59,7 @@ class Acceptor {
 
   [[nodiscard]] VoteReply screen(StepIndex step) const;
   void record(const Vote& vote);
+  void drop_steps(StepIndex from, StepIndex before);
 
   uint64_t window_;
   bool sealed_ = false;

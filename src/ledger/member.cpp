@@ -38,12 +38,17 @@ void Member::load(const LedgerPart& part, Journal::EntryId entry) {
   track(part, entry);
 }
 
+VoteReply Member::with_end(VoteReply reply) const {
+  if (reply.verdict == Verdict::kPastTheEnd && synced_last_) reply.verdict = Verdict::kEnded;
+  return reply;
+}
+
 VoteReply Member::prepare(const Prepare& request) {
-  return acceptor_.prepare(request.step, request.slots, request.ballot);
+  return with_end(acceptor_.prepare(request.step, request.slots, request.ballot));
 }
 
 void Member::accept(const Accept& request, std::function<void(Result<VoteReply>)> done) {
-  VoteReply reply = acceptor_.accept(request.step, request.votes);
+  VoteReply reply = with_end(acceptor_.accept(request.step, request.votes));
   std::vector<Vote> votes = request.votes;
   std::erase_if(votes, [&](const Vote& vote) {
     const Vote* held = acceptor_.vote_at(vote.step, vote.slot);
@@ -86,8 +91,9 @@ void Member::advance(StepIndex published) {
 }
 
 void Member::end_with(StepIndex last, std::function<void(Result<>)> done) {
-  if (synced_last_ >= last || !acceptor_.end_with(last)) return done({});
-  name_.last = std::max(name_.last, std::optional(last));
+  if (synced_last_) return done({});
+  acceptor_.end_with(last);
+  name_.last = last;
   write({}, std::move(done));
 }
 

@@ -26,8 +26,8 @@ class Member : public std::enable_shared_from_this<Member> {
   void pledge(ConfigId after, std::function<void(Result<>)> done);
   // Call it only when the manifests of the first `published` steps are durable.
   void advance(StepIndex published);
-  // Notes that the run ends with `last`, unless it knows of a later end or block. `done` runs once that is
-  // synced.
+  bool propose_end(StepIndex last) { return acceptor_.propose_end(last); }
+  // Call it only when a quorum has taken that proposal. `done` runs once the end is synced.
   void end_with(StepIndex last, std::function<void(Result<>)> done);
   // If its last write failed, writes again how many steps are published, which frees their entries.
   void retry_write();
@@ -36,6 +36,7 @@ class Member : public std::enable_shared_from_this<Member> {
 
   [[nodiscard]] LedgerState state(uint64_t most_steps) const;
   [[nodiscard]] LedgerState state(const SomeBlocks& only) const;
+  [[nodiscard]] EndState end_state() const { return {synced_last_, acceptor_.last(), acceptor_.end()}; }
   [[nodiscard]] const Acceptor& acceptor() const { return acceptor_; }
   [[nodiscard]] const RunId& run() const { return name_.run; }
   [[nodiscard]] ConfigId config() const { return name_.config; }
@@ -64,6 +65,7 @@ class Member : public std::enable_shared_from_this<Member> {
 
  private:
   void describe(const LedgerConfig& config);
+  [[nodiscard]] VoteReply with_end(VoteReply reply) const;
   void write(std::vector<Vote> votes, std::function<void(Result<>)> done);
   void write_visits(std::vector<Visit> visits, RosterLog::Written done);
   void track(const LedgerPart& part, Journal::EntryId entry);

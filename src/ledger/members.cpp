@@ -274,6 +274,11 @@ bool Members::awaits_handover() const {
   });
 }
 
+void Members::seal(Member& member) const {
+  member.seal();
+  notify(member.run());
+}
+
 void Members::drop(Member& member) {
   member.discard();
   const auto found = members_.find({member.run(), member.config()});

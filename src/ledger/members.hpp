@@ -27,12 +27,16 @@ class Members {
   [[nodiscard]] bool recovered() const { return recovered_; }
   // Null if it has no copy in that configuration.
   [[nodiscard]] std::shared_ptr<Member> find(const RunId& run, ConfigId config) const;
+  // Null too if the request is for another helper, or the copy has yet to be read back.
+  [[nodiscard]] std::shared_ptr<Member> addressed(const MemberRef& to) const;
   [[nodiscard]] size_t size() const;
   // Its copies, and its notes of where ledgers have gone.
   [[nodiscard]] std::vector<std::shared_ptr<Member>> all() const;
   [[nodiscard]] Fate fate(const Member& member) const;
   // True while it has a copy that may win without etcd.
   [[nodiscard]] bool awaits_handover() const;
+  // So that the ledger is handed over.
+  void seal(Member& member) const;
   // Call it only on proof that its votes are not needed.
   void drop(Member& member);
   // `observer` runs when a copy is installed, sealed, wins or fails to write, and for every run after
@@ -45,7 +49,6 @@ class Members {
   Task<> recover_entry(Journal::EntryId entry);
   Task<> retry_writes();
   Member& add(const LedgerPart& part, Standing standing);
-  [[nodiscard]] std::shared_ptr<Member> addressed(const MemberRef& to) const;
   [[nodiscard]] std::optional<LedgerConfig> successor_of(const MemberRef& to) const;
   [[nodiscard]] VoteReply with_news(VoteReply reply, const MemberRef& to) const;
   [[nodiscard]] Result<> check_driver(Incarnation driver) const;

@@ -37,6 +37,7 @@ enum class Verdict : uint8_t {
   kPublished = 2,    // The registers are gone: ask the manifest.
   kTooFarAhead = 3,  // The run has too many open steps.
   kPastTheEnd = 4,   // A writer has said that the run ends before this step.
+  kEnded = 5,        // And this member has synced that as the run's end.
 };
 
 struct VoteReply {
@@ -199,6 +200,23 @@ struct Superseded {
   LedgerConfig by;
   Incarnation driver{};
   MSGPACK_DEFINE(to, by, driver)
+};
+
+struct EndState {
+  std::optional<StepIndex> last;      // Chosen, and synced.
+  std::optional<StepIndex> proposed;  // The member takes no vote past this step.
+  StepIndex end = 0;                  // Past the last step that is published or has a vote.
+  MSGPACK_DEFINE(last, proposed, end)
+};
+
+// Proposes the run's last step, or with none only asks. A sealed member refuses.
+struct EndRun {
+  static constexpr uint16_t kType = 42;
+  using Reply = EndState;
+  MemberRef to;
+  std::optional<StepIndex> last;
+  bool is_chosen = false;  // A quorum has taken the proposal. It is answered once synced.
+  MSGPACK_DEFINE(to, last, is_chosen)
 };
 
 // Members are named by their positions.

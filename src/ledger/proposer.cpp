@@ -150,7 +150,8 @@ Task<> Proposer::poll(Batch& batch, const LedgerConfig& config, Request request,
     if (answer) {
       --awaited;
       if (answer->result) count_reply(*answer->result, batch, slots, tally);
-    } else if (tally.outbid || tally.too_far > 0 || newest_config(batch.step.run).id != config.id) {
+    } else if (tally.outbid || tally.too_far > 0 || tally.ended > 0 ||
+               newest_config(batch.step.run).id != config.id) {
       break;  // The missing answer may be a paused member's.
     }
   }
@@ -158,8 +159,11 @@ Task<> Proposer::poll(Batch& batch, const LedgerConfig& config, Request request,
   if (!std::ranges::any_of(slots, lacks_quorum)) co_return;
   if (batch.published > batch.step.step) {
     batch.settle_all(Decision{Kind::kPublished});
-  } else if (tally.has_ended) {
-    batch.settle_all(fail(Code::kUnavailable, "a writer has declared the run finished with an earlier step"));
+  } else if (tally.is_past_the_end) {
+    // A rank whose staging is refused for good asks the manifest, which such a step lacks.
+    const bool is_final = tally.ended >= kQuorum && batch.open.begin()->second.proposal.is_committed;
+    batch.settle_all(fail(is_final ? Code::kClosed : Code::kUnavailable,
+                          "a writer has declared the run finished with an earlier step"));
   } else if (tally.too_far > 0) {
     node_.count("too_far_ahead");
     batch.settle_all(fail(Code::kUnavailable,
@@ -172,7 +176,8 @@ void Proposer::count_reply(const VoteReply& reply, Batch& batch, const std::vect
   batch.published = std::max(batch.published, reply.published);
   members_view_ = std::max(members_view_, reply.view);
   if (reply.verdict == Verdict::kTooFarAhead) ++tally.too_far;
-  tally.has_ended |= reply.verdict == Verdict::kPastTheEnd;
+  if (reply.verdict == Verdict::kEnded) ++tally.ended;
+  tally.is_past_the_end |= reply.verdict == Verdict::kPastTheEnd || reply.verdict == Verdict::kEnded;
   if (reply.verdict == Verdict::kSealed) {
     node_.count("member_sealed");
     if (reply.newest && node_.hearsay.note(batch.step.run, *reply.newest))

@@ -37,7 +37,8 @@ class Proposer {
   explicit Proposer(Node& node) : node_(node) {}
 
   // Each slot once. It retries through rival ballots and handovers until the deadline, and then gives
-  // kTimeout with the last cause. kUnavailable: the members say that the step is too far ahead.
+  // kTimeout with the last cause. kUnavailable: the members say that the step is too far ahead, or past the
+  // run's end. A commit gets kClosed once that end is durable.
   Task<Decisions> propose(StepName step, std::vector<Proposal> proposals, Instant deadline);
   Task<Result<Decision>> finish(BlockName block, Instant deadline);
 
@@ -66,7 +67,8 @@ class Proposer {
   };
   struct Tally {
     size_t too_far = 0;
-    bool has_ended = false;
+    bool is_past_the_end = false;
+    size_t ended = 0;
     bool outbid = false;
   };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
+#include <utility>
 
 #include "ledger/roster.hpp"
 
@@ -11,6 +13,17 @@ namespace {
 size_t count(const MemberStates& states, Standing standing) {
   return std::ranges::count_if(states,
                                [&](const auto& state) { return state && state->standing == standing; });
+}
+
+// Such a vote has lost its race with the end. But the last release saved blocks past a run's end.
+void drop_votes_past_the_end(MergedLedger& ledger) {
+  if (!ledger.last) return;
+  const auto past = std::ranges::upper_bound(ledger.votes, *ledger.last, {}, &Vote::step);
+  if (std::ranges::any_of(past, ledger.votes.end(), &Vote::synced)) {
+    ledger.last.reset();
+  } else {
+    ledger.votes.erase(past, ledger.votes.end());
+  }
 }
 
 }  // namespace
@@ -84,10 +97,31 @@ MergedLedger merge_states(const MemberStates& states) {
     highest.synced = highest.ballot == kDecided || synced >= kQuorum;
     merged.votes.push_back(std::move(highest));
   }
-  // One member may have taken an end just as the others saved a later block.
-  const StepIndex end = merged.votes.empty() ? merged.published : merged.votes.back().step + 1;
-  if (merged.last && end > *merged.last + 1) merged.last.reset();
+  drop_votes_past_the_end(merged);
   return merged;
+}
+
+EndMove next_for_end(std::span<const EndState> answers, StepIndex wish) {
+  using Kind = EndMove::Kind;
+  const auto has_quorum = [&](std::optional<StepIndex> step, auto field) {
+    return std::cmp_greater_equal(std::ranges::count(answers, step, field), kQuorum);
+  };
+  std::set<StepIndex> proposed;
+  for (const EndState& answer : answers) {
+    if (answer.last)
+      return {has_quorum(answer.last, &EndState::last) ? Kind::kEnded : Kind::kConfirm, *answer.last};
+    if (answer.proposed) proposed.insert(*answer.proposed);
+  }
+  for (const StepIndex step : proposed) {
+    if (has_quorum(step, &EndState::proposed)) return {Kind::kConfirm, step};
+  }
+  const StepIndex last = proposed.empty() ? wish : *proposed.begin();
+  const auto is_past = [](StepIndex step) { return [=](const EndState& one) { return one.end > step + 1; }; };
+  if (proposed.size() <= 1 && std::ranges::none_of(answers, is_past(last))) return {Kind::kPropose, last};
+  // A proposal may yet win against a vote that only one member has.
+  const size_t witnesses = std::ranges::count_if(answers, is_past(wish));
+  if (witnesses < (proposed.empty() ? 1 : kQuorum)) return {Kind::kDisputed};
+  return {Kind::kGoesOn, std::ranges::max(answers, {}, &EndState::end).end - 1};
 }
 
 LedgerSnapshot to_snapshot(const MergedLedger& ledger) {
@@ -107,6 +141,7 @@ MergedLedger from_snapshot(const LedgerSnapshot& snapshot) {
     ledger.votes.push_back({block.step, block.slot, kDecided, block.digest, {}, true});
     for (const uint64_t holder : block.holders) ledger.votes.back().holders.push_back(Incarnation{holder});
   }
+  drop_votes_past_the_end(ledger);
   return ledger;
 }
 

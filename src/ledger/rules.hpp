@@ -37,6 +37,21 @@ MergedLedger merge_states(const MemberStates& states);
 // True if a member has answered from the incarnation that was installed.
 bool has_intact_member(const MemberStates& states);
 
+struct EndMove {
+  enum class Kind : uint8_t {
+    kPropose,
+    kConfirm,   // A quorum has taken `step` as a proposal, so it is to be synced.
+    kEnded,     // A quorum has synced it.
+    kGoesOn,    // A block has been committed to `step`, which is past the wish.
+    kDisputed,  // The others' answers or a handover must decide.
+  };
+  Kind kind = Kind::kDisputed;
+  StepIndex step = 0;
+};
+
+// What a helper that wants the run to end with `wish` does after these answers from a quorum.
+EndMove next_for_end(std::span<const EndState> answers, StepIndex wish);
+
 LedgerSnapshot to_snapshot(const MergedLedger& ledger);
 MergedLedger from_snapshot(const LedgerSnapshot& snapshot);
 

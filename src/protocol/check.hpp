@@ -99,7 +99,7 @@ struct RunProgress {
   bool has_open_steps = false;
   StepIndex refused_from = 0;  // Steps this far ahead cannot be saved yet.
   Roll roll;
-  std::optional<StepIndex> last;  // The run ends with this step. A quorum has synced the asker's.
+  std::optional<StepIndex> last;  // The run ends with this step. A quorum has synced that.
   StepIndex end = 0;              // Past the last step that is published or has a block.
   MSGPACK_DEFINE(state, published, problem, problem_is_permanent, remark, incomplete, lacking, overtaken,
                  has_open_steps, refused_from, roll, last, end)

@@ -308,7 +308,9 @@ void Watch::judge_end(StepIndex last, const RunProgress& progress) {
         {Code::kConflict, fmt::format("another writer has said that {} ends with step {}", run,
                                       declaration_.step_number(progress.last.value_or(0)))});
   }
-  if (progress.end > last + 1) {
+  if (progress.last && next_due(declaration_, *progress.last + 1) <= last)
+    return fail_leaving(finished_error(declaration_, *progress.last));
+  if (!progress.last && progress.end > last + 1) {
     return fail_leaving({Code::kConflict, fmt::format("{} cannot end with step {}, since another writer has "
                                                       "given it step {}",
                                                       run, declaration_.step_number(last),
@@ -316,7 +318,7 @@ void Watch::judge_end(StepIndex last, const RunProgress& progress) {
   }
   if (progress.state == State::kFinished && next_due(declaration_, progress.end) <= last)
     return fail_leaving(finished_error(declaration_, std::max<StepIndex>(progress.end, 1) - 1));
-  end_is_told_ = progress.state == State::kFinished || progress.last == last;
+  end_is_told_ = progress.state == State::kFinished || progress.last.has_value();
 }
 
 // A process that may yet come back says no more than it is sure of. It asks again as it exits, unless it

@@ -1,6 +1,5 @@
 """What the README lists as known issues of writing. journal/ says why each stays."""
 
-import contextlib
 import subprocess
 
 import numpy as np
@@ -132,17 +131,6 @@ os._exit(0)""")
     if rank.stdout == "Timeout\n":
         raise Shown
     assert rank.stdout == "InvalidBlock\n", rank.stderr
-
-
-@known("of two ends, the later counts")
-def test_an_end_that_the_pool_has_confirmed_is_not_moved(shared_pool):
-    with tidepool.connect(shared_pool.file) as client:
-        sim = client.open("moved", run="r", fields=FIELDS)
-        assert run(shared_pool, "moved", "start(2, run='r'); put([0], 0); sim.finish(0)").returncode == 0
-        with contextlib.suppress(tidepool.Conflict, tidepool.Closed):
-            sim.finish(1)
-            save(sim, 1, "u", 1, (4,), BLOCK)
-            raise Shown
 
 
 @known("that thread and the package's own wait for each other")
