@@ -9,7 +9,7 @@ namespace tp {
 namespace {
 
 constexpr size_t kIndexesAtOnce = 16;
-constexpr uint64_t kHeavyIndexBytes = uint64_t{1} << 20;
+constexpr uint64_t kStatsBytesInATurn = uint64_t{1} << 20;
 constexpr uint64_t kMostStatsBytes = uint64_t{16} << 20;
 
 using PackIndex = std::pair<std::string, Result<std::vector<PackEntry>>>;
@@ -142,11 +142,12 @@ Task<Result<>> Collector::read_packs() {
     PackIndex index = co_await indexes;
     if (!index.second && index.second.error().code == Code::kCorrupt) continue;
     if (!index.second) co_return fail(index.second.error());
-    const uint64_t unmerged = stats_bytes_;
-    for (PackEntry& entry : *index.second) take(index.first, std::move(entry));
-    // Heavy indexes come faster than they are taken in, and many in a row would hold up every other run.
-    if (stats_bytes_ < unmerged || stats_bytes_ > unmerged + kHeavyIndexBytes)
-      co_await sleep(node_.loop, 1ms);
+    for (PackEntry& entry : *index.second) {
+      const uint64_t turn = stats_bytes_ / kStatsBytesInATurn;
+      take(index.first, std::move(entry));
+      // Heavy indexes come faster than they are taken in, and many in a row would hold up every other run.
+      if (stats_bytes_ / kStatsBytesInATurn > turn) co_await sleep(node_.loop, 1ms);
+    }
   }
   co_return Result<>();
 }
@@ -174,7 +175,6 @@ void Collector::merge_stats() {
     const auto [sum, is_first] = sums_.try_emplace(declaration_.block_at(slot).field, &stats);
     if (!is_first) sum->second->merge(std::exchange(stats, {}));
   }
-  stats_bytes_ = 0;
 }
 
 }  // namespace tp

@@ -43,8 +43,8 @@ class Collector {
   StepName step_;
   std::map<Slot, const Vote*> missing_;
   std::map<Slot, PackedRecord> found_;
-  std::vector<Slot> unmerged_;       // Of those, with statistics of their own,
-  uint64_t stats_bytes_ = 0;         // which take this much memory.
+  std::vector<Slot> unmerged_;       // Of those, with statistics of their own.
+  uint64_t stats_bytes_ = 0;         // Of all that were found. Past a limit, each is merged as it comes.
   std::map<uint32_t, Stats*> sums_;  // By field: those of the one record that has the others' too.
   std::set<std::string> scanned_;
   std::set<std::string> stripes_;  // That their holders have left in the step's folder.
