@@ -1,13 +1,16 @@
 """Where a pool's processes live. Host 0 has etcd, the ranks and the operator, and each helper has another."""
 
+import errno
 import os
 import random
+import socket
 import subprocess
 
 from support.build import run_program
 
 # A child ends with the test's process, even if that is killed.
 TIED = ["setpriv", "--pdeathsig=KILL"]
+CLAIM_PORT = 7299
 
 
 def namespaces_unavailable():
@@ -20,8 +23,10 @@ def namespaces_unavailable():
 class Loopback:
     """Addresses of its own, so that fixed ports are free beside other tests."""
 
-    def __init__(self):
-        self.subnet = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(256)}"
+    def __init__(self, choices=random.SystemRandom()):
+        self._claim = socket.socket()
+        while not self._take(f"127.{choices.randrange(1, 255)}.{choices.randrange(256)}"):
+            pass
 
     def address(self, host):
         return f"{self.subnet}.{host + 1}"
@@ -31,7 +36,18 @@ class Loopback:
         return TIED
 
     def close(self):
-        pass
+        self._claim.close()
+
+    def _take(self, subnet):
+        """False if another test has it."""
+        self.subnet = subnet
+        try:
+            self._claim.bind((self.address(0), CLAIM_PORT))
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+            return False
+        return True
 
 
 class Namespaces(Loopback):
