@@ -9,3 +9,6 @@ which a stop and continue causes. Starting an uplink, looking up a name and read
 stopped after its SIGCONT, for good, in the midst of a send. That is what was seen. The test has since waited until the rank is stopped, and a failed drill prints the states of the rank's threads.
 
 **Tried.** 12 more runs, six at a time beside sweeps of the simulation and over a thousand starved ranks. All passed.
+A second reading, of `Session`, `Effort` and `Line`, found no wait without a deadline either.
+
+**Test.** `test_a_paused_rank_has_its_answer_within_two_seconds_of_waking` stops a rank 44 times at random moments of its sends, for up to 2.2 s, with each kind of uplink.
