@@ -20,7 +20,7 @@ On three helpers of 1.5 GiB, on a busy machine, the step was saved in 258 s and 
 |---|---|
 | A member sampled the first blocks that it lacked, which the others had, and so read the whole step on each poll | The sample is spread out, and a wide step is read in pages |
 | Finding those blocks went through every register | A bitmap |
-| The assembler took in 16 heavy indexes in a row | It pauses after each |
+| The assembler took in 16 heavy indexes in a row, and merged 16 MiB of statistics at once | Past that limit it merges each as it comes, and it pauses after each MiB |
 
-With the first two, another run waited 0.7 s at most while the step was sent, and not 6.6 s. It still waited 32 s while the step was published. The third fix was tried only at 40,000 blocks, where that wait fell from 11.7 s to 0.5 s.
-It is held by `tests/faults/test_heavy_step.py`.
+With the first two, another run waited 0.7 s at most while the step was sent, and not 6.6 s. It still waited 32 s while the step was published. With the third, no wait passed 1 s while the packs were read, and the peak was 833 MB.
+That is held at 20,000 blocks by `tests/faults/test_heavy_step.py`. One wait of 2.6 s was left, just as the step appeared.

@@ -11,6 +11,13 @@
 
 **Test.** `simulate --wide-private`, with the same checks as `--wide`, passed 200 seeds. The simulation's links drop whole frames and have no congestion window, so they are harsher than TCP.
 
+**On real TCP,** 320 private uplinks sent blocks of 64 to 256 KiB through links of 50 to 200 Mbit/s, with queues of 20 ms to 2 s. In nine runs no answer was IN_DOUBT or took over 2 s, though one took 1.997 s. A burst took 1.6 to 2.3 times
+as long as its two copies need on the link. 598ee29 passed the two of these that it was given, so only the simulation shows that the fix is needed.
+
+**A crowd that is short of CPU still gets doubt.** 6,000 private uplinks sent 4 KB each to 16 helpers, on cores that were several times oversubscribed. Of 12,000 blocks, 8, 12 and 87 had an IN_DOUBT in three runs, and the slowest
+answer took 2.7 s. Beside them 598ee29 had 0, 1 and 47. A commit now [asks a holder](commit-did-not-ask-its-holders.md), which is one more round. With listen queues of 128, which overflowed 37,000 times, 8,000 uplinks took machines for dark
+and went to others: the worst stall was 6.9 s instead of 3.9 s, and every block was published.
+
 **Cost.** A sender far from the pool whose piece meets two dead machines sends that piece slowly.
 
 **Wrong guesses.** Any acknowledgement since the commit had left was at first taken for its own. Once uplinks sent other small messages on that link, one seed in ten failed again.

@@ -58,7 +58,7 @@ Action define(CLI::App& app) {
       app.add_option("--record", arguments->records, "What `generate` wrote, one file for each of its parts")
           ->needs(pool);
   app.add_flag("--allow-in-doubt", options.expectations.allow_in_doubt,
-               "The run had more than one fault at once, so IN_DOUBT is no breach")
+               "Several faults, a cut-off rank or too little CPU excuse IN_DOUBT")
       ->needs(record);
   app.add_option("--max-stall", options.expectations.max_stall_s, "A longer stall, in seconds, breaks P6")
       ->needs(record);

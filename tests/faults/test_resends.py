@@ -1,5 +1,6 @@
 """A rank that has missed the answer to its commit sends again, after the step has been published."""
 
+import numpy as np
 import pytest
 
 import tidepool
@@ -23,6 +24,23 @@ def test_a_step_that_has_just_been_deleted_still_knows_its_blocks(make_drill, as
         assert again.send(0, "u", 0, (0,), noise((64,), seed=0)) == tidepool.Outcome.SAVED
         with pytest.raises(tidepool.Conflict):
             again.send(0, "u", 0, (0,), noise((64,), seed=1))
+
+
+def test_busy_does_not_unsay_what_another_connection_has_saved(make_drill):
+    """A process that cannot reach the pool cannot know of that. Its refused values are never saved."""
+    site = make_drill(3).site
+    fields = {"u": tidepool.Field((128,), "float32", 2, lossless=True)}
+    saved, refused = noise((64,), seed=0), noise((64,), seed=1)
+    with tidepool.connect(site.file) as first, tidepool.connect(site.file) as second:
+        sim, again = (client.open("jet", run="r", fields=fields) for client in (first, second))
+        save(sim, 0, "u", 0, (0,), saved)
+        with site.paused():
+            assert again.send(0, "u", 0, (0,), refused) == tidepool.Outcome.BUSY
+        with pytest.raises(tidepool.Conflict):
+            save(again, 0, "u", 0, (0,), refused)
+        save(again, 0, "u", 0, (0,), saved)
+        save(again, 0, "u", 1, (64,), saved)
+        assert np.array_equal(published(site, "jet", 0)["u"][:64], saved)
 
 
 class InDoubt(Exception):
