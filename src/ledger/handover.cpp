@@ -29,6 +29,7 @@ Task<Result<>> Handover::attempt() {
   const bool for_the_store = terms_.idle || (run_->closed && !terms_.rescue);
   const bool forced = for_the_store || (terms_.sealed && !run_->closed) || run_->ledger.parked() ||
                       lacks_a_member(node_.directory, *run_);
+  if (terms_.disk_fails && !forced) unfit_.insert(node_.self.incarnation);
   if (!for_the_store) targets_ = co_await find_targets();
   const bool pool_is_stopping = node_.draining && node_.directory.ring().size() < kQuorum;
   parking_ = for_the_store || (pool_is_stopping && !run_->ledger.parked());

@@ -17,6 +17,7 @@ class Handover {
     size_t page_votes = 0;
     bool rescue = false;  // Its run is closed, but the store has not taken it. So it may go to new members.
     size_t ballast = 0;   // Bytes that the link to each new member must carry within `patience`.
+    bool disk_fails = false;  // The driver's own, though it may still take writes.
   };
 
   Handover(Node& node, RunRef run, Terms terms, Turn& turn)

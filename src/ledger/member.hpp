@@ -48,11 +48,16 @@ class Member : public std::enable_shared_from_this<Member> {
   [[nodiscard]] std::optional<StepIndex> last() const { return synced_last_; }
   // True if its last write failed.
   [[nodiscard]] bool ailing() const { return ailing_; }
+  // One of its entries in the journal.
+  [[nodiscard]] std::optional<Journal::EntryId> any_entry() const {
+    return entries_.empty() ? std::nullopt : std::optional(entries_.begin()->second);
+  }
 
   Instant asked_to_vote;  // When a proposer last called, or a sender showed life.
   Instant copied;         // When a driver last got on with a large handover.
 
   bool recorded = false;  // The store has a record of its generation.
+  bool suspect = false;   // The disk has failed a read since this copy was written.
 
   RosterLog roster;
 

@@ -58,6 +58,21 @@ Task<> Members::retry_writes() {
   }
 }
 
+// A restarted copy is handed over anyway.
+std::optional<Journal::EntryId> Members::any_entry() const {
+  for (const auto& [name, member] : members_) {
+    if (member->standing() == Standing::kIntact && member->any_entry()) return member->any_entry();
+  }
+  return std::nullopt;
+}
+
+void Members::suspect_all() {
+  for (const std::shared_ptr<Member>& member : all()) {
+    member->suspect = true;
+    notify(member->run());
+  }
+}
+
 Task<> Members::recover() {
   constexpr size_t kReadsAtOnce = 16;  // Each is a round trip to the disk's thread.
   const std::vector<Journal::EntryId> entries = journal_.recovered();

@@ -3,7 +3,7 @@
 
 #include "ledger/fate.hpp"
 #include "ledger/member.hpp"
-#include "node/node.hpp"
+#include "node/disk_watch.hpp"
 
 namespace tp {
 
@@ -30,6 +30,10 @@ class Members {
   // Null too if the request is for another helper, or the copy has yet to be read back.
   [[nodiscard]] std::shared_ptr<Member> addressed(const MemberRef& to) const;
   [[nodiscard]] size_t size() const;
+  [[nodiscard]] bool disk_failing() const { return disk_watch_.fails(); }
+  // Then its votes may be in memory alone. A later copy is trusted, or two such helpers would pass a ledger
+  // to and fro.
+  [[nodiscard]] bool may_have_lost(const Member& member) const { return member.suspect && disk_failing(); }
   // Its copies, and its notes of where ledgers have gone.
   [[nodiscard]] std::vector<std::shared_ptr<Member>> all() const;
   [[nodiscard]] Fate fate(const Member& member) const;
@@ -39,7 +43,7 @@ class Members {
   void seal(Member& member) const;
   // Call it only on proof that its votes are not needed.
   void drop(Member& member);
-  // `observer` runs when a copy is installed, sealed, wins or fails to write, and for every run after
+  // `observer` runs when a copy is installed, sealed, wins or fails to write or read, and for every run after
   // recovery.
   void observe(std::function<void(const RunId&)> observer) { observers_.push_back(std::move(observer)); }
   void screen_votes(VoteScreen& screen) { screen_ = &screen; }
@@ -48,6 +52,8 @@ class Members {
   Task<> recover();
   Task<> recover_entry(Journal::EntryId entry);
   Task<> retry_writes();
+  [[nodiscard]] std::optional<Journal::EntryId> any_entry() const;
+  void suspect_all();
   Member& add(const LedgerPart& part, Standing standing);
   [[nodiscard]] std::optional<LedgerConfig> successor_of(const MemberRef& to) const;
   [[nodiscard]] VoteReply with_news(VoteReply reply, const MemberRef& to) const;
@@ -73,6 +79,7 @@ class Members {
   std::map<std::pair<RunId, ConfigId>, std::shared_ptr<Member>> members_;
   std::vector<std::function<void(const RunId&)>> observers_;
   VoteScreen* screen_ = nullptr;
+  DiskWatch disk_watch_{node_, journal_, "votes", [this] { return any_entry(); }, [this] { suspect_all(); }};
   Scope scope_;
 };
 
