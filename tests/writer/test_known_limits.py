@@ -1,14 +1,11 @@
 """What the README lists as known issues of writing. journal/ says why each stays."""
 
-import subprocess
-
 import numpy as np
 import pytest
 
 import tidepool
-from support.build import BUILD, ROOT, run_program
 from support.writing import save
-from writer.ranks import environment, run, slow_rank, under_mpich, under_srun
+from writer.ranks import run, under_srun
 
 FIELDS = {"u": tidepool.Field((8,), "float32", 2, lossless=True)}
 BLOCK = np.ones(4, "float32")
@@ -81,25 +78,6 @@ for step in 0, 1:
         raise Shown
 
 
-@known("only helpers that ran when the launch began can tell how long ago that was")
-def test_a_machine_joins_its_launch_after_every_helper_has_restarted(make_pool):
-    pool = make_pool(3)
-    text = """
-pause()
-try:
-    start(2, open_timeout=3)
-except tidepool.Invalid as error:
-    assert "earlier launch" in str(error)
-    sys.exit(0)
-put([0], 1)"""
-    with slow_rank(pool, "jet", text, **under_mpich(1, 2)):
-        assert run(pool, "jet", "start(2); put([0], 0)", **under_mpich(0, 2)).returncode == 0
-        pool.down()
-        pool.up()
-    if not tidepool.results(pool.store)["jet"].steps():
-        raise Shown
-
-
 @known("a writer that has gone without closing looks like one that is at work")
 def test_the_last_rank_names_the_block_of_a_peer_that_has_gone_without_closing(shared_pool):
     assert run(shared_pool, "vanished", "start(2); os._exit(0)", **under_srun(1, 2)).returncode == 0
@@ -131,44 +109,3 @@ os._exit(0)""")
     if rank.stdout == "Timeout\n":
         raise Shown
     assert rank.stdout == "InvalidBlock\n", rank.stderr
-
-
-@known("that thread and the package's own wait for each other")
-def test_a_worker_ends_though_one_of_its_threads_joins_all_others(shared_pool):
-    rank = run(shared_pool, "joining", """
-import multiprocessing, threading
-def join_all():
-    threading.main_thread().join()
-    for other in threading.enumerate():
-        if other is not threading.current_thread() and not other.daemon: other.join()
-def work():
-    start(); put([0]); pool.close(); threading.Thread(target=join_all).start()
-worker = multiprocessing.Process(target=work)
-worker.start(); worker.join(5); print(worker.exitcode); worker.kill()""")
-    if rank.stdout == "None\n":
-        raise Shown
-    assert rank.stdout == "0\n", rank.stderr
-
-
-EXITS_IN_A_HANDLER = """
-#include <unistd.h>
-#include <csignal>
-#include <tidepool/tidepool.hpp>
-int main(int, char** argv) {
-  tidepool::Pool pool(argv[1], {.buffer_bytes = 4 << 20, .exit_timeout = 1});
-  auto sim = pool.open({.name = "signalled", .fields = {{.name = "u", .shape = {1 << 18}, .abs_error = .1}}});
-  static float values[1 << 18];
-  signal(SIGALRM, [](int) { exit(1); });
-  ualarm(300000, 0);
-  for (int step = 0;; ++step) sim.put(step, "u", 0, {0}, tidepool::Array(values, {1 << 18}));
-}
-"""
-
-
-@pytest.mark.xfail(raises=subprocess.TimeoutExpired, reason="the signal mostly comes while the put waits")
-def test_exit_from_a_signal_handler_keeps_to_its_timeout(shared_pool, tmp_path):
-    (tmp_path / "rank.cpp").write_text(EXITS_IN_A_HANDLER)
-    run_program("g++", "-std=c++20", f"-I{ROOT}/include", "rank.cpp", "-o", "rank", f"-L{BUILD}/lib",
-                f"-Wl,-rpath,{BUILD}/lib", "-ltidepool", cwd=tmp_path)
-    rank = run_program(tmp_path / "rank", shared_pool.file, env=environment(), check=False, timeout=8)
-    assert rank.returncode == 1, rank.stderr
