@@ -12,6 +12,19 @@ and their word that a record is stored frees a drainer. It drops nothing, in cas
 
 **Tests.** `test_a_disk_dies_under_its_helper_and_later_the_other_holder_is_lost`, which failed before, and `RecordsOfADiskThatDiesUnderItsHelperAreRepaired`.
 
-**Cost.** Two reads of 4 KiB a second. Partners are asked every second even while their links are in use.
+## Votes, and a deleted folder
 
-**What is left.** The probe reads one page, so it finds a dead disk and not a bad sector. A damaged record is still found only when it is read.
+**Found** by reading the fix, and the second also by an independent test of the records, which lost 4 to 22 of 199 blocks. A ledger stayed on a dead disk for as long as nothing was written to it. And a helper whose folder had been
+deleted went on syncing blocks and votes to open files with no name, which counted as copies.
+
+**Fix.** The journal of votes is probed likewise, and a member whose copy may be lost hands the ledger over if another helper can take it. A sync fails if its file has no name left.
+
+**A mistake on the way.** At first a helper shed every ledger for 5 s after a failed read. Two whose files had been deleted, and whose disks took new ones, passed a ledger to and fro ten times a second. Now only the copies that it had at the time are suspect.
+
+**Tests.** `test_the_disks_of_a_ledger_die_one_after_another`, whose three cases failed before, and `AWriteToADeletedFileFails`. For stripes, `test_a_disk_dies_under_its_helper_while_the_store_is_down_and_then_another_is_lost` found no further fault.
+
+## Cost and limits
+
+**Cost.** Four reads of 4 KiB a second, and an `fstat` for each sync. Partners are asked every second even while their links are in use.
+
+**What is left.** The probe reads one page, so it finds a dead disk and not a bad sector. A damaged record is still found only when it is read. In a pool of three the ledger stays where it is, and `status` names the helper.

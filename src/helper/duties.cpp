@@ -43,7 +43,7 @@ std::optional<Duty> Duties::as_member(const RunEntry& run, int64_t position) con
       kSealedWaitPerVote * static_cast<int64_t>(member ? member->acceptor().vote_count() : 0);
   if (!member || member->standing() != Standing::kIntact)
     return members_.recovered() ? std::optional(Duty{.delay = copying}) : std::nullopt;
-  const bool cannot_stay = node_.draining || member->ailing();
+  const bool cannot_stay = node_.draining || member->ailing() || members_.may_have_lost(*member);
   if (member->acceptor().sealed()) {
     // Most likely it is being parked, which takes as long as the store does.
     if (!idle_.is_wanted(*member) && !cannot_stay && !must_move(directory, run))

@@ -73,11 +73,15 @@ class Helper::Parts {
     report.id = node_.self.id;
     for (const auto& [event, count] : node_.counters) report.counters.emplace(event, count);
     const Credit& credit = intake_.credit();
-    report.gauges = {{"pieces_waiting", credit.waiting()},   {"busy_seconds", to_seconds(credit.busy_time())},
-                     {"staged_bytes", depot_.held_bytes()},  {"cached_bytes", depot_.cached_bytes()},
-                     {"staging_full", depot_.full()},        {"store_failing", depot_.store_failing()},
-                     {"ledgers", members_.size()},           {"watches_etcd", feed_.watches_etcd()},
-                     {"disk_failing", depot_.disk_failing()}};
+    report.gauges = {{"pieces_waiting", credit.waiting()},
+                     {"busy_seconds", to_seconds(credit.busy_time())},
+                     {"staged_bytes", depot_.held_bytes()},
+                     {"cached_bytes", depot_.cached_bytes()},
+                     {"staging_full", depot_.full()},
+                     {"store_failing", depot_.store_failing()},
+                     {"ledgers", members_.size()},
+                     {"watches_etcd", feed_.watches_etcd()},
+                     {"disk_failing", depot_.disk_failing() || members_.disk_failing()}};
     return report;
   }
 

@@ -239,6 +239,7 @@ Task<Result<>> Keeper::perform(RunRef run, Duty duty, int failures, Tending& ten
   // Patience starts again now and then, so that a silent helper does not cost ever more.
   Handover::Terms terms{duty.sealed, park, kPatience * (1 << (failures % 5)), options_.page_votes};
   terms.rescue = run->closed && failures % 2 == 1;
+  terms.disk_fails = member && members_.may_have_lost(*member);
   if (member && !member->acceptor().sealed() && node_.loop.now() < tending.first_due + kChoosyTime)
     terms.ballast = ballast_for(*member);
   if (terms.ballast > 0) terms.patience = kPatience;

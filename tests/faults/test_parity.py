@@ -144,3 +144,16 @@ def test_two_machines_lose_power_a_lease_apart_while_the_store_is_down(step, fau
         helper.destroy()
     step.site.mend_files()
     step.finish()
+
+
+@pytest.mark.parametrize("role", ["data", "parity"])
+def test_a_disk_dies_under_its_helper_while_the_store_is_down_and_then_another_is_lost(step, role):
+    first = step.parity_holder if role == "parity" else step.data_holders[0]
+    second = next(helper for helper in step.data_holders if helper is not first)
+    step.break_store()
+    shutil.rmtree(first.dir)
+    time.sleep(LEASE_S)
+    second.destroy()
+    first.kill()
+    step.site.mend_files()
+    step.finish()
