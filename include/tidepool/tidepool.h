@@ -31,7 +31,7 @@ typedef enum tidepool_status {
   TIDEPOOL_TIMEOUT = 8,     /* The time given ran out. */
   TIDEPOOL_NO_MEMORY = 9,
   TIDEPOOL_INTERNAL = 10, /* Any other failure inside the library. */
-  TIDEPOOL_BUSY = 11,     /* Only from tidepool_send(): the block is not saved. Send it again. */
+  TIDEPOOL_BUSY = 11,     /* Only from tidepool_send(): it has not saved the block. Send it again. */
   TIDEPOOL_IN_DOUBT = 12  /* Only from tidepool_send(): the block may be saved. Send it again. */
 } tidepool_status;
 
@@ -189,7 +189,8 @@ TIDEPOOL_API tidepool_status tidepool_open(tidepool_pool* pool, const tidepool_d
 TIDEPOOL_API const char* tidepool_run(const tidepool_sim* sim);
 
 /* One attempt to save a block, answered within 2 s. TIDEPOOL_OK means saved. Repeat the call after
- * TIDEPOOL_BUSY or TIDEPOOL_IN_DOUBT. The values must not change during the call.
+ * TIDEPOOL_BUSY or TIDEPOOL_IN_DOUBT. The values must not change during the call. TIDEPOOL_BUSY says
+ * that no send of this connection has saved the block, or will. Another process may have.
  *
  * Once the pool knows that the run cannot be published, or that ranks disagree on a step's time or cycle, the
  * next send or put is refused with the cause, and so is the next flush or close. */
