@@ -7,6 +7,7 @@
 #include <mutex>
 #include <random>
 
+#include "base/fork_lock.hpp"
 #include "store/gateways.hpp"
 #include "store/s3_connection.hpp"
 
@@ -33,7 +34,7 @@ class S3Client {
   void back_off(size_t round);
 
   const S3Location location_;
-  std::mutex mutex_;
+  std::mutex& mutex_ = fork_lock();
   std::minstd_rand random_{std::random_device()()};
   Gateways gateways_;
   std::vector<std::unique_ptr<S3Connection>> idle_;

@@ -88,8 +88,12 @@ SystemResult<bool> StoreRoot::has_same_id(const Descriptor& root) {
 }
 
 bool StoreRoot::is_copy(const Descriptor& root) {
-  const std::lock_guard lock(mutex_);
-  if (!witness_ || !look_for(root, *witness_)) witness_ = find_witness(root);
+  std::unique_lock lock(mutex_);
+  std::optional<std::string> witness = witness_;
+  lock.unlock();
+  if (!witness || !look_for(root, *witness)) witness = find_witness(root);
+  lock.lock();
+  witness_ = std::move(witness);
   return witness_.has_value();
 }
 

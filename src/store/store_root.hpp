@@ -9,6 +9,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/fork_lock.hpp"
 #include "store/open.hpp"
 #include "store/posix_file.hpp"
 
@@ -38,7 +39,7 @@ class StoreRoot {
   const std::filesystem::path path_;
   const StoreAge age_;
   std::atomic<bool> marked_;  // Once the marker has been seen, nothing else will do.
-  std::mutex mutex_;
+  std::mutex& mutex_ = fork_lock();
   std::optional<std::string> witness_;  // What stands for the marker in a copy.
   std::optional<std::string> id_;       // The first that was seen.
 };
