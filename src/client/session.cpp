@@ -13,6 +13,7 @@ using EffortRef = std::shared_ptr<Effort>;
 
 struct RunState {
   Declaration declaration;
+  std::optional<uint64_t> sequence;
   History history;
   std::map<BlockKey, EffortRef> efforts;  // That wait for a retry.
   std::set<BlockKey> put_off;             // Staged once, and left for the next attempt to commit.
@@ -50,18 +51,24 @@ class Session::State {
   // The declaration takes effect only once the pool has accepted it.
   Task<Result<RunHandle>> open(Declaration declaration, Duration timeout) {
     const Join request{declaration};
-    const Result<NoReply> joined = co_await until_answered(request, timeout);
+    const Result<Joined> joined = co_await until_answered(request, timeout);
     if (!joined) co_return fail(joined.error());
     const auto known =
         std::ranges::find(runs_, declaration.id, [](const RunState& run) { return run.declaration.id; });
     const auto handle = static_cast<RunHandle>(known - runs_.begin());
     if (known == runs_.end()) {
-      runs_.push_back({declaration});
+      runs_.push_back({declaration, joined->sequence});
     } else if (const std::string other = describe_difference(known->declaration, declaration);
                !other.empty()) {
       // The pool has forgotten the run, whose folder was removed.
       co_return fail(Code::kConflict, "this connection has {} open with another declaration: {}",
                      to_string(declaration.id), other);
+    } else if (known->sequence && joined->sequence && known->sequence != joined->sequence) {
+      // Its history would answer for the new run's blocks.
+      co_return fail(Code::kConflict,
+                     "this connection has written to an earlier {}, which has been removed. Connect anew, or "
+                     "use another run name",
+                     to_string(declaration.id));
     }
     recent_.note_use(declaration.id);
     line_.attach(declaration);

@@ -23,7 +23,9 @@ Task<> FrontDesk::answer_open(Declaration declaration, Caller caller) {
   if (!normalized) co_return caller.refuse(normalized.error());
   const Heartbeat heartbeat(node_.loop, caller, kMostLate);
   const Result<RunRef> run = co_await opener_.open(std::move(*normalized), caller.principal());
-  caller.reply(run.map([this](const RunRef& /*entry*/) { return node_.directory.view(); }));
+  caller.reply(run.map([this](const RunRef& entry) {
+    return Opened{node_.directory.view(), entry->sequence};
+  }));
 }
 
 }  // namespace tp

@@ -44,9 +44,15 @@ struct GetView {
   MSGPACK_DEFINE()
 };
 
+struct Opened {
+  View view;
+  std::optional<uint64_t> sequence;  // As in RunEntry: tells the run from a removed one of the same name.
+  MSGPACK_DEFINE(view, sequence)
+};
+
 struct Open {
   static constexpr uint16_t kType = 2;
-  using Reply = View;
+  using Reply = Opened;
   Declaration declaration;
   MSGPACK_DEFINE(declaration)
 };

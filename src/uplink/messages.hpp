@@ -25,10 +25,15 @@ struct Forward {
   MSGPACK_DEFINE(run, slots, type, request, timeout_ms)
 };
 
+struct Joined {
+  std::optional<uint64_t> sequence;  // As in Opened.
+  MSGPACK_DEFINE(sequence)
+};
+
 // Declares a run in the pool, or joins it. It changes nothing in the uplink.
 struct Join {
   static constexpr uint16_t kType = 18;
-  using Reply = NoReply;
+  using Reply = Joined;
   Declaration declaration;
   uint32_t timeout_ms = 0;
   MSGPACK_DEFINE(declaration, timeout_ms)

@@ -2,12 +2,12 @@
 
 namespace tp {
 
-Task<Result<>> Opens::open(std::shared_ptr<const Declaration> declaration, Duration timeout) {
+Task<Result<Joined>> Opens::open(std::shared_ptr<const Declaration> declaration, Duration timeout) {
   const Instant deadline = loop_.now() + timeout;
   std::string cause = "no answer";
   while (loop_.now() < deadline) {
-    const Inbox<Result<>> shared = share_call(*declaration, deadline - loop_.now());
-    const std::optional<Result<>> outcome = co_await shared.until(deadline + kQueueSlack);
+    const Inbox<Result<Joined>> shared = share_call(*declaration, deadline - loop_.now());
+    const std::optional<Result<Joined>> outcome = co_await shared.until(deadline + kQueueSlack);
     if (outcome && (*outcome || outcome->error().permanent())) co_return *outcome;
     if (outcome) cause = outcome->error().message;
   }
@@ -15,8 +15,8 @@ Task<Result<>> Opens::open(std::shared_ptr<const Declaration> declaration, Durat
                  to_string(declaration->id), to_seconds(timeout), cause);
 }
 
-Inbox<Result<>> Opens::share_call(const Declaration& declaration, Duration timeout) {
-  const Inbox<Result<>> outcome(loop_);
+Inbox<Result<Joined>> Opens::share_call(const Declaration& declaration, Duration timeout) {
+  const Inbox<Result<Joined>> outcome(loop_);
   const auto [waiting, is_new] = waiting_.try_emplace(serialize(Open{declaration}));
   waiting->second.push_back(outcome);
   if (is_new) {
@@ -32,11 +32,14 @@ Inbox<Result<>> Opens::share_call(const Declaration& declaration, Duration timeo
 
 Task<> Opens::call(Question question) {
   const Result<PoolCalls::Answer> answer = co_await calls_.ask(question);
-  const Result<> outcome =
-      answer.and_then([](const PoolCalls::Answer& got) { return deserialize<View>(got.reply.span()); })
-          .map([this](View view) { calls_.adopt(std::move(view)); });
+  const Result<Joined> outcome =
+      answer.and_then([](const PoolCalls::Answer& got) { return deserialize<Opened>(got.reply.span()); })
+          .map([this](Opened opened) {
+            calls_.adopt(std::move(opened.view));
+            return Joined{opened.sequence};
+          });
   const auto waiting = waiting_.extract(question.request);
-  for (const Inbox<Result<>>& inbox : waiting.mapped()) inbox.push(outcome);
+  for (const Inbox<Result<Joined>>& inbox : waiting.mapped()) inbox.push(outcome);
 }
 
 }  // namespace tp

@@ -1,6 +1,7 @@
 // Opens runs in the pool. Ranks that ask at the same time, with the same declaration, share one call.
 #pragma once
 
+#include "uplink/messages.hpp"
 #include "uplink/pool_calls.hpp"
 
 namespace tp {
@@ -10,17 +11,17 @@ class Opens {
   Opens(Loop& loop, PoolCalls& calls) : loop_(loop), calls_(calls) {}
 
   // Retries until the timeout, unless the pool refuses the run for good.
-  Task<Result<>> open(std::shared_ptr<const Declaration> declaration, Duration timeout);
+  Task<Result<Joined>> open(std::shared_ptr<const Declaration> declaration, Duration timeout);
   // For a run that a helper no longer knows. Nobody waits for it.
   void reopen(const Declaration& declaration) { share_call(declaration, kMemory); }
 
  private:
-  Inbox<Result<>> share_call(const Declaration& declaration, Duration timeout);
+  Inbox<Result<Joined>> share_call(const Declaration& declaration, Duration timeout);
   Task<> call(Question question);
 
   Loop& loop_;
   PoolCalls& calls_;
-  std::map<std::string, std::vector<Inbox<Result<>>>> waiting_;  // By request.
+  std::map<std::string, std::vector<Inbox<Result<Joined>>>> waiting_;  // By request.
   Scope scope_;
 };
 

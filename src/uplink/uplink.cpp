@@ -203,12 +203,11 @@ Task<Result<Saved>> Uplink::commit(Commit request, LinkId link) {
   co_return saved;
 }
 
-Task<Result<NoReply>> Uplink::join(Join request, LinkId /*link*/) {
+Task<Result<Joined>> Uplink::join(Join request, LinkId /*link*/) {
   Result<Declaration> declaration = normalize(std::move(request.declaration));
   if (!declaration) co_return fail(declaration.error());
   DeclarationRef run = std::make_shared<const Declaration>(std::move(*declaration));
-  const Result<> opened = co_await opens_.open(std::move(run), request.timeout_ms * 1ms);
-  co_return opened.map([] { return NoReply(); });
+  co_return co_await opens_.open(std::move(run), request.timeout_ms * 1ms);
 }
 
 Task<Result<std::string>> Uplink::forward(Forward request, LinkId /*link*/) {

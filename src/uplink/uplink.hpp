@@ -56,7 +56,7 @@ class Uplink {
   Task<> stage(Submitted& submitted, uint64_t ticket);
   Task<Result<Staged>> place_and_prepare(Submitted& submitted);
   Task<Result<Saved>> commit(Commit request, LinkId link);
-  Task<Result<NoReply>> join(Join request, LinkId link);
+  Task<Result<Joined>> join(Join request, LinkId link);
   Task<Result<std::string>> forward(Forward request, LinkId link);
   Task<> beat();
   Task<> pump();

@@ -1,6 +1,7 @@
 """A put that was taken is saved, whatever other calls and threads do."""
 
 import os
+import shutil
 import signal
 import threading
 import time
@@ -163,3 +164,16 @@ def test_flush_waits_only_for_earlier_puts(shared_pool):
         flushed.result()
     with pytest.raises(tidepool.Timeout, match=f"step {FAR}"):
         client.close(timeout=0)
+
+
+def test_a_connection_does_not_take_a_new_run_for_the_removed_one_that_it_knows(shared_pool):
+    fields = {"u": tidepool.Field((4,), "float32", 1, lossless=True)}
+    with tidepool.connect(shared_pool.file) as client:
+        client.open("anew", "r", fields=fields).put(0, "u", 0, (0,), BLOCK)
+        published(shared_pool, "anew", 0)
+        shared_pool.run("close", "anew")
+        shutil.rmtree(shared_pool.store / "anew")
+        with pytest.raises(tidepool.Conflict, match="Connect anew"):
+            client.open("anew", "r", fields=fields)
+    assert run(shared_pool, "anew", "start(run='r'); put([0], value=2)").returncode == 0
+    assert published(shared_pool, "anew", 0)["u"][...].tolist() == [2] * 4

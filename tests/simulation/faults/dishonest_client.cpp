@@ -9,7 +9,7 @@ DishonestClient::DishonestClient(Scene& scene)
 
 Task<> DishonestClient::play() {
   const Open open{scene_.history.runs.at(step_.run).declaration};
-  const Result<View> opened = co_await ask(any_helper(), open);
+  const Result<Opened> opened = co_await ask(any_helper(), open);
   if (!opened) co_return;
   co_await commit_unstaged_bytes(0);
   co_await offer_parity_of_unstaged_bytes();
