@@ -2,7 +2,6 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <cstdio>
 #include <cstdlib>
 #include <map>
 
@@ -12,6 +11,7 @@
 #include "net/credentials.hpp"
 #include "writer/exit_check.hpp"
 #include "writer/main_thread.hpp"
+#include "writer/notice.hpp"
 
 struct tidepool_sim {
   tidepool_pool& pool;
@@ -38,22 +38,24 @@ namespace {
 
 // What Python exits with when it cannot flush its output, and so the Python package when it has lost a block.
 constexpr int kStatusAfterLoss = 120;
+constexpr size_t kSpareHandlers = 256;
+constexpr Duration kTimeForVerdict = 10s;
 
-// For a pool that was never closed, since `began`. By default only a program that knows of a failure gives
+// For a pool that was never closed. By default only a program that knows of a failure gives
 // up.
-Duration time_left(const tidepool_pool& pool, bool failing, Instant began) {
+Duration time_left(const tidepool_pool& pool, bool failing, Duration waited) {
   constexpr Duration kLimitWhenFailing = 60s;
   const bool gives_up = failing || pool.latest_status == TIDEPOOL_TIMEOUT;
   const Duration limit =
       pool.exit_timeout.value_or(gives_up ? kLimitWhenFailing : timeout_of(TIDEPOOL_FOREVER));
-  return std::max<Duration>(limit - (std::chrono::steady_clock::now() - began), 0s);
+  return std::max<Duration>(limit - waited, 0s);
 }
 
 // For when no caller is left to return an error to.
 template <class Body>
 tidepool_status print_failure(Body body) noexcept {
   const tidepool_status status = guarded(body);
-  if (status != TIDEPOOL_OK) (void)std::fprintf(stderr, "tidepool: %s\n", tidepool_last_error());
+  if (status != TIDEPOOL_OK) print_notice(tidepool_last_error());
   return status;
 }
 
@@ -76,16 +78,15 @@ class ExitGuard {
   }
   void add(tidepool_pool* pool) {
     const std::lock_guard lock(mutex_);
-    pools_.emplace(pool, std::nullopt);
+    pools_.emplace(pool, 0s);
   }
   void remove(tidepool_pool* pool) {
     const std::lock_guard lock(mutex_);
     pools_.erase(pool);
   }
-  // When the exit began to wait for the pool, or else the present.
-  Instant waiting_since(tidepool_pool* pool) {
+  Duration waited_for(tidepool_pool* pool) {
     const std::lock_guard lock(mutex_);
-    return pools_.at(pool).value_or(std::chrono::steady_clock::now());
+    return pools_.at(pool);
   }
   // Precedes every call on a pool, since some may come after the handler has run.
   void arm() {
@@ -107,16 +108,37 @@ class ExitGuard {
  private:
   ExitGuard() {
     const auto unlock = [] { instance().mutex_.unlock(); };
-    const auto renew = [] { std::construct_at(&instance().mutex_); };  // Its owner is the parent's thread.
+    const auto renew = [] {
+      std::construct_at(&instance().mutex_);  // Its owner is the parent's thread.
+      instance().first_to_exit_ = 0;
+    };
     if (pthread_atfork([] { instance().mutex_.lock(); }, unlock, renew) != 0) throw std::bad_alloc();
   }
   void add_handler() {
     if (armed_.exchange(true)) return;
-    if (on_exit([](int status, void*) { instance().handle_exit(status); }, nullptr) == 0) return;
+    for (size_t spares = has_spares_.exchange(true) ? 0 : kSpareHandlers; spares > 0; --spares)
+      register_handler();
+    if (register_handler()) return;
     armed_ = false;
     throw std::bad_alloc();
   }
+  static bool register_handler() {
+    return on_exit([](int status, void*) { instance().handle_exit(status); }, nullptr) == 0;
+  }
+  // Threads that exit at once, as at a STOP under OpenMP, each take the next handler, and the first to find
+  // none ends the process. So each later one is held here while the first does its work. Not for ever, since
+  // another handler may join it.
+  void follow_first_to_exit(int status) {
+    thread_local bool has_followed = false;
+    if (std::exchange(has_followed, true)) return;
+    register_handler();
+    if (static_cast<uint8_t>(status) != 0) failing_ = true;
+    await_puts();
+    if (static_cast<uint8_t>(status) == 0) std::this_thread::sleep_for(kTimeForVerdict);
+  }
   void handle_exit(int status) {
+    if (pid_t first = 0; !first_to_exit_.compare_exchange_strong(first, gettid()) && first != gettid())
+      return follow_first_to_exit(status);
     failing_ = static_cast<uint8_t>(status) != 0;  // The parent sees only that byte.
     armed_ = false;
     if (!unloaded_) return await_puts();  // Already now, since another handler may end the process.
@@ -140,10 +162,9 @@ class ExitGuard {
     if (!has_news_.exchange(false)) return;
     if (Activity::is_interrupted()) {
       if (poll_until_saved()) return;
-      (void)std::fputs(
-          "tidepool: a signal handler has called exit() in the midst of a call, and some puts are not known "
-          "to be saved\n",
-          stderr);
+      print_notice(
+          "a signal handler has called exit() in the midst of a call, and some puts are not known to be "
+          "saved");
       loser_ = getpid();
       return;
     }
@@ -156,15 +177,18 @@ class ExitGuard {
   template <class Wait>
   void for_each_pool(bool gives_up, Wait wait) {
     const std::lock_guard lock(mutex_);
-    for (auto& [pool, began] : pools_) {
-      if (!began) began = std::chrono::steady_clock::now();
-      if (!pool->inherited()) wait(*pool, time_left(*pool, gives_up, *began));
+    for (auto& [pool, waited] : pools_) {
+      const Instant began = std::chrono::steady_clock::now();
+      if (!pool->inherited()) wait(*pool, time_left(*pool, gives_up, waited));
+      waited += std::chrono::steady_clock::now() - began;
     }
   }
 
-  std::recursive_mutex mutex_;  // A signal handler may call exit() while the exit waits.
-  std::map<tidepool_pool*, std::optional<Instant>> pools_;
+  std::recursive_mutex mutex_;                // A signal handler may call exit() while the exit waits.
+  std::map<tidepool_pool*, Duration> pools_;  // With the time for which the exit has waited.
   std::atomic<bool> armed_ = false;
+  std::atomic<bool> has_spares_ = false;
+  std::atomic<pid_t> first_to_exit_ = 0;
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> failing_ = false;
   std::atomic<bool> unloaded_ = false;
@@ -338,10 +362,10 @@ void tidepool_free(tidepool_pool* pool) {
   if (pool == nullptr || pool->inherited() || tp::Activity::is_interrupted()) return;
   const tp::Activity call(tp::Activity::kInCall);
   const std::unique_ptr<tidepool_pool> owned(pool);
-  const tp::Instant began = ExitGuard::instance().waiting_since(pool);
+  const tp::Duration waited = ExitGuard::instance().waited_for(pool);
   const bool unwinding = std::uncaught_exceptions() > 0;
   const bool failing = unwinding || ExitGuard::instance().is_failing();
-  const tidepool_status loss = print_losses(*pool, failing, time_left(*pool, failing, began));
+  const tidepool_status loss = print_losses(*pool, failing, time_left(*pool, failing, waited));
   // An exception that reports this very failure leaves the decision to whoever catches it.
   if (loss != TIDEPOOL_OK && !(unwinding && loss == pool->latest_status)) (void)tidepool_fail_at_exit();
   ExitGuard::instance().remove(pool);  // Only now, for an exit that comes meanwhile.

@@ -2,10 +2,10 @@
 
 #include <unistd.h>
 
-#include <cstdio>
 #include <future>
 
 #include "protocol/tuning.hpp"
+#include "writer/notice.hpp"
 #include "writer/thread.hpp"
 
 namespace tp {
@@ -19,7 +19,7 @@ constexpr Duration kPollPeriod = 10ms;
 Instant now() { return std::chrono::steady_clock::now(); }
 
 void print(const std::vector<std::string>& notices) {
-  for (const std::string& notice : notices) (void)std::fprintf(stderr, "tidepool: %s\n", notice.c_str());
+  for (const std::string& notice : notices) print_notice(notice.c_str());
 }
 
 tl::unexpected<Error> closed() { return fail(Code::kClosed, "the connection to the pool has been closed"); }

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <latch>
 #include <thread>
 #include <tidepool/tidepool.hpp>
 
@@ -19,6 +20,23 @@ void put(int64_t step) {
   if (write(STDOUT_FILENO, ".", 1) != 1) std::abort();
 }
 
+void put_late() {
+  usleep(5'500'000);
+  put(0);
+}
+
+[[noreturn]] void exit_on_many_threads() {
+  constexpr int kThreads = 8;
+  static std::latch together(kThreads);
+  const auto end = [] {
+    together.arrive_and_wait();
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  };
+  for (int i = 1; i < kThreads; ++i) std::thread(end).detach();
+  end();
+  std::abort();
+}
+
 void exit_in(int microseconds) {
   (void)std::signal(SIGALRM,
                     [](int) { std::exit(0); });  // NOLINT(bugprone-signal-handler,concurrency-mt-unsafe)
@@ -29,9 +47,11 @@ void exit_in(int microseconds) {
 
 int main(int /*argc*/, char** argv) {
   const std::string way = argv[3];
+  if (way == "slow-handler") (void)std::atexit(put_late);
   pool.emplace(argv[1], tidepool::Options{.buffer_bytes = size_t{way == "waiting" ? 1U : 256U} << 20,
                                           .exit_timeout = 5});
   sim = pool->open({.name = argv[2], .fields = {{.name = "u", .shape = {1 << 18}, .abs_error = 0.1}}});
+  if (way == "slow-handler") return 0;
   if (way == "pthread_exit") {
     std::thread([main = pthread_self()] {
       pthread_join(main, nullptr);
@@ -40,9 +60,11 @@ int main(int /*argc*/, char** argv) {
     }).detach();
     pthread_exit(nullptr);
   }
-  if (way == "freeing" || way == "exiting") {
+  if (way != "waiting" && way != "copying") {
     if (write(STDOUT_FILENO, "\n", 1) != 1 || std::getchar() == EOF) return 1;  // The pool stops meanwhile.
     put(0);
+    if (way == "threads") exit_on_many_threads();
+    if (way == "plain") return 0;
     exit_in(std::stoi(argv[4]));
     if (way == "exiting") return 0;
     sim.reset();

@@ -46,6 +46,16 @@ def test_steps_are_saved_and_a_gap_fails_the_process(shared_pool, ending):
     assert rank.returncode == 120 and rank.stderr.count("step 4 of") == 1, rank.stderr
 
 
+def test_a_global_may_send_as_it_is_destroyed(shared_pool):
+    assert_quiet(run(shared_pool, "destroyed", """
+class Last:
+    def __del__(self):
+        self.sim.put(1, "u", 0, (0,), self.values)
+start(); put([0])
+last = Last(); last.pool, last.sim, last.values = pool, sim, numpy.ones(4, "float32")"""))
+    assert published(shared_pool, "destroyed", 1)
+
+
 def test_a_worker_whose_module_connects_as_it_is_imported(shared_pool, tmp_path):
     (tmp_path / "main.py").write_text(PRELUDE + """
 import multiprocessing

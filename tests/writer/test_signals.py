@@ -1,5 +1,6 @@
 """A compiled program ends, with its puts saved or an error, though a call or its main thread is cut off."""
 
+import os
 import subprocess
 
 import pytest
@@ -28,17 +29,34 @@ def test_exit_from_a_signal_handler_saves_the_puts_or_fails_in_time(shared_pool,
     assert 0 in statuses
 
 
-@pytest.mark.parametrize("way", ["freeing", "exiting"])
-def test_so_it_does_while_the_program_waits_for_a_stopped_pool(shared_pool, way):
-    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
-    with subprocess.Popen([RANK, shared_pool.file, way, way, "300000"], env=environment(), **pipes) as rank:
+def end_beside_a_stopped_pool(pool, way, stderr=subprocess.PIPE):
+    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr, text=True)
+    with subprocess.Popen([RANK, pool.file, way, way, "300000"], env=environment(), **pipes) as rank:
         try:
             assert rank.stdout.readline() == "\n"
-            with paused(shared_pool):
+            with paused(pool):
                 errors = rank.communicate("\n", timeout=30)[1]
         finally:
             rank.kill()
-    assert rank.returncode == 120 and "not known to be saved" in errors, errors
+    return rank.returncode, errors
+
+
+@pytest.mark.parametrize("way", ["freeing", "exiting", "threads"])
+def test_a_loss_is_told_though_another_exit_comes_during_the_wait(shared_pool, way):
+    status, errors = end_beside_a_stopped_pool(shared_pool, way)
+    assert status == 120 and "not known to be saved" in errors, errors
+
+
+def test_a_line_that_nobody_reads_raises_no_sigpipe(shared_pool):
+    reading, writing = os.pipe()
+    os.close(reading)
+    with open(writing) as unread:
+        assert end_beside_a_stopped_pool(shared_pool, "plain", unread)[0] == 120
+
+
+def test_the_program_s_own_exit_handlers_do_not_use_up_the_timeout(shared_pool):
+    assert_quiet(run_program(RANK, shared_pool.file, "slow", "slow-handler", env=environment(), timeout=60))
+    assert published(shared_pool, "slow", 0)
 
 
 def test_a_process_whose_main_thread_has_ended_ends_with_its_last_thread(shared_pool):

@@ -108,7 +108,8 @@ class Simulation:
                 *start, *unused, *array.shape[:axes], *unused, *array.strides[:axes], *unused,
                 0 if c_cycle is None else ctypes.addressof(c_cycle),
                 0 if c_time is None else ctypes.addressof(c_time),
-                array.ctypes.data, DTYPES[array.dtype], *components), (array, c_cycle, c_time)
+                array.__array_interface__["data"][0],  # `ctypes` imports a module, which fails at exit.
+                DTYPES[array.dtype], *components), (array, c_cycle, c_time)
         except (struct.error, TypeError) as error:
             raise InvalidBlock(f"step {step!r}, block {block!r}, start {start!r} and cycle {cycle!r} must be "
                                f"64-bit integers, and time {time!r} a number: {error}") from None
