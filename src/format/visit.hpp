@@ -16,7 +16,7 @@ struct Seat {
   bool returned = false;             // It has connected more than once, and so may again.
   std::optional<StepIndex> awaited;  // It will add nothing to this step until that is complete.
   bool exiting = false;              // Its process is ending, so it will not connect again.
-  uint64_t program = 0;              // In a default run: tells this rank's programs apart.
+  uint64_t program = 0;              // In a default run: greater for this rank's later programs.
   bool is_worker = false;            // Its program has started it, and may start another.
   bool operator==(const Seat&) const = default;
   MSGPACK_DEFINE(launch, rank, ranks, end, returned, awaited, exiting, program, is_worker)

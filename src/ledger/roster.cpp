@@ -27,7 +27,9 @@ bool Roster::note(Visit visit) {
   const auto [entry, is_new] = writers_.try_emplace(visit.writer);
   Visit& known = entry->second;
   if (!is_new && visit.serial <= known.serial) return false;
-  const bool is_news = is_new || known.is_dead || known.leaving != visit.leaving ||
+  const bool begins_sending =
+      program_of(visit) != 0 && visit.seat->end > 0 && (!known.seat || known.seat->end == 0);
+  const bool is_news = is_new || begins_sending || known.is_dead || known.leaving != visit.leaving ||
                        (visit.leaving && (known.seat != visit.seat || known.slip != visit.slip));
   if (!is_new) count(known, -1);
   visits_ += visit.serial - known.serial;
@@ -49,7 +51,7 @@ Forerunners Roster::forerunners_of(uint64_t writer, const Seat& seat) const {
   if (seat.program == 0 || programs == programs_.end()) return others;
   for (const auto& [program, end] : programs->second) {
     if (program == seat.program) continue;
-    others = {writer, others.programs + 1, others.senders + (end > 0 ? 1 : 0), std::max(others.end, end)};
+    others = {writer, program, end > 0 ? program : others.latest_sender, std::max(others.end, end)};
   }
   return others;
 }
@@ -59,7 +61,7 @@ Roll Roster::roll(const std::vector<Visit>& visitors) const {
   roll.visits = visits_;
   for (const Visit& visit : visitors) {
     if (!visit.seat) continue;
-    if (const Forerunners others = forerunners_of(visit.writer, *visit.seat); others.programs > 0)
+    if (const Forerunners others = forerunners_of(visit.writer, *visit.seat); others.latest != 0)
       roll.forerunners.insert(others);
     if (!roll.launches.contains(visit.seat->launch)) roll.launches[visit.seat->launch] = roll_of(*visit.seat);
   }
@@ -91,6 +93,7 @@ LaunchRoll Roster::roll_of(const Seat& asker) const {
     if (!visit.leaving) awaited.insert(visit.seat->awaited);
   }
   if (ranks.size() != asker.ranks) return roll;
+  roll.is_whole = true;
   // A rank that has left may connect again for its next output, unless it has exited. One that has come back
   // before may even add to its latest step.
   StepIndex end = 0;

@@ -47,18 +47,19 @@ struct LaunchRoll {
   uint64_t present = 0;
   StepIndex abandoned_before = 0;    // All its ranks have left, and will add nothing to these steps.
   std::optional<StepIndex> awaited;  // Each of its ranks has left, or awaits this step.
-  MSGPACK_DEFINE(present, abandoned_before, awaited)
+  bool is_whole = false;             // Each of its ranks has come, and has left or awaits a step.
+  MSGPACK_DEFINE(present, abandoned_before, awaited, is_whole)
 };
 
 // The other programs that have opened a default run as one writer's rank. Of two members' accounts, the
-// greater is the fuller.
+// greater is the newer.
 struct Forerunners {
   uint64_t writer = 0;
-  uint64_t programs = 0;
-  uint64_t senders = 0;  // Those that are known to have begun a step.
-  StepIndex end = 0;     // Past the last of those steps.
+  uint64_t latest = 0;         // As in Seat::program.
+  uint64_t latest_sender = 0;  // It has begun a step, so it had found those before it in order.
+  StepIndex end = 0;           // Past the last step that any has begun.
   auto operator<=>(const Forerunners&) const = default;
-  MSGPACK_DEFINE(writer, programs, senders, end)
+  MSGPACK_DEFINE(writer, latest, latest_sender, end)
 };
 
 // What the visits add up to.

@@ -45,8 +45,11 @@ bool Gap::all_have_skipped_it(bool seated) const {
 bool Gap::is_final_after_leaving(bool seated) const {
   const auto lacking = [this](const StepSlot& slip) { return is_lacking(slip); };
   const bool all_have_left = progress.roll.present == 0;
+  // The block may have moved to a rank that is between two connections.
+  const bool may_come = launch_is_all() && own_roll().is_whole && !is_abandoned();
   return (all_have_left && is_abandoned() && launch_is_all() && is_launch_s_part()) ||
-         (all_have_left && std::ranges::any_of(progress.roll.slips, lacking)) || all_have_skipped_it(seated);
+         (all_have_left && !may_come && std::ranges::any_of(progress.roll.slips, lacking)) ||
+         all_have_skipped_it(seated);
 }
 
 bool Gap::is_open(StepIndex end) const {

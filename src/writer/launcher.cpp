@@ -154,7 +154,7 @@ class Launchers {
   }
 
   static Branch branch(const ProcessInfo& process, const std::string& machine) {
-    return {hash_of(machine), process.identity, process.began};
+    return {hash_of(machine), process.identity, process.began, process.pid, process.birth};
   }
 
   // Where a machine has no number, that of any of its ranks serves.
@@ -231,8 +231,7 @@ Result<Launch> choose_run(const char* given, const Surroundings& surroundings) {
   if (launch.ranks != 1) {
     const Ancestry ancestry(surroundings);
     if (launch.owns_run) launch.program = ancestry.program();
-    launch.is_worker =
-        !ancestry.processes().empty() && ancestry.processes()[0].identity != ancestry.program();
+    launch.is_worker = !ancestry.processes().empty() && ancestry.processes()[0].birth != ancestry.program();
   }
   return launch;
 }

@@ -16,6 +16,8 @@ struct Branch {
   uint64_t machine = 0;  // As in Site.
   uint64_t identity = 0;
   Instant began;
+  uint32_t pid = 0;  // 0 if /proc does not show it.
+  uint64_t birth = 0;
 };
 
 // What started a launch, as the pool needs to know it to name the run: see FindRun.

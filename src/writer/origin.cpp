@@ -71,7 +71,7 @@ Ancestry::Ancestry(const Surroundings& surroundings) : surroundings_(surrounding
 uint64_t Ancestry::program() const {
   if (processes_.empty()) return surroundings_.process;
   const auto first = std::ranges::adjacent_find(processes_, std::not_fn(is_worker_of));
-  return (first == processes_.end() ? processes_.back() : *first).identity;
+  return (first == processes_.end() ? processes_.back() : *first).birth;
 }
 
 bool Ancestry::differs(const ProcessInfo& ancestor, std::initializer_list<const char*> names) const {

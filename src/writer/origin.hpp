@@ -33,8 +33,8 @@ class Ancestry {
   [[nodiscard]] const std::optional<ProcessInfo>& task() const { return task_; }
   [[nodiscard]] const std::optional<ProcessInfo>& step_daemon() const { return step_daemon_; }
 
-  // Tells this program from all others. The workers that it forks, or starts through Python's
-  // multiprocessing, are part of it.
+  // Tells this program from its machine's others, and is greater for a later one. The workers that it forks,
+  // or starts through Python's multiprocessing, are part of it.
   [[nodiscard]] uint64_t program() const;
   // Whether the ancestor is seen to lack this process's value of one of the variables.
   [[nodiscard]] bool differs(const ProcessInfo& ancestor, std::initializer_list<const char*> names) const;

@@ -31,6 +31,13 @@ Instant end_of_tick(const std::string& tick) {
   return std::min(now, now + start - since_boot.tv_sec * 1s - since_boot.tv_nsec * 1ns);
 }
 
+constexpr size_t kStartTime = 19;  // Among the stat_fields().
+
+uint64_t birth_of(uint32_t pid, const std::string& tick) {
+  constexpr unsigned kPidBits = 22;
+  return std::stoull(tick) << kPidBits | pid;
+}
+
 }  // namespace
 
 uint64_t process_token() {
@@ -49,13 +56,17 @@ std::vector<std::string> stat_fields(const std::string& folder) {
   return {std::istream_iterator<std::string>(rest), {}};
 }
 
+bool is_running(uint32_t pid, uint64_t birth) {
+  const std::vector<std::string> fields = stat_fields(fmt::format("/proc/{}/", pid));
+  return fields.size() > kStartTime && fields[0] != "Z" && birth_of(pid, fields[kStartTime]) == birth;
+}
+
 std::vector<ProcessInfo> lineage() {
   constexpr size_t kMostAncestors = 64;
   constexpr size_t kParent = 1;
   constexpr size_t kGroup = 2;
   constexpr size_t kSession = 3;
   constexpr size_t kTerminal = 4;
-  constexpr size_t kStartTime = 19;
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   std::vector<ProcessInfo> found;
@@ -63,12 +74,13 @@ std::vector<ProcessInfo> lineage() {
     const std::string folder = fmt::format("/proc/{}/", pid);
     const std::vector<std::string> fields = stat_fields(folder);
     if (fields.size() <= kStartTime) break;
+    const auto number = static_cast<uint32_t>(std::stoul(pid));
     const Terminal terminal = fields[kGroup] == fields[kSession] ? Terminal::kOther : Terminal::kShellsJob;
     found.push_back({read_pieces(folder + "cmdline", '\0'),
                      checksum(bytes_of(fmt::format("{} {} {}", boot, pid, fields[kStartTime]))),
-                     end_of_tick(fields[kStartTime]), static_cast<uint32_t>(std::stoul(pid)),
-                     read_pieces(folder + "environ", '\0'),
-                     fields[kTerminal] == "0" ? Terminal::kNone : terminal});
+                     end_of_tick(fields[kStartTime]), number, read_pieces(folder + "environ", '\0'),
+                     fields[kTerminal] == "0" ? Terminal::kNone : terminal,
+                     birth_of(number, fields[kStartTime])});
     pid = fields[kParent];
   }
   return found;

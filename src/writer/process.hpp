@@ -19,6 +19,7 @@ struct ProcessInfo {
   uint32_t pid = 0;
   std::vector<std::string> environment;  // As it was at the start. Empty if it cannot be read.
   Terminal terminal = Terminal::kNone;
+  uint64_t birth = 0;  // Differs among the processes of one boot, and is greater for a later one.
 };
 
 // Random. A forked child gets another.
@@ -26,6 +27,8 @@ uint64_t process_token();
 
 // The fields of the file `stat` in a folder such as "/proc/self/" that follow the program's name.
 std::vector<std::string> stat_fields(const std::string& folder);
+
+bool is_running(uint32_t pid, uint64_t birth);
 
 // This process, its parent and so on, as far as /proc shows them.
 std::vector<ProcessInfo> lineage();

@@ -17,7 +17,7 @@ void RunFinder::find(Declaration declaration, Starter starter, Duration timeout,
 }
 
 Task<Result<FoundRun>> RunFinder::ask(const Declaration& declaration, const Starter& starter,
-                                      Duration timeout) {
+                                      Duration timeout, bool only_shows_life) {
   const Instant deadline = loop_.now() + timeout;
   FindRun request{{declaration.id.name, starter.mark}, declaration.id.run, std::nullopt, starter.is_named};
   if (const std::optional<Branch>& branch = starter.branch) {
@@ -25,6 +25,8 @@ Task<Result<FoundRun>> RunFinder::ask(const Declaration& declaration, const Star
     session_.ask(declaration, GetStamp(), timeout, stamping.sink());
     const Result<Stamp> stamp = co_await stamping;
     if (!stamp) co_return fail(stamp.error());
+    // A rank may outlive its launch, whose mark is then free for the next.
+    if (only_shows_life && branch->pid != 0 && !is_running(branch->pid, branch->birth)) co_return FoundRun();
     request.site = {branch->machine, branch->identity,
                     static_cast<uint64_t>((loop_.now() - branch->began) / 1ms), *stamp};
   }
@@ -71,7 +73,7 @@ Task<> RunFinder::show_life(Declaration declaration, Starter starter) {
   const Instant began = loop_.now();
   while (starter.branch && loop_.now() - starter.branch->began < kLaunchSpread) {
     co_await sleep(loop_, pause_at(loop_.now() - began));
-    (void)co_await ask(declaration, starter, kAskTime);
+    (void)co_await ask(declaration, starter, kAskTime, true);
   }
 }
 

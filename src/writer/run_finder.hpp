@@ -21,7 +21,8 @@ class RunFinder {
   Task<> pursue(Declaration declaration, Starter starter, Duration timeout,
                 std::function<void(Result<std::string>)> done);
   Task<> show_life(Declaration declaration, Starter starter);
-  Task<Result<FoundRun>> ask(const Declaration& declaration, const Starter& starter, Duration timeout);
+  Task<Result<FoundRun>> ask(const Declaration& declaration, const Starter& starter, Duration timeout,
+                             bool only_shows_life = false);
 
   Loop& loop_;
   Session& session_;

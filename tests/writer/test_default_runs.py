@@ -3,6 +3,8 @@
 import contextlib
 import os
 import shlex
+import subprocess
+import time
 
 import pytest
 
@@ -116,6 +118,27 @@ def test_so_are_those_that_start_a_program_for_each_output(shared_pool):
     for step in 0, 1:
         assert_asks_for_a_name(output(1, step, 2), "another program has opened")
     assert tidepool.results(shared_pool.store)["scripts"].steps() == [0]
+
+
+def test_a_program_may_follow_one_that_closed_while_the_pool_was_down(make_pool):
+    pool = make_pool(3)
+    text = "start(20); put([0], 1); sim.flush(); time.sleep(1); pause(); pool.close(); os._exit(0)"
+    with slow_rank(pool, "jet", text, **under_srun(1, 20)):  # Too many for each to keep watch.
+        pool.down()
+    pool.up()
+    assert_passes(run(pool, "jet", "start(20); put([1], 1)", **under_srun(1, 20)))
+
+
+def test_a_rank_that_outlives_its_launch_does_not_draw_the_next_into_its_run(shared_pool):
+    text = "start(2); put([0], 0); sim.flush(); os.kill(os.getppid(), 9); pause(); os._exit(0)"
+    under = under_mpich(0, 2)
+    with subprocess.Popen(command(shared_pool, "orphan", text, under.pop("under")), env=environment(**under),
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as proxy:
+        assert proxy.stdout.readline() == b"paused\n"
+        time.sleep(0.1)
+        second = run(shared_pool, "orphan", "start(2, open_timeout=3); put([0], 1)", **under_mpich(1, 2))
+    assert_asks_for_a_name(second, "earlier launch")
+    assert tidepool.results(shared_pool.store)["orphan"].steps() == []
 
 
 def test_a_launch_that_does_not_give_its_size_keeps_simulations_in_turn_apart(shared_pool):

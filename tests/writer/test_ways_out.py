@@ -9,7 +9,7 @@ import tidepool
 from support.build import BUILD, run_program
 from support.processes import wait_until
 from support.uplinks import await_no_uplink, uplinks
-from writer.ranks import assert_passes, assert_quiet, environment, run, under_srun
+from writer.ranks import assert_passes, assert_quiet, environment, run, slow_rank, under_srun
 
 # Each is given a function that opens the run and puts its blocks.
 WAYS = {
@@ -127,3 +127,11 @@ time.sleep(60)""").stdout)
         await_no_uplink(pool.dir)
     finally:
         os.kill(child, signal.SIGKILL)
+
+
+def test_a_block_may_move_to_a_rank_that_is_between_two_connections(shared_pool):
+    slow = "start(3); put([0], 1); pool.close(); pause(); start(3); put([1, 2, 3], 1); put([2], 2)"
+    with slow_rank(shared_pool, "moving", slow, **under_srun(1, 2)):
+        quick = "start(3); put(range(4), 0); put([0, 1, 3], 2); put([1], 1); pool.close()"
+        assert_passes(run(shared_pool, "moving", quick, **under_srun(0, 2)))
+    assert tidepool.results(shared_pool.store)["moving"].steps() == [0, 1, 2, 3]

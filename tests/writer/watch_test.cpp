@@ -61,6 +61,24 @@ TEST(Roster, OneThatHasMissedALeavingCountsFewerVisits) {
   EXPECT_GT(roster.roll({}).visits, stale.visits);
 }
 
+TEST(Roster, MembersThatEachMissedAnotherLeavingStillVouchForTheLatestProgram) {
+  const auto visit = [](uint64_t program, uint64_t serial, StepIndex end) {
+    return Visit{
+        .writer = program, .serial = serial, .seat = Seat{.ranks = 2, .end = end, .program = program}};
+  };
+  std::array<Roster, 3> members;
+  std::set<Forerunners> accounts;
+  for (uint64_t member = 0; member < members.size(); ++member) {
+    for (uint64_t program = 1; program <= 3; ++program) {
+      members.at(member).note(visit(program, 1, 0));
+      if (program == member + 1) continue;
+      EXPECT_TRUE(members.at(member).note(visit(program, 2, program)));
+    }
+    accounts.merge(members.at(member).roll({visit(4, 1, 0)}).forerunners);
+  }
+  EXPECT_EQ(*accounts.rbegin(), (Forerunners{4, 3, 3, 3}));
+}
+
 TEST(Roster, TheRanksOfTwoLaunchesDoNotAddUp) {
   Roster roster;
   roster.note({.writer = 1, .serial = 1, .leaving = true, .seat = Seat{7, 0, 2, 5}});
