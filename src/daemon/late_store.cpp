@@ -50,6 +50,11 @@ Result<bool> LateStore::create(const std::string& key, const Buffers& contents) 
   return opened().and_then([&](Store* store) { return store->create(key, contents); });
 }
 
+Result<bool> LateStore::create_under(const std::string& head, const std::string& key,
+                                     const Buffers& contents) {
+  return opened().and_then([&](Store* store) { return store->create_under(head, key, contents); });
+}
+
 Result<Buffer> LateStore::read(const std::string& key, uint64_t offset, uint64_t size) {
   return opened().and_then([&](Store* store) { return store->read(key, offset, size); });
 }

@@ -24,6 +24,8 @@ class LateStore final : public Store {
 
   Result<> put(const std::string& key, const Buffers& contents) override;
   Result<bool> create(const std::string& key, const Buffers& contents) override;
+  Result<bool> create_under(const std::string& head, const std::string& key,
+                            const Buffers& contents) override;
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
   Result<std::vector<StoreEntry>> list(const std::string& folder) override;
   Result<> remove(const std::string& key) override;

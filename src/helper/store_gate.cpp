@@ -15,6 +15,11 @@ Result<bool> StoreGate::create(const std::string& key, const Buffers& contents) 
   return pass().and_then([&] { return store_.create(key, contents); });
 }
 
+Result<bool> StoreGate::create_under(const std::string& head, const std::string& key,
+                                     const Buffers& contents) {
+  return pass().and_then([&] { return store_.create_under(head, key, contents); });
+}
+
 Result<Buffer> StoreGate::read(const std::string& key, uint64_t offset, uint64_t size) {
   return pass().and_then([&] { return store_.read(key, offset, size); });
 }

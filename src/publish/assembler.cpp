@@ -5,6 +5,7 @@
 
 #include "format/labels.hpp"
 #include "hold/reserve.hpp"
+#include "ledger/succession.hpp"
 #include "ledger/tenancy.hpp"
 #include "node/tidy.hpp"
 #include "publish/collector.hpp"
@@ -49,7 +50,12 @@ Result<bool> create_manifest(Store& store, const StepName& step, const Manifest&
     if (const Result<> synced = store.sync(layout::step_folder(step.run, step.step)); !synced)
       return fail(synced.error());
   }
-  Result<bool> created = store.create(layout::manifest(step.run, step.step), {encode_manifest(manifest)});
+  const std::string key = layout::manifest(step.run, step.step);
+  const Buffers bytes{encode_manifest(manifest)};
+  Result<bool> created = store.create_under(layout::declaration(step.run), key, bytes);
+  // A run that has only lost its declaration goes on.
+  if (!created && created.error().code == Code::kNotFound && is_declared(store, step.run).value_or(false))
+    created = store.create(key, bytes);
   if (!created || !*created) return created;
   return remove_all_but(store, step, manifest.files).map([] { return true; });
 }

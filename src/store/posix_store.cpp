@@ -34,6 +34,12 @@ bool has_two_names(const Descriptor& file) {
   return ::fstat(file.number(), &status) == 0 && !S_ISDIR(status.st_mode) && status.st_nlink > 1;
 }
 
+bool parent_lacks(const Descriptor& folder, const std::string& name) {
+  struct stat status {};
+  const auto found = outcome_of(::fstatat(folder.number(), ("../" + name).c_str(), &status, 0));
+  return !found && is_absent(found.error());
+}
+
 SystemResult<std::vector<StoreEntry>> read_entries(const Descriptor& folder) {
   auto names = read_names(folder);
   if (!names) return tl::unexpected(names.error());
@@ -78,6 +84,11 @@ class PosixStore final : public Store {
 
   Result<bool> create(const std::string& key, const Buffers& contents) override {
     return write(key, contents, IfPresent::kKeep);
+  }
+
+  Result<bool> create_under(const std::string& head, const std::string& key,
+                            const Buffers& contents) override {
+    return write(key, contents, IfPresent::kKeep, head);
   }
 
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
@@ -138,15 +149,21 @@ class PosixStore final : public Store {
     });
   }
 
-  Result<bool> write(const std::string& key, const Buffers& contents, IfPresent if_present) {
+  Result<bool> write(const std::string& key, const Buffers& contents, IfPresent if_present,
+                     const std::string& head = "") {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
     const Result<Descriptor> root = root_.open_to_write();
     if (!root) return fail(root.error());
     const std::string folder = folder_of(key);
     const std::string name = fs::path(key).filename();
     for (int attempt = 1;; ++attempt) {
-      const auto written = folders_.open(*root, folder).and_then([&](const DurableFolders::Folder& opened) {
-        return write_file(*opened, name, contents, if_present);
+      const auto opened = folders_.open(*root, folder);
+      if (opened && !head.empty() && parent_lacks(**opened, fs::path(head).filename())) {
+        remove_empty_folders(*root, folder);
+        return fail(Code::kNotFound, "{} does not exist", path_of(head));
+      }
+      const auto written = opened.and_then([&](const DurableFolders::Folder& found) {
+        return write_file(*found, name, contents, if_present);
       });
       if (written) return *written;
       const bool is_gone = is_absent(written.error()) || written.error().value() == ESTALE;

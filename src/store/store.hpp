@@ -30,6 +30,12 @@ class Store {
   // Writes a file unless the key exists. On success, whichever file has the key is durable. False means that
   // one was there already, which may be this caller's own from a retry: read it back to find out.
   virtual Result<bool> create(const std::string& key, const Buffers& contents) = 0;
+  // Like create(), for a file that belongs with the file `head`, which is one folder further up. A store
+  // whose folders can be renamed puts it wherever `head` has gone meanwhile, or else gives kNotFound.
+  virtual Result<bool> create_under(const std::string& /*head*/, const std::string& key,
+                                    const Buffers& contents) {
+    return create(key, contents);
+  }
   // Up to `size` bytes from `offset`; fewer only at the end of the file. kNotFound if absent.
   virtual Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) = 0;
   // Sorted by name; empty if the folder is absent. "" is the root. Unfinished writes may show, under names

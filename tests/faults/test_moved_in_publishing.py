@@ -3,24 +3,19 @@
 import contextlib
 import time
 
-import pytest
-
 import tidepool
 from faults.rig.shim import Call
 from support.processes import wait_until
-from support.writing import noise, save
+from support.writing import noise, published, save
+
+FIELDS = {"u": tidepool.Field((4,), "float32", 1, lossless=True)}
 
 
-class MadeAgain(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=False, raises=MadeAgain, reason="creating a manifest makes the folders it needs")
 def test_a_folder_that_is_moved_in_its_first_step_is_not_made_again(make_drill, tmp_path):
     site = make_drill(3).site
     folder = site.store / "jet" / "r"
     client = tidepool.connect(site.file)
-    sim = client.open("jet", run="r", fields={"u": tidepool.Field((4,), "float32", 1, lossless=True)})
+    sim = client.open("jet", run="r", fields=FIELDS)
     assembler = site.in_role("assembler", "jet")
     obstacle = folder / "manifests"
     obstacle.touch()
@@ -34,5 +29,18 @@ def test_a_folder_that_is_moved_in_its_first_step_is_not_made_again(make_drill, 
     folder.rename(tmp_path / "archive")
     site.mend_files()
     time.sleep(4)
-    if site.run("ls", check=False).returncode != 0 or any(folder.glob("manifests/0*")):
-        raise MadeAgain
+    site.run("ls")
+    assert not any(folder.glob("manifests/0*"))
+
+
+def test_a_run_that_has_only_lost_its_declaration_is_still_published(make_drill, tmp_path):
+    site = make_drill(3).site
+    folder = site.store / "jet" / "r"
+    with tidepool.connect(site.file) as client:
+        sim = client.open("jet", run="r", fields=FIELDS)
+        save(sim, 0, "u", 0, (0,), noise((4,)))
+        published(site, "jet", 0)
+        (folder / "declaration").rename(tmp_path / "declaration")
+        save(sim, 1, "u", 0, (0,), noise((4,)))
+        wait_until(lambda: any(folder.glob("manifests/0*1")), what="the manifest")
+        (tmp_path / "declaration").rename(folder / "declaration")
