@@ -2,6 +2,7 @@
 
 #include "helper/declare.hpp"
 #include "ledger/correction.hpp"
+#include "ledger/fate.hpp"
 #include "ledger/left_runs.hpp"
 #include "ledger/placement.hpp"
 #include "ledger/succession.hpp"
@@ -77,6 +78,9 @@ Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
       const Result<bool> dropped = co_await drop_if_removed(node_, **known);
       if (!dropped) co_return fail(dropped.error());
       if (*dropped) co_return fail(Code::kUnavailable, "an earlier run of that name is leaving the pool");
+    } else if (is_gone && !has_living_member((*known)->ledger, node_.directory)) {
+      co_return fail(Code::kUnavailable,
+                     "an earlier run of that name is leaving the pool");  // By its driver.
     } else if (is_gone) {
       co_return fail(
           Code::kClosed,
