@@ -11,6 +11,7 @@ enum class Lane : uint8_t {
   kBulk,      // Packs.
   kAnalysis,  // Whole-step analyses, at low priority.
   kPlugin,    // Waiting for plug-ins' processes, which may hang. At low priority too.
+  kProof,     // The files by which helpers show each other their store. All other use of it waits for them.
 };
 
 // Runs blocking work away from the loop.

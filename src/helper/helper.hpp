@@ -53,6 +53,8 @@ class Helper {
   [[nodiscard]] bool serving() const;
   // Why it can take no part in the pool, if that is so. It has then either never joined, or drained.
   [[nodiscard]] std::optional<Error> refusal() const;
+  // True if it joined during an outage of the store, which has ended for the others and not for it.
+  [[nodiscard]] bool is_alone_without_store() const;
   // Refuses new work, passes on its records and ledgers and leaves the pool. After `done`, the process may
   // exit and its folder may be deleted.
   void drain(std::function<void()> done);

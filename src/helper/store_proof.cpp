@@ -8,11 +8,21 @@ namespace {
 constexpr size_t kAskedAtOnce = 3;
 constexpr int kClosuresOfTheGone = 2;
 constexpr Duration kRetryPause = 200ms;
+constexpr Duration kLookPause = 500ms;
 constexpr Duration kJoinPatience = 1s;
-constexpr Duration kPatience = 10s;  // The store may be slow. It ends early if the anchor changes.
+constexpr Duration kPatience = 10s;  // It ends early if the anchor changes.
 constexpr Duration kPatienceWithSilent = 300ms;
 constexpr Duration kPatienceWithLast = 5s;
+constexpr Duration kLongestWrite = 15s;  // A longer one has met an outage or a pause.
 constexpr Duration kMissedForCertain = 3s;
+
+constexpr const char* kRestarted = "the helper has restarted";
+
+// A name that does not resolve, or a machine with no route to it, says nothing of the helper there.
+bool shows_an_end(const Error& error) {
+  const auto is = [&](int number) { return error.message.ends_with(std::system_category().message(number)); };
+  return error.message == kRestarted || is(ECONNREFUSED) || is(ECONNRESET);
+}
 
 // Always a new name in a folder that exists, so that no cache can say that it is absent.
 std::string key_of(uint64_t file) { return fmt::format(".probe-{:016x}", file); }
@@ -37,8 +47,10 @@ Result<> find_file(Store& store, uint64_t file) {
   return in_each_part(store, [&](Store& part) { return part.read_all(key_of(file)); });
 }
 
+// With contents, as in a helper's check at its start: a full file system takes an empty file.
 Result<> try_file(Store& store, uint64_t file) {
-  const Result<> left = leave_file(store, file);
+  const Buffers contents{Buffer(std::string("1"))};
+  const Result<> left = in_each_part(store, [&](Store& part) { return part.put(key_of(file), contents); });
   const Result<> removed = remove_file(store, file);
   return left ? removed : left;
 }
@@ -51,10 +63,13 @@ StoreProof::StoreProof(Node& node, HeldWorkers& workers)
   node_.directory.observe([this] {
     if (node_.directory.anchor().identity.incarnation == node_.self.incarnation)
       anchor_ = node_.self.incarnation;
+    const Revision anchored = node_.directory.anchor().modified;
+    if (std::exchange(anchored_, anchored) != anchored) unanswered_since_.reset();
     update();
     if (node_.directory.helper(node_.self.incarnation) != nullptr) workers_.release();
   });
   scope_.spawn(keep_proved());
+  scope_.spawn(compare_with_fellows());
 }
 
 bool StoreProof::is_proved() const {
@@ -114,31 +129,44 @@ bool StoreProof::has_larger_group() const {
   return ever_proved_ && lead > 0;
 }
 
+// A fellow needs about as long to find a file as this helper did to write it.
+Duration StoreProof::allowing_for_store(Duration patience) const { return patience + 2 * write_time_; }
+
 // One faulty helper must not keep all others from the store.
 bool StoreProof::may_become_anchor() const {
   const Witnesses left = witnesses();
   if (!left.have_leases) return true;
   return left.helpers.size() == 1 && unanswered_since_ &&
-         node_.loop.now() >= *unanswered_since_ + kPatienceWithLast;
+         node_.loop.now() >= *unanswered_since_ + allowing_for_store(kPatienceWithLast);
 }
 
 Inbox<Result<>> StoreProof::in_store(Result<> (*work)(Store&, uint64_t), uint64_t file) {
   const Inbox<Result<>> outcome(node_.loop);
   offload(
-      workers_.unheld(), Lane::kControl,
+      workers_.unheld(), Lane::kProof,
       [work, &store = workers_.gate().behind(), file] { return work(store, file); }, outcome);
   return outcome;
 }
 
 void StoreProof::on_find(const FindProof& request, const Caller& caller) {
-  if (request.to != node_.self.incarnation)
-    return caller.refuse({Code::kUnavailable, "the helper has restarted"});
+  if (request.to != node_.self.incarnation) return caller.refuse({Code::kUnavailable, kRestarted});
+  if (request.is_own) {
+    askers_.push_back(caller);
+    if (askers_.size() == 1) scope_.spawn(try_for_askers());
+    return;
+  }
   const auto answer = [](Inbox<Result<>> finding, Caller asker) -> Task<> {
     using enum FindProof::Reply;
     const Result<> found = co_await finding;
     asker.reply(found ? kFound : found.error().code == Code::kNotFound ? kMissing : kStoreFails);
   };
-  scope_.spawn(answer(in_store(request.is_own ? try_file : find_file, request.file), caller));
+  scope_.spawn(answer(in_store(find_file, request.file), caller));
+}
+
+Task<> StoreProof::try_for_askers() {
+  const Result<> tried = co_await in_store(try_file, node_.loop.random());
+  for (const Caller& asker : std::exchange(askers_, {}))
+    asker.reply(tried ? FindProof::Reply::kFound : FindProof::Reply::kStoreFails);
 }
 
 Task<> StoreProof::keep_proved() {
@@ -171,7 +199,7 @@ Task<> StoreProof::attempt() {
   } else if (verdict.found) {
     anchor_ = anchor.identity.incarnation;
   } else if (anchor.modified != node_.directory.anchor().modified) {
-    (verdict.missed_by ? missed_since_ : unanswered_since_).reset();
+    if (verdict.missed_by) missed_since_.reset();
   } else if (verdict.missed_by ? has_larger_group() : may_become_anchor()) {
     co_await become_anchor(anchor.modified);
   } else if (verdict.missed_by) {
@@ -184,9 +212,13 @@ Task<> StoreProof::attempt() {
 }
 
 Task<Result<>> StoreProof::write(uint64_t file) {
+  const Instant began = node_.loop.now();
   const Inbox<Result<>> writing = in_store(leave_file, file);
   for (;;) {
     const std::optional<Result<>> left = co_await writing.within(kJoinPatience);
+    write_time_ = std::min(node_.loop.now() - began, kLongestWrite);
+    store_fails_ = !left || !*left;
+    if (!store_fails_) works_for_others_ = 0;
     if (left) co_return *left;
     const Error silence{Code::kTimeout, "it does not answer"};
     co_await join_if_all_fail(silence);
@@ -196,13 +228,7 @@ Task<Result<>> StoreProof::write(uint64_t file) {
 // Blocks whose holders all lack the store would not be published, so this helper's own trouble keeps it out.
 Task<> StoreProof::join_if_all_fail(Error trouble) {
   if (put_off_ || ever_proved_) co_return;
-  const Answers answers(node_.loop);
-  const FindProof request{.file = node_.loop.random(), .is_own = true};
-  bool works = false;
-  for (size_t awaited = ask_some(request, kJoinPatience, answers).size(); awaited > 0 && !works; --awaited) {
-    const Answer<FindProof::Reply> answer = co_await answers;
-    works = answer.result == FindProof::Reply::kFound;
-  }
+  const bool works = co_await works_for_a_fellow(kJoinPatience);
   put_off_ = !works;
   if (std::exchange(last_trouble_, trouble.message) != trouble.message || put_off_) {
     spdlog::warn("{}: {}",
@@ -212,6 +238,26 @@ Task<> StoreProof::join_if_all_fail(Error trouble) {
   }
   update();
   if (works) co_await sleep(node_.loop, kJoinPatience);
+}
+
+Task<bool> StoreProof::works_for_a_fellow(Duration patience) {
+  const Answers answers(node_.loop);
+  for (size_t awaited = ask_some({.is_own = true}, patience, answers).size(); awaited > 0; --awaited) {
+    const Answer<FindProof::Reply> answer = co_await answers;
+    if (answer.result == FindProof::Reply::kFound) co_return true;
+  }
+  co_return false;
+}
+
+// For a helper that has joined in an outage. It takes two fellows to relieve it of its blocks and ledgers.
+Task<> StoreProof::compare_with_fellows() {
+  while (!ever_proved_) {
+    const Witnesses fellows = witnesses();
+    bool works = put_off_ && store_fails_ && fellows.have_leases && fellows.helpers.size() >= kCopies;
+    if (works) works = co_await works_for_a_fellow(kPatience);
+    works_for_others_ = works && store_fails_ ? works_for_others_ + 1 : 0;
+    co_await sleep(node_.loop, kLookPause);
+  }
 }
 
 std::vector<Identity> StoreProof::ask_some(FindProof request, Duration patience, const Answers& answers) {
@@ -233,14 +279,14 @@ Task<StoreProof::Verdict> StoreProof::show(uint64_t file) {
   for (bool all_closed = true; all_closed && node_.directory.anchor().modified == anchored;) {
     const bool have_leases = witnesses().have_leases;
     const Answers answers(node_.loop);
-    const std::vector<Identity> asked = ask_some({.file = file}, kPatience, answers);
+    const std::vector<Identity> asked = ask_some({.file = file}, allowing_for_store(kPatience), answers);
     if (asked.empty()) break;
     all_closed = !ever_proved_;
     for (size_t awaited = asked.size(); awaited > 0;) {
       const std::optional<Answer<FindProof::Reply>> answer = co_await answers.within(kRetryPause);
       if (!answer) {
-        unanswered_since_ = unanswered_since_.value_or(node_.loop.now());
         if (verdict.missed_by || node_.directory.anchor().modified != anchored) co_return verdict;
+        unanswered_since_ = unanswered_since_.value_or(node_.loop.now());
         if (have_leases && may_become_anchor()) co_return verdict;
         put_off_ = put_off_ || node_.loop.now() > *unanswered_since_ + 2 * kJoinPatience;
         continue;
@@ -249,7 +295,7 @@ Task<StoreProof::Verdict> StoreProof::show(uint64_t file) {
       const Result<FindProof::Reply>& reply = answer->result;
       if (reply == FindProof::Reply::kFound) co_return Verdict{.found = true};
       if (reply == FindProof::Reply::kMissing) verdict.missed_by = asked[answer->from];
-      const bool closed = !reply && reply.error().code == Code::kUnavailable;
+      const bool closed = !reply && shows_an_end(reply.error());
       int& closures = closures_[asked[answer->from].incarnation];
       closures = closed ? closures + 1 : 0;
       all_closed = all_closed && closed;

@@ -23,8 +23,8 @@ class ThreadWorkers final : public Workers {
 
  private:
   Courier courier_;
-  std::array<Crew, 4> crews_{
-      {{"tp-control", 16}, {"tp-bulk", 4}, {"tp-analysis", 1, 10}, {"tp-plugin", 4, 10}}};
+  std::array<Crew, 5> crews_{
+      {{"tp-control", 16}, {"tp-bulk", 4}, {"tp-analysis", 1, 10}, {"tp-plugin", 4, 10}, {"tp-proof", 16}}};
 };
 
 }  // namespace

@@ -14,8 +14,9 @@ from support.processes import free_port, wait_until
 class Cluster(LocalPool):
     """Its seeds are s1, s2 and s3. Any other helper gets a new port at each start."""
 
-    def __init__(self, folder, copy_of=None):
+    def __init__(self, folder, copy_of=None, store=None):
         super().__init__(folder)
+        self.store = store or self.store
         self.etcd_dir = self.dir.with_name(self.dir.name + "-etcd")
         self.etcd_dir.mkdir()
         self.etcd = Etcd(self.etcd_dir)

@@ -204,7 +204,7 @@ void Fabric::deliver(LinkId to, Packet packet) {
     if (!end(to).open || owner->handler_ == nullptr) return;
     if (packet.kind == Packet::Kind::kClose) {
       end(to).open = false;
-      return owner->handler_->on_closed(to, {Code::kUnavailable, "the connection was reset"});
+      return owner->handler_->on_closed(to, {Code::kUnavailable, std::system_category().message(ECONNRESET)});
     }
     const Frame& frame = packet.frame;
     if (frame.kind == static_cast<uint8_t>(FrameKind::kRequest) && frame.call != 0 && !is_local(to))
