@@ -100,6 +100,13 @@ Task<> drain_when_unfit(Loop& loop, const LateStore& store, std::function<void()
   drain();
 }
 
+// The new incarnation waits outside the pool, like any other that starts without the store.
+Task<> stand_aside_without_store(EventLoop& loop, Helper& helper, const bool& leaving) {
+  while (!helper.is_alone_without_store()) co_await sleep(loop, 100ms);
+  spdlog::warn("the store is back for the other helpers and not for this one, which drains and waits for it");
+  helper.drain([&] { leaving ? loop.stop() : restart_process("drained for want of the store"); });
+}
+
 // Only work that must come to an end counts.
 Task<> show_headway(const HelperEnv& env, const Helper& helper, std::string dir) {
   for (uint64_t shown = 0;;) {
@@ -127,6 +134,7 @@ Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& sto
   };
   const StopSignals signals(loop, drain);
   scope.spawn(drain_when_unfit(loop, store, drain));
+  scope.spawn(stand_aside_without_store(loop, helper, leaving));
   scope.spawn(announce_when_serving(loop, helper, config, leaving));
   scope.spawn(stop_when_refused(loop, helper));
   loop.run();

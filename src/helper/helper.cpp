@@ -61,6 +61,8 @@ class Helper::Parts {
 
   [[nodiscard]] std::optional<Error> refusal() const { return refusal_; }
 
+  [[nodiscard]] bool is_alone_without_store() const { return serving() && proof_.is_alone_without_store(); }
+
   void drain(std::function<void()> done) {
     if (!std::exchange(node_.draining, true)) scope_.spawn(run_drain(std::move(done)));
   }
@@ -162,6 +164,7 @@ Helper::~Helper() = default;
 
 bool Helper::serving() const { return parts_->serving(); }
 std::optional<Error> Helper::refusal() const { return parts_->refusal(); }
+bool Helper::is_alone_without_store() const { return parts_->is_alone_without_store(); }
 void Helper::drain(std::function<void()> done) { parts_->drain(std::move(done)); }
 HelperReport Helper::report() const { return parts_->report(); }
 
