@@ -4,14 +4,18 @@
 
 **Cause.** The later packs are the only copies, and a store cannot be asked to keep room.
 
-**Fix.** It can be given filler. Before a holder writes a pack, it asks the ledger whether an older step lacks blocks. If so, it sees to it that this step's folder has random bytes for one and a half times what the step has yet to store. The assembler removes them when an attempt fails, and the publication does otherwise.
+**Fix.** It can be given filler. Before a holder writes a pack, it asks the ledger whether an older step lacks blocks. If so, it sees to it that this step's folder has random bytes for one and a half times what the step has yet to store: what a later step has in the store, less what this one has, and at least the pack at hand. The assembler removes them when an attempt fails, and the publication does otherwise.
 Staging fills up behind a full store, so the straggler's blocks may also use the room that is kept for repairs.
 
 **Test.** `test_a_store_keeps_room_for_a_step_that_waits_for_a_straggler`, with nothing published and with all deleted. Both fail without the fix.
 
-**Cost.** Three small calls for each pack that no assembler awaits, and the filler. So that ranks which are merely apart do not double the store's load, a reserve is made only for a pack two steps ahead of a step that is the run's first, or has had no block for a second. After a failed write, any step ahead will do.
+**Cost.** Three small calls for each pack that no assembler awaits. Where a reserve is due, the filler and four listings for each pack. So that ranks which are merely apart do not double the store's load, a reserve is made only for a pack two steps ahead of a step that is the run's first, or has had no block for a second. After a failed write, any step ahead will do.
 A step that is never completed keeps its filler until the run is deleted.
 
-**Where it ends.** The size is estimated from the later step's records. A step that is far larger may not fit, and so may one whose store fills within that second while its published steps are deleted as fast.
+**What failed.** At first the size was the mean record of the pack at hand, times the blocks to come. Two independent tests gave a run one large block and 256 tiny ones. A step of 16 MiB then got 1,952 MiB of filler, which stopped every run.
+Sizes are now measured in the store, so the filler is about a step's size (`test_a_reserve_is_about_one_step_though_blocks_differ_in_size`).
+
+**Where it ends.** A step that is far larger than the later ones may not fit, and so may one whose store fills within that second while its published steps are deleted as fast. `test_a_store_keeps_room_for_a_late_step_that_is_far_larger_than_the_others` is expected to fail.
+The only true bound for blocks that have not come is their raw size. That can be hundreds of times what they store, and with `holes` the declaration gives none, so such a reserve would itself fill stores that the run fits in.
 
 **Rejected.** One reserve for a run or a store, which nothing would clear away after a crash. Taking later packs back into staging, which is full by then.

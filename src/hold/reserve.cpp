@@ -28,9 +28,33 @@ Result<std::map<std::string, uint64_t>> list_parts(Store& store, const StepName&
   });
 }
 
+Result<uint64_t> packed_bytes(Store& store, const RunId& run, StepIndex step) {
+  return store.list(layout::step_folder(run, step)).map([](const std::vector<StoreEntry>& files) {
+    uint64_t bytes = 0;
+    for (const StoreEntry& file : files) bytes += file.is_file_ending(layout::kPackSuffix) ? file.size : 0;
+    return bytes;
+  });
+}
+
+// Holders write their oldest steps first, so the step before the pack's own is the fuller one.
+Result<uint64_t> bytes_to_come(Store& store, const StepName& step, const LaterPack& later) {
+  const Result<uint64_t> stored = packed_bytes(store, step.run, step.step);
+  if (!stored) return stored;
+  const Result<uint64_t> beside = packed_bytes(store, step.run, later.step);
+  if (!beside) return beside;
+  return packed_bytes(store, step.run, later.step - 1).map([&](uint64_t before) {
+    const uint64_t whole = std::max(before, *beside + later.bytes);
+    return std::max(whole - std::min(whole, *stored), later.bytes);
+  });
+}
+
 }  // namespace
 
-Result<> fill_reserve(Store& store, const StepName& step, uint64_t bytes, uint64_t seed) {
+Result<> fill_reserve(Store& store, const StepName& step, const LaterPack& later, uint64_t extra,
+                      uint64_t seed) {
+  const Result<uint64_t> to_come = bytes_to_come(store, step, later);
+  if (!to_come) return fail(to_come.error());
+  const uint64_t bytes = *to_come * 3 / 2 + extra;
   const uint64_t parts = (bytes + kMostPartBytes - 1) / kMostPartBytes;
   std::mt19937_64 random(seed);
   for (uint64_t written = 0; written < parts; ++written) {

@@ -7,8 +7,16 @@
 
 namespace tp {
 
-// These block. Several helpers may fill one reserve together; each needs a `seed` of its own.
-Result<> fill_reserve(Store& store, const StepName& step, uint64_t bytes, uint64_t seed);
+// What is about to be written for a later step of the same run.
+struct LaterPack {
+  StepIndex step = 0;
+  uint64_t bytes = 0;
+};
+
+// These block. Several helpers may fill one reserve together; each needs a `seed` of its own. Its size goes
+// by what later steps have really stored, so it is little more than one of them. `extra` is for the manifest.
+Result<> fill_reserve(Store& store, const StepName& step, const LaterPack& later, uint64_t extra,
+                      uint64_t seed);
 Result<> free_reserve(Store& store, const StepName& step);
 
 }  // namespace tp

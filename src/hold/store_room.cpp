@@ -13,18 +13,8 @@ constexpr Duration kDrainersPatience = 30s;
 constexpr Duration kStraggling = 1s;
 constexpr Duration kGapPatience = 200ms;  // One member's answer will do, and a run's packs wait for it.
 
-// Of a wider step, the blocks that are saved have been written early, but for fewer than this.
-constexpr uint64_t kMostUnwritten = 256;
 constexpr uint64_t kManifestBytesOfABlock = 1024;
 constexpr uint64_t kOtherBytes = uint64_t{128} << 10;
-
-uint64_t room_for(const Declaration& declaration, const Gap& gap, std::span<const HeldRef> like) {
-  uint64_t bytes = 0;
-  for (const HeldRef& held : like) bytes += held->size;
-  const uint64_t blocks = declaration.blocks_in(gap.step);
-  const uint64_t unwritten = std::min(blocks, blocks - std::min(blocks, gap.saved) + kMostUnwritten);
-  return unwritten * (bytes / like.size()) * 3 / 2 + blocks * kManifestBytesOfABlock + kOtherBytes;
-}
 
 }  // namespace
 
@@ -36,7 +26,7 @@ StoreRoom::StoreRoom(Node& node, const Holdings& holdings) : node_(node), holdin
   });
 }
 
-Task<std::optional<Gap>> StoreRoom::find_gap(RunRef run) {
+Task<std::optional<StepGap>> StoreRoom::find_gap(RunRef run) {
   const Inbox<Answer<FindGap::Reply>> answers(node_.loop);
   const FindGap question{run->declaration.id};
   for (const Identity& member : run->ledger.members)
@@ -53,15 +43,43 @@ Task<std::optional<Gap>> StoreRoom::find_gap(RunRef run) {
 Task<Result<>> StoreRoom::reserve_before(StepName step, std::span<const HeldRef> records) {
   const RunRef run = node_.directory.run(step.run);
   if (!run || run->closed || step.step == 0 || node_.draining) co_return Result<>();
-  const std::optional<Gap> gap = co_await find_gap(run);
+  const std::optional<StepGap> gap = co_await find_gap(run);
   if (!gap || gap->step >= step.step || run->declaration.blocks_in(gap->step) == 0) co_return Result<>();
   const bool is_stuck = gap->step == 0 || gap->lacking_ms * 1ms >= kStraggling;
   if (!has_backlog(step.run) && !(is_stuck && step.step > gap->step + 1)) co_return Result<>();
-  std::erase_if(node_.gaps, [this](const auto& item) { return !node_.directory.run(item.first); });
-  node_.gaps[step.run] = gap->step;
+  note_gap(step.run, *gap);
   const StepName oldest{step.run, gap->step};
-  const uint64_t bytes = room_for(run->declaration, *gap, records);
-  co_return co_await node_.in_store(Lane::kBulk, fill_reserve, oldest, bytes, node_.loop.random());
+  LaterPack later{step.step};
+  for (const HeldRef& held : records) later.bytes += held->size;
+  const uint64_t extra = run->declaration.blocks_in(gap->step) * kManifestBytesOfABlock + kOtherBytes;
+  co_return co_await node_.in_store(Lane::kBulk, fill_reserve, oldest, later, extra, node_.loop.random());
+}
+
+void StoreRoom::note_gap(const RunId& run, const StepGap& gap) {
+  std::erase_if(node_.gaps, [this](const auto& item) { return !node_.directory.run(item.first); });
+  node_.gaps[run] = gap.step;
+}
+
+// Room that goes to a step behind a gap cannot be freed again. This ends when the other runs' records have
+// left.
+Task<bool> StoreRoom::yields_to_another_run(RunRef run, StepIndex step) {
+  const RunId& id = run->declaration.id;
+  std::vector<RunRef> others;
+  const auto& batches = holdings_.batches();
+  for (auto batch = batches.begin(); batch != batches.end();
+       batch = batches.upper_bound({batch->first.run, UINT64_MAX})) {
+    RunRef other = node_.directory.run(batch->first.run);
+    if (other && batch->first.run != id && has_backlog(batch->first.run)) others.push_back(std::move(other));
+  }
+  if (others.empty() || node_.draining) co_return false;
+  const std::optional<StepGap> gap = co_await find_gap(run);
+  if (!gap || gap->step >= step || gap->lacking_ms * 1ms < kStraggling) co_return false;
+  note_gap(id, *gap);
+  for (const RunRef& other : others) {
+    const std::optional<StepGap> theirs = co_await find_gap(other);
+    if (!theirs) co_return true;
+  }
+  co_return false;
 }
 
 bool StoreRoom::has_backlog(const RunId& run) const {
@@ -92,7 +110,7 @@ Task<bool> StoreRoom::is_needed_before(StepName step) {
     const Answer<WhichStepIsNext::Reply> answer = co_await answers;
     if (answer.result && *answer.result && **answer.result < step.step) co_return true;
   }
-  co_return false;
+  co_return co_await yields_to_another_run(entry, step.step);
 }
 
 }  // namespace tp

@@ -13,14 +13,17 @@ class StoreRoom {
   // Also for records from an earlier life, which may have had one.
   void note_failure() { failed_ = node_.loop.now(); }
   // True if the last failure is recent or this helper still has records of the run from before it, and an
-  // earlier step is being published. It waits only in the first case.
+  // earlier step is being published, or lacks blocks while another such run can go on. It waits only in the
+  // first case.
   Task<bool> is_needed_before(StepName step);
   // Call it before writing a pack of this step. It fails if a reserve is due and the store does not take it.
   Task<Result<>> reserve_before(StepName step, std::span<const HeldRef> records);
 
  private:
   [[nodiscard]] bool has_backlog(const RunId& run) const;
-  Task<std::optional<Gap>> find_gap(RunRef run);
+  Task<std::optional<StepGap>> find_gap(RunRef run);
+  void note_gap(const RunId& run, const StepGap& gap);
+  Task<bool> yields_to_another_run(RunRef run, StepIndex step);
 
   Node& node_;
   const Holdings& holdings_;

@@ -61,16 +61,16 @@ RunBacklog StepClock::backlog(Instant now) const {
   }
   if (steps_.empty()) return backlog;
   backlog.untimed = backlog.untimed || steps_.begin()->second.timing == Timing::kUnknown;
-  backlog.lacking_ms = gap(now).value_or(Gap()).lacking_ms;
+  backlog.lacking_ms = gap(now).value_or(StepGap()).lacking_ms;
   return backlog;
 }
 
-std::optional<Gap> StepClock::gap(Instant now) const {
-  if (steps_.empty()) return Gap{published_};
+std::optional<StepGap> StepClock::gap(Instant now) const {
+  if (steps_.empty()) return StepGap{published_};
   const auto& [index, oldest] = *steps_.begin();
-  if (index != published_) return Gap{published_, 0, to_ms(now - oldest.first)};
+  if (index != published_) return StepGap{published_, to_ms(now - oldest.first)};
   if (oldest.complete) return std::nullopt;
-  return Gap{published_, oldest.blocks, to_ms(now - oldest.last)};
+  return StepGap{published_, to_ms(now - oldest.last)};
 }
 
 StepAges StepClock::ages(Instant now) const {

@@ -26,7 +26,7 @@ class StepClock {
   // Zero for a step that it knows nothing of.
   [[nodiscard]] Duration since_last_block(StepIndex step, Instant now) const;
   [[nodiscard]] RunBacklog backlog(Instant now) const;
-  [[nodiscard]] std::optional<Gap> gap(Instant now) const;
+  [[nodiscard]] std::optional<StepGap> gap(Instant now) const;
   [[nodiscard]] StepAges ages(Instant now) const;
   [[nodiscard]] const RunId& run() const { return run_; }
 

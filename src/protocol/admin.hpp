@@ -155,17 +155,16 @@ struct StepAges {
 };
 
 // A run's oldest unpublished step, which lacks blocks.
-struct Gap {
+struct StepGap {
   StepIndex step = 0;
-  uint64_t saved = 0;
   int64_t lacking_ms = 0;  // As in RunBacklog.
-  MSGPACK_DEFINE(step, saved, lacking_ms)
+  MSGPACK_DEFINE(step, lacking_ms)
 };
 
 // To a member of the run's ledger.
 struct FindGap {
   static constexpr uint16_t kType = 71;
-  using Reply = std::optional<Gap>;
+  using Reply = std::optional<StepGap>;
   RunId run;
   MSGPACK_DEFINE(run)
 };

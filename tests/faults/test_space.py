@@ -22,17 +22,17 @@ BLOCKS = 4
 BLOCK = noise((32, 64, 64))  # Half a MiB, however it is compressed.
 
 
-def open_noise(client):
+def open_noise(client, name="large"):
     field = tidepool.Field(shape=(32 * BLOCKS, 64, 64), dtype="float32", blocks=BLOCKS, lossless=True)
-    return client.open("large", fields={"f": field})
+    return client.open(name, fields={"f": field})
 
 
 def send(run, step, block):
     return run.send(step, "f", block=block, start=(32 * block, 0, 0), data=BLOCK)
 
 
-def save_step(run, step):
-    for block in range(BLOCKS):
+def save_step(run, step, blocks=BLOCKS):
+    for block in range(blocks):
         run.put(step, "f", block=block, start=(32 * block, 0, 0), data=BLOCK)
     run.flush(timeout=60)
 
@@ -204,6 +204,69 @@ def test_a_store_keeps_room_for_a_late_step_that_is_far_larger_than_the_others(s
     finally:
         with contextlib.suppress(tidepool.Error):
             client.close(timeout=0)
+
+
+@contextlib.contextmanager
+def leaving_gaps(pool):
+    client = tidepool.connect(str(pool.file))
+    try:
+        yield client
+    finally:
+        with contextlib.suppress(tidepool.Error):
+            client.close(timeout=0)
+
+
+def test_a_reserve_is_about_one_step_though_blocks_differ_in_size(small_store, make_pool):
+    pool = make_pool(4, "--store", small_store / "store", "--staging-limit", 4 * MIB)
+    fields = {"f": tidepool.Field(BLOCK.shape, "float32", 1, lossless=True),
+              "tiny": tidepool.Field((64,), "int8", 64)}
+    with leaving_gaps(pool) as client:
+        run = client.open("large", fields=fields)
+        for step in range(14):
+            run.put(step, "f", block=0, start=(0, 0, 0), data=BLOCK)
+            for block in range(0 if step else 1, 64):
+                run.put(step, "tiny", block=block, start=(block,), data=np.int8([1]))
+            run.flush(timeout=20)
+        wait_until(lambda: list(small_store.glob("store/large/*/steps/*/*.reserve")), what="a reserve")
+        filler = sum(file.stat().st_size for file in small_store.glob("store/large/*/steps/*/*.reserve"))
+        assert filler < 4 * BLOCK.nbytes
+
+
+def test_freed_room_goes_to_a_run_that_can_publish_and_not_to_one_with_a_gap(small_store, make_pool):
+    steps = 24
+    pool = make_pool(3, "--store", small_store / "store")
+    with leaving_gaps(pool) as client:
+        run, late = open_noise(client), open_noise(client, "late")
+        save_step(late, 0, BLOCKS - 1)
+        for step in range(steps):
+            save_step(run, step)
+            if step < 6:
+                tidepool.results(str(small_store / "store"))["large"].wait(step, timeout=60)
+        await_full_store(pool)
+        for step in range(1, steps):
+            save_step(late, step)
+        delete_until_all_are_published(pool, small_store / "store", steps)
+
+
+def test_a_run_with_a_gap_that_fills_the_store_is_deleted_once_it_is_closed(small_store, make_pool):
+    pool = make_pool(4, "--store", small_store / "store")
+    with leaving_gaps(pool) as client:
+        run = open_noise(client)
+        for step in range(30):
+            save_step(run, step, BLOCKS - 1 if step == 2 else BLOCKS)
+        await_full_store(pool)
+        assert "still open" in pool.refusal("rm", "large", "--all")
+    with subprocess.Popen([TIDEPOOL, "close", pool.dir, "large", "--run", "0"]) as closing:
+        try:
+            wait_until(lambda: pool.status()["simulations"][0]["closed"], what="the run to be closed")
+            pool.run("rm", "large", "--all")
+            assert closing.wait(60) == 0
+        finally:
+            closing.kill()
+    with tidepool.connect(str(pool.file)) as client:
+        save_step(open_noise(client, "next"), 0)
+    tidepool.results(str(small_store / "store"))["next"].wait(0, timeout=30)
+    assert not list(small_store.glob("store/large/0/steps/*/*"))
 
 
 def disk_use(folder):

@@ -1,0 +1,28 @@
+# A run with a gap took a full store's room, and could not be deleted
+
+**Found** by an independent test of the operator's tools, with a dead or late rank in a run whose other ranks went on.
+
+## The room went to steps that could not be published
+
+Whatever `rm` freed went to the steps behind the gap. Another run had complete steps waiting, and nothing left to delete. A freed [reserve](later-steps-left-no-room-for-a-straggler.md) was taken in the same way.
+
+**Cause.** A pack was put off only for an earlier step of its own run.
+
+**Fix.** After a failed write, a holder also puts off a pack behind a gap that has had no block for a second, while it holds records of another run whose oldest step is complete. That ends by itself when those records have left.
+
+**Test.** `test_freed_room_goes_to_a_run_that_can_publish_and_not_to_one_with_a_gap` fails without the fix.
+
+**Rejected.** Putting such packs off for a fixed time after each failure. The first try after that time can meet the freed room, and what it takes is never given back.
+
+**Where it ends.** A holder that has no record of the other run does not yield. And once no other run waits, the run with the gap may fill the store, since there are no quotas. Its late block must then come, or the run must go.
+
+## It could be neither closed nor deleted
+
+`close` marks a run in the store only when all its blocks are there, for which there was no room. `rm --all` needed that mark.
+
+**Fix.** Given a pool, `rm --all` asks it whether the run is closed to ranks. If so, it marks every step as deleted, also those that may still be published, and deletes the files as the holders write them. The pool then finishes closing, and `rm` ends as usual.
+The pool is asked because a store that takes no write cannot be told.
+
+**Test.** `test_a_run_with_a_gap_that_fills_the_store_is_deleted_once_it_is_closed` fails without the fix.
+
+**Cost.** The backlog is written once before it is deleted. An order to holders to drop it would spare that, but would be one more way to lose blocks.
