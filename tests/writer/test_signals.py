@@ -2,11 +2,13 @@
 
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
 import tidepool
 from support.build import BUILD, run_program
+from support.processes import wait_until
 from support.writing import paused, published
 from writer.ranks import assert_quiet, environment
 
@@ -29,12 +31,18 @@ def test_exit_from_a_signal_handler_saves_the_puts_or_fails_in_time(shared_pool,
     assert 0 in statuses
 
 
+def has_stopped(pid):
+    return all("State:\tT" in status.read_text() for status in Path(f"/proc/{pid}").glob("task/*/status"))
+
+
 def end_beside_a_stopped_pool(pool, way, stderr=subprocess.PIPE):
+    helpers = pool.helper_pids().values()
     pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr, text=True)
     with subprocess.Popen([RANK, pool.file, way, way, "300000"], env=environment(), **pipes) as rank:
         try:
             assert rank.stdout.readline() == "\n"
             with paused(pool):
+                wait_until(lambda: all(map(has_stopped, helpers)), what="the helpers to stop")
                 errors = rank.communicate("\n", timeout=30)[1]
         finally:
             rank.kill()

@@ -12,6 +12,7 @@ import pytest
 
 import tidepool
 from support.launchers import OPEN_MPI
+from support.processes import wait_until
 from support.uplinks import uplinks
 from support.writing import paused, published
 from writer.ranks import launch, run
@@ -173,7 +174,9 @@ def test_a_connection_does_not_take_a_new_run_for_the_removed_one_that_it_knows(
         published(shared_pool, "anew", 0)
         shared_pool.run("close", "anew")
         shutil.rmtree(shared_pool.store / "anew")
+        # A helper that is slow to see the removal says that the run is closed.
+        wait_until(lambda: run(shared_pool, "anew", "start(run='r'); put([0], value=2)").returncode == 0,
+                   what="the run to be written anew")
         with pytest.raises(tidepool.Conflict, match="Connect anew"):
             client.open("anew", "r", fields=fields)
-    assert run(shared_pool, "anew", "start(run='r'); put([0], value=2)").returncode == 0
     assert published(shared_pool, "anew", 0)["u"][...].tolist() == [2] * 4
