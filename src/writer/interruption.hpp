@@ -12,7 +12,11 @@ namespace tp {
 // Says what the calling thread does, for as long as this lives.
 class Activity {
  public:
-  enum Kind : uint8_t { kAtRest, kInCall };
+  enum Kind : uint8_t {
+    kAtRest,
+    kInCall,
+    kShielded,  // In a call that holds signals back until it rests or returns. It must not wait for a file.
+  };
   explicit Activity(Kind kind);
   Activity(const Activity&) = delete;
   Activity& operator=(const Activity&) = delete;
@@ -22,7 +26,7 @@ class Activity {
   static bool is_interrupted();
 
  private:
-  Kind before_;
+  const Kind before_;
 };
 
 // A condition variable whose waiters are at rest. glibc's would block the next to notify it, if a waiter

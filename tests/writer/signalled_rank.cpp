@@ -47,9 +47,10 @@ void exit_in(int microseconds) {
 
 int main(int /*argc*/, char** argv) {
   const std::string way = argv[3];
+  const bool is_healthy = way == "waiting" || way == "copying";
   if (way == "slow-handler") (void)std::atexit(put_late);
   pool.emplace(argv[1], tidepool::Options{.buffer_bytes = size_t{way == "waiting" ? 1U : 256U} << 20,
-                                          .exit_timeout = 5});
+                                          .exit_timeout = is_healthy ? 25. : 5.});
   sim = pool->open({.name = argv[2], .fields = {{.name = "u", .shape = {1 << 18}, .abs_error = 0.1}}});
   if (way == "slow-handler") return 0;
   if (way == "pthread_exit") {
@@ -60,7 +61,7 @@ int main(int /*argc*/, char** argv) {
     }).detach();
     pthread_exit(nullptr);
   }
-  if (way != "waiting" && way != "copying") {
+  if (!is_healthy) {
     if (write(STDOUT_FILENO, "\n", 1) != 1 || std::getchar() == EOF) return 1;  // The pool stops meanwhile.
     put(0);
     if (way == "threads") exit_on_many_threads();

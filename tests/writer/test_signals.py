@@ -16,19 +16,14 @@ RANK = BUILD / "bin/signalled_rank"
 
 
 @pytest.mark.parametrize("way", ["waiting", "copying"])
-def test_exit_from_a_signal_handler_saves_the_puts_or_fails_in_time(shared_pool, way):
-    """The signal may come while the call holds a lock, but seldom does."""
-    statuses = []
+def test_exit_from_a_signal_handler_saves_the_puts(shared_pool, way):
     for microseconds in range(2_000, 14_000, 2_000):
         name = f"{way}-{microseconds}"
         rank = run_program(RANK, shared_pool.file, name, way, microseconds, env=environment(),
                            check=False, timeout=30)
-        statuses.append(rank.returncode)
-        if rank.returncode != 0:
-            assert rank.returncode == 120 and "known to be saved" in rank.stderr, rank.stderr
-        elif rank.stdout:
+        assert_quiet(rank)
+        if rank.stdout:
             assert published(shared_pool, name, len(rank.stdout) - 1)
-    assert 0 in statuses
 
 
 def has_stopped(pid):
