@@ -10,6 +10,7 @@ using State = RunProgress::State;
 
 constexpr Duration kGathering = 2ms;
 constexpr Duration kStoreTime = 500ms;
+constexpr Duration kStoreRest = 10s;
 constexpr Duration kCloseTime = 1s;
 constexpr Duration kFollowPeriod = 1s;
 constexpr size_t kMostNews = 16384;
@@ -139,9 +140,11 @@ Task<Result<RunProgress>> WritersDesk::look_and_end(RunId id, Survey survey, std
 }
 
 Task<Result<RunProgress>> WritersDesk::look(RunId id, Survey survey, bool in_store) {
-  if (in_store) {
+  if (in_store && node_.loop.now() >= store_rests_until_) {
     const auto looking = node_.in_store(Lane::kControl, has_file, layout::declaration(id));
     const std::optional<Result<bool>> declared = co_await looking.within(kStoreTime);
+    // Blocked writers ask again and again. Reads that nobody waits for must not crowd out a handover's.
+    if (!declared) store_rests_until_ = node_.loop.now() + kStoreRest;
     if (declared && !declared->value_or(true)) co_return RunProgress{.state = State::kRemoved};
   }
   const RunRef run = node_.directory.run(id);

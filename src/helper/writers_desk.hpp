@@ -46,6 +46,7 @@ class WritersDesk {
   std::set<RunId> followed_;
   std::set<RunId> closing_;
   std::map<RunId, FinishNews> finished_;
+  Instant store_rests_until_;
   Scope scope_;
 };
 

@@ -2,10 +2,13 @@
 
 import base64
 import contextlib
+import signal
 import time
 
+import numpy as np
 import pytest
 
+import tidepool
 from support.bucket import serve_bucket
 from support.cluster import Cluster
 from support.processes import wait_until
@@ -55,3 +58,25 @@ def test_a_helper_joins_and_stays_while_the_store_has_room_only_for_empty_files(
     cluster.start("n1")
     time.sleep(6)  # By then one that alone lacks the store stands aside.
     assert "drains" not in (cluster.dir / "n1.log").read_text()
+
+
+def test_a_blocked_writer_does_not_pile_up_reads_of_a_slow_store(bucket, cluster):
+    reads = []
+
+    def delay(_method, key):
+        if key.endswith("/declaration"):
+            reads.append(key)
+            time.sleep(12)
+
+    client = tidepool.connect(cluster.file)
+    run = client.open("jet", run="r", fields={"u": tidepool.Field((2,), "int8", 2)})
+    run.put(0, "u", 0, (0,), np.int8([1]))
+    run.flush(timeout=60)
+    cluster.signal(signal.SIGKILL, "s2", "s3")
+    bucket.before_answer = delay
+    run.put(0, "u", 1, (1,), np.int8([1]))
+    with pytest.raises(tidepool.Timeout):
+        run.flush(timeout=9)
+    with contextlib.suppress(tidepool.Error):
+        client.close(timeout=0)
+    assert 0 < len(reads) <= 4  # One for the writer, and the ledger's own.
