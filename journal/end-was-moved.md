@@ -15,6 +15,6 @@ A restart seals a member too, which is why proposals need no sync. A snapshot of
 
 **What lost.** Making the first end write-once and no more: with one member silent, a handover could not tell whether the end or the vote had won. Making every `finish` a handover, which needs etcd and holds up the slower ranks. Ballots for proposals, so that they could be taken back: far more rules, for writers that disagree.
 
-**Test.** `tests/writer/test_racing_ends.py` races `finish` with a send and with another `finish`, also while the pool is resized. All five tests fail without the fix. `tests/ledger/ending_test.cpp` races blocks, ends and handovers over a lossy network.
+**Test.** `tests/writer/test_racing_ends.py` races `finish` with a send and with another `finish`, also while the pool is resized. All five tests fail without the fix. `tests/ledger/ending_test.cpp` races blocks, ends and handovers over a lossy network, and `end_desk_test.cpp` leaves proposals half done.
 
 **Cost.** A run's first `finish` takes two more round trips to the members, and later ones take one less. A race that splits the members costs one handover. A program that named a later end after an earlier one now gets `Closed`.

@@ -1,0 +1,138 @@
+// What members do with a proposed end that its helper has left half done.
+#include <gtest/gtest.h>
+
+#include "fake/etcd.hpp"
+#include "fake/network.hpp"
+#include "fake/store_workers.hpp"
+#include "ledger/ending.hpp"
+#include "ledger/proposer.hpp"
+#include "publish/unobserved.hpp"
+
+namespace tp {
+namespace {
+
+struct World {
+  sim::Scheduler scheduler{1, false};
+  sim::Fabric fabric{scheduler};
+  sim::Etcd etcd;
+  sim::Files files;
+  testing::Unobserved unobserved{files};
+};
+
+struct Peer {
+  Peer(World& world, uint64_t number)
+      : process(world.scheduler, site),
+        network(world.fabric, process),
+        kv(world.etcd, process),
+        workers(world.files, process),
+        disk(world.unobserved),
+        node({fmt::format("h{}", number), Incarnation{number + 1}, fmt::format("node:{}", number)}, process,
+             network, kv, workers, workers) {
+    world.fabric.listen(node.self.address, network);
+  }
+
+  sim::Site site;
+  sim::Process process;
+  sim::Endpoint network;
+  sim::EtcdClient kv;
+  sim::StoreWorkers workers;
+  sim::Disk disk;
+  sim::FakeJournal journal{disk, process};
+  Node node;
+  Members members{node, journal};
+  EndDesk desk{node, members, [](const RunId& /*run*/) {}};
+};
+
+class EndDeskTest : public ::testing::Test {
+ protected:
+  EndDeskTest() {
+    RunEntry entry{.declaration = {.id = run}, .ledger = {config, 1}};
+    for (size_t i = 0; i < kLedgerMembers; ++i)
+      entry.ledger.members.push_back(peers.emplace_back(world, i).node.self);
+    for (size_t i = 0; i < kLedgerMembers; ++i) {
+      Node& node = peers[i].node;
+      node.directory.apply({.reset = true, .revision = 1, .changes = {{keys::run(run), serialize(entry)}}});
+      const LedgerPart part{.run = run, .config = config, .window = 4, .generation = 1};
+      send(i, Install{node.self.incarnation, part, {}, node.self.incarnation});
+    }
+    world.scheduler.run_for(200ms);
+  }
+  ~EndDeskTest() override { world.scheduler.stop(); }
+
+  template <class Request>
+  void send(size_t to, const Request& request) {
+    Node& node = peers[to].node;
+    node.rpc.call(node.peers.link(node.self.address), request, {}, [](const auto& /*answer*/) {});
+    world.scheduler.run_for(20ms);
+  }
+
+  [[nodiscard]] MemberRef name(size_t number) const { return {run, config, peers[number].node.self.id}; }
+  [[nodiscard]] const Member& member(size_t number) const { return *peers[number].members.find(run, config); }
+  void propose(size_t to, StepIndex last) { send(to, EndRun{name(to), last}); }
+  void vote(size_t to, StepIndex step) { send(to, Accept{name(to), step, {{step, 0, ballot, digest}}}); }
+
+  // The rank's retry of that vote.
+  Result<Decision> commit(StepIndex step) {
+    Node& node = peers[0].node;
+    Proposer proposer(node);
+    Result<Decision> outcome = fail(Code::kTimeout, "no answer");
+    const StepName name{run, step};
+    const std::vector<Proposal> one{{0, digest, true, {}, Binding{config, ballot, digest}}};
+    const auto ask = [&]() -> Task<> {
+      const Decisions decisions = co_await proposer.propose(name, one, node.loop.now() + 1s);
+      outcome = decisions.front();
+    };
+    Scope scope;
+    scope.spawn(ask());
+    world.scheduler.run_for(2s);
+    return outcome;
+  }
+
+  const RunId run{"jet", "0"};
+  const ConfigId config{1};
+  const Ballot ballot{1, Incarnation{1}, 1};
+  const Digest digest{1, 1};
+  World world;
+  std::deque<Peer> peers;
+};
+
+TEST_F(EndDeskTest, AProposalThatReachedOneMemberIsCompleted) {
+  propose(0, 2);
+  world.scheduler.run_for(1s);
+  for (size_t i = 0; i < kLedgerMembers; ++i) {
+    EXPECT_EQ(member(i).last(), 2);
+    EXPECT_FALSE(member(i).acceptor().sealed());
+  }
+}
+
+TEST_F(EndDeskTest, AVoteThatHasLostIsDroppedAndItsCommitRefusedForGood) {
+  vote(0, 1);
+  propose(1, 0);
+  propose(2, 0);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(member(0).last(), 0);
+  EXPECT_FALSE(member(0).acceptor().has_votes());
+  EXPECT_EQ(commit(1).error().code, Code::kClosed);
+}
+
+TEST_F(EndDeskTest, AMemberWhoseProposalHasLostSealsItself) {
+  propose(0, 0);
+  vote(1, 1);
+  vote(2, 1);
+  EXPECT_TRUE(commit(1));
+  EXPECT_TRUE(member(0).acceptor().sealed());
+  for (size_t i = 0; i < kLedgerMembers; ++i) EXPECT_FALSE(member(i).last());
+}
+
+TEST_F(EndDeskTest, ASplitBesideADeadMemberIsLeftToAHandover) {
+  vote(0, 1);
+  propose(1, 0);
+  peers[2].network.close_all();
+  peers[2].process.kill();
+  EXPECT_NE(commit(1).error().code, Code::kClosed);
+  EXPECT_TRUE(member(1).acceptor().sealed());
+  EXPECT_FALSE(member(1).last());
+}
+
+}  // namespace
+}  // namespace tp
