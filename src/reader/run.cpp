@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/fork_lock.hpp"
 #include "format/layout.hpp"
 #include "store/claims.hpp"
 
@@ -81,9 +82,12 @@ Result<Run::SharedManifest> Run::manifest(StepIndex index) const {
 }
 
 Result<Run::SharedManifest> Run::manifest_of_static_fields() const {
-  const std::lock_guard lock(first_->mutex);
-  if (first_->manifest || !declaration().has_static_fields()) return first_->manifest;
-  return manifest(0).map([this](const SharedManifest& first) { return first_->manifest = first; });
+  if (const std::lock_guard lock(fork_lock()); first_->manifest || !declaration().has_static_fields())
+    return first_->manifest;
+  return manifest(0).map([this](const SharedManifest& first) {
+    const std::lock_guard lock(fork_lock());
+    return first_->manifest = first;
+  });
 }
 
 Result<bool> Run::closed() const { return has_file(*store_, layout::closed(id())); }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <chrono>
-#include <mutex>
 
 #include "reader/published.hpp"
 #include "reader/step.hpp"
@@ -50,9 +49,8 @@ class Run {
 
  private:
   using SharedManifest = std::shared_ptr<const Manifest>;
-  // The first step's manifest, once it has been read for its static fields.
+  // The first step's manifest, once it has been read for its static fields. Guarded by fork_lock().
   struct First {
-    std::mutex mutex;
     SharedManifest manifest;
   };
 
