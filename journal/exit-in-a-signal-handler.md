@@ -7,12 +7,14 @@
 **Cause.** The exit handlers ran on top of the wait, which never went on. glibc's condition variable makes a later broadcast wait for such a waiter, so the network thread stopped too.
 Reading the code showed three more faults. The signal could come while the call held a lock. A second `exit`, during the wait at exit, deadlocked on the list of pools. And an `exit` during `tidepool_free` lost that pool's puts with status 0.
 
-**Fix.** Callers sleep on a futex, which needs nothing of a waiter, and each thread notes whether it is inside a call and awake. If it was asleep, the exit is an ordinary one. Otherwise the exit allocates nothing and waits
-for no lock: it polls until the other threads have saved the puts, and fails the process if they have not in time. Further calls of that thread are refused. A pool stays listed until it has been freed.
+**Fix.** Callers sleep on a futex, which needs nothing of a waiter. `put`, `send`, `flush` and `finish` hold signals back while they are awake, so an exit on top of them is an ordinary one. A pool stays listed until it has been freed.
 
-Blocking signals during calls was rejected. A call that is stuck on a mount or a full pipe would then ignore SIGTERM and Ctrl-C.
+The other calls may wait for a file, and must not ignore SIGTERM meanwhile. If one of them is interrupted while awake, the exit allocates nothing and waits for no lock: it polls until the other threads have saved the puts,
+and fails the process if they have not in time. Further calls of that thread are refused.
 
-**Test.** `tests/writer/test_signals.py`. Its cases `waiting`, `freeing` and `exiting` fail without the fix.
+**A wrong guess** was that polling would do for all calls. On a loaded machine the signal often came inside `malloc`, and glibc's own `exit` then hung in `free`. With signals held back, 750 of 750 such exits ended with 0.
 
-**Cost.** If the call was awake, the run is not checked for gaps. If it also held the connection's lock, buffered puts are lost, with status 120 after `exit_timeout`, or 60 s.
-A signal that interrupts the program's own `malloc` can hang any exit handler, with or without this library.
+**Test.** `tests/writer/test_signals.py`. Its cases `waiting`, `freeing` and `exiting` fail without the fix, and `copying` failed now and then with polling alone.
+
+**Cost.** Two system calls for each of those four calls, and two for each sleep. A signal waits for the copy of a block, or for a full pipe on standard error, or goes to another thread meanwhile.
+A signal inside any other `malloc`, the program's own or that of `connect`, `open` or `close`, can still hang `exit`, as it can without this library.

@@ -15,7 +15,10 @@ A wrong guess was that all tasks of a step share a port. The parts of a heteroge
 since each node is given the address that it saw.
 
 **Tests.** `test_a_requeued_job_that_inherited_its_count_of_restarts` and `test_two_clusters_that_give_out_one_job_number` in `tests/writer/test_slurm_runs.py`. Both fail on 598ee29.
-A heterogeneous step was run by hand only, since Slurm takes half a minute to start one.
+
+An independent test of the clients found that a heterogeneous step in an ordinary job was still split, and published nothing. Its variables are exactly those of a plain step. Only the title of `slurmstepd` shows the part, as in `[77.3+1]`.
+A rank on several nodes that cannot see the title keeps its port, and is refused if the run's name is taken, since another part may have taken it. So is a part whose name is taken.
+`test_the_parts_of_a_heterogeneous_step_share_a_run_or_ask_for_a_name` fails without the fix. A heterogeneous job was run by hand only, since Slurm takes half a minute to start one.
 
 **Cost.** A default run under `srun`, or under Open MPI 4 or Intel MPI on several machines, costs each rank one more call at `open`, and the store two small files. At first that call also
 [needed the store](late-ranks-needed-the-store.md).
@@ -24,10 +27,10 @@ FIND_RUN has changed, and `.launches` has two new kinds of file.
 ## Simulations in turn
 
 A rank's script that ran two simulations of one name gave both one run, and a step could get blocks of each. Ranks that start a program for each output make the same calls at `open`, and differ in that they never go back.
-The run's roster now keeps how far each program of a rank has come, through a crash of the members and an idle run. The next may send only later steps, and none at all if an earlier one is not known to have sent any.
+The run's roster now keeps how far each program of a rank has come, through a crash of the members and an idle run. The next may send only later steps, and none at all if the one before is not known to have sent any.
 That one may have been a simulation that failed at once, or the first, refused, program of a second simulation.
 
-The first version refused every second program, which broke scripts that had worked.
+The first version refused every second program, which broke scripts that had worked. The second left out MPICH's `-pmi-port`, which gives the rank in another variable, and no size.
 
 **Cost.** Programs of one rank that share a step, run at once, or send nothing need a named run. `open` of a launch's default run fails if the ledger does not answer within `open_timeout`.
 
@@ -39,6 +42,8 @@ Every other helper asks it at once, and the four oldest answer in its place if i
 The next test found that a restart of all did so too, which 598ee29 had survived. So a helper that joins now asks the four oldest for all that they know, and a stamp names its machine's boot, so that any helper there can date it.
 If the whole pool stops, and comes back only on other machines or after their restart, no clock has lasted but the time of day. The machine then waits for a new sign of life, or is refused.
 
+A rank under `timeout` can outlive its `mpiexec`. An independent test found that its signs of life then drew the next launch into its run. They now end with the launcher's process on that machine.
+
 Doing without elapsed time altogether is not possible for a short launch: when the second machine first speaks, the pool has heard the same in both cases. Each such launch would have to be refused.
 After 10 minutes of silence a machine still begins a new launch, by the time of day if the stamp's helper has gone. A clock that is wrong by that much can then split a launch, but never join two.
 
@@ -46,10 +51,24 @@ After 10 minutes of silence a machine still begins a new launch, by the time of 
 
 **Tests.** `test_simulations_of_one_name_that_one_launch_runs_in_turn_are_kept_apart` and the tests of clocks that go back and of restarts, in `tests/writer/test_default_runs.py`. They fail without the fixes.
 
-## What is left
+## A simulation that dies before `open`
 
-- A rank's first simulation dies before it opens the run, and its second opens it. The pool hears exactly what it would from a rank that is slow to start, and the process sees only a script above it, as most do.
-  Refusing every rank under a script would fail most correct jobs. `tests/writer/test_known_limits.py` has the expected failure.
+This has no fix that keeps default runs for scripts. Take a launch of two ranks, in which rank 0 has opened the run and sent its block of step 0.
+
+| | Rank 1's script runs | Its block of step 0 |
+|---|---|---|
+| Correct | Some command, such as `mkdir`, and then the simulation | Must be taken |
+| Wrong | The simulation, which dies before it loads the library, and then a second one | Must be refused |
+
+The pool gets the same calls in both, and rank 0 sees nothing of either. Linux keeps no record of an ended process but the sums of its parent's counters. Those were tried: the script's count of its children's page faults was 0 with no earlier command,
+59 after `x=$(pwd)`, 116 after `mkdir`, and 651 after a program that died. So they show that something ran, and not what. The only safe rule refuses every rank whose script has run any command, which ends the default run for most wrappers of `srun` and `mpirun`.
+Arguments do not tell the two apart either: ranks of one simulation may have different ones, and two simulations the same.
+
+A file left by each process that loads the library would catch those that die after that. It was not built. It leaves the case above, litters the machines of every killed job, and refuses a simulation after any failed reader.
+`tests/writer/test_known_limits.py` has the expected failure.
+
+## What else is left
+
 - If ranks deal out steps differently each time, a second simulation's rank may happen to send only later steps than the first's did.
 - One program that runs two simulations of one name makes the calls of one that connects for each output.
 - A roster of over 16,384 ranks loses seats in a handover or a crash.

@@ -344,8 +344,7 @@ void Watch::judge_leaving(const Visit& visit, const RunProgress& progress, Insta
   const bool is_exiting = visit.seat && visit.seat->exiting;
   const bool is_for_good = is_exiting || (visit.seat && !visit.seat->returned);
   const bool is_open = gap.is_open(std::max(end(), leave_.last ? *leave_.last + 1 : 0));
-  if (is_exiting || (launch_.ranks <= 1 && is_for_good) || (launch_.ranks == 1 && !is_open))
-    trail_->note_checked();
+  if (is_exiting || (launch_.ranks == 1 && (is_for_good || !is_open))) trail_->note_checked();
   // It has waited for its steps to be published when it closed.
   const bool has_waited = is_exiting && trail_->has_waited();
   const bool asks_again = !has_waited && (progress.is_working_before(end()) ||

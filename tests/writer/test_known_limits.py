@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 
 import tidepool
+from support.launchers import MPICH
+from support.processes import wait_until
 from support.writing import save
-from writer.ranks import run, under_srun
+from writer.ranks import launch, run, under_srun
 
 FIELDS = {"u": tidepool.Field((8,), "float32", 2, lossless=True)}
 BLOCK = np.ones(4, "float32")
@@ -109,3 +111,34 @@ os._exit(0)""")
     if rank.stdout == "Timeout\n":
         raise Shown
     assert rank.stdout == "InvalidBlock\n", rank.stderr
+
+
+@known("it looks exactly like a rank that has left out its last steps")
+def test_a_rank_may_start_a_program_for_each_output_beside_one_that_does_not(shared_pool):
+    run(shared_pool, "uneven", "start(2); put([0, 1], 1)", **under_srun(1, 2))
+    first, second = (run(shared_pool, "uneven", f"start(2); put([{step}], 0)", **under_srun(0, 2))
+                     for step in (0, 1))
+    assert second.returncode == 0, second.stderr
+    if first.returncode == 120:
+        raise Shown
+    assert first.returncode == 0, first.stderr
+
+
+@known("a finished run cannot be opened")
+def test_a_rank_may_open_its_run_again_to_finish_it_after_another_has(shared_pool):
+    run(shared_pool, "ended", "start(2); put([0], 1)", **under_srun(1, 2))
+    run(shared_pool, "ended", "start(2); put([0], 0); sim.finish(0)", **under_srun(0, 2))
+    wait_until(lambda: tidepool.results(shared_pool.store)["ended"].state() == "finished", what="the end")
+    slow = run(shared_pool, "ended", "start(2); sim.finish(0)", **under_srun(1, 2))
+    if "Closed" in slow.stderr:
+        raise Shown
+    assert slow.returncode == 0, slow.stderr
+
+
+@known("its ranks are not told how many they are")
+def test_a_launch_under_pmi_port_fails_if_a_block_is_never_sent(shared_pool):
+    job = launch([*MPICH, "-pmi-port"], 2, shared_pool, "sizeless",
+                 "start(3); put([0], int(os.environ['PMI_ID']))", RANK=0)
+    assert "step 0 of sizeless/" in job.stderr
+    if job.returncode == 0:
+        raise Shown

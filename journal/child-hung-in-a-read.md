@@ -1,0 +1,11 @@
+# A child hung if it was forked while other threads read
+
+**Found by** an independent test of the readers, once in 600 forks. With eight threads reading from S3, 3 of 1,242 children hung, all on the lock of the S3 client.
+
+**Cause.** A child may go on using its parent's readers, but inherited their locks as they were. A folder store and a run's static fields had such locks too, and held them during I/O.
+
+**Fix.** These share one lock, which `fork` takes, and none holds it during I/O. No child hung in 4,192 forks after that.
+
+**Test.** `S3Faults.AChildMayBeForkedWhileOtherThreadsRead`.
+
+**Cost.** Threads that first need a run's static fields at the same time each read that manifest. Locks inside libcurl, OpenSSL and the C library's time zone are not covered. No child was seen to hang on one.
