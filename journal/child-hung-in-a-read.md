@@ -6,6 +6,9 @@
 
 **Fix.** These share one lock, which `fork` takes, and none holds it during I/O. No child hung in 4,192 forks after that.
 
-**Test.** `S3Faults.AChildMayBeForkedWhileOtherThreadsRead`.
+**Test.** `S3Faults.AChildMayBeForkedWhileOtherThreadsRead`, which failed in 2 of 4 runs without the fix.
 
-**Cost.** Threads that first need a run's static fields at the same time each read that manifest. Locks inside libcurl, OpenSSL and the C library's time zone are not covered. No child was seen to hang on one.
+**Cost.** Threads that first need a run's static fields at the same time each read that manifest.
+
+**What is left.** OpenSSL has locks of its own, which `fork` does not take. A first version of the test forked during the process's very first requests, and about 1 run in 6 hung there. The test now reads once before it starts its threads.
+A TLS handshake may do the same, and was not tried. Covering that would make `fork` wait for every request in progress.

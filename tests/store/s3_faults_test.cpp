@@ -1,6 +1,8 @@
 // The S3 store against servers that misbehave.
 #include <sys/wait.h>
 
+#include <thread>
+
 #include "store/fixtures.hpp"
 #include "store/gateways.hpp"
 #include "store/keys.hpp"
@@ -219,6 +221,32 @@ TEST(S3Faults, AForkedChildOpensItsOwnConnection) {
   EXPECT_EQ(status, 0);
   must(store->put("key", {}));
   EXPECT_EQ(server.connections(), 2);
+}
+
+TEST(S3Faults, AChildMayBeForkedWhileOtherThreadsRead) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizers' own locks are not free in such a child";
+#endif
+  constexpr int kSeconds = 10;
+  const ScriptedServer server(Replies{{200}});
+  const auto store = store_at(server);
+  must(store->read_all("key"));  // OpenSSL sets itself up, under locks that no fork takes.
+  std::array<std::jthread, 8> readers;
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) (void)store->read_all("key");
+    });
+  }
+  for (const auto began = std::chrono::steady_clock::now(); std::chrono::steady_clock::now() - began < 3s;) {
+    const pid_t child = ::fork();
+    if (child == 0) {
+      ::alarm(kSeconds);
+      ::_exit(store->read_all("key") ? 0 : 1);
+    }
+    int status = -1;
+    ::waitpid(child, &status, 0);
+    ASSERT_EQ(status, 0);
+  }
 }
 
 TEST(S3Faults, RefusesAServerThatIgnoresTheCondition) {
