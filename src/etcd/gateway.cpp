@@ -9,6 +9,7 @@ constexpr Duration kShortestAttempt = 100ms;
 constexpr Duration kShortPatience = 1s;
 constexpr Duration kPatienceWithNoAlternative = 4s;
 constexpr Duration kLongestPatience = 8s;
+constexpr Duration kPatienceForToken = 4s;
 constexpr Duration kRememberTimeouts = 15s;
 
 }  // namespace
@@ -67,6 +68,9 @@ Task<Result<Reply>> Gateway::send(Request request, Instant deadline, std::string
 
     // Some releases of etcd hang up on a token that they do not know.
     if (http.failure && http.failure->code == Code::kUnavailable && http.sent) login_.drop(token);
+    const bool is_unanswered = http.failure && http.failure->code == Code::kTimeout && http.sent;
+    if (is_unanswered && !token.empty() && !std::exchange(checking_token_, true))
+      scope_.spawn(check_token(token));
     Result<Reply> reply = http.failure ? fail(*http.failure) : messages_.parse(http.body);
     if (reply) {
       if (std::exchange(failing_, false)) spdlog::info("etcd at {} answers", url);
@@ -83,9 +87,31 @@ Task<Result<Reply>> Gateway::send(Request request, Instant deadline, std::string
   }
 }
 
+// etcd judges a token only once its log is as long as it was at the login. So after a restore it leaves calls
+// with an older token unanswered. A timeout alone is no reason to log in again: that would swamp a slow etcd.
+Task<> Gateway::check_token(std::string token) {
+  const auto is_answer = [](const Result<Reply>& reply) {
+    return reply || reply.error().code == Code::kDenied;
+  };
+  const std::string url = endpoint();
+  const Request read = messages_.get("token");
+  Task without_token = send_to(url, read, patience(), "");
+  const Result<Reply> plain = co_await without_token;
+  if (is_answer(plain)) {
+    Task with_token = send_to(url, read, kPatienceForToken, token);
+    const Result<Reply> signed_in = co_await with_token;
+    if (!is_answer(signed_in)) login_.drop(token);
+  }
+  checking_token_ = false;
+}
+
 Task<Result<Reply>> Gateway::call_at(std::string url, Request request, Duration timeout) {
+  return send_to(std::move(url), std::move(request), timeout, login_.token());
+}
+
+Task<Result<Reply>> Gateway::send_to(std::string url, Request request, Duration timeout, std::string token) {
   const Inbox<HttpReply> answer(loop_);
-  HttpRequest post = addressed(request, timeout, login_.token());
+  HttpRequest post = addressed(request, timeout, std::move(token));
   post.url = url + request.path;
   post.done = answer.sink();
   http_.start(std::move(post));

@@ -45,6 +45,8 @@ class Gateway {
   [[nodiscard]] const std::string& endpoint() const { return endpoints_[epoch_ % endpoints_.size()]; }
   [[nodiscard]] HttpRequest addressed(const Request& request, Duration timeout, std::string token) const;
   Task<Result<Reply>> send(Request request, Instant deadline, std::string token);
+  Task<Result<Reply>> send_to(std::string url, Request request, Duration timeout, std::string token);
+  Task<> check_token(std::string token);
 
   Loop& loop_;
   std::vector<std::string> endpoints_;
@@ -58,6 +60,8 @@ class Gateway {
   Revision newest_revision_ = 0;
   std::function<void(Revision)> observer_;
   Login login_;
+  bool checking_token_ = false;
+  Scope scope_;
 };
 
 // Waits that grow after each failure, with jitter, so that a thousand helpers do not swamp a recovering etcd.

@@ -1,5 +1,6 @@
 """Pools on an etcd that someone else runs: with authentication, out of space, or without its gateway."""
 
+import shutil
 import time
 
 import pytest
@@ -83,6 +84,27 @@ def test_a_pool_outlasts_expired_tokens_a_new_password_and_a_restart(
     for helper in helpers:
         helper.terminate()
     assert [helper.wait(60) for helper in helpers] == [0] * 4
+
+
+def test_helpers_that_have_logged_in_notice_a_restore(make_etcd, make_site, password_file, tmp_path):
+    etcd = make_etcd()
+    etcd.require_login("tidepool", PASSWORD, "/pool/")
+    site = make_site(*login(etcd, password_file))
+    etcd.kill()
+    shutil.copytree(tmp_path / "etcd", tmp_path / "backup", ignore=shutil.ignore_patterns("*.tmp"))
+    etcd.start()
+    for _ in range(100):  # The helpers' tokens are to be from far beyond the end of the backup's log.
+        etcd.call("kv/put", {"key": "eA=="})
+    site.start("a", "b", "c")
+    run = open_run(site.file)
+    save(run, 0, [0, 1])
+    etcd.kill()
+    shutil.rmtree(tmp_path / "etcd")
+    (tmp_path / "backup").rename(tmp_path / "etcd")
+    etcd.start()
+    assert_takes_a_new_run(site, "restored")
+    save(run, 0, [2, 3])
+    assert_published(site.store, [0])
 
 
 def test_authentication_can_be_switched_on_under_a_running_pool(make_etcd, make_site, password_file):
