@@ -78,31 +78,54 @@ void end_helpers_of_a_lost_etcd(const PoolFolder& folder) {
   if (std::ranges::none_of(folder.etcd_folders(), has_data)) kill_holders(folder.helper_folders());
 }
 
-// The member that has lost its data, if the others have theirs.
-fs::path only_empty_member(const PoolFolder& folder) {
-  std::vector<fs::path> empty = folder.etcd_folders();
-  std::erase_if(empty, [](const fs::path& home) { return fs::exists(home / "data" / "member" / "wal"); });
-  const bool is_alone = empty.size() == 1 && folder.etcd_folders().size() > 1;
-  return is_alone && !folder_holder(empty.front()) ? empty.front() : fs::path();
+bool has_log(const fs::path& home) { return fs::exists(home / "data" / "member" / "wal"); }
+
+fs::path peer_socket(const fs::path& home) { return home.string() + ":1"; }
+
+// A member without data would begin a new cluster. If others have theirs, it must join them instead.
+bool must_join(const PoolFolder& folder, const fs::path& home) {
+  return !has_log(home) && std::ranges::any_of(folder.etcd_folders(), has_log);
 }
 
-// `state` is that of the cluster, for a member that has no data.
-Result<> launch(PoolFolder& folder, const fs::path& home, const std::string& state) {
-  const std::string name = home.filename();
-  if (Result<> made = make_private_folder(home); !made) return made;
-  return folder.assign_ports({name}).and_then(find_etcd).and_then([&](const std::string& program) {
-    return Launcher(misleads_etcd).launch(launch_of(folder, program, name, state));
-  });
+// In the order in which they start.
+struct Lineup {
+  std::vector<fs::path> first;  // Those with data, or all if none has any.
+  std::vector<fs::path>
+      for_quorum;              // They join before etcd can answer, and only one of `first` can lead them.
+  std::vector<fs::path> last;  // They join once it answers.
+};
+
+Lineup line_up(const PoolFolder& folder) {
+  const std::vector<fs::path> members = folder.etcd_folders();
+  const auto is_emptied = [](const fs::path& home) { return !has_log(home) && !folder_holder(home); };
+  if (std::ranges::none_of(members, is_emptied)) return {.first = members};
+  stop_etcd(folder);  // A leader that remembers a member's log would make it abort.
+  Lineup lineup;
+  for (const fs::path& home : members) (must_join(folder, home) ? lineup.last : lineup.first).push_back(home);
+  while (lineup.first.size() + lineup.for_quorum.size() <= members.size() / 2) {
+    lineup.for_quorum.push_back(lineup.last.back());
+    lineup.last.pop_back();
+  }
+  return lineup;
 }
 
-// Starts the members that are not running, and counts how often it has.
-Result<> launch_stopped(PoolFolder& folder, const fs::path& left_out, std::map<std::string, int>& starts) {
-  for (const fs::path& home : folder.etcd_folders()) {
-    if (home == left_out || folder_holder(home)) continue;
+// Starts those that are not running, and counts how often it has. `state` is that of the cluster, for a
+// member that has no data.
+Result<> launch_stopped(PoolFolder& folder, const std::vector<fs::path>& members, const std::string& state,
+                        std::map<std::string, int>& starts) {
+  for (const fs::path& home : members) {
+    if (folder_holder(home)) continue;
     const std::string name = home.filename();
     if (++starts[name] > kMaxStarts)
       return fail(Code::kUnavailable, "{} does not start: {}", name, last_line(folder.log(name)));
-    if (Result<> launched = launch(folder, home, "new"); !launched) return launched;
+    if (Result<> made = make_private_folder(home); !made) return made;
+    std::error_code ignored;
+    fs::remove(peer_socket(home), ignored);  // So that it is there only once the member listens.
+    Result<> launched =
+        folder.assign_ports({name}).and_then(find_etcd).and_then([&](const std::string& program) {
+          return Launcher(misleads_etcd).launch(launch_of(folder, program, name, state));
+        });
+    if (!launched) return launched;
   }
   return {};
 }
@@ -120,22 +143,22 @@ Result<> start_etcd(PoolFolder& folder, const Progress& progress) {
   Result<PoolFile> pool = read_pool_file(folder.pool_file());
   if (!pool) return fail(pool.error());
   end_helpers_of_a_lost_etcd(folder);
-  const fs::path emptied = only_empty_member(folder);
-  if (!emptied.empty()) stop_etcd(folder);  // A leader that remembers its log would make it abort.
+  const Lineup lineup = line_up(folder);
   const Progress now_and_then = throttled(progress);
   std::map<std::string, int> starts;
   Result<> outcome;
   poll_until(kStartLimit, [&] {
-    outcome = launch_stopped(folder, emptied, starts).and_then([&] {
-      return follow_ports(folder, *pool, progress);
-    });
+    outcome = launch_stopped(folder, lineup.first, "new", starts);
+    if (outcome && fs::exists(peer_socket(lineup.first.front())))
+      outcome = launch_stopped(folder, lineup.for_quorum, "existing", starts);
+    if (outcome) outcome = follow_ports(folder, *pool, progress);
     if (!outcome) return true;
     now_and_then("waiting for etcd");
     outcome = check_etcd(*pool);
     return outcome.has_value();
   });
-  if (!outcome || emptied.empty()) return outcome;
-  return launch(folder, emptied, "existing").and_then([&] { return follow_ports(folder, *pool, progress); });
+  return outcome.and_then([&] { return launch_stopped(folder, lineup.last, "existing", starts); })
+      .and_then([&] { return follow_ports(folder, *pool, progress); });
 }
 
 bool etcd_has_stopped_member(const PoolFolder& folder) {
