@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
 
 namespace tp {
 namespace {
@@ -17,6 +18,13 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
 }
 
 }  // namespace
+
+std::string own_program() {
+  const std::filesystem::path link = "/proc/self/exe";
+  std::error_code gone;
+  const std::filesystem::path file = std::filesystem::read_symlink(link, gone);
+  return std::filesystem::exists(file, gone) ? file : link;  // The file's path gives a process its name.
+}
 
 tl::expected<pid_t, std::error_code> spawn_child(std::vector<std::string> command, ChildSetup setup) {
   posix_spawn_file_actions_t actions;

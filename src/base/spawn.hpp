@@ -22,6 +22,9 @@ struct ChildSetup {
 
 constexpr int kChildChannel = 3;
 
+// A path by which this process, or its child, can run this very program, even if its file has been replaced.
+std::string own_program();
+
 // `command` starts with the program's path.
 tl::expected<pid_t, std::error_code> spawn_child(std::vector<std::string> command, ChildSetup setup = {});
 

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/spawn.hpp"
 #include "daemon/stop_signals.hpp"
 
 namespace tp {
@@ -21,9 +22,7 @@ void restart_process(std::string_view why) {
   std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
 
-  constexpr const char* kProgram = "/proc/self/exe";
   std::error_code unknown;
-  const std::filesystem::path path = std::filesystem::read_symlink(kProgram, unknown);
   // It is blocked in this thread, and so waits for the new program.
   if (StopSignals::has_arrived()) raise(SIGTERM);
   // Libraries may have left theirs inheritable. The lock on the helper's folder must stay.
@@ -31,8 +30,7 @@ void restart_process(std::string_view why) {
     const int descriptor = std::stoi(open.path().filename());
     if (descriptor > STDERR_FILENO && open.is_socket(unknown)) fcntl(descriptor, F_SETFD, FD_CLOEXEC);
   }
-  execv(path.c_str(), arguments.data());  // By its path, which gives the process its name.
-  execv(kProgram, arguments.data());      // The file has been replaced.
+  execv(own_program().c_str(), arguments.data());
   spdlog::error("cannot restart: {}. Start a helper in its folder again",
                 std::generic_category().message(errno));
   std::_Exit(1);

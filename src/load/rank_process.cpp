@@ -3,6 +3,7 @@
 #include <malloc.h>
 #include <unistd.h>
 
+#include "base/spawn.hpp"
 #include "load/rank.hpp"
 #include "net/event_loop.hpp"
 
@@ -17,7 +18,7 @@ std::optional<Sharing> sharing_of(const Job& job, const RankId& first) {
   if (job.uplink == UplinkChoice::kPrivate) return std::nullopt;
   const std::string delay = fmt::format("--view-delay={}", to_seconds(job.workload.view_delay_of(first)));
   return Sharing{fmt::format("generate {} {} {}", ::getppid(), first.simulation, first.rank),
-                 {std::filesystem::read_symlink("/proc/self/exe"), "uplink", delay}};
+                 {own_program(), "uplink", delay}};
 }
 
 class RankProcess {

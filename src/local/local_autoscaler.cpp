@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/spawn.hpp"
 #include "local/launcher.hpp"
 #include "local/local_pool.hpp"
 #include "local/process.hpp"
@@ -16,9 +17,8 @@ Result<> restart_autoscaler(const PoolFolder& folder) {
   const scaling::Limits& limits = folder.settings.limits;
   std::filesystem::create_directory(folder.autoscaler());
   return Launcher().launch(
-      {{std::filesystem::read_symlink("/proc/self/exe"), "autoscale", folder.pool_file(), "--local",
-        fmt::format("--min={}", limits.least), fmt::format("--max={}", limits.most),
-        fmt::format("--target-stall={}", limits.stall_seconds),
+      {{own_program(), "autoscale", folder.pool_file(), "--local", fmt::format("--min={}", limits.least),
+        fmt::format("--max={}", limits.most), fmt::format("--target-stall={}", limits.stall_seconds),
         fmt::format("--hold={}", limits.hold_seconds)},
        folder.autoscaler(),
        folder.root(),

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/spawn.hpp"
 #include "local/helper_folder.hpp"
 #include "local/launcher.hpp"
 #include "local/local_etcd.hpp"
@@ -55,7 +56,7 @@ std::vector<std::string> names_of(const std::vector<int>& numbers) {
 Result<> launch(Launcher& launcher, PoolFolder& folder, const std::vector<int>& numbers) {
   if (numbers.empty()) return {};
   if (Result<> assigned = folder.assign_ports(names_of(numbers)); !assigned) return assigned;
-  const std::string program = fs::read_symlink("/proc/self/exe");
+  const std::string program = own_program();
   for (const int number : numbers) {
     const std::string name = helper_name(number);
     const fs::path home = folder.helper(number);

@@ -3,12 +3,13 @@
 import contextlib
 import ctypes
 import os
+import shutil
 import subprocess
 import time
 
 import pytest
 
-from support.build import ROOT, TIDEPOOL
+from support.build import ROOT, TIDEPOOL, run_program
 from support.processes import kill_and_wait, pids_working_in, wait_until
 
 # A burst of 100 MB or more takes any helper far longer than this stall.
@@ -72,6 +73,18 @@ def test_a_local_pool_whose_helpers_have_all_died_comes_back(make_pool):
     kill_and_wait(dead.values())
     wait_until(lambda: pool.run("status", check=False).returncode == 0 and size(pool) == 4 and
                not set(pool.helper_pids().values()) & set(dead.values()), 60, "the helpers to be restarted")
+
+
+def test_a_local_pool_starts_helpers_after_its_program_has_been_replaced(make_pool, tmp_path):
+    pool = make_pool(0)
+    program = shutil.copy(TIDEPOOL, tmp_path / "tidepool")
+    run_program(program, "up", pool.dir, "--min", 3, "--max", 6, "--hold", 2)
+    os.replace(shutil.copy(TIDEPOOL, tmp_path / "new"), program)
+    dead = pool.helper_pids()["h0002"]
+    kill_and_wait([dead])
+    wait_until(lambda: pool.helper_pids().get("h0002", dead) != dead, 30, "the helper to be restarted")
+    pool.down()
+    assert not pool.pids()
 
 
 @pytest.mark.parametrize("options, cause", [
