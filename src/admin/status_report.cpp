@@ -131,7 +131,7 @@ struct Verdict {
 Verdict verdict_of(const StatusReport& report) {
   if (!report.checkup) return {};
   Verdict verdict{pool_alerts(report.pool, report.checkup->reports, report.checkup->services)};
-  std::ranges::copy(listing_alerts(report.unlisted), std::back_inserter(verdict.alerts));
+  std::ranges::copy(listing_alerts(report.unchecked), std::back_inserter(verdict.alerts));
   std::map<RunId, RunFigures> figures = figures_of(report.checkup->reports, report.pool);
   for (size_t i = 0; i < report.runs.size(); ++i) {
     const RunSummary& run = report.pool.runs[i];

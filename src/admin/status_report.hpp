@@ -18,6 +18,7 @@ struct StatusReport {
   std::vector<int64_t> etcd_pids;       // Known only for a local pool.
   std::vector<Result<RunStatus>> runs;  // One for each of pool.runs, or none if they were not asked for.
   Result<LeftRuns> unlisted;            // Counts those that have left etcd, and that pool.runs lacks.
+  Result<LeftRuns> unchecked;  // The same, without those that are known to have no unpublished blocks.
 };
 
 // "active", "draining", "silent" or "lost".

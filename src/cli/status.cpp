@@ -30,6 +30,19 @@ void add_statuses(AdminClient& client, StatusReport& report) {
   }
 }
 
+// A simulation's listing has only some of its runs, if it has many. The pool's has those that may be stuck.
+void add_unfinished_runs(AdminClient& client, StatusReport& report, const std::string& simulation) {
+  std::vector<RunSummary>& runs = report.pool.runs;
+  std::vector<RunSummary> unfinished;
+  report.unchecked = client.add_left_runs(unfinished, "");
+  for (const RunSummary& run : unfinished) {
+    if (run.id.name != simulation || std::ranges::count(runs, run.id, &RunSummary::id) > 0) continue;
+    runs.push_back(run);
+    if (report.unlisted->more > 0) --report.unlisted->more;
+  }
+  std::ranges::sort(runs, {}, &RunSummary::id);
+}
+
 Result<StatusReport> gather(const PoolFile& pool, const Options& options) {
   AdminClient client(pool);
   Result<PoolStatus> status = client.pool_status();
@@ -39,7 +52,9 @@ Result<StatusReport> gather(const PoolFile& pool, const Options& options) {
   }
   StatusReport report{std::move(*status)};
   if (!options.brief || !options.simulation.empty())
-    report.unlisted = client.add_left_runs(report.pool.runs, options.simulation);
+    report.unchecked = report.unlisted = client.add_left_runs(report.pool.runs, options.simulation);
+  if (!options.simulation.empty() && report.unlisted && report.unlisted->more > 0)
+    add_unfinished_runs(client, report, options.simulation);
   if (!options.simulation.empty() && report.pool.runs.empty() && report.unlisted)
     return fail(Code::kNotFound, "the pool has no simulation \"{}\"", options.simulation);
   if (!options.brief) add_statuses(client, report);

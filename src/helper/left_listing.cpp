@@ -11,7 +11,8 @@ constexpr size_t kMostListed = 200;
 constexpr size_t kMostAway =
     16;  // Runs that were removed for good stay away, so each listing looks for a few.
 constexpr size_t kReadsAtOnce = 8;
-constexpr Duration kStoreTime = 2s;  // For each answer.
+constexpr Duration kStoreTime = 2s;   // For each answer.
+constexpr Duration kSearchTime = 5s;  // For replacing candidates that turn out to be nothing to list.
 
 // Notes if `name` is empty, and otherwise that simulation's runs.
 Result<Notes> list_candidates(Store& store, const std::string& name, const Principal& who) {
@@ -55,26 +56,35 @@ Task<Result<LeftRuns>> list_left_runs(Node& node, std::string name, Principal wh
   std::optional<Result<Notes>> listed = co_await listing.within(kStoreTime);
   if (!listed) co_return silent_store();
   if (!*listed) co_return fail(listed->error());
-  std::vector<std::string>& candidates = (*listed)->present;
-  LeftRuns left{.more = candidates.size() - std::min(candidates.size(), kMostListed)};
-  const size_t first_away = candidates.size();
-  const std::vector<std::string>& away = (*listed)->away;
-  const uint64_t start = away.size() > kMostAway ? node.loop.random() % away.size() : 0;
-  for (size_t taken = 0; taken < std::min(away.size(), kMostAway); ++taken)
-    candidates.push_back(away[(start + taken) % away.size()]);
+  const std::vector<std::string>& present = (*listed)->present;
+  LeftRuns left{.more = present.size()};
   Result<> outcome;
-  const auto read = [&](size_t index) -> Task<> {
+  const auto read = [&](const std::string& candidate, bool was_away) -> Task<> {
     if (!outcome) co_return;
-    const size_t place = left.more + index;
-    const auto reading = node.in_store(Lane::kControl, read_candidate, node.pool, name, candidates[place],
-                                       place >= first_away);
+    const auto reading = node.in_store(Lane::kControl, read_candidate, node.pool, name, candidate, was_away);
     const std::optional<Result<RunSummary>> found = co_await reading.within(kStoreTime);
     const Result<RunSummary> run = found.value_or(silent_store());
     if (run && check_owner(name, run->owner, who)) left.runs.push_back(*run);
     if (!run && run.error().code == Code::kCorrupt) ++left.unnamed;
     if (!run && run.error().code >= Code::kUnavailable) outcome = fail(run.error());
   };
-  co_await side_by_side(node.loop, candidates.size() - left.more, kReadsAtOnce, read);
+  // A note is known to be out of date only once it is read. So this goes on until it has one run too many.
+  const auto read_next = [&](size_t /*index*/) { return read(present[--left.more], false); };
+  const size_t wanted = name.empty() ? kMostListed + 1 : kMostListed;
+  const Instant give_up = node.loop.now() + kSearchTime;
+  do {
+    const size_t count = std::min<size_t>(left.more, wanted - left.runs.size());
+    co_await side_by_side(node.loop, count, kReadsAtOnce, read_next);
+  } while (name.empty() && outcome && left.more > 0 && left.runs.size() < wanted &&
+           node.loop.now() < give_up);
+  if (left.runs.size() > kMostListed) {
+    left.runs.pop_back();
+    ++left.more;
+  }
+  const std::vector<std::string>& away = (*listed)->away;
+  const uint64_t start = away.size() > kMostAway ? node.loop.random() % away.size() : 0;
+  const auto read_away = [&](size_t index) { return read(away[(start + index) % away.size()], true); };
+  co_await side_by_side(node.loop, std::min(away.size(), kMostAway), kReadsAtOnce, read_away);
   std::ranges::sort(left.runs, {}, &RunSummary::id);
   co_return outcome.map([&] { return std::move(left); });
 }
