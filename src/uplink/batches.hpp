@@ -25,6 +25,10 @@ class Batches {
   }
 
  private:
+  // A batch that is stuck must not keep the next ones waiting. They may go to the same helper, and a commit
+  // has no time to wait for it twice.
+  static constexpr Duration kLongestTurn = std::same_as<Request, CommitBlocks> ? kLeastLate : kMostLate;
+
   struct Item {
     typename Request::Block block;
     Inbox<Outcome> outcome;
@@ -45,7 +49,7 @@ class Batches {
       const std::vector<Inbox<Outcome>> outcomes = take_batch(lane, request);
       const Bell answered(loop_);
       scope_.spawn(send(run, serialize(request), outcomes, answered));
-      co_await answered.within(kMostLate);  // A batch that is stuck must not keep the next ones waiting.
+      co_await answered.within(kLongestTurn);
     }
     if (--lane.callers == 0) lanes_.erase({run.id, step});
   }

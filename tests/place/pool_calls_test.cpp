@@ -97,5 +97,21 @@ TEST_F(Calling, CommitsThatAreStuckDoNotHoldUpTheNext) {
   }));
 }
 
+TEST_F(Calling, ACommitBehindStuckOnesStillGetsPastTheirHelperInTime) {
+  calls.adopt(view_of(1, 0, 8));
+  for (const ViewEntry& helper : routes.view().helpers)
+    routes.note_wait(Routes::Wait::kVotes, helper.address, 200ms, loop.now());
+  Batches<CommitBlocks> commits(loop, calls);
+  for (const Slot slot : {0, 1, 2}) {
+    commits.ask({{"jet", "0"}, 8}, 0, {.key = {.slot = slot}});
+    loop.run_for(1ms);
+  }
+  loop.run_for(kAnswerBy - kCommitBy - 200ms);
+  EXPECT_TRUE(std::ranges::any_of(requests, [this](const Request& request) {
+    return request.to != requests.front().to &&
+           deserialize<CommitBlocks>(request.frame.head.span()).value().blocks.front().key.slot == 2;
+  }));
+}
+
 }  // namespace
 }  // namespace tp
