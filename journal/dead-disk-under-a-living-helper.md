@@ -23,6 +23,11 @@ deleted went on syncing blocks and votes to open files with no name, which count
 
 **Tests.** `test_the_disks_of_a_ledger_die_one_after_another`, whose three cases failed before, and `AWriteToADeletedFileFails`. For stripes, `test_a_disk_dies_under_its_helper_while_the_store_is_down_and_then_another_is_lost` found no further fault.
 
+## A disk that takes writes and fails reads
+
+Such a helper went on giving receipts for copies that it could not read. It now takes no records while its probe fails, and for 5 s after. Once it holds nothing it has nothing to probe, so it takes records again for up to half a second, and
+their partners repair those. `test_a_disk_that_takes_writes_and_fails_reads_gets_no_more_blocks` failed before.
+
 ## Cost and limits
 
 **Cost.** Four reads of 4 KiB a second, and an `fstat` for each sync. Partners are asked every second even while their links are in use.

@@ -13,8 +13,8 @@ class Depot {
   Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_bytes, DepotHooks hooks);
 
   // Records of one step, with one sync for all. `done` runs later, once every one is synced here, or with an
-  // error. One that is held already counts once it is synced. A helper that drains, or whose disk is full,
-  // takes none.
+  // error. One that is held already counts once it is synced. A helper that drains, or whose disk is full or
+  // fails, takes none.
   void hold(std::vector<Record> records, std::function<void(Result<>)> done);
   // The same for a stripe's parity, which `partners` have too.
   void hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners = {});

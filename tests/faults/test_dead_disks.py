@@ -9,6 +9,7 @@ import pytest
 
 import tidepool
 from faults.rig.shim import Call
+from faults.test_parity import RECORD, entries
 from support.processes import wait_until
 from support.writing import noise, published, save
 
@@ -48,3 +49,20 @@ def test_the_disks_of_a_ledger_die_one_after_another(make_drill, fault):
             helper.restart()
         save(sim, 0, "f", 1, (100,), noise((100,)))
         assert np.array_equal(published(site, "jet", 0)["f"][:100], noise((100,)))
+
+
+def test_a_disk_that_takes_writes_and_fails_reads_gets_no_more_blocks(make_drill):
+    site = make_drill(helpers=3).site
+    field = tidepool.Field(shape=(100 * 41,), dtype="float32", blocks=41, lossless=True)
+    with contextlib.closing(tidepool.connect(str(site.file), uplink="private")) as client:
+        sim = client.open("jet", fields={"f": field})
+        for block in range(20):
+            save(sim, 0, "f", block, (100 * block,), noise((100,), seed=block))
+        victim = max(site.running(), key=lambda helper: len(entries(helper, RECORD)))
+        victim.shim.set(Call.READ, f"{victim.dir}/records", error=errno.EIO)
+        wait_until(lambda: "the disk fails" in victim.log.read_text(), 10, "the helper to notice")
+        before = entries(victim, RECORD)
+        for block in range(20, 41):
+            save(sim, 0, "f", block, (100 * block,), noise((100,), seed=block))
+        assert entries(victim, RECORD) <= before
+        published(site, "jet", 0)
