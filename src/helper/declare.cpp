@@ -1,6 +1,7 @@
 #include "helper/declare.hpp"
 
 #include "ledger/left_runs.hpp"
+#include "ledger/old_runs.hpp"
 #include "node/directory.hpp"
 #include "store/claims.hpp"
 #include "store/run_order.hpp"
@@ -34,6 +35,8 @@ Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, 
   const Result<bool> closed = has_file(store, layout::closed(id));
   if (!closed) return fail(closed.error());
   if (!*closed && describe_difference(info->declaration, declaration).empty()) {
+    const Result<> known = info->has_intact_mark ? Result<>() : check_no_old_members(store, id, pool);
+    if (!known) return fail(known.error());
     if (const Result<Claimable> claimed = claim_run(store, id, pool, 0); !claimed)
       return fail(claimed.error());
   }

@@ -25,7 +25,6 @@ class Helper::Parts {
               env.network, env.kv, workers_, workers_.gate()),
         proof_(node_, workers_),
         members_(node_, env.votes),
-        witness_(node_, members_),
         tenure_(node_, members_),
         proposer_(node_),
         copier_(node_),
@@ -36,6 +35,8 @@ class Helper::Parts {
         assembler_(node_, analyst_, config.least_early_flush),
         keeper_(node_, members_, proposer_, assembler_, config.ledger),
         opener_(node_, keeper_),
+        old_copies_(node_, members_, proposer_, std::bind_front(&Opener::wake, &opener_)),
+        witness_(node_, members_, old_copies_),
         seals_(config.seal_key),
         intake_(node_, depot_, copier_, seals_, std::bind_front(&Opener::wake, &opener_)),
         commit_desk_(node_, proposer_, seals_, std::bind_front(&Opener::wake, &opener_)),
@@ -134,7 +135,6 @@ class Helper::Parts {
   Node node_;
   StoreProof proof_;
   Members members_;
-  Witness witness_;
   Tenure tenure_;
   Proposer proposer_;
   Copier copier_;
@@ -143,6 +143,8 @@ class Helper::Parts {
   Assembler assembler_;
   Keeper keeper_;
   Opener opener_;
+  OldCopies old_copies_;
+  Witness witness_;
   Seals seals_;
   Intake intake_;
   CommitDesk commit_desk_;

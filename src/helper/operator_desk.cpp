@@ -4,6 +4,7 @@
 #include "helper/left_listing.hpp"
 #include "ledger/correction.hpp"
 #include "ledger/left_runs.hpp"
+#include "ledger/old_runs.hpp"
 #include "ledger/parked.hpp"
 #include "ledger/succession.hpp"
 #include "publish/holder_census.hpp"
@@ -194,6 +195,11 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
     const RunRef& run = *found;
     if (run->closed && run->ledger.parked() && run->settlers.empty()) co_return NoReply{};
     if (run->modified == 0) {  // Its snapshot is claimed only once etcd can tell whether anything changes.
+      const auto checking = node_.in_store(Lane::kControl, check_no_old_members, request.run, node_.pool);
+      const std::optional<Result<>> known = co_await checking.until(deadline);
+      if (!known) co_return fail(Code::kUnavailable, "the store does not answer");
+      if (!*known)
+        co_return fail(Code::kConflict, "{}", known->error().message);  // No other helper is to try.
       const Result<KvOutcome> outcome = co_await node_.transact(replace(*run));
       if (!outcome) co_return fail(outcome.error());
     } else if (!run->closed) {

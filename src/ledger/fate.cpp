@@ -7,9 +7,7 @@ Fate fate_of(const LedgerPart& copy, Standing standing, const Directory& directo
   const RunRef run = directory.run(copy.run);
   if (run && run->ledger.id == copy.config) return Fate::kCurrent;
   if (run && copy.pledged != ConfigId{} && run->ledger.id == copy.pledged) return Fate::kAwaited;
-  if (copy.generation == 0) {  // An earlier release wrote it, so any ledger that is made now comes after it.
-    return run && has_living_member(run->ledger, directory) ? Fate::kSuperseded : Fate::kInDoubt;
-  }
+  if (copy.generation == 0) return Fate::kInDoubt;  // An earlier release wrote it.
   // Each run of one name counts its own generations.
   if (run && copy.origin.sequence && copy.origin.sequence != run->sequence) return Fate::kInDoubt;
   if (run && supersedes(run->ledger, copy)) return Fate::kSuperseded;

@@ -4,6 +4,8 @@
 
 #include "async/side_by_side.hpp"
 #include "ledger/correction.hpp"
+#include "ledger/old_copies.hpp"
+#include "ledger/old_runs.hpp"
 #include "ledger/placement.hpp"
 #include "ledger/roster.hpp"
 #include "ledger/succession.hpp"
@@ -177,8 +179,16 @@ Task<Handover::Reading> Handover::take_from_store() {
       co_await node_.in_store(Lane::kControl, newest_in_store, id, node_.pool);
   if (!newest) co_return fail(newest.error());
   if (newest->parked()) {
+    // An entry that this release made from a snapshot has seen to it that nobody went on from there.
+    Result<OldLedger> old = OldLedger::kAccountedFor;
+    if (!run_->sequence || run_->ledger.generation == 0)
+      old = co_await node_.in_store(Lane::kControl, find_old_ledger, id, node_.pool, run_->ledger.generation);
+    if (!old && old.error().code != Code::kNotFound) co_return fail(old.error());
     Result<ParkedLedger> parked =
         co_await node_.in_store(Lane::kControl, take_parked, id, run_->ledger.generation, node_.pool);
+    if (parked && !old) co_return fail(old.error());
+    if (parked && (*old == OldLedger::kClaimed || *old == OldLedger::kUnsettled))
+      co_return co_await with_old_copies(std::move(*parked));
     if (parked || parked.error().code != Code::kClosed) co_return parked;
   }
   const Result<bool> corrected = co_await correct_entry(node_, *run_);
@@ -213,8 +223,15 @@ Task<Handover::Reading> Handover::take_from_members() {
     states.emplace_back(std::move(*earlier));
   }
   ParkedLedger sealed{run_->ledger.generation, merge_states(states)};
+  if (is_old(run_->ledger)) co_return co_await with_old_copies(std::move(sealed));
   if (!doubtful && !has_gaps) co_return sealed;
   co_return co_await node_.in_store(Lane::kControl, catch_up, run_->declaration.id, std::move(sealed));
+}
+
+Task<Result<ParkedLedger>> Handover::with_old_copies(ParkedLedger own) {
+  return merge_old_copies(node_, run_, std::move(own), [this](Identity helper, ConfigId config) {
+    return read_sealed(std::move(helper), config, {.most = terms_.page_votes});
+  });
 }
 
 // Ends once the answers suffice, or no more can come.
@@ -223,7 +240,7 @@ Task<MemberStates> Handover::seal_members(VotePage from) {
   MemberStates states(members.size());
   const Inbox<Answer<LedgerState>> answers(node_.loop);
   const auto read = [&](size_t index) -> Task<> {
-    Result<LedgerState> state = co_await read_sealed(members[index], from);
+    Result<LedgerState> state = co_await read_sealed(members[index], run_->ledger.id, from);
     answers.push({index, std::move(state)});
   };
   Scope readers;
@@ -250,9 +267,9 @@ Task<MemberStates> Handover::seal_members(VotePage from) {
 }
 
 // A sealed member gains no votes, and drops only those of published steps. So its pages make one answer.
-Task<Result<LedgerState>> Handover::read_sealed(Identity member, VotePage from) {
+Task<Result<LedgerState>> Handover::read_sealed(Identity member, ConfigId config, VotePage from) {
   if (const HelperEntry* now = node_.directory.helper(member.id)) member.address = now->identity.address;
-  ReadLedger request{{run_->declaration.id, run_->ledger.id, member.id}, from};
+  ReadLedger request{{run_->declaration.id, config, member.id}, from};
   request.turn = turn_.number;
   request.driver = node_.self.incarnation;
   const Inbox<Answer<LedgerState>> pages(node_.loop);
@@ -281,9 +298,9 @@ Task<Result<LedgerConfig>> Handover::install(ParkedLedger old) {
   for (int round = 0; round < kMostRounds && targets_.size() >= kQuorum && !is_overtaken(); ++round) {
     const ConfigId config{node_.loop.random()};
     const uint64_t generation = old.generation + 1;
-    const LedgerConfig next{
-        config, generation, targets_,
-        run_->ledger.parked() ? Origin{config, generation, run_->sequence} : run_->ledger.origin};
+    const bool is_first = run_->ledger.parked() || is_old(run_->ledger);
+    const LedgerConfig next{config, generation, targets_,
+                            is_first ? Origin{config, generation, run_->sequence} : run_->ledger.origin};
     const bool installed = co_await install_pages(old.ledger, next);
     if (installed) co_return next;
     targets_ = choose_members(node_.directory, *run_, unfit_);

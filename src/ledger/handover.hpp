@@ -45,8 +45,9 @@ class Handover {
   void adopt(LedgerConfig nominee);
   Task<Reading> take_from_store();
   Task<Reading> take_from_members();
+  Task<Result<ParkedLedger>> with_old_copies(ParkedLedger own);
   Task<MemberStates> seal_members(VotePage from);
-  Task<Result<LedgerState>> read_sealed(Identity member, VotePage from);
+  Task<Result<LedgerState>> read_sealed(Identity member, ConfigId config, VotePage from);
   Task<Result<LedgerConfig>> install(ParkedLedger old);
   Task<bool> install_pages(const MergedLedger& ledger, const LedgerConfig& config);
   Task<Result<LedgerConfig>> park(ParkedLedger old);

@@ -1,12 +1,53 @@
 // Earlier releases wrote neither a ledger's members nor its generation to a member's disk, and recorded only
-// some configurations in the store. If etcd is lost just then, the helpers that have a copy make the record.
+// some configurations in the store. So no one copy is taken for the newest. The first handover merges the
+// copies of all helpers, and a helper keeps its own until the ledger has those votes.
 #pragma once
 
-#include "node/node.hpp"
+#include "ledger/members.hpp"
+#include "ledger/parked.hpp"
+#include "ledger/proposer.hpp"
 
 namespace tp {
 
-// What the store has for the run once this call has recorded the copy, if it may be the newest.
-Task<Result<LedgerConfig>> record_old_copy(Node& node, RunId run, ConfigId config);
+struct OldCopy {
+  ConfigId config{};
+  Revision base = 0;
+  StepIndex end = 0;  // Past the last step that is published or has a vote.
+  MSGPACK_DEFINE(config, base, end)
+};
+
+struct ListOldCopies {
+  static constexpr uint16_t kType = 47;
+  using Reply = std::optional<std::vector<OldCopy>>;  // Nothing while the helper reads its disk.
+  RunId run;
+  MSGPACK_DEFINE(run)
+};
+
+using CopyReader = std::function<Task<Result<LedgerState>>(Identity, ConfigId)>;
+
+// `own` is what the entry's members or snapshot hold. Gives it the votes that count among all old copies.
+Task<Result<ParkedLedger>> merge_old_copies(Node& node, RunRef run, ParkedLedger own, CopyReader read);
+
+// Answers for the old copies on this helper's disk, and decides what becomes of each.
+class OldCopies {
+ public:
+  // `wake` gives a parked ledger members.
+  OldCopies(Node& node, Members& members, Proposer& proposer, std::function<void(const RunId&)> wake);
+
+  // Call it again and again while the copy is in doubt.
+  Task<Result<>> testify(std::shared_ptr<Member> member);
+
+ private:
+  void on_list(const ListOldCopies& request, const Caller& caller);
+  // These are true once the copy's votes are not needed.
+  Task<Result<bool>> is_spare(std::shared_ptr<Member> member);
+  Task<Result<bool>> record(std::shared_ptr<Member> member, uint64_t generation);
+  Task<Result<bool>> pass_on(std::shared_ptr<Member> member);
+
+  Node& node_;
+  Members& members_;
+  Proposer& proposer_;
+  std::function<void(const RunId&)> wake_;
+};
 
 }  // namespace tp

@@ -5,8 +5,6 @@
 namespace tp {
 namespace {
 
-std::string records_folder(const RunId& run) { return layout::run_folder(run) + "/members"; }
-
 std::string record_key(const RunId& run, uint64_t generation, std::string_view pool) {
   return fmt::format("{}/{:012}-{}", records_folder(run), generation, layout::escape(pool));
 }
@@ -78,6 +76,8 @@ Result<Whereabouts> find_run(Store& store, const RunId& run, std::optional<uint6
 }
 
 }  // namespace
+
+std::string records_folder(const RunId& run) { return layout::run_folder(run) + "/members"; }
 
 Result<LedgerConfig> record_members(Store& store, const RunId& run, const LedgerConfig& config,
                                     const PoolName& pool) {

@@ -8,6 +8,8 @@
 
 namespace tp {
 
+std::string records_folder(const RunId& run);
+
 // Call it only after the swap has won. Returns the configuration that counts for that generation: the first.
 Result<LedgerConfig> record_members(Store& store, const RunId& run, const LedgerConfig& config,
                                     const PoolName& pool);

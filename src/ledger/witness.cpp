@@ -4,7 +4,6 @@
 
 #include "async/side_by_side.hpp"
 #include "ledger/correction.hpp"
-#include "ledger/old_copies.hpp"
 #include "store/results.hpp"
 
 namespace tp {
@@ -16,7 +15,8 @@ constexpr size_t kAtOnce = 2;  // The store's other work must not wait for this.
 
 }  // namespace
 
-Witness::Witness(Node& node, Members& members) : node_(node), members_(members) {
+Witness::Witness(Node& node, Members& members, OldCopies& old_copies)
+    : node_(node), members_(members), old_copies_(old_copies) {
   node_.rpc.serve<HasOtherEtcd>(Access::kPoolKey, [this](HasOtherEtcd request, const Caller& caller) {
     scope_.spawn(answer_other_etcd(node_, request, caller));
   });
@@ -59,7 +59,7 @@ Task<Result<>> Witness::testify(std::shared_ptr<Member> member) {
       co_await node_.in_store(Lane::kControl, whereabouts_of, copy.run, copy.origin);
   if (!run) co_return fail(run.error());
   if (*run != Whereabouts::kInStore) co_return let_go(*member, *run);
-  if (copy.generation == 0) co_return co_await testify_old(member);
+  if (copy.generation == 0) co_return co_await old_copies_.testify(member);
   if (copy.won && !member->recorded) {
     const Result<LedgerConfig> first =
         co_await node_.in_store(Lane::kControl, record_members, copy.run, config_of(copy), node_.pool);
@@ -85,19 +85,6 @@ Task<Result<>> Witness::testify(std::shared_ptr<Member> member) {
     }
   }
   if (!member->holds_votes()) members_.drop(*member);
-  co_return Result<>();
-}
-
-Task<Result<>> Witness::testify_old(std::shared_ptr<Member> member) {
-  const RunRef run = node_.directory.run(member->run());
-  if (run && !run->ledger.parked()) co_return Result<>();  // Its members decide.
-  const Result<LedgerConfig> newest = co_await record_old_copy(node_, member->run(), member->config());
-  if (!newest) co_return fail(newest.error());
-  if (newest->id == member->config()) {
-    member->confirm(*newest);
-  } else if (members_.fate(*member) == Fate::kInDoubt) {
-    members_.drop(*member);
-  }
   co_return Result<>();
 }
 

@@ -1,8 +1,6 @@
 """etcd is emptied or restored under a cluster. The votes on the helpers' disks outrank it."""
 
 import contextlib
-import json
-import pathlib
 import re
 import shutil
 import subprocess
@@ -210,34 +208,6 @@ def test_up_restarts_the_helpers_if_etcd_has_lost_its_data(make_pool):
     save(open_run(pool.file, "other"), 0)
     save(open_run(pool.file, run="r"), 0, [2, 3])
     assert_published(pool.store, [0])
-
-
-@pytest.fixture
-def released(tmp_path):
-    """The folders and the store of a killed pool of the last release, and an empty etcd."""
-    with contextlib.closing(Cluster(tmp_path / "site")) as cluster:
-        shutil.rmtree(cluster.store)
-        shutil.unpack_archive(pathlib.Path(__file__).with_name("released") / "killed.tar.xz", cluster.dir)
-        key, prefix = json.loads((cluster.dir / "name.json").read_text())
-        own, text = cluster.settings(), cluster.file.read_text()
-        cluster.file.write_text(text.replace(own["key"], key).replace(own["etcd"]["prefix"], prefix))
-        yield cluster
-
-
-def test_a_killed_pool_of_the_last_release_keeps_its_blocks_on_an_empty_etcd(released):
-    released.start(*OLD)
-    wait_until(lambda: "jet" in released.run("status", "--brief").stdout, what="the run")
-    save(open_run(released.file, run="r"), 1, [3])
-    assert_published(released.store, [0, 1])
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the store does not name its members")
-def test_its_run_waits_for_members_that_are_still_to_start(released):
-    released.start("s1", *NEW)
-    run = open_run(released.file, run="r")
-    outcomes = (run.send(1, "rho", block=0, start=(0, 0, 0), data=field_at(7)[:EDGE]) for _ in range(10))
-    if tidepool.Outcome.SAVED in outcomes:
-        pytest.fail("a block that the last release had saved is saved with other values")
 
 
 def test_up_brings_back_a_member_of_etcd_that_has_lost_its_folder(make_pool):

@@ -1,30 +1,56 @@
-"""Makes killed.tar.xz: the helpers' folders and the store of a pool of 598ee29 that was killed in step 1.
+"""Makes the archives beside it: the helpers' folders and the store of a pool of 598ee29, killed in step 1.
 
-Run it with PYTHONPATH set to this repository's tests/ and the build/python of 598ee29, and TIDEPOOL_BUILD to
-that build.
+Run it with the archives' names, PYTHONPATH set to this repository's tests/ and the build/python of 598ee29,
+and TIDEPOOL_BUILD to that build.
 """
 
 import contextlib
 import json
 import os
 import pathlib
+import shutil
+import sys
 import tarfile
 import tempfile
 
 from support.cluster import Cluster
 from support.small_run import assert_published, open_run, save
 
-with tempfile.TemporaryDirectory() as scratch:
-    with contextlib.closing(Cluster(pathlib.Path(scratch) / "site")) as cluster:
-        cluster.start("s1", "s2", "s3")
-        run = open_run(cluster.file, run="r")
-        save(run, 0)
-        assert_published(cluster.store, [0])
-        save(run, 1, [0, 1, 2])
-        cluster.kill()
-        settings = cluster.settings()
-        (cluster.dir / "name.json").write_text(json.dumps([settings["key"], settings["etcd"]["prefix"]]))
-        with tarfile.open(pathlib.Path(__file__).with_name("killed.tar.xz"), "w:xz") as archive:
-            for name in "s1", "s2", "s3", "store", "name.json":
-                archive.add(cluster.dir / name, name)
+OLD, NEW = ("s1", "s2", "s3"), ("n1", "n2", "n3")
+
+
+def killed(cluster, run):
+    save(run, 1, [0, 1, 2])
+    return OLD
+
+
+def resumed(cluster, run):
+    """OLD had the ledger with block 0, and parked it. NEW have it with blocks 0 to 2."""
+    save(run, 1, [0])
+    cluster.back_up().rename(cluster.dir / "backup")
+    for name in OLD:  # A copy that is dropped stays on the disk for a while, and a restart brings it back.
+        shutil.copytree(cluster.dir / name, cluster.dir / "kept" / name)
+    cluster.drain(*OLD)
+    cluster.ports = dict(zip(NEW, cluster.ports.values()))
+    cluster.start(*NEW)
+    save(run, 1, [1, 2])
+    for name in OLD:
+        (cluster.dir / "kept" / name).rename(cluster.dir / name)
+    return *OLD, *NEW, "backup"
+
+
+for story in sys.argv[1:]:
+    with tempfile.TemporaryDirectory() as scratch:
+        with contextlib.closing(Cluster(pathlib.Path(scratch) / "site")) as cluster:
+            cluster.start(*OLD)
+            run = open_run(cluster.file, run="r")
+            save(run, 0)
+            assert_published(cluster.store, [0])
+            folders = {"killed": killed, "resumed": resumed}[story](cluster, run)
+            cluster.kill()
+            settings = cluster.settings()
+            (cluster.dir / "name.json").write_text(json.dumps([settings["key"], settings["etcd"]["prefix"]]))
+            with tarfile.open(pathlib.Path(__file__).with_name(f"{story}.tar.xz"), "w:xz") as archive:
+                for name in *folders, "store", "name.json":
+                    archive.add(cluster.dir / name, name)
 os._exit(0)  # The pool is gone, so the run cannot be checked.
