@@ -1,11 +1,29 @@
-# A killed pool of 598ee29 lost its votes if it was upgraded on an empty etcd
+# A killed pool of 598ee29 lost its votes if it was upgraded on an empty or restored etcd
 
-**Found** by an independent test of the operator's tools.
+**Found** by two independent tests of the operator's tools. The second broke the first fix.
 
-**Cause.** That release wrote neither members nor a generation with its votes, so they could not be put back into etcd. They were dropped whenever etcd had no ledger for the run.
+**Cause.** That release wrote neither members nor a generation with its votes, so they could not be put back into etcd, and were dropped. The first fix recorded the first configuration that
+found two members, and dropped all others. But a restart brings back copies that were dropped, and the store cannot rule those out: a rival that lost a resume has no successor record, and nor has a ledger that moved while the store was away.
+A backup could name such a stale one too. And a job that opened the run first began with the snapshot.
 
-**Fix.** They are kept if the store shows this pool's claim on the newest snapshot, and no successor. The helpers that have the same configuration find each other, and two of them make the record that the release did not write. The rest is any restore.
+**Fix.** No copy is chosen. A record or a backup only brings about the first handover, which reads the old copies of every helper that answers (`old_copies.cpp`) and merges them (`old_rules.cpp`):
 
-**Test.** `test_a_killed_pool_of_the_last_release_keeps_its_blocks_on_an_empty_etcd`, on folders that 598ee29 left.
+- Each copy has the etcd revision on which its handover was based. The highest is the latest, and rivals have the same.
+- A vote with a proposer's ballot proves that its configuration won. So among rivals that one counts first.
+- Lower revisions count only if etcd names the configuration, or the latest may be an install that was cut short and shares a vote with them. They may be remains of a removed run of the same name.
+- The store, and no copy, says how many steps are published.
 
-**Limit.** The store cannot tell such a run from one that never had members. A job that opens it before two of its members have started begins with the snapshot.
+An empty etcd does not say which helpers exist, so that handover cannot know that it has heard all. It notes the lowest revision that counted in the store. A helper with a copy from there on commits each vote
+again as a proposer, and drops the copy only then.
+
+A run whose newest snapshot the release claimed, with no record since, is neither opened nor closed until two helpers with one configuration are back. The store cannot tell it from a run that never got members, so `adopt` is the way out.
+
+**Tests.** `tests/cli/test_killed_release.py`, on folders and a backup that 598ee29 left, and `tests/ledger/old_rules_test.cpp`.
+
+**Cost.** Giving a new run its first members reads its declaration once more. The first handover after an upgrade needs one small write to the store.
+
+**Wrong guesses.** Merging all copies by ballot fails: an installed vote has the highest ballot, so a loser's would beat what the winner chose. "The store has some record" does not show that this release has had the ledger, since
+the stale members that a backup names write one.
+
+**Limits.** If all three members of a stale copy start before any helper with a newer one, the run goes on. A job that sends other values for a block before those helpers start gets SAVED, and they log an error. If the run is closed by then, their votes are dropped.
+Revisions of two etcds cannot be compared, so a copy from before an earlier loss of etcd can pass for the latest, if its steps are still unpublished and etcd names no other.

@@ -210,6 +210,28 @@ def test_up_restarts_the_helpers_if_etcd_has_lost_its_data(make_pool):
     assert_published(pool.store, [0])
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the store cannot tell that it lost")
+def test_the_snapshot_of_a_parking_that_lost_does_not_outrank_unrecorded_members(cluster):
+    run = begin(cluster)
+    cluster.drain(*OLD)
+    seeds, cluster.ports = cluster.ports, dict(zip(NEW, cluster.ports.values()))
+    cluster.start(*NEW)
+    save(run, 1, [2])
+    cluster.restore(None)
+    folder = cluster.store / "jet" / "r"
+    snapshot = max(folder.glob("ledgers/0*")).name
+    # As if NEW had got the ledger from OLD instead, while the store was away.
+    for file in max(folder.glob("members/0*")), *folder.glob(f"claims/{snapshot}*"):
+        file.unlink()
+    cluster.ports = seeds
+    cluster.start(*OLD)
+    run = open_run(cluster.file, run="r")
+    other = field_at(7)[:EDGE]
+    outcomes = (run.send(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=other) for _ in range(10))
+    if tidepool.Outcome.SAVED in outcomes:
+        pytest.fail("a block that was saved is saved with other values")
+
+
 def test_up_brings_back_a_member_of_etcd_that_has_lost_its_folder(make_pool):
     pool = make_pool(3, "--etcd-members", 3)
     run = open_run(pool.file, run="r")
