@@ -6,9 +6,10 @@
 #include "admin/services.hpp"
 #include "cli/results_options.hpp"
 #include "ledger/messages.hpp"
+#include "ledger/old_runs.hpp"
 #include "ledger/succession.hpp"
 #include "local/local_pool.hpp"
-#include "store/claims.hpp"
+#include "store/adoption.hpp"
 
 namespace tp::cli {
 namespace {
@@ -53,14 +54,20 @@ Result<> adopt(const RunOptions& options) {
   }
   // The claim has this pool's former name, if its key has changed or its folder has moved.
   const bool is_served_here = own && foreign && !own->parked() && own->generation >= foreign->generation;
-  if (claimable || is_served_here) {
+  const Result<OldLedger> old = find_old_ledger(run->store(), run->id(), name, 0);
+  if (!old) return fail(old.error());
+  if ((claimable && *old != OldLedger::kClaimed) || is_served_here) {
     fmt::print("No other pool has {}.\n", to_string(run->id()));
     return {};
   }
   if (Result<> gone = check_gone(*pool, foreign.value_or(LedgerConfig()).members); !gone) return gone;
   return adopt_run(run->store(), run->id(), name).map([&] {
     std::this_thread::sleep_for(kClaimLasts + kClaimLasts / 10);  // The pool may be alive after all.
-    fmt::print("Adopted {}. Send its unpublished steps again.\n", to_string(run->id()));
+    fmt::print(
+        "Adopted {}. Send its unpublished steps again.\n"
+        "If its former pool may only be cut off from the store, end the jobs that send to it: what it "
+        "acknowledges now is lost.\n",
+        to_string(run->id()));
   });
 }
 

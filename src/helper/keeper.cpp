@@ -273,7 +273,7 @@ Task<Result<>> Keeper::release(RunRef run, Tending& tending) {
   const RunId& id = run->declaration.id;
   const uint64_t generation = run->ledger.generation;
   const Result<Claimable> claim =
-      co_await node_.in_store(Lane::kControl, check_claim, id, node_.pool, generation);
+      co_await node_.in_store(Lane::kControl, decide_claim, id, node_.pool, generation);
   Result<> done;
   if (!claim && !claim.error().permanent()) done = fail(claim.error());
   if (claim && claim->mine && claim->newest.generation == generation && !is_wished(*run)) {

@@ -5,6 +5,7 @@
 #include "ledger/fate.hpp"
 #include "ledger/parked.hpp"
 #include "ledger/succession.hpp"
+#include "ledger/tenancy.hpp"
 #include "store/results.hpp"
 
 namespace tp {
@@ -120,6 +121,8 @@ Task<Result<bool>> correct_entry(Node& node, RunEntry run) {
   if (!outcome) co_return fail(outcome.error());
   if (outcome->won) {
     node.count("entry_corrected_from_store");
+    if (!run.ledger.parked())
+      node.in_store(Lane::kControl, report_adoption, run.declaration.id, run.ledger.generation);
     spdlog::warn("etcd had generation {} of the ledger of {}, and the store has {}; going by the store",
                  run.ledger.generation, to_string(entry.declaration.id), entry.ledger.generation);
   }

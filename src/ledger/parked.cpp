@@ -3,6 +3,7 @@
 #include "format/envelope.hpp"
 #include "format/layout.hpp"
 #include "ledger/succession.hpp"
+#include "ledger/tenancy.hpp"
 #include "node/tidy.hpp"
 #include "store/claims.hpp"
 
@@ -49,6 +50,7 @@ Result<> write_parked(Store& store, const RunEntry& run, uint64_t generation, co
   if (!found) return fail(found.error());
   const std::string key = *found == Whereabouts::kInStore ? layout::ledger(run.declaration.id, generation)
                                                           : aside(run, generation);
+  if (!ledger.votes.empty()) report_adoption(store, run.declaration.id, generation);
   LedgerSnapshot snapshot = to_snapshot(ledger);
   snapshot.pool = pool;
   return store.create(key, {wrap(FileKind::kLedgerSnapshot, snapshot)}).map([](bool /*created*/) {});

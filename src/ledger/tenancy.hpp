@@ -17,7 +17,9 @@ struct Tenancy {
   [[nodiscard]] Result<> allows(uint64_t generation, std::optional<uint64_t> of_run) const;
 };
 
-// Blocks.
+// These block.
 Result<Tenancy> read_tenancy(Store& store, const RunId& run);
+// Tells the operator if the ledger of that generation has been left behind by an adoption. True if so.
+bool report_adoption(Store& store, const RunId& run, uint64_t generation);
 
 }  // namespace tp

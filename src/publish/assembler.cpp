@@ -10,7 +10,7 @@
 #include "node/tidy.hpp"
 #include "publish/collector.hpp"
 #include "publish/holder_census.hpp"
-#include "store/claims.hpp"
+#include "store/adoption.hpp"
 
 namespace tp {
 namespace {
@@ -45,13 +45,16 @@ StepProblem problem_of(std::string message, std::vector<Slot> at_fault, bool per
 }
 
 // True if this call created the manifest.
-Result<bool> create_manifest(Store& store, const StepName& step, const Manifest& manifest) {
+Result<bool> create_manifest(Store& store, const StepName& step, const Manifest& manifest,
+                             uint64_t generation) {
+  const Buffers bytes{encode_manifest(manifest)};
   if (!manifest.files.empty()) {  // A pack may be listed before its writer has synced the folder.
-    if (const Result<> synced = store.sync(layout::step_folder(step.run, step.step)); !synced)
-      return fail(synced.error());
+    const Result<> ready = store.sync(layout::step_folder(step.run, step.step)).and_then([&] {
+      return leave_draft(store, step.run, step.step, generation, bytes);
+    });
+    if (!ready) return fail(ready.error());
   }
   const std::string key = layout::manifest(step.run, step.step);
-  const Buffers bytes{encode_manifest(manifest)};
   Result<bool> created = store.create_under(layout::declaration(step.run), key, bytes);
   // A run that has only lost its declaration goes on.
   if (!created && created.error().code == Code::kNotFound && is_declared(store, step.run).value_or(false))
@@ -169,8 +172,8 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   manifest.published_unix_ms = node_.loop.unix_ms();
   scope_.spawn(sweep_later(step));  // Even a create that fails may have taken effect.
   const Instant writing = node_.loop.now();
-  const Result<bool> created =
-      co_await node_.in_store(Lane::kControl, create_manifest, step, std::move(manifest));
+  const Result<bool> created = co_await node_.in_store(Lane::kControl, create_manifest, step,
+                                                       std::move(manifest), run->ledger.generation);
   if (!created) co_return fail(created.error());
   if (const Instant now = node_.loop.now(); now - began > kSlow) {
     spdlog::info(
@@ -187,7 +190,7 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
                         node_.loop.now() - writing};
 }
 
-// A pool that wakes after an adoption must not publish over the blocks that the adopter has saved.
+// Nothing is written for a run that has been removed or adopted. leave_draft() has the last word on adoption.
 Task<Result<>> Assembler::check_tenancy(RunRef run) {
   const Instant began = node_.loop.now();
   std::erase_if(checked_, [&](const auto& item) { return item.second + kClaimLasts / 2 < began; });

@@ -171,6 +171,13 @@ class AgreeingStore final : public Store {
 
 }  // namespace
 
+Result<bool> has_vote_for(Store& store, const std::string& key) {
+  return store.list(ballots_folder(key)).map([](const std::vector<StoreEntry>& files) {
+    return std::ranges::any_of(files,
+                               [](const StoreEntry& file) { return file.is_file_ending(kValueSuffix); });
+  });
+}
+
 std::unique_ptr<Store> make_agreeing_store(std::unique_ptr<Store> store) {
   return std::make_unique<AgreeingStore>(std::move(store));
 }

@@ -9,4 +9,7 @@ namespace tp {
 
 std::unique_ptr<Store> make_agreeing_store(std::unique_ptr<Store> store);
 
+// True if a create has left a vote for the file, so that the next one may write those bytes. For any store.
+Result<bool> has_vote_for(Store& store, const std::string& key);
+
 }  // namespace tp

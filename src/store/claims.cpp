@@ -2,6 +2,7 @@
 
 #include "format/envelope.hpp"
 #include "format/layout.hpp"
+#include "store/agreeing_store.hpp"
 #include "store/keys.hpp"
 
 namespace tp {
@@ -58,23 +59,23 @@ Result<Claimable> claim_run(Store& store, const RunId& run, const PoolName& pool
   return claimable;
 }
 
+Result<Claimable> decide_claim(Store& store, const RunId& run, const PoolName& pool, uint64_t parked) {
+  Result<Claimable> claimable = check_claim(store, run, pool, parked);
+  if (!claimable || claimable->mine) return claimable;
+  const Result<bool> is_undecided = has_vote_for(store, layout::claim(run, claimable->newest.generation));
+  if (!is_undecided) return fail(is_undecided.error());
+  if (!*is_undecided) return claimable;
+  return claim_run(store, run, pool, parked).map([](Claimable claimed) {
+    claimed.mine = true;
+    return claimed;
+  });
+}
+
 Result<> claim_live_run(Store& store, const RunId& run, const PoolName& pool, uint64_t generation) {
   const Result<StoredSnapshot> newest = read_newest_snapshot(store, run);
   if (!newest) return fail(newest.error());
   if (newest->generation > generation) return {};
   return create_claim(store, run, newest->generation, pool).map([](const PoolName& /*holder*/) {});
-}
-
-Result<> adopt_run(Store& store, const RunId& run, const PoolName& pool) {
-  Result<StoredSnapshot> newest = read_newest_snapshot(store, run);
-  if (!newest) return fail(newest.error());
-  const uint64_t generation = newest->generation + kAdoptionLeap;
-  newest->snapshot.pool = pool;
-  newest->snapshot.visits.clear();
-  if (const Result<> claimed = store.put(layout::claim(run, generation), {wrap(FileKind::kClaim, pool)});
-      !claimed)
-    return claimed;
-  return store.put(layout::ledger(run, generation), {wrap(FileKind::kLedgerSnapshot, newest->snapshot)});
 }
 
 Result<> free_run(Store& store, const RunId& run, uint64_t generation) {

@@ -19,14 +19,14 @@ struct Claimable {
 Result<Claimable> check_claim(Store& store, const RunId& run, const PoolName& pool, uint64_t parked);
 // The same, and claims the snapshot.
 Result<Claimable> claim_run(Store& store, const RunId& run, const PoolName& pool, uint64_t parked);
+// Like check_claim(), but first decides a claim that a failed create has left undecided.
+Result<Claimable> decide_claim(Store& store, const RunId& run, const PoolName& pool, uint64_t parked);
 // For a ledger that version 0.1.0 gave members, without a claim, and that has reached `generation`.
 Result<> claim_live_run(Store& store, const RunId& run, const PoolName& pool, uint64_t generation);
 // Far more generations than a ledger goes through between two snapshots.
 constexpr uint64_t kAdoptionLeap = 10'000'000;
 // How long a member goes on voting after the store has shown no adoption.
 constexpr std::chrono::nanoseconds kClaimLasts = std::chrono::seconds(5);
-// Claims a copy of the newest snapshot, whoever has that. Its generation supersedes the former pool's ledger.
-Result<> adopt_run(Store& store, const RunId& run, const PoolName& pool);
 
 // Says that the ledger is parked at this snapshot. The snapshot alone does not: its handover may have lost.
 Result<> free_run(Store& store, const RunId& run, uint64_t generation);

@@ -1,6 +1,7 @@
 """`forget`, `adopt` and `down` give up no block that could have been kept."""
 
 import contextlib
+import itertools
 import shutil
 import signal
 
@@ -73,6 +74,28 @@ def test_after_down_the_store_has_every_block_even_of_a_pool_that_was_killed(mak
     first.down()
     save(open_run(second.file, run="r"), 0, [2, 3])
     assert_published(tmp_path / "store", [0, 1])
+
+
+@pytest.mark.parametrize("then", ["sends", "stops"])
+def test_a_pool_that_was_cut_off_in_an_adoption_says_what_it_gives_up(cluster, make_pool, tmp_path, then):
+    run = open_run(cluster.file, run="r")
+    store = cluster.store.rename(tmp_path / "store")
+    cluster.signal(signal.SIGSTOP, *SEEDS)
+    assert "cut off from the store" in make_pool(3, "--store", store).run("adopt", "jet").stdout
+    cluster.signal(signal.SIGCONT, *SEEDS)
+    save(run, 0, [0])
+    store.rename(cluster.store)
+    if then == "stops":
+        cluster.drain(*SEEDS)
+
+    def has_told():
+        with contextlib.suppress(tidepool.Conflict):
+            if then == "sends":
+                run.send(next(steps), "rho", block=0, start=(0, 0, 0), data=field_at(0)[:EDGE])
+        return any("not published are given up" in log.read_text() for log in cluster.dir.glob("*.log"))
+
+    steps = itertools.count(1)
+    wait_until(has_told, what="the error in a log")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it cannot tell that from an outage")

@@ -48,7 +48,6 @@ def save(pool, blocks, value):
     sim.flush(60)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a store cannot fence a write")
 def test_a_manifest_that_is_on_its_way_in_an_adoption_replaces_no_block(bucket, make_pool):
     held, release = hold_first_manifest(bucket, rivals_too=True)
     first, second = (make_pool(3, "--store", bucket.location) for _ in range(2))
@@ -56,12 +55,19 @@ def test_a_manifest_that_is_on_its_way_in_an_adoption_replaces_no_block(bucket, 
     wait_until(lambda: held, what="the manifest")
     for pid in first.pids():
         os.kill(pid, signal.SIGSTOP)
+    bucket.between = lambda key: None  # Those that are held stay so.
     second.run("adopt", "jet")
-    save(second, [(0, 0)], 2)
+    try:
+        save(second, [(0, 0)], 2)
+        acknowledged = 2
+    except tidepool.Conflict:
+        acknowledged = 1
     release()
     first.kill()
-    if tidepool.results(bucket.location)["jet"][0]["u"][...][0] != 2:
-        pytest.fail("the adopter's block is not in the result")
+    assert tidepool.results(bucket.location)["jet"][0]["u"][...][0] == acknowledged
+    save(second, [(1, 0), (1, 1)], 2)
+    assert list(tidepool.results(bucket.location)["jet"].wait(1, timeout=30)["u"][...]) == [2, 2]
+    assert not [key for key in bucket.objects if "000000000000/draft" in key]
 
 
 def test_a_slipping_write_does_not_bring_back_a_deleted_manifest(bucket, make_pool):

@@ -12,7 +12,7 @@ class _Bucket(http.server.BaseHTTPRequestHandler):
     def do_PUT(self):
         body = self.rfile.read(int(self.headers["Content-Length"]))
         key, server = self.key(), self.server
-        if server.full and (body or not server.takes_empty_files):
+        if server.refuses(key) or server.full and (body or not server.takes_empty_files):
             return self.answer(400, b"<Error><Code>QuotaExceeded</Code></Error>")
         with server.lock:
             if "If-None-Match" in self.headers:
@@ -57,9 +57,9 @@ class _Bucket(http.server.BaseHTTPRequestHandler):
 def serve_bucket(monkeypatch):
     """Yields a server with a `location`, its `objects`, and a list of those `written`.
 
-    It refuses writes while `full`, but for empty ones if it `takes_empty_files`. With its `lock` held, it
-    calls `between(key)` after it has found a create's key free, and before it writes. Without the lock, it
-    calls `before_answer(method, key)`.
+    It refuses writes while `full`, but for empty ones if it `takes_empty_files`, and whenever
+    `refuses(key)`. With its `lock` held, it calls `between(key)` after it has found a create's key free, and
+    before it writes. Without the lock, it calls `before_answer(method, key)`.
     """
     for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
         monkeypatch.setenv(name, "test")
@@ -67,6 +67,7 @@ def serve_bucket(monkeypatch):
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), _Bucket) as server:
         server.objects, server.written, server.lock = {}, [], threading.Condition()
         server.full, server.between = False, lambda key: None
+        server.refuses = lambda key: False
         server.takes_empty_files, server.before_answer = False, lambda method, key: None
         server.location = f"s3://bucket?endpoint=http://127.0.0.1:{server.server_port}&timeout=120"
         threading.Thread(target=server.serve_forever).start()
