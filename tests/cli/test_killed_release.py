@@ -93,6 +93,14 @@ def test_its_run_waits_for_members_that_are_still_to_start(killed):
     complete_the_step(killed)
 
 
+def test_its_run_can_be_adopted_if_those_members_are_gone(killed):
+    start_as_seeds(killed, "s1", "n1", "n2")
+    killed.run("adopt", "jet")
+    save(open_run(killed.file, run="r"), 1)
+    assert_published(killed.store, [0, 1])
+    killed.drain("s1")
+
+
 @pytest.mark.parametrize("etcd", ["empty", "restored"])
 @pytest.mark.parametrize("history", ["moved", "parked"])
 def test_one_newer_copy_outranks_three_stale_ones(resumed, history, etcd):
@@ -133,3 +141,10 @@ def test_the_snapshot_of_a_parking_that_lost_does_not_replace_the_votes(resumed)
     remove_from_run(resumed, "claims/000000000002", "claims/000000000002.free")
     resumed.start(*OLD, *NEW)
     complete_the_step(resumed)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing names the later members")
+def test_a_block_is_not_saved_anew_before_its_members_have_started(resumed):
+    as_if_moved(resumed)
+    resumed.start(*OLD)
+    assert_keeps_block_2(resumed)
