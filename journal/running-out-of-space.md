@@ -18,6 +18,10 @@ turn, second holders too, so the room went to two copies of parts of many steps.
 The question costs three small calls a pack, and only while a helper has records from before its last failed write. If no member is publishing, because the oldest
 step is incomplete or can never be published, packs go as usual, after [a reserve for a step that lacks blocks](later-steps-left-no-room-for-a-straggler.md).
 
+**Still open.** An independent test restarted all helpers two seconds apart. No member answered the first one back, which spent all the freed room on later steps. `test_freed_room_waits_for_a_ledger_that_does_not_answer` is expected to fail.
+Asking the store for the next step, for 30 s after a start, mended that test's six tries. But with half of six helpers away, later steps still took over a quarter of the room in six tries of eight, mostly as parity that its holders store when their partners are gone.
+That may be all that is left of a block, so it cannot simply be put off, and the change was dropped.
+
 ## The staging limit
 
 The limit counted records, but a segment is reused only when all of its entries are released. With one tiny record of an incomplete step after each

@@ -14,6 +14,7 @@ import pytest
 import tidepool
 from faults.rig.shim import Call, Shim
 from support.build import TIDEPOOL, run_program
+from support.cluster import Cluster
 from support.processes import wait_until
 from support.writing import noise
 
@@ -92,6 +93,29 @@ def delete_until_all_are_published(pool, store, steps):
         wait_until(lambda: max(results.steps()) > last, timeout=30, what=f"a step after {last}")
         time.sleep(1)  # So that the store fills again.
     assert np.array_equal(results[steps - 1]["f"][:32], BLOCK)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no member says which step is next")
+def test_freed_room_waits_for_a_ledger_that_does_not_answer(small_store, tmp_path):
+    steps, names = 50, {"s1", "s2", "s3", "a", "b", "c"}
+    with contextlib.closing(Cluster(tmp_path / "cluster", store=small_store / "store")) as pool:
+        pool.start(*names)
+        with leaving_gaps(pool) as client:
+            run = open_noise(client)
+            for step in range(steps):
+                save_step(run, step)
+                if step < 8:
+                    tidepool.results(str(pool.store))["large"].wait(step, timeout=60)
+        members = set(pool.ledger("large"))
+        pool.kill()
+        pool.run("rm", "large", "--before", 7)
+        waiting = max(tidepool.results(str(pool.store))["large"].steps()) + 1
+        before = set(pool.store.rglob("*"))
+        pool.start(*names - members)
+        time.sleep(5)
+        written = {int(file.parent.name) for file in set(pool.store.rglob("steps/*/*")) - before}
+        if max(written, default=waiting) > waiting:
+            pytest.fail(f"step {waiting} waits, and the room went to {sorted(written)}")
 
 
 def test_a_full_store_recovers_after_its_run_is_closed(small_store, make_pool):
