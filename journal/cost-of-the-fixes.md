@@ -28,3 +28,16 @@ The later fixes were timed in the same way. They include repair on suspicion, th
 The peak was lower in each pair, by 7% in the median, and its lag longer. The rest is within the scatter.
 
 Not timed: opening a run, which has more calls to the store and to etcd; a crowd of small blocks, whose commits now ask the holders; `down` with many open steps; and exports, which now sync.
+
+The fixes after those were timed likewise. They include the reserve in the store, the probe of the votes' disk, a look at each journal file as it is synced, and signals that are held back in a put.
+
+| Figure | 549a1f8 | 838f1da |
+|---|---|---|
+| Peak, raw GB/s | 6.22, 5.75, 5.11 | 6.20, 4.85, 5.32 |
+| Peak, raw GB per service CPU-s | 2.23, 2.32, 2.20 | 2.33, 2.11, 2.31 |
+| Peak, worst lag, s | 0.34, 0.69, 1.21 | 0.49, 0.94, 0.63 |
+| Worst stall in a burst, s | 0.39, 0.52, 0.55 | 0.48, 0.67, 0.62 |
+| Draining half the pool, s | 0.28, 0.49, 0.48 | 0.32, 0.58, 0.56 |
+| With analyses, raw GB per service CPU-s | 0.54, 0.50, 0.53 | 0.54, 0.47, 0.42 |
+
+Stalls and drains were longer in each pair, by 0.04 to 0.15 s. In the last two runs of 838f1da the VM waited over 20 s for its host's cores, against at most 4 s in the others, so only the first pair is a fair one.
