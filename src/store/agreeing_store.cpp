@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr int kMostTries = 10;
 constexpr auto kFirstPause = 20ms;
 constexpr auto kLongestPause = 1000ms;
+constexpr auto kSlowestCall = 2s;
+constexpr int kCallsToFinish = 5;  // That a caller needs after its ballot.
 constexpr size_t kRoundDigits = 12;
 constexpr std::string_view kValueSuffix = ".value";
 
@@ -139,7 +141,9 @@ class AgreeingStore final : public Store {
  private:
   Result<bool> create_by(Agreement& agreement, const std::string& key, const Buffer& mine) {
     for (int tries = 0; tries < kMostTries; ++tries) {
+      const auto began = std::chrono::steady_clock::now();
       const Result<Buffer> there = store_->read(key, 0, 1);
+      const auto read = std::chrono::steady_clock::now();
       if (!there && there.error().code != Code::kNotFound) return fail(there.error());
       if (there) {
         agreement.clear();
@@ -154,8 +158,14 @@ class AgreeingStore final : public Store {
         if (value->text() != mine.text()) return false;
         return *created ? true : holds(key, mine);
       }
-      const auto longest = std::min(kFirstPause * (1 << tries), kLongestPause);
-      std::this_thread::sleep_for(longest / 2 + 1ms * (std::random_device()() % longest.count()));
+      // Whoever has outbid this caller must get the time to finish, or they take turns at that for ever.
+      const auto call =
+          std::chrono::duration_cast<std::chrono::milliseconds>(std::min<std::chrono::nanoseconds>(
+              {read - began, (std::chrono::steady_clock::now() - read) / 2, kSlowestCall}));
+      const auto longest =
+          std::min(kFirstPause * (1 << tries), kLongestPause) + std::min(2 * tries, 6) * call;
+      std::this_thread::sleep_for(kCallsToFinish * call + longest / 2 +
+                                  1ms * (std::random_device()() % longest.count()));
     }
     return fail(Code::kUnavailable, "cannot create {}: others keep trying to, or listings lack new files",
                 key);

@@ -20,8 +20,8 @@ struct Versions {
 // died.
 class SlippingStore final : public Store {
  public:
-  SlippingStore(Store& store, Versions& versions, int last)
-      : store_(store), versions_(versions), left_(last) {}
+  SlippingStore(Store& store, Versions& versions, int last, std::chrono::milliseconds delay = 0ms)
+      : store_(store), versions_(versions), left_(last), delay_(delay) {}
 
   Result<bool> create(const std::string& key, const Buffers& contents) override {
     if (const Result<> alive = step(); !alive) return fail(alive.error());
@@ -48,13 +48,14 @@ class SlippingStore final : public Store {
 
  private:
   Result<> step() {
-    std::this_thread::sleep_for(1us * (std::random_device()() % 3000));
+    std::this_thread::sleep_for(delay_ + 1us * (std::random_device()() % 3000));
     return left_-- > 0 ? Result<>() : fail(Code::kUnavailable, "dead");
   }
 
   Store& store_;
   Versions& versions_;
   std::atomic<int> left_;
+  std::chrono::milliseconds delay_;
 };
 
 // Takes files of up to `most` bytes, and no create.
@@ -110,6 +111,18 @@ TEST_F(AgreeingStore, RacingCreatesWriteOneVersionAndItsAuthorWins) {
     for (int caller = 0; caller < std::ssize(won); ++caller)
       EXPECT_EQ(won.at(caller), text_at(*store, key) == std::to_string(caller));
   }
+}
+
+TEST_F(AgreeingStore, RacersInASlowStoreLetTheLeaderFinish) {
+  constexpr int kCalls = 24;  // For each, of which one that is alone needs 8.
+  at_once(4, [&](int race) {
+    at_once(4, [&](int caller) {
+      std::this_thread::sleep_for(caller * 200ms);
+      const auto slow = make_agreeing_store(std::make_unique<SlippingStore>(*store, versions, kCalls, 300ms));
+      EXPECT_TRUE(
+          slow->create(fmt::format("jet/r/members/{}", race), text(std::to_string(caller))).has_value());
+    });
+  });
 }
 
 TEST_F(AgreeingStore, CallersThatDieAtAnyPointNeitherBlockTheFileNorChangeIt) {

@@ -1,0 +1,11 @@
+# Creators outbid each other in a slow S3 store
+
+**Found** by an independent test of the pool's core, with no fault. At 150 ms a request, a new run took 35 to 41 s to open, and 3 s at 598ee29.
+
+**Cause.** Several helpers create the same file when a run opens, and first [agree on its bytes](slipping-creates.md). One that was outbid paused for 20 ms at first, whatever the store's speed. It then outbid the leader, which needs five more requests. Ballots went to round 17.
+
+**Fix.** The pause adds five times what a request has just taken, and a random part that grows with each try.
+
+**Test.** `AgreeingStore.RacersInASlowStoreLetTheLeaderFinish`, which fails without the fix.
+
+**What is left.** That run now opens and saves its first step in 10 to 12 s, with ballots up to round 1. Each create still takes six requests more than at 598ee29.
