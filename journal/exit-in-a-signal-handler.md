@@ -14,7 +14,10 @@ and fails the process if they have not in time. Further calls of that thread are
 
 **A wrong guess** was that polling would do for all calls. On a loaded machine the signal often came inside `malloc`, and glibc's own `exit` then hung in `free`. With signals held back, 750 of 750 such exits ended with 0.
 
+An independent test then found that in a program with a second thread, a signal that is held back goes to that one, and the solver goes on putting beside its own exit. So the copy of a block, which takes most of a `put` and holds no lock, takes signals again.
+In the rest of those calls that can still happen.
+
 **Test.** `tests/writer/test_signals.py`. Its cases `waiting`, `freeing` and `exiting` fail without the fix, and `copying` failed now and then with polling alone.
 
-**Cost.** Two system calls for each of those four calls, and two for each sleep. A signal waits for the copy of a block, or for a full pipe on standard error, or goes to another thread meanwhile.
+**Cost.** Two system calls for each of those four calls, and two for each sleep. A signal may wait for a full pipe on standard error.
 A signal inside any other `malloc`, the program's own or that of `connect`, `open` or `close`, can still hang `exit`, as it can without this library.

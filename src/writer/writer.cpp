@@ -155,6 +155,8 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout, Duratio
   Slab slab;
   try {
     slab = slabs_.take(bytes);
+    // A signal that is held back goes to any other thread, and this one would then go on beside its exit.
+    const Activity copying(Activity::kInCall);
     placement->values = copy_in_own_order(placement->values, slab.get());
   } catch (...) {
     const Lock lock(mutex_);

@@ -45,16 +45,16 @@ def end_beside_a_stopped_pool(pool, way, stderr=subprocess.PIPE):
 
 
 @pytest.mark.parametrize("way", ["freeing", "exiting", "threads"])
-def test_a_loss_is_told_though_another_exit_comes_during_the_wait(shared_pool, way):
-    status, errors = end_beside_a_stopped_pool(shared_pool, way)
+def test_a_loss_is_told_though_another_exit_comes_during_the_wait(pool, way):
+    status, errors = end_beside_a_stopped_pool(pool, way)
     assert status == 120 and "not known to be saved" in errors, errors
 
 
-def test_a_line_that_nobody_reads_raises_no_sigpipe(shared_pool):
+def test_a_line_that_nobody_reads_raises_no_sigpipe(pool):
     reading, writing = os.pipe()
     os.close(reading)
     with open(writing) as unread:
-        assert end_beside_a_stopped_pool(shared_pool, "plain", unread)[0] == 120
+        assert end_beside_a_stopped_pool(pool, "plain", unread)[0] == 120
 
 
 def test_the_program_s_own_exit_handlers_do_not_use_up_the_timeout(shared_pool):
