@@ -6,11 +6,12 @@
 
 **Cause.** Only its leaving told the roster that a program had sent anything, and a leaving is tried once. And each member counted its programs and senders by itself, so once each had missed a different leaving, none had the full count.
 
-**Fix.** A program tells the roster at its first block, and repeats that until it is heard. Programs are ordered by their start, and only the latest must have sent: it could not have, unless those before it were in order.
-A quorum has that fact, and the greatest of the members' answers shows it.
-
+**Fix.** Programs are ordered by their start, and only the latest must have sent and left: it could not have sent, unless those before it were in order. A quorum has that fact, and the greatest of the members' answers shows it.
 Uniting the members' lists of programs would also do, but the answer would grow with each output.
 
-**Tests.** `test_a_program_may_follow_one_that_closed_while_the_pool_was_down`, which fails without the fix, and `Roster.MembersThatEachMissedAnotherLeavingStillVouchForTheLatestProgram`.
+**What failed.** For the outage, a program told the roster at its first block. An independent test then showed that such a word is stale if the program crashes: the script's restart was mixed into a half-sent step.
+The 16 ranks that keep watch had always had that fault. Now only a leaving counts, so a program that closes while the pool is down has its successor refused, in a launch of any size. The pool has heard the same as from a crash.
 
-**Cost.** One more synced CHECK from each rank of a default run, at its first block. A pool that saves that block, goes down before the CHECK, and stays down until the program has exited still has the next one refused.
+**Tests.** `Roster.MembersThatEachMissedAnotherLeavingStillVouchForTheLatestProgram` and `test_a_program_may_not_follow_one_that_crashed`. `test_a_program_may_follow_one_that_closed_while_the_pool_was_down` is expected to fail.
+
+**What is left.** A program that has left, connects again and then crashes still counts up to its leaving. That was read, not run. A program could instead say, before its second step, that it may go on: one with a single output could then be followed after an outage. That was not tried.

@@ -27,9 +27,7 @@ bool Roster::note(Visit visit) {
   const auto [entry, is_new] = writers_.try_emplace(visit.writer);
   Visit& known = entry->second;
   if (!is_new && visit.serial <= known.serial) return false;
-  const bool begins_sending =
-      program_of(visit) != 0 && visit.seat->end > 0 && (!known.seat || known.seat->end == 0);
-  const bool is_news = is_new || begins_sending || known.is_dead || known.leaving != visit.leaving ||
+  const bool is_news = is_new || known.is_dead || known.leaving != visit.leaving ||
                        (visit.leaving && (known.seat != visit.seat || known.slip != visit.slip));
   if (!is_new) count(known, -1);
   visits_ += visit.serial - known.serial;
@@ -38,7 +36,7 @@ bool Roster::note(Visit visit) {
   count(visit, 1);
   if (visit.seat && visit.seat->program != 0) {
     StepIndex& end = programs_[{visit.seat->launch, visit.seat->rank}][visit.seat->program];
-    end = std::max(end, visit.seat->end);
+    if (visit.leaving) end = std::max(end, visit.seat->end);  // Or else it may crash in any later step.
   }
   if (visit.leaving && visit.slip) slips_.insert(*visit.slip);
   if (slips_.size() > kMostSlips) slips_.erase(std::prev(slips_.end()));

@@ -66,10 +66,6 @@ Duration Watch::notice_period() const {
 
 void Watch::took(const BlockKey& block, Instant now) {
   const auto [step, slot] = block;
-  if (launch_.program != 0 && trail_->end() == 0) {
-    must_show_sending_ = true;
-    if (awaited_serial_ == 0) due_ = now;
-  }
   trail_->note(step, slot, declaration_.field_at(slot).every);
   sentry_ |= slot % ((declaration_.slot_count() + kSentries - 1) / kSentries) == 0;
   if (blockage_ && step < refused_from_) blockage_->dead_end.reset();
@@ -197,7 +193,6 @@ bool Watch::answered(const CheckRun& question, const Result<RunProgress>& answer
     return true;
   }
   if (joining_) return answer.has_value();
-  if (must_show_sending_) go_on_showing(question, answer, now);
   const bool open = !answer || answer->state == State::kOpen;
   if (sentry_ && open && !doom_ && published_ < saved_before_ && now - last_saved_ < kWatchTime) {
     due_ = std::min(due_, now + pause_);
@@ -218,14 +213,6 @@ void Watch::go_on_joining(const Result<RunProgress>& answer, Instant now) {
     if (others.writer == process_token())
       first_own_step_ = others.latest_sender == others.latest ? others.end : kMaxSteps;
   }
-}
-
-// The rank's next program is refused unless the roster knows that, and the pool may be down when this one
-// closes.
-void Watch::go_on_showing(const CheckRun& question, const Result<RunProgress>& answer, Instant now) {
-  const bool is_heard = answer ? answer->state != State::kAsleep : answer.error().permanent();
-  must_show_sending_ = !is_heard || question.visit.seat.value_or(Seat()).end == 0;
-  if (must_show_sending_) due_ = std::min(due_, now + kFirstPause);
 }
 
 void Watch::reopened(const Result<>& outcome, Instant now) {

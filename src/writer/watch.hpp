@@ -87,7 +87,6 @@ class Watch {
 
   void judge(const CheckRun& question, const RunProgress& progress, Instant now);
   void go_on_joining(const Result<RunProgress>& answer, Instant now);
-  void go_on_showing(const CheckRun& question, const Result<RunProgress>& answer, Instant now);
   void judge_end(StepIndex last, const RunProgress& progress);
   void judge_leaving(const Visit& visit, const RunProgress& progress, Instant now);
   void judge_blockage(Blockage& blockage, const RunProgress& progress, Instant now);
@@ -108,7 +107,6 @@ class Watch {
   Phase phase_ = Phase::kWriting;
   bool joining_ = true;
   bool just_opened_ = true;
-  bool must_show_sending_ = false;  // The roster has yet to hear that this program has begun a step.
   bool remarked_ = false;
   Leave leave_;
   bool end_is_told_ = false;  // The pool has leave_.last for good.

@@ -120,6 +120,14 @@ def test_so_are_those_that_start_a_program_for_each_output(shared_pool):
     assert tidepool.results(shared_pool.store)["scripts"].steps() == [0]
 
 
+def test_a_program_may_not_follow_one_that_crashed(shared_pool):
+    text = "start(2); put([0]); sim.flush(); time.sleep(1); put([1]); sim.flush(); os._exit(1)"
+    run(shared_pool, "crashed", text, **under_srun(0, 2))
+    second = run(shared_pool, "crashed", "start(2); put([1], 1, value=2)", **under_srun(0, 2))
+    assert_asks_for_a_name(second, "another program has opened")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pool has heard the same as from a crash")
 def test_a_program_may_follow_one_that_closed_while_the_pool_was_down(make_pool):
     pool = make_pool(3)
     text = "start(20); put([0], 1); sim.flush(); time.sleep(1); pause(); pool.close(); os._exit(0)"

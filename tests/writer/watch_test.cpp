@@ -63,8 +63,10 @@ TEST(Roster, OneThatHasMissedALeavingCountsFewerVisits) {
 
 TEST(Roster, MembersThatEachMissedAnotherLeavingStillVouchForTheLatestProgram) {
   const auto visit = [](uint64_t program, uint64_t serial, StepIndex end) {
-    return Visit{
-        .writer = program, .serial = serial, .seat = Seat{.ranks = 2, .end = end, .program = program}};
+    return Visit{.writer = program,
+                 .serial = serial,
+                 .leaving = end > 0,
+                 .seat = Seat{.ranks = 2, .end = end, .program = program}};
   };
   std::array<Roster, 3> members;
   std::set<Forerunners> accounts;
