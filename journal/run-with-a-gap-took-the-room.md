@@ -20,9 +20,12 @@ Whatever `rm` freed went to the steps behind the gap. Another run had complete s
 
 `close` marks a run in the store only when all its blocks are there, for which there was no room. `rm --all` needed that mark.
 
-**Fix.** Given a pool, `rm --all` asks it whether the run is closed to ranks. If so, it marks every step as deleted, also those that may still be published, and deletes the files as the holders write them. The pool then finishes closing, and `rm` ends as usual.
+**Fix.** Given a pool, `rm --all` asks it whether the run is closed to ranks. If so, it deletes the published steps, and the others' files as the holders write them. The pool then finishes closing, and `rm` ends as usual.
 The pool is asked because a store that takes no write cannot be told.
 
 **Test.** `test_a_run_with_a_gap_that_fills_the_store_is_deleted_once_it_is_closed` fails without the fix.
+
+**What failed.** At first it marked every step to come as deleted, so that none could be listed without its files. An independent test interrupted `rm` and restored etcd. The run then took blocks again, and none could be read (`Removal.WhatIsStoredSoFarGoesAndLaterStepsAreRead`).
+Now a step that is published just as its files go reads as damaged until `rm`'s next pass.
 
 **Cost.** The backlog is written once before it is deleted. An order to holders to drop it would spare that, but would be one more way to lose blocks.

@@ -30,12 +30,12 @@ Result<> remove_files(const Run& run, const StepRange& steps, Removed& removed) 
   return {};
 }
 
-Result<> write_tombstones(const Run& run, const StepRange& steps, const StepRange& mark) {
-  if (mark.from >= mark.to) return {};
+Result<> write_tombstones(const Run& run, const StepRange& steps) {
+  if (steps.from >= steps.to) return {};
   Store& store = run.store();
   const Result<std::map<uint64_t, uint64_t>> sizes = list_numbered(store, layout::manifest_folder(run.id()));
   if (!sizes) return fail(sizes.error());
-  if (Result<> marked = mark_deleted(store, run.id(), mark); !marked) return marked;
+  if (Result<> marked = mark_deleted(store, run.id(), steps); !marked) return marked;
   for (StepIndex step = steps.from; step < steps.to; ++step) {
     if (sizes->contains(step) && sizes->at(step) == 0) continue;
     if (Result<> done = store.put(layout::manifest(run.id(), step), {}); !done) return done;
@@ -82,18 +82,17 @@ Result<> restore_intact_mark(const Run& run) {
 
 // Deletes the published steps in `steps`, and the files of all in it. `listed` is from list_steps().
 Result<> remove(const Run& run, const std::vector<StepState>& listed, const StepRange& steps,
-                Removed& removed, bool more_may_appear = false) {
+                Removed& removed) {
   const StepRange published{steps.from, std::min<StepIndex>(steps.to, listed.size())};
   for (StepIndex step = published.from; step < published.to; ++step)
     removed.steps += listed[step] == StepState::kDeleted ? 0 : 1;
-  const StepRange& mark = more_may_appear ? steps : published;
-  Result<> written = write_tombstones(run, published, mark);
+  Result<> written = write_tombstones(run, published);
   if (!written) {  // The store may be full.
     if (steps.from < first_unneeded(run.declaration())) return written;
     if (Result<> begun = begin_clearing(run, written.error()); !begun) return begun;
   }
   if (Result<> done = remove_files(run, steps, removed); !done) return done;
-  if (!written) written = write_tombstones(run, published, mark);
+  if (!written) written = write_tombstones(run, published);
   if (written) {
     // The steps are deleted either way. If others have taken the room meanwhile, the next deletion does it.
     std::ignore = restore_intact_mark(run);
@@ -118,8 +117,8 @@ Result<Removed> remove_stored_so_far(const Run& run) {
   const Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
   if (!listed) return fail(listed.error());
   Removed removed;
-  const StepRange steps{first_unneeded(run.declaration()), kMaxSteps - 1};  // A mark's name has 12 digits.
-  return remove(run, *listed, steps, removed, true).map([&] { return removed; });
+  const StepRange steps{first_unneeded(run.declaration()), UINT64_MAX};
+  return remove(run, *listed, steps, removed).map([&] { return removed; });
 }
 
 Result<Removed> remove_run(const Run& run) {

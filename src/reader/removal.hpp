@@ -24,8 +24,8 @@ Result<Removed> remove_steps(const Run& run, int64_t before);
 Result<Removed> remove_run(const Run& run);
 
 // For a run that its pool has closed to ranks, and marks as closed only once it has stored all its blocks.
-// Deletes those that are there so far, which makes room for the rest. Steps that are published later count as
-// deleted too.
+// Deletes those that are there so far, which makes room for the rest. It says nothing of steps to come, since
+// a restored etcd may open the run again.
 Result<Removed> remove_stored_so_far(const Run& run);
 
 }  // namespace tp

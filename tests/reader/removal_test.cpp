@@ -35,6 +35,17 @@ TEST_F(Removal, MakesNoFolderAndKeepsOneMark) {
                                                      "deleted-000000000000-000000000002"));
 }
 
+TEST_F(Removal, WhatIsStoredSoFarGoesAndLaterStepsAreRead) {
+  RunWriter writer = small_run("0", 0, 2);
+  writer.pack("open.pack", {writer.record(2, 0, 0)});
+  const tp::Run run = reader.run("sim").value();
+  EXPECT_EQ(remove_stored_so_far(run)->steps, 2);
+  EXPECT_THAT(*store->list(layout::steps_folder(run.id())), IsEmpty());
+  writer.publish(2, 2);
+  EXPECT_THAT(*run.steps(), ElementsAre(20));
+  EXPECT_TRUE(read_whole(run, 20));
+}
+
 TEST_F(Removal, AnOpenRunIsLeftWhole) {
   small_run("0", 0, 2);
   EXPECT_EQ(code_of(remove_run(*reader.run("sim"))), Code::kInvalid);
