@@ -14,3 +14,6 @@ One handler that registers the next would not do for the first: threads that lea
 **Tests.** `tests/writer/test_signals.py`, and `test_a_global_may_send_as_it_is_destroyed`. Each fails without its fix.
 
 **Cost.** 8 KB of handlers. If a handler joins a second thread that has called `exit(0)`, the exit takes 10 s.
+
+**What is left.** An independent test found that a watchdog thread's `exit(1)` cannot end a process whose `exit(0)` waits without limit in an outage. 598ee29 ended at once.
+The first thread holds the list of pools for its whole wait. It could wait in slices, but must then not end with 0 ahead of the watchdog. That was not tried.

@@ -12,3 +12,6 @@ Starting a new history instead would leave the old run's handle, its unsaved put
 **Test.** `test_a_connection_does_not_take_a_new_run_for_the_removed_one_that_it_knows`, which fails without the fix.
 
 **Cost.** Such a program must connect anew. A run whose entry in etcd is from an earlier release has no number, and is not told apart.
+
+**What is left,** by another independent test. The process's record of the steps that it has sent is kept under the name too, so on a new connection `finish` refuses a step before the removed run's last.
+And the old connection's handle can still send to the new run, where its first steps are IN_DOUBT.
