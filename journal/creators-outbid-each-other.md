@@ -8,4 +8,6 @@
 
 **Test.** `AgreeingStore.RacersInASlowStoreLetTheLeaderFinish`, which fails without the fix.
 
-**What is left.** That run now opens and saves its first step in 10 to 12 s, with ballots up to round 1. Each create still takes six requests more than at 598ee29.
+**At 300 ms a request a new run still never opened.** A helper dropped its declaration's outcome after 3 s, and began again. It now waits for up to a minute, unless it drains, and a later call finds the entry. `tests/store/test_slow_opening.py` fails without that.
+
+**What is left.** That run now opens and saves its first step in 10 to 12 s, with ballots up to round 1. At 300 ms it takes 15 to 20 s, and 5 s at 598ee29, so a store that is slower still needs a longer `open_timeout`. Each create still takes six requests more than at 598ee29.

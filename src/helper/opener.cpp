@@ -12,6 +12,7 @@ namespace tp {
 namespace {
 
 constexpr Duration kOpenTime = 3s;
+constexpr Duration kLongestEntry = 60s;
 constexpr Duration kLookForConflict = 100ms;
 constexpr Duration kLookForRemoval = 100ms;  // Opening goes on while the store is down.
 constexpr size_t kEntriesAtOnce = 8;
@@ -204,7 +205,12 @@ Task<Result<>> Opener::enter(ArrangeRun request, Instant deadline) {
                            ? node_.in_store(Lane::kControl, declare_in_store, *request.declaration, who,
                                             node_.pool, node_.loop.unix_ms())
                            : node_.in_store(Lane::kControl, recall_run, request.run, node_.pool);
-  const std::optional<Result<RunEntry>> found = co_await reading.within(kOpenTime);
+  // In a slow store this outlasts the call that began it. A later call then finds the entry.
+  const Instant give_up = node_.loop.now() + kLongestEntry;
+  std::optional<Result<RunEntry>> found;
+  do {
+    found = co_await reading.within(kOpenTime);
+  } while (!found && !node_.draining && node_.loop.now() < give_up);
   if (!found) co_return fail(Code::kUnavailable, "the store does not answer");
   if (!*found) co_return fail(found->error());
   const RunEntry& entry = **found;
