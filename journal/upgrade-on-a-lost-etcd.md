@@ -27,3 +27,6 @@ the stale members that a backup names write one.
 
 **Limits.** If all three members of a stale copy start before any helper with a newer one, the run goes on. A job that sends other values for a block before those helpers start gets SAVED, and they log an error. If the run is closed by then, their votes are dropped.
 Revisions of two etcds cannot be compared, so a copy from before an earlier loss of etcd can pass for the latest, if its steps are still unpublished and etcd names no other.
+
+A backup of that release may name a run that was removed and made again. Its entry does not tell the two apart, so the removed run's chosen votes win, or the new run waits for copies that are gone. An independent test of the core found that, and it is open.
+Letting a later configuration outrank the one that etcd names would mend it, but then a copy from before an earlier loss of etcd could replace saved blocks in an ordinary upgrade.
