@@ -148,3 +148,17 @@ def test_a_block_is_not_saved_anew_before_its_members_have_started(resumed):
     as_if_moved(resumed)
     resumed.start(*OLD)
     assert_keeps_block_2(resumed)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the entry does not tell the runs apart")
+def test_a_backup_that_names_a_removed_run_does_not_replace_the_blocks_of_its_namesake(tmp_path):
+    with unpacked(tmp_path, "rerun") as cluster:
+        cluster.restore_etcd(cluster.dir / "backup")
+        cluster.start(*OLD)
+        run = open_run(cluster.file, run="r")
+        own = field_at(1)[2 * EDGE:3 * EDGE]
+        outcomes = (run.send(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=own) for _ in range(10))
+        with contextlib.suppress(tidepool.Conflict):
+            if tidepool.Outcome.SAVED in outcomes:
+                return
+        pytest.fail("a block that the new run has saved is refused, or the run stays busy")

@@ -4,6 +4,7 @@ Run it with the archives' names, PYTHONPATH set to this repository's tests/ and 
 and TIDEPOOL_BUILD to that build.
 """
 
+import base64
 import contextlib
 import json
 import os
@@ -14,7 +15,7 @@ import tarfile
 import tempfile
 
 from support.cluster import Cluster
-from support.small_run import assert_published, open_run, save
+from support.small_run import EDGE, assert_published, field_at, open_run, save
 
 OLD, NEW = ("s1", "s2", "s3"), ("n1", "n2", "n3")
 
@@ -39,6 +40,23 @@ def resumed(cluster, run):
     return *OLD, *NEW, "backup"
 
 
+def rerun(cluster, run):
+    """The backup names a run that has other values in block 2. It is removed, and made again."""
+    run.put(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=field_at(7)[:EDGE])
+    run.flush(timeout=60)
+    cluster.back_up().rename(cluster.dir / "backup")
+    cluster.run("close", "jet")
+    entries = base64.b64encode(f"{cluster.settings()['etcd']['prefix']}pool/runs".encode() + b"/").decode()
+    end = base64.b64encode(base64.b64decode(entries)[:-1] + b"0").decode()
+    cluster.etcd.call("kv/deleterange", {"key": entries, "range_end": end})  # The pool would, in a minute.
+    shutil.rmtree(cluster.store / "jet" / "r")
+    run = open_run(cluster.file, run="r")
+    save(run, 0)
+    assert_published(cluster.store, [0])
+    save(run, 1, [0, 1, 2])
+    return *OLD, "backup"
+
+
 for story in sys.argv[1:]:
     with tempfile.TemporaryDirectory() as scratch:
         with contextlib.closing(Cluster(pathlib.Path(scratch) / "site")) as cluster:
@@ -46,7 +64,7 @@ for story in sys.argv[1:]:
             run = open_run(cluster.file, run="r")
             save(run, 0)
             assert_published(cluster.store, [0])
-            folders = {"killed": killed, "resumed": resumed}[story](cluster, run)
+            folders = {"killed": killed, "resumed": resumed, "rerun": rerun}[story](cluster, run)
             cluster.kill()
             settings = cluster.settings()
             (cluster.dir / "name.json").write_text(json.dumps([settings["key"], settings["etcd"]["prefix"]]))
