@@ -145,7 +145,9 @@ Task<> Proposer::poll(Batch& batch, const LedgerConfig& config, Request request,
     const size_t yes = batch.open.at(slot).yes;
     return yes < kQuorum && yes + awaited >= kQuorum;
   };
-  while (batch.published <= batch.step.step && std::ranges::any_of(slots, is_undecided)) {
+  const auto may_prove_end = [&] { return tally.ended > 0 && tally.ended < kQuorum && awaited > 0; };
+  while (batch.published <= batch.step.step &&
+         (std::ranges::any_of(slots, is_undecided) || may_prove_end())) {
     const std::optional<Answer<VoteReply>> answer = co_await answers.within(kQueueSlack / 2);
     if (answer) {
       --awaited;

@@ -115,6 +115,14 @@ TEST_F(EndDeskTest, AVoteThatHasLostIsDroppedAndItsCommitRefusedForGood) {
   EXPECT_EQ(commit(1).error().code, Code::kClosed);
 }
 
+TEST_F(EndDeskTest, ACommitIsRefusedForGoodBesideADeadMember) {
+  peers[2].network.close_all();
+  peers[2].process.kill();
+  propose(0, 0);
+  world.scheduler.run_for(1s);
+  for (int tries = 0; tries < 20; ++tries) EXPECT_EQ(commit(1).error().code, Code::kClosed);
+}
+
 TEST_F(EndDeskTest, AMemberWhoseProposalHasLostSealsItself) {
   propose(0, 0);
   vote(1, 1);
