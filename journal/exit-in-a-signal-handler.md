@@ -21,3 +21,7 @@ In the rest of those calls that can still happen.
 
 **Cost.** Two system calls for each of those four calls, and two for each sleep. A signal may wait for a full pipe on standard error.
 A signal inside any other `malloc`, the program's own or that of `connect`, `open` or `close`, can still hang `exit`, as it can without this library.
+
+**What is left,** by another independent test. After an `exit` during the copy, the program's exit handlers get CLOSED from `put`, and the status stays 0. Earlier puts are saved, but the last step is missing and the run stays open.
+By the code, the thread still counts as inside a call. It cannot simply count as at rest, since the bytes being copied are reserved in the buffer. No fix was tried.
+`test_an_exit_handler_may_put_after_a_signal_handler_s_exit_during_a_copy` is expected to fail.

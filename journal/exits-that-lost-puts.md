@@ -17,3 +17,4 @@ One handler that registers the next would not do for the first: threads that lea
 
 **What is left.** An independent test found that a watchdog thread's `exit(1)` cannot end a process whose `exit(0)` waits without limit in an outage. 598ee29 ended at once.
 The first thread holds the list of pools for its whole wait. It could wait in slices, but must then not end with 0 ahead of the watchdog. That was not tried.
+`test_a_watchdog_s_exit_ends_a_process_whose_own_exit_waits_in_an_outage` is expected to fail. It waits 6 s, so a fix that uses the 60 s of a failing exit must lengthen it.

@@ -14,4 +14,6 @@ The 16 ranks that keep watch had always had that fault. Now only a leaving count
 
 **Tests.** `Roster.MembersThatEachMissedAnotherLeavingStillVouchForTheLatestProgram` and `test_a_program_may_not_follow_one_that_crashed`. `test_a_program_may_follow_one_that_closed_while_the_pool_was_down` is expected to fail.
 
-**What is left.** A program that has left, connects again and then crashes still counts up to its leaving. That was read, not run. A program could instead say, before its second step, that it may go on: one with a single output could then be followed after an outage. That was not tried.
+**What is left.** A program that has left, connects again and then crashes still counts up to its leaving. An independent test of the clients showed that its restart is then mixed into the half-sent step. No fix was tried, and `test_a_program_that_connects_for_each_output_and_crashes_is_kept_from_its_restart` is expected to fail.
+
+A program could instead say, before its second step, that it may go on: one with a single output could then be followed after an outage. That was not tried.

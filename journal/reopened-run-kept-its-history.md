@@ -14,4 +14,5 @@ Starting a new history instead would leave the old run's handle, its unsaved put
 **Cost.** Such a program must connect anew. A run whose entry in etcd is from an earlier release has no number, and is not told apart.
 
 **What is left,** by another independent test. The process's record of the steps that it has sent is kept under the name too, so on a new connection `finish` refuses a step before the removed run's last.
+`test_a_new_connection_may_finish_a_removed_run_s_namesake_with_an_earlier_step` is expected to fail.
 And the old connection's handle can still send to the new run, where its first steps are IN_DOUBT.

@@ -1,12 +1,14 @@
 """What the README lists as known issues of writing. journal/ says why each stays."""
 
+import shutil
+
 import numpy as np
 import pytest
 
 import tidepool
 from support.launchers import MPICH
 from support.processes import wait_until
-from support.writing import save
+from support.writing import published, save
 from writer.ranks import launch, run, under_srun
 
 FIELDS = {"u": tidepool.Field((8,), "float32", 2, lossless=True)}
@@ -142,3 +144,36 @@ def test_a_launch_under_pmi_port_fails_if_a_block_is_never_sent(shared_pool):
     assert "step 0 of sizeless/" in job.stderr
     if job.returncode == 0:
         raise Shown
+
+
+@pytest.mark.xfail(raises=Shown, reason="its earlier leaving still counts, unless the pool has missed it")
+def test_a_program_that_connects_for_each_output_and_crashes_is_kept_from_its_restart(shared_pool):
+    crashed = run(shared_pool, "restarted", """
+start(2); put([0], 0); put([0], 1); pool.close()
+start(2); put([1], 0); sim.flush(); os._exit(9)""", **under_srun(0, 2))
+    assert crashed.returncode == 9, crashed.stderr
+    restart = run(shared_pool, "restarted", "start(2); put([1], 1, value=2); sim.flush(); os._exit(0)",
+                  **under_srun(0, 2))
+    if restart.returncode == 0 and set(published(shared_pool, "restarted", 1)["u"][...]) == {1, 2}:
+        raise Shown
+    assert "another program has opened" in restart.stderr, restart.stderr
+
+
+@known("a process keeps the steps that it has sent under the run's name")
+def test_a_new_connection_may_finish_a_removed_run_s_namesake_with_an_earlier_step(shared_pool):
+    with tidepool.connect(shared_pool.file) as client:
+        sim = client.open("shorter", "r", fields=FIELDS)
+        for step, block in (0, 0), (0, 1), (1, 0), (1, 1):
+            save(sim, step, "u", block, (4 * block,), BLOCK)
+    published(shared_pool, "shorter", 1)
+    shared_pool.run("close", "shorter")
+    shutil.rmtree(shared_pool.store / "shorter")
+    # A helper that is slow to see the removal says that the run is closed.
+    anew = "start(2, run='r'); put([0], 0); put([0], 1)"
+    wait_until(lambda: run(shared_pool, "shorter", anew).returncode == 0, what="the run to be written anew")
+    with tidepool.connect(shared_pool.file) as client:
+        try:
+            client.open("shorter", "r", fields=FIELDS).finish(0)
+        except tidepool.InvalidBlock as error:
+            assert "this process has given it step 1" in str(error)
+            raise Shown from error

@@ -7,12 +7,52 @@ from pathlib import Path
 import pytest
 
 import tidepool
-from support.build import BUILD, run_program
+from support.build import BUILD, ROOT, run_program
 from support.processes import wait_until
 from support.writing import paused, published
 from writer.ranks import assert_quiet, environment
 
 RANK = BUILD / "bin/signalled_rank"
+PRELUDE = r"""
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <tidepool/tidepool.h>
+#include <unistd.h>
+enum { CELLS = 1 << 18 };
+tidepool_pool* pool;
+tidepool_sim* sim;
+float zeros[CELLS];
+void start(char** argv, tidepool_options options) {
+  tidepool_field field = {sizeof field, .name = "u", .dtype = TIDEPOOL_FLOAT32, .dimensions = 1,
+                          .shape = {CELLS}, .blocks = 1, .lossless = 1};
+  tidepool_declaration declaration = {sizeof declaration, .name = argv[2], .fields = &field,
+                                      .field_count = 1};
+  options.struct_size = sizeof options;
+  if (tidepool_connect(argv[1], &options, &pool) || tidepool_open(pool, &declaration, &sim)) abort();
+}
+int put(int step, const void* values) {
+  tidepool_block block = {sizeof block, .step = step, .field = "u", .dtype = TIDEPOOL_FLOAT32,
+                          .dimensions = 1, .shape = {CELLS}, .values = values};
+  return tidepool_put(sim, &block);
+}
+void await_the_outage(void) {
+  if (write(STDOUT_FILENO, "\n", 1) != 1 || getchar() == EOF) abort();
+}
+"""
+
+
+class Shown(Exception):
+    """A known issue, and not a broken set-up."""
+
+
+def compiled(folder, text):
+    (folder / "rank.c").write_text(PRELUDE + text)
+    run_program("cc", "-pthread", f"-I{ROOT}/include", "rank.c", "-o", "rank", f"-L{BUILD}/lib",
+                f"-Wl,-rpath,{BUILD}/lib", "-ltidepool", cwd=folder)
+    return folder / "rank"
 
 
 @pytest.mark.parametrize("way", ["waiting", "copying"])
@@ -30,15 +70,15 @@ def has_stopped(pid):
     return all("State:\tT" in status.read_text() for status in Path(f"/proc/{pid}").glob("task/*/status"))
 
 
-def end_beside_a_stopped_pool(pool, way, stderr=subprocess.PIPE):
+def end_beside_a_stopped_pool(pool, way, stderr=subprocess.PIPE, program=RANK, timeout=30):
     helpers = pool.helper_pids().values()
     pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr, text=True)
-    with subprocess.Popen([RANK, pool.file, way, way, "300000"], env=environment(), **pipes) as rank:
+    with subprocess.Popen([program, pool.file, way, way, "300000"], env=environment(), **pipes) as rank:
         try:
             assert rank.stdout.readline() == "\n"
             with paused(pool):
                 wait_until(lambda: all(map(has_stopped, helpers)), what="the helpers to stop")
-                errors = rank.communicate("\n", timeout=30)[1]
+                errors = rank.communicate("\n", timeout=timeout)[1]
         finally:
             rank.kill()
     return rank.returncode, errors
@@ -66,3 +106,56 @@ def test_a_process_whose_main_thread_has_ended_ends_with_its_last_thread(shared_
     rank = run_program(RANK, shared_pool.file, "headless", "pthread_exit", env=environment(), timeout=30)
     assert_quiet(rank)
     assert tidepool.results(shared_pool.store)["headless"].steps() == [0]
+
+
+def test_a_failing_exit_from_a_signal_handler_keeps_its_status_and_its_timeout(pool, tmp_path):
+    program = compiled(tmp_path, """
+void fail(int number) { exit(1); }
+int main(int argc, char** argv) {
+  start(argv, (tidepool_options){.buffer_bytes = sizeof zeros, .exit_timeout = 1});
+  await_the_outage();
+  if (put(0, zeros)) abort();
+  signal(SIGALRM, fail);
+  alarm(1);
+  for (int step = 1; put(step, zeros) == 0; ++step) {}
+}""")
+    status, errors = end_beside_a_stopped_pool(pool, "failing", program=program)
+    assert status == 1 and "not known to be saved" in errors, errors
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="the first exit holds the list of pools while it waits")
+def test_a_watchdog_s_exit_ends_a_process_whose_own_exit_waits_in_an_outage(pool, tmp_path):
+    """598ee29 ended at once. A fix that uses the 60 s of a failing exit needs a longer timeout here."""
+    program = compiled(tmp_path, """
+void* watch(void* unused) { sleep(1); exit(1); }
+int main(int argc, char** argv) {
+  pthread_t watchdog;
+  start(argv, (tidepool_options){0});
+  await_the_outage();
+  if (put(0, zeros) || pthread_create(&watchdog, NULL, watch, NULL)) abort();
+}""")
+    try:
+        status, errors = end_beside_a_stopped_pool(pool, "watched", program=program, timeout=6)
+    except subprocess.TimeoutExpired as error:
+        raise Shown from error
+    assert status == 1, errors
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="the thread still counts as inside the first put")
+def test_an_exit_handler_may_put_after_a_signal_handler_s_exit_during_a_copy(shared_pool, tmp_path):
+    """The block is unreadable, so that the signal always comes during its copy."""
+    program = compiled(tmp_path, """
+void leave(int number) { exit(0); }
+void put_last(void) { if (put(0, zeros)) fputs(tidepool_last_error(), stderr); }
+int main(int argc, char** argv) {
+  atexit(put_last);
+  start(argv, (tidepool_options){0});
+  signal(SIGSEGV, leave);
+  put(0, mmap(NULL, sizeof zeros, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  abort();
+}""")
+    rank = run_program(program, shared_pool.file, "last", env=environment(), check=False)
+    if rank.returncode == 0 and "a signal handler has interrupted another call" in rank.stderr:
+        raise Shown
+    assert_quiet(rank)
+    assert published(shared_pool, "last", 0)
