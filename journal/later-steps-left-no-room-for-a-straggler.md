@@ -19,3 +19,11 @@ Sizes are now measured in the store, so the filler is about a step's size (`test
 The only true bound for blocks that have not come is their raw size. That can be hundreds of times what they store, and with `holes` the declaration gives none, so such a reserve would itself fill stores that the run fits in.
 
 **Rejected.** One reserve for a run or a store, which nothing would clear away after a crash. Taking later packs back into staging, which is full by then.
+
+## Open: most ranks are late in every step
+
+**Found** by an independent test of full stores. With 48 of 64 blocks late, step 0 lacked 6 MiB and had a reserve of 2.8. When its blocks came it could not be stored, and there was nothing to delete.
+
+**Cause.** `bytes_to_come` takes a later step's packs for a whole step. They lack the same blocks, so the reserve is only one and a half packs. This came with measuring sizes in the store: the earlier estimate gave 16 MiB.
+
+**Test.** `test_a_store_keeps_room_for_a_step_of_which_most_ranks_are_late` is expected to fail. No fix has been tried.
