@@ -23,16 +23,24 @@ Task<std::optional<Identity>> find_stranger(Node& node, RunId run, LedgerConfig 
     return state == HelperState::kActive || state == HelperState::kDraining;
   });
   const Inbox<Answer<LedgerState>> answers(node.loop);
-  for (size_t i = 0; i < config.members.size(); ++i) {
+  const auto ask = [&](size_t i) {
     const ReadLedger request{.to = {run, config.id, config.members[i].id}, .most_steps = 0};
     node.ask(config.members[i].address, request, kPatience, answers, i);
-  }
+  };
+  for (size_t i = 0; i < config.members.size(); ++i) ask(i);
+  std::set<size_t> asked_again;
   for (size_t awaited = config.members.size(), paused = 0; awaited > 0; --awaited) {
     const Answer<LedgerState> answer = co_await answers;
-    const bool is_silent = !answer.result && answer.result.error().code == Code::kTimeout;
-    if (is_silent && config.members[answer.from].address.starts_with("127.") && ++paused == kQuorum)
-      co_return config.members[answer.from];
-    if (answer.result && answer.result->standing == Standing::kIntact) co_return config.members[answer.from];
+    const Identity& member = config.members[answer.from];
+    if (answer.result && answer.result->standing == Standing::kIntact) co_return member;
+    if (answer.result || !member.address.starts_with("127.")) continue;
+    const Code code = answer.result.error().code;
+    if (code == Code::kTimeout && ++paused == kQuorum) co_return member;
+    // A link that has long been silent is closed at this end, which fails its calls too. A new one is not.
+    if (code == Code::kUnavailable && asked_again.insert(answer.from).second) {
+      ask(answer.from);
+      ++awaited;
+    }
   }
   co_return std::nullopt;
 }

@@ -108,7 +108,7 @@ def test_a_copy_of_a_pool_cannot_adopt_from_it(make_pool, tmp_path):
     assert "not gone" in copy.up().refusal("adopt", "jet")
 
 
-@pytest.mark.parametrize("paused", [False, True])
+@pytest.mark.parametrize("paused", [0, 2, 12])  # Seconds. The longest outlasts the copy's silent links.
 def test_a_started_copy_of_a_running_pool_leaves_its_run_alone(make_pool, tmp_path, paused):
     pool = make_pool(3, "--store", tmp_path / "store")
     run = open_run(pool.file, run="r")
@@ -119,7 +119,7 @@ def test_a_started_copy_of_a_running_pool_leaves_its_run_alone(make_pool, tmp_pa
         signal_all(pool, signal.SIGCONT)
     copy.up()
     if paused:
-        time.sleep(2)  # The copy must not take that for the first pool's end.
+        time.sleep(paused)  # The copy must not take that for the first pool's end.
         signal_all(pool, signal.SIGCONT)
     wait_until(lambda: "belongs to another pool" in copy.log_tails(), what="the copy to yield")
     with pytest.raises(tidepool.Conflict, match="another pool"):
