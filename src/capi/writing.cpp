@@ -40,6 +40,10 @@ namespace {
 constexpr int kStatusAfterLoss = 120;
 constexpr size_t kSpareHandlers = 256;
 constexpr Duration kTimeForVerdict = 10s;
+constexpr Duration kWaitSlice = 500ms;
+constexpr Duration kGivingWayPause = 50ms;
+constexpr Duration kGivingWayToPuts = 2s;
+constexpr Duration kGivingWayToVerdict = 90s;  // It may wait a minute for steps to be published.
 
 // For a pool that was never closed. By default only a program that knows of a failure gives
 // up.
@@ -59,10 +63,22 @@ tidepool_status print_failure(Body body) noexcept {
   return status;
 }
 
+// Another thread's last put may slip in, and undo the leaving.
+void leave_for_good(Writer& writer, Duration limit) {
+  const Instant deadline = std::chrono::steady_clock::now() + limit;
+  while (writer.leave(deadline - std::chrono::steady_clock::now())) {
+    if (const Result<> saved = writer.wait(0s); saved || saved.error().code != Code::kTimeout) return;
+  }
+}
+
 tidepool_status print_losses(tidepool_pool& pool, bool failing, Duration limit) noexcept {
   return print_failure([&] {
     // That a failing program leaves its last step incomplete is no news.
-    (void)(failing ? pool.writer.wait(limit, true) : pool.writer.leave(limit));
+    if (failing) {
+      (void)pool.writer.wait(limit, true);
+    } else {
+      leave_for_good(pool.writer, limit);
+    }
     return pool.writer.take_losses();
   });
 }
@@ -97,8 +113,17 @@ class ExitGuard {
     loser_ = getpid();
     add_handler();
   }
+  // Precedes a put, and returns the time that it took. An exit would never be done with a thread that keeps
+  // the buffer full. That thread is only slowed, since the puts in the buffer may be waiting for its block.
+  [[nodiscard]] Duration give_way(Duration timeout) const {
+    const Duration limit = std::min(timeout, unloaded_ ? kGivingWayToVerdict : kGivingWayToPuts);
+    Duration waited = 0s;
+    for (; waits_ > 0 && leader_ != gettid() && waited < limit; waited += kGivingWayPause)
+      std::this_thread::sleep_for(kGivingWayPause);
+    return waited;
+  }
   // True once the process is exiting with a status other than 0.
-  [[nodiscard]] bool is_failing() const { return failing_; }
+  [[nodiscard]] bool is_failing() const { return failing_ || overruled_; }
   void unload() {
     unloaded_ = true;
     judge();
@@ -106,11 +131,21 @@ class ExitGuard {
   }
 
  private:
+  // Other threads give way for as long as one lives.
+  struct Waiting {
+    Waiting() { ++instance().waits_; }
+    Waiting(const Waiting&) = delete;
+    Waiting& operator=(const Waiting&) = delete;
+    ~Waiting() { --instance().waits_; }
+  };
+
   ExitGuard() {
     const auto unlock = [] { instance().mutex_.unlock(); };
     const auto renew = [] {
       std::construct_at(&instance().mutex_);  // Its owner is the parent's thread.
-      instance().first_to_exit_ = 0;
+      instance().leader_ = 0;
+      instance().overruled_ = false;
+      instance().waits_ = 0;
     };
     if (pthread_atfork([] { instance().mutex_.lock(); }, unlock, renew) != 0) throw std::bad_alloc();
   }
@@ -126,30 +161,55 @@ class ExitGuard {
     return on_exit([](int status, void*) { instance().handle_exit(status); }, nullptr) == 0;
   }
   // Threads that exit at once, as at a STOP under OpenMP, each take the next handler, and the first to find
-  // none ends the process. So each later one is held here while the first does its work. Not for ever, since
-  // another handler may join it.
-  void follow_first_to_exit(int status) {
+  // none ends the process. So one leads, and the others are held here while it does its work. Not for ever,
+  // since another handler may join them.
+  void follow(bool fails) {
     thread_local bool has_followed = false;
     if (std::exchange(has_followed, true)) return;
     register_handler();
-    if (static_cast<uint8_t>(status) != 0) failing_ = true;
     await_puts();
-    if (static_cast<uint8_t>(status) == 0) std::this_thread::sleep_for(kTimeForVerdict);
+    if (!fails) std::this_thread::sleep_for(kTimeForVerdict);
+  }
+  // The first to exit does, until another fails where it has not, as a watchdog does.
+  bool leads(bool fails) {
+    if (pid_t leader = 0; leader_.compare_exchange_strong(leader, gettid()) || leader == gettid())
+      return true;
+    if (!fails || failing_ || overruled_.exchange(true)) return false;
+    leader_ = gettid();
+    return true;
   }
   void handle_exit(int status) {
-    if (pid_t first = 0; !first_to_exit_.compare_exchange_strong(first, gettid()) && first != gettid())
-      return follow_first_to_exit(status);
-    failing_ = static_cast<uint8_t>(status) != 0;  // The parent sees only that byte.
+    const bool fails = static_cast<uint8_t>(status) != 0;  // The parent sees only that byte.
+    if (!leads(fails)) return follow(fails);
+    failing_ = fails;
     armed_ = false;
-    if (!unloaded_) return await_puts();  // Already now, since another handler may end the process.
-    judge();
+    if (unloaded_) {
+      judge();
+    } else {
+      await_puts();  // Already now, since another handler may end the process.
+    }
+    if (!leads(fails)) return follow(fails);
     // glibc lets a handler call exit() again. The other handlers still run, and files are still flushed.
-    if (!failing_ && loser_ == getpid()) std::exit(kStatusAfterLoss);  // NOLINT(concurrency-mt-unsafe)
+    if (unloaded_ && !fails && loser_ == getpid())
+      std::exit(kStatusAfterLoss);  // NOLINT(concurrency-mt-unsafe)
   }
   void await_puts() {
+    const Waiting waiting;
     if (Activity::is_interrupted()) return (void)poll_until_saved();
     const Activity call(Activity::kInCall);
-    for_each_pool(failing_, [](tidepool_pool& pool, Duration limit) { (void)pool.writer.wait(limit, true); });
+    if (wait_a_slice()) return;
+    register_handler();  // For a watchdog's exit, since this may be the last one.
+    while (!wait_a_slice()) {
+    }
+  }
+  // True if there is no more to wait for. Between two slices, another thread's exit may set a limit.
+  bool wait_a_slice() {
+    bool is_over = true;
+    for_each_pool(is_failing(), [&](tidepool_pool& pool, Duration limit) {
+      const Result<> saved = pool.writer.wait(std::min(limit, kWaitSlice), true);
+      is_over &= saved || saved.error().code != Code::kTimeout || limit <= kWaitSlice;
+    });
+    return is_over;
   }
   // The interrupted call may hold a lock that the puts need, so this wait always has a limit.
   bool poll_until_saved() {
@@ -160,6 +220,7 @@ class ExitGuard {
   }
   void judge() {
     if (!has_news_.exchange(false)) return;
+    const Waiting waiting;
     if (Activity::is_interrupted()) {
       if (poll_until_saved()) return;
       print_notice(
@@ -169,10 +230,10 @@ class ExitGuard {
       return;
     }
     const Activity call(Activity::kInCall);
-    for_each_pool(failing_, [this](tidepool_pool& pool, Duration limit) {
-      if (print_losses(pool, failing_, limit) != TIDEPOOL_OK) loser_ = getpid();
+    for_each_pool(is_failing(), [this](tidepool_pool& pool, Duration limit) {
+      if (print_losses(pool, is_failing(), limit) != TIDEPOOL_OK) loser_ = getpid();
     });
-    if (!failing_ && loser_ != getpid() && print_failure(check_at_exit) != TIDEPOOL_OK) loser_ = getpid();
+    if (!is_failing() && loser_ != getpid() && print_failure(check_at_exit) != TIDEPOOL_OK) loser_ = getpid();
   }
   template <class Wait>
   void for_each_pool(bool gives_up, Wait wait) {
@@ -188,9 +249,11 @@ class ExitGuard {
   std::map<tidepool_pool*, Duration> pools_;  // With the time for which the exit has waited.
   std::atomic<bool> armed_ = false;
   std::atomic<bool> has_spares_ = false;
-  std::atomic<pid_t> first_to_exit_ = 0;
+  std::atomic<pid_t> leader_ = 0;
+  std::atomic<int> waits_ = 0;
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> failing_ = false;
+  std::atomic<bool> overruled_ = false;  // A thread that fails has taken the lead.
   std::atomic<bool> unloaded_ = false;
   std::atomic<pid_t> loser_ = 0;  // A forked child is not to blame for its parent's loss.
 };
@@ -312,9 +375,10 @@ tidepool_status tidepool_put_within(tidepool_sim* sim, const tidepool_block* blo
 
 tidepool_status tidepool_put_sliced(tidepool_sim* sim, const tidepool_block* block, double seconds,
                                     double left) {
+  const tp::Duration spent = ExitGuard::instance().give_way(timeout_of(seconds));
   return with_writer(sim, [&](Writer& writer) {
     return convert(block).and_then([&](const auto& given) {
-      return writer.put(sim->run, given, timeout_of(seconds), timeout_of(left));
+      return writer.put(sim->run, given, timeout_of(seconds) - spent, timeout_of(left) - spent);
     });
   });
 }

@@ -75,6 +75,8 @@ class Session::State {
     co_return handle;
   }
 
+  [[nodiscard]] std::optional<uint64_t> sequence_of(RunHandle run) const { return runs_.at(run).sequence; }
+
   Task<Result<std::string>> ask(Declaration run, uint16_t type, std::string request, Duration timeout) {
     const Forward forward{run.id, run.slot_count(), type, std::move(request)};
     co_return co_await until_answered(forward, timeout);
@@ -255,6 +257,8 @@ Session::~Session() = default;
 void Session::open(Declaration declaration, Duration timeout, std::function<void(Result<RunHandle>)> done) {
   state_->start(state_->open(std::move(declaration), timeout), std::move(done));
 }
+
+std::optional<uint64_t> Session::sequence_of(RunHandle run) const { return state_->sequence_of(run); }
 
 void Session::send(RunHandle run, OutgoingBlock block, Instant called,
                    std::function<void(Result<SendReport>)> done) {

@@ -35,8 +35,11 @@ bool Roster::note(Visit visit) {
   known = visit;
   count(visit, 1);
   if (visit.seat && visit.seat->program != 0) {
-    StepIndex& end = programs_[{visit.seat->launch, visit.seat->rank}][visit.seat->program];
-    if (visit.leaving) end = std::max(end, visit.seat->end);  // Or else it may crash in any later step.
+    const Seat& seat = *visit.seat;
+    Program& program = programs_[{seat.launch, seat.rank}][seat.program];
+    program.end = std::max(program.end, seat.end);
+    // One that connects for each output may be killed between two, when its peers have begun the next.
+    program.processes[visit.writer] = {visit.serial, visit.leaving && (seat.exiting || !seat.returned)};
   }
   if (visit.leaving && visit.slip) slips_.insert(*visit.slip);
   if (slips_.size() > kMostSlips) slips_.erase(std::prev(slips_.end()));
@@ -47,9 +50,17 @@ Forerunners Roster::forerunners_of(uint64_t writer, const Seat& seat) const {
   Forerunners others{writer};
   const auto programs = programs_.find({seat.launch, seat.rank});
   if (seat.program == 0 || programs == programs_.end()) return others;
-  for (const auto& [program, end] : programs->second) {
-    if (program == seat.program) continue;
-    others = {writer, program, end > 0 ? program : others.latest_sender, std::max(others.end, end)};
+  for (const auto& [number, program] : programs->second) {
+    if (number != seat.program) others = {writer, number, 0, std::max(others.end, program.end)};
+  }
+  if (others.latest == 0) return others;
+  // One that has sent had found those before it in order. One that has not may have been a simulation that
+  // failed, or have been refused itself.
+  const Program& latest = programs->second.at(others.latest);
+  if (latest.end == 0) others.end = kMaxSteps;
+  for (const auto& [token, process] : latest.processes) {
+    others.visits += process.serial;
+    if (!process.is_done) others.end = kMaxSteps;
   }
   return others;
 }

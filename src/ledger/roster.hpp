@@ -25,6 +25,15 @@ class Roster {
     uint64_t halted = 0;  // Have left, or await a step.
   };
 
+  struct Process {
+    uint64_t serial = 0;
+    bool is_done = false;  // Or else it may have crashed in any later step.
+  };
+  struct Program {
+    StepIndex end = 0;
+    std::map<uint64_t, Process> processes;  // By writer.
+  };
+
   void count(const Visit& visit, int times);
   [[nodiscard]] Forerunners forerunners_of(uint64_t writer, const Seat& seat) const;
   [[nodiscard]] LaunchRoll roll_of(const Seat& asker) const;
@@ -32,10 +41,9 @@ class Roster {
   std::map<uint64_t, Visit> writers_;
   uint64_t present_ = 0;
   uint64_t visits_ = 0;
-  std::map<uint64_t, Crew> crews_;  // By launch.
-  std::set<StepSlot> slips_;        // The first few.
-  // By launch and rank, the end of each program's steps.
-  std::map<std::pair<uint64_t, uint32_t>, std::map<uint64_t, StepIndex>> programs_;
+  std::map<uint64_t, Crew> crews_;                                                 // By launch.
+  std::set<StepSlot> slips_;                                                       // The first few.
+  std::map<std::pair<uint64_t, uint32_t>, std::map<uint64_t, Program>> programs_;  // By launch and rank.
 };
 
 // What an idle run keeps of its visits. Whoever has not left it is dead.

@@ -55,11 +55,11 @@ struct LaunchRoll {
 // greater is the newer.
 struct Forerunners {
   uint64_t writer = 0;
-  uint64_t latest = 0;         // As in Seat::program.
-  uint64_t latest_sender = 0;  // It has begun a step, so it had found those before it in order.
-  StepIndex end = 0;           // Past the last step that any has begun.
+  uint64_t latest = 0;  // As in Seat::program.
+  uint64_t visits = 0;  // Of that program, counted as in Roll.
+  StepIndex end = 0;    // Past the last step that any has begun. kMaxSteps if that is not known.
   auto operator<=>(const Forerunners&) const = default;
-  MSGPACK_DEFINE(writer, latest, latest_sender, end)
+  MSGPACK_DEFINE(writer, latest, visits, end)
 };
 
 // What the visits add up to.

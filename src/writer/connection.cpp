@@ -16,10 +16,15 @@ Connection::Connection(const std::filesystem::path& path, const PoolFile& pool, 
                                                   encode, links_->shared()})),
       thread_(start_background_thread("tidepool-net", [this] { serve(); })) {}
 
-void Connection::open(Declaration declaration, Duration timeout, Done<Session::RunHandle> done) {
-  call<Session::RunHandle>(
+void Connection::open(Declaration declaration, Duration timeout, Done<OpenRun> done) {
+  call<OpenRun>(
       [this, declaration = std::move(declaration), timeout](auto answer) mutable {
-        session_->open(std::move(declaration), timeout, std::move(answer));
+        session_->open(std::move(declaration), timeout,
+                       [this, answer](const Result<Session::RunHandle>& opened) {
+                         answer(opened.map([this](Session::RunHandle run) {
+                           return OpenRun{run, session_->sequence_of(run)};
+                         }));
+                       });
       },
       std::move(done));
 }

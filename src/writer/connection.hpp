@@ -15,6 +15,10 @@ class Connection {
  public:
   template <class T>
   using Done = std::function<void(Result<T>)>;
+  struct OpenRun {
+    Session::RunHandle handle = 0;
+    std::optional<uint64_t> sequence;
+  };
 
   // `pool` is what `path` held. If no seed answers, the file is read again.
   Connection(const std::filesystem::path& path, const PoolFile& pool, Encode encode,
@@ -23,7 +27,7 @@ class Connection {
 
   // As in Session, but `done` is always called, once: on the loop's thread, or with kClosed on the caller's
   // if the connection has stopped.
-  void open(Declaration declaration, Duration timeout, Done<Session::RunHandle> done);
+  void open(Declaration declaration, Duration timeout, Done<OpenRun> done);
   void send(Session::RunHandle run, OutgoingBlock block, Instant called, Done<SendReport> done);
   template <class Request>
   void ask(Declaration run, Request request, Duration timeout, Done<typename Request::Reply> done);

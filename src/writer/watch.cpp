@@ -71,6 +71,7 @@ void Watch::took(const BlockKey& block, Instant now) {
   if (blockage_ && step < refused_from_) blockage_->dead_end.reset();
   if (std::exchange(phase_, Phase::kWriting) == Phase::kWriting) return;
   trail_->join(now);
+  unheard_leaving_.reset();
   due_ = Instant();
 }
 
@@ -167,6 +168,7 @@ CheckRun Watch::question() {
   }
   CheckRun request{.run = declaration_.id, .visit = trail_->next_visit(seat)};
   if (leaving) request.visit.slip = trail_->slip();
+  if (request.visit.leaving && seat && launch_.program != 0) unheard_leaving_ = request.visit;
   if (leaving && must_tell_end()) request.visit.last = leave_.last;
   request.is_just_opened = std::exchange(just_opened_, false);
   asks_for_caller_ = blockage_ && std::exchange(blockage_->has_caller, false);
@@ -180,6 +182,7 @@ bool Watch::answered(const CheckRun& question, const Result<RunProgress>& answer
   if (question.visit.serial != awaited_serial_ || phase_ == Phase::kLeft) return false;
   awaited_serial_ = 0;
   if (joining_) go_on_joining(answer, now);
+  if (answer && answer->state != State::kAsleep) unheard_leaving_.reset();
   if (answer) {
     judge(question, *answer, now);
     if (answer->published > published_) last_headway_ = now;
@@ -208,10 +211,8 @@ void Watch::go_on_joining(const Result<RunProgress>& answer, Instant now) {
     due_ = now + pause_;
   }
   if (!answer) return;
-  // A program that has sent nothing may have been a simulation that failed, or have been refused itself.
   for (const Forerunners& others : answer->roll.forerunners) {
-    if (others.writer == process_token())
-      first_own_step_ = others.latest_sender == others.latest ? others.end : kMaxSteps;
+    if (others.writer == process_token()) first_own_step_ = others.end;
   }
 }
 

@@ -66,6 +66,8 @@ class Watch {
   std::vector<std::string> take_notices() { return std::exchange(notices_, {}); }
   [[nodiscard]] std::optional<StepIndex> last_step() const { return leave_.last; }
   [[nodiscard]] bool must_tell_end() const { return leave_.last && !end_is_told_; }
+  // What the rank's next program needs the pool to know.
+  [[nodiscard]] const std::optional<Visit>& unheard_leaving() const { return unheard_leaving_; }
   [[nodiscard]] StepIndex end() const { return trail_->end(); }  // Of the steps that the process has begun.
 
  private:
@@ -111,6 +113,7 @@ class Watch {
   Leave leave_;
   bool end_is_told_ = false;  // The pool has leave_.last for good.
   bool leaving_failed_ = false;
+  std::optional<Visit> unheard_leaving_;
   Instant due_;
   Duration pause_{0};
   uint64_t awaited_serial_ = 0;   // Of the question that is out, if one is.

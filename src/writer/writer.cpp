@@ -5,6 +5,7 @@
 #include <future>
 
 #include "protocol/tuning.hpp"
+#include "writer/farewell.hpp"
 #include "writer/notice.hpp"
 #include "writer/thread.hpp"
 
@@ -83,14 +84,17 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
     if (!run) return fail(run.error());
     checked->id.run = *run;
   }
-  const auto handle = wait_for_answer<Session::RunHandle>(
+  const auto opened = wait_for_answer<Connection::OpenRun>(
       [&](auto done) { connection_.open(*checked, deadline - now(), done); });
-  if (!handle) return fail(handle.error());
+  if (!opened) return fail(opened.error());
+  if (const Result<> told = speak_for_forerunner(*checked, launch, deadline); !told)
+    return fail(told.error());
   Lock lock(mutex_);
   const auto known = std::ranges::find(runs_, checked->id, [](const Run& run) { return run.declaration.id; });
   Run& run = known != runs_.end()
                  ? *known
-                 : runs_.emplace_back(std::move(*checked), *handle, std::move(launch), pool_);
+                 : runs_.emplace_back(std::move(*checked), opened->handle, std::move(launch), pool_);
+  if (opened->sequence) run.trail->note_sequence(*opened->sequence);
   work_.notify_one();
   // Another process that closes the run from now on must not take itself for the last.
   if (!run.launch.owns_run || run.launch.ranks != 1) {
@@ -101,6 +105,18 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
     return fail(Code::kUnavailable, "cannot open {}: its ledger does not answer",
                 to_string(run.declaration.id));
   return &run;
+}
+
+Result<> Writer::speak_for_forerunner(const Declaration& declaration, const Launch& launch,
+                                      Instant deadline) {
+  if (launch.program == 0) return {};
+  const Farewell farewell(pool_, declaration.id, launch);
+  const std::optional<Visit> leaving = farewell.read();
+  if (!leaving) return {};
+  const CheckRun request{.run = declaration.id, .visit = *leaving, .is_just_opened = true};
+  return wait_for_answer<RunProgress>(
+             [&](auto done) { connection_.ask(declaration, request, deadline - now(), done); })
+      .map([&](const RunProgress& /*heard*/) { farewell.discard(); });
 }
 
 void Writer::say(const LastWord& word) {
@@ -147,7 +163,7 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout, Duratio
     // It cannot be called "not taken" any more.
     if (report->outcome == Outcome::kInDoubt && !has_time(kAnswerBy + kTurnKeptFor)) {
       const Lock lock(mutex_);
-      copying_bytes_ += bytes;
+      copying_bytes_[std::this_thread::get_id()] = bytes;
       break;
     }
     if (now() - began >= timeout) return fail(not_taken({Code::kTimeout, report->reason}));
@@ -155,17 +171,18 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout, Duratio
   Slab slab;
   try {
     slab = slabs_.take(bytes);
-    // A signal that is held back goes to any other thread, and this one would then go on beside its exit.
-    const Activity copying(Activity::kInCall);
+    // It takes no lock. A signal that is held back goes to any other thread, and this one would then go on
+    // beside its exit.
+    const Activity copying(Activity::kAtRest);
     placement->values = copy_in_own_order(placement->values, slab.get());
   } catch (...) {
     const Lock lock(mutex_);
-    copying_bytes_ -= bytes;
+    end_copy();
     progress_.notify_all();
     throw;
   }
   Lock lock(mutex_);
-  copying_bytes_ -= bytes;
+  end_copy();
   if (closed_) return closed();
   run.watch.took(placement->key, now());
   copies_.push_back({&run, run.backlog.add(*placement, gettid()), *placement, std::move(slab)});
@@ -176,6 +193,7 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout, Duratio
 
 Result<bool> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration timeout, bool may_pass) {
   Lock lock(mutex_);
+  end_copy();
   auto turn = std::ranges::find(waiting_for_room_, std::this_thread::get_id(), &Turn::thread);
   if (turn == waiting_for_room_.end()) turn = waiting_for_room_.insert(turn, {std::this_thread::get_id()});
   turn->kept_until = Instant::max();
@@ -207,7 +225,7 @@ Result<bool> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration ti
     return stuck->watch.take_dead_end().map_error(not_taken).map([] { return false; });
   if (!ready)
     return fail(Code::kTimeout, "this block was not taken: the buffer is full. {}", describe_unsaved());
-  if (fits) copying_bytes_ += bytes;
+  if (fits) copying_bytes_[std::this_thread::get_id()] = bytes;
   return fits;
 }
 
@@ -279,6 +297,7 @@ Result<bool> Writer::try_finishing(Run& run, StepIndex last, Instant deadline) {
 
 Result<> Writer::wait(Duration timeout, bool closing) {
   Lock lock(mutex_);
+  end_copy();
   await(
       lock, now() + timeout, [&] { return held_bytes() == 0 || dead_end() != nullptr; }, closing);
   if (held_bytes() == 0 || closed_) return {};
@@ -410,10 +429,10 @@ void Writer::ask_about(Run& run, Lock lock) {
 }
 
 void Writer::reopen(Run& run) {
-  connection_.open(run.declaration, 2 * kAskTime, [this, &run](const Result<Session::RunHandle>& opened) {
+  connection_.open(run.declaration, 2 * kAskTime, [this, &run](const Result<Connection::OpenRun>& opened) {
     Lock lock(mutex_);
     if (closed_) return;
-    run.watch.reopened(opened.map([](Session::RunHandle /*same*/) {}), now());
+    run.watch.reopened(opened.map([](const Connection::OpenRun& /*same*/) {}), now());
     attend(run, std::move(lock));
   });
 }
@@ -454,11 +473,19 @@ void Writer::stop() {
     background_.join();
     connection_.stop();
     slabs_.clear();
+    const Lock lock(mutex_);
+    for (const Run& run : runs_) {
+      if (const std::optional<Visit>& leaving = run.watch.unheard_leaving())
+        Farewell(pool_, run.declaration.id, run.launch).keep(*leaving);
+    }
   });
 }
 
+void Writer::end_copy() { copying_bytes_.erase(std::this_thread::get_id()); }
+
 size_t Writer::held_bytes() const {
-  size_t bytes = copying_bytes_;
+  size_t bytes = 0;
+  for (const auto& [thread, copied] : copying_bytes_) bytes += copied;
   for (const Run& run : runs_) bytes += run.backlog.held_bytes();
   return bytes;
 }

@@ -90,6 +90,8 @@ class Writer {
     Slab slab;
   };
 
+  // Delivers the Farewell of the rank's previous program, if there is one.
+  Result<> speak_for_forerunner(const Declaration& declaration, const Launch& launch, Instant deadline);
   Result<OutgoingBlock> prepare(const Run& run, const Placement& placement, Slab slab);
   // False if the buffer is full of puts that may be waiting for this very block, and it `may_pass` them.
   Result<bool> reserve(Run& run, StepIndex step, size_t bytes, Duration timeout, bool may_pass);
@@ -111,6 +113,8 @@ class Writer {
   // A run whose puts seem to wait in vain, if that is so for all that have any.
   Run* dead_end();
   void begin_leaving(Run& run, std::optional<StepIndex> last);
+  // Frees the room of the calling thread's copy. A signal handler that has called exit() never returns to it.
+  void end_copy();
   [[nodiscard]] size_t held_bytes() const;
   [[nodiscard]] std::string describe_unsaved() const;
   Result<> collect_losses();
@@ -127,7 +131,7 @@ class Writer {
   Instant work_due_ = Instant::max();  // When the background thread wakes by itself.
   std::list<Run> runs_;
   std::list<Turn> waiting_for_room_;  // First come, first served.
-  size_t copying_bytes_ = 0;
+  std::map<std::thread::id, size_t> copying_bytes_;
   std::deque<Copy> copies_;
   bool closed_ = false;
 

@@ -127,14 +127,61 @@ def test_a_program_may_not_follow_one_that_crashed(shared_pool):
     assert_asks_for_a_name(second, "another program has opened")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pool has heard the same as from a crash")
-def test_a_program_may_follow_one_that_closed_while_the_pool_was_down(make_pool):
+IN_A_WORKER = """
+import multiprocessing
+worker = multiprocessing.get_context("fork").Process(target=exec, args=({!r}, globals()))
+worker.start(); worker.join()
+os._exit(worker.exitcode)"""
+CRASHES = {
+    "in mid-step": "start(3); put([1], 0); sim.flush(); os._exit(9)",
+    "in a worker": IN_A_WORKER.format("start(3); put([1], 0); sim.flush(); os._exit(9)"),
+    "between two outputs": "start(3); put([0], 0); pool.close(); os._exit(9)"}
+
+
+@pytest.mark.parametrize("name", CRASHES)
+def test_a_program_that_connects_for_each_output_and_crashes_is_kept_from_its_restart(shared_pool, name):
+    first = "start(3); put([0], 0); put([0], 2); pool.close()\n"
+    crashed = run(shared_pool, name, first + CRASHES[name], **under_srun(0, 2))
+    assert crashed.returncode == 9, crashed.stderr
+    run(shared_pool, name, "start(3); put([0, 1], 1); sim.flush(); os._exit(9)", **under_srun(1, 2))
+    restart = run(shared_pool, name, "start(3); put([1], 2, value=2)", **under_srun(0, 2))
+    assert_asks_for_a_name(restart, "another program has opened")
+
+
+def test_a_program_may_follow_one_that_connected_for_each_output(shared_pool, tmp_path):
+    for steps in (0, 1), (2, 3):
+        text = f"for step in {steps}: start(1); put([step]); pool.close()"
+        assert_passes(run(shared_pool, "in pairs", text, TMPDIR=tmp_path, **under_srun(0, 2)))
+        assert not list(tmp_path.iterdir())
+    assert published(shared_pool, "in pairs", 3)
+
+
+@pytest.mark.parametrize("earlier, ending", [
+    ("", "os._exit(0)"), ("start(20); put([0], 1); pool.close()\n", "")], ids=["one connection", "two"])
+def test_a_program_may_follow_one_that_closed_while_the_pool_was_down(make_pool, tmp_path, earlier, ending):
     pool = make_pool(3)
-    text = "start(20); put([0], 1); sim.flush(); time.sleep(1); pause(); pool.close(); os._exit(0)"
-    with slow_rank(pool, "jet", text, **under_srun(1, 20)):  # Too many for each to keep watch.
+    (temporary := tmp_path / "temporary").mkdir()
+    rank = dict(under_srun(1, 20), TMPDIR=temporary)  # Too many for each to keep watch.
+    text = f"{earlier}start(20); put([0, 1], 1); sim.flush(); time.sleep(1); pause(); pool.close(); {ending}"
+    with slow_rank(pool, "jet", text, **rank):
         pool.down()
     pool.up()
-    assert_passes(run(pool, "jet", "start(20); put([1], 1)", **under_srun(1, 20)))
+    assert_passes(run(pool, "jet", "start(20); put([2], 1)", **rank))
+    assert not list(temporary.iterdir())
+
+
+def test_a_stale_farewell_does_not_vouch_for_a_later_program(make_pool, tmp_path):
+    pool = make_pool(3)
+    rank = dict(under_srun(1, 20), TMPDIR=tmp_path)
+    text = "start(20); put([0], 1); sim.flush(); pause(); pool.close(); os._exit(0)"
+    with slow_rank(pool, "jet", text, **rank):
+        pool.down()
+    pool.up()
+    [farewell] = tmp_path.glob("tidepool-left-*")
+    kept = farewell.read_bytes()
+    assert_passes(run(pool, "jet", "start(20); put([1], 1); sim.flush(); os._exit(0)", **rank))
+    farewell.write_bytes(kept)
+    assert_asks_for_a_name(run(pool, "jet", "start(20); put([1], 2, value=2)", **rank), "another program")
 
 
 def test_a_rank_that_outlives_its_launch_does_not_draw_the_next_into_its_run(shared_pool):

@@ -1,5 +1,6 @@
 """What the README lists as known issues of writing. journal/ says why each stays."""
 
+import contextlib
 import shutil
 
 import numpy as np
@@ -146,34 +147,28 @@ def test_a_launch_under_pmi_port_fails_if_a_block_is_never_sent(shared_pool):
         raise Shown
 
 
-@pytest.mark.xfail(raises=Shown, reason="its earlier leaving still counts, unless the pool has missed it")
-def test_a_program_that_connects_for_each_output_and_crashes_is_kept_from_its_restart(shared_pool):
-    crashed = run(shared_pool, "restarted", """
-start(2); put([0], 0); put([0], 1); pool.close()
-start(2); put([1], 0); sim.flush(); os._exit(9)""", **under_srun(0, 2))
-    assert crashed.returncode == 9, crashed.stderr
-    restart = run(shared_pool, "restarted", "start(2); put([1], 1, value=2); sim.flush(); os._exit(0)",
-                  **under_srun(0, 2))
+@known("it looks exactly like a program for one output that has closed and ended by _exit")
+def test_a_program_that_is_killed_between_its_first_two_connections_is_kept_from_its_restart(shared_pool):
+    run(shared_pool, "restarted", "start(2); put([0], 0); pool.close(); os._exit(9)", **under_srun(0, 2))
+    run(shared_pool, "restarted", "start(2); put([0, 1], 1); sim.flush(); os._exit(9)", **under_srun(1, 2))
+    restart = run(shared_pool, "restarted", "start(2); put([1], 0, value=2)", **under_srun(0, 2))
     if restart.returncode == 0 and set(published(shared_pool, "restarted", 1)["u"][...]) == {1, 2}:
         raise Shown
     assert "another program has opened" in restart.stderr, restart.stderr
 
 
-@known("a process keeps the steps that it has sent under the run's name")
-def test_a_new_connection_may_finish_a_removed_run_s_namesake_with_an_earlier_step(shared_pool):
+@known("a block names its run, and not the run's sequence number")
+def test_a_removed_run_s_handle_cannot_send_to_its_namesake(shared_pool):
     with tidepool.connect(shared_pool.file) as client:
-        sim = client.open("shorter", "r", fields=FIELDS)
-        for step, block in (0, 0), (0, 1), (1, 0), (1, 1):
-            save(sim, step, "u", block, (4 * block,), BLOCK)
-    published(shared_pool, "shorter", 1)
-    shared_pool.run("close", "shorter")
-    shutil.rmtree(shared_pool.store / "shorter")
-    # A helper that is slow to see the removal says that the run is closed.
-    anew = "start(2, run='r'); put([0], 0); put([0], 1)"
-    wait_until(lambda: run(shared_pool, "shorter", anew).returncode == 0, what="the run to be written anew")
-    with tidepool.connect(shared_pool.file) as client:
-        try:
-            client.open("shorter", "r", fields=FIELDS).finish(0)
-        except tidepool.InvalidBlock as error:
-            assert "this process has given it step 1" in str(error)
-            raise Shown from error
+        sim = client.open("namesake", "r", fields=FIELDS)
+        for block in 0, 1:
+            save(sim, 0, "u", block, (4 * block,), BLOCK)
+        published(shared_pool, "namesake", 0)
+        shared_pool.run("close", "namesake")
+        shutil.rmtree(shared_pool.store / "namesake")
+        # A helper that is slow to see the removal says that the run is closed.
+        anew = "start(2, run='r'); put([0], 0); put([0], 1)"
+        wait_until(lambda: run(shared_pool, "namesake", anew).returncode == 0, what="the new run")
+        with contextlib.suppress(tidepool.Closed, tidepool.Conflict):
+            save(sim, 1, "u", 0, (0,), BLOCK)
+            raise Shown

@@ -1,5 +1,6 @@
 """A compiled program ends, with its puts saved or an error, though a call or its main thread is cut off."""
 
+import contextlib
 import os
 import subprocess
 from pathlib import Path
@@ -70,18 +71,26 @@ def has_stopped(pid):
     return all("State:\tT" in status.read_text() for status in Path(f"/proc/{pid}").glob("task/*/status"))
 
 
-def end_beside_a_stopped_pool(pool, way, stderr=subprocess.PIPE, program=RANK, timeout=30):
+def all_end_beside_a_stopped_pool(pool, ways, stderr=subprocess.PIPE, program=RANK, timeout=30):
     helpers = pool.helper_pids().values()
     pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr, text=True)
-    with subprocess.Popen([program, pool.file, way, way, "300000"], env=environment(), **pipes) as rank:
-        try:
-            assert rank.stdout.readline() == "\n"
-            with paused(pool):
-                wait_until(lambda: all(map(has_stopped, helpers)), what="the helpers to stop")
-                errors = rank.communicate("\n", timeout=timeout)[1]
-        finally:
-            rank.kill()
-    return rank.returncode, errors
+    with contextlib.ExitStack() as stack:
+        ranks = []
+        for way in ways:
+            command = [program, pool.file, way, way, "300000"]
+            ranks.append(stack.enter_context(subprocess.Popen(command, env=environment(), **pipes)))
+            stack.callback(ranks[-1].kill)
+            assert ranks[-1].stdout.readline() == "\n"
+        with paused(pool):
+            wait_until(lambda: all(map(has_stopped, helpers)), what="the helpers to stop")
+            for rank in ranks:
+                print(file=rank.stdin, flush=True)
+            errors = [rank.communicate(timeout=timeout)[1] for rank in ranks]
+    return [(rank.returncode, text) for rank, text in zip(ranks, errors)]
+
+
+def end_beside_a_stopped_pool(pool, way, *options, **named):
+    return all_end_beside_a_stopped_pool(pool, [way], *options, **named)[0]
 
 
 @pytest.mark.parametrize("way", ["freeing", "exiting", "threads"])
@@ -123,39 +132,76 @@ int main(int argc, char** argv) {
     assert status == 1 and "not known to be saved" in errors, errors
 
 
-@pytest.mark.xfail(strict=True, raises=Shown, reason="the first exit holds the list of pools while it waits")
 def test_a_watchdog_s_exit_ends_a_process_whose_own_exit_waits_in_an_outage(pool, tmp_path):
-    """598ee29 ended at once. A fix that uses the 60 s of a failing exit needs a longer timeout here."""
+    """It takes the 60 s of a failing exit, since an `exit_timeout` would end the first exit too."""
     program = compiled(tmp_path, """
-void* watch(void* unused) { sleep(1); exit(1); }
+void* watch(void* unused) { sleep(2); exit(1); }
+void put_last(void) { if (put(0, zeros)) abort(); }
 int main(int argc, char** argv) {
   pthread_t watchdog;
+  if (argv[2][0] == 'h') atexit(put_last);
   start(argv, (tidepool_options){0});
   await_the_outage();
-  if (put(0, zeros) || pthread_create(&watchdog, NULL, watch, NULL)) abort();
+  if (argv[2][0] != 'h') put_last();
+  if (pthread_create(&watchdog, NULL, watch, NULL)) abort();
 }""")
-    try:
-        status, errors = end_beside_a_stopped_pool(pool, "watched", program=program, timeout=6)
-    except subprocess.TimeoutExpired as error:
-        raise Shown from error
-    assert status == 1, errors
+    ends = all_end_beside_a_stopped_pool(pool, ["main", "handler"], program=program, timeout=80)
+    for status, errors in ends:
+        assert status == 1 and "not known to be saved" in errors, errors
 
 
-@pytest.mark.xfail(strict=True, raises=Shown, reason="the thread still counts as inside the first put")
 def test_an_exit_handler_may_put_after_a_signal_handler_s_exit_during_a_copy(shared_pool, tmp_path):
-    """The block is unreadable, so that the signal always comes during its copy."""
+    """The block is unreadable, so that the signal always comes during its copy, which fills the buffer."""
     program = compiled(tmp_path, """
 void leave(int number) { exit(0); }
-void put_last(void) { if (put(0, zeros)) fputs(tidepool_last_error(), stderr); }
+void put_last(void) {
+  if (put(0, zeros) || tidepool_finish(sim, 0, TIDEPOOL_FOREVER) || tidepool_close(pool, TIDEPOOL_FOREVER))
+    fputs(tidepool_last_error(), stderr);
+}
 int main(int argc, char** argv) {
-  atexit(put_last);
-  start(argv, (tidepool_options){0});
+  if (argv[2][0] == 'e') atexit(put_last);
+  start(argv, (tidepool_options){.buffer_bytes = sizeof zeros});
+  if (argv[2][0] == 'l') atexit(put_last);
   signal(SIGSEGV, leave);
   put(0, mmap(NULL, sizeof zeros, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   abort();
 }""")
-    rank = run_program(program, shared_pool.file, "last", env=environment(), check=False)
-    if rank.returncode == 0 and "a signal handler has interrupted another call" in rank.stderr:
-        raise Shown
+    for name in "early", "late":
+        assert_quiet(run_program(program, shared_pool.file, name, env=environment(), check=False, timeout=30))
+        assert published(shared_pool, name, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="the library's exit handler needs malloc")
+def test_exit_from_a_signal_handler_that_has_interrupted_malloc_ends(shared_pool, tmp_path):
+    """malloc_stats() prints while it holds malloc's lock, so SIGPIPE comes at such a moment."""
+    program = compiled(tmp_path, """
+#include <malloc.h>
+void leave(int number) { exit(0); }
+int main(int argc, char** argv) {
+  int ends[2];
+  start(argv, (tidepool_options){.exit_timeout = 1});
+  if (put(0, zeros) || pipe(ends) || close(ends[0]) || dup2(ends[1], STDERR_FILENO) < 0) abort();
+  signal(SIGPIPE, leave);
+  malloc_stats();
+  abort();
+}""")
+    try:
+        run_program(program, shared_pool.file, "allocating", env=environment(), timeout=8)
+    except subprocess.TimeoutExpired as error:
+        raise Shown from error
+
+
+def test_an_exit_ends_though_another_thread_goes_on_putting(shared_pool, tmp_path):
+    """As when another thread takes the signal that a put holds back."""
+    program = compiled(tmp_path, """
+void* leave(void* unused) { usleep(200000); exit(0); }
+int main(int argc, char** argv) {
+  pthread_t other;
+  start(argv, (tidepool_options){.buffer_bytes = 16 * sizeof zeros});
+  if (pthread_create(&other, NULL, leave, NULL)) abort();
+  for (int step = 0; put(step, zeros) == 0; ++step) if (write(STDOUT_FILENO, ".", 1) != 1) abort();
+  pause();
+}""")
+    rank = run_program(program, shared_pool.file, "busy", env=environment(), timeout=60, check=False)
     assert_quiet(rank)
-    assert published(shared_pool, "last", 0)
+    assert published(shared_pool, "busy", len(rank.stdout) - 1)

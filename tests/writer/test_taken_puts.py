@@ -180,3 +180,19 @@ def test_a_connection_does_not_take_a_new_run_for_the_removed_one_that_it_knows(
         with pytest.raises(tidepool.Conflict, match="Connect anew"):
             client.open("anew", "r", fields=fields)
     assert published(shared_pool, "anew", 0)["u"][...].tolist() == [2] * 4
+
+
+def test_a_new_connection_may_finish_a_removed_run_s_namesake_with_an_earlier_step(shared_pool):
+    fields = {"u": tidepool.Field((4,), "float32", 1, lossless=True)}
+    with tidepool.connect(shared_pool.file) as client:
+        sim = client.open("shorter", "r", fields=fields)
+        for step in 0, 1:
+            sim.put(step, "u", 0, (0,), BLOCK)
+    published(shared_pool, "shorter", 1)
+    shared_pool.run("close", "shorter")
+    shutil.rmtree(shared_pool.store / "shorter")
+    wait_until(lambda: run(shared_pool, "shorter", "start(run='r'); put([0])").returncode == 0,
+               what="the run to be written anew")
+    with tidepool.connect(shared_pool.file) as client:
+        client.open("shorter", "r", fields=fields).finish(0)
+    wait_until(lambda: tidepool.results(shared_pool.store)["shorter"].state() == "finished", what="the end")

@@ -78,7 +78,25 @@ TEST(Roster, MembersThatEachMissedAnotherLeavingStillVouchForTheLatestProgram) {
     }
     accounts.merge(members.at(member).roll({visit(4, 1, 0)}).forerunners);
   }
-  EXPECT_EQ(*accounts.rbegin(), (Forerunners{4, 3, 3, 3}));
+  EXPECT_EQ(*accounts.rbegin(), (Forerunners{4, 3, 2, 3}));
+}
+
+TEST(Roster, AProgramThatHasComeBackIsVouchedForOnlyOnceItExits) {
+  std::array<Roster, 2> members;  // The second hears only the first two visits.
+  const auto end_after = [&](uint64_t serial, bool leaving, StepIndex end, bool exiting = false) {
+    const Seat seat{.ranks = 2, .end = end, .returned = serial > 2, .exiting = exiting, .program = 1};
+    std::set<Forerunners> accounts;
+    for (Roster& member : members) {
+      if (serial <= 2 || &member == members.data()) member.note({1, serial, leaving, seat});
+      accounts.merge(member.roll({{.writer = 2, .seat = Seat{.ranks = 2, .program = 2}}}).forerunners);
+    }
+    return accounts.rbegin()->end;
+  };
+  EXPECT_EQ(end_after(1, false, 0), kMaxSteps);
+  EXPECT_EQ(end_after(2, true, 1), 1);
+  EXPECT_EQ(end_after(3, false, 1), kMaxSteps);
+  EXPECT_EQ(end_after(4, true, 2), kMaxSteps);
+  EXPECT_EQ(end_after(5, true, 2, true), 2);
 }
 
 TEST(Roster, TheRanksOfTwoLaunchesDoNotAddUp) {
