@@ -35,45 +35,11 @@ std::optional<Error> LateStore::refusal() const {
   return outcome_->error();
 }
 
-Result<Store*> LateStore::opened() const {
+Result<Store*> LateStore::target() const {
   const std::scoped_lock lock(mutex_);
   if (!outcome_) return fail(Code::kUnavailable, "the store has not answered since this helper started");
   if (!*outcome_) return fail(Code::kUnavailable, "{}", outcome_->error().message);
   return (*outcome_)->get();
-}
-
-Result<> LateStore::put(const std::string& key, const Buffers& contents) {
-  return opened().and_then([&](Store* store) { return store->put(key, contents); });
-}
-
-Result<bool> LateStore::create(const std::string& key, const Buffers& contents) {
-  return opened().and_then([&](Store* store) { return store->create(key, contents); });
-}
-
-Result<bool> LateStore::create_under(const std::string& head, const std::string& key,
-                                     const Buffers& contents) {
-  return opened().and_then([&](Store* store) { return store->create_under(head, key, contents); });
-}
-
-Result<Buffer> LateStore::read(const std::string& key, uint64_t offset, uint64_t size) {
-  return opened().and_then([&](Store* store) { return store->read(key, offset, size); });
-}
-
-Result<std::vector<StoreEntry>> LateStore::list(const std::string& folder) {
-  return opened().and_then([&](Store* store) { return store->list(folder); });
-}
-
-Result<> LateStore::remove(const std::string& key) {
-  return opened().and_then([&](Store* store) { return store->remove(key); });
-}
-
-Result<> LateStore::sync(const std::string& folder) {
-  return opened().and_then([&](Store* store) { return store->sync(folder); });
-}
-
-std::vector<Store*> LateStore::parts() {
-  const Result<Store*> store = opened();
-  return store ? (*store)->parts() : Store::parts();
 }
 
 }  // namespace tp

@@ -8,11 +8,11 @@
 
 #include "env/loop.hpp"
 #include "pool/pool_file.hpp"
-#include "store/store.hpp"
+#include "store/forwarding_store.hpp"
 
 namespace tp {
 
-class LateStore final : public Store {
+class LateStore final : public ForwardingStore {
  public:
   // Keeps trying in a thread of its own.
   explicit LateStore(PoolFile pool);
@@ -22,19 +22,9 @@ class LateStore final : public Store {
   // Set once the store has turned out to be unfit. It then stays down.
   [[nodiscard]] std::optional<Error> refusal() const;
 
-  Result<> put(const std::string& key, const Buffers& contents) override;
-  Result<bool> create(const std::string& key, const Buffers& contents) override;
-  Result<bool> create_under(const std::string& head, const std::string& key,
-                            const Buffers& contents) override;
-  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
-  Result<std::vector<StoreEntry>> list(const std::string& folder) override;
-  Result<> remove(const std::string& key) override;
-  Result<> sync(const std::string& folder) override;
-  std::vector<Store*> parts() override;
-
  private:
   void keep_trying(const std::stop_token& stop, const PoolFile& pool);
-  [[nodiscard]] Result<Store*> opened() const;
+  [[nodiscard]] Result<Store*> target() const override;
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;

@@ -4,30 +4,20 @@
 #include <atomic>
 
 #include "env/workers.hpp"
-#include "store/store.hpp"
+#include "store/forwarding_store.hpp"
 
 namespace tp {
 
 // While it is shut, the store seems to be down.
-class StoreGate final : public Store {
+class StoreGate final : public ForwardingStore {
  public:
   explicit StoreGate(Store& store) : store_(store) {}
 
   void set_open(bool open) { open_ = open; }
   [[nodiscard]] Store& behind() const { return store_; }
 
-  Result<> put(const std::string& key, const Buffers& contents) override;
-  Result<bool> create(const std::string& key, const Buffers& contents) override;
-  Result<bool> create_under(const std::string& head, const std::string& key,
-                            const Buffers& contents) override;
-  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
-  Result<std::vector<StoreEntry>> list(const std::string& folder) override;
-  Result<> remove(const std::string& key) override;
-  Result<> sync(const std::string& folder) override;
-  std::vector<Store*> parts() override;
-
  private:
-  [[nodiscard]] Result<> pass() const;
+  [[nodiscard]] Result<Store*> target() const override;
 
   Store& store_;
   std::atomic<bool> open_ = false;

@@ -1,0 +1,39 @@
+#include "store/forwarding_store.hpp"
+
+namespace tp {
+
+Result<> ForwardingStore::put(const std::string& key, const Buffers& contents) {
+  return target().and_then([&](Store* store) { return store->put(key, contents); });
+}
+
+Result<bool> ForwardingStore::create(const std::string& key, const Buffers& contents) {
+  return target().and_then([&](Store* store) { return store->create(key, contents); });
+}
+
+Result<bool> ForwardingStore::create_under(const std::string& head, const std::string& key,
+                                           const Buffers& contents) {
+  return target().and_then([&](Store* store) { return store->create_under(head, key, contents); });
+}
+
+Result<Buffer> ForwardingStore::read(const std::string& key, uint64_t offset, uint64_t size) {
+  return target().and_then([&](Store* store) { return store->read(key, offset, size); });
+}
+
+Result<std::vector<StoreEntry>> ForwardingStore::list(const std::string& folder) {
+  return target().and_then([&](Store* store) { return store->list(folder); });
+}
+
+Result<> ForwardingStore::remove(const std::string& key) {
+  return target().and_then([&](Store* store) { return store->remove(key); });
+}
+
+Result<> ForwardingStore::sync(const std::string& folder) {
+  return target().and_then([&](Store* store) { return store->sync(folder); });
+}
+
+std::vector<Store*> ForwardingStore::parts() {
+  const Result<Store*> store = target();
+  return store ? (*store)->parts() : Store::parts();
+}
+
+}  // namespace tp
