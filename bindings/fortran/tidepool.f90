@@ -31,22 +31,7 @@ module tidepool
     type(c_ptr), private :: handle = c_null_ptr
   contains
     procedure :: run => sim_run
-    procedure, private :: send_real32_int32, send_real64_int32, send_int8_int32, &
-      send_int16_int32, send_int32_int32, send_int64_int32
-    generic :: send => send_real32_int32, send_real64_int32, send_int8_int32, &
-      send_int16_int32, send_int32_int32, send_int64_int32
-    procedure, private :: send_real32_int64, send_real64_int64, send_int8_int64, &
-      send_int16_int64, send_int32_int64, send_int64_int64
-    generic :: send => send_real32_int64, send_real64_int64, send_int8_int64, &
-      send_int16_int64, send_int32_int64, send_int64_int64
-    procedure, private :: put_real32_int32, put_real64_int32, put_int8_int32, &
-      put_int16_int32, put_int32_int32, put_int64_int32
-    generic :: put => put_real32_int32, put_real64_int32, put_int8_int32, &
-      put_int16_int32, put_int32_int32, put_int64_int32
-    procedure, private :: put_real32_int64, put_real64_int64, put_int8_int64, &
-      put_int16_int64, put_int32_int64, put_int64_int64
-    generic :: put => put_real32_int64, put_real64_int64, put_int8_int64, &
-      put_int16_int64, put_int32_int64, put_int64_int64
+    include "tidepool_bindings.inc"
     procedure :: flush => sim_flush
     procedure :: finish => sim_finish
   end type

@@ -19,7 +19,7 @@ module tidepool_blocks
 
   ! Copies the numbers of an array of one dimension. `problem` is empty, or follows the argument's name in a message.
   interface read_list
-    module procedure read_integers, read_reals
+    module procedure read_int64, read_real64
   end interface
 
   interface locate
@@ -73,45 +73,7 @@ contains
     place_in = transfer(addresses(0) + (number - 1)*(addresses(1) - addresses(0)), place_in)
   end function
 
-  subroutine read_integers(list, numbers, problem)
-    type(located), intent(in) :: list
-    integer(int64), allocatable, intent(out) :: numbers(:)
-    character(:), allocatable, intent(out) :: problem
-    integer(int32), pointer :: narrow
-    integer(int64), pointer :: wide
-    integer(int64) :: i
-    problem = list_problem(list%rank, list%is_misplaced)
-    allocate (numbers(merge(list%extent(1), 0_int64, problem == "")))
-    do i = 1, size(numbers, kind=int64)
-      if (list%dtype == TIDEPOOL_INT32) then
-        call c_f_pointer(place_in(list, i), narrow)
-        numbers(i) = narrow
-      else
-        call c_f_pointer(place_in(list, i), wide)
-        numbers(i) = wide
-      end if
-    end do
-  end subroutine
-
-  subroutine read_reals(list, numbers, problem)
-    type(located), intent(in) :: list
-    real(real64), allocatable, intent(out) :: numbers(:)
-    character(:), allocatable, intent(out) :: problem
-    real(real32), pointer :: narrow
-    real(real64), pointer :: wide
-    integer(int64) :: i
-    problem = list_problem(list%rank, list%is_misplaced)
-    allocate (numbers(merge(list%extent(1), 0_int64, problem == "")))
-    do i = 1, size(numbers, kind=int64)
-      if (list%dtype == TIDEPOOL_FLOAT32) then
-        call c_f_pointer(place_in(list, i), narrow)
-        numbers(i) = narrow
-      else
-        call c_f_pointer(place_in(list, i), wide)
-        numbers(i) = wide
-      end if
-    end do
-  end subroutine
+  include "tidepool_list.inc"
 
   ! The index of an axis's second cell, or of its only one.
   pure integer function second(array, axis)
