@@ -31,7 +31,8 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
   endforeach()
   foreach(seed 806 979 1006)  # These once ended in doubt.
     add_test(NAME simulation.wide_${seed} COMMAND simulate --first ${seed} --wide)
-    set_tests_properties(simulation.wide_${seed} PROPERTIES LABELS unit TIMEOUT 600)
+    add_test(NAME simulation.wide_private_${seed} COMMAND simulate --first ${seed} --wide-private)
+    set_tests_properties(simulation.wide_${seed} simulation.wide_private_${seed} PROPERTIES LABELS unit TIMEOUT 600)
   endforeach()
   add_test(NAME simulation.herd COMMAND simulate --seeds 2 --jobs 2 --herd)
   set_tests_properties(simulation.herd PROPERTIES LABELS unit TIMEOUT 600)
