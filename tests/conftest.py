@@ -1,5 +1,6 @@
 """Fixtures for all Python tests. `import tidepool` finds the package of the build under test."""
 
+import contextlib
 import os
 import shutil
 import sys
@@ -8,6 +9,7 @@ import pytest
 
 from support import s3
 from support.build import BUILD, run_program
+from support.cluster import SEEDS, Cluster
 from support.local_pool import LocalPool
 
 sys.path.insert(0, str(BUILD / "python"))
@@ -63,6 +65,14 @@ def pool(make_pool):
 def shared_pool(make_module_pool):
     """A running pool of three helpers, for the tests of one file that do it no harm."""
     return make_module_pool(3)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """A pool made with `init`, whose three seeds are running."""
+    with contextlib.closing(Cluster(tmp_path / "site")) as made:
+        made.start(*SEEDS)
+        yield made
 
 
 @pytest.fixture

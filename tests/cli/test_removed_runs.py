@@ -1,23 +1,13 @@
 """A run's folder is moved out of the store while the pool, or a backup of its etcd, still knows the run."""
 
-import contextlib
 import shutil
 
 import pytest
 
 import tidepool
-from support.cluster import Cluster
+from support.cluster import SEEDS
 from support.processes import wait_until
 from support.small_run import BLOCKS, assert_published, field_at, open_run, save
-
-SEEDS = ("s1", "s2", "s3")
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    with contextlib.closing(Cluster(tmp_path / "site")) as made:
-        made.start(*SEEDS)
-        yield made
 
 
 def write(pool, run, steps=1):

@@ -11,18 +11,9 @@ import pytest
 
 import tidepool
 from support.build import TIDEPOOL
-from support.cluster import Cluster
+from support.cluster import SEEDS
 from support.processes import wait_until
 from support.small_run import EDGE, assert_published, field_at, open_run, save
-
-SEEDS = ("s1", "s2", "s3")
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    with contextlib.closing(Cluster(tmp_path / "site")) as made:
-        made.start(*SEEDS)
-        yield made
 
 
 @contextlib.contextmanager

@@ -42,18 +42,23 @@ def test_a_block_with_no_copy_left_is_not_acknowledged(make_drill):
         assert np.array_equal(published(site, "jet", 0)["f"][:], np.concatenate([one[-1] for one in blocks]))
 
 
+def save_first_of_two_blocks(site, client):
+    """Returns the run and the block's holders. The other three helpers refuse records until mended."""
+    field = tidepool.Field(shape=(200,), dtype="float32", blocks=2, lossless=True)
+    sim = client.open("jet", fields={"f": field})
+    members = site.ledger_members("jet")
+    for helper in members:
+        helper.shim.set(Call.WRITE, f"{helper.dir}/records", error=errno.ENOSPC)
+    save(sim, 0, "f", 0, (0,), noise((100,)))
+    return sim, [helper for helper in site.running() if helper not in members]
+
+
 @pytest.mark.parametrize("calls", [Call.ANY_FILE, Call.DIRECT_READ], ids=["file system", "device"])
 def test_a_disk_dies_under_its_helper_and_later_the_other_holder_is_lost(make_drill, calls):
     site = make_drill(helpers=5).site
     with contextlib.closing(tidepool.connect(str(site.file), uplink="private")) as client:
-        field = tidepool.Field(shape=(200,), dtype="float32", blocks=2, lossless=True)
-        sim = client.open("jet", fields={"f": field})
-        members = site.ledger_members("jet")
-        for helper in members:  # So the other two hold the block.
-            helper.shim.set(Call.WRITE, f"{helper.dir}/records", error=errno.ENOSPC)
-        save(sim, 0, "f", 0, (0,), noise((100,)))
+        sim, (first, second) = save_first_of_two_blocks(site, client)
         site.mend_files()
-        first, second = (helper for helper in site.running() if helper not in members)
         first.shim.set(calls, f"{first.dir}/records", error=errno.EIO)
         wait_until(lambda: any(site.store.glob("jet/**/*.pack")), 20, "the block to be stored")
         assert "the disk fails" in first.log.read_text()
@@ -68,13 +73,7 @@ def test_both_holders_are_lost_at_once_after_the_acknowledgement(make_drill):
     site = make_drill(helpers=5).site
     client = tidepool.connect(str(site.file), uplink="private")
     try:
-        field = tidepool.Field(shape=(200,), dtype="float32", blocks=2, lossless=True)
-        sim = client.open("jet", fields={"f": field})
-        members = site.ledger_members("jet")
-        for helper in members:  # So the other two hold the block.
-            helper.shim.set(Call.WRITE, f"{helper.dir}/records", error=errno.ENOSPC)
-        save(sim, 0, "f", 0, (0,), noise((100,)))
-        holders = [helper for helper in site.running() if helper not in members]
+        sim, holders = save_first_of_two_blocks(site, client)
         for helper in holders:
             helper.signal(signal.SIGSTOP)
         for helper in holders:

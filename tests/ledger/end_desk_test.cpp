@@ -1,44 +1,16 @@
 // What members do with a proposed end that its helper has left half done.
 #include <gtest/gtest.h>
 
-#include "fake/etcd.hpp"
-#include "fake/network.hpp"
-#include "fake/store_workers.hpp"
 #include "ledger/ending.hpp"
 #include "ledger/proposer.hpp"
-#include "publish/unobserved.hpp"
+#include "publish/fake_node.hpp"
 
 namespace tp {
 namespace {
 
-struct World {
-  sim::Scheduler scheduler{1, false};
-  sim::Fabric fabric{scheduler};
-  sim::Etcd etcd;
-  sim::Files files;
-  testing::Unobserved unobserved{files};
-};
+struct Peer : testing::FakeNode {
+  using FakeNode::FakeNode;
 
-struct Peer {
-  Peer(World& world, uint64_t number)
-      : process(world.scheduler, site),
-        network(world.fabric, process),
-        kv(world.etcd, process),
-        workers(world.files, process),
-        disk(world.unobserved),
-        node({fmt::format("h{}", number), Incarnation{number + 1}, fmt::format("node:{}", number)}, process,
-             network, kv, workers, workers) {
-    world.fabric.listen(node.self.address, network);
-  }
-
-  sim::Site site;
-  sim::Process process;
-  sim::Endpoint network;
-  sim::EtcdClient kv;
-  sim::StoreWorkers workers;
-  sim::Disk disk;
-  sim::FakeJournal journal{disk, process};
-  Node node;
   Members members{node, journal};
   EndDesk desk{node, members, [](const RunId& /*run*/) {}};
 };
@@ -92,7 +64,7 @@ class EndDeskTest : public ::testing::Test {
   const ConfigId config{1};
   const Ballot ballot{1, Incarnation{1}, 1};
   const Digest digest{1, 1};
-  World world;
+  testing::Surroundings world;
   std::deque<Peer> peers;
 };
 

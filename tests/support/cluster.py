@@ -10,6 +10,8 @@ from support.etcd import Etcd
 from support.local_pool import LocalPool
 from support.processes import free_port, wait_until
 
+SEEDS = ("s1", "s2", "s3")
+
 
 class Cluster(LocalPool):
     """Its seeds are s1, s2 and s3. Any other helper gets a new port at each start."""
@@ -22,7 +24,7 @@ class Cluster(LocalPool):
         self.etcd = Etcd(self.etcd_dir)
         self.backups = 0
         self.processes = {}
-        self.ports = {name: free_port() for name in ("s1", "s2", "s3")}
+        self.ports = {name: free_port() for name in SEEDS}
         seeds = ",".join(f"127.0.0.1:{port}" for port in self.ports.values())
         self.run("init", "--etcd", self.etcd.url, "--store", self.store, "--seeds", seeds)
         if copy_of:  # As if its pool file had been copied, and pointed at another etcd and other seeds.
