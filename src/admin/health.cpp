@@ -264,8 +264,8 @@ std::vector<std::string> listing_alerts(const Result<LeftRuns>& left) {
   }
   if (left->more > 0) {
     alerts.push_back(
-        fmt::format("{} that left the pool could not be checked for stuck steps, since there are too many; "
-                    "archive or delete some",
+        fmt::format("Up to {} that left the pool could not be checked for stuck steps, since there are too "
+                    "many; archive or delete some",
                     counted(left->more, "run")));
   }
   return alerts;

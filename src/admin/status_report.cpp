@@ -121,7 +121,7 @@ Json or_null(std::optional<T> value) {
   return value ? Json(*value) : Json();
 }
 
-uint64_t unlisted_count(const LeftRuns& left) { return left.more + left.unnamed; }
+uint64_t unlisted_count(const LeftRuns& left) { return left.more + left.unnamed + left.away; }
 
 struct Verdict {
   std::vector<std::string> alerts;
@@ -253,7 +253,9 @@ std::string status_text(const StatusReport& report) {
   if (!report.unlisted) {
     lines.push_back("Runs that have left the pool are unknown: " + report.unlisted.error().message);
   } else if (const uint64_t count = unlisted_count(*report.unlisted); count > 0) {
-    lines.push_back(fmt::format("... and {} more runs that have left the pool", count));
+    lines.push_back(fmt::format("... and at most {} more runs that have left the pool", count));
+    if (report.unlisted->away > 0)
+      lines.back() += fmt::format(", {} of them last seen moved or removed", report.unlisted->away);
   }
   if (report.checkup && verdict.alerts.empty())
     lines.emplace_back("Healthy. etcd and the store take writes.");

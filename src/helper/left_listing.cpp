@@ -1,5 +1,7 @@
 #include "helper/left_listing.hpp"
 
+#include <set>
+
 #include "async/side_by_side.hpp"
 #include "ledger/left_runs.hpp"
 #include "store/results.hpp"
@@ -47,6 +49,12 @@ Result<RunSummary> read_candidate(Store& store, const PoolName& pool, const std:
   return RunSummary{*run, owner.value_or("")};
 }
 
+std::string take_last(std::vector<std::string>& candidates) {
+  std::string last = std::move(candidates.back());
+  candidates.pop_back();
+  return last;
+}
+
 tl::unexpected<Error> silent_store() { return fail(Code::kUnavailable, "the store does not answer"); }
 
 }  // namespace
@@ -56,35 +64,44 @@ Task<Result<LeftRuns>> list_left_runs(Node& node, std::string name, Principal wh
   std::optional<Result<Notes>> listed = co_await listing.within(kStoreTime);
   if (!listed) co_return silent_store();
   if (!*listed) co_return fail(listed->error());
-  const std::vector<std::string>& present = (*listed)->present;
-  LeftRuns left{.more = present.size()};
+  LeftRuns left;
   Result<> outcome;
-  const auto read = [&](const std::string& candidate, bool was_away) -> Task<> {
+  std::set<std::string> counted;
+  const auto is_new = [&](const std::string& candidate) {
+    return counted.emplace(name.empty() ? subject_of(candidate) : candidate).second;
+  };
+  const auto read = [&](std::string candidate, bool was_away) -> Task<> {
     if (!outcome) co_return;
     const auto reading = node.in_store(Lane::kControl, read_candidate, node.pool, name, candidate, was_away);
     const std::optional<Result<RunSummary>> found = co_await reading.within(kStoreTime);
     const Result<RunSummary> run = found.value_or(silent_store());
-    if (run && check_owner(name, run->owner, who)) left.runs.push_back(*run);
+    if (run && check_owner(name, run->owner, who) && is_new(candidate)) left.runs.push_back(*run);
     if (!run && run.error().code == Code::kCorrupt) ++left.unnamed;
     if (!run && run.error().code >= Code::kUnavailable) outcome = fail(run.error());
   };
   // A note is known to be out of date only once it is read. So this goes on until it has one run too many.
-  const auto read_next = [&](size_t /*index*/) { return read(present[--left.more], false); };
   const size_t wanted = name.empty() ? kMostListed + 1 : kMostListed;
   const Instant give_up = node.loop.now() + kSearchTime;
+  const auto goes_on = [&] { return outcome && left.runs.size() < wanted && node.loop.now() < give_up; };
+  std::vector<std::string>& present = (*listed)->present;
+  const auto read_present = [&](size_t /*index*/) { return read(take_last(present), false); };
   do {
-    const size_t count = std::min<size_t>(left.more, wanted - left.runs.size());
-    co_await side_by_side(node.loop, count, kReadsAtOnce, read_next);
-  } while (name.empty() && outcome && left.more > 0 && left.runs.size() < wanted &&
-           node.loop.now() < give_up);
-  if (left.runs.size() > kMostListed) {
-    left.runs.pop_back();
-    ++left.more;
-  }
-  const std::vector<std::string>& away = (*listed)->away;
-  const uint64_t start = away.size() > kMostAway ? node.loop.random() % away.size() : 0;
-  const auto read_away = [&](size_t index) { return read(away[(start + index) % away.size()], true); };
-  co_await side_by_side(node.loop, std::min(away.size(), kMostAway), kReadsAtOnce, read_away);
+    const size_t count = std::min(present.size(), wanted - left.runs.size());
+    co_await side_by_side(node.loop, count, kReadsAtOnce, read_present);
+  } while (name.empty() && !present.empty() && goes_on());
+  // Runs are often moved back together, so this goes on for as long as it finds some.
+  std::vector<std::string>& away = (*listed)->away;
+  if (away.size() > kMostAway)
+    std::ranges::rotate(away, away.begin() + static_cast<ptrdiff_t>(node.loop.random() % away.size()));
+  const auto read_away = [&](size_t /*index*/) { return read(take_last(away), true); };
+  size_t before = 0;
+  do {
+    before = left.runs.size();
+    co_await side_by_side(node.loop, std::min(away.size(), kMostAway), kReadsAtOnce, read_away);
+  } while (left.runs.size() > before && goes_on());
+  for (; left.runs.size() > kMostListed; left.runs.pop_back()) ++left.more;
+  for (const std::string& unread : present) left.more += is_new(unread) ? 1 : 0;
+  for (const std::string& unread : away) left.away += is_new(unread) ? 1 : 0;
   std::ranges::sort(left.runs, {}, &RunSummary::id);
   co_return outcome.map([&] { return std::move(left); });
 }

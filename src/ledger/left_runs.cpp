@@ -129,6 +129,11 @@ Result<Notes> list_notes(Store& store, const Principal& who) {
   return notes;
 }
 
+std::string_view subject_of(std::string_view note) {
+  note.remove_prefix(note.rfind('/') + 1);
+  return note.substr(0, note.rfind('-'));
+}
+
 Result<RunId> read_note(Store& store, const std::string& note, bool was_away) {
   const Result<Note> about = read(store, note);
   if (!about) return fail(about.error());

@@ -24,6 +24,9 @@ struct Notes {
 };
 // The keys of the notes about the runs that `who` may see.
 Result<Notes> list_notes(Store& store, const Principal& who);
+// The same for all notes on runs of one name, and for no others. A run has one for each time that it has
+// left.
+std::string_view subject_of(std::string_view note);
 // The run that a note is about. kNotFound if it is away, or has gone on or been deleted since. In the last
 // two cases the note is removed.
 Result<RunId> read_note(Store& store, const std::string& note, bool was_away);

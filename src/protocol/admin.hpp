@@ -57,7 +57,8 @@ struct LeftRuns {
   std::vector<RunSummary> runs;
   uint64_t more = 0;     // That were not looked at, to keep the answer quick.
   uint64_t unnamed = 0;  // Whose notes are damaged.
-  MSGPACK_DEFINE(runs, more, unnamed)
+  uint64_t away = 0;     // That were out of the store when they were last looked for, which was not now.
+  MSGPACK_DEFINE(runs, more, unnamed, away)
 };
 
 // From the store: one simulation's runs, or else all that have left etcd with unpublished blocks. Some may be

@@ -41,7 +41,13 @@ def test_only_runs_with_unpublished_blocks_count_as_too_many(make_pool):
     save_and_leave(pool, RUNS, [0, 1])
     report = status(pool)
     assert has_too_many(report) and len(unfinished(report)) == 200
-    assert report["unlisted_runs"] >= 5  # A run that has left twice may have two notes among the unread.
+    assert report["unlisted_runs"] == 5
+    for note in list(pool.store.glob(".unfinished/*/*")):  # As if each run had left twice.
+        note.with_name(f"{note.name}0").write_bytes(note.read_bytes())
+    report = status(pool)
+    assert (len(unfinished(report)), report["unlisted_runs"]) == (200, 5)
+    assert any(alert.startswith("Up to 5 runs") for alert in report["alerts"])
+    assert "and at most 5 more runs" in pool.run("status").stdout
     assert has_too_many(status(pool, "--simulation", "jet"))
 
     save_and_leave(pool, RUNS[1:], [2, 3])

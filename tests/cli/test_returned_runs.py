@@ -4,17 +4,11 @@ import contextlib
 import json
 
 import numpy as np
-import pytest
 
 import tidepool
 from support.processes import wait_until
 
 
-class Uncounted(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=False, raises=Uncounted, reason="only 16 notes are read, and the rest not counted")
 def test_every_run_that_is_moved_back_is_listed_or_counted(make_pool, tmp_path):
     runs = 20
     pool = make_pool(3, "--idle-time", 2)
@@ -31,7 +25,9 @@ def test_every_run_that_is_moved_back_is_listed_or_counted(make_pool, tmp_path):
                timeout=120, what="the runs to leave the pool")
     (pool.store / "jet").rename(tmp_path / "archive")
     pool.status()
+    status = pool.status()
+    assert (status["simulations"], status["unlisted_runs"], status["alerts"]) == ([], 4, [])
+    assert "4 of them last seen moved or removed" in pool.run("status").stdout
     (tmp_path / "archive").rename(pool.store / "jet")
     status = pool.status()
-    if (known := len(status["simulations"]) + status["unlisted_runs"]) < runs:
-        raise Uncounted(f"{known} of {runs}")
+    assert (len(status["simulations"]), status["unlisted_runs"]) == (runs, 0)
