@@ -9,8 +9,9 @@ namespace {
 constexpr size_t kStepsKept = 16;
 constexpr size_t kChecksAtOnce = 16;
 constexpr Duration kQuietCheckPeriod = 60s;
-constexpr Duration kClosedCheckPeriod = 2s;  // For whether it has been deleted.
-constexpr size_t kClosedChecksAtOnce = 4;
+// Of runs that are closed or have left the pool. No survey need show that they were deleted, or closed.
+constexpr Duration kEndedCheckPeriod = 2s;
+constexpr size_t kEndedChecksAtOnce = 4;
 constexpr Duration kKeptAfterLeaving = 600s;
 
 char mark_of(HelperState state, const std::optional<HelperReport>& report, double busy_share) {
@@ -39,6 +40,10 @@ std::string follow(Blockage& blockage, const RunFigures& now, double ended_stall
   blockage.seconds = now.blocked;
   if (now.blocked > 0) ++blockage.looks_by_cause[now.blocked_by];
   return cause;
+}
+
+bool is_namesake(const RunStatus& one, const RunStatus& other) {
+  return one.sequence && other.sequence && one.sequence != other.sequence;
 }
 
 std::string outage_of(const Result<ServiceHealth>& services) {
@@ -121,16 +126,18 @@ RunBoard& Board::entry(const RunId& id) {
 void Board::update_runs(const scaling::Activity& activity) {
   const std::set<RunId> deleted = std::exchange(deleted_, {});
   std::set<RunId> listed;
-  for (const RunSummary& summary : survey_.pool.runs) {
+  for (RunSummary summary : survey_.pool.runs) {
     if (summary.closed && deleted.contains(summary.id)) {
       deleted_.insert(summary.id);
       continue;
     }
     listed.insert(summary.id);
     RunBoard& run = entry(summary.id);
+    // The listing of runs that have left the pool can be older than the status.
+    summary.closed |= summary.ledger.empty() && run.status && run.status->closed;
     // Members that have left may have published steps which no report shows.
     run.changed_since_check |= run.summary.closed != summary.closed || run.summary.ledger != summary.ledger;
-    run.summary = summary;
+    run.summary = std::move(summary);
   }
   for (const auto& [id, more] : activity.runs) {
     RunBoard& run = entry(id);
@@ -225,15 +232,15 @@ std::vector<RunId> Board::runs_to_check() const {
   const auto other = std::ranges::find_if(due, [](const auto& run) { return std::get<bool>(run); });
   if (other != due.end() && other - due.begin() >= std::ssize(runs)) runs.back() = std::get<RunId>(*other);
 
-  std::vector<std::pair<Instant, RunId>> closed;
+  std::vector<std::pair<Instant, RunId>> ended;
   for (const auto& [id, run] : runs_) {
-    if (run.summary.closed && run.checked && survey_.when - *run.checked >= kClosedCheckPeriod &&
-        std::ranges::count(runs, id) == 0)
-      closed.emplace_back(*run.checked, id);
+    if ((run.summary.closed || run.listed < survey_.when) && run.checked &&
+        survey_.when - *run.checked >= kEndedCheckPeriod && std::ranges::count(runs, id) == 0)
+      ended.emplace_back(*run.checked, id);
   }
-  std::ranges::sort(closed);
-  closed.resize(std::min({closed.size(), kClosedChecksAtOnce, kChecksAtOnce - runs.size()}));
-  for (const auto& [checked, id] : closed) runs.push_back(id);
+  std::ranges::sort(ended);
+  ended.resize(std::min({ended.size(), kEndedChecksAtOnce, kChecksAtOnce - runs.size()}));
+  for (const auto& [checked, id] : ended) runs.push_back(id);
   return runs;
 }
 
@@ -244,6 +251,12 @@ void Board::take(const RunId& id, Result<RunStatus> status) {
     return;
   }
   RunBoard& run = runs_.at(id);
+  if (status && run.status && is_namesake(*run.status, *status)) {
+    run.summary.closed = false;
+    run.volume.emplace();
+    run.stalls.clear();
+    run.status.reset();
+  }
   run.checked = survey_.when;
   run.changed_since_check = !status && !run.summary.closed;
   run.status_error = status ? std::nullopt : std::optional(status.error());
@@ -251,7 +264,14 @@ void Board::take(const RunId& id, Result<RunStatus> status) {
   if (!run.has_open_step() || run.status->published != status->published)
     run.oldest_open_since = survey_.when;
   if (!run.volume) run.volume = Volume{.next_step = status->published};
+  run.summary.closed |= status->closed;
   run.status = std::move(*status);
+}
+
+void Board::take(const RunBoard& counted, const Volume& volume) {
+  const auto run = runs_.find(counted.summary.id);
+  if (run != runs_.end() && run->second.status && !is_namesake(*counted.status, *run->second.status))
+    run->second.volume = volume;
 }
 
 std::vector<RunBoard> Board::runs_to_count() const {

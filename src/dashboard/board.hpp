@@ -69,9 +69,8 @@ class Board {
 
   // The open runs that have published steps which their volumes lack.
   [[nodiscard]] std::vector<RunBoard> runs_to_count() const;
-  void take(const RunId& id, const Volume& volume) {
-    if (const auto run = runs_.find(id); run != runs_.end()) run->second.volume = volume;
-  }
+  // For one of those, which may have given way to another of its name since.
+  void take(const RunBoard& counted, const Volume& volume);
 
   [[nodiscard]] const std::string& error() const { return error_; }
   [[nodiscard]] const Result<ServiceHealth>& services() const { return services_; }

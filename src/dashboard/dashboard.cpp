@@ -86,7 +86,7 @@ class Watcher {
       volume = more.value_or(volume);
       volume.held_up = !more;
       const std::lock_guard lock(mutex_);
-      board_.take(run.summary.id, volume);
+      board_.take(run, volume);
       if (!more) return;
     }
   }

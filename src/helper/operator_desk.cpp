@@ -70,6 +70,8 @@ RunStatus describe_run(const RunEntry& run, const MemberStates& states) {
   for (const Vote& vote : ledger.votes) steps.insert(vote.step);
   status.open_step_count = steps.size();
   status.settling = !run.settlers.empty();
+  status.closed = run.closed;
+  status.sequence = run.sequence;
   if (run.ledger.parked()) {
     status.complete_steps = std::ranges::count_if(steps, [&](StepIndex step) {
       return votes_in_step(ledger, step).size() == declaration.blocks_in(step);

@@ -88,7 +88,10 @@ struct RunStatus {
   // These two only of a ledger that lies in the store.
   std::optional<uint64_t> complete_steps;
   bool settling = false;  // Its last members still try to publish those.
-  MSGPACK_DEFINE(declaration, published, open_step_count, open_steps, complete_steps, settling)
+  bool closed = false;
+  std::optional<uint64_t> sequence;  // Tells it from an earlier run of its name.
+  MSGPACK_DEFINE(declaration, published, open_step_count, open_steps, complete_steps, settling, closed,
+                 sequence)
 };
 
 // Answers within 3 s. kNotFound if the run is deleted, or never was.

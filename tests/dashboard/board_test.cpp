@@ -129,10 +129,33 @@ TEST(Board, AVolumeStartsAtTheFirstStatusAndIsLeftOutWhileItIsKnownToBeLow) {
   EXPECT_TRUE(board.runs_to_count().empty());
   board.take(kJet, RunStatus{.published = 7});
   EXPECT_EQ(board.runs_to_count().at(0).volume.value().next_step, 5);
-  board.take(kJet, Volume{.next_step = 6, .blocks = 4, .held_up = true});
+  const RunBoard counted = board.runs_to_count().at(0);
+  board.take(counted, Volume{.next_step = 6, .blocks = 4, .held_up = true});
   EXPECT_THAT(metrics_text(board), testing::Not(HasSubstr("run_blocks_total")));
-  board.take(kJet, Volume{.next_step = 7, .blocks = 8});
+  board.take(counted, Volume{.next_step = 7, .blocks = 8});
   EXPECT_THAT(metrics_text(board), HasSubstr("run_blocks_total{simulation=\"jet\",run=\"0\"} 8\n"));
+}
+
+TEST(Board, ANamesakeIsCountedFromItsOwnFirstStep) {
+  Board board;
+  board.take(survey_at(0s, {}), 0);
+  board.take(kJet, RunStatus{.published = 5, .sequence = 1});
+  board.take(kJet, RunStatus{.published = 7, .sequence = 1});
+  const RunBoard old = board.runs_to_count().at(0);
+  board.take(kJet, RunStatus{.published = 9, .sequence = 2});
+  board.take(old, Volume{.next_step = 7, .blocks = 8});
+  EXPECT_EQ(board.runs_to_count().at(0).volume.value().next_step, 0);
+  EXPECT_THAT(metrics_text(board), HasSubstr("run_blocks_total{simulation=\"jet\",run=\"0\"} 0\n"));
+}
+
+TEST(Board, AnOlderListingDoesNotReopenARun) {
+  Board board;
+  scaling::Survey survey = survey_at(0s, {});
+  survey.pool.runs[0].ledger.clear();
+  board.take(survey, 0);
+  board.take(kJet, RunStatus{.closed = true});
+  board.take(survey, 0);
+  EXPECT_EQ(board.runs().at(kJet).health().state, Condition::kClosed);
 }
 
 TEST(Board, APoolThatDoesNotAnswerKeepsItsPageAndLosesItsMetrics) {

@@ -1,5 +1,6 @@
 """What the page and `status` say while they cannot know: each figure is true, or shown as unknown."""
 
+import contextlib
 import json
 import os
 import signal
@@ -7,15 +8,18 @@ import subprocess
 import sys
 import time
 
+import numpy as np
 import pytest
 from selenium.webdriver.common.by import By
 
+import tidepool
 from faults.rig.shim import Call, Shim
 from support.dashboard import await_text, running_dashboard, text_of
 from support.processes import kill_and_wait, wait_until
 from support.small_run import BLOCKS, assert_published, open_run, save
 
 LOOK_S = 0.2
+ONE_BLOCK = {"u": tidepool.Field((1,), "int8", 1)}
 RANK = """
 import sys
 from support.small_run import open_run, save
@@ -161,10 +165,58 @@ with tidepool.connect(sys.argv[1], uplink="private") as client:
         assert not run_of(pool)["stall_unknown"]
 
 
+def await_leaving(pool):
+    wait_until(lambda: not json.loads(pool.run("status", "--json", "--brief").stdout)["simulations"])
+
+
+@contextlib.contextmanager
+def between_two_looks(dashboard):
+    os.kill(dashboard.pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(dashboard.pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("was", ["live", "idle"])
+def test_a_run_that_is_closed_between_two_looks_is_shown_as_closed(make_pool, was):
+    pool = make_pool(3, "--idle-time", 2)
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
+        with tidepool.connect(str(pool.file)) as client:
+            client.open("jet", fields=ONE_BLOCK).put(0, "u", 0, (0,), np.int8([7]))
+        wait_until(lambda: dashboard.metric("run_blocks_total") == [1], what="the run")
+        if was == "idle":
+            await_leaving(pool)
+        with between_two_looks(dashboard):
+            pool.run("close", "jet")
+            await_leaving(pool)
+        wait_until(lambda: [run["state"] for run in dashboard.pool()["runs"]] == ["closed"], 10, "the close")
+        assert not dashboard.metric("run_blocks_total")
+
+
+def test_the_namesake_of_an_archived_run_has_its_own_totals(make_pool, tmp_path):
+    def write(steps):
+        with tidepool.connect(str(pool.file)) as client:
+            run = client.open("jet", run="r", fields=ONE_BLOCK)
+            for step in range(steps):
+                run.put(step, "u", 0, (0,), np.int8([7]))
+        tidepool.results(str(pool.store))["jet"].wait(steps - 1, timeout=30)
+
+    pool = make_pool(3, "--idle-time", 2)
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
+        write(3)
+        wait_until(lambda: dashboard.metric("run_blocks_total") == [3], what="the first run")
+        with between_two_looks(dashboard):
+            await_leaving(pool)
+            (pool.store / "jet/r").rename(tmp_path / "archived")
+            write(2)
+        wait_until(lambda: dashboard.metric("run_blocks_total") == [2], 10, "the namesake's blocks")
+
+
 def leave_unfinished(pool, blocks):
     save(open_run(pool.file), 0, blocks)
     pool.run("close", "jet")
-    wait_until(lambda: not json.loads(pool.run("status", "--json", "--brief").stdout)["simulations"])
+    await_leaving(pool)
 
 
 def test_an_unfinished_run_that_is_moved_back_is_listed_again(make_pool, tmp_path):
@@ -175,6 +227,7 @@ def test_an_unfinished_run_that_is_moved_back_is_listed_again(make_pool, tmp_pat
         (pool.store / "jet/0").rename(tmp_path / "archived")
         assert not pool.status()["simulations"] and not pool.status()["simulations"]
         (tmp_path / "archived").rename(pool.store / "jet/0")
+        assert json.loads(pool.run("status", "--json", "--simulation", "jet").stdout)["simulations"]
     assert run_of(pool)["unpublished_count"] == 1
     pool.run("rm", "jet", "--all")
     assert not pool.status()["simulations"] and not list(pool.store.glob(".unfinished/*/*"))
