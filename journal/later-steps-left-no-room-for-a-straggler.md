@@ -20,10 +20,14 @@ The only true bound for blocks that have not come is their raw size. That can be
 
 **Rejected.** One reserve for a run or a store, which nothing would clear away after a crash. Taking later packs back into staging, which is full by then.
 
-## Open: most ranks are late in every step
+## Most ranks were late in every step
 
 **Found** by an independent test of full stores. With 48 of 64 blocks late, step 0 lacked 6 MiB and had a reserve of 2.8. When its blocks came it could not be stored, and there was nothing to delete.
 
-**Cause.** `bytes_to_come` takes a later step's packs for a whole step. They lack the same blocks, so the reserve is only one and a half packs. This came with measuring sizes in the store: the earlier estimate gave 16 MiB.
+**Cause.** `bytes_to_come` took a later step's packs for a whole step, though they lack the same blocks. This came with measuring sizes in the store.
 
-**Test.** `test_a_store_keeps_room_for_a_step_of_which_most_ranks_are_late` is expected to fail. No fix has been tried.
+**Fix.** The ledger's member also tells how many blocks the fullest of the next eight steps has. The measured size is divided by the share of a step that so many blocks are. It does not tell which blocks, so the absent ones are taken for the smallest, and the result is at most the step's raw size. Tiny blocks that are late thus add little.
+
+**Test.** `test_a_store_keeps_room_for_a_step_of_which_most_ranks_are_late` fails without the fix. `tests/hold/reserve_test.cpp` has the shares.
+
+**Where it ends.** If the late blocks are much larger than those that came, the reserve is still too small.

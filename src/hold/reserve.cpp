@@ -43,12 +43,32 @@ Result<uint64_t> bytes_to_come(Store& store, const StepName& step, const LaterPa
   const Result<uint64_t> beside = packed_bytes(store, step.run, later.step);
   if (!beside) return beside;
   return packed_bytes(store, step.run, later.step - 1).map([&](uint64_t before) {
-    const uint64_t whole = std::max(before, *beside + later.bytes);
+    const uint64_t seen = std::max(before, *beside + later.bytes);
+    const double scaled = std::min(static_cast<double>(seen) / later.present, later.raw_step_bytes);
+    const uint64_t whole = std::max(seen, static_cast<uint64_t>(scaled));
     return std::max(whole - std::min(whole, *stored), later.bytes);
   });
 }
 
 }  // namespace
+
+double largest_share(const Declaration& declaration, StepIndex step, uint64_t blocks) {
+  std::multimap<double, uint64_t, std::greater<>> counts_by_size;
+  for (uint32_t index = 0; index < declaration.fields.size(); ++index) {
+    const FieldSpec& field = declaration.fields[index];
+    const auto bytes = static_cast<double>(cells_in(field.shape) * size_of(field.dtype));
+    if (declaration.has_field(step, index)) counts_by_size.emplace(bytes / field.blocks, field.blocks);
+  }
+  double present = 0;
+  double all = 0;
+  for (const auto& [size, count] : counts_by_size) {
+    const uint64_t taken = std::min(count, blocks);
+    blocks -= taken;
+    present += size * static_cast<double>(taken);
+    all += size * static_cast<double>(count);
+  }
+  return present > 0 ? present / all : 1;
+}
 
 Result<> fill_reserve(Store& store, const StepName& step, const LaterPack& later, uint64_t extra,
                       uint64_t seed) {

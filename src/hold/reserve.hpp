@@ -11,7 +11,13 @@ namespace tp {
 struct LaterPack {
   StepIndex step = 0;
   uint64_t bytes = 0;
+  // Late ranks' blocks are absent from the later steps too. This is the share of such a step that is there.
+  double present = 1;
+  double raw_step_bytes = 0;
 };
+
+// At most what share of a step's raw bytes so many of its blocks have, if each field's are of one size.
+double largest_share(const Declaration& declaration, StepIndex step, uint64_t blocks);
 
 // These block. Several helpers may fill one reserve together; each needs a `seed` of its own. Its size goes
 // by what later steps have really stored, so it is little more than one of them. `extra` is for the manifest.

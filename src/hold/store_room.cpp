@@ -49,7 +49,9 @@ Task<Result<>> StoreRoom::reserve_before(StepName step, std::span<const HeldRef>
   if (!has_backlog(step.run) && !(is_stuck && step.step > gap->step + 1)) co_return Result<>();
   note_gap(step.run, *gap);
   const StepName oldest{step.run, gap->step};
-  LaterPack later{step.step};
+  LaterPack later{.step = step.step,
+                  .present = largest_share(run->declaration, gap->fullest, gap->fullest_blocks),
+                  .raw_step_bytes = run->declaration.step_bytes()};
   for (const HeldRef& held : records) later.bytes += held->size;
   const uint64_t extra = run->declaration.blocks_in(gap->step) * kManifestBytesOfABlock + kOtherBytes;
   co_return co_await node_.in_store(Lane::kBulk, fill_reserve, oldest, later, extra, node_.loop.random());

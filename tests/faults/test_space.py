@@ -240,6 +240,21 @@ def leaving_gaps(pool):
             client.close(timeout=0)
 
 
+def test_a_store_keeps_room_for_a_step_of_which_most_ranks_are_late(small_store, make_pool):
+    blocks, late = 20, 16
+    pool = make_pool(3, "--store", small_store / "store", "--staging-limit", 32 * MIB)
+    field = tidepool.Field((32 * blocks, *BLOCK.shape[1:]), "float32", blocks, lossless=True)
+    with leaving_gaps(pool) as client:
+        run = client.open("large", fields={"f": field})
+        for step in range(40):
+            if not all(any(send(run, step, block) for _ in range(3)) for block in range(late, blocks)):
+                break
+        await_full_store(pool)
+        for block in range(late):
+            wait_until(lambda: send(run, 0, block), timeout=10, what="room for the late block")
+        tidepool.results(str(small_store / "store"))["large"].wait(0, timeout=10)
+
+
 def test_a_reserve_is_about_one_step_though_blocks_differ_in_size(small_store, make_pool):
     pool = make_pool(4, "--store", small_store / "store", "--staging-limit", 4 * MIB)
     fields = {"f": tidepool.Field(BLOCK.shape, "float32", 1, lossless=True),

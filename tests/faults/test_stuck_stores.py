@@ -9,8 +9,7 @@ import time
 import pytest
 
 import tidepool
-from faults.test_space import (BLOCK, BLOCKS, MIB, await_full_store, leaving_gaps, open_noise, save_step,
-                               send, small_disk)
+from faults.test_space import BLOCKS, await_full_store, leaving_gaps, open_noise, save_step, small_disk
 from support.build import TIDEPOOL
 
 
@@ -61,22 +60,6 @@ def die_with_a_gap(pool):
 
 def await_idleness(pool):
     expect(lambda: entry(pool, "dead").get("ledger") == [], 30, "the dead run does not go idle")
-
-
-@known("the later steps, which size the reserve, lack the same blocks")
-def test_a_store_keeps_room_for_a_step_of_which_most_ranks_are_late(store, make_pool):
-    blocks, late = 20, 16
-    pool = make_pool(3, "--store", store, "--staging-limit", 32 * MIB)
-    field = tidepool.Field((32 * blocks, *BLOCK.shape[1:]), "float32", blocks, lossless=True)
-    with leaving_gaps(pool) as client:
-        run = client.open("large", fields={"f": field})
-        for step in range(40):
-            if not all(any(send(run, step, block) for _ in range(3)) for block in range(late, blocks)):
-                break
-        await_full_store(pool)
-        for block in range(late):
-            expect(lambda: send(run, 0, block), 10, f"block {block} of the oldest step is refused")
-        expect(tidepool.results(str(store))["large"].steps, 10, "step 0 is whole, and is not published")
 
 
 @known("closing an idle run needs a claim in the store")
