@@ -183,9 +183,15 @@ Result<std::unique_ptr<Store>> open_posix_store(const std::string& folder, Store
   std::error_code error;
   fs::path root = fs::absolute(folder, error);
   if (!error) root = fs::weakly_canonical(root, error);
-  if (error) return fail(Code::kInvalid, "cannot use '{}' as a store: {}", folder, error.message());
+  if (error) {
+    // Any other error may be a mount's, which passes.
+    const bool is_mistaken = is_absent(error) || error.value() == ELOOP || error.value() == ENAMETOOLONG ||
+                             error.value() == EACCES;
+    return fail(is_mistaken ? Code::kInvalid : Code::kUnavailable, "cannot use '{}' as a store: {}", folder,
+                error.message());
+  }
   if (!root.has_filename()) root = root.parent_path();
-  if (fs::exists(root, error) && !fs::is_directory(root, error)) {
+  if (const fs::file_status found = fs::status(root, error); fs::exists(found) && !fs::is_directory(found)) {
     return fail(Code::kInvalid, "cannot use '{}' as a store: it is not a folder", folder);
   }
   return std::make_unique<PosixStore>(std::move(root), age);

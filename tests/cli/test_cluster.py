@@ -1,5 +1,6 @@
 """`init`, `helper` and `seeds`: a pool whose helpers a scheduler starts, on an etcd that exists."""
 
+import errno
 import signal
 import socket
 import stat
@@ -7,6 +8,7 @@ import tomllib
 
 import pytest
 
+from faults.rig.shim import Call, Shim
 from support.build import run_tidepool
 from support.processes import wait_until
 from support.site import Site
@@ -67,6 +69,23 @@ def test_a_helper_that_starts_while_the_store_is_away_does_not_remake_it(site):
     wait_until(lambda: "is it mounted" in log.read_text(), 60)
     wait_until(lambda: "serving as" in log.read_text(), 60)
     assert not site.store.exists()
+
+
+def test_a_helper_that_starts_while_the_store_s_mount_fails_waits_for_it(site, monkeypatch):
+    shim = Shim(site.dir / "rule")
+    shim.set(Call.STAT, site.store, error=errno.EIO)
+    with monkeypatch.context() as patch:
+        for name, value in shim.variables.items():
+            patch.setenv(name, value)
+        helper = site.spawn("a")
+    shim.await_strike()
+    log = site.dir / "a.log"
+    wait_until(lambda: helper.poll() is not None or "serving as" in log.read_text(), 60)
+    assert helper.poll() is None, log.read_text()
+    shim.clear()
+    site.start("b", "c")
+    save(open_run(site.file), 0)
+    assert_published(site.store, [0])
 
 
 def test_a_helper_drains_though_its_store_has_never_answered(site, monkeypatch):

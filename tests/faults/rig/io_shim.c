@@ -12,10 +12,11 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
-enum { kOpen = 1, kRead = 2, kWrite = 4, kSync = 8, kName = 16, kSend = 32, kDirectRead = 64 };
+enum { kOpen = 1, kRead = 2, kWrite = 4, kSync = 8, kName = 16, kSend = 32, kDirectRead = 64, kStat = 128 };
 enum { kPathBytes = 1024 };
 
 struct Rule {
@@ -85,6 +86,10 @@ int openat(int folder, const char* name, int flags, ...) {
   const int file = open_with(folder, name, flags, rest);
   va_end(rest);
   return file;
+}
+
+int stat(const char* name, struct stat* status) {
+  return fails_at(kStat, AT_FDCWD, name) ? -1 : fstatat(AT_FDCWD, name, status, 0);
 }
 
 ssize_t pread(int file, void* bytes, size_t size, off_t at) {

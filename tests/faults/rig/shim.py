@@ -19,6 +19,7 @@ class Call(enum.IntFlag):
     NAME = 16  # Linking or renaming a finished file.
     SEND = 32
     DIRECT_READ = 64  # Only those reads that go past the cache.
+    STAT = 128
     ANY_FILE = OPEN | READ | WRITE | SYNC | NAME
 
 
