@@ -11,3 +11,4 @@
 **At 300 ms a request a new run still never opened.** A helper dropped its declaration's outcome after 3 s, and began again. It now waits for up to a minute, unless it drains, and a later call finds the entry. `tests/store/test_slow_opening.py` fails without that.
 
 **What is left.** That run now opens and saves its first step in 10 to 12 s, with ballots up to round 1. At 300 ms it takes 15 to 20 s, and 5 s at 598ee29, so a store that is slower still needs a longer `open_timeout`. Each create still takes six requests more than at 598ee29.
+A trace showed 31 requests in a row to declare the run, 20 of them for the owner, the declaration and the claim, and 11 more until its ledger had members. Each of those three files must be decided before the next is proposed, so they cannot overlap. `test_a_new_run_opens_in_the_time_of_25_requests` passes at 598ee29, and is expected to fail.
