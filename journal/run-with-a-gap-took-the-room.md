@@ -39,5 +39,3 @@ An independent test of full stores found these after the two fixes. No fix has b
 **An idle run with a gap still takes the freed room.** Parking makes its packs awaited, so `WriteBack::see_to` never puts them off. The dead run grew from 16 to 35 MiB of 40, and a sound run stopped with nothing left to delete. A live run did the same in a pool of 12, where some holders have no record of the sound one.
 
 **With a helper down, `rm --all` does not end while `close` waits.** It frees the store, but gives up after 60 s each time, until the helper is forgotten. The likely cause is that `flush_unpublished` looks for the packs that `rm` deleted, and then waits for the unheard helper.
-
-**Packs land after `rm --all` has succeeded.** In 3 of 4 tries with a store that had taken no write, 0.5 to 3.5 MiB of an 80 MiB run came seconds later. `ls` does not show them and no command removes them. The likely cause is a holder that writes its copy late and does not look at `deleted`. This one has no test.

@@ -62,6 +62,12 @@ Result<bool> tidy_if_published(Store& store, const StepName& step) {
       .map([] { return true; });
 }
 
+Result<> tidy_if_deleted(Store& store, const StepName& step) {
+  return has_file(store, layout::deleted(step.run)).and_then([&](bool deleted) {
+    return deleted ? remove_all_but(store, step, {}) : Result<>();
+  });
+}
+
 Result<> remove_all_but(Store& store, const StepName& step, const std::vector<std::string>& kept) {
   return store.list(layout::step_folder(step.run, step.step))
       .and_then([&](const std::vector<StoreEntry>& files) {

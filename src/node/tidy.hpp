@@ -10,6 +10,10 @@ namespace tp {
 // are gone, unless the step is damaged.
 Result<bool> tidy_if_published(Store& store, const StepName& step);
 
+// For a writer of a step that will never be published. It empties the step's folder if the whole run is
+// deleted.
+Result<> tidy_if_deleted(Store& store, const StepName& step);
+
 // `kept` must be the files of the step's durable manifest.
 Result<> remove_all_but(Store& store, const StepName& step, const std::vector<std::string>& kept);
 

@@ -143,9 +143,10 @@ Result<Removed> remove_run(const Run& run) {
   }
   if (done && first > 0) done = remove(run, *listed, {0, first}, removed);
   // Last, so that a run stays listed for as long as it takes up room.
-  return done.and_then([&] { return run.store().put(layout::deleted(run.id()), {}); }).map([&] {
-    return removed;
-  });
+  if (done) done = run.store().put(layout::deleted(run.id()), {});
+  // Packs may have landed meanwhile. The writer of any later one sees the mark, and removes it.
+  if (done) done = remove_files(run, {0, UINT64_MAX}, removed);
+  return done.map([&] { return removed; });
 }
 
 }  // namespace tp

@@ -1,8 +1,9 @@
-"""A manifest's write is on its way for so long that the run changes meanwhile."""
+"""A write is on its way for so long that the run changes meanwhile."""
 
 import os
 import signal
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -103,3 +104,53 @@ def test_a_pack_that_lands_after_its_pool_has_gone_is_removed(bucket, make_pool)
     assert list(tidepool.results(bucket.location)["jet"][0]["u"][...]) == [1, 1]
     if late in bucket.objects:
         pytest.fail("the pack stays")
+
+
+def test_a_pack_that_lands_after_its_run_is_deleted_is_removed(bucket, make_pool):
+    held, released = [], threading.Event()
+
+    def hold_first_pack(key):
+        if key.endswith(".pack") and not held:
+            held.append(key)
+            released.wait(60)
+        return False
+
+    bucket.refuses = hold_first_pack
+    pool = make_pool(3, "--store", bucket.location)
+    save(pool, [(0, 0)], 1)
+    pool.run("close", "jet")
+    run_tidepool("rm", bucket.location, "jet", "--all")
+    released.set()
+    wait_until(lambda: held[0] in dict(bucket.written), what="the pack to land")
+    wait_until(lambda: not any("/steps/" in key for key in list(bucket.objects)), 10, "the pack to go")
+
+
+def test_so_is_one_that_lands_just_before_the_run_is_marked_as_deleted(bucket, make_pool):
+    def land_first(key):
+        if key == "jet/r/deleted":
+            bucket.objects["jet/r/steps/000000000000/late.pack"] = b"Its writer has found no mark."
+        return False
+
+    pool = make_pool(3, "--store", bucket.location)
+    save(pool, [(0, 0)], 1)
+    pool.run("close", "jet")
+    bucket.refuses = land_first
+    run_tidepool("rm", bucket.location, "jet", "--all")
+    assert not any("/steps/" in key for key in list(bucket.objects))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no write can depend on another object")
+def test_a_run_that_is_moved_in_a_bucket_while_a_step_is_published_leaves_no_manifest(bucket, make_pool):
+    held, release = hold_first_manifest(bucket)
+    pool = make_pool(3, "--store", bucket.location)
+    save(pool, [(0, 0), (0, 1)], 1)
+    wait_until(lambda: held, what="the manifest")
+    with bucket.lock:
+        for key in [key for key in bucket.objects if key.startswith("jet/r/")]:
+            bucket.objects[key.replace("jet/", "archive/")] = bucket.objects.pop(key)
+    release()
+    time.sleep(3)
+    is_left = held[0] in bucket.objects
+    pool.kill()
+    if is_left:
+        pytest.fail("the manifest is outside the archive")
