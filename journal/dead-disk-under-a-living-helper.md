@@ -25,8 +25,11 @@ deleted went on syncing blocks and votes to open files with no name, which count
 
 ## A disk that takes writes and fails reads
 
-Such a helper went on giving receipts for copies that it could not read. It now takes no records while its probe fails, and for 5 s after. Once it holds nothing it has nothing to probe, so it takes records again for up to half a second, and
+Such a helper went on giving receipts for copies that it could not read. It now takes no records while its latest probe has failed. Once it holds nothing it has nothing to probe, so it takes records again for up to half a second, and
 their partners repair those. `test_a_disk_that_takes_writes_and_fails_reads_gets_no_more_blocks` failed before.
+
+The first fix refused records for 5 s after a failed read. An independent test then killed another helper of a pool of three just after the disk had recovered, and every send waited for 4.5 s.
+Now only its partners distrust the disk for that long. `test_a_helper_takes_blocks_soon_after_its_disk_has_recovered` failed before.
 
 ## Cost and limits
 

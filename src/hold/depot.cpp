@@ -49,8 +49,9 @@ std::function<void(Result<>)> Depot::admit(std::function<void(Result<>)> done) {
   const auto refusal = [](const char* why) {
     return Result<>(fail(Code::kUnavailable, "the helper {}", why));
   };
-  if (node_.draining || disk_failing() || holdings_.disk_full()) {
-    const char* const trouble = disk_failing() ? "has a failing disk" : "has no staging space left";
+  // A disk that has just recovered may be the only place for a copy. Partners do not count on it yet.
+  if (node_.draining || disk_watch_.fails_now() || holdings_.disk_full()) {
+    const char* const trouble = disk_watch_.fails_now() ? "has a failing disk" : "has no staging space left";
     const Result<> refused = refusal(node_.draining ? "is draining" : trouble);
     node_.loop.post([refused, done = std::move(done)] { done(refused); });
     return nullptr;

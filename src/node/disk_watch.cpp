@@ -26,6 +26,7 @@ void DiskWatch::note_failure(std::string_view why, Instant until) {
     spdlog::error("the disk fails, so other helpers will see to this one's {}: {}", contents_, why);
   node_.count("disk_probe_failed");
   fails_until_ = until;
+  fails_now_ = true;
   on_failure_();
 }
 
@@ -33,7 +34,10 @@ Task<> DiskWatch::run() {
   for (;;) {
     co_await sleep(node_.loop, kProbeInterval);
     const std::optional<Journal::EntryId> entry = any_entry_();
-    if (!entry) continue;
+    if (!entry) {
+      fails_now_ = false;
+      continue;
+    }
     const Inbox<Result<>> outcomes(node_.loop);
     journal_.probe(*entry, outcomes.sink());
     // In two parts, so that a helper which was itself held up does not blame its disk.
@@ -45,6 +49,7 @@ Task<> DiskWatch::run() {
       fails_until_ = node_.loop.now() + kProbeInterval;
     }
     if (!*outcome) note_failure(outcome->error().message, node_.loop.now() + kDistrust);
+    fails_now_ = !*outcome;
   }
 }
 

@@ -18,6 +18,8 @@ class DiskWatch {
 
   // True if the disk has lately failed to read what this helper holds, or has hung for seconds.
   [[nodiscard]] bool fails() const { return node_.loop.now() < fails_until_; }
+  // True only until a read works again, or there is nothing left to read.
+  [[nodiscard]] bool fails_now() const { return fails_now_; }
 
  private:
   Task<> run();
@@ -29,6 +31,7 @@ class DiskWatch {
   AnyEntry any_entry_;
   std::function<void()> on_failure_;
   Instant fails_until_ = Instant::min();
+  bool fails_now_ = false;
   Scope scope_;
 };
 

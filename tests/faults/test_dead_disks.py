@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import shutil
+import time
 
 import numpy as np
 import pytest
@@ -66,3 +67,22 @@ def test_a_disk_that_takes_writes_and_fails_reads_gets_no_more_blocks(make_drill
             save(sim, 0, "f", block, (100 * block,), noise((100,), seed=block))
         assert entries(victim, RECORD) <= before
         published(site, "jet", 0)
+
+
+def test_a_helper_takes_blocks_soon_after_its_disk_has_recovered(make_drill):
+    """In a pool of three it is the only place for a second copy once another helper has died."""
+    site = make_drill(helpers=3).site
+    field = tidepool.Field(shape=(100 * 22,), dtype="float32", blocks=22, lossless=True)
+    with contextlib.closing(tidepool.connect(str(site.file), uplink="private")) as client:
+        sim = client.open("jet", fields={"f": field})
+        for block in range(20):
+            save(sim, 0, "f", block, (100 * block,), noise((100,), seed=block))
+        _, other, victim = sorted(site.running(), key=lambda helper: len(entries(helper, RECORD)))
+        victim.shim.set(Call.READ, f"{victim.dir}/records", error=errno.EIO)
+        wait_until(lambda: "the disk fails" in victim.log.read_text(), 10, "the helper to notice")
+        victim.shim.clear()
+        time.sleep(1)
+        other.kill()
+        began = time.monotonic()
+        save(sim, 0, "f", 20, (2000,), noise((100,)))
+        assert time.monotonic() - began < 2
