@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <filesystem>
 #include <fstream>
 #include <thread>
 
@@ -102,6 +103,28 @@ TEST(Plugins, OnlyInstalledOnesRun) {
   field.options.plugin_dir = field.folder;
   std::ofstream(field.folder + "/text.so") << "not a shared object";
   expect_failure(field, "cannot be loaded");
+}
+
+TEST(Plugins, OneThatThisMachineCannotReadIsLeftToAnother) {
+  PluginField field("healthy", {"profile"});
+  field.options.plugin_dir = EXAMPLE_DIR;
+  const std::vector<std::string> partials = field.map(1);
+  const auto expect_interruption = [&] {
+    const Result<std::string> partial =
+        map_share(*field.store, field.whole, field.options, std::make_shared<MapProgress>());
+    ASSERT_FALSE(partial);
+    EXPECT_EQ(partial.error().code, Code::kUnavailable);
+    AnalysisMerger merger(field.whole.field, field.whole.stats, field.options);
+    merger.add(partials.front());
+    EXPECT_TRUE(merger.finish().interruption);
+  };
+  field.options.plugin_dir = field.folder + "/mount";
+  expect_interruption();
+  std::filesystem::create_directory(field.options.plugin_dir);
+  expect_interruption();
+  // Reading its start gives EIO.
+  std::filesystem::create_symlink("/proc/self/mem", field.options.plugin_dir + "/profile.so");
+  expect_interruption();
 }
 
 TEST(Plugins, InheritNoDescriptorsOrSecrets) {
