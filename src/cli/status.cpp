@@ -23,6 +23,7 @@ void add_statuses(AdminClient& client, StatusReport& report) {
   for (size_t i = report.runs.size(); i < runs.size(); ++i) ids.push_back(runs[i].id);
   for (Result<RunStatus>& status : client.run_statuses(ids)) {
     if (status || status.error().code != Code::kNotFound) {
+      runs[report.runs.size()].closed |= status && status->closed;
       report.runs.push_back(std::move(status));
     } else {
       runs.erase(runs.begin() + std::ssize(report.runs));

@@ -19,29 +19,6 @@ constexpr Duration kStoreTime = 2s;
 constexpr Duration kCloseTime = 60s;
 constexpr Duration kLookAgain = 20ms;
 
-// A parked ledger as the answer of a single member.
-Result<MemberStates> read_as_member(Store& store, const RunRef& run, const PoolName& pool) {
-  const Result<bool> deleted = has_file(store, layout::deleted(run->declaration.id));
-  if (!deleted) return fail(deleted.error());
-  if (*deleted) return fail(Code::kNotFound, "{} is deleted", to_string(run->declaration.id));
-  const Result<LedgerConfig> newest = newest_in_store(store, run->declaration.id, pool);
-  if (!newest) return fail(newest.error());
-  if (!newest->parked() && !run->closed)
-    return fail(Code::kUnavailable, "its ledger has members that etcd does not name yet");
-  Result<ParkedLedger> parked = read_parked(store, run->declaration.id, run->ledger.generation);
-  if (!parked && parked.error().code == Code::kNotFound) {  // A newer one may have taken its place.
-    const Result<bool> declared = is_declared(store, run->declaration.id);
-    if (declared.value_or(true)) return fail(Code::kUnavailable, "{}", parked.error().message);
-  }
-  if (!parked) return fail(parked.error());
-  const Result<StepIndex> published = count_published(store, run->declaration.id);
-  if (!published) return fail(published.error());
-  LedgerState state{.published = std::max(parked->ledger.published, *published),
-                    .votes = std::move(parked->ledger.votes),
-                    .problem = run->problem};
-  return MemberStates{std::move(state)};
-}
-
 // Those that joined after the backup from which etcd was restored, and have not come back.
 std::set<HelperId> absent_members(const Directory& directory) {
   std::set<HelperId> absent;
@@ -91,6 +68,37 @@ RunStatus describe_run(const RunEntry& run, const MemberStates& states) {
     status.open_steps.front().at_fault = state->problem.at_fault;
   }
   return status;
+}
+
+// An entry from a backup of etcd can be behind the store.
+Result<RunStatus> describe_parked(Store& store, RunEntry run, const PoolName& pool) {
+  const RunId& id = run.declaration.id;
+  const Result<bool> deleted = has_file(store, layout::deleted(id));
+  if (!deleted) return fail(deleted.error());
+  if (*deleted) return fail(Code::kNotFound, "{} is deleted", to_string(id));
+  const Result<bool> closed = run.closed ? true : has_file(store, layout::closed(id));
+  if (!closed) return fail(closed.error());
+  run.closed = *closed;
+  const Result<LedgerConfig> newest = newest_in_store(store, id, pool);
+  if (!newest) return fail(newest.error());
+  if (!newest->parked() && !run.closed)
+    return fail(Code::kUnavailable, "its ledger has members that etcd does not name yet");
+  if (newest->parked() && run.ledger.generation > 0 && newest->generation > run.ledger.generation) {
+    run.ledger.generation = newest->generation;
+    run.problem = {};
+  }
+  Result<ParkedLedger> parked = read_parked(store, id, run.ledger.generation);
+  if (!parked && parked.error().code == Code::kNotFound) {  // A newer one may have taken its place.
+    const Result<bool> declared = is_declared(store, id);
+    if (declared.value_or(true)) return fail(Code::kUnavailable, "{}", parked.error().message);
+  }
+  if (!parked) return fail(parked.error());
+  const Result<StepIndex> published = count_published(store, id);
+  if (!published) return fail(published.error());
+  LedgerState state{.published = std::max(parked->ledger.published, *published),
+                    .votes = std::move(parked->ledger.votes),
+                    .problem = run.problem};
+  return describe_run(run, MemberStates{std::move(state)});
 }
 
 }  // namespace
@@ -158,17 +166,17 @@ Task<Result<RunRef>> OperatorDesk::find(RunId id, Principal who) {
 Task<Result<RunStatus>> OperatorDesk::run_status(GetRunStatus request, Principal who) {
   const Result<RunRef> run = co_await find(request.run, who);
   if (!run) co_return fail(run.error());
+  if ((*run)->ledger.parked()) {
+    const auto reading = node_.in_store(Lane::kControl, describe_parked, **run, node_.pool);
+    const std::optional<Result<RunStatus>> status = co_await reading.within(kStoreTime);
+    co_return status.value_or(fail(Code::kUnavailable, "the store does not answer"));
+  }
   const Result<MemberStates> states = co_await read_members(*run);
   if (!states) co_return fail(states.error());
   co_return describe_run(**run, *states);
 }
 
 Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {
-  if (run->ledger.parked()) {
-    const auto reading = node_.in_store(Lane::kControl, read_as_member, run, node_.pool);
-    const std::optional<Result<MemberStates>> states = co_await reading.within(kStoreTime);
-    co_return states.value_or(fail(Code::kUnavailable, "the store does not answer"));
-  }
   const Inbox<Answer<LedgerState>> answers(node_.loop);
   size_t awaited = 0;
   for (const Identity& member : run->ledger.members) {
