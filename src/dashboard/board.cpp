@@ -62,6 +62,7 @@ RunHealth RunBoard::health() const {
 
 void Board::take(scaling::Survey survey, int64_t unix_ms) {
   error_.clear();
+  if (!surveyed_) first_unix_ms_ = unix_ms;
   survey_ = std::move(survey);
   const scaling::Activity activity = meter_.advance(survey_);
   std::map<RunId, RunFigures> figures = figures_of(survey_.reports, survey_.pool);
@@ -117,10 +118,16 @@ void Board::mark_helpers(const scaling::Activity& activity) {
 }
 
 RunBoard& Board::entry(const RunId& id) {
-  const auto [found, is_new] = runs_.try_emplace(id);
-  if (is_new && surveyed_) found->second.volume.emplace();
-  found->second.listed = survey_.when;
-  return found->second;
+  RunBoard& run = runs_[id];
+  run.listed = survey_.when;
+  return run;
+}
+
+// A sequence number is about the time of the declaration. If clocks differ, a run is only counted from later.
+// One that has been on the board, and has dropped off, is older than kKeptAfterLeaving.
+bool Board::is_new(const RunStatus& run) const {
+  const int64_t since = std::max(first_unix_ms_, samples_.back().unix_ms - to_ms(kKeptAfterLeaving) / 2);
+  return run.sequence && std::cmp_greater_equal(*run.sequence, since);
 }
 
 void Board::update_runs(const scaling::Activity& activity) {
@@ -253,7 +260,7 @@ void Board::take(const RunId& id, Result<RunStatus> status) {
   RunBoard& run = runs_.at(id);
   if (status && run.status && is_namesake(*run.status, *status)) {
     run.summary.closed = false;
-    run.volume.emplace();
+    run.volume.reset();
     run.stalls.clear();
     run.status.reset();
   }
@@ -263,7 +270,7 @@ void Board::take(const RunId& id, Result<RunStatus> status) {
   if (!status) return;
   if (!run.has_open_step() || run.status->published != status->published)
     run.oldest_open_since = survey_.when;
-  if (!run.volume) run.volume = Volume{.next_step = status->published};
+  if (!run.volume) run.volume = Volume{.next_step = is_new(*status) ? 0 : status->published};
   run.summary.closed |= status->closed;
   run.status = std::move(*status);
 }

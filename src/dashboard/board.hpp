@@ -37,7 +37,8 @@ struct Blockage {
 struct RunBoard {
   RunSummary summary;
   scaling::RunActivity totals;  // What helpers have reported as staged, which may not be all.
-  // From step 0 for a run that appears later than the first survey, and otherwise from its first status.
+  // From step 0 for a run that was declared shortly before it appeared, and after the first survey. Otherwise
+  // from its first status.
   std::optional<Volume> volume;
   RunFigures figures;
   Blockage blockage;
@@ -89,6 +90,7 @@ class Board {
   void mark_helpers(const scaling::Activity& activity);
   void update_runs(const scaling::Activity& activity);
   RunBoard& entry(const RunId& id);
+  [[nodiscard]] bool is_new(const RunStatus& run) const;
   void take_figures(RunBoard& run, RunFigures now, const EndedStall& ended, Sample& sample);
   // The longest of each run since its helpers were last heard.
   std::map<RunId, EndedStall> take_ended_stalls();
@@ -98,6 +100,7 @@ class Board {
   std::string error_ = "it has not been asked yet";
   Result<ServiceHealth> services_;
   bool surveyed_ = false;
+  int64_t first_unix_ms_ = 0;               // Of the first survey.
   std::map<HelperId, uint64_t> clocks_ms_;  // In each helper's last report.
   std::deque<Sample> samples_;
   std::map<HelperId, std::string> marks_;

@@ -148,6 +148,22 @@ TEST(Board, ANamesakeIsCountedFromItsOwnFirstStep) {
   EXPECT_THAT(metrics_text(board), HasSubstr("run_blocks_total{simulation=\"jet\",run=\"0\"} 0\n"));
 }
 
+TEST(Board, ARunThatComesBackIsCountedFromThenOn) {
+  constexpr int64_t kStart = 1'000'000;
+  const auto first_counted = [](uint64_t declared, int64_t appeared) {
+    Board board;
+    scaling::Survey without = survey_at(0s, {});
+    without.pool.runs.clear();
+    board.take(without, kStart);
+    board.take(survey_at(1s, {}), appeared);
+    board.take(kJet, RunStatus{.published = 50, .sequence = declared});
+    return board.runs().at(kJet).volume.value().next_step;
+  };
+  EXPECT_EQ(first_counted(kStart + 1, kStart + 5000), 0);
+  EXPECT_EQ(first_counted(kStart - 1, kStart + 5000), 50);
+  EXPECT_EQ(first_counted(kStart + 1, kStart + 700'000), 50);
+}
+
 TEST(Board, AnOlderListingDoesNotReopenARun) {
   Board board;
   scaling::Survey survey = survey_at(0s, {});

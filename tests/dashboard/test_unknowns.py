@@ -213,6 +213,21 @@ def test_the_namesake_of_an_archived_run_has_its_own_totals(make_pool, tmp_path)
         wait_until(lambda: dashboard.metric("run_blocks_total") == [2], 10, "the namesake's blocks")
 
 
+def test_the_totals_of_a_resumed_run_leave_out_its_history(make_pool):
+    pool = make_pool(3, "--idle-time", 2)
+    with tidepool.connect(str(pool.file)) as client:
+        client.open("jet", run="r", fields=ONE_BLOCK).put(0, "u", 0, (0,), np.int8([7]))
+    await_leaving(pool)
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
+        with tidepool.connect(str(pool.file)) as client:
+            run = client.open("jet", run="r", fields=ONE_BLOCK)
+            wait_until(lambda: dashboard.metric("run_published_steps_total") == [1], what="the run")
+            run.put(1, "u", 0, (0,), np.int8([7]))
+        wait_until(lambda: dashboard.metric("run_published_steps_total") == [2], what="the step")
+        time.sleep(5 * LOOK_S)
+        wait_until(lambda: dashboard.metric("run_blocks_total") == [1], 10, "its one block")
+
+
 def leave_unfinished(pool, blocks):
     save(open_run(pool.file), 0, blocks)
     pool.run("close", "jet")
