@@ -70,6 +70,13 @@ Result<> check_store(const PoolFile& pool, StoreAge age) {
       .map_error(std::bind_front(unusable_store, pool.store));
 }
 
+Result<> check_store_is_there(const PoolFile& pool) {
+  return open_store(pool.store, StoreAge::kMustExist).and_then([&](const std::unique_ptr<Store>& store) {
+    return store->list("").and_then(
+        [&](const auto& /*names*/) { return check_holds_store(*store, pool.store); });
+  });
+}
+
 Result<std::unique_ptr<Store>> open_checked_store(const PoolFile& pool) {
   return open_store(pool.store, StoreAge::kMustExist)
       .and_then([](std::unique_ptr<Store> store) {

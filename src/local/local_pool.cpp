@@ -93,8 +93,12 @@ Result<> configure(PoolFolder& folder, const UpOptions& options) {
   if (!options.store.empty() &&
       fs::weakly_canonical(options.store + "/.") != fs::weakly_canonical(pool->store + "/."))
     return fail(Code::kConflict, "this pool's store is {}, and cannot be changed", pool->store);
-  if (Result<> usable = check_store(*pool, used ? StoreAge::kMustExist : StoreAge::kMayBeNew); !usable)
-    return usable;
+  if (Result<> usable = check_store(*pool, used ? StoreAge::kMustExist : StoreAge::kMayBeNew); !usable) {
+    // It may be full, and only a running pool can close the run that fills it. Helpers check it for
+    // themselves.
+    if (!used || usable.error().permanent() || !check_store_is_there(*pool)) return usable;
+    fmt::print(stderr, "{}; publishing waits until it takes writes\n", usable.error().message);
+  }
   folder.make_subfolders();
   return used ? Result<>() : create(folder, options.store);
 }
