@@ -32,10 +32,11 @@ Now a step that is published just as its files go reads as damaged until `rm`'s 
 
 ## Still open
 
-An independent test of full stores found these after the two fixes. No fix has been tried. The expected failures are in `tests/faults/test_stuck_stores.py`.
+An independent test of full stores found these after the two fixes. The expected failures are in `tests/faults/test_stuck_stores.py`.
 
-**An idle run cannot be closed if the store takes no small write.** For a parked ledger, `OperatorDesk::close` must write a claim before it sets `closed` in etcd. So `close` fails with "No space left", and `rm --all` says that the run is open. With 200 KB free, both work.
+**An idle run cannot be closed if the store takes no small write.** For a parked ledger, `OperatorDesk::close` must write a claim before it sets `closed` in etcd. So `close` fails with "No space left", and `rm --all` says that the run is open. With 200 KB free, both work. Closing it in etcd alone would let `rm` delete a run that another pool may resume.
 
 **An idle run with a gap still takes the freed room.** Parking makes its packs awaited, so `WriteBack::see_to` never puts them off. The dead run grew from 16 to 35 MiB of 40, and a sound run stopped with nothing left to delete. A live run did the same in a pool of 12, where some holders have no record of the sound one.
+Putting awaited packs off too was considered and not built. The other run may wait for a dead helper, and the idle one would then never be marked as free, even in a store with room.
 
 **With a helper down, `rm --all` does not end while `close` waits.** It frees the store, but gives up after 60 s each time, until the helper is forgotten. The likely cause is that `flush_unpublished` looks for the packs that `rm` deleted, and then waits for the unheard helper.

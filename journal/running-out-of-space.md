@@ -18,9 +18,25 @@ turn, second holders too, so the room went to two copies of parts of many steps.
 The question costs three small calls a pack, and only while a helper has records from before its last failed write. If no member is publishing, because the oldest
 step is incomplete or can never be published, packs go as usual, after [a reserve for a step that lacks blocks](later-steps-left-no-room-for-a-straggler.md).
 
-**Still open.** An independent test restarted all helpers two seconds apart. No member answered the first one back, which spent all the freed room on later steps. `test_freed_room_waits_for_a_ledger_that_does_not_answer` is expected to fail.
-Asking the store for the next step, for 30 s after a start, mended that test's six tries. But with half of six helpers away, later steps still took over a quarter of the room in six tries of eight, mostly as parity that its holders store when their partners are gone.
-That may be all that is left of a block, so it cannot simply be put off, and the change was dropped.
+### Holders that are back before their ledger
+
+**Found** by two independent tests. One restarted all helpers two seconds apart, and the other upgraded a killed pool. No member named a step yet, so holders spent all the freed room on later steps, and nothing was left to delete.
+
+**Fix.** For 30 s after it has read its records back, a holder with records of four steps or more of a run asks the store for the next step, and puts off later ones. It does not if a member says that the oldest step lacks blocks. The time counts from when the store answers.
+
+**Test.** `test_freed_room_waits_for_a_ledger_that_does_not_answer[copies]` fails without the fix.
+
+**Cost.** A listing for each try in that time. If the ledger stays away, such a backlog reaches the store 30 s later than it did, and is repaired through other helpers meanwhile.
+
+**Still open.** With half of six helpers away, holders of parity store it, since it may be all that is left of a block. That took over a quarter of the room in six tries of eight, and the case `parity` of that test is expected to fail. A ledger that is away for over 30 s is not waited for, since a lost one would keep its blocks from `salvage`.
+
+### `up` refused a store that takes no write
+
+**Found** by an independent test of the operator's tools. A dead job's run had filled the store, and the pool was killed. `up` failed its check of the store, and only a running pool can close that run so that it can be deleted.
+
+**Fix.** For a pool that has run before, `up` only warns if the store is there and can be listed. Each helper checks it before it writes.
+
+**Test.** `test_a_local_pool_starts_though_its_store_takes_no_write` fails without the fix.
 
 ## The staging limit
 

@@ -13,6 +13,7 @@ constexpr Duration kDrainersPatience = 30s;
 constexpr Duration kStraggling = 1s;
 constexpr Duration kGapPatience = 200ms;  // One member's answer will do, and a run's packs wait for it.
 
+constexpr int kLongBacklog = 4;  // Steps. A store that takes writes leaves a helper with fewer.
 constexpr uint64_t kManifestBytesOfABlock = 1024;
 constexpr uint64_t kOtherBytes = uint64_t{128} << 10;
 
@@ -24,6 +25,11 @@ StoreRoom::StoreRoom(Node& node, const Holdings& holdings) : node_(node), holdin
     if (clock == nullptr) return caller.refuse({Code::kUnavailable, "it is no member of the run's ledger"});
     caller.reply(clock->gap(node_.loop.now()));
   });
+}
+
+void StoreRoom::note_recovery() {
+  note_failure();
+  ledgers_expected_until_ = node_.loop.now() + kWaryFor;
 }
 
 Task<std::optional<StepGap>> StoreRoom::find_gap(RunRef run) {
@@ -84,6 +90,24 @@ Task<bool> StoreRoom::yields_to_another_run(RunRef run, StepIndex step) {
   co_return false;
 }
 
+// Holders may be back before the ledger is, and no member then says which step is next. This must end by
+// itself, since a ledger that is lost leaves only what is in the store to be salvaged.
+Task<bool> StoreRoom::waits_for_ledger(StepName step) {
+  if (node_.draining || node_.loop.now() >= ledgers_expected_until_) co_return false;
+  const auto& batches = holdings_.batches();
+  auto batch = batches.lower_bound({step.run, 0});
+  for (int held = 0; held < kLongBacklog; ++held, ++batch) {
+    if (batch == batches.end() || batch->first.run != step.run) co_return false;
+  }
+  if (const RunRef run = node_.directory.run(step.run)) {
+    const std::optional<StepGap> gap = co_await find_gap(run);
+    if (gap) co_return false;
+  }
+  const Result<StepIndex> next = co_await node_.in_store(Lane::kControl, count_published, step.run);
+  if (!next) ledgers_expected_until_ = node_.loop.now() + kWaryFor;  // They need the store to come back.
+  co_return next&&* next < step.step;
+}
+
 bool StoreRoom::has_backlog(const RunId& run) const {
   // A helper may have written its own share of the backlog, while others have not.
   if (failed_ && node_.loop.now() - *failed_ < kWaryFor) return true;
@@ -95,7 +119,8 @@ bool StoreRoom::has_backlog(const RunId& run) const {
 
 Task<bool> StoreRoom::is_needed_before(StepName step) {
   const RunRef entry = node_.directory.run(step.run);
-  if (!entry || !has_backlog(step.run)) co_return false;
+  if (!has_backlog(step.run)) co_return false;
+  if (!entry) co_return co_await waits_for_ledger(step);
   // A drainer passes on what is put off. If it cannot, it must not wait for ever for a step that is stuck.
   if (node_.draining &&
       (node_.directory.ring().size() < kCopies || node_.loop.now() - *failed_ > kDrainersPatience))
@@ -112,6 +137,8 @@ Task<bool> StoreRoom::is_needed_before(StepName step) {
     const Answer<WhichStepIsNext::Reply> answer = co_await answers;
     if (answer.result && *answer.result && **answer.result < step.step) co_return true;
   }
+  const bool waits = co_await waits_for_ledger(step);
+  if (waits) co_return true;
   co_return co_await yields_to_another_run(entry, step.step);
 }
 

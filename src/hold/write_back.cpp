@@ -44,7 +44,7 @@ WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, std::func
   node_.serve(this, &WriteBack::on_still_packing);
   for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer(i == 0));
   scope_.spawn(holdings_.recover(stripes_, [this](const HeldRef& held) {
-    room_.note_failure();
+    room_.note_recovery();
     take(held->step, {&held, 1}, kRecoveryWait);
     Pending& pending = pending_[held->step];
     pending.whole = pending.urgent = true;

@@ -85,25 +85,32 @@ def test_a_full_store_recovers_as_its_steps_are_deleted(small_store, make_pool):
     assert np.array_equal(results[steps - 1]["f"][:32], BLOCK)
 
 
-def delete_until_all_are_published(pool, store, steps):
+def delete_until_all_are_published(pool, store, steps, planes=32):
     """As the manual says, but it keeps the newest step for a look at its values."""
     results = tidepool.results(str(store))["large"]
     while (last := max(results.steps())) < steps - 1:
         pool.run("rm", "large", "--before", last)
         wait_until(lambda: max(results.steps()) > last, timeout=30, what=f"a step after {last}")
         time.sleep(1)  # So that the store fills again.
-    assert np.array_equal(results[steps - 1]["f"][:32], BLOCK)
+    assert np.array_equal(results[steps - 1]["f"][:planes], BLOCK[:planes])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no member says which step is next")
-def test_freed_room_waits_for_a_ledger_that_does_not_answer(small_store, tmp_path):
+PARITY = pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="parity is never put off")
+
+
+@pytest.mark.parametrize("planes", [1, pytest.param(32, marks=PARITY)], ids=["copies", "parity"])
+def test_freed_room_waits_for_a_ledger_that_does_not_answer(small_store, tmp_path, planes):
     steps, names = 50, {"s1", "s2", "s3", "a", "b", "c"}
+    (small_store / "other").write_bytes(bytes(19 * MIB * (32 - planes) // 32))
+    field = tidepool.Field((planes * BLOCKS, 64, 64), "float32", BLOCKS, lossless=True)
     with contextlib.closing(Cluster(tmp_path / "cluster", store=small_store / "store")) as pool:
         pool.start(*names)
         with leaving_gaps(pool) as client:
-            run = open_noise(client)
+            run = client.open("large", fields={"f": field})
             for step in range(steps):
-                save_step(run, step)
+                for block in range(BLOCKS):
+                    run.put(step, "f", block=block, start=(planes * block, 0, 0), data=BLOCK[:planes])
+                run.flush(timeout=60)
                 if step < 8:
                     tidepool.results(str(pool.store))["large"].wait(step, timeout=60)
         members = set(pool.ledger("large"))
@@ -116,6 +123,8 @@ def test_freed_room_waits_for_a_ledger_that_does_not_answer(small_store, tmp_pat
         written = {int(file.parent.name) for file in set(pool.store.rglob("steps/*/*")) - before}
         if max(written, default=waiting) > waiting:
             pytest.fail(f"step {waiting} waits, and the room went to {sorted(written)}")
+        pool.start(*members)
+        delete_until_all_are_published(pool, pool.store, steps, planes)
 
 
 def test_a_full_store_recovers_after_its_run_is_closed(small_store, make_pool):
@@ -306,6 +315,35 @@ def test_a_run_with_a_gap_that_fills_the_store_is_deleted_once_it_is_closed(smal
         save_step(open_noise(client, "next"), 0)
     tidepool.results(str(small_store / "store"))["next"].wait(0, timeout=30)
     assert not list(small_store.glob("store/large/0/steps/*/*"))
+
+
+def test_a_local_pool_starts_though_its_store_takes_no_write(small_store, make_pool):
+    pool = make_pool(4, "--store", small_store / "store")
+    with leaving_gaps(pool) as client:
+        run = open_noise(client)
+        for step in range(14):
+            save_step(run, step, BLOCKS if step else BLOCKS - 1)
+        await_full_store(pool)
+    pool.kill()
+    with contextlib.suppress(OSError), open(small_store / "other", "wb", 0) as other:
+        while True:
+            other.write(bytes(4096))
+    assert "publishing waits" in pool.run("up").stderr
+    with subprocess.Popen([TIDEPOOL, "close", pool.dir, "large", "--run", "0"]) as closing:
+        try:
+            wait_until(lambda: "closed" in pool.run("status", "--brief").stdout, what="the run to be closed")
+            pool.run("rm", "large", "--all")
+        finally:
+            closing.kill()
+    assert shutil.disk_usage(small_store).free > 10 * MIB
+
+
+def test_a_local_pool_does_not_start_on_a_store_that_is_not_mounted(make_pool, tmp_path):
+    pool = make_pool(3)
+    pool.down()
+    pool.store.rename(tmp_path / "aside")
+    pool.store.mkdir()
+    assert "is it mounted" in pool.refusal("up")
 
 
 def disk_use(folder):
