@@ -175,10 +175,11 @@ std::optional<std::string> DataChecks::garbage_in_store() {
     for (const StoreEntry& file : files) {
       const std::string key = layout::step_file(step.run, step.step, file.name);
       const Process* writer = files_.writer_of(key);
+      const bool has_crashed = writer == nullptr || writer->crashed;
+      if (named_.contains(key) || (has_crashed && !is_swept)) continue;
       const auto has_key = [&](const auto& written) { return written->contains(key); };
-      const bool gave_up = writer == nullptr || writer->crashed ||
-                           (!writer->alive() && std::ranges::any_of(writer->hung_writes, has_key));
-      if (!named_.contains(key) && (is_swept || !gave_up)) return fmt::format("the store keeps {}", key);
+      const bool is_hung = !has_crashed && std::ranges::any_of(writer->hung_writes, has_key);
+      return fmt::format("the store keeps {}{}", key, is_hung ? ", whose write has hung for 10 s" : "");
     }
   }
   return std::nullopt;
