@@ -1,4 +1,4 @@
-# Tests that went with the old send path
+# Tests that went or changed
 
 Replacing the send path deleted or changed many tests, mostly in the same commits as the code that they tested. So each was judged again, apart from
 that work, from `git diff e6803db --diff-filter=MD -- tests`. A test that only mirrored a deleted rule may go. A test of a promise must be as strict as before.
@@ -45,7 +45,36 @@ that work, from `git diff e6803db --diff-filter=MD -- tests`. A test that only m
 | `faults/test_slow_disk_in_a_burst.py` | It no longer opens a large run to raise the old patience, and now runs for two encode modes |
 | The simulation's limits on stalls | None rose, one fell from 30 s to 10 s, and the usual stall is now each run's own |
 
-## Weaker, and stated
+## Changed with the fixes after 598ee29
 
-The simulation's plot of 320 ranks behind one link allows IN_DOUBT when all have private uplinks and the link needs 4 to 16 s for a step. The old plot allowed none.
-With shared uplinks, the default, it still allows none. [promises.md](../docs/promises.md) gives this as a limit of P4.
+These were judged in the same way, from `git diff 598ee29 fd49fd0 -- tests/faults tests/simulation tests/model` and the commits between. Three were looser:
+
+| Test | What was looser | Now |
+|---|---|---|
+| Seed 806 of `--wide` | It has private uplinks, which `--wide` now gives a wider link: 0.5 s for a step, not 4 to 16 s | The three seeds also run as `--wide-private`, and pass |
+| `garbage_in_store` | It excused a file whose write had hung when its drainer left | The excuse is gone, and 5,000 plain and 5,000 crowded seeds pass. A drainer does leave after 10 s, so the message says if that is the cause |
+| `test_a_store_keeps_room_for_a_step_that_waits_for_a_straggler` | The wait for the step went from 5 s to 20 s with the fix | 5 s, which passed 16 runs of 16 |
+
+The others are as strict, or stricter:
+
+| Test | Why it is sound |
+|---|---|
+| `test_parity.py` | The second loss again waits only for the first lease. Only the set-up is repeated, before any fault |
+| The shared disk in `test_space.py` | 188a6f5 let it delete more, and d42adc0 took that back |
+| `test_crowd.py` | The same load, and now a limit on stalls |
+| `faults/conftest.py`, `rig/` | Slow tests are left out by `setup.cfg`, and CI runs them. The rig claims its subnet, fixes its bridge's address, and has one more fault |
+| `test_old_helper.py` | The new wire version |
+| The pause in `test_pool_identity.py` | 12 s was added beside 0 and 2 s |
+| `test_its_run_waits_for_members_that_are_still_to_start` | It forbade SAVED for other values. Now `open` and `close` must refuse, other values must then get a conflict, and the step must have the first ones |
+| `ledger.pml` | No property or case went. A swap needs the latest turn, as in the code, and a case drops that rule |
+| `ledger_checks.cpp` | Three checks more. Its new excuses apply only after a restore of etcd |
+| `--no-quorum`, `--dark` | Limits of 3 s and 10 s fell to 2 s. The old `--dark` is three in ten of twelve times as many seeds |
+| `--wide` | No seed allows IN_DOUBT any more |
+| Blocks of 4 KB | They are in a tenth of the seeds with private uplinks, and were once in all. But CI ran 6 seeds of one such plot then, and runs 120 of each of four now |
+| Planted bugs | None went. Three now name the plot that catches them, and CI runs those plots |
+| `rare_paths.hpp`, `stripe_faults.cpp`, the fakes | Four paths more and none fewer, a function that is now shared, and new faults |
+| `expected_failures.txt` | CI fails on another seed, another check, a listed seed that passes, or a sweep that stops early. A listed seed ends at its failure, so its later checks are not made |
+| 369c7da, ab672ff | The pause is timed from when the rank has stopped, so it is no shorter. The listing's test still compares revisions, and lost only a false alarm |
+
+With 4 KB in every seed that has private uplinks, 40 seeds of `--long-queue` took over 20 minutes of CPU, which is too much for CI. Seed 24 added 2,018 ms to a stall of 15.4 s.
+That looks like [the known tail](long-queue-tail.md), but was not traced. The other three plots were not tried in that way.
