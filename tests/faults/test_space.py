@@ -209,7 +209,7 @@ def test_a_store_keeps_room_for_a_step_that_waits_for_a_straggler(small_store, m
         await_full_store(pool)
         for block in range(BLOCKS):
             wait_until(lambda: send(run, late, block), timeout=5, what="room for the straggler")
-        results.wait(late, timeout=20)
+        results.wait(late, timeout=5)
         assert np.array_equal(results[late]["f"][:32], BLOCK)
         for step in range(late + 1, late + 12):
             pool.run("rm", "large", "--before", step)
@@ -329,6 +329,7 @@ def test_a_local_pool_starts_though_its_store_takes_no_write(small_store, make_p
         while True:
             other.write(bytes(4096))
     assert "publishing waits" in pool.run("up").stderr
+    assert "--run" in pool.refusal("close", "large")
     with subprocess.Popen([TIDEPOOL, "close", pool.dir, "large", "--run", "0"]) as closing:
         try:
             wait_until(lambda: "closed" in pool.run("status", "--brief").stdout, what="the run to be closed")

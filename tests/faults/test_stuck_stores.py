@@ -18,8 +18,7 @@ class Stuck(Exception):
 
 
 def known(reason):
-    """None is strict: which write meets the full store is a matter of timing."""
-    return pytest.mark.xfail(strict=False, raises=Stuck, reason=reason)
+    return pytest.mark.xfail(strict=True, raises=Stuck, reason=reason)
 
 
 def expect(condition, seconds, otherwise):
