@@ -18,6 +18,8 @@ If the proof goes while steps depend on it, they read as damaged until the next 
 A run that has never left its pool has no snapshot. Its claim is then all that keeps a second pool out, and each of its other files is needed. So `rm` cannot both free room and keep every listed step whole, without making a lost pack read as a deletion. It deletes nothing there, as before, and names the two ways out. That is
 `test_rm_frees_a_full_store_of_an_earlier_run_that_was_never_idle`, which is expected to fail. The other tests are beside it, in `tests/store/test_full_bucket.py`, and the `EarlierRun` cases in `tests/reader/removal_test.cpp`.
 
+**Rejected for that run.** Removing the oldest step's files anyway, as the message advises: in a bucket that stays over its quota, or after an interruption, a listed step would read as damaged. Taking a step with neither files nor manifest for deleted: a partial copy looks the same, and helpers take such a step for unpublished.
+
 **What failed.** At first the simulation's `.owner` stood in, which served those runs too. But in a run that was copied without it, a lost pack read as a deletion. And helpers had to take the owner from the declarations while it was absent, so one damaged declaration kept the name from being opened.
 `test_a_lost_pack_of_such_a_run_is_no_deletion` and `test_a_name_with_a_damaged_declaration_and_no_owner_takes_new_runs` fail with that design.
 

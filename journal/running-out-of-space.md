@@ -34,7 +34,7 @@ step is incomplete or can never be published, packs go as usual, after [a reserv
 
 **Found** by an independent test of the operator's tools. A dead job's run had filled the store, and the pool was killed. `up` failed its check of the store, and only a running pool can close that run so that it can be deleted.
 
-**Fix.** For a pool that has run before, `up` only warns if the store is there and can be listed. Each helper checks it before it writes.
+**Fix.** For a pool that has run before, `up` only warns if the store is there and can be listed. Each helper checks it before it writes. Until then none can list runs, so `close` asks for `--run`.
 
 **Test.** `test_a_local_pool_starts_though_its_store_takes_no_write` fails without the fix.
 

@@ -19,7 +19,10 @@ Result<RunId> choose_run(AdminClient& client, const std::string& name) {
   Result<PoolStatus> status = client.pool_status();
   if (!status) return fail(status.error());
   const Result<LeftRuns> unlisted = client.add_left_runs(status->runs, name);
-  if (!unlisted) return fail(unlisted.error());
+  if (!unlisted) {
+    return fail(unlisted.error().code, "cannot list the runs of \"{}\", so choose one with --run: {}", name,
+                unlisted.error().message);
+  }
   if (unlisted->more > 0) return fail(Code::kInvalid, "\"{}\" has many runs; choose one with --run", name);
   std::vector<std::string> open;
   std::vector<std::string> closed;
