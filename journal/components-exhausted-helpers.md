@@ -24,3 +24,9 @@ On three helpers of 1.5 GiB, on a busy machine, the step was saved in 258 s and 
 
 With the first two, another run waited 0.7 s at most while the step was sent, and not 6.6 s. It still waited 32 s while the step was published. With the third, no wait passed 1 s while the packs were read, and the peak was 833 MB.
 That is held at 20,000 blocks by `tests/faults/test_heavy_step.py`. One wait of 2.6 s was left, just as the step appeared.
+
+A profile of the helpers' loops found two more causes. When the step fills, all three members read all its votes from each other, and each message of another run waited behind pages of 8,192. When it is published, the assembler
+freed every header on the loop, for 0.7 s. Pages now have 2,048 votes, a worker frees the headers, and the collector hands them over in turns. In one run each on a busy machine, the longest wait fell from 2.1 s to 1.5 s.
+
+That is too close to call it fixed. Members still free the step's votes in one turn of the loop, which takes up to 0.9 s, and all three assemble a step that takes over 8 s.
+`test_the_widest_step_does_not_hold_another_run_up` may therefore fail. Its blocks have two components, to keep it to two minutes, and it passed before these changes too, at 1.2 s.

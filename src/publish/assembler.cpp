@@ -30,9 +30,10 @@ struct Draft {
   std::optional<TilingFault> fault;
 };
 
-// Too long for the event loop, in a wide step.
+// Too long for the event loop in a wide step, as is freeing its input. So the worker takes that over.
 Draft draft_manifest(Store& /*store*/, const RunRef& run, StepIndex step,
-                     const decltype(Collection::records)& records) {
+                     const std::shared_ptr<Collection>& collection) {
+  const auto records = std::move(collection->records);
   Draft draft{build_manifest(run->declaration, step, records),
               describe_label_clash(run->declaration, records)};
   draft.fault = check_tiling(run->declaration, draft.manifest);
@@ -155,8 +156,9 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   }
   const Instant collected = node_.loop.now();
   node_.count("blocks_flushed_at_publication", collection->asked_for);
-  Draft draft =
-      co_await node_.in_store(Lane::kControl, draft_manifest, run, step.step, std::move(collection->records));
+  const size_t asked_for = collection->asked_for;
+  Draft draft = co_await node_.in_store(Lane::kControl, draft_manifest, run, step.step,
+                                        std::make_shared<Collection>(std::move(*collection)));
   auto& [manifest, remark, fault] = draft;
   if (fault) {
     node_.count("step_badly_tiled");
@@ -179,8 +181,8 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     spdlog::info(
         "step {} of {} was slow to publish: {} ms for packs, with {} of {} blocks to flush, and {} ms for "
         "analyses and the manifest",
-        declaration.step_number(step.step), to_string(step.run), to_ms(collected - began),
-        collection->asked_for, votes.size(), to_ms(now - collected));
+        declaration.step_number(step.step), to_string(step.run), to_ms(collected - began), asked_for,
+        votes.size(), to_ms(now - collected));
   }
   if (!remark.empty())
     spdlog::warn("in step {} of {}, {}", declaration.step_number(step.step), to_string(step.run), remark);

@@ -9,6 +9,7 @@ namespace tp {
 namespace {
 
 constexpr size_t kIndexesAtOnce = 16;
+constexpr size_t kRecordsInATurn = 8192;
 constexpr uint64_t kStatsBytesInATurn = uint64_t{1} << 20;
 constexpr uint64_t kMostStatsBytes = uint64_t{16} << 20;
 
@@ -57,7 +58,10 @@ Task<Result<Collection>> Collector::collect() {
     collection.unheard = co_await unlisted_among(node_, holders_of_missing());
   collection.missing = missing_slots();
   collection.records.reserve(found_.size());
-  while (!found_.empty()) collection.records.push_back(std::move(found_.extract(found_.begin()).mapped()));
+  while (!found_.empty()) {
+    collection.records.push_back(std::move(found_.extract(found_.begin()).mapped()));
+    if (collection.records.size() % kRecordsInATurn == 0) co_await sleep(node_.loop, 1ms);
+  }
   co_return collection;
 }
 

@@ -16,7 +16,8 @@ constexpr Duration kPausePerVote =
 constexpr int kPollsBeforeFinishing = 5;
 constexpr size_t kFinishers = 64;
 constexpr size_t kSampleBlocks = 32;
-constexpr size_t kPageBlocks = 8192;
+constexpr size_t kMostBlocksAtOnce = 8192;
+constexpr size_t kPageBlocks = 2048;  // Each message of another run may wait behind a page of each member.
 
 // A plug-in that hangs holds up any assembler for its time limit, so a second one would gain nothing.
 Duration longest_deference(const Declaration& declaration) {
@@ -256,7 +257,7 @@ SomeBlocks Publisher::sample_of_lacking(StepIndex step) const {
 
 // A wide step in one message would hold up every other run. It stops at a page that is incomplete.
 Task<std::optional<std::vector<Vote>>> Publisher::look_at_all(StepIndex step) {
-  if (run_->declaration.blocks_in(step) <= kPageBlocks) co_return co_await look(step, std::nullopt);
+  if (run_->declaration.blocks_in(step) <= kMostBlocksAtOnce) co_return co_await look(step, std::nullopt);
   const std::vector<Slot> slots = run_->declaration.slots_in(step);
   std::vector<Vote> votes;
   for (size_t first = 0; first < slots.size() && votes.size() == first; first += kPageBlocks) {

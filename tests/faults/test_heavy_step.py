@@ -1,26 +1,25 @@
-"""A step with much statistics is published beside another run."""
+"""A step with much statistics, or with very many blocks, is published beside another run."""
 
 import time
 
 import pytest
 
 import tidepool
+from faults.test_large_ledger import HeldUp
 from support.writing import noise, save
 
 pytestmark = pytest.mark.alone
-BLOCKS = 20_000
 
 
-def test_the_other_run_is_not_held_up(make_pool):
-    pool = make_pool(3)
-    values = noise((2, 64))
+def longest_wait_of_another_run(pool, blocks, components):
+    values = noise((2, components))
     with tidepool.connect(pool.file) as client:
         other = client.open("other", fields={"u": tidepool.Field((1,), "float32", 1, lossless=True)})
-        field = tidepool.Field((2 * BLOCKS,), "float32", BLOCKS, lossless=True, components=64)
+        field = tidepool.Field((2 * blocks,), "float32", blocks, lossless=True, components=components)
         sim = client.open("species", fields={"y": field})
-        for block in range(BLOCKS):
+        for block in range(blocks):
             sim.put(0, "y", block, (2 * block,), values)
-        sim.flush(120)
+        sim.flush(400)
         results, waits = tidepool.results(pool.store)["species"], []
         while not list(results.steps()) and len(waits) < 1000:
             began = time.monotonic()
@@ -29,4 +28,15 @@ def test_the_other_run_is_not_held_up(make_pool):
             time.sleep(0.1)
         assert list(results.steps()) == [0]
     print(f"the longest wait was {max(waits):.2f} s")
-    assert max(waits) < 2
+    return max(waits)
+
+
+def test_the_other_run_is_not_held_up(make_pool):
+    assert longest_wait_of_another_run(make_pool(3), 20_000, 64) < 2
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=False, raises=HeldUp, reason="members free all its votes in one turn")
+def test_the_widest_step_does_not_hold_another_run_up(make_pool):
+    if (longest := longest_wait_of_another_run(make_pool(3), 524_288, 2)) >= 2:
+        raise HeldUp(f"{longest:.1f} s")
