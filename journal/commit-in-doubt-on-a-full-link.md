@@ -5,7 +5,14 @@ This is not fixed.
 **Found** by CI at 9c6e343: seed 20 of `simulate --wide-private` failed `one_fault_leaves_no_doubt`. The plot's 120 seeds had passed at 02c75d5, and this seed passes at 4e36b4e without the change in `commit-waited-twice-for-one-helper.md`.
 Which commit made the difference, and whether by more than drawing the seed anew, is not known.
 
-**How it showed.** 320 private uplinks filled one narrow link, and most of the pool began to drain. A rank committed 0.2 s later. It sent the commit to another helper every 50 ms, and none answered within its second.
-A request for the view took 0.56 s at that time, so the link was probably queued with the ranks' retries. The rank heard IN_DOUBT, and sent the block again.
+**How it showed.** 320 private uplinks filled one narrow link, and most of the pool began to drain. A rank sent its commit to another helper every 50 ms, and none answered.
+The rank heard IN_DOUBT, and sent the block again.
 
-**Test.** The seed is in `tests/simulation/expected_failures.txt`, with its limits unchanged. No fix has been tried.
+**Cause,** read from the trace. The ranks' first parts alone, 128 KiB each, are about 7 s of that link. The commit left 0.6 s into its call and 0.1 s before the drain began, after a prepare of 0.13 s.
+Only then did the link's queue overflow. No helper answered any of 26 copies of the commit in the 1.3 s that were left, and from then on the whole machine got one block saved.
+
+**Why it is not refused beforehand.** When the commit left, the link had just carried the block and its prepare in good time. Such a rank is cut off during its commit, by its neighbours, and neither SAVED nor BUSY is known to be true.
+Putting off every commit that is staged after 0.5 s would only give it 1.9 s of a jam that lasts longer, and costs each rank that changes its bytes an attempt. A real fix is for private uplinks to begin with parts of 4 KiB,
+which would slow every first block on a sound link. Neither was tried. A shared uplink, which is the default, has one window for the machine and does not overfill the link.
+
+**Test.** The seed is in `tests/simulation/expected_failures.txt`, with its limits unchanged.

@@ -1,13 +1,22 @@
 # A slow link added just over 2 s to a long burst
 
-This is not fixed.
+**Found** by a sweep of `simulate --long-queue`. Seeds 98 and 118 of 120 failed `stall_is_under_two_seconds`: a stall of 13.0 s became 15.0 s, and one of 11.9 s became 14.0 s.
 
-**Found** by a sweep of `simulate --long-queue` at 838f1da. Seeds 98 and 118 of 120 failed `stall_is_under_two_seconds`: a stall of 13.0 s became 15.0 s, and one of 11.9 s became 14.0 s.
-The same 120 seeds passed at 02c75d5. Any change to the protocol draws them anew, so it is not known whether one of the commits between made it likelier.
+**Cause.** Both had thousands of private uplinks with tiny blocks that helpers compress, as about one seed in 25 has. The last ranks changed their bytes after each BUSY, so every attempt began afresh and had one second.
+The queue had taught them to wait up to 2 s for a helper, since two slow helpers are no single fault. But for raw blocks they can be, because both may wait to place a second copy on the faulty one.
+An offer that no machine acknowledged was to be hedged early, if the sender's own link was known to be quick. Only a quick receipt or vote showed that, and a queue gives neither.
 
-**Cause,** read from the traces. Both ranks had private uplinks and changed their bytes after each BUSY, so every attempt began afresh. When the queue had nearly emptied, each lost an attempt or two on the faulty helper.
-In seed 98 an offer to it went unanswered and unhedged for 2 s. `Placer::late_after` had probably learnt that patience from the overload.
+**Fix.** Any prompt answer, even "not now", shows a quick link. With one, a small raw piece gets its first hedge after 0.5 s at most, whatever others have taken.
 
-**Test.** Both seeds are in `tests/simulation/expected_failures.txt`, with their limits unchanged. They fail just the same without the change in `commit-waited-twice-for-one-helper.md`.
+**Test.** `ASmallRawPieceIsHedgedInTimeForItsAttempt` and `ARefusalShowsThatTheSendersLinkIsQuick` failed before. Any change draws the seeds anew, so the plot was also forced into the failing kind of load, at half its size:
 
-**Not tried.** An offer whose link the kernel reports as stuck could be hedged early, as one with raw blocks already is.
+| | Seeds | The fault added 1 s or more | Over 2 s | Most | Mean |
+|---|--:|--:|--:|--:|--:|
+| Before | 126 | 16 | 3 | 2.3 s | 0.47 s |
+| After | 127 | 6 | 0 | 1.6 s | 0.34 s |
+
+That makes the failure rarer, and does not prove it gone: a rank that begins afresh each second can still be unlucky twice.
+
+**Cost.** When every disk takes over 0.5 s, such a piece of up to 128 KiB is sent once more.
+
+**Tried without a clear gain.** The wider evidence of a quick link alone left 1 of 48 seeds over 2 s, against 2 of 48. Hedging helpers' unacknowledged second copies early as well was no better than noise, and would send bytes again on a full link.

@@ -210,6 +210,7 @@ void Placer::on_progress(uint64_t number, uint64_t bytes) {
   if (found == copies_.end()) return;
   Copy& copy = found->second;
   const Instant now = loop_.now();
+  routes_.note_answer(copy.flight.age(now), now);
   if (const auto delivery = copy.flight.note_arrived(bytes, now))
     window_.note_delivered(now, delivery->bytes, delivery->latency);
   if (bytes == 0) routes_.note_busy(copy.to, now + copy.flight.wait_for_credit(now) - kRetryPause);
@@ -224,6 +225,7 @@ void Placer::on_answer(uint64_t number, Result<PieceAnswer> answer) {
   Job& job = copy->second.job;
   if (answer) heard_ = loop_.now();
   if (answer) job.silences = 0;
+  if (answer) routes_.note_answer(copy->second.flight.age(heard_), heard_);
   if (answer) hooks_.on_view(answer->view, copy->second.to);
   if (answer && answer->not_now_ms > 0) {
     put_off(copy, answer->not_now_ms * 1ms, "the helpers are busy with other blocks");
@@ -366,11 +368,13 @@ Duration Placer::late_after(const Copy& copy) const {
   const bool is_on_its_way = !copy.flight.goes_with_offer() && !copy.flight.has_arrived();
   Duration limit =
       routes_.late_after(is_on_its_way ? Routes::Wait::kArrival : Routes::Wait::kBytes, copy.to, loop_.now());
-  // Only the kernel can tell that a piece which went with its offer is still on its way.
   if (job.hedges == 0 && !job.piece.raw.empty() && copy.flight.goes_with_offer() &&
-      !copy.flight.is_granted() && routes_.has_quick_link(loop_.now()) &&
-      rpc_.is_stuck(copy.control, kLeastLate))
-    return kLeastLate;
+      routes_.has_quick_link(loop_.now())) {
+    // Only the kernel can tell that a piece which went with its offer is still on its way.
+    if (!copy.flight.is_granted() && rpc_.is_stuck(copy.control, kLeastLate)) return kLeastLate;
+    // Two helpers that were slow with such pieces may both have waited for one that is faulty.
+    limit = std::min(limit, kMostLate);
+  }
   if (rpc_.is_connecting(copy.control)) return limit;
   // One hedge has shown that it is not the helpers, if all of them are as silent as the first.
   if (hedges > 0 && job.in_flight > 1 && heard_ < job.began && routes_.is_in_view(copy.to)) return kMemory;

@@ -157,6 +157,10 @@ void Routes::note_well(const Address& helper) {
 
 void Routes::note_wait(Wait kind, const Address& helper, Duration took, Instant now) {
   known_[helper].samples.at(static_cast<size_t>(kind)) = {to_seconds(took), now};
+  note_answer(took, now);
+}
+
+void Routes::note_answer(Duration took, Instant now) {
   if (took < kQueueSlack) quick_until_ = now + kMemory;
 }
 

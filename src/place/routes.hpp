@@ -59,6 +59,7 @@ class Routes {
 
   void note_wait(Wait kind, const Address& helper, Duration took, Instant now);
   void note_pace(const Address& helper, double seconds_per_byte, Instant now);
+  void note_answer(Duration took, Instant now);  // Of any kind, even "not now".
   // True if some helper has lately answered at once, so that this sender's own link is not slow.
   [[nodiscard]] bool has_quick_link(Instant now) const { return now < quick_until_; }
   // These three go by other helpers, so that a slow one never sets its own standard.

@@ -102,25 +102,54 @@ TEST_F(Hedging, ACopyWhosePartsAreLostWithTheirLinkStartsAgainAtOnce) {
   EXPECT_EQ(offers.size(), 8);
 }
 
-class Unacknowledged : public test::ScriptedPool {
+// A small raw piece, in a pool whose disks have been slow.
+class AfterAQueue : public test::ScriptedPool {
+ protected:
+  AfterAQueue() {
+    start_helpers({"a", "b", "c"});
+    for (const char* helper : {"a", "b", "c"})
+      routes.note_wait(Routes::Wait::kBytes, helper, kMostLate, loop.now());
+    const Piece piece{.run = {{"jet", "0"}, 8},
+                      .keys = {{}},
+                      .raw = {{}},
+                      .bytes = {Buffer(std::string("four"))},
+                      .since = loop.now(),
+                      .copies = 1};
+    ticket = placer.place(piece, [](const PieceReceipts& /*receipts*/) {});
+  }
+  void put_off_at_once() {
+    offers.back().caller.reply(PieceAnswer{1, 100, {}});
+    ASSERT_EQ(offers.size(), 2);
+  }
+
+  Placer::Ticket ticket;
+};
+
+TEST_F(AfterAQueue, ASmallRawPieceIsHedgedInTimeForItsAttempt) {
+  put_off_at_once();
+  loop.run_for(kMostLate + kQueueSlack);
+  EXPECT_EQ(offers.size(), 3);
+}
+
+TEST_F(AfterAQueue, ASenderWhoseOwnLinkMayBeSlowKeepsItsPatience) {
+  loop.run_for(2 * kMostLate);
+  EXPECT_EQ(offers.size(), 1);
+}
+
+class Unacknowledged : public AfterAQueue {
   bool is_stuck(LinkId /*link*/, Duration /*time*/) override { return true; }
 };
 
 TEST_F(Unacknowledged, SlowDisksElsewhereEarnASmallRawPieceNoTimeOnItsWay) {
-  start_helpers({"a", "b", "c"});
-  for (const char* helper : {"a", "b", "c"}) {
-    routes.note_wait(Routes::Wait::kBytes, helper, kMostLate, loop.now());
-    routes.note_wait(Routes::Wait::kVotes, helper, 1ms, loop.now());
-  }
-  const Piece piece{.run = {{"jet", "0"}, 8},
-                    .keys = {{}},
-                    .raw = {{}},
-                    .bytes = {Buffer(std::string("four"))},
-                    .since = loop.now(),
-                    .copies = 1};
-  const Placer::Ticket ticket = placer.place(piece, [](const PieceReceipts& /*receipts*/) {});
+  routes.note_wait(Routes::Wait::kVotes, "a", 1ms, loop.now());
   loop.run_for(kLeastLate + kQueueSlack);
   EXPECT_EQ(offers.size(), 2);
+}
+
+TEST_F(Unacknowledged, ARefusalShowsThatTheSendersLinkIsQuick) {
+  put_off_at_once();
+  loop.run_for(kLeastLate + kQueueSlack);
+  EXPECT_EQ(offers.size(), 3);
 }
 
 // Two copies, from a sender whose view has helpers "a1" and "a2" in domain 0, and "b" in domain 1.
