@@ -25,6 +25,18 @@ def work():
     start(2); threading.Thread(target=late, args=[pool]).start()
 worker = multiprocessing.Process(target=work)
 worker.start(); worker.join(); sys.exit(worker.exitcode)""",
+    "worker that ends as in Python 3.13": """
+import multiprocessing.util as util, multiprocessing, contextlib
+def work():
+    finalize, leave, util._exit_function = util._exit_function, os._exit, lambda: None
+    def end(status):
+        os._exit = leave
+        with contextlib.suppress(SystemExit): finalize()
+        leave(status)
+    if sys.version_info < (3, 13): os._exit = end
+    write()
+worker = multiprocessing.get_context("fork").Process(target=work)
+worker.start(); worker.join(); sys.exit(worker.exitcode)""",
     "early exit handler": "EARLY.append(lambda: send()); start(2)",
     "exit handler that connects": "EARLY.append(lambda: (write(), globals().update(pool=None, sim=None)))",
     "restored stderr": "EARLY.append(lambda: setattr(sys, 'stderr', sys.__stderr__)); write()",

@@ -11,6 +11,7 @@ import os
 import sys
 import threading
 import time
+import traceback
 import weakref
 from collections.abc import Callable
 from typing import Optional
@@ -92,8 +93,11 @@ class _Ending:
     def _end(self) -> None:
         if multiprocessing.parent_process() is None:
             return self._await_puts()
-        self._is_failing = not is_success(sys.exc_info()[1])
-        if _has_other_threads():
+        status = _settled_status()
+        self._is_failing = bool(status) or not is_success(sys.exc_info()[1])
+        if status is not None:
+            self._end_last()
+        elif _has_other_threads():
             self._start_guard()
         elif not self._close_all():
             raise SystemExit(_STATUS_AFTER_LOSS)
@@ -118,6 +122,7 @@ class _Ending:
             except Error as loss:
                 _report(loss)
                 self.has_lost = True
+                abi.fail_at_exit()
         return self._is_failing or not self.has_lost
 
     def _start_guard(self) -> None:
@@ -134,6 +139,17 @@ class _Ending:
             with contextlib.suppress(AttributeError, OSError, ValueError):
                 stream.flush()
         os._exit(_STATUS_AFTER_LOSS)
+
+
+def _settled_status() -> Optional[int]:
+    """Since Python 3.13, a forked worker runs its finalizers only once it has its status for os._exit()."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        function = frame.f_globals.get("__name__"), frame.f_code.co_name
+        if function == ("multiprocessing.process", "_bootstrap"):
+            return None
+        if function in (("multiprocessing.popen_fork", "_launch"), ("multiprocessing.forkserver", "main")):
+            return int(frame.f_locals.get("code") or 0)
+    return None
 
 
 def _has_other_threads() -> bool:
