@@ -26,7 +26,7 @@ struct LedgerSnapshot {
   StepIndex published = 0;         // The steps before this index are published; later ones may be too.
   std::vector<SavedBlock> blocks;  // Of the later steps, ordered by step and slot.
   PoolName pool;                   // That wrote it. Empty from version 0.1.0.
-  std::vector<Visit> visits;       // Of its writers. For an idle run, only of those that have left.
+  std::vector<Visit> visits;       // Of its writers.
   std::optional<StepIndex> last;   // Its writers have said that the run ends with this step.
   MSGPACK_DEFINE(published, blocks, pool, visits, last)
 };

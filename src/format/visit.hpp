@@ -29,8 +29,9 @@ struct Visit {
   std::optional<Seat> seat;
   std::optional<StepSlot> slip;   // A block that it seems to have left out by mistake.
   std::optional<StepIndex> last;  // The run ends with this step.
-  bool is_dead = false;           // The run went idle before it left. Only its rank's next program cares.
-  MSGPACK_DEFINE(writer, serial, leaving, seat, slip, last, is_dead)
+  bool is_dead = false;           // The run went idle before it left.
+  bool was_dead = false;          // It has spoken since, so it was only suspended.
+  MSGPACK_DEFINE(writer, serial, leaving, seat, slip, last, is_dead, was_dead)
 };
 
 }  // namespace tp

@@ -7,11 +7,14 @@ constexpr size_t kMostWriters = 2 * size_t{kMaxBlocksPerStep};
 constexpr size_t kMostHandedOver = 16384;
 constexpr size_t kMostSlips = 16;
 
-uint64_t program_of(const Visit& visit) { return visit.seat ? visit.seat->program : 0; }
+// In a default run, the rank's next program must learn of a dead one.
+bool matters_little(const Visit& visit) { return visit.is_dead && (!visit.seat || visit.seat->program == 0); }
 
 }  // namespace
 
 void Roster::count(const Visit& visit, int times) {
+  dead_ += visit.is_dead ? times : 0;
+  revived_ += visit.was_dead ? times : 0;
   if (visit.is_dead) return;
   const int present = visit.leaving ? 0 : times;
   present_ += present;
@@ -32,6 +35,7 @@ bool Roster::note(Visit visit) {
   if (!is_new) count(known, -1);
   visits_ += visit.serial - known.serial;
   visit.last.reset();
+  visit.was_dead = !visit.is_dead && (visit.was_dead || known.was_dead || known.is_dead);
   known = visit;
   count(visit, 1);
   if (visit.seat && visit.seat->program != 0) {
@@ -66,7 +70,9 @@ Forerunners Roster::forerunners_of(uint64_t writer, const Seat& seat) const {
 }
 
 Roll Roster::roll(const std::vector<Visit>& visitors) const {
-  Roll roll{writers_.size(), present_, {slips_.begin(), slips_.end()}};
+  // If one of the dead was only suspended, so may the others be.
+  const uint64_t suspended = revived_ > 0 ? dead_ : 0;
+  Roll roll{writers_.size() - dead_ + suspended, present_ + suspended, {slips_.begin(), slips_.end()}};
   roll.visits = visits_;
   for (const Visit& visit : visitors) {
     if (!visit.seat) continue;
@@ -119,17 +125,21 @@ LaunchRoll Roster::roll_of(const Seat& asker) const {
 
 std::vector<Visit> Roster::visits() const {
   std::vector<Visit> visits;
-  for (const bool leaving : {false, true}) {
+  for (const bool has_gone : {false, true}) {
     for (const auto& [writer, visit] : writers_) {
-      if (visit.leaving == leaving && visits.size() < kMostHandedOver) visits.push_back(visit);
+      if ((visit.leaving || matters_little(visit)) == has_gone && visits.size() < kMostHandedOver)
+        visits.push_back(visit);
     }
   }
   return visits;
 }
 
 std::vector<Visit> keep_while_idle(std::vector<Visit> visits) {
-  for (Visit& visit : visits) visit.is_dead = !visit.leaving;
-  std::erase_if(visits, [](const Visit& visit) { return visit.is_dead && program_of(visit) == 0; });
+  std::erase_if(visits, matters_little);
+  for (Visit& visit : visits) {
+    visit.is_dead = !visit.leaving;
+    visit.was_dead = false;
+  }
   return visits;
 }
 

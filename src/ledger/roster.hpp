@@ -40,13 +40,15 @@ class Roster {
 
   std::map<uint64_t, Visit> writers_;
   uint64_t present_ = 0;
+  uint64_t dead_ = 0;
+  uint64_t revived_ = 0;
   uint64_t visits_ = 0;
   std::map<uint64_t, Crew> crews_;                                                 // By launch.
   std::set<StepSlot> slips_;                                                       // The first few.
   std::map<std::pair<uint64_t, uint32_t>, std::map<uint64_t, Program>> programs_;  // By launch and rank.
 };
 
-// What an idle run keeps of its visits. Whoever has not left it is dead.
+// What an idle run keeps of its visits. Whoever has not left it is taken for dead.
 std::vector<Visit> keep_while_idle(std::vector<Visit> visits);
 
 }  // namespace tp

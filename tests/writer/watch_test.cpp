@@ -99,6 +99,22 @@ TEST(Roster, AProgramThatHasComeBackIsVouchedForOnlyOnceItExits) {
   EXPECT_EQ(end_after(5, true, 2, true), 2);
 }
 
+TEST(Roster, TheDeadOfAnIdleRunCountAgainOnceOneOfThemHasSpoken) {
+  const auto roster_of = [](const std::vector<Visit>& visits) {
+    Roster roster;
+    for (const Visit& visit : visits) roster.note(visit);
+    return roster;
+  };
+  Roster woken = roster_of(keep_while_idle({{.writer = 1, .serial = 1}, {.writer = 2, .serial = 1}}));
+  woken.note({.writer = 3, .serial = 1, .leaving = true});
+  EXPECT_EQ(woken.roll({}).present, 0);
+  EXPECT_EQ(woken.roll({}).seen, 1);
+  woken.note({.writer = 1, .serial = 2, .leaving = true});
+  EXPECT_EQ(woken.roll({}).present, 1);
+  EXPECT_EQ(roster_of(woken.visits()).roll({}).present, 1);
+  EXPECT_THAT(keep_while_idle(woken.visits()), testing::SizeIs(2));
+}
+
 TEST(Roster, TheRanksOfTwoLaunchesDoNotAddUp) {
   Roster roster;
   roster.note({.writer = 1, .serial = 1, .leaving = true, .seat = Seat{7, 0, 2, 5}});
