@@ -263,6 +263,7 @@ class ExitGuard {
   (void)ExitGuard::instance();
   (void)process_token();
   (void)random_key();
+  if (Surroundings().may_be_a_rank()) bequeath_lineage();
   watch_main_thread();
 }
 

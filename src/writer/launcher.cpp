@@ -110,6 +110,7 @@ class Launchers {
     // With -pmi-port, the number of ranks is not given.
     Launch launch{"", number(text("PMI_RANK").empty() ? "PMI_ID" : "PMI_RANK"), number("PMI_SIZE")};
     const uint32_t ranks_here = number("MPI_LOCALNRANKS");
+    if (number("PMI_SPAWNED") != 0) return launch;  // Nothing tells its group from the others of its mpiexec.
     if (const std::string key = text(kIntelKey); !key.empty()) return marked(launch, key, ranks_here);
     for (const ProcessInfo& process : ancestry_.processes()) {
       const std::string address = option_of(process, "--control-port");
@@ -224,8 +225,8 @@ Result<Launch> choose_run(const char* given, const Surroundings& surroundings) {
     return fail(
         Code::kInvalid,
         "this process has the variables of a rank, but cannot tell which launch it belongs to, as in a "
-        "container that hides the launcher, or in a script under `srun --pty`. Name the run: pass "
-        "`run`, or set {} to a new name for each launch",
+        "container that hides the launcher, in a script under `srun --pty`, or after MPI_Comm_spawn. "
+        "Name the run: pass `run`, or set {} to a new name for each launch",
         kRunVariable);
   }
   if (launch.ranks != 1) {

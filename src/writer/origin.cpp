@@ -25,7 +25,8 @@ bool is_step_daemon(const ProcessInfo& process) {
 
 bool is_worker_of(const ProcessInfo& process, const ProcessInfo& parent) {
   const auto starts_worker = [](const std::string& word) {
-    return word.starts_with("from multiprocessing.");
+    return word.find("from multiprocessing.spawn import spawn_main") != std::string::npos ||
+           word.find("from multiprocessing.forkserver import main") != std::string::npos;
   };
   return process.arguments == parent.arguments || std::ranges::any_of(process.arguments, starts_worker);
 }
@@ -52,8 +53,12 @@ bool Surroundings::has_any(std::initializer_list<const char*> names) const {
   return std::ranges::any_of(names, [&](const char* name) { return !text(name).empty(); });
 }
 
+bool Surroundings::may_be_a_rank() const {
+  return has_any({"SLURM_JOB_ID", "OMPI_COMM_WORLD_SIZE", "MPI_LOCALNRANKS"});
+}
+
 Ancestry::Ancestry(const Surroundings& surroundings) : surroundings_(surroundings) {
-  if (!surroundings.has_any({"SLURM_JOB_ID", "OMPI_COMM_WORLD_SIZE", "MPI_LOCALNRANKS"})) return;
+  if (!surroundings.may_be_a_rank()) return;
   processes_ = surroundings.lineage();
   if (const auto daemon = std::ranges::find_if(processes_, is_step_daemon); daemon != processes_.end()) {
     step_daemon_ = *daemon;

@@ -20,6 +20,7 @@ struct Surroundings {
   [[nodiscard]] std::string text(const char* name, const char* fallback = "") const;
   [[nodiscard]] uint32_t number(const char* name) const;
   [[nodiscard]] bool has_any(std::initializer_list<const char*> names) const;
+  [[nodiscard]] bool may_be_a_rank() const;
 };
 
 enum class Origin : uint8_t { kLauncher, kInherited, kUnknown };

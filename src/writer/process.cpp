@@ -38,6 +38,11 @@ uint64_t birth_of(uint32_t pid, const std::string& tick) {
   return std::stoull(tick) << kPidBits | pid;
 }
 
+std::vector<ProcessInfo>& bequest() {
+  static auto& processes = *new std::vector<ProcessInfo>;  // Exit handlers may need it.
+  return processes;
+}
+
 }  // namespace
 
 uint64_t process_token() {
@@ -82,9 +87,15 @@ std::vector<ProcessInfo> lineage() {
                      fields[kTerminal] == "0" ? Terminal::kNone : terminal,
                      birth_of(number, fields[kStartTime])});
     pid = fields[kParent];
+    if (found.size() > 1 || bequest().empty() || bequest().front().pid == number) continue;
+    found.front().arguments = bequest().front().arguments;  // It may have changed its title.
+    found.insert(found.end(), bequest().begin(), bequest().end());
+    break;
   }
   return found;
 }
+
+void bequeath_lineage() { bequest() = lineage(); }
 
 std::string control_groups() {
   std::ostringstream text;

@@ -32,6 +32,8 @@ bool is_running(uint32_t pid, uint64_t birth);
 
 // This process, its parent and so on, as far as /proc shows them.
 std::vector<ProcessInfo> lineage();
+// From now on a forked child has this process for its parent, even as an orphan. Not beside other threads.
+void bequeath_lineage();
 
 // The text of /proc/self/cgroup.
 std::string control_groups();

@@ -46,6 +46,18 @@ TEST(Launcher, SrunNamesTheRunAfterTheJobStep) {
   EXPECT_EQ(std::tie(launch.run, launch.rank, launch.ranks), std::tuple("77.3.2", 5, 8));
 }
 
+TEST(Launcher, AWorkerOfAnyPythonIsPartOfItsProgram) {
+  const auto program_of = [](const char* text) {
+    const Surroundings surroundings = with(
+        kStep, 1, {{.arguments = {"python", "-c", text}, .birth = 9}, {.arguments = {"solver"}, .birth = 5}});
+    return Ancestry(surroundings).program();
+  };
+  EXPECT_EQ(program_of("from multiprocessing.spawn import spawn_main; spawn_main(pipe_handle=5)"), 5);
+  EXPECT_EQ(program_of("from multiprocessing.forkserver import main; main(3, 4, [])"), 5);
+  EXPECT_EQ(program_of("import sys; from multiprocessing.forkserver import main; main(3, 4, [])"), 5);
+  EXPECT_EQ(program_of("from multiprocessing.pool import Pool; simulate()"), 9);
+}
+
 TEST(Launcher, AProcessThatWasNotLaunchedWithOthersHasItsOwnRun) {
   EXPECT_EQ(run_in({}), "p000000000001");
   EXPECT_EQ(run_in({{"SLURM_JOB_ID", ""}}, 2), "p000000000002");

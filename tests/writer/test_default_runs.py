@@ -184,6 +184,26 @@ def test_a_stale_farewell_does_not_vouch_for_a_later_program(make_pool, tmp_path
     assert_asks_for_a_name(run(pool, "jet", "start(20); put([1], 2, value=2)", **rank), "another program")
 
 
+def test_a_group_that_mpich_has_spawned_must_name_its_run(shared_pool):
+    spawned = dict(under_mpich(0, 2), MPI_LOCALNRANKS=2, PMI_SPAWNED=1)
+    assert_asks_for_a_name(run(shared_pool, "spawned", "start(1); put([0])", **spawned), "MPI_Comm_spawn")
+    assert_passes(run(shared_pool, "spawned", "start(1, run='first'); put([0])", **spawned))
+    assert published(shared_pool, "spawned", 0)
+
+
+@pytest.mark.parametrize("name, rank", [
+    ("srun", under_srun(0, 2)), ("mpich", dict(under_mpich(0, 2), MPI_LOCALNRANKS=2))], ids=["srun", "mpich"])
+def test_a_forked_worker_may_outlive_its_rank(shared_pool, name, rank):
+    assert_passes(run(shared_pool, f"outlived-{name}", """
+parent = os.getpid()
+if os.fork() == 0:
+    while os.getppid() == parent: time.sleep(0.01)
+    start(2); put([0], 1)
+else:
+    start(2); put([0], 0)""", **rank))
+    assert [each.steps() for each in tidepool.results(shared_pool.store).runs(f"outlived-{name}")] == [[0]]
+
+
 def test_a_rank_that_outlives_its_launch_does_not_draw_the_next_into_its_run(shared_pool):
     text = "start(2); put([0], 0); sim.flush(); os.kill(os.getppid(), 9); pause(); os._exit(0)"
     under = under_mpich(0, 2)
