@@ -59,6 +59,10 @@ Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks
     if (std::optional<Holders> holders = seals_.holders_of(step, block.key, block.receipts))
       proposals.push_back({block.key.slot, block.key.digest, false, std::move(*holders), {}});
   }
+  // A link that is first opened at the commit would wait behind the whole burst.
+  for (const Proposal& proposal : proposals) {
+    for (const Incarnation holder : proposal.holders) presence_.is_there(holder);
+  }
   const Decisions decisions =
       co_await proposer_.propose(step, proposals, node_.loop.now() + kAnswerBy - kQueueSlack);
 
@@ -81,7 +85,7 @@ Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks
 
 // Both holders may have gone since they gave their receipts. The rank then stays in doubt, and stages again.
 Task<> CommitDesk::confirm_holders(const StepName& step, const std::vector<Proposal>& proposals,
-                                   Decisions& decisions, Instant deadline) {
+                                   Decisions& decisions, Instant came, Instant deadline) {
   std::vector<size_t> positions;
   std::vector<HeldBlock> blocks;
   for (size_t i = 0; i < proposals.size(); ++i) {
@@ -91,7 +95,7 @@ Task<> CommitDesk::confirm_holders(const StepName& step, const std::vector<Propo
     blocks.push_back({{proposals[i].slot, *proposals[i].own}, proposals[i].holders});
   }
   const std::vector<bool> confirmed =
-      co_await confirm_blocks(node_, presence_, step, std::move(blocks), deadline);
+      co_await confirm_blocks(node_, presence_, step, std::move(blocks), came, deadline);
   for (size_t i = 0; i < positions.size(); ++i) {
     if (!confirmed[i]) decisions[positions[i]] = fail(Code::kTimeout, "no holder of the block answers");
   }
@@ -107,8 +111,11 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
     if (!staged.binding && run->closed) proposals.push_back({.slot = key.slot});
   }
   const Instant deadline = came + kAnswerBy - kQueueSlack;
+  for (const Proposal& proposal : proposals) {
+    for (const Incarnation holder : proposal.holders) presence_.ask(holder);
+  }
   Decisions decisions = co_await proposer_.propose(step, proposals, deadline);
-  co_await confirm_holders(step, proposals, decisions, deadline);
+  co_await confirm_holders(step, proposals, decisions, came, deadline);
 
   Outcomes<CommitBlocks> outcomes;
   std::optional<Result<Digests>> published;

@@ -23,7 +23,7 @@ class CommitDesk {
   Task<Outcomes<PrepareBlocks>> decide(const PrepareBlocks& request, RunRef run);
   Task<Outcomes<CommitBlocks>> decide(const CommitBlocks& request, RunRef run);
   Task<> confirm_holders(const StepName& step, const std::vector<Proposal>& proposals, Decisions& decisions,
-                         Instant deadline);
+                         Instant came, Instant deadline);
 
   Node& node_;
   Presence presence_{node_};

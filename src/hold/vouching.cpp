@@ -8,15 +8,16 @@ namespace {
 
 class Confirmation {
  public:
-  Confirmation(Node& node, Presence& presence, StepName step, std::vector<HeldBlock> blocks)
-      : node_(node), presence_(presence), step_(std::move(step)), blocks_(std::move(blocks)) {}
+  Confirmation(Node& node, Presence& presence, StepName step, std::vector<HeldBlock> blocks, Instant came)
+      : node_(node), presence_(presence), step_(std::move(step)), blocks_(std::move(blocks)), came_(came) {}
 
   Task<std::vector<bool>> run(Instant deadline) {
     for (bool listens = false;;) {
       look();
       const Instant now = node_.loop.now();
       const auto count = static_cast<size_t>(std::ranges::count(confirmed_, true));
-      if (count > 0) deadline = std::min(deadline, now + std::max(kLeastLate, now - began_));
+      // Where the vote was slow, so are sound holders, and giving up on them would only repeat the vote.
+      if (count > 0) deadline = std::min(deadline, now + std::max(kLeastLate, kLateFactor * (now - came_)));
       if (count == blocks_.size() || now >= deadline) co_return confirmed_;
       if (!std::exchange(listens, true)) scope_.spawn(listen());
       co_await changed_.until(deadline);
@@ -76,8 +77,9 @@ class Confirmation {
   StepName step_;
   std::vector<HeldBlock> blocks_;
   std::vector<bool> confirmed_ = std::vector<bool>(blocks_.size());
+  Instant came_;
   Instant began_ = node_.loop.now();
-  Instant since_ = began_ - kLookInterval;
+  Instant since_ = std::max(came_, began_ - kMostLate) - kLookInterval;
   std::set<Incarnation> being_asked_;
   Bell changed_{node_.loop};
   Scope scope_;
@@ -105,8 +107,8 @@ bool can_give(Presence& presence, const Holdings& holdings, const Stripes& strip
 }  // namespace
 
 Task<std::vector<bool>> confirm_blocks(Node& node, Presence& presence, StepName step,
-                                       std::vector<HeldBlock> blocks, Instant deadline) {
-  Confirmation confirmation(node, presence, std::move(step), std::move(blocks));
+                                       std::vector<HeldBlock> blocks, Instant came, Instant deadline) {
+  Confirmation confirmation(node, presence, std::move(step), std::move(blocks), came);
   co_return co_await confirmation.run(deadline);
 }
 

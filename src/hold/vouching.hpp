@@ -13,9 +13,10 @@ struct HeldBlock {
 };
 
 // For each block, whether one of its holders has drained, or shows now that it can give the block. Once some
-// are confirmed, the others get only a little longer, and all have until the deadline at most.
+// are confirmed, the others get only a little longer, and all have until the deadline at most. Answers count
+// from when the commit `came`, unless its vote was long.
 Task<std::vector<bool>> confirm_blocks(Node& node, Presence& presence, StepName step,
-                                       std::vector<HeldBlock> blocks, Instant deadline);
+                                       std::vector<HeldBlock> blocks, Instant came, Instant deadline);
 
 // The answer of a helper that holds parity.
 Task<> answer_can_give(Node& node, Presence& presence, const Holdings& holdings, const Stripes& stripes,

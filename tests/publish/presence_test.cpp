@@ -21,12 +21,14 @@ class Confirming : public ::testing::Test {
   }
 
   Task<> ask(std::vector<HeldBlock> blocks, Duration time, std::vector<bool>& confirmed) {
-    confirmed = co_await confirm_blocks(asker, presence, pool.step, blocks, asker.loop.now() + time);
+    const Instant now = asker.loop.now();
+    confirmed = co_await confirm_blocks(asker, presence, pool.step, blocks, now - vote_took, now + time);
   }
 
   HolderPool pool{"abcdef"};
   Node& asker = pool.holders[3].node;
   Presence presence{asker};
+  Duration vote_took = 0ms;
 };
 
 TEST_F(Confirming, OnePausedHolderCostsNoTime) {
@@ -106,6 +108,35 @@ TEST_F(Confirming, ABlockWithoutHoldersDoesNotHoldUpItsBatch) {
   const std::vector<HeldBlock> blocks{{{}, {pool.incarnation(0), pool.incarnation(1)}},
                                       {{}, {pool.incarnation(0), pool.incarnation(2)}}};
   EXPECT_THAT(outcome(blocks, 2s, 200ms), ::testing::ElementsAre(false, true));
+}
+
+TEST_F(Confirming, HoldersMayBeAsSlowAsTheVoteWas) {
+  vote_took = 300ms;
+  const std::vector<HeldBlock> blocks{{{}, {pool.incarnation(0), pool.incarnation(1)}},
+                                      {{}, {pool.incarnation(0), pool.incarnation(2)}}};
+  std::vector<bool> confirmed;
+  Scope scope;
+  {
+    const sim::Undo first = pool.holders[0].process.pause();
+    const sim::Undo second = pool.holders[1].process.pause();
+    scope.spawn(ask(blocks, 1500ms, confirmed));
+    pool.wait(300ms);
+  }
+  pool.wait(50ms);
+  EXPECT_THAT(confirmed, ::testing::ElementsAre(true, true));
+}
+
+TEST_F(Confirming, AnAnswerDuringTheVoteCountsUnlessTheVoteWasLong) {
+  presence.ask(pool.incarnation(0));
+  pool.wait(20ms);
+  const sim::Undo first = pool.holders[0].process.pause();
+  const sim::Undo second = pool.holders[1].process.pause();
+  pool.wait(280ms);
+  vote_took = 300ms;
+  EXPECT_TRUE(is_confirmed(20ms));
+  pool.wait(370ms);
+  vote_took = 700ms;
+  EXPECT_FALSE(is_confirmed(20ms));
 }
 
 }  // namespace
