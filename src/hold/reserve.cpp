@@ -44,7 +44,9 @@ Result<uint64_t> bytes_to_come(Store& store, const StepName& step, const LaterPa
   if (!beside) return beside;
   return packed_bytes(store, step.run, later.step - 1).map([&](uint64_t before) {
     const uint64_t seen = std::max(before, *beside + later.bytes);
-    const double scaled = std::min(static_cast<double>(seen) / later.present, later.raw_step_bytes);
+    // The absent blocks may compress far better, so this guess grows only with what the later steps take.
+    const double factor = std::min(1 / later.present, 1 + 2 * static_cast<double>(later.step - step.step));
+    const double scaled = std::min(static_cast<double>(seen) * factor, later.raw_step_bytes);
     const uint64_t whole = std::max(seen, static_cast<uint64_t>(scaled));
     return std::max(whole - std::min(whole, *stored), later.bytes);
   });

@@ -70,7 +70,7 @@ std::optional<StepGap> StepClock::gap(Instant now) const {
   const auto& [index, oldest] = *steps_.begin();
   if (index == published_ && oldest.complete) return std::nullopt;
   StepGap gap{published_, to_ms(now - (index == published_ ? oldest.last : oldest.first))};
-  constexpr int kStepsCompared = 8;
+  constexpr int kStepsCompared = 4096;
   auto later = steps_.upper_bound(published_);
   for (int compared = 0; compared < kStepsCompared && later != steps_.end(); ++compared, ++later) {
     if (later->second.blocks <= gap.fullest_blocks) continue;

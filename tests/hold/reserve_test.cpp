@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "format/layout.hpp"
+#include "store/fixtures.hpp"
+
 namespace tp {
 namespace {
 
@@ -27,6 +30,25 @@ TEST(Reserve, AFieldThatIsNotDueIsNotAbsent) {
   Declaration run{.fields = {field_of(100, 10), field_of(900, 1)}};
   run.fields[1].is_static = true;
   EXPECT_DOUBLE_EQ(largest_share(run, 1, 10), 1);
+}
+
+uint64_t reserved_for(const LaterPack& later) {
+  const ScratchFolder scratch;
+  const auto store = must(open_store(scratch.path));
+  const StepName step{{"jet", "r"}, 0};
+  must(fill_reserve(*store, step, later, 0, 1));
+  uint64_t bytes = 0;
+  for (const StoreEntry& file : must(store->list(layout::step_folder(step.run, 0)))) bytes += file.size;
+  return bytes;
+}
+
+TEST(Reserve, BlocksThatLaterStepsLackTooGetRoom) {
+  EXPECT_EQ(reserved_for({.step = 2, .bytes = 1000, .present = 0.25, .raw_step_bytes = 1e6}), 6000);
+  EXPECT_EQ(reserved_for({.step = 2, .bytes = 1000, .present = 0.25, .raw_step_bytes = 2000}), 3000);
+}
+
+TEST(Reserve, OneBlockThatIsAheadDoesNotReserveARawStep) {
+  EXPECT_LE(reserved_for({.step = 2, .bytes = 1000, .present = 0.001, .raw_step_bytes = 1e6}), 7500);
 }
 
 }  // namespace
