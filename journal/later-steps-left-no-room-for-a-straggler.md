@@ -28,9 +28,9 @@ The only true bound for blocks that have not come is their raw size. That can be
 
 **Fix.** The ledger's member also tells how many blocks the fullest of the next steps has. The measured size is divided by the share of a step that so many blocks are. It does not tell which blocks, so the absent ones are taken for the smallest, and the result is at most the step's raw size. Tiny blocks that are late thus add little.
 
-**What failed.** A review showed that if the ranks that are ahead hold the blocks that compress worst, the reserve reached the step's raw size. The factor now grows by two for each step behind the gap, so filler is at most about three times what those steps take.
+**What failed.** A review showed that if the ranks that are ahead hold the blocks that compress worst, the reserve reached the step's raw size. A limit that grew with the steps behind the gap only put that off. The factor is now at most 8, so filler is at most twelve times what a later step has stored.
 Sizing the absent blocks by the pack at hand raised the smallest reserve of 48 tries to 10.6 MiB. It was dropped, since one noisy record would stand for all, and one of those tries still failed.
 
 **Test.** `tests/hold/reserve_test.cpp` has the sizes. `test_a_store_keeps_room_for_a_step_of_which_most_ranks_are_late` failed every time without the fix, and about one time in 20 with it on a loaded machine, so it is still marked as expected to fail.
 
-**Where it ends.** A holder that is ahead of the others sees only its own packs, and reserves too little: 7.6 MiB for 8 in that test, whose store holds two steps. A step also failed to fit after a reserve of 11.4 MiB, perhaps since both holders wrote its blocks. And the late blocks may be much larger than those that came.
+**Where it ends.** A holder that is ahead of the others sees only its own packs, and reserves too little: 7.6 MiB for 8 in that test, whose store holds two steps. A step also failed to fit after a reserve of 11.4 MiB, perhaps since both holders wrote its blocks. And the late blocks may be much larger than those that came, or over seven eighths of the step.

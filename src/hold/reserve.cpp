@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kSuffix = ".reserve";
 constexpr uint64_t kMostPartBytes = uint64_t{8} << 20;
+constexpr double kMostScale = 8;  // The absent blocks may compress far better than those that have come.
 
 // Random, for stores that compress or deduplicate.
 Buffer filler(uint64_t bytes, std::mt19937_64& random) {
@@ -44,8 +45,7 @@ Result<uint64_t> bytes_to_come(Store& store, const StepName& step, const LaterPa
   if (!beside) return beside;
   return packed_bytes(store, step.run, later.step - 1).map([&](uint64_t before) {
     const uint64_t seen = std::max(before, *beside + later.bytes);
-    // The absent blocks may compress far better, so this guess grows only with what the later steps take.
-    const double factor = std::min(1 / later.present, 1 + 2 * static_cast<double>(later.step - step.step));
+    const double factor = std::min(1 / later.present, kMostScale);
     const double scaled = std::min(static_cast<double>(seen) * factor, later.raw_step_bytes);
     const uint64_t whole = std::max(seen, static_cast<uint64_t>(scaled));
     return std::max(whole - std::min(whole, *stored), later.bytes);

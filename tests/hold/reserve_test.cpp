@@ -48,7 +48,7 @@ TEST(Reserve, BlocksThatLaterStepsLackTooGetRoom) {
 }
 
 TEST(Reserve, OneBlockThatIsAheadDoesNotReserveARawStep) {
-  EXPECT_LE(reserved_for({.step = 2, .bytes = 1000, .present = 0.001, .raw_step_bytes = 1e6}), 7500);
+  EXPECT_LE(reserved_for({.step = 50, .bytes = 1000, .present = 0.001, .raw_step_bytes = 1e6}), 12000);
 }
 
 }  // namespace
