@@ -104,6 +104,7 @@ class Helper::Parts {
     if (!members_.recovered()) return "it is reading its disk";
     if (intake_.has_pieces()) return "it is syncing blocks";
     if (const char* obstacle = depot_.drain_obstacle()) return obstacle;
+    if (assembler_.is_writing()) return "it is writing a manifest";
     if (membership_.displaced()) return nullptr;
     if (!membership_.in_effect()) return "etcd does not answer";
     if (opener_.is_entering()) return "it is opening a run";

@@ -19,6 +19,7 @@ constexpr Duration kSweepDelay = 30s;
 constexpr int kMostSweeps = 10;
 constexpr uint32_t kMostAnalysisTries = 4;
 constexpr Duration kSlow = 1s;
+constexpr Duration kLongestWrite = 2s;    // That a drain waits for.
 constexpr Duration kNextStepWithin = 1s;  // If it is complete.
 constexpr Duration kRetryWithin = 7s;
 constexpr Duration kLongestAttempt = 30s;  // One that is abandoned leaves no word.
@@ -45,9 +46,10 @@ StepProblem problem_of(std::string message, std::vector<Slot> at_fault, bool per
   return {std::move(message), std::move(at_fault), permanent};
 }
 
-// True if this call created the manifest.
+// True if this call created the manifest. It tidies up even if it has lost, since by then its ledger may have
+// moved, and nobody may wait for it.
 Result<bool> create_manifest(Store& store, const StepName& step, const Manifest& manifest,
-                             uint64_t generation) {
+                             uint64_t generation, const std::shared_ptr<bool>& /*in_progress*/) {
   const Buffers bytes{encode_manifest(manifest)};
   if (!manifest.files.empty()) {  // A pack may be listed before its writer has synced the folder.
     const Result<> ready = store.sync(layout::step_folder(step.run, step.step)).and_then([&] {
@@ -60,7 +62,8 @@ Result<bool> create_manifest(Store& store, const StepName& step, const Manifest&
   // A run that has only lost its declaration goes on.
   if (!created && created.error().code == Code::kNotFound && is_declared(store, step.run).value_or(false))
     created = store.create(key, bytes);
-  if (!created || !*created) return created;
+  if (!created) return created;
+  if (!*created) return tidy_if_published(store, step).map([](bool /*published*/) { return false; });
   return remove_all_but(store, step, manifest.files).map([] { return true; });
 }
 
@@ -100,6 +103,10 @@ Assembler::Assembler(Node& node, Analyst& analyst, size_t least_early_flush)
         const bool known = next != next_.end() && next->second.until > node_.loop.now();
         caller.reply(known ? std::optional(next->second.step) : std::nullopt);
       });
+}
+
+bool Assembler::is_writing() const {
+  return writes_.use_count() > 1 && node_.loop.now() < last_write_ + kLongestWrite;
 }
 
 Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::vector<Vote> votes) {
@@ -173,9 +180,9 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   if (!allowed) co_return fail(allowed.error());
   manifest.published_unix_ms = node_.loop.unix_ms();
   scope_.spawn(sweep_later(step));  // Even a create that fails may have taken effect.
-  const Instant writing = node_.loop.now();
+  const Instant writing = last_write_ = node_.loop.now();
   const Result<bool> created = co_await node_.in_store(Lane::kControl, create_manifest, step,
-                                                       std::move(manifest), run->ledger.generation);
+                                                       std::move(manifest), run->ledger.generation, writes_);
   if (!created) co_return fail(created.error());
   if (const Instant now = node_.loop.now(); now - began > kSlow) {
     spdlog::info(

@@ -31,6 +31,8 @@ class Assembler {
   // set.
   Task<Result<Publication>> publish(RunRef run, StepIndex step, std::vector<Vote> votes);
   Flusher& flusher() { return flusher_; }
+  // To leave now might leave a draft in a published step's folder.
+  [[nodiscard]] bool is_writing() const;
 
  private:
   struct NextStep {
@@ -49,6 +51,8 @@ class Assembler {
   Flusher flusher_;
   std::map<RunId, NextStep> next_;
   std::map<RunId, Instant> checked_;  // When the store last showed these to be this pool's.
+  std::shared_ptr<bool> writes_ = std::make_shared<bool>();  // Each write of a manifest has a copy.
+  Instant last_write_;
   Scope scope_;
 };
 
