@@ -4,6 +4,8 @@ namespace tp::etcd {
 namespace {
 
 constexpr const char* kMark = "history";
+constexpr Duration kBeat = 200ms;
+constexpr Duration kBacklogTime = 1s;  // In which a client reads what has come during its pause.
 
 KvChange first_key(const Reply& reply) { return reply.keys.empty() ? StoredKey() : reply.keys.front(); }
 
@@ -18,8 +20,12 @@ History::History(Loop& loop, Gateway& gateway, std::function<void()> on_gone_bac
       gateway_(gateway),
       on_gone_back_(std::move(on_gone_back)),
       began_ms_(loop.unix_ms()),
-      sure_ms_(began_ms_) {
-  if (on_gone_back_) scope_.spawn(begin());
+      sure_ms_(began_ms_),
+      awake_(loop.now()),
+      awake_ms_(began_ms_) {
+  if (!on_gone_back_) return;
+  scope_.spawn(begin());
+  scope_.spawn(beat());
 }
 
 History::Mark History::mark_in(const Reply& reply) {
@@ -50,8 +56,23 @@ Task<> History::begin() {
   }
 }
 
+Task<> History::beat() {
+  for (;;) {
+    co_await sleep(loop_, kBeat);
+    note_waking();
+  }
+}
+
+void History::note_waking() {
+  const Instant now = loop_.now();
+  if (now - std::exchange(awake_, now) > 2 * kBeat) backlog_until_ = now + kBacklogTime;
+  if (now >= backlog_until_) awake_ms_ = loop_.unix_ms();
+}
+
+// A change that has waited out a pause may be older than a restore, and than the clients that began since.
 void History::note(const KvChange& change) {
-  sure_ms_ = loop_.unix_ms();
+  note_waking();
+  sure_ms_ = std::max(sure_ms_, awake_ms_);
   if (change.value && change.modified > witness_.modified) witness_ = change;
 }
 

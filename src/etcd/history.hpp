@@ -28,6 +28,8 @@ class History {
   static Mark mark_in(const Reply& reply);
   Task<Result<Reply>> write(Mark mark);
   Task<> begin();
+  Task<> beat();
+  void note_waking();
   Task<Result<Reply>> read(const std::string& key);
   Task<Result<bool>> has_witness();
 
@@ -38,6 +40,9 @@ class History {
   int64_t began_ms_;
   int64_t sure_ms_;   // When it last had word from etcd as it knows it.
   KvChange witness_;  // The latest put.
+  Instant awake_;
+  Instant backlog_until_;
+  int64_t awake_ms_;  // What it reads now has come since.
   bool gone_back_ = false;
   Scope scope_;
 };

@@ -13,10 +13,6 @@ from support.small_run import assert_published, open_run, save
 OLD, NEW = ("s1", "s2", "s3"), ("n1", "n2", "n3")
 
 
-class RestartedAgain(Exception):
-    pass
-
-
 @pytest.fixture
 def cluster(tmp_path):
     with contextlib.closing(Cluster(tmp_path / "site")) as made:
@@ -31,8 +27,7 @@ def restarts(cluster, name):
 def all_restart_once(cluster):
     wait_until(lambda: all(restarts(cluster, name) for name in cluster.processes), 20, "all to notice")
     save(open_run(cluster.file, "other"), 0)
-    if (counts := {restarts(cluster, name) for name in cluster.processes}) != {1}:
-        raise RestartedAgain(counts)
+    assert {restarts(cluster, name) for name in cluster.processes} == {1}
 
 
 @pytest.mark.parametrize("backup", ["none", "before the run", "before a handover"])
@@ -65,7 +60,6 @@ def test_helpers_that_look_only_after_others_have_written_more_than_was_lost(clu
     assert_published(cluster.store, [0])
 
 
-@pytest.mark.xfail(strict=False, raises=RestartedAgain, reason="a helper that wakes dates old changes as new")
 def test_a_helper_that_had_seen_nothing_since_the_backup_restarts_too(cluster):
     cluster.start("n1")
     cluster.signal(signal.SIGSTOP, "n1")
@@ -74,6 +68,22 @@ def test_a_helper_that_had_seen_nothing_since_the_backup_restarts_too(cluster):
     cluster.restore_etcd(backup)
     wait_until(lambda: restarts(cluster, "n2"), 20, "the others to notice")
     cluster.signal(signal.SIGCONT, "n1")
+    all_restart_once(cluster)
+
+
+def test_one_that_reads_old_changes_on_waking_restarts_nobody_again(cluster):
+    cluster.signal(signal.SIGSTOP, "s3")
+    backup = cluster.back_up()
+    cluster.start("n1")
+    cluster.restore_etcd(backup)
+    others = "s1", "s2", "n1"
+    wait_until(lambda: all(restarts(cluster, name) for name in others), 20, "the others to notice")
+    save(open_run(cluster.file, "early"), 0)
+    cluster.signal(signal.SIGCONT, "s3")
+    wait_until(lambda: restarts(cluster, "s3"), 20, "it to notice")
+    cluster.etcd.kill()  # So that all look again.
+    cluster.etcd.start()
+    cluster.drain("n1")
     all_restart_once(cluster)
 
 
