@@ -4,6 +4,7 @@
 
 #include "ledger/correction.hpp"
 #include "ledger/left_runs.hpp"
+#include "ledger/old_runs.hpp"
 #include "ledger/succession.hpp"
 #include "publish/settle.hpp"
 #include "store/claims.hpp"
@@ -209,6 +210,9 @@ Task<> Keeper::tend(RunId id, Tending& tending) {
     if (!done && failures > 1 && !is_rescue &&
         std::exchange(last_error, done.error().message) != done.error().message) {
       spdlog::warn("the ledger of {} waits: {}", to_string(id), last_error);
+      // An earlier release's member has no publisher, and `status` shows this instead.
+      if (const auto member = members_.find(id, run->ledger.id); member && is_old(run->ledger))
+        member->problem.message = last_error;
     }
     const Duration pause =
         done ? kPauseAfterSuccess : std::min(25ms * (1 << std::min(failures++, 8)) + 0ns, kLongestPause);

@@ -4,7 +4,6 @@
 
 #include "async/side_by_side.hpp"
 #include "ledger/correction.hpp"
-#include "ledger/old_copies.hpp"
 #include "ledger/old_runs.hpp"
 #include "ledger/placement.hpp"
 #include "ledger/roster.hpp"
@@ -188,7 +187,7 @@ Task<Handover::Reading> Handover::take_from_store() {
         co_await node_.in_store(Lane::kControl, take_parked, id, run_->ledger.generation, node_.pool);
     if (parked && !old) co_return fail(old.error());
     if (parked && (*old == OldLedger::kClaimed || *old == OldLedger::kUnsettled))
-      co_return co_await with_old_copies(std::move(*parked));
+      co_return co_await merge_old_copies(node_, run_, std::move(*parked), copy_reader());
     if (parked || parked.error().code != Code::kClosed) co_return parked;
   }
   const Result<bool> corrected = co_await correct_entry(node_, *run_);
@@ -205,8 +204,12 @@ Task<Handover::Reading> Handover::take_from_members() {
     if (!corrected) co_return fail(corrected.error());
     if (*corrected) co_return std::nullopt;
   }
+  Result<OldEntry> old = OldEntry::kStands;
+  if (is_old(run_->ledger)) old = co_await check_old_entry(node_, run_, states, copy_reader());
+  if (!old) co_return fail(old.error());
+  if (*old == OldEntry::kRemoved) co_return std::nullopt;
   turn_.store_agrees = doubtful;
-  if (!may_hand_over(states)) {
+  if (!may_hand_over(states) && *old == OldEntry::kStands) {
     node_.count("handover_waits_for_member");
     co_return fail(Code::kUnavailable,
                    "too few of its members answer with their disks; bring them back, or "
@@ -223,15 +226,16 @@ Task<Handover::Reading> Handover::take_from_members() {
     states.emplace_back(std::move(*earlier));
   }
   ParkedLedger sealed{run_->ledger.generation, merge_states(states)};
-  if (is_old(run_->ledger)) co_return co_await with_old_copies(std::move(sealed));
+  if (is_old(run_->ledger))
+    co_return co_await merge_old_copies(node_, run_, std::move(sealed), copy_reader(), *old);
   if (!doubtful && !has_gaps) co_return sealed;
   co_return co_await node_.in_store(Lane::kControl, catch_up, run_->declaration.id, std::move(sealed));
 }
 
-Task<Result<ParkedLedger>> Handover::with_old_copies(ParkedLedger own) {
-  return merge_old_copies(node_, run_, std::move(own), [this](Identity helper, ConfigId config) {
+CopyReader Handover::copy_reader() {
+  return [this](Identity helper, ConfigId config) {
     return read_sealed(std::move(helper), config, {.most = terms_.page_votes});
-  });
+  };
 }
 
 // Ends once the answers suffice, or no more can come.

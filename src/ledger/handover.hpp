@@ -3,6 +3,7 @@
 #pragma once
 
 #include "ledger/election.hpp"
+#include "ledger/old_merge.hpp"
 #include "ledger/parked.hpp"
 #include "node/node.hpp"
 
@@ -45,7 +46,7 @@ class Handover {
   void adopt(LedgerConfig nominee);
   Task<Reading> take_from_store();
   Task<Reading> take_from_members();
-  Task<Result<ParkedLedger>> with_old_copies(ParkedLedger own);
+  CopyReader copy_reader();
   Task<MemberStates> seal_members(VotePage from);
   Task<Result<LedgerState>> read_sealed(Identity member, ConfigId config, VotePage from);
   Task<Result<LedgerConfig>> install(ParkedLedger old);

@@ -33,6 +33,10 @@ void Member::load(const LedgerPart& part, Journal::EntryId entry) {
   name_.pledged = std::max(name_.pledged, part.pledged);
   if (part.nominee.turn > name_.nominee.turn) name_.nominee = part.nominee;
   acceptor_.load(part);
+  first_entry_ = std::min(first_entry_, entry);
+  if (!part.votes.empty()) spot_.written = std::max(spot_.written, entry);
+  if (!part.votes.empty() && part.votes.front().ballot != kDecided)
+    spot_.voted = std::max(spot_.voted, entry);
   name_.last = std::max(name_.last, part.last);
   if (!part.visits.empty()) return roster.load(part.visits, entry);
   track(part, entry);

@@ -3,6 +3,7 @@
 
 #include "env/journal.hpp"
 #include "ledger/acceptor.hpp"
+#include "ledger/old_rules.hpp"
 #include "ledger/roster_log.hpp"
 
 namespace tp {
@@ -46,6 +47,8 @@ class Member : public std::enable_shared_from_this<Member> {
   [[nodiscard]] Standing standing() const { return standing_; }
   // The step with which the run ends, as far as that is synced.
   [[nodiscard]] std::optional<StepIndex> last() const { return synced_last_; }
+  // Of the entries that it has loaded.
+  [[nodiscard]] JournalSpot spot() const { return spot_.written > 0 ? spot_ : JournalSpot{first_entry_}; }
   // True if its last write failed.
   [[nodiscard]] bool ailing() const { return ailing_; }
   // One of its entries in the journal.
@@ -80,6 +83,8 @@ class Member : public std::enable_shared_from_this<Member> {
   Standing standing_;
   Acceptor acceptor_;
   Revision latest_turn_ = 0;
+  Journal::EntryId first_entry_ = UINT64_MAX;
+  JournalSpot spot_;
   bool ailing_ = false;
   bool discarded_ = false;
   // Each entry is needed until a later one is synced whose `published` is at least its key. So a member never

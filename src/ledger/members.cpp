@@ -21,7 +21,10 @@ Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) 
     if (member) member->asked_to_vote = node_.loop.now();
     if (member) admit(*member);  // So that the vote need not wait.
     caller.expedite_next();      // The vote.
-    caller.reply(with_news(member ? member->prepare(request) : VoteReply{}, request.to));
+    // An earlier release's copy may count the published steps of a removed run.
+    const bool answers =
+        member && (member->standing() == Standing::kIntact || member->name().origin.id != ConfigId{});
+    caller.reply(with_news(answers ? member->prepare(request) : VoteReply{}, request.to));
   });
   node_.rpc.serve<Published>(Access::kPoolKey, [this](const Published& notice, const Caller& /*caller*/) {
     const auto member = addressed(notice.to);

@@ -2,22 +2,33 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ledger/correction.hpp"
-#include "ledger/old_rules.hpp"
 #include "ledger/old_runs.hpp"
+#include "ledger/parked.hpp"
 #include "ledger/succession.hpp"
-#include "store/results.hpp"
+#include "store/claims.hpp"
 
 namespace tp {
 namespace {
 
 constexpr Duration kPatience = 1s;
 constexpr size_t kVotesAtOnce = 1024;
+// The copies do not say which generation they have reached, and a backup with a higher one would outrank
+// them.
+constexpr uint64_t kUpgradeLeap = kAdoptionLeap / 10;
 
-using FoundCopies = std::vector<std::pair<Identity, OldCopy>>;
+// True if the newest snapshot, or a manifest, has each block that `member` has a vote for.
+Task<Result<bool>> is_in_store(Node& node, std::shared_ptr<Member> member) {
+  const Result<ParkedLedger> parked = co_await node.in_store(Lane::kControl, read_parked, member->run(), 0);
+  if (!parked) co_return fail(parked.error());
+  co_return std::ranges::all_of(member->acceptor().votes(UINT64_MAX), [&](const Vote& vote) {
+    return vote.step < parked->ledger.published ||
+           std::ranges::binary_search(votes_in_step(parked->ledger, vote.step), vote.slot, {}, &Vote::slot);
+  });
+}
 
-// A helper that does not answer passes its votes on later.
-Task<Result<FoundCopies>> find_copies(Node& node, RunId run) {
+}  // namespace
+
+Task<Result<FoundCopies>> find_old_copies(Node& node, RunId run) {
   std::vector<Identity> helpers;
   const Inbox<Answer<ListOldCopies::Reply>> answers(node.loop);
   for (const auto& [id, helper] : node.directory.helpers()) {
@@ -37,62 +48,6 @@ Task<Result<FoundCopies>> find_copies(Node& node, RunId run) {
   co_return found;
 }
 
-// True if the newest snapshot, or a manifest, has each block that `member` has a vote for.
-Task<Result<bool>> is_in_store(Node& node, std::shared_ptr<Member> member) {
-  const Result<ParkedLedger> parked = co_await node.in_store(Lane::kControl, read_parked, member->run(), 0);
-  if (!parked) co_return fail(parked.error());
-  co_return std::ranges::all_of(member->acceptor().votes(UINT64_MAX), [&](const Vote& vote) {
-    return vote.step < parked->ledger.published ||
-           std::ranges::binary_search(votes_in_step(parked->ledger, vote.step), vote.slot, {}, &Vote::slot);
-  });
-}
-
-}  // namespace
-
-Task<Result<ParkedLedger>> merge_old_copies(Node& node, RunRef run, ParkedLedger own, CopyReader read) {
-  const RunId& id = run->declaration.id;
-  const Result<ParkedLedger> stored = co_await node.in_store(Lane::kControl, read_parked, id, 0);
-  const bool is_named = !run->ledger.parked() && !is_recovered(run->ledger);
-  if (!stored && (!is_named || !is_damage(stored.error()))) co_return fail(stored.error());
-  const StepIndex published =
-      std::max(stored ? stored->ledger.published : 0, is_named ? own.ledger.published : 0);
-  const Result<FoundCopies> found = co_await find_copies(node, id);
-  if (!found) co_return fail(found.error());
-
-  // An entry of the earlier release is older than every copy of its run's ledger.
-  const Revision oldest = run->sequence ? 0 : run->created;
-  std::map<ConfigId, OldConfig> configs;
-  if (!run->ledger.parked()) {
-    // Its members drop their copies after this handover, so only a base that is known can rule them out.
-    const bool is_listed =
-        std::ranges::any_of(*found, [&](const auto& item) { return item.second.config == run->ledger.id; });
-    configs[run->ledger.id] = {oldest, {LedgerState{.votes = own.ledger.votes}}, is_named || !is_listed};
-  }
-  for (const auto& [helper, copy] : *found) {
-    if (copy.base < oldest || copy.end < published) {
-      if (!is_named && copy.base < oldest) configs.erase(copy.config);
-      continue;
-    }
-    OldConfig& config = configs[copy.config];
-    config.base = copy.base;
-    Result<LedgerState> state = co_await read(helper, copy.config);
-    if (!state) co_return fail(state.error());
-    config.copies.emplace_back(std::move(*state));
-  }
-  std::vector<OldConfig> all;
-  all.reserve(configs.size());
-  for (auto& [name, config] : configs) all.push_back(std::move(config));
-  OldVotes merged =
-      merge_old_configs(std::move(all), is_named ? std::span<const Vote>() : stored->ledger.votes);
-  const OldMerge merge{std::max(merged.floor, oldest), own.generation};
-  const Result<> noted = co_await node.in_store(Lane::kControl, note_old_merge, id, node.pool, merge);
-  if (!noted) co_return fail(noted.error());
-  std::erase_if(merged.votes, [&](const Vote& vote) { return vote.step < published; });
-  own.ledger.published = published;
-  own.ledger.votes = std::move(merged.votes);
-  co_return own;
-}
-
 OldCopies::OldCopies(Node& node, Members& members, Proposer& proposer, std::function<void(const RunId&)> wake)
     : node_(node), members_(members), proposer_(proposer), wake_(std::move(wake)) {
   node_.serve(this, &OldCopies::on_list);
@@ -103,7 +58,7 @@ void OldCopies::on_list(const ListOldCopies& request, const Caller& caller) {
   std::vector<OldCopy> copies;
   for (const std::shared_ptr<Member>& member : members_.all()) {
     if (member->run() == request.run && member->holds_votes() && member->name().origin.id == ConfigId{})
-      copies.push_back({member->config(), member->name().base, member->acceptor().end()});
+      copies.push_back({member->config(), member->name().base, member->acceptor().end(), member->spot()});
   }
   caller.reply(ListOldCopies::Reply(std::move(copies)));
 }
@@ -137,7 +92,8 @@ Task<Result<bool>> OldCopies::is_spare(std::shared_ptr<Member> member) {
       co_await node_.in_store(Lane::kControl, read_old_merge, id, node_.pool);
   if (!merge) co_return fail(merge.error());
   if (const std::optional<OldMerge>& made = *merge) {
-    if (member->name().base < made->floor) co_return true;
+    if (member->name().base < made->floor || std::ranges::count(made->outlived, member->config()) > 0)
+      co_return true;
     co_return co_await pass_on(member);
   }
   if (run && run->takes_votes()) co_return true;
@@ -147,7 +103,7 @@ Task<Result<bool>> OldCopies::is_spare(std::shared_ptr<Member> member) {
     const Result<bool> is_stored = co_await is_in_store(node_, member);
     if (!is_stored || *is_stored) co_return is_stored;
   }
-  co_return co_await record(member, newest->generation + 1);
+  co_return co_await record(member, newest->generation + kUpgradeLeap);
 }
 
 // Any configuration will do, since the record only brings about the handover that reads them all.
@@ -156,7 +112,7 @@ Task<Result<bool>> OldCopies::record(std::shared_ptr<Member> member, uint64_t ge
   const std::string successor = layout::successor(id, static_cast<uint64_t>(member->config()));
   const Result<bool> has_moved = co_await node_.in_store(Lane::kControl, has_file, successor);
   if (!has_moved || *has_moved) co_return has_moved;
-  const Result<FoundCopies> found = co_await find_copies(node_, id);
+  const Result<FoundCopies> found = co_await find_old_copies(node_, id);
   if (!found) co_return fail(found.error());
   LedgerConfig config{member->config(), generation};
   for (const auto& [helper, copy] : *found) {

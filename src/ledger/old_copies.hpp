@@ -4,7 +4,6 @@
 #pragma once
 
 #include "ledger/members.hpp"
-#include "ledger/parked.hpp"
 #include "ledger/proposer.hpp"
 
 namespace tp {
@@ -13,7 +12,8 @@ struct OldCopy {
   ConfigId config{};
   Revision base = 0;
   StepIndex end = 0;  // Past the last step that is published or has a vote.
-  MSGPACK_DEFINE(config, base, end)
+  JournalSpot spot;
+  MSGPACK_DEFINE(config, base, end, spot)
 };
 
 struct ListOldCopies {
@@ -23,10 +23,10 @@ struct ListOldCopies {
   MSGPACK_DEFINE(run)
 };
 
-using CopyReader = std::function<Task<Result<LedgerState>>(Identity, ConfigId)>;
+using FoundCopies = std::vector<std::pair<Identity, OldCopy>>;
 
-// `own` is what the entry's members or snapshot hold. Gives it the votes that count among all old copies.
-Task<Result<ParkedLedger>> merge_old_copies(Node& node, RunRef run, ParkedLedger own, CopyReader read);
+// A helper that does not answer passes its votes on later.
+Task<Result<FoundCopies>> find_old_copies(Node& node, RunId run);
 
 // Answers for the old copies on this helper's disk, and decides what becomes of each.
 class OldCopies {

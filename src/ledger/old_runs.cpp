@@ -52,6 +52,15 @@ Result<> check_no_old_members(Store& store, const RunId& run, const PoolName& po
               to_string(run));
 }
 
+Result<bool> lies_in_store(Store& store, const RunId& run) {
+  const Result<Currency> currency =
+      read_newest_snapshot(store, run).and_then([&](const StoredSnapshot& newest) {
+        return currency_of(store, run, newest);
+      });
+  if (!currency && !is_damage(currency.error())) return fail(currency.error());
+  return currency == Currency::kCurrent;
+}
+
 Result<> note_old_merge(Store& store, const RunId& run, const PoolName& pool, const OldMerge& merge) {
   return store.create(merge_key(run, pool), {wrap(FileKind::kSuccessor, merge)}).map([](bool /*created*/) {});
 }

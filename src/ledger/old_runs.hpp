@@ -23,11 +23,15 @@ Result<OldLedger> find_old_ledger(Store& store, const RunId& run, const PoolName
 // For a run that etcd does not have. kUnavailable while its ledger is with helpers that nothing names.
 Result<> check_no_old_members(Store& store, const RunId& run, const PoolName& pool);
 
+// True if the newest snapshot is free, and nobody has gone on from it.
+Result<bool> lies_in_store(Store& store, const RunId& run);
+
 // The ledger has gone on from the old copies whose base is `floor` or more.
 struct OldMerge {
   Revision floor = 0;
-  uint64_t generation = 0;  // Any later one is this release's.
-  MSGPACK_DEFINE(floor, generation)
+  uint64_t generation = 0;         // Any later one is this release's.
+  std::vector<ConfigId> outlived;  // These did not count either.
+  MSGPACK_DEFINE(floor, generation, outlived)
 };
 // The first call counts.
 Result<> note_old_merge(Store& store, const RunId& run, const PoolName& pool, const OldMerge& merge);

@@ -33,15 +33,10 @@ Result<uint64_t> newest_record(Store& store, const RunId& run, const PoolName& p
   });
 }
 
-// Earlier releases recorded each configuration under the id of the one before.
-Result<LedgerConfig> last_successor(Store& store, const RunId& run, LedgerConfig config) {
-  while (config.id != ConfigId{}) {
-    Result<LedgerConfig> next = read_config(store, layout::successor(run, static_cast<uint64_t>(config.id)));
-    if (!next && next.error().code >= Code::kUnavailable) return next;
-    if (!next || next->generation <= config.generation) break;
-    config = std::move(*next);
-  }
-  return config;
+Result<LedgerConfig> last_successor(Store& store, const RunId& run, const LedgerConfig& config) {
+  return old_successors(store, run, config).map([&](const std::vector<LedgerConfig>& later) {
+    return later.empty() ? config : later.back();
+  });
 }
 
 // A backup may have a swap that nobody heard of, and the pool may have made that generation anew since.
@@ -69,8 +64,9 @@ Result<Whereabouts> find_run(Store& store, const RunId& run, std::optional<uint6
   const Result<RunInfo> info = read_run_info(store, run);
   if (!info && info.error().code >= Code::kUnavailable) return fail(info.error());
   if (!info) return info.error().code == Code::kNotFound ? Whereabouts::kRemoved : Whereabouts::kInStore;
+  // Earlier releases noted no sequence, and declared no run with that mark.
   const bool differs =
-      sequence.value_or(info->sequence) != info->sequence ||
+      (sequence ? *sequence != info->sequence : info->has_intact_mark) ||
       (declaration != nullptr && !describe_difference(info->declaration, *declaration).empty());
   return differs ? Whereabouts::kReplaced : Whereabouts::kInStore;
 }
@@ -88,6 +84,17 @@ Result<LedgerConfig> record_members(Store& store, const RunId& run, const Ledger
   Result<LedgerConfig> first = first_of(store, key, FileKind::kSuccessor, config);
   if (first || first.error().code != Code::kCorrupt) return first;
   return store.put(key, {wrap(FileKind::kSuccessor, config)}).map([&] { return config; });
+}
+
+Result<std::vector<LedgerConfig>> old_successors(Store& store, const RunId& run, LedgerConfig config) {
+  std::vector<LedgerConfig> later;
+  while (config.id != ConfigId{}) {
+    Result<LedgerConfig> next = read_config(store, layout::successor(run, static_cast<uint64_t>(config.id)));
+    if (!next && next.error().code >= Code::kUnavailable) return fail(next.error());
+    if (!next || next->generation <= config.generation) break;
+    config = later.emplace_back(std::move(*next));
+  }
+  return later;
 }
 
 Result<bool> is_declared(Store& store, const RunId& run) {

@@ -14,6 +14,9 @@ std::string records_folder(const RunId& run);
 Result<LedgerConfig> record_members(Store& store, const RunId& run, const LedgerConfig& config,
                                     const PoolName& pool);
 
+// Earlier releases recorded each configuration under the id of the one before. These follow `config` in turn.
+Result<std::vector<LedgerConfig>> old_successors(Store& store, const RunId& run, LedgerConfig config);
+
 // Also true if its declaration is damaged or lost.
 Result<bool> is_declared(Store& store, const RunId& run);
 

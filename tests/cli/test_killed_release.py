@@ -4,6 +4,7 @@ import contextlib
 import json
 import pathlib
 import shutil
+import signal
 
 import pytest
 
@@ -38,6 +39,14 @@ def resumed(tmp_path):
     """NEW have those votes, and OLD a stale copy with block 0. No record tells that it has a successor."""
     with unpacked(tmp_path, "resumed") as cluster:
         shutil.rmtree(cluster.store / "jet" / "r" / "successors")
+        yield cluster
+
+
+@pytest.fixture
+def emptied(tmp_path):
+    """NEW have those votes. s1 has a copy with block 0 from an earlier etcd, whose revisions were higher."""
+    with unpacked(tmp_path, "emptied") as cluster:
+        cluster.ports = dict(zip(NEW, cluster.ports.values()))
         yield cluster
 
 
@@ -150,15 +159,66 @@ def test_a_block_is_not_saved_anew_before_its_members_have_started(resumed):
     assert_keeps_block_2(resumed)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the entry does not tell the runs apart")
-def test_a_backup_that_names_a_removed_run_does_not_replace_the_blocks_of_its_namesake(tmp_path):
-    with unpacked(tmp_path, "rerun") as cluster:
+@pytest.mark.parametrize("story", ["rerun", "remains"])
+def test_a_backup_that_names_a_removed_run_does_not_replace_the_blocks_of_its_namesake(tmp_path, story):
+    with unpacked(tmp_path, story) as cluster:
+        shutil.copytree(cluster.dir / "backup", cluster.dir / "again")
+        cluster.restore_etcd(cluster.dir / "backup")
+        cluster.start(*OLD)
+        assert_keeps_block_2(cluster)
+        cluster.restore(cluster.dir / "again")
+        cluster.start(*OLD)
+        complete_the_step(cluster)
+
+
+def test_the_votes_of_a_removed_run_stay_out_of_one_that_this_release_declares(tmp_path):
+    with unpacked(tmp_path, "restarted") as cluster:
+        shutil.rmtree(cluster.store / "jet" / "r")
         cluster.restore_etcd(cluster.dir / "backup")
         cluster.start(*OLD)
         run = open_run(cluster.file, run="r")
-        own = field_at(1)[2 * EDGE:3 * EDGE]
-        outcomes = (run.send(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=own) for _ in range(10))
-        with contextlib.suppress(tidepool.Conflict):
-            if tidepool.Outcome.SAVED in outcomes:
-                return
-        pytest.fail("a block that the new run has saved is refused, or the run stays busy")
+        save(run, 0)
+        save(run, 1, [2])
+        cluster.kill()
+        cluster.start(*OLD)
+        assert_keeps_block_2(cluster)
+        save(run, 1, [0, 1])
+        complete_the_step(cluster)
+        cluster.drain(*OLD)
+
+
+def test_a_backup_of_the_release_may_be_restored_after_an_upgrade_on_an_empty_etcd(tmp_path):
+    with unpacked(tmp_path, "restarted") as cluster:
+        cluster.start(*OLD)
+        save(open_run(cluster.file, run="r"), 1, [2])
+        cluster.restore(cluster.dir / "backup")
+        cluster.start(*OLD)
+        assert_keeps_block_2(cluster)
+        complete_the_step(cluster)
+
+
+def test_a_helper_that_was_dead_when_etcd_was_emptied_before_does_not_replace_the_votes(emptied):
+    emptied.start("s1", *NEW)
+    assert_keeps_block_2(emptied)
+    complete_the_step(emptied)
+    emptied.drain("s1")
+
+
+def test_copies_that_cannot_be_put_in_order_wait_for_the_operator(emptied):
+    shutil.rmtree(emptied.store / "jet" / "r" / "successors")
+    emptied.start("s1")
+    emptied.start(*NEW)
+    wait_until(lambda: "with s1 and with n" in emptied.run("status").stdout, what="the cause")
+    other = field_at(7)[:EDGE]
+    run = open_run(emptied.file, run="r")
+    assert run.send(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=other) == tidepool.Outcome.BUSY
+    emptied.signal(signal.SIGKILL, "s1")
+    assert_keeps_block_2(emptied)
+    complete_the_step(emptied)
+
+
+def test_votes_that_the_release_gave_up_with_its_etcd_do_not_replace_later_ones(tmp_path):
+    with unpacked(tmp_path, "wiped") as cluster:
+        cluster.start(*OLD)
+        wait_for_the_run(cluster)
+        complete_the_step(cluster)

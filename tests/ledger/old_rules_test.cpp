@@ -67,5 +67,60 @@ TEST(OldRules, ASnapshotCountsWhereNoCopyHasAVote) {
               ElementsAre(Pair(0, 2), Pair(1, 1)));
 }
 
+// Its id is its base.
+OldConfig on_disk(const HelperId& helper, JournalSpot spot, Revision base, std::vector<Vote> votes) {
+  return {base, {LedgerState{.votes = std::move(votes)}}, false, ConfigId(base), {{helper, spot}}};
+}
+
+Vote held_by(uint64_t holder, Vote vote) {
+  vote.holders = {Incarnation{holder}};
+  return vote;
+}
+
+TEST(OldRules, TheOrderOnOneDiskOutranksTheRevisionsOfTwoEtcds) {
+  const OldVotes merged = merge_old_configs({on_disk("a", {3, 3}, 80, {vote(0, 2, kCast), vote(1, 2, kCast)}),
+                                             on_disk("a", {7, 7}, 5, {vote(0, 1, kCast)})},
+                                            {});
+  EXPECT_THAT(values(merged), ElementsAre(Pair(0, 1)));
+  EXPECT_THAT(merged.outlived, ElementsAre(ConfigId{80}));
+  EXPECT_EQ(merged.floor, 5);
+  EXPECT_FALSE(merged.unordered);
+}
+
+TEST(OldRules, ALateInstallOfARivalOutlivesNothing) {
+  const OldVotes merged =
+      merge_old_configs({on_disk("a", {3, 3}, 8, {vote(0, 1, kCast)}), on_disk("a", {7, 0}, 5, {})}, {});
+  EXPECT_THAT(values(merged), ElementsAre(Pair(0, 1)));
+}
+
+TEST(OldRules, NorDoesAVoteInTheConfigurationThatItWasCopiedFrom) {
+  EXPECT_FALSE(is_outlived(on_disk("a", {3, 0}, 8, {held_by(4, vote(0, 1, kDecided))}),
+                           on_disk("a", {7, 7}, 5, {held_by(4, vote(0, 1, kCast))})));
+}
+
+TEST(OldRules, OneThatTheStoreShowsToBeSpentSetsNoFloor) {
+  OldConfig spent = on_disk("a", {3, 3}, 80, {vote(0, 2, kCast)});
+  spent.is_spent = true;
+  const OldVotes merged = merge_old_configs({spent, on_disk("b", {7, 7}, 5, {vote(0, 1, kCast)})}, {});
+  EXPECT_THAT(values(merged), ElementsAre(Pair(0, 1)));
+  EXPECT_EQ(merged.floor, 5);
+}
+
+TEST(OldRules, CopiesThatDifferNeedMoreThanTheirBasesToBeOrdered) {
+  const OldConfig high = on_disk("a", {3, 3}, 80, {held_by(4, vote(0, 1, kCast))});
+  const auto is_ordered = [&](const OldConfig& low, StepIndex published = 0, Revision reached = 0) {
+    return !merge_old_configs({high, low}, {}, published, reached).unordered;
+  };
+  const OldConfig stranger = on_disk("b", {2, 2}, 5, {held_by(6, vote(1, 1, kCast))});
+  EXPECT_FALSE(is_ordered(stranger));
+  EXPECT_TRUE(is_ordered(stranger, 1));
+  EXPECT_TRUE(is_ordered(stranger, 0, 80));
+  EXPECT_TRUE(is_ordered(on_disk("a", {2, 2}, 5, {held_by(6, vote(1, 1, kCast))})));
+  EXPECT_TRUE(is_ordered(on_disk("b", {2, 2}, 5, {held_by(4, vote(1, 1, kCast))})));
+  EXPECT_TRUE(is_ordered(on_disk("b", {2, 2}, 5, {held_by(6, vote(0, 1, kCast))})));
+  // A copy made after a restore has the processes of its source, which may have the higher base.
+  EXPECT_FALSE(is_ordered(on_disk("b", {2, 0}, 5, {held_by(4, vote(1, 1, kDecided))})));
+}
+
 }  // namespace
 }  // namespace tp

@@ -10,6 +10,7 @@ import json
 import os
 import pathlib
 import shutil
+import signal
 import sys
 import tarfile
 import tempfile
@@ -46,7 +47,8 @@ def rerun(cluster, run):
     run.flush(timeout=60)
     cluster.back_up().rename(cluster.dir / "backup")
     cluster.run("close", "jet")
-    entries = base64.b64encode(f"{cluster.settings()['etcd']['prefix']}pool/runs".encode() + b"/").decode()
+    prefix = cluster.settings()["etcd"]["prefix"]
+    entries = base64.b64encode(f"{prefix}pool/runs/jet/".encode()).decode()
     end = base64.b64encode(base64.b64decode(entries)[:-1] + b"0").decode()
     cluster.etcd.call("kv/deleterange", {"key": entries, "range_end": end})  # The pool would, in a minute.
     shutil.rmtree(cluster.store / "jet" / "r")
@@ -57,14 +59,55 @@ def rerun(cluster, run):
     return *OLD, "backup"
 
 
+def remains(cluster, run):
+    """The same, but another run keeps the removed one's copies on the disks."""
+    save(open_run(cluster.file, "other"), 0, [0])
+    return rerun(cluster, run)
+
+
+def restarted(cluster, run):
+    """The backup names OLD, with blocks 0 and 1, after six handovers."""
+    for block in 3 * [0, 1]:
+        cluster.kill()
+        cluster.start(*OLD)
+        save(run, 1, [block])
+    cluster.back_up().rename(cluster.dir / "backup")
+    return *OLD, "backup"
+
+
+def emptied(cluster, run):
+    """s1 dies with a copy that has block 0. The others stop, etcd is emptied, and NEW get blocks 0 to 2."""
+    save(run, 1, [0])
+    cluster.signal(signal.SIGKILL, "s1")
+    cluster.processes.pop("s1").wait()
+    cluster.drain("s2", "s3")
+    cluster.restore(None)
+    cluster.ports = dict(zip(NEW, cluster.ports.values()))
+    cluster.start(*NEW)
+    save(open_run(cluster.file, run="r"), 1, [1, 2])
+    return "s1", *NEW
+
+
+def wiped(cluster, run):
+    """OLD are killed with other values in block 2. On an empty etcd they take blocks 0 to 2 anew."""
+    run.put(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=field_at(7)[:EDGE])
+    run.flush(timeout=60)
+    cluster.restore(None)
+    cluster.start(*OLD)
+    save(open_run(cluster.file, run="r"), 1, [0, 1, 2])
+    return OLD
+
+
 for story in sys.argv[1:]:
     with tempfile.TemporaryDirectory() as scratch:
         with contextlib.closing(Cluster(pathlib.Path(scratch) / "site")) as cluster:
+            for _ in range(100):  # A second etcd does not reach these revisions.
+                cluster.etcd.call("kv/put", {"key": base64.b64encode(b"other").decode()})
             cluster.start(*OLD)
             run = open_run(cluster.file, run="r")
             save(run, 0)
             assert_published(cluster.store, [0])
-            folders = {"killed": killed, "resumed": resumed, "rerun": rerun}[story](cluster, run)
+            folders = globals()[story](cluster, run)
             cluster.kill()
             settings = cluster.settings()
             (cluster.dir / "name.json").write_text(json.dumps([settings["key"], settings["etcd"]["prefix"]]))
