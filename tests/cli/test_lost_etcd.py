@@ -1,9 +1,12 @@
 """etcd is emptied or restored under a cluster. The votes on the helpers' disks outrank it."""
 
 import contextlib
+import os
 import re
 import shutil
+import signal
 import subprocess
+import sys
 import time
 
 import pytest
@@ -230,6 +233,65 @@ def test_the_snapshot_of_a_parking_that_lost_does_not_outrank_unrecorded_members
     outcomes = (run.send(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=other) for _ in range(10))
     if tidepool.Outcome.SAVED in outcomes:
         pytest.fail("a block that was saved is saved with other values")
+
+
+def save_and_go(cluster, blocks):
+    """Saves blocks of step 0 from a process that ends, since one that stays would wake the run."""
+    code = ("import os, sys; from support.small_run import open_run, save\n"
+            f"save(open_run(sys.argv[1], run='r'), 0, {blocks}); os._exit(0)")
+    settings = {"PYTHONPATH": os.pathsep.join(sys.path)}
+    subprocess.run([sys.executable, "-c", code, cluster.file], env=os.environ | settings, check=True)
+
+
+def lose_etcd_before_a_parking_is_settled(cluster, blocks):
+    save_and_go(cluster, [])
+    (cluster.store / "jet/r/steps").write_text("")  # No block can be stored, so nothing is settled.
+    save_and_go(cluster, blocks)
+    cluster.signal(signal.SIGTERM, *OLD)
+    wait_until(lambda: any((cluster.store / "jet/r/ledgers").glob("0*")), what="the parking")
+    cluster.restore(None)
+    assert not any((cluster.store / "jet/r/claims").glob("*.free"))
+    (cluster.store / "jet/r/steps").unlink()
+    cluster.start(*OLD)
+
+
+def test_a_parking_that_won_and_was_never_settled_counts_on_an_empty_etcd(cluster):
+    lose_etcd_before_a_parking_is_settled(cluster, [0, 1])
+    save(open_run(cluster.file, run="r"), 0, [2, 3])
+    assert_published(cluster.store, [0])
+
+
+@pytest.mark.parametrize("remedy", ["open", "close"])
+def test_its_complete_steps_are_published_once_it_is_opened_or_closed(cluster, remedy):
+    lose_etcd_before_a_parking_is_settled(cluster, range(4))
+    if remedy == "open":
+        open_run(cluster.file, run="r")
+    else:
+        cluster.run("close", "jet", "--run", "r")
+    assert_published(cluster.store, [0])
+
+
+def expect_soon(condition, what):
+    try:
+        wait_until(condition, 8, what)
+    except AssertionError as late:
+        pytest.fail(str(late))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only etcd knew of that duty")
+def test_a_parked_run_s_complete_steps_are_published_though_etcd_is_lost(cluster):
+    lose_etcd_before_a_parking_is_settled(cluster, range(4))
+    results = tidepool.results(str(cluster.store))["jet"]
+    expect_soon(lambda: list(results.steps()) == [0], "the step to be published")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the store gets its note only later")
+def test_status_lists_a_stopped_run_with_unpublished_blocks_though_etcd_is_lost(cluster):
+    save_and_go(cluster, [0, 1])
+    cluster.drain(*OLD)
+    cluster.restore(None)
+    cluster.start(*OLD)
+    expect_soon(lambda: "jet" in cluster.run("status").stdout, "the run to be listed")
 
 
 def test_up_brings_back_a_member_of_etcd_that_has_lost_its_folder(make_pool):
