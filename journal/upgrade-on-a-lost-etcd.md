@@ -13,7 +13,7 @@ A backup could name such a stale one too. And a job that opened the run first be
 - Lower revisions count only if etcd names the configuration, or the latest may be an install that was cut short and shares a vote with them. They may be remains of a removed run of the same name.
 - The store, and no copy, says how many steps are published.
 - Revisions of two etcds cannot be compared, so a copy from before an earlier loss of etcd may have the highest. The order of entries in one helper's journal outranks revisions, and a copy whose successor the store names is left out.
-- If two copies differ, and neither a disk nor a process that both know puts them in order, the run waits. `status` names their helpers, and the operator ends and forgets those that were away for longer.
+- If two copies differ, and neither a disk nor a process that both know puts them in order, the run waits. `status` names their helpers, and the operator ends and forgets those with the earlier votes.
 
 A backup's entry does not say which run of its name it is about. So its members count no more than others if a later copy is shown to follow theirs, or they have none. An entry of that release never matches a run that this one declared.
 A ledger that is recovered from old copies leaps ahead in generations, so that an old backup does not outrank it later.
@@ -32,3 +32,6 @@ the stale members that a backup names write one. Letting any higher revision out
 
 **Limits.** If all three members of a stale copy start before any helper with a newer one, the run goes on. A job that sends other values for a block before those helpers start gets SAVED, and they log an error. If the run is closed by then, their votes are dropped.
 Nothing in the store or on those three disks names the later members, so only a wait for helpers that may not exist would avoid it. `test_a_block_is_not_saved_anew_before_its_members_have_started` is expected to fail.
+
+The wait for the operator also comes where the highest revision would have been right: a helper has a dropped copy of a removed run, and shares no disk or process with the members of its namesake.
+An independent test of the core showed that in a pool that had grown, on an empty etcd. It looks the same as a copy from an earlier etcd, and a wait was preferred to a loss.

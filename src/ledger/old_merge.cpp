@@ -83,8 +83,8 @@ tl::unexpected<Error> unordered(const OldConfig& one, const OldConfig& other) {
   return fail(
       Code::kUnavailable,
       "an earlier release left different votes for the run with {} and with {}, and nothing shows which "
-      "are the later. End those helpers that were out of the pool for longer with SIGKILL, and "
-      "`tidepool forget` them",
+      "are the later. End the helpers with the earlier votes with SIGKILL, and `tidepool forget` them. Those "
+      "were out of the pool for longer, or kept a copy of a removed run of this name",
       fmt::join(std::views::keys(one.disks), " "), fmt::join(std::views::keys(other.disks), " "));
 }
 
