@@ -168,7 +168,9 @@ class ExitGuard {
     if (std::exchange(has_followed, true)) return;
     register_handler();
     await_puts();
-    if (!fails) std::this_thread::sleep_for(kTimeForVerdict);
+    if (fails) return;
+    std::this_thread::sleep_for(kTimeForVerdict);
+    if (is_failing()) std::exit(failure_);  // NOLINT(concurrency-mt-unsafe)
   }
   // The first to exit does, until another fails where it has not, as a watchdog does.
   bool leads(bool fails) {
@@ -180,6 +182,7 @@ class ExitGuard {
   }
   void handle_exit(int status) {
     const bool fails = static_cast<uint8_t>(status) != 0;  // The parent sees only that byte.
+    if (fails) failure_ = status;
     if (!leads(fails)) return follow(fails);
     failing_ = fails;
     armed_ = false;
@@ -253,6 +256,7 @@ class ExitGuard {
   std::atomic<int> waits_ = 0;
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> failing_ = false;
+  std::atomic<int> failure_ = 0;         // The latest status that was not 0.
   std::atomic<bool> overruled_ = false;  // A thread that fails has taken the lead.
   std::atomic<bool> unloaded_ = false;
   std::atomic<pid_t> loser_ = 0;  // A forked child is not to blame for its parent's loss.

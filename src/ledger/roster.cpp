@@ -43,7 +43,9 @@ bool Roster::note(Visit visit) {
     Program& program = programs_[{seat.launch, seat.rank}][seat.program];
     program.end = std::max(program.end, seat.end);
     // One that connects for each output may be killed between two, when its peers have begun the next.
-    program.processes[visit.writer] = {visit.serial, visit.leaving && (seat.exiting || !seat.returned)};
+    // A worker is often ended so when its work is done.
+    const bool stays_away = seat.exiting || !seat.returned || seat.is_worker;
+    program.processes[visit.writer] = {visit.serial, visit.leaving && stays_away};
   }
   if (visit.leaving && visit.slip) slips_.insert(*visit.slip);
   if (slips_.size() > kMostSlips) slips_.erase(std::prev(slips_.end()));

@@ -17,11 +17,14 @@ class Farewell {
   Farewell(const Digest& pool, const RunId& run, const Launch& launch);
 
   void keep(const Visit& leaving) const;
-  [[nodiscard]] std::optional<Visit> read() const;
-  void discard() const;
+  // One for each process.
+  [[nodiscard]] std::vector<Visit> read() const;
+  void discard(const Visit& leaving) const;
 
  private:
-  std::filesystem::path file_;
+  [[nodiscard]] bool is_own() const;
+
+  std::filesystem::path folder_;
 };
 
 }  // namespace tp

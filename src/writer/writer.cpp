@@ -111,12 +111,14 @@ Result<> Writer::speak_for_forerunner(const Declaration& declaration, const Laun
                                       Instant deadline) {
   if (launch.program == 0) return {};
   const Farewell farewell(pool_, declaration.id, launch);
-  const std::optional<Visit> leaving = farewell.read();
-  if (!leaving) return {};
-  const CheckRun request{.run = declaration.id, .visit = *leaving, .is_just_opened = true};
-  return wait_for_answer<RunProgress>(
-             [&](auto done) { connection_.ask(declaration, request, deadline - now(), done); })
-      .map([&](const RunProgress& /*heard*/) { farewell.discard(); });
+  for (const Visit& leaving : farewell.read()) {
+    const CheckRun request{.run = declaration.id, .visit = leaving, .is_just_opened = true};
+    const auto heard = wait_for_answer<RunProgress>(
+        [&](auto done) { connection_.ask(declaration, request, deadline - now(), done); });
+    if (!heard) return fail(heard.error());
+    farewell.discard(leaving);
+  }
+  return {};
 }
 
 void Writer::say(const LastWord& word) {

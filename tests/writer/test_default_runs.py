@@ -170,6 +170,29 @@ def test_a_program_may_follow_one_that_closed_while_the_pool_was_down(make_pool,
     assert not list(temporary.iterdir())
 
 
+def test_a_program_may_follow_one_whose_two_processes_closed_while_the_pool_was_down(make_pool, tmp_path):
+    pool = make_pool(3)
+    rank = dict(under_srun(1, 20), TMPDIR=tmp_path)
+    with slow_rank(pool, "jet", """
+import multiprocessing
+both = multiprocessing.Barrier(2)
+worker = os.fork()
+start(20); put([0], 1 if worker else 3); sim.flush(); both.wait()
+if worker: pause()
+both.wait(); pool.close(); both.wait(); os._exit(0)""", **rank):
+        pool.down()
+    pool.up()
+    assert_passes(run(pool, "jet", "start(20); put([1], 1)", **rank))
+
+
+def test_a_program_may_follow_one_whose_worker_was_terminated_between_outputs(shared_pool):
+    """As a pool of multiprocessing's ends its workers."""
+    work = "for step in 0, 1: start(1); put([step]); pool.close()\nos.kill(os.getpid(), 15)"
+    run(shared_pool, "terminated", IN_A_WORKER.format(work), **under_srun(0, 2))
+    assert_passes(run(shared_pool, "terminated", "start(1); put([2])", **under_srun(0, 2)))
+    assert published(shared_pool, "terminated", 2)
+
+
 def test_a_stale_farewell_does_not_vouch_for_a_later_program(make_pool, tmp_path):
     pool = make_pool(3)
     rank = dict(under_srun(1, 20), TMPDIR=tmp_path)
@@ -177,9 +200,10 @@ def test_a_stale_farewell_does_not_vouch_for_a_later_program(make_pool, tmp_path
     with slow_rank(pool, "jet", text, **rank):
         pool.down()
     pool.up()
-    [farewell] = tmp_path.glob("tidepool-left-*")
+    [farewell] = tmp_path.glob("tidepool-left-*/*")
     kept = farewell.read_bytes()
     assert_passes(run(pool, "jet", "start(20); put([1], 1); sim.flush(); os._exit(0)", **rank))
+    farewell.parent.mkdir()
     farewell.write_bytes(kept)
     assert_asks_for_a_name(run(pool, "jet", "start(20); put([1], 2, value=2)", **rank), "another program")
 

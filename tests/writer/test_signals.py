@@ -150,6 +150,21 @@ int main(int argc, char** argv) {
         assert status == 1 and "not known to be saved" in errors, errors
 
 
+def test_a_watchdog_s_status_is_kept_though_an_exit_handler_holds_it_up(pool, tmp_path):
+    program = compiled(tmp_path, """
+pthread_t watchdog;
+void* watch(void* unused) { sleep(1); exit(1); }
+void hang(void) { if (pthread_equal(pthread_self(), watchdog)) pause(); }
+int main(int argc, char** argv) {
+  atexit(hang);
+  start(argv, (tidepool_options){.exit_timeout = 5});
+  await_the_outage();
+  if (put(0, zeros) || pthread_create(&watchdog, NULL, watch, NULL)) abort();
+}""")
+    status, errors = end_beside_a_stopped_pool(pool, "held", program=program, timeout=60)
+    assert status == 1 and "not known to be saved" in errors, errors
+
+
 def test_an_exit_handler_may_put_after_a_signal_handler_s_exit_during_a_copy(shared_pool, tmp_path):
     """The block is unreadable, so that the signal always comes during its copy, which fills the buffer."""
     program = compiled(tmp_path, """
