@@ -11,4 +11,7 @@
 **Cost.** Threads that first need a run's static fields at the same time each read that manifest.
 
 **What is left.** OpenSSL has locks of its own, which `fork` does not take. A first version of the test forked during the process's very first requests, and about 1 run in 6 hung there. The test now reads once before it starts its threads.
-A TLS handshake may do the same, and was not tried. Covering that would make `fork` wait for every request in progress.
+A TLS handshake may do the same, and was not tried. `test_a_child_may_be_forked_during_the_first_requests` is expected to fail.
+
+One remedy has been tried. It drives each request with `curl_multi_perform` and `curl_multi_poll`, and makes `fork` wait while any thread is in the first. Without it a child hung within five rounds in 4 of 4 runs, and with it none did in 320 rounds.
+It is not in the tree: it changes every S3 request of the helpers too, and has been neither timed nor tried with TLS.

@@ -15,6 +15,27 @@ One handler that registers the next would not do for the first: threads that lea
 
 **Cost.** 8 KB of handlers. If a handler joins a second thread that has called `exit(0)`, the exit takes 10 s.
 
-**What is left.** An independent test found that a watchdog thread's `exit(1)` cannot end a process whose `exit(0)` waits without limit in an outage. 598ee29 ended at once.
-The first thread holds the list of pools for its whole wait. It could wait in slices, but must then not end with 0 ahead of the watchdog. That was not tried.
-`test_a_watchdog_s_exit_ends_a_process_whose_own_exit_waits_in_an_outage` is expected to fail. It waits 6 s, so a fix that uses the 60 s of a failing exit must lengthen it.
+## Exits that hung, or could not send
+
+An independent test found the first two, which came with the fixes above. The third was found by reading the code.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A watchdog's `exit(1)` did not end a process whose `exit(0)` waited in an outage | The first thread held the list of pools for its whole wait, which had no limit | It waits in slices. A thread that fails takes the lead, and with it come the 60 s of a failing exit and its status |
+| After a signal handler's `exit` during a copy, exit handlers got `CLOSED` | The copy counted as a call that may hold a lock | It holds none. Its room in the buffer is kept by thread, and freed if that thread enters the library again |
+| An exit never ended beside a thread that went on putting, as when another thread takes a signal | It waited for an empty buffer | Other threads' puts wait up to 2 s each, and through the verdict. They are not stopped, since the buffer's puts may need their blocks |
+
+At first one put could still slip in during the verdict, which gave a false 120 in 3 of 8 runs. The verdict now leaves again after such a put.
+An independent test found that the first thread still ended with 0 if an exit handler held the watchdog up. It now takes over that status.
+
+**Tests.** The three are in `tests/writer/test_signals.py`, and each fails without its fix.
+
+**Cost.** A watchdog ends the process after up to 60 s, where 598ee29 ended at once and dropped the puts.
+
+**What is left.** A handler that has interrupted `malloc` holds a lock that saving the puts needs, and the library cannot see that it does. `test_exit_from_a_signal_handler_that_has_interrupted_malloc_ends` is expected to fail.
+
+## Workers of Python 3.13
+
+An independent test of the clients found that a forked worker which had lost a put exited with 0. That version runs finalizers after the worker's status is settled, and ignores their `SystemExit`.
+The finalizer now reads that status from its caller's frame, and ends the worker itself if a 0 would hide a loss. That rests on private names of `multiprocessing`.
+`tests/writer/test_python_endings.py` imitates this ending under an earlier Python, and fails without the fix. The real 3.13 was run by hand.

@@ -17,6 +17,9 @@ Tests that run a launch's ranks one after another therefore allow that one line,
 An independent test found that a correct launch failed if a block moved for one step to a rank that was between two connections. A hole in a steady series now counts only once no rank of the launch can come back to that step.
 `test_a_block_may_move_to_a_rank_that_is_between_two_connections` fails without that.
 
+Another found that two launches which shared a named run, and were suspended until it was idle, were told that each other's steps would never come. The idle run had dropped them as dead.
+It now keeps them until it is next idle, and counts them all as present once one has spoken. Counting them always would hide the mistakes of a job that follows a killed one. `Roster.TheDeadOfAnIdleRunCountAgainOnceOneOfThemHasSpoken` holds that.
+
 ## What cannot be told apart
 
 In each row, two histories look the same to the process and the pool up to the exit, and a rank may not wait for a peer. Any rule therefore passes the wrong job or fails the right one. No rule loses a block.
@@ -42,5 +45,7 @@ A writer that ends by `_exit` runs none of the library's code. If it is the last
 That needs proof that the process has gone, would gain only the line, and was not built.
 
 `open` refuses a finished run, so a rank that opens again only to call `finish` fails if another has been quicker. Nothing is lost. Letting it in would also let in a rerun, which would then fail only at its first block, or not at all. That was not tried.
+
+Independent tests found that the error for a disputed `time` is lost if the ledger moves before the writer asks. Only the members' memory has it, and carrying it through a handover and the store was not tried.
 
 `tests/writer/test_known_limits.py` has an expected failure for each.

@@ -13,6 +13,7 @@ Starting a new history instead would leave the old run's handle, its unsaved put
 
 **Cost.** Such a program must connect anew. A run whose entry in etcd is from an earlier release has no number, and is not told apart.
 
-**What is left,** by another independent test. The process's record of the steps that it has sent is kept under the name too, so on a new connection `finish` refuses a step before the removed run's last.
-`test_a_new_connection_may_finish_a_removed_run_s_namesake_with_an_earlier_step` is expected to fail.
-And the old connection's handle can still send to the new run, where its first steps are IN_DOUBT.
+Another independent test found that the process's record of the steps that it has sent was kept under the name too, so on a new connection `finish` refused a step before the removed run's last.
+That record now starts anew when the sequence number changes. `test_a_new_connection_may_finish_a_removed_run_s_namesake_with_an_earlier_step` fails without that.
+
+**What is left.** The old connection's handle can still send to the new run, where its first steps are IN_DOUBT, since a block names only its run. `test_a_removed_run_s_handle_cannot_send_to_its_namesake` is expected to fail.

@@ -34,6 +34,11 @@ The first version refused every second program, which broke scripts that had wor
 
 **Cost.** Programs of one rank that share a step, run at once, or send nothing need a named run. `open` of a launch's default run fails if the ledger does not answer within `open_timeout`.
 
+## Spawned groups
+
+An independent test of the clients found a step with blocks of two simulations that MPICH 5 had spawned side by side. It starts them from one proxy, and gives them the same variables. Only the PMI socket knows the group, and a word on it would disturb MPI.
+So `open` asks a rank with `PMI_SPAWNED` for a name, even if its group is the only one. `test_a_group_that_mpich_has_spawned_must_name_its_run` fails without that.
+
 ## Clocks
 
 A machine finds a run that another began, whose ranks have gone. They may be this launch's quick ranks, or all that opened of an earlier launch. That was decided by comparing two helpers' times of day, so a clock that

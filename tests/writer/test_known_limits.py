@@ -172,3 +172,24 @@ def test_a_removed_run_s_handle_cannot_send_to_its_namesake(shared_pool):
         with contextlib.suppress(tidepool.Closed, tidepool.Conflict):
             save(sim, 1, "u", 0, (0,), BLOCK)
             raise Shown
+
+
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=known("it is kept only in memory"))])
+def test_a_writer_hears_of_a_step_s_two_times_after_its_ledger_has_moved(make_pool, restarts):
+    """Blocks 1 and 2 of 40 do not make their writer keep watch, so it first asks as it closes."""
+    pool = make_pool(3)
+    with tidepool.connect(pool.file) as client:
+        sim = client.open("jet", "r", fields={"u": tidepool.Field((160,), "float32", 40, lossless=True)})
+        for block in 1, 2:
+            sim.put(0, "u", block, (4 * block,), BLOCK, time=block)
+        run(pool, "jet", "start(40, run='r')\nfor block in 0, *range(3, 40): put([0], block)")
+        published(pool, "jet", 0)
+        if restarts:
+            pool.down()
+            pool.up()
+        try:
+            client.close()
+        except tidepool.InvalidBlock as error:
+            assert "disagree on the time" in str(error)
+        else:
+            raise Shown

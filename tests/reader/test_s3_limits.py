@@ -1,0 +1,73 @@
+"""What the README lists as known issues of reading from S3."""
+
+import threading
+import time
+
+import pytest
+
+import tidepool
+from support.bucket import serve_bucket
+from support.build import BUILD, ROOT, run_program
+
+FORKING = """
+#include <pthread.h>
+#include <signal.h>
+#include <sys/wait.h>
+#include <tidepool/results.h>
+#include <unistd.h>
+void* look(void* location) {
+  tidepool_results* results;
+  const char** names;
+  size_t count;
+  if (tidepool_results_open(location, &results) || tidepool_results_simulations(results, &names, &count))
+    _exit(2);
+  return NULL;
+}
+int main(int argc, char** argv) {
+  pthread_t thread;
+  int status, worst = 0;
+  for (int i = 0; i < 2; ++i) pthread_create(&thread, NULL, look, argv[1]);
+  for (int i = 0; i < 16; ++i) {
+    if (fork() == 0) alarm(10), look(argv[1]), _exit(0);
+  }
+  while (wait(&status) > 0) worst |= status == SIGALRM ? 1 : status ? 2 : 0;
+  _exit(worst);
+}"""
+
+
+class Shown(Exception):
+    """The issue, and not a broken set-up."""
+
+
+@pytest.fixture
+def bucket(store, monkeypatch):
+    with serve_bucket(monkeypatch) as server:
+        server.socket.listen(64)
+        files = [path for path in (store / "jet/again").rglob("*") if path.is_file()]
+        server.objects.update({str(path.relative_to(store)): path.read_bytes() for path in files})
+        yield server
+
+
+@pytest.mark.xfail(raises=Shown, reason="OpenSSL has locks that no fork takes")
+def test_a_child_may_be_forked_during_the_first_requests(bucket, tmp_path):
+    (tmp_path / "forking.c").write_text(FORKING)
+    run_program("cc", "-pthread", f"-I{ROOT}/include", "forking.c", "-o", "forking", f"-L{BUILD}/lib",
+                f"-Wl,-rpath,{BUILD}/lib", "-ltidepool", cwd=tmp_path)
+    for _ in range(20):
+        status = run_program(tmp_path / "forking", bucket.location, check=False).returncode
+        if status == 1:
+            raise Shown
+        assert status == 0
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="it looks at its deadline only between two requests")
+def test_a_wait_ends_on_time_though_the_server_hangs(bucket):
+    run = tidepool.results(bucket.location)["jet"]
+    awake = threading.Event()
+    bucket.before_answer = lambda method, key: awake.wait()
+    threading.Timer(5, awake.set).start()
+    began = time.monotonic()
+    with pytest.raises((TimeoutError, tidepool.Closed)):
+        run.wait(10**6, timeout=0.5)
+    if time.monotonic() - began > 4:
+        raise Shown
