@@ -41,3 +41,16 @@ The fixes after those were timed likewise. They include the reserve in the store
 | With analyses, raw GB per service CPU-s | 0.54, 0.50, 0.53 | 0.54, 0.47, 0.42 |
 
 Stalls and drains were longer in each pair, by 0.04 to 0.15 s. In the last two runs of 838f1da the VM waited over 20 s for its host's cores, against at most 4 s in the others, so only the first pair is a fair one.
+
+## From 838f1da to fd94028
+
+Three alternating runs of `bench/run.py peak burst`. Later commits are not timed.
+
+| | 838f1da | fd94028 |
+|---|---|---|
+| Peak, raw GB/s | 6.33, 6.00, 5.83 | 6.34, 5.87, 5.99 |
+| Peak, raw GB per service CPU-s | 2.19, 2.28, 2.34 | 2.08, 2.14, 2.52 |
+| Peak, worst lag, s | 0.30, 0.36, 0.57 | 0.60, 0.83, 1.40 |
+| Worst stall in a burst, s | 0.41, 0.47, 0.53 | 0.50, 0.60, 0.45 |
+
+The worst lag at peak was about twice as long in each pair.
