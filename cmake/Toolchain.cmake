@@ -20,6 +20,8 @@ endif()
 
 # A fused multiply-add would let the decoder round differently from the encoder's check of the bound.
 add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wno-missing-field-initializers;-ffp-contract=off>")
+# GCC takes each file of a joined source for a header, where a coroutine with a local type would be suspect.
+add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>")
 
 set(TIDEPOOL_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 if(TIDEPOOL_SANITIZE)

@@ -32,7 +32,7 @@ clang_format() { files '*.[ch]' '*.[ch]pp' | xargs -0r clang-format --dry-run --
 
 # Debian 12's default, version 14, cannot parse the standard library's ranges.
 clang_tidy() {
-  compiled_files | sort -zu | xargs -0r -n1 -P "$(job_count)" clang-tidy-16 -p "$BUILD" --quiet 2>&1 |
+  compiled_files | sort -zu | xargs -0r -n1 -P "$(job_count)" clang-tidy-16 -p "$BUILD-lint" --quiet 2>&1 |
     sed '/^[0-9]* warnings* generated\.$/d'
 }
 
@@ -52,7 +52,7 @@ shell_scripts() {
 }
 
 install_packages build test lint
-configure "$BUILD" -DTIDEPOOL_TESTS=ON
+configure "$BUILD-lint" -DTIDEPOOL_TESTS=ON -DTIDEPOOL_JOIN_SOURCES=OFF
 failed=()
 for linter in clang_format python_style python_types shell_scripts clang_tidy; do
   say "$linter"

@@ -7,9 +7,9 @@
 
 namespace tp {
 
-Seeds identify_seeds(const PoolFile& pool, const PoolStatus& status) {
+SeedList identify_seeds(const PoolFile& pool, const PoolStatus& status) {
   const std::vector<Result<HelperReport>> reports = AdminClient(pool).helper_reports(pool.seeds);
-  Seeds seeds;
+  SeedList seeds;
   for (size_t i = 0; i < pool.seeds.size(); ++i) {
     const Address& seed = pool.seeds[i];
     for (const HelperStatus& helper : status.helpers) {
@@ -21,7 +21,7 @@ Seeds identify_seeds(const PoolFile& pool, const PoolStatus& status) {
   return seeds;
 }
 
-std::vector<Address> choose_seeds(const Seeds& current, const PoolStatus& status) {
+std::vector<Address> choose_seeds(const SeedList& current, const PoolStatus& status) {
   std::vector<Address> seeds;
   std::vector<const HelperStatus*> others;
   std::map<std::string, size_t> in_domain;

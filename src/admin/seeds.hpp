@@ -9,14 +9,14 @@ namespace tp {
 constexpr size_t kSeedCount = 32;
 
 // The helpers that are seeds, each with its address as the pool file spells it.
-using Seeds = std::map<HelperId, Address>;
+using SeedList = std::map<HelperId, Address>;
 
 // Asks each seed who it is, since a machine has many names and addresses. One that does not answer is known
 // by its host's name and its port. Blocks, for a second at most.
-Seeds identify_seeds(const PoolFile& pool, const PoolStatus& status);
+SeedList identify_seeds(const PoolFile& pool, const PoolStatus& status);
 
 // Up to kSeedCount active helpers: those of `current` that still are, then others, spread over the failure
 // domains.
-std::vector<Address> choose_seeds(const Seeds& current, const PoolStatus& status);
+std::vector<Address> choose_seeds(const SeedList& current, const PoolStatus& status);
 
 }  // namespace tp

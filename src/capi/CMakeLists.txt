@@ -13,3 +13,4 @@ target_link_options(tidepool_library PRIVATE LINKER:--version-script=${exports} 
 target_link_options(tidepool_library PRIVATE LINKER:-z,nodelete)
 target_link_libraries(tidepool_library PRIVATE tp_reader tp_writer)
 add_dependencies(tidepool_library tidepool-uplink)
+tidepool_join_sources(tidepool_library)

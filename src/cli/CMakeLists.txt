@@ -10,3 +10,4 @@ target_link_libraries(tidepool PRIVATE CLI11::CLI11
   tp_verify
   tp_dashboard
 )
+tidepool_join_sources(tidepool)

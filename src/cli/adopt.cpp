@@ -11,7 +11,7 @@
 #include "local/local_pool.hpp"
 #include "store/adoption.hpp"
 
-namespace tp::cli {
+namespace tp::cli::adopt_command {
 namespace {
 
 // A helper of another pool refuses this one's key, unless one pool was copied from the other. A stranger may
@@ -81,4 +81,4 @@ Action define(CLI::App& app) {
 const Command kCommand("adopt", "Take over a run from a pool that is gone for good", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::adopt_command

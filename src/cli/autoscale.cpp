@@ -9,7 +9,7 @@
 #include "scaling/follower.hpp"
 #include "scaling/hook.hpp"
 
-namespace tp::cli {
+namespace tp::cli::autoscale_command {
 namespace {
 
 namespace fs = std::filesystem;
@@ -63,4 +63,4 @@ Action define(CLI::App& app) {
 const Command command("autoscale", "Resize a pool with its load, through a scheduler hook", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::autoscale_command

@@ -5,7 +5,7 @@
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
 
-namespace tp::cli {
+namespace tp::cli::close_command {
 namespace {
 
 struct Options {
@@ -69,4 +69,4 @@ Action define(CLI::App& app) {
 const Command command("close", "End a run: publish its complete steps and take no more blocks", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::close_command

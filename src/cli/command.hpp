@@ -1,4 +1,4 @@
-// Each subcommand has a file of its own, with one static Command in it.
+// Each subcommand has a file and a namespace of its own, with one static Command in it.
 #pragma once
 
 #include <CLI/CLI.hpp>

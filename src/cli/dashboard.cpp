@@ -3,7 +3,7 @@
 #include "cli/command.hpp"
 #include "daemon/stop_signals.hpp"
 
-namespace tp::cli {
+namespace tp::cli::dashboard_command {
 namespace {
 
 void show_url(const std::string& url) {
@@ -31,4 +31,4 @@ Action define(CLI::App& app) {
 const Command command("dashboard", "Serve a read-only web page and Prometheus metrics", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::dashboard_command

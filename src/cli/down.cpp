@@ -1,7 +1,7 @@
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
 
-namespace tp::cli {
+namespace tp::cli::down_command {
 namespace {
 
 Action define(CLI::App& app) {
@@ -15,4 +15,4 @@ Action define(CLI::App& app) {
 const Command command("down", "Drain and stop a local pool", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::down_command

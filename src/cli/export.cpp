@@ -3,7 +3,7 @@
 #include "export/zarr.hpp"
 #include "reader/series.hpp"
 
-namespace tp::cli {
+namespace tp::cli::export_command {
 namespace {
 
 struct Options : RunOptions {
@@ -75,4 +75,4 @@ Action define(CLI::App& app) {
 const Command kCommand("export", "Write published steps as Zarr, or as a time series for ParaView", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::export_command

@@ -3,7 +3,7 @@
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
 
-namespace tp::cli {
+namespace tp::cli::forget_command {
 namespace {
 
 Action define(CLI::App& app) {
@@ -26,4 +26,4 @@ Action define(CLI::App& app) {
 const Command command("forget", "Declare that a helper and its disk will not come back", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::forget_command

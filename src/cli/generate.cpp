@@ -9,7 +9,7 @@
 #include "load/choices.hpp"
 #include "load/figures.hpp"
 
-namespace tp::cli {
+namespace tp::cli::generate_command {
 namespace {
 
 struct Arguments {
@@ -179,4 +179,4 @@ Action define(CLI::App& app) {
 const Command command("generate", "Run synthetic simulations against a pool, and print their stall", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::generate_command

@@ -4,7 +4,7 @@
 #include "daemon/helper_process.hpp"
 #include "local/orphans.hpp"
 
-namespace tp::cli {
+namespace tp::cli::helper_command {
 namespace {
 
 struct Options {
@@ -41,4 +41,4 @@ Action define(CLI::App& app) {
 const Command command("helper", "Run one helper in the foreground; SIGTERM drains it", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::helper_command

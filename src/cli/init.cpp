@@ -3,7 +3,7 @@
 #include "admin/services.hpp"
 #include "cli/command.hpp"
 
-namespace tp::cli {
+namespace tp::cli::init_command {
 namespace {
 
 namespace fs = std::filesystem;
@@ -85,4 +85,4 @@ Action define(CLI::App& app) {
 const Command command("init", "Write the pool file of a pool on several machines", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::init_command

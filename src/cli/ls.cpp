@@ -3,7 +3,7 @@
 #include "cli/results_options.hpp"
 #include "reader/describe.hpp"
 
-namespace tp::cli {
+namespace tp::cli::ls_command {
 namespace {
 
 using Row = std::array<std::string, 5>;
@@ -80,4 +80,4 @@ Action define(CLI::App& app) {
 const Command kCommand("ls", "List the simulations in a store, with their runs and published steps", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::ls_command

@@ -4,7 +4,7 @@
 #include "cli/results_options.hpp"
 #include "reader/removal.hpp"
 
-namespace tp::cli {
+namespace tp::cli::rm_command {
 namespace {
 
 constexpr auto kLookAgain = 200ms;
@@ -84,4 +84,4 @@ Action define(CLI::App& app) {
 const Command kCommand("rm", "Delete a run, or its old steps", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::rm_command

@@ -2,7 +2,7 @@
 
 #include "cli/results_options.hpp"
 
-namespace tp::cli {
+namespace tp::cli::salvage_command {
 namespace {
 
 struct Options : RunOptions {
@@ -81,4 +81,4 @@ Action define(CLI::App& app) {
 const Command kCommand("salvage", "Write out the saved blocks of steps that were never published", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::salvage_command

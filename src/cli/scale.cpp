@@ -1,7 +1,7 @@
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
 
-namespace tp::cli {
+namespace tp::cli::scale_command {
 namespace {
 
 Action define(CLI::App& app) {
@@ -19,4 +19,4 @@ Action define(CLI::App& app) {
 const Command command("scale", "Start or drain a local pool's helpers", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::scale_command

@@ -5,7 +5,7 @@
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
 
-namespace tp::cli {
+namespace tp::cli::seeds_command {
 namespace {
 
 struct Options {
@@ -61,4 +61,4 @@ Action define(CLI::App& app) {
 const Command command("seeds", "Refresh a pool file's seeds from the running pool", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::seeds_command

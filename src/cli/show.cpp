@@ -6,7 +6,7 @@
 #include "reader/describe.hpp"
 #include "reader/figures.hpp"
 
-namespace tp::cli {
+namespace tp::cli::show_command {
 namespace {
 
 struct Options : RunOptions {
@@ -143,4 +143,4 @@ Action define(CLI::App& app) {
 const Command kCommand("show", "Show a run's fields, and the analysis of one step", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::show_command

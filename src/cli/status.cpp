@@ -6,7 +6,7 @@
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
 
-namespace tp::cli {
+namespace tp::cli::status_command {
 namespace {
 
 struct Options {
@@ -95,4 +95,4 @@ Action define(CLI::App& app) {
 const Command command("status", "Show the pool's health, helpers, simulations and missing blocks", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::status_command

@@ -5,7 +5,7 @@
 #include "cli/pool_options.hpp"
 #include "format/layout.hpp"
 
-namespace tp::cli {
+namespace tp::cli::token_command {
 namespace {
 
 namespace fs = std::filesystem;
@@ -59,4 +59,4 @@ Action define(CLI::App& app) {
 const Command command("token", "Issue a pool file that can write only one user's simulations", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::token_command

@@ -3,7 +3,7 @@
 #include "cli/scaling_options.hpp"
 #include "pool/pool_file.hpp"
 
-namespace tp::cli {
+namespace tp::cli::up_command {
 namespace {
 
 struct Options {
@@ -42,4 +42,4 @@ Action define(CLI::App& app) {
 const Command command("up", "Start or resume a pool on this machine", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::up_command

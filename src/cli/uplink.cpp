@@ -1,7 +1,7 @@
 #include "cli/command.hpp"
 #include "sharing/uplink_process.hpp"
 
-namespace tp::cli {
+namespace tp::cli::uplink_command {
 namespace {
 
 struct Arguments {
@@ -20,4 +20,4 @@ Action define(CLI::App& app) {
 const Command command("uplink", "Serve as the shared uplink of some generated ranks", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::uplink_command

@@ -8,7 +8,7 @@
 #include "store/open.hpp"
 #include "verify/report.hpp"
 
-namespace tp::cli {
+namespace tp::cli::verify_command {
 namespace {
 
 constexpr Duration kProgressInterval = 2s;
@@ -72,4 +72,4 @@ Action define(CLI::App& app) {
 const Command command("verify", "Check the store against a record of `generate`, promise by promise", define);
 
 }  // namespace
-}  // namespace tp::cli
+}  // namespace tp::cli::verify_command

@@ -40,7 +40,7 @@ void add_progress(Json& json, const RunBoard& run) {
   }
 }
 
-Json run_json(const RunBoard& run) {
+Json live_run_json(const RunBoard& run) {
   const RunHealth health = run.health();
   Json json{{"name", run.summary.id.name},
             {"run", run.summary.id.run},
@@ -68,7 +68,7 @@ Json runs_json(const Board& board) {
   });
   runs.resize(std::min(runs.size(), kRunsShown));
   Json json = Json::array();
-  for (const RunBoard* run : runs) json.push_back(run_json(*run));
+  for (const RunBoard* run : runs) json.push_back(live_run_json(*run));
   return json;
 }
 

@@ -8,7 +8,7 @@
 namespace tp {
 namespace {
 
-struct Head {
+struct StripeHead {
   RunId run;
   std::vector<StripeMember> members;
   MSGPACK_DEFINE(run, members)
@@ -75,13 +75,13 @@ Result<> check_stripe(const Stripe& stripe) {
 }
 
 Buffers encode_stripe(const Stripe& stripe) {
-  return {wrap(FileKind::kStripe, Head{stripe.run, stripe.members}), stripe.parity};
+  return {wrap(FileKind::kStripe, StripeHead{stripe.run, stripe.members}), stripe.parity};
 }
 
 bool is_stripe(ByteSpan bytes) { return envelope_size(FileKind::kStripe, bytes).has_value(); }
 
 Result<Stripe> decode_stripe(const Buffer& bytes) {
-  Result<Head> head = unwrap<Head>(FileKind::kStripe, bytes.span());
+  Result<StripeHead> head = unwrap<StripeHead>(FileKind::kStripe, bytes.span());
   if (!head) return fail(head.error());
   const size_t head_size = *envelope_size(FileKind::kStripe, bytes.span());
   Stripe stripe{std::move(head->run), std::move(head->members),

@@ -3,7 +3,7 @@
 namespace tp {
 namespace {
 
-constexpr Duration kLookInterval = 250ms;
+constexpr Duration kFellowInterval = 250ms;
 constexpr int kClosuresOfTheGone = 2;  // The link that was open, and then a new one.
 
 }  // namespace
@@ -41,7 +41,7 @@ Task<> FellowWatch::watch() {
                   [this](const auto& item) { return node_.directory.helper(item.first) == nullptr; });
     for (auto& [incarnation, fellow] : fellows_) look_at(*node_.directory.helper(incarnation), fellow);
     if (fellows_.empty()) co_await directory_changed_;
-    co_await sleep(node_.loop, kLookInterval);
+    co_await sleep(node_.loop, kFellowInterval);
   }
 }
 

@@ -6,7 +6,7 @@
 namespace tp {
 namespace {
 
-constexpr Duration kPatience = 1s;
+constexpr Duration kObjectionPatience = 1s;
 constexpr Duration kStorePatience = 5s;
 constexpr int kTellingsInIdleTime = 12;
 
@@ -62,7 +62,7 @@ Task<Result<>> IdleWatch::confirm_idle(RunRef run) {
   for (const Identity& member : run->ledger.members) {
     const HelperEntry* now = node_.directory.helper(member.id);
     if (now == nullptr) continue;
-    node_.ask(now->identity.address, question, kPatience, answers);
+    node_.ask(now->identity.address, question, kObjectionPatience, answers);
     ++awaited;
   }
   size_t idle = 0;

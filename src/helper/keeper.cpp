@@ -16,7 +16,7 @@ using Kind = Duty::Kind;
 
 constexpr Duration kReviewPause = 10ms;
 constexpr Duration kLookForSenders = 50ms;
-constexpr Duration kPatience = 150ms;
+constexpr Duration kDriverPatience = 150ms;
 constexpr Duration kPauseAfterSuccess = 1s;
 constexpr Duration kLongestPause = 2s;
 constexpr Duration kWishTime = 5s;
@@ -241,12 +241,12 @@ Task<Result<>> Keeper::perform(RunRef run, Duty duty, int failures, Tending& ten
   }
   if (duty.sealed) node_.count("handover_driven_by_sealed_member");
   // Patience starts again now and then, so that a silent helper does not cost ever more.
-  Handover::Terms terms{duty.sealed, park, kPatience * (1 << (failures % 5)), options_.page_votes};
+  Handover::Terms terms{duty.sealed, park, kDriverPatience * (1 << (failures % 5)), options_.page_votes};
   terms.rescue = run->closed && failures % 2 == 1;
   terms.disk_fails = member && members_.may_have_lost(*member);
   if (member && !member->acceptor().sealed() && node_.loop.now() < tending.first_due + kChoosyTime)
     terms.ballast = ballast_for(*member);
-  if (terms.ballast > 0) terms.patience = kPatience;
+  if (terms.ballast > 0) terms.patience = kDriverPatience;
   Handover& handover = tending.handover.emplace(node_, run, terms, tending.turn);
   const Result<> done = co_await handover.attempt();
   node_.taken.note(run->declaration.id, done, node_.loop.now());
@@ -281,7 +281,7 @@ Task<Result<>> Keeper::release(RunRef run, Tending& tending) {
   Result<> done;
   if (!claim && !claim.error().permanent()) done = fail(claim.error());
   if (claim && claim->mine && claim->newest.generation == generation && !is_wished(*run)) {
-    const Handover::Terms terms{.idle = true, .patience = kPatience, .page_votes = options_.page_votes};
+    const Handover::Terms terms{.idle = true, .patience = kDriverPatience, .page_votes = options_.page_votes};
     Handover handover(node_, run, terms, tending.turn);
     done = co_await handover.attempt();
     if (handover.successor()) {

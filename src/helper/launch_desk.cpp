@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMostKnown = 16384;
 constexpr Duration kLeastNotePeriod = 200ms;
-constexpr Duration kStorePatience = 1s;
+constexpr Duration kLaunchPatience = 1s;
 constexpr size_t kElders = 4;
 constexpr Duration kStampPatience = 500ms;
 constexpr Duration kInheritPatience = 10s;
@@ -70,7 +70,7 @@ Task<Result<std::optional<PlacedRun>>> LaunchDesk::find(FindRun request, Princip
     const auto looking = node_.in_store(Lane::kControl, find_run, request, who, evidence);
     std::optional<Result<Finding>> answer;
     while (!answer) {
-      answer = co_await looking.until(node_.loop.now() + kStorePatience);
+      answer = co_await looking.until(node_.loop.now() + kLaunchPatience);
       const bool store_fails = !answer || (!*answer && !answer->error().permanent());
       if (store_fails && from_news()) co_return from_news();
     }

@@ -5,7 +5,7 @@
 namespace tp {
 namespace {
 
-constexpr Duration kRetryPause = 300ms;
+constexpr Duration kJoinPause = 300ms;
 
 HelperState wanted_state(const Node& node) {
   return node.draining ? HelperState::kDraining : HelperState::kActive;
@@ -56,7 +56,7 @@ Task<> Membership::maintain() {
       co_return;
     }
     if (!joined_ && !proof_.may_join()) {
-      co_await changed_.within(kRetryPause);
+      co_await changed_.within(kJoinPause);
       continue;
     }
     HelperEntry entry{node_.self, wanted_state(node_), pid_, dir_, modified(), kWireVersion};
@@ -65,7 +65,7 @@ Task<> Membership::maintain() {
     asked_to_join_ = true;
     const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
     // The watch brings the outcome, or the entry that won instead.
-    const Instant retry = node_.loop.now() + (outcome ? 10 : 1) * jittered(node_.loop, kRetryPause);
+    const Instant retry = node_.loop.now() + (outcome ? 10 : 1) * jittered(node_.loop, kJoinPause);
     while (node_.loop.now() < retry && modified() == entry.modified) co_await changed_.until(retry);
   }
 }
@@ -91,7 +91,7 @@ Task<> Membership::leave() {
     const Result<KvOutcome> outcome = co_await node_.transact(removal);
     if (outcome && outcome->won) break;
     // A write of its own may have been under way. The watch brings that.
-    co_await sleep(node_.loop, kRetryPause);
+    co_await sleep(node_.loop, kJoinPause);
     if (node_.directory.helper(node_.self.incarnation) == nullptr) break;
   }
 }

@@ -5,7 +5,7 @@
 namespace tp {
 namespace {
 
-constexpr Duration kStoreTime = 2s;
+constexpr Duration kProbeTime = 2s;
 
 Result<> write_and_remove(Store& store, size_t part) {
   const std::vector<Store*> parts = store.parts();
@@ -30,10 +30,10 @@ void ServiceCheck::serve(const CheckServices& /*request*/, const Caller& caller)
 
 Task<> ServiceCheck::answer(Caller caller) {
   const Heartbeat heartbeat(node_.loop, caller, 100ms);
-  const Instant store_due = trying_store_since_.value_or(node_.loop.now()) + kStoreTime;
+  const Instant store_due = trying_store_since_.value_or(node_.loop.now()) + kProbeTime;
   while (trying_store_since_ && node_.loop.now() < store_due) co_await tried_.until(store_due);
   if (trying_store_since_)
-    health_.store_error = fmt::format("it takes over {:g} s to write a small file", to_seconds(kStoreTime));
+    health_.store_error = fmt::format("it takes over {:g} s to write a small file", to_seconds(kProbeTime));
   while (trying_etcd_) co_await tried_.until(Instant::max());
   caller.reply(Result<ServiceHealth>(health_));
 }

@@ -6,11 +6,11 @@ namespace tp {
 namespace {
 
 constexpr size_t kAskedAtOnce = 3;
-constexpr int kClosuresOfTheGone = 2;
-constexpr Duration kRetryPause = 200ms;
+constexpr int kClosuresOfAGoneAnchor = 2;
+constexpr Duration kProofPause = 200ms;
 constexpr Duration kLookPause = 500ms;
 constexpr Duration kJoinPatience = 1s;
-constexpr Duration kPatience = 10s;  // It ends early if the anchor changes.
+constexpr Duration kProofPatience = 10s;  // It ends early if the anchor changes.
 constexpr Duration kPatienceWithSilent = 300ms;
 constexpr Duration kPatienceWithLast = 5s;
 constexpr Duration kLongestWrite = 15s;  // A longer one has met an outage or a pause.
@@ -98,7 +98,7 @@ StoreProof::Witnesses StoreProof::witnesses() const {
   const auto add = [&](const HelperEntry& entry) {
     const auto closures = closures_.find(entry.identity.incarnation);
     const bool has_ended =
-        !ever_proved_ && closures != closures_.end() && closures->second >= kClosuresOfTheGone;
+        !ever_proved_ && closures != closures_.end() && closures->second >= kClosuresOfAGoneAnchor;
     if (has_ended || entry.identity.id == node_.self.id || entry.state == HelperState::kLost) return;
     (directory.state_of(entry) == HelperState::kSilent ? silent : living).helpers.push_back(entry.identity);
   };
@@ -180,7 +180,7 @@ Task<> StoreProof::keep_proved() {
     const Revision anchored = node_.directory.anchor().modified;
     co_await attempt();
     update();
-    const Instant retry = node_.loop.now() + jittered(node_.loop, kRetryPause);
+    const Instant retry = node_.loop.now() + jittered(node_.loop, kProofPause);
     while (!is_proved() && node_.directory.anchor().modified == anchored && node_.loop.now() < retry)
       co_await changed_.until(retry);
   }
@@ -203,7 +203,7 @@ Task<> StoreProof::attempt() {
   } else if (verdict.missed_by ? has_larger_group() : may_become_anchor()) {
     co_await become_anchor(anchor.modified);
   } else if (verdict.missed_by) {
-    co_await removal.within(kPatience);
+    co_await removal.within(kProofPatience);
     note_missing(*verdict.missed_by);
   } else {
     put_off_ = true;
@@ -254,7 +254,7 @@ Task<> StoreProof::compare_with_fellows() {
   while (!ever_proved_) {
     const Witnesses fellows = witnesses();
     bool works = put_off_ && store_fails_ && fellows.have_leases && fellows.helpers.size() >= kCopies;
-    if (works) works = co_await works_for_a_fellow(kPatience);
+    if (works) works = co_await works_for_a_fellow(kProofPatience);
     works_for_others_ = works && store_fails_ ? works_for_others_ + 1 : 0;
     co_await sleep(node_.loop, kLookPause);
   }
@@ -279,11 +279,11 @@ Task<StoreProof::Verdict> StoreProof::show(uint64_t file) {
   for (bool all_closed = true; all_closed && node_.directory.anchor().modified == anchored;) {
     const bool have_leases = witnesses().have_leases;
     const Answers answers(node_.loop);
-    const std::vector<Identity> asked = ask_some({.file = file}, allowing_for_store(kPatience), answers);
+    const std::vector<Identity> asked = ask_some({.file = file}, allowing_for_store(kProofPatience), answers);
     if (asked.empty()) break;
     all_closed = !ever_proved_;
     for (size_t awaited = asked.size(); awaited > 0;) {
-      const std::optional<Answer<FindProof::Reply>> answer = co_await answers.within(kRetryPause);
+      const std::optional<Answer<FindProof::Reply>> answer = co_await answers.within(kProofPause);
       if (!answer) {
         if (verdict.missed_by || node_.directory.anchor().modified != anchored) co_return verdict;
         unanswered_since_ = unanswered_since_.value_or(node_.loop.now());

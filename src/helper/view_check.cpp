@@ -5,14 +5,14 @@
 namespace tp {
 namespace {
 
-constexpr Duration kPatience = 1500ms;
+constexpr Duration kViewPatience = 1500ms;
 constexpr Duration kPatienceAfterFailure = 200ms;  // Or an outage would slow down every look at the pool.
 
 }  // namespace
 
 Task<std::string> ViewCheck::doubt() {
   const uint64_t wanted = begun_ + 1;
-  const Instant deadline = node_.loop.now() + (outcome_ ? kPatience : kPatienceAfterFailure);
+  const Instant deadline = node_.loop.now() + (outcome_ ? kViewPatience : kPatienceAfterFailure);
   while (ended_ < wanted && node_.loop.now() < deadline) {
     if (begun_ == ended_) scope_.spawn(check());
     co_await checked_.until(deadline);

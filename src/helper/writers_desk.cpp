@@ -9,9 +9,9 @@ namespace {
 using State = RunProgress::State;
 
 constexpr Duration kGathering = 2ms;
-constexpr Duration kStoreTime = 500ms;
+constexpr Duration kLookUpTime = 500ms;
 constexpr Duration kStoreRest = 10s;
-constexpr Duration kCloseTime = 1s;
+constexpr Duration kFinishTime = 1s;
 constexpr Duration kFollowPeriod = 1s;
 constexpr size_t kMostNews = 16384;
 
@@ -112,7 +112,7 @@ Task<> WritersDesk::answer_from_store(CheckRun request, Caller caller) {
   const auto looking = node_.in_store(Lane::kControl, read_state, request, caller.principal());
   std::optional<Result<RunProgress>> progress;
   while (!progress) {
-    progress = co_await looking.within(kStoreTime);
+    progress = co_await looking.within(kLookUpTime);
     const bool store_fails = !progress || (!*progress && !progress->error().permanent());
     const auto news = finished_.find(request.run);
     if (!store_fails || news == finished_.end()) continue;
@@ -142,7 +142,7 @@ Task<Result<RunProgress>> WritersDesk::look_and_end(RunId id, Survey survey, std
 Task<Result<RunProgress>> WritersDesk::look(RunId id, Survey survey, bool in_store) {
   if (in_store && node_.loop.now() >= store_rests_until_) {
     const auto looking = node_.in_store(Lane::kControl, has_file, layout::declaration(id));
-    const std::optional<Result<bool>> declared = co_await looking.within(kStoreTime);
+    const std::optional<Result<bool>> declared = co_await looking.within(kLookUpTime);
     // Blocked writers ask again and again. Reads that nobody waits for must not crowd out a handover's.
     if (!declared) store_rests_until_ = node_.loop.now() + kStoreRest;
     if (declared && !declared->value_or(true)) co_return RunProgress{.state = State::kRemoved};
@@ -165,7 +165,7 @@ Task<> WritersDesk::close_as_finished(RunId id, StepIndex end) {
     const FinishNews news{id, run->owner, end};
     if (!finished_.contains(id)) tell_all(node_, news);
     const Inbox<Answer<NoReply>> closed(node_.loop);
-    node_.ask(node_.self.address, CloseRun{id}, kCloseTime, closed);
+    node_.ask(node_.self.address, CloseRun{id}, kFinishTime, closed);
     co_await closed;
   }
   closing_.erase(id);

@@ -9,7 +9,7 @@ namespace {
 // A machine that loses power closes no link. These two leave a repair over half of its lease.
 constexpr Duration kAskAfter = 1s;
 constexpr Duration kSuspectAfter = 1s;
-constexpr Duration kPatience = 2s;
+constexpr Duration kPresencePatience = 2s;
 constexpr Duration kRemembered = 10min;  // Far longer than a receipt or a commit stays good.
 
 }  // namespace
@@ -57,18 +57,20 @@ void Presence::ask(Incarnation incarnation) {
 // another.
 Task<> Presence::question(Incarnation helper, LinkId link) {
   const Instant asked = node_.loop.now();
-  const Inbox<Result<AreYouThere::Reply>> answers = node_.rpc.ask(link, AreYouThere{helper}, kPatience);
+  const Inbox<Result<AreYouThere::Reply>> answers =
+      node_.rpc.ask(link, AreYouThere{helper}, kPresencePatience);
   std::optional<Result<AreYouThere::Reply>> answer = co_await answers.within(kSuspectAfter - kLookInterval);
   if (!answer) answer = co_await answers.within(kLookInterval);
   if (!answer) {
     if (sightings_.contains(helper)) sightings_[helper].suspected_until = Instant::max();
     answer = co_await answers;
   }
-  if (!*answer && answer->error().code == Code::kTimeout) node_.peers.reset_if_dead(link, kPatience);
+  if (!*answer && answer->error().code == Code::kTimeout) node_.peers.reset_if_dead(link, kPresencePatience);
   if (!sightings_.contains(helper)) co_return;
   Sighting& sighting = sightings_[helper] = {link, asked};
   if (*answer) sighting.answer = **answer;
-  if (!*answer) sighting.suspected_until = node_.loop.now() + kPatience;  // It bridges to the next question.
+  if (!*answer)
+    sighting.suspected_until = node_.loop.now() + kPresencePatience;  // It bridges to the next question.
   news_.notify();
 }
 

@@ -13,12 +13,12 @@ constexpr uint64_t kRoundBytes = uint64_t{24} << 20;  // A round needs about thr
 constexpr size_t kStripesAtOnce = 16;
 constexpr size_t kStepsAtOnce = 64;
 constexpr size_t kStepsAtOnceWithStore = 8;  // Others need its threads too.
-constexpr Duration kRetryPause = 100ms;      // Times the attempts before.
+constexpr Duration kRebuildPause = 100ms;    // Times the attempts before.
 constexpr Duration kLongestPause = 1s;
 constexpr Duration kLongestPauseWithoutStore = 5s;
 constexpr Duration kPoll = 20ms;
 constexpr Duration kHopelessAfter = 2s;
-constexpr Duration kFlushLimit = 5s;
+constexpr Duration kRebuildLimit = 5s;
 
 bool is_due(const HeldStripe& stripe) {
   return std::ranges::any_of(stripe.members, &Member::is_due) ||
@@ -63,8 +63,8 @@ bool Rebuilder::want(const Flush& request) {
 
 Task<Result<>> Rebuilder::await(Flush request) {
   uint64_t rounds = good_rounds_;
-  for (Instant deadline = node_.loop.now() + kFlushLimit; want(request);) {
-    if (std::exchange(rounds, good_rounds_) != good_rounds_) deadline = node_.loop.now() + kFlushLimit;
+  for (Instant deadline = node_.loop.now() + kRebuildLimit; want(request);) {
+    if (std::exchange(rounds, good_rounds_) != good_rounds_) deadline = node_.loop.now() + kRebuildLimit;
     if (node_.loop.now() >= deadline)
       co_return fail(failure_.value_or(Error{Code::kUnavailable, "rebuilding from parity is slow"}));
     co_await changed_.until(deadline);
@@ -102,7 +102,7 @@ void Rebuilder::note_outcome(const Round& round, const Result<>& outcome) {
   const Duration longest = round.with_store ? kLongestPause : kLongestPauseWithoutStore;
   for (const StripeRef& stripe : round.stripes) {
     auto& [attempts, rests_until] = stripe->efforts[round.with_store];
-    if (!is_done(stripe)) rests_until = node_.loop.now() + std::min(kRetryPause * attempts++, longest);
+    if (!is_done(stripe)) rests_until = node_.loop.now() + std::min(kRebuildPause * attempts++, longest);
   }
   changed_.notify();
 }
@@ -166,7 +166,7 @@ Task<Result<>> Rebuilder::work(Round round) {
     Result<PackedBodies> found = co_await look_in_store(round);
     if (!found) co_return fail(found.error());
     packed = std::move(*found);
-    store_due_ = node_.loop.now() + kFlushLimit;
+    store_due_ = node_.loop.now() + kRebuildLimit;
   }
   Sources sources(node_, holdings_, stripes_, std::move(packed));
   std::vector<Obtained> obtained;

@@ -7,7 +7,7 @@
 namespace tp {
 namespace {
 
-constexpr Duration kPatience = 1s;
+constexpr Duration kRoomPatience = 1s;
 constexpr Duration kWaryFor = 30s;
 constexpr Duration kDrainersPatience = 30s;
 constexpr Duration kStraggling = 1s;
@@ -132,7 +132,7 @@ Task<bool> StoreRoom::is_needed_before(StepName step) {
   const Inbox<Answer<WhichStepIsNext::Reply>> answers(node_.loop);
   const WhichStepIsNext question{step.run};
   for (const Identity& member : entry->ledger.members)
-    node_.ask(member.address, question, kPatience, answers);
+    node_.ask(member.address, question, kRoomPatience, answers);
   for (size_t awaited = entry->ledger.members.size(); awaited > 0; --awaited) {
     const Answer<WhichStepIsNext::Reply> answer = co_await answers;
     if (answer.result && *answer.result && **answer.result < step.step) co_return true;

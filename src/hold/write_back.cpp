@@ -13,7 +13,7 @@ namespace {
 constexpr int kWriters = 4;  // While some read records back, the others write.
 constexpr Duration kIntakePoll = 20ms;
 constexpr Duration kMayBePublished = 5s;  // The step of a record of this age.
-constexpr Duration kRetryPause = 500ms;
+constexpr Duration kRewritePause = 500ms;
 constexpr Duration kRecoveryWait = 200ms;  // For the step's other records to be read.
 constexpr Duration kFlushLimit = 5s;       // Then the assembler turns to the other holders.
 // Packs that an assembler waits for go ahead of the rest, and among themselves in the order of asking.
@@ -126,7 +126,7 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   if (!awaited) put_off = co_await room_.is_needed_before(step);
   if (put_off) {
     node_.count("pack_put_off");
-    puts_off_until_ = node_.loop.now() + 2 * kRetryPause;
+    puts_off_until_ = node_.loop.now() + 2 * kRewritePause;
   } else {
     Result<> written;
     if (!awaited) written = co_await room_.reserve_before(step, mine);
@@ -139,7 +139,7 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   pending.awaited |= awaited;
   if (std::exchange(pending.resting, true)) co_return;
   requeue(step, pending);
-  co_await sleep(node_.loop, kRetryPause);
+  co_await sleep(node_.loop, kRewritePause);
   pending.resting = false;
   pending.whole = pending.urgent = true;
   pending.due = node_.loop.now();

@@ -11,8 +11,8 @@
 namespace tp {
 namespace {
 
-constexpr Duration kPatience = 300ms;
-constexpr Duration kEtcdPatience = 2s;
+constexpr Duration kCorrectionPatience = 300ms;
+constexpr Duration kEntryPatience = 2s;
 
 // A member that still has its incarnation, although this helper's etcd does not list that.
 // On this machine, silence shows one too: a process that has ended refuses the connection.
@@ -25,7 +25,7 @@ Task<std::optional<Identity>> find_stranger(Node& node, RunId run, LedgerConfig 
   const Inbox<Answer<LedgerState>> answers(node.loop);
   const auto ask = [&](size_t i) {
     const ReadLedger request{.to = {run, config.id, config.members[i].id}, .most_steps = 0};
-    node.ask(config.members[i].address, request, kPatience, answers, i);
+    node.ask(config.members[i].address, request, kCorrectionPatience, answers, i);
   };
   for (size_t i = 0; i < config.members.size(); ++i) ask(i);
   std::set<size_t> asked_again;
@@ -49,7 +49,7 @@ Task<std::optional<Identity>> find_stranger(Node& node, RunId run, LedgerConfig 
 // another and has not merely been restored.
 Task<Result<bool>> yield_to(Node& node, RunEntry run, Identity stranger) {
   const Inbox<Answer<bool>> answers(node.loop);
-  node.ask(stranger.address, HasOtherEtcd{node.self.incarnation}, kEtcdPatience, answers);
+  node.ask(stranger.address, HasOtherEtcd{node.self.incarnation}, kEntryPatience, answers);
   const Answer<bool> other = co_await answers;
   const HelperEntry own{.identity = node.self, .wire_version = kWireVersion};
   if (!other.result.value_or(false) || node.directory.state_of(own) == HelperState::kSilent)

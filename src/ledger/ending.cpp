@@ -3,17 +3,17 @@
 namespace tp {
 namespace {
 
-constexpr Duration kPatience = 1s;
+constexpr Duration kEndingPatience = 1s;
 constexpr Duration kWaitForLast = 50ms;
 constexpr Duration kProposalTime = 300ms;  // A commit that a proposal holds up must still get its answer.
-constexpr int kMostRounds = 5;             // Three will do, unless a rival comes between.
+constexpr int kMostEndingRounds = 5;       // Three will do, unless a rival comes between.
 
 // The last member is waited for only if the others leave the matter in dispute.
 Task<std::vector<EndState>> ask_members(Node& node, RunRef run, EndRun request, StepIndex wish) {
   const Inbox<Answer<EndState>> inbox(node.loop);
   for (const Identity& member : run->ledger.members) {
     request.to = {run->declaration.id, run->ledger.id, member.id};
-    node.ask(member.address, request, kPatience, inbox);
+    node.ask(member.address, request, kEndingPatience, inbox);
   }
   std::vector<EndState> answers;
   Instant deadline = Instant::max();
@@ -33,7 +33,7 @@ Task<std::vector<EndState>> ask_members(Node& node, RunRef run, EndRun request, 
 Task<Result<EndState>> agree_on_end(Node& node, RunRef run, StepIndex wish) {
   using Kind = EndMove::Kind;
   EndRun request;
-  for (int round = 0; round < kMostRounds; ++round) {
+  for (int round = 0; round < kMostEndingRounds; ++round) {
     const std::vector<EndState> answers = co_await ask_members(node, run, request, wish);
     if (answers.size() < kQuorum) break;
     const EndMove move = next_for_end(answers, wish);

@@ -10,7 +10,7 @@
 namespace tp {
 namespace {
 
-constexpr Duration kPatience = 1s;
+constexpr Duration kCopyPatience = 1s;
 constexpr size_t kVotesAtOnce = 1024;
 // The copies do not say which generation they have reached, and a backup with a higher one would outrank
 // them.
@@ -34,7 +34,7 @@ Task<Result<FoundCopies>> find_old_copies(Node& node, RunId run) {
   for (const auto& [id, helper] : node.directory.helpers()) {
     const HelperState state = node.directory.state_of(helper);
     if (state != HelperState::kActive && state != HelperState::kDraining) continue;
-    node.ask(helper.identity.address, ListOldCopies{run}, kPatience, answers, helpers.size());
+    node.ask(helper.identity.address, ListOldCopies{run}, kCopyPatience, answers, helpers.size());
     helpers.push_back(helper.identity);
   }
   FoundCopies found;
@@ -145,7 +145,7 @@ Task<Result<bool>> OldCopies::pass_on(std::shared_ptr<Member> member) {
     std::vector<Proposal> proposals;
     proposals.reserve(votes.size());
     for (const Vote& vote : votes) proposals.push_back({vote.slot, vote.digest, true, vote.holders});
-    const Decisions decisions = co_await proposer_.propose(step, proposals, node_.loop.now() + kPatience);
+    const Decisions decisions = co_await proposer_.propose(step, proposals, node_.loop.now() + kCopyPatience);
     size_t refused = 0;
     for (size_t i = 0; i < votes.size(); ++i) {
       const Result<Decision>& decision = decisions[i];

@@ -6,10 +6,10 @@
 namespace tp {
 namespace {
 
-constexpr Duration kPatience = 100ms;  // Under the time after which a vote is late.
-constexpr Duration kRetryPause = 250ms;
+constexpr Duration kTenurePatience = 100ms;  // Under the time after which a vote is late.
+constexpr Duration kTenurePause = 250ms;
 constexpr Duration kPatienceAfterPause = 1500ms;  // A pause is what lets a living pool be taken for gone.
-constexpr Duration kBeat = 1s;
+constexpr Duration kTenureBeat = 1s;
 
 }  // namespace
 
@@ -21,7 +21,7 @@ Tenure::Tenure(Node& node, Members& members) : node_(node), members_(members), a
 Admission Tenure::admit(const Member& member) {
   Run& run = renewed(member.run());
   if (!run.tenancy.allows(member.name().generation, member.name().origin.sequence)) {
-    run.renew_at = std::min(run.renew_at, node_.loop.now() + kRetryPause);
+    run.renew_at = std::min(run.renew_at, node_.loop.now() + kTenurePause);
     return Admission::kRefused;
   }
   return node_.loop.now() < run.good_until ? Admission::kNow : Admission::kLater;
@@ -58,12 +58,12 @@ Task<> Tenure::ask(RunId id, Run& run) {
     std::optional<Result<Tenancy>> word;
     while (!word) {
       const Instant waited_from = node_.loop.now();
-      word = co_await asking.within(kPatience);
+      word = co_await asking.within(kTenurePatience);
       if (!word && node_.loop.now() >= woke() + kPatienceAfterPause) grant(run, waited_from);
     }
     if (*word) run.tenancy = **word;
     if (*word && !std::exchange(run.acting, true)) scope_.spawn(give_up(id, run));
-    run.renew_at = began + (*word ? kClaimLasts / 2 : kRetryPause);
+    run.renew_at = began + (*word ? kClaimLasts / 2 : kTenurePause);
     grant(run, began);
   } while (!run.waiting.empty());
   run.asking = false;
@@ -81,7 +81,7 @@ Task<> Tenure::give_up(RunId id, Run& run) {
 
 Task<> Tenure::forget_old() {
   for (;;) {
-    co_await sleep(node_.loop, kBeat);
+    co_await sleep(node_.loop, kTenureBeat);
     woke();
     std::erase_if(runs_, [now = node_.loop.now()](const auto& item) {
       const Run& run = item.second;

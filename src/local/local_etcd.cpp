@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kMaxStarts = 3;  // Another process may take a port between the look and the start.
+constexpr int kMaxMemberStarts = 3;  // Another process may take a port between the look and the start.
 constexpr Duration kStartLimit = 60s;
 
 Result<std::string> find_etcd() {
@@ -116,7 +116,7 @@ Result<> launch_stopped(PoolFolder& folder, const std::vector<fs::path>& members
   for (const fs::path& home : members) {
     if (folder_holder(home)) continue;
     const std::string name = home.filename();
-    if (++starts[name] > kMaxStarts)
+    if (++starts[name] > kMaxMemberStarts)
       return fail(Code::kUnavailable, "{} does not start: {}", name, last_line(folder.log(name)));
     if (Result<> made = make_private_folder(home); !made) return made;
     std::error_code ignored;

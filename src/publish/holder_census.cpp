@@ -6,7 +6,7 @@ namespace tp {
 namespace {
 
 constexpr size_t kOldestAsked = 4;  // They have seen the most.
-constexpr Duration kPatience = 500ms;
+constexpr Duration kCensusPatience = 500ms;
 
 std::set<Incarnation> unknown_to(const Directory& directory, std::set<Incarnation> helpers) {
   std::erase_if(helpers, [&](Incarnation helper) { return directory.has_listed(helper); });
@@ -36,7 +36,7 @@ Task<std::vector<HelperId>> unlisted_among(Node& node, std::set<Incarnation> hol
   const Inbox<Answer<WhichAreUnknown::Reply>> answers(node.loop);
   size_t awaited = question.helpers.empty() ? 0 : std::min(kOldestAsked, node.directory.by_age().size());
   for (size_t i = 0; i < awaited; ++i)
-    node.ask(node.directory.by_age()[i]->identity.address, question, kPatience, answers);
+    node.ask(node.directory.by_age()[i]->identity.address, question, kCensusPatience, answers);
   for (; awaited > 0 && !question.helpers.empty(); --awaited) {
     const Answer<WhichAreUnknown::Reply> answer = co_await answers;
     if (answer.result)

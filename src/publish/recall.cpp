@@ -6,7 +6,7 @@
 namespace tp {
 namespace {
 
-constexpr Duration kPatience = 150ms;
+constexpr Duration kRecallPatience = 150ms;
 
 Result<Digests> read_digests(Store& store, const RunRef& run, StepIndex step) {
   const Declaration& declaration = run->declaration;
@@ -32,7 +32,7 @@ Task<Result<Digests>> recall_digests(Node& node, RunRef run, StepIndex step, std
   const LedgerConfig ledger = newest && newest->created == run->created ? newest->ledger : run->ledger;
   const Inbox<Answer<Recall::Reply>> answers(node.loop);
   const Recall request{ledger.origin.id, step, std::move(slots)};
-  for (const Identity& member : ledger.members) node.ask(member.address, request, kPatience, answers);
+  for (const Identity& member : ledger.members) node.ask(member.address, request, kRecallPatience, answers);
   for (size_t awaited = ledger.members.size(); awaited > 0; --awaited) {
     const Answer<Recall::Reply> answer = co_await answers;
     if (!answer.result || answer.result->size() != request.slots.size()) continue;

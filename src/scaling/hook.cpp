@@ -48,7 +48,7 @@ Result<> await(pid_t pid, Duration limit) {
 
 }  // namespace
 
-std::vector<HelperId> choose_leavers(const PoolStatus& pool, const Seeds& seeds, int size) {
+std::vector<HelperId> choose_leavers(const PoolStatus& pool, const SeedList& seeds, int size) {
   std::vector<const HelperStatus*> candidates;
   std::map<std::string, int> in_domain;
   for (const HelperStatus& helper : pool.helpers) {

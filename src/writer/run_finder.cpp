@@ -3,11 +3,11 @@
 namespace tp {
 namespace {
 
-constexpr Duration kAskTime = 3s;
+constexpr Duration kFindTime = 3s;
 constexpr Duration kLeastPause = 250ms;
-constexpr Duration kLongestPause = 8s;
+constexpr Duration kLongestFindPause = 8s;
 
-Duration pause_at(Duration age) { return std::clamp(age / 4, kLeastPause, kLongestPause); }
+Duration pause_at(Duration age) { return std::clamp(age / 4, kLeastPause, kLongestFindPause); }
 
 }  // namespace
 
@@ -41,7 +41,7 @@ Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration time
   const Instant deadline = began + timeout;
   Result<FoundRun> found = fail(Code::kTimeout, "no answer");
   while (loop_.now() < deadline) {
-    Result<FoundRun> answer = co_await ask(declaration, starter, std::min(kAskTime, deadline - loop_.now()));
+    Result<FoundRun> answer = co_await ask(declaration, starter, std::min(kFindTime, deadline - loop_.now()));
     if (!answer && answer.error().permanent()) co_return done(fail(answer.error()));
     if (answer && answer->is_first) scope_.spawn(show_life(declaration, starter));
     if (answer && starter.is_named) co_return done(declaration.id.run);
@@ -73,7 +73,7 @@ Task<> RunFinder::show_life(Declaration declaration, Starter starter) {
   const Instant began = loop_.now();
   while (starter.branch && loop_.now() - starter.branch->began < kLaunchSpread) {
     co_await sleep(loop_, pause_at(loop_.now() - began));
-    (void)co_await ask(declaration, starter, kAskTime, true);
+    (void)co_await ask(declaration, starter, kFindTime, true);
   }
 }
 

@@ -54,7 +54,7 @@ TEST(Leavers, ComeFromTheFullestDomainsAndAreNeverSeeds) {
   PoolStatus pool = survey_at(0s, std::vector<std::optional<HelperReport>>(7)).pool;
   for (size_t i = 0; i < 7; ++i) pool.helpers[i].domain = std::string(1, "abccccb"[i]);
   pool.helpers[3].state = HelperState::kDraining;
-  const Seeds seeds{{"h1", "host-1:1"}, {"h2", "host-2:1"}};
+  const SeedList seeds{{"h1", "host-1:1"}, {"h2", "host-2:1"}};
   EXPECT_THAT(choose_leavers(pool, seeds, 3), testing::ElementsAre("h4", "h5", "h6"));
   EXPECT_EQ(choose_leavers(pool, seeds, 1).size(), 4);
   EXPECT_TRUE(choose_leavers(pool, seeds, 6).empty());

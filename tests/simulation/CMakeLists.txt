@@ -3,6 +3,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(simulate ${sources})
 target_include_directories(simulate PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(simulate PRIVATE tp_helper tp_client CLI11::CLI11 Threads::Threads)
+tidepool_join_sources(simulate)
 
 # These are the longest tests, so on a large machine they would end alone.
 cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)

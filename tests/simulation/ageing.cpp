@@ -5,16 +5,18 @@
 namespace tp::sim {
 namespace {
 
-constexpr uint32_t kBlocks = 4;
+constexpr uint32_t kAgeingBlocks = 4;
 
 // A rank for each block. The first `early` of all their sends, by step and then by block, are returned, and
 // `later` gets the rest.
 std::vector<RankPlan> plan_two_jobs(Scene& scene, const RunId& run, size_t steps, size_t early,
                                     std::vector<RankPlan>& later) {
   std::vector<RankPlan> first =
-      plan_steps(scene.history, run, kBlocks, kBlocks, std::vector(steps, Duration(0)));
+      plan_steps(scene.history, run, kAgeingBlocks, kAgeingBlocks, std::vector(steps, Duration(0)));
   later = first;
-  const auto is_early = [&](const Errand& errand) { return errand.step * kBlocks + errand.slot < early; };
+  const auto is_early = [&](const Errand& errand) {
+    return errand.step * kAgeingBlocks + errand.slot < early;
+  };
   for (RankPlan& plan : first) std::erase_if(plan.threads.front(), std::not_fn(is_early));
   for (RankPlan& plan : later) std::erase_if(plan.threads.front(), is_early);
   return first;

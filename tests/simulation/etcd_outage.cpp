@@ -5,7 +5,7 @@
 namespace tp::sim {
 namespace {
 
-constexpr uint32_t kBlocks = 6;
+constexpr uint32_t kOutageBlocks = 6;
 
 Revision last_intent(const Scene& scene, const RunId& run) {
   const auto& rows = scene.world.etcd.rows();
@@ -33,7 +33,7 @@ Task<> play_etcd_outage(Scene& scene) {
   co_await sleep(scene.loop, 500ms);
   std::vector<Duration> times;
   for (Duration time = 0s; time < 6s; time += 200ms) times.push_back(time);
-  scene.add_ranks(plan_steps(scene.history, run, kBlocks, kBlocks, times));
+  scene.add_ranks(plan_steps(scene.history, run, kOutageBlocks, kOutageBlocks, times));
   co_await sleep(scene.loop, scene.random.around(1s, 2s));
 
   const Revision before = last_intent(scene, run);

@@ -1,7 +1,7 @@
 """Plants bugs in copies of the protocol's sources, one at a time, and requires the simulation to catch each.
 
-Usage: planted_bugs.py BUILD_FOLDER [NAME...]. Only the changed file is compiled, and linked ahead of the
-libraries that hold the sound one.
+Usage: planted_bugs.py BUILD_FOLDER [NAME...]. Only the changed file is compiled, with those that the build
+joins to it, and linked ahead of the libraries that hold the sound one.
 """
 
 import json
@@ -45,15 +45,18 @@ class Builder:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         entries = json.loads((folder / "compile_commands.json").read_text())
-        self.compile = {Path(entry["file"]).resolve(): shlex.split(entry["command"]) for entry in entries}
+        self.compile = {Path(e["file"]): shlex.split(e["command"]) for e in entries if e["file"].endswith(".cxx")}
         commands = subprocess.check_output(["ninja", "-t", "commands", "simulate"], cwd=folder, text=True)
         self.link = [word for word in shlex.split(commands.splitlines()[-1]) if word not in (":", "&&")]
 
     def build(self, bug: Bug, scratch: Path) -> Path:
         source, compiled, program = (scratch / (bug.name + suffix) for suffix in (".cpp", ".o", ""))
         source.write_text(bug.planted())
-        flags = self.compile[SOURCES / bug.file]
-        self.run([*flags[: flags.index("-o")], "-O1", "-w", "-o", str(compiled), "-c", str(source)])
+        unit = next(unit for unit in self.compile if f'"{SOURCES / bug.file}"' in unit.read_text())
+        joined = source.with_suffix(".cxx")
+        joined.write_text(unit.read_text().replace(str(SOURCES / bug.file), str(source)))
+        flags = self.compile[unit]
+        self.run([*flags[: flags.index("-o")], "-O1", "-w", "-o", str(compiled), "-c", str(joined)])
         link = [self.link[0], str(compiled), *self.link[1:]]
         link[link.index("-o") + 1] = str(program)
         self.run(link)

@@ -2,12 +2,12 @@
 
 namespace tp::sim {
 
-using State = Disk::Entry::State;
+using EntryState = Disk::Entry::State;
 
 std::vector<Label> Disk::held() const {
   std::vector<Label> labels;
   for (const auto& [id, entry] : entries_) {
-    if (entry.state == State::kSynced) labels.push_back(entry.label);
+    if (entry.state == EntryState::kSynced) labels.push_back(entry.label);
   }
   return labels;
 }
@@ -16,7 +16,7 @@ bool Disk::answers_for(Label label) const {
   const auto [first, last] = written_.equal_range(label);
   return destroyed_.contains(label) || std::any_of(first, last, [this](const auto& item) {
            const auto entry = entries_.find(item.second);
-           return entry != entries_.end() && entry->second.state == State::kSynced;
+           return entry != entries_.end() && entry->second.state == EntryState::kSynced;
          });
 }
 
@@ -31,7 +31,7 @@ void Disk::replace_with(Image image) {
 
 void Disk::corrupt(Random& random, double share) {
   for (auto& [id, entry] : entries_) {
-    if (entry.state == State::kReleased || !random.chance(share)) continue;
+    if (entry.state == EntryState::kReleased || !random.chance(share)) continue;
     entry.corrupt = true;
     destroyed_.insert(entry.label);
   }
@@ -42,10 +42,10 @@ FakeJournal::FakeJournal(Disk& disk, Process& process)
   const double revived = random_.chance(0.5) ? 0 : random_.fraction();
   for (auto& [id, entry] : std::exchange(disk_.entries_, {})) {
     if (entry.corrupt && random_.chance(0.5)) continue;
-    if (entry.state != State::kSynced && !random_.chance(revived)) continue;
-    if (entry.state == State::kReleased) process.scheduler.count("released_entry_came_back");
-    if (entry.state == State::kUnsynced) disk_.observer_.on_synced(process.site, entry.label);
-    entry.state = State::kSynced;
+    if (entry.state != EntryState::kSynced && !random_.chance(revived)) continue;
+    if (entry.state == EntryState::kReleased) process.scheduler.count("released_entry_came_back");
+    if (entry.state == EntryState::kUnsynced) disk_.observer_.on_synced(process.site, entry.label);
+    entry.state = EntryState::kSynced;
     disk_.entries_.emplace(id, std::move(entry));
     recovered_.push_back(id);
   }
@@ -68,7 +68,7 @@ void FakeJournal::append_all(std::vector<Buffers> entries, std::function<void(Re
       return process_.post([done] { done(fail(Code::kUnavailable, "the disk cannot write")); });
     for (const EntryId id : ids) {
       Disk::Entry& written = disk_.entries_.at(id);
-      written.state = State::kSynced;
+      written.state = EntryState::kSynced;
       disk_.observer_.on_synced(site, written.label);
     }
     process_.post([done, ids] { done(ids); });
@@ -77,7 +77,7 @@ void FakeJournal::append_all(std::vector<Buffers> entries, std::function<void(Re
 
 void FakeJournal::read(EntryId entry, std::function<void(Result<Buffer>)> done) {
   const Disk::Entry& stored = disk_.entries_.at(entry);
-  process_.scheduler.require(stored.state == State::kSynced, "journal_is_used_as_documented",
+  process_.scheduler.require(stored.state == EntryState::kSynced, "journal_is_used_as_documented",
                              "{} reads a released entry", process_.site.name);
   Result<Buffer> result = stored.bytes;
   if (stored.corrupt) result = fail(Code::kCorrupt, "the checksum is wrong");
@@ -95,9 +95,9 @@ void FakeJournal::probe(EntryId entry, std::function<void(Result<>)> done) {
 
 void FakeJournal::release(EntryId entry) {
   Disk::Entry& stored = disk_.entries_.at(entry);
-  process_.scheduler.require(stored.state == State::kSynced, "journal_is_used_as_documented",
+  process_.scheduler.require(stored.state == EntryState::kSynced, "journal_is_used_as_documented",
                              "{} releases an entry twice", process_.site.name);
-  stored.state = State::kReleased;
+  stored.state = EntryState::kReleased;
   disk_.observer_.on_released(process_.site, stored.label);
 }
 
