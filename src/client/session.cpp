@@ -13,7 +13,6 @@ using EffortRef = std::shared_ptr<Effort>;
 
 struct RunState {
   Declaration declaration;
-  std::optional<uint64_t> sequence;
   History history;
   std::map<BlockKey, EffortRef> efforts;  // That wait for a retry.
   std::set<BlockKey> put_off;             // Staged once, and left for the next attempt to commit.
@@ -53,29 +52,17 @@ class Session::State {
     const Join request{declaration};
     const Result<Joined> joined = co_await until_answered(request, timeout);
     if (!joined) co_return fail(joined.error());
+    declaration.id.uid = joined->uid;
     const auto known =
         std::ranges::find(runs_, declaration.id, [](const RunState& run) { return run.declaration.id; });
     const auto handle = static_cast<RunHandle>(known - runs_.begin());
-    if (known == runs_.end()) {
-      runs_.push_back({declaration, joined->sequence});
-    } else if (const std::string other = describe_difference(known->declaration, declaration);
-               !other.empty()) {
-      // The pool has forgotten the run, whose folder was removed.
-      co_return fail(Code::kConflict, "this connection has {} open with another declaration: {}",
-                     to_string(declaration.id), other);
-    } else if (known->sequence && joined->sequence && known->sequence != joined->sequence) {
-      // Its history would answer for the new run's blocks.
-      co_return fail(Code::kConflict,
-                     "this connection has written to an earlier {}, which has been removed. Connect anew, or "
-                     "use another run name",
-                     to_string(declaration.id));
-    }
+    if (known == runs_.end()) runs_.push_back({declaration});
     recent_.note_use(declaration.id);
     line_.attach(declaration);
     co_return handle;
   }
 
-  [[nodiscard]] std::optional<uint64_t> sequence_of(RunHandle run) const { return runs_.at(run).sequence; }
+  [[nodiscard]] RunUid uid_of(RunHandle run) const { return runs_.at(run).declaration.id.uid; }
 
   Task<Result<std::string>> ask(Declaration run, uint16_t type, std::string request, Duration timeout) {
     const Forward forward{run.id, run.slot_count(), type, std::move(request)};
@@ -258,7 +245,7 @@ void Session::open(Declaration declaration, Duration timeout, std::function<void
   state_->start(state_->open(std::move(declaration), timeout), std::move(done));
 }
 
-std::optional<uint64_t> Session::sequence_of(RunHandle run) const { return state_->sequence_of(run); }
+RunUid Session::uid_of(RunHandle run) const { return state_->uid_of(run); }
 
 void Session::send(RunHandle run, OutgoingBlock block, Instant called,
                    std::function<void(Result<SendReport>)> done) {

@@ -35,8 +35,8 @@ class Session {
 
   // Declares the run or joins it, retrying until `timeout`. The declaration must be normalized.
   void open(Declaration declaration, Duration timeout, std::function<void(Result<RunHandle>)> done);
-  // Tells the run from an earlier one of its name. As in Opened.
-  [[nodiscard]] std::optional<uint64_t> sequence_of(RunHandle run) const;
+  // Requests that go through ask() name the run with it. A later run of that name gets another handle.
+  [[nodiscard]] RunUid uid_of(RunHandle run) const;
 
   // One attempt, answered within 2 s of `called` (the moment that the user's call began). Errors are
   // permanent: kInvalid, kConflict or kClosed. After kBusy or kInDoubt, the same call may be made again at

@@ -47,8 +47,6 @@ Result<> check_box(const FieldSpec& field, uint32_t block, const Box& box) {
 
 }  // namespace
 
-std::string to_string(const RunId& id) { return id.name + '/' + id.run; }
-
 Result<StepIndex> Declaration::index_of(int64_t step) const {
   const auto stride = static_cast<uint64_t>(step_stride);
   if (step < first_step || distance(first_step, step) % stride != 0) {

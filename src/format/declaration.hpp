@@ -8,6 +8,7 @@
 
 #include "codec/codec.hpp"
 #include "format/attributes.hpp"
+#include "format/run_id.hpp"
 
 namespace tp {
 
@@ -24,16 +25,6 @@ constexpr size_t kMaxPlugins = 16;  // For each field.
 Result<> check_name(std::string_view what, std::string_view name);
 // The same for text of any length, which may have the control characters in `allowed`.
 Result<> check_text(std::string_view what, std::string_view text, std::string_view allowed = {});
-
-struct RunId {
-  std::string name;
-  std::string run;
-  auto operator<=>(const RunId&) const = default;
-  MSGPACK_DEFINE(name, run)
-};
-
-// "name/run", for messages.
-std::string to_string(const RunId& id);
 
 enum class BoundKind : uint8_t { kLossless = 0, kAbsolute = 1, kRangeRelative = 2, kPointwise = 3 };
 

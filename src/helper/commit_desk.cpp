@@ -22,7 +22,7 @@ Result<RunRef> CommitDesk::screen(const Request& request, const Principal& who) 
   const RunId& id = request.step.run;
   Result<RunRef> run = node_.directory.run_for(id, who);
   if (run ? (*run)->ledger.parked() && !(*run)->closed : run.error().code == Code::kNotFound) wake_run_(id);
-  if (!run) return run;
+  if (!run) return fail(node_.removed.refusal(id, run.error(), node_.loop.now()));
   if (request.blocks.size() > kMaxBatchBlocks)
     return fail(Code::kInvalid, "a batch has at most {} blocks", kMaxBatchBlocks);
   std::set<Slot> slots;

@@ -16,7 +16,7 @@ Result<std::string> claim_name(Store& store, const std::string& name, const Prin
 
 Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,
                                   const PoolName& pool, int64_t unix_ms) {
-  const RunId& id = declaration.id;
+  const RunId id = declaration.id.by_name();
   // Any other run's first opener may have died before its files were durable.
   if (Result<RunEntry> left = recall_run(store, id, pool);
       left && (left->closed || left->ledger.generation > 0))

@@ -24,7 +24,7 @@ Task<> FrontDesk::answer_open(Declaration declaration, Caller caller) {
   const Heartbeat heartbeat(node_.loop, caller, kMostLate);
   const Result<RunRef> run = co_await opener_.open(std::move(*normalized), caller.principal());
   caller.reply(run.map([this](const RunRef& entry) {
-    return Opened{node_.directory.view(), entry->sequence};
+    return Opened{node_.directory.view(), entry->declaration.id.uid};
   }));
 }
 

@@ -50,28 +50,31 @@ Opener::Opener(Node& node, Keeper& keeper)
 
 // Thousands of runs may be opened at once, so a change wakes only those that wait for its run.
 Task<> Opener::await_change(RunId run, Instant deadline) {
-  const auto place = waiting_.emplace(std::move(run), Bell(node_.loop));
+  const auto place = waiting_.emplace(run.by_name(), Bell(node_.loop));
   const std::shared_ptr<void> leave(nullptr, [this, place](void* /*nothing*/) { waiting_.erase(place); });
   co_await place->second.until(deadline);
 }
 
 void Opener::note_change(const RunId& run) {
-  for (auto [place, end] = waiting_.equal_range(run); place != end; ++place) place->second.ring();
+  for (auto [place, end] = waiting_.equal_range(run.by_name()); place != end; ++place) place->second.ring();
 }
 
 Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) const {
   const bool late = node_.loop.now() >= deadline;
-  const Result<RunRef> run = node_.directory.writable_run(request.run, Principal{request.user});
+  const RunId id = node_.directory.resolve(request.run);
+  const Principal who{request.user};
+  const Result<RunRef> run =
+      request.declaration ? node_.directory.writable_run(id, who) : node_.directory.run_for(id, who);
   if (!run) return run.error().permanent() || late ? Verdict(run) : std::nullopt;
   if (const Result<> same = check_same((*run)->declaration, request.declaration); !same)
     return fail(same.error());
-  return (*run)->takes_votes() || late ? Verdict(run) : std::nullopt;
+  return (*run)->takes_votes() || (*run)->closed || late ? Verdict(run) : std::nullopt;
 }
 
 Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
   const RunId id = declaration.id;
   // A new job must not be answered from the ledger of an earlier run, whose folder has just been moved away.
-  if (const Result<RunRef> known = node_.directory.run_for(id, who)) {
+  if (const Result<RunRef> known = node_.directory.run_for(node_.directory.resolve(id.by_name()), who)) {
     const auto looking = node_.in_store(Lane::kControl, whereabouts_of_entry, **known);
     const std::optional<Result<Whereabouts>> found = co_await looking.within(kLookForRemoval);
     const bool is_gone = found && found->value_or(Whereabouts::kInStore) != Whereabouts::kInStore;
@@ -90,8 +93,9 @@ Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
           to_string(id));
     }
   }
-  keeper_.keep(id);
+  keeper_.keep(node_.directory.resolve(id));
   ArrangeRun request{id, std::move(declaration), std::move(who.user)};
+  if (id.uid != RunUid::kUnknown) request.declaration.reset();
   co_return co_await pursue(std::move(request));
 }
 
@@ -113,13 +117,15 @@ Task<Result<RunRef>> Opener::pursue(ArrangeRun request) {
 
 void Opener::wake(const RunId& run) {
   if (node_.draining || !node_.directory.loaded() || delegated_.contains(run)) return;
-  if (check_name("a name", run.name) && run.run.size() <= kMaxNameBytes) scope_.spawn(reopen(run));
+  if (run.uid != RunUid::kUnknown && check_name("a name", run.name) && run.run.size() <= kMaxNameBytes)
+    scope_.spawn(reopen(run));
 }
 
 Task<> Opener::reopen(RunId run) {
   const ArrangeRun request{.run = std::move(run)};
   const Result<RunRef> outcome = co_await pursue(request);
   node_.taken.note(request.run, outcome, node_.loop.now());
+  if (!outcome && outcome.error().code == Code::kClosed) node_.removed.note(request.run, node_.loop.now());
 }
 
 // Succeeds once there is a verdict, whichever it is.
@@ -149,14 +155,14 @@ Task<Result<>> Opener::delegate(const ArrangeRun& request, Instant deadline) {
       turn_ends = node_.loop.now();
     }
   }
-  co_return node_.directory.run(request.run) ? Result<>() : outcome;
+  co_return node_.directory.find(request.run) ? Result<>() : outcome;
 }
 
 Task<> Opener::answer(ArrangeRun request, Caller caller) {
   if (request.declaration) {
     Result<Declaration> declaration = normalize(std::move(*request.declaration));
     if (!declaration) co_return caller.refuse(declaration.error());
-    request.run = declaration->id;
+    request.run = declaration->id = declaration->id.by_name();
     request.declaration = std::move(*declaration);
   }
   if (node_.draining) co_return caller.refuse({Code::kUnavailable, "the helper is draining"});
@@ -167,8 +173,9 @@ Task<> Opener::answer(ArrangeRun request, Caller caller) {
 Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
   const Instant began = node_.loop.now();
   const Instant deadline = began + kOpenTime;
-  const RunId& id = request.run;
+  const RunId name = request.run.by_name();
   for (bool checked = false;;) {
+    const RunId id = node_.directory.resolve(request.run);
     if (Verdict reached = verdict(request, deadline)) co_return std::move(*reached);
     if (const Result<> ours = node_.taken.check(id, began); !ours) co_return fail(ours.error());
     if (const RunRef run = node_.directory.run(id)) {
@@ -181,13 +188,13 @@ Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
         if (claim && !*claim && claim->error().code == Code::kConflict) co_return fail(claim->error());
         continue;
       }
-    } else if (node_.directory.loaded() && declaring_.insert(id).second) {
+    } else if (node_.directory.loaded() && declaring_.insert(name).second) {
       checked = true;
       const Result<> done = co_await enter(request, deadline);
       // Whoever else waits would only declare it again.
-      while (done && !node_.directory.run(id) && node_.loop.now() < deadline)
+      while (done && !node_.directory.find(id) && node_.loop.now() < deadline)
         co_await await_change(request.run, deadline);
-      declaring_.erase(id);
+      declaring_.erase(name);
       if (done) continue;
       note_change(id);
       co_return fail(done.error());
@@ -201,6 +208,7 @@ Task<Result<>> Opener::enter(ArrangeRun request, Instant deadline) {
   const Turns::Turn turn = co_await entering_.take();
   if (node_.loop.now() >= deadline) co_return fail(Code::kUnavailable, "many runs are being opened");
   const Principal who{request.user};
+  if (request.declaration) request.declaration->id.uid = uid_from(node_.loop.random());
   const auto reading = request.declaration
                            ? node_.in_store(Lane::kControl, declare_in_store, *request.declaration, who,
                                             node_.pool, node_.loop.unix_ms())
@@ -212,7 +220,9 @@ Task<Result<>> Opener::enter(ArrangeRun request, Instant deadline) {
     found = co_await reading.within(kOpenTime);
   } while (!found && !node_.draining && node_.loop.now() < give_up);
   if (!found) co_return fail(Code::kUnavailable, "the store does not answer");
-  if (!*found) co_return fail(found->error());
+  if (!*found)
+    co_return fail(found->error().code == Code::kNotFound && !request.declaration ? removed_error(request.run)
+                                                                                  : found->error());
   const RunEntry& entry = **found;
   if (entry.closed && request.declaration) co_return fail(closed_error(request.run));
   if (const Result<> same = check_same(entry.declaration, request.declaration); !same) co_return same;

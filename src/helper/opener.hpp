@@ -18,7 +18,7 @@ struct ArrangeRun {
   static constexpr uint16_t kType = 81;
   using Reply = Arranged;
   RunId run;
-  std::optional<Declaration> declaration;  // Without one, only a run that the store has can be arranged.
+  std::optional<Declaration> declaration;  // Without one, `run` has a uid, and kClosed means removed.
   std::string user;
   MSGPACK_DEFINE(run, declaration, user)
 };

@@ -152,10 +152,10 @@ Task<Result<LeftRuns>> OperatorDesk::left_runs(ListLeftRuns request, Principal w
 }
 
 Task<Result<RunRef>> OperatorDesk::find(RunId id, Principal who) {
-  if (node_.directory.run(id)) co_return node_.directory.run_for(id, who);
+  if (node_.directory.find(id)) co_return node_.directory.run_for(node_.directory.resolve(id), who);
   const auto reading = node_.in_store(Lane::kControl, recall_run, id, node_.pool);
   std::optional<Result<RunEntry>> left = co_await reading.within(kStoreTime);
-  if (node_.directory.run(id)) co_return node_.directory.run_for(id, who);
+  if (node_.directory.find(id)) co_return node_.directory.run_for(node_.directory.resolve(id), who);
   if (!left) co_return fail(Code::kUnavailable, "the store does not answer");
   if (!*left) co_return fail(left->error());
   if (const Result<> allowed = check_owner(id.name, (*left)->owner, who); !allowed)
@@ -203,6 +203,7 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
     const Result<RunRef> found = co_await find(request.run, who);
     if (!found) co_return fail(found.error());
     const RunRef& run = *found;
+    request.run = run->declaration.id;
     if (run->closed && run->ledger.parked() && run->settlers.empty()) co_return NoReply{};
     if (run->modified == 0) {  // Its snapshot is claimed only once etcd can tell whether anything changes.
       const auto checking = node_.in_store(Lane::kControl, check_no_old_members, request.run, node_.pool);

@@ -61,12 +61,12 @@ Result<RunEntry> parked_at(Store& store, RunEntry run, uint64_t generation, cons
 // `declaration` may be null. A damaged one in the store proves nothing.
 Result<Whereabouts> find_run(Store& store, const RunId& run, std::optional<uint64_t> sequence,
                              const Declaration* declaration) {
-  const Result<RunInfo> info = read_run_info(store, run);
+  const Result<RunInfo> info = read_run_info(store, run.by_name());
   if (!info && info.error().code >= Code::kUnavailable) return fail(info.error());
   if (!info) return info.error().code == Code::kNotFound ? Whereabouts::kRemoved : Whereabouts::kInStore;
   // Earlier releases noted no sequence, and declared no run with that mark.
   const bool differs =
-      (sequence ? *sequence != info->sequence : info->has_intact_mark) ||
+      info->declaration.id != run || (sequence ? *sequence != info->sequence : info->has_intact_mark) ||
       (declaration != nullptr && !describe_difference(info->declaration, *declaration).empty());
   return differs ? Whereabouts::kReplaced : Whereabouts::kInStore;
 }

@@ -135,13 +135,15 @@ void Directory::set_active(const HelperEntry& entry, bool active) {
 }
 
 void Directory::apply_run(const KvChange& change) {
-  if (std::optional<RunEntry> entry = parse<RunEntry>(change)) {
-    entry->created = change.created;
-    const RunId& id = changed_runs_.emplace_back(entry->declaration.id);
-    runs_[id] = std::make_shared<const RunEntry>(std::move(*entry));
-  } else if (!change.value) {
-    runs_.erase(changed_runs_.emplace_back(run_in(change.key)));
-  }
+  std::optional<RunEntry> entry = parse<RunEntry>(change);
+  if (!entry && change.value) return;
+  const RunRef old = find(run_in(change.key));
+  if (old && !(entry && entry->declaration.id == old->declaration.id))
+    runs_.erase(changed_runs_.emplace_back(old->declaration.id));
+  if (!entry) return;
+  entry->created = change.created;
+  const RunId& id = changed_runs_.emplace_back(entry->declaration.id);
+  runs_[id] = std::make_shared<const RunEntry>(std::move(*entry));
 }
 
 const HelperEntry* Directory::helper(const HelperId& id) const {
@@ -184,6 +186,16 @@ const View& Directory::view() const {
 RunRef Directory::run(const RunId& id) const {
   const auto found = runs_.find(id);
   return found == runs_.end() ? nullptr : found->second;
+}
+
+RunRef Directory::find(const RunId& id) const {
+  const auto found = runs_.lower_bound(id);
+  return found != runs_.end() && id.finds(found->first) ? found->second : nullptr;
+}
+
+RunId Directory::resolve(const RunId& id) const {
+  const RunRef found = find(id);
+  return found ? found->declaration.id : id;
 }
 
 Result<RunRef> Directory::run_for(const RunId& id, const Principal& who) const {

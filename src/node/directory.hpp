@@ -46,6 +46,10 @@ class Directory {
 
   [[nodiscard]] const std::map<RunId, RunRef>& runs() const { return runs_; }
   [[nodiscard]] RunRef run(const RunId& id) const;  // Null if unknown, or if it has left the pool.
+  // The same, but an id without a uid finds whichever run has its name. etcd has one at most.
+  [[nodiscard]] RunRef find(const RunId& id) const;
+  // The id of what find() gives, or else `id`.
+  [[nodiscard]] RunId resolve(const RunId& id) const;
   // The run, if `who` may write to it. kNotFound if it is unknown: this copy may lag, or the run have left.
   [[nodiscard]] Result<RunRef> run_for(const RunId& id, const Principal& who) const;
   // The same, and kClosed if it takes no more blocks.

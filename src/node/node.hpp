@@ -6,6 +6,7 @@
 #include "format/ledger_snapshot.hpp"
 #include "node/digest_memory.hpp"
 #include "node/hearsay.hpp"
+#include "node/removed_runs.hpp"
 #include "node/taken_runs.hpp"
 #include "node/traffic.hpp"
 #include "store/store.hpp"
@@ -92,6 +93,7 @@ class Node {
   TrafficLog traffic;
   std::map<RunId, StepIndex> gaps;  // The step for which each run last had room reserved in the store.
   TakenRuns taken;
+  RemovedRuns removed;
   DigestMemory published;
   std::function<void(Revision)> on_written;  // Hears of each of this helper's writes to a watched key.
 

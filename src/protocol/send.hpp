@@ -46,10 +46,11 @@ struct GetView {
 
 struct Opened {
   View view;
-  std::optional<uint64_t> sequence;  // As in RunEntry: tells the run from a removed one of the same name.
-  MSGPACK_DEFINE(view, sequence)
+  RunUid uid{};
+  MSGPACK_DEFINE(view, uid)
 };
 
+// With no uid it joins the run of that name, or declares one. With a uid it only brings that run back.
 struct Open {
   static constexpr uint16_t kType = 2;
   using Reply = Opened;

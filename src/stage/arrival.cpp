@@ -86,7 +86,8 @@ bool Arrival::finish_record() {
 
 Result<> Arrival::check_head(const Result<Record>& record) const {
   if (!record) return fail(Code::kUnavailable, "{}", record.error().message);
-  if (StepName{record->run, record->header.step} != offer_.step)
+  // A rank may compress a block before it knows the run's uid. The offer has that.
+  if (!record->run.finds(offer_.step.run) || record->header.step != offer_.step.step)
     return fail(Code::kInvalid, "a record is not of its piece's step");
   if (!run_) return {};
   return check_declared(*run_, record->header).and_then([&] { return check_bound(*run_, record->header); });
@@ -96,7 +97,9 @@ Result<Record> Arrival::check(const Buffer& bytes) const {
   Result<Record> record = decode_record(bytes);
   return check_head(record)
       .and_then([&] { return run_ ? check_chunks(*run_, *record) : Result<>(); })
-      .map([&] { return std::move(*record); });
+      .map([&] {
+        return Record{offer_.step.run, std::move(record->header), std::move(record->body)};
+      });
 }
 
 Result<Stripe> Arrival::take_stripe() {

@@ -32,7 +32,7 @@ Result<std::shared_ptr<const Declaration>> Intake::screen(const OfferPiece& offe
   if (!offer.from_helper || !who.is_pool()) {
     const Result<RunRef> run = node_.directory.writable_run(offer.step.run, who);
     if (run ? (*run)->ledger.parked() : run.error().code == Code::kNotFound) wake_run_(offer.step.run);
-    if (!run) return fail(run.error());
+    if (!run) return fail(node_.removed.refusal(offer.step.run, run.error(), node_.loop.now()));
     declaration = {*run, &(*run)->declaration};
   }
   if (node_.draining) return fail(Code::kUnavailable, "the helper is draining");

@@ -102,7 +102,9 @@ Result<RunInfo> declare_run(Store& store, RunInfo mine) {
   }
   mine.has_intact_mark = true;
   // Also if it is there, since its writer may have died before it was durable.
-  return first_of(store, layout::declaration(run), FileKind::kRunInfo, mine);
+  const Result<bool> created = store.create(layout::declaration(run), {wrap(FileKind::kRunInfo, mine)});
+  if (!created) return fail(created.error());
+  return *created ? mine : read_run_info(store, run.by_name());
 }
 
 Result<RunInfo> read_run_info(Store& store, const RunId& run) {
@@ -113,7 +115,10 @@ Result<RunInfo> read_run_info(Store& store, const RunId& run) {
   auto declaration = normalize(std::move(info->declaration));
   if (!declaration) return damaged(key, declaration.error().message);
   info->declaration = std::move(*declaration);
-  info->declaration.id = run;  // The folder names the run, so that it can be copied or renamed.
+  // The folder names the run, so that it can be copied or renamed.
+  RunId& id = info->declaration.id;
+  id = {run.name, run.run, id.uid == uid_of_earlier_run(id) ? uid_of_earlier_run(run) : id.uid};
+  if (!run.finds(id)) return fail(Code::kNotFound, "another run has taken the name {}", to_string(run));
   return info;
 }
 

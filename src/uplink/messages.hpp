@@ -26,8 +26,8 @@ struct Forward {
 };
 
 struct Joined {
-  std::optional<uint64_t> sequence;  // As in Opened.
-  MSGPACK_DEFINE(sequence)
+  RunUid uid{};
+  MSGPACK_DEFINE(uid)
 };
 
 // Declares a run in the pool, or joins it. It changes nothing in the uplink.

@@ -17,7 +17,7 @@ class Connection {
   using Done = std::function<void(Result<T>)>;
   struct OpenRun {
     Session::RunHandle handle = 0;
-    std::optional<uint64_t> sequence;
+    RunUid uid{};
   };
 
   // `pool` is what `path` held. If no seed answers, the file is read again.

@@ -69,16 +69,6 @@ std::optional<uint64_t> Trail::Series::slip() const {
   return steady ? first : std::nullopt;
 }
 
-void Trail::note_sequence(uint64_t sequence) {
-  const auto lock = lock_trails();
-  if (std::exchange(sequence_, sequence).value_or(sequence) == sequence) return;
-  series_.clear();
-  end_ = 0;
-  remarked_ = noticed_ = std::nullopt;
-  waited_ = false;
-  owed_.reset();
-}
-
 void Trail::note(StepIndex step, Slot slot, uint32_t every) {
   const auto lock = lock_trails();
   checked_ = waited_ = false;

@@ -17,8 +17,6 @@ class Trail {
   // The process's one trail for the run of that pool. A forked child starts with none.
   static std::shared_ptr<Trail> of(const Digest& pool, const Declaration& declaration);
 
-  // If the run's sequence number has changed, the blocks so far were those of a namesake that was removed.
-  void note_sequence(uint64_t sequence);
   // The calling thread has handed over a block.
   void note(StepIndex step, Slot slot, uint32_t every);
   // The calling thread cannot go on until a block is saved.
@@ -73,7 +71,6 @@ class Trail {
 
   void forget_ended_threads();
 
-  std::optional<uint64_t> sequence_;
   std::map<Slot, Series> series_;
   std::map<pid_t, Instant> threads_;  // With the time at which each last waited.
   std::map<pid_t, Instant> waiters_;  // The same, for any thread that has lately waited.

@@ -87,6 +87,7 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   const auto opened = wait_for_answer<Connection::OpenRun>(
       [&](auto done) { connection_.open(*checked, deadline - now(), done); });
   if (!opened) return fail(opened.error());
+  checked->id.uid = opened->uid;
   if (const Result<> told = speak_for_forerunner(*checked, launch, deadline); !told)
     return fail(told.error());
   Lock lock(mutex_);
@@ -94,7 +95,6 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
   Run& run = known != runs_.end()
                  ? *known
                  : runs_.emplace_back(std::move(*checked), opened->handle, std::move(launch), pool_);
-  if (opened->sequence) run.trail->note_sequence(*opened->sequence);
   work_.notify_one();
   // Another process that closes the run from now on must not take itself for the last.
   if (!run.launch.owns_run || run.launch.ranks != 1) {

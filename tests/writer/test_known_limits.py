@@ -1,6 +1,5 @@
 """What the README lists as known issues of writing. journal/ says why each stays."""
 
-import contextlib
 import shutil
 
 import numpy as np
@@ -157,7 +156,6 @@ def test_a_program_that_is_killed_between_its_first_two_connections_is_kept_from
     assert "another program has opened" in restart.stderr, restart.stderr
 
 
-@known("a block names its run, and not the run's sequence number")
 def test_a_removed_run_s_handle_cannot_send_to_its_namesake(shared_pool):
     with tidepool.connect(shared_pool.file) as client:
         sim = client.open("namesake", "r", fields=FIELDS)
@@ -169,9 +167,10 @@ def test_a_removed_run_s_handle_cannot_send_to_its_namesake(shared_pool):
         # A helper that is slow to see the removal says that the run is closed.
         anew = "start(2, run='r'); put([0], 0); put([0], 1)"
         wait_until(lambda: run(shared_pool, "namesake", anew).returncode == 0, what="the new run")
-        with contextlib.suppress(tidepool.Closed, tidepool.Conflict):
+        with pytest.raises(tidepool.Closed, match="has been removed from the store"):
             save(sim, 1, "u", 0, (0,), BLOCK)
-            raise Shown
+        with pytest.raises(tidepool.Closed, match="has been removed from the store"):
+            client.close()
 
 
 @pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=known("it is kept only in memory"))])

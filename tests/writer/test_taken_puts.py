@@ -14,7 +14,7 @@ import tidepool
 from support.launchers import OPEN_MPI
 from support.processes import wait_until
 from support.uplinks import uplinks
-from support.writing import paused, published
+from support.writing import paused, published, save
 from writer.ranks import launch, run
 
 BLOCK = np.ones(4, "float32")
@@ -177,8 +177,11 @@ def test_a_connection_does_not_take_a_new_run_for_the_removed_one_that_it_knows(
         # A helper that is slow to see the removal says that the run is closed.
         wait_until(lambda: run(shared_pool, "anew", "start(run='r'); put([0], value=2)").returncode == 0,
                    what="the run to be written anew")
-        with pytest.raises(tidepool.Conflict, match="Connect anew"):
-            client.open("anew", "r", fields=fields)
+        sim = client.open("anew", "r", fields=fields)
+        with pytest.raises(tidepool.Conflict, match="already saved with other values"):
+            save(sim, 0, "u", 0, (0,), BLOCK)
+        with pytest.raises(tidepool.Closed, match="has been removed from the store"):
+            client.close()
     assert published(shared_pool, "anew", 0)["u"][...].tolist() == [2] * 4
 
 

@@ -33,6 +33,21 @@ struct RunFacts {
   StepIndex durable_steps = 0;
 };
 
+// A simulation never uses a name twice, and plans its runs before they have uids.
+struct ByName {
+  static auto key(const RunId& run) { return std::tie(run.name, run.run); }
+  static auto key(const BlockName& block) {
+    return std::tie(block.run.name, block.run.run, block.step, block.slot);
+  }
+  static auto key(const std::pair<BlockName, Digest>& version) {
+    return std::tuple_cat(key(version.first), std::tie(version.second));
+  }
+  template <class T>
+  bool operator()(const T& one, const T& other) const {
+    return key(one) < key(other);
+  }
+};
+
 class History {
  public:
   explicit History(World& world) : world(world), scheduler(world.scheduler) {}
@@ -54,13 +69,13 @@ class History {
   Scheduler& scheduler;
   Cluster* cluster = nullptr;
   uint64_t least_striped_bytes = kLeastStripedBytes;  // For shared uplinks.
-  std::map<RunId, RunFacts> runs;
+  std::map<RunId, RunFacts, ByName> runs;
   std::deque<Version> versions;  // By label.
   // Synced by a quorum under one ballot, or carried into a configuration that has won.
-  std::map<BlockName, Digest> decided;
+  std::map<BlockName, Digest, ByName> decided;
 
  private:
-  std::map<std::pair<BlockName, Digest>, Label> labels_;
+  std::map<std::pair<BlockName, Digest>, Label, ByName> labels_;
 };
 
 inline std::string to_text(const BlockName& block) {

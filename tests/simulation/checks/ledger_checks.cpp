@@ -194,10 +194,10 @@ void LedgerChecks::on_run_left(const KvChange& change) {
                            (!run.entry.closed || files.is_durable(layout::closed(id))),
                        "only_a_stored_run_leaves", "{} leaves before it is put away", to_string(id));
     const auto is_unpublished = [&, &id = id](const auto& item) {
-      return item.first.run == id && !history_.is_published(item.first);
+      return id.finds(item.first.run) && !history_.is_published(item.first);
     };
     const auto is_about_it = [&, &id = id](const std::string& note) {
-      return read_note(files, note, false).value_or(RunId()) == id;
+      return id.finds(read_note(files, note, false).value_or(RunId()));
     };
     scheduler_.require(std::ranges::none_of(history_.decided, is_unpublished) ||
                            std::ranges::any_of(list_notes(files, {}).value().present, is_about_it),

@@ -11,6 +11,7 @@ Task<> DishonestClient::play() {
   const Open open{scene_.history.runs.at(step_.run).declaration};
   const Result<Opened> opened = co_await ask(any_helper(), open);
   if (!opened) co_return;
+  step_.run.uid = opened->uid;
   co_await commit_unstaged_bytes(0);
   co_await offer_parity_of_unstaged_bytes();
   co_await reuse_a_ballot(1);
