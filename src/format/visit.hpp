@@ -22,16 +22,25 @@ struct Seat {
   MSGPACK_DEFINE(launch, rank, ranks, end, returned, awaited, exiting, program, is_worker)
 };
 
+// Something wrong with a step that was published all the same.
+struct StepRemark {
+  StepIndex step = 0;
+  std::string message;
+  auto operator<=>(const StepRemark&) const = default;
+  MSGPACK_DEFINE(step, message)
+};
+
 struct Visit {
   uint64_t writer = 0;  // Random, for each process.
   uint64_t serial = 0;  // The highest counts.
   bool leaving = false;
   std::optional<Seat> seat;
-  std::optional<StepSlot> slip;   // A block that it seems to have left out by mistake.
-  std::optional<StepIndex> last;  // The run ends with this step.
-  bool is_dead = false;           // The run went idle before it left.
-  bool was_dead = false;          // It has spoken since, so it was only suspended.
-  MSGPACK_DEFINE(writer, serial, leaving, seat, slip, last, is_dead, was_dead)
+  std::optional<StepSlot> slip;      // A block that it seems to have left out by mistake.
+  std::optional<StepIndex> last;     // The run ends with this step.
+  bool is_dead = false;              // The run went idle before it left.
+  bool was_dead = false;             // It has spoken since, so it was only suspended.
+  std::optional<StepRemark> remark;  // From the step's assembler. Such a visit says nothing else.
+  MSGPACK_DEFINE(writer, serial, leaving, seat, slip, last, is_dead, was_dead, remark)
 };
 
 }  // namespace tp

@@ -22,7 +22,7 @@ RunProgress read_member(const Declaration& declaration, const Member& member, co
   RunProgress progress{.published = ledger.published(),
                        .problem = member.problem.message,
                        .problem_is_permanent = member.problem.permanent,
-                       .remark = member.remark,
+                       .remark = member.roster.roster().remark(),
                        .has_open_steps = ledger.has_votes(),
                        .last = member.last(),
                        .end = ledger.end()};

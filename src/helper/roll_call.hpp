@@ -3,17 +3,9 @@
 #pragma once
 
 #include "ledger/members.hpp"
+#include "ledger/roster_survey.hpp"
 
 namespace tp {
-
-struct Survey {
-  static constexpr uint16_t kType = 44;
-  using Reply = RunProgress;  // As far as this member's own votes show.
-  MemberRef to;
-  std::vector<Visit> visits;
-  StepIndex from = 0;  // The steps before it are known to be complete.
-  MSGPACK_DEFINE(to, visits, from)
-};
 
 class RollCall {
  public:

@@ -69,7 +69,6 @@ class Member : public std::enable_shared_from_this<Member> {
   std::function<void(const Handoff&)> on_handoff;
   bool assembling = false;
   StepProblem problem;
-  StepRemark remark;  // The latest, for the run's writers.
 
  private:
   void describe(const LedgerConfig& config);

@@ -29,7 +29,6 @@ Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) 
   node_.rpc.serve<Published>(Access::kPoolKey, [this](const Published& notice, const Caller& /*caller*/) {
     const auto member = addressed(notice.to);
     if (!member) return;
-    if (!notice.remark.message.empty()) member->remark = notice.remark;
     node_.published.note(member->name().origin, notice.published - 1, notice.blocks);
     if (notice.handoff && member->on_handoff) member->on_handoff(*notice.handoff);
     member->advance(notice.published);

@@ -233,10 +233,9 @@ struct Published {
   static constexpr uint16_t kType = 37;
   MemberRef to;
   StepIndex published = 0;
-  StepRemark remark;
   std::vector<BlockDigest> blocks;  // These two are about the last of them, and come only from its assembler.
   std::optional<Handoff> handoff;
-  MSGPACK_DEFINE(to, published, remark, blocks, handoff)
+  MSGPACK_DEFINE(to, published, blocks, handoff)
 };
 
 // Asks for digests of a published step. The answer is empty if the helper does not remember them.

@@ -26,6 +26,11 @@ void Roster::count(const Visit& visit, int times) {
 }
 
 bool Roster::note(Visit visit) {
+  if (visit.remark) {
+    const bool is_later = remark_ < *visit.remark;
+    if (is_later) remark_ = std::move(*visit.remark);
+    return is_later;
+  }
   if (writers_.size() >= kMostWriters && !writers_.contains(visit.writer)) return false;
   const auto [entry, is_new] = writers_.try_emplace(visit.writer);
   Visit& known = entry->second;
@@ -127,6 +132,7 @@ LaunchRoll Roster::roll_of(const Seat& asker) const {
 
 std::vector<Visit> Roster::visits() const {
   std::vector<Visit> visits;
+  if (!remark_.message.empty()) visits.push_back({.remark = remark_});
   for (const bool has_gone : {false, true}) {
     for (const auto& [writer, visit] : writers_) {
       if ((visit.leaving || matters_little(visit)) == has_gone && visits.size() < kMostHandedOver)

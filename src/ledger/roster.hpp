@@ -15,6 +15,7 @@ class Roster {
   bool note(Visit visit);
   // It covers the launches of these visitors.
   [[nodiscard]] Roll roll(const std::vector<Visit>& visitors) const;
+  [[nodiscard]] const StepRemark& remark() const { return remark_; }  // The latest.
   // For a handover. They are too few to hold it up, so a very large roster loses some, departed writers
   // first.
   [[nodiscard]] std::vector<Visit> visits() const;
@@ -39,6 +40,7 @@ class Roster {
   [[nodiscard]] LaunchRoll roll_of(const Seat& asker) const;
 
   std::map<uint64_t, Visit> writers_;
+  StepRemark remark_;
   uint64_t present_ = 0;
   uint64_t dead_ = 0;
   uint64_t revived_ = 0;

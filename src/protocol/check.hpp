@@ -73,13 +73,6 @@ struct Roll {
   MSGPACK_DEFINE(seen, present, slips, launches, forerunners, visits)
 };
 
-// Something wrong with a step that was published all the same.
-struct StepRemark {
-  StepIndex step = 0;
-  std::string message;
-  MSGPACK_DEFINE(step, message)
-};
-
 struct RunProgress {
   enum class State : uint8_t {
     kOpen = 0,

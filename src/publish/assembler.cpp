@@ -5,6 +5,7 @@
 
 #include "format/labels.hpp"
 #include "hold/reserve.hpp"
+#include "ledger/roster_survey.hpp"
 #include "ledger/succession.hpp"
 #include "ledger/tenancy.hpp"
 #include "node/tidy.hpp"
@@ -131,7 +132,6 @@ Task<Result<Publication>> Assembler::attempt(RunRef run, StepIndex step, std::ve
   const StepName name{run->declaration.id, step};
   Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, name);
   if (!published) co_return fail(published.error());
-  std::string remark;
   if (!*published) {
     Result<Publication> publication = co_await assemble(run, name, std::move(votes));
     if (publication && publication->kind == Publication::Kind::kByThisHelper) {
@@ -145,10 +145,9 @@ Task<Result<Publication>> Assembler::attempt(RunRef run, StepIndex step, std::ve
         co_return fail(Code::kUnavailable, "cannot read the manifest back");
       co_return publication;
     }
-    if (publication && publication->visible()) remark = std::move(publication->remark);
   }
   node_.count("step_published_by_another");
-  co_return Publication{Publication::Kind::kByAnother, {}, std::move(remark)};
+  co_return Publication{Publication::Kind::kByAnother};
 }
 
 Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::vector<Vote> votes) {
@@ -171,6 +170,11 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     node_.count("step_badly_tiled");
     co_return Publication{Publication::Kind::kBadTiling,
                           problem_of(std::move(fault->message), std::move(fault->slots), true)};
+  }
+  if (!remark.empty()) {
+    const StepRemark dispute{step.step, remark};
+    const Result<> recorded = co_await record_remark(node_, run, dispute);
+    if (!recorded) co_return fail(recorded.error());
   }
   const bool is_last_try = next_[step.run].failed_analyses + 1 >= kMostAnalysisTries;
   const Result<> analysed = co_await analyst_.analyse(declaration, manifest, is_last_try);
@@ -195,7 +199,6 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     spdlog::warn("in step {} of {}, {}", declaration.step_number(step.step), to_string(step.run), remark);
   co_return Publication{*created ? Publication::Kind::kByThisHelper : Publication::Kind::kByAnother,
                         {},
-                        std::move(remark),
                         node_.loop.now() - writing};
 }
 

@@ -17,7 +17,6 @@ struct Publication {
   };
   Kind kind = Kind::kWaiting;
   StepProblem problem;
-  std::string remark{};    // What its writers did wrong, though it is published.
   Duration store_time{0};  // That this helper took to write the manifest.
   // If so, its manifest is durable and its folder is tidy.
   [[nodiscard]] bool visible() const { return kind <= Kind::kByAnother; }

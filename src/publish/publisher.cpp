@@ -182,7 +182,6 @@ Task<> Publisher::try_step(StepIndex step) {
   Result<Publication> publication = co_await assembler_.publish(run_, step, std::move(*votes));
   member_->assembling = false;
   if (publication && publication->visible()) {
-    if (!publication->remark.empty()) member_->remark = {step, std::move(publication->remark)};
     if (publication->kind != Publication::Kind::kByThisHelper) co_return announce({.published = step + 1});
     const bool is_backup = lead_.rank_of(position_) != 0;
     const bool is_behind = member_->acceptor().open_steps() > 2;
@@ -212,7 +211,6 @@ void Publisher::on_handoff(const Handoff& news) {
 }
 
 void Publisher::announce(Published notice) {
-  notice.remark = member_->remark;
   for (const Identity& other : run_->ledger.members) {
     if (other.id == node_.self.id) continue;
     notice.to = {member_->run(), config(), other.id};

@@ -173,7 +173,7 @@ def test_a_removed_run_s_handle_cannot_send_to_its_namesake(shared_pool):
             client.close()
 
 
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=known("it is kept only in memory"))])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_writer_hears_of_a_step_s_two_times_after_its_ledger_has_moved(make_pool, restarts):
     """Blocks 1 and 2 of 40 do not make their writer keep watch, so it first asks as it closes."""
     pool = make_pool(3)
@@ -186,9 +186,5 @@ def test_a_writer_hears_of_a_step_s_two_times_after_its_ledger_has_moved(make_po
         if restarts:
             pool.down()
             pool.up()
-        try:
+        with pytest.raises(tidepool.InvalidBlock, match="disagree on the time"):
             client.close()
-        except tidepool.InvalidBlock as error:
-            assert "disagree on the time" in str(error)
-        else:
-            raise Shown
