@@ -1,15 +1,11 @@
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "admin/admin_client.hpp"
 #include "admin/services.hpp"
 #include "cli/results_options.hpp"
+#include "ledger/chain.hpp"
 #include "ledger/messages.hpp"
-#include "ledger/old_runs.hpp"
-#include "ledger/succession.hpp"
 #include "local/local_pool.hpp"
-#include "store/adoption.hpp"
 
 namespace tp::cli::adopt_command {
 namespace {
@@ -45,30 +41,14 @@ Result<> adopt(const RunOptions& options) {
   const Result<Run> run = options.open_unambiguous();
   if (!run) return fail(run.error());
   const PoolName name = local::name_of_pool(*pool, options.store);
-  const Result<Claimable> claimable = check_claim(run->store(), run->id(), name, 0);
-  if (!claimable && claimable.error().code != Code::kConflict) return fail(claimable.error());
-  const Result<LedgerConfig> foreign = foreign_members(run->store(), run->id(), name);
-  const Result<LedgerConfig> own = newest_in_store(run->store(), run->id(), name);
-  for (const Result<LedgerConfig>& record : {foreign, own}) {
-    if (!record && record.error().code != Code::kCorrupt) return fail(record.error());
-  }
-  // The claim has this pool's former name, if its key has changed or its folder has moved.
-  const bool is_served_here = own && foreign && !own->parked() && own->generation >= foreign->generation;
-  const Result<OldLedger> old = find_old_ledger(run->store(), run->id(), name, 0);
-  if (!old) return fail(old.error());
-  if ((claimable && *old != OldLedger::kClaimed) || is_served_here) {
+  const Result<StoredRun> stored = read_run(run->store(), run->id());
+  if (!stored) return fail(stored.error());
+  if (check_pool(run->id(), stored->head, name)) {
     fmt::print("No other pool has {}.\n", to_string(run->id()));
     return {};
   }
-  if (Result<> gone = check_gone(*pool, foreign.value_or(LedgerConfig()).members); !gone) return gone;
-  return adopt_run(run->store(), run->id(), name).map([&] {
-    std::this_thread::sleep_for(kClaimLasts + kClaimLasts / 10);  // The pool may be alive after all.
-    fmt::print(
-        "Adopted {}. Send its unpublished steps again.\n"
-        "If its former pool may only be cut off from the store, end the jobs that send to it: what it "
-        "acknowledges now is lost.\n",
-        to_string(run->id()));
-  });
+  if (Result<> gone = check_gone(*pool, stored->head.members); !gone) return gone;
+  return fail(Code::kConflict, "a run never has two pools; go on under another run name");
 }
 
 Action define(CLI::App& app) {

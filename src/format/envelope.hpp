@@ -11,7 +11,7 @@ enum class FileKind : uint8_t {
   kRecord = 2,
   kPackIndex = 3,
   kManifest = 4,
-  kLedgerEntry = 5,
+  kLedgerEntry = 5,  // Of earlier releases.
   kLedgerSnapshot = 6,
   kOwner = 7,
   kShardMarker = 8,
@@ -22,6 +22,8 @@ enum class FileKind : uint8_t {
   kLaunch = 13,
   kClosing = 14,
   kRunOrder = 15,
+  kLedgerCopy = 16,
+  kEpoch = 17,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

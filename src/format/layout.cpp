@@ -63,6 +63,9 @@ std::string ledger(const RunId& run, uint64_t generation) {
   return ledger_folder(run) + '/' + numbered(generation);
 }
 
+std::string epoch_folder(const RunId& run) { return run_folder(run) + "/epochs"; }
+std::string epoch(const RunId& run, uint64_t number) { return epoch_folder(run) + '/' + numbered(number); }
+
 std::string claim(const RunId& run, uint64_t generation) {
   return run_folder(run) + "/claims/" + numbered(generation);
 }

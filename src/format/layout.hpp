@@ -6,18 +6,16 @@
 //   NAME/RUN/closed                 (present once the run is closed; tells how it stood then)
 //   NAME/RUN/manifests/INDEX        (12 digits)
 //   NAME/RUN/steps/INDEX/FILE       (packs and attachments)
-//   NAME/RUN/ledgers/GENERATION     (12 digits)
-//   NAME/RUN/claims/GENERATION      (the pool that went on from that snapshot)
-//   NAME/RUN/claims/GENERATION.free (empty; the ledger was parked at that snapshot)
-//   NAME/RUN/members/GENERATION-POOL  (the helpers that had the ledger then)
-//   NAME/RUN/successors/CONFIG      (the configuration that replaced that one; only earlier releases wrote
-//   it) NAME/RUN/finished               (empty; its writers ended it) NAME/RUN/deleted                (empty;
-//   present once the whole run is deleted) NAME/RUN/deleted-FROM-TO        (empty; the steps from one index
-//   to just below the other are deleted) NAME/RUN/intact                 (empty; absent while steps are
-//   deleted from a store that takes no write) NAME/.launches/MARK/N           (12 digits; when that launch
-//   with the mark last showed life) NAME/.launches/MARK/seats/...   (which process started the launch's ranks
-//   on each machine) NAME/.launches/MARK/starters/...  (which launch each such process belongs to)
-//   .unfinished/POOL/NOTE           (names a run that has left that pool with unpublished blocks)
+//   NAME/RUN/epochs/NUMBER          (12 digits; a link of the run's chain)
+//   NAME/RUN/ledgers/NUMBER         (12 digits; the snapshot that was made for that epoch)
+//   NAME/RUN/finished               (empty; its writers ended it)
+//   NAME/RUN/deleted                (empty; present once the whole run is deleted)
+//   NAME/RUN/deleted-FROM-TO        (empty; the steps from one index to just below the other are deleted)
+//   NAME/RUN/intact                 (empty; absent while steps are deleted from a store that takes no write)
+//   NAME/.launches/MARK/N           (12 digits; when that launch with the mark last showed life)
+//   NAME/.launches/MARK/seats/...   (which process started the launch's ranks on each machine)
+//   NAME/.launches/MARK/starters/...  (which launch each such process belongs to)
+//   .unfinished/POOL/NOTE           (names a run that is open, or has unpublished blocks)
 #pragma once
 
 #include "format/declaration.hpp"
@@ -42,6 +40,9 @@ std::string step_folder(const RunId& run, StepIndex step);
 std::string step_file(const RunId& run, StepIndex step, std::string_view file);
 std::string ledger_folder(const RunId& run);
 std::string ledger(const RunId& run, uint64_t generation);
+std::string epoch_folder(const RunId& run);
+std::string epoch(const RunId& run, uint64_t number);
+// Only earlier releases wrote these three.
 std::string claim(const RunId& run, uint64_t generation);
 std::string free(const RunId& run, uint64_t generation);
 std::string successor(const RunId& run, uint64_t config);

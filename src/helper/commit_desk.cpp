@@ -21,7 +21,7 @@ template <class Request>
 Result<RunRef> CommitDesk::screen(const Request& request, const Principal& who) {
   const RunId& id = request.step.run;
   Result<RunRef> run = node_.directory.run_for(id, who);
-  if (run ? (*run)->ledger.parked() && !(*run)->closed : run.error().code == Code::kNotFound) wake_run_(id);
+  if (run ? (*run)->ledger.parked() && !(*run)->closed() : run.error().code == Code::kNotFound) wake_run_(id);
   if (!run) return fail(node_.removed.refusal(id, run.error(), node_.loop.now()));
   if (request.blocks.size() > kMaxBatchBlocks)
     return fail(Code::kInvalid, "a batch has at most {} blocks", kMaxBatchBlocks);
@@ -108,7 +108,7 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
   for (const auto& [key, staged, waited_ms] : request.blocks) {
     if (staged.binding && seals_.is_genuine(step, key, staged))
       proposals.push_back({key.slot, key.digest, true, staged.holders, staged.binding});
-    if (!staged.binding && run->closed) proposals.push_back({.slot = key.slot});
+    if (!staged.binding && run->closed()) proposals.push_back({.slot = key.slot});
   }
   const Instant deadline = came + kAnswerBy - kQueueSlack;
   for (const Proposal& proposal : proposals) {

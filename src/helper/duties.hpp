@@ -3,23 +3,35 @@
 
 #include "helper/fellow_watch.hpp"
 #include "helper/idle_watch.hpp"
+#include "ledger/handover.hpp"
 
 namespace tp {
 
+// Each goes on by itself, so one that waits for the store or for etcd holds up no other.
+enum class Chore : uint8_t {
+  kMove,    // A handover to members.
+  kPark,    // A handover to the store.
+  kRecord,  // Writing a link to the store.
+  kTell,    // Telling a tombstone's fellows.
+  kLookUp,  // Reading the store's chain.
+  kPost,    // Bringing etcd's hint up to date.
+  kLeave,   // Removing a parked run from etcd and from the directory.
+};
+inline constexpr std::array kChores{Chore::kMove,   Chore::kPark, Chore::kRecord, Chore::kTell,
+                                    Chore::kLookUp, Chore::kPost, Chore::kLeave};
+
 struct Duty {
-  enum class Kind : uint8_t {
-    kMove,     // A handover to new members, or to the store if the run is closed or the pool stops.
-    kPark,     // A handover to the store, once no sender has wanted the ledger for `delay`.
-    kResume,   // A handover from the store.
-    kRelease,  // A handover from the store to the store, which ends a claim that led to nothing.
-    kSettle,   // Publishing the complete steps of a parked ledger.
-    kLeave,    // Removing a parked run from etcd.
-  };
-  Kind kind = Kind::kMove;
-  Duration delay{0};  // Those that should act first get the time to.
-  bool sealed = false;
-  bool until_wanted = false;  // A sender's call makes it due sooner, and nothing announces such a call.
+  Duration delay{0};        // Those that should act first get the time to.
+  Aim aim = Aim::kMembers;  // Of a handover.
+  bool when_idle = false;   // The delay runs from when a sender last wanted the ledger.
   bool operator==(const Duty&) const = default;
+};
+
+// What the helper has been asked for, or has found out, about a run.
+struct Concerns {
+  bool to_resume = false;
+  bool to_close = false;
+  bool is_in_doubt = false;  // As in Handover.
 };
 
 class Duties {
@@ -28,13 +40,19 @@ class Duties {
          Duration idle_time)
       : node_(node), members_(members), fellows_(fellows), idle_(idle), idle_time_(idle_time) {}
 
-  // For a ledger that this helper has not been asked to resume.
-  [[nodiscard]] std::optional<Duty> of(const RunEntry& run) const;
+  [[nodiscard]] std::optional<Duty> of(const RunId& id, Chore chore, Concerns concerns) const;
 
  private:
-  [[nodiscard]] std::optional<Duty> as_member(const RunEntry& run, int64_t position) const;
-  [[nodiscard]] std::optional<Duty> while_parked(const RunEntry& run) const;
+  [[nodiscard]] std::optional<Duty> to_move(const RunEntry& run, Concerns concerns) const;
+  [[nodiscard]] std::optional<Duty> to_move_as_member(const RunEntry& run, int64_t position) const;
+  [[nodiscard]] std::optional<Duty> to_park(const RunEntry& run) const;
+  [[nodiscard]] std::optional<Duty> to_record(const RunId& id) const;
+  [[nodiscard]] std::optional<Duty> to_tell(const RunId& id) const;
+  [[nodiscard]] std::optional<Duty> to_post(const RunEntry& run) const;
+  [[nodiscard]] std::optional<Duty> to_leave(const RunEntry& run) const;
   [[nodiscard]] bool stands_by_for(const RunEntry& run) const;
+  [[nodiscard]] bool pool_stops() const;
+  [[nodiscard]] bool has_offer(const RunId& id) const;
 
   const Node& node_;
   const Members& members_;
@@ -42,12 +60,5 @@ class Duties {
   const IdleWatch& idle_;
   Duration idle_time_;
 };
-
-template <class Range, class... Projection>
-std::optional<int64_t> position_in(const Range& range, const HelperId& id, Projection... projection) {
-  const auto found = std::ranges::find(range, id, projection...);
-  if (found == range.end()) return std::nullopt;
-  return found - range.begin();
-}
 
 }  // namespace tp

@@ -36,7 +36,7 @@ void HealthDesk::on_run_changed(const RunId& id) {
     ledgers_.erase(id);
     return node_.traffic.forget_former_clocks(id);
   }
-  if (run->closed) senders_.forget(id);
+  if (run->closed()) senders_.forget(id);
   if (std::exchange(ledgers_[id], run->ledger.id) == run->ledger.id) return;
   const std::vector<Identity>& members = run->ledger.members;
   for (const StepAges& ages : node_.traffic.ages(id, node_.loop.now())) {

@@ -10,8 +10,6 @@
 #include "helper/operator_desk.hpp"
 #include "helper/service_check.hpp"
 #include "helper/writers_desk.hpp"
-#include "ledger/tenure.hpp"
-#include "ledger/witness.hpp"
 #include "relay/feed.hpp"
 #include "stage/intake.hpp"
 
@@ -25,7 +23,6 @@ class Helper::Parts {
               env.network, env.kv, workers_, workers_.gate()),
         proof_(node_, workers_),
         members_(node_, env.votes),
-        tenure_(node_, members_),
         proposer_(node_),
         copier_(node_),
         depot_(node_, env.records, config.staging_bytes, config.cache_bytes,
@@ -34,14 +31,12 @@ class Helper::Parts {
         analyst_(node_, std::move(config.analysis)),
         assembler_(node_, analyst_, config.least_early_flush),
         keeper_(node_, members_, proposer_, assembler_, config.ledger),
-        opener_(node_, keeper_),
-        old_copies_(node_, members_, proposer_, std::bind_front(&Opener::wake, &opener_)),
-        witness_(node_, members_, old_copies_),
+        opener_(node_, members_, keeper_),
         seals_(config.seal_key),
         intake_(node_, depot_, copier_, seals_, std::bind_front(&Opener::wake, &opener_)),
         commit_desk_(node_, proposer_, seals_, std::bind_front(&Opener::wake, &opener_)),
         front_desk_(node_, opener_),
-        operator_desk_(node_),
+        operator_desk_(node_, members_, keeper_),
         service_check_(node_, env.kv),
         writers_desk_(node_, members_),
         launch_desk_(node_),
@@ -107,9 +102,7 @@ class Helper::Parts {
     if (assembler_.is_writing()) return "it is writing a manifest";
     if (membership_.displaced()) return nullptr;
     if (!membership_.in_effect()) return "etcd does not answer";
-    if (opener_.is_entering()) return "it is opening a run";
     if (!keeper_.is_free()) return "it has ledgers to hand over";
-    if (!witness_.is_free()) return "its disk has votes that neither etcd nor the store accounts for";
     return nullptr;
   }
 
@@ -119,6 +112,7 @@ class Helper::Parts {
     membership_.update();
     depot_.drain();
     intake_.close();
+    keeper_.drain();
     Instant logged = node_.loop.now();
     while (const char* obstacle = drain_obstacle()) {
       if (node_.loop.now() - logged >= kLogPeriod) {
@@ -127,6 +121,7 @@ class Helper::Parts {
       }
       co_await sleep(node_.loop, kCheckPeriod);
     }
+    members_.close();
     co_await membership_.leave();
     node_.count("drained");
     node_.loop.post(std::move(done));
@@ -136,7 +131,6 @@ class Helper::Parts {
   Node node_;
   StoreProof proof_;
   Members members_;
-  Tenure tenure_;
   Proposer proposer_;
   Copier copier_;
   Depot depot_;
@@ -144,8 +138,6 @@ class Helper::Parts {
   Assembler assembler_;
   Keeper keeper_;
   Opener opener_;
-  OldCopies old_copies_;
-  Witness witness_;
   Seals seals_;
   Intake intake_;
   CommitDesk commit_desk_;

@@ -22,7 +22,7 @@ IdleWatch::IdleWatch(Node& node, Members& members, Duration idle_time)
     caller.reply(NoReply{});
   });
   node_.rpc.serve<Wanted>(Access::kPoolKey, [this](const Wanted& notice, const Caller& /*caller*/) {
-    if (const auto member = current_member(notice.run)) member->asked_to_vote = node_.loop.now();
+    if (const auto member = current_member(notice.run)) members_.want(*member);
   });
   node_.rpc.serve<IsWanted>(Access::kPoolKey, [this](const IsWanted& question, const Caller& caller) {
     const auto member = current_member(question.run);
@@ -72,7 +72,8 @@ Task<Result<>> IdleWatch::confirm_idle(RunRef run) {
       co_return fail(Code::kUnavailable, "a member has heard from its senders, or is publishing");
     if (answer.result) ++idle;
   }
-  if (idle < kQuorum) co_return fail(Code::kUnavailable, "it is idle, and too few of its members answer");
+  if (idle < run->ledger.quorum())
+    co_return fail(Code::kUnavailable, "it is idle, and too few of its members answer");
   co_return Result<>();
 }
 

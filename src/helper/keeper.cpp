@@ -2,36 +2,30 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ledger/correction.hpp"
-#include "ledger/left_runs.hpp"
-#include "ledger/old_runs.hpp"
-#include "ledger/succession.hpp"
+#include "ledger/chain.hpp"
+#include "ledger/look_up.hpp"
+#include "ledger/tombstones.hpp"
 #include "publish/settle.hpp"
-#include "store/claims.hpp"
 
 namespace tp {
 namespace {
 
-using Kind = Duty::Kind;
-
 constexpr Duration kReviewPause = 10ms;
-constexpr Duration kLookForSenders = 50ms;
-constexpr Duration kDriverPatience = 150ms;
+constexpr Duration kTargetPatience = 150ms;
 constexpr Duration kPauseAfterSuccess = 1s;
-constexpr Duration kLongestPause = 2s;
+constexpr Duration kLongestDutyPause = 2s;
 constexpr Duration kWishTime = 5s;
-constexpr Duration kResumeTime = 1s;    // That a drainer gives other helpers, before it ends a claim.
-constexpr Duration kReleaseTime = 10s;  // That it waits for a store that hangs.
-constexpr Duration kSendingTime = 1s;   // A run counts as sending for this long after a vote.
+constexpr Duration kSendingTime = 1s;  // A run counts as sending for this long after a vote.
 constexpr size_t kUrgentMoves = 32;
 constexpr size_t kOtherMoves = 4;
 constexpr size_t kResumes = 16;
-constexpr size_t kUrgentStoreWork = 8;
-constexpr size_t kOtherStoreWork = 8;
+constexpr size_t kStoreWork = 8;
+constexpr size_t kUrgentLinks = 8;
+constexpr size_t kOtherLinks = 2;  // The store's other work must not wait for these.
+constexpr size_t kNews = 16;
 constexpr Duration kChoosyTime = 6s;  // Every member has tried by then, and any link must do.
 
-// A backlog can take any time to publish. It then goes on as an open run's does, and keeps no other run
-// waiting.
+// Many steps' records can take any time to store. That then keeps no other run waiting.
 Task<> give_up_turn(Loop& loop, std::optional<WorkQueue::Ticket>& ticket) {
   constexpr Duration kLongestTurn = 1s;
   co_await sleep(loop, kLongestTurn);
@@ -59,36 +53,36 @@ Keeper::Keeper(Node& node, Members& members, Proposer& proposer, Assembler& asse
       review_(node.loop),
       moves_(node.loop, kUrgentMoves, kOtherMoves),
       resumes_(node.loop, kResumes, 0),
-      store_work_(node.loop, kUrgentStoreWork, kOtherStoreWork) {
+      store_work_(node.loop, kStoreWork, kStoreWork),
+      links_(node.loop, kUrgentLinks, kOtherLinks),
+      news_(node.loop, kNews, kNews) {
   node_.directory.observe([this] {
     if (node_.directory.helpers_changed()) review_all_soon();
     for (const RunId& run : node_.directory.changed_runs()) review_soon(run);
   });
   members_.observe([this](const RunId& run) { review_soon(run); });
+  node_.rpc.serve<HasOtherEtcd>(Access::kPoolKey, [this](HasOtherEtcd request, const Caller& caller) {
+    scope_.spawn(answer_other_etcd(node_, request, caller));
+  });
   scope_.spawn(review_runs());
 }
 
 void Keeper::wake(const RunId& run) {
-  wished_until_[run] = node_.loop.now() + kWishTime;
+  wishes_[run].resume_until = node_.loop.now() + kWishTime;
+  review_soon(run);
+}
+
+void Keeper::close(const RunId& run) {
+  wishes_[run].close_until = node_.loop.now() + kWishTime;
   review_soon(run);
 }
 
 bool Keeper::is_free() const {
-  const auto is_swapping = [](const auto& item) {
-    return item.second.handover && item.second.handover->may_win();
-  };
-  if (unrecorded_ > 0 || members_.awaits_handover() || std::ranges::any_of(tending_, is_swapping))
-    return false;
-  return std::ranges::none_of(node_.directory.runs(), [this](const auto& item) {
-    const RunEntry& run = *item.second;
-    if (may_have_claimed(run) && node_.loop.now() < wished_until_.at(item.first) + kReleaseTime) return true;
-    if (position_in(run.ledger.members, node_.self.id, &Identity::id)) return true;
-    const bool nobody_stays = node_.directory.ring().empty();
-    if (nobody_stays ? run.settlers.empty() : !position_in(run.settlers, node_.self.id)) return false;
-    const auto tending = tending_.find(item.first);
-    if (tending == tending_.end() || tending->second.settle_tried != run.modified) return true;
-    return nobody_stays && tending->second.settle_may_succeed;
-  });
+  const auto may_stay_behind = [this](const auto& copy) { return may_leave_behind(node_, *copy); };
+  return std::ranges::all_of(members_.all(), may_stay_behind) &&
+         std::ranges::none_of(node_.directory.runs(), [this](const auto& item) {
+           return item.second->ledger.position_of(node_.self.id) || duty(item.first, Chore::kPost);
+         });
 }
 
 void Keeper::review_soon(const RunId& run) {
@@ -103,163 +97,158 @@ void Keeper::review_all_soon() {
 
 Task<> Keeper::review_runs() {
   for (;;) {
-    co_await review_;
-    std::erase_if(wished_until_, [this](const auto& item) {
-      const RunRef run = node_.directory.run(item.first);
-      return !run || run->takes_votes() || run->closed;
+    co_await review_.until(wishes_.empty() ? Instant::max() : node_.loop.now() + kWishTime);
+    std::erase_if(wishes_, [this](const auto& item) {
+      const bool is_over = std::max(item.second.resume_until, item.second.close_until) <= node_.loop.now();
+      if (is_over) to_review_.insert(item.first);
+      return is_over;
     });
-    for (const RunId& id : std::exchange(to_review_, {})) review(id);
     if (std::exchange(review_all_, false)) {
-      for (const auto& [id, run] : node_.directory.runs()) review(id);
+      for (const auto& [id, run] : node_.directory.runs()) to_review_.insert(id);
+      for (const std::shared_ptr<Member>& copy : members_.all()) to_review_.insert(copy->run());
     }
+    for (const RunId& id : std::exchange(to_review_, {})) review(id);
     co_await sleep(node_.loop, kReviewPause);
   }
 }
 
 void Keeper::review(const RunId& id) {
+  const Copies copies = members_.of_run(id);
+  if (const std::optional<Epoch> newest = copies.empty() ? std::nullopt : members_.newest(id))
+    members_.learn(id, *newest);
+  for (const std::shared_ptr<Member>& copy : copies) {
+    if (node_.directory.loaded() && may_release(node_, *copy)) members_.handle(copy, copy_event::Released{});
+  }
   const RunRef run = node_.directory.run(id);
+  if (!run) in_doubt_.erase(id);
+  if (const auto wish = wishes_.find(id); wish != wishes_.end() && run && !run->ledger.parked())
+    wish->second.resume_until = {};
   update_publisher(id);
-  if (const auto tending = tending_.find(id); tending != tending_.end()) {
-    tending->second.changed.ring();
-  } else if (run && duty(*run)) {
-    scope_.spawn(tend(id, tending_.try_emplace(id, node_.loop).first->second));
+  for (const Chore chore : kChores) {
+    if (const auto tending = tending_.find({id, chore}); tending != tending_.end()) {
+      tending->second.changed.ring();
+    } else if (duty(id, chore)) {
+      scope_.spawn(tend(id, chore, tending_.try_emplace({id, chore}, node_.loop).first->second));
+    }
   }
 }
 
 void Keeper::update_publisher(const RunId& id) {
-  const RunRef run = node_.hearsay.run(id);
+  const RunRef run = node_.directory.run(id);
+  std::shared_ptr<Member> member = run ? members_.find(id, run->ledger.id) : nullptr;
   const auto running = publishers_.find(id);
   if (running != publishers_.end()) {
-    if (run && running->second->config() == run->ledger.id) return;
+    if (member && running->second->config() == member->config()) return;
     publishers_.erase(running);
   }
-  std::shared_ptr<Member> member = run ? members_.find(id, run->ledger.id) : nullptr;
   if (!member || member->standing() != Standing::kIntact) return;
-  publishers_[id] = std::make_unique<Publisher>(node_, proposer_, assembler_, run, std::move(member));
+  publishers_[id] = std::make_unique<Publisher>(node_, proposer_, assembler_, run, std::move(member),
+                                                [this, id] { review_soon(id); });
 }
 
-bool Keeper::is_wished(const RunEntry& run) const {
-  const auto wish = wished_until_.find(run.declaration.id);
-  return wish != wished_until_.end() && wish->second > node_.loop.now() && !run.closed && !node_.draining;
+std::optional<Duty> Keeper::duty(const RunId& id, Chore chore) const {
+  Concerns concerns{.is_in_doubt = in_doubt_.contains(id)};
+  if (const auto wish = wishes_.find(id); wish != wishes_.end()) {
+    concerns.to_resume = node_.loop.now() < wish->second.resume_until && !node_.draining;
+    concerns.to_close = node_.loop.now() < wish->second.close_until;
+  }
+  return duties_.of(id, chore, concerns);
 }
 
-bool Keeper::may_have_claimed(const RunEntry& run) const {
-  return run.ledger.parked() && !run.closed && wished_until_.contains(run.declaration.id);
-}
-
-std::optional<Duty> Keeper::duty(const RunEntry& run) const {
-  if (!run.takes_votes() && is_wished(run)) return Duty{Kind::kResume};
-  if (may_have_claimed(run))
-    return Duty{Kind::kRelease, node_.directory.ring().size() < kQuorum ? 0s : kResumeTime};
-  return duties_.of(run);
+uint64_t Keeper::epoch_of(const RunId& id) const {
+  const RunRef run = node_.directory.run(id);
+  return run ? run->ledger.number : 0;
 }
 
 // A second driver would only slow down one that is copying a large ledger.
-Instant Keeper::earliest_start(const RunEntry& run, const Duty& duty) const {
-  const std::shared_ptr<Member> member = members_.find(run.declaration.id, run.ledger.id);
-  if (!member) return {};
-  return (duty.kind == Kind::kPark ? member->asked_to_vote : member->copied) + duty.delay;
+Instant Keeper::earliest_start(const RunId& id, Chore chore, const Duty& duty) const {
+  Instant since = Instant::min();
+  for (const std::shared_ptr<Member>& copy : members_.of_run(id)) {
+    if (chore > Chore::kPark || copy->life().is_over()) continue;
+    since = std::max(since, duty.when_idle ? copy->asked_to_vote : copy->copied);
+  }
+  return since + duty.delay;
 }
 
-void Keeper::queue(std::optional<WorkQueue::Ticket>& ticket, const RunEntry& run, const Duty& duty,
-                   Tending& tending) {
-  if (duty.kind == Kind::kMove && !run.closed) {
-    ticket.emplace(moves_, tending.changed,
-                   [this, member = members_.find(run.declaration.id, run.ledger.id)] {
-                     return member && node_.loop.now() < member->asked_to_vote + kSendingTime;
-                   });
-  } else if (duty.kind == Kind::kResume) {
-    ticket.emplace(resumes_, tending.changed, true);
+void Keeper::queue(std::optional<WorkQueue::Ticket>& ticket, const RunId& id, Chore chore, const Duty& duty,
+                   Bell called) {
+  const RunRef run = node_.directory.run(id);
+  if (chore == Chore::kMove && !run->ledger.parked()) {
+    ticket.emplace(moves_, called, [this, aim = duty.aim, member = members_.find(id, run->ledger.id)] {
+      return aim == Aim::kClose || (member && node_.loop.now() < member->asked_to_vote + kSendingTime);
+    });
+  } else if (chore == Chore::kMove && duty.aim != Aim::kClose) {
+    ticket.emplace(resumes_, called, true);
+  } else if (chore == Chore::kTell || chore == Chore::kPost) {
+    ticket.emplace(news_, called, chore == Chore::kTell);
+  } else if (chore == Chore::kRecord) {
+    ticket.emplace(links_, called, node_.draining || !run || run->ledger.parked());
   } else {
-    const bool awaited = duty.kind != Kind::kLeave && (run.closed || node_.draining);
-    ticket.emplace(store_work_, tending.changed, awaited);
+    ticket.emplace(store_work_, called, chore != Chore::kLeave && !duty.when_idle);
   }
 }
 
-Task<> Keeper::tend(RunId id, Tending& tending) {
-  std::optional<std::pair<Revision, Duty>> task;
+Task<> Keeper::tend(RunId id, Chore chore, Tending& tending) {
+  std::optional<std::pair<uint64_t, Duty>> task;
   std::optional<WorkQueue::Ticket> ticket;
   Instant due;
-  int failures = 0;
   std::string last_error;
-  for (;;) {
-    const RunRef run = node_.directory.run(id);
-    const std::optional<Duty> duty = run ? this->duty(*run) : std::nullopt;
-    if (!duty) break;
-    if (task != std::pair(run->modified, *duty)) {
-      task.emplace(run->modified, *duty);
-      due = node_.loop.now() + (duty->kind == Kind::kPark ? 0ms : duty->delay);
-      tending.first_due = due;
-      failures = 0;
+  while (const std::optional<Duty> duty = this->duty(id, chore)) {
+    if (task != std::pair(epoch_of(id), *duty)) {
+      task.emplace(epoch_of(id), *duty);
+      tending.first_due = due = node_.loop.now() + (duty->when_idle ? 0ms : duty->delay);
+      tending.failures = 0;
       ticket.reset();
     }
-    const Instant start = std::max(due, earliest_start(*run, *duty));
+    const Instant start = std::max(due, earliest_start(id, chore, *duty));
     const bool is_due = node_.loop.now() >= start;
     if (!is_due) ticket.reset();
-    if (is_due && !ticket) queue(ticket, *run, *duty, tending);
+    if (is_due && !ticket) queue(ticket, id, chore, *duty, tending.changed);
     if (!ticket || !ticket->has_turn()) {
-      const Instant look = duty->until_wanted ? node_.loop.now() + kLookForSenders : Instant::max();
-      co_await tending.changed.until(is_due ? look : std::min(start, look));
+      co_await tending.changed.until(is_due ? Instant::max() : start);
       continue;
     }
     Scope timer;
-    if (duty->kind == Kind::kSettle) timer.spawn(give_up_turn(node_.loop, ticket));
-    const Result<> done = co_await perform(run, *duty, failures, tending);
+    if (chore == Chore::kPark) timer.spawn(give_up_turn(node_.loop, ticket));
+    const Result<> done = co_await perform(id, chore, *duty, tending);
     ticket.reset();
-    const bool is_rescue = run->closed && failures % 2 == 1;  // The store's error says more.
-    if (!done && failures > 1 && !is_rescue &&
-        std::exchange(last_error, done.error().message) != done.error().message) {
+    review_soon(id);
+    const bool is_ledgers = chore == Chore::kMove || chore == Chore::kPark || chore == Chore::kLookUp;
+    if (!done && is_ledgers && (tending.failures > 1 || done.error().permanent()) &&
+        std::exchange(last_error, done.error().message) != done.error().message)
       spdlog::warn("the ledger of {} waits: {}", to_string(id), last_error);
-      // An earlier release's member has no publisher, and `status` shows this instead.
-      if (const auto member = members_.find(id, run->ledger.id); member && is_old(run->ledger))
-        member->problem.message = last_error;
-    }
     const Duration pause =
-        done ? kPauseAfterSuccess : std::min(25ms * (1 << std::min(failures++, 8)) + 0ns, kLongestPause);
-    const bool can_wait = duty->kind == Kind::kPark || duty->kind == Kind::kLeave;
+        done ? kPauseAfterSuccess
+             : std::min(25ms * (1 << std::min(tending.failures++, 8)) + 0ns, kLongestDutyPause);
+    const bool can_wait = duty->when_idle || chore == Chore::kLeave;
     due = node_.loop.now() + jittered(node_.loop, can_wait ? std::max(pause, duty->delay / 4) : pause);
   }
-  tending_.erase(id);
+  tending_.erase({id, chore});
 }
 
-Task<Result<>> Keeper::perform(RunRef run, Duty duty, int failures, Tending& tending) {
-  if (duty.kind == Kind::kLeave) co_return co_await unless_wished(run, leave(run), tending);
-  if (duty.kind == Kind::kRelease) co_return co_await release(run, tending);
-  if (duty.kind == Kind::kSettle) {
-    const Result<> settled = co_await unless_wished(run, settle(node_, assembler_, run), tending);
-    tending.settle_tried = run->modified;
-    tending.settle_may_succeed = !settled && settled.error().code >= Code::kUnavailable;
-    co_return settled;
+Task<Result<>> Keeper::perform(RunId id, Chore chore, Duty duty, Tending& tending) {
+  const RunRef run = node_.directory.run(id);
+  switch (chore) {
+    case Chore::kMove:
+    case Chore::kPark:
+      return until_overtaken(run, hand_over(run, duty, tending), tending);
+    case Chore::kRecord:
+      return record_copies(node_, members_, id);
+    case Chore::kTell:
+      return tell_fellows(node_, members_, id);
+    case Chore::kLookUp:
+      in_doubt_.erase(id);
+      return look_up(node_, members_, id);
+    case Chore::kPost:
+      return post_hint(node_, id);
+    case Chore::kLeave:
+      return leave(run);
   }
-  // An idle ledger that finds no members to go to can still go to the store.
-  const std::shared_ptr<Member> member = members_.find(run->declaration.id, run->ledger.id);
-  const bool park = duty.kind == Kind::kPark || (duty.kind == Kind::kMove && !run->closed &&
-                                                 failures % 2 == 1 && member && !idle_.is_wanted(*member));
-  if (park) {
-    const Result<> idle = co_await idle_.confirm_idle(run);
-    if (!idle) co_return idle;
-  }
-  if (duty.sealed) node_.count("handover_driven_by_sealed_member");
-  // Patience starts again now and then, so that a silent helper does not cost ever more.
-  Handover::Terms terms{duty.sealed, park, kDriverPatience * (1 << (failures % 5)), options_.page_votes};
-  terms.rescue = run->closed && failures % 2 == 1;
-  terms.disk_fails = member && members_.may_have_lost(*member);
-  if (member && !member->acceptor().sealed() && node_.loop.now() < tending.first_due + kChoosyTime)
-    terms.ballast = ballast_for(*member);
-  if (terms.ballast > 0) terms.patience = kDriverPatience;
-  Handover& handover = tending.handover.emplace(node_, run, terms, tending.turn);
-  const Result<> done = co_await handover.attempt();
-  node_.taken.note(run->declaration.id, done, node_.loop.now());
-  if (const std::optional<LedgerConfig>& next = handover.successor()) {
-    if (park) node_.count("idle_ledger_parked");
-    if (!run->ledger.parked() && !next->parked()) scope_.spawn(record(run->declaration.id, *next));
-  }
-  tending.handover.reset();
-  co_return done;
+  broken_invariant("every chore is known");
 }
 
-// Settling can take long, and a sender that comes meanwhile must not wait for it.
-Task<Result<>> Keeper::unless_wished(RunRef run, Task<Result<>> work, Tending& tending) {
+// An attempt may hang in the store, while the next epoch needs this helper.
+Task<Result<>> Keeper::until_overtaken(RunRef run, Task<Result<>> work, Tending& tending) {
   std::optional<Result<>> done;
   const auto finish = [&](Task<Result<>> task) -> Task<> {
     done = co_await task;
@@ -267,53 +256,52 @@ Task<Result<>> Keeper::unless_wished(RunRef run, Task<Result<>> work, Tending& t
   };
   Scope working;
   working.spawn(finish(std::move(work)));
-  while (!done && !is_wished(*run)) co_await tending.changed;
-  co_return done.value_or(fail(Code::kUnavailable, "a sender wants it"));
+  while (!done && epoch_of(run->declaration.id) <= run->ledger.number) co_await tending.changed;
+  co_return done.value_or(Result<>());
 }
 
-// Only a later snapshot ends a claim. Without one, no other pool could take the run, nor this one with a new
-// key.
-Task<Result<>> Keeper::release(RunRef run, Tending& tending) {
+Task<Result<>> Keeper::hand_over(RunRef run, Duty duty, Tending& tending) {
   const RunId& id = run->declaration.id;
-  const uint64_t generation = run->ledger.generation;
-  const Result<Claimable> claim =
-      co_await node_.in_store(Lane::kControl, decide_claim, id, node_.pool, generation);
-  Result<> done;
-  if (!claim && !claim.error().permanent()) done = fail(claim.error());
-  if (claim && claim->mine && claim->newest.generation == generation && !is_wished(*run)) {
-    const Handover::Terms terms{.idle = true, .patience = kDriverPatience, .page_votes = options_.page_votes};
-    Handover handover(node_, run, terms, tending.turn);
-    done = co_await handover.attempt();
-    if (handover.successor()) {
-      node_.count("unused_claim_ended");
-      co_return done;  // The wish stays until this helper has heard that it is to settle the run.
-    }
+  if (duty.when_idle) {
+    const Result<> idle = co_await idle_.confirm_idle(run);
+    if (!idle) co_return idle;
   }
-  if ((done || node_.draining) && !is_wished(*run)) wished_until_.erase(id);
+  const std::shared_ptr<Member> member = members_.find(id, run->ledger.id);
+  const bool is_sealed = member && member->acceptor().sealed();
+  if (is_sealed && member->standing() == Standing::kIntact) node_.count("handover_driven_by_sealed_member");
+  // Patience starts again now and then, so that a silent helper does not cost ever more.
+  Targets::Terms targets{kTargetPatience * (1 << (tending.failures % 5)), options_.page_votes};
+  targets.last_resort =
+      duty.aim == Aim::kStop || (duty.aim == Aim::kClose && node_.directory.ring().size() < kQuorum);
+  if (member && !is_sealed && duty.aim == Aim::kBetterMembers &&
+      node_.loop.now() < tending.first_due + kChoosyTime)
+    targets.ballast = ballast_for(*member);
+  if (targets.ballast > 0) targets.patience = kTargetPatience;
+  const auto flush = [this](RunRef parked, const MergedLedger& ledger) {
+    return flush_unpublished(node_, assembler_.flusher(), std::move(parked), ledger);
+  };
+  Handover handover(node_, members_, run, {duty.aim, targets, member && members_.may_have_lost(*member)},
+                    flush, tending.turn);
+  const Result<> done = co_await handover.attempt();
+  if (handover.is_in_doubt()) in_doubt_.insert(id);
+  if (done && this->duty(id, Chore::kPost)) scope_.spawn(post(id));
   co_return done;
 }
 
-Task<Result<>> Keeper::leave(RunRef run) {
-  if (!run->closed) {
-    const Result<bool> corrected = co_await correct_entry(node_, *run);
-    if (!corrected && corrected.error().code >= Code::kUnavailable) co_return fail(corrected.error());
-    if (corrected.value_or(false)) co_return Result<>();
-  }
-  const Result<> noted = co_await node_.in_store(Lane::kControl, note_leaving, *run, node_.pool);
-  if (!noted) co_return noted;
-  const Result<KvOutcome> outcome = co_await node_.transact(removal_of(*run));
-  if (outcome && outcome->won) node_.count("run_left");
-  co_return outcome.map([](const KvOutcome& /*won_or_superseded*/) {});
-}
+// Its driver goes first.
+Task<> Keeper::post(RunId id) { co_await post_hint(node_, std::move(id)); }
 
-// Nothing waits for this but a drain, briefly: a ledger must be able to move while the store is down. If it
-// fails, the old and new members keep trying.
-Task<> Keeper::record(RunId run, LedgerConfig next) {
-  constexpr Duration kDrainWaits = 1s;
-  const auto writing = node_.in_store(Lane::kControl, record_members, run, next, node_.pool);
-  ++unrecorded_;
-  co_await writing.within(kDrainWaits);
-  --unrecorded_;
+// The store is then all that there is of the run.
+Task<Result<>> Keeper::leave(RunRef run) {
+  const RunId& id = run->declaration.id;
+  const RunRef hint = node_.directory.hint(id);
+  if (!hint) {
+    node_.directory.forget(id);
+    co_return Result<>();
+  }
+  const Result<> recorded = co_await node_.in_store(Lane::kControl, record_epoch, id, run->ledger);
+  if (!recorded) co_return recorded;
+  co_return co_await remove_hint(node_, hint);
 }
 
 }  // namespace tp

@@ -1,10 +1,9 @@
-// Follows etcd, and does what each run's ledger needs of this helper: a publisher where it is a member, and
-// its other duties in their turn, a bounded number at once.
+// Does what each run's ledger needs of this helper: a publisher where it is a member, and its other duties in
+// their turn, a bounded number at once.
 #pragma once
 
 #include "helper/duties.hpp"
 #include "helper/work_queue.hpp"
-#include "ledger/handover.hpp"
 #include "ledger/options.hpp"
 #include "publish/publisher.hpp"
 
@@ -14,22 +13,27 @@ class Keeper {
  public:
   Keeper(Node& node, Members& members, Proposer& proposer, Assembler& assembler, LedgerOptions options);
 
-  // Has this helper try, for a few seconds, to give a parked ledger members.
+  // These two have this helper try, for a few seconds, to give a parked ledger members, or to close a run.
   void wake(const RunId& run);
+  void close(const RunId& run);
   // Puts off the parking of a ledger that has members.
   void keep(const RunId& run) { idle_.keep(run); }
-  // True if no ledger depends on this helper. The last to leave a pool see its complete steps published.
+  // Call it when node.draining has been set.
+  void drain() { review_all_soon(); }
+  // True if no ledger depends on this helper.
   [[nodiscard]] bool is_free() const;
 
  private:
+  struct Wishes {
+    Instant resume_until;
+    Instant close_until;
+  };
   struct Tending {
     explicit Tending(Loop& loop) : changed(loop) {}
     Bell changed;
-    std::optional<Revision> settle_tried;
-    bool settle_may_succeed = false;  // If it is tried again.
-    Instant first_due;                // Of its present duty.
+    int failures = 0;   // In its present duty,
+    Instant first_due;  // which was due then.
     Turn turn;
-    std::optional<Handover> handover;  // In progress.
   };
 
   void review_soon(const RunId& run);
@@ -37,31 +41,30 @@ class Keeper {
   Task<> review_runs();
   void review(const RunId& id);
   void update_publisher(const RunId& id);
-  [[nodiscard]] bool is_wished(const RunEntry& run) const;
-  [[nodiscard]] bool may_have_claimed(const RunEntry& run) const;
-  [[nodiscard]] std::optional<Duty> duty(const RunEntry& run) const;
-  [[nodiscard]] Instant earliest_start(const RunEntry& run, const Duty& duty) const;
-  void queue(std::optional<WorkQueue::Ticket>& ticket, const RunEntry& run, const Duty& duty,
-             Tending& tending);
-  Task<> tend(RunId id, Tending& tending);
-  Task<Result<>> perform(RunRef run, Duty duty, int failures, Tending& tending);
-  Task<Result<>> unless_wished(RunRef run, Task<Result<>> work, Tending& tending);
-  Task<Result<>> release(RunRef run, Tending& tending);
+  [[nodiscard]] std::optional<Duty> duty(const RunId& id, Chore chore) const;
+  [[nodiscard]] uint64_t epoch_of(const RunId& id) const;
+  [[nodiscard]] Instant earliest_start(const RunId& id, Chore chore, const Duty& duty) const;
+  void queue(std::optional<WorkQueue::Ticket>& ticket, const RunId& id, Chore chore, const Duty& duty,
+             Bell called);
+  Task<> tend(RunId id, Chore chore, Tending& tending);
+  Task<Result<>> perform(RunId id, Chore chore, Duty duty, Tending& tending);
+  Task<Result<>> until_overtaken(RunRef run, Task<Result<>> work, Tending& tending);
+  Task<Result<>> hand_over(RunRef run, Duty duty, Tending& tending);
   Task<Result<>> leave(RunRef run);
-  Task<> record(RunId run, LedgerConfig next);
+  Task<> post(RunId id);
 
   Node& node_;
   Members& members_;
   Proposer& proposer_;
   Assembler& assembler_;
   LedgerOptions options_;
-  std::map<RunId, Instant> wished_until_;  // Until the run has members, or its claim has been seen to.
-  std::map<RunId, Tending> tending_;
+  std::map<RunId, Wishes> wishes_;
+  std::set<RunId> in_doubt_;
+  std::map<std::pair<RunId, Chore>, Tending> tending_;
   std::map<RunId, std::unique_ptr<Publisher>> publishers_;
   std::set<RunId> to_review_;
   bool review_all_ = false;
   Bell review_;
-  size_t unrecorded_ = 0;  // Handovers that it has won a moment ago.
   FellowWatch fellows_{node_, [this] { review_all_soon(); }};
   IdleWatch idle_{node_, members_, options_.idle_time};
   Duties duties_{node_, members_, fellows_, idle_, options_.idle_time};
@@ -69,6 +72,8 @@ class Keeper {
   WorkQueue moves_;
   WorkQueue resumes_;
   WorkQueue store_work_;
+  WorkQueue links_;
+  WorkQueue news_;
   Scope scope_;
 };
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "async/side_by_side.hpp"
+#include "ledger/chain.hpp"
 #include "ledger/left_runs.hpp"
 #include "store/results.hpp"
 
@@ -39,7 +40,7 @@ Result<RunSummary> read_candidate(Store& store, const PoolName& pool, const std:
   if (!deleted) return fail(deleted.error());
   if (*deleted) return fail(Code::kNotFound, "{} is deleted", to_string(*run));
   const Result<RunEntry> entry = recall_run(store, *run, pool);
-  if (entry) return RunSummary{entry->declaration.id, entry->owner, {}, entry->closed};
+  if (entry) return RunSummary{entry->declaration.id, entry->owner, {}, entry->closed()};
   if (entry.error().code != Code::kCorrupt) return fail(entry.error());
   const Result<std::string> owner =
       store.read_all(layout::owner(run->name)).and_then([](const Buffer& bytes) {

@@ -1,19 +1,16 @@
 #include "helper/opener.hpp"
 
 #include "helper/declare.hpp"
-#include "ledger/correction.hpp"
-#include "ledger/fate.hpp"
-#include "ledger/left_runs.hpp"
+#include "ledger/chain.hpp"
+#include "ledger/look_up.hpp"
 #include "ledger/placement.hpp"
-#include "ledger/succession.hpp"
-#include "store/claims.hpp"
 
 namespace tp {
 namespace {
 
 constexpr Duration kOpenTime = 3s;
 constexpr Duration kLongestEntry = 60s;
-constexpr Duration kLookForConflict = 100ms;
+constexpr Duration kHintTime = 300ms;
 constexpr Duration kLookForRemoval = 100ms;  // Opening goes on while the store is down.
 constexpr size_t kEntriesAtOnce = 8;
 constexpr Duration kFirstTurn = 400ms;  // The second is twice as long, and the third three times.
@@ -36,8 +33,8 @@ std::vector<Address> in_turn(const Node& node, const RunId& run) {
 
 }  // namespace
 
-Opener::Opener(Node& node, Keeper& keeper)
-    : node_(node), keeper_(keeper), entering_(node.loop, kEntriesAtOnce) {
+Opener::Opener(Node& node, Members& members, Keeper& keeper)
+    : node_(node), members_(members), keeper_(keeper), entering_(node.loop, kEntriesAtOnce) {
   node_.directory.observe([this] {
     for (const RunId& run : node_.directory.changed_runs()) note_change(run);
     if (!node_.directory.helpers_changed()) return;
@@ -68,23 +65,20 @@ Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) con
   if (!run) return run.error().permanent() || late ? Verdict(run) : std::nullopt;
   if (const Result<> same = check_same((*run)->declaration, request.declaration); !same)
     return fail(same.error());
-  return (*run)->takes_votes() || (*run)->closed || late ? Verdict(run) : std::nullopt;
+  return !(*run)->ledger.parked() || (*run)->closed() || late ? Verdict(run) : std::nullopt;
 }
 
 Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
   const RunId id = declaration.id;
   // A new job must not be answered from the ledger of an earlier run, whose folder has just been moved away.
   if (const Result<RunRef> known = node_.directory.run_for(node_.directory.resolve(id.by_name()), who)) {
-    const auto looking = node_.in_store(Lane::kControl, whereabouts_of_entry, **known);
-    const std::optional<Result<Whereabouts>> found = co_await looking.within(kLookForRemoval);
-    const bool is_gone = found && found->value_or(Whereabouts::kInStore) != Whereabouts::kInStore;
-    if (is_gone && (*known)->ledger.parked()) {
-      const Result<bool> dropped = co_await drop_if_removed(node_, **known);
-      if (!dropped) co_return fail(dropped.error());
-      if (*dropped) co_return fail(Code::kUnavailable, "an earlier run of that name is leaving the pool");
-    } else if (is_gone && !has_living_member((*known)->ledger, node_.directory)) {
-      co_return fail(Code::kUnavailable,
-                     "an earlier run of that name is leaving the pool");  // By its driver.
+    const auto looking = node_.in_store(Lane::kControl, is_in_store, (*known)->declaration.id);
+    const std::optional<Result<bool>> found = co_await looking.within(kLookForRemoval);
+    const bool is_gone = found && !found->value_or(true);
+    if (is_gone && !has_living_member(node_.directory, (*known)->ledger)) {
+      co_await look_up(node_, members_, (*known)->declaration.id);
+      if (node_.directory.run((*known)->declaration.id))
+        co_return fail(Code::kUnavailable, "an earlier run of that name is leaving the pool");
     } else if (is_gone) {
       co_return fail(
           Code::kClosed,
@@ -96,7 +90,12 @@ Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
   keeper_.keep(node_.directory.resolve(id));
   ArrangeRun request{id, std::move(declaration), std::move(who.user)};
   if (id.uid != RunUid::kUnknown) request.declaration.reset();
-  co_return co_await pursue(std::move(request));
+  Result<RunRef> run = co_await pursue(std::move(request));
+  // The other helpers are about to get its blocks.
+  const Instant deadline = node_.loop.now() + kHintTime;
+  while (run && !node_.directory.hint((*run)->declaration.id) && node_.loop.now() < deadline)
+    co_await await_change(id, deadline);
+  co_return run;
 }
 
 Task<Result<RunRef>> Opener::pursue(ArrangeRun request) {
@@ -124,7 +123,6 @@ void Opener::wake(const RunId& run) {
 Task<> Opener::reopen(RunId run) {
   const ArrangeRun request{.run = std::move(run)};
   const Result<RunRef> outcome = co_await pursue(request);
-  node_.taken.note(request.run, outcome, node_.loop.now());
   if (!outcome && outcome.error().code == Code::kClosed) node_.removed.note(request.run, node_.loop.now());
 }
 
@@ -148,6 +146,7 @@ Task<Result<>> Opener::delegate(const ArrangeRun& request, Instant deadline) {
     }
     co_await await_change(request.run, asked < order.size() ? std::min(turn_ends, deadline) : deadline);
     for (const Result<Arranged>& answer : std::exchange(*answers, {})) {
+      if (answer && answer->run) node_.directory.learn(*answer->run);
       if (answer && !answer->refusal) continue;
       if (answer) outcome = fail(Error{*answer->refusal, answer->message});
       ++failed;
@@ -167,43 +166,28 @@ Task<> Opener::answer(ArrangeRun request, Caller caller) {
   }
   if (node_.draining) co_return caller.refuse({Code::kUnavailable, "the helper is draining"});
   const Result<RunRef> run = co_await arrange(std::move(request));
-  caller.reply(run ? Arranged{} : Arranged{run.error().code, run.error().message});
+  caller.reply(run ? Arranged{.run = **run} : Arranged{run.error().code, run.error().message});
 }
 
 Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
-  const Instant began = node_.loop.now();
-  const Instant deadline = began + kOpenTime;
+  const Instant deadline = node_.loop.now() + kOpenTime;
   const RunId name = request.run.by_name();
-  for (bool checked = false;;) {
-    const RunId id = node_.directory.resolve(request.run);
+  for (;;) {
     if (Verdict reached = verdict(request, deadline)) co_return std::move(*reached);
-    if (const Result<> ours = node_.taken.check(id, began); !ours) co_return fail(ours.error());
-    if (const RunRef run = node_.directory.run(id)) {
-      keeper_.wake(id);
-      if (!std::exchange(checked, true)) {
-        // The handover would fail likewise, but only the log would say why.
-        const auto checking =
-            node_.in_store(Lane::kControl, check_claim, id, node_.pool, run->ledger.generation);
-        const std::optional<Result<Claimable>> claim = co_await checking.within(kFirstTurn);
-        if (claim && !*claim && claim->error().code == Code::kConflict) co_return fail(claim->error());
-        continue;
-      }
+    if (const RunRef run = node_.directory.find(request.run)) {
+      keeper_.wake(run->declaration.id);
     } else if (node_.directory.loaded() && declaring_.insert(name).second) {
-      checked = true;
       const Result<> done = co_await enter(request, deadline);
-      // Whoever else waits would only declare it again.
-      while (done && !node_.directory.find(id) && node_.loop.now() < deadline)
-        co_await await_change(request.run, deadline);
       declaring_.erase(name);
-      if (done) continue;
-      note_change(id);
-      co_return fail(done.error());
+      note_change(name);
+      if (!done) co_return fail(done.error());
+      continue;
     }
-    co_await await_change(request.run, std::min(deadline, node_.loop.now() + kLookForConflict));
+    co_await await_change(request.run, deadline);
   }
 }
 
-// The store decides which declaration counts. etcd then tells every helper.
+// The store decides which declaration counts.
 Task<Result<>> Opener::enter(ArrangeRun request, Instant deadline) {
   const Turns::Turn turn = co_await entering_.take();
   if (node_.loop.now() >= deadline) co_return fail(Code::kUnavailable, "many runs are being opened");
@@ -224,13 +208,11 @@ Task<Result<>> Opener::enter(ArrangeRun request, Instant deadline) {
     co_return fail(found->error().code == Code::kNotFound && !request.declaration ? removed_error(request.run)
                                                                                   : found->error());
   const RunEntry& entry = **found;
-  if (entry.closed && request.declaration) co_return fail(closed_error(request.run));
+  if (entry.closed() && request.declaration) co_return fail(closed_error(request.run));
   if (const Result<> same = check_same(entry.declaration, request.declaration); !same) co_return same;
-  const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
-  if (!outcome)
-    co_return fail(Code::kUnavailable, "a new or idle run needs etcd: {}", outcome.error().message);
-  if (outcome->won && entry.ledger.generation > 0) node_.count("run_brought_back");
-  co_return Result<>();
+  if (entry.ledger.number > 0) node_.count("run_brought_back");
+  if (entry.ledger.parked() && !entry.closed()) keeper_.wake(entry.declaration.id);
+  co_return co_await take_in(node_, members_, entry);
 }
 
 }  // namespace tp

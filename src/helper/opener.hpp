@@ -1,6 +1,6 @@
 // Gets a run declared or brought back, and its ledger given members. Many helpers may be asked for that at
 // once, so each hands the work to the same one, which the run's name picks, and to others only when that one
-// has had its turn. Helpers that work at once do no harm: the store and etcd pick the winner.
+// has had its turn. Helpers that work at once do no harm: the store picks the winner.
 #pragma once
 
 #include "async/turns.hpp"
@@ -11,7 +11,8 @@ namespace tp {
 struct Arranged {
   std::optional<Code> refusal;  // In the reply, since the errors of a call are no verdict on the run.
   std::string message;
-  MSGPACK_DEFINE(refusal, message)
+  std::optional<RunEntry> run;  // Otherwise.
+  MSGPACK_DEFINE(refusal, message, run)
 };
 
 struct ArrangeRun {
@@ -25,16 +26,13 @@ struct ArrangeRun {
 
 class Opener {
  public:
-  Opener(Node& node, Keeper& keeper);
+  Opener(Node& node, Members& members, Keeper& keeper);
 
   // The run, once it takes blocks. If its ledger is still parked after a few seconds, the run as it is.
   Task<Result<RunRef>> open(Declaration declaration, Principal who);
   // Brings back a run that has left the pool, and has a parked ledger given members, since a sender wants it.
   // A closed run comes back closed.
   void wake(const RunId& run);
-
-  // True while it may have claimed a run that etcd does not list yet.
-  [[nodiscard]] bool is_entering() const { return !declaring_.empty(); }
 
  private:
   using Verdict = std::optional<Result<RunRef>>;
@@ -51,6 +49,7 @@ class Opener {
   Task<Result<>> enter(ArrangeRun request, Instant deadline);
 
   Node& node_;
+  Members& members_;
   Keeper& keeper_;
   std::map<RunId, Signal> delegated_;  // With the opens that wait behind the one at work.
   std::set<RunId> declaring_;

@@ -2,13 +2,10 @@
 
 #include "async/heartbeat.hpp"
 #include "helper/left_listing.hpp"
-#include "ledger/correction.hpp"
-#include "ledger/left_runs.hpp"
-#include "ledger/old_runs.hpp"
-#include "ledger/parked.hpp"
-#include "ledger/succession.hpp"
+#include "ledger/chain.hpp"
+#include "ledger/look_up.hpp"
 #include "publish/holder_census.hpp"
-#include "store/claims.hpp"
+#include "store/results.hpp"
 
 namespace tp {
 namespace {
@@ -46,8 +43,8 @@ RunStatus describe_run(const RunEntry& run, const MemberStates& states) {
   std::set<StepIndex> steps;
   for (const Vote& vote : ledger.votes) steps.insert(vote.step);
   status.open_step_count = steps.size();
-  status.settling = !run.settlers.empty();
-  status.closed = run.closed;
+  status.settling = run.ledger.kind == EpochKind::kClosing;
+  status.closed = run.closed();
   status.sequence = run.sequence;
   if (run.ledger.parked()) {
     status.complete_steps = std::ranges::count_if(steps, [&](StepIndex step) {
@@ -70,40 +67,33 @@ RunStatus describe_run(const RunEntry& run, const MemberStates& states) {
   return status;
 }
 
-// An entry from a backup of etcd can be behind the store.
-Result<RunStatus> describe_parked(Store& store, RunEntry run, const PoolName& pool) {
+// A hint from a backup of etcd can be behind the store.
+Result<RunStatus> describe_parked(Store& store, RunEntry run) {
   const RunId& id = run.declaration.id;
   const Result<bool> deleted = has_file(store, layout::deleted(id));
   if (!deleted) return fail(deleted.error());
   if (*deleted) return fail(Code::kNotFound, "{} is deleted", to_string(id));
-  const Result<bool> closed = run.closed ? true : has_file(store, layout::closed(id));
-  if (!closed) return fail(closed.error());
-  run.closed = *closed;
-  const Result<LedgerConfig> newest = newest_in_store(store, id, pool);
-  if (!newest) return fail(newest.error());
-  if (!newest->parked() && !run.closed)
+  const Result<StoredRun> stored = read_run(store, id);
+  if (!stored) return fail(stored.error());
+  if (stored->is_removed()) return fail(stored->info.error());
+  if (stored->head.number > run.ledger.number) run.ledger = stored->head;
+  if (!run.ledger.parked())
     return fail(Code::kUnavailable, "its ledger has members that etcd does not name yet");
-  if (newest->parked() && run.ledger.generation > 0 && newest->generation > run.ledger.generation) {
-    run.ledger.generation = newest->generation;
-    run.problem = {};
-  }
-  Result<ParkedLedger> parked = read_parked(store, id, run.ledger.generation);
-  if (!parked && parked.error().code == Code::kNotFound) {  // A newer one may have taken its place.
-    const Result<bool> declared = is_declared(store, id);
-    if (declared.value_or(true)) return fail(Code::kUnavailable, "{}", parked.error().message);
-  }
+  Result<MergedLedger> parked = read_snapshot(store, id, run.ledger.snapshot);
+  if (!parked && parked.error().code == Code::kNotFound)  // A newer one may have taken its place.
+    return fail(Code::kUnavailable, "{}", parked.error().message);
   if (!parked) return fail(parked.error());
   const Result<StepIndex> published = count_published(store, id);
   if (!published) return fail(published.error());
-  LedgerState state{.published = std::max(parked->ledger.published, *published),
-                    .votes = std::move(parked->ledger.votes),
-                    .problem = run.problem};
+  LedgerState state{.published = std::max(parked->published, *published), .votes = std::move(parked->votes)};
+  if (state.published == parked->published) state.problem = std::move(parked->problem);
   return describe_run(run, MemberStates{std::move(state)});
 }
 
 }  // namespace
 
-OperatorDesk::OperatorDesk(Node& node) : node_(node) {
+OperatorDesk::OperatorDesk(Node& node, Members& members, Keeper& keeper)
+    : node_(node), members_(members), keeper_(keeper) {
   serve(Access::kAnyKey, &OperatorDesk::pool_status);
   serve(Access::kAnyKey, &OperatorDesk::left_runs);
   serve(Access::kAnyKey, &OperatorDesk::run_status);
@@ -141,7 +131,7 @@ Task<Result<PoolStatus>> OperatorDesk::pool_status(GetPoolStatus /*request*/, Pr
     status.helpers.push_back({id, {}, {}, HelperState::kSilent});
   for (const auto& [id, run] : directory.runs()) {
     if (!check_owner(id.name, run->owner, who)) continue;
-    RunSummary& summary = status.runs.emplace_back(RunSummary{id, run->owner, {}, run->closed});
+    RunSummary& summary = status.runs.emplace_back(RunSummary{id, run->owner, {}, run->closed()});
     for (const Identity& member : run->ledger.members) summary.ledger.push_back(member.id);
   }
   co_return status;
@@ -167,7 +157,7 @@ Task<Result<RunStatus>> OperatorDesk::run_status(GetRunStatus request, Principal
   const Result<RunRef> run = co_await find(request.run, who);
   if (!run) co_return fail(run.error());
   if ((*run)->ledger.parked()) {
-    const auto reading = node_.in_store(Lane::kControl, describe_parked, **run, node_.pool);
+    const auto reading = node_.in_store(Lane::kControl, describe_parked, **run);
     const std::optional<Result<RunStatus>> status = co_await reading.within(kStoreTime);
     co_return status.value_or(fail(Code::kUnavailable, "the store does not answer"));
   }
@@ -204,41 +194,21 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
     if (!found) co_return fail(found.error());
     const RunRef& run = *found;
     request.run = run->declaration.id;
-    if (run->closed && run->ledger.parked() && run->settlers.empty()) co_return NoReply{};
-    if (run->modified == 0) {  // Its snapshot is claimed only once etcd can tell whether anything changes.
-      const auto checking = node_.in_store(Lane::kControl, check_no_old_members, request.run, node_.pool);
-      const std::optional<Result<>> known = co_await checking.until(deadline);
-      if (!known) co_return fail(Code::kUnavailable, "the store does not answer");
-      if (!*known)
-        co_return fail(Code::kConflict, "{}", known->error().message);  // No other helper is to try.
-      const Result<KvOutcome> outcome = co_await node_.transact(replace(*run));
-      if (!outcome) co_return fail(outcome.error());
-    } else if (!run->closed) {
-      RunEntry closed = *run;
-      closed.closed = true;
-      if (closed.ledger.parked()) {
-        const Result<bool> corrected = co_await correct_entry(node_, *run);
-        if (!corrected) co_return fail(corrected.error());
-        if (*corrected) {
-          co_await sleep(node_.loop, kLookAgain);
-          continue;
-        }
-        // Another pool may have gone on with the run, or be about to.
-        const auto claiming =
-            node_.in_store(Lane::kControl, claim_run, request.run, node_.pool, run->ledger.generation);
-        const std::optional<Result<Claimable>> claim = co_await claiming.until(deadline);
-        if (!claim) co_return fail(Code::kUnavailable, "the store does not answer");
-        if (!*claim) co_return fail(claim->error());
-        if (closed.ledger.generation > 0) closed.ledger.generation = (*claim)->newest.generation;
-        closed.settlers = {node_.self.id};
-      }
-      const Result<KvOutcome> outcome = co_await node_.transact(replace(closed));
-      if (!outcome) co_return fail(outcome.error());
+    if (run->ledger.kind == EpochKind::kClosed) {
+      const auto recording = node_.in_store(Lane::kControl, record_epoch, request.run, run->ledger);
+      const std::optional<Result<>> recorded = co_await recording.until(deadline);
+      if (recorded && *recorded) co_return NoReply{};
+    } else if (!node_.directory.run(request.run)) {
+      const Result<> known = co_await take_in(node_, members_, *run);
+      if (!known) co_return fail(known.error());
+      keeper_.close(request.run);
+    } else if (!run->closed()) {
+      keeper_.close(request.run);
     }
     co_await sleep(node_.loop, kLookAgain);
   }
   co_return fail(Code::kTimeout,
-                 "the run is closed to ranks, but its ledger or last steps still wait for a helper or "
+                 "the run's ledger or last steps still wait for a helper or "
                  "the store; see `tidepool status`");
 }
 

@@ -1,6 +1,7 @@
 // Answers the requests of operators, and of runs' owners, about the pool and its runs.
 #pragma once
 
+#include "helper/keeper.hpp"
 #include "helper/view_check.hpp"
 #include "ledger/rules.hpp"
 #include "node/node.hpp"
@@ -9,7 +10,7 @@ namespace tp {
 
 class OperatorDesk {
  public:
-  explicit OperatorDesk(Node& node);
+  OperatorDesk(Node& node, Members& members, Keeper& keeper);
 
  private:
   template <class Request>
@@ -28,6 +29,8 @@ class OperatorDesk {
   Task<Result<NoReply>> forget(ForgetHelper request, Principal who);
 
   Node& node_;
+  Members& members_;
+  Keeper& keeper_;
   ViewCheck view_check_{node_};
   Scope scope_;
 };

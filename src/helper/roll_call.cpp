@@ -1,6 +1,5 @@
 #include "helper/roll_call.hpp"
 
-#include "ledger/election.hpp"
 #include "ledger/rules.hpp"
 
 namespace tp {
@@ -63,6 +62,21 @@ RunProgress merge(const std::vector<RunProgress>& answers) {
   return merged;
 }
 
+// In case etcd's hint is behind.
+Task<> ask_for_successor(Node& node, RunRef run) {
+  const RunId& id = run->declaration.id;
+  const Inbox<Answer<LedgerState>> answers(node.loop);
+  for (const Identity& member : run->ledger.members) {
+    const ReadLedger request{.to = {id, run->ledger.id, member.id}, .most_steps = 0};
+    node.ask(member.address, request, kWaitForNews, answers);
+  }
+  for (size_t awaited = run->ledger.members.size(); awaited > 0; --awaited) {
+    const Answer<LedgerState> answer = co_await answers;
+    if (answer.result && answer.result->newest) node.directory.learn(id, *answer.result->newest);
+    if (node.directory.run(id) != run) break;
+  }
+}
+
 }  // namespace
 
 RollCall::RollCall(Node& node, Members& members) : node_(node), members_(members) {
@@ -85,7 +99,7 @@ void RollCall::answer(const Survey& survey, const Caller& caller) {
 }
 
 Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
-  if (RunRef newest = node_.hearsay.run(run->declaration.id)) run = std::move(newest);
+  if (RunRef newest = node_.directory.run(run->declaration.id)) run = std::move(newest);
   std::vector<Identity> members = run->ledger.members;
   survey.to = {run->declaration.id, run->ledger.id, {}};
   Roll roll;
@@ -111,7 +125,7 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
     merged.refused_from = merged.published + open_step_limit(run->declaration);
     co_return merged;
   }
-  co_await ask_for_successor(node_, run, kWaitForNews);  // For the next call, in case etcd is down.
+  co_await ask_for_successor(node_, run);  // For the next call.
   co_return fail(Code::kUnavailable, "the run's ledger did not answer");
 }
 

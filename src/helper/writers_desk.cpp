@@ -65,7 +65,7 @@ WritersDesk::WritersDesk(Node& node, Members& members)
       follow(run);
       // Its name may be used again once it has been deleted.
       const RunRef entry = node_.directory.run(run);
-      if (entry && entry->ledger.parked() && !entry->closed) finished_.erase(run);
+      if (entry && entry->ledger.parked() && !entry->closed()) finished_.erase(run);
     }
   });
 }
@@ -121,7 +121,7 @@ Task<> WritersDesk::answer_from_store(CheckRun request, Caller caller) {
     });
   }
   const RunRef run = node_.directory.run(request.run);
-  if (*progress && (*progress)->state == State::kAsleep && run && run->closed)
+  if (*progress && (*progress)->state == State::kAsleep && run && run->closed())
     (*progress)->state = State::kClosed;
   answer(request, caller, *progress);
 }
@@ -130,7 +130,7 @@ Task<Result<RunProgress>> WritersDesk::look_and_end(RunId id, Survey survey, std
                                                     bool in_store) {
   Result<RunProgress> progress = co_await look(id, std::move(survey), in_store);
   if (!last || !progress || progress->state != State::kOpen || progress->last) co_return progress;
-  const RunRef run = node_.hearsay.run(id);
+  const RunRef run = node_.directory.run(id);
   if (!run) co_return fail(Code::kUnavailable, "the run has just left the pool");
   const Result<EndState> agreed = co_await agree_on_end(node_, run, *last);
   if (!agreed) co_return fail(Code::kUnavailable, "{}", agreed.error().message);
@@ -148,7 +148,7 @@ Task<Result<RunProgress>> WritersDesk::look(RunId id, Survey survey, bool in_sto
     if (declared && !declared->value_or(true)) co_return RunProgress{.state = State::kRemoved};
   }
   const RunRef run = node_.directory.run(id);
-  if (run && run->closed) co_return RunProgress{.state = State::kClosed};
+  if (run && run->closed()) co_return RunProgress{.state = State::kClosed};
   if (!run || run->ledger.parked()) co_return RunProgress{.state = State::kAsleep};
   node_.count("roll_calls");
   co_return co_await roll_call_.take(run, std::move(survey));
@@ -179,7 +179,7 @@ void WritersDesk::hear(const FinishNews& news, const Caller& caller) {
 
 std::optional<StepIndex> WritersDesk::known_end(const RunId& id) const {
   const RunRef run = node_.directory.run(id);
-  const std::shared_ptr<Member> member = run && !run->closed ? members_.find(id, run->ledger.id) : nullptr;
+  const std::shared_ptr<Member> member = run && !run->closed() ? members_.find(id, run->ledger.id) : nullptr;
   return member ? member->last() : std::nullopt;
 }
 

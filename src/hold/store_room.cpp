@@ -48,7 +48,7 @@ Task<std::optional<StepGap>> StoreRoom::find_gap(RunRef run) {
 // reserve for each such step would double what the store is sent.
 Task<Result<>> StoreRoom::reserve_before(StepName step, std::span<const HeldRef> records) {
   const RunRef run = node_.directory.run(step.run);
-  if (!run || run->closed || step.step == 0 || node_.draining) co_return Result<>();
+  if (!run || run->closed() || step.step == 0 || node_.draining) co_return Result<>();
   const std::optional<StepGap> gap = co_await find_gap(run);
   if (!gap || gap->step >= step.step || run->declaration.blocks_in(gap->step) == 0) co_return Result<>();
   const bool is_stuck = gap->step == 0 || gap->lacking_ms * 1ms >= kStraggling;
@@ -125,10 +125,6 @@ Task<bool> StoreRoom::is_needed_before(StepName step) {
   if (node_.draining &&
       (node_.directory.ring().size() < kCopies || node_.loop.now() - *failed_ > kDrainersPatience))
     co_return false;
-  if (entry->ledger.parked() && !entry->settlers.empty()) {  // Which of them is at work may change.
-    const Result<StepIndex> next = co_await node_.in_store(Lane::kControl, count_published, step.run);
-    co_return !next || *next < step.step;
-  }
   const Inbox<Answer<WhichStepIsNext::Reply>> answers(node_.loop);
   const WhichStepIsNext question{step.run};
   for (const Identity& member : entry->ledger.members)

@@ -227,7 +227,7 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   ++puts_;
   last_put_ = node_.loop.now();
   Result<> written = co_await node_.in_store(Lane::kBulk, put_pack, step, name, std::move(pack.records));
-  if (const RunRef run = node_.directory.run(step.run); written && (!run || run->closed))
+  if (const RunRef run = node_.directory.run(step.run); written && (!run || run->closed()))
     written = co_await node_.in_store(Lane::kControl, tidy_if_deleted, step);
   --puts_;
   if (!written) co_return written;

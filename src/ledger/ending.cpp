@@ -72,7 +72,7 @@ Task<> EndDesk::see_through(std::shared_ptr<Member> member, StepIndex proposed) 
   for (;;) {
     co_await sleep(node_.loop, kProposalTime);
     if (!is_open()) co_return;
-    const RunRef run = node_.hearsay.run(member->run());
+    const RunRef run = node_.directory.run(member->run());
     if (!run || run->ledger.id != member->config()) continue;
     const Result<EndState> agreed = co_await agree_on_end(node_, run, proposed);
     if (!is_open() || (!agreed && agreed.error().code != Code::kConflict)) continue;
@@ -80,7 +80,7 @@ Task<> EndDesk::see_through(std::shared_ptr<Member> member, StepIndex proposed) 
       co_return member->end_with(*last,
                                  [this, member](const Result<>& /*synced*/) { on_end_(member->run()); });
     node_.count("proposed_end_lost");
-    members_.seal(*member);
+    members_.handle(member, copy_event::Stopped{});
   }
 }
 

@@ -1,5 +1,5 @@
-// Runs that have left the pool: etcd has no entry for them, and the store has all that is needed to make one.
-// These calls block.
+// Marks in the store of the runs that are open or have unpublished blocks, so that listings find those
+// without etcd, and without looking at all the others. These calls block.
 #pragma once
 
 #include "format/ledger_snapshot.hpp"
@@ -8,14 +8,10 @@
 
 namespace tp {
 
-// Call it before a parked run's entry is removed. If the run has saved blocks that are not published, it
-// leaves a note, so that listings find such runs without looking at all the others.
-Result<> note_leaving(Store& store, const RunEntry& run, const PoolName& pool);
-
-// A parked entry for the run. It may be out of date by the time that etcd has it, so whoever gives the ledger
-// members must look at the store again. kNotFound if the run was never declared, and kConflict if another
-// pool has it.
-Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool);
+// Call it before a parked run gets the members of `run`.
+Result<> mark_open(Store& store, const RunEntry& run);
+// Removes the mark that was made when the ledger last came out of the store.
+Result<> clear_mark(Store& store, const RunEntry& run);
 
 // A run's folder may be moved back from an archive, so its note stays while it is away.
 struct Notes {
@@ -24,11 +20,11 @@ struct Notes {
 };
 // The keys of the notes about the runs that `who` may see.
 Result<Notes> list_notes(Store& store, const Principal& who);
-// The same for all notes on runs of one name, and for no others. A run has one for each time that it has
-// left.
+// The same for all notes on runs of one name, and for no others. A run has one for each time that it was
+// resumed, until that is cleared.
 std::string_view subject_of(std::string_view note);
-// The run that a note is about. kNotFound if it is away, or has gone on or been deleted since. In the last
-// two cases the note is removed.
+// The run that a note is about. kNotFound if it is away, is deleted, or has been put away with nothing
+// unpublished. In the last two cases the note is removed.
 Result<RunId> read_note(Store& store, const std::string& note, bool was_away);
 
 }  // namespace tp

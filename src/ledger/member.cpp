@@ -7,39 +7,50 @@ namespace tp {
 Member::Member(Journal& journal, const LedgerPart& part, Standing standing)
     : roster(journal, std::bind_front(&Member::write_visits, this)),
       journal_(journal),
-      name_{part.run, part.config, part.base, part.window},
+      name_{part.run, part.epoch, part.window},
       standing_(standing),
       acceptor_(part.window) {
-  // Its promises were never synced, so it must not vote again.
-  if (standing == Standing::kRestarted) acceptor_.seal();
-}
-
-void Member::describe(const LedgerConfig& config) {
-  if (name_.generation != 0) return;
-  name_.generation = config.generation;
-  name_.members = config.members;
-  name_.origin = config.origin;
-}
-
-void Member::confirm(const LedgerConfig& config) {
-  if (std::exchange(name_.won, true)) return;
-  describe(config);
-  write({}, [](const Result<>& /*written*/) {});
+  // Its promises on blocks were never synced, so it must not vote again.
+  if (standing != Standing::kIntact) handle(copy_event::Stopped{});
 }
 
 void Member::load(const LedgerPart& part, Journal::EntryId entry) {
-  describe(config_of(part));
-  name_.won |= part.won;
-  name_.pledged = std::max(name_.pledged, part.pledged);
-  if (part.nominee.turn > name_.nominee.turn) name_.nominee = part.nominee;
-  acceptor_.load(part);
-  first_entry_ = std::min(first_entry_, entry);
-  if (!part.votes.empty()) spot_.written = std::max(spot_.written, entry);
-  if (!part.votes.empty() && part.votes.front().ballot != kDecided)
-    spot_.voted = std::max(spot_.voted, entry);
+  if (part.window == 0) standing_ = Standing::kWiped;
+  join_lives(name_.life, part.life);
+  if (standing_ != Standing::kIntact) handle(copy_event::Stopped{});
+  if (!life().is_over()) acceptor_.load(part);
   name_.last = std::max(name_.last, part.last);
   if (!part.visits.empty()) return roster.load(part.visits, entry);
-  track(part, entry);
+  track(part, entry, true);
+}
+
+CopyEffect Member::handle(const CopyEvent& event, Done done) {
+  const bool was_over = life().is_over();
+  const CopyEffect effect = advance_life(name_.life, name_.epoch, event);
+  if (life().is_over() && !was_over) {
+    acceptor_ = Acceptor(0);
+    recorded = false;
+  }
+  if (life().stage != CopyStage::kOffered && life().stage != CopyStage::kVoting) acceptor_.seal();
+  invariant(acceptor_.sealed() || standing_ == Standing::kIntact, "only the installed incarnation votes");
+  if (life().stage == CopyStage::kGone) {
+    release_entries();
+  } else if (effect == CopyEffect::kChanged && must_be_synced(event)) {
+    write({}, std::move(done));
+    return effect;
+  }
+  if (done) done(effect == CopyEffect::kRefused ? fail(Code::kConflict, "it has moved on") : Result<>());
+  return effect;
+}
+
+void Member::distrust() {
+  handle(copy_event::Stopped{});
+  if (standing_ == Standing::kIntact) standing_ = Standing::kRestarted;
+}
+
+const Epoch* Member::decided() const {
+  if (life().head) return &*life().head;
+  return life().stage == CopyStage::kVoting || life().stage == CopyStage::kSealed ? &epoch() : nullptr;
 }
 
 VoteReply Member::with_end(VoteReply reply) const {
@@ -60,7 +71,7 @@ void Member::accept(const Accept& request, std::function<void(Result<VoteReply>)
     return is_repeated || std::ranges::binary_search(reply.outbid, vote.slot);
   });
   if (reply.verdict != Verdict::kYes || votes.empty()) return done(std::move(reply));
-  name_.won = true;  // Or no proposer would know of it.
+  invariant(life().stage == CopyStage::kVoting, "a member votes only once its link is decided");
   write(votes, [this, votes, reply, done = std::move(done)](const Result<>& written) {
     if (!written) return done(fail(written.error()));
     for (const Vote& vote : votes) acceptor_.mark_synced(vote);
@@ -69,32 +80,14 @@ void Member::accept(const Accept& request, std::function<void(Result<VoteReply>)
   });
 }
 
-void Member::seal(Revision turn) {
-  acceptor_.seal();
-  latest_turn_ = std::max(latest_turn_, turn);
-}
-
-void Member::nominate(const Nominee& nominee, std::function<void(Result<>)> done) {
-  if (standing_ != Standing::kIntact) return done(fail(Code::kUnavailable, "the member has restarted"));
-  if (nominee.turn < latest_turn_) return done(fail(Code::kUnavailable, "another driver has a later turn"));
-  seal(nominee.turn);
-  name_.nominee = nominee;
-  write({}, std::move(done));
-}
-
-void Member::pledge(ConfigId after, std::function<void(Result<>)> done) {
-  name_.pledged = after;
-  write({}, std::move(done));
-}
-
 void Member::advance(StepIndex published) {
-  if (!acceptor_.advance(published)) return;
+  if (life().is_over() || !acceptor_.advance(published)) return;
   problem = {};
-  write({}, [](const Result<>& /*written*/) {});
+  write({}, nullptr);
   if (on_change) on_change(published);
 }
 
-void Member::end_with(StepIndex last, std::function<void(Result<>)> done) {
+void Member::end_with(StepIndex last, Done done) {
   if (synced_last_) return done({});
   acceptor_.end_with(last);
   name_.last = last;
@@ -102,44 +95,49 @@ void Member::end_with(StepIndex last, std::function<void(Result<>)> done) {
 }
 
 void Member::retry_write() {
-  if (ailing_) write({}, [](const Result<>& /*written*/) {});
+  if (ailing_ && life().stage != CopyStage::kGone) write({}, nullptr);
 }
 
-void Member::write(std::vector<Vote> votes, std::function<void(Result<>)> done) {
+void Member::write(std::vector<Vote> votes, Done done) {
   LedgerPart part = name_;
   part.published = acceptor_.published();
   part.votes = std::move(votes);
-  Buffers bytes{wrap(FileKind::kLedgerEntry, part)};
+  Buffers bytes{wrap(FileKind::kLedgerCopy, part)};
   journal_.append(std::move(bytes), [self = shared_from_this(), part = std::move(part),
                                      done = std::move(done)](const Result<Journal::EntryId>& entry) {
     self->ailing_ = !entry;
-    if (entry) self->track(part, *entry);
-    done(entry.map([](Journal::EntryId /*entry*/) {}));
+    if (entry) self->track(part, *entry, false);
+    if (done) done(entry.map([](Journal::EntryId /*entry*/) {}));
   });
 }
 
 void Member::write_visits(std::vector<Visit> visits, RosterLog::Written done) {
   LedgerPart part = name_;
   part.visits = std::move(visits);
-  journal_.append({wrap(FileKind::kLedgerEntry, part)},
+  journal_.append({wrap(FileKind::kLedgerCopy, part)},
                   [self = shared_from_this(), done = std::move(done)](const auto& entry) { done(entry); });
 }
 
-void Member::track(const LedgerPart& part, Journal::EntryId entry) {
-  StepIndex last = part.published;
-  for (const Vote& vote : part.votes) last = std::max(last, vote.step);
-  entries_.emplace(last + 1, entry);
+void Member::track(const LedgerPart& part, Journal::EntryId entry, bool is_loaded) {
+  if (!part.votes.empty()) {
+    entries_.emplace(std::max(part.published, std::ranges::max(part.votes, {}, &Vote::step).step) + 1, entry);
+  } else if (is_loaded) {  // Which of those is the last is not known.
+    entries_.emplace(part.life.head ? UINT64_MAX : part.published + 1, entry);
+  } else if (const std::optional<Journal::EntryId> outdated = std::exchange(state_entry_, entry)) {
+    journal_.release(*outdated);
+  }
+  if (part.life.stage == CopyStage::kRetired && !is_loaded) is_buried_ = true;
   synced_published_ = std::max(synced_published_, part.published);
   synced_last_ = std::max(synced_last_, part.last);
-  const auto needed = discarded_ ? entries_.end() : entries_.upper_bound(synced_published_);
-  for (auto old = entries_.begin(); old != needed; old = entries_.erase(old)) journal_.release(old->second);
+  release_entries();
 }
 
-void Member::discard() {
-  discarded_ = true;
-  roster.discard();
-  acceptor_.seal();
-  for (const auto& [step, entry] : std::exchange(entries_, {})) journal_.release(entry);
+void Member::release_entries() {
+  const bool is_gone = life().stage == CopyStage::kGone;
+  const auto needed = is_gone || is_buried_ ? entries_.end() : entries_.upper_bound(synced_published_);
+  for (auto old = entries_.begin(); old != needed; old = entries_.erase(old)) journal_.release(old->second);
+  if (is_gone || is_buried_) roster.discard();
+  if (is_gone && state_entry_) journal_.release(*std::exchange(state_entry_, std::nullopt));
 }
 
 LedgerState Member::state(uint64_t most_steps) const {
@@ -147,7 +145,8 @@ LedgerState Member::state(uint64_t most_steps) const {
       standing_, acceptor_.published(), acceptor_.votes(most_steps), acceptor_.open_steps(), assembling,
       problem};
   state.last = name_.last;
-  state.nominee = name_.nominee;
+  state.promised = life().promised;
+  state.accepted = life().accepted;
   return state;
 }
 

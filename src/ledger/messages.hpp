@@ -1,13 +1,14 @@
 // What proposers, members and the drivers of handovers say to each other. Types 32 to 47.
 #pragma once
 
+#include "ledger/life.hpp"
 #include "node/digest_memory.hpp"
 #include "protocol/check.hpp"
 
 namespace tp {
 
-constexpr size_t kLedgerMembers = 3;
-constexpr size_t kQuorum = 2;
+constexpr size_t kLedgerMembers = 2 * kFailures + 1;
+constexpr size_t kQuorum = kFailures + 1;
 
 // The ballot of a vote that a handover installed. No later ballot can replace it.
 constexpr Ballot kDecided{UINT64_MAX, {}, 0};
@@ -33,7 +34,7 @@ struct MemberRef {
 // On a whole batch.
 enum class Verdict : uint8_t {
   kYes = 0,          // But for the slots that are outbid.
-  kSealed = 1,       // It no longer votes in this configuration.
+  kSealed = 1,       // It no longer votes in this epoch.
   kPublished = 2,    // The registers are gone: ask the manifest.
   kTooFarAhead = 3,  // The run has too many open steps.
   kPastTheEnd = 4,   // A writer has said that the run ends before this step.
@@ -46,8 +47,8 @@ struct VoteReply {
   uint64_t promised_round = 0;  // The highest of those.
   std::vector<Vote> votes;      // To a Prepare: what it has accepted for the others, synced or not.
   StepIndex published = 0;
-  std::optional<LedgerConfig> newest;  // kSealed: for a proposer that etcd does not reach.
-  int64_t view = 0;                    // For the senders of such a proposer.
+  std::optional<Epoch> newest;  // kSealed: for a proposer that etcd does not reach.
+  int64_t view = 0;             // For the senders of such a proposer.
   MSGPACK_DEFINE(verdict, outbid, promised_round, votes, published, newest, view)
 };
 
@@ -74,15 +75,8 @@ struct Accept {
 enum class Standing : uint8_t {
   kIntact = 0,     // The incarnation that was installed.
   kRestarted = 1,  // Read back from a disk, which may be old.
-  kWiped = 2,      // It knows nothing of this configuration.
+  kWiped = 2,      // It knows nothing of this epoch.
   kForgotten = 3,  // Not an answer: the operator has declared it lost.
-};
-
-// A successor that a member has accepted. Once a quorum has, in one turn, no other can win.
-struct Nominee {
-  Revision turn = 0;  // 0 if there is none.
-  LedgerConfig config;
-  MSGPACK_DEFINE(turn, config)
 };
 
 struct LedgerState {
@@ -94,10 +88,17 @@ struct LedgerState {
   StepProblem problem;        // With step `published`.
   std::vector<Visit> visits;  // Only with the first page of a sealed member.
   std::optional<StepIndex> last;
-  Nominee nominee;                     // Synced or not.
-  std::optional<LedgerConfig> newest;  // If a later configuration has won.
-  MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem, visits, last, nominee, newest)
+  std::optional<Epoch> newest;  // If a later one is decided.
+  Incarnation incarnation{};
+  Ballot promised;  // These two are about its successor.
+  std::optional<Nominee> accepted;
+  std::set<Incarnation> living;  // The members that keep their leases, by this one's copy of etcd.
+  MSGPACK_DEFINE(standing, published, votes, open_steps, assembling, problem, visits, last, newest,
+                 incarnation, promised, accepted, living)
 };
+
+// One place for each member of an epoch; empty while it has not answered.
+using MemberStates = std::vector<std::optional<LedgerState>>;
 
 // The first `most` votes from this block on. A large ledger in one message would hold up every other run.
 struct VotePage {
@@ -117,12 +118,22 @@ struct ReadLedger {
   static constexpr uint16_t kType = 34;
   using Reply = LedgerState;
   MemberRef to;
-  std::optional<VotePage> seal;      // Seals the member, and asks for this page.
   uint64_t most_steps = UINT64_MAX;  // The oldest that have votes.
   std::optional<SomeBlocks> only;    // Their votes will do instead.
-  Incarnation driver{};              // With `seal`.
-  Revision turn = 0;                 // With `seal`: it accepts no nominee of an earlier turn any more.
-  MSGPACK_DEFINE(to, seal, most_steps, only, driver, turn)
+  MSGPACK_DEFINE(to, most_steps, only)
+};
+
+// Ends a member's voting, and is the prepare of the Paxos for its successor. It answers with a page
+// of its votes, also if it has promised a higher ballot.
+struct Seal {
+  static constexpr uint16_t kType = 39;
+  using Reply = LedgerState;
+  HelperId to;
+  RunId run;
+  Epoch epoch;
+  Ballot ballot;  // Its proposer is the driver.
+  VotePage page;
+  MSGPACK_DEFINE(to, run, epoch, ballot, page)
 };
 
 // Asks whether a helper could be a member: it answers after a synced write.
@@ -131,37 +142,27 @@ struct Probe {
   using Reply = NoReply;
   Incarnation to{};
   Incarnation driver{};
-  std::string ballast;  // So that a link which is too slow for the ledger shows before the seal.
-  MSGPACK_DEFINE(to, driver, ballast)
+  std::string ballast;       // So that a link which is too slow for the ledger shows before the seal.
+  bool last_resort = false;  // No helper stays in the pool, so one that drains must do.
+  MSGPACK_DEFINE(to, driver, ballast, last_resort)
 };
 
-// A ledger or a part of one: what a member is given at the start, and what it writes to its journal.
+// A ledger or a part of one: what a member is given at the start, and what it writes to its journal, as
+// FileKind::kLedgerCopy.
 struct LedgerPart {
   RunId run;
-  ConfigId config{};
-  Revision base = 0;    // The configuration can win only while the run's etcd entry has this revision.
-  uint64_t window = 0;  // How many steps may be open.
+  Epoch epoch;
+  uint64_t window = 0;  // How many steps may be open. 0 if the member was wiped, and has only its promises.
   StepIndex published = 0;
   std::vector<Vote> votes;
   std::optional<StepIndex> last;  // Its writers have said that the run ends with this step.
-  // Enough to put the configuration back into an etcd that has lost it. Earlier releases wrote none of this.
-  uint64_t generation = 0;
-  std::vector<Identity> members;
-  Origin origin;
-  bool won = false;    // Its members may vote.
-  ConfigId pledged{};  // If set, it may win without etcd, for as long as etcd names that configuration.
-  Nominee nominee;
+  CopyLife life;
   std::vector<Visit> visits;  // Only in the entries of the roster, which have no votes.
-  MSGPACK_DEFINE(run, config, base, window, published, votes, last, generation, members, origin, won, pledged,
-                 nominee, visits)
+  MSGPACK_DEFINE(run, epoch, window, published, votes, last, life, visits)
 };
 
-inline LedgerConfig config_of(const LedgerPart& part) {
-  return {part.config, part.generation, part.members, part.origin};
-}
-
-// Answered once synced. A large ledger takes several. Nobody else learns the configuration's id unless it
-// wins or is nominated, so until then it is inert.
+// Answered once synced. A large ledger takes several. No proposer learns the epoch's id unless it is decided,
+// so until then it is inert.
 struct Install {
   static constexpr uint16_t kType = 36;
   using Reply = NoReply;
@@ -169,37 +170,32 @@ struct Install {
   LedgerPart ledger;
   std::vector<Visit> visits;  // Synced just after the answer.
   Incarnation driver{};
-  MSGPACK_DEFINE(to, ledger, visits, driver)
+  std::optional<RunEntry>
+      run;                   // With the first: the run in the epoch before, in case etcd has not told of it.
+  bool last_resort = false;  // As in Probe.
+  MSGPACK_DEFINE(to, ledger, visits, driver, run, last_resort)
 };
 
-// To a new member: keep this copy, and stay in the pool, until etcd names a successor of `after`. Answered
-// once synced.
-struct Pledge {
-  static constexpr uint16_t kType = 39;
-  using Reply = NoReply;
-  MemberRef to;
-  ConfigId after{};
-  Incarnation driver{};
-  MSGPACK_DEFINE(to, after, driver)
-};
-
-// To an old member, once all the new ones have pledged. Answered once synced.
+// The accept of the Paxos for a successor. Answered once synced. kConflict if it is outbid.
 struct Nominate {
   static constexpr uint16_t kType = 40;
   using Reply = NoReply;
-  MemberRef to;
+  Incarnation to{};
+  RunId run;
+  ConfigId config{};
   Nominee nominee;
-  Incarnation driver{};
-  MSGPACK_DEFINE(to, nominee, driver)
+  MSGPACK_DEFINE(to, run, config, nominee)
 };
 
-// From the driver of a handover that has won, to the old and new members: sooner than etcd's news.
-struct Superseded {
+// To the members of an epoch that is decided, and to those of earlier ones. Answered once synced.
+struct Decided {
   static constexpr uint16_t kType = 38;
-  MemberRef to;
-  LedgerConfig by;
-  Incarnation driver{};
-  MSGPACK_DEFINE(to, by, driver)
+  using Reply = bool;  // It has a copy that will see to it that the store gets this epoch or a later one.
+  HelperId to;
+  RunId run;
+  Epoch epoch;
+  Incarnation from{};
+  MSGPACK_DEFINE(to, run, epoch, from)
 };
 
 struct EndState {
@@ -242,10 +238,9 @@ struct Published {
 struct Recall {
   static constexpr uint16_t kType = 41;
   using Reply = std::vector<BlockDigest>;
-  ConfigId origin{};
-  StepIndex step = 0;
+  StepName step;
   std::vector<Slot> slots;
-  MSGPACK_DEFINE(origin, step, slots)
+  MSGPACK_DEFINE(step, slots)
 };
 
 }  // namespace tp

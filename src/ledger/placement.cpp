@@ -1,6 +1,5 @@
 #include "ledger/placement.hpp"
 
-#include "ledger/messages.hpp"
 #include "node/spread.hpp"
 
 namespace tp {
@@ -27,21 +26,32 @@ Strength strength_of(const Directory& directory, const std::vector<Identity>& me
 }  // namespace
 
 std::vector<Identity> choose_members(const Directory& directory, const RunEntry& run,
-                                     const std::set<Incarnation>& unfit) {
+                                     const std::set<Incarnation>& unfit, bool last_resort) {
   std::vector<const Identity*> candidates;
-  for (const HelperEntry* helper : directory.ring()) {
-    if (!unfit.contains(helper->identity.incarnation)) candidates.push_back(&helper->identity);
+  for (const HelperEntry* helper : directory.ring()) candidates.push_back(&helper->identity);
+  if (last_resort) {
+    for (const auto& [id, helper] : directory.helpers()) {
+      if (directory.state_of(helper) == HelperState::kDraining) candidates.push_back(&helper.identity);
+    }
   }
-  const uint64_t seed = checksum(bytes_of(keys::run(run.declaration.id)));
+  std::erase_if(candidates, [&](const Identity* helper) { return unfit.contains(helper->incarnation); });
+  const uint64_t seed = checksum(bytes_of(layout::run_folder(run.declaration.id)));
   std::ranges::sort(candidates, {}, [&](const Identity* helper) {
     const bool is_member = std::ranges::count(run.ledger.members, helper->id, &Identity::id) > 0;
     return std::pair(!is_member, checksum(bytes_of(helper->id), seed));
   });
-  return spread_over_domains(candidates, kLedgerMembers);
+  return spread_over_domains(candidates, run.ledger.names());
 }
 
-bool must_move(const Directory& directory, const RunEntry& run) {
-  return run.closed || lacks_a_member(directory, run);
+bool has_living_member(const Directory& directory, const Epoch& epoch) {
+  return std::ranges::any_of(epoch.members,
+                             [&](const Identity& member) { return is_living(directory, member); });
+}
+
+bool is_living(const Directory& directory, const Identity& member) {
+  const HelperEntry* listed = directory.helper(member.incarnation);
+  const HelperState state = listed != nullptr ? directory.state_of(*listed) : HelperState::kSilent;
+  return state == HelperState::kActive || state == HelperState::kDraining;
 }
 
 bool lacks_a_member(const Directory& directory, const RunEntry& run) {
@@ -53,9 +63,9 @@ bool lacks_a_member(const Directory& directory, const RunEntry& run) {
 
 bool could_improve(const Directory& directory, const RunEntry& run) {
   const Strength now = strength_of(directory, run.ledger.members, {});
-  if (now.domains == kLedgerMembers) return false;
-  return now < Strength{std::min(kLedgerMembers, directory.ring().size()),
-                        std::min(kLedgerMembers, directory.domain_count())};
+  const size_t names = run.ledger.names();
+  if (now.domains == names) return false;
+  return now < Strength{std::min(names, directory.ring().size()), std::min(names, directory.domain_count())};
 }
 
 bool improves(const Directory& directory, const RunEntry& run, const std::vector<Identity>& targets,

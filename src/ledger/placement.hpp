@@ -5,14 +5,16 @@
 
 namespace tp {
 
-// Up to three active helpers in different failure domains, keeping the present members where it can.
+// An active helper for each name, in different failure domains, keeping the present members where it can. As
+// a last resort, drainers will do.
 std::vector<Identity> choose_members(const Directory& directory, const RunEntry& run,
-                                     const std::set<Incarnation>& unfit);
+                                     const std::set<Incarnation>& unfit, bool last_resort = false);
 
+// True if it keeps its lease, in the incarnation that was installed.
+bool is_living(const Directory& directory, const Identity& member);
+bool has_living_member(const Directory& directory, const Epoch& epoch);
 // True if a member is draining, has restarted or is lost.
 bool lacks_a_member(const Directory& directory, const RunEntry& run);
-// True if the ledger cannot stay: it lacks a member, or the run is closed.
-bool must_move(const Directory& directory, const RunEntry& run);
 
 // True if the pool has more helpers or domains to offer than the ledger's active members cover.
 bool could_improve(const Directory& directory, const RunEntry& run);

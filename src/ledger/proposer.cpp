@@ -1,6 +1,6 @@
 #include "ledger/proposer.hpp"
 
-#include "ledger/parked.hpp"
+#include "ledger/chain.hpp"
 #include "protocol/tuning.hpp"
 
 namespace tp {
@@ -20,22 +20,18 @@ Task<Decisions> Proposer::propose(StepName step, std::vector<Proposal> proposals
   Batch batch{.step = std::move(step), .deadline = deadline, .decisions = Decisions(proposals.size())};
   for (size_t i = 0; i < proposals.size(); ++i)
     batch.open[proposals[i].slot] = {proposals[i], i, proposals[i].holders};
-  const Instant began = node_.loop.now();
   for (uint32_t attempt = 0; !batch.open.empty(); ++attempt) {
     if (attempt > 0) node_.count("proposal_retried");
     if (attempt > 1)
       co_await sleep(node_.loop, jittered(node_.loop, std::min(pause_after(attempt * attempt), kQueueSlack)));
-    const LedgerConfig config = newest_config(batch.step.run);
-    const RunRef run = node_.directory.run(batch.step.run);
+    const Epoch config = newest_config(batch.step.run);
     if (attempt > 0 && node_.loop.now() >= deadline) {
       batch.settle_all(fail(batch.cause));
     } else if (!config.parked()) {
       co_await prepare(batch, config);
       co_await accept(batch, config);
-    } else if (run && run->closed && !run->unrecorded) {
-      co_await look_up_closed(batch, config.generation);
-    } else if (const Result<> ours = node_.taken.check(batch.step.run, began); !ours) {
-      batch.settle_all(fail(ours.error()));
+    } else if (config.closed()) {
+      co_await look_up_closed(batch, config.snapshot);
     } else {
       batch.cause.message = "the run's ledger is being set up";
     }
@@ -50,15 +46,13 @@ Task<Result<Decision>> Proposer::finish(BlockName block, Instant deadline) {
   co_return decisions.front();
 }
 
-LedgerConfig Proposer::newest_config(const RunId& run) const {
-  const RunRef entry = node_.hearsay.run(run);
-  LedgerConfig known = entry ? entry->ledger : LedgerConfig{};
-  if (entry && entry->unrecorded) known.members.clear();
-  return known;
+Epoch Proposer::newest_config(const RunId& run) const {
+  const RunRef entry = node_.directory.run(run);
+  return entry ? entry->ledger : Epoch();
 }
 
 // Gives a binding to each proposal that lacks one, if a quorum promises.
-Task<> Proposer::prepare(Batch& batch, LedgerConfig config) {
+Task<> Proposer::prepare(Batch& batch, Epoch config) {
   Prepare request{{batch.step.run, config.id, {}},
                   batch.step.step,
                   {},
@@ -74,7 +68,7 @@ Task<> Proposer::prepare(Batch& batch, LedgerConfig config) {
   for (const Slot slot : request.slots) {
     Open& open = batch.open.at(slot);
     Proposal& proposal = open.proposal;
-    if (open.yes < kQuorum) continue;
+    if (open.yes < config.quorum()) continue;
     if (!open.highest && !proposal.own) {
       batch.settle(slot, Decision{Kind::kEmpty});
       continue;
@@ -89,7 +83,7 @@ Task<> Proposer::prepare(Batch& batch, LedgerConfig config) {
 }
 
 // Uses up every binding.
-Task<> Proposer::accept(Batch& batch, LedgerConfig config) {
+Task<> Proposer::accept(Batch& batch, Epoch config) {
   Accept request{{batch.step.run, config.id, {}}, batch.step.step, {}};
   std::vector<Slot> slots;
   for (auto& [slot, open] : batch.open) {
@@ -102,21 +96,21 @@ Task<> Proposer::accept(Batch& batch, LedgerConfig config) {
   co_await poll(batch, config, request, slots);
   if (batch.open.empty()) co_return;
   for (const Vote& vote : request.votes) {
-    if (batch.open.at(vote.slot).yes >= kQuorum)
+    if (batch.open.at(vote.slot).yes >= config.quorum())
       batch.settle(vote.slot, Decision{Kind::kChosen, {config.id, vote.ballot, vote.digest}});
   }
 }
 
-Task<> Proposer::look_up_closed(Batch& batch, uint64_t generation) {
-  const Result<ParkedLedger> parked =
-      co_await node_.in_store(Lane::kControl, read_parked, batch.step.run, generation);
+Task<> Proposer::look_up_closed(Batch& batch, uint64_t snapshot) {
+  const Result<MergedLedger> parked =
+      co_await node_.in_store(Lane::kControl, read_snapshot, batch.step.run, snapshot);
   if (!parked) {
     batch.cause.message = parked.error().message;
     co_return;
   }
-  batch.published = parked->ledger.published;
+  batch.published = parked->published;
   if (batch.step.step < batch.published) co_return batch.settle_all(Decision{Kind::kPublished});
-  for (const Vote& vote : votes_in_step(parked->ledger, batch.step.step)) {
+  for (const Vote& vote : votes_in_step(*parked, batch.step.step)) {
     if (batch.open.contains(vote.slot))
       batch.settle(vote.slot, Decision{Kind::kChosen, {{}, {}, vote.digest}});
   }
@@ -126,8 +120,7 @@ Task<> Proposer::look_up_closed(Batch& batch, uint64_t generation) {
 // Returns as soon as a quorum agrees on each slot, or waiting is of no more use. It settles either the whole
 // batch or none of it.
 template <class Request>
-Task<> Proposer::poll(Batch& batch, const LedgerConfig& config, Request request,
-                      const std::vector<Slot>& slots) {
+Task<> Proposer::poll(Batch& batch, const Epoch& config, Request request, const std::vector<Slot>& slots) {
   const Inbox<Answer<VoteReply>> answers(node_.loop);
   const Duration patience = std::max<Duration>(batch.deadline - node_.loop.now(), kQueueSlack);
   for (const Identity& member : config.members) {
@@ -143,9 +136,9 @@ Task<> Proposer::poll(Batch& batch, const LedgerConfig& config, Request request,
   size_t awaited = config.members.size();
   const auto is_undecided = [&](Slot slot) {
     const size_t yes = batch.open.at(slot).yes;
-    return yes < kQuorum && yes + awaited >= kQuorum;
+    return yes < config.quorum() && yes + awaited >= config.quorum();
   };
-  const auto may_prove_end = [&] { return tally.ended > 0 && tally.ended < kQuorum && awaited > 0; };
+  const auto may_prove_end = [&] { return tally.ended > 0 && tally.ended < config.quorum() && awaited > 0; };
   while (batch.published <= batch.step.step &&
          (std::ranges::any_of(slots, is_undecided) || may_prove_end())) {
     const std::optional<Answer<VoteReply>> answer = co_await answers.within(kQueueSlack / 2);
@@ -157,13 +150,13 @@ Task<> Proposer::poll(Batch& batch, const LedgerConfig& config, Request request,
       break;  // The missing answer may be a paused member's.
     }
   }
-  const auto lacks_quorum = [&](Slot slot) { return batch.open.at(slot).yes < kQuorum; };
+  const auto lacks_quorum = [&](Slot slot) { return batch.open.at(slot).yes < config.quorum(); };
   if (!std::ranges::any_of(slots, lacks_quorum)) co_return;
   if (batch.published > batch.step.step) {
     batch.settle_all(Decision{Kind::kPublished});
   } else if (tally.is_past_the_end) {
     // A rank whose staging is refused for good asks the manifest, which such a step lacks.
-    const bool is_final = tally.ended >= kQuorum && batch.open.begin()->second.proposal.is_committed;
+    const bool is_final = tally.ended >= config.quorum() && batch.open.begin()->second.proposal.is_committed;
     batch.settle_all(fail(is_final ? Code::kClosed : Code::kUnavailable,
                           "a writer has declared the run finished with an earlier step"));
   } else if (tally.too_far > 0) {
@@ -182,8 +175,11 @@ void Proposer::count_reply(const VoteReply& reply, Batch& batch, const std::vect
   tally.is_past_the_end |= reply.verdict == Verdict::kPastTheEnd || reply.verdict == Verdict::kEnded;
   if (reply.verdict == Verdict::kSealed) {
     node_.count("member_sealed");
-    if (reply.newest && node_.hearsay.note(batch.step.run, *reply.newest))
+    if (const RunRef run = node_.directory.run(batch.step.run);
+        run && reply.newest && reply.newest->number > run->ledger.number) {
       node_.count("config_heard_from_member");
+      node_.directory.learn(batch.step.run, *reply.newest);
+    }
     batch.cause.message = "the run's ledger is being handed over";
   }
   if (reply.verdict != Verdict::kYes) return;

@@ -72,13 +72,13 @@ class Proposer {
     bool outbid = false;
   };
 
-  Task<> prepare(Batch& batch, LedgerConfig config);
-  Task<> accept(Batch& batch, LedgerConfig config);
-  Task<> look_up_closed(Batch& batch, uint64_t generation);
+  Task<> prepare(Batch& batch, Epoch config);
+  Task<> accept(Batch& batch, Epoch config);
+  Task<> look_up_closed(Batch& batch, uint64_t snapshot);
   template <class Request>
-  Task<> poll(Batch& batch, const LedgerConfig& config, Request request, const std::vector<Slot>& slots);
+  Task<> poll(Batch& batch, const Epoch& config, Request request, const std::vector<Slot>& slots);
   void count_reply(const VoteReply& reply, Batch& batch, const std::vector<Slot>& slots, Tally& tally);
-  [[nodiscard]] LedgerConfig newest_config(const RunId& run) const;
+  [[nodiscard]] Epoch newest_config(const RunId& run) const;
 
   Node& node_;
   uint64_t last_serial_ = 0;

@@ -10,11 +10,6 @@
 namespace tp {
 namespace {
 
-size_t count(const MemberStates& states, Standing standing) {
-  return std::ranges::count_if(states,
-                               [&](const auto& state) { return state && state->standing == standing; });
-}
-
 // Such a vote has lost its race with the end. But the last release saved blocks past a run's end.
 void drop_votes_past_the_end(MergedLedger& ledger) {
   if (!ledger.last) return;
@@ -46,25 +41,11 @@ uint64_t open_step_limit(const Declaration& declaration) {
   return outputs * stride;
 }
 
-bool has_intact_member(const MemberStates& states) { return count(states, Standing::kIntact) > 0; }
-
-bool may_hand_over(const MemberStates& states) {
-  // Intact members that are sealed meet every quorum, past and future.
-  if (count(states, Standing::kIntact) + kQuorum > states.size()) return true;
-  // A restarted disk may be old, so everyone must answer, and one bad disk is all that can be borne.
-  if (!std::ranges::all_of(states, [](const auto& state) { return state.has_value(); })) return false;
-  return count(states, Standing::kWiped) == 0 ||
-         count(states, Standing::kWiped) + count(states, Standing::kForgotten) <= 1;
-}
-
-bool lost_a_quorum(const MemberStates& states) { return count(states, Standing::kForgotten) >= kQuorum; }
-
-std::optional<LedgerConfig> latest_nominee(const MemberStates& states) {
-  Nominee latest;
-  for (const auto& state : states) {
-    if (state && state->nominee.turn > latest.turn) latest = state->nominee;
-  }
-  return latest.turn > 0 ? std::optional(latest.config) : std::nullopt;
+bool has_step_to_publish(const Declaration& declaration, StepIndex published, size_t votes_in_it,
+                         bool has_votes, bool pool_stops) {
+  constexpr StepIndex kMostEmptyStepsInAStop = 10'000;
+  if (pool_stops && next_due(declaration, published) - published > kMostEmptyStepsInAStop) return false;
+  return has_votes && votes_in_it == declaration.blocks_in(published);
 }
 
 MergedLedger merge_states(const MemberStates& states) {
@@ -80,6 +61,10 @@ MergedLedger merge_states(const MemberStates& states) {
     for (const Visit& visit : state->visits) roster.note(visit);
   }
   merged.visits = roster.visits();
+  for (const auto& state : states) {
+    if (state && state->published == merged.published && state->problem.rests)
+      merged.problem = state->problem;
+  }
   const auto next_block = [](std::span<const Vote> rest) { return std::pair(rest[0].step, rest[0].slot); };
   for (std::vector<const Vote*> votes;; votes.clear()) {
     std::erase_if(unread, [](std::span<const Vote> rest) { return rest.empty(); });
@@ -125,7 +110,8 @@ EndMove next_for_end(std::span<const EndState> answers, StepIndex wish) {
 }
 
 LedgerSnapshot to_snapshot(const MergedLedger& ledger) {
-  LedgerSnapshot snapshot{.published = ledger.published, .visits = ledger.visits, .last = ledger.last};
+  LedgerSnapshot snapshot{
+      .published = ledger.published, .visits = ledger.visits, .last = ledger.last, .problem = ledger.problem};
   for (const Vote& vote : ledger.votes) {
     SavedBlock& block = snapshot.blocks.emplace_back(SavedBlock{vote.step, vote.slot, vote.digest});
     for (const Incarnation holder : vote.holders) block.holders.push_back(static_cast<uint64_t>(holder));
@@ -134,7 +120,10 @@ LedgerSnapshot to_snapshot(const MergedLedger& ledger) {
 }
 
 MergedLedger from_snapshot(const LedgerSnapshot& snapshot) {
-  MergedLedger ledger{.published = snapshot.published, .visits = snapshot.visits, .last = snapshot.last};
+  MergedLedger ledger{.published = snapshot.published,
+                      .visits = snapshot.visits,
+                      .last = snapshot.last,
+                      .problem = snapshot.problem};
   // Older snapshots have it only in a visit.
   for (const Visit& visit : snapshot.visits) ledger.last = std::max(ledger.last, visit.last);
   for (const SavedBlock& block : snapshot.blocks) {

@@ -10,32 +10,21 @@ namespace tp {
 // blocks, so steps in which few fields are due, or none, count for less.
 uint64_t open_step_limit(const Declaration& declaration);
 
-// One place for each member of a configuration; empty while it has not answered.
-using MemberStates = std::vector<std::optional<LedgerState>>;
-
-// True if these answers to a seal include every vote that was or can ever be chosen.
-bool may_hand_over(const MemberStates& states);
-
-// True if so many members are forgotten that the rest may know neither a step's votes nor that it is
-// published.
-bool lost_a_quorum(const MemberStates& states);
-
-// The nominee of the latest turn among the answers to a seal. If the members have chosen a successor, it is
-// that.
-std::optional<LedgerConfig> latest_nominee(const MemberStates& states);
-
 struct MergedLedger {
   StepIndex published = 0;
   std::vector<Vote> votes;  // By step and slot.
   std::vector<Visit> visits;
   std::optional<StepIndex> last;  // The run ends with this step.
+  StepProblem problem;            // With step `published`.
 };
 
 // The highest ballot's vote for each block. Its `synced` says whether the answers prove it chosen.
 MergedLedger merge_states(const MemberStates& states);
 
-// True if a member has answered from the incarnation that was installed.
-bool has_intact_member(const MemberStates& states);
+// True if the oldest step is complete, so that the ledger needs members to publish it. Each step with no
+// field due takes a manifest too, and a pool that stops does not wait for very many of those.
+bool has_step_to_publish(const Declaration& declaration, StepIndex published, size_t votes_in_it,
+                         bool has_votes, bool pool_stops);
 
 struct EndMove {
   enum class Kind : uint8_t {

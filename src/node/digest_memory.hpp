@@ -19,11 +19,11 @@ class DigestMemory {
   // A wider step would make a long message, and push out those of other runs.
   static constexpr size_t kWidestStep = size_t{1} << 15;
 
-  // `origin` is that of the run's ledger, since a run may be removed and made anew. `blocks` are by slot.
-  void note(const Origin& origin, StepIndex step, std::vector<BlockDigest> blocks) {
+  // `blocks` are by slot.
+  void note(const StepName& step, std::vector<BlockDigest> blocks) {
     const size_t weight = blocks.size() + kWeightOfStep;
-    if (origin.id == ConfigId{} || blocks.empty() || blocks.size() > kWidestStep) return;
-    const auto [place, is_new] = steps_.try_emplace({origin.id, step}, std::move(blocks));
+    if (blocks.empty() || blocks.size() > kWidestStep) return;
+    const auto [place, is_new] = steps_.try_emplace(step, std::move(blocks));
     if (!is_new) return;
     by_age_.push_back(place);
     for (weight_ += weight; weight_ > kMostWeight; by_age_.pop_front()) {
@@ -33,10 +33,9 @@ class DigestMemory {
   }
 
   // Of those slots. Empty if it does not know the step.
-  [[nodiscard]] std::vector<BlockDigest> find(ConfigId origin, StepIndex step,
-                                              std::span<const Slot> slots) const {
+  [[nodiscard]] std::vector<BlockDigest> find(const StepName& step, std::span<const Slot> slots) const {
     std::vector<BlockDigest> found;
-    const auto known = steps_.find({origin, step});
+    const auto known = steps_.find(step);
     if (known == steps_.end()) return found;
     for (const Slot slot : slots) {
       const auto block = std::ranges::lower_bound(known->second, slot, {}, &BlockDigest::slot);
@@ -46,9 +45,9 @@ class DigestMemory {
   }
 
  private:
-  using Steps = std::map<std::pair<ConfigId, StepIndex>, std::vector<BlockDigest>>;
+  using Steps = std::map<StepName, std::vector<BlockDigest>>;
   static constexpr size_t kMostWeight = size_t{1} << 18;  // In blocks: 6 MB.
-  static constexpr size_t kWeightOfStep = 4;
+  static constexpr size_t kWeightOfStep = 8;
 
   Steps steps_;
   std::deque<Steps::iterator> by_age_;

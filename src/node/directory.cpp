@@ -20,9 +20,12 @@ Incarnation incarnation_in(std::string_view key) {
 
 RunId run_in(std::string_view key) {
   key.remove_prefix(keys::kRuns.size());
-  const size_t slash = key.find('/');
-  return {layout::unescape(key.substr(0, slash)).value_or(""),
-          layout::unescape(key.substr(slash + 1)).value_or("")};
+  const size_t first = key.find('/');
+  const size_t last = key.rfind('/');
+  uint64_t uid = 0;
+  std::from_chars(key.data() + last + 1, key.data() + key.size(), uid, 16);
+  return {layout::unescape(key.substr(0, first)).value_or(""),
+          layout::unescape(key.substr(first + 1, last - first - 1)).value_or(""), RunUid{uid}};
 }
 
 template <class Entry>
@@ -42,13 +45,12 @@ std::optional<Entry> parse(const KvChange& change) {
 void Directory::apply(const KvUpdate& update) {
   changed_runs_.clear();
   if (update.reset) {
-    for (const auto& [id, run] : runs_) changed_runs_.push_back(id);
+    while (!hints_.empty()) drop_hint(RunId(hints_.begin()->first));
     helpers_.clear();
     by_incarnation_.clear();
     ring_ = by_age_ = {};
     active_in_domain_.clear();
     alive_.clear();
-    runs_.clear();
     anchor_ = {};
   }
   helpers_changed_ = update.reset;
@@ -75,7 +77,39 @@ void Directory::apply(const KvUpdate& update) {
   if (helpers_changed_) view_.reset();
   loaded_ = true;
   revision_ = update.revision;
+  tell_observers();
+}
+
+void Directory::tell_observers() {
+  invariant(!std::exchange(is_telling_, true), "no observer changes the directory");
   for (const auto& observer : observers_) observer();
+  is_telling_ = false;
+}
+
+void Directory::tell_of(const RunId& id) {
+  changed_runs_ = {id};
+  helpers_changed_ = false;
+  tell_observers();
+}
+
+void Directory::learn(RunEntry run) {
+  const RunId id = run.declaration.id;
+  RunRef& known = runs_[id];
+  if (known && known->ledger.number >= run.ledger.number) return;
+  known = std::make_shared<const RunEntry>(std::move(run));
+  tell_of(id);
+}
+
+void Directory::learn(const RunId& id, const Epoch& epoch) {
+  const RunRef known = run(id);
+  if (!known || known->ledger.number >= epoch.number) return;
+  RunEntry later = *known;
+  later.ledger = epoch;
+  learn(std::move(later));
+}
+
+void Directory::forget(const RunId& id) {
+  if (const auto gone = runs_.extract(id)) tell_of(gone.key());
 }
 
 void Directory::apply_helper(const KvChange& change) {
@@ -135,15 +169,20 @@ void Directory::set_active(const HelperEntry& entry, bool active) {
 }
 
 void Directory::apply_run(const KvChange& change) {
+  if (!change.value) return drop_hint(run_in(change.key));
   std::optional<RunEntry> entry = parse<RunEntry>(change);
-  if (!entry && change.value) return;
-  const RunRef old = find(run_in(change.key));
-  if (old && !(entry && entry->declaration.id == old->declaration.id))
-    runs_.erase(changed_runs_.emplace_back(old->declaration.id));
   if (!entry) return;
-  entry->created = change.created;
   const RunId& id = changed_runs_.emplace_back(entry->declaration.id);
-  runs_[id] = std::make_shared<const RunEntry>(std::move(*entry));
+  const RunRef& hint = hints_[id] = std::make_shared<const RunEntry>(std::move(*entry));
+  if (RunRef& known = runs_[id]; !known || known->ledger.number <= hint->ledger.number) known = hint;
+}
+
+// The run may have been resumed meanwhile.
+void Directory::drop_hint(const RunId& id) {
+  const auto hint = hints_.extract(id);
+  const RunRef known = run(id);
+  if (hint && known && known->ledger.number <= hint.mapped()->ledger.number) runs_.erase(id);
+  changed_runs_.push_back(id);
 }
 
 const HelperEntry* Directory::helper(const HelperId& id) const {
@@ -189,8 +228,16 @@ RunRef Directory::run(const RunId& id) const {
 }
 
 RunRef Directory::find(const RunId& id) const {
-  const auto found = runs_.lower_bound(id);
-  return found != runs_.end() && id.finds(found->first) ? found->second : nullptr;
+  RunRef newest;
+  for (auto found = runs_.lower_bound(id); found != runs_.end() && id.finds(found->first); ++found) {
+    if (!newest || newest->sequence < found->second->sequence) newest = found->second;
+  }
+  return newest;
+}
+
+RunRef Directory::hint(const RunId& id) const {
+  const auto found = hints_.find(id);
+  return found == hints_.end() ? nullptr : found->second;
 }
 
 RunId Directory::resolve(const RunId& id) const {
@@ -206,7 +253,7 @@ Result<RunRef> Directory::run_for(const RunId& id, const Principal& who) const {
 
 Result<RunRef> Directory::writable_run(const RunId& id, const Principal& who) const {
   Result<RunRef> entry = run_for(id, who);
-  if (entry && (*entry)->closed) return fail(closed_error(id));
+  if (entry && (*entry)->closed()) return fail(closed_error(id));
   return entry;
 }
 

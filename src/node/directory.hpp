@@ -1,4 +1,5 @@
-// A helper's copy of etcd. It may lag, and it stays as it was while etcd is away.
+// A helper's copy of etcd. It may lag, and it stays as it was while etcd is away. Of each run it has the
+// latest epoch that the helper has heard of, from etcd's hint or otherwise.
 #pragma once
 
 #include <deque>
@@ -16,7 +17,12 @@ using RunRef = std::shared_ptr<const RunEntry>;
 class Directory {
  public:
   void apply(const KvUpdate& update);
-  // `observer` runs after each update.
+  // These three must not be called by an observer. The first two ignore an epoch that is no news, and the
+  // second a run that is unknown.
+  void learn(RunEntry run);
+  void learn(const RunId& id, const Epoch& epoch);
+  void forget(const RunId& id);
+  // `observer` runs after each update, and after news of a run.
   void observe(std::function<void()> observer) { observers_.push_back(std::move(observer)); }
 
   [[nodiscard]] bool loaded() const { return loaded_; }
@@ -32,6 +38,7 @@ class Directory {
   [[nodiscard]] HelperState state_of(const HelperEntry& entry) const;
   // True if it runs, but speaks another wire version. It counts as silent.
   [[nodiscard]] bool is_foreign(const HelperEntry& entry) const;
+  [[nodiscard]] bool has_lease(Incarnation incarnation) const { return alive_.contains(incarnation); }
   [[nodiscard]] bool is_active(Incarnation incarnation) const;
   // True if it is listed, or was while this copy was kept, or the entry of a later incarnation has named it.
   [[nodiscard]] bool has_listed(Incarnation incarnation) const;
@@ -46,8 +53,10 @@ class Directory {
 
   [[nodiscard]] const std::map<RunId, RunRef>& runs() const { return runs_; }
   [[nodiscard]] RunRef run(const RunId& id) const;  // Null if unknown, or if it has left the pool.
-  // The same, but an id without a uid finds whichever run has its name. etcd has one at most.
+  // The same, but an id without a uid finds the newest run of its name.
   [[nodiscard]] RunRef find(const RunId& id) const;
+  // What etcd has of the run, or null.
+  [[nodiscard]] RunRef hint(const RunId& id) const;
   // The id of what find() gives, or else `id`.
   [[nodiscard]] RunId resolve(const RunId& id) const;
   // The run, if `who` may write to it. kNotFound if it is unknown: this copy may lag, or the run have left.
@@ -62,6 +71,9 @@ class Directory {
   void take_in(const HelperEntry& entry);
   void set_active(const HelperEntry& entry, bool active);
   void apply_run(const KvChange& change);
+  void drop_hint(const RunId& id);
+  void tell_of(const RunId& id);
+  void tell_observers();
 
   bool loaded_ = false;
   Revision revision_ = 0;
@@ -75,9 +87,11 @@ class Directory {
   HelperOrder ring_;
   HelperOrder by_age_;
   std::map<std::string, size_t> active_in_domain_;
+  std::map<RunId, RunRef> hints_;
   std::map<RunId, RunRef> runs_;
   std::vector<RunId> changed_runs_;
   bool helpers_changed_ = false;
+  bool is_telling_ = false;
   std::vector<std::function<void()>> observers_;
 
   // Made when asked for: a resize changes the pool hundreds of times.

@@ -5,9 +5,8 @@
 #include "async/task.hpp"
 #include "format/ledger_snapshot.hpp"
 #include "node/digest_memory.hpp"
-#include "node/hearsay.hpp"
+#include "node/directory.hpp"
 #include "node/removed_runs.hpp"
-#include "node/taken_runs.hpp"
 #include "node/traffic.hpp"
 #include "store/store.hpp"
 
@@ -87,12 +86,10 @@ class Node {
   Rpc rpc;
   Peers peers;
   Directory directory;
-  Hearsay hearsay{directory};
   bool draining = false;
   std::map<std::string_view, uint64_t> counters;
   TrafficLog traffic;
   std::map<RunId, StepIndex> gaps;  // The step for which each run last had room reserved in the store.
-  TakenRuns taken;
   RemovedRuns removed;
   DigestMemory published;
   std::function<void(Revision)> on_written;  // Hears of each of this helper's writes to a watched key.

@@ -5,13 +5,12 @@
 
 #include "format/labels.hpp"
 #include "hold/reserve.hpp"
+#include "ledger/chain.hpp"
 #include "ledger/roster_survey.hpp"
-#include "ledger/succession.hpp"
-#include "ledger/tenancy.hpp"
 #include "node/tidy.hpp"
 #include "publish/collector.hpp"
 #include "publish/holder_census.hpp"
-#include "store/adoption.hpp"
+#include "store/results.hpp"
 
 namespace tp {
 namespace {
@@ -47,21 +46,31 @@ StepProblem problem_of(std::string message, std::vector<Slot> at_fault, bool per
   return {std::move(message), std::move(at_fault), permanent};
 }
 
+Result<> check_in_store(Store& store, const RunId& run) {
+  return is_in_store(store, run).and_then([&](bool is_there) {
+    return is_there ? Result<>() : fail(removed_error(run));
+  });
+}
+
+// A namesake's manifest must not pass for this run's.
+Result<bool> find_published(Store& store, const StepName& step) {
+  return check_in_store(store, step.run).and_then([&] { return tidy_if_published(store, step); });
+}
+
 // True if this call created the manifest. It tidies up even if it has lost, since by then its ledger may have
 // moved, and nobody may wait for it.
 Result<bool> create_manifest(Store& store, const StepName& step, const Manifest& manifest,
-                             uint64_t generation, const std::shared_ptr<bool>& /*in_progress*/) {
+                             const std::shared_ptr<bool>& /*in_progress*/) {
   const Buffers bytes{encode_manifest(manifest)};
   if (!manifest.files.empty()) {  // A pack may be listed before its writer has synced the folder.
-    const Result<> ready = store.sync(layout::step_folder(step.run, step.step)).and_then([&] {
-      return leave_draft(store, step.run, step.step, generation, bytes);
-    });
+    const Result<> ready = store.sync(layout::step_folder(step.run, step.step));
     if (!ready) return fail(ready.error());
   }
+  if (const Result<> there = check_in_store(store, step.run); !there) return fail(there.error());
   const std::string key = layout::manifest(step.run, step.step);
   Result<bool> created = store.create_under(layout::declaration(step.run), key, bytes);
   // A run that has only lost its declaration goes on.
-  if (!created && created.error().code == Code::kNotFound && is_declared(store, step.run).value_or(false))
+  if (!created && created.error().code == Code::kNotFound && is_in_store(store, step.run).value_or(false))
     created = store.create(key, bytes);
   if (!created) return created;
   if (!*created) return tidy_if_published(store, step).map([](bool /*published*/) { return false; });
@@ -130,7 +139,7 @@ Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::ve
 
 Task<Result<Publication>> Assembler::attempt(RunRef run, StepIndex step, std::vector<Vote> votes) {
   const StepName name{run->declaration.id, step};
-  Result<bool> published = co_await node_.in_store(Lane::kControl, tidy_if_published, name);
+  Result<bool> published = co_await node_.in_store(Lane::kControl, find_published, name);
   if (!published) co_return fail(published.error());
   if (!*published) {
     Result<Publication> publication = co_await assemble(run, name, std::move(votes));
@@ -180,13 +189,11 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   const Result<> analysed = co_await analyst_.analyse(declaration, manifest, is_last_try);
   if (!analysed) ++next_[step.run].failed_analyses;
   if (!analysed) co_return fail(analysed.error());
-  const Result<> allowed = co_await check_tenancy(run);
-  if (!allowed) co_return fail(allowed.error());
   manifest.published_unix_ms = node_.loop.unix_ms();
   scope_.spawn(sweep_later(step));  // Even a create that fails may have taken effect.
   const Instant writing = last_write_ = node_.loop.now();
-  const Result<bool> created = co_await node_.in_store(Lane::kControl, create_manifest, step,
-                                                       std::move(manifest), run->ledger.generation, writes_);
+  const Result<bool> created =
+      co_await node_.in_store(Lane::kControl, create_manifest, step, std::move(manifest), writes_);
   if (!created) co_return fail(created.error());
   if (const Instant now = node_.loop.now(); now - began > kSlow) {
     spdlog::info(
@@ -200,18 +207,6 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   co_return Publication{*created ? Publication::Kind::kByThisHelper : Publication::Kind::kByAnother,
                         {},
                         node_.loop.now() - writing};
-}
-
-// Nothing is written for a run that has been removed or adopted. leave_draft() has the last word on adoption.
-Task<Result<>> Assembler::check_tenancy(RunRef run) {
-  const Instant began = node_.loop.now();
-  std::erase_if(checked_, [&](const auto& item) { return item.second + kClaimLasts / 2 < began; });
-  if (checked_.contains(run->declaration.id)) co_return Result<>();
-  const Result<Tenancy> tenancy = co_await node_.in_store(Lane::kControl, read_tenancy, run->declaration.id);
-  if (!tenancy) co_return fail(tenancy.error());
-  const Result<> allowed = tenancy->allows(run->ledger.generation, run->sequence);
-  if (allowed) checked_[run->declaration.id] = began;
-  co_return allowed;
 }
 
 // Catches the file of a late writer that died before it could look for the manifest.

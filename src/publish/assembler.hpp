@@ -27,10 +27,10 @@ class Assembler {
   Assembler(Node& node, Analyst& analyst, size_t least_early_flush);
 
   // The step before must be visible. `votes` must be decided, in slot order, and the step's full declared
-  // set.
+  // set. kClosed if the run has been removed from the store.
   Task<Result<Publication>> publish(RunRef run, StepIndex step, std::vector<Vote> votes);
   Flusher& flusher() { return flusher_; }
-  // To leave now might leave a draft in a published step's folder.
+  // To leave now might leave a published step's folder untidy.
   [[nodiscard]] bool is_writing() const;
 
  private:
@@ -42,14 +42,12 @@ class Assembler {
 
   Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes);
   Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes);
-  Task<Result<>> check_tenancy(RunRef run);
   Task<> sweep_later(StepName step);
 
   Node& node_;
   Analyst& analyst_;
   Flusher flusher_;
   std::map<RunId, NextStep> next_;
-  std::map<RunId, Instant> checked_;  // When the store last showed these to be this pool's.
   std::shared_ptr<bool> writes_ = std::make_shared<bool>();  // Each write of a manifest has a copy.
   Instant last_write_;
   Scope scope_;

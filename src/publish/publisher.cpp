@@ -9,6 +9,7 @@ constexpr Duration kTurn = 250ms;  // How much longer each member waits than the
 constexpr Duration kLongestBackOff = 5s;
 constexpr Duration kPollPatience = 2s;  // For the first answer, without which nothing can be learnt.
 constexpr Duration kSecondAnswerWait = 250ms;
+constexpr Duration kSecondLook = 2s;
 constexpr Duration kStragglerWait = 20ms;
 constexpr Duration kLongestDeference = 8s;
 constexpr Duration kPausePerVote =
@@ -44,12 +45,13 @@ SomeBlocks not_chosen(StepIndex step, std::span<const Vote> votes) {
 }  // namespace
 
 Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRef run,
-                     std::shared_ptr<Member> member)
+                     std::shared_ptr<Member> member, std::function<void()> on_rest)
     : node_(node),
       proposer_(proposer),
       assembler_(assembler),
       run_(std::move(run)),
       member_(std::move(member)),
+      on_rest_(std::move(on_rest)),
       position_(std::ranges::find(run_->ledger.members, node.self.id, &Identity::id) -
                 run_->ledger.members.begin()),
       lead_(run_->ledger.members.size()),
@@ -93,6 +95,7 @@ void Publisher::on_change(StepIndex step) {
     stuck_ = false;
     member_->assembling = false;  // It may hang in an older step, which must not make the others defer.
     deferring_since_.reset();
+    on_rest_();
     leading_ = lead_.rank_of(position_) == 0;
     flushed_ahead_.erase(flushed_ahead_.begin(), flushed_ahead_.lower_bound(published));
     filling_.erase(filling_.begin(), filling_.lower_bound(published));
@@ -101,6 +104,7 @@ void Publisher::on_change(StepIndex step) {
   if (step == published) {
     news_ = not_before_ = node_.loop.now();
     back_off_ = 0ms;
+    lost_since_.reset();
   } else if (leading_ && step > published && is_full(step) && flushed_ahead_.insert(step).second) {
     flush_ahead(step);
   }
@@ -187,7 +191,7 @@ Task<> Publisher::try_step(StepIndex step) {
     const bool is_behind = member_->acceptor().open_steps() > 2;
     const Handoff handoff = lead_.after_step(position_, publication->store_time, is_behind, node_.loop.now());
     notice.handoff = handoff;
-    node_.published.note(run_->ledger.origin, step, notice.blocks);
+    node_.published.note({member_->run(), step}, notice.blocks);
     announce(std::move(notice));
     node_.traffic.published(member_->run(), step, node_.loop.now() - completed);
     if (is_backup) node_.count("step_published_by_backup");
@@ -200,8 +204,15 @@ Task<> Publisher::try_step(StepIndex step) {
       spdlog::warn("step {} of {} cannot be published: {}", run_->declaration.step_number(step),
                    to_string(member_->run()), problem.message);
     }
+    // A drainer may have been passing the records on, so one look does not prove them lost.
+    const bool is_lost = publication && publication->kind == Publication::Kind::kLostBlocks;
+    lost_since_ = is_lost ? lost_since_.value_or(node_.loop.now()) : std::optional<Instant>();
+    const bool is_removed = !publication && publication.error().code == Code::kClosed;
+    problem.rests =
+        problem.permanent || is_removed || (is_lost && node_.loop.now() >= *lost_since_ + kSecondLook);
     stuck_ = problem.permanent;
     member_->problem = std::move(problem);
+    on_rest_();
   }
 }
 

@@ -13,8 +13,10 @@ namespace tp {
 
 class Publisher {
  public:
-  // `run` must have the configuration of `member`, which must be intact.
-  Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRef run, std::shared_ptr<Member> member);
+  // `run` must be in the epoch of `member`, which must be intact. `on_rest` runs when a step is published, or
+  // turns out to be beyond the pool's help.
+  Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRef run, std::shared_ptr<Member> member,
+            std::function<void()> on_rest);
   ~Publisher();
 
   [[nodiscard]] ConfigId config() const { return member_->config(); }
@@ -50,6 +52,7 @@ class Publisher {
   Assembler& assembler_;
   RunRef run_;
   std::shared_ptr<Member> member_;
+  std::function<void()> on_rest_;
   size_t position_ = 0;
   Lead lead_;
   bool leading_ = false;  // The leader, or whichever published the last step.
@@ -62,6 +65,7 @@ class Publisher {
   Instant not_before_;
   Duration back_off_{0};
   std::optional<Instant> deferring_since_;
+  std::optional<Instant> lost_since_;  // Blocks of the oldest step.
   Bell changed_;
   Scope scope_;
 };

@@ -28,10 +28,10 @@ Result<Digests> read_digests(Store& store, const RunRef& run, StepIndex step) {
 }  // namespace
 
 Task<Result<Digests>> recall_digests(Node& node, RunRef run, StepIndex step, std::vector<Slot> slots) {
-  const RunRef newest = node.hearsay.run(run->declaration.id);
-  const LedgerConfig ledger = newest && newest->created == run->created ? newest->ledger : run->ledger;
+  const RunRef newest = node.directory.run(run->declaration.id);
+  const Epoch ledger = (newest ? newest : run)->ledger;
   const Inbox<Answer<Recall::Reply>> answers(node.loop);
-  const Recall request{ledger.origin.id, step, std::move(slots)};
+  const Recall request{{run->declaration.id, step}, std::move(slots)};
   for (const Identity& member : ledger.members) node.ask(member.address, request, kRecallPatience, answers);
   for (size_t awaited = ledger.members.size(); awaited > 0; --awaited) {
     const Answer<Recall::Reply> answer = co_await answers;

@@ -1,11 +1,12 @@
 #pragma once
 
-#include "publish/assembler.hpp"
+#include "ledger/rules.hpp"
+#include "publish/flusher.hpp"
 
 namespace tp {
 
-// Publishes the complete steps of a ledger that has been parked, and then says so in etcd. Succeeds if the
-// run's entry has changed.
-Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run);
+// Has the holders store the records of a ledger that is to be parked, since salvage and other pools read the
+// store alone. A record that is proved lost holds up nothing. False if the oldest step has such a record.
+Task<Result<bool>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, const MergedLedger& ledger);
 
 }  // namespace tp

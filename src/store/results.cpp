@@ -32,7 +32,7 @@ bool has_entry(const RunId& run, std::span<const StoreEntry> entries, const std:
 
 bool has_ledger(const RunId& run, std::span<const StoreEntry> entries) {
   return has_entry(run, entries, layout::ledger_folder(run)) ||
-         has_entry(run, entries, layout::closed(run)) ||
+         has_entry(run, entries, layout::epoch_folder(run)) || has_entry(run, entries, layout::closed(run)) ||
          has_entry(run, entries, layout::manifest_folder(run));
 }
 

@@ -1,0 +1,29 @@
+// Brings what a helper knows of a run up to date from the store, and keeps out the runs of other pools.
+#pragma once
+
+#include "ledger/members.hpp"
+
+namespace tp {
+
+// To a member that is at work although the asker's etcd does not list it.
+struct HasOtherEtcd {
+  static constexpr uint16_t kType = 102;
+  using Reply = bool;
+  Incarnation than{};
+  MSGPACK_DEFINE(than)
+};
+Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller);
+
+// On success the directory has the run, in an epoch that is no earlier than the store's. kConflict if another
+// pool has the run, and kClosed if it has been removed and no member is at work. It then leaves the
+// directory.
+Task<Result<>> look_up(Node& node, Members& members, RunId run);
+// The same for a run that has just been read from the store.
+Task<Result<>> take_in(Node& node, Members& members, RunEntry stored);
+
+// Makes etcd's hint name the directory's epoch, or removes it. Either succeeds if the hint has changed
+// meanwhile.
+Task<Result<>> post_hint(Node& node, RunId run);
+Task<Result<>> remove_hint(Node& node, RunRef hint);
+
+}  // namespace tp

@@ -1,0 +1,118 @@
+#include "ledger/targets.hpp"
+
+#include "async/side_by_side.hpp"
+#include "ledger/placement.hpp"
+
+namespace tp {
+namespace {
+
+constexpr int kMostTargetRounds = 6;
+constexpr int kSilentInHungDomain = 2;
+constexpr size_t kPagesAtOnce = 8;  // Of an install. They share a sync.
+constexpr Duration kDeference = 1s;
+constexpr Duration kPatiencePerVote = 10us;
+
+}  // namespace
+
+template <class Request>
+Task<bool> Targets::ask_all(const std::vector<Identity>& helpers, Request request, Duration patience) {
+  const Inbox<Answer<NoReply>> answers(node_.loop);
+  request.driver = node_.self.incarnation;
+  request.last_resort = terms_.last_resort;
+  for (size_t i = 0; i < helpers.size(); ++i) {
+    request.to = helpers[i].incarnation;
+    node_.ask(helpers[i].address, request, patience, answers, i);
+  }
+  bool all = true;
+  for (size_t awaited = helpers.size(); awaited > 0; --awaited) {
+    const Answer<NoReply> answer = co_await answers;
+    if (answer.result) continue;
+    node_.count("handover_target_replaced");
+    unfit_.insert(helpers[answer.from].incarnation);
+    if (answer.result.error().code == Code::kTimeout) ++silent_in_[helpers[answer.from].domain];
+    all = false;
+  }
+  co_return all;
+}
+
+std::vector<Identity> Targets::choose() const {
+  return choose_members(node_.directory, *run_, unfit_, terms_.last_resort);
+}
+
+// When a whole domain hangs, its helpers would cost a round each.
+std::vector<Identity> Targets::suspects_now() {
+  std::vector<Identity> suspects;
+  for (const HelperEntry* helper : node_.directory.ring()) {
+    const Identity& identity = helper->identity;
+    if (silent_in_[identity.domain] >= kSilentInHungDomain && !unfit_.contains(identity.incarnation))
+      suspects.push_back(identity);
+  }
+  return suspects;
+}
+
+Task<Result<>> Targets::find() {
+  const Epoch& from = run_->ledger;
+  // A helper that refuses at once costs little, and in a large shrink most do.
+  const Instant give_up = node_.loop.now() + kMostTargetRounds * terms_.patience;
+  const Probe probe{.ballast = std::string(terms_.ballast, '\0')};
+  while (node_.loop.now() < give_up) {
+    found_ = choose();
+    if (found_.size() < from.quorum()) break;
+    const bool fit = co_await ask_all(found_, probe, terms_.patience);
+    // It may be this driver that is half cut off, and a vacancy costs dearly. So others get their turn.
+    if (fit && found_.size() < from.names() && node_.directory.ring().size() > from.names())
+      co_await sleep(node_.loop, kDeference);
+    if (fit) co_return Result<>();
+    const std::vector<Identity> suspects = suspects_now();
+    co_await ask_all(suspects, probe, terms_.patience);
+  }
+  found_.clear();
+  co_return fail(Code::kUnavailable, "too few helpers answer");
+}
+
+bool Targets::are_better() const { return improves(node_.directory, *run_, found_, unfit_); }
+
+bool Targets::are_members_of(const Epoch& epoch) const {
+  return std::ranges::is_permutation(epoch.members, found_, {}, &Identity::incarnation,
+                                     &Identity::incarnation);
+}
+
+Task<Result<Epoch>> Targets::install(Epoch next, MergedLedger ledger) {
+  for (Vote& vote : ledger.votes) vote.ballot = kDecided;
+  for (int round = 0; round < kMostTargetRounds && found_.size() >= next.quorum(); ++round) {
+    next.id = ConfigId{node_.loop.random()};
+    next.members = found_;
+    const bool installed = co_await install_pages(ledger, next);
+    if (installed) co_return next;
+    found_ = choose();
+  }
+  co_return fail(Code::kUnavailable, "too few helpers took the ledger");
+}
+
+Task<bool> Targets::install_pages(const MergedLedger& ledger, const Epoch& epoch) {
+  const LedgerPart empty{.run = run_->declaration.id,
+                         .epoch = epoch,
+                         .window = open_step_limit(run_->declaration),
+                         .published = ledger.published,
+                         .last = ledger.last};
+  bool taken = true;
+  const auto install_page = [&](size_t index) -> Task<> {
+    if (!taken) co_return;
+    const std::span<const Vote> rest = std::span(ledger.votes).subspan(index * terms_.page_votes);
+    const std::span<const Vote> page = rest.first(std::min(rest.size(), terms_.page_votes));
+    Install install{.ledger = empty};
+    if (index == 0) {
+      install.visits = ledger.visits;
+      install.run = *run_;
+    }
+    install.ledger.votes.assign(page.begin(), page.end());
+    const Duration patience =
+        2 * terms_.patience + kPatiencePerVote * std::ssize(page) * int64_t{kPagesAtOnce};
+    const bool all_took_it = co_await ask_all(epoch.members, std::move(install), patience);
+    taken = taken && all_took_it;
+  };
+  co_await side_by_side(node_.loop, ledger.votes.size() / terms_.page_votes + 1, kPagesAtOnce, install_page);
+  co_return taken;
+}
+
+}  // namespace tp

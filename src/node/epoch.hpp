@@ -1,0 +1,45 @@
+// A run is a chain of epochs. Each names the only judge of its successor: its members, or the store if it has
+// none. A link never changes once it is decided, so any copy of one is at worst stale.
+#pragma once
+
+#include "format/ledger_snapshot.hpp"
+#include "protocol/admin.hpp"
+#include "protocol/names.hpp"
+
+namespace tp {
+
+struct Identity {
+  HelperId id;
+  Incarnation incarnation{};
+  Address address;
+  std::string domain;
+  MSGPACK_DEFINE(id, incarnation, address, domain)
+};
+
+constexpr size_t kFailures = 1;  // That a new ledger bears.
+
+// Stored as FileKind::kEpoch. Its first three fields are those of EpochLink. Epoch 0 is parked and empty.
+struct Epoch {
+  uint64_t number = 0;
+  EpochKind kind = EpochKind::kParked;
+  uint64_t snapshot = 0;  // The number of the last one, or 0. Without members, that is the ledger.
+  uint64_t follows = 0;   // The number of its predecessor.
+  uint64_t opened = 0;    // Of the epoch in which the ledger last came out of the store.
+  ConfigId id{};
+  // A name that has no member is vacant. It counts in every quorum as one that never answers.
+  std::vector<Identity> members;
+  size_t failures = kFailures;
+  PoolName pool;  // That proposed it.
+  MSGPACK_DEFINE(number, kind, snapshot, follows, opened, id, members, failures, pool)
+
+  [[nodiscard]] size_t names() const { return 2 * failures + 1; }
+  [[nodiscard]] size_t quorum() const { return failures + 1; }
+  [[nodiscard]] bool parked() const { return !has_members(kind); }
+  [[nodiscard]] bool closed() const { return kind == EpochKind::kClosing || kind == EpochKind::kClosed; }
+  [[nodiscard]] std::optional<int64_t> position_of(const HelperId& helper) const {
+    const auto found = std::ranges::find(members, helper, &Identity::id);
+    return found == members.end() ? std::nullopt : std::optional(found - members.begin());
+  }
+};
+
+}  // namespace tp
