@@ -33,7 +33,7 @@ void nothing_is_left_of(Scene& scene, const RunId& run, double other_ledgers) {
     ledgers += host->lives.back().helper->report().gauges.at("ledgers");
   const auto& rows = scene.world.etcd.rows();
   scene.scheduler.require(
-      !rows.contains(keys::run(run)) && !rows.contains(keys::intent(run)) && ledgers == other_ledgers,
+      !rows.contains(keys::run(scene.history.runs.at(run).entry.declaration.id)) && ledgers == other_ledgers,
       "idle_run_leaves", "{} is still in etcd, or helpers have {} ledgers", to_string(run), ledgers);
 }
 
@@ -115,7 +115,6 @@ Task<> play_restored(Scene& scene) {
   co_await sleep(scene.loop, 10s);
   scene.scheduler.trace("etcd is restored");
   scene.world.etcd.restore(backup);
-  scene.ledger.on_restored();
   for (Host* host : hosts) scene.cluster.start(*host);
   scene.answers.most_stall = 30s;
   scene.add_ranks(std::move(going_on));

@@ -7,12 +7,6 @@ namespace {
 
 constexpr uint32_t kOutageBlocks = 6;
 
-Revision last_intent(const Scene& scene, const RunId& run) {
-  const auto& rows = scene.world.etcd.rows();
-  const auto intent = rows.find(keys::intent(run));
-  return intent == rows.end() ? 0 : intent->second.modified;
-}
-
 // Several drainers make rival drivers, and may take a helper that one of them has chosen.
 Task<> drain_some(Scene& scene, RunId run) {
   const std::vector<Identity> members = scene.history.runs.at(run).entry.ledger.members;
@@ -24,26 +18,42 @@ Task<> drain_some(Scene& scene, RunId run) {
   }
 }
 
-}  // namespace
-
-Task<> play_etcd_outage(Scene& scene) {
-  const RunId run{"steady", "0"};
-  Ending ending(scene);
+Task<> start_steady_run(Scene& scene, RunId run) {
   for (int i = 0; i < 8; ++i) scene.cluster.add(i);
   co_await sleep(scene.loop, 500ms);
   std::vector<Duration> times;
   for (Duration time = 0s; time < 6s; time += 200ms) times.push_back(time);
   scene.add_ranks(plan_steps(scene.history, run, kOutageBlocks, kOutageBlocks, times));
   co_await sleep(scene.loop, scene.random.around(1s, 2s));
+}
 
-  const Revision before = last_intent(scene, run);
+// The links that were decided meanwhile are then only on the helpers' disks.
+Task<> lose_etcd_too(Scene& scene) {
+  const std::vector<Host*> hosts = scene.cluster.running();
+  for (Host* host : hosts) scene.cluster.kill(*host, scene.random.chance(0.5));
+  co_await sleep(scene.loop, 10s);
+  scene.scheduler.trace("etcd is emptied");
+  scene.world.etcd.restore({});
+  for (Host* host : hosts) scene.cluster.start(*host);
+}
+
+}  // namespace
+
+Task<> play_etcd_outage(Scene& scene) {
+  const RunId run{"steady", "0"};
+  Ending ending(scene);
+  co_await start_steady_run(scene, run);
+
   Scope drains;
-  drains.spawn(drain_some(scene, run));
-  while (last_intent(scene, run) == before) co_await sleep(scene.loop, 200us);
-  co_await sleep(scene.loop, scene.random.around(1ms, 80ms));
+  const bool fails_first = scene.random.chance(0.5);
+  if (!fails_first) {
+    drains.spawn(drain_some(scene, run));
+    co_await sleep(scene.loop, scene.random.around(100us, 80ms));
+  }
   {
     scene.scheduler.trace("FAULT etcd: down");
     const Undo down = scene.world.etcd.down.impose();
+    if (fails_first) drains.spawn(drain_some(scene, run));
     co_await ending.every_send_ends(20s);
     co_await ending.complete_steps_are_published(20s);
     // Whatever was chosen meanwhile must then be found on the disks.
@@ -56,6 +66,33 @@ Task<> play_etcd_outage(Scene& scene) {
   }
   co_await ending.drains_finish();
   co_await ending.garbage_goes();
+  scene.scheduler.stop();
+}
+
+Task<> play_blackout(Scene& scene) {
+  const RunId run{"steady", "0"};
+  Ending ending(scene);
+  co_await start_steady_run(scene, run);
+  {
+    scene.scheduler.trace("FAULT etcd and the store: down");
+    const Undo no_etcd = scene.world.etcd.down.impose();
+    const Undo no_store = scene.world.files.down.impose();
+    const Epoch& epoch = scene.history.runs.at(run).entry.ledger;
+    for (uint64_t moves = scene.random.from_to(1, 3); moves > 0; --moves) {
+      co_await sleep(scene.loop, scene.random.around(1ms, 1s));
+      Host& leaver = *scene.cluster.find(scene.random.pick(epoch.members).id);
+      scene.cluster.drain(leaver);
+      co_await sleep(scene.loop, 2s);
+      scene.scheduler.require(!epoch.parked() && !epoch.position_of(leaver.site.name),
+                              "ledger_moves_without_services", "{} is still a member", leaver.site.name);
+    }
+    co_await ending.every_send_ends(20s);
+    if (scene.random.chance(0.7)) co_await lose_etcd_too(scene);
+  }
+  co_await ending.complete_steps_are_published(60s);
+  co_await ending.drains_finish();
+  co_await ending.garbage_goes();
+  scene.data.results_have_the_values_sent();
   scene.scheduler.stop();
 }
 

@@ -6,5 +6,7 @@
 namespace tp::sim {
 
 Task<> play_etcd_outage(Scene& scene);
+// etcd and the store are both down. Members drain all the same, and their ledger moves.
+Task<> play_blackout(Scene& scene);
 
 }  // namespace tp::sim

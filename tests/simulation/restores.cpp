@@ -81,7 +81,6 @@ Task<> play_restores(Scene& scene) {
     }
     scene.scheduler.trace("etcd is restored");
     scene.world.etcd.restore(scene.random.pick(backups));
-    scene.ledger.on_restored();
     const bool ages = rounds == 1 && aged.state == Host::State::kDown && scene.random.chance(0.5);
     if (ages) aged.votes.replace_with(old_votes);
     co_await bring_back(scene);

@@ -142,6 +142,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kHungDomain) return play_hung_domain(scene);
   if (plot == Plot::kLostStripe) return play_lost_stripe(scene, aim);
   if (plot == Plot::kEtcdOutage) return play_etcd_outage(scene);
+  if (plot == Plot::kBlackout) return play_blackout(scene);
   if (plot == Plot::kRestores) return play_restores(scene);
   if (plot == Plot::kBurst) return play_burst(scene);
   if (plot == Plot::kMoved) return play_moved(scene);

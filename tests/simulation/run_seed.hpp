@@ -20,6 +20,7 @@ enum class Plot : uint8_t {
   kRestores,
   kHungDomain,
   kEtcdOutage,
+  kBlackout,
   kStriped,
   kLostStripe,
   kCrowded,

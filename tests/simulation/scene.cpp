@@ -44,7 +44,7 @@ Scene::Scene(uint64_t seed, bool tracing, std::optional<Regime> given)
   history.cluster = &cluster;
   cluster.on_drained = [this](const Host& /*host*/) {
     data.saved_blocks_are_durable();
-    for (const auto& [id, run] : history.runs) ledger.members_have_not_left(run.entry);
+    for (const auto& [id, run] : history.runs) ledger.members_have_not_left(id);
   };
 }
 

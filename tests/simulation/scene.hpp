@@ -49,8 +49,8 @@ struct Scene {
   Random& random = world.random;
   const Regime regime;
   History history{world};
-  LedgerChecks ledger{history};
   DataChecks data{history};
+  LedgerChecks ledger{history, data};
   SendChecks sends{history};
   AnswerChecks answers{history, data, has_one_fault()};
   Site desk{"operator"};

@@ -40,7 +40,7 @@ void AnswerChecks::error_is_true(const Version& version, const Error& error) {
 
 void AnswerChecks::on_open_failed(const RunId& run, const Error& error) {
   scheduler_.count("answer_closed");
-  scheduler_.require(error.code == Code::kClosed && history_.runs.at(run).entry.closed, "error_is_true",
+  scheduler_.require(error.code == Code::kClosed && history_.runs.at(run).entry.closed(), "error_is_true",
                      "{}: {}", to_string(run), error.message);
 }
 

@@ -8,7 +8,7 @@ namespace tp::sim {
 
 DataChecks::DataChecks(History& history)
     : history_(history), scheduler_(history.scheduler), files_(history.world.files) {
-  files_.observer = this;
+  files_.observers.push_back(this);
 }
 
 bool DataChecks::is_in_store(const Version& version) const {

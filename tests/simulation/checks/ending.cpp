@@ -36,14 +36,14 @@ bool Ending::has_complete_step(const RunFacts& run) const {
   return run.badly_tiled != step && std::ranges::all_of(run.declaration.slots_in(step), [&](Slot slot) {
            const BlockName block{run.declaration.id, step, slot};
            const std::optional<Digest> digest = history_.decision(block);
-           return digest && !(run.entry.closed && history_.version(block, *digest).doomed);
+           return digest && !(run.entry.closed() && history_.version(block, *digest).doomed);
          });
 }
 
 Ending::Obstacle Ending::unpublished_step() {
   for (const auto& [id, run] : history_.runs) {
     if (has_complete_step(run)) return fmt::format("step {} of {} is not", run.durable_steps, to_string(id));
-    if (run.entry.closed && !(run.entry.ledger.parked() && run.entry.settlers.empty()))
+    if (run.entry.closed() && !history_.world.files.is_durable(layout::closed(id)))
       return fmt::format("{} is closed and not put away", to_string(id));
   }
   return std::nullopt;

@@ -29,7 +29,7 @@ struct Version {
 struct RunFacts {
   Declaration declaration;
   std::optional<StepIndex> badly_tiled;
-  RunEntry entry;  // As in etcd, or as it was when the run left.
+  RunEntry entry;  // Only its id and its newest epoch, which helpers and etcd may not know yet.
   StepIndex durable_steps = 0;
 };
 
@@ -71,7 +71,7 @@ class History {
   uint64_t least_striped_bytes = kLeastStripedBytes;  // For shared uplinks.
   std::map<RunId, RunFacts, ByName> runs;
   std::deque<Version> versions;  // By label.
-  // Synced by a quorum under one ballot, or carried into a configuration that has won.
+  // Synced by a quorum under one ballot, or carried into an epoch that is decided.
   std::map<BlockName, Digest, ByName> decided;
 
  private:

@@ -1,89 +1,68 @@
 #include "checks/ledger_checks.hpp"
 
 #include "format/envelope.hpp"
-#include "ledger/left_runs.hpp"
-#include "ledger/parked.hpp"
+#include "ledger/chain.hpp"
 
 namespace tp::sim {
 
-LedgerChecks::LedgerChecks(History& history) : history_(history), scheduler_(history.scheduler) {
+LedgerChecks::LedgerChecks(History& history, const DataChecks& data)
+    : history_(history), scheduler_(history.scheduler), data_(data) {
   history.world.fabric.on_reply.emplace_back(std::bind_front(&LedgerChecks::on_reply, this));
-  history.world.etcd.on_change = [this](const KvChange& change) {
-    scheduler_.trace("etcd {} {}", change.value ? "puts" : "deletes", change.key);
-    if (!change.key.starts_with(keys::kRuns)) return;
-    if (!change.value) return on_run_left(change);
-    RunEntry entry = deserialize<RunEntry>(bytes_of(change.value.value())).value();
-    entry.modified = change.modified;
-    on_run_changed(std::move(entry));
-  };
+  epochs_.on_decided = std::bind_front(&LedgerChecks::on_epoch, this);
 }
 
 Label LedgerChecks::on_write(const Site& site, const Buffer& entry) {
-  const LedgerPart& part =
-      parts_.emplace_back(unwrap<LedgerPart>(FileKind::kLedgerEntry, entry.span()).value());
+  written_.push_back(
+      {unwrap<LedgerPart>(FileKind::kLedgerCopy, entry.span()).value(), epochs_.life_of(site)});
+  const LedgerPart& part = written_.back().part;
+  epochs_.on_write(site, part);
   for (const Vote& vote : part.votes) {
     if (vote.ballot == kDecided) continue;
     const BlockName block{part.run, vote.step, vote.slot};
     const Tally& tally =
-        tallies_.try_emplace({part.config, block, vote.ballot}, Tally{vote.digest}).first->second;
+        tallies_.try_emplace({part.epoch.id, block, vote.ballot}, Tally{vote.digest}).first->second;
     scheduler_.require(tally.digest == vote.digest, "ballot_has_one_digest", "{}", to_text(block));
     scheduler_.require(history_.version(block, vote.digest).synced_on.size() >= kCopies,
                        "vote_is_for_staged_bytes", "{} was never on two disks", to_text(block));
     member_keeps_its_word(site, part, vote);
   }
-  return parts_.size() - 1;
+  return written_.size() - 1;
 }
 
 void LedgerChecks::member_keeps_its_word(const Site& site, const LedgerPart& part, const Vote& vote) {
   const BlockName block{part.run, vote.step, vote.slot};
-  Conduct& conduct = conduct_[{site.name, part.config}];
+  Conduct& conduct = conduct_[{site.name, part.epoch.id}];
   const bool outbid = vote.ballot < conduct.promised[{vote.step, vote.slot}];
   scheduler_.require(!conduct.sealed && (!outbid || history_.decision(block) == vote.digest),
                      "member_keeps_its_word", "{} votes on {} after a {}", site.name, to_text(block),
                      conduct.sealed ? "seal" : "higher promise");
+  scheduler_.require(part.life.stage == CopyStage::kVoting &&
+                         epochs_.is_intact({site.name, part.epoch.id}, epochs_.life_of(site)),
+                     "only_the_installed_vote", "{} votes on {}", site.name, to_text(block));
   Ballot& voted = conduct.voted[{vote.step, vote.slot}];
   voted = std::max(voted, vote.ballot);
 }
 
 void LedgerChecks::on_synced(const Site& site, Label label) {
-  const LedgerPart& part = parts_.at(label);
-  conduct_[{site.name, part.config}].synced.push_back(&part);
-  if (part.nominee.turn > 0) on_nominated(site, part);
+  const auto& [part, life] = written_.at(label);
+  if (part.life.stage == CopyStage::kOffered) conduct_[{site.name, part.epoch.id}].installs.push_back(label);
+  epochs_.on_synced(site, part, life);
   for (const Vote& vote : part.votes) {
     const BlockName block{part.run, vote.step, vote.slot};
-    const ConfigId listed = history_.runs.at(part.run).entry.ledger.id;
-    const bool is_current =
-        (chosen_.contains(listed) ? chosen_.at(listed) : listed) == part.config ||
-        (restored_.contains(part.config) && part.generation == newest_generation_[part.run]);
+    const bool is_current = history_.runs.at(part.run).entry.ledger.id == part.epoch.id;
     const bool is_news = !history_.decision(block) && !history_.is_published(block);
     if (vote.ballot == kDecided) {
       scheduler_.require(!is_current || !is_news, "members_start_alike", "{} is told late that {} is decided",
                          site.name, to_text(block));
       continue;
     }
-    Tally& tally = tallies_.at({part.config, block, vote.ballot});
+    Tally& tally = tallies_.at({part.epoch.id, block, vote.ballot});
     tally.synced.insert(site.name);
     if (tally.synced.size() < kQuorum) continue;
     scheduler_.require(is_current || !is_news, "handover_keeps_decisions",
-                       "{} is decided in a configuration that has been replaced", to_text(block));
+                       "{} is decided in an epoch that has been replaced", to_text(block));
     decide(block, vote.digest);
   }
-}
-
-void LedgerChecks::on_nominated(const Site& site, const LedgerPart& part) {
-  std::set<HelperId>& members = nominations_[{part.config, part.nominee.turn}];
-  if (!members.insert(site.name).second || members.size() != kQuorum) return;
-  const LedgerConfig& next = part.nominee.config;
-  RunEntry entry = history_.runs.at(part.run).entry;
-  const bool is_listed = entry.ledger.id == part.config;
-  const bool is_only = chosen_.try_emplace(part.config, next.id).first->second == next.id;
-  scheduler_.require(is_only && (is_listed || configs_.contains(next.id) || restored_.contains(part.config)),
-                     "ledger_has_one_successor", "the members of {} choose a second", to_string(part.run));
-  if (!is_listed || !configs_.insert(next.id).second) return;
-  entry.ledger = next;
-  uint64_t& newest = newest_generation_[part.run];
-  newest = std::max(newest, next.generation);
-  on_won(entry);
 }
 
 void LedgerChecks::decide(const BlockName& block, const Digest& digest) {
@@ -110,10 +89,12 @@ void LedgerChecks::on_reply(const Site& from, const Frame& request, const Frame&
     const ReadLedger read = deserialize<ReadLedger>(request.head.span()).value();
     const LedgerState state = deserialize<LedgerState>(reply.head.span()).value();
     only_destroyed_blocks_are_lost(read.to.run, state.published, state.problem);
-    if (!read.seal) return;
-    Conduct& conduct = conduct_[{from.name, read.to.config}];
+  } else if (request.type == Seal::kType) {
+    const Seal seal = deserialize<Seal>(request.head.span()).value();
+    const LedgerState state = deserialize<LedgerState>(reply.head.span()).value();
+    Conduct& conduct = conduct_[{from.name, seal.epoch.id}];
     conduct.sealed = true;
-    if (state.standing == Standing::kIntact) seal_shows_every_vote(from, conduct, *read.seal, state);
+    if (state.standing == Standing::kIntact) seal_shows_every_vote(from, conduct, seal.page, state);
   }
 }
 
@@ -142,90 +123,55 @@ void LedgerChecks::only_destroyed_blocks_are_lost(const RunId& run, StepIndex st
   }
 }
 
-void LedgerChecks::on_restored() {
-  const auto& rows = history_.world.etcd.rows();
-  for (auto& [id, run] : history_.runs) {
-    restored_.insert(run.entry.ledger.id);
-    if (const auto row = rows.find(keys::run(id)); row != rows.end())
-      run.entry = deserialize<RunEntry>(bytes_of(row->second.value.value_or(""))).value();
-    restored_.insert(run.entry.ledger.id);
-  }
-}
-
-void LedgerChecks::on_run_changed(RunEntry entry) {
-  RunFacts& run = history_.runs.at(entry.declaration.id);
-  uint64_t& newest = newest_generation_[entry.declaration.id];
-  const bool is_new = entry.ledger.id != ConfigId{} && configs_.insert(entry.ledger.id).second;
-  const bool moved = is_new || entry.ledger.generation > newest;
-  newest = std::max(newest, entry.ledger.generation);
-  scheduler_.require(entry.ledger.parked() || !history_.world.files.has(layout::closed(entry.declaration.id)),
-                     "closed_run_stays_closed", "{} has members again", to_string(entry.declaration.id));
-  const auto chosen = chosen_.find(run.entry.ledger.id);
-  scheduler_.require(!moved || chosen == chosen_.end() || restored_.contains(chosen->first),
-                     "ledger_has_one_successor", "etcd overrules the members of {}",
-                     to_string(run.declaration.id));
-  scheduler_.require(!restored_.empty() || entry.ledger.id == ConfigId{} ||
-                         entry.ledger.generation >= run.entry.ledger.generation,
-                     "generation_never_falls", "{} goes from {} to {}", to_string(run.declaration.id),
-                     run.entry.ledger.generation, entry.ledger.generation);
-  const bool is_another = entry.ledger.id != run.entry.ledger.id;
-  run.entry = std::move(entry);
-  only_destroyed_blocks_are_lost(run.declaration.id, run.durable_steps, run.entry.problem);
-  if (moved) return on_won(run.entry);
-  if (is_another && restored_.empty()) members_have_not_left(run.entry);
-}
-
-void LedgerChecks::on_won(const RunEntry& entry) {
-  members_have_not_left(entry);
-  const std::vector<LedgerPart> starts = successors(entry);
+void LedgerChecks::on_epoch(const RunId& run, const Epoch& next) {
+  members_have_not_left(run);
+  const std::vector<LedgerPart> starts = starts_of(run, next);
   for (const LedgerPart& start : starts) {
-    for (const Vote& vote : start.votes) decide({start.run, vote.step, vote.slot}, vote.digest);
+    for (const Vote& vote : start.votes) decide({run, vote.step, vote.slot}, vote.digest);
   }
   for (const LedgerPart& start : starts) handover_keeps_decisions(start);
-}
-
-// The store is then all that there is, and listings must still find what was never published.
-void LedgerChecks::on_run_left(const KvChange& change) {
-  for (auto& [id, run] : history_.runs) {
-    if (keys::run(id) != change.key) continue;
-    run.entry.modified = change.modified;
-    Files& files = history_.world.files;
-    scheduler_.require(run.entry.ledger.parked() && run.entry.settlers.empty() &&
-                           (!run.entry.closed || files.is_durable(layout::closed(id))),
-                       "only_a_stored_run_leaves", "{} leaves before it is put away", to_string(id));
-    const auto is_unpublished = [&, &id = id](const auto& item) {
-      return id.finds(item.first.run) && !history_.is_published(item.first);
-    };
-    const auto is_about_it = [&, &id = id](const std::string& note) {
-      return id.finds(read_note(files, note, false).value_or(RunId()));
-    };
-    scheduler_.require(std::ranges::none_of(history_.decided, is_unpublished) ||
-                           std::ranges::any_of(list_notes(files, {}).value().present, is_about_it),
-                       "unfinished_run_stays_listed", "{} leaves no note", to_string(id));
-  }
+  if (next.parked()) parked_run_is_free(run);
 }
 
 // What each new member, or else the store, durably holds of the ledger.
-std::vector<LedgerPart> LedgerChecks::successors(const RunEntry& entry) {
-  const RunId& id = entry.declaration.id;
+std::vector<LedgerPart> LedgerChecks::starts_of(const RunId& run, const Epoch& epoch) {
   Files& files = history_.world.files;
-  if (entry.ledger.parked()) {
-    if (!scheduler_.require(files.is_durable(layout::ledger(id, entry.ledger.generation)),
-                            "handover_keeps_decisions", "the snapshot of {} is not durable", to_string(id)))
+  if (epoch.parked()) {
+    if (!scheduler_.require(epoch.snapshot == 0 || files.is_durable(layout::ledger(run, epoch.snapshot)),
+                            "handover_keeps_decisions", "the snapshot of {} is not durable", to_string(run)))
       return {};
-    const MergedLedger parked = read_parked(files, id, entry.ledger.generation).value().ledger;
-    return {{.run = id, .published = parked.published, .votes = parked.votes}};
+    const MergedLedger parked = read_snapshot(files, run, epoch.snapshot).value();
+    only_destroyed_blocks_are_lost(run, parked.published, parked.problem);
+    return {{.run = run, .published = parked.published, .votes = parked.votes}};
   }
   std::vector<LedgerPart> starts;
-  for (const Identity& member : entry.ledger.members) {
-    LedgerPart& start = starts.emplace_back(LedgerPart{.run = id});
-    for (const LedgerPart* part : conduct_[{member.id, entry.ledger.id}].synced) {
-      if (part->run != id) continue;
-      start.published = std::max(start.published, part->published);
-      std::ranges::copy(part->votes, std::back_inserter(start.votes));
+  for (const Identity& member : epoch.members) {
+    const std::vector<Label>& installs = conduct_[{member.id, epoch.id}].installs;
+    scheduler_.require(!installs.empty(), "members_start_alike", "{} has no copy of {}", member.id,
+                       to_string(run));
+    LedgerPart& start = starts.emplace_back(LedgerPart{.run = run});
+    for (const Label label : installs) {
+      start.published = std::max(start.published, written_.at(label).part.published);
+      std::ranges::copy(written_.at(label).part.votes, std::back_inserter(start.votes));
     }
   }
   return starts;
+}
+
+// Nobody has any duty to a parked run, so nothing may be left to do.
+void LedgerChecks::parked_run_is_free(const RunId& run) {
+  const RunFacts& facts = history_.runs.at(run);
+  size_t publishable = 0;
+  for (const auto& [block, digest] : history_.decided) {
+    if (block.run.by_name() != run.by_name() || history_.is_published(block)) continue;
+    const Version& version = history_.version(block, digest);
+    scheduler_.require(version.doomed || data_.is_in_store(version), "parked_run_is_free",
+                       "{} is not in the store", to_text(block));
+    if (block.step == facts.durable_steps && !version.doomed) ++publishable;
+  }
+  scheduler_.require(publishable == 0 || facts.badly_tiled == facts.durable_steps ||
+                         publishable < facts.declaration.blocks_in(facts.durable_steps),
+                     "parked_run_is_free", "step {} of {} is complete", facts.durable_steps, to_string(run));
 }
 
 void LedgerChecks::handover_keeps_decisions(const LedgerPart& start) {
@@ -235,34 +181,40 @@ void LedgerChecks::handover_keeps_decisions(const LedgerPart& start) {
   std::set<Register> kept;
   for (const Vote& vote : start.votes) kept.emplace(vote.step, vote.slot);
   for (const auto& [block, digest] : history_.decided) {
-    if (block.run != start.run || block.step < start.published || kept.contains({block.step, block.slot}))
+    if (block.run.by_name() != start.run.by_name() || block.step < start.published ||
+        kept.contains({block.step, block.slot}))
       continue;
     scheduler_.require(false, "handover_keeps_decisions", "the new ledger lacks {}", to_text(block));
   }
 }
 
-void LedgerChecks::members_have_not_left(const RunEntry& run) {
-  const bool is_old = run.ledger.generation < newest_generation_[run.declaration.id];
-  if (restored_.contains(run.ledger.id) || (is_old && !restored_.empty())) return;
-  for (const Identity& member : run.ledger.members) {
-    scheduler_.require(history_.cluster->find(member.id)->state != Host::State::kDrained,
+// A helper whose disk has lost its copy cannot know that it is a member.
+void LedgerChecks::members_have_not_left(const RunId& run) {
+  const Epoch& epoch = history_.runs.at(run).entry.ledger;
+  for (const Identity& member : epoch.members) {
+    const Host& host = *history_.cluster->find(member.id);
+    const auto is_destroyed = [&](Label label) { return host.votes.has_destroyed(label); };
+    scheduler_.require(host.state != Host::State::kDrained ||
+                           std::ranges::any_of(conduct_[{member.id, epoch.id}].installs, is_destroyed),
                        "members_have_not_left", "{} has drained, and is a member of {}", member.id,
-                       to_string(run.declaration.id));
+                       to_string(run));
   }
 }
 
 std::optional<std::string> LedgerChecks::garbage_on(const Host& host) const {
   for (const Label label : host.votes.held()) {
-    const LedgerPart& part = parts_.at(label);
+    const LedgerPart& part = written_.at(label).part;
     if (!history_.runs.contains(part.run)) return fmt::format("{} keeps a probe", host.site.name);
     const RunFacts& run = history_.runs.at(part.run);
-    const bool is_current = run.entry.ledger.id == part.config;
+    const bool is_current = run.entry.ledger.id == part.epoch.id;
     const auto is_open = [&](const Vote& vote) { return vote.step >= run.durable_steps; };
-    // An install that has not won may yet, for all that its holder knows.
-    if (is_current ? part.votes.empty() || std::ranges::any_of(part.votes, is_open)
-                   : part.base >= run.entry.modified)
+    const auto may_not_know = [&](const Identity& fellow) { return epochs_.was_forgotten(fellow.id); };
+    const bool guards_a_vacancy = part.life.head && part.epoch.members.size() < part.epoch.names() &&
+                                  std::ranges::any_of(part.epoch.members, may_not_know);
+    if (is_current ? part.votes.empty() || std::ranges::any_of(part.votes, is_open) : guards_a_vacancy)
       continue;
-    return fmt::format("{} keeps {} of {}", host.site.name, is_current ? "published votes" : "an old ledger",
+    return fmt::format("{} keeps {} of {}", host.site.name,
+                       is_current ? "published votes" : fmt::format("epoch {}", part.epoch.number),
                        to_string(part.run));
   }
   return std::nullopt;

@@ -38,6 +38,7 @@ class Disk {
   // True if it holds the label, or did until a fault destroyed the entry.
   [[nodiscard]] bool answers_for(Label label) const;
 
+  [[nodiscard]] bool has_destroyed(Label label) const { return destroyed_.contains(label); }
   [[nodiscard]] bool has_corrupt_entries() const;
 
   // Only while no process has it open.

@@ -13,7 +13,7 @@ class Etcd {
   KvOutcome apply(const KvTransaction& transaction);
   void expire_all_leases();
   using Backup = std::vector<KvChange>;
-  [[nodiscard]] Backup back_up() const { return log_; }
+  [[nodiscard]] const Backup& back_up() const { return log_; }
   // Call it only while no client's process lives.
   void restore(Backup backup);
   [[nodiscard]] Revision revision() const { return revision_; }

@@ -9,7 +9,7 @@ bool Files::show(const std::string& key, Buffer bytes, bool replace, const Proce
   File& file = files_[key];
   file.bytes = std::move(bytes);
   file.writer = writer;
-  observer->on_visible(key, file.bytes);
+  for (FileObserver* observer : observers) observer->on_visible(key, file.bytes);
   return true;
 }
 
@@ -52,7 +52,8 @@ Result<std::vector<StoreEntry>> Files::list(const std::string& folder) {
 }
 
 Result<> Files::remove(const std::string& key) {
-  if (files_.erase(key) > 0) observer->on_removed(key);
+  if (files_.erase(key) == 0) return {};
+  for (FileObserver* observer : observers) observer->on_removed(key);
   return {};
 }
 
@@ -61,7 +62,7 @@ Result<> Files::sync(const std::string& folder) {
     auto& [key, file] = *item;
     if (file.durable || key.rfind('/') != folder.size()) continue;
     file.durable = true;
-    observer->on_durable(key, file.bytes);
+    for (FileObserver* observer : observers) observer->on_durable(key, file.bytes);
   }
   return {};
 }

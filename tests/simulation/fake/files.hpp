@@ -34,7 +34,7 @@ class Files final : public Store {
   // Forgets every file that is not durable.
   void lose_power();
 
-  FileObserver* observer = nullptr;
+  std::vector<FileObserver*> observers;
   Condition down;
   Condition hung;  // No call gets any further.
   Condition full;

@@ -14,25 +14,13 @@ Aim::Aim(Scene& scene) : scene_(scene) {
 }
 
 Task<Host*> Aim::at_anyone(Duration patience, Host* only) {
-  static constexpr std::array<Trigger, 19> kTriggers{{{Open::kType},
-                                                      {OfferPiece::kType},
-                                                      {PiecePart::kType},
-                                                      {CommitBlocks::kType},
-                                                      {Prepare::kType},
-                                                      {Accept::kType},
-                                                      {Accept::kType, true},
-                                                      {PrepareBlocks::kType},
-                                                      {Flush::kType},
-                                                      {Flush::kType, true},
-                                                      {Placed::kType},
-                                                      {Stored::kType},
-                                                      {MapShare::kType},
-                                                      {Probe::kType, true},
-                                                      {Install::kType},
-                                                      {Install::kType, true},
-                                                      {GetChanges::kType},
-                                                      {ArrangeRun::kType},
-                                                      {0, true}}};
+  static constexpr std::array<Trigger, 24> kTriggers{
+      {{Open::kType},          {OfferPiece::kType},  {PiecePart::kType},    {CommitBlocks::kType},
+       {Prepare::kType},       {Accept::kType},      {Accept::kType, true}, {PrepareBlocks::kType},
+       {Flush::kType},         {Flush::kType, true}, {Placed::kType},       {Stored::kType},
+       {MapShare::kType},      {Probe::kType, true}, {Install::kType},      {Install::kType, true},
+       {Seal::kType},          {Seal::kType, true},  {Nominate::kType},     {Nominate::kType, true},
+       {Decided::kType, true}, {GetChanges::kType},  {ArrangeRun::kType},   {0, true}}};
   return wait_for(scene_.random.pick(kTriggers), patience, only);
 }
 

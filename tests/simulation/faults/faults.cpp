@@ -256,7 +256,7 @@ Task<> Faults::all_leases_expire() {
   scene_.world.etcd.expire_all_leases();
 }
 
-// A helper that has just been given a ledger leaves, while the driver's swap may still be on its way.
+// A helper that has just been given a ledger leaves, while the decision may still be on its way.
 Task<> Faults::drain_new_member() {
   scope_.spawn(impose(scene_, scene_.world.etcd.shaky, span_));
   scope_.spawn(resize());
