@@ -12,6 +12,8 @@ struct OpenMark {
   MSGPACK_DEFINE(run)
 };
 
+bool is_temporary(const std::string& key) { return key.find("/.") != std::string::npos; }
+
 }  // namespace
 
 EpochChecks::EpochChecks(History& history) : history_(history), scheduler_(history.scheduler) {
@@ -57,6 +59,7 @@ void EpochChecks::on_synced(const Site& site, const LedgerPart& part, size_t lif
 }
 
 void EpochChecks::on_durable(const std::string& key, const Buffer& bytes) {
+  if (is_temporary(key)) return;
   if (const Result<OpenMark> mark = unwrap<OpenMark>(FileKind::kLeftRun, bytes.span()))
     marks_[key] = mark->run;
   for (const auto& [id, run] : history_.runs) {
@@ -66,6 +69,7 @@ void EpochChecks::on_durable(const std::string& key, const Buffer& bytes) {
 }
 
 void EpochChecks::on_removed(const std::string& key) {
+  if (is_temporary(key)) return;
   if (const auto mark = marks_.extract(key)) unfinished_run_stays_listed(mark.mapped());
   // An exclusive create would succeed a second time.
   for (const auto& [id, run] : history_.runs)
