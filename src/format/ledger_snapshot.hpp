@@ -14,7 +14,7 @@ struct SavedBlock {
   MSGPACK_DEFINE(step, slot, digest, holders)
 };
 
-// Tells apart the pools that use one store. Stored alone as FileKind::kClaim.
+// Tells apart the pools that use one store.
 struct PoolName {
   std::string id;
   std::string place;  // Only shown to operators.
@@ -52,7 +52,7 @@ struct EpochLink {
 struct LedgerSnapshot {
   StepIndex published = 0;         // The steps before this index are published; later ones may be too.
   std::vector<SavedBlock> blocks;  // Of the later steps, ordered by step and slot.
-  PoolName pool;                   // That wrote it. Empty from version 0.1.0.
+  PoolName pool;                   // That wrote it, if its release claimed snapshots.
   std::vector<Visit> visits;       // Of its writers.
   std::optional<StepIndex> last;   // Its writers have said that the run ends with this step.
   StepProblem problem;             // With step `published`.

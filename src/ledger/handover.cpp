@@ -183,10 +183,8 @@ Task<Result<Epoch>> Handover::put_away(Epoch next, MergedLedger ledger) {
   if (terms_.aim == Aim::kRest) ledger.visits = keep_while_idle(std::move(ledger.visits));
   if (ledger.problem.at_fault.empty() && !ledger.problem.permanent)
     ledger.problem = {};  // Its folder is away.
-  LedgerSnapshot snapshot = to_snapshot(ledger);
-  snapshot.pool = node_.pool;
   const Result<> written =
-      co_await node_.in_store(Lane::kControl, write_snapshot, id_, next.snapshot, std::move(snapshot));
+      co_await node_.in_store(Lane::kControl, write_snapshot, id_, next.snapshot, to_snapshot(ledger));
   co_return written.map([&] { return std::move(next); });
 }
 

@@ -18,13 +18,13 @@ struct Peer : testing::FakeNode {
 class EndDeskTest : public ::testing::Test {
  protected:
   EndDeskTest() {
-    RunEntry entry{.declaration = {.id = run}, .ledger = {config, 1}};
+    RunEntry entry{.declaration = {.id = run}, .ledger = {.number = 1, .kind = EpochKind::kOpen, .id = config}};
     for (size_t i = 0; i < kLedgerMembers; ++i)
       entry.ledger.members.push_back(peers.emplace_back(world, i).node.self);
     for (size_t i = 0; i < kLedgerMembers; ++i) {
       Node& node = peers[i].node;
       node.directory.apply({.reset = true, .revision = 1, .changes = {{keys::run(run), serialize(entry)}}});
-      const LedgerPart part{.run = run, .config = config, .window = 4, .generation = 1};
+      const LedgerPart part{.run = run, .epoch = entry.ledger, .window = 4};
       send(i, Install{node.self.incarnation, part, {}, node.self.incarnation});
     }
     world.scheduler.run_for(200ms);

@@ -43,8 +43,18 @@ class MembersTest : public testing::Test {
     return reply;
   }
 
-  [[nodiscard]] ReadLedger seal(ConfigId config, VotePage page, Incarnation driver) const {
-    return {.to = {run, config, self.id}, .seal = page, .driver = driver};
+  [[nodiscard]] Epoch epoch(uint64_t number) const {
+    return {.number = number, .kind = EpochKind::kOpen, .follows = number - 1, .id = ConfigId{number}, .members = {self}};
+  }
+  [[nodiscard]] Install install(uint64_t number) const {
+    return {self.incarnation, {run, epoch(number), 4}, {}, self.incarnation};
+  }
+  [[nodiscard]] Seal seal(uint64_t number, Incarnation driver, uint64_t most = 1) const {
+    return {self.id, run, epoch(number), {1, driver, 1}, {.most = most}};
+  }
+  void finish_recovery(const LedgerPart& part = {}) {
+    journal.finish_read(wrap(FileKind::kLedgerCopy, part));
+    scheduler.run_for(1s);
   }
 
   const Identity self{"h", Incarnation{1}, "node:0", "machine"};
@@ -64,40 +74,64 @@ class MembersTest : public testing::Test {
 };
 
 TEST_F(MembersTest, TakesNewLedgersWhileItReadsOldOnesBack) {
-  const ConfigId old_config{1};
-  const ConfigId new_config{2};
-  LedgerPart part{run, new_config, 1, 4};
-  for (Slot slot = 0; slot < 5; ++slot) part.votes.push_back({0, slot, kDecided});
+  Install request = install(2);
+  for (Slot slot = 0; slot < 5; ++slot) request.ledger.votes.push_back({0, slot, kDecided});
   EXPECT_TRUE(ask(Probe{self.incarnation, self.incarnation}));
-  EXPECT_TRUE(ask(Install{self.incarnation, part, {}, self.incarnation}));
+  EXPECT_TRUE(ask(request));
 
-  const VotePage page{.most = 3};
-  const Result<LedgerState> state = ask(seal(new_config, page, self.incarnation));
+  const Result<LedgerState> state = ask(seal(2, self.incarnation, 3));
   ASSERT_TRUE(state);
   EXPECT_EQ(state->standing, Standing::kIntact);
-  EXPECT_EQ(state->votes.size(), page.most);
+  EXPECT_EQ(state->votes.size(), 3);
   // It must not pass for wiped.
-  EXPECT_EQ(ask(seal(old_config, page, self.incarnation)).error().code, Code::kUnavailable);
+  EXPECT_EQ(ask(seal(1, self.incarnation)).error().code, Code::kUnavailable);
 }
 
 TEST_F(MembersTest, ALedgerFromTheDiskIsNotIdleAtOnce) {
-  const LedgerPart part{.run = run, .config = ConfigId{1}, .base = 1, .window = 4, .generation = 1};
   scheduler.run_for(100s);
   const Instant restarted = process.now();
-  journal.finish_read(wrap(FileKind::kLedgerEntry, part));
-  scheduler.run_for(1s);
+  finish_recovery(install(1).ledger);
   ASSERT_TRUE(members.recovered());
-  EXPECT_GE(members.find(run, part.config)->asked_to_vote, restarted);
+  EXPECT_GE(members.find(run, epoch(1).id)->asked_to_vote, restarted);
 }
 
 TEST_F(MembersTest, TakesNoPartInAHandoverOfAnotherEtcd) {
-  const ConfigId config{1};
   const Incarnation stranger{2};
-  const LedgerPart part{.run = run, .config = config, .base = 1, .window = 4, .generation = 1};
-  EXPECT_FALSE(ask(Install{self.incarnation, part, {}, stranger}));
-  ASSERT_TRUE(ask(Install{self.incarnation, part, {}, self.incarnation}));
-  EXPECT_FALSE(ask(seal(config, {.most = 1}, stranger)));
-  EXPECT_FALSE(members.find(run, config)->acceptor().sealed());
+  Install foreign = install(1);
+  foreign.driver = stranger;
+  EXPECT_FALSE(ask(foreign));
+  ASSERT_TRUE(ask(install(1)));
+  EXPECT_FALSE(ask(seal(1, stranger)));
+  EXPECT_FALSE(members.find(run, epoch(1).id)->acceptor().sealed());
+}
+
+TEST_F(MembersTest, ARetiredCopyForwardsThoughEtcdHasNoRun) {
+  finish_recovery();
+  ASSERT_TRUE(ask(install(1)));
+  EXPECT_EQ(ask(Decided{self.id, run, epoch(3), self.incarnation}), true);
+  EXPECT_EQ(members.size(), 0);
+  EXPECT_EQ(ask(seal(1, self.incarnation))->newest->number, 3);
+  EXPECT_EQ(ask(Prepare{{run, epoch(1).id, self.id}})->newest->number, 3);
+}
+
+TEST_F(MembersTest, AnInstallThatComesAgainRevivesNothing) {
+  finish_recovery();
+  ASSERT_TRUE(ask(install(1)));
+  members.learn(run, epoch(2));
+  members.handle(members.of_run(run).at(0), copy_event::Released{});
+  EXPECT_FALSE(ask(install(1)));
+  EXPECT_EQ(ask(seal(1, self.incarnation))->standing, Standing::kWiped);
+}
+
+TEST_F(MembersTest, ADrainerTakesALedgerOnlyAsALastResortAndUntilItIsFree) {
+  node.draining = true;
+  Install request = install(1);
+  EXPECT_FALSE(ask(request));
+  request.last_resort = true;
+  EXPECT_TRUE(ask(request));
+  members.close();
+  request.ledger.epoch = epoch(2);
+  EXPECT_FALSE(ask(request));
 }
 
 }  // namespace

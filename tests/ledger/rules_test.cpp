@@ -10,26 +10,6 @@ namespace {
 constexpr Ballot kLow{1, Incarnation{1}, 1};
 constexpr Ballot kHigh{2, Incarnation{1}, 2};
 
-// One letter for each member: intact, restarted, wiped, forgotten, or '-' for no answer.
-MemberStates answers(std::string_view letters) {
-  MemberStates states;
-  for (const char letter : letters) {
-    const size_t standing = std::string_view("irwf").find(letter);
-    states.emplace_back();
-    if (letter != '-') states.back() = LedgerState{.standing = static_cast<Standing>(standing)};
-  }
-  return states;
-}
-
-TEST(Rules, AHandoverNeedsIntactMembersOrEveryone) {
-  for (const char* enough : {"ii-", "iiw", "irr", "rrw", "irf", "rff", "i-", "rw"}) {
-    EXPECT_TRUE(may_hand_over(answers(enough))) << enough;
-  }
-  for (const char* too_few : {"i--", "ir-", "rr-", "iww", "iwf", "r-", "ww"}) {
-    EXPECT_FALSE(may_hand_over(answers(too_few))) << too_few;
-  }
-}
-
 TEST(Rules, AVoteIsChosenOnlyWhenTwoMembersHaveSyncedOneBallot) {
   const auto merged = [](Vote a, Vote b) {
     return merge_states({LedgerState{.votes = {std::move(a)}}, LedgerState{.votes = {std::move(b)}}})

@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "ledger/parked.hpp"
+#include "ledger/chain.hpp"
 #include "publish/holder.hpp"
 #include "publish/many_components.hpp"
 #include "reader/run_writer.hpp"
@@ -258,7 +258,7 @@ TEST_F(Holding, ALedgerThatCatchesUpWithTheStoreRemovesThePacksThatTheLastManife
   writer.publish(0, 1);
   const std::vector<size_t> named = packs();
   writer.pack("stray.pack", {writer.record(0, 0, 1)});
-  EXPECT_EQ(catch_up(world.files, declaration.id, {}).value().ledger.published, 1);
+  EXPECT_EQ(catch_up(world.files, declaration.id, {}).value().published, 1);
   EXPECT_EQ(packs(), named);
 }
 

@@ -137,6 +137,8 @@ class EarlierRun : public WithStore {
   void park(uint64_t generation, const PoolName& by) {
     writer.put(layout::ledger(id, generation), {wrap(FileKind::kLedgerSnapshot, LedgerSnapshot{.pool = by})});
   }
+  void claim(uint64_t generation) { writer.put(layout::claim(id, generation), {wrap(FileKind::kClaim, pool)}); }
+  Currency currency() { return currency_of(*store, id, read_newest_snapshot(*store, id).value()).value(); }
   void expect_that_a_loss_is_damage(StepIndex step) {
     ASSERT_TRUE(store->remove(layout::step_file(id, step, "all.pack")));
     EXPECT_EQ(code_of(read_whole(run, run.declaration().step_number(step))), Code::kCorrupt);
@@ -149,23 +151,23 @@ class EarlierRun : public WithStore {
 };
 
 TEST_F(EarlierRun, WithASnapshotIsFreedAndStaysItsPools) {
-  ASSERT_TRUE(claim_run(*store, id, pool, 0));
+  claim(0);
   park(2, pool);
   for (const bool full : {true, false}) {
     store->full = full;
     EXPECT_EQ(remove_steps(run, 1)->unrecorded.has_value(), full);
     EXPECT_THAT(*run.steps(), ElementsAre(10, 20));
     EXPECT_EQ(code_of(read_whole(run, 0)), Code::kNotFound);
-    EXPECT_EQ(code_of(check_claim(*store, id, {"other", ""}, 0)), Code::kConflict);
+    EXPECT_EQ(currency(), Currency::kSuperseded);
   }
   expect_that_a_loss_is_damage(1);
 }
 
 TEST_F(EarlierRun, WithNoSnapshotKeepsItsClaim) {
-  ASSERT_TRUE(claim_run(*store, id, pool, 0));
+  claim(0);
   store->full = true;
   EXPECT_THAT(remove_steps(run, 1).error().message, ::testing::HasSubstr("sim/0/steps by hand"));
-  EXPECT_EQ(code_of(check_claim(*store, id, {"other", ""}, 0)), Code::kConflict);
+  EXPECT_EQ(currency(), Currency::kSuperseded);
   expect_that_a_loss_is_damage(0);
   store->full = false;
   ASSERT_TRUE(remove_steps(run, 1));
@@ -175,9 +177,9 @@ TEST_F(EarlierRun, WithNoSnapshotKeepsItsClaim) {
 TEST_F(EarlierRun, ThatNeverHadAFirstClaimHasNoClearedSteps) {
   park(2, {});
   expect_that_a_loss_is_damage(0);
-  ASSERT_TRUE(claim_run(*store, id, pool, 0));
+  claim(2);
   park(4, pool);
-  ASSERT_TRUE(free_run(*store, id, 4));
+  writer.put(layout::free(id, 4), {});
   expect_that_a_loss_is_damage(0);
 }
 
