@@ -30,11 +30,7 @@ compiled_files() {
 
 clang_format() { files '*.[ch]' '*.[ch]pp' | xargs -0r clang-format --dry-run --Werror; }
 
-# Debian 12's default, version 14, cannot parse the standard library's ranges.
-clang_tidy() {
-  compiled_files | sort -zu | xargs -0r -n1 -P "$(job_count)" clang-tidy-16 -p "$BUILD-lint" --quiet 2>&1 |
-    sed '/^[0-9]* warnings* generated\.$/d'
-}
+clang_tidy() { compiled_files | sort -zu | xargs -0r "$PYTHON" tools/tidy.py "$BUILD-lint" "$(job_count)"; }
 
 python_style() { files '*.py' | xargs -0r "$PYTHON" -m flake8; }
 

@@ -1,0 +1,22 @@
+"""`./run test --changed` picks the tests that a change touches."""
+
+import sys
+
+import pytest
+
+from support.build import ROOT, run_program
+
+
+@pytest.mark.parametrize("changed, expected", [
+    ("src/dashboard/board.cpp", "tests/dashboard tests/docs/test_source_tree.py"),
+    ("src/dashboard/board.cpp docs/operating.md", "tests/dashboard tests/docs"),
+    ("tests/cli/test_scale.py tests/cli/test_deleted.py", "tests/cli/test_scale.py"),
+    ("tests/faults/rig/site.py tests/faults/test_links.py", "tests/faults"),
+    ("src/base/result.hpp src/codec/encode.cpp", "tests"),
+    ("src/unheard_of/file.cpp", "tests"),
+    ("tests/support/s3.py", "tests"),
+    ("", ""),
+])
+def test_a_change_picks_its_tests_and_an_unknown_one_picks_all(changed, expected):
+    picked = run_program(sys.executable, ROOT / "tools/touched.py", input="\n".join(changed.split()))
+    assert picked.stdout.split() == expected.split()
