@@ -78,17 +78,28 @@ Result<Record> decode_record_head(ByteSpan bytes) {
   });
 }
 
-Result<> check_body(const RecordHeader& header, ByteSpan body) {
-  if (body.size() != header.body_size())
-    return fail(Code::kCorrupt, "a record's body has {} bytes instead of {}", body.size(),
+Result<> check_body(const RecordHeader& header, const Buffers& body) {
+  if (total_size(body) != header.body_size())
+    return fail(Code::kCorrupt, "a record's body has {} bytes instead of {}", total_size(body),
                 header.body_size());
-  size_t offset = 0;
+  auto piece = body.begin();
+  size_t used = 0;
+  Buffers parts;
   for (const StoredChunk& chunk : header.chunks) {
-    if (checksum(body.subspan(offset, chunk.size)) != chunk.checksum)
+    parts.clear();
+    for (size_t left = chunk.size; left > 0; left -= parts.back().size()) {
+      for (; used == piece->size(); used = 0) ++piece;
+      parts.push_back(piece->slice(used, std::min(left, piece->size() - used)));
+      used += parts.back().size();
+    }
+    if ((parts.size() == 1 ? checksum(parts.front().span()) : checksum_of_pieces(parts)) != chunk.checksum)
       return fail(Code::kCorrupt, "a record is damaged: a chunk's checksum is wrong");
-    offset += chunk.size;
   }
   return {};
+}
+
+Result<> check_body(const RecordHeader& header, ByteSpan body) {
+  return check_body(header, Buffers{Buffer::borrow(body)});
 }
 
 Result<Record> decode_record(const Buffer& bytes) {

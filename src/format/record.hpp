@@ -65,6 +65,7 @@ Buffers encode_record(const Record& record);
 Result<Record> decode_record_head(ByteSpan bytes);
 // kCorrupt unless `body` has the header's size and checksums.
 Result<> check_body(const RecordHeader& header, ByteSpan body);
+Result<> check_body(const RecordHeader& header, const Buffers& body);
 // Checks the header and every chunk's checksum. kCorrupt otherwise. The body is a slice of `bytes`.
 Result<Record> decode_record(const Buffer& bytes);
 

@@ -41,6 +41,7 @@ std::vector<HeldRef> Holdings::add(std::vector<Record> records, std::function<vo
     if (!held->entry) awaited.push_back(held);
     if (!is_new) continue;
     added.push_back(held);
+    held->head_checksum = checksum(encoded.front().span());
     entries.push_back(std::move(encoded));
     held->cached = std::make_unique<Record>(std::move(record));
     cached_bytes_ += held->memory;
@@ -80,6 +81,11 @@ Task<Loaded> Holdings::load(std::vector<HeldRef> records) {
   size_t awaited = 0;
   for (size_t i = 0; i < records.size(); ++i) {
     const HeldRef& held = records[i];
+    if (held->cached && held->entry &&
+        checksum(encode_record(*held->cached).front().span()) != held->head_checksum) {
+      node_.count("record_damaged_in_memory");
+      uncache(*held);
+    }
     if (held->cached) {
       loaded.held.push_back(held);
       loaded.records.push_back(*held->cached);

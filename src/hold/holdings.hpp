@@ -33,6 +33,7 @@ struct Held {
   // and looked at the step's folder, whatever other holders have stored.
   bool owes_tidying = false;
   std::unique_ptr<Record> cached;
+  uint64_t head_checksum = 0;  // Of what preceded the cached body when it was staged.
   std::optional<Journal::EntryId> entry;
   Incarnation packer{};  // If its sender chose another helper.
   Holders partners;      // Other helpers that are said to have synced it, the latest last.

@@ -25,8 +25,12 @@ size_t blocks_in(const Node& node, const StepName& step) {
   return run ? run->declaration.slot_count() : 0;
 }
 
+// kCorrupt, with nothing written, if a record no longer has the checksums that it was staged with.
 Result<> put_pack(Store& store, const StepName& step, const std::string& name,
                   const std::vector<Record>& records) {
+  for (const Record& record : records) {
+    if (Result<> intact = check_body(record.header, record.body); !intact) return intact;
+  }
   return put_step_file(store, step, name, encode_pack(records));
 }
 
@@ -230,6 +234,9 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   if (const RunRef run = node_.directory.run(step.run); written && (!run || run->closed))
     written = co_await node_.in_store(Lane::kControl, tidy_if_deleted, step);
   --puts_;
+  if (!written && written.error().code == Code::kCorrupt) {
+    for (const HeldRef& held : pack.held) holdings_.uncache(*held);  // The next try reads them from the disk.
+  }
   if (!written) co_return written;
   node_.count("packs_written");
   node_.count("pack_bytes_written", bytes);
@@ -241,7 +248,10 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
 void WriteBack::release(const StepName& step, std::span<const HeldRef> records) {
   for (auto& [address, versions] : by_partner(node_.directory, records))
     node_.rpc.tell(node_.peers.link(address), Stored{step, std::move(versions)});
-  for (const HeldRef& held : records) holdings_.drop(held);
+  for (const HeldRef& held : records) {
+    held->stored = true;
+    holdings_.drop(held);
+  }
 }
 
 void WriteBack::on_stored(const Stored& notice, const Caller& /*caller*/) {

@@ -1,3 +1,5 @@
 find_package(pugixml REQUIRED)
+find_package(OpenSSL REQUIRED)
+pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 tidepool_module(store tp_base tp_format)
-target_link_libraries(tp_store PRIVATE PkgConfig::curl pugixml::pugixml)
+target_link_libraries(tp_store PRIVATE PkgConfig::curl PkgConfig::isal OpenSSL::Crypto pugixml::pugixml)

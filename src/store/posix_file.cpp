@@ -21,6 +21,7 @@ constexpr size_t kHugePageBytes = size_t{2} << 20;
 // A busy disk serves its writers a request each in turn. With smaller ones than a journal's, packs would fall
 // behind the records that a helper stages on the same disk.
 constexpr size_t kStageBytes = size_t{4} << 20;
+constexpr size_t kReadBackBytes = size_t{256} << 10;
 
 SystemResult<> write_all(const Descriptor& file, std::span<iovec> rest) {
   while (!rest.empty()) {
@@ -53,9 +54,8 @@ bool bypass_page_cache(const Descriptor& file) {
          ::fcntl(file.number(), F_SETFL, O_DIRECT) == 0;
 }
 
-// Copies through this thread's aligned buffer. The last block is padded and then cut.
-SystemResult<> write_direct(const Descriptor& file, const Buffers& contents) {
-  thread_local const DirectBuffer stage(kStageBytes, true);
+// Copies through an aligned buffer. The last block is padded and then cut.
+SystemResult<> write_direct(const Descriptor& file, const Buffers& contents, const DirectBuffer& stage) {
   size_t staged = 0;
   const auto flush = [&] {
     iovec piece{stage.bytes.data(), std::exchange(staged, 0)};
@@ -78,6 +78,40 @@ SystemResult<> write_direct(const Descriptor& file, const Buffers& contents) {
       [&] { return outcome_of(::ftruncate(file.number(), static_cast<off_t>(total_size(contents)))); });
 }
 
+// Past the cache where the file system allows it, so that the device or the file server is asked.
+SystemResult<> read_back(const Descriptor& file, const Buffers& contents, const DirectBuffer& stage) {
+  const auto differs = tl::unexpected(std::make_error_code(std::errc::bad_message));
+  ::fcntl(file.number(), F_SETFL, O_DIRECT);
+  off_t offset = 0;
+  ByteSpan unchecked;
+  for (const Buffer& piece : contents) {
+    for (ByteSpan rest = piece.span(); !rest.empty();) {
+      if (unchecked.empty()) {
+        const ssize_t got =
+            TEMP_FAILURE_RETRY(::pread(file.number(), stage.bytes.data(), stage.bytes.size(), offset));
+        if (got <= 0) return got < 0 ? last_error() : differs;
+        offset += got;
+        unchecked = stage.bytes.first(static_cast<size_t>(got));
+      }
+      const size_t size = std::min(rest.size(), unchecked.size());
+      if (std::memcmp(rest.data(), unchecked.data(), size) != 0) return differs;
+      rest = rest.subspan(size);
+      unchecked = unchecked.subspan(size);
+    }
+  }
+  return unchecked.empty() ? SystemResult<>() : differs;
+}
+
+// Only threads that write large files pay for a large one.
+const DirectBuffer& stage_for(size_t file_size) {
+  if (file_size < kMinDirectBytes) {
+    thread_local const DirectBuffer small(kReadBackBytes, false);
+    return small;
+  }
+  thread_local const DirectBuffer large(kStageBytes, true);
+  return large;
+}
+
 }  // namespace
 
 DirectBuffer::DirectBuffer(size_t size, bool huge_pages) : memory_(size + kHugePageBytes) {
@@ -94,8 +128,11 @@ SystemResult<Descriptor> Descriptor::open(int folder, const std::string& path, i
 
 SystemResult<> write_durably(const Descriptor& file, const Buffers& contents) {
   const bool direct = total_size(contents) >= kMinDirectBytes && bypass_page_cache(file);
-  auto written = direct ? write_direct(file, contents) : write_buffered(file, contents);
-  return written.and_then([&] { return outcome_of(::fdatasync(file.number())); });
+  const DirectBuffer& stage = stage_for(total_size(contents));
+  auto written = direct ? write_direct(file, contents, stage) : write_buffered(file, contents);
+  return written.and_then([&] { return outcome_of(::fdatasync(file.number())); }).and_then([&] {
+    return read_back(file, contents, stage);
+  });
 }
 
 SystemResult<Buffer> read_range(const Descriptor& file, uint64_t offset, uint64_t size) {

@@ -44,7 +44,7 @@ class Descriptor {
   int number_;
 };
 
-// Fills a new, empty file and syncs it.
+// Fills a new, empty file, syncs it and reads it back. EBADMSG if it then differs.
 SystemResult<> write_durably(const Descriptor& file, const Buffers& contents);
 // Fewer than `size` bytes only at the end of the file.
 SystemResult<Buffer> read_range(const Descriptor& file, uint64_t offset, uint64_t size);

@@ -24,7 +24,7 @@ SystemResult<bool> link_exclusively(int folder, const std::string& temporary, co
 }
 
 SystemResult<> write_temporary(int folder, const std::string& name, const Buffers& contents) {
-  const auto file = Descriptor::open(folder, name, O_WRONLY | O_CREAT | O_EXCL);
+  const auto file = Descriptor::open(folder, name, O_RDWR | O_CREAT | O_EXCL);
   if (!file) return tl::unexpected(file.error());
   return write_durably(*file, contents);
 }

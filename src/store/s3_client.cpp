@@ -26,11 +26,16 @@ bool lost_a_race(const S3Request& request, const S3Response& response, bool is_s
          (response.status == 403 && is_signed && request.body && error_code_of(response) == "AccessDenied");
 }
 
+bool was_damaged_on_its_way(const S3Response& response) {
+  const std::string code = error_code_of(response);
+  return code == "BadDigest" || code == "XAmzContentChecksumMismatch";
+}
+
 // 501 means a feature that the server lacks. A success counts here if it does not confirm what was asked.
 bool is_passing_failure(const S3Response& response) {
   const long status = response.status;
   return status < 300 || status == 408 || status == 429 || (status >= 500 && status != 501) ||
-         (status == 400 && error_code_of(response) == "RequestTimeout");
+         (status == 400 && error_code_of(response) == "RequestTimeout") || was_damaged_on_its_way(response);
 }
 
 // "HTTP 403 AccessDenied: ...".

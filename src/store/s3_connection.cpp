@@ -177,7 +177,9 @@ Result<S3Response> S3Connection::exchange(const std::string& endpoint, const S3R
   curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, detail.data());
   const CURLcode code = curl_easy_perform(curl);
-  S3Response response{.etag = header_of(curl, "ETag"), .content_range = header_of(curl, "Content-Range")};
+  S3Response response{.etag = header_of(curl, "ETag"),
+                      .content_range = header_of(curl, "Content-Range"),
+                      .crc32 = header_of(curl, "x-amz-checksum-crc32")};
   curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &response.status);
   const bool whole = is_whole(transfer, response.status);
   curl_easy_reset(curl);  // Forgets the pointers into this frame, and keeps the connections.

@@ -20,8 +20,9 @@ struct S3Request {
 struct S3Response {
   long status = 0;
   Buffer body;
-  std::string etag;  // Empty if the header is absent, as is the next.
+  std::string etag;  // Empty if the header is absent, as are the next.
   std::string content_range;
+  std::string crc32;
 };
 
 std::string percent_encode(std::string_view text);

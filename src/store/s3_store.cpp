@@ -1,17 +1,25 @@
 #include "store/s3_store.hpp"
 
+#include <atomic>
 #include <optional>
 #include <pugixml.hpp>
 
 #include "store/keys.hpp"
+#include "store/s3_checksums.hpp"
 #include "store/s3_client.hpp"
 
 namespace tp {
 namespace {
 
+constexpr size_t kLeastCrcBytes = size_t{64} << 10;  // Under it, MD5 costs less than the request does.
+
 // A status alone confirms nothing: an error can follow a 200, and a front end can answer 200 by itself.
 bool is_stored(const S3Response& response) {
   return response.status == 200 && !response.etag.empty() && error_code_of(response).empty();
+}
+
+bool refuses_a_header(const S3Response& response) {
+  return response.status == 501 || (response.status == 400 && error_code_of(response).starts_with("Invalid"));
 }
 
 // Only the server's own word counts: a missing bucket and a proxy's error page are 404 too.
@@ -85,15 +93,34 @@ class S3Store final : public Store {
  public:
   explicit S3Store(S3Location location) : client_(std::move(location)) {}
 
+  // A server that has verified a CRC repeats it in its answer. Until one has, MD5 goes with it.
   Result<> put(const std::string& key, const Buffers& contents) override {
-    return send("write", key, {.method = "PUT", .body = &contents}, is_stored).map([](const S3Response&) {});
+    if (const Crc known = crc_; known != Crc::kUnsupported && total_size(contents) >= kLeastCrcBytes) {
+      const std::string crc = crc32_text(contents);
+      const S3Request request{
+          .method = "PUT", .headers = {"x-amz-checksum-crc32: " + crc}, .body = &contents};
+      const auto settles = [](const S3Response& answer) {
+        return is_stored(answer) || refuses_a_header(answer);
+      };
+      const Result<S3Response> response = known == Crc::kVerified
+                                              ? send("write", key, request, settles)
+                                              : send_with_md5("write", key, request, settles);
+      if (!response) return fail(response.error());
+      const bool is_verified = is_stored(*response) && response->crc32 == crc;
+      if (!is_verified || known == Crc::kUntried) crc_ = is_verified ? Crc::kVerified : Crc::kUnsupported;
+      if (is_verified || (is_stored(*response) && known == Crc::kUntried)) return {};
+    }
+    return send_with_md5("write", key, {.method = "PUT", .body = &contents}, is_stored)
+        .map([](const S3Response&) {});
   }
 
+  // Always with MD5: a file that has been created unchecked cannot be written again.
   Result<bool> create(const std::string& key, const Buffers& contents) override {
     const auto settles = [](const S3Response& response) {
       return response.status == 412 || is_stored(response);
     };
-    return send("create", key, {.method = "PUT", .headers = {"If-None-Match: *"}, .body = &contents}, settles)
+    return send_with_md5("create", key, {.method = "PUT", .headers = {"If-None-Match: *"}, .body = &contents},
+                         settles)
         .map(is_stored);
   }
 
@@ -144,6 +171,8 @@ class S3Store final : public Store {
   Result<> sync(const std::string& folder) override { return check_folder(folder); }
 
  private:
+  enum class Crc : uint8_t { kUntried, kVerified, kUnsupported };
+
   [[nodiscard]] std::string url_of(const std::string& key) const {
     return fmt::format("{}{}/{}{}", kS3Scheme, client_.location().bucket, client_.location().prefix, key);
   }
@@ -158,12 +187,21 @@ class S3Store final : public Store {
     return response;
   }
 
+  Result<S3Response> send_with_md5(std::string_view action, const std::string& key, S3Request request,
+                                   const std::function<bool(const S3Response&)>& settles) {
+    const Result<std::string> md5 = md5_text(*request.body);
+    if (!md5) return failure(action, key, md5.error());
+    request.headers.push_back("Content-MD5: " + *md5);
+    return send(action, key, std::move(request), settles);
+  }
+
   [[nodiscard]] tl::unexpected<Error> failure(std::string_view action, const std::string& key,
                                               const Error& cause) const {
     return fail(cause.code, "cannot {} {}: {}", action, url_of(key), cause.message);
   }
 
   S3Client client_;
+  std::atomic<Crc> crc_ = Crc::kUntried;
 };
 
 }  // namespace
