@@ -12,6 +12,8 @@ from support.build import BUILD, run_program
 from support.cluster import SEEDS, Cluster
 from support.local_pool import LocalPool
 
+pytest_plugins = ["support.scheduling"]
+
 sys.path.insert(0, str(BUILD / "python"))
 os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [sys.path[0], os.environ.get("PYTHONPATH")]))
 os.environ["TIDEPOOL_RUN"] = "0"  # A test and the programs that it starts share their runs.

@@ -9,7 +9,7 @@ import pytest
 from support.build import ROOT, TIDEPOOL
 
 
-@pytest.mark.alone
+@pytest.mark.whole_machine
 def test_every_promise_holds_through_swings_with_stale_views_and_two_faults():
     cores = min(len(os.sched_getaffinity(0)), 32)
     sizes = [max(4, cores // 2), max(8, 2 * cores), max(12, 4 * cores), max(4, cores // 2)]
