@@ -203,10 +203,10 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
     const Result<RunRef> found = co_await find(request.run, who);
     if (!found) co_return fail(found.error());
     const RunRef& run = *found;
-    request.run = run->declaration.id;
+    const RunId& id = run->declaration.id;
     if (run->closed && run->ledger.parked() && run->settlers.empty()) co_return NoReply{};
     if (run->modified == 0) {  // Its snapshot is claimed only once etcd can tell whether anything changes.
-      const auto checking = node_.in_store(Lane::kControl, check_no_old_members, request.run, node_.pool);
+      const auto checking = node_.in_store(Lane::kControl, check_no_old_members, id, node_.pool);
       const std::optional<Result<>> known = co_await checking.until(deadline);
       if (!known) co_return fail(Code::kUnavailable, "the store does not answer");
       if (!*known)
@@ -225,7 +225,7 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
         }
         // Another pool may have gone on with the run, or be about to.
         const auto claiming =
-            node_.in_store(Lane::kControl, claim_run, request.run, node_.pool, run->ledger.generation);
+            node_.in_store(Lane::kControl, claim_run, id, node_.pool, run->ledger.generation);
         const std::optional<Result<Claimable>> claim = co_await claiming.until(deadline);
         if (!claim) co_return fail(Code::kUnavailable, "the store does not answer");
         if (!*claim) co_return fail(claim->error());

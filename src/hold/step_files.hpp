@@ -12,7 +12,8 @@ namespace tp {
 // Starts the name of every file that this life of a helper writes.
 std::string prefix_of(Incarnation writer);
 
-// A file that lands after its step was tidied is removed by its writer.
+// A file that lands after its step was tidied is removed by its writer. One whose run is not in the store
+// goes aside.
 Result<> put_step_file(Store& store, const StepName& step, const std::string& name, const Buffers& contents);
 
 struct PackedBody {

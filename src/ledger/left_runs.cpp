@@ -3,6 +3,7 @@
 #include "ledger/parked.hpp"
 #include "store/claims.hpp"
 #include "store/keys.hpp"
+#include "store/run_files.hpp"
 
 namespace tp {
 namespace {
@@ -91,6 +92,7 @@ Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool
     return fail(Code::kNotFound, "the pool has no run {}", to_string(run));
   if (!info) return fail(info.error());
   RunEntry entry = entry_of(*info);
+  std::ignore = bring_back(store, entry.declaration.id);  // A full store must not fail a listing.
   const Result<bool> closed = has_file(store, layout::closed(run));
   if (!closed) return fail(closed.error());
   entry.closed = *closed;

@@ -6,6 +6,7 @@
 #include "ledger/tenancy.hpp"
 #include "node/tidy.hpp"
 #include "store/claims.hpp"
+#include "store/run_files.hpp"
 
 namespace tp {
 namespace {
@@ -60,6 +61,7 @@ Result<bool> take_back(Store& store, const RunEntry& run) {
   const Result<Whereabouts> found = whereabouts_of_entry(store, run);
   if (!found) return fail(found.error());
   if (*found != Whereabouts::kInStore) return false;
+  std::ignore = bring_back(store, run.declaration.id);  // Or else an assembler does.
   const auto snapshots = list_numbered(store, aside_folder(run));
   if (!snapshots) return fail(snapshots.error());
   for (const auto& [generation, size] : *snapshots) {

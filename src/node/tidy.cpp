@@ -4,6 +4,7 @@
 
 #include "format/layout.hpp"
 #include "store/results.hpp"
+#include "store/run_files.hpp"
 
 namespace tp {
 namespace {
@@ -52,6 +53,10 @@ Result<bool> is_listed_as_empty(Store& store, const StepName& step) {
 Result<bool> tidy_if_published(Store& store, const StepName& step) {
   const Result<std::optional<Manifest>> manifest = read_unchecked_manifest(store, step.run, step.step);
   if (!manifest && manifest.error().code == Code::kNotFound) return false;
+  // After the manifest, which is a namesake's otherwise. Records are released on this answer.
+  if (step.run.uid != RunUid::kUnknown) {
+    if (Result<bool> is_there = is_in_store(store, step.run); !is_there || !*is_there) return is_there;
+  }
   if (!manifest) {
     const Result<bool> emptied =
         manifest.error().code == Code::kCorrupt ? is_listed_as_empty(store, step) : false;

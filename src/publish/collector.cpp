@@ -4,6 +4,7 @@
 #include "node/catch_up.hpp"
 #include "publish/holder_census.hpp"
 #include "store/results.hpp"
+#include "store/run_files.hpp"
 
 namespace tp {
 namespace {
@@ -40,6 +41,10 @@ Task<Result<Collection>> Collector::collect() {
     if (missing_.empty() || (round == Round::kEveryoneAgain && !collection.unheard.empty())) break;
     if (round == Round::kEveryone && explained_by(collection.unheard)) break;
     if (round == Round::kOtherHolders && failed_.empty()) continue;
+    if (round == Round::kAllHolders || round == Round::kEveryoneAgain) {
+      const Result<bool> moved = co_await node_.in_store(Lane::kBulk, bring_back, step_.run);
+      if (!moved) co_return fail(moved.error());
+    }
     if (round == Round::kEveryoneAgain) {
       const Result<> current = co_await catch_up_with_etcd(node_);
       if (!current)

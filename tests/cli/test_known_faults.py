@@ -47,16 +47,6 @@ def leave_half_a_step(pool):
     tidepool.results(str(pool.store))["jet"].wait(0, timeout=30)
 
 
-@known("a holder does not look whether the run is in the store")
-def test_a_run_that_is_archived_with_half_a_step_gets_no_new_folder(make_pool, tmp_path):
-    pool = make_pool(3)
-    leave_half_a_step(pool)
-    (pool.store / "jet/r").rename(tmp_path / "archived")
-    pool.down()
-    if any(pool.store.glob("jet/r/steps/*/*.pack")):
-        raise Shown("the saved block is outside the archive")
-
-
 @known("its entry goes without a note")
 def test_a_run_that_is_archived_before_it_is_idle_is_listed_once_it_is_back(make_pool, tmp_path):
     pool = make_pool(3, "--idle-time", 4)

@@ -121,3 +121,33 @@ def test_a_backup_with_an_earlier_run_of_the_name_costs_no_block(cluster, tmp_pa
     cluster.start(*SEEDS)
     save(open_run(cluster.file, run="r"), 0, [2, 3])
     assert_published(cluster.store, [0])
+
+
+def archive_half_a_step(pool, archive):
+    """Only the helpers' disks have its two blocks when the folder goes."""
+    write(pool, "r")
+    save(open_run(pool.file, run="r"), 1, [0, 1])
+    (pool.store / "jet/r").rename(archive)
+
+
+def test_a_run_that_is_archived_with_half_a_step_gets_no_new_folder(pool, tmp_path):
+    archive_half_a_step(pool, tmp_path / "archived")
+    pool.down()
+    assert not (pool.store / "jet/r").exists()
+    (tmp_path / "archived").rename(pool.store / "jet/r")
+    save(open_run(pool.up().file, run="r"), 1, [2, 3])
+    assert_published(pool.store, [0, 1])
+
+
+def test_the_blocks_of_an_archived_run_outlast_a_namesake_that_publishes_their_step(make_pool, tmp_path):
+    pool = make_pool(3, "--idle-time", 3)
+    archive_half_a_step(pool, tmp_path / "archived")
+    pool.down()
+    wait_until(lambda: has_left(pool.up()), what="the run to leave")
+    write(pool, "r", steps=2)
+    pool.down()
+    shutil.rmtree(pool.store / "jet/r")
+    (tmp_path / "archived").rename(pool.store / "jet/r")
+    pool.up().run("close", "jet", "--run", "r")
+    pool.run("salvage", "jet", tmp_path / "salvaged")
+    assert sorted(file.name for file in tmp_path.glob("salvaged/step-1/rho/*")) == ["block-0.npy", "block-1.npy"]
