@@ -33,7 +33,7 @@ struct StepProblem {
 enum class EpochKind : uint8_t {
   kParked = 0,
   kOpen = 1,
-  kClosing = 2,  // Its members take no new blocks, and publish what they have.
+  kClosing = 2,  // Its members take no votes, and publish what they have.
   kClosed = 3,
 };
 

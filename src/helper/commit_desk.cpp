@@ -128,9 +128,6 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
     } else if (block.staged.binding) {
       decision = fail(Code::kInvalid, "the commit does not match what was staged");
     }
-    // Until the ledger is parked, a commit that is under way may yet save it.
-    if (decision && decision->kind == Decision::Kind::kEmpty)
-      decision = fail(Code::kTimeout, "the run is being closed");
     if (decision && decision->kind == Decision::Kind::kPublished) {
       if (!published) {
         std::vector<Slot> slots;

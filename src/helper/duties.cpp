@@ -69,6 +69,7 @@ std::optional<Duty> Duties::to_move(const RunEntry& run, Concerns concerns) cons
     return to_move_as_member(run, *position);
   if (has_offer(run.declaration.id))
     return Duty{node_.draining ? kLongTurn : epoch.parked() ? kSlowResume : kLastResortWait};
+  if (epoch.has_backlog && stands_by_for(run)) return Duty{kLongTurn};
   if (!epoch.parked() && stands_by_for(run) &&
       (lacks_a_member(node_.directory, run) || could_improve(node_.directory, run)))
     return Duty{kLastResortWait, Aim::kBetterMembers};

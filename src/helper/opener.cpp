@@ -123,7 +123,8 @@ void Opener::wake(const RunId& run) {
 Task<> Opener::reopen(RunId run) {
   const ArrangeRun request{.run = std::move(run)};
   const Result<RunRef> outcome = co_await pursue(request);
-  if (!outcome && outcome.error().code == Code::kClosed) node_.removed.note(request.run, node_.loop.now());
+  if (!outcome && (outcome.error().code == Code::kClosed || outcome.error().code == Code::kConflict))
+    node_.removed.note(request.run, outcome.error(), node_.loop.now());
 }
 
 // Succeeds once there is a verdict, whichever it is.

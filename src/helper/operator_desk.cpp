@@ -193,17 +193,17 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
     const Result<RunRef> found = co_await find(request.run, who);
     if (!found) co_return fail(found.error());
     const RunRef& run = *found;
-    request.run = run->declaration.id;
+    const RunId& id = run->declaration.id;
     if (run->ledger.kind == EpochKind::kClosed) {
-      const auto recording = node_.in_store(Lane::kControl, record_epoch, request.run, run->ledger);
+      const auto recording = node_.in_store(Lane::kControl, record_epoch, id, run->ledger);
       const std::optional<Result<>> recorded = co_await recording.until(deadline);
       if (recorded && *recorded) co_return NoReply{};
-    } else if (!node_.directory.run(request.run)) {
+    } else if (!node_.directory.run(id)) {
       const Result<> known = co_await take_in(node_, members_, *run);
       if (!known) co_return fail(known.error());
-      keeper_.close(request.run);
+      keeper_.close(id);
     } else if (!run->closed()) {
-      keeper_.close(request.run);
+      keeper_.close(id);
     }
     co_await sleep(node_.loop, kLookAgain);
   }

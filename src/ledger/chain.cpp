@@ -8,16 +8,6 @@
 namespace tp {
 namespace {
 
-std::string aside_folder(const RunId& run) {
-  return fmt::format(".removed/{:016x}-{:016x}", checksum(bytes_of(layout::run_folder(run))),
-                     static_cast<uint64_t>(run.uid));
-}
-
-// Where a file of the run's folder goes while that is out of the store.
-std::string aside(const RunId& run, const std::string& key) {
-  return aside_folder(run) + key.substr(layout::run_folder(run).size());
-}
-
 template <class T>
 Result<T> read_file(Store& store, const std::string& key, FileKind kind) {
   return store.read_all(key).and_then([&](const Buffer& bytes) {
@@ -25,6 +15,13 @@ Result<T> read_file(Store& store, const std::string& key, FileKind kind) {
       return Error{error.code, fmt::format("{}: {}", key, error.message)};
     });
   });
+}
+
+Result<> create_file(Store& store, const RunId& run, const std::string& key, const Buffers& contents) {
+  const auto create = [&](const std::string& place) {
+    return store.create(place, contents).map([](bool) {});
+  };
+  return write_run_file(store, run, key, create).map([](bool /*is_home*/) {});
 }
 
 // Epoch 0 if there is none.
@@ -93,12 +90,6 @@ Result<> mark_stored(Store& store, const RunId& run, const Result<RunInfo>& info
 
 }  // namespace
 
-Result<bool> is_in_store(Store& store, const RunId& run) {
-  const Result<RunInfo> info = read_run_info(store, run);
-  if (!info && !is_damage(info.error())) return fail(info.error());
-  return info || info.error().code != Code::kNotFound;
-}
-
 Result<StoredRun> read_run(Store& store, const RunId& run) {
   StoredRun stored{read_run_info(store, run)};
   if (!stored.info && !is_damage(stored.info.error())) return fail(stored.info.error());
@@ -115,6 +106,7 @@ Result<StoredRun> read_run(Store& store, const RunId& run) {
   if (later->number <= stored.head.number) return stored;
   stored.head = std::move(*later);
   if (stored.is_removed()) return stored;
+  std::ignore = bring_back(store, id);  // Or else an assembler does.
   return record_epoch(store, id, stored.head).map([&] { return std::move(stored); });
 }
 
@@ -131,6 +123,7 @@ Result<RunEntry> recall_run(Store& store, const RunId& run, const PoolName& pool
   if (!stored) return fail(stored.error());
   if (stored->is_removed()) return fail(Code::kNotFound, "the pool has no run {}", to_string(run));
   if (!stored->info) return fail(stored->info.error());
+  std::ignore = bring_back(store, stored->info->declaration.id);  // A full store must not fail a listing.
   return check_pool(run, stored->head, pool).map([&] {
     return entry_of(std::move(*stored->info), std::move(stored->head));
   });
@@ -149,7 +142,11 @@ Result<> record_epoch(Store& store, const RunId& run, const Epoch& epoch) {
   if (epoch.id == ConfigId{}) return {};  // The start of a chain has no link.
   const Result<Epoch> there = read_file<Epoch>(store, key, FileKind::kEpoch);
   if (there) return store.sync(folder_of(key));
-  return is_damage(there.error()) ? store.put(key, {wrap(FileKind::kEpoch, epoch)}) : fail(there.error());
+  if (!is_damage(there.error())) return fail(there.error());
+  const auto put = [&](const std::string& place) {
+    return store.put(place, {wrap(FileKind::kEpoch, epoch)});
+  };
+  return write_run_file(store, run, home, put).map([](bool /*is_home*/) {});
 }
 
 Result<Epoch> create_epoch(Store& store, const RunEntry& run, const Epoch& next) {
@@ -170,17 +167,11 @@ Result<Epoch> create_epoch(Store& store, const RunEntry& run, const Epoch& next)
 }
 
 Result<> mark_finished(Store& store, const RunId& run) {
-  return is_in_store(store, run).and_then([&](bool is_there) {
-    return is_there ? store.create(layout::finished(run), {}).map([](bool /*created*/) {}) : Result<>();
-  });
+  return create_file(store, run, layout::finished(run), {});
 }
 
 Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, const LedgerSnapshot& snapshot) {
-  return is_in_store(store, run)
-      .and_then([&, key = layout::ledger(run, number)](bool is_there) {
-        return store.create(is_there ? key : aside(run, key), {wrap(FileKind::kLedgerSnapshot, snapshot)});
-      })
-      .map([](bool /*created*/) {});
+  return create_file(store, run, layout::ledger(run, number), {wrap(FileKind::kLedgerSnapshot, snapshot)});
 }
 
 Result<MergedLedger> read_snapshot(Store& store, const RunId& run, uint64_t number) {

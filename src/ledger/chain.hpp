@@ -4,12 +4,9 @@
 
 #include "ledger/rules.hpp"
 #include "node/entries.hpp"
-#include "store/store.hpp"
+#include "store/run_files.hpp"
 
 namespace tp {
-
-// False if its folder is gone, or is another run's. A damaged declaration proves neither.
-Result<bool> is_in_store(Store& store, const RunId& run);
 
 struct StoredRun {
   Result<RunInfo> info;  // kNotFound if the run is not in the store, and otherwise at worst kCorrupt.

@@ -29,10 +29,9 @@ Handover::Handover(Node& node, Members& members, RunRef run, Terms terms, Flush 
   if (turn_.from != from_.number) turn_ = {.from = from_.number};
 }
 
-bool Handover::aims_for_store() const {
-  return terms_.aim == Aim::kRest || terms_.aim == Aim::kStop ||
-         (terms_.aim == Aim::kClose && from_.parked());
-}
+bool Handover::aims_for_store() const { return terms_.aim == Aim::kRest || terms_.aim == Aim::kStop; }
+
+bool Handover::closes() const { return from_.closed() || terms_.aim == Aim::kClose; }
 
 bool Handover::is_overtaken() const {
   const RunRef now = node_.directory.run(id_);
@@ -49,9 +48,8 @@ Task<Result<>> Handover::attempt() {
     const Result<> found = co_await find_targets();
     if (!found) co_return found;
   }
-  const bool wants_closed = from_.closed() || terms_.aim == Aim::kClose;
   if (const std::optional<Epoch>& offer = turn_.offered;
-      offer && ((wants_closed && !offer->closed()) ||
+      offer && ((closes() && !offer->closed()) ||
                 !(aims_for_store() ? offer->parked() : targets_.are_members_of(*offer))))
     turn_.offered.reset();
 
@@ -137,7 +135,6 @@ Task<Result<MergedLedger>> Handover::read_ledger(const Sealed& sealed) {
 Task<Result<Epoch>> Handover::make_offer(const Sealed& sealed) {
   Result<MergedLedger> ledger = co_await read_ledger(sealed);
   if (!ledger) co_return fail(ledger.error());
-  const bool closes = from_.closed() || terms_.aim == Aim::kClose;
   const auto successor = [&](EpochKind kind) {
     Epoch next = successor_of(from_, kind, lost_a_quorum(from_, sealed.answered()));
     next.pool = node_.pool;
@@ -146,13 +143,13 @@ Task<Result<Epoch>> Handover::make_offer(const Sealed& sealed) {
   if (aims_for_store()) {
     const Result<bool> is_settled = co_await settle(*ledger);
     if (!is_settled) co_return fail(is_settled.error());
-    Epoch next = successor(closes ? EpochKind::kClosed : EpochKind::kParked);
+    Epoch next = successor(closes() ? EpochKind::kClosed : EpochKind::kParked);
     if (*is_settled) co_return co_await put_away(std::move(next), std::move(*ledger));
     node_.count("parking_found_work");
     const Result<> found = co_await targets_.find();
     if (!found) co_return fail(found.error());
   }
-  Epoch next = successor(closes ? EpochKind::kClosing : EpochKind::kOpen);
+  Epoch next = successor(closes() ? EpochKind::kClosing : EpochKind::kOpen);
   co_return co_await targets_.install(std::move(next), std::move(*ledger));
 }
 
@@ -162,8 +159,7 @@ Task<Result<bool>> Handover::settle(const MergedLedger& ledger) {
   const bool is_complete =
       has_step_to_publish(run_->declaration, ledger.published, votes_in_step(ledger, ledger.published).size(),
                           !ledger.votes.empty(), terms_.aim == Aim::kStop);
-  if (from_.parked()) co_return terms_.aim != Aim::kClose || !is_complete || ledger.problem.rests;
-  if (ledger.votes.empty()) co_return true;
+  if (from_.parked() || ledger.votes.empty()) co_return true;
   const Result<bool> is_there = co_await node_.in_store(Lane::kControl, is_in_store, id_);
   if (!is_there || !*is_there) co_return is_there.map([](bool /*no*/) { return true; });
   if (is_complete && !ledger.problem.rests) co_return false;
@@ -173,12 +169,14 @@ Task<Result<bool>> Handover::settle(const MergedLedger& ledger) {
 
 Task<Result<Epoch>> Handover::put_away(Epoch next, MergedLedger ledger) {
   next.id = ConfigId{node_.loop.random()};
+  const bool is_stopped = terms_.aim == Aim::kStop && !ledger.votes.empty();
+  next.has_backlog = is_stopped && next_due(run_->declaration, ledger.published) > ledger.published;
+  if (from_.parked()) co_return next;
   if (ledger.last && next_due(run_->declaration, ledger.published) > *ledger.last) {
     const Result<> marked = co_await node_.in_store(Lane::kControl, mark_finished, id_);
     if (!marked) co_return fail(marked.error());
     next.kind = EpochKind::kClosed;
   }
-  if (from_.parked()) co_return next;
   if (next.closed()) ledger.visits.clear();
   if (terms_.aim == Aim::kRest) ledger.visits = keep_while_idle(std::move(ledger.visits));
   if (ledger.problem.at_fault.empty() && !ledger.problem.permanent)

@@ -11,9 +11,9 @@ namespace tp {
 enum class Aim : uint8_t {
   kBetterMembers,  // Only if there are some, or one of the present ones must go.
   kMembers,
-  kClose,
-  kRest,  // The store, since the run is idle or closing. But members, if it has a step to publish.
-  kStop,  // The same, since the pool stops.
+  kClose,  // Members that close it.
+  kRest,   // The store, since the run is idle or closing. But members, if it has a step to publish.
+  kStop,   // The same, since the pool stops.
 };
 
 // What a driver keeps from one attempt to the next, or two could undo each other's work for ever.
@@ -45,6 +45,7 @@ class Handover {
 
  private:
   [[nodiscard]] bool aims_for_store() const;
+  [[nodiscard]] bool closes() const;
   [[nodiscard]] bool is_overtaken() const;
   Task<Result<>> find_targets();
   Task<Result<>> prove_head(const Sealed& sealed);

@@ -15,7 +15,7 @@ bool may_follow(EpochKind from, EpochKind next) {
   // clang-format off
   constexpr std::array<std::array<bool, 4>, 4> kMay{{
       //             parked open   closing closed
-      /* parked  */ {true,  true,  true,   true},
+      /* parked  */ {true,  true,  true,   false},
       /* open    */ {true,  true,  true,   true},
       /* closing */ {false, false, true,   true},
       /* closed  */ {false, false, false,  false},

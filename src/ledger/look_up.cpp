@@ -14,7 +14,8 @@ constexpr Duration kOtherEtcdPatience = 2s;
 // The members that still have their incarnations, although this helper's etcd does not list those. On this
 // machine, silence shows one too: a process that has ended refuses the connection.
 Task<std::vector<Identity>> find_strangers(Node& node, RunId run, Epoch epoch) {
-  std::erase_if(epoch.members, [&](const Identity& member) { return is_living(node.directory, member); });
+  std::erase_if(epoch.members,
+                [&](const Identity& member) { return node.directory.helper(member.incarnation) != nullptr; });
   const Inbox<Answer<LedgerState>> answers(node.loop);
   const auto ask = [&](size_t i) {
     const ReadLedger request{.to = {run, epoch.id, epoch.members[i].id}, .most_steps = 0};
@@ -41,6 +42,20 @@ Task<std::vector<Identity>> find_strangers(Node& node, RunId run, Epoch epoch) {
   co_return strangers;
 }
 
+Task<bool> has_other_etcd(Node& node, const Identity& stranger) {
+  const HasOtherEtcd question{node.loop.random()};
+  const KvTransaction mark{.puts = {{keys::mark(question.mark), ""}}};
+  const Result<KvOutcome> marked = co_await node.transact(mark);
+  if (!marked) co_return false;
+  const Inbox<Answer<bool>> answers(node.loop);
+  node.ask(stranger.address, question, kOtherEtcdPatience, answers);
+  const Answer<bool> other = co_await answers;
+  const KvTransaction removal{
+      {{keys::mark(question.mark), marked->revision}}, {}, {keys::mark(question.mark)}};
+  const Result<KvOutcome> removed = co_await node.transact(removal);
+  co_return other.result.value_or(false) && removed && removed->won;
+}
+
 void drop_copies(Members& members, const RunId& run, uint64_t up_to) {
   for (const std::shared_ptr<Member>& member : members.of_run(run)) {
     if (member->epoch().number <= up_to) members.handle(member, copy_event::Released{});
@@ -54,10 +69,8 @@ Task<Result<>> check_for_strangers(Node& node, Members& members, RunId run, Epoc
   const std::vector<Identity> strangers = co_await find_strangers(node, run, head);
   if (strangers.empty()) co_return Result<>();
   const Identity& stranger = strangers.front();
-  const Inbox<Answer<bool>> answers(node.loop);
-  node.ask(stranger.address, HasOtherEtcd{node.self.incarnation}, kOtherEtcdPatience, answers);
-  const Answer<bool> other = co_await answers;
-  if (!other.result.value_or(false) || !node.directory.has_lease(node.self.incarnation))
+  const bool is_foreign = co_await has_other_etcd(node, stranger);
+  if (!is_foreign)
     co_return fail(Code::kUnavailable,
                    "its member '{}' is paused, or has yet to notice that etcd has gone back", stranger.id);
   // If a helper of its own id is at work on the ledger, this helper's folder is a copy.
@@ -125,7 +138,7 @@ Task<Result<>> take_epoch(Node& node, Members& members, RunId run, Epoch stored,
 }  // namespace
 
 Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller) {
-  const KvTransaction absent{.unchanged = {{keys::alive(request.than), 0}}};
+  const KvTransaction absent{.unchanged = {{keys::mark(request.mark), 0}}};
   const Result<KvOutcome> outcome = co_await node.transact(absent);
   caller.reply(outcome.map([](const KvOutcome& found) { return found.won; }));
 }

@@ -9,8 +9,8 @@ namespace tp {
 struct HasOtherEtcd {
   static constexpr uint16_t kType = 102;
   using Reply = bool;
-  Incarnation than{};
-  MSGPACK_DEFINE(than)
+  uint64_t mark = 0;  // Names a key that the asker has just written.
+  MSGPACK_DEFINE(mark)
 };
 Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller);
 

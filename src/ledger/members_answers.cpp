@@ -8,7 +8,7 @@ namespace tp {
 // No proposer knows of an epoch that is not decided.
 std::shared_ptr<Member> Members::voter(const MemberRef& to) {
   std::shared_ptr<Member> member = addressed(to);
-  if (!member) return nullptr;
+  if (!member || member->epoch().closed()) return nullptr;
   if (!member->life().is_decided()) learn(to.run, member->epoch());
   want(*member);
   return member;

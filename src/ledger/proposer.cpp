@@ -16,6 +16,14 @@ void Proposer::Batch::settle_all(const Result<Decision>& decision) {
   while (!open.empty()) settle(open.begin()->first, decision);
 }
 
+void Proposer::Batch::settle_closed(std::span<const Vote> votes) {
+  if (step.step < published) return settle_all(Decision{Kind::kPublished});
+  for (const Vote& vote : votes) {
+    if (open.contains(vote.slot)) settle(vote.slot, Decision{Kind::kChosen, {{}, {}, vote.digest}});
+  }
+  settle_all(fail(closed_error(step.run)));
+}
+
 Task<Decisions> Proposer::propose(StepName step, std::vector<Proposal> proposals, Instant deadline) {
   Batch batch{.step = std::move(step), .deadline = deadline, .decisions = Decisions(proposals.size())};
   for (size_t i = 0; i < proposals.size(); ++i)
@@ -27,6 +35,8 @@ Task<Decisions> Proposer::propose(StepName step, std::vector<Proposal> proposals
     const Epoch config = newest_config(batch.step.run);
     if (attempt > 0 && node_.loop.now() >= deadline) {
       batch.settle_all(fail(batch.cause));
+    } else if (config.kind == EpochKind::kClosing) {
+      co_await look_up_closing(batch, config);
     } else if (!config.parked()) {
       co_await prepare(batch, config);
       co_await accept(batch, config);
@@ -109,12 +119,28 @@ Task<> Proposer::look_up_closed(Batch& batch, uint64_t snapshot) {
     co_return;
   }
   batch.published = parked->published;
-  if (batch.step.step < batch.published) co_return batch.settle_all(Decision{Kind::kPublished});
-  for (const Vote& vote : votes_in_step(*parked, batch.step.step)) {
-    if (batch.open.contains(vote.slot))
-      batch.settle(vote.slot, Decision{Kind::kChosen, {{}, {}, vote.digest}});
+  batch.settle_closed(votes_in_step(*parked, batch.step.step));
+}
+
+// Its members take no votes, and each was given them all. So any that is intact can answer, sealed or not.
+Task<> Proposer::look_up_closing(Batch& batch, Epoch epoch) {
+  ReadLedger request{.only = SomeBlocks{batch.step.step}};
+  for (const auto& [slot, open] : batch.open) request.only->slots.push_back(slot);
+  const Inbox<Answer<LedgerState>> answers(node_.loop);
+  for (const Identity& member : epoch.members) {
+    request.to = {batch.step.run, epoch.id, member.id};
+    node_.ask(member.address, request, kMostLate, answers);
   }
-  batch.settle_all(fail(closed_error(batch.step.run)));
+  for (size_t awaited = epoch.members.size(); awaited > 0; --awaited) {
+    const Answer<LedgerState> answer = co_await answers;
+    if (!answer.result) continue;
+    if (answer.result->standing == Standing::kIntact) {
+      batch.published = answer.result->published;
+      co_return batch.settle_closed(answer.result->votes);
+    }
+    if (answer.result->newest) node_.directory.learn(batch.step.run, *answer.result->newest);
+    if (newest_config(batch.step.run).id != epoch.id) break;
+  }
 }
 
 // Returns as soon as a quorum agrees on each slot, or waiting is of no more use. It settles either the whole

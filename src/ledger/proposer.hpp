@@ -64,6 +64,8 @@ class Proposer {
 
     void settle(Slot slot, Result<Decision> decision);
     void settle_all(const Result<Decision>& decision);
+    // From all the votes that a closed run has for these blocks.
+    void settle_closed(std::span<const Vote> votes);
   };
   struct Tally {
     size_t too_far = 0;
@@ -74,6 +76,7 @@ class Proposer {
 
   Task<> prepare(Batch& batch, Epoch config);
   Task<> accept(Batch& batch, Epoch config);
+  Task<> look_up_closing(Batch& batch, Epoch epoch);
   Task<> look_up_closed(Batch& batch, uint64_t snapshot);
   template <class Request>
   Task<> poll(Batch& batch, const Epoch& config, Request request, const std::vector<Slot>& slots);

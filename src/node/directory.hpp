@@ -38,7 +38,6 @@ class Directory {
   [[nodiscard]] HelperState state_of(const HelperEntry& entry) const;
   // True if it runs, but speaks another wire version. It counts as silent.
   [[nodiscard]] bool is_foreign(const HelperEntry& entry) const;
-  [[nodiscard]] bool has_lease(Incarnation incarnation) const { return alive_.contains(incarnation); }
   [[nodiscard]] bool is_active(Incarnation incarnation) const;
   // True if it is listed, or was while this copy was kept, or the entry of a later incarnation has named it.
   [[nodiscard]] bool has_listed(Incarnation incarnation) const;

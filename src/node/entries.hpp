@@ -6,6 +6,7 @@
 //   pool/barrier               written by a helper that must know that its watch has caught up
 //   pool/anchor                HelperEntry of the helper whose store counts as the pool's
 //   history                    changed by a helper that finds etcd emptied or restored
+//   marks/NUMBER               for a moment, to tell whether another helper has the same etcd
 #pragma once
 
 #include "env/kv.hpp"
@@ -56,6 +57,7 @@ inline std::string helper(const HelperId& id) { return std::string(kHelpers) + i
 inline std::string alive(Incarnation incarnation) {
   return fmt::format("{}{:016x}", kAlive, static_cast<uint64_t>(incarnation));
 }
+inline std::string mark(uint64_t number) { return fmt::format("marks/{:016x}", number); }
 inline std::string run(const RunId& id) {
   return fmt::format("{}{}/{:016x}", kRuns, layout::run_folder(id), static_cast<uint64_t>(id.uid));
 }

@@ -29,8 +29,9 @@ struct Epoch {
   // A name that has no member is vacant. It counts in every quorum as one that never answers.
   std::vector<Identity> members;
   size_t failures = kFailures;
-  PoolName pool;  // That proposed it.
-  MSGPACK_DEFINE(number, kind, snapshot, follows, opened, id, members, failures, pool)
+  PoolName pool;             // That proposed it.
+  bool has_backlog = false;  // Parked by a stop before a long row of steps with no field due.
+  MSGPACK_DEFINE(number, kind, snapshot, follows, opened, id, members, failures, pool, has_backlog)
 
   [[nodiscard]] size_t names() const { return 2 * failures + 1; }
   [[nodiscard]] size_t quorum() const { return failures + 1; }

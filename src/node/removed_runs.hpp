@@ -1,5 +1,5 @@
-// The runs that the store has just been found not to have. A copy of etcd cannot tell that, since it may lag.
-// A folder can be put back, so a finding soon lapses.
+// The runs that have just been found to be gone from the store, or to be another pool's. A copy of etcd
+// cannot tell that, since it may lag. Either can end at any time, so a finding soon lapses.
 #pragma once
 
 #include <map>
@@ -11,20 +11,21 @@ namespace tp {
 
 class RemovedRuns {
  public:
-  void note(const RunId& run, Instant now) {
-    std::erase_if(found_, [&](const auto& item) { return item.second + kLasts < now; });
-    found_[run] = now;
+  void note(const RunId& run, Error why, Instant now) {
+    std::erase_if(found_, [&](const auto& item) { return item.second.first + kLasts < now; });
+    found_[run] = {now, std::move(why)};
   }
 
   // What to tell a sender of a run that this helper's copy of etcd lacks. `unknown` has it try again.
   [[nodiscard]] Error refusal(const RunId& run, Error unknown, Instant now) const {
     const auto found = found_.find(run);
-    return found != found_.end() && now <= found->second + kLasts ? removed_error(run) : std::move(unknown);
+    return found != found_.end() && now <= found->second.first + kLasts ? found->second.second
+                                                                        : std::move(unknown);
   }
 
  private:
   static constexpr Duration kLasts = 2s;  // Longer than a sender rests between tries.
-  std::map<RunId, Instant> found_;
+  std::map<RunId, std::pair<Instant, Error>> found_;
 };
 
 }  // namespace tp

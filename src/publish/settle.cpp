@@ -16,6 +16,10 @@ Task<Result<bool>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, c
       co_return fail(Code::kUnavailable, "blocks of step {} wait for helper {} to store them",
                      run->declaration.step_number(step), collection->unheard.front());
     }
+    // A pack may be listed before its writer has synced the folder.
+    const std::string folder = layout::step_folder(run->declaration.id, step);
+    const Result<> synced = co_await node.in_store(Lane::kControl, &Store::sync, folder);
+    if (!synced) co_return fail(synced.error());
     if (step == ledger.published) is_whole = collection->missing.empty();
     votes = votes.subspan(count);
   }
