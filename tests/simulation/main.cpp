@@ -36,6 +36,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kHungDomain, "--hung-domain", "The disks of one of three large failure domains hang"},
     {Plot::kEtcdOutage, "--etcd-outage", "etcd fails during a handover, and stays down while ranks send"},
     {Plot::kBlackout, "--blackout", "etcd and the store are both down, while members drain and ranks send"},
+    {Plot::kRivals, "--rivals", "Chaos, in which ledgers keep moving and their handovers are disturbed"},
     {Plot::kCrowded, "--crowded", "The same faults, with dozens of ranks that send at once, and a large run"},
     {Plot::kStriped, "--striped", "The same faults, with crowds whose records get parity instead of a copy"},
     {Plot::kLostStripe, "--lost-stripe", "A record with parity loses its disk, and a sibling may be down"},

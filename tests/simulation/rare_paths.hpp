@@ -20,10 +20,10 @@ constexpr std::array kRarePaths{
     "record_read_back", "record_repaired", "record_write_failed", "records_dropped_as_published",
     "records_never_placed", "records_recovered", "records_refused", "relay_failed", "relayed_first_copy",
     "relayed_whole_copy", "relays_found_stale", "staging_failed", "step_badly_tiled",
-    "step_published_by_another", "step_published_by_backup", "step_published_from_parked_ledger",
-    "step_waits_for_holder", "surplus_record_ignored", "too_far_ahead", "vote_write_failed",
-    // With rival drivers, or without etcd.
-    "handover_adopted_nominee", "handover_offered_again", "successor_chosen_without_etcd",
+    "step_published_by_another", "step_published_by_backup", "step_waits_for_holder",
+    "surplus_record_ignored", "too_far_ahead", "vote_write_failed",
+    // With rival drivers, or a stale etcd.
+    "handover_adopted_nominee", "handover_offered_again", "epoch_read_from_store", "parking_found_work",
     // With parity.
     "record_fetched_for_stripe", "record_rebuilt", "record_rebuilt_in_store", "sibling_fetched",
     "sibling_read_from_store", "stripe_flushed_on_request", "stripe_left_in_store",

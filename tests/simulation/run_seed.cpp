@@ -28,12 +28,13 @@ Task<> start_pool_for_stripes(Scene& scene) {
 }
 
 Task<> run_with_faults(Scene& scene, Aim& aim, Ending& ending, Plot plot) {
-  Workload workload = plan_workload(scene.history, plot != Plot::kPlain);
+  Workload workload = plan_workload(scene.history, plot == Plot::kCrowded || plot == Plot::kStriped);
   for (RankPlan& rank : workload.ranks) {
     if (plot == Plot::kStriped && scene.random.chance(0.9)) rank.encode = Encode::kRank;
   }
   scene.add_ranks(std::move(workload.ranks));
-  const Faults faults(scene, aim, workload.span);
+  Faults faults(scene, aim, workload.span);
+  if (plot == Plot::kRivals) faults.add_rivals();
   co_await sleep(scene.loop, workload.span + scene.random.around(100ms, 20s));
   while (!faults.have_begun()) co_await sleep(scene.loop, 500ms);
   if (!scene.has_one_fault()) co_return;
@@ -132,7 +133,7 @@ void measure_usual_stalls(Scene& measured, uint64_t seed, ComparedPlot plot) {
 // None if the seed chooses.
 std::optional<Regime> regime_of(Plot plot) {
   if (plot == Plot::kPlain || plot == Plot::kCrowded || plot == Plot::kStriped) return std::nullopt;
-  return plot == Plot::kLostStripe ? Regime::kChaos : Regime::kOneFaultyHelper;
+  return plot == Plot::kLostStripe || plot == Plot::kRivals ? Regime::kChaos : Regime::kOneFaultyHelper;
 }
 
 Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {

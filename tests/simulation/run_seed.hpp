@@ -21,6 +21,7 @@ enum class Plot : uint8_t {
   kHungDomain,
   kEtcdOutage,
   kBlackout,
+  kRivals,
   kStriped,
   kLostStripe,
   kCrowded,

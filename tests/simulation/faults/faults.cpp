@@ -1,6 +1,7 @@
 #include "faults/faults.hpp"
 
 #include "faults/dishonest_client.hpp"
+#include "faults/rival_faults.hpp"
 #include "faults/stripe_faults.hpp"
 #include "faults/uplink_faults.hpp"
 
@@ -64,6 +65,8 @@ void Faults::plan_chaos() {
     for (uint64_t left = random_.from_to(1, 3); left > 0; --left) scope_.spawn(sometime(fault));
   }
 }
+
+void Faults::add_rivals() { scope_.spawn(breed_rivals(scene_, aim_, helper_, span_ + 5s)); }
 
 Task<> Faults::sometime(Fault fault) {
   co_await sleep(scene_.loop, random_.chance(0.15) ? 0ms : random_.up_to(span_));

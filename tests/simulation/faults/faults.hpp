@@ -13,6 +13,9 @@ class Faults {
   // True once there has been a resize and a fault.
   [[nodiscard]] bool have_begun() const { return resized_ && struck_; }
 
+  // For a seed of chaos.
+  void add_rivals();
+
  private:
   using Fault = Task<> (Faults::*)();
 
