@@ -139,7 +139,7 @@ def test_votes_of_a_run_that_was_removed_from_the_store_keep_nobody(cluster):
     shutil.rmtree(cluster.store / "jet")
     cluster.start(*OLD)
     cluster.drain(*OLD)
-    assert not (cluster.store / "jet" / "r" / "members").exists()
+    assert not (cluster.store / "jet" / "r" / "epochs").exists()
 
 
 def save_on_helpers_that_etcd_forgets(cluster):
@@ -182,7 +182,7 @@ def test_blocks_are_lost_only_once_their_unlisted_holders_are_forgotten(cluster)
 def test_a_lost_record_of_the_members_is_written_again(cluster):
     begin(cluster)
     cluster.restore(None)
-    shutil.rmtree(cluster.store / "jet" / "r" / "members")
+    shutil.rmtree(cluster.store / "jet" / "r" / "epochs")
     cluster.start(*OLD)
     wait_until(lambda: "jet" in cluster.run("status", "--brief").stdout, what="the run")
     go_on(cluster)
@@ -213,7 +213,6 @@ def test_up_restarts_the_helpers_if_etcd_has_lost_its_data(make_pool):
     assert_published(pool.store, [0])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the store cannot tell that it lost")
 def test_the_snapshot_of_a_parking_that_lost_does_not_outrank_unrecorded_members(cluster):
     run = begin(cluster)
     cluster.drain(*OLD)
@@ -222,17 +221,18 @@ def test_the_snapshot_of_a_parking_that_lost_does_not_outrank_unrecorded_members
     save(run, 1, [2])
     cluster.restore(None)
     folder = cluster.store / "jet" / "r"
-    snapshot = max(folder.glob("ledgers/0*")).name
+    assert any(folder.glob("ledgers/0*"))
     # As if NEW had got the ledger from OLD instead, while the store was away.
-    for file in max(folder.glob("members/0*")), *folder.glob(f"claims/{snapshot}*"):
+    for file in sorted(folder.glob("epochs/0*"))[1:]:
         file.unlink()
     cluster.ports = seeds
     cluster.start(*OLD)
     run = open_run(cluster.file, run="r")
     other = field_at(7)[:EDGE]
     outcomes = (run.send(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=other) for _ in range(10))
-    if tidepool.Outcome.SAVED in outcomes:
-        pytest.fail("a block that was saved is saved with other values")
+    assert tidepool.Outcome.SAVED not in outcomes
+    cluster.start(*NEW)
+    go_on(cluster)
 
 
 def save_and_go(cluster, blocks):
@@ -243,27 +243,44 @@ def save_and_go(cluster, blocks):
     subprocess.run([sys.executable, "-c", code, cluster.file], env=os.environ | settings, check=True)
 
 
-def lose_etcd_before_a_parking_is_settled(cluster, blocks):
+def lose_etcd_while_the_pool_stops(cluster, blocks):
     save_and_go(cluster, [])
-    (cluster.store / "jet/r/steps").write_text("")  # No block can be stored, so nothing is settled.
+    (cluster.store / "jet/r/steps").write_text("")  # No block can be stored, so the run is not parked.
     save_and_go(cluster, blocks)
     cluster.signal(signal.SIGTERM, *OLD)
-    wait_until(lambda: any((cluster.store / "jet/r/ledgers").glob("0*")), what="the parking")
+    wait_until(lambda: len(cluster.helpers("draining")) == len(OLD), what="the drain to begin")
+    time.sleep(1)
+    assert all(helper.poll() is None for helper in cluster.processes.values())
     cluster.restore(None)
-    assert not any((cluster.store / "jet/r/claims").glob("*.free"))
     (cluster.store / "jet/r/steps").unlink()
     cluster.start(*OLD)
 
 
-def test_a_parking_that_won_and_was_never_settled_counts_on_an_empty_etcd(cluster):
-    lose_etcd_before_a_parking_is_settled(cluster, [0, 1])
+def test_a_parking_that_could_not_store_its_blocks_keeps_them_on_an_empty_etcd(cluster):
+    lose_etcd_while_the_pool_stops(cluster, [0, 1])
+    save(open_run(cluster.file, run="r"), 0, [2, 3])
+    assert_published(cluster.store, [0])
+
+
+def test_a_parking_that_won_and_was_never_recorded_counts_on_an_empty_etcd(cluster):
+    save_and_go(cluster, [0, 1])
+    links = cluster.store / "jet/r/epochs"
+    aside = links.rename(cluster.dir / "aside")
+    links.write_text("")
+    cluster.signal(signal.SIGTERM, *OLD)
+    wait_until(lambda: any("now has 0 members" in (cluster.dir / f"{name}.log").read_text() for name in OLD),
+               what="the parking")
+    cluster.restore(None)
+    links.unlink()
+    aside.rename(links)
+    cluster.start(*OLD)
     save(open_run(cluster.file, run="r"), 0, [2, 3])
     assert_published(cluster.store, [0])
 
 
 @pytest.mark.parametrize("remedy", ["open", "close"])
 def test_its_complete_steps_are_published_once_it_is_opened_or_closed(cluster, remedy):
-    lose_etcd_before_a_parking_is_settled(cluster, range(4))
+    lose_etcd_while_the_pool_stops(cluster, range(4))
     if remedy == "open":
         open_run(cluster.file, run="r")
     else:
@@ -271,27 +288,18 @@ def test_its_complete_steps_are_published_once_it_is_opened_or_closed(cluster, r
     assert_published(cluster.store, [0])
 
 
-def expect_soon(condition, what):
-    try:
-        wait_until(condition, 8, what)
-    except AssertionError as late:
-        pytest.fail(str(late))
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only etcd knew of that duty")
 def test_a_parked_run_s_complete_steps_are_published_though_etcd_is_lost(cluster):
-    lose_etcd_before_a_parking_is_settled(cluster, range(4))
+    lose_etcd_while_the_pool_stops(cluster, range(4))
     results = tidepool.results(str(cluster.store))["jet"]
-    expect_soon(lambda: list(results.steps()) == [0], "the step to be published")
+    wait_until(lambda: list(results.steps()) == [0], 8, "the step to be published")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the store gets its note only later")
 def test_status_lists_a_stopped_run_with_unpublished_blocks_though_etcd_is_lost(cluster):
     save_and_go(cluster, [0, 1])
     cluster.drain(*OLD)
     cluster.restore(None)
     cluster.start(*OLD)
-    expect_soon(lambda: "jet" in cluster.run("status").stdout, "the run to be listed")
+    wait_until(lambda: "jet" in cluster.run("status").stdout, 8, "the run to be listed")
 
 
 def test_up_brings_back_a_member_of_etcd_that_has_lost_its_folder(make_pool):

@@ -1,6 +1,5 @@
 """A pool is stopped, or started, while its store or etcd fails."""
 
-import base64
 import contextlib
 import os
 import signal
@@ -41,8 +40,9 @@ def test_the_last_helpers_stay_until_complete_steps_are_published(cluster):
     obstacle.touch()
     save(run, 0)
     cluster.signal(signal.SIGTERM, *SEEDS)
-    wait_until(lambda: any((cluster.store / "jet" / "r" / "ledgers").glob("0*")), what="a snapshot")
+    wait_until(lambda: all(is_draining(cluster.dir / name) for name in SEEDS), what="the drain to begin")
     time.sleep(3)
+    assert [cluster.processes[name].poll() for name in SEEDS] == [None, None, None]
     obstacle.unlink()
     assert [cluster.processes[name].wait(60) for name in SEEDS] == [0, 0, 0]
     assert list(tidepool.results(str(cluster.store))["jet"].steps()) == [0]
@@ -67,11 +67,9 @@ def test_sends_go_on_if_etcd_fails_in_a_handover(cluster):
     run = open_run(cluster.file, run="r")
     save(run, 0)
     cluster.start("n1", "n2", "n3")
-    cluster.signal(signal.SIGSTOP, "s2", "s3")  # The handover waits for them, after it has found etcd up.
+    cluster.signal(signal.SIGSTOP, "s2", "s3")  # The handover waits for them.
     cluster.signal(signal.SIGTERM, "s1")
-    everything = dict.fromkeys(("key", "range_end"), "AA==")
-    wait_until(lambda: any(b"intents/" in base64.b64decode(row["key"])
-                           for row in cluster.etcd.call("kv/range", everything)["kvs"]), what="the handover")
+    wait_until(lambda: is_draining(cluster.dir / "s1"), what="the handover")
     time.sleep(0.5)
     cluster.etcd.kill()
     cluster.signal(signal.SIGCONT, "s2", "s3")
@@ -83,6 +81,24 @@ def test_sends_go_on_if_etcd_fails_in_a_handover(cluster):
     assert cluster.processes["s1"].wait(30) == 0
     save(run, 2)
     assert_published(cluster.store, [0, 1, 2])
+
+
+def test_a_ledger_moves_while_etcd_and_the_store_are_both_down(cluster):
+    cluster.start("n1", "n2", "n3")
+    run = open_run(cluster.file, run="r")
+    save(run, 0)
+    assert_published(cluster.store, [0])
+    first, second, _ = cluster.status()["simulations"][0]["ledger"]
+    with away(cluster.store):
+        cluster.etcd.kill()
+        cluster.signal(signal.SIGTERM, first, second)
+        time.sleep(2)
+        cluster.signal(signal.SIGSTOP, first, second)  # The old members have no quorum now.
+        save_within(run, 1, 3)
+        save(run, 1)
+        cluster.signal(signal.SIGCONT, first, second)
+    cluster.etcd.start()
+    assert_published(cluster.store, [0, 1])
 
 
 def test_helpers_that_start_while_the_store_is_down_take_blocks(cluster):
@@ -154,12 +170,12 @@ def test_a_pool_that_stops_keeps_no_run_that_it_was_opening(make_pool):
     first = make_pool(3)
     field = tidepool.Field((1,), "float32", 1, lossless=True)
     helpers = first.helper_pids()
-    for name in "h0002", "h0003":  # The run is claimed, and finds no members.
+    for name in "h0002", "h0003":  # The run is declared, and finds no members.
         os.kill(helpers[name], signal.SIGTERM)
     wait_until(lambda: len(first.helpers()) == 1, what="two helpers to leave")
     with tidepool.connect(str(first.file), open_timeout=1) as client, contextlib.suppress(tidepool.Error):
         client.open("jet", run="r", fields={"u": field})
-    assert any((first.store / "jet" / "r" / "claims").iterdir())
+    assert (first.store / "jet" / "r" / "declaration").exists()
     first.down()
     second = make_pool(3, "--store", first.store)
     with tidepool.connect(str(second.file)) as client:

@@ -21,7 +21,7 @@ def has_vote(bucket):
     return any(key.endswith(".value") for key in list(bucket.objects))
 
 
-def test_a_claim_that_failed_does_not_keep_the_run_from_another_pool(monkeypatch, make_pool):
+def test_a_resume_that_failed_does_not_keep_the_run_from_another_pool(monkeypatch, make_pool):
     with serve_bucket(monkeypatch) as bucket:
         first, second = (make_pool(3, "--store", bucket.location) for _ in range(2))
         with tidepool.connect(first.file) as client:
@@ -29,14 +29,14 @@ def test_a_claim_that_failed_does_not_keep_the_run_from_another_pool(monkeypatch
             sim.put(0, "u", 0, (0,), np.int8([0]))
         first.down()
         first.up()
-        bucket.refuses = lambda key: "/claims/" in key
+        bucket.refuses = lambda key: "/epochs/" in key
         client = tidepool.connect(first.file, uplink="private")
         client.open("jet", run="r", fields=FIELDS)
         client.close(timeout=0)
         time.sleep(8)  # Its helpers stop trying.
         assert has_vote(bucket)
         bucket.refuses = lambda key: False
-        wait_until(lambda: not has_vote(bucket), what="the claim to be decided")
+        wait_until(lambda: not has_vote(bucket), what="the link to be decided")
         first.down()
         save(second, 1)
         assert list(tidepool.results(bucket.location)["jet"].wait(0, timeout=30)["u"][...]) == [0, 1]
