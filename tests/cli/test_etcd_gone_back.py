@@ -114,7 +114,7 @@ def test_helpers_may_move_to_an_empty_etcd_one_by_one(cluster, tmp_path, old_etc
             cluster.processes[name].wait()
             cluster.start(name)
             if name == "s1":
-                wait_until(lambda: "keeping the votes" in (cluster.dir / "s1.log").read_text(), what="a try")
+                wait_until(lambda: "jet/r waits" in (cluster.dir / "s1.log").read_text(), what="a try")
     finally:
         old.kill()
     assert old_etcd == "running" or "another pool" not in (cluster.dir / "s1.log").read_text()
