@@ -208,10 +208,13 @@ std::optional<std::string> LedgerChecks::garbage_on(const Host& host) const {
     const RunFacts& run = history_.runs.at(part.run);
     const bool is_current = run.entry.ledger.id == part.epoch.id;
     const auto is_open = [&](const Vote& vote) { return vote.step >= run.durable_steps; };
-    const auto may_not_know = [&](const Identity& fellow) { return epochs_.was_forgotten(fellow.id); };
-    const bool guards_a_vacancy = part.life.head && part.epoch.members.size() < part.epoch.names() &&
-                                  std::ranges::any_of(part.epoch.members, may_not_know);
-    if (is_current ? part.votes.empty() || std::ranges::any_of(part.votes, is_open) : guards_a_vacancy)
+    // As after a drain that ended while etcd was down. The tombstone goes once the operator forgets it.
+    const auto is_silent = [&](const Identity& fellow) {
+      return !history_.cluster->find(fellow.id)->running() && !epochs_.was_forgotten(fellow.id) &&
+             history_.world.etcd.rows().contains(keys::helper(fellow.id));
+    };
+    const bool awaits_a_fellow = part.life.head && std::ranges::any_of(part.epoch.members, is_silent);
+    if (is_current ? part.votes.empty() || std::ranges::any_of(part.votes, is_open) : awaits_a_fellow)
       continue;
     return fmt::format("{} keeps {} of {}", host.site.name,
                        is_current ? "published votes" : fmt::format("epoch {}", part.epoch.number),
