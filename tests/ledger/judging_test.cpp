@@ -46,7 +46,7 @@ TEST(Judging, AMemberThatHasPromisedMoreDoesNotCount) {
 TEST(Judging, TheStoreIsNeededUnlessAnIntactMemberWouldKnow) {
   for (const char* proved : {"ii-", "iiw", "irr", "irf"})
     EXPECT_FALSE(needs_the_store({}, answers(proved).states)) << proved;
-  for (const char* doubted : {"rrr", "irw", "rff"}) EXPECT_TRUE(needs_the_store({}, answers(doubted).states)) << doubted;
+  for (const char* doubted : {"rrr", "irw", "rff", "iff"}) EXPECT_TRUE(needs_the_store({}, answers(doubted).states)) << doubted;
   Sealed unlisted = answers("irr");
   unlisted.states[2]->living.clear();
   EXPECT_TRUE(needs_the_store({}, unlisted.states));

@@ -6,7 +6,7 @@
 namespace tp::testing {
 
 struct Unobserved : sim::FileObserver, sim::DiskObserver {
-  explicit Unobserved(sim::Files& files) { files.observer = this; }
+  explicit Unobserved(sim::Files& files) { files.observers.push_back(this); }
   void on_visible(const std::string& /*key*/, const Buffer& /*bytes*/) override {}
   void on_durable(const std::string& /*key*/, const Buffer& /*bytes*/) override {}
   void on_removed(const std::string& /*key*/) override {}
