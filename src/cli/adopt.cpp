@@ -1,18 +1,21 @@
 #include <fmt/format.h>
 
+#include <random>
+
 #include "admin/admin_client.hpp"
 #include "admin/services.hpp"
 #include "cli/results_options.hpp"
 #include "ledger/chain.hpp"
-#include "ledger/messages.hpp"
 #include "local/local_pool.hpp"
+#include "store/continuation.hpp"
 
 namespace tp::cli::adopt_command {
 namespace {
 
 // A helper of another pool refuses this one's key, unless one pool was copied from the other. A stranger may
 // have come by an address since, but hardly two.
-Result<> check_gone(const PoolFile& pool, const std::vector<Identity>& members) {
+Result<> check_gone(const PoolFile& pool, const Epoch& epoch) {
+  const std::vector<Identity>& members = epoch.members;
   std::vector<Address> addresses;
   addresses.reserve(members.size());
   for (const Identity& member : members) addresses.push_back(member.address);
@@ -27,7 +30,7 @@ Result<> check_gone(const PoolFile& pool, const std::vector<Identity>& members) 
     living +=
         reports[i] ? reports[i]->id == members[i].id && !is_own : reports[i].error().code == Code::kDenied;
   }
-  if (living < kQuorum) return {};
+  if (living < epoch.quorum()) return {};
   return fail(
       Code::kConflict,
       "the run's pool is not gone: its helpers answer at {}. Stop it with `tidepool down` or SIGTERM, and "
@@ -35,30 +38,42 @@ Result<> check_gone(const PoolFile& pool, const std::vector<Identity>& members) 
       fmt::join(addresses, ", "));
 }
 
-Result<> adopt(const RunOptions& options) {
+struct Options : RunOptions {
+  std::string as;
+};
+
+Result<> adopt(const Options& options) {
   const Result<PoolFile> pool = read_operator_file(options.store);
   if (!pool) return fail(pool.error());
   const Result<Run> run = options.open_unambiguous();
   if (!run) return fail(run.error());
-  const PoolName name = local::name_of_pool(*pool, options.store);
+  // kConflict: an earlier release has left it with members.
   const Result<StoredRun> stored = read_run(run->store(), run->id());
-  if (!stored) return fail(stored.error());
-  if (check_pool(run->id(), stored->head, name)) {
+  if (!stored && stored.error().code != Code::kConflict) return fail(stored.error());
+  if (stored && check_pool(run->id(), stored->head, local::name_of_pool(*pool, options.store))) {
     fmt::print("No other pool has {}.\n", to_string(run->id()));
     return {};
   }
-  if (Result<> gone = check_gone(*pool, stored->head.members); !gone) return gone;
-  return fail(Code::kConflict, "a run never has two pools; go on under another run name");
+  if (Result<> gone = stored ? check_gone(*pool, stored->head) : Result<>(); !gone) return gone;
+  const std::string name = options.as.empty() ? run->id().run + "-adopted" : options.as;
+  std::random_device device;
+  const RunUid uid = uid_from(std::uniform_int_distribution<uint64_t>()(device));
+  return continue_run(run->store(), run->info(), name, uid).map([&](const RunInfo& next) {
+    const Declaration& declaration = next.declaration;
+    fmt::print("{} goes on as {}. Open it with the run name {} and the first step {}, and send from there.\n",
+               to_string(run->id()), to_string(declaration.id), name, declaration.first_step);
+  });
 }
 
 Action define(CLI::App& app) {
-  auto options = std::make_shared<RunOptions>();
+  auto options = std::make_shared<Options>();
   app.add_option("DIR", options->store, "The adopting pool's folder, or its pool file")->required();
   options->add_run_to(app, "Which run; needed if there are several");
+  app.add_option("--as", options->as, "The new run's name [RUN-adopted]");
   return [options] { return adopt(*options); };
 }
 
-const Command kCommand("adopt", "Take over a run from a pool that is gone for good", define);
+const Command kCommand("adopt", "Go on, as a new run, with a run whose pool is gone for good", define);
 
 }  // namespace
 }  // namespace tp::cli::adopt_command

@@ -24,6 +24,7 @@ enum class FileKind : uint8_t {
   kRunOrder = 15,
   kLedgerCopy = 16,
   kEpoch = 17,
+  kMigration = 18,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

@@ -39,9 +39,9 @@ Result<std::vector<std::string>> note_folders(Store& store) {
 // With the epoch, so that a helper which acts late cannot undo a newer note.
 std::string note_on(const RunEntry& run) {
   const RunId& id = run.declaration.id;
-  const uint64_t name = checksum(bytes_of(layout::run_folder(id)), static_cast<uint64_t>(id.uid));
-  return fmt::format("{}/{}{:016x}-{}", layout::unfinished_folder(run.ledger.pool.id), prefix_for(run.owner),
-                     name, run.ledger.opened);
+  return fmt::format("{}/{}{:016x}-{}.{:016x}", layout::unfinished_folder(run.ledger.pool.id),
+                     prefix_for(run.owner), checksum(bytes_of(layout::run_folder(id))), run.ledger.opened,
+                     static_cast<uint64_t>(id.uid));
 }
 
 Result<Note> read(Store& store, const std::string& key) {

@@ -14,6 +14,7 @@
 #include "local/local_autoscaler.hpp"
 #include "local/local_etcd.hpp"
 #include "local/local_helpers.hpp"
+#include "local/migration.hpp"
 #include "local/orphans.hpp"
 #include "local/process.hpp"
 #include "local/resize_plan.hpp"
@@ -164,6 +165,7 @@ Result<> carry_out(PoolFolder& folder, const ResizePlan& plan, const Waiting& wa
     return start_helpers(folder, numbers, waiting.patience, waiting.progress);
   };
   return start_etcd(folder, waiting.progress)
+      .and_then([&] { return migrate_if_needed(folder, waiting.progress); })
       .and_then(start)
       .and_then([&] { return write_seeds(folder, plan.keep); })
       .and_then([&] { return drain_helpers(folder, plan.drain, waiting.patience, waiting.progress); });
@@ -196,6 +198,7 @@ Result<> drain_all(PoolFolder& folder, const Waiting& waiting) {
   if (plan.drain.empty()) return {};
   for (const fs::path& home : folder.process_folders()) signal_holder(home, SIGCONT);
   if (Result<> started = start_etcd(folder, waiting.progress); !started) return started;
+  if (Result<> migrated = migrate_if_needed(folder, waiting.progress); !migrated) return migrated;
   // One that does not start must not keep the others from draining, and is reported with those that cannot.
   const std::vector<int> dead = dead_among(folder, plan.drain);
   if (const Result<> started = start_helpers(folder, dead, waiting.patience, waiting.progress); !started)
@@ -302,6 +305,21 @@ Result<> down(const fs::path& dir, const Waiting& waiting) {
   return folder.load_settings().and_then([&] {
     stop_autoscaler(folder);  // It may hold the turn for long.
     return exclusively(folder, waiting, command);
+  });
+}
+
+Result<> migrate_offline(const fs::path& dir, const std::vector<fs::path>& folders, bool without_missing,
+                         const Waiting& waiting) {
+  PoolFolder folder(dir);
+  const auto migrate = [&] { return migrate_pool(dir, folders, without_missing, waiting.progress); };
+  if (!fs::exists(folder.settings_file())) return migrate();
+  return exclusively(folder, waiting, [&] {
+    const bool was_down = running_in(folder).empty();
+    Result<> done = folder.load_settings()
+                        .and_then([&] { return start_etcd(folder, waiting.progress); })
+                        .and_then(migrate);
+    if (was_down) stop_etcd(folder);
+    return done;
   });
 }
 

@@ -54,4 +54,8 @@ std::vector<int64_t> observe(const std::filesystem::path& dir, PoolStatus& statu
 // copy of a local pool's folder has an etcd of its own, and so another name. `pool` was read from `path`.
 PoolName name_of_pool(const PoolFile& pool, const std::filesystem::path& path);
 
+// For any pool: see migrate_pool(). A local pool's etcd is started for as long as it takes.
+Result<> migrate_offline(const std::filesystem::path& dir, const std::vector<std::filesystem::path>& folders,
+                         bool without_missing, const Waiting& waiting);
+
 }  // namespace tp::local

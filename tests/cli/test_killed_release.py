@@ -1,26 +1,28 @@
-"""A killed pool of the last release is upgraded on an empty or restored etcd. See released/write.py."""
+"""A pool of an earlier release is upgraded, on the etcd that it left or another. See released/write.py."""
 
 import contextlib
 import json
 import pathlib
 import shutil
-import signal
 
 import pytest
 
 import tidepool
+from support.build import run_tidepool
 from support.cluster import Cluster
 from support.processes import wait_until
 from support.small_run import EDGE, assert_published, field_at, open_run, save
 
 OLD, NEW = ("s1", "s2", "s3"), ("n1", "n2", "n3")
+ARCHIVES = pathlib.Path(__file__).with_name("released")
+RELEASES = "e6803db", "598ee29", "cbc8131"
 
 
 @contextlib.contextmanager
-def unpacked(tmp_path, story):
+def unpacked(tmp_path, story, release="598ee29"):
     with contextlib.closing(Cluster(tmp_path / "site")) as cluster:
         shutil.rmtree(cluster.store)
-        shutil.unpack_archive(pathlib.Path(__file__).with_name("released") / f"{story}.tar.xz", cluster.dir)
+        shutil.unpack_archive(ARCHIVES / f"{release}-{story}.tar.xz", cluster.dir)
         key, prefix = json.loads((cluster.dir / "name.json").read_text())
         own, text = cluster.settings(), cluster.file.read_text()
         cluster.file.write_text(text.replace(own["key"], key).replace(own["etcd"]["prefix"], prefix))
@@ -46,7 +48,6 @@ def resumed(tmp_path):
 def emptied(tmp_path):
     """NEW have those votes. s1 has a copy with block 0 from an earlier etcd, whose revisions were higher."""
     with unpacked(tmp_path, "emptied") as cluster:
-        cluster.ports = dict(zip(NEW, cluster.ports.values()))
         yield cluster
 
 
@@ -65,8 +66,24 @@ def start_as_seeds(cluster, *names):
     cluster.start(*names)
 
 
-def wait_for_the_run(cluster):
-    wait_until(lambda: "jet" in cluster.run("status", "--brief").stdout, what="the run")
+def migrate(cluster, *names, options=()):
+    return cluster.run("migrate", *(cluster.dir / name for name in names), *options).stdout
+
+
+def refusal(cluster, *names):
+    before = files_of(cluster)
+    message = cluster.refusal("migrate", *(cluster.dir / name for name in names))
+    assert files_of(cluster) == before
+    return message
+
+
+def files_of(cluster):
+    return {file: file.read_bytes() for file in cluster.dir.rglob("*") if file.is_file()}
+
+
+def upgrade(cluster, *names):
+    migrate(cluster, *names)
+    start_as_seeds(cluster, *names)
 
 
 def complete_the_step(cluster):
@@ -85,86 +102,144 @@ def assert_keeps_block_2(cluster):
         wait_until(saves_other_values, what="an answer")
 
 
-def test_a_killed_pool_of_the_last_release_keeps_its_blocks_on_an_empty_etcd(killed):
-    killed.start(*OLD)
-    wait_for_the_run(killed)
-    complete_the_step(killed)
+def assert_is_whole(cluster):
+    assert_keeps_block_2(cluster)
+    complete_the_step(cluster)
 
 
-def test_its_run_waits_for_members_that_are_still_to_start(killed):
-    start_as_seeds(killed, "s1", "n1", "n2")
-    field = tidepool.Field(shape=field_at(0).shape, dtype="float32", blocks=4, abs_error=1e-3)
-    with pytest.raises(tidepool.Error, match="Start every helper that has a folder"):
-        tidepool.connect(str(killed.file), open_timeout=5).open("jet", run="r", fields={"rho": field})
-    assert "Start every helper" in killed.refusal("close", "jet", "--run", "r")
-    killed.start("s2", "s3")
-    assert_keeps_block_2(killed)
-    complete_the_step(killed)
+@pytest.mark.parametrize("release, etcd", [(release, etcd) for release in RELEASES for etcd in ("kept", "empty")
+                                           if (release, etcd) != ("598ee29", "kept")])  # See "restarted".
+def test_a_killed_pool_keeps_its_blocks(tmp_path, release, etcd):
+    with unpacked(tmp_path, "killed", release) as cluster:
+        if etcd == "kept":
+            cluster.restore_etcd(cluster.dir / "backup")
+        assert "jet/r: 1 steps published, 3 more blocks saved" in migrate(cluster, *OLD)
+        cluster.start(*OLD)
+        assert [run["run"] for run in cluster.status()["simulations"]] == ["r"]
+        assert_is_whole(cluster)
+        cluster.drain(*OLD)
 
 
-def test_its_run_can_be_adopted_if_those_members_are_gone(killed):
-    start_as_seeds(killed, "s1", "n1", "n2")
-    killed.run("adopt", "jet")
-    save(open_run(killed.file, run="r"), 1)
-    assert_published(killed.store, [0, 1])
-    killed.drain("s1")
-
-
-@pytest.mark.parametrize("etcd", ["empty", "restored"])
-@pytest.mark.parametrize("history", ["moved", "parked"])
-def test_one_newer_copy_outranks_three_stale_ones(resumed, history, etcd):
-    if history == "moved":
-        as_if_moved(resumed)
-    if etcd == "restored":
-        resumed.restore_etcd(resumed.dir / "backup")
-    resumed.ports["n1"] = resumed.ports.pop("s3")
-    resumed.start("n1")
-    resumed.start(*OLD)
-    assert_keeps_block_2(resumed)
-    resumed.start("n2", "n3")
-    complete_the_step(resumed)
-
-
-@pytest.mark.parametrize("etcd", ["empty", "restored"])
-def test_helpers_that_start_after_the_run_has_gone_on_add_their_votes(resumed, etcd):
-    as_if_moved(resumed)
-    if etcd == "restored":
-        resumed.restore_etcd(resumed.dir / "backup")
-    resumed.start(*OLD)
-    save(open_run(resumed.file, run="r"), 1, [3])
-    resumed.start(*NEW)
-    assert_published(resumed.store, [0, 1])
-    resumed.drain(*NEW)
-
-
-def test_they_add_them_to_a_ledger_that_has_been_parked_since(resumed):
-    as_if_moved(resumed)
-    resumed.start(*OLD)
-    save(open_run(resumed.file, run="r"), 1, [3])
-    resumed.drain(*OLD)
-    start_as_seeds(resumed, *NEW)
-    assert_published(resumed.store, [0, 1])
-
-
-def test_the_snapshot_of_a_parking_that_lost_does_not_replace_the_votes(resumed):
-    remove_from_run(resumed, "claims/000000000002", "claims/000000000002.free")
-    resumed.start(*OLD, *NEW)
-    complete_the_step(resumed)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing names the later members")
-def test_a_block_is_not_saved_anew_before_its_members_have_started(resumed):
-    as_if_moved(resumed)
-    resumed.start(*OLD)
-    assert_keeps_block_2(resumed)
-
-
-@pytest.mark.parametrize("story", ["rerun", "remains"])
-def test_a_backup_that_names_a_removed_run_does_not_replace_the_blocks_of_its_namesake(tmp_path, story):
-    with unpacked(tmp_path, story) as cluster:
-        shutil.copytree(cluster.dir / "backup", cluster.dir / "again")
+@pytest.mark.parametrize("release", ["e6803db", "cbc8131"])
+def test_a_stopped_pool_needs_no_migration(tmp_path, release):
+    with unpacked(tmp_path, "stopped", release) as cluster:
         cluster.restore_etcd(cluster.dir / "backup")
         cluster.start(*OLD)
+        assert_is_whole(cluster)
+
+
+def test_a_complete_step_is_published_with_no_job(tmp_path):
+    with unpacked(tmp_path, "complete", "cbc8131") as cluster:
+        upgrade(cluster, *OLD)
+        assert_published(cluster.store, [0, 1])
+
+
+def test_a_local_up_migrates_by_itself(make_pool, killed):
+    """The archive's claim has another pool's name, so it is left out, as the first release did."""
+    pool = make_pool(3)
+    pool.down()
+    shutil.copytree(killed.store / "jet", pool.store / "jet", ignore=shutil.ignore_patterns("claims"))
+    for number, name in enumerate(OLD, 1):
+        folder = pool.dir / "helpers" / f"h{number:04}"
+        shutil.rmtree(folder, ignore_errors=True)
+        (killed.dir / name).rename(folder)
+        (folder / "id").write_text(folder.name)
+    assert "3 more blocks saved" in pool.run("up").stderr
+    assert_is_whole(pool)
+
+
+def test_a_helper_refuses_a_folder_that_is_not_migrated(killed):
+    done = run_tidepool("helper", killed.file, "--dir", killed.dir / "s1", check=False)
+    assert done.returncode == 1 and "tidepool migrate" in done.stderr
+    start_as_seeds(killed, *NEW)
+    with pytest.raises(tidepool.Conflict, match="tidepool migrate"):
+        open_run(killed.file, run="r")
+    assert "stop every helper" in killed.refusal("migrate", killed.dir / "n1")
+    killed.drain(*NEW)
+    upgrade(killed, *OLD)
+    assert_is_whole(killed)
+
+
+def test_a_missing_folder_is_named_and_can_be_done_without(tmp_path):
+    with unpacked(tmp_path, "killed", "cbc8131") as cluster:
+        assert "folders of s3 are missing" in refusal(cluster, "s1", "s2")
+        assert "not a helper's folder" in refusal(cluster, "s1", "s2", "store")
+        migrate(cluster, "s1", "s2", options=["--without-missing"])
+        cluster.start("s1", "s2")
+        assert_is_whole(cluster)
+
+
+def test_one_copy_of_a_ledger_whose_members_nothing_names_is_too_few(killed):
+    assert "ledger of jet/r are missing" in refusal(killed, "s1")
+
+
+def test_a_run_whose_folders_are_gone_can_be_adopted(killed):
+    start_as_seeds(killed, *NEW)
+    killed.run("adopt", "jet")
+    save(open_run(killed.file, run="r-adopted", first_step=1), 1)
+    assert_published(killed.store, [1])
+
+
+@pytest.mark.parametrize("lost", ["the link", "the removal", "some removals"])
+def test_a_migration_that_was_cut_short_can_be_repeated(killed, tmp_path, lost):
+    for name in OLD:
+        shutil.copytree(killed.dir / name / "votes", tmp_path / name)
+    migrate(killed, *OLD)
+    for name in OLD[:1 if lost == "some removals" else 3]:
+        shutil.copytree(tmp_path / name, killed.dir / name / "votes", dirs_exist_ok=True)
+    if lost == "the link":
+        shutil.rmtree(killed.store / "jet" / "r" / "epochs")
+    upgrade(killed, *OLD)
+    assert_is_whole(killed)
+
+
+@pytest.mark.parametrize("release", ["598ee29", "cbc8131"])
+def test_a_run_that_is_archived_during_the_migration_gets_its_blocks_back(tmp_path, release):
+    with unpacked(tmp_path, "killed", release) as cluster:
+        archive = (cluster.store / "jet" / "r").rename(tmp_path / "archive")
+        assert "jet/r is not in the store" in migrate(cluster, *OLD)
+        archive.rename(cluster.store / "jet" / "r")
+        upgrade(cluster, *OLD)
+        assert_is_whole(cluster)
+
+
+@pytest.mark.parametrize("etcd", ["empty", "restored"])
+@pytest.mark.parametrize("history", ["moved", "parked", "parking lost", "counted"])
+def test_newer_copies_outrank_stale_ones(tmp_path, history, etcd):
+    with unpacked(tmp_path, "resumed", "cbc8131" if history == "counted" else "598ee29") as cluster:
+        shutil.rmtree(cluster.store / "jet" / "r" / "successors", ignore_errors=True)
+        if history == "moved":
+            as_if_moved(cluster)
+        if history == "parking lost":
+            remove_from_run(cluster, "claims/000000000002", "claims/000000000002.free")
+        if etcd == "restored":
+            cluster.restore_etcd(cluster.dir / "backup")
+        upgrade(cluster, *OLD, *NEW)
+        assert_is_whole(cluster)
+
+
+def test_a_block_is_not_saved_anew_before_its_members_have_started(resumed):
+    as_if_moved(resumed)
+    migrate(resumed, *OLD, *NEW)
+    resumed.start(*OLD)
+    run = open_run(resumed.file, run="r")
+    assert run.send(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=field_at(7)[:EDGE]) == tidepool.Outcome.BUSY
+    resumed.start(*NEW)
+    assert_is_whole(resumed)
+
+
+def test_a_folder_that_was_left_out_is_not_dropped_in_silence(resumed):
+    as_if_moved(resumed)
+    migrate(resumed, *OLD)
+    assert "was migrated without the folder of n1" in refusal(resumed, *OLD, *NEW)
+
+
+@pytest.mark.parametrize("release, story", [("598ee29", "rerun"), ("598ee29", "remains"), ("cbc8131", "remains")])
+def test_a_backup_that_names_a_removed_run_does_not_replace_the_blocks_of_its_namesake(tmp_path, release, story):
+    with unpacked(tmp_path, story, release) as cluster:
+        shutil.copytree(cluster.dir / "backup", cluster.dir / "again")
+        cluster.restore_etcd(cluster.dir / "backup")
+        upgrade(cluster, *OLD)
         assert_keeps_block_2(cluster)
         cluster.restore(cluster.dir / "again")
         cluster.start(*OLD)
@@ -175,50 +250,45 @@ def test_the_votes_of_a_removed_run_stay_out_of_one_that_this_release_declares(t
     with unpacked(tmp_path, "restarted") as cluster:
         shutil.rmtree(cluster.store / "jet" / "r")
         cluster.restore_etcd(cluster.dir / "backup")
-        cluster.start(*OLD)
+        upgrade(cluster, *OLD)
         run = open_run(cluster.file, run="r")
         save(run, 0)
         save(run, 1, [2])
         cluster.kill()
-        cluster.start(*OLD)
+        upgrade(cluster, *OLD)
         assert_keeps_block_2(cluster)
         save(run, 1, [0, 1])
         complete_the_step(cluster)
         cluster.drain(*OLD)
 
 
-def test_a_backup_of_the_release_may_be_restored_after_an_upgrade_on_an_empty_etcd(tmp_path):
+@pytest.mark.parametrize("etcd", ["kept", "empty"])
+def test_a_backup_of_the_release_may_be_restored_after_the_upgrade(tmp_path, etcd):
     with unpacked(tmp_path, "restarted") as cluster:
-        cluster.start(*OLD)
+        if etcd == "kept":
+            cluster.restore_etcd(shutil.copytree(cluster.dir / "backup", tmp_path / "kept"))
+        upgrade(cluster, *OLD)
         save(open_run(cluster.file, run="r"), 1, [2])
         cluster.restore(cluster.dir / "backup")
         cluster.start(*OLD)
-        assert_keeps_block_2(cluster)
-        complete_the_step(cluster)
+        assert_is_whole(cluster)
 
 
 def test_a_helper_that_was_dead_when_etcd_was_emptied_before_does_not_replace_the_votes(emptied):
-    emptied.start("s1", *NEW)
-    assert_keeps_block_2(emptied)
-    complete_the_step(emptied)
+    upgrade(emptied, "s1", *NEW)
+    assert_is_whole(emptied)
     emptied.drain("s1")
 
 
 def test_copies_that_cannot_be_put_in_order_wait_for_the_operator(emptied):
     shutil.rmtree(emptied.store / "jet" / "r" / "successors")
-    emptied.start("s1")
-    emptied.start(*NEW)
-    wait_until(lambda: "with s1 and with n" in emptied.run("status").stdout, what="the cause")
-    other = field_at(7)[:EDGE]
-    run = open_run(emptied.file, run="r")
-    assert run.send(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=other) == tidepool.Outcome.BUSY
-    emptied.signal(signal.SIGKILL, "s1")
-    assert_keeps_block_2(emptied)
-    complete_the_step(emptied)
+    assert "with s1 and with n" in refusal(emptied, "s1", *NEW)
+    shutil.rmtree(emptied.dir / "s1" / "votes")
+    upgrade(emptied, "s1", *NEW)
+    assert_is_whole(emptied)
 
 
 def test_votes_that_the_release_gave_up_with_its_etcd_do_not_replace_later_ones(tmp_path):
     with unpacked(tmp_path, "wiped") as cluster:
-        cluster.start(*OLD)
-        wait_for_the_run(cluster)
-        complete_the_step(cluster)
+        upgrade(cluster, *OLD)
+        assert_is_whole(cluster)

@@ -1,7 +1,7 @@
-"""Makes the archives beside it: the helpers' folders and the store of a pool of 598ee29, killed in step 1.
+"""Makes the archives beside it: the helpers' folders and the store of a released pool that ended in step 1.
 
-Run it with the archives' names, PYTHONPATH set to this repository's tests/ and the build/python of 598ee29,
-and TIDEPOOL_BUILD to that build.
+An archive is named COMMIT-STORY. Run this with the names for one commit, PYTHONPATH set to this repository's
+tests/ and that commit's build/python, and TIDEPOOL_BUILD to that build.
 """
 
 import base64
@@ -22,7 +22,27 @@ OLD, NEW = ("s1", "s2", "s3"), ("n1", "n2", "n3")
 
 
 def killed(cluster, run):
+    """The backup is etcd as it was left. The oldest archive has none."""
     save(run, 1, [0, 1, 2])
+    cluster.back_up().rename(cluster.dir / "backup")
+    return *OLD, "backup"
+
+
+def stopped(cluster, run):
+    """OLD have drained, and their folders are kept."""
+    save(run, 1, [0, 1, 2])
+    cluster.signal(signal.SIGTERM, *OLD)
+    assert [helper.wait(60) for helper in cluster.processes.values()] == [0, 0, 0]
+    cluster.back_up().rename(cluster.dir / "backup")
+    return *OLD, "backup"
+
+
+def complete(cluster, run):
+    """Step 1 has all its blocks, which only the helpers have, since the store is away."""
+    away = cluster.store.rename(cluster.dir / "away")
+    save(run, 1)
+    cluster.kill()
+    away.rename(cluster.store)
     return OLD
 
 
@@ -98,7 +118,7 @@ def wiped(cluster, run):
     return OLD
 
 
-for story in sys.argv[1:]:
+for archive_name in sys.argv[1:]:
     with tempfile.TemporaryDirectory() as scratch:
         with contextlib.closing(Cluster(pathlib.Path(scratch) / "site")) as cluster:
             for _ in range(100):  # A second etcd does not reach these revisions.
@@ -107,11 +127,11 @@ for story in sys.argv[1:]:
             run = open_run(cluster.file, run="r")
             save(run, 0)
             assert_published(cluster.store, [0])
-            folders = globals()[story](cluster, run)
+            folders = globals()[archive_name.split("-")[1]](cluster, run)
             cluster.kill()
             settings = cluster.settings()
             (cluster.dir / "name.json").write_text(json.dumps([settings["key"], settings["etcd"]["prefix"]]))
-            with tarfile.open(pathlib.Path(__file__).with_name(f"{story}.tar.xz"), "w:xz") as archive:
+            with tarfile.open(pathlib.Path(__file__).with_name(f"{archive_name}.tar.xz"), "w:xz") as tar:
                 for name in *folders, "store", "name.json":
-                    archive.add(cluster.dir / name, name)
+                    tar.add(cluster.dir / name, name)
 os._exit(0)  # The pool is gone, so the run cannot be checked.
