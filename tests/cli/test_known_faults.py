@@ -57,7 +57,6 @@ def test_a_run_that_is_archived_with_half_a_step_gets_no_new_folder(make_pool, t
         raise Shown("the saved block is outside the archive")
 
 
-@known("its entry goes without a note")
 def test_a_run_that_is_archived_before_it_is_idle_is_listed_once_it_is_back(make_pool, tmp_path):
     pool = make_pool(3, "--idle-time", 4)
     leave_half_a_step(pool)

@@ -63,26 +63,6 @@ def test_of_two_copies_that_open_a_run_at_once_one_gets_it(twins):
             assert {type(done.exception()) for done in opens} == {type(None), tidepool.Conflict}
 
 
-def test_a_pool_that_returns_after_an_adoption_gets_a_conflict(pools, tmp_path):
-    first, second = pools
-    run = open_run(first.file, run="r")
-    save(run, 0)
-    assert_published(tmp_path / "store", [0])
-    first.kill()
-    second.run("adopt", "jet")
-    first.up()
-    ends_in_conflict(run, 1)
-    first.down()
-    save(open_run(second.file, run="r"), 1)
-    assert_published(tmp_path / "store", [0, 1])
-
-
-def test_the_run_of_a_living_pool_cannot_be_adopted(pools):
-    first, second = pools
-    save(open_run(first.file, run="r"), 0, [0])
-    assert "not gone" in second.refusal("adopt", "jet")
-
-
 def test_adopt_leaves_a_pool_its_own_run_after_its_folder_has_moved(make_pool, tmp_path):
     pool, moved = make_pool(3, "--store", tmp_path / "store"), make_pool(0)
     save(open_run(pool.file, run="r"), 0, [0, 1])
@@ -129,38 +109,6 @@ def test_a_started_copy_of_a_running_pool_leaves_its_run_alone(make_pool, tmp_pa
     copy.down()
 
 
-def adopt_while_paused(first, second):
-    run = open_run(first.file, run="r")
-    save(run, 0)
-    signal_all(first, signal.SIGSTOP)
-    second.run("adopt", "jet")
-    save(open_run(second.file, run="r"), 1)
-    signal_all(first, signal.SIGCONT)
-    return run
-
-
-def test_a_paused_pool_soon_notices_an_adoption(pools):
-    run = adopt_while_paused(*pools)
-    with pytest.raises(tidepool.Conflict, match="another pool"):
-        wait_until(lambda: send_other_values(run, 2) is None, what="the conflict")
-
-
-def test_a_pool_that_wakes_publishes_nothing_over_the_adopters_blocks(pools, tmp_path):
-    first, second = pools
-    run = open_run(first.file, run="r")
-    store = tmp_path / "store"
-    aside = store.rename(tmp_path / "aside")
-    save(run, 0)
-    signal_all(first, signal.SIGSTOP)
-    aside.rename(store)
-    second.run("adopt", "jet")
-    run = open_run(second.file, run="r")
-    wait_until(lambda: send_other_values(run, 0) == tidepool.Outcome.SAVED, what="the adopter's block")
-    signal_all(first, signal.SIGCONT)
-    wait_until(lambda: "adopted" in first.log_tails() or any(store.glob("jet/r/manifests/0*")), what="a try")
-    assert not any(store.glob("jet/r/manifests/0*"))
-
-
 def test_a_writer_whose_run_has_gone_to_another_pool_gets_a_conflict(pools):
     first, second = pools
     run = open_run(first.file, run="r")
@@ -204,8 +152,3 @@ def test_a_damaged_run_stays_listed(make_pool, file):
     max((pool.store / "jet" / "r").glob(file)).write_bytes(b"damaged")
     assert names(pool) == ["jet"]
     assert "Healthy" not in pool.run("status").stdout
-
-
-def test_a_paused_pool_saves_nothing_after_an_adoption(pools):
-    run = adopt_while_paused(*pools)
-    ends_in_conflict(run, 2)

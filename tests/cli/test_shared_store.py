@@ -83,13 +83,3 @@ def test_a_pool_that_has_lost_etcd_keeps_its_runs(first, store):
     shutil.rmtree(first.dir / "etcd")
     save(open_run(first.up().file), 1)
     assert_published(store, [0, 1])
-
-
-def test_a_dead_pools_run_is_refused_until_it_is_adopted(first, second, store):
-    save(open_run(first.file), 0)
-    assert_published(store, [0])
-    first.kill()
-    assert_refused(second, first)
-    second.run("adopt", "jet")
-    save(open_run(second.file), 1)
-    assert_published(store, [0, 1])

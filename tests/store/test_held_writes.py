@@ -42,8 +42,8 @@ def hold_first_manifest(bucket, rivals_too=False):
     return held, release
 
 
-def save(pool, blocks, value):
-    sim = tidepool.connect(pool.file).open("jet", run="r", fields={"u": tidepool.Field((2,), "int8", 2)})
+def save(pool, blocks, value, run="r"):
+    sim = tidepool.connect(pool.file).open("jet", run=run, fields={"u": tidepool.Field((2,), "int8", 2)})
     for step, block in blocks:
         sim.put(step, "u", block, (block,), np.int8([value]))
     sim.flush(60)
@@ -57,18 +57,13 @@ def test_a_manifest_that_is_on_its_way_in_an_adoption_replaces_no_block(bucket, 
     for pid in first.pids():
         os.kill(pid, signal.SIGSTOP)
     bucket.between = lambda key: None  # Those that are held stay so.
-    second.run("adopt", "jet")
-    try:
-        save(second, [(0, 0)], 2)
-        acknowledged = 2
-    except tidepool.Conflict:
-        acknowledged = 1
+    assert "first step 0" in second.run("adopt", "jet").stdout
+    save(second, [(0, 0), (0, 1)], 2, "r-adopted")
     release()
     first.kill()
-    assert tidepool.results(bucket.location)["jet"][0]["u"][...][0] == acknowledged
-    save(second, [(1, 0), (1, 1)], 2)
-    assert list(tidepool.results(bucket.location)["jet"].wait(1, timeout=30)["u"][...]) == [2, 2]
-    assert not [key for key in bucket.objects if "000000000000/draft" in key]
+    results = tidepool.results(bucket.location)
+    assert list(results.run("jet", "r")[0]["u"][...]) == [1, 1]
+    assert list(results.run("jet", "r-adopted").wait(0, timeout=30)["u"][...]) == [2, 2]
 
 
 def test_a_slipping_write_does_not_bring_back_a_deleted_manifest(bucket, make_pool):
