@@ -27,10 +27,8 @@ void Member::load(const LedgerPart& part, Journal::EntryId entry) {
 CopyEffect Member::handle(const CopyEvent& event, Done done) {
   const bool was_over = life().is_over();
   const CopyEffect effect = advance_life(name_.life, name_.epoch, event);
-  if (life().is_over() && !was_over) {
-    acceptor_ = Acceptor(0);
-    recorded = false;
-  }
+  if (life().is_over()) acceptor_ = Acceptor(0);
+  if (life().is_over() && !was_over) recorded = false;
   if (life().stage != CopyStage::kOffered && life().stage != CopyStage::kVoting) acceptor_.seal();
   invariant(acceptor_.sealed() || standing_ == Standing::kIntact, "only the installed incarnation votes");
   if (life().stage == CopyStage::kGone) {
@@ -121,12 +119,12 @@ void Member::write_visits(std::vector<Visit> visits, RosterLog::Written done) {
 void Member::track(const LedgerPart& part, Journal::EntryId entry, bool is_loaded) {
   if (!part.votes.empty()) {
     entries_.emplace(std::max(part.published, std::ranges::max(part.votes, {}, &Vote::step).step) + 1, entry);
-  } else if (is_loaded) {  // Which of those is the last is not known.
-    entries_.emplace(part.life.head ? UINT64_MAX : part.published + 1, entry);
+  } else if (is_loaded && !part.life.is_over()) {  // Which of those is the last is not known.
+    entries_.emplace(part.published + 1, entry);
   } else if (const std::optional<Journal::EntryId> outdated = std::exchange(state_entry_, entry)) {
     journal_.release(*outdated);
   }
-  if (part.life.stage == CopyStage::kRetired && !is_loaded) is_buried_ = true;
+  is_buried_ |= part.life.is_over();
   synced_published_ = std::max(synced_published_, part.published);
   synced_last_ = std::max(synced_last_, part.last);
   release_entries();

@@ -47,7 +47,6 @@ def leave_half_a_step(pool):
     tidepool.results(str(pool.store))["jet"].wait(0, timeout=30)
 
 
-@known("its entry goes without a note")
 def test_a_run_that_is_archived_before_it_is_idle_is_listed_once_it_is_back(make_pool, tmp_path):
     pool = make_pool(3, "--idle-time", 4)
     leave_half_a_step(pool)
