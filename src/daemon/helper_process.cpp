@@ -19,7 +19,6 @@
 #include "daemon/stop_signals.hpp"
 #include "disk/segment_journal.hpp"
 #include "local/helper_folder.hpp"
-#include "local/migration.hpp"
 #include "net/event_loop.hpp"
 
 namespace tp {
@@ -56,7 +55,6 @@ Result<> take_identity(HelperConfig& config) {
   config.dir = fs::weakly_canonical(fs::absolute(config.dir));
   config.pid = getpid();
   if (config.domain.empty()) config.domain = host_name();
-  if (Result<> migrated = local::check_migrated(config.dir); !migrated) return migrated;
   const HelperId fresh = host_name() + "-" + key_to_hex(random_key()).substr(0, 10);
   return local::claim_helper_folder(config.dir, config.id, fresh).map([&](const HelperId& id) {
     config.id = id;

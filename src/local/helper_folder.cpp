@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "local/process.hpp"
+#include "migrate/old_journal.hpp"
 #include "pool/private_file.hpp"
 
 namespace tp::local {
@@ -51,6 +52,18 @@ Result<HelperId> settle_id(const fs::path& folder, const HelperId& wanted, const
   return check_id(*remembered).map([&] { return *remembered; });
 }
 
+// A helper that has drained needs none of its votes.
+Result<> check_migrated(const fs::path& folder, bool has_drained) {
+  if (has_drained) return migrate::remove_old_votes(folder);
+  return migrate::has_old_votes(folder).and_then([&](bool is_old) -> Result<> {
+    if (!is_old) return {};
+    return fail(Code::kConflict,
+                "a helper of an earlier release ended in {} without draining. With all helpers stopped, run "
+                "`tidepool migrate POOL FOLDER...` with the folder of every helper",
+                folder.string());
+  });
+}
+
 }  // namespace
 
 Result<> make_helper_folder(const fs::path& folder) {
@@ -66,7 +79,9 @@ Result<HelperId> claim_helper_folder(const fs::path& folder, const HelperId& wan
   for (const char* journal : {"records", "votes"}) {
     if (const Result<> made = make_private_folder(folder / journal); !made) return fail(made.error());
   }
-  if (read_phase(folder).phase != Phase::kDrained) {
+  const bool has_drained = read_phase(folder).phase == Phase::kDrained;
+  if (const Result<> migrated = check_migrated(folder, has_drained); !migrated) return fail(migrated.error());
+  if (!has_drained) {
     announce_phase(folder, Phase::kStarting);
     return id;
   }

@@ -22,7 +22,8 @@ enum class Phase : uint8_t { kStarting, kServing, kDraining, kDrained };
 Result<> make_helper_folder(const std::filesystem::path& folder);
 
 // For the helper itself: makes and locks the folder, and returns the id to run under. That is the one which
-// the folder remembers, else `wanted`, else `fresh`. kConflict if it is in use, or belongs to another id.
+// the folder remembers, else `wanted`, else `fresh`. kConflict if it is in use, belongs to another id, or
+// has an earlier release's votes.
 Result<HelperId> claim_helper_folder(const std::filesystem::path& folder, const HelperId& wanted,
                                      const HelperId& fresh);
 

@@ -4,7 +4,6 @@
 #include "local/helper_folder.hpp"
 #include "local/local_pool.hpp"
 #include "migrate/migrate.hpp"
-#include "migrate/old_journal.hpp"
 #include "pool/private_file.hpp"
 
 namespace tp::local {
@@ -61,19 +60,6 @@ Result<> migrate_if_needed(const PoolFolder& folder, const Progress& progress) {
   if (!request || !migrate::is_needed(*request).value_or(false)) return {};
   progress("migrating what an earlier release has left");
   return carry_out_migration(*request, progress);
-}
-
-Result<> check_migrated(const fs::path& folder) {
-  const FolderState state = inspect_helper_folder(folder);
-  if (state.pid) return {};  // The claim says so.
-  if (state.disposable()) return migrate::remove_old_votes(folder);
-  return migrate::has_old_votes(folder).and_then([&](bool is_old) -> Result<> {
-    if (!is_old) return {};
-    return fail(Code::kConflict,
-                "a helper of an earlier release ended in {} without draining. With all helpers stopped, run "
-                "`tidepool migrate POOL FOLDER...` with the folder of every helper",
-                folder.string());
-  });
 }
 
 }  // namespace tp::local

@@ -13,8 +13,4 @@ Result<> migrate_pool(const std::filesystem::path& pool, std::vector<std::filesy
 // Does nothing while any of its helpers runs. Its etcd must.
 Result<> migrate_if_needed(const PoolFolder& folder, const Progress& progress);
 
-// For a helper that is about to claim the folder. kConflict, with the remedy, if it has an earlier release's
-// votes. Those of a helper that had drained are removed instead.
-Result<> check_migrated(const std::filesystem::path& folder);
-
 }  // namespace tp::local

@@ -44,7 +44,7 @@ def test_a_dead_pool_s_run_goes_on_after_its_last_published_step(pools, store):
         open_run(second.file, run="r")
     save(open_run(second.file, run="r-adopted", first_step=1), 1)
     assert_has(store, "r-adopted", 1, field_at(1))
-    assert [step.step for step in tidepool.results(str(store)).timeline("jet")] == [0, 1]
+    assert tidepool.results(str(store)).timeline("jet").sources() == {0: "r", 1: "r-adopted"}
 
 
 def test_a_pool_that_returns_has_its_run_with_every_saved_block(pools, store):

@@ -15,7 +15,6 @@ from support.small_run import EDGE, assert_published, field_at, open_run, save
 
 OLD, NEW = ("s1", "s2", "s3"), ("n1", "n2", "n3")
 ARCHIVES = pathlib.Path(__file__).with_name("released")
-RELEASES = "e6803db", "598ee29", "cbc8131"
 
 
 @contextlib.contextmanager
@@ -91,15 +90,14 @@ def complete_the_step(cluster):
     assert_published(cluster.store, [0, 1])
 
 
+def send_other_values(run):
+    return run.send(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=field_at(7)[:EDGE])
+
+
 def assert_keeps_block_2(cluster):
     run = open_run(cluster.file, run="r")
-
-    def saves_other_values():
-        outcome = run.send(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=field_at(7)[:EDGE])
-        return outcome == tidepool.Outcome.SAVED
-
     with pytest.raises(tidepool.Conflict):
-        wait_until(saves_other_values, what="an answer")
+        wait_until(lambda: send_other_values(run) == tidepool.Outcome.SAVED, what="an answer")
 
 
 def assert_is_whole(cluster):
@@ -107,8 +105,8 @@ def assert_is_whole(cluster):
     complete_the_step(cluster)
 
 
-@pytest.mark.parametrize("release, etcd", [(release, etcd) for release in RELEASES for etcd in ("kept", "empty")
-                                           if (release, etcd) != ("598ee29", "kept")])  # See "restarted".
+@pytest.mark.parametrize("release, etcd", [("e6803db", "kept"), ("e6803db", "empty"), ("598ee29", "empty"),
+                                           ("cbc8131", "kept"), ("cbc8131", "empty")])
 def test_a_killed_pool_keeps_its_blocks(tmp_path, release, etcd):
     with unpacked(tmp_path, "killed", release) as cluster:
         if etcd == "kept":
@@ -223,7 +221,7 @@ def test_a_block_is_not_saved_anew_before_its_members_have_started(resumed):
     migrate(resumed, *OLD, *NEW)
     resumed.start(*OLD)
     run = open_run(resumed.file, run="r")
-    assert run.send(1, "rho", block=2, start=(2 * EDGE, 0, 0), data=field_at(7)[:EDGE]) == tidepool.Outcome.BUSY
+    assert send_other_values(run) == tidepool.Outcome.BUSY
     resumed.start(*NEW)
     assert_is_whole(resumed)
 
@@ -234,8 +232,9 @@ def test_a_folder_that_was_left_out_is_not_dropped_in_silence(resumed):
     assert "was migrated without the folder of n1" in refusal(resumed, *OLD, *NEW)
 
 
-@pytest.mark.parametrize("release, story", [("598ee29", "rerun"), ("598ee29", "remains"), ("cbc8131", "remains")])
-def test_a_backup_that_names_a_removed_run_does_not_replace_the_blocks_of_its_namesake(tmp_path, release, story):
+@pytest.mark.parametrize("release, story", [("598ee29", "rerun"), ("598ee29", "remains"),
+                                            ("cbc8131", "remains")])
+def test_a_backup_that_names_a_removed_run_costs_its_namesake_no_block(tmp_path, release, story):
     with unpacked(tmp_path, story, release) as cluster:
         shutil.copytree(cluster.dir / "backup", cluster.dir / "again")
         cluster.restore_etcd(cluster.dir / "backup")

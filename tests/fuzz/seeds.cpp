@@ -3,7 +3,9 @@
 #include <fstream>
 
 #include "format/envelope.hpp"
+#include "format/ledger_snapshot.hpp"
 #include "format/samples.hpp"
+#include "migrate/old_formats.hpp"
 #include "protocol/send.hpp"
 
 int main(int count, char** arguments) {
@@ -31,6 +33,15 @@ int main(int count, char** arguments) {
   rich.fields.back().axis_names = {"", "lat", "lon"};
   rich.fields.push_back({.name = "lon", .dimensions = 1, .shape = {1, 1, 6}, .is_static = true});
   write("declaration", serialize(rich));
+  migrate::OldPart part{.run = {"jet", "7"}, .config = ConfigId{1}, .base = 5, .window = 9};
+  part.votes = {{.slot = 1, .ballot = {1}}};
+  migrate::OldEntry entry{.ledger = {part.config, 1, {{"a"}, {"b"}}}};
+  const LedgerSnapshot snapshot{.blocks = {{.slot = 2}}};
+  for (const ConfigId origin : {ConfigId{}, part.config}) {
+    part.origin.id = entry.ledger.origin.id = origin;
+    const std::vector journals(2, std::vector{part});
+    write("old_ledger", serialize(std::tuple(journals, entry, snapshot, std::vector{entry.ledger}, 1, 0)));
+  }
   write("envelope", encode_manifest(sample_manifest()).text());
   write("manifest", serialize(sample_manifest()));
   write("pack", contents(encode_pack(sample_records()).front()));

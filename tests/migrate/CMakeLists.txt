@@ -1,0 +1,1 @@
+tidepool_test(migrate tp_migrate)
