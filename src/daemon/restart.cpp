@@ -7,18 +7,16 @@
 #include <algorithm>
 #include <csignal>
 #include <filesystem>
-#include <fstream>
 
 #include "base/spawn.hpp"
 #include "daemon/stop_signals.hpp"
+#include "local/process.hpp"
 
 namespace tp {
 
 void restart_process(std::string_view why) {
   spdlog::warn("{}; restarting", why);
-  std::vector<std::string> words;
-  std::ifstream command("/proc/self/cmdline");
-  for (std::string word; std::getline(command, word, '\0');) words.push_back(word);
+  std::vector<std::string> words = local::command_of(getpid());
   std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
 

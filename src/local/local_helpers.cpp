@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "base/spawn.hpp"
@@ -71,6 +72,15 @@ Result<> launch(Launcher& launcher, PoolFolder& folder, const std::vector<int>& 
     if (Result<> launched = launcher.launch(helper); !launched) return launched;
   }
   return {};
+}
+
+bool has_other_options(const PoolFolder& folder, int number) {
+  const std::optional<pid_t> pid = folder_holder(folder.helper(number));
+  if (!pid) return false;
+  const std::vector<std::string> command = command_of(*pid);
+  return std::ranges::any_of(folder.settings.helper_options, [&](const auto& option) {
+    return std::ranges::search(command, std::array{option.first, option.second}).empty();
+  });
 }
 
 Error blame(const PoolFolder& folder, const std::vector<int>& numbers, const std::string& what) {
@@ -163,6 +173,22 @@ Result<> start_helpers(PoolFolder& folder, const std::vector<int>& numbers, Dura
                        const Progress& progress) {
   return pursue({"starting", "start", 15s, advance_to_serving}, folder, numbers, patience,
                 throttled(progress));
+}
+
+Result<> apply_helper_options(PoolFolder& folder, const std::vector<int>& numbers, Duration patience,
+                              const Progress& progress) {
+  std::vector<int> outdated = numbers;
+  std::erase_if(outdated, [&](int number) { return !has_other_options(folder, number); });
+  if (!outdated.empty())
+    progress(fmt::format("Restarting {} helpers, one at a time, to give them the options.", outdated.size()));
+  const Progress now_and_then = throttled(progress);
+  for (size_t done = 0; done < outdated.size(); ++done) {
+    now_and_then(fmt::format("restarting helpers: {} of {} done", done, outdated.size()));
+    kill_holders({folder.helper(outdated[done])});
+    if (Result<> started = start_helpers(folder, {outdated[done]}, patience, progress); !started)
+      return started;
+  }
+  return {};
 }
 
 Result<> drain_helpers(PoolFolder& folder, const std::vector<int>& numbers, Duration patience,

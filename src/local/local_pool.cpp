@@ -165,6 +165,7 @@ Result<> carry_out(PoolFolder& folder, const ResizePlan& plan, const Waiting& wa
   };
   return start_etcd(folder, waiting.progress)
       .and_then(start)
+      .and_then([&] { return apply_helper_options(folder, plan.keep, waiting.patience, waiting.progress); })
       .and_then([&] { return write_seeds(folder, plan.keep); })
       .and_then([&] { return drain_helpers(folder, plan.drain, waiting.patience, waiting.progress); });
 }

@@ -27,7 +27,7 @@ struct UpOptions {
   std::optional<int> helpers;
   std::optional<int> etcd_members;
   std::string store;                                  // Absolute, or a URL. DIR/store by default.
-  std::map<std::string, std::string> helper_options;  // Passed to each helper that starts from now on.
+  std::map<std::string, std::string> helper_options;  // Helpers that run with others are restarted.
   std::optional<scaling::Limits> limits;  // Follow the load. `helpers` without this fixes the size.
 };
 

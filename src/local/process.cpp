@@ -94,6 +94,13 @@ bool is_paused(pid_t pid) {
   return state.ends_with("(stopped)") || state.ends_with("(tracing stop)");
 }
 
+std::vector<std::string> command_of(pid_t pid) {
+  std::vector<std::string> words;
+  std::ifstream command(fmt::format("/proc/{}/cmdline", pid));
+  for (std::string word; std::getline(command, word, '\0');) words.push_back(word);
+  return words;
+}
+
 std::string last_line(const fs::path& log) {
   constexpr std::streamoff kTailBytes = 4096;
   std::ifstream file(log, std::ios::ate);

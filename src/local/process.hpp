@@ -37,6 +37,9 @@ void kill_holders(const std::vector<std::filesystem::path>& folders);
 // True if it is stopped by a signal or a debugger.
 bool is_paused(pid_t pid);
 
+// The words that it was started with. None if there is no such process.
+std::vector<std::string> command_of(pid_t pid);
+
 // The last line of a log, for saying why a process ended.
 std::string last_line(const std::filesystem::path& log);
 
