@@ -9,7 +9,7 @@ Effort::~Effort() {
 Task<Result<Staged>> Effort::stage(const OutgoingBlock& block, bool prefers_raw, Instant deadline) {
   if (record_.empty()) record_ = block.record;
   for (uint32_t failures = 0; loop_.now() < deadline;) {
-    if (answer_ && (*answer_ || is_final(answer_->error()))) co_return *answer_;
+    if (answer_ && (*answer_ || answer_->error().permanent())) co_return *answer_;
     if (answer_) {
       reason_ = std::exchange(answer_, std::nullopt)->error().message;
       co_await sleep(loop_, std::min(pause_after(failures), deadline - loop_.now()));
@@ -58,7 +58,9 @@ void Effort::submit(const OutgoingBlock& block, bool is_raw) {
       line_.call(run_, request, std::move(payload), [weak = weak_from_this()](Result<Staged> answer) {
         const std::shared_ptr<Effort> effort = weak.lock();
         if (!effort) return;
-        effort->submitted_.reset();
+        // The uplink's own denial is for good. One of its link only means that another uplink is needed.
+        const auto end = std::exchange(effort->submitted_, std::nullopt);
+        if (!answer && end && !end->rpc->is_open(end->link)) answer.error().code = Code::kUnavailable;
         effort->answer_ = std::move(answer);
         effort->changed_.ring();
       });

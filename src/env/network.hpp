@@ -30,6 +30,13 @@ struct Frame {
   Buffers payload;  // Carries its own checksums. Sent without a copy; arrives as at most one piece.
 };
 
+// A peer whose link was refused for its wire version. It has proved no key.
+struct Stranger {
+  std::string host;
+  uint8_t wire_version = 0;
+  Duration age{0};  // Since the last time.
+};
+
 // Authenticated links that carry frames both ways. A real link keeps their order; protocol code must stay
 // correct if frames are lost, repeated or reordered.
 class Network {
@@ -40,6 +47,8 @@ class Network {
     virtual void on_frame(LinkId link, const Principal& peer, Frame frame) = 0;
     // The link failed or the peer closed it: kUnavailable, or kDenied for a wrong key or wire version.
     virtual void on_closed(LinkId link, const Error& why) = 0;
+    // Only between the parts of a real network.
+    virtual void on_stranger(const Stranger& /*peer*/) {}
   };
 
   virtual ~Network() = default;
@@ -61,6 +70,8 @@ class Network {
   virtual void expedite(LinkId /*link*/) {}
   // Drops unsent frames: their bytes are never read again. No callback follows for this link.
   virtual void close(LinkId link) = 0;
+  // A few of the last minute, whichever side connected.
+  [[nodiscard]] virtual std::vector<Stranger> strangers() const { return {}; }
 };
 
 }  // namespace tp

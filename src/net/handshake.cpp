@@ -79,8 +79,11 @@ Result<> Handshake::check_preamble(std::string_view part) {
   }
   if (accepts_) output_ = preamble(kAcceptorMagic);
   if (const auto version = static_cast<uint8_t>(part.back()); version != kWireVersion) {
-    return fail(Code::kDenied, "the peer speaks wire version {} and this program version {}", version,
-                kWireVersion);
+    other_version_ = version;
+    return fail(Code::kDenied,
+                "the peer speaks wire version {} and this program version {}, so it is of {} release of "
+                "Tidepool. Use the library and the program of the release that the pool runs",
+                version, kWireVersion, version < kWireVersion ? "an earlier" : "a later");
   }
   transcript_ += part;
   accepts_ ? expect(Step::kHello, sizeof(Key) + 1) : expect(Step::kChallenge, 2 * sizeof(Key));

@@ -23,6 +23,8 @@ class Handshake {
   std::string take_output() { return std::exchange(output_, {}); }
 
   [[nodiscard]] bool done() const { return step_ == Step::kDone; }
+  // The peer's wire version, once it is known to be another than this program's.
+  [[nodiscard]] std::optional<uint8_t> other_version() const { return other_version_; }
   // Whose key it was. Only once done.
   [[nodiscard]] Principal principal() const { return {user_}; }
 
@@ -41,6 +43,7 @@ class Handshake {
   Key nonce_;
   Step step_ = Step::kPreamble;
   size_t wanted_;
+  std::optional<uint8_t> other_version_;
   std::string user_;
   std::string part_;
   std::string transcript_;

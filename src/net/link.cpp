@@ -82,6 +82,8 @@ Result<> Link::shake_hands(ByteSpan& input) {
   Result<> outcome = opening_->handshake.receive(input);
   outbox_.push(Buffer(opening_->handshake.take_output()));
   if (!outcome) {
+    if (const std::optional<uint8_t> version = opening_->handshake.other_version())
+      owner_->on_stranger({socket_->peer_host(), *version});
     // A peer of another version learns ours, and can tell its user.
     active_at_ = reactor_.now();
     if (outbox_.bytes() > 0) (void)outbox_.send_some(*socket_, kFarewellBytes);

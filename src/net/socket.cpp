@@ -122,6 +122,14 @@ bool Socket::has_peer() {
   return ::getpeername(number(), endpoint.data(), &size) == 0;
 }
 
+std::string Socket::peer_host() {
+  Endpoint endpoint;
+  auto size = static_cast<socklen_t>(endpoint.capacity());
+  if (::getpeername(number(), endpoint.data(), &size) != 0 || endpoint.data()->sa_family == AF_UNIX)
+    return {};
+  return endpoint.address().to_string();
+}
+
 bool Socket::awaits_ack(Duration time) {
   tcp_info info{};
   socklen_t size = sizeof info;

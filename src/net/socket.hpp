@@ -34,6 +34,8 @@ class Socket {
   void discard_on_close();
   Result<> connect_outcome();
   [[nodiscard]] bool has_peer();
+  // As numbers. Empty unless it is a connected TCP socket.
+  std::string peer_host();
   // True if packets are out, and no acknowledgement has come for so long.
   [[nodiscard]] bool awaits_ack(Duration time);
   uint16_t local_port();

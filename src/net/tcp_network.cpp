@@ -1,6 +1,14 @@
 #include "net/tcp_network.hpp"
 
+#include <spdlog/spdlog.h>
+
 namespace tp::net {
+namespace {
+
+constexpr size_t kMostStrangers = 16;
+constexpr Duration kStrangersLast = 60s;
+
+}  // namespace
 
 TcpNetwork::~TcpNetwork() {
   for (const auto& [id, link] : std::exchange(links_, {})) link->close();
@@ -57,6 +65,27 @@ void TcpNetwork::on_frame(LinkId link, const Principal& peer, Frame frame) {
 void TcpNetwork::on_closed(LinkId link, const Error& why) {
   links_.erase(link);
   if (handler_ != nullptr) handler_->on_closed(link, why);
+}
+
+// Anyone can pose as one, so the log gets only a few lines a minute.
+void TcpNetwork::on_stranger(const Stranger& peer) {
+  const Instant now = reactor_.now();
+  std::erase_if(strangers_, [&](const auto& known) { return now - known.second > kStrangersLast; });
+  const std::pair key(peer.host, peer.wire_version);
+  if (!strangers_.contains(key) && strangers_.size() == kMostStrangers) return;
+  if (strangers_.insert_or_assign(key, now).second && listener_) {
+    spdlog::warn("refused a program on {}, which speaks wire version {} and this helper version {}",
+                 peer.host, peer.wire_version, kWireVersion);
+  }
+}
+
+std::vector<Stranger> TcpNetwork::strangers() const {
+  std::vector<Stranger> recent;
+  for (const auto& [key, last] : strangers_) {
+    const Duration age = reactor_.now() - last;
+    if (age <= kStrangersLast) recent.push_back({key.first, key.second, age});
+  }
+  return recent;
 }
 
 }  // namespace tp::net

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <unordered_map>
 
 #include "net/link.hpp"
@@ -26,17 +27,20 @@ class TcpNetwork final : public Network, private Network::Handler {
   void copy_backlog(LinkId link) override;
   void expedite(LinkId link) override;
   void close(LinkId link) override;
+  [[nodiscard]] std::vector<Stranger> strangers() const override;
 
  private:
   Link& add_link();
   void on_frame(LinkId link, const Principal& peer, Frame frame) override;
   void on_closed(LinkId link, const Error& why) override;
+  void on_stranger(const Stranger& peer) override;
 
   Reactor& reactor_;
   Credentials credentials_;
   Network::Handler* handler_ = nullptr;
   std::unordered_map<LinkId, std::shared_ptr<Link>> links_;
   std::shared_ptr<Listener> listener_;
+  std::map<std::pair<std::string, uint8_t>, Instant> strangers_;  // By host and wire version.
 };
 
 }  // namespace tp::net

@@ -254,6 +254,7 @@ Task<> PoolCalls::fetch_view(Address from) {
   doubt_gap_ = std::clamp(2 * doubt_gap_, kLeastLate, kMemory);  // Unless the view has changed.
   fetched_in_vain_ = answer ? answer->from : Address();
   if (answer) adopt(deserialize<View>(answer->reply.span()).value_or(View()), answer->from);
+  if (!answer && answer.error().code == Code::kDenied && on_denied) on_denied(answer.error());
 }
 
 }  // namespace tp

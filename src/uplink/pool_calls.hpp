@@ -44,6 +44,7 @@ class PoolCalls {
 
   std::function<void()> on_view;
   std::function<void(const RunId&)> on_unknown_run;
+  std::function<void(const Error&)> on_denied;  // No seed gave a view, and several refused the link.
 
  private:
   struct Call {

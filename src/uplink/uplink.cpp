@@ -46,6 +46,10 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
     room_.ring();
   };
   calls_.on_unknown_run = std::bind_front(&Uplink::reopen, this);
+  // Another key may be a stranger's, who has the addresses while the pool restarts. An upgrade is for good.
+  calls_.on_denied = [this, &pool](const Error& why) {
+    if (!pool.strangers().empty()) refuse_all(why);
+  };
   to_ranks_.serve<Attach>(Access::kAnyKey, std::bind_front(&Uplink::on_attach, this));
   to_ranks_.serve<Submit>(Access::kAnyKey, std::bind_front(&Uplink::on_submit, this));
   to_ranks_.serve<Supply>(Access::kAnyKey, std::bind_front(&Uplink::on_supply, this));
@@ -226,6 +230,13 @@ std::set<RunId> Uplink::runs_in_use() const {
 void Uplink::reopen(const RunId& run) {
   for (const auto& [link, rank] : ranks_) {
     if (const DeclarationRef declaration = attached(link, run)) return opens_.reopen(*declaration);
+  }
+}
+
+void Uplink::refuse_all(const Error& why) {
+  for (auto& [link, rank] : ranks_) {
+    for (const auto& [ticket, submitted] : rank.blocks) submitted.caller.refuse(why);
+    rank.blocks.clear();
   }
 }
 

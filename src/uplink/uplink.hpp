@@ -67,6 +67,7 @@ class Uplink {
   [[nodiscard]] RunShape some_run() const;
   [[nodiscard]] std::set<RunId> runs_in_use() const;
   void reopen(const RunId& run);
+  void refuse_all(const Error& why);
 
   Loop& loop_;
   Rpc to_ranks_;
