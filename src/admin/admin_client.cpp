@@ -2,10 +2,31 @@
 
 #include <algorithm>
 
+#include "admin/services.hpp"
+
 namespace tp {
 namespace {
 
 constexpr size_t kRequestsAtOnce = 64;
+constexpr size_t kWaveGrowth = 4;
+constexpr Duration kLongestWave = 500ms;  // A helper that is at work says so several times as often.
+constexpr Duration kLeastTurn = 1s;       // Of the last helpers to be asked.
+constexpr Duration kUntilLinksClose = 24h;
+
+// The most telling of a request's failures. A helper's own words say more than a link that failed.
+struct Excuse {
+  Error error;
+  bool is_from_helper = false;
+
+  void take(const Address& from, const Error& cause, bool from_helper) {
+    const bool is_denial = cause.code == Code::kDenied;
+    if (error.code == Code::kDenied || (is_from_helper && !from_helper && !is_denial)) return;
+    is_from_helper = from_helper;
+    // A link's own errors already name its address.
+    error = {cause.code, from_helper ? fmt::format("{}: {}", from, cause.message)
+                                     : fmt::format("no helper gave an answer ({})", cause.message)};
+  }
+};
 
 // A refusal that every helper would repeat. kDenied is not one: another pool may now have a seed's port.
 bool is_final(const Error& error) {
@@ -29,8 +50,28 @@ AdminClient::AdminClient(const PoolFile& pool)
     : loop_(EventLoop::create()),
       network_(loop_->client_network(pool.credentials)),
       rpc_(*loop_, *network_),
-      seeds_(pool.seeds),
+      pool_(pool),
       candidates_(pool.seeds) {}
+
+std::unique_ptr<AdminClient> AdminClient::copy() const {
+  auto other = std::make_unique<AdminClient>(pool_);
+  other->candidates_ = candidates_;
+  return other;
+}
+
+void AdminClient::set_seeds(std::vector<Address> seeds) {
+  pool_.seeds = std::move(seeds);
+  add_candidates(pool_.seeds);
+}
+
+bool AdminClient::add_candidates(const std::vector<Address>& addresses) {
+  std::set<Address> known(candidates_.begin(), candidates_.end());
+  const size_t before = candidates_.size();
+  for (const Address& address : addresses) {
+    if (known.insert(address).second) candidates_.push_back(address);
+  }
+  return candidates_.size() > before;
+}
 
 LinkId AdminClient::link_to(const Address& address) {
   LinkId& link = links_[address];
@@ -46,54 +87,66 @@ void AdminClient::run(const std::function<void(Scope&)>& spawn_tasks) {
   for (const auto& [address, link] : std::exchange(links_, {})) rpc_.close(link);
 }
 
+// Each silence makes it ask kWaveGrowth times as many, so it gives up only when every helper has had its
+// turn.
 template <class Request>
 Task<Result<typename Request::Reply>> AdminClient::ask_any(Request request, Pace pace) {
   using Reply = Result<typename Request::Reply>;
   struct Event {
     Address from;
     std::optional<Reply> reply;  // Empty for a report of progress.
+    bool is_from_helper = true;  // And not from its link.
   };
   const Inbox<Event> events(*loop_);
-  const auto ask = [&](const Address& to) {
-    CallOptions options{.patience = pace.patience};
-    options.on_progress = [events, to](uint64_t) { events.push({to, std::nullopt}); };
-    rpc_.call(link_to(to), request, std::move(options), [events, to](Reply reply) {
-      events.push({to, std::move(reply)});
-    });
+  const std::vector<Address> order = candidates_;
+  size_t asked = 0;
+  const auto ask = [&](size_t count) {
+    for (const size_t end = std::min(asked + count, order.size()); asked < end; ++asked) {
+      const Address& to = order[asked];
+      const LinkId link = link_to(to);
+      CallOptions options{.patience = kUntilLinksClose};
+      options.on_progress = [events, to](uint64_t) { events.push({to, std::nullopt}); };
+      rpc_.call(link, request, std::move(options), [this, events, to, link](Reply reply) {
+        events.push({to, std::move(reply), rpc_.is_open(link)});
+      });
+    }
   };
 
-  const std::vector<Address> order = candidates_;
-  Error why{Code::kTimeout, fmt::format("no helper answered within {} ms", to_ms(pace.patience))};
+  Excuse excuse{{Code::kTimeout, fmt::format("no helper answered; {} were asked", order.size())}};
   const Instant last_chance = loop_->now() + pace.patience;
   Instant deadline = last_chance;
-  Instant ask_next = loop_->now();
-  for (size_t asked = 0, failed = 0; failed < order.size() && loop_->now() < deadline;) {
-    if (asked < order.size() && loop_->now() >= ask_next) {
-      ask(order[asked++]);
-      ask_next = loop_->now() + pace.hedge;
-    }
-    const Instant wake = asked < order.size() ? std::min(ask_next, deadline) : deadline;
-    std::optional<Event> event = co_await events.until(wake);
-    if (!event) continue;
-    if (!event->reply) {
-      deadline = loop_->now() + pace.patience;
-      ask_next = loop_->now() + pace.hedge;
+  Instant ask_next = loop_->now() + pace.hedge;
+  size_t wave = 1;
+  ask(wave);
+  for (size_t failed = 0; failed < order.size() && (asked < order.size() || loop_->now() < deadline);) {
+    std::optional<Event> event = co_await events.until(asked < order.size() ? ask_next : deadline);
+    const Instant now = loop_->now();
+    if (!event) {
+      if (asked == order.size()) break;
+      ask(wave *= kWaveGrowth);
+      ask_next = now + std::min(pace.hedge, kLongestWave);
+      deadline = std::max(deadline, now + kLeastTurn);
+    } else if (!event->reply) {
+      wave = 1;
+      deadline = now + pace.patience;
+      ask_next = now + pace.hedge;
       if (pace.on_progress) pace.on_progress();
     } else if (*event->reply || is_final(event->reply->error())) {
       std::iter_swap(candidates_.begin(), std::ranges::find(candidates_, event->from));
       co_return std::move(*event->reply);
     } else {
-      const Error& error = event->reply->error();
-      // A link's own errors already name its address.
-      const std::string who = error.message.starts_with(event->from) ? "" : event->from + ": ";
-      if (why.code != Code::kDenied)
-        why = {error.code, fmt::format("no helper gave an answer ({}{})", who, error.message)};
-      if (loop_->now() > last_chance) break;  // Or each helper in turn could work, and fail, for as long.
+      excuse.take(event->from, event->reply->error(), event->is_from_helper);
+      // Or each helper in turn could work, and fail, for as long.
+      if (event->is_from_helper && now > last_chance) break;
       ++failed;
-      ask_next = loop_->now();
+      ask(1);
+      if (!event->is_from_helper) continue;
+      // With such an answer in hand, silent helpers get only their turn. One that is at work soon says so.
+      ask_next = now + std::min(pace.hedge, kLongestWave);
+      deadline = now + kLeastTurn;
     }
   }
-  co_return fail(why);
+  co_return fail(excuse.error);
 }
 
 template <class Request>
@@ -138,22 +191,21 @@ std::vector<Result<typename Request::Reply>> AdminClient::ask_each(
 }
 
 void AdminClient::learn(const PoolStatus& status, const Address& from) {
-  candidates_ = {from};
-  std::set<Address> known{candidates_.front()};
-  const auto add = [&](const Address& address) {
-    if (known.insert(address).second) candidates_.push_back(address);
-  };
+  std::vector<Address> active;
   for (const HelperStatus& helper : status.helpers) {
-    if (helper.state == HelperState::kActive) add(helper.address);
+    if (helper.state == HelperState::kActive) active.push_back(helper.address);
   }
-  std::ranges::for_each(seeds_, add);
+  candidates_ = {from};
+  add_candidates(active);
+  add_candidates(pool_.seeds);
 }
 
 // The seeds may be newer than any helper that the doubtful one knows. Its own are sampled from all over its
 // list, since a whole rack may have lost etcd.
 PoolStatus AdminClient::second_opinion(PoolStatus doubtful) {
-  std::set<Address> chosen(seeds_.begin(), seeds_.end());
-  for (size_t i = 1; i < candidates_.size(); i += 1 + candidates_.size() / kRequestsAtOnce)
+  std::set<Address> chosen(pool_.seeds.begin(), pool_.seeds.end());
+  const size_t stride = 1 + candidates_.size() / kRequestsAtOnce;
+  for (size_t i = loop_->random() % stride; i < candidates_.size(); i += stride)
     chosen.insert(candidates_[i]);
   chosen.erase(candidates_.front());
   const std::vector<Address> others(chosen.begin(), chosen.end());
@@ -170,7 +222,12 @@ PoolStatus AdminClient::second_opinion(PoolStatus doubtful) {
 }
 
 Result<PoolStatus> AdminClient::pool_status() {
-  Result<PoolStatus> status = std::move(ask_all<GetPoolStatus>({GetPoolStatus{}}, {200ms, 3s}).front());
+  const auto ask = [this] {
+    return std::move(ask_all<GetPoolStatus>({GetPoolStatus{}}, {200ms, 3s}).front());
+  };
+  Result<PoolStatus> status = ask();
+  needed_etcd_ = !status && status.error().code != Code::kDenied && add_candidates(helpers_in_etcd(pool_));
+  if (needed_etcd_) status = ask();
   if (!status) return status;
   learn(*status, Address(candidates_.front()));
   return status->doubt.empty() ? std::move(*status) : second_opinion(std::move(*status));

@@ -15,10 +15,16 @@ namespace tp {
 class AdminClient {
  public:
   explicit AdminClient(const PoolFile& pool);
-  void set_seeds(std::vector<Address> seeds) { seeds_ = std::move(seeds); }
+  // For another thread. It starts with what this one has learnt.
+  [[nodiscard]] std::unique_ptr<AdminClient> copy() const;
+  [[nodiscard]] const PoolFile& pool() const { return pool_; }
+  void set_seeds(std::vector<Address> seeds);
 
   // From a helper that etcd vouches for. If none is found, it is the newest of those that have a `doubt`.
+  // If no helper that it knows answers, an operator's client looks for others in etcd.
   Result<PoolStatus> pool_status();
+  // True if the last of those calls did so. No seed answered then.
+  [[nodiscard]] bool needed_etcd() const { return needed_etcd_; }
   // Adds to a status's runs those that have left etcd with unpublished blocks. With a `name`, it makes them
   // all the runs of that simulation instead. Returns the counts of those that it leaves out.
   Result<LeftRuns> add_left_runs(std::vector<RunSummary>& runs, const std::string& name);
@@ -38,8 +44,8 @@ class AdminClient {
 
  private:
   struct Pace {
-    Duration hedge;     // Silence after which another helper is asked too.
-    Duration patience;  // Silence after which the request fails.
+    Duration hedge;     // Silence after which other helpers are asked too.
+    Duration patience;  // Silence after which the request fails, once all have been asked.
     std::function<void()> on_progress;
   };
 
@@ -56,13 +62,16 @@ class AdminClient {
   void run(const std::function<void(Scope&)>& spawn_tasks);
   LinkId link_to(const Address& address);
   void learn(const PoolStatus& status, const Address& from);
+  // False if it knew them all.
+  bool add_candidates(const std::vector<Address>& addresses);
 
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Network> network_;
   Rpc rpc_;
-  std::vector<Address> seeds_;
+  PoolFile pool_;
   std::vector<Address> candidates_;  // The last to answer comes first.
   std::map<Address, LinkId> links_;
+  bool needed_etcd_ = false;
 };
 
 }  // namespace tp

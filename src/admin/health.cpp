@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/wording.hpp"
+
 namespace tp {
 namespace {
 
@@ -64,10 +66,6 @@ bool is_held_up(const RunBacklog& backlog) {
          (is_behind(backlog) ? kLongLagOfSeveralMs : std::max(kLeastHoldUpMs, 2 * backlog.fill_ms));
 }
 
-std::string counted(size_t count, std::string_view thing) {
-  return fmt::format("{} {}{}", count, thing, count == 1 ? "" : "s");
-}
-
 std::string age(const RunBacklog& backlog, int64_t ms) {
   return fmt::format("{}{:.0f} s", backlog.untimed ? "at least " : "", seconds_in(ms));
 }
@@ -120,17 +118,6 @@ void add_absent_members(std::map<RunId, RunFigures>& runs, const HelperReports& 
   }
 }
 
-void add_helpers(std::vector<std::string>& alerts, std::vector<HelperId> ids, std::string_view what) {
-  constexpr size_t kNamed = 8;
-  if (ids.empty()) return;
-  const size_t count = ids.size();
-  if (count > kNamed) {
-    ids.resize(kNamed);
-    ids.emplace_back("...");
-  }
-  alerts.push_back(fmt::format("{} {}: {}", counted(count, "helper"), what, fmt::join(ids, " ")));
-}
-
 }  // namespace
 
 std::optional<double> RunFigures::stall() const {
@@ -162,18 +149,30 @@ std::map<RunId, RunFigures> figures_of(const HelperReports& reports, const PoolS
 }
 
 std::string_view state_name(Condition state) {
-  constexpr std::array<std::string_view, 10> kNames{"blocked", "problem", "held up",    "behind", "unknown",
-                                                    "slow",    "running", "incomplete", "idle",   "closed"};
+  constexpr std::array<std::string_view, 10> kNames{"blocked", "problem",    "held up", "behind", "unknown",
+                                                    "slow",    "incomplete", "running", "idle",   "closed"};
   return kNames.at(static_cast<size_t>(state));
 }
 
-RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<RunStatus>* status) {
+bool is_store_failing(const Result<ServiceHealth>& services) {
+  return services && !services->store_error.empty();
+}
+
+bool is_due_to_outage(const RunSummary& run, const Error& error, bool store_failing) {
+  return store_failing && run.ledger.empty() && error.code >= Code::kUnavailable;
+}
+
+RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<RunStatus>* status,
+                bool store_failing) {
+  const bool is_hidden =
+      status != nullptr && !*status && is_due_to_outage(run, status->error(), store_failing);
+  if (is_hidden) status = nullptr;
   const RunStatus* read = status != nullptr && *status ? &**status : nullptr;
   const OpenStep* oldest = read != nullptr && !read->open_steps.empty() ? &read->open_steps.front() : nullptr;
   const RunBacklog& backlog = figures.backlog;
   const bool is_stored = run.ledger.empty();
   RunHealth health{figures.running() ? Condition::kRunning : Condition::kIdle};
-  if (oldest != nullptr && is_stored) health.state = Condition::kIncomplete;
+  if (is_hidden) health.state = Condition::kUnknown;
   if (run.closed) health.state = Condition::kClosed;
   if (figures.has_backlog) {
     health.backlog = backlog.complete_steps;
@@ -209,6 +208,11 @@ RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<R
           fmt::format("its oldest unpublished step lacks blocks, and holds up {}", steps));
     if (oldest->missing.empty()) add(Condition::kBehind, fmt::format("it has {} to publish", steps));
   }
+  if (health.troubles.empty() && is_stored && !run.closed && oldest != nullptr && !oldest->missing.empty()) {
+    add(Condition::kIncomplete,
+        fmt::format("its writers have gone, and step {} lacks {}. Send them, or close the run",
+                    read->declaration.step_number(oldest->step), counted(oldest->missing.size(), "block")));
+  }
   if (status != nullptr && !*status)
     add(Condition::kUnknown, "its ledger cannot be read: " + status->error().message);
   if (!figures.doubt.empty() && !run.closed && !(figures.lacks_quorum && figures.blocked > kLongStall))
@@ -219,61 +223,6 @@ RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<R
   if (figures.running() && figures.blocked <= kLongStall && figures.newest_stall > kLongStall)
     add(Condition::kSlow, fmt::format("ranks waited {:.1f} s in its newest step", *figures.newest_stall));
   return health;
-}
-
-std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports& reports,
-                                     const Result<ServiceHealth>& services) {
-  std::vector<std::string> alerts;
-  if (!pool.doubt.empty()) alerts.push_back("The list of helpers and runs may be old, since " + pool.doubt);
-  if (!services) alerts.push_back("etcd and the store could not be checked: " + services.error().message);
-  if (services && !services->etcd_error.empty())
-    alerts.push_back("etcd takes no writes, so new runs and resizes wait: " + services->etcd_error);
-  if (services && !services->etcd_members_error.empty())
-    alerts.push_back("etcd has members that do not answer: " + services->etcd_members_error);
-  if (services && !services->store_error.empty())
-    alerts.push_back("The store takes no writes, so publishing waits: " + services->store_error);
-  if (!pool.helpers.empty() &&
-      std::ranges::count(pool.helpers, HelperState::kActive, &HelperStatus::state) < 2)
-    alerts.emplace_back("Fewer than two helpers are active, so any rank that sends must wait");
-  std::vector<HelperId> silent;
-  std::vector<HelperId> failing;
-  std::vector<HelperId> full;
-  std::vector<HelperId> ailing;
-  for (size_t i = 0; i < reports.size(); ++i) {
-    const HelperStatus& helper = pool.helpers[i];
-    // One that drains may have left since the pool's status was read.
-    const bool missed = helper.state == HelperState::kActive && !reports[i];
-    if (missed || helper.state == HelperState::kSilent) silent.push_back(helper.id);
-    if (reports[i] && gauge(*reports[i], "store_failing") > 0) failing.push_back(helper.id);
-    if (reports[i] && gauge(*reports[i], "staging_full") > 0) full.push_back(helper.id);
-    if (reports[i] && gauge(*reports[i], "disk_failing") > 0) ailing.push_back(helper.id);
-  }
-  add_helpers(alerts, std::move(silent), "not answering");
-  add_helpers(alerts, std::move(failing), "unable to write to the store");
-  add_helpers(alerts, std::move(full), "out of staging space");
-  add_helpers(alerts, std::move(ailing), "with a failing disk, to be replaced");
-  return alerts;
-}
-
-std::vector<std::string> listing_alerts(const Result<LeftRuns>& left) {
-  if (!left) return {"Runs that have left the pool could not be checked: " + left.error().message};
-  std::vector<std::string> alerts;
-  if (left->unnamed > 0) {
-    alerts.push_back(fmt::format("The store has {} on runs that left the pool with unpublished blocks",
-                                 counted(left->unnamed, "damaged note")));
-  }
-  if (left->more > 0) {
-    alerts.push_back(
-        fmt::format("Up to {} that left the pool could not be checked for stuck steps, since there are too "
-                    "many; archive or delete some",
-                    counted(left->more, "run")));
-  }
-  return alerts;
-}
-
-void add_alerts(std::vector<std::string>& alerts, const RunId& run, const RunHealth& health) {
-  for (const std::string& trouble : health.troubles)
-    alerts.push_back(fmt::format("{}, run {}: {}", run.name, run.run, trouble));
 }
 
 double gauge(const HelperReport& report, const std::string& name) {

@@ -42,8 +42,8 @@ enum class Condition : uint8_t {
   kBehind,
   kUnknown,
   kSlow,
-  kRunning,
   kIncomplete,
+  kRunning,
   kIdle,
   kClosed
 };
@@ -57,15 +57,13 @@ struct RunHealth {
   std::optional<double> lag;
 };
 
-// `status` is null if the run's ledger has not been read.
-RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<RunStatus>* status);
+bool is_store_failing(const Result<ServiceHealth>& services);
+// True if the failure to read a run's ledger says nothing of that run, since the whole store is failing.
+bool is_due_to_outage(const RunSummary& run, const Error& error, bool store_failing);
 
-// What is wrong with etcd, the store and the helpers, in words.
-std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports& reports,
-                                     const Result<ServiceHealth>& services);
-// What is wrong with a listing of the runs that have left the pool.
-std::vector<std::string> listing_alerts(const Result<LeftRuns>& left);
-void add_alerts(std::vector<std::string>& alerts, const RunId& run, const RunHealth& health);
+// `status` is null if the run's ledger has not been read.
+RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<RunStatus>* status,
+                bool store_failing = false);
 
 // 0 if the report has none of that name.
 double gauge(const HelperReport& report, const std::string& name);

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "net/event_loop.hpp"
+#include "node/entries.hpp"
 #include "store/exclusive.hpp"
 #include "store/marker.hpp"
 #include "store/open.hpp"
@@ -62,6 +63,25 @@ Result<> check_etcd(const PoolFile& pool) {
   });
   loop->run();
   return answered;
+}
+
+std::vector<Address> helpers_in_etcd(const PoolFile& pool) {
+  std::vector<Address> addresses;
+  if (pool.etcd_endpoints.empty()) return addresses;
+  const Hush hush;
+  const std::unique_ptr<EventLoop> loop = EventLoop::create();
+  const std::unique_ptr<Kv> kv = open_etcd(*loop, etcd_config(pool));
+  kv->watch(std::string(keys::kHelpers), [&](const KvUpdate& update) {
+    for (const KvChange& change : update.changes) {
+      const Buffer value(change.value.value_or(""));
+      const Result<HelperEntry> entry = deserialize<HelperEntry>(value.span());
+      if (entry && entry->state != HelperState::kLost) addresses.push_back(entry->identity.address);
+    }
+    loop->stop();
+  });
+  loop->at(loop->now() + 1s, [&] { loop->stop(); });
+  loop->run();
+  return addresses;
 }
 
 Result<> check_store(const PoolFile& pool, StoreAge age) {

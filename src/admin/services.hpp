@@ -15,6 +15,10 @@ EtcdConfig etcd_config(const PoolFile& pool);
 // Succeeds if etcd has a quorum and space, and lets the pool write. Blocks for about two seconds at most.
 Result<> check_etcd(const PoolFile& pool);
 
+// Where the helpers that etcd lists can be reached. None if it does not answer within a second, or the file
+// is a token.
+std::vector<Address> helpers_in_etcd(const PoolFile& pool);
+
 // Succeeds if the store can be written, and creates files exclusively. Leaves its marker. Blocks.
 Result<> check_store(const PoolFile& pool, StoreAge age);
 

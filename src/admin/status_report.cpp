@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "admin/alerts.hpp"
+
 namespace tp {
 namespace {
 
@@ -131,13 +133,20 @@ struct Verdict {
 Verdict verdict_of(const StatusReport& report) {
   if (!report.checkup) return {};
   Verdict verdict{pool_alerts(report.pool, report.checkup->reports, report.checkup->services)};
-  std::ranges::copy(listing_alerts(report.unchecked), std::back_inserter(verdict.alerts));
+  if (report.no_seed_answers)
+    verdict.alerts.emplace_back(
+        "No seed of the pool file answers, so new jobs cannot find the pool. Bring one back, or run "
+        "`tidepool seeds`");
+  const bool store_failing = is_store_failing(report.checkup->services);
+  std::vector<std::pair<RunId, RunHealth>> judged;
   std::map<RunId, RunFigures> figures = figures_of(report.checkup->reports, report.pool);
   for (size_t i = 0; i < report.runs.size(); ++i) {
     const RunSummary& run = report.pool.runs[i];
-    verdict.runs.emplace_back(figures[run.id], judge(run, figures[run.id], &report.runs[i]));
-    add_alerts(verdict.alerts, run.id, verdict.runs.back().second);
+    verdict.runs.emplace_back(figures[run.id], judge(run, figures[run.id], &report.runs[i], store_failing));
+    judged.emplace_back(run.id, verdict.runs.back().second);
   }
+  std::ranges::move(run_alerts(std::move(judged)), std::back_inserter(verdict.alerts));
+  std::ranges::move(listing_alerts(report.unchecked), std::back_inserter(verdict.alerts));
   return verdict;
 }
 
@@ -161,6 +170,9 @@ void add_health(Json& json, const StatusReport& report) {
   json["healthy"] = verdict.alerts.empty();
   json["alerts"] = verdict.alerts;
   json.update(services_json(report.checkup->services));
+  const Exposure exposure = exposure_of(report.checkup->reports);
+  json["exposed_bytes"] = static_cast<uint64_t>(exposure.bytes);
+  json["exposed_seconds"] = exposure.seconds;
   for (size_t i = 0; i < verdict.runs.size(); ++i)
     json["simulations"][i].update(std::apply(health_json, verdict.runs[i]));
 }

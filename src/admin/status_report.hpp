@@ -19,6 +19,7 @@ struct StatusReport {
   std::vector<Result<RunStatus>> runs;  // One for each of pool.runs, or none if they were not asked for.
   Result<LeftRuns> unlisted;            // Counts those that have left etcd, and that pool.runs lacks.
   Result<LeftRuns> unchecked;  // The same, without those that are known to have no unpublished blocks.
+  bool no_seed_answers = false;
 };
 
 // "active", "draining", "silent" or "lost".

@@ -33,14 +33,6 @@ Result<Run> RunOptions::open_unambiguous() const {
   return runs->front();
 }
 
-std::string size_text(uint64_t bytes) {
-  if (bytes < 1000) return fmt::format("{} B", bytes);
-  auto size = static_cast<double>(bytes) / 1000;
-  const char* prefix = "kMGTPE";
-  for (; size >= 1000; size /= 1000) ++prefix;
-  return fmt::format("{:.1f} {}B", size, *prefix);
-}
-
 std::string steps_text(const std::vector<int64_t>& steps) {
   return steps.empty() ? "none" : fmt::format("{} to {} ({})", steps.front(), steps.back(), steps.size());
 }

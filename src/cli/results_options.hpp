@@ -1,6 +1,7 @@
 // What the commands that work on a store of results share.
 #pragma once
 
+#include "base/wording.hpp"
 #include "cli/command.hpp"
 #include "reader/reader.hpp"
 
@@ -20,8 +21,6 @@ struct RunOptions {
   [[nodiscard]] Result<Run> open_unambiguous() const;
 };
 
-// Such as "1.5 GB".
-std::string size_text(uint64_t bytes);
 // Such as "0 to 100 (3)", or "none".
 std::string steps_text(const std::vector<int64_t>& steps);
 

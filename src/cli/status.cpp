@@ -52,6 +52,7 @@ Result<StatusReport> gather(const PoolFile& pool, const Options& options) {
     return fail(status.error().code, "{}. Is the pool running?", status.error().message);
   }
   StatusReport report{std::move(*status)};
+  report.no_seed_answers = client.needed_etcd();
   if (!options.brief || !options.simulation.empty())
     report.unchecked = report.unlisted = client.add_left_runs(report.pool.runs, options.simulation);
   if (!options.simulation.empty() && report.unlisted && report.unlisted->more > 0)

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "admin/alerts.hpp"
+
 namespace tp::dashboard {
 namespace {
 
@@ -42,10 +44,6 @@ std::string follow(Blockage& blockage, const RunFigures& now, double ended_stall
   return cause;
 }
 
-bool is_namesake(const RunStatus& one, const RunStatus& other) {
-  return one.sequence && other.sequence && one.sequence != other.sequence;
-}
-
 std::string outage_of(const Result<ServiceHealth>& services) {
   if (!services) return "etcd and the store could not be checked";
   if (services->etcd_error.empty()) return services->store_error.empty() ? "" : "the store took no writes";
@@ -56,8 +54,10 @@ std::string outage_of(const Result<ServiceHealth>& services) {
 
 RunHealth RunBoard::health() const {
   if (!status && !status_error) return judge(summary, figures, nullptr);
-  const Result<RunStatus> read = status_error ? fail(*status_error) : Result<RunStatus>(*status);
-  return judge(summary, figures, &read);
+  // A ledger that lies in the store does not change while the store is away.
+  const bool stands = status && (!status_error || is_due_to_outage(summary, *status_error, store_failing));
+  const Result<RunStatus> read = stands ? Result<RunStatus>(*status) : fail(*status_error);
+  return judge(summary, figures, &read, store_failing);
 }
 
 void Board::take(scaling::Survey survey, int64_t unix_ms) {
@@ -70,10 +70,15 @@ void Board::take(scaling::Survey survey, int64_t unix_ms) {
     if (run.may_wait() && !deleted_.contains(id)) entry(id).summary.id = id;
   }
   update_runs(activity);
-  Sample sample{
-      .unix_ms = unix_ms, .active = scaling::count_active(survey_.pool), .outage = outage_of(services_)};
+  Sample sample{.unix_ms = unix_ms,
+                .active = {static_cast<double>(scaling::count_active(survey_.pool)), true},
+                .raw_bytes_per_second = {.is_whole = surveyed_},
+                .stall_seconds = {.is_whole = true},
+                .lag_seconds = {.is_whole = true},
+                .backlog = {.is_whole = true},
+                .outage = outage_of(services_)};
   for (const auto& [id, run] : activity.runs)
-    sample.raw_bytes_per_second += static_cast<double>(run.raw_bytes) / to_seconds(activity.interval);
+    sample.raw_bytes_per_second.least += static_cast<double>(run.raw_bytes) / to_seconds(activity.interval);
   std::map<RunId, EndedStall> ended = take_ended_stalls();
   for (auto& [id, run] : runs_) take_figures(run, std::move(figures[id]), ended[id], sample);
   add_sample(std::move(sample));
@@ -86,11 +91,21 @@ void Board::take_failure(const Error& error, int64_t unix_ms) {
   add_sample({.unix_ms = unix_ms, .outage = "the pool did not answer"});
 }
 
+void Board::take(Result<ServiceHealth> services) {
+  services_ = std::move(services);
+  for (auto& [id, run] : runs_) run.store_failing = is_store_failing(services_);
+}
+
+void Board::take(const Result<LeftRuns>& listing) { listing_alerts_ = listing_alerts(listing); }
+
 std::vector<std::string> Board::alerts() const {
   if (!error_.empty()) return {"The pool does not answer, so this is how it last was: " + error_};
   std::vector<std::string> alerts = pool_alerts(survey_.pool, survey_.reports, services_);
+  std::vector<std::pair<RunId, RunHealth>> judged;
+  judged.reserve(runs_.size());
+  for (const auto& [id, run] : runs_) judged.emplace_back(id, run.health());
+  std::ranges::move(run_alerts(std::move(judged)), std::back_inserter(alerts));
   std::ranges::copy(listing_alerts_, std::back_inserter(alerts));
-  for (const auto& [id, run] : runs_) add_alerts(alerts, id, run.health());
   return alerts;
 }
 
@@ -158,11 +173,29 @@ void Board::update_runs(const scaling::Activity& activity) {
       run.changed_since_check = true;
   }
   std::erase_if(runs_, [&](const auto& run) { return survey_.when - run.second.listed > kKeptAfterLeaving; });
+  drop_namesakes(listed);
   if (surveyed_) return;
   for (const std::optional<HelperReport>& report : survey_.reports) {  // The meter counts from here on.
     if (!report) continue;
     for (const RunTraffic& traffic : report->runs) {
       if (const auto run = runs_.find(traffic.run); run != runs_.end()) add(run->second.totals, traffic);
+    }
+  }
+}
+
+// A name has one run at a time. Helpers and senders may go on speaking of one that has been removed.
+void Board::drop_namesakes(const std::set<RunId>& listed) {
+  const auto claim = [&](auto run) {
+    return std::tuple(listed.contains(run->first), run->second.status.has_value());
+  };
+  for (auto run = runs_.begin(); run != runs_.end() && std::next(run) != runs_.end();) {
+    const auto next = std::next(run);
+    if (run->first.by_name() != next->first.by_name()) {
+      run = next;
+    } else if (claim(run) < claim(next)) {
+      run = runs_.erase(run);
+    } else {
+      runs_.erase(next);
     }
   }
 }
@@ -199,12 +232,12 @@ void Board::take_figures(RunBoard& run, RunFigures now, const EndedStall& ended,
   const double ended_stall = static_cast<double>(ended.waited_ms) / 1e3;
   const double stall = std::max(ended_stall, now.blocked);
   const std::string cause = follow(run.blockage, now, ended_stall);
-  if (stall > sample.stall_seconds) {
-    sample.stall_seconds = stall;
+  if (stall > sample.stall_seconds.least) {
+    sample.stall_seconds.least = stall;
     sample.stall_cause = run.summary.id.name + (cause.empty() ? "" : ": " + cause);
   }
-  sample.lag_seconds =
-      std::max({sample.lag_seconds, lagged, static_cast<double>(now.backlog.complete_ms) / 1e3});
+  sample.lag_seconds.least =
+      std::max({sample.lag_seconds.least, lagged, static_cast<double>(now.backlog.complete_ms) / 1e3});
 
   if (now.newest_stall)
     run.stalls[now.newest_step] = std::max(run.stalls[now.newest_step], *now.newest_stall);
@@ -212,12 +245,15 @@ void Board::take_figures(RunBoard& run, RunFigures now, const EndedStall& ended,
   while (run.stalls.size() > kStepsKept) run.stalls.erase(run.stalls.begin());
   run.changed_since_check |= run.status && now.published_lag && run.status->published <= now.published_step;
   run.figures = std::move(now);
+  run.store_failing = is_store_failing(services_);
 
   const RunHealth health = run.health();
   if (health.troubles.empty() && run.summary.closed) return;
-  sample.backlog += health.backlog.value_or(0);
-  sample.has_unknowns |= health.state <= Condition::kUnknown &&
-                         (!run.figures.doubt.empty() || (!health.lag && health.backlog != 0));
+  sample.backlog.least += static_cast<double>(health.backlog.value_or(0));
+  if (health.troubles.empty()) return;
+  sample.stall_seconds.is_whole &= run.figures.doubt.empty();
+  sample.lag_seconds.is_whole &= health.lag || health.backlog == 0;
+  sample.backlog.is_whole &= health.backlog.has_value();
 }
 
 // Runs in motion go first, and among equals the one that has waited longest.
@@ -257,13 +293,8 @@ void Board::take(const RunId& id, Result<RunStatus> status) {
     deleted_.insert(id);
     return;
   }
+  if (!runs_.contains(id)) return;
   RunBoard& run = runs_.at(id);
-  if (status && run.status && is_namesake(*run.status, *status)) {
-    run.summary.closed = false;
-    run.volume.reset();
-    run.stalls.clear();
-    run.status.reset();
-  }
   run.checked = survey_.when;
   run.changed_since_check = !status && !run.summary.closed;
   run.status_error = status ? std::nullopt : std::optional(status.error());
@@ -277,8 +308,7 @@ void Board::take(const RunId& id, Result<RunStatus> status) {
 
 void Board::take(const RunBoard& counted, const Volume& volume) {
   const auto run = runs_.find(counted.summary.id);
-  if (run != runs_.end() && run->second.status && !is_namesake(*counted.status, *run->second.status))
-    run->second.volume = volume;
+  if (run != runs_.end() && run->second.status) run->second.volume = volume;
 }
 
 std::vector<RunBoard> Board::runs_to_count() const {

@@ -11,17 +11,26 @@ namespace tp::dashboard {
 
 constexpr size_t kSamplesKept = 300;
 
+struct Figure {
+  double least = 0;
+  bool is_whole = false;  // Otherwise the truth may be higher.
+
+  // Nothing if all that is known is that it is not below 0.
+  [[nodiscard]] std::optional<double> known() const {
+    return is_whole || least > 0 ? std::optional(least) : std::nullopt;
+  }
+};
+
 struct Sample {
   int64_t unix_ms = 0;
-  int active = 0;
-  double raw_bytes_per_second = 0;
+  Figure active;
+  Figure raw_bytes_per_second;
   // The worst of any run, among those that are going on or have ended since the sample before.
-  double stall_seconds = 0;
+  Figure stall_seconds;
   std::string stall_cause;
-  double lag_seconds = 0;
-  uint64_t backlog = 0;       // Of all runs.
-  bool has_unknowns = false;  // The last three may be too low.
-  std::string outage;         // What did not work: the pool, etcd or the store.
+  Figure lag_seconds;
+  Figure backlog;      // Of all runs.
+  std::string outage;  // What did not work: the pool, etcd or the store.
 };
 
 // A helper's state in one sample. An active helper has a digit instead: the tenths of the time that it was
@@ -50,6 +59,7 @@ struct RunBoard {
   std::optional<Instant> checked;
   bool changed_since_check = true;
   Instant oldest_open_since;
+  bool store_failing = false;
 
   [[nodiscard]] bool has_open_step() const { return status && !status->open_steps.empty(); }
   [[nodiscard]] RunHealth health() const;
@@ -60,17 +70,17 @@ class Board {
   void take(scaling::Survey survey, int64_t unix_ms);
   // Keeps what it knows, and marks it as out of date.
   void take_failure(const Error& error, int64_t unix_ms);
-  // It counts from the next survey on.
-  void take(Result<ServiceHealth> services) { services_ = std::move(services); }
-  void take(const Result<LeftRuns>& listing) { listing_alerts_ = listing_alerts(listing); }
+  void take(Result<ServiceHealth> services);
+  void take(const Result<LeftRuns>& listing);
 
   // The few runs whose ledgers are most worth reading now. That costs the pool far more than a survey.
   [[nodiscard]] std::vector<RunId> runs_to_check() const;
+  // The run may have left the board since it was chosen.
   void take(const RunId& id, Result<RunStatus> status);
 
   // The open runs that have published steps which their volumes lack.
   [[nodiscard]] std::vector<RunBoard> runs_to_count() const;
-  // For one of those, which may have given way to another of its name since.
+  // For one of those, which may have left the board since.
   void take(const RunBoard& counted, const Volume& volume);
 
   [[nodiscard]] const std::string& error() const { return error_; }
@@ -89,6 +99,7 @@ class Board {
   void add_sample(Sample sample);
   void mark_helpers(const scaling::Activity& activity);
   void update_runs(const scaling::Activity& activity);
+  void drop_namesakes(const std::set<RunId>& listed);
   RunBoard& entry(const RunId& id);
   [[nodiscard]] bool is_new(const RunStatus& run) const;
   void take_figures(RunBoard& run, RunFigures now, const EndedStall& ended, Sample& sample);

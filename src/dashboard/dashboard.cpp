@@ -1,6 +1,7 @@
 #include "dashboard/dashboard.hpp"
 
 #include <condition_variable>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -13,32 +14,58 @@ namespace {
 
 constexpr int kLooksBetweenChecks = 2;  // Each writes to etcd and the store.
 constexpr int kLooksBetweenListings = 30;
+constexpr Duration kStorePatience = 250ms;  // A later answer goes into a later look.
+constexpr Duration kStartPatience = 10s;
 
 int64_t unix_ms() { return to_ms(std::chrono::system_clock::now().time_since_epoch()); }
 
-// One thread refreshes the board, and another reads manifests, so that a slow store delays only the volumes.
-// Neither holds the lock while it waits.
+// What a look has helpers read from the store.
+struct StoreReading {
+  std::optional<Result<LeftRuns>> listing;
+  std::vector<RunSummary> left;  // Those with unpublished blocks, so that a later dashboard still shows them.
+  std::vector<RunId> runs;
+  std::vector<Result<RunStatus>> statuses;
+};
+
+StoreReading read_store(const std::unique_ptr<AdminClient>& client, bool lists, std::vector<RunId> runs) {
+  StoreReading reading{.runs = std::move(runs)};
+  if (lists) reading.listing = client->add_left_runs(reading.left, "");
+  reading.statuses = client->run_statuses(reading.runs);
+  return reading;
+}
+
+// One thread refreshes the board. Others wait for the store, so a slow store never delays the news of a
+// stall. None holds the lock while it waits.
 class Watcher {
  public:
-  void refresh(scaling::Surveyor& surveyor) {
+  // With `is_patient` it does wait for the store, so that the first page is whole.
+  void refresh(scaling::Surveyor& surveyor, bool is_patient = false) {
     Result<scaling::Survey> survey = surveyor.take();
-    std::optional<Result<ServiceHealth>> services;
-    if (survey && looks_until_check_-- == 0) {
-      services = surveyor.client().check_services();
-      const bool well = *services && (*services)->etcd_error.empty() && (*services)->store_error.empty() &&
-                        (*services)->etcd_members_error.empty();
-      looks_until_check_ = well ? kLooksBetweenChecks : 0;
+    if (!survey) {
+      const std::lock_guard lock(mutex_);
+      return board_.take_failure(survey.error(), unix_ms());
     }
-    if (survey) add_left_runs(surveyor.client(), survey->pool.runs);
+    AdminClient& client = surveyor.client();
+    if (--looks_until_check_ < 0) check_services(client);
+    if (is_patient) begin_reading(client, {});
+    take_reading(client, is_patient ? kStartPatience : 0s);
+    const auto name_of = [](const RunSummary& run) { return run.id.by_name(); };
+    for (const RunSummary& run : left_) {
+      if (std::ranges::count(survey->pool.runs, run.id.by_name(), name_of) == 0)
+        survey->pool.runs.push_back(run);
+    }
     std::unique_lock lock(mutex_);
-    if (!survey) return board_.take_failure(survey.error(), unix_ms());
-    if (services) board_.take(std::move(*services));
     board_.take(std::move(*survey), unix_ms());
-    const std::vector<RunId> runs = board_.runs_to_check();
+    std::vector<RunId> live;
+    std::vector<RunId> stored;
+    for (const RunId& run : board_.runs_to_check()) (is_stored(run) ? stored : live).push_back(run);
     lock.unlock();
-    std::vector<Result<RunStatus>> statuses = surveyor.client().run_statuses(runs);
+    const bool has_begun = begin_reading(client, std::move(stored));
+    std::vector<Result<RunStatus>> statuses = client.run_statuses(live);
     lock.lock();
-    for (size_t i = 0; i < runs.size(); ++i) board_.take(runs[i], std::move(statuses[i]));
+    for (size_t i = 0; i < live.size(); ++i) board_.take(live[i], std::move(statuses[i]));
+    lock.unlock();
+    if (has_begun) take_reading(client, is_patient ? kStartPatience : kStorePatience);
     refreshed_.notify_one();
   }
 
@@ -62,19 +89,45 @@ class Watcher {
   }
 
  private:
-  // Those with unpublished blocks, so that a dashboard that starts later still shows them.
-  void add_left_runs(AdminClient& client, std::vector<RunSummary>& runs) {
-    if (looks_until_listing_-- == 0) {
+  [[nodiscard]] bool is_stored(const RunId& id) const {
+    const auto run = board_.runs().find(id);
+    return run != board_.runs().end() && run->second.summary.ledger.empty();
+  }
+
+  void check_services(AdminClient& client) {
+    Result<ServiceHealth> services = client.check_services();
+    const bool well = services && services->etcd_error.empty() && services->store_error.empty() &&
+                      services->etcd_members_error.empty();
+    looks_until_check_ = well ? kLooksBetweenChecks : 0;
+    const std::lock_guard lock(mutex_);
+    board_.take(std::move(services));
+  }
+
+  // False if the last one is still under way, or there is nothing to read.
+  bool begin_reading(const AdminClient& client, std::vector<RunId> runs) {
+    const bool lists = looks_until_listing_-- <= 0;
+    if (reading_.valid() || (!lists && runs.empty())) return false;
+    reading_ = std::async(std::launch::async, read_store, client.copy(), lists, std::move(runs));
+    return true;
+  }
+
+  void take_reading(AdminClient& client, Duration patience) {
+    if (!reading_.valid() || reading_.wait_for(patience) != std::future_status::ready) return;
+    StoreReading reading = reading_.get();
+    // An outage must be known as one before any run is blamed for it.
+    const auto has_failed = [](const auto& status) {
+      return !status && status.error().code >= Code::kUnavailable;
+    };
+    if (std::ranges::any_of(reading.statuses, has_failed) && !is_store_failing(board_.services()))
+      check_services(client);
+    const std::lock_guard lock(mutex_);
+    if (reading.listing) board_.take(*reading.listing);
+    if (reading.listing && *reading.listing) {
+      left_ = std::move(reading.left);
       looks_until_listing_ = kLooksBetweenListings;
-      std::vector<RunSummary> left;
-      const Result<LeftRuns> listing = client.add_left_runs(left, "");
-      if (listing) left_ = std::move(left);
-      if (!listing) looks_until_listing_ = 0;
-      const std::lock_guard lock(mutex_);
-      board_.take(listing);
     }
-    for (const RunSummary& run : left_) {
-      if (std::ranges::count(runs, run.id, &RunSummary::id) == 0) runs.push_back(run);
+    for (size_t i = 0; i < reading.runs.size(); ++i) {
+      if (is_stored(reading.runs[i])) board_.take(reading.runs[i], std::move(reading.statuses[i]));
     }
   }
 
@@ -94,6 +147,7 @@ class Watcher {
   int looks_until_check_ = 0;
   int looks_until_listing_ = 0;
   std::vector<RunSummary> left_;
+  std::future<StoreReading> reading_;
   std::mutex mutex_;
   std::condition_variable_any refreshed_;
   Board board_;
@@ -111,7 +165,7 @@ Result<> serve(const Options& options, const std::function<void(const std::strin
   Result<scaling::Surveyor> surveyor = scaling::Surveyor::open(options.pool_file);
   if (!surveyor) return fail(surveyor.error());
   Watcher watcher;
-  watcher.refresh(*surveyor);
+  watcher.refresh(*surveyor, true);
 
   const bool is_v6 = options.host.find(':') != std::string::npos;
   const std::string host = is_v6 ? '[' + options.host + ']' : options.host;

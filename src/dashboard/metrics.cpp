@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "admin/alerts.hpp"
 #include "admin/status_report.hpp"
 #include "dashboard/views.hpp"
 
@@ -46,14 +47,17 @@ struct HelperGauge {
   const char* help;
 };
 
-constexpr std::array<HelperGauge, 8> kHelperGauges{{
+constexpr std::array<HelperGauge, 11> kHelperGauges{{
     {"busy_seconds", "helper_busy_seconds_total", "Time with data in transfer or waiting."},
     {"pieces_waiting", "helper_pieces_waiting", "Pieces that senders wait to send to it."},
     {"staged_bytes", "helper_staged_bytes", "Records that are not yet known to be in the store."},
     {"cached_bytes", "helper_cached_bytes", "The part of those records that is also in memory."},
+    {"exposed_bytes", "helper_exposed_bytes", "Saved blocks that it knows one more lost disk could destroy."},
+    {"exposed_seconds", "helper_exposed_seconds", "How long the oldest of those has been so."},
     {"staging_full", "helper_staging_full", "1 if it refuses blocks for lack of staging space."},
     {"store_failing", "helper_store_failing",
      "1 if it holds records and its last write to the store failed."},
+    {"store_full", "helper_store_full", "1 if that is because the store has no room."},
     {"disk_failing", "helper_disk_failing", "1 if its own disk gives errors or hangs."},
     {"ledgers", "helper_ledgers", "Ledgers that it is a member of."},
 }};
@@ -95,7 +99,8 @@ void add_run(Families& families, const RunBoard& run) {
                labels + ',' + label("state", state_name(health.state)), 1);
   add("stall_seconds", "The longest that a rank waited in the newest step, or has waited so far.",
       figures.stall());
-  add("worst_stall_seconds", "The longest such wait in the last minute.", figures.worst_stall);
+  add("worst_stall_seconds", "The longest such wait in the last minute.",
+      Figure{figures.worst_stall, figures.doubt.empty()}.known());
   if (figures.blocked > 0) {
     families.add("run_blocked_seconds", "How long the oldest unsaved block has waited, and why.",
                  labels + ',' + label("cause", figures.blocked_by), figures.blocked);
@@ -125,6 +130,11 @@ std::string metrics_text(const Board& board) {
   families.add("store_up", "1 if a helper could write to the store.", "",
                services && services->store_error.empty());
   add_helpers(families, board.survey());
+  for (const auto& [version, hosts] : refused_hosts(board.survey().reports)) {
+    families.add("refused_hosts",
+                 "Machines whose programs were refused for their wire version in the last minute.",
+                 label("wire_version", std::to_string(version)), hosts.size());
+  }
   for (const auto& [id, run] : board.runs()) {
     if (!run.summary.closed) add_run(families, run);
   }

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "admin/status_report.hpp"
+#include "dashboard/results_api.hpp"
 #include "dashboard/views.hpp"
 #include "reader/describe.hpp"
 
@@ -44,6 +45,7 @@ Json live_run_json(const RunBoard& run) {
   const RunHealth health = run.health();
   Json json{{"name", run.summary.id.name},
             {"run", run.summary.id.run},
+            {"uid", uid_text(run.summary.id)},
             {"owner", run.summary.owner},
             {"ledger", run.summary.ledger},
             {"rank", health.state},
@@ -87,25 +89,34 @@ Json helpers_json(const Board& board) {
   return list;
 }
 
+// A figure is null if it is unknown. "partial" names those that may be higher than it says.
+Json sample_json(const Sample& sample) {
+  Json json{{"unix_ms", sample.unix_ms},
+            {"stall_cause", sample.stall_cause},
+            {"outage", sample.outage},
+            {"partial", Json::array()}};
+  const auto add = [&](const char* key, const Figure& figure) {
+    json[key] = figure.known() ? Json(*figure.known()) : Json();
+    if (!figure.is_whole) json["partial"].push_back(key);
+  };
+  add("active", sample.active);
+  add("bytes_per_s", sample.raw_bytes_per_second);
+  add("stall_s", sample.stall_seconds);
+  add("lag_s", sample.lag_seconds);
+  add("backlog", sample.backlog);
+  return json;
+}
+
 }  // namespace
 
 std::string pool_json(const Board& board) {
   Json samples = Json::array();
-  for (const Sample& sample : board.samples()) {
-    samples.push_back({{"unix_ms", sample.unix_ms},
-                       {"active", sample.active},
-                       {"bytes_per_s", static_cast<uint64_t>(sample.raw_bytes_per_second)},
-                       {"stall_s", sample.stall_seconds},
-                       {"stall_cause", sample.stall_cause},
-                       {"lag_s", sample.lag_seconds},
-                       {"backlog", sample.backlog},
-                       {"has_unknowns", sample.has_unknowns},
-                       {"outage", sample.outage}});
-  }
+  for (const Sample& sample : board.samples()) samples.push_back(sample_json(sample));
   Json json{{"error", board.error()},           {"alerts", board.alerts()},
             {"samples", std::move(samples)},    {"helpers", helpers_json(board)},
             {"run_count", board.runs().size()}, {"runs", runs_json(board)}};
   json.update(services_json(board.services()));
+  json["services_checked"] = board.services().has_value();
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 

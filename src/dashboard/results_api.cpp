@@ -15,9 +15,11 @@ std::string value_of(const Query& query, const std::string& name) {
 
 Result<Run> find_run(const Reader& reader, const Query& query) {
   const RunId id{value_of(query, "name"), value_of(query, "run")};
-  return check_name("name", id.name).and_then([&] { return check_name("run", id.run); }).and_then([&] {
-    return reader.run(id.name, id.run);
-  });
+  const Result<> named = check_name("name", id.name).and_then([&] { return check_name("run", id.run); });
+  Result<Run> run = named.and_then([&] { return reader.run(id.name, id.run); });
+  if (run && query.contains("uid") && value_of(query, "uid") != uid_text(run->id()))
+    return fail(Code::kNotFound, "{} has been removed, and another run has its name", to_string(id));
+  return run;
 }
 
 // By index, because a step's number may be too large for JavaScript.
@@ -32,15 +34,28 @@ Result<Step> find_step(const Reader& reader, const Query& query) {
   });
 }
 
+// A step that is lost counts, and then tells of its loss.
+std::vector<std::array<size_t, 2>> kept_ranges(const std::vector<StepState>& steps) {
+  std::vector<std::array<size_t, 2>> ranges;
+  for (size_t step = 0; step < steps.size(); ++step) {
+    if (steps[step] == StepState::kDeleted) continue;
+    if (ranges.empty() || ranges.back()[1] + 1 < step) ranges.push_back({step, step});
+    ranges.back()[1] = step;
+  }
+  return ranges;
+}
+
 }  // namespace
+
+std::string uid_text(const RunId& run) { return std::to_string(static_cast<uint64_t>(run.uid)); }
 
 Result<std::string> run_json(const Reader& reader, const Query& query) {
   const Result<Run> run = find_run(reader, query);
   if (!run) return fail(run.error());
   return list_steps(run->store(), run->info()).map([&](const std::vector<StepState>& present) {
     Json json = describe(run->info());
-    json["first"] = std::ranges::find(present, StepState::kThere) - present.begin();
-    json["last"] = std::ssize(present) - 1;
+    json["published"] = present.size();
+    json["kept"] = kept_ranges(present);
     return json_text(json);
   });
 }

@@ -9,7 +9,11 @@ namespace tp::dashboard {
 
 using Query = std::multimap<std::string, std::string>;
 
-// name, run: the declaration, and the positions of the first and last published steps.
+// As text, since JavaScript would round it. A query that has a `uid` is never answered from a namesake.
+std::string uid_text(const RunId& run);
+
+// name, run: the declaration, how many steps are published, and the first and last position of each
+// stretch of them that is not deleted.
 Result<std::string> run_json(const Reader& reader, const Query& query);
 // name, run, index: a step's statistics and analyses.
 Result<std::string> step_json(const Reader& reader, const Query& query);

@@ -20,7 +20,8 @@ namespace tp {
 class Helper::Parts {
  public:
   Parts(HelperConfig config, const HelperEnv& env)
-      : workers_(env.workers, env.store),
+      : network_(env.network),
+        workers_(env.workers, env.store),
         node_({config.id, Incarnation{env.loop.random()}, config.address, config.domain}, env.loop,
               env.network, env.kv, workers_, workers_.gate()),
         proof_(node_, workers_),
@@ -74,6 +75,8 @@ class Helper::Parts {
     report.backlogs = node_.traffic.backlogs(now);
     report.senders = health_desk_.senders();
     report.id = node_.self.id;
+    for (const Stranger& peer : network_.strangers())
+      report.refused.push_back({peer.host, peer.wire_version});
     for (const auto& [event, count] : node_.counters) report.counters.emplace(event, count);
     const Credit& credit = intake_.credit();
     report.gauges = {{"pieces_waiting", credit.waiting()},
@@ -132,6 +135,7 @@ class Helper::Parts {
     node_.loop.post(std::move(done));
   }
 
+  const Network& network_;
   HeldWorkers workers_;
   Node node_;
   StoreProof proof_;

@@ -89,7 +89,7 @@ struct RunStatus {
   std::optional<uint64_t> complete_steps;
   bool settling = false;  // Its last members still try to publish those.
   bool closed = false;
-  std::optional<uint64_t> sequence;  // Tells it from an earlier run of its name.
+  std::optional<uint64_t> sequence;  // About the time of its declaration, in Unix ms.
   MSGPACK_DEFINE(declaration, published, open_step_count, open_steps, complete_steps, settling, closed,
                  sequence)
 };
@@ -181,6 +181,13 @@ struct SenderState {
   MSGPACK_DEFINE(last, silent_ms)
 };
 
+// A Stranger that the helper has met.
+struct RefusedPeer {
+  std::string host;
+  uint8_t wire_version = 0;
+  MSGPACK_DEFINE(host, wire_version)
+};
+
 struct HelperReport {
   std::map<std::string, uint64_t> counters;  // Events since the helper started.
   std::map<std::string, double> gauges;      // Queue and memory now.
@@ -189,7 +196,8 @@ struct HelperReport {
   std::vector<RunBacklog> backlogs;
   HelperId id;
   std::vector<SenderState> senders;
-  MSGPACK_DEFINE(counters, gauges, runs, clock_ms, backlogs, id, senders)
+  std::vector<RefusedPeer> refused;
+  MSGPACK_DEFINE(counters, gauges, runs, clock_ms, backlogs, id, senders, refused)
 };
 
 // About the helper that is asked.

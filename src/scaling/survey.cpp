@@ -36,7 +36,10 @@ Result<Survey> Surveyor::take() {
   Result<PoolStatus> pool = client_->pool_status();
   if (!pool || !pool->doubt.empty()) {
     if (const Result<PoolFile> file = read_operator_file(file_)) {
-      if (!pool) client_ = std::make_unique<AdminClient>(*file);
+      // It may be another pool by now. The helpers of this one may outlive its seeds, and are not forgotten.
+      if (file->credentials.key != client_->pool().credentials.key ||
+          file->etcd_endpoints != client_->pool().etcd_endpoints)
+        client_ = std::make_unique<AdminClient>(*file);
       client_->set_seeds(file->seeds);
     }
   }

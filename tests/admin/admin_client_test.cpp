@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
 #include <thread>
 
 namespace tp {
@@ -29,6 +30,21 @@ class AdminClientTest : public testing::Test {
     networks_.pop_back();
   }
 
+  // Its machine accepts connections, and nothing more.
+  void add_paused_helper() {
+    EventLoop::Listening listening = paused_loop_->listen("127.0.0.1:0", pool.credentials.key).value();
+    pool.seeds.push_back(fmt::format("127.0.0.1:{}", listening.port));
+    networks_.push_back(std::move(listening.network));
+  }
+
+  template <class... Request>
+  static void answer_plainly(Rpc& helper) {
+    const auto answer = []<class One>(const One&, const Caller& caller) {
+      caller.reply(typename One::Reply());
+    };
+    (helper.serve<Request>(Access::kPoolKey, answer), ...);
+  }
+
   static void answer_with_view(Rpc& helper, int64_t view, const std::string& doubt = "") {
     helper.serve<GetPoolStatus>(Access::kPoolKey, [view, doubt](GetPoolStatus, const Caller& caller) {
       caller.reply(PoolStatus{.view = view, .doubt = doubt});
@@ -44,6 +60,7 @@ class AdminClientTest : public testing::Test {
 
  private:
   std::unique_ptr<EventLoop> loop_ = EventLoop::create();
+  std::unique_ptr<EventLoop> paused_loop_ = EventLoop::create();
   std::vector<std::unique_ptr<Network>> networks_;
   std::vector<std::unique_ptr<Rpc>> helpers_;
   std::thread thread_;
@@ -58,6 +75,42 @@ TEST_F(AdminClientTest, PassesOverForeignSilentAndDeadHelpers) {
   AdminClient client = start();
   EXPECT_EQ(client.pool_status().value().view, 7);
   EXPECT_EQ(client.pool_status().value().view, 7);
+}
+
+TEST_F(AdminClientTest, EveryKindOfRequestReachesTheOneHelperThatIsAwake) {
+  for (int i = 0; i < 127; ++i) add_paused_helper();
+  Rpc& awake = add_helper();
+  answer_with_view(awake, 7);
+  answer_plainly<ListLeftRuns, GetRunStatus, CheckServices, CloseRun, ForgetHelper>(awake);
+  const AdminClient client = start();
+  const std::vector<std::function<bool(AdminClient&)>> requests{
+      [](AdminClient& one) { return one.pool_status().has_value(); },
+      [](AdminClient& one) {
+        std::vector<RunSummary> runs;
+        return one.add_left_runs(runs, "").has_value();
+      },
+      [](AdminClient& one) {
+        return one.run_statuses({{"jet", "0"}}).front().has_value();
+      },
+      [](AdminClient& one) { return one.check_services().has_value(); },
+      [](AdminClient& one) {
+        return one.close_run({"jet", "0"}).has_value();
+      },
+      [](AdminClient& one) { return one.forget_helper("h1").has_value(); }};
+  std::vector<std::future<bool>> answered;
+  answered.reserve(requests.size());
+  for (const auto& request : requests)
+    answered.push_back(std::async(std::launch::async, [&] { return request(*client.copy()); }));
+  for (size_t i = 0; i < answered.size(); ++i) EXPECT_TRUE(answered[i].get()) << i;
+}
+
+TEST_F(AdminClientTest, AHelpersOwnWordsAreReportedRatherThanADeadSeed) {
+  add_helper().serve<GetRunStatus>(Access::kPoolKey, [](const GetRunStatus&, const Caller& caller) {
+    caller.refuse({Code::kUnavailable, "the store does not answer"});
+  });
+  add_dead_helper();
+  EXPECT_EQ(start().run_statuses({{"jet", "0"}}).front().error().message,
+            pool.seeds[0] + ": the store does not answer");
 }
 
 TEST_F(AdminClientTest, PassesOverHelpersThatHaveLostEtcd) {

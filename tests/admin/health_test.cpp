@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/alerts.hpp"
 #include "node/sender_log.hpp"
 #include "node/traffic.hpp"
 
@@ -157,6 +158,28 @@ TEST(Health, AHelperThatDoesNotAnswerIsAnAlertWhateverEtcdLastSaid) {
   const HelperReport ailing{.gauges = {{"disk_failing", 1}}};
   EXPECT_THAT(pool_alerts(pool, {HelperReport(), ailing, std::nullopt}, ServiceHealth()),
               ElementsAre("1 helper with a failing disk, to be replaced: h2"));
+}
+
+TEST(Health, ARunThatLacksBlocksStaysAnAlertOnceItsWritersHaveGoneUntilItIsClosed) {
+  const Result<RunStatus> status = RunStatus{.open_steps = {{0, 3, {3}}, {1, 3, {3}}}, .complete_steps = 0};
+  const RunHealth health = judge({.id = kJet.id}, {}, &status);
+  EXPECT_LT(health.state, Condition::kRunning);
+  EXPECT_THAT(health.troubles, ElementsAre(HasSubstr("step 0 lacks 1 block")));
+  EXPECT_THAT(judge({.id = kJet.id, .closed = true}, {}, &status).troubles, testing::IsEmpty());
+}
+
+TEST(Health, BlocksOnOneDiskAFullStoreAndRefusedProgramsAreAlerts) {
+  const PoolStatus pool{.helpers = {{.id = "h1"}, {.id = "h2"}}};
+  const auto alerts = [&](const HelperReport& report) {
+    return pool_alerts(pool, {report, report}, ServiceHealth());
+  };
+  EXPECT_THAT(alerts({.gauges = {{"exposed_bytes", 6e8}, {"exposed_seconds", 0.2}}}), testing::IsEmpty());
+  EXPECT_THAT(alerts({.gauges = {{"exposed_bytes", 6e8}, {"exposed_seconds", 3}}}),
+              ElementsAre(HasSubstr("1.2 GB of saved blocks have had no second copy for up to 3 s")));
+  EXPECT_THAT(alerts({.gauges = {{"store_full", 1}}}), ElementsAre(HasSubstr("The store is full")));
+  EXPECT_THAT(alerts({.refused = {{"10.0.0.2", 3}, {"10.0.0.1", 3}, {"10.0.0.9", 200}}}),
+              ElementsAre(testing::ContainsRegex("an earlier release.* version 3,.*: 10.0.0.1 10.0.0.2$"),
+                          testing::ContainsRegex("a later release.* version 200,.*: 10.0.0.9$")));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
-"""Ranks and helpers of the first release speak wire version 1."""
+"""Ranks and helpers of different releases. The first release speaks wire version 1."""
 
+import contextlib
 import re
 import socket
 import socketserver
@@ -8,32 +9,55 @@ import threading
 import pytest
 
 import tidepool
+from support.build import ROOT
+from support.dashboard import running_dashboard
+from support.processes import wait_until
 
 FIELDS = {"u": tidepool.Field((1,), "float32", 1, lossless=True)}
+VERSION = int(re.findall(r"kWireVersion = (\d+)", (ROOT / "src/env/wire_version.hpp").read_text())[0])
 
 
-class OldHelper(socketserver.StreamRequestHandler):
-    def handle(self):
-        self.rfile.read(8)
-        self.wfile.write(b"TIDEPL!\x01")
-        self.rfile.read(33)
+@contextlib.contextmanager
+def helper_of_version(version, port=0):
+    """Gives its port."""
+    class Helper(socketserver.StreamRequestHandler):
+        def handle(self):
+            with contextlib.suppress(ConnectionError):
+                self.rfile.read(8)
+                self.wfile.write(b"TIDEPL!" + bytes([version]))
+                self.rfile.read(33)
+
+    class Server(socketserver.ThreadingTCPServer):
+        allow_reuse_address = True
+
+    with Server(("127.0.0.1", port), Helper) as server:
+        threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
+        try:
+            yield server.server_address[1]
+        finally:
+            server.shutdown()
 
 
 @pytest.mark.parametrize("uplink", ["shared", "private"])
 def test_a_rank_is_told_at_once_that_the_helpers_are_old(shared_pool, tmp_path, uplink):
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), OldHelper) as server:
-        threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
-        seeds = f'seeds = ["127.0.0.1:{server.server_address[1]}"]'
+    with helper_of_version(1) as port:
+        seeds = f'seeds = ["127.0.0.1:{port}"]'
         (tmp_path / "pool.toml").write_text(re.sub(r"seeds = \[[^]]*]", seeds, shared_pool.file.read_text()))
         with tidepool.connect(tmp_path, uplink=uplink) as client:
-            with pytest.raises(tidepool.Denied, match="wire version 1 and this program version 3"):
+            with pytest.raises(tidepool.Denied, match=f"1 and this program version {VERSION}.* earlier"):
                 client.open("jet", fields=FIELDS)
-        server.shutdown()
 
 
-def test_a_helper_gives_an_old_rank_its_version_and_hangs_up(shared_pool):
-    """From which that rank makes the same error."""
-    host, port = shared_pool.helpers()[0]["address"].split(":")
+def test_a_helper_gives_an_old_rank_its_version_and_tells_the_operator(pool):
+    """The rank makes its error from that version."""
+    helper = pool.helpers()[0]
+    host, port = helper["address"].split(":")
+    assert pool.status()["healthy"]
     with socket.create_connection((host, int(port)), timeout=30) as link, link.makefile("rb") as answer:
         link.sendall(b"TIDEPL?\x01" + bytes(33))
-        assert answer.read() == b"TIDEPL!\x03"
+        assert answer.read() == b"TIDEPL!" + bytes([VERSION])
+    alert, = pool.status()["alerts"]
+    assert "an earlier release" in alert and "wire version 1," in alert and alert.endswith(": 127.0.0.1")
+    assert "wire version 1" in (pool.dir / f"logs/{helper['id']}.log").read_text()
+    with running_dashboard(pool.file) as dashboard:
+        wait_until(lambda: dashboard.metric("refused_hosts", wire_version="1") == [1])

@@ -22,7 +22,7 @@ TEST(Board, MarksFollowHelpersAndFadeOnceTheyHaveLeft) {
   survey.pool.helpers[1].state = HelperState::kDraining;
   board.take(survey, 0);
   EXPECT_EQ(board.marks(), (std::map<HelperId, std::string>{{"h0", "05m"}, {"h1", " 9d"}}));
-  EXPECT_EQ(board.samples()[1].raw_bytes_per_second, 3200);
+  EXPECT_EQ(board.samples()[1].raw_bytes_per_second.known(), 3200);
 
   for (size_t i = 0; i < kSamplesKept; ++i) board.take(survey_at(6s + 2s * i, {report_of(1, 4)}), 0);
   EXPECT_EQ(board.marks(), (std::map<HelperId, std::string>{{"h0", std::string(kSamplesKept, '0')}}));
@@ -37,7 +37,7 @@ TEST(Board, NoStallFallsBetweenTwoLooksAndEachIsChartedOnce) {
     HelperReport report{.runs = helper.totals(now), .clock_ms = TrafficLog::clock_ms(now)};
     report.senders = {{{1, 1, {{kJet, waited_ms, cause}}}}};
     board.take(survey_at(time, {report}), 0);
-    return board.samples().back().stall_seconds;
+    return board.samples().back().stall_seconds.known();
   };
   const auto figures = [&] { return board.runs().at(kJet).figures; };
   helper.saved(kJet, 1, 9s, Instant(100s));
@@ -136,14 +136,20 @@ TEST(Board, AVolumeStartsAtTheFirstStatusAndIsLeftOutWhileItIsKnownToBeLow) {
   EXPECT_THAT(metrics_text(board), HasSubstr("run_blocks_total{simulation=\"jet\",run=\"0\"} 8\n"));
 }
 
-TEST(Board, ANamesakeIsCountedFromItsOwnFirstStep) {
+TEST(Board, ANamesakeTakesTheOldRunsPlaceAndNoneOfItsFigures) {
+  const RunId namesake{kJet.name, kJet.run, RunUid{7}};
   Board board;
-  board.take(survey_at(0s, {}), 0);
+  board.take(survey_at(0s, {report_of(0, 0)}), 0);
   board.take(kJet, RunStatus{.published = 5, .sequence = 1});
   board.take(kJet, RunStatus{.published = 7, .sequence = 1});
   const RunBoard old = board.runs_to_count().at(0);
-  board.take(kJet, RunStatus{.published = 9, .sequence = 2});
+  scaling::Survey survey = survey_at(2s, {report_of(0, 4)});
+  survey.pool.runs = {{.id = namesake}};
+  board.take(survey, 0);
+  board.take(namesake, RunStatus{.published = 9, .sequence = 2});
   board.take(old, Volume{.next_step = 7, .blocks = 8});
+  ASSERT_THAT(board.runs(), testing::ElementsAre(testing::Key(namesake)));
+  EXPECT_EQ(board.runs().at(namesake).totals.blocks, 0);
   EXPECT_EQ(board.runs_to_count().at(0).volume.value().next_step, 0);
   EXPECT_THAT(metrics_text(board), HasSubstr("run_blocks_total{simulation=\"jet\",run=\"0\"} 0\n"));
 }
@@ -185,6 +191,44 @@ TEST(Board, APoolThatDoesNotAnswerKeepsItsPageAndLosesItsMetrics) {
   EXPECT_EQ(json["error"], "no answer");
   EXPECT_EQ(json["helpers"][0]["marks"], "0 ");
   EXPECT_EQ(json["samples"][1]["outage"], "the pool did not answer");
+  for (const char* figure : {"active", "bytes_per_s", "stall_s", "lag_s", "backlog"})
+    EXPECT_TRUE(json["samples"][1][figure].is_null()) << figure;
+}
+
+TEST(Board, AFigureThatIsUnknownIsNotZero) {
+  Board board;
+  const auto last_sample = [&] { return nlohmann::json::parse(pool_json(board))["samples"].back(); };
+  scaling::Survey survey = survey_at(0s, {HelperReport(), std::nullopt, std::nullopt});
+  survey.pool.runs[0].ledger = {"h0", "h1", "h2"};
+  board.take(survey, 0);
+  for (const char* figure : {"bytes_per_s", "stall_s", "lag_s", "backlog"})
+    EXPECT_TRUE(last_sample()[figure].is_null()) << figure;
+  EXPECT_THAT(metrics_text(board), testing::Not(HasSubstr("stall_seconds")));
+
+  survey.when += 2s;
+  survey.reports[0]->senders = {{{1, 1, {{kJet, 3000, "no ledger"}}}}};
+  board.take(survey, 0);
+  EXPECT_EQ(last_sample()["stall_s"], 3);
+  EXPECT_THAT(last_sample()["partial"], testing::Contains("stall_s"));
+  EXPECT_EQ(last_sample()["bytes_per_s"], 0);
+}
+
+TEST(Board, InAStoreOutageEndedRunsAreNoAlertsAndTheStallComesFirst) {
+  const RunId ended{"a", "0"};
+  const RunId crashed{"b", "0"};
+  Board board;
+  scaling::Survey survey = survey_at(0s, {HelperReport(), HelperReport()});
+  survey.pool.runs = {{.id = ended, .closed = true}, {.id = crashed}, {.id = kJet, .ledger = {"h0", "h1"}}};
+  survey.reports[0]->senders = {{{1, 1, {{kJet, 9000, "no room"}}}}};
+  board.take(survey, 0);
+  board.take(crashed, RunStatus{.open_steps = {{0, 3, {3}}}, .complete_steps = 0});
+  board.take(ServiceHealth{.store_error = "away"});
+  for (const RunId& run : {ended, crashed}) board.take(run, fail(Code::kUnavailable, "away"));
+  EXPECT_THAT(board.alerts(), testing::ElementsAre(HasSubstr("The store takes no writes"),
+                                                   HasSubstr("jet, run 0: ranks have waited 9 s"),
+                                                   HasSubstr("b, run 0: its writers have gone")));
+  board.take(ServiceHealth());
+  EXPECT_THAT(board.alerts(), testing::Contains("a, run 0: its ledger cannot be read: away"));
 }
 
 }  // namespace

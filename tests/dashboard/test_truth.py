@@ -49,7 +49,7 @@ def status_when(pool, condition):
 
 
 def worst(dashboard, figure):
-    return max(sample[figure] for sample in dashboard.pool()["samples"])
+    return max(sample[figure] or 0 for sample in dashboard.pool()["samples"])
 
 
 def assert_marked_in_every_chart(browser):
@@ -90,7 +90,7 @@ def test_blocked_ranks_show_with_their_wait_and_its_cause(make_pool, browser, tm
         assert waited == pytest.approx(measured["stall"]["max_s"], abs=0.1 + measured["latest_start_s"])
         wait_until(lambda: worst(dashboard, "stall_s") == waited)
         assert dashboard.metric("run_worst_stall_seconds") == [waited]
-        causes = [sample["stall_cause"] for sample in dashboard.pool()["samples"] if sample["stall_s"] > 2]
+        causes = [one["stall_cause"] for one in dashboard.pool()["samples"] if (one["stall_s"] or 0) > 2]
         assert any("staging space" in cause for cause in causes)
         await_text(browser, "#tiles", f"Worst stall, last minute\n{float(f'{waited:.2g}'):g} s")
 
@@ -208,7 +208,7 @@ def test_a_new_dashboard_shows_a_run_that_left_the_pool_with_blocks_missing(make
     save(open_run(pool.file), 0, [0, 1])
     wait_until(lambda: not json.loads(pool.run("status", "--json", "--brief").stdout)["simulations"])
     status = pool.status()
-    assert run_in(status)["state"] == "incomplete" and status["healthy"]
+    assert run_in(status)["state"] == "incomplete" and not status["healthy"]
     with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
         shown, = dashboard.pool()["runs"]
         assert (shown["state"], shown["open"][0]["missing"]) == ("incomplete", "rho 2-3")

@@ -96,7 +96,7 @@ def test_the_stall_grows_while_all_helpers_but_one_are_paused(make_pool, start_r
         run = run_of(pool)
         assert run["state"] == "blocked" and asked - 2 < run["stall_s"] < time.monotonic() - began
         assert "blocked" in text_of(browser, "#runs") and "In trouble\n1" in text_of(browser, "#tiles")
-        during = {sample["stall_cause"] for sample in dashboard.pool()["samples"] if sample["stall_s"] > 4}
+        during = {one["stall_cause"] for one in dashboard.pool()["samples"] if (one["stall_s"] or 0) > 4}
         asleep = " ".join(sorted(set(ledger) - {awake["id"]}))
         assert during == {f"jet: members of the run's ledger do not answer: {asleep}"}
 
@@ -106,7 +106,7 @@ def test_the_stall_grows_while_all_helpers_but_one_are_paused(make_pool, start_r
         print(2, file=rank.stdin)
         assert rank.stdout.readline() == "2\n"
         wait_until(lambda: shown()["state"] == "running" and shown()["stall_s"] < 2)
-        longest = max(dashboard.pool()["samples"], key=lambda sample: sample["stall_s"])
+        longest = max(dashboard.pool()["samples"], key=lambda sample: sample["stall_s"] or 0)
         assert run["stall_s"] <= longest["stall_s"] < waited + 0.5 and longest["stall_cause"] in during
 
 

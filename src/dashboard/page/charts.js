@@ -11,10 +11,18 @@ function axisTop(value) {
   return Math.ceil(value / unit) * unit;
 }
 
-// `bars` and `line` each have a sample's `key`, the `least` top of an axis, a `text` for values, and a `tone`.
-function draw(id, samples, { bars, line, partial }, describe) {
+// "stall 3 s", "stall at least 3 s" or "stall unknown".
+function describe(sample, { key, name, text }) {
+  if (sample[key] === null) return `${name} unknown`;
+  return `${name} ${sample.partial.includes(key) ? "at least " : ""}${text(sample[key])}`;
+}
+
+// `bars` and `line` each have a sample's `key`, a `name`, the `least` top of an axis, a `text` for values, and a `tone`.
+// A figure that is unknown has a grey column instead of its bar, and a gap in its line.
+function draw(id, samples, { bars, line }, more = () => "") {
+  const figures = line ? [bars, line] : [bars];
   const { pen, width, height, column, label, x } = plotOn(byId(id), samples,
-    (i) => [...describe(samples[i]), partial && samples[i].has_unknowns && "some runs' figures are unknown"]);
+    (i) => [...figures.map((figure) => describe(samples[i], figure)), more(samples[i])]);
   const y = (share) => TOP + height * (1 - share);
   const topOf = ({ key, least }) => axisTop(Math.max(least, ...samples.map((sample) => sample[key] * 1.05)));
   const [barsTop, lineTop] = [topOf(bars), line && topOf(line)];
@@ -26,16 +34,22 @@ function draw(id, samples, { bars, line, partial }, describe) {
   }
   samples.forEach((sample, i) => {
     const value = sample[bars.key];
+    const [left, right] = [Math.round(x(i)), Math.round(x(i + 1))];
     pen.fillStyle = colour("dim");
-    if (partial && sample.has_unknowns) pen.fillRect(x(i), TOP - 5, column, 3);
+    if (figures.some(({ key }) => sample.partial.includes(key))) pen.fillRect(left, TOP - 5, right - left, 3);
+    pen.fillStyle = colour("unknown");
+    if (value === null) return pen.fillRect(left, TOP, right - left, height + 1);
     pen.fillStyle = colour(value > bars.limit ? "blocked" : bars.tone);
     pen.fillRect(x(i), y(0), column > 4 ? column - 1 : column, value && -Math.max(1, (height * value) / barsTop));
   });
   if (!line) return;
   pen.beginPath();
   samples.forEach((sample, i) => {
-    pen.lineTo(x(i), y(sample[line.key] / lineTop));
-    pen.lineTo(x(i + 1), y(sample[line.key] / lineTop));
+    if (sample[line.key] === null) return;
+    const level = y(sample[line.key] / lineTop);
+    if (samples[i - 1]?.[line.key] === null) pen.moveTo(x(i), level);
+    pen.lineTo(x(i), level);
+    pen.lineTo(x(i + 1), level);
   });
   pen.strokeStyle = colour(line.tone);
   pen.lineWidth = 2;
@@ -45,16 +59,14 @@ function draw(id, samples, { bars, line, partial }, describe) {
 export function showCharts(samples) {
   const perSecond = (count) => `${bytes(count)}/s`;
   draw("stall-chart", samples, {
-    bars: { key: "stall_s", least: 0.1, text: seconds, tone: "intake", limit: LONG_STALL_S },
-    partial: true,
-  }, (sample) => [sample.stall_s && `stall ${seconds(sample.stall_s)}`, sample.stall_cause]);
+    bars: { key: "stall_s", name: "stall", least: 0.1, text: seconds, tone: "intake", limit: LONG_STALL_S },
+  }, (sample) => sample.stall_cause);
   draw("lag-chart", samples, {
-    bars: { key: "lag_s", least: 0.1, text: seconds, tone: "intake" },
-    line: { key: "backlog", least: 4, text: String, tone: "draining" },
-    partial: true,
-  }, (sample) => [sample.lag_s && `lag ${seconds(sample.lag_s)}`, `backlog ${sample.backlog}`]);
+    bars: { key: "lag_s", name: "lag", least: 0.1, text: seconds, tone: "intake" },
+    line: { key: "backlog", name: "backlog", least: 4, text: String, tone: "draining" },
+  });
   draw("chart", samples, {
-    bars: { key: "bytes_per_s", least: 2e6, text: perSecond, tone: "intake" },
-    line: { key: "active", least: 4, text: String, tone: "size" },
-  }, (sample) => [`${sample.active} active helpers`, perSecond(sample.bytes_per_s)]);
+    bars: { key: "bytes_per_s", name: "intake", least: 2e6, text: perSecond, tone: "intake" },
+    line: { key: "active", name: "active helpers", least: 4, text: String, tone: "size" },
+  });
 }

@@ -9,6 +9,34 @@ export function element(tag, className, ...children) {
   return made;
 }
 
+// Gives `parent` these children, but keeps every node and every letter that is there already. So a refresh leaves a
+// selection of text, the focus and an open <details> as they were.
+export function update(parent, ...children) {
+  const wanted = [...element("div", "", ...children).childNodes];
+  wanted.forEach((node, i) => (parent.childNodes[i] ? change(parent.childNodes[i], node) : parent.append(node)));
+  while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
+}
+
+function change(old, node) {
+  if (old.nodeName !== node.nodeName || node.nodeName === "IMG") return old.replaceWith(node);
+  if (node.nodeType === Node.TEXT_NODE) return changeText(old, node.data);
+  for (const name of new Set([...old.getAttributeNames(), ...node.getAttributeNames()])) {
+    if (name === "open" || old.getAttribute(name) === node.getAttribute(name)) continue;
+    if (node.hasAttribute(name)) old.setAttribute(name, node.getAttribute(name));
+    else old.removeAttribute(name);
+  }
+  update(old, ...node.childNodes);
+}
+
+function changeText(old, text) {
+  if (old.data === text) return;
+  const most = Math.min(old.length, text.length);
+  let [head, tail] = [0, 0];
+  while (head < most && old.data[head] === text[head]) head++;
+  while (head + tail < most && old.data.at(-1 - tail) === text.at(-1 - tail)) tail++;
+  old.replaceData(head, old.length - head - tail, text.slice(head, text.length - tail));
+}
+
 export function fact(name, value, className) {
   return element("div", "", element("dt", "", name), element("dd", className, value));
 }

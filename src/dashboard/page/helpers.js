@@ -1,6 +1,6 @@
 // Each helper over time. It is a canvas, so a thousand helpers cost no elements.
 
-import { byId, element } from "./elements.js";
+import { byId, element, update } from "./elements.js";
 import { BOTTOM, LEFT, TOP, colour, plotOn } from "./plot.js";
 
 const MARKS = {
@@ -47,7 +47,7 @@ function describe(helper, index) {
 export function showHelpers(pool) {
   drawTimeline(pool);
   const unwell = pool.helpers.filter((helper) => helper.marks.at(-1) in MARKS);
-  byId("unwell").replaceChildren(...unwell.map((helper) => {
+  update(byId("unwell"), ...unwell.map((helper) => {
     const [tone, state] = MARKS[helper.marks.at(-1)];
     return element("li", `chip ${tone}`, `${helper.id} ${state}`);
   }));

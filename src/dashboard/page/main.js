@@ -1,37 +1,42 @@
 import { getJson, hasKey, keepKey, takeKeyFromAddress } from "./api.js";
 import { LONG_STALL_S, showCharts } from "./charts.js";
-import { byId, bytes, element, fact, recall, remember, seconds } from "./elements.js";
+import { byId, bytes, element, fact, recall, remember, seconds, update } from "./elements.js";
 import { showHelpers } from "./helpers.js";
-import { keyOf, needsAttention, runsToShow, showChosenRun, showRuns } from "./runs.js";
+import { nameOf, needsAttention, runsToShow, showChosenRun, showRuns } from "./runs.js";
 import { showSteps } from "./steps.js";
 
 const REFRESH_MS = 2000;
 const LATE_MS = 1500;  // The dashboard answers from memory.
 const RECENT_MS = 60000;
 let pool = null;
-let chosenKey = recall("run");
+let chosenName = recall("run");  // It outlasts a filter that hides the run, and a while in which it is not listed.
+let shownName = null;
 
-function showTiles({ samples, helpers, runs, etcd, store }) {
+function showTiles({ samples, helpers, runs, etcd, store, services_checked }) {
   const troubled = runs.filter(needsAttention).length;
   const recent = samples.filter((sample) => sample.unix_ms > samples.at(-1).unix_ms - RECENT_MS);
   const stall = Math.max(0, ...recent.map((sample) => sample.stall_s), ...runs.map((run) => run.worst_stall_s));
   const sum = (list, key) => list.reduce((total, item) => total + (item[key] ?? 0), 0);
-  const service = (name, { ok, members_error }) =>
-    fact(name, ...(!ok ? ["failing", "bad"] : members_error ? ["degraded", "warning"] : ["ok", "good"]));
+  const service = (name, { ok, members_error }) => {
+    if (!services_checked) return fact(name, "unknown", "warning");
+    return fact(name, ...(!ok ? ["failing", "bad"] : members_error ? ["degraded", "warning"] : ["ok", "good"]));
+  };
   const unsure = runs.some((run) => run.stall_unknown);
   const worst = unsure ? (stall > LONG_STALL_S ? `≥ ${seconds(stall)}` : "unknown") : stall ? seconds(stall) : "–";
-  const backlog = samples.at(-1).backlog;
-  const backlogUnsure = runs.some((run) => run.backlog === null && needsAttention(run));
-  byId("tiles").replaceChildren(
+  const { backlog, partial } = samples.at(-1);
+  const metered = recent.filter((sample) => sample.bytes_per_s !== null);
+  const staged = bytes(sum(helpers, "staged_bytes"));
+  const isUnheard = helpers.some((helper) => "ms".includes(helper.marks.at(-1)));
+  update(byId("tiles"),
     service("etcd", etcd),
     service("Store", store),
     fact("Active helpers", samples.at(-1).active),
     fact("Running", runs.filter((run) => run.running).length),
     fact("In trouble", troubled, troubled ? "warning" : ""),
     fact("Worst stall, last minute", worst, unsure || stall > LONG_STALL_S ? "warning" : ""),
-    fact("Backlog, steps", !backlogUnsure ? backlog : backlog ? `≥ ${backlog}` : "unknown"),
-    fact("Intake, last minute", `${bytes(sum(recent, "bytes_per_s") / recent.length)}/s`),
-    fact("Staged", bytes(sum(helpers, "staged_bytes"))),
+    fact("Backlog, steps", backlog === null ? "unknown" : partial.includes("backlog") ? `≥ ${backlog}` : backlog),
+    fact("Intake, last minute", metered.length ? `${bytes(sum(metered, "bytes_per_s") / metered.length)}/s` : "unknown"),
+    fact("Staged", isUnheard ? `≥ ${staged}` : staged),
   );
 }
 
@@ -42,13 +47,15 @@ function showPictures() {
 
 function showSimulations() {
   const runs = runsToShow(pool.runs);
-  const chosen = runs.find((run) => keyOf(run) === chosenKey) ?? runs[0];
+  const named = (name) => runs.find((run) => nameOf(run) === name);
+  const chosen = named(chosenName) ?? named(shownName) ?? runs[0];
   showRuns(runs, pool.run_count, chosen, (run) => {
-    chosenKey = keyOf(run);
+    chosenName = nameOf(run);
     showSimulations();
   });
-  if (chosen) chosenKey = keyOf(chosen);
-  remember("run", chosenKey);
+  if (chosen) shownName = nameOf(chosen);
+  chosenName ??= shownName;
+  remember("run", chosenName);
   showChosenRun(chosen);
   showSteps(chosen);
 }
@@ -56,9 +63,9 @@ function showSimulations() {
 // While `stale`, nothing is known of the present, so the tiles claim nothing and the tables are dimmed.
 function showAlerts(alerts, stale) {
   const notice = byId("notice");
-  const same = alerts.length === notice.children.length && alerts.every((text, i) => text === notice.children[i].textContent);
-  if (!same) notice.replaceChildren(...alerts.map((text) => element("li", "", text)));
+  update(notice, ...alerts.map((text) => element("li", "", text)));
   notice.hidden = alerts.length === 0;
+  byId("calm").hidden = alerts.length > 0 || stale;
   document.body.classList.toggle("stale", stale);
   if (stale) byId("tiles").replaceChildren();
 }

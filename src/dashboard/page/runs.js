@@ -1,7 +1,7 @@
 // The table of simulations, and the steps that the chosen one waits for.
 
 import { LONG_STALL_S } from "./charts.js";
-import { bars, byId, bytes, element, ratio, seconds } from "./elements.js";
+import { bars, byId, bytes, element, ratio, seconds, update } from "./elements.js";
 
 const LULL_S = 5;
 const TONES = {
@@ -9,7 +9,8 @@ const TONES = {
   incomplete: "warning", running: "good",
 };
 
-export const keyOf = (run) => JSON.stringify([run.name, run.run]);
+export const nameOf = (run) => JSON.stringify([run.name, run.run]);
+export const keyOf = (run) => JSON.stringify([run.name, run.run, run.uid]);  // Tells it from a namesake.
 export const needsAttention = (run) => run.troubles.length > 0;
 
 // Those that pass the filter, in order.
@@ -17,7 +18,9 @@ export function runsToShow(runs) {
   const filter = byId("filter").value.toLowerCase();
   const passing = runs.filter((run) => `${run.name} ${run.run} ${run.owner}`.toLowerCase().includes(filter));
   const { compare } = new Intl.Collator("en", { numeric: true });
-  return passing.sort((a, b) => a.rank - b.rank || compare(a.name, b.name) || compare(b.run, a.run));
+  const hasLeftBlocks = (run) => run.state === "closed" && run.open.length > 0;
+  return passing.sort((a, b) => needsAttention(b) - needsAttention(a) || a.rank - b.rank ||
+    hasLeftBlocks(b) - hasLeftBlocks(a) || compare(a.name, b.name) || compare(b.run, a.run));
 }
 
 function cellsOf(run) {
@@ -35,7 +38,16 @@ function cellsOf(run) {
   ];
 }
 
-// Rows are kept from one refresh to the next, and with them the keyboard's focus.
+// Moving a row would take the focus or a selection from it, so such a row lets the others pass.
+function place(body, row, i) {
+  const isHeld = row.isConnected && (row.contains(document.activeElement) || getSelection().containsNode(row, true));
+  while (body.children[i] !== row) {
+    if (isHeld) body.append(body.children[i]);
+    else body.insertBefore(row, body.children[i] ?? null);
+  }
+}
+
+// Rows are kept from one refresh to the next.
 export function showRuns(shown, total, chosen, choose) {
   const body = byId("runs");
   const old = new Map([...body.children].map((row) => [row.dataset.key, row]));
@@ -45,11 +57,11 @@ export function showRuns(shown, total, chosen, choose) {
     row.dataset.key = keyOf(run);
     row.onpointerdown = () => choose(run);
     row.onkeydown = (event) => event.key === "Enter" && choose(run);
-    row.replaceChildren(...cellsOf(run));
-    if (body.children[i] !== row) body.insertBefore(row, body.children[i] ?? null);
+    update(row, ...cellsOf(run));
+    place(body, row, i);
   });
   while (body.children.length > shown.length) body.lastChild.remove();
-  byId("run-count").textContent = shown.length === total ? total : `${shown.length} of ${total}`;
+  update(byId("run-count"), shown.length === total ? total : `${shown.length} of ${total}`);
 }
 
 function openStep(step) {
@@ -69,13 +81,13 @@ export function showChosenRun(run) {
   }
   const facts = [`run ${run.run}`, run.owner && `user ${run.owner}`,
     `at least ${bytes(run.raw_bytes)} taken in`, run.ledger.length ? `ledger on ${run.ledger.join(" ")}` : "ledger in the store"];
-  byId("run-name").textContent = run.name;
-  byId("run-facts").textContent = facts.filter(Boolean).join(" · ");
+  update(byId("run-name"), run.name);
+  update(byId("run-facts"), facts.filter(Boolean).join(" · "));
   // Steps that are merely on their way would make the pictures jump about.
   const parts = needsAttention(run) || run.lacking_s > LULL_S || !run.running ? run.open.map(openStep) : [];
   if (parts.length && run.open_count > run.open.length) {
     parts.push(element("p", "dim", `${run.open_count} steps are unpublished in all.`));
   }
-  byId("troubles").replaceChildren(...run.troubles.map((text) => element("li", "", text)));
-  byId("open-steps").replaceChildren(...parts);
+  update(byId("troubles"), ...run.troubles.map((text) => element("li", "", text)));
+  update(byId("open-steps"), ...parts);
 }

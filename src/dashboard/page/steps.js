@@ -1,12 +1,15 @@
 // One published step of the chosen run: its statistics, analyses and pictures.
 
 import { get, getJson } from "./api.js";
-import { bars, byId, bytes, digitsFor, element, fact, figure, ratio, recall, remember } from "./elements.js";
+import { bars, byId, bytes, digitsFor, element, fact, figure, ratio, recall, remember, update } from "./elements.js";
 import { keyOf } from "./runs.js";
 
 const [position, field, follow] = ["position", "field", "follow"].map(byId);
+const LISTING_SHARE = 0.1;  // Of the time. Listing a long run is slow.
 let run;
 let listed = {};  // Whose steps the controls offer.
+let kept = [];  // The first and last index of each stretch of steps that are not deleted.
+let isListingDue = false;
 let shown = "";
 let loading = null;  // The AbortController of the load that is under way.
 
@@ -18,10 +21,11 @@ function statistics(result, units) {
   const deviation = typeof analysis.variance === "number" ? Math.sqrt(analysis.variance) : analysis.variance;
   const digits = digitsFor(analysis.min, analysis.max);
   const value = (name, number, places) => fact(name, withUnits(figure(number, places), units));
+  const [median, error] = [analysis.quantiles, analysis.quantile_errors].map((all) => all?.["0.5"]);
   const facts = [
     value("Minimum", analysis.min, digits), value("Maximum", analysis.max, digits),
     value("Mean", analysis.mean, digits), value("Deviation", deviation, 4),
-    value("Median, about", analysis.quantiles["0.5"], digits - 1),
+    fact("Median", withUnits(error ? `${figure(median, digits)} ± ${figure(error, 2)}` : figure(median, digits), units)),
     fact("Valid cells", analysis.count.toLocaleString("en")),
     fact("Stored", `${bytes(result.stored_bytes)}, ${ratio(result.raw_bytes, result.stored_bytes)}`),
   ];
@@ -65,45 +69,65 @@ async function describeField(query, result, signal) {
   return [statistics(result, units), gallery, ...otherAnalyses(result.analysis)];
 }
 
-// Listing a long run is slow, so it is done once. The pool says how far the run has got since.
+async function list(signal) {
+  const { name, run: id, uid } = run;
+  const [key, began] = [keyOf(run), performance.now()];
+  const described = await getJson("run", { name, run: id, uid }, signal);
+  signal.throwIfAborted();
+  const isNew = listed.key !== key;
+  listed = { ...described, key, uid, until: began + (performance.now() - began) / LISTING_SHARE };
+  if (!isNew) return;
+  field.replaceChildren(...Object.keys(listed.fields).map((text) => new Option(text, text)));
+  const before = recall("step")?.key === key ? recall("step") : { follow: true };
+  if (before.field in listed.fields) field.value = before.field;
+  follow.checked = before.follow;
+  Object.assign(position, { min: 0, max: listed.published, value: before.index });
+}
+
+// The nearest step that is kept, from `index` on in this direction if there is one.
+function nearestKept(index, direction) {
+  if (direction < 0) return Math.min(index, kept.findLast(([first]) => first <= index)?.[1] ?? Infinity);
+  return Math.max(index, kept.find(([, last]) => last >= index)?.[0] ?? -Infinity);
+}
+
+// Steps may be deleted at any time, so the run is listed again and again. The pool says how far it has got since.
 async function updateControls(signal) {
-  const { name, run: id } = run;
-  if (listed.key !== keyOf(run)) {
-    const key = keyOf(run);
-    const described = await getJson("run", { name, run: id }, signal);
+  if (listed.key !== keyOf(run)) await list(signal);
+  if (isListingDue) {
+    isListingDue = false;
+    await list(signal).catch((error) => {
+      if (error.status === 404) throw error;  // What is on show stays true while the store is away.
+    });
     signal.throwIfAborted();
-    listed = { key, ...described };
-    field.replaceChildren(...Object.keys(listed.fields).map((text) => new Option(text, text)));
-    const before = recall("step")?.key === key ? recall("step") : { follow: true };
-    if (before.field in listed.fields) field.value = before.field;
-    follow.checked = before.follow;
-    Object.assign(position, { min: listed.first, max: listed.last, value: before.index });
   }
-  listed.last = Math.max(listed.last, (run.published ?? 0) - 1);
-  Object.assign(position, { min: listed.first, max: listed.last });
-  if (follow.checked) position.value = listed.last;
-  byId("controls").hidden = listed.last < listed.first;
-  byId("previous").disabled = position.valueAsNumber <= listed.first;
-  byId("next").disabled = position.valueAsNumber >= listed.last;
+  kept = run.published > listed.published ? [...listed.kept, [listed.published, run.published - 1]] : listed.kept;
+  byId("controls").hidden = kept.length === 0;
+  if (kept.length === 0) return;
+  const [first, last] = [kept[0][0], kept.at(-1)[1]];
+  Object.assign(position, { min: first, max: last });
+  position.value = follow.checked ? last : nearestKept(position.valueAsNumber, 1);
+  byId("previous").disabled = position.valueAsNumber <= first;
+  byId("next").disabled = position.valueAsNumber >= last;
 }
 
 // Returns false if what is wanted is on show already.
 async function loadWanted(signal) {
   await updateControls(signal);
   signal.throwIfAborted();
-  const query = { name: listed.name, run: listed.run, index: position.value, field: field.value };
+  const query = { name: listed.name, run: listed.run, uid: listed.uid, index: position.value, field: field.value };
   remember("step", { key: listed.key, field: field.value, index: position.value, follow: follow.checked });
-  const wanted = JSON.stringify([query, byId("controls").hidden]);
+  const wanted = JSON.stringify(kept.length ? query : listed.published);
   if (wanted === shown) return false;
-  let parts = [element("p", "dim", "No step is published.")];
+  if (kept.length === 0) update(byId("step-name"));
+  let parts = [element("p", "dim", listed.published > 0 ? "All its steps are deleted." : "No step is published.")];
   if (!byId("controls").hidden) {
     const step = await getJson("step", query, signal);
     signal.throwIfAborted();
     parts = await describeField(query, step.fields[query.field], signal);
     signal.throwIfAborted();
-    byId("step-name").textContent = `Step ${step.step}${step.time === null ? "" : `, t = ${figure(step.time, 12)}`}`;
+    update(byId("step-name"), `Step ${step.step}${step.time === null ? "" : `, t = ${figure(step.time, 12)}`}`);
   }
-  byId("step").replaceChildren(...parts);
+  update(byId("step"), ...parts);
   shown = wanted;
   return true;
 }
@@ -111,7 +135,7 @@ async function loadWanted(signal) {
 function showNoStep(note) {
   shown = "";
   byId("step-name").textContent = "";
-  byId("step").replaceChildren(note);
+  update(byId("step"), note);
 }
 
 // One load at a time: a slider that is dragged skips steps rather than queueing them.
@@ -135,7 +159,7 @@ function startAgain() {
 }
 
 function move(by) {
-  position.valueAsNumber += by;
+  position.valueAsNumber = nearestKept(position.valueAsNumber + by, by);
   follow.checked = false;
   refresh();
 }
@@ -150,6 +174,7 @@ field.onchange = startAgain;
 export function showSteps(chosen) {
   const same = (run && keyOf(run)) === (chosen && keyOf(chosen));
   run = chosen;
+  isListingDue = same && performance.now() > listed.until;
   if (same) return void refresh();
   listed = {};
   byId("controls").hidden = true;
