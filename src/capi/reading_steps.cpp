@@ -3,6 +3,7 @@
 
 #include "capi/reading.hpp"
 #include "reader/figures.hpp"
+#include "reader/quantiles.hpp"
 
 using tp::Code;
 using tp::Result;
@@ -106,7 +107,7 @@ tidepool_status tidepool_results_step_quantile(const tidepool_results_step* step
     if (!(probability >= 0 && probability <= 1)) {
       return tp::fail(Code::kInvalid, "a quantile's probability must be from 0 to 1, but is {}", probability);
     }
-    *value = tp::quantile(result.stats, probability);
+    *value = tp::quantile(result.stats, probability).value;
     return {};
   });
 }

@@ -5,6 +5,7 @@
 #include "format/text.hpp"
 #include "reader/describe.hpp"
 #include "reader/figures.hpp"
+#include "reader/quantiles.hpp"
 
 namespace tp::cli::show_command {
 namespace {
@@ -42,8 +43,11 @@ void print_published(const FieldResult& field, const Json& described) {
   if (stats.count > 0) {
     fmt::print("  values     min {:g}, max {:g}, mean {:g}, variance {:g}\n", stats.min, stats.max,
                stats.mean, variance(stats));
-    fmt::print("  quartiles  {:g}, {:g}, {:g} (each within {:g})\n", quantile(stats, 0.25),
-               quantile(stats, 0.5), quantile(stats, 0.75), quantile_error(stats));
+    const auto estimate = [&](double probability) {
+      const Estimate found = quantile(stats, probability);
+      return fmt::format("{:g} (within {:.2g})", found.value, found.error);
+    };
+    fmt::print("  quartiles  {}, {}, {}\n", estimate(0.25), estimate(0.5), estimate(0.75));
   }
   if (const Stats& levels = stats.levels(); stats.components() > 1 && levels.count > 0) {
     fmt::print("  magnitude  min {:g}, max {:g}, mean {:g}\n", levels.min, levels.max, levels.mean);

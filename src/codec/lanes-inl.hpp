@@ -17,6 +17,11 @@ namespace hn = hwy::HWY_NAMESPACE;
 template <class Lane>
 using Tag = hn::CappedTag<Lane, kVectorBytes / sizeof(Lane)>;
 
+template <class V>
+HWY_INLINE auto is_valid(V cells, V fill) {
+  return hn::AndNot(hn::Eq(cells, fill), hn::Lt(hn::Abs(cells), hn::Inf(hn::DFromV<V>())));
+}
+
 // Stores the low bytes of unsigned lanes.
 template <class Narrow, class V>
 HWY_INLINE void store_narrowed(V wide, Narrow* to) {

@@ -5,6 +5,8 @@
 
 #include "codec/bin_counter.hpp"
 #include "codec/bins.hpp"
+#include "codec/log_counter.hpp"
+#include "codec/log_histogram.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "codec/measure.cpp"
@@ -14,11 +16,6 @@
 
 HWY_BEFORE_NAMESPACE();
 namespace tp::codec::HWY_NAMESPACE {
-
-template <class V>
-HWY_INLINE auto is_valid(V cells, V fill) {
-  return hn::AndNot(hn::Eq(cells, fill), hn::Lt(hn::Abs(cells), hn::Inf(hn::DFromV<V>())));
-}
 
 // Counts the true lanes of masks without leaving the vector unit.
 template <class T>
@@ -316,7 +313,9 @@ Survey<T> survey(ByteSpan values, T fill) {
 
 template <class T>
 Stats measure(ByteSpan values, T fill, const Survey<T>& found) {
-  return std::get<decltype(&measure<T>)>(HWY_DYNAMIC_DISPATCH(measures)())(values, fill, found);
+  Stats stats = std::get<decltype(&measure<T>)>(HWY_DYNAMIC_DISPATCH(measures)())(values, fill, found);
+  if (is_skewed(stats)) stats.log_histogram = count_log_bins(values, fill, {stats.min, stats.max});
+  return stats;
 }
 
 template Survey<float> survey(ByteSpan, float);

@@ -1,4 +1,4 @@
-// The two passes that take statistics. `fill` is from fill_as(); the caller holds a DefaultFloatMode.
+// The passes that take statistics. `fill` is from fill_as(); the caller holds a DefaultFloatMode.
 #pragma once
 
 #include "codec/floats.hpp"

@@ -2,6 +2,7 @@
 
 #include "codec/bins.hpp"
 #include "codec/floats.hpp"
+#include "codec/log_histogram.hpp"
 #include "codec/measure.hpp"
 
 namespace tp {
@@ -17,6 +18,7 @@ void add_counts(const Histogram& fine, Histogram& coarse) {
 
 // Both have valid cells.
 void merge_valid(Stats& into, const Stats& other) {
+  into.log_histogram = codec::merge_log_histograms(into, other);
   into.min = std::min(into.min, other.min);
   into.max = std::max(into.max, other.max);
 
@@ -73,15 +75,17 @@ void merge_figures(Stats& into, const Stats& other) {
   into.mean = other.mean;
   into.squared_deviations = other.squared_deviations;
   into.histogram = other.histogram;
+  into.log_histogram = other.log_histogram;
 }
 
 bool plausible_figures(const Stats& stats, uint64_t values) {
   if (!add_up_to(std::array{stats.count, stats.nan_count, stats.inf_count, stats.fill_count}, values)) {
     return false;
   }
-  if (stats.count == 0) return stats.histogram.counts.empty();
+  if (stats.count == 0) return stats.histogram.counts.empty() && stats.log_histogram.empty();
   return stats.min <= stats.mean && stats.mean <= stats.max && stats.squared_deviations >= 0 &&
-         spans(stats.histogram, {stats.min, stats.max}) && add_up_to(stats.histogram.counts, stats.count);
+         spans(stats.histogram, {stats.min, stats.max}) && add_up_to(stats.histogram.counts, stats.count) &&
+         codec::has_plausible_log_histogram(stats);
 }
 
 }  // namespace

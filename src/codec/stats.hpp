@@ -21,6 +21,29 @@ struct Histogram {
   MSGPACK_DEFINE(exponent, first_bin, counts)
 };
 
+constexpr int kLogDigits = 3;
+constexpr size_t kMaxLogBins = 512;
+
+// So many cells lie from number * 2^exponent to (number + 1) * 2^exponent, both included.
+struct LogBin {
+  int32_t exponent = 0;
+  int32_t number = 0;
+  uint64_t count = 0;
+  MSGPACK_DEFINE(exponent, number, count)
+};
+
+// The same cells in bins that narrow towards zero, for the quantiles of skewed fields. A skewed chunk's cells
+// are counted in bins an eighth of an octave wide. Other chunks give their even bins, so bins may overlap.
+struct LogHistogram {
+  uint8_t digits =
+      kLogDigits;      // A bin's number has one bit more at most. Fewer if there would be too many bins.
+  uint64_t zeros = 0;  // Cells that are known to be zero, and are in no bin.
+  std::vector<LogBin> bins;  // By exponent, then by number. None is empty.
+  MSGPACK_DEFINE(digits, zeros, bins)
+
+  [[nodiscard]] bool empty() const { return zeros == 0 && bins.empty(); }
+};
+
 struct Stats {
   uint64_t count = 0;  // Valid cells. With none, the figures below mean nothing.
   double min = 0;
@@ -34,6 +57,8 @@ struct Stats {
   // Only for cells with components: the statistics of each, and last those of the magnitude. The figures
   // above are then of all the components' values together.
   std::vector<Stats> parts;
+  // Empty if the even bins tell as much: for one chunk that is not skewed, or from an earlier release.
+  LogHistogram log_histogram;
 
   [[nodiscard]] size_t components() const { return parts.empty() ? 1 : parts.size() - 1; }
   // Of what find_levels() makes of the cells.
@@ -43,7 +68,7 @@ struct Stats {
   // False if statistics that came from a peer could not be those of `cells` cells, or are unsafe to merge.
   [[nodiscard]] bool plausible(uint64_t cells) const;
   MSGPACK_DEFINE(count, min, max, mean, squared_deviations, nan_count, inf_count, fill_count, histogram,
-                 parts)
+                 parts, log_histogram)
 };
 
 struct ValueRange {

@@ -19,6 +19,7 @@ struct Head {
 
 uint64_t memory_of(const Stats& stats) {
   uint64_t bytes = sizeof stats + stats.histogram.counts.size() * sizeof(uint64_t);
+  bytes += stats.log_histogram.bins.size() * sizeof(LogBin);
   for (const Stats& part : stats.parts) bytes += memory_of(part);
   return bytes;
 }

@@ -4,6 +4,7 @@
 
 #include "format/axes.hpp"
 #include "reader/figures.hpp"
+#include "reader/quantiles.hpp"
 #include "reader/units.hpp"
 
 namespace tp {
@@ -24,8 +25,12 @@ Json describe_histogram(const Stats& stats) {
 Json describe_figures(const Stats& stats) {
   const auto figure = [&](double value) { return stats.count > 0 ? json_number(value) : Json(); };
   Json quantiles;
+  Json errors;
   for (const double probability : kProbabilities) {
-    quantiles[fmt::format("{}", probability)] = figure(quantile(stats, probability));
+    const std::string key = fmt::format("{}", probability);
+    const Estimate estimate = quantile(stats, probability);
+    quantiles[key] = figure(estimate.value);
+    errors[key] = figure(estimate.error);
   }
   return {{"count", stats.count},
           {"min", figure(stats.min)},
@@ -36,6 +41,7 @@ Json describe_figures(const Stats& stats) {
           {"inf_count", stats.inf_count},
           {"fill_count", stats.fill_count},
           {"quantiles", quantiles},
+          {"quantile_errors", errors},
           {"quantile_error", figure(quantile_error(stats))},
           {"histogram", describe_histogram(stats)}};
 }

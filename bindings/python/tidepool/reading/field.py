@@ -61,7 +61,8 @@ def _analysis(described: Mapping[str, Any]) -> dict[str, Any]:
         **described,
         **parts,
         **{key: _number(described[key]) for key in ("min", "max", "mean", "variance", "quantile_error")},
-        "quantiles": {float(share): _number(value) for share, value in described["quantiles"].items()},
+        **{key: {float(share): _number(value) for share, value in described[key].items()}
+           for key in ("quantiles", "quantile_errors")},
         "histogram": {"edges": np.array([float(edge) for edge in histogram["edges"]]),
                       "counts": np.array(histogram["counts"], dtype=np.int64)},
     }
