@@ -1,5 +1,6 @@
 #include "client/block.hpp"
 
+#include "format/missing_value.hpp"
 #include "protocol/record_builder.hpp"
 
 namespace tp {
@@ -16,14 +17,26 @@ Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step
   const FieldSpec& spec = declaration.fields[field];
   std::vector<Digest> digests;
   std::optional<ValueRange> range;
+  const MarkTwins twins(spec);
+  bool has_twins = false;
   for (const Chunk& chunk : chunks_of(box, spec.dtype)) {
-    const Buffer bytes = values(chunk);
+    Buffer bytes = values(chunk);
     invariant(bytes.size() == chunk.size, "a chunk source gives whole chunks");
+    if (std::optional<Buffer> replaced = twins.replaced_in(bytes.span())) {
+      bytes = std::move(*replaced);
+      has_twins = true;
+    }
     digests.push_back(digest_of(bytes.span()));
     if (spec.bound != BoundKind::kRangeRelative) continue;
     if (const std::optional<ValueRange> part = value_range(spec.dtype, bytes.span(), spec.fill_value)) {
       range = range ? ValueRange{std::min(range->min, part->min), std::max(range->max, part->max)} : *part;
     }
+  }
+  if (has_twins) {
+    values = [twins, sent = std::move(values)](const Chunk& chunk) {
+      const Buffer bytes = sent(chunk);
+      return twins.replaced_in(bytes.span()).value_or(bytes);
+    };
   }
   return OutgoingBlock{
       *index,           *slot, box, label, block_digest(box, digests), range ? range->max - range->min : 0,

@@ -1,0 +1,12 @@
+# A float32 fill value in a float64 field was taken for data
+
+**Found** with a field that declared 1e20 and held 1.00000002e20. `rel_error` came to 1e17, and every real cell read as 0.
+
+**Fix.** Each mark of a float64 field has at most one twin in the other precision. The rank replaces it by the mark before it takes the block's digest, so the codec,
+analyses, plug-ins and every reader go on knowing one number. It costs a scan of the block if the mark has a twin, and a copy of each chunk that holds one.
+
+**Not chosen.** Refusing the block would end a job whose meaning is plain. Taking every number that rounds to the same float32 would swallow real data near -999 or 0.
+
+**Tests.** `test_a_fill_value_in_the_other_precision_is_no_data`, and `test_values_that_are_only_near_the_fill_value_are_data`.
+
+**Cost.** A lossless field returns such a cell as the declared number. Blocks that are already stored stay as they are.
