@@ -36,6 +36,11 @@ TIDEPOOL_API tidepool_status tidepool_results_runs(const tidepool_results* resul
 TIDEPOOL_API tidepool_status tidepool_results_timeline(const tidepool_results* results,
                                                        const char* simulation, const char*** runs,
                                                        int64_t** steps, size_t* count);
+/* The run that the timeline takes this step from, if that run has it. It lists no steps, so its time does
+ * not grow with theirs. TIDEPOOL_NOT_FOUND if no run can have it. */
+TIDEPOOL_API tidepool_status tidepool_results_timeline_source(const tidepool_results* results,
+                                                              const char* simulation, int64_t step,
+                                                              tidepool_results_run** opened);
 /* JSON that lays out a run (null: the newest), or the timeline, as labelled arrays over shared axes.
  * "left_out" has a sentence for each kind of step that it lacks, such as those before a restart. */
 TIDEPOOL_API tidepool_status tidepool_results_dataset_json(const tidepool_results* results,
@@ -103,7 +108,7 @@ TIDEPOOL_API tidepool_status tidepool_results_step_read_components(
     const tidepool_results_step* step, const char* field, const uint64_t* start, const uint64_t* count,
     const uint64_t* stride, const uint32_t* components, size_t component_count, void* values,
     size_t size_bytes, unsigned threads);
-/* An estimate from the histogram, within one bin's width. `probability` is from 0 to 1. */
+/* An estimate, within the analysis's "quantile_error". `probability` is from 0 to 1. */
 TIDEPOOL_API tidepool_status tidepool_results_step_quantile(const tidepool_results_step* step,
                                                             const char* field, double probability,
                                                             double* value);

@@ -82,6 +82,16 @@ tidepool_status tidepool_results_timeline(const tidepool_results* results, const
   });
 }
 
+tidepool_status tidepool_results_timeline_source(const tidepool_results* results, const char* simulation,
+                                                 int64_t step, tidepool_results_run** opened) {
+  return call({results, simulation, opened}, [&] {
+    return results->reader.history(simulation)
+        .and_then(tp::tenures_in)
+        .and_then([&](const std::vector<tp::Tenure>& tenures) { return tp::source_of(tenures, step); })
+        .map([&](const tp::Run& found) { *opened = new tidepool_results_run{found}; });
+  });
+}
+
 tidepool_status tidepool_results_dataset_json(const tidepool_results* results, const char* simulation,
                                               const char* run, int timeline, char** json) {
   return call({results, simulation, json}, [&] {

@@ -9,6 +9,7 @@ namespace {
 struct Options : RunOptions {
   std::string zarr;
   std::string vtk;
+  bool compress = false;
   bool timeline = false;
   std::vector<std::string> fields;
   int64_t from = INT64_MIN;
@@ -35,14 +36,19 @@ Result<> write(const Options& options, const std::vector<TimelinePart>& parts) {
   const Result<Dataset> dataset = make_dataset(parts, options.fields);
   if (!dataset) return fail(dataset.error());
   const std::string& folder = options.zarr.empty() ? options.vtk : options.zarr;
-  const auto write_format = options.zarr.empty() ? export_vtk : export_zarr;
-  return write_format(*dataset, folder, step_progress()).map([&] {
+  const ZarrChunks chunks = options.compress ? ZarrChunks::kZstd : ZarrChunks::kPlain;
+  const Result<> written = options.zarr.empty() ? export_vtk(*dataset, folder, step_progress())
+                                                : export_zarr(*dataset, folder, chunks, step_progress());
+  return written.map([&] {
     fmt::print("Wrote {} steps of {} fields to {}\n", dataset->steps.size(), dataset->variables.size(),
                folder);
     for (const TimelinePart& part : parts)
       fmt::print("  steps {} of run {}\n", steps_text(part.steps), part.run.id().run);
-    if (options.zarr.empty()) return;
-    for (const std::string& remark : dataset->remarks) fmt::print(stderr, "{}.\n", remark);
+    for (const std::string& remark : options.zarr.empty() ? vtk_remarks(*dataset) : dataset->remarks)
+      fmt::print(stderr, "{}.\n", remark);
+    if (!options.compress) return;
+    fmt::print(stderr,
+               "A netCDF library without the zstd filter, such as Debian's, misreads compressed chunks.\n");
   });
 }
 
@@ -50,6 +56,7 @@ Result<> export_steps(const Options& options) {
   if (options.zarr.empty() == options.vtk.empty()) {
     return fail(Code::kInvalid, "give one of --zarr FOLDER and --vtk FOLDER");
   }
+  if (options.compress && options.zarr.empty()) return fail(Code::kInvalid, "--compress needs --zarr");
   return choose(options).and_then([&](const Series& series) {
     Result<> done = write(options, series.parts);
     std::fflush(stdout);
@@ -63,6 +70,7 @@ Action define(CLI::App& app) {
   options->add_to(app);
   app.add_option("--zarr", options->zarr, "Write a Zarr v2 group to this new folder");
   app.add_option("--vtk", options->vtk, "Write a ParaView time series (.pvd and .vti) to this new folder");
+  app.add_flag("--compress", options->compress, "Compress Zarr's chunks with zstd, which ncdump may misread");
   app.add_flag("--timeline", options->timeline, "One sequence of steps across the runs of a restarted job");
   app.add_option("--field", options->fields, "Only this field; may be repeated")->allow_extra_args(false);
   app.add_option("--from", options->from, "The first step to export");

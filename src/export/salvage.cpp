@@ -49,14 +49,18 @@ Result<> write_blocks(const Run& run, const UnpublishedStep& step, const fs::pat
           fmt::format("block {} of '{}': {}", place.block, field.name, values.error().message));
       continue;
     }
-    const Box& box = block.copies.front().record.entry.header.box;
+    const RecordHeader& header = block.copies.front().record.entry.header;
+    const Box& box = header.box;
     // An empty box may be empty along an axis that the field does not have.
     const std::vector<uint64_t> shape = own_axes(field, box.cells() == 0 ? Extent{} : box.extent);
     const std::string file =
         fmt::format("step-{}/{}/block-{}.npy", summary.number, file_name_for(field.name), place.block);
     Result<> done = write_new_file(folder / file, {bytes_of(npy_header(field.dtype, shape)), values->span()});
     if (!done) return done;
-    line.update({{"start", own_axes(field, box.start)}, {"shape", shape}, {"file", file}});
+    line.update({{"start", own_axes(field, box.start)},
+                 {"shape", shape},
+                 {"max_error", header.error},
+                 {"file", file}});
     entry["blocks"].push_back(line);
     ++summary.written;
   }

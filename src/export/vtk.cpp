@@ -4,6 +4,7 @@
 
 #include "export/vtk_file.hpp"
 #include "format/axes.hpp"
+#include "format/missing_value.hpp"
 
 namespace tp {
 namespace {
@@ -71,9 +72,9 @@ Result<> write_all(const Dataset& dataset, const fs::path& folder, const Progres
   for (size_t position = 0; position < dataset.steps.size(); ++position) {
     const DatasetStep& step = dataset.steps[position];
     for (size_t grid = 0; grid < all.size(); ++grid) {
-      std::vector<std::string> due;
+      std::vector<const Variable*> due;
       for (const Variable* variable : all[grid].variables) {
-        if (step.has(variable->field)) due.push_back(variable->field.name);
+        if (step.has(variable->field)) due.push_back(variable);
       }
       if (due.empty()) continue;
       const std::string file =
@@ -101,6 +102,18 @@ Result<> export_vtk(const Dataset& dataset, const fs::path& folder, const Progre
     }
   }
   return fill_new_folder(folder, [&] { return write_all(dataset, folder, progress); });
+}
+
+std::vector<std::string> vtk_remarks(const Dataset& dataset) {
+  std::vector<std::string> remarks;
+  for (const Variable& variable : dataset.variables) {
+    const std::vector<double> marks = marks_of(variable.field);
+    if (variable.masked || marks.empty()) continue;
+    remarks.push_back(
+        fmt::format("'{}' has integers that float64 cannot hold, so its cells without data are {}, not NaN",
+                    variable.field.name, fmt::join(marks, " or ")));
+  }
+  return remarks;
 }
 
 }  // namespace tp

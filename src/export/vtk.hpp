@@ -10,4 +10,7 @@ namespace tp {
 // grid NAME-FIELD.pvd. The .pvd files are written last.
 Result<> export_vtk(const Dataset& dataset, const std::filesystem::path& folder, const Progress& progress);
 
+// A sentence for each field whose cells without data are not NaN in the export.
+std::vector<std::string> vtk_remarks(const Dataset& dataset);
+
 }  // namespace tp

@@ -11,7 +11,7 @@
 namespace tp {
 namespace {
 
-using Fields = std::vector<const FieldResult*>;
+using Fields = std::vector<VtkArray>;
 
 const char* vtk_type(Dtype dtype) {
   constexpr std::array kNames{"Float32", "Float64", "Int8",   "UInt8", "Int16",
@@ -19,10 +19,10 @@ const char* vtk_type(Dtype dtype) {
   return kNames.at(static_cast<size_t>(scalar_of(dtype)));
 }
 
-template <class T>
-std::string xyz(const FieldSpec& grid, const std::array<T, 3>& values) {
-  const auto [z, y, x] = vtk_order(grid);
-  return fmt::format("{} {} {}", values[x], values[y], values[z]);
+// What `of_axis` gives for the grid's x, y and z.
+template <class OfAxis>
+std::string xyz(const VtkGrid& grid, OfAxis of_axis) {
+  return fmt::format("{} {} {}", of_axis(grid[2]), of_axis(grid[1]), of_axis(grid[0]));
 }
 
 // Arrays that are small enough to hold. They too go after the XML, where no name can disturb VTK's parser.
@@ -73,22 +73,32 @@ Attributes notes_on(const Step& step, const Fields& fields) {
   const auto add = [&](const std::string& name, const Attribute& note) {
     if (!notes.emplace(xml_name(name), note).second) displaced.emplace_back(xml_name(name), note);
   };
-  const auto add_those_of = [&](const FieldSpec& field) {
+  const auto add_those_of = [&](const FieldResult& result) {
+    const FieldSpec& field = step.spec(result);
     if (!field.units.empty()) add(field.name + ".units", {field.units});
-    for (const auto& [name, attribute] : field.attributes) add(field.name + "." + name, attribute);
+    Attributes attributes = field.attributes;
+    ErrorBound error;
+    error.add(field, result);
+    error.note_in(attributes);
+    for (const auto& [name, attribute] : attributes) add(field.name + "." + name, attribute);
   };
   const StepLabel& label = step.manifest().label;
   add("step", {.integers = {step.number()}});
   if (label.cycle) add("cycle", {.integers = {*label.cycle}});
   if (label.time) add("time", {.reals = {*label.time}});
-  for (const FieldResult* field : fields) add_those_of(step.spec(*field));
-  const FieldSpec& grid = step.spec(*fields[0]);
+  for (const VtkArray& array : fields) {
+    add_those_of(array.result());
+    const FieldSpec& field = array.field();
+    if (field.fill_value && !array.is_masked())
+      add(field.name + ".declared_fill_value", {.integers = {static_cast<int64_t>(*field.fill_value)}});
+  }
+  const FieldSpec& grid = fields[0].field();
   for (size_t place = 0; place < 3; ++place) {
     const size_t axis = vtk_order(grid)[place];
     if (!grid.axis_names[axis].empty())
       add(fmt::format("AxisTitleFor{}", "ZYX"[place]), {grid.axis_names[axis]});
     if (!grid.stretched[axis]) continue;
-    add_those_of(step.declaration().fields[step.declaration().field_named(axis_name(grid, axis)).value()]);
+    add_those_of(*step.field(axis_name(grid, axis)).value());
   }
   for (const auto& [name, attribute] : step.declaration().attributes) add(name, attribute);
   for (auto& [name, note] : displaced) {
@@ -97,55 +107,52 @@ Attributes notes_on(const Step& step, const Fields& fields) {
   return notes;
 }
 
-void add_point_data(pugi::xml_node piece, const Step& step, const Fields& fields, uint64_t offset) {
+void add_point_data(pugi::xml_node piece, const Fields& fields, uint64_t offset) {
   pugi::xml_node points = add_element(piece, "PointData");
-  for (const FieldResult* field : fields) {
-    const FieldSpec& spec = step.spec(*field);
-    const size_t components = vtk_components(spec);
+  for (const VtkArray& array : fields) {
+    const FieldSpec& spec = array.field();
+    const size_t components = components_of(array.dtype());
     const char* role = components == 1 ? "Scalars" : "Vectors";
     if (components <= 3 && points.attribute(role).empty())
       points.append_attribute(role) = xml_name(spec.name).c_str();
     add_element(points, "DataArray",
-                {{"type", vtk_type(spec.dtype)},
+                {{"type", vtk_type(array.dtype())},
                  {"Name", xml_name(spec.name)},
                  {"NumberOfComponents", std::to_string(components)},
                  {"format", "appended"},
                  {"offset", std::to_string(offset)}});
-    offset += sizeof(uint64_t) + vtk_bytes(spec);
+    offset += sizeof(uint64_t) + array.size_bytes();
   }
 }
 
-Result<> add_coordinates(pugi::xml_node piece, const Step& step, const FieldSpec& grid, SmallArrays& arrays) {
+void add_coordinates(pugi::xml_node piece, const FieldSpec& field, const VtkGrid& grid, SmallArrays& arrays) {
   const pugi::xml_node list = add_element(piece, "Coordinates");
   for (const size_t place : {2, 1, 0}) {
-    const size_t axis = vtk_order(grid)[place];
-    const Result<std::vector<double>> values = step.coordinates(grid, axis);
-    if (!values) return fail(values.error());
-    arrays.add(list, xml_name(axis_name(grid, axis)), "Float64", values->size(), *values);
+    const VtkAxis& axis = grid[place];
+    arrays.add(list, xml_name(axis_name(field, axis.stored)), "Float64", axis.size, axis.coordinates);
   }
-  return {};
 }
 
 // All that comes before the fields' values. Those are raw bytes, so the outer elements cannot come from an
 // XML library.
-Result<std::string> head_of(const Step& step, const Fields& fields) {
-  const FieldSpec& grid = step.spec(*fields[0]);
-  std::array<std::string, 3> spans;
-  for (size_t axis = 0; axis < 3; ++axis) spans[axis] = fmt::format("0 {}", grid.shape[axis] - 1);
-  const char* kind = is_stretched(grid) ? "RectilinearGrid" : "ImageData";
+std::string head_of(const Step& step, const VtkGrid& grid, const Fields& fields) {
+  const FieldSpec& field = fields[0].field();
+  const std::string extent =
+      xyz(grid, [](const VtkAxis& axis) { return fmt::format("0 {}", axis.size - 1); });
+  const char* kind = is_stretched(field) ? "RectilinearGrid" : "ImageData";
   pugi::xml_document document;
-  pugi::xml_node root = add_element(document, kind, {{"WholeExtent", xyz(grid, spans)}});
+  pugi::xml_node root = add_element(document, kind, {{"WholeExtent", extent}});
   const pugi::xml_node notes = add_element(root, "FieldData");
   SmallArrays arrays;
   for (const auto& [name, note] : notes_on(step, fields)) arrays.add(notes, name, note);
-  const pugi::xml_node piece = add_element(root, "Piece", {{"Extent", xyz(grid, spans)}});
-  if (is_stretched(grid)) {
-    if (const Result<> added = add_coordinates(piece, step, grid, arrays); !added) return fail(added.error());
+  const pugi::xml_node piece = add_element(root, "Piece", {{"Extent", extent}});
+  if (is_stretched(field)) {
+    add_coordinates(piece, field, grid, arrays);
   } else {
-    root.append_attribute("Origin") = xyz(grid, grid.origin).c_str();
-    root.append_attribute("Spacing") = xyz(grid, grid.spacing).c_str();
+    root.append_attribute("Origin") = xyz(grid, [](const VtkAxis& axis) { return axis.origin; }).c_str();
+    root.append_attribute("Spacing") = xyz(grid, [](const VtkAxis& axis) { return axis.spacing; }).c_str();
   }
-  add_point_data(piece, step, fields, arrays.bytes().size());
+  add_point_data(piece, fields, arrays.bytes().size());
   return fmt::format(
       "<VTKFile type=\"{}\" version=\"1.0\" byte_order=\"LittleEndian\" header_type=\"UInt64\">\n"
       "{}<AppendedData encoding=\"raw\">\n_{}",
@@ -157,25 +164,26 @@ Result<std::string> head_of(const Step& step, const Fields& fields) {
 const char* vtk_suffix(const FieldSpec& field) { return is_stretched(field) ? "vtr" : "vti"; }
 
 Result<> write_vtk_file(const std::filesystem::path& path, const DatasetStep& entry,
-                        std::span<const std::string> fields) {
+                        std::span<const Variable* const> variables) {
   const Result<Step> step = entry.run.step(entry.number);
   if (!step) return fail(step.error());
-  Fields results;
-  for (const std::string& name : fields) {
-    const Result<const FieldResult*> field = step->field(name);
+  Fields fields;
+  for (const Variable* variable : variables) {
+    const Result<const FieldResult*> field = step->field(variable->field.name);
     if (!field) return fail(field.error());
-    results.push_back(*field);
+    fields.emplace_back(*step, **field, variable->masked);
   }
-  const Result<std::string> head = head_of(*step, results);
-  if (!head) return fail(head.error());
+  const Result<VtkGrid> grid = vtk_grid(*step, fields[0].field());
+  if (!grid) return fail(grid.error());
+  const std::string head = head_of(*step, *grid, fields);
   Result<OutputFile> file = OutputFile::create(path);
   if (!file) return fail(file.error());
-  Result<> done = file->append(bytes_of(*head));
-  uint64_t offset = head->size();
-  for (const FieldResult* field : results) {
-    const uint64_t size = vtk_bytes(step->spec(*field));
+  Result<> done = file->append(bytes_of(head));
+  uint64_t offset = head.size();
+  for (const VtkArray& array : fields) {
+    const uint64_t size = array.size_bytes();
     done = done.and_then([&] { return file->write_at(offset, std::as_bytes(std::span(&size, 1))); })
-               .and_then([&] { return write_vtk_values(*file, offset + sizeof size, *step, *field); });
+               .and_then([&] { return array.write(*grid, *file, offset + sizeof size); });
     offset += sizeof size + size;
   }
   return done.and_then([&] { return file->write_at(offset, bytes_of("\n</AppendedData>\n</VTKFile>\n")); })

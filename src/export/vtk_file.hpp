@@ -13,7 +13,7 @@ const char* vtk_suffix(const FieldSpec& field);
 
 // The fields share their axes, and the step has them all.
 Result<> write_vtk_file(const std::filesystem::path& path, const DatasetStep& entry,
-                        std::span<const std::string> fields);
+                        std::span<const Variable* const> variables);
 
 pugi::xml_node add_element(pugi::xml_node parent, const char* name,
                            std::initializer_list<std::pair<const char*, std::string>> attributes = {});

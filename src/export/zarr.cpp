@@ -45,6 +45,22 @@ Json fill_value_of(const Variable& variable) {
                                                       : Json();
 }
 
+// netCDF guesses an attribute's type from its JSON, unless this one tells it. It knows a fill value only by
+// the attribute `_FillValue`, and only in the array's own type. xarray shows neither attribute.
+Json for_netcdf(Json attributes, const std::string& array_type = {}) {
+  Json types;
+  for (const auto& [name, value] : attributes.items()) {
+    const Json& first = value.is_array() ? value.front() : value;
+    if (name == "_FillValue") {
+      types[name] = array_type;
+    } else if (first.is_number()) {
+      types[name] = first.is_number_float() ? "<f8" : "<i8";
+    }
+  }
+  if (!types.empty()) attributes["_NCZARR_ATTR"] = {{"types", types}};
+  return attributes;
+}
+
 // From the field's type to the variable's.
 Buffer converted(const Variable& variable, const Buffer& values) {
   const Dtype stored = scalar_of(variable.field.dtype);
@@ -56,7 +72,8 @@ Buffer converted(const Variable& variable, const Buffer& values) {
 
 class ZarrWriter {
  public:
-  ZarrWriter(const Dataset& dataset, fs::path folder) : dataset_(dataset), folder_(std::move(folder)) {
+  ZarrWriter(const Dataset& dataset, fs::path folder, ZarrChunks chunks)
+      : dataset_(dataset), folder_(std::move(folder)), chunks_(chunks) {
     for (const Variable& variable : dataset.variables) positions_.push_back(dataset.positions_of(variable));
   }
 
@@ -134,12 +151,13 @@ class ZarrWriter {
   }
 
   Result<> write_chunk(const std::string& array, const std::vector<uint64_t>& index, ByteSpan values) const {
+    const fs::path path = folder_ / file_name_for(array) / fmt::format("{}", fmt::join(index, "."));
+    if (chunks_ == ZarrChunks::kPlain) return write_new_file(path, {values});
     const FreshBuffer packed(ZSTD_compressBound(values.size()));
     const size_t size =
         ZSTD_compress(packed.bytes.data(), packed.bytes.size(), values.data(), values.size(), kZstdLevel);
     if (ZSTD_isError(size) != 0) return fail(Code::kUnavailable, "zstd: {}", ZSTD_getErrorName(size));
-    return write_new_file(folder_ / file_name_for(array) / fmt::format("{}", fmt::join(index, ".")),
-                          {packed.bytes.first(size)});
+    return write_new_file(path, {packed.bytes.first(size)});
   }
 
   // `value_at` returns double or int64_t.
@@ -202,21 +220,20 @@ class ZarrWriter {
 
   void declare(const std::string& name, ArrayLayout layout, Json attributes) {
     const std::string folder = file_name_for(name);
-    metadata_[folder + "/.zarray"] = {{"zarr_format", 2},
-                                      {"shape", layout.shape},
-                                      {"chunks", layout.chunk},
-                                      {"dtype", layout.type},
-                                      {"order", "C"},
-                                      {"fill_value", layout.fill_value},
-                                      {"compressor", {{"id", "zstd"}, {"level", kZstdLevel}}},
-                                      {"filters", nullptr}};
+    const Json compressor =
+        chunks_ == ZarrChunks::kZstd ? Json{{"id", "zstd"}, {"level", kZstdLevel}} : Json();
+    metadata_[folder + "/.zarray"] = {
+        {"zarr_format", 2},         {"shape", layout.shape}, {"chunks", layout.chunk},
+        {"dtype", layout.type},     {"order", "C"},          {"fill_value", layout.fill_value},
+        {"compressor", compressor}, {"filters", nullptr}};
     for (std::string& axis : layout.axes) axis = file_name_for(axis);
     attributes["_ARRAY_DIMENSIONS"] = layout.axes;
-    metadata_[folder + "/.zattrs"] = attributes;
+    if (!layout.fill_value.is_null()) attributes["_FillValue"] = layout.fill_value;
+    metadata_[folder + "/.zattrs"] = for_netcdf(attributes, layout.type);
   }
 
   Result<> write_metadata() {
-    metadata_[".zattrs"] = describe(dataset_.attributes);
+    metadata_[".zattrs"] = for_netcdf(describe(dataset_.attributes));
     metadata_[".zattrs"]["simulation"] = dataset_.name;
     metadata_[".zgroup"] = {{"zarr_format", 2}};
     Json files = metadata_;
@@ -231,15 +248,17 @@ class ZarrWriter {
 
   const Dataset& dataset_;
   fs::path folder_;
+  ZarrChunks chunks_;
   std::vector<std::vector<size_t>> positions_;  // Dataset::positions_of() each variable.
   Json metadata_;
 };
 
 }  // namespace
 
-Result<> export_zarr(const Dataset& dataset, const fs::path& folder, const Progress& progress) {
+Result<> export_zarr(const Dataset& dataset, const fs::path& folder, ZarrChunks chunks,
+                     const Progress& progress) {
   if (Result<> alike = check_decoded_alike(dataset); !alike) return alike;
-  return fill_new_folder(folder, [&] { return ZarrWriter(dataset, folder).write(progress); });
+  return fill_new_folder(folder, [&] { return ZarrWriter(dataset, folder, chunks).write(progress); });
 }
 
 }  // namespace tp

@@ -27,7 +27,8 @@ class Names {
 };
 
 uint64_t fill_bits(const FieldSpec& field) {
-  return std::bit_cast<uint64_t>(field.fill_value.value_or(std::numeric_limits<double>::quiet_NaN()));
+  return std::bit_cast<uint64_t>(
+      as_cell(field, field.fill_value.value_or(std::numeric_limits<double>::quiet_NaN())));
 }
 
 tl::unexpected<Error> changed(const Run& run, const char* what, const std::string& field) {
@@ -214,14 +215,20 @@ Result<Extent> choose_tile(const std::vector<DatasetStep>& steps, const Variable
 
 bool is_past_float64(double value) { return std::abs(value) >= 0x1p53; }
 
-// Fills in the steps. Returns the names of the integer fields with a value that float64 may not hold.
-Result<std::set<std::string>> read_steps(const std::vector<TimelinePart>& parts,
-                                         std::vector<DatasetStep>& steps) {
+// What the steps' manifests say of a field.
+struct Seen {
+  bool is_wide = false;  // It has an integer that float64 may not hold.
+  ErrorBound error;
+};
+
+// Fills in the steps.
+Result<std::map<std::string, Seen>> read_steps(const std::vector<TimelinePart>& parts,
+                                               std::vector<DatasetStep>& steps) {
   for (const TimelinePart& part : parts) {
     for (const int64_t number : part.steps) steps.push_back({part.run, number});
   }
   std::mutex mutex;
-  std::set<std::string> wide;
+  std::map<std::string, Seen> fields;
   const auto read_one = [&](size_t item) {
     DatasetStep& entry = steps[item];
     return entry.run.listed_step(entry.number).map([&](const Step& step) {
@@ -229,13 +236,15 @@ Result<std::set<std::string>> read_steps(const std::vector<TimelinePart>& parts,
       const std::lock_guard lock(mutex);
       for (const FieldResult* field : step.fields()) {
         const Stats& stats = field->stats;
-        if (is_integer(step.spec(*field).dtype) && stats.count > 0 &&
-            (is_past_float64(stats.min) || is_past_float64(stats.max)))
-          wide.insert(step.spec(*field).name);
+        const FieldSpec& spec = step.spec(*field);
+        Seen& seen = fields[spec.name];
+        seen.is_wide |= is_integer(spec.dtype) && stats.count > 0 &&
+                        (is_past_float64(stats.min) || is_past_float64(stats.max));
+        seen.error.add(spec, *field);
       }
     });
   };
-  return for_each_in_parallel(steps.size(), kManifestThreads, read_one).map([&] { return wide; });
+  return for_each_in_parallel(steps.size(), kManifestThreads, read_one).map([&] { return fields; });
 }
 
 void name_labels(Dataset& dataset, Names& names) {
@@ -301,6 +310,7 @@ Result<> check_decoded_alike(const Dataset& dataset) {
 Attributes cf_attributes(const Variable& variable) {
   const FieldSpec& field = variable.field;
   Attributes attributes = field.attributes;
+  variable.error.note_in(attributes);
   const std::optional<double> missing = missing_value_of(field);
   if (missing && scalar_of(field.dtype) == Dtype::kFloat32)
     attributes["missing_value"] = {.reals = {*missing}};
@@ -316,17 +326,18 @@ Result<Dataset> make_dataset(const std::vector<TimelinePart>& parts, const std::
   if (!variables) return fail(variables.error());
   Dataset dataset{
       parts.front().run.id().name, {}, {}, std::move(*variables), parts.back().run.declaration().attributes};
-  const Result<std::set<std::string>> wide = read_steps(parts, dataset.steps);
-  if (!wide) return fail(wide.error());
+  Result<std::map<std::string, Seen>> fields_seen = read_steps(parts, dataset.steps);
+  if (!fields_seen) return fail(fields_seen.error());
 
   Names names;
   for (const Variable& variable : dataset.variables) names.take(variable.field.name);
   name_labels(dataset, names);
   for (Variable& variable : dataset.variables) {
-    const Result<Extent> tile =
-        lay_along_steps(dataset, variable, wide->contains(variable.field.name), names).and_then([&] {
-          return choose_tile(dataset.steps, variable);
-        });
+    const Seen& seen = (*fields_seen)[variable.field.name];
+    variable.error = seen.error;
+    const Result<Extent> tile = lay_along_steps(dataset, variable, seen.is_wide, names).and_then([&] {
+      return choose_tile(dataset.steps, variable);
+    });
     if (!tile) return fail(tile.error());
     variable.tile = *tile;
   }

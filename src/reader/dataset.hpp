@@ -2,6 +2,7 @@
 // present this one layout.
 #pragma once
 
+#include "reader/error_bound.hpp"
 #include "reader/reader.hpp"
 
 namespace tp {
@@ -30,6 +31,7 @@ struct Variable {
   bool masked = true;
   // Set if the array has no axis of steps, since it is the same in all: the position of a step that has it.
   std::optional<size_t> only_step;
+  ErrorBound error;  // Over the dataset's steps.
 };
 
 struct DatasetStep {
@@ -67,7 +69,7 @@ Result<Dataset> make_dataset(const std::vector<TimelinePart>& parts, const std::
 // by which xarray decodes its values.
 Result<> check_decoded_alike(const Dataset& dataset);
 
-// The field's attributes for xarray and Zarr, but for its units and fill value.
+// The field's attributes and error bound for xarray and Zarr, but for its units and fill value.
 Attributes cf_attributes(const Variable& variable);
 
 // The entries of a three-axis array that belong to the field's own dimensions.

@@ -1,7 +1,6 @@
 #include "reader/reader.hpp"
 
 #include <filesystem>
-#include <ranges>
 
 #include "format/layout.hpp"
 #include "pool/pool_file.hpp"
@@ -56,18 +55,31 @@ Result<std::vector<std::string>> Reader::simulations() const {
   return names;
 }
 
-Result<std::vector<Run>> Reader::runs(const std::string& name) const {
+Result<std::vector<PastRun>> Reader::history(const std::string& name) const {
   Result<std::vector<RunInfo>> declared = list_runs(*store_, name);
   if (!declared) return fail(declared.error());
-  std::vector<Run> kept;
+  std::vector<PastRun> history;
   for (RunInfo& info : *declared) {
     Run run(store_, std::move(info));
     const Result<bool> deleted = run.deleted();
     if (!deleted) return fail(deleted.error());
-    if (!*deleted) kept.push_back(std::move(run));
+    const Result<bool> counts = *deleted ? has_file(*store_, layout::supersedes(run.id())) : true;
+    if (!counts) return fail(counts.error());
+    if (*counts) history.push_back({std::move(run), *deleted});
   }
-  if (kept.empty()) return fail(Code::kNotFound, "the store has no simulation '{}'", name);
-  return kept;
+  if (std::ranges::all_of(history, &PastRun::deleted))
+    return fail(Code::kNotFound, "the store has no simulation '{}'", name);
+  return history;
+}
+
+Result<std::vector<Run>> Reader::runs(const std::string& name) const {
+  return history(name).map([](const std::vector<PastRun>& all) {
+    std::vector<Run> kept;
+    for (const PastRun& past : all) {
+      if (!past.deleted) kept.push_back(past.run);
+    }
+    return kept;
+  });
 }
 
 Result<Run> Reader::run(const std::string& name, const std::optional<std::string>& run) const {
@@ -85,28 +97,7 @@ Result<Run> Reader::run(const std::string& name, const std::optional<std::string
 }
 
 Result<std::vector<TimelinePart>> Reader::timeline(const std::string& name) const {
-  return runs(name).and_then([this](const std::vector<Run>& all) { return timeline(all); });
-}
-
-Result<std::vector<TimelinePart>> Reader::timeline(const std::vector<Run>& runs) const {
-  std::vector<TimelinePart> parts;
-  std::optional<int64_t> replaced_from;
-  const auto replaced = [&](int64_t step) { return replaced_from && step >= *replaced_from; };
-  for (const Run& run : std::views::reverse(runs)) {
-    const int64_t first = run.declaration().first_step;
-    if (replaced(first)) continue;
-    Result<std::vector<StepState>> listed = list_steps(*store_, run.info());
-    if (!listed) return fail(listed.error());
-    // Deleted and lost steps count as published: they must not bring an abandoned run's steps back.
-    if (listed->empty()) continue;
-    while (replaced(run.declaration().step_number(listed->size() - 1))) listed->pop_back();
-    Result<std::vector<int64_t>> steps = step_numbers(run.declaration(), *listed);
-    if (!steps) return fail(steps.error());
-    if (!steps->empty()) parts.push_back({run, std::move(*steps)});
-    replaced_from = first;
-  }
-  std::ranges::reverse(parts);
-  return parts;
+  return history(name).and_then(tenures_in).and_then(parts_of);
 }
 
 }  // namespace tp

@@ -4,15 +4,9 @@
 //   Reader::open(location) -> run("jet") -> step(50) -> field("rho") -> read(field, box, values)
 #pragma once
 
-#include "reader/run.hpp"
+#include "reader/timeline.hpp"
 
 namespace tp {
-
-// The steps that one run gives to a timeline, ascending.
-struct TimelinePart {
-  Run run;
-  std::vector<int64_t> steps;
-};
 
 class Reader {
  public:
@@ -33,11 +27,10 @@ class Reader {
   // The newest run, or the one named. kNotFound if there is no such run.
   [[nodiscard]] Result<Run> run(const std::string& name, const std::optional<std::string>& run = {}) const;
 
-  // One ascending sequence of steps across the runs of a job that restarted from checkpoints. Once a run
-  // has published, it replaces every older run from its first step on. No part is empty.
+  // What runs() gives, and among them the deleted runs that still replace older ones.
+  [[nodiscard]] Result<std::vector<PastRun>> history(const std::string& name) const;
+  // One ascending sequence of steps across the runs of a job that restarted from checkpoints.
   [[nodiscard]] Result<std::vector<TimelinePart>> timeline(const std::string& name) const;
-  // The same, from what runs() returned.
-  [[nodiscard]] Result<std::vector<TimelinePart>> timeline(const std::vector<Run>& runs) const;
 
  private:
   std::shared_ptr<Store> store_;

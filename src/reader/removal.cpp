@@ -142,11 +142,18 @@ Result<Removed> remove_run(const Run& run) {
                 removed.steps, removed.bytes, to_string(run.id()), removed.unrecorded->message);
   }
   if (done && first > 0) done = remove(run, *listed, {0, first}, removed);
+  if (done && !listed->empty()) done = run.store().put(layout::supersedes(run.id()), {});
   // Last, so that a run stays listed for as long as it takes up room.
   if (done) done = run.store().put(layout::deleted(run.id()), {});
   // Packs may have landed meanwhile. The writer of any later one sees the mark, and removes it.
   if (done) done = remove_files(run, {0, UINT64_MAX}, removed);
   return done.map([&] { return removed; });
+}
+
+Result<> restore_older_runs(const Run& run) {
+  return run.store().remove(layout::supersedes(run.id())).and_then([&] {
+    return run.store().sync(layout::run_folder(run.id()));
+  });
 }
 
 }  // namespace tp

@@ -20,8 +20,12 @@ struct Removed {
 Result<Removed> remove_steps(const Run& run, int64_t before);
 
 // Deletes every step, published or not, and hides the run. Its declaration, tombstones and marks stay, so
-// that its name is never used again. kInvalid unless the run is closed.
+// that its name is never used again, and the steps that it superseded stay out of the timeline. kInvalid
+// unless the run is closed.
 Result<Removed> remove_run(const Run& run);
+
+// Of a deleted run: from now on the timeline is as if it had never been.
+Result<> restore_older_runs(const Run& run);
 
 // For a run that its pool has closed to ranks, and marks as closed only once it has stored all its blocks.
 // Deletes those that are there so far, which makes room for the rest. It says nothing of steps to come, since

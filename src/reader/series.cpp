@@ -9,11 +9,12 @@ namespace {
 // With no step for this long, the pool has caught up.
 constexpr std::chrono::milliseconds kQuiet{2000};
 
-void keep_range(const SeriesChoice& choice, std::vector<TimelinePart>& parts) {
-  for (TimelinePart& part : parts) {
+template <class Part>
+void keep_range(const SeriesChoice& choice, std::vector<Part>& parts) {
+  for (Part& part : parts) {
     std::erase_if(part.steps, [&](int64_t step) { return step < choice.from || step > choice.to; });
   }
-  std::erase_if(parts, [](const TimelinePart& part) { return part.steps.empty(); });
+  std::erase_if(parts, [](const Part& part) { return part.steps.empty(); });
 }
 
 // Whether the run may yet publish a step of the range, after those that it has.
@@ -64,56 +65,73 @@ std::vector<int64_t> steps_of(const Run& run, const std::vector<TimelinePart>& p
   return part == parts.end() ? std::vector<int64_t>() : part->steps;
 }
 
-// What each run but the newest leaves out of the timeline, before a later one takes over. `parts` is all of
-// it.
-Result<> note_gaps(SeriesChoice choice, const std::vector<Run>& runs, const std::vector<TimelinePart>& parts,
-                   Series& series) {
-  for (const Run& run : std::views::reverse(runs)) {
-    const std::vector<int64_t> published = steps_of(run, parts);
-    if (&run != &runs.back() && choice.from <= choice.to && range_goes_on(choice, run, published)) {
-      const Result<> noted = run.state().and_then(
-          [&](RunState state) { return note_later_steps(choice, run, state, published, series); });
-      if (!noted) return noted;
-    }
-    if (published.empty()) continue;
-    if (run.declaration().first_step <= choice.from) break;
-    choice.to = std::min(choice.to, run.declaration().first_step - 1);
+// What the run has yet to publish, or never will, of its stretch of the timeline.
+Result<> note_unpublished(SeriesChoice choice, const Tenure& tenure, RunState state,
+                          const std::vector<TimelinePart>& parts, Series& series) {
+  if (tenure.is_superseded(choice.from)) return {};
+  if (tenure.successor) choice.to = std::min(choice.to, tenure.successor->run.declaration().first_step - 1);
+  const std::vector<int64_t> published = steps_of(tenure.run, parts);
+  if (!range_goes_on(choice, tenure.run, published)) return {};
+  return note_later_steps(choice, tenure.run, state, published, series);
+}
+
+// The same for each run but the newest.
+Result<> note_gaps(const SeriesChoice& choice, std::span<const Tenure> tenures,
+                   const std::vector<TimelinePart>& parts, Series& series) {
+  for (const Tenure& tenure : std::views::reverse(tenures.first(tenures.size() - 1))) {
+    if (tenure.is_superseded(std::max(choice.from, tenure.run.declaration().first_step))) continue;
+    const Result<> noted = tenure.run.state().and_then(
+        [&](RunState state) { return note_unpublished(choice, tenure, state, parts, series); });
+    if (!noted) return noted;
   }
   return {};
 }
 
-Result<std::vector<Run>> runs_for(const Reader& reader, const SeriesChoice& choice) {
-  if (!choice.run) return reader.runs(choice.name);
-  if (choice.timeline) return fail(Code::kInvalid, "ask for one run or for the timeline, not for both");
-  return reader.run(choice.name, choice.run).map([](const Run& named) { return std::vector{named}; });
+Result<> note_superseded(const SeriesChoice& choice, std::span<const Tenure> tenures,
+                         const std::vector<TimelinePart>& parts, Series& series) {
+  return superseded_in(tenures, parts).map([&](std::vector<SupersededSteps> found) {
+    keep_range(choice, found);
+    for (const SupersededSteps& steps : found) series.left_out.push_back(to_string(steps));
+  });
+}
+
+Result<std::vector<PastRun>> history_for(const Reader& reader, const SeriesChoice& choice) {
+  if (choice.run) {
+    if (choice.timeline) return fail(Code::kInvalid, "ask for one run or for the timeline, not for both");
+    return reader.run(choice.name, choice.run).map([](const Run& run) { return std::vector{PastRun{run}}; });
+  }
+  Result<std::vector<PastRun>> history = reader.history(choice.name);
+  // The newest run by itself is taken whole.
+  while (history && !choice.timeline && history->back().deleted) history->pop_back();
+  return history;
 }
 
 }  // namespace
 
 Result<Series> read_series(const Reader& reader, const SeriesChoice& choice) {
-  const Result<std::vector<Run>> runs = runs_for(reader, choice);
-  if (!runs) return fail(runs.error());
-  const Run& newest = runs->back();
+  const Result<std::vector<PastRun>> history = history_for(reader, choice);
+  if (!history) return fail(history.error());
+  const Run& newest = std::ranges::find(history->rbegin(), history->rend(), false, &PastRun::deleted)->run;
   const Result<RunState> state = newest.state();
   if (!state) return fail(state.error());
-  Result<std::vector<TimelinePart>> parts = reader.timeline(*runs);
-  if (!parts) return fail(parts.error());
-  const auto is_newest = [&](const TimelinePart& part) { return part.run.id() == newest.id(); };
-  const std::vector<int64_t> published = steps_of(newest, *parts);
-  Series series;
-  if (const Result<> noted = choice.timeline ? note_gaps(choice, *runs, *parts, series) : Result<>(); !noted)
-    return fail(noted.error());
-  keep_range(choice, *parts);
-  if (choice.timeline) {
-    series.parts = std::move(*parts);
-  } else {
-    std::ranges::copy_if(*parts, std::back_inserter(series.parts), is_newest);
-    std::erase_if(*parts, is_newest);
-    note_earlier_runs(*parts, newest, series);
+  const Result<std::vector<Tenure>> tenures = tenures_in(*history);
+  if (!tenures) return fail(tenures.error());
+  const Result<std::vector<TimelinePart>> whole = parts_of(*tenures);
+  if (!whole) return fail(whole.error());
+
+  Series series{*whole};
+  keep_range(choice, series.parts);
+  if (!choice.timeline) {
+    const auto is_earlier = [&](const TimelinePart& part) { return part.run.id() != newest.id(); };
+    const auto own = std::ranges::find_if_not(series.parts, is_earlier);
+    note_earlier_runs({series.parts.begin(), own}, newest, series);
+    series.parts.erase(series.parts.begin(), own);
   }
   if (series.parts.empty()) series.parts.push_back({newest, {}});
-  if (!range_goes_on(choice, newest, published)) return series;
-  return note_later_steps(choice, newest, *state, published, series).map([&] { return series; });
+  return note_superseded(choice, *tenures, *whole, series)
+      .and_then([&] { return choice.timeline ? note_gaps(choice, *tenures, *whole, series) : Result<>(); })
+      .and_then([&] { return note_unpublished(choice, tenures->back(), *state, *whole, series); })
+      .map([&] { return std::move(series); });
 }
 
 Result<> await_publishing(const Reader& reader, const SeriesChoice& choice, std::chrono::milliseconds limit,

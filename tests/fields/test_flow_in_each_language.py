@@ -80,7 +80,7 @@ def test_vtk(run, shared_pool, tmp_path):
     assert sorted(path.name for path in tmp_path.glob("*.pvd")) == ["flow-mask.pvd", "flow.pvd"]
     grid = read_series(tmp_path / "flow.pvd")[1]
     assert_array_equal(values_of(grid, "v"), V[1], strict=True)
-    assert_array_equal(values_of(grid, "id"), ID[1], strict=True)
+    assert_array_equal(values_of(grid, "id"), np.where(ID < 0, np.nan, ID)[1], strict=True)
     assert_array_equal(values_of(read_series(tmp_path / "flow-mask.pvd")[1], "mask")[0], MASK, strict=True)
     assert (grid.GetPointData().GetVectors().GetName(), grid.GetPoint(23)) == ("v", (7, 2, 1))
     notes = grid.GetFieldData()

@@ -105,7 +105,10 @@ TEST_F(Read, ANewerRunTakesOverTheTimelineOnceItPublishes) {
 
   small_run("c", 10, 1, 3).close();
   EXPECT_THAT(timeline(), ElementsAre("z0", "c10"));
-  ASSERT_TRUE(remove_run(*reader.run("sim", "c")));
+  const tp::Run restart = reader.run("sim", "c").value();
+  ASSERT_TRUE(remove_run(restart));
+  EXPECT_THAT(timeline(), ElementsAre("z0"));
+  ASSERT_TRUE(restore_older_runs(restart));
   EXPECT_THAT(timeline(), ElementsAre("z0", "z10"));
 }
 

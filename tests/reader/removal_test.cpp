@@ -53,7 +53,7 @@ TEST_F(Removal, AnOpenRunIsLeftWhole) {
 }
 
 TEST_F(Removal, ACrashAtAnyPointLeavesListedStepsReadableAndCanBeResumed) {
-  constexpr int kChanges = 9;  // Three tombstones, four packs and two marks.
+  constexpr int kChanges = 10;  // Three tombstones, four packs and three marks.
   for (int allowed = 0; allowed < kChanges; ++allowed) {
     const std::string id = std::to_string(allowed);
     RunWriter writer = small_run(id, 0, 3);

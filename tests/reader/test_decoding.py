@@ -11,34 +11,9 @@ import zarr
 from numpy.testing import assert_allclose, assert_array_equal
 
 import tidepool
-from support.build import run_tidepool
+from reader.exporting import both, export
 from support.exports import read_series, values_of
 from tidepool import Field
-
-
-@pytest.fixture
-def write(shared_pool):
-    def write_run(name, fields, steps, run="0", first=0, labels=lambda step: {}, **options):
-        """`steps` has each step's arrays by field."""
-        with tidepool.connect(shared_pool.file) as client:
-            sim = client.open(name, run, first, fields=fields, **options)
-            for step, arrays in enumerate(steps, first):
-                for field, values in arrays.items():
-                    sim.put(step, field, 0, [0] * len(fields[field].shape), values, **labels(step))
-            sim.finish(first + len(steps) - 1, 60)
-        assert len(list(tidepool.results(shared_pool.store).run(name, run).follow(timeout=60))) == len(steps)
-        return shared_pool.store / name
-
-    return write_run
-
-
-def export(simulation, folder, *options, kind="--zarr", **more):
-    return run_tidepool("export", simulation.parent, simulation.name, kind, folder, *options, **more)
-
-
-def both(simulation, folder, **options):
-    export(simulation, folder)
-    return xarray.open_dataset(simulation, engine="tidepool", **options), xarray.open_zarr(folder)
 
 
 @pytest.mark.parametrize("name, old, new", [("scale_factor", 0.5, 2), ("add_offset", 1, None),

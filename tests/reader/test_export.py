@@ -36,7 +36,7 @@ def test_vtk_has_the_values_at_the_right_places(store, tmp_path):
         images = read_series(tmp_path / file)
         assert list(images) == [step / 8 for step in sample.TIMELINE]
         assert_array_equal([values_of(image, name).squeeze() for image in images.values()],
-                           sample.jet_timeline(name, 1e20))
+                           sample.jet_timeline(name))
     images = read_series(tmp_path / "jet.pvd")
     image = images[12.5]
     point = image.FindPoint(3 + 2 * 5, 2 + 0.25 * 4, 1 + 0.5 * 3)

@@ -83,3 +83,50 @@ def test_export_straight_after_a_job_has_all_its_steps(pool, tmp_path):
             for step in reversed(range(200)):
                 save(sim, step, "u", block, (2 * block,), np.full(2, step, np.float32))
     assert export(pool.store, "quick", tmp_path)[0] == list(range(200))
+
+
+def restarted(write, name, *runs):
+    """Each run is a range of steps."""
+    for number, steps in enumerate(runs):
+        path = write(name, {"u": tidepool.Field((1,), "int8", 1)}, [{"u": np.int8([number])}] * len(steps),
+                     f"run{number}", steps[0])
+    return path
+
+
+@pytest.mark.parametrize("timeline", [True, False])
+def test_steps_that_a_restart_superseded_are_named(write, tmp_path, timeline):
+    path = restarted(write, f"back-{timeline}", range(10), range(2, 4))
+    options = ["--timeline"] * timeline
+    steps, said = export(path.parent, path.name, tmp_path / "all", *options)
+    assert steps == [0, 1, 2, 3][0 if timeline else 2:]
+    for text in said, warnings_of(path, timeline=timeline):
+        assert f"6 steps of {path.name}/run0, from 4 to 9, are left out" in text
+    assert "from 4 to 5" in export(path.parent, path.name, tmp_path / "some", *options, "--to", 5)[1]
+    assert export(path.parent, path.name, tmp_path / "none", *options, "--from", 2, "--to", 3)[1] == ""
+
+
+def test_a_run_that_is_replaced_whole_is_named_too(write):
+    said = warnings_of(restarted(write, "anew", range(5), range(1, 3), range(1)), timeline=True)
+    assert "2 steps of anew/run0, from 3 to 4" in said and "2 steps of anew/run1, from 1 to 2" in said
+
+
+def test_a_deleted_restart_brings_no_abandoned_step_back_unless_asked(write):
+    path = restarted(write, "branch", range(6), range(2, 8), range(8, 9))
+    timeline = tidepool.results(path.parent).timeline("branch")
+    remove = "rm", path.parent, "branch", "--run", "run1", "--all"
+    for text in run_tidepool(*remove).stdout, warnings_of(path, timeline=True):
+        assert "4 steps of branch/run0, from 2 to 5" in text and "--restore-older" in text
+    assert timeline.sources() == {0: "run0", 1: "run0", 8: "run2"}
+    with pytest.raises(KeyError):
+        timeline[2]
+    run_tidepool(*remove, "--restore-older")
+    assert [timeline[step].run for step in timeline] == ["run0"] * 6 + ["run2"]
+    assert warnings_of(path, timeline=True) == ""
+
+
+def test_a_mistaken_restart_is_undone_in_one_command(write, tmp_path):
+    path = restarted(write, "mistake", range(5), range(3, 4), range(1, 2))
+    run_tidepool("rm", path.parent, "mistake", "--run", "run2", "--all", "--restore-older")
+    run_tidepool("rm", path.parent, "mistake", "--run", "run1", "--all")
+    assert export(path.parent, "mistake", tmp_path / "timeline", "--timeline")[0] == [0, 1, 2]
+    assert export(path.parent, "mistake", tmp_path / "newest") == ([0, 1, 2, 3, 4], "")

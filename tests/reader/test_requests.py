@@ -9,6 +9,7 @@ import pytest
 import xarray
 from numpy.testing import assert_array_equal
 
+import tidepool
 from reader import sample
 
 
@@ -65,13 +66,17 @@ def bucket(store, tmp_path_factory):
         server.shutdown()
 
 
-@pytest.mark.parametrize("marked", [True, False])
-@pytest.mark.parametrize("path, options, most", [
-    ("/jet/again", {}, 15), ("/jet", {"run": "again"}, 11), ("", {"simulation": "jet", "run": "again"}, 11)])
-def test_a_named_run_opens_without_a_look_at_the_others(bucket, monkeypatch, path, options, most, marked):
+@pytest.fixture(autouse=True)
+def credentials(monkeypatch):
     for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
         monkeypatch.setenv(name, "test")
     monkeypatch.setenv("no_proxy", "127.0.0.1")
+
+
+@pytest.mark.parametrize("marked", [True, False])
+@pytest.mark.parametrize("path, options, most", [
+    ("/jet/again", {}, 15), ("/jet", {"run": "again"}, 11), ("", {"simulation": "jet", "run": "again"}, 11)])
+def test_a_named_run_opens_without_a_look_at_the_others(bucket, path, options, most, marked):
     marker = bucket.folder / "bucket/store/.tidepool-store"
     marker.touch() if marked else marker.unlink(missing_ok=True)
     bucket.asked = []
@@ -80,3 +85,12 @@ def test_a_named_run_opens_without_a_look_at_the_others(bucket, monkeypatch, pat
     others = [request for request in bucket.asked if "/manifests/" not in request]
     assert len(others) <= most + (0 if marked else 3), others
     assert_array_equal(jet["rho"][-1], sample.jet("rho", 200))
+
+
+def test_a_step_of_a_timeline_is_found_without_a_list_of_steps(bucket, store):
+    shutil.copytree(store / "jet", bucket.folder / "bucket/plain/jet")
+    results = tidepool.results(f"s3://bucket/plain?endpoint=http://127.0.0.1:{bucket.server_port}")
+    timeline = results.timeline("jet")
+    bucket.asked = []
+    assert {step: timeline[step].run for step in sample.TIMELINE} == sample.TIMELINE
+    assert not [request for request in bucket.asked if "list-type" in request and "manifests" in request]

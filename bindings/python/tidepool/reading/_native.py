@@ -42,6 +42,7 @@ _open = _bind("open", c_char_p, _P)
 _simulations = _bind("simulations", _P, _P, _P)
 _runs = _bind("runs", _P, c_char_p, _P, _P)
 _timeline = _bind("timeline", _P, c_char_p, _P, _P, _P)
+_timeline_source = _bind("timeline_source", _P, c_char_p, c_int64, _P)
 _dataset_json = _bind("dataset_json", _P, c_char_p, c_char_p, c_int, _P)
 _run_open = _bind("run_open", _P, c_char_p, c_char_p, _P)
 _run_json = _bind("run_json", _P, _P)
@@ -114,9 +115,14 @@ class StoreHandle:
 
 
 class RunHandle:
-    def __init__(self, store: StoreHandle, name: str, run: str | None):
+    """The run that is named, or the newest. With `source_of`, the one that gives the timeline that step."""
+
+    def __init__(self, store: StoreHandle, name: str, run: str | None = None, source_of: int | None = None):
         self.store = store
-        self.pointer = _handle(self, _run_close, _run_open, store.pointer, name, run)
+        if source_of is None:
+            self.pointer = _handle(self, _run_close, _run_open, store.pointer, name, run)
+        else:
+            self.pointer = _handle(self, _run_close, _timeline_source, store.pointer, name, source_of)
         self.declared = _json(_run_json, self.pointer)
 
     def __reduce__(self) -> tuple[Any, ...]:

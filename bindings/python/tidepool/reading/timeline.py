@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterator
 
 from ._indexing import step_number
-from ._native import Missing, RunHandle, StepHandle, StoreHandle
+from ._native import STEP_NUMBERS, Missing, RunHandle, StepHandle, StoreHandle
 from ._series import Series, idle_check, polls
 from .step import Step
 
@@ -33,10 +33,9 @@ class Timeline(Series):
 
     def __getitem__(self, number: int) -> Step:
         number = step_number(number)
-        run = self.sources().get(number)
-        if run is None:
+        if number not in STEP_NUMBERS:
             raise Missing(f"step {number} is not in the timeline of {self.name!r}")
-        return self._open(number, run)
+        return Step(StepHandle(RunHandle(self._store, self.name, source_of=number), number))
 
     def follow(self, start: int | None = None, timeout: float | None = None, *,
                until_idle: bool = False) -> Iterator[Step]:
@@ -61,13 +60,10 @@ class Timeline(Series):
             seen.update(fresh)
             for number, run in fresh:
                 try:
-                    step = self._open(number, run)
+                    step = Step(StepHandle(RunHandle(self._store, self.name, run), number))
                 except Missing:  # Deleted since the listing.
                     continue
                 yield step
-
-    def _open(self, number: int, run: str) -> Step:
-        return Step(StepHandle(RunHandle(self._store, self.name, run), number))
 
     def __repr__(self) -> str:
         return f"<tidepool timeline of {self.name!r}>"
