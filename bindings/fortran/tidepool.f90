@@ -52,13 +52,13 @@ contains
     text = from_c(c_last_error())
   end function
 
-  integer function pool_connect(pool, path, encode, buffer_bytes, open_timeout, exit_timeout, uplink) &
-    result(status)
+  integer function pool_connect(pool, path, encode, buffer_bytes, open_timeout, exit_timeout, uplink, &
+                                wait_timeout) result(status)
     class(tidepool_pool), intent(out) :: pool
     character(*), intent(in) :: path
     integer, intent(in), optional :: encode, uplink
     integer(int64), intent(in), optional :: buffer_bytes
-    real, intent(in), optional :: open_timeout, exit_timeout
+    real, intent(in), optional :: open_timeout, exit_timeout, wait_timeout
     type(c_options) :: options
     options%struct_size = c_sizeof(options)
     if (present(encode)) options%encode = encode
@@ -66,6 +66,7 @@ contains
     if (present(open_timeout)) options%open_timeout = open_timeout
     if (present(exit_timeout)) options%exit_timeout = exit_timeout
     if (present(uplink)) options%uplink = uplink
+    if (present(wait_timeout)) options%wait_timeout = wait_timeout
     status = c_connect(to_c(path), options, pool%handle)
   end function
 

@@ -13,6 +13,7 @@ module tidepool_c
     integer(c_int64_t) :: encode = 0, buffer_bytes = 0
     real(c_double) :: open_timeout = 0, exit_timeout = 0
     integer(c_int64_t) :: uplink = 0
+    real(c_double) :: wait_timeout = 0
   end type
 
   type, bind(c) :: c_attribute

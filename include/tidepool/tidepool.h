@@ -87,6 +87,9 @@ typedef struct tidepool_options {
   double open_timeout; /* Seconds that tidepool_open() keeps trying (30). */
   double exit_timeout; /* Seconds that an unclosed pool waits for its puts: see tidepool_free(). */
   int64_t uplink;      /* A tidepool_uplink. */
+  /* Seconds that stand for TIDEPOOL_FOREVER in this pool's calls, and are the default `exit_timeout` (no
+   * limit). If a call waits for a step that lacks a block, its TIDEPOOL_TIMEOUT names that block. */
+  double wait_timeout;
 } tidepool_options;
 
 /* A note on a run or a field, for readers and exports. Set one of `text`, `integers` and `reals`. It has no
@@ -137,8 +140,9 @@ typedef struct tidepool_field {
 typedef struct tidepool_declaration {
   size_t struct_size;
   const char* name;
-  /* By default $TIDEPOOL_RUN, or else a name that only the ranks of this srun or mpirun share. A process that
-   * no launcher started gets a run of its own. */
+  /* By default $TIDEPOOL_RUN, which `tidepool run` sets. Or else a name that only the ranks of this srun or
+   * mpirun share, which must have started this program directly. A process that no launcher started gets a
+   * run of its own. */
   const char* run;
   int64_t first_step;
   int64_t step_stride; /* (1) */
@@ -181,7 +185,8 @@ typedef struct tidepool_block {
 TIDEPOOL_API tidepool_status tidepool_connect(const char* path, const tidepool_options* options,
                                               tidepool_pool** pool);
 
-/* Declares a run, or joins it. TIDEPOOL_CONFLICT shows how the run's declaration differs from this one. */
+/* Declares a run, or joins it. TIDEPOOL_CONFLICT shows how the run's declaration differs from this one. A
+ * finished run opens too, but takes no new block. */
 TIDEPOOL_API tidepool_status tidepool_open(tidepool_pool* pool, const tidepool_declaration* declaration,
                                            tidepool_sim** sim);
 
@@ -246,10 +251,9 @@ TIDEPOOL_API tidepool_status tidepool_close(tidepool_pool* pool, double seconds)
  * named on standard error, and turns an exit status of 0 into 120. To handle it yourself, close first. */
 TIDEPOOL_API void tidepool_free(tidepool_pool* pool);
 
-/* A process that has closed a run as a rank of a launch, on another thread than its main one, for a second
- * time, or without asking the pool, might have had more to send. So exit() checks that run again, and fails
- * as above. This call does the same for a process that is about to end by _exit(), and returns what closing
- * would have reported. */
+/* A process that has closed a run may open it again, so a block may be known to be missing for good only when
+ * it exits. exit() then checks the run, and fails as above. This call does the same for a process that is
+ * about to end by _exit(), and returns the error. */
 TIDEPOOL_API tidepool_status tidepool_check_at_exit(void);
 
 /* Turns this process's exit status of 0 into 120. It is for a binding that cannot raise a loss. */

@@ -326,6 +326,7 @@ struct Options {
   double open_timeout = 0;
   double exit_timeout = 0;
   tidepool_uplink uplink = TIDEPOOL_UPLINK_SHARED;
+  double wait_timeout = 0;
 };
 
 // One rank's connection. The last copy of it or of its simulations calls tidepool_free().
@@ -333,7 +334,8 @@ class Pool {
  public:
   explicit Pool(const std::string& path, const Options& options = {}) {
     const tidepool_options given{sizeof(tidepool_options), options.encode,       options.buffer_bytes,
-                                 options.open_timeout,     options.exit_timeout, options.uplink};
+                                 options.open_timeout,     options.exit_timeout, options.uplink,
+                                 options.wait_timeout};
     tidepool_pool* pool = nullptr;
     check(tidepool_connect(path.c_str(), &given, &pool));
     handle_.reset(pool, tidepool_free);

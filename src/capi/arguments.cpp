@@ -155,6 +155,7 @@ Result<PoolOptions> convert(const tidepool_options* raw) {
   if (given->buffer_bytes != 0) options.writer.buffer_bytes = given->buffer_bytes;
   if (given->open_timeout != 0) options.writer.open_timeout = timeout_of(given->open_timeout);
   if (given->exit_timeout != 0) options.exit_timeout = timeout_of(given->exit_timeout);
+  if (given->wait_timeout > 0) options.wait_timeout = timeout_of(given->wait_timeout);
   return options;
 }
 

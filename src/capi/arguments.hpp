@@ -10,6 +10,7 @@ namespace tp::capi {
 struct PoolOptions {
   WriterOptions writer;
   std::optional<Duration> exit_timeout;
+  std::optional<Duration> wait_timeout;
 };
 
 Result<PoolOptions> convert(const tidepool_options* given);

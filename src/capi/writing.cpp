@@ -20,13 +20,19 @@ struct tidepool_sim {
 
 struct tidepool_pool {
   tidepool_pool(const std::string& path, const tp::PoolFile& file, const tp::capi::PoolOptions& options)
-      : exit_timeout(options.exit_timeout), writer(path, file, options.writer) {}
+      : exit_timeout(options.exit_timeout ? options.exit_timeout : options.wait_timeout),
+        wait_timeout(options.wait_timeout),
+        writer(path, file, options.writer) {}
 
   // A forked child has the memory, but not the threads.
   [[nodiscard]] bool inherited() const { return getpid() != process; }
+  [[nodiscard]] tp::Duration limit(double seconds) const {
+    return seconds >= 0 || !wait_timeout ? tp::capi::timeout_of(seconds) : *wait_timeout;
+  }
 
   const pid_t process = getpid();
   const std::optional<tp::Duration> exit_timeout;
+  const std::optional<tp::Duration> wait_timeout;
   std::atomic<tidepool_status> latest_status = TIDEPOOL_OK;
   tp::Writer writer;
   std::mutex sims_mutex;
@@ -383,7 +389,7 @@ tidepool_status tidepool_put_sliced(tidepool_sim* sim, const tidepool_block* blo
   const tp::Duration spent = ExitGuard::instance().give_way(timeout_of(seconds));
   return with_writer(sim, [&](Writer& writer) {
     return convert(block).and_then([&](const auto& given) {
-      return writer.put(sim->run, given, timeout_of(seconds) - spent, timeout_of(left) - spent);
+      return writer.put(sim->run, given, sim->pool.limit(seconds) - spent, sim->pool.limit(left) - spent);
     });
   });
 }
@@ -396,28 +402,28 @@ tidepool_status tidepool_flush(tidepool_sim* sim, double seconds) {
 tidepool_status tidepool_flush_marked(tidepool_sim* sim, uint64_t* mark, double seconds) {
   return with_writer(sim, [&](Writer& writer) -> Result<> {
     if (mark == nullptr) return null_argument("mark");
-    return writer.flush(sim->run, timeout_of(seconds), *mark);
+    return writer.flush(sim->run, sim->pool.limit(seconds), *mark);
   });
 }
 
 tidepool_status tidepool_finish(tidepool_sim* sim, int64_t last_step, double seconds) {
-  return with_writer(sim,
-                     [&](Writer& writer) { return writer.finish(sim->run, last_step, timeout_of(seconds)); });
+  return with_writer(
+      sim, [&](Writer& writer) { return writer.finish(sim->run, last_step, sim->pool.limit(seconds)); });
 }
 
 tidepool_status tidepool_wait(tidepool_pool* pool, double seconds) {
   if (pool != nullptr && pool->inherited()) return TIDEPOOL_OK;  // Its puts are the parent's.
-  return with_writer(pool, [&](Writer& writer) { return writer.wait(timeout_of(seconds)); });
+  return with_writer(pool, [&](Writer& writer) { return writer.wait(pool->limit(seconds)); });
 }
 
 tidepool_status tidepool_leave(tidepool_pool* pool, double seconds) {
   if (pool != nullptr && pool->inherited()) return TIDEPOOL_OK;
-  return with_writer(pool, [&](Writer& writer) { return writer.leave(timeout_of(seconds)); });
+  return with_writer(pool, [&](Writer& writer) { return writer.leave(pool->limit(seconds)); });
 }
 
 tidepool_status tidepool_close(tidepool_pool* pool, double seconds) {
   if (pool != nullptr && pool->inherited()) return TIDEPOOL_OK;
-  return with_writer(pool, [&](Writer& writer) { return writer.close(timeout_of(seconds)); });
+  return with_writer(pool, [&](Writer& writer) { return writer.close(pool->limit(seconds)); });
 }
 
 tidepool_status tidepool_check_at_exit() { return as_call(tp::check_at_exit); }

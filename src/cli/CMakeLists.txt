@@ -9,5 +9,6 @@ target_link_libraries(tidepool PRIVATE CLI11::CLI11
   tp_daemon
   tp_verify
   tp_dashboard
+  tp_writer
 )
 tidepool_join_sources(tidepool)

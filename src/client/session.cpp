@@ -16,6 +16,7 @@ struct RunState {
   History history;
   std::map<BlockKey, EffortRef> efforts;  // That wait for a retry.
   std::set<BlockKey> put_off;             // Staged once, and left for the next attempt to commit.
+  bool is_finished = false;
 };
 
 // Whether a commit risks running past the attempt's end, and a new attempt would give it much longer.
@@ -57,12 +58,14 @@ class Session::State {
         std::ranges::find(runs_, declaration.id, [](const RunState& run) { return run.declaration.id; });
     const auto handle = static_cast<RunHandle>(known - runs_.begin());
     if (known == runs_.end()) runs_.push_back({declaration});
+    runs_[handle].is_finished = joined->is_finished;
     recent_.note_use(declaration.id);
     line_.attach(declaration);
     co_return handle;
   }
 
   [[nodiscard]] RunUid uid_of(RunHandle run) const { return runs_.at(run).declaration.id.uid; }
+  [[nodiscard]] bool is_finished(RunHandle run) const { return runs_.at(run).is_finished; }
 
   Task<Result<std::string>> ask(Declaration run, uint16_t type, std::string request, Duration timeout) {
     const Forward forward{run.id, run.slot_count(), type, std::move(request)};
@@ -90,7 +93,7 @@ class Session::State {
       line_.return_buffers();
       if (!staged && staged.error().code == Code::kClosed)
         co_return co_await compare(run, effort, block, request, called + kAnswerBy);
-      if (!staged && is_final(staged.error())) co_return fail(staged.error());
+      if (!staged && staged.error().permanent()) co_return fail(staged.error());
       if (!staged) keep_for_retry(run, block.key(), effort);
       // Another thread's commit is about to settle what this attempt must answer.
       while (!staged && history.is_committing(block) && loop_.now() + kQueueSlack < called + kAnswerBy)
@@ -246,6 +249,8 @@ void Session::open(Declaration declaration, Duration timeout, std::function<void
 }
 
 RunUid Session::uid_of(RunHandle run) const { return state_->uid_of(run); }
+
+bool Session::is_finished(RunHandle run) const { return state_->is_finished(run); }
 
 void Session::send(RunHandle run, OutgoingBlock block, Instant called,
                    std::function<void(Result<SendReport>)> done) {

@@ -37,6 +37,8 @@ class Session {
   void open(Declaration declaration, Duration timeout, std::function<void(Result<RunHandle>)> done);
   // Requests that go through ask() name the run with it. A later run of that name gets another handle.
   [[nodiscard]] RunUid uid_of(RunHandle run) const;
+  // True if it was when it was last opened.
+  [[nodiscard]] bool is_finished(RunHandle run) const;
 
   // One attempt, answered within 2 s of `called` (the moment that the user's call began). Errors are
   // permanent: kInvalid, kConflict or kClosed. After kBusy or kInDoubt, the same call may be made again at

@@ -3,8 +3,26 @@
 #include "async/heartbeat.hpp"
 #include "protocol/send.hpp"
 #include "protocol/tuning.hpp"
+#include "store/results.hpp"
 
 namespace tp {
+namespace {
+
+// Nothing unless the store has this very run, finished and not deleted.
+Result<std::optional<RunUid>> find_finished(Store& store, const Declaration& declaration,
+                                            const Principal& who) {
+  const Result<bool> finished = has_file(store, layout::finished(declaration.id));
+  if (!finished || !*finished) return finished.map([](bool /*no*/) { return std::optional<RunUid>(); });
+  const Result<bool> deleted = has_file(store, layout::deleted(declaration.id));
+  const Result<RunInfo> info = deleted.and_then([&](bool) { return read_run_info(store, declaration.id); });
+  if (!info && !is_damage(info.error())) return fail(info.error());
+  if (!info || *deleted || !check_owner(declaration.id.name, info->owner, who) ||
+      !describe_difference(info->declaration, declaration).empty())
+    return std::nullopt;
+  return info->declaration.id.uid;
+}
+
+}  // namespace
 
 FrontDesk::FrontDesk(Node& node, Opener& opener) : node_(node), opener_(opener) {
   node_.rpc.serve<GetView>(Access::kAnyKey, [this](GetView /*request*/, const Caller& caller) {
@@ -22,7 +40,19 @@ Task<> FrontDesk::answer_open(Declaration declaration, Caller caller) {
   Result<Declaration> normalized = normalize(std::move(declaration));
   if (!normalized) co_return caller.refuse(normalized.error());
   const Heartbeat heartbeat(node_.loop, caller, kMostLate);
-  const Result<RunRef> run = co_await opener_.open(std::move(*normalized), caller.principal());
+  const Result<RunRef> run = co_await opener_.open(*normalized, caller.principal());
+  if (!run && run.error().code == Code::kClosed) {
+    // A rank may come back to a run that a quicker one has finished.
+    constexpr Duration kStorePatience = 3s;
+    const auto looking = node_.in_store(Lane::kControl, find_finished, *normalized, caller.principal());
+    const std::optional<Result<std::optional<RunUid>>> found = co_await looking.within(kStorePatience);
+    if (!found || !*found) {
+      co_return caller.refuse({Code::kUnavailable,
+                               "the run is closed, and the store does not say whether "
+                               "its writers finished it"});
+    }
+    if (**found) co_return caller.reply(Opened{node_.directory.view(), ***found, true});
+  }
   caller.reply(run.map([this](const RunRef& entry) {
     return Opened{node_.directory.view(), entry->declaration.id.uid};
   }));

@@ -96,8 +96,10 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
     if (round == 0) {
       roll =
           std::ranges::max_element(answers, {}, [](const auto& answer) { return answer.roll.visits; })->roll;
-      for (const RunProgress& answer : answers)
-        roll.forerunners.insert(answer.roll.forerunners.begin(), answer.roll.forerunners.end());
+      for (const RunProgress& answer : answers) {
+        roll.is_over |= answer.roll.is_over;
+        roll.contested.insert(answer.roll.contested.begin(), answer.roll.contested.end());
+      }
       survey.visits.clear();
     }
     RunProgress merged = merge(answers);
@@ -105,7 +107,7 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
     const size_t witnesses = std::ranges::count(answers, merged.incomplete, &RunProgress::incomplete);
     survey.from = merged.incomplete + (complete ? 1 : 0);
     // Another member may have answered before the last writer's last vote reached it.
-    const bool too_early = round == 0 && roll.present == 0;
+    const bool too_early = round == 0 && (roll.present == 0 || roll.is_over);
     if (complete || witnesses < kQuorum || too_early) continue;
     merged.roll = std::move(roll);
     merged.refused_from = merged.published + open_step_limit(run->declaration);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <bit>
-#include <map>
 #include <set>
 
 #include "format/visit.hpp"
@@ -43,34 +42,13 @@ class SlotSet {
   std::vector<uint64_t> words_;
 };
 
-struct LaunchRoll {
-  uint64_t present = 0;
-  StepIndex abandoned_before = 0;    // All its ranks have left, and will add nothing to these steps.
-  std::optional<StepIndex> awaited;  // Each of its ranks has left, or awaits this step.
-  bool is_whole = false;             // Each of its ranks has come, and has left or awaits a step.
-  MSGPACK_DEFINE(present, abandoned_before, awaited, is_whole)
-};
-
-// The other programs that have opened a default run as one writer's rank. Of two members' accounts, the
-// greater is the newer.
-struct Forerunners {
-  uint64_t writer = 0;
-  uint64_t latest = 0;  // As in Seat::program.
-  uint64_t visits = 0;  // Of that program, counted as in Roll.
-  StepIndex end = 0;    // Past the last step that any has begun. kMaxSteps if that is not known.
-  auto operator<=>(const Forerunners&) const = default;
-  MSGPACK_DEFINE(writer, latest, visits, end)
-};
-
 // What the visits add up to.
 struct Roll {
-  uint64_t seen = 0;
-  uint64_t present = 0;
-  std::vector<StepSlot> slips;              // Of those who have left.
-  std::map<uint64_t, LaunchRoll> launches;  // Of those who ask.
-  std::set<Forerunners> forerunners;        // Of those who ask, if they have any.
+  uint64_t present = 0;          // Processes that have the run open.
+  bool is_over = false;          // None has, and every seat is done.
+  std::set<uint32_t> contested;  // The seats of those who ask, if another program has asked for them too.
   uint64_t visits = 0;  // Up to the latest of each writer. A member that has missed one counts fewer.
-  MSGPACK_DEFINE(seen, present, slips, launches, forerunners, visits)
+  MSGPACK_DEFINE(present, is_over, contested, visits)
 };
 
 struct RunProgress {
@@ -98,6 +76,10 @@ struct RunProgress {
   MSGPACK_DEFINE(state, published, problem, problem_is_permanent, remark, incomplete, lacking, overtaken,
                  has_open_steps, refused_from, roll, last, end)
 
+  // True if a step lacks a block although the run has come that far, or is to.
+  [[nodiscard]] bool has_gap() const {
+    return state == State::kOpen && (incomplete < end || (last && incomplete <= *last));
+  }
   // True while the pool has complete steps before `end` to check and publish.
   [[nodiscard]] bool is_working_before(StepIndex end) const {
     return state == State::kOpen && !problem_is_permanent && has_open_steps &&

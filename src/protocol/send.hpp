@@ -47,7 +47,8 @@ struct GetView {
 struct Opened {
   View view;
   RunUid uid{};
-  MSGPACK_DEFINE(view, uid)
+  bool is_finished = false;  // It takes no new block, and has no roster to join.
+  MSGPACK_DEFINE(view, uid, is_finished)
 };
 
 // With no uid it joins the run of that name, or declares one. With a uid it only brings that run back.

@@ -27,7 +27,8 @@ struct Forward {
 
 struct Joined {
   RunUid uid{};
-  MSGPACK_DEFINE(uid)
+  bool is_finished = false;
+  MSGPACK_DEFINE(uid, is_finished)
 };
 
 // Declares a run in the pool, or joins it. It changes nothing in the uplink.

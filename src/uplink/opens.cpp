@@ -36,7 +36,7 @@ Task<> Opens::call(Question question) {
       answer.and_then([](const PoolCalls::Answer& got) { return deserialize<Opened>(got.reply.span()); })
           .map([this](Opened opened) {
             calls_.adopt(std::move(opened.view));
-            return Joined{opened.uid};
+            return Joined{opened.uid, opened.is_finished};
           });
   const auto waiting = waiting_.extract(question.request);
   for (const Inbox<Result<Joined>>& inbox : waiting.mapped()) inbox.push(outcome);

@@ -1,2 +1,2 @@
 find_package(hwy REQUIRED)
-tidepool_module(writer tp_sharing hwy::hwy)
+tidepool_module(writer tp_sharing tp_launch hwy::hwy)

@@ -18,6 +18,7 @@ class Connection {
   struct OpenRun {
     Session::RunHandle handle = 0;
     RunUid uid{};
+    bool is_finished = false;
   };
 
   // `pool` is what `path` held. If no seed answers, the file is read again.

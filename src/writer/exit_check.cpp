@@ -3,12 +3,16 @@
 #include "writer/writer.hpp"
 
 namespace tp {
+namespace {
+
+constexpr Duration kNoLimit = 1h;  // Leaving has limits of its own.
+
+}  // namespace
 
 Result<> check_at_exit() {
-  constexpr Duration kNoLimit = 1h;  // Leaving has limits of its own.
   const WriterOptions options{.sharing = std::nullopt};
   std::map<std::pair<std::filesystem::path, Key>, Writer> writers;
-  for (const std::shared_ptr<const LastWord>& word : Trail::take_owed()) {
+  for (const std::shared_ptr<const LastWord>& word : Presence::take_last_words()) {
     writers.try_emplace({word->path, word->pool.credentials.key}, word->path, word->pool, options)
         .first->second.say(*word);
   }
@@ -19,6 +23,13 @@ Result<> check_at_exit() {
     if (!closed) outcome = std::move(closed);
   }
   return outcome;
+}
+
+Result<> check_ended_job(const std::filesystem::path& path, const PoolFile& pool,
+                         const Declaration& declaration) {
+  Writer writer(path, pool, {.sharing = std::nullopt});
+  const Result<Writer::Run*> run = writer.open(declaration, {.run = declaration.id.run, .is_judge = true});
+  return run ? writer.close(kNoLimit) : fail(run.error());
 }
 
 }  // namespace tp

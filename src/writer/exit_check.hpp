@@ -1,13 +1,18 @@
-// The check of its runs that a process makes as it exits.
+// The checks of a run that are made when its writers can send no more.
 #pragma once
 
-#include "base/result.hpp"
+#include "format/declaration.hpp"
+#include "pool/pool_file.hpp"
 
 namespace tp {
 
-// Only at its exit is it certain that a process has no more to send. So this connects once more for each run
-// that it left on another thread, for a second time, or without asking the pool. The error is what closing
-// would have reported, had it known.
+// A process that has closed a run may open it again. So this connects once more as it exits, to give up its
+// seats and to name a gap. An error is a step that no writer is left to complete.
 Result<> check_at_exit();
+
+// For an open run whose job has ended. It waits while the pool publishes the complete steps. kInvalid if a
+// step cannot be published.
+Result<> check_ended_job(const std::filesystem::path& path, const PoolFile& pool,
+                         const Declaration& declaration);
 
 }  // namespace tp

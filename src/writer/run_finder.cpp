@@ -48,9 +48,8 @@ Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration time
     if (answer && answer->run && starter.may_be_a_part && *answer->run != declaration.id.run) {
       co_return done(fail(Code::kInvalid,
                           "cannot tell whether {} belongs to an earlier launch or to another part of this "
-                          "heterogeneous step. "
-                          "Name the run: pass `run`, or set {} to a new name for each launch",
-                          to_string(declaration.id), kRunVariable));
+                          "heterogeneous step: {}",
+                          to_string(declaration.id), kRemedy));
     }
     if (answer && answer->run) co_return done(*answer->run);
     if (answer || !found) found = std::move(answer);
@@ -63,9 +62,8 @@ Task<> RunFinder::pursue(Declaration declaration, Starter starter, Duration time
   done(
       fail(Code::kInvalid,
            "cannot tell whether the newest run of {} belongs to this launch or to an earlier launch with the "
-           "same address, since its ranks had gone before this machine's were started. Name the run: pass "
-           "`run`, or set {} to a new name for each launch",
-           declaration.id.name, kRunVariable));
+           "same address, since its ranks had gone before this machine's were started: {}",
+           declaration.id.name, kRemedy));
 }
 
 // For the machines that start late.

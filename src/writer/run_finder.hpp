@@ -4,8 +4,8 @@
 #include "async/inbox.hpp"
 #include "async/task.hpp"
 #include "client/session.hpp"
+#include "launch/launcher.hpp"
 #include "protocol/find_run.hpp"
-#include "writer/launcher.hpp"
 
 namespace tp {
 

@@ -33,16 +33,17 @@ class Writer {
  public:
   // Lives as long as its Writer.
   struct Run {
-    Run(Declaration declared, Session::RunHandle opened, Launch launched, const Digest& pool);
+    Run(Declaration declared, Session::RunHandle opened, Launch launched);
     // The puts that have failed, and what is wrong with the run, unless that has been taken already.
     Result<> take_failure();
-    // Why its puts seem to wait in vain, unless the pool would take one of them.
+    [[nodiscard]] std::string describe_unsaved() const;
+    // Why its puts wait in vain, unless the pool would take one of them.
     [[nodiscard]] std::optional<Error> dead_end() const;
 
     const Declaration declaration;
     const Session::RunHandle handle;
     const Launch launch;
-    const std::shared_ptr<Trail> trail;
+    const std::shared_ptr<Presence> presence;
     Backlog backlog{declaration};  // These two are guarded by the Writer's mutex.
     Watch watch;
   };
@@ -60,7 +61,7 @@ class Writer {
   Result<> finish(Run& run, int64_t last_step, Duration timeout);
 
   // An error unless, in every run, each put is saved or has failed for good by then. It is not kTimeout if
-  // the rest seem to wait in vain. `closing`: the caller will send no more.
+  // the rest wait in vain. `closing`: the caller will send no more.
   Result<> wait(Duration timeout, bool closing = false);
   // kTimeout if that would be so, or unless the pool has also heard that this connection is done, and said
   // what it can of each run.
@@ -90,8 +91,6 @@ class Writer {
     Slab slab;
   };
 
-  // Delivers the Farewell of the rank's previous program, if there is one.
-  Result<> speak_for_forerunner(const Declaration& declaration, const Launch& launch, Instant deadline);
   Result<OutgoingBlock> prepare(const Run& run, const Placement& placement, Slab slab);
   // False if the buffer is full of puts that may be waiting for this very block, and it `may_pass` them.
   Result<bool> reserve(Run& run, StepIndex step, size_t bytes, Duration timeout, bool may_pass);
@@ -110,7 +109,7 @@ class Writer {
 
   // These require the mutex.
   Result<> admit(Run& run, StepIndex step);
-  // A run whose puts seem to wait in vain, if that is so for all that have any.
+  // A run whose puts wait in vain, if that is so for all that have any.
   Run* dead_end();
   void begin_leaving(Run& run, std::optional<StepIndex> last);
   // Frees the room of the calling thread's copy. A signal handler that has called exit() never returns to it.
@@ -122,7 +121,6 @@ class Writer {
   const std::filesystem::path path_;
   const PoolFile pool_file_;
   const WriterOptions options_;
-  const Digest pool_;  // Tells this pool from others.
   SlabCache slabs_;
 
   std::mutex mutex_;

@@ -1,5 +1,6 @@
-// Puts the steps up to 2 of a field of four cells, and finishes the run. Arguments: the pool file, the name,
-// the step to start with, the cells in a block, and the interface: "c" or "cpp".
+// Puts the steps up to 2, or a later one, of a field of four cells, and finishes the run. Arguments: the pool
+// file, the name, the step to start with, the cells in a block, the interface ("c" or "cpp"), and the
+// wait_timeout.
 #include <iostream>
 #include <tidepool/tidepool.hpp>
 
@@ -19,11 +20,13 @@ int write_in_c(char** argv, int first_step, int cells) {
                        .float32 = kValues.data()};
   tidepool_pool* pool = nullptr;
   tidepool_sim* sim = nullptr;
-  tidepool_status status = tidepool_connect(argv[1], nullptr, &pool);
+  const tidepool_options options{.struct_size = sizeof options, .wait_timeout = std::stod(argv[6])};
+  const int last_step = std::max(first_step, 2);
+  tidepool_status status = tidepool_connect(argv[1], &options, &pool);
   if (status == TIDEPOOL_OK) status = tidepool_open(pool, &declaration, &sim);
-  for (block.step = first_step; status == TIDEPOOL_OK && block.step <= 2; ++block.step)
+  for (block.step = first_step; status == TIDEPOOL_OK && block.step <= last_step; ++block.step)
     status = tidepool_put(sim, &block);
-  if (status == TIDEPOOL_OK) status = tidepool_finish(sim, 2, TIDEPOOL_FOREVER);
+  if (status == TIDEPOOL_OK) status = tidepool_finish(sim, last_step, TIDEPOOL_FOREVER);
   if (status != TIDEPOOL_OK) std::cerr << tidepool_last_error();
   tidepool_free(pool);
   return status;
@@ -31,9 +34,10 @@ int write_in_c(char** argv, int first_step, int cells) {
 
 // It never closes, so a mistake that only the end shows must change its exit status.
 int write_in_cpp(char** argv, int first_step, int cells) try {
-  const tidepool::Simulation sim = tidepool::Pool(argv[1]).open(
-      {.name = argv[2], .fields = {{.name = "u", .shape = {4}, .lossless = true}}});
-  for (int step = first_step; step <= 2; ++step)
+  const tidepool::Simulation sim =
+      tidepool::Pool(argv[1], {.wait_timeout = std::stod(argv[6])})
+          .open({.name = argv[2], .fields = {{.name = "u", .shape = {4}, .lossless = true}}});
+  for (int step = first_step; step <= std::max(first_step, 2); ++step)
     sim.put(step, "u", 0, {0}, tidepool::Array(kValues.data(), {cells}));
   if (first_step == 0) sim.finish(2);
   return 0;

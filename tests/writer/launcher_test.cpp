@@ -1,4 +1,4 @@
-#include "writer/launcher.hpp"
+#include "launch/launcher.hpp"
 
 #include <gmock/gmock.h>
 
@@ -39,6 +39,7 @@ Variables operator+(Variables variables, const Variables& changes) {
 
 const Variables kJob{{"SLURM_JOB_ID", "77"}};
 const Variables kStep = kJob + Variables{{"SLURM_STEP_ID", "3"}, {"SLURM_STEP_NUM_TASKS", "8"}};
+const ProcessInfo kStepDaemon{.arguments = {"slurmstepd: [77.3]"}};
 
 TEST(Launcher, SrunNamesTheRunAfterTheJobStep) {
   const Launch launch =
@@ -47,15 +48,20 @@ TEST(Launcher, SrunNamesTheRunAfterTheJobStep) {
 }
 
 TEST(Launcher, AWorkerOfAnyPythonIsPartOfItsProgram) {
-  const auto program_of = [](const char* text) {
-    const Surroundings surroundings = with(
-        kStep, 1, {{.arguments = {"python", "-c", text}, .birth = 9}, {.arguments = {"solver"}, .birth = 5}});
-    return Ancestry(surroundings).program();
+  const auto open_as = [](const char* text, bool is_fork = false) {
+    const ProcessInfo self{.arguments = {"python", "-c", text}, .identity = 9, .is_fork = is_fork};
+    return choose_run(nullptr, with(kStep, 1, {self, process("solver", kStep, 5), kStepDaemon}));
   };
-  EXPECT_EQ(program_of("from multiprocessing.spawn import spawn_main; spawn_main(pipe_handle=5)"), 5);
-  EXPECT_EQ(program_of("from multiprocessing.forkserver import main; main(3, 4, [])"), 5);
-  EXPECT_EQ(program_of("import sys; from multiprocessing.forkserver import main; main(3, 4, [])"), 5);
-  EXPECT_EQ(program_of("from multiprocessing.pool import Pool; simulate()"), 9);
+  const Seat own =
+      choose_run(nullptr, with(kStep, 2, {process("solver", kStep, 5), kStepDaemon}))->seat.value();
+  for (const char* text : {"from multiprocessing.spawn import spawn_main; spawn_main(pipe_handle=5)",
+                           "from multiprocessing.forkserver import main; main(3, 4, [])",
+                           "import sys; from multiprocessing.forkserver import main; main(3, 4, [])"}) {
+    EXPECT_EQ(open_as(text)->seat, own);
+  }
+  EXPECT_EQ(open_as("simulate()", true)->seat, own);
+  EXPECT_THAT(open_as("from multiprocessing.pool import Pool; simulate()").error().message,
+              HasSubstr("tidepool run --"));
 }
 
 TEST(Launcher, AProcessThatWasNotLaunchedWithOthersHasItsOwnRun) {
@@ -176,8 +182,18 @@ TEST(Launcher, AGivenRunComesBeforeTheVariableAndThatBeforeTheLaunch) {
   const Surroundings named = with(kStep + Variables{{"TIDEPOOL_RUN", "set"}});
   EXPECT_EQ(choose_run("given", named)->run, "given");
   EXPECT_EQ(choose_run(nullptr, named)->run, "set");
-  EXPECT_FALSE(choose_run(nullptr, named)->owns_run);
-  EXPECT_TRUE(choose_run(nullptr, with(kStep))->owns_run);
+  EXPECT_FALSE(choose_run(nullptr, named)->seat);
+  EXPECT_TRUE(choose_run(nullptr, with(kStep, 1, {process("solver", kStep), kStepDaemon}))->seat);
+}
+
+TEST(Launcher, AJobOfTidepoolRunHasItsNameButOneThatItSubmitsDoesNot) {
+  const std::map<std::string, std::string> given = job_variables("fresh", "/notes", with(kJob));
+  Variables passed;
+  for (const auto& [name, value] : given) passed[name] = value.c_str();
+  EXPECT_EQ(choose_run(nullptr, with(kStep + passed))->run, "fresh");
+  EXPECT_EQ(choose_run(nullptr, with(passed + Variables{{"TIDEPOOL_RUN", ""}}))->run, "fresh");
+  const Launch next = choose_run(nullptr, with(passed + Variables{{"SLURM_JOB_ID", "78"}})).value();
+  EXPECT_EQ(std::tuple(next.run, next.has_judge), std::tuple("78.p000000000001.0", false));
 }
 
 TEST(Launcher, ARankThatCannotSeeItsLauncherMustNameTheRun) {

@@ -7,7 +7,8 @@ import subprocess
 import sys
 import types
 
-from support.build import run_program
+from support.build import TIDEPOOL, run_program
+from support.launchers import OPEN_MPI
 
 PRELUDE = """
 import os, sys, time, numpy, tidepool
@@ -29,7 +30,7 @@ def pause():
 
 def environment(**variables):
     inherited = {name: value for name, value in os.environ.items()
-                 if not name.startswith(("TIDEPOOL_RUN", "SLURM_", "PBS_", "LSB_"))}
+                 if not name.startswith(("TIDEPOOL_RUN", "TIDEPOOL_JOB", "SLURM_", "PBS_", "LSB_"))}
     return inherited | {name: str(value) for name, value in variables.items()}
 
 
@@ -48,6 +49,17 @@ def under_mpich(rank, ranks):
     return dict(under=proxy, PMI_RANK=rank, PMI_SIZE=ranks, MPI_LOCALNRANKS=1)
 
 
+def through_ssh(tmp_path):
+    """Open MPI on two machines. As ssh does, the stand-in gives the second a fresh environment."""
+    agent = tmp_path / "agent"
+    agent.write_text(f'#!/bin/sh\nwhile [ "${{1#-}}" != "$1" ]; do shift; done\nshift\n'
+                     f'exec env -i PATH=/usr/bin:/bin HOME={tmp_path} TMPDIR={tmp_path} sh -c "$*"\n')
+    agent.chmod(0o755)
+    return [*(word.replace("isolated", "rsh") for word in OPEN_MPI), "--mca", "plm_rsh_agent", agent,
+            "--mca", "if_base_do_not_resolve", "1", "--mca", "rtc", "^hwloc", "-x", "PYTHONPATH",
+            "--host", "localhost:1,127.0.0.2:1"]
+
+
 def run(pool, name, text, under=(), first="", **variables):
     return run_program(*command(pool, name, text, under, first), env=environment(**variables or {"RANK": 0}),
                        check=False)
@@ -56,6 +68,15 @@ def run(pool, name, text, under=(), first="", **variables):
 def launch(launcher, ranks, pool, name, text, **variables):
     return run_program(*launcher, "-n", ranks, *command(pool, name, text), env=environment(**variables),
                        check=False)
+
+
+def judged(launcher=(), *options):
+    """The same launcher under `tidepool run`."""
+    return [TIDEPOOL, "run", *options, "--", *launcher]
+
+
+def assert_told(rank, cause):
+    assert rank.returncode != 0 and re.search(cause, rank.stderr), rank.stderr
 
 
 def assert_quiet(rank):

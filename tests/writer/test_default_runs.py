@@ -16,7 +16,7 @@ from support.launchers import MPICH, MPICH_ON_TWO_HOSTS, OPEN_MPI
 from support.processes import free_port, kill_and_wait, wait_until
 from support.writing import published
 from writer.ranks import (PRELUDE, assert_passes, assert_quiet, command, environment, launch, run, slow_rank,
-                          under_mpich, under_srun, with_one_seed)
+                          through_ssh, under_mpich, under_srun, with_one_seed)
 
 
 def test_a_job_does_not_complete_the_step_of_one_that_died(shared_pool):
@@ -47,30 +47,19 @@ def test_launches_on_several_machines_that_have_one_address_get_a_run_each(share
     assert [each.steps() for each in tidepool.results(shared_pool.store).runs("one port")] == [[], [0], [0]]
 
 
-@pytest.fixture
-def through_ssh(tmp_path):
-    """Open MPI on two machines. As ssh does, the stand-in gives the second a fresh environment."""
-    agent = tmp_path / "agent"
-    agent.write_text(f'#!/bin/sh\nwhile [ "${{1#-}}" != "$1" ]; do shift; done\nshift\n'
-                     f'exec env -i PATH=/usr/bin:/bin HOME={tmp_path} TMPDIR={tmp_path} sh -c "$*"\n')
-    agent.chmod(0o755)
-    return [*(word.replace("isolated", "rsh") for word in OPEN_MPI), "--mca", "plm_rsh_agent", agent,
-            "--mca", "if_base_do_not_resolve", "1", "--mca", "rtc", "^hwloc", "-x", "PYTHONPATH",
-            "--host", "localhost:1,127.0.0.2:1"]
-
-
 @pytest.mark.parametrize("variable", ["PBS_JOBID", "LSB_JOBID"])
-def test_machines_that_lack_the_batch_job_s_variables_share_the_run(shared_pool, through_ssh, variable):
-    assert_passes(launch(through_ssh, 2, shared_pool, variable, "start(2); put([0], rank)", **{variable: 47}))
+def test_machines_that_lack_the_batch_job_s_variables_share_the_run(shared_pool, tmp_path, variable):
+    text = "start(2); put([0], rank)"
+    assert_passes(launch(through_ssh(tmp_path), 2, shared_pool, variable, text, **{variable: 47}))
     assert [each.steps() for each in tidepool.results(shared_pool.store).runs(variable)] == [[0]]
 
 
 @pytest.mark.parametrize("late", [0, 1])
-def test_a_launch_fails_unless_every_machine_has_the_run_s_name(shared_pool, through_ssh, late):
+def test_a_launch_fails_unless_every_machine_has_the_run_s_name(shared_pool, tmp_path, late):
     name, text = f"partly-{late}", f"time.sleep(rank == {late}); start(2); put([0], rank)"
-    refused = launch(through_ssh, 2, shared_pool, name, text, TIDEPOOL_RUN="ours")
+    refused = launch(through_ssh(tmp_path), 2, shared_pool, name, text, TIDEPOOL_RUN="ours")
     assert refused.returncode != 0 and "mpirun -x TIDEPOOL_RUN" in refused.stderr
-    passed_on = [*through_ssh, "-x", "TIDEPOOL_RUN"]
+    passed_on = [*through_ssh(tmp_path), "-x", "TIDEPOOL_RUN"]
     assert_passes(launch(passed_on, 2, shared_pool, name, text, TIDEPOOL_RUN="again"))
     assert tidepool.results(shared_pool.store).run(name, "again").steps() == [0]
 
@@ -89,7 +78,7 @@ def test_a_rank_that_cannot_tell_whose_run_it_has_met_is_refused(shared_pool):
 
 
 def assert_asks_for_a_name(rank, cause):
-    assert rank.returncode != 0 and cause in rank.stderr and "TIDEPOOL_RUN" in rank.stderr, rank.stderr
+    assert rank.returncode != 0 and cause in rank.stderr and "tidepool run --" in rank.stderr, rank.stderr
 
 
 def go_idle(pool):
@@ -108,25 +97,6 @@ def test_simulations_of_one_name_that_one_launch_runs_in_turn_are_kept_apart(mak
     assert tidepool.results(pool.store)["jet"].steps() == []
 
 
-def test_so_are_those_that_start_a_program_for_each_output(shared_pool):
-    def output(rank, step, value):
-        text = f"start(2); put([{step}], rank, value={value})"
-        return run(shared_pool, "scripts", text, **under_srun(rank, 2))
-
-    for rank, step in (0, 0), (1, 0), (0, 1):
-        assert_passes(output(rank, step, 1))
-    for step in 0, 1:
-        assert_asks_for_a_name(output(1, step, 2), "another program has opened")
-    assert tidepool.results(shared_pool.store)["scripts"].steps() == [0]
-
-
-def test_a_program_may_not_follow_one_that_crashed(shared_pool):
-    text = "start(2); put([0]); sim.flush(); time.sleep(1); put([1]); sim.flush(); os._exit(1)"
-    run(shared_pool, "crashed", text, **under_srun(0, 2))
-    second = run(shared_pool, "crashed", "start(2); put([1], 1, value=2)", **under_srun(0, 2))
-    assert_asks_for_a_name(second, "another program has opened")
-
-
 IN_A_WORKER = """
 import multiprocessing
 worker = multiprocessing.get_context("fork").Process(target=exec, args=({!r}, globals()))
@@ -135,6 +105,7 @@ os._exit(worker.exitcode)"""
 CRASHES = {
     "in mid-step": "start(3); put([1], 0); sim.flush(); os._exit(9)",
     "in a worker": IN_A_WORKER.format("start(3); put([1], 0); sim.flush(); os._exit(9)"),
+    "after its first output": "os._exit(9)",
     "between two outputs": "start(3); put([0], 0); pool.close(); os._exit(9)"}
 
 
@@ -148,64 +119,47 @@ def test_a_program_that_connects_for_each_output_and_crashes_is_kept_from_its_re
     assert_asks_for_a_name(restart, "another program has opened")
 
 
-def test_a_program_may_follow_one_that_connected_for_each_output(shared_pool, tmp_path):
-    for steps in (0, 1), (2, 3):
-        text = f"for step in {steps}: start(1); put([step]); pool.close()"
-        assert_passes(run(shared_pool, "in pairs", text, TMPDIR=tmp_path, **under_srun(0, 2)))
-        assert not list(tmp_path.iterdir())
-    assert published(shared_pool, "in pairs", 3)
+def test_a_seat_is_not_free_once_its_program_has_ended_well(shared_pool):
+    assert_passes(run(shared_pool, "in turn", "start(2); put([0], 0)", **under_srun(0, 2)))
+    second = run(shared_pool, "in turn", "start(2); put([1], 0)", **under_srun(0, 2))
+    assert_asks_for_a_name(second, "another program has opened")
+    assert_quiet(run(shared_pool, "in turn", "start(2); put([0], 1)", **under_srun(1, 2)))
 
 
-@pytest.mark.parametrize("earlier, ending", [
-    ("", "os._exit(0)"), ("start(20); put([0], 1); pool.close()\n", "")], ids=["one connection", "two"])
-def test_a_program_may_follow_one_that_closed_while_the_pool_was_down(make_pool, tmp_path, earlier, ending):
-    pool = make_pool(3)
-    (temporary := tmp_path / "temporary").mkdir()
-    rank = dict(under_srun(1, 20), TMPDIR=temporary)  # Too many for each to keep watch.
-    text = f"{earlier}start(20); put([0, 1], 1); sim.flush(); time.sleep(1); pause(); pool.close(); {ending}"
-    with slow_rank(pool, "jet", text, **rank):
-        pool.down()
-    pool.up()
-    assert_passes(run(pool, "jet", "start(20); put([2], 1)", **rank))
-    assert not list(temporary.iterdir())
+def test_nor_for_the_program_that_its_process_runs_next(shared_pool):
+    second = command(shared_pool, "exec", "start(2); put([0], 1, value=2)")
+    text = f"start(2); put([0], 0); sim.flush(); os.execv(sys.executable, {second!r})"
+    assert_asks_for_a_name(run(shared_pool, "exec", text, **under_srun(0, 2)), "another program has opened")
+    assert tidepool.results(shared_pool.store)["exec"].steps() == []
 
 
-def test_a_program_may_follow_one_whose_two_processes_closed_while_the_pool_was_down(make_pool, tmp_path):
-    pool = make_pool(3)
-    rank = dict(under_srun(1, 20), TMPDIR=tmp_path)
-    with slow_rank(pool, "jet", """
-import multiprocessing
-both = multiprocessing.Barrier(2)
-worker = os.fork()
-start(20); put([0], 1 if worker else 3); sim.flush(); both.wait()
-if worker: pause()
-both.wait(); pool.close(); both.wait(); os._exit(0)""", **rank):
-        pool.down()
-    pool.up()
-    assert_passes(run(pool, "jet", "start(20); put([1], 1)", **rank))
+def test_a_program_keeps_its_seat_though_another_has_asked_for_it(shared_pool):
+    text = "start(2); put([0], 0); pool.close(); pause(); start(2); put([0], 1)"
+    with slow_rank(shared_pool, "kept", text, **under_srun(0, 2)):
+        assert_asks_for_a_name(run(shared_pool, "kept", "start(2)", **under_srun(0, 2)), "another program")
+    assert published(shared_pool, "kept", 0)
 
 
-def test_a_program_may_follow_one_whose_worker_was_terminated_between_outputs(shared_pool):
-    """As a pool of multiprocessing's ends its workers."""
-    work = "for step in 0, 1: start(1); put([step]); pool.close()\nos.kill(os.getpid(), 15)"
-    run(shared_pool, "terminated", IN_A_WORKER.format(work), **under_srun(0, 2))
-    assert_passes(run(shared_pool, "terminated", "start(1); put([2])", **under_srun(0, 2)))
-    assert published(shared_pool, "terminated", 2)
+@pytest.mark.parametrize("name, launcher, variables", [
+    ("open-mpi", OPEN_MPI, {}), ("mpich", MPICH, {}), ("srun", [], under_srun(1, 2))])
+def test_a_simulation_that_dies_before_all_its_ranks_have_opened_is_kept_from_the_next(
+        shared_pool, name, launcher, variables):
+    """Rank 1's first program ends before it can open the run."""
+    name = f"unopened {name}"
+    texts = ["rank and os._exit(1)\nstart(2); put([0], 0, value=1); sim.flush(); os._exit(1)",
+             "start(2); put([0], rank, value=2)"]
+    script = "".join(shlex.join(command(shared_pool, name, text)) + "; " for text in texts) + "exit"
+    job = run_program(*launcher, *(["-n", 2] if launcher else []), "sh", "-c", script,
+                      env=environment(**variables), check=False)
+    assert_asks_for_a_name(job, "a script or wrapper has started this rank")
+    assert not (shared_pool.store / name).exists()
 
 
-def test_a_stale_farewell_does_not_vouch_for_a_later_program(make_pool, tmp_path):
-    pool = make_pool(3)
-    rank = dict(under_srun(1, 20), TMPDIR=tmp_path)
-    text = "start(20); put([0], 1); sim.flush(); pause(); pool.close(); os._exit(0)"
-    with slow_rank(pool, "jet", text, **rank):
-        pool.down()
-    pool.up()
-    [farewell] = tmp_path.glob("tidepool-left-*/*")
-    kept = farewell.read_bytes()
-    assert_passes(run(pool, "jet", "start(20); put([1], 1); sim.flush(); os._exit(0)", **rank))
-    farewell.parent.mkdir()
-    farewell.write_bytes(kept)
-    assert_asks_for_a_name(run(pool, "jet", "start(20); put([1], 2, value=2)", **rank), "another program")
+def test_a_wrapper_that_ends_with_exec_is_no_other_program(shared_pool):
+    wrapper = ["sh", "-c", 'mkdir -p .; exec env A=1 "$@"', "wrapper"]
+    ranks = command(shared_pool, "wrapped", "start(2); put([0], rank)", wrapper)
+    assert_passes(run_program(*MPICH, "-n", 2, *ranks, env=environment(), check=False))
+    assert published(shared_pool, "wrapped", 0)
 
 
 def test_a_group_that_mpich_has_spawned_must_name_its_run(shared_pool):
@@ -240,19 +194,10 @@ def test_a_rank_that_outlives_its_launch_does_not_draw_the_next_into_its_run(sha
     assert tidepool.results(shared_pool.store)["orphan"].steps() == []
 
 
-def test_a_launch_that_does_not_give_its_size_keeps_simulations_in_turn_apart(shared_pool):
-    def script(name, *texts):
-        programs = [shlex.join(command(shared_pool, name, text, first=first)) for text in texts]
-        return run_program(*MPICH_ON_TWO_HOSTS, "-pmi-port", "-n", 2, "sh", "-c", "; ".join(programs),
-                           env=environment(), check=False)
-
-    first = "import os; os.environ['RANK'] = os.environ['PMI_ID']"
-    assert script("outputs", "start(2); put([0], rank)", "start(2); put([1], rank)").returncode == 0
-    assert tidepool.results(shared_pool.store)["outputs"].steps() == [0, 1]
-    in_turn = script("no size", "start(2); put([0] * rank, 1); sim.flush(); os._exit(1)",
-                     "start(2); put([0], rank, value=2)")
-    assert_asks_for_a_name(in_turn, "another program has opened")
-    assert tidepool.results(shared_pool.store)["no size"].steps() == []
+def test_a_launch_that_does_not_give_its_size_has_a_run_too(shared_pool):
+    text = "start(2); put([0], int(os.environ['PMI_ID']))"
+    assert_passes(launch([*MPICH_ON_TWO_HOSTS, "-pmi-port"], 2, shared_pool, "no size", text, RANK=0))
+    assert tidepool.results(shared_pool.store)["no size"].steps() == [0]
 
 
 @pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
@@ -381,7 +326,7 @@ def test_plain_processes_that_forget_to_name_their_run_are_told(shared_pool, end
         forgetful = run(shared_pool, "forgetful", f"start(2); put([0], rank); {ending}", RANK=rank)
         assert forgetful.returncode != 0
         assert f"block {1 - rank} of field 'u'" in forgetful.stderr
-        assert "must name it: pass run=NAME, or set TIDEPOOL_RUN" in forgetful.stderr
+        assert "start the job with `tidepool run -- COMMAND`" in forgetful.stderr
 
 
 def test_plain_processes_share_a_run_that_they_name(shared_pool):

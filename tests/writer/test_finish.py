@@ -13,7 +13,8 @@ import tidepool
 from support.launchers import OPEN_MPI
 from support.processes import is_running, wait_until
 from support.writing import paused, save
-from writer.ranks import assert_passes, assert_quiet, launch, run, slow_rank, store_away, under_srun
+from writer.ranks import (assert_passes, assert_quiet, assert_told, launch, run, slow_rank, store_away,
+                          under_srun)
 
 FIELDS = {"u": tidepool.Field((4,), "float32", 1, lossless=True)}
 BLOCK = np.ones(4, "float32")
@@ -57,7 +58,26 @@ def test_a_token_s_holder_finishes_a_run_which_then_takes_nothing(shared_pool):
             sim.put(20, "u", 0, (0,), BLOCK)
     assert_finished(shared_pool, "hers", [0, 10])
     with pytest.raises(tidepool.Closed):
-        tidepool.connect(token).open("hers", step_stride=10, fields=FIELDS)
+        tidepool.connect(token).open("hers", step_stride=5, fields=FIELDS)
+    with pytest.raises(tidepool.Denied):
+        tidepool.connect(shared_pool.token("bob")).open("hers", step_stride=10, fields=FIELDS)
+
+
+@pytest.mark.parametrize("meanwhile", [lambda pool: None, lambda pool: (pool.down(), pool.up())],
+                         ids=["at once", "restart"])
+def test_a_rank_may_open_its_run_again_to_finish_it_after_another_has(make_pool, meanwhile):
+    pool = make_pool(3)
+    slow = """
+start(2); put([0], 1); pool.close(); pause()
+for _ in 0, 1: start(2, open_timeout=10); put([0], 1); sim.finish(0); pool.close()"""
+    with slow_rank(pool, "jet", slow, **under_srun(1, 2)):
+        assert_quiet(run(pool, "jet", "start(2); put([0], 0); sim.finish(0)", **under_srun(0, 2)))
+        assert_finished(pool, "jet", [0])
+        meanwhile(pool)
+    for text, cause in [("put([0], value=2); pool.close()", "Conflict"), ("put([1]); pool.close()", "Closed"),
+                        ("sim.finish(1)", "finished with step 0")]:
+        assert_told(run(pool, "jet", f"start(2, run='41.0.0'); {text}"), cause)
+    assert_finished(pool, "jet", [0])
 
 
 def test_fields_that_are_not_in_every_step_leave_no_gap(shared_pool):

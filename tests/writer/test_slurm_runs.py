@@ -136,25 +136,29 @@ def test_a_requeued_job_that_inherited_its_count_of_restarts(site):
     assert {kind: site.values(f"requeued-{kind}") for kind in kinds} == dict.fromkeys(kinds, APART)
 
 
-def test_a_container_that_hides_slurm_is_refused_only_where_it_could_be_in_a_batch_script(site):
-    contained = "unshare --pid --fork --mount-proc"
-    site.submit(twice(f"srun -N2 --ntasks-per-node=2 {contained} ./task", "contained"))
-    assert site.values("contained") == APART
-    site.script("next", f"{contained} ./alone refused 4 1 2>refusal")
+@pytest.mark.parametrize("name, wrapper", [("script", "sh -c '\"$@\"; exit' sh"),
+                                           ("container", "unshare --pid --fork --mount-proc")])
+def test_a_task_that_wraps_its_program_needs_tidepool_run(site, name, wrapper):
+    launch = f"srun -N2 --ntasks-per-node=2 {wrapper} ./task"
+    refused = site.slurm.shell(f"{launch} {name} 4 1", check=False)
+    assert refused.returncode != 0 and "tidepool run --" in refused.stderr
+    assert not (site.pool.store / name).exists()
+    site.script("job", f"! tidepool run -- {launch} {name} 4 1 half\ntidepool run -- {launch} {name} 4 2")
+    site.submit("sbatch -N2 -n4 job")
+    assert site.values(name) == APART
+
+
+def test_a_container_in_a_job_that_a_task_has_submitted_is_refused(site):
+    site.script("next", "unshare --pid --fork --mount-proc ./alone refused 4 1 2>refusal")
     site.submit("srun -n2 sh -c '[ $SLURM_PROCID = 0 ] || sbatch next'")
     assert "TIDEPOOL_RUN" in (site.slurm.folder / "refusal").read_text()
     assert not (site.pool.store / "refused").exists()
 
 
-def test_the_parts_of_a_heterogeneous_step_share_a_run_or_ask_for_a_name(site):
-    def step(task):
-        return f"salloc -N2 -n8 --ntasks-per-node=4 srun -N1 -n2 {task} : -N1 -n2 {task}"
-
-    site.submit(step("./task parts 4 1"))
+def test_the_parts_of_a_heterogeneous_step_share_a_run(site):
+    task = "./task parts 4 1"
+    site.submit(f"salloc -N2 -n8 --ntasks-per-node=4 srun -N1 -n2 {task} : -N1 -n2 {task}")
     assert site.values("parts") == [[1] * 4]
-    hidden = site.slurm.shell(step("unshare --pid --fork --mount-proc ./task hidden-parts 4 1"), check=False)
-    assert hidden.returncode != 0 and "TIDEPOOL_RUN" in hidden.stderr
-    assert len(site.runs("hidden-parts")) == 1
 
 
 def test_two_clusters_that_give_out_one_job_number(make_pool):

@@ -11,11 +11,10 @@ import numpy as np
 import pytest
 
 import tidepool
-from support.launchers import OPEN_MPI
 from support.processes import wait_until
 from support.uplinks import uplinks
 from support.writing import paused, published, save
-from writer.ranks import launch, run
+from writer.ranks import run
 
 BLOCK = np.ones(4, "float32")
 FAR = 100_000  # The first step that a run of small steps refuses while its step 0 is open.
@@ -55,14 +54,14 @@ sys.exit("other values were saved")""")
     assert rank.returncode == 0, rank.stderr
 
 
-def test_the_error_of_a_skipped_step_loses_no_put(shared_pool):
+def test_the_timeout_of_a_skipped_step_loses_no_put(shared_pool):
     assert_far_block_is_saved(shared_pool, "healed", f"""
 start(); put([{FAR}])
 try:
-    sim.flush()
+    sim.flush(timeout=5)
     sys.exit("no error")
-except tidepool.InvalidBlock as error:
-    assert "step 0 of" in str(error) and "Still being tried" in str(error), error
+except tidepool.Timeout as error:
+    assert "step 0 of" in str(error), error
 put([0]); sim.flush()""")
 
 
@@ -96,34 +95,6 @@ start(2); put([0], 1); sim.flush()
 print(closed.exception(), flush=True)
 os._exit(0)""")
     assert rank.stdout == "None\n", rank.stdout + rank.stderr
-
-
-@pytest.mark.parametrize("name, text", [
-    ("unsent", f"start(2); put([0, {FAR}])"),
-    ("idle", f"start(); workers = ThreadPoolExecutor(1); workers.submit(put, [{FAR}]).result()")])
-def test_a_process_whose_other_threads_are_idle_is_told(shared_pool, name, text):
-    rank = run(shared_pool, name, f"""
-from concurrent.futures import ThreadPoolExecutor
-{text}
-try:
-    sim.flush(timeout=40)
-except tidepool.Error as error:
-    print(repr(error), flush=True)
-os._exit(0)""")
-    assert rank.stdout.startswith("InvalidBlock") and "step 0 of" in rank.stdout, rank.stdout + rank.stderr
-
-
-@pytest.mark.parametrize("ranks", [1, 2])
-def test_so_is_a_launch_whose_other_threads_are_mpi_s(shared_pool, ranks):
-    job = launch(OPEN_MPI, ranks, shared_pool, f"mpi {ranks}", f"""
-from mpi4py import MPI
-start(3); put([0, {FAR}], rank)
-try:
-    sim.flush(timeout=40)
-except tidepool.Error as error:
-    print(repr(error), flush=True)
-MPI.COMM_WORLD.Abort(1)""")
-    assert job.stdout.startswith("InvalidBlock") and "step 0 of" in job.stdout, job.stdout + job.stderr
 
 
 def test_puts_that_wait_for_a_block_do_not_keep_it_out_of_the_buffer(shared_pool):

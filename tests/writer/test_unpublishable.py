@@ -14,22 +14,19 @@ from support.build import BUILD, run_program
 from support.launchers import MPICH, OPEN_MPI
 from support.processes import is_running, wait_until
 from support.writing import paused, published
-from writer.ranks import assert_passes, assert_quiet, command, environment, launch, run, slow_rank, under_srun
+from writer.ranks import (assert_passes, assert_quiet, assert_told, command, environment, judged, launch, run,
+                          slow_rank, under_srun)
 
 # What each of two ranks does, and what one of them must hear.
 MISTAKES = {
-    "from-one": ("put([1, 2, 3], rank)", "step 0 .* no blocks.*skipped to step 1.*first_step, which is 0"),
-    "skip": ("put([0, 1, 3], rank)", "step 2 of .* has no blocks.*skipped to step 3"),
+    "from-one": ("put([1, 2, 3], rank)", "step 0 .* no blocks.*first_step, which is 0"),
+    "skip": ("put([0, 1, 3], rank)", "step 2 of .* has no blocks"),
     "one-skips": ("put([0, 1, 2, 3] if rank else [0, 1, 3], rank)", "step 2 of .*block 0 of field 'u'"),
     "overlap": ("put([0, 1], rank, shift=-rank, cells=4 + rank)", "step 0 of .*blocks 0 and 1 overlap"),
     "late-hole": ("put(range(9), rank); put([9], rank, cells=3 + rank)", r"step 9 of .*hole at start \(3\)"),
     "time": ("put([0], rank, time=0.5 + rank)", "disagree on the time: .* has 0.5, but .* has 1.5"),
     "cycle": ("put([0], rank, cycle=7 + rank)", "disagree on the cycle: .* has 7, but .* has 8"),
 }
-
-
-def assert_told(rank, cause):
-    assert rank.returncode != 0 and re.search(cause, rank.stderr), rank.stderr
 
 
 def steps(pool, name):
@@ -42,34 +39,18 @@ def test_a_mistake_fails_the_job_however_it_is_started(shared_pool, mistake):
     name = f"mistake {mistake}"
     assert_told(run(shared_pool, name, f"start(2)\nfor rank in 0, 1: {text}\npool.close()"), cause)
     assert_told(launch(OPEN_MPI, 2, shared_pool, name, f"start(2); {text}; pool.close()"), cause)
-    assert_told(launch(MPICH, 2, shared_pool, name, f"start(2, run='given'); {text}"), cause)
-    for rank in 0, 1:
-        plain = run(shared_pool, name, f"start(2, run='plain'); {text}; pool.close()", RANK=rank)
-    assert_told(plain, cause)
+    assert_told(launch(MPICH, 2, shared_pool, name, f"start(2); {text}"), cause)
+    assert_told(launch(judged(MPICH), 2, shared_pool, name, f"start(2, run='given'); {text}"), cause)
 
 
 @pytest.mark.parametrize("name, text, cause", [
     ("stride", "start(2); put([0, 50, 100], rank)", "step 1 of .* has no blocks.*step_stride, which is 1"),
-    ("restart", "start(2); put([700], rank)", "step 0 of .* has no blocks.*skipped to step 700"),
+    ("restart", "start(2); put([700], rank)", "step 0 of .* has no blocks.*first_step, which is 0"),
     ("too-few-ranks", "start(3); put([0], rank)", "missing 1 of its 3 blocks, the first being block 2"),
     ("unsent-field", "start(2, 'uv'); put([0, 1], rank)", "block 0 of field 'v'")])
 def test_the_last_rank_of_a_launch_learns_of_any_missing_block(shared_pool, name, text, cause):
     assert run(shared_pool, name, text, **under_srun(0, 2)).returncode == 0
     assert_told(run(shared_pool, name, text, **under_srun(1, 2)), cause)
-
-
-@pytest.mark.parametrize("case, numbers, cause", [
-    ("stride", [0, 2, 4], "step 1 of .* has no blocks.*step_stride, which is 1"),
-    ("first", list(range(10, 20)), "step 0 of .* no blocks.*skipped to step 1[01].*first_step, which is 0")])
-def test_a_forgotten_numbering_fails_a_job_that_names_its_run(shared_pool, case, numbers, cause):
-    name = f"forgotten {case}"
-    text = f"start(2); put({numbers}, rank); pool.close()"
-    assert_told(launch(OPEN_MPI, 2, shared_pool, name, text, TIDEPOOL_RUN="launched"), cause)
-    in_turns = f"start(); put({numbers}[rank::2])"
-    assert_told(launch(MPICH, 2, shared_pool, name, in_turns, TIDEPOOL_RUN="turns"), cause)
-    for rank in 0, 1:
-        plain = run(shared_pool, name, text, RANK=rank, TIDEPOOL_RUN="plain")
-    assert_told(plain, cause)
 
 
 def drain_all_members(pool):
@@ -113,17 +94,6 @@ def test_and_so_does_a_long_roster_through_two_crashes(make_pool):
     assert_told(last, f"the first being block {ranks}")
 
 
-def test_the_only_rank_that_writes_is_told(shared_pool):
-    assert_told(run(shared_pool, "gathered", "start(); put([1, 2]); pool.close()", **under_srun(0, 64)),
-                "step 0 of .* has no blocks")
-
-
-def test_a_rank_is_told_while_its_peer_still_has_the_run_open(shared_pool):
-    with slow_rank(shared_pool, "open", "start(2); put([1, 2], rank); sim.flush(); pause(); os._exit(0)",
-                   **under_srun(0, 2)):
-        assert_told(run(shared_pool, "open", "start(2); put([1, 2], rank)", **under_srun(1, 2)), "step 0 of")
-
-
 def test_a_rank_is_told_though_a_ledger_member_is_dead(make_pool):
     pool = make_pool(3)
     victim = next(iter(pool.helper_pids().values()))
@@ -150,7 +120,7 @@ sys.exit("no error")"""
 def test_compiled_programs_are_told_and_can_finish(shared_pool, language, program):
     def write(name, first_step, cells):
         return run_program(BUILD / "bin" / program, shared_pool.file, f"{language}-{name}", first_step, cells,
-                           language, env=environment(), check=False)
+                           language, 0, env=environment(), check=False)
 
     assert_told(write("from one", 1, 4), "step 0 of .* has no blocks")
     assert_told(write("hole", 0, 3), "no block covers the hole")
@@ -177,6 +147,22 @@ def test_a_step_with_two_times_is_published_with_neither(shared_pool):
     assert_told(run(shared_pool, "two times", text), "disagree")
     step = published(shared_pool, "two times", 0)
     assert (step.time, step.cycle) == (None, 7)
+
+
+@pytest.mark.parametrize("move_ledgers", [lambda pool: None, drain_all_members, restart, crash],
+                         ids=["stay", "drain", "restart", "crash"])
+def test_a_writer_hears_of_a_step_s_two_times_after_its_ledger_has_moved(make_pool, move_ledgers):
+    """Blocks 1 and 2 of 40 do not make their writer keep watch, so it first asks as it closes."""
+    pool = make_pool(3)
+    with tidepool.connect(pool.file) as client:
+        sim = client.open("jet", "r", fields={"u": tidepool.Field((160,), "float32", 40, lossless=True)})
+        for block in 1, 2:
+            sim.put(0, "u", block, (4 * block,), np.ones(4, "float32"), time=block)
+        run(pool, "jet", "start(40, run='r')\nfor block in 0, *range(3, 40): put([0], block)")
+        published(pool, "jet", 0)
+        move_ledgers(pool)
+        with pytest.raises(tidepool.InvalidBlock, match="disagree on the time"):
+            client.close()
 
 
 def test_each_connection_hears_of_its_own_step_s_two_times(shared_pool):
@@ -215,7 +201,7 @@ def test_a_correct_job_gets_no_error_and_no_rank_waits(shared_pool, case, how):
     assert published(shared_pool, name, count - 1)
 
 
-@pytest.mark.parametrize("case", ["slow-peer", "fields", "turns", "ranges"])
+@pytest.mark.parametrize("case", CORRECT)
 def test_nor_does_one_whose_slow_rank_has_not_even_started(shared_pool, case):
     start, slow, quick, count = CORRECT[case]
     for text in quick, slow:
@@ -250,13 +236,6 @@ put(range(rank, 6, 2))"""
     with slow_rank(shared_pool, "grid", text, **under_srun(0, 2)):
         assert_quiet(run(shared_pool, "grid", text, **under_srun(1, 2)))
     assert published(shared_pool, "grid", 5)
-
-
-def test_nor_do_ranks_that_start_a_program_for_each_output(shared_pool):
-    for rank, step in (1, 0), (1, 1), (0, 0), (0, 1):
-        text = f"start(2); put([{step}], rank)"
-        assert run(shared_pool, "programs", text, **under_srun(rank, 2)).returncode == 0
-    assert published(shared_pool, "programs", 1)
 
 
 def test_nor_do_they_in_a_named_run(shared_pool):
@@ -298,6 +277,19 @@ for step in 0, 1:
     assert steps(shared_pool, "one forks") == [0, 1]
 
 
+def test_nor_do_ranks_whose_workers_send_their_steps_out_of_order(shared_pool):
+    """The worker with step 1 connects only when all the others have closed."""
+    assert_passes(launch(MPICH, 2, shared_pool, "workers", """
+import multiprocessing
+def write(step):
+    start(2); put([step], rank); pool.close()
+with multiprocessing.Pool(2) as workers:
+    workers.map(write, [0, 2, 3, 4], 1)
+    time.sleep(1 - rank)
+    workers.map(write, [1])"""))
+    assert steps(shared_pool, "workers") == [0, 1, 2, 3, 4]
+
+
 @pytest.mark.parametrize("last", [0, 1])
 def test_such_a_launch_is_told_of_a_missing_block_by_its_last_exit(shared_pool, last):
     texts = ["for step in 0, 1: start(2); put([step], 0); pool.close()",
@@ -311,14 +303,9 @@ def test_a_short_launch_names_the_block_of_a_rank_that_never_opens_the_run(share
     assert rank.stderr.count("is missing 1 of its 2 blocks, the first being block 1") == 1, rank.stderr
 
 
-def test_a_job_that_is_too_far_past_a_skipped_step_fails_instead_of_hanging(shared_pool):
-    assert_told(run(shared_pool, "far", "start(2**18); put([1, 2]); sim.flush()"),
+def test_a_lone_process_that_closes_too_far_past_a_skipped_step_fails_instead_of_hanging(shared_pool):
+    assert_told(run(shared_pool, "far", "start(2**18); put([1, 2]); pool.close()"),
                 "InvalidBlock.*step 0 of .* has no blocks")
-
-
-def test_so_does_a_launch_whose_ranks_all_wait_for_it(shared_pool):
-    text = "start(2**18, run='r'); put([9], rank); sim.flush()"
-    assert_told(launch(MPICH, 2, shared_pool, "all far", text), "InvalidBlock.*step 0 of .* has no blocks")
 
 
 def test_a_rerun_after_its_folder_was_removed_fails_instead_of_hanging(pool):

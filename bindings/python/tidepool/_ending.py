@@ -57,7 +57,7 @@ class _Guard(threading.Thread):
 
     def run(self) -> None:
         with contextlib.suppress(OSError), open("/proc/thread-self/comm", "w") as name:
-            name.write(self.name)  # So the library knows that it sends nothing.
+            name.write(self.name)  # So the library does not count it among the program's.
         # Unlisted, for threads that count the others. Thread.join() would list it again.
         listed = getattr(threading, "_active", {})
         listed.pop(threading.get_ident(), None)

@@ -69,7 +69,7 @@ class Simulation:
         status = abi.put_within(self._handle, packed, 0)
         if status:
             if status == Status.TIMEOUT:
-                for seconds, left in slices(timeout):
+                for seconds, left in slices(self._pool._limit(timeout)):
                     if (status := abi.put_sliced(self._handle, packed, seconds, left)) != Status.TIMEOUT:
                         break
             check(status, InvalidBlock)
@@ -79,7 +79,8 @@ class Simulation:
 
         After Timeout, which names the unsaved blocks, they are still being retried.
         """
-        check(in_slices(timeout, abi.flush, self._handle, ctypes.c_uint64()), InvalidBlock)
+        limit = self._pool._limit(timeout)
+        check(in_slices(limit, abi.flush, self._handle, ctypes.c_uint64()), InvalidBlock)
 
     def finish(self, last_step: int, timeout: Optional[float] = None) -> None:
         """Flushes, and declares that the run ends with `last_step`. Every rank gives the same step.
@@ -87,7 +88,7 @@ class Simulation:
         It waits for no other rank. The pool closes the run as finished once that step is published.
         """
         last = integer("last_step", last_step)
-        check(in_slices(timeout, abi.finish, self._handle, last), InvalidBlock)
+        check(in_slices(self._pool._limit(timeout), abi.finish, self._handle, last), InvalidBlock)
 
     def _pack(self, step: int, field: str, block: int, start: Sequence[int], data: Any, cycle: Optional[int],
               time: Optional[float]) -> tuple[bytes, object]:
@@ -145,16 +146,21 @@ class Simulation:
 class Pool:
     """One rank's connection. Any thread may use it. Get one from connect()."""
 
-    def __init__(self, handle: Handle):
+    def __init__(self, handle: Handle, wait_timeout: Optional[float]):
         self._handle = handle
+        self._wait_timeout = wait_timeout
         watch_over(self, handle)
+
+    def _limit(self, timeout: Optional[float]) -> Optional[float]:
+        return self._wait_timeout if timeout is None else timeout
 
     def open(self, name: str, run: Optional[str] = None, first_step: int = 0, step_stride: int = 1, *,
              fields: Mapping[str, Field], attributes: Optional[Mapping[str, Any]] = None) -> Simulation:
         """Declares a run, or joins it. Every rank gives the same arguments, or Conflict shows the difference.
 
-        The run defaults to $TIDEPOOL_RUN, or else to one that only the ranks of this srun or mpirun share.
-        A process that no launcher started gets a run of its own.
+        The run defaults to $TIDEPOOL_RUN, which `tidepool run` sets. Or else it is one that only the ranks of
+        this srun or mpirun share, which must have started this program directly. A process that no launcher
+        started gets a run of its own.
         """
         declaration = c_declaration(name, run, first_step, step_stride, fields, attributes)
         opened: concurrent.futures.Future[Simulation] = concurrent.futures.Future()
@@ -175,7 +181,7 @@ class Pool:
 
     def close(self, timeout: Optional[float] = None) -> None:
         """Flushes every run and hangs up. An exception names what was not saved, or cannot be published."""
-        in_slices(timeout, abi.leave, self._handle)
+        in_slices(self._limit(timeout), abi.leave, self._handle)
         check(abi.close(self._handle, 0), InvalidBlock)
 
     def __enter__(self) -> "Pool":
@@ -197,7 +203,7 @@ def _c_timeout(what: str, seconds: Optional[float]) -> float:
 
 def connect(path: Union[str, "os.PathLike[str]"], *, encode: str = "auto", buffer_bytes: int = 256 << 20,
             open_timeout: Optional[float] = 30, exit_timeout: Optional[float] = 60,
-            uplink: str = "shared") -> Pool:
+            uplink: str = "shared", wait_timeout: Optional[float] = None) -> Pool:
     """Reads a pool file, or the pool.toml in a folder. It does not wait for the pool.
 
     encode        who compresses: "rank", "helper", or "auto" (at present the rank)
@@ -206,12 +212,15 @@ def connect(path: Union[str, "os.PathLike[str]"], *, encode: str = "auto", buffe
     exit_timeout  seconds that a pool which was never closed waits for its puts, before it names the unsaved
                   ones on standard error and makes the exit status 120
     uplink        "shared", a process for the job's ranks on this machine, or "private", within this one
+    wait_timeout  the default `timeout` of put, flush, finish and close, after which Timeout names what they
+                  wait for
     """
     options = abi.Options(
         ctypes.sizeof(abi.Options), choice("encode", encode, abi.ENCODERS),
         integer("buffer_bytes", buffer_bytes, 1), _c_timeout("open_timeout", open_timeout),
-        _c_timeout("exit_timeout", exit_timeout), choice("uplink", uplink, abi.UPLINKS))
+        _c_timeout("exit_timeout", exit_timeout), choice("uplink", uplink, abi.UPLINKS),
+        _c_timeout("wait_timeout", wait_timeout))
     handle = Handle()
     handle.exit_timeout = exit_timeout
     check(abi.connect(c_string(os.fsdecode(path)), options, handle))
-    return Pool(handle)
+    return Pool(handle, wait_timeout)

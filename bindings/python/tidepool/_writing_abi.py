@@ -12,7 +12,8 @@ CODECS = {"fast": 0, "small": 1}
 
 class Options(Structure):
     _fields_ = [("struct_size", c_size_t), ("encode", c_int64), ("buffer_bytes", c_uint64),
-                ("open_timeout", c_double), ("exit_timeout", c_double), ("uplink", c_int64)]
+                ("open_timeout", c_double), ("exit_timeout", c_double), ("uplink", c_int64),
+                ("wait_timeout", c_double)]
 
 
 class Attribute(Structure):

@@ -19,7 +19,9 @@ struct ProcessInfo {
   uint32_t pid = 0;
   std::vector<std::string> environment;  // As it was at the start. Empty if it cannot be read.
   Terminal terminal = Terminal::kNone;
-  uint64_t birth = 0;  // Differs among the processes of one boot, and is greater for a later one.
+  uint64_t birth = 0;    // Differs among the processes of one boot.
+  uint64_t stack = 0;    // Where it begins, which changes when the process runs another program.
+  bool is_fork = false;  // It still runs its parent's program.
 };
 
 // Random. A forked child gets another.
@@ -29,6 +31,9 @@ uint64_t process_token();
 std::vector<std::string> stat_fields(const std::string& folder);
 
 bool is_running(uint32_t pid, uint64_t birth);
+
+// True if this process has a child that it has not yet waited for.
+bool has_children();
 
 // This process, its parent and so on, as far as /proc shows them.
 std::vector<ProcessInfo> lineage();

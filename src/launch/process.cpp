@@ -1,6 +1,7 @@
-#include "writer/process.hpp"
+#include "launch/process.hpp"
 
 #include <pthread.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -66,29 +67,37 @@ bool is_running(uint32_t pid, uint64_t birth) {
   return fields.size() > kStartTime && fields[0] != "Z" && birth_of(pid, fields[kStartTime]) == birth;
 }
 
+bool has_children() {
+  siginfo_t child{};
+  return waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
 std::vector<ProcessInfo> lineage() {
   constexpr size_t kMostAncestors = 64;
   constexpr size_t kParent = 1;
   constexpr size_t kGroup = 2;
   constexpr size_t kSession = 3;
   constexpr size_t kTerminal = 4;
+  constexpr size_t kFlags = 6;
+  constexpr size_t kStack = 25;
+  constexpr uint64_t kForkedWithoutExec = 0x40;
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   std::vector<ProcessInfo> found;
   for (std::string pid = std::to_string(getpid()); found.size() < kMostAncestors;) {
     const std::string folder = fmt::format("/proc/{}/", pid);
     const std::vector<std::string> fields = stat_fields(folder);
-    if (fields.size() <= kStartTime) break;
+    if (fields.size() <= kStack) break;
     const auto number = static_cast<uint32_t>(std::stoul(pid));
     const Terminal terminal = fields[kGroup] == fields[kSession] ? Terminal::kOther : Terminal::kShellsJob;
     found.push_back({read_pieces(folder + "cmdline", '\0'),
                      checksum(bytes_of(fmt::format("{} {} {}", boot, pid, fields[kStartTime]))),
                      end_of_tick(fields[kStartTime]), number, read_pieces(folder + "environ", '\0'),
                      fields[kTerminal] == "0" ? Terminal::kNone : terminal,
-                     birth_of(number, fields[kStartTime])});
+                     birth_of(number, fields[kStartTime]), std::stoull(fields[kStack]),
+                     (std::stoull(fields[kFlags]) & kForkedWithoutExec) != 0});
     pid = fields[kParent];
     if (found.size() > 1 || bequest().empty() || bequest().front().pid == number) continue;
-    found.front().arguments = bequest().front().arguments;  // It may have changed its title.
     found.insert(found.end(), bequest().begin(), bequest().end());
     break;
   }

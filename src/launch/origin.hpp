@@ -6,7 +6,7 @@
 #include <optional>
 #include <span>
 
-#include "writer/process.hpp"
+#include "launch/process.hpp"
 
 namespace tp {
 
@@ -34,9 +34,11 @@ class Ancestry {
   [[nodiscard]] const std::optional<ProcessInfo>& task() const { return task_; }
   [[nodiscard]] const std::optional<ProcessInfo>& step_daemon() const { return step_daemon_; }
 
-  // Tells this program from its machine's others, and is greater for a later one. The workers that it forks,
-  // or starts through Python's multiprocessing, are part of it.
-  [[nodiscard]] uint64_t program() const;
+  // The position in processes() of the one that began this program. The workers that it forks, or starts
+  // through Python's multiprocessing, are part of it.
+  [[nodiscard]] size_t program() const;
+  // Whether Slurm itself has started that process.
+  [[nodiscard]] bool is_task() const;
   // Whether the ancestor is seen to lack this process's value of one of the variables.
   [[nodiscard]] bool differs(const ProcessInfo& ancestor, std::initializer_list<const char*> names) const;
   // Of variables in which no ancestor differs.

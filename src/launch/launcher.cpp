@@ -1,4 +1,4 @@
-#include "writer/launcher.hpp"
+#include "launch/launcher.hpp"
 
 #include <algorithm>
 #include <cctype>
@@ -53,6 +53,10 @@ class Launchers {
     return launch && launch->ranks != 1 ? *launch : Launch{in_job(label("p", surroundings_.process))};
   }
 
+  [[nodiscard]] const Ancestry& ancestry() const { return ancestry_; }
+
+  [[nodiscard]] std::string fresh_run() const { return in_job(label("run", surroundings_.process)); }
+
   [[nodiscard]] std::string job_step() const {
     return in_job(ancestry_.step().value_or(text("SLURM_STEP_ID")));
   }
@@ -71,19 +75,26 @@ class Launchers {
     if (!of_open_mpi && !of_hydra) return std::nullopt;
     for (size_t above = 1; above < ancestry_.processes().size(); ++above) {
       const ProcessInfo& process = ancestry_.processes()[above];
+      const bool is_direct = above <= ancestry_.program() + 1;
       if (of_open_mpi &&
           ancestry_.differs(process, {"OMPI_COMM_WORLD_RANK", "PMIX_NAMESPACE", kOpenMpiKey})) {
         Launch launch = open_mpi();
         if (launch.starter && !text(kRunVariable).empty())
           launch.starter->is_named = !ancestry_.differs(process, {kRunVariable});
+        launch.is_direct = is_direct;
         return launch;
       }
-      if (of_hydra && (is_hydra_proxy(process) || ancestry_.differs(process, {"MPI_LOCALNRANKS", kIntelKey})))
-        return hydra();
+      if (of_hydra &&
+          (is_hydra_proxy(process) || ancestry_.differs(process, {"MPI_LOCALNRANKS", kIntelKey}))) {
+        Launch launch = hydra();
+        launch.is_direct = is_direct;
+        return launch;
+      }
     }
     const Origin origin = ancestry_.of_unchanged_variables();
     if (origin == Origin::kInherited) return std::nullopt;
-    const Launch launch = of_open_mpi ? open_mpi() : hydra();
+    Launch launch = of_open_mpi ? open_mpi() : hydra();
+    launch.is_direct = false;
     return origin == Origin::kLauncher ? launch : in_doubt(launch);
   }
 
@@ -97,7 +108,7 @@ class Launchers {
       return marked(launch, key + name, ranks_here);
     if (name.empty()) return launch;
     const auto daemon = std::ranges::find_if(ancestry_.processes(), is_open_mpi_daemon);
-    // A container hides the daemon, so each rank stands for a machine.
+    // Where the daemon has another name, each rank stands for a machine.
     if (daemon == ancestry_.processes().end()) return marked(launch, name, 1, branch(self(), launch.rank));
     const std::string server = text("PMIX_SERVER_URI2");  // The daemon's name, and then its address.
     return marked(launch, name, ranks_here, branch(*daemon, server.substr(0, server.find(';'))));
@@ -134,6 +145,7 @@ class Launchers {
     if (origin == Origin::kInherited) return std::nullopt;
     Launch launch{in_job(step), number("SLURM_PROCID"), number("SLURM_STEP_NUM_TASKS")};
     if (origin == Origin::kUnknown) return in_doubt(launch);
+    launch.is_direct = ancestry_.is_task();
 
     // Job numbers recur, as on another cluster. The parts of a heterogeneous step each have their own port.
     // In an ordinary job, only the daemon's title shows such a part, as in "[77.3+1]".
@@ -213,26 +225,38 @@ std::string find_job(const Surroundings& surroundings) {
   return launch.ranks == 1 || launch.run.empty() ? launchers.job_step() : mark_of(launch);
 }
 
+std::string fresh_run(const Surroundings& surroundings) { return Launchers(surroundings).fresh_run(); }
+
 Result<Launch> choose_run(const char* given, const Surroundings& surroundings) {
-  Launch launch = find_launch(surroundings);
-  const std::string variable = surroundings.text(kRunVariable);
-  launch.id = hash_of(mark_of(launch)) + launch.ranks;
-  launch.owns_run = given == nullptr && variable.empty();
-  if (!launch.owns_run) {
-    launch.run = given != nullptr ? given : variable;
-    if (launch.starter && (!launch.starter->is_named || launch.run != variable)) launch.starter.reset();
-  } else if (launch.run.empty()) {
+  const Launchers launchers(surroundings);
+  Launch launch = launchers.find();
+  const GivenRun named = given_run(surroundings);
+  const size_t program = launchers.ancestry().program();
+  launch.is_worker = launch.ranks != 1 && program > 0;
+  launch.has_judge = named.has_judge;
+  if (given != nullptr || !named.run.empty()) {
+    launch.run = given != nullptr ? given : named.run;
+    if (launch.starter && (!launch.starter->is_named || launch.run != named.run)) launch.starter.reset();
+    return launch;
+  }
+  if (launch.run.empty()) {
     return fail(
         Code::kInvalid,
         "this process has the variables of a rank, but cannot tell which launch it belongs to, as in a "
-        "container that hides the launcher, in a script under `srun --pty`, or after MPI_Comm_spawn. "
-        "Name the run: pass `run`, or set {} to a new name for each launch",
-        kRunVariable);
+        "container or after MPI_Comm_spawn: {}",
+        kRemedy);
   }
+  if (!launch.is_direct) {
+    return fail(
+        Code::kInvalid,
+        "a script or wrapper has started this rank, and could start another simulation in its place: {}",
+        kRemedy);
+  }
+  if (launch.starter) launch.starter->is_named = false;
+  launch.seat = Seat{launch.rank, launch.ranks, surroundings.process};
   if (launch.ranks != 1) {
-    const Ancestry ancestry(surroundings);
-    if (launch.owns_run) launch.program = ancestry.program();
-    launch.is_worker = !ancestry.processes().empty() && ancestry.processes()[0].birth != ancestry.program();
+    const ProcessInfo& first = launchers.ancestry().processes()[program];
+    launch.seat->holder = mix(first.identity, first.stack);
   }
   return launch;
 }

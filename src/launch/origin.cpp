@@ -1,4 +1,4 @@
-#include "writer/origin.hpp"
+#include "launch/origin.hpp"
 
 #include <fmt/format.h>
 
@@ -23,12 +23,12 @@ bool is_step_daemon(const ProcessInfo& process) {
   return !process.arguments.empty() && process.arguments.front().starts_with("slurmstepd: [");
 }
 
-bool is_worker_of(const ProcessInfo& process, const ProcessInfo& parent) {
+bool is_worker(const ProcessInfo& process) {
   const auto starts_worker = [](const std::string& word) {
     return word.find("from multiprocessing.spawn import spawn_main") != std::string::npos ||
            word.find("from multiprocessing.forkserver import main") != std::string::npos;
   };
-  return process.arguments == parent.arguments || std::ranges::any_of(process.arguments, starts_worker);
+  return process.is_fork || std::ranges::any_of(process.arguments, starts_worker);
 }
 
 bool is_number(const std::string& word) {
@@ -73,10 +73,16 @@ Ancestry::Ancestry(const Surroundings& surroundings) : surroundings_(surrounding
   processes_.erase(task + 1, processes_.end());
 }
 
-uint64_t Ancestry::program() const {
-  if (processes_.empty()) return surroundings_.process;
-  const auto first = std::ranges::adjacent_find(processes_, std::not_fn(is_worker_of));
-  return (first == processes_.end() ? processes_.back() : *first).birth;
+size_t Ancestry::program() const {
+  if (processes_.empty()) return 0;
+  return std::find_if_not(processes_.begin(), processes_.end() - 1, is_worker) - processes_.begin();
+}
+
+bool Ancestry::is_task() const {
+  const size_t parent = program() + 1;
+  if (task_) return parent == processes_.size();
+  return surroundings_.text("SLURM_TASK_PID").empty() && parent < processes_.size() &&
+         differs(processes_[parent], {"SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_PROCID"});
 }
 
 bool Ancestry::differs(const ProcessInfo& ancestor, std::initializer_list<const char*> names) const {

@@ -4,12 +4,14 @@
 #include <optional>
 
 #include "base/result.hpp"
-#include "writer/origin.hpp"
+#include "format/visit.hpp"
+#include "launch/job.hpp"
 
 namespace tp {
 
-// Names the run of a program that does not.
-constexpr const char* kRunVariable = "TIDEPOOL_RUN";
+// Ends each message that refuses a default run.
+constexpr const char* kRemedy =
+    "start the job with `tidepool run -- COMMAND`, or give it a new name by `run` or TIDEPOOL_RUN";
 
 // The launcher's process on one of a launch's machines.
 struct Branch {
@@ -35,20 +37,28 @@ struct Launch {
   // Empty if the process cannot tell which launch it belongs to.
   std::string run;
   uint32_t rank = 0;
-  uint32_t ranks = 1;     // 0 if the launcher does not say.
-  bool owns_run = false;  // Set by choose_run(): the run is the default one, so no other launch writes to it.
+  uint32_t ranks = 1;              // 0 if the launcher does not say.
   std::optional<Starter> starter;  // If set, the pool has the last word on `run`.
-  uint64_t id = 0;  // Set by choose_run(): tells it from the other launches that share a named run.
-  // Set by choose_run() for the default run of several ranks. A second program of one rank may be another
-  // simulation, so it may only go on where the first has ended.
-  uint64_t program = 0;
-  bool is_worker = false;  // Set by choose_run(), as in Seat.
+  bool is_direct = true;           // No script or other program stands between the launcher and this one.
+
+  // Set by choose_run().
+  std::optional<Seat> seat;  // In a default run, which no other launch writes to.
+  bool is_worker = false;    // Of a rank's program, which may start another.
+  bool has_judge = false;    // `tidepool run` will check the run once the job has ended.
+
+  bool is_judge = false;  // It is that check: no writer of the job is left.
+
+  // No other process can write to its run.
+  [[nodiscard]] bool is_alone() const { return seat && seat->count == 1; }
 };
 
 Launch find_launch(const Surroundings& surroundings);
 
 // The same in all the processes that a launcher or batch system will end together. Empty under neither.
 std::string find_job(const Surroundings& surroundings);
+
+// A name that no other launch has.
+std::string fresh_run(const Surroundings& surroundings);
 
 // The launch, with the run that it is to open: the given one, the variable's, or its own.
 Result<Launch> choose_run(const char* given, const Surroundings& surroundings);

@@ -1,0 +1,1 @@
+tidepool_module(launch tp_format tp_env)

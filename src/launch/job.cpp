@@ -1,0 +1,66 @@
+#include "launch/job.hpp"
+
+#include <unistd.h>
+
+#include <fstream>
+#include <iterator>
+
+#include "base/digest.hpp"
+
+namespace tp {
+namespace {
+
+// RUN@BATCH. Open MPI passes a variable to other machines unasked only if its name begins so.
+constexpr const char* kJobVariable = "OMPI_MCA_tidepool_job";
+constexpr const char* kNotesVariable = "TIDEPOOL_JOB_NOTES";
+
+// Empty outside a batch job.
+std::string batch_job(const Surroundings& surroundings) {
+  const std::string job =
+      surroundings.text("SLURM_JOB_ID") + surroundings.text("PBS_JOBID") + surroundings.text("LSB_JOBID");
+  return job.empty() ? "" : fmt::format("{:x}", checksum(bytes_of(job)));
+}
+
+}  // namespace
+
+std::map<std::string, std::string> job_variables(const std::string& run, const std::filesystem::path& notes,
+                                                 const Surroundings& surroundings) {
+  return {{kRunVariable, run}, {kJobVariable, run + '@' + batch_job(surroundings)}, {kNotesVariable, notes}};
+}
+
+GivenRun given_run(const Surroundings& surroundings) {
+  const std::string named = surroundings.text(kRunVariable);
+  const std::string job = surroundings.text(kJobVariable);
+  const size_t at = job.rfind('@');
+  if (at == std::string::npos) return {named};
+  const std::string run = job.substr(0, at);
+  const std::string its_batch = job.substr(at + 1);
+  const std::string own_batch = batch_job(surroundings);
+  if (!its_batch.empty() && !own_batch.empty() && its_batch != own_batch) return {named == run ? "" : named};
+  return {named.empty() ? run : named, true};
+}
+
+// A note appears whole, since other ranks go on once it is there.
+void note_opened_run(const OpenedRun& opened, const Surroundings& surroundings) {
+  const std::filesystem::path notes = surroundings.text(kNotesVariable);
+  const std::string bytes = serialize(opened);
+  const std::filesystem::path note = notes / fmt::format("{:016x}", checksum(bytes_of(bytes)));
+  std::error_code ignored;
+  if (notes.empty() || std::filesystem::exists(note, ignored)) return;
+  const std::filesystem::path draft = notes / fmt::format("{:x}-{}.draft", surroundings.process, gettid());
+  if (std::ofstream(draft) << bytes << std::flush) std::filesystem::rename(draft, note, ignored);
+}
+
+std::vector<OpenedRun> read_opened_runs(const std::filesystem::path& notes) {
+  std::vector<OpenedRun> runs;
+  std::error_code gone;
+  for (const auto& note : std::filesystem::directory_iterator(notes, gone)) {
+    std::ifstream file(note.path());
+    const std::string bytes(std::istreambuf_iterator<char>(file), {});
+    if (Result<OpenedRun> opened = deserialize<OpenedRun>(bytes_of(bytes)))
+      runs.push_back(std::move(*opened));
+  }
+  return runs;
+}
+
+}  // namespace tp

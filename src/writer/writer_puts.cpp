@@ -1,0 +1,200 @@
+// How a Writer takes blocks, and gets them saved.
+#include <unistd.h>
+
+#include "protocol/tuning.hpp"
+#include "writer/waiting.hpp"
+#include "writer/writer.hpp"
+
+namespace tp {
+namespace {
+
+constexpr Duration kTurnKeptFor = 100ms;
+
+Error not_taken(const Error& why) { return {why.code, "this block was not taken, because " + why.message}; }
+
+}  // namespace
+
+Result<SendReport> Writer::send(Run& run, const UserBlock& block) {
+  const Instant called = now();
+  const auto placement = place(run.declaration, block);
+  if (!placement) return fail(placement.error());
+  auto outgoing = prepare(run, *placement, nullptr);
+  if (!outgoing) return fail(outgoing.error());
+  Lock lock(mutex_);
+  if (const Result<> admitted = admit(run, placement->key.first); !admitted) return fail(admitted.error());
+  run.watch.took(placement->key);
+  lock.unlock();
+  Result<SendReport> answer = wait_for_answer<SendReport>(
+      [&](auto done) { connection_.send(run.handle, std::move(*outgoing), called, done); });
+  lock.lock();
+  answer = run.watch.attempted(placement->key.first, std::move(answer), now());
+  if (answer && answer->outcome == Outcome::kBusy && placement->key.first >= run.watch.refused_from())
+    answer = run.watch.take_dead_end().and_then([&] { return answer; });
+  if (answer && answer->outcome == Outcome::kBusy) answer->reason += run.watch.cause();
+  run.watch.caller_waits(now());
+  attend(run, std::move(lock));
+  return answer;
+}
+
+Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout, Duration left) {
+  auto placement = place(run.declaration, block);
+  if (!placement) return fail(placement.error());
+  const size_t bytes = SlabCache::capacity_for(placement->values.size_bytes());
+  // A block that passes a full buffer is sent from the caller's memory, if there is time for an attempt.
+  for (const Instant began = now();;) {
+    const auto has_time = [&](Duration needed) { return left - (now() - began) >= needed; };
+    const Result<bool> reserved =
+        reserve(run, placement->key.first, bytes, timeout - (now() - began), has_time(kAnswerBy));
+    if (!reserved) return fail(reserved.error());
+    if (*reserved) break;
+    const Result<SendReport> report = send(run, block);
+    if (!report || report->outcome == Outcome::kSaved) return report.map([](const SendReport& /*saved*/) {});
+    // It cannot be called "not taken" any more.
+    if (report->outcome == Outcome::kInDoubt && !has_time(kAnswerBy + kTurnKeptFor)) {
+      const Lock lock(mutex_);
+      copying_bytes_[std::this_thread::get_id()] = bytes;
+      break;
+    }
+    if (now() - began >= timeout) return fail(not_taken({Code::kTimeout, report->reason}));
+  }
+  Slab slab;
+  try {
+    slab = slabs_.take(bytes);
+    // It takes no lock. A signal that is held back goes to any other thread, and this one would then go on
+    // beside its exit.
+    const Activity copying(Activity::kAtRest);
+    placement->values = copy_in_own_order(placement->values, slab.get());
+  } catch (...) {
+    const Lock lock(mutex_);
+    end_copy();
+    progress_.notify_all();
+    throw;
+  }
+  Lock lock(mutex_);
+  end_copy();
+  if (closed_) return closed();
+  run.watch.took(placement->key);
+  copies_.push_back({&run, run.backlog.add(*placement, gettid()), *placement, std::move(slab)});
+  lock.unlock();
+  work_.notify_one();
+  return {};
+}
+
+Result<bool> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration timeout, bool may_pass) {
+  Lock lock(mutex_);
+  end_copy();
+  auto turn = std::ranges::find(waiting_for_room_, std::this_thread::get_id(), &Turn::thread);
+  if (turn == waiting_for_room_.end()) turn = waiting_for_room_.insert(turn, {std::this_thread::get_id()});
+  turn->kept_until = Instant::max();
+  const auto has_room = [&] {
+    while (waiting_for_room_.front().kept_until <= now()) waiting_for_room_.pop_front();
+    const size_t held = held_bytes();
+    return turn == waiting_for_room_.begin() && (held == 0 || held + bytes <= options_.buffer_bytes);
+  };
+  const auto is_awaited = [&] {
+    const StepIndex refused = run.watch.refused_from();
+    return step < refused && run.backlog.has_only_steps_from(refused);
+  };
+  const auto is_stuck = [&] { return !is_awaited() && dead_end() != nullptr; };
+  await(lock, now() + timeout, [&] { return has_room() || (may_pass && is_awaited()) || is_stuck(); });
+  const bool fits = has_room();
+  const bool ready = fits || (may_pass && is_awaited());
+  if (ready || timeout <= 0s) {
+    waiting_for_room_.erase(turn);
+  } else {
+    turn->kept_until = now() + kTurnKeptFor;
+  }
+  if (!waiting_for_room_.empty()) progress_.notify_all();
+  if (Result<> admitted = admit(run, step); !admitted) return fail(admitted.error());
+  if (const auto earlier = run.backlog.take_warning(); !earlier) {
+    return fail(earlier.error().code, "this block was not taken, because earlier {}",
+                earlier.error().message);
+  }
+  if (Run* const stuck = ready || is_awaited() ? nullptr : dead_end())
+    return stuck->watch.take_dead_end().map_error(not_taken).map([] { return false; });
+  if (!ready)
+    return fail(Code::kTimeout, "this block was not taken: the buffer is full. {}", describe_unsaved());
+  if (fits) copying_bytes_[std::this_thread::get_id()] = bytes;
+  return fits;
+}
+
+Result<> Writer::admit(Run& run, StepIndex step) {
+  if (closed_) return closed();
+  if (const std::optional<StepIndex> last = run.watch.last_step(); last && step > *last)
+    return fail(finished_error(run.declaration, *last));
+  return run.watch.take_warning().map_error(not_taken);
+}
+
+Result<> Writer::flush(Run& run, Duration timeout, uint64_t& mark) {
+  Lock lock(mutex_);
+  if (mark == 0) mark = run.backlog.next_ticket() + 1;
+  const Backlog::Ticket end = mark - 1;
+  run.backlog.begin_flush(gettid());
+  await(lock, now() + timeout, [&] { return run.backlog.settled_before(end) || run.dead_end(); });
+  if (run.backlog.settled_before(end)) {
+    const Result<> fresh = run.take_failure();
+    const Result<> taken_by_others = run.backlog.end_flush(gettid());
+    return fresh ? taken_by_others : fresh;
+  }
+  Error unsaved{closed_ ? Code::kClosed : Code::kTimeout, run.describe_unsaved()};
+  if (closed_ || !run.dead_end()) return fail(std::move(unsaved));
+  return run.watch.take_dead_end().map_error([&](const Error& why) {
+    return Error{why.code,
+                 fmt::format("{}. Still being tried: {}", why.message, run.backlog.describe_unsaved())};
+  });
+}
+
+// `slab` holds the placement's values, unless they are the caller's.
+Result<OutgoingBlock> Writer::prepare(const Run& run, const Placement& placement, Slab slab) {
+  ArrayView values = placement.values;
+  if (!values.in_c_order()) {
+    Slab ordered = slabs_.take(values.size_bytes());
+    values = copy_in_c_order(values, ordered.get());
+    slab = std::move(ordered);
+  }
+  return prepare_block(run.declaration, placement.step, placement.position.field, placement.position.block,
+                       placement.box, placement.label,
+                       chunks_from(Buffer(std::move(slab), {values.data, values.size_bytes()})));
+}
+
+void Writer::prepare_copy(Lock lock) {
+  Copy copy = std::move(copies_.front());
+  copies_.pop_front();
+  lock.unlock();
+  Result<OutgoingBlock> block;
+  try {
+    block = prepare(*copy.run, copy.placement, std::move(copy.slab));
+  } catch (const std::exception& error) {
+    block = fail(Code::kUnavailable, "cannot prepare the block: {}", error.what());
+  }
+  lock.lock();
+  copy.run->backlog.prepared(copy.ticket, std::move(block));
+  advance(*copy.run, std::move(lock));
+}
+
+// Follows every change to a backlog.
+void Writer::advance(Run& run, Lock lock) {
+  std::vector<Backlog::Attempt> attempts = run.backlog.start_attempts();
+  attend(run, std::move(lock));
+  for (auto& [ticket, block] : attempts) {
+    const StepIndex step = block.step;
+    connection_.send(run.handle, std::move(block), now(),
+                     [this, &run, step, ticket = ticket](const Result<SendReport>& answer) {
+                       Lock answering(mutex_);
+                       if (closed_) return;
+                       run.backlog.answered(ticket, run.watch.attempted(step, answer, now()));
+                       advance(run, std::move(answering));
+                     });
+  }
+}
+
+void Writer::end_copy() { copying_bytes_.erase(std::this_thread::get_id()); }
+
+size_t Writer::held_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [thread, copied] : copying_bytes_) bytes += copied;
+  for (const Run& run : runs_) bytes += run.backlog.held_bytes();
+  return bytes;
+}
+
+}  // namespace tp

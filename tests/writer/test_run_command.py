@@ -1,0 +1,139 @@
+"""`tidepool run` gives a job a fresh run, and the verdict that none of its ranks can give."""
+
+import shlex
+import signal
+import subprocess
+import sys
+
+import pytest
+
+import tidepool
+from support.build import TIDEPOOL, run_program
+from support.launchers import MPICH, OPEN_MPI
+from writer.ranks import (assert_quiet, assert_told, command, environment, judged, launch, run,
+                          through_ssh)
+
+
+def script(pool, name, *texts, then=""):
+    return ["sh", "-ec", "".join(shlex.join(command(pool, name, text)) + "\n" for text in texts) + then]
+
+
+def job(*words, **variables):
+    return run_program(*words, env=environment(**variables), check=False)
+
+
+def steps(pool, name):
+    return [each.steps() for each in tidepool.results(pool.store).runs(name)]
+
+
+@pytest.mark.parametrize("name, launcher", [("open-mpi", OPEN_MPI), ("mpich", MPICH)])
+def test_ranks_may_start_a_program_for_each_output_and_each_job_has_its_own_run(shared_pool, name, launcher):
+    """Rank 1 sends all its steps before rank 0's second program begins."""
+    outputs = script(shared_pool, name, "start(2); put([0, 1, 2] if rank else [0], rank)",
+                     "time.sleep(0.5); rank or (start(2), put([1], 0))",
+                     "start(2); rank or put([2], 0); sim.finish(2)")
+    for _ in 0, 1:
+        assert_quiet(job(*judged(launcher), "-n", 2, *outputs, TIDEPOOL_RUN="stale"))
+    assert steps(shared_pool, name) == [[0, 1, 2]] * 2
+
+
+def test_plain_processes_share_its_run_in_any_order(shared_pool):
+    assert_quiet(job(*judged(), *script(shared_pool, "plain", "start(); put([1, 2, 3])", "start(); put([0])"),
+                     RANK=0))
+    assert steps(shared_pool, "plain") == [[0, 1, 2, 3]]
+
+
+def test_open_mpi_passes_the_name_to_other_machines(shared_pool, tmp_path):
+    assert_quiet(launch(judged(through_ssh(tmp_path)), 2, shared_pool, "ssh", "start(2); put([0], rank)"))
+    assert steps(shared_pool, "ssh") == [[0]]
+
+
+IN_WORKERS = """
+import multiprocessing
+for step in range(2 - rank):
+    worker = multiprocessing.Process(target=lambda: (start(2), put([step], rank), pool.close()))
+    worker.start(); worker.join()"""
+# What two ranks do that each end with 0, and what their job is told.
+SILENT = {
+    "a named run": ("start(3, run='r'); put([0], rank)", "step 0 of .*/r is missing .*block 2"),
+    "a forgotten stride": ("start(); put([0, 2, 4][rank::2])", "step 1 of .* no blocks.*step_stride"),
+    "a rank that never opens": ("rank or (start(2), put([0], 0))", "step 0 of .*block 1"),
+    "workers": (IN_WORKERS, "step 1 of .*block 1"),
+    "a rank that vanishes": ("start(2); rank and os._exit(0); put([0], 0)", "step 0 of .*block 1"),
+    "an overlap that nobody awaits":
+        ("start(2); put([0], rank, shift=-rank)\ntry: sim.flush()\nfinally: os._exit(0)", "overlap"),
+    "an end that nobody reaches": ("start(2); put([0], rank); sim.finish(1)", "step 1 of .* has no blocks"),
+}
+
+
+@pytest.mark.parametrize("name", SILENT)
+def test_a_job_whose_ranks_all_pass_fails_if_a_step_cannot_be_published(shared_pool, name):
+    text, cause = SILENT[name]
+    ended = launch(judged(MPICH), 2, shared_pool, name, text)
+    assert ended.returncode == 120
+    assert_told(ended, f"^tidepool run: .*{cause}.*\n$")
+
+
+def test_so_does_a_launch_that_does_not_give_its_size(shared_pool):
+    text = "start(3); put([0], int(os.environ['PMI_ID']))"
+    assert_told(launch(judged([*MPICH, "-pmi-port"]), 2, shared_pool, "sizeless", text, RANK=0), "block 2")
+
+
+def test_it_asks_the_pool_for_the_runs_of_other_machines(make_pool):
+    """Ranks there cannot see its folder. The run goes idle before the job ends."""
+    pool = make_pool(3, "--idle-time", 1)
+    token = pool.token("alice")
+    elsewhere = ["env", "TIDEPOOL_JOB_NOTES=/nowhere"]
+    text = "start(2); put([0], 0)"
+    unchecked = run(pool, "unchecked", text, under=judged(elsewhere))
+    assert unchecked.returncode == 0 and "pass --pool" in unchecked.stderr
+    text = f"""sys.argv[1] = "{token}"; {text}; pool.close()
+while tidepool.results("{pool.store}")["jet"].state() != "idle": time.sleep(0.1)"""
+    assert_told(run(pool, "jet", text, under=judged(elsewhere, "--pool", token)), "step 0 of jet/.*block 1")
+
+
+def test_a_job_may_close_or_delete_its_run(shared_pool):
+    def write(name, puts, *commands):
+        then = "\n".join(f"{TIDEPOOL} {words} >/dev/null 2>&1" for words in commands)
+        return job(*judged(), *script(shared_pool, name, f"start(2); {puts}", then=then), RANK=0)
+
+    close = f"close {shared_pool.dir}"
+    assert_quiet(write("whole", "put([0], 0); put([0], 1)", f"{close} whole"))
+    assert_told(write("half", "put([0], 0)", f"{close} half"), "closed before its step 0 was published")
+    assert_quiet(write("gone", "put([0], 0)", f"{close} gone", f"rm {shared_pool.dir} gone --all"))
+
+
+def test_a_pool_that_does_not_answer_is_no_verdict(make_pool):
+    pool = make_pool(3)
+    stop = f"{TIDEPOOL} down {pool.dir}"
+    ended = job(*judged(), *script(pool, "jet", "start(); put([0])", then=stop), RANK=0)
+    assert ended.returncode == 75 and "cannot check that jet/" in ended.stderr, ended.stderr
+
+
+@pytest.mark.parametrize("words, status", [(["sh", "-c", "exit 7"], 7), (["sh", "-c", "kill -9 $$"], 137),
+                                           (["no-such-launcher"], 127), (["/dev/null"], 126)])
+def test_a_failing_job_keeps_its_status_and_leaves_no_folder(tmp_path, words, status):
+    assert job(*judged(), *words, TMPDIR=tmp_path).returncode == status
+    assert not list(tmp_path.iterdir())
+
+
+def test_the_command_gets_its_arguments_and_input_as_they_are():
+    words = ["--pool", "", "[a,b]", "x y", "-n", "007", "--", "--help"]
+    echo = [sys.executable, "-c", "import sys; print(sys.argv[1:], input())", *words]
+    ended = subprocess.run([*judged(), *echo], input="typed\n", capture_output=True, text=True, check=True)
+    assert ended.stdout == f"{words} typed\n"
+
+
+def test_a_bad_pool_file_is_refused_before_the_job_starts(tmp_path):
+    refused = job(*judged([], "--pool", tmp_path / "none"), "touch", tmp_path / "started")
+    assert refused.returncode == 1 and not (tmp_path / "started").exists()
+
+
+@pytest.mark.parametrize("sent", [signal.SIGTERM, signal.SIGUSR1])
+def test_a_batch_system_s_signal_reaches_the_job(sent):
+    text = f"import os, signal; signal.signal({sent:d}, lambda *_: os._exit(9)); print(flush=True); input()"
+    with subprocess.Popen([*judged(), sys.executable, "-c", text], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as running:
+        running.stdout.readline()
+        running.send_signal(sent)
+        assert running.wait(timeout=60) == 9
