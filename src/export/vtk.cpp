@@ -1,5 +1,7 @@
 #include "export/vtk.hpp"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
 #include "export/vtk_file.hpp"
