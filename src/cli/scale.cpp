@@ -1,5 +1,6 @@
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
+#include "local/own_pool.hpp"
 
 namespace tp::cli::scale_command {
 namespace {
@@ -10,6 +11,7 @@ Action define(CLI::App& app) {
   pool->add_to(app);
   app.add_option("N", *helpers, "How many helpers, 3 or more")->required();
   return [pool, helpers] {
+    if (Result<> own = local::check_not_refused(pool->dir); !own) return own;
     return local::scale(pool->dir, *helpers, pool->waiting()).map([&] {
       fmt::print("The pool has {} helpers.\n", *helpers);
     });

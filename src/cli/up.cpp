@@ -1,6 +1,7 @@
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
 #include "cli/scaling_options.hpp"
+#include "local/own_pool.hpp"
 #include "pool/pool_file.hpp"
 
 namespace tp::cli::up_command {
@@ -22,6 +23,7 @@ Result<> run(const Options& options) {
   if (tuning.idle_s != 0) up.helper_options["--idle-time"] = std::to_string(tuning.idle_s);
   if (!tuning.plugin_dir.empty())
     up.helper_options["--plugin-dir"] = std::filesystem::absolute(tuning.plugin_dir);
+  if (Result<> own = local::check_not_refused(options.pool.dir); !own) return own;
   return local::up(options.pool.dir, up, options.pool.waiting()).map([&](int helpers) {
     fmt::print("The pool is up with {} helpers: {}\n", helpers, pool_file_path(options.pool.dir).string());
   });

@@ -4,6 +4,7 @@ import errno
 import os
 
 import numpy as np
+import pytest
 
 import tidepool
 from faults.rig.shim import Call, Shim
@@ -50,3 +51,14 @@ def test_a_higher_staging_limit_frees_ranks_that_wait_for_a_full_store(make_pool
         run.flush(timeout=30)
         shim.clear()
     assert published(pool, "jet", 0)["u"][:1 << 18].tolist() == noise(1 << 18).tolist()
+
+
+@pytest.mark.parametrize("command", [["up", "--idle-time", 5], ["scale", 5]], ids=["up", "scale"])
+def test_helpers_that_refuse_this_program_are_left_alone(pool, command):
+    """Those of another release refuse it as those with another key do."""
+    pids, key = sorted(pool.pids()), pool.settings()["key"]
+    pool.file.write_text(pool.file.read_text().replace(key, key[::-1]))
+    assert "Stop them with `tidepool down`" in pool.refusal(*command, timeout=30)
+    assert sorted(pool.pids()) == pids
+    pool.down()
+    pool.up(3)

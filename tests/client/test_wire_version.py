@@ -6,6 +6,7 @@ import socket
 import socketserver
 import threading
 
+import numpy as np
 import pytest
 
 import tidepool
@@ -46,6 +47,26 @@ def test_a_rank_is_told_at_once_that_the_helpers_are_old(shared_pool, tmp_path, 
         with tidepool.connect(tmp_path, uplink=uplink) as client:
             with pytest.raises(tidepool.Denied, match=f"1 and this program version {VERSION}.* earlier"):
                 client.open("jet", fields=FIELDS)
+
+
+@pytest.mark.parametrize("uplink", ["shared", "private"])
+def test_a_running_job_is_told_that_its_pool_has_been_upgraded(pool, uplink):
+    client = tidepool.connect(pool.file, uplink=uplink)
+    run = client.open("jet", fields=FIELDS)
+    run.put(0, "u", 0, (0,), np.ones(1, "float32"))
+    run.flush(timeout=60)
+    ports = [int(helper["address"].split(":")[1]) for helper in pool.helpers()]
+    pool.kill()
+    with contextlib.ExitStack() as upgraded:
+        for port in ports:
+            upgraded.enter_context(helper_of_version(VERSION + 1, port))
+        run.put(1, "u", 0, (0,), np.ones(1, "float32"))
+        try:
+            with pytest.raises(tidepool.Denied, match="a later release"):
+                run.flush(timeout=20)
+        finally:
+            with contextlib.suppress(tidepool.Error):
+                client.close(timeout=0)
 
 
 def test_a_helper_gives_an_old_rank_its_version_and_tells_the_operator(pool):

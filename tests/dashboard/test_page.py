@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import signal
 
 import numpy as np
@@ -13,6 +14,7 @@ from faults.rig.shim import Call, Shim
 from support.dashboard import await_text, running_dashboard, text_of
 from support.processes import wait_until
 from support.small_run import assert_published, open_run, save
+from support.writing import noise
 
 LOOK_S = 0.2
 ONE_CELL = {"u": tidepool.Field((1,), "int8", 1)}
@@ -51,6 +53,18 @@ def test_a_namesake_shows_its_own_results(make_pool, browser, tmp_path):
         await_text(browser, "#step", "Mean\n77")
         assert text_of(browser, "#step-name") == "Step 1" and len(dashboard.pool()["runs"]) == 1
         assert dashboard.request("/api/step", {"name": "jet", "run": "r", "uid": 1, "index": 0}).status == 404
+
+
+def test_the_median_of_a_skewed_field_is_shown_with_its_error(pool, browser):
+    values = np.exp(2 * noise((64, 64, 64)))
+    with tidepool.connect(pool.file) as client:
+        field = tidepool.Field(values.shape, "float32", 1, lossless=True)
+        client.open("skewed", fields={"u": field}).put(0, "u", 0, (0, 0, 0), values)
+    with running_dashboard(pool.file, "--interval", LOOK_S) as dashboard:
+        browser.get(dashboard.url)
+        await_text(browser, "#step", "Median")
+        median, error = map(float, re.findall(r"Median\n(\S+) ± (\S+)", text_of(browser, "#step"))[0])
+    assert abs(median - np.median(values)) <= error < 0.2
 
 
 def test_deleted_steps_leave_the_page(pool, browser):

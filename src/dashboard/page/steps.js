@@ -21,11 +21,12 @@ function statistics(result, units) {
   const deviation = typeof analysis.variance === "number" ? Math.sqrt(analysis.variance) : analysis.variance;
   const digits = digitsFor(analysis.min, analysis.max);
   const value = (name, number, places) => fact(name, withUnits(figure(number, places), units));
-  const [median, error] = [analysis.quantiles, analysis.quantile_errors].map((all) => all?.["0.5"]);
+  // The error is rounded upwards, so that it stays a bound.
+  const [median, error] = [analysis.quantiles, analysis.quantile_errors].map((all) => all["0.5"]);
   const facts = [
     value("Minimum", analysis.min, digits), value("Maximum", analysis.max, digits),
     value("Mean", analysis.mean, digits), value("Deviation", deviation, 4),
-    fact("Median", withUnits(error ? `${figure(median, digits)} ± ${figure(error, 2)}` : figure(median, digits), units)),
+    fact("Median", withUnits(error ? `${figure(median, digits)} ± ${figure(error * 1.05, 2)}` : figure(median, digits), units)),
     fact("Valid cells", analysis.count.toLocaleString("en")),
     fact("Stored", `${bytes(result.stored_bytes)}, ${ratio(result.raw_bytes, result.stored_bytes)}`),
   ];
