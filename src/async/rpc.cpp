@@ -22,8 +22,10 @@ void Caller::refuse(const Error& error) const {
 
 void Caller::report_progress(uint64_t progress) const { send(FrameKind::kProgress, serialize(progress)); }
 
-void Caller::send(FrameKind kind, std::string head) const {
-  if (call_ != 0) network_->send(link_, {static_cast<uint8_t>(kind), 0, call_, Buffer(std::move(head)), {}});
+void Caller::send(FrameKind kind, std::string head, Buffers payload) const {
+  if (call_ != 0)
+    network_->send(link_,
+                   {static_cast<uint8_t>(kind), 0, call_, Buffer(std::move(head)), std::move(payload)});
 }
 
 Rpc::Rpc(Loop& loop, Network& network) : loop_(loop), network_(network) { network_.set_handler(this); }
@@ -101,7 +103,7 @@ void Rpc::on_frame(LinkId link, const Principal& peer, Frame frame) {
     case FrameKind::kRequest:
       return dispatch(link, peer, frame);
     case FrameKind::kReply:
-      return finish(key, frame.head);
+      return finish(key, total_size(frame.payload) == 0 ? frame.head : join(frame.payload));
     case FrameKind::kError:
       return finish(key, fail(decode_error(frame.head.span())));
     case FrameKind::kProgress: {

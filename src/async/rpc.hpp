@@ -38,6 +38,10 @@ class Caller {
   void reply(const Result<Reply>& result) const {
     result ? reply(*result) : refuse(result.error());
   }
+  // For call_raw(). The bytes are not copied, and must have checksums of their own.
+  void reply_with_payload(Buffers bytes) const {
+    send(FrameKind::kReply, serialize(NoReply()), std::move(bytes));
+  }
   void refuse(const Error& error) const;
   // Restarts the caller's patience.
   void report_progress(uint64_t progress) const;
@@ -49,7 +53,7 @@ class Caller {
   [[nodiscard]] const Principal& principal() const { return principal_; }
 
  private:
-  void send(FrameKind kind, std::string head) const;
+  void send(FrameKind kind, std::string head, Buffers payload = {}) const;
   Network* network_;
   LinkId link_;
   uint64_t call_;
@@ -99,7 +103,7 @@ class Rpc final : private Network::Handler {
              });
   }
 
-  // The same, for a request and a reply that stay serialized.
+  // The same, for a request and a reply that stay serialized. `done` gets the reply's payload if it has one.
   void call_raw(LinkId link, uint16_t type, std::string head, CallOptions options,
                 std::function<void(const Result<Buffer>&)> done);
 

@@ -79,9 +79,12 @@ class Helper::Parts {
       report.refused.push_back({peer.host, peer.wire_version});
     for (const auto& [event, count] : node_.counters) report.counters.emplace(event, count);
     const Credit& credit = intake_.credit();
+    const Exposed exposure = depot_.exposure();
     report.gauges = {{"pieces_waiting", credit.waiting()},
                      {"busy_seconds", to_seconds(credit.busy_time())},
                      {"staged_bytes", depot_.held_bytes()},
+                     {"exposed_bytes", exposure.bytes},
+                     {"exposed_seconds", to_seconds(now - std::min(now, exposure.since))},
                      {"cached_bytes", depot_.cached_bytes()},
                      {"staging_full", depot_.full()},
                      {"store_failing", depot_.store_failing()},

@@ -24,14 +24,20 @@ inline bool is_near(const Node& node, Incarnation partner) {
   return helper != nullptr && helper->identity.domain == node.self.domain && has_other_domain(node);
 }
 
+// It takes one partner for each loss that is to be survived.
 inline Cover cover_by(const Holders& partners, const Node& node, Presence& presence) {
-  Cover best = Cover::kNone;
+  constexpr size_t kNeeded = kCopies - 1;
+  size_t far = 0;
+  size_t near = 0;
+  size_t unknown = 0;
   for (const Incarnation partner : partners) {
     const std::optional<bool> is_there = presence.is_there(partner);
-    if (!is_there) best = std::max(best, Cover::kUnknown);
-    if (is_there == true) best = std::max(best, is_near(node, partner) ? Cover::kNear : Cover::kSound);
+    if (!is_there) ++unknown;
+    if (is_there == true) ++(is_near(node, partner) ? near : far);
   }
-  return best;
+  if (far >= kNeeded) return Cover::kSound;
+  if (far + unknown >= kNeeded) return Cover::kUnknown;
+  return far + unknown + near >= kNeeded ? Cover::kNear : Cover::kNone;
 }
 
 }  // namespace tp

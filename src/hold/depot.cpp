@@ -17,16 +17,25 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
       disk_watch_(node, journal, "records", [this] { return any_entry(); }),
       presence_(node),
       write_back_(node, holdings_, stripes_, std::move(hooks.intake_is_busy)),
-      stand_in_(node, holdings_, write_back_, presence_, std::move(hooks.copy_elsewhere)),
-      watch_(node, holdings_, write_back_, stand_in_, presence_),
+      watchlist_(node, holdings_, write_back_),
+      watch_(node, holdings_, write_back_, watchlist_, presence_),
       parity_watch_(node, holdings_, stripes_, presence_),
-      parity_copier_(node, stripes_, presence_),
-      rebuilder_(node, holdings_, stripes_, stand_in_, watch_) {
+      take_over_(node, holdings_, stripes_, watchlist_),
+      repair_(node, holdings_, stripes_, presence_, watchlist_, take_over_, std::move(hooks.copy_elsewhere),
+              [this] { return write_back_.is_stuck(); }),
+      rebuilder_(node, holdings_, stripes_, presence_, take_over_) {
   stripes_.on_change = [this] {
     parity_watch_.start();
-    parity_copier_.start();
     rebuilder_.wake();
   };
+  stripes_.on_doubt = watchlist_.on_change = [this] { repair_.wake(); };
+  presence_.on_doubt = [this] {
+    watch_.look_now();
+    parity_watch_.look_now();
+    repair_.wake();
+  };
+  // It has forgotten its partners. But many such records were stored long ago, and are dropped at once.
+  holdings_.on_recovered = [this](Held& held) { watchlist_.add(held, node_.loop.now() + kStoresTurn); };
   node_.serve(this, &Depot::on_flush);
   node_.serve(this, &Depot::on_still_holding);
   node_.serve(this, &Depot::on_fetch);
@@ -152,7 +161,7 @@ Task<> Depot::answer_fetch(HeldRef held, Caller caller) {
   if (held && held->entry) records.push_back(held);
   const Loaded loaded = co_await holdings_.load(std::move(records));
   if (loaded.records.empty()) co_return caller.refuse({Code::kNotFound, "the helper cannot give the record"});
-  caller.reply(std::string(join(encode_record(loaded.records.front())).text()));
+  caller.reply_with_payload(encode_record(loaded.records.front()));
 }
 
 void Depot::on_given_up(const GivenUp& notice, const Caller& /*caller*/) {
@@ -169,7 +178,7 @@ void Depot::on_given_up(const GivenUp& notice, const Caller& /*caller*/) {
     records.push_back(held);
   }
   if (records.empty()) return;
-  heirs.empty() ? stand_in_.rescue(notice.step, records) : watch_.watch(heirs);
+  heirs.empty() ? watchlist_.rescue(notice.step, records) : watch_.watch(heirs);
 }
 
 void Depot::on_are_you_there(const AreYouThere& question, const Caller& caller) {
@@ -200,6 +209,7 @@ void Depot::drain() {
     }
     write_back_.take_now(step, records);
   }
+  repair_.wake();
 }
 
 const char* Depot::drain_obstacle() const {

@@ -1,9 +1,10 @@
 // Keeps records from their arrival until they are in the store.
 #pragma once
 
-#include "hold/parity_copier.hpp"
 #include "hold/parity_watch.hpp"
+#include "hold/partner_watch.hpp"
 #include "hold/rebuilder.hpp"
+#include "hold/repair.hpp"
 #include "node/disk_watch.hpp"
 
 namespace tp {
@@ -33,6 +34,7 @@ class Depot {
 
   [[nodiscard]] uint64_t held_bytes() const { return holdings_.held_bytes() + stripes_.held_bytes(); }
   [[nodiscard]] uint64_t cached_bytes() const { return holdings_.cached_bytes(); }
+  [[nodiscard]] Exposed exposure() const { return repair_.exposure(); }
   [[nodiscard]] bool disk_failing() const { return disk_watch_.fails(); }
   [[nodiscard]] bool store_failing() const { return write_back_.store_failing(); }
 
@@ -59,10 +61,11 @@ class Depot {
   DiskWatch disk_watch_;
   Presence presence_;
   WriteBack write_back_;
-  StandIn stand_in_;
+  Watchlist watchlist_;
   PartnerWatch watch_;
   ParityWatch parity_watch_;
-  ParityCopier parity_copier_;
+  TakeOver take_over_;
+  Repair repair_;
   Rebuilder rebuilder_;
   Scope scope_;
 };

@@ -155,6 +155,7 @@ Task<> Holdings::recover(Stripes& stripes, std::function<void(const HeldRef&)> f
     note_synced(held, entry);
     node_.count("records_recovered");
     found(held);
+    on_recovered(*held);
   }
   recovered_ = true;
 }

@@ -25,7 +25,9 @@ struct Held {
   uint64_t header_memory = 0;  // Once it is decoded, which can take many times its bytes.
   uint64_t memory = 0;         // Of the whole record, while it is cached or loaded.
   Instant since;
-  Instant rescued = Instant::max();  // When it was first found to need the store at once.
+  Instant repair_due = Instant::max();  // If it is on the watchlist.
+  Instant exposed_since = Instant::max();
+  Attempts copying;
   Role role = Role::kUnplaced;
   bool stored = false;  // Why it is gone.
   bool fresh = false;   // Its sender chose this helper to pack it. Any other's step may well be published.
@@ -95,6 +97,8 @@ class Holdings {
   [[nodiscard]] size_t count() const { return count_; }
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
   [[nodiscard]] uint64_t cached_bytes() const { return cached_bytes_; }
+
+  std::function<void(Held&)> on_recovered = [](Held& /*held*/) {};
 
  private:
   // What is left of a disk must serve to write records back, which frees more than it takes.

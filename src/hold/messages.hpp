@@ -95,10 +95,9 @@ struct StillHolding {
   MSGPACK_DEFINE(to, from, records, hurry)
 };
 
-// The reply is the encoded record.
+// The reply's payload is the encoded record.
 struct FetchRecord {
   static constexpr uint16_t kType = 54;
-  using Reply = std::string;
   HelperId to;
   StepName step;
   RecordVersion record;

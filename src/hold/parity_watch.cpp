@@ -17,7 +17,7 @@ void ParityWatch::start() {
 
 Task<> ParityWatch::run() {
   while (!stripes_.by_step().empty()) {
-    co_await sleep(node_.loop, kLookInterval);
+    co_await look_.within(kLookInterval);
     if (node_.draining && !drain_began_) drain_began_ = node_.loop.now();
     look();
   }

@@ -14,6 +14,7 @@ class ParityWatch {
 
   // Call it when the stripes have changed.
   void start();
+  void look_now() const { look_.ring(); }
 
  private:
   struct Holder {
@@ -39,6 +40,7 @@ class ParityWatch {
   bool running_ = false;
   std::optional<Instant> drain_began_;
   std::map<uint64_t, Holder> holders_;  // By disk.
+  Bell look_{node_.loop};
   Scope scope_;
 };
 

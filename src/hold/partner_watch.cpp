@@ -26,7 +26,7 @@ void PartnerWatch::watch(const Holders& partners) {
 
 Task<> PartnerWatch::run() {
   for (Instant surveyed = node_.loop.now(); !holdings_.batches().empty();) {
-    co_await sleep(node_.loop, kLookInterval);
+    co_await look_.within(kLookInterval);
     look_for_strays();
     look_for_lost_partners();
     look_for_near_partners();
@@ -46,8 +46,11 @@ void PartnerWatch::look_for_strays() {
   const Instant overdue = node_.loop.now() - (holdings_.full() ? kLookInterval : kStrayAfter);
   for (; !arrivals_.empty(); arrivals_.pop_front()) {
     const HeldRef& held = arrivals_.front();
-    if (held->role != Held::Role::kUnplaced) continue;
+    const bool is_unplaced = held->role == Held::Role::kUnplaced;
+    if (is_gone(held) || (!is_unplaced && !held->partners.empty())) continue;
     if (!held->entry || held->since > overdue) break;
+    watchlist_.add(*held, held->since + kStrayAfter);
+    if (!is_unplaced) continue;
     node_.count("records_never_placed");
     write_back_.take(held->step, {&held, 1}, kStraysWait);
   }
@@ -69,11 +72,12 @@ void PartnerWatch::look_for_lost_partners() {
     }
     if (alone.empty()) continue;
     node_.count("record_packed_for_lost_partner", alone.size());
-    stand_in_.rescue(step, alone);
+    watchlist_.rescue(step, alone);
   }
 }
 
-// Senders use one domain twice if the pool has only one, or if the other of two is busy.
+// Senders use one domain twice if the pool has only one, or if the other of two is busy. Such records are on
+// two disks, so the store has its turn before that domain gets more to do.
 void PartnerWatch::look_for_near_partners() {
   const auto shares_domain = [this](Incarnation partner) { return is_near(node_, partner); };
   if (node_.loop.now() < next_look_at_domains_ || std::ranges::none_of(partners_, shares_domain)) return;
@@ -81,13 +85,13 @@ void PartnerWatch::look_for_near_partners() {
   for (const auto& [step, batch] : holdings_.batches()) {
     std::vector<HeldRef> near;
     for (const auto& [key, held] : batch) {
-      if (held->role == Held::Role::kPacker && held->rescued == Instant::max() && !held->partners.empty() &&
-          std::ranges::all_of(held->partners, shares_domain))
+      if (held->role == Held::Role::kPacker && held->repair_due == Instant::max() &&
+          !held->partners.empty() && std::ranges::all_of(held->partners, shares_domain))
         near.push_back(held);
     }
     if (near.empty()) continue;
     node_.count("record_packed_for_its_domain", near.size());
-    stand_in_.rescue(step, near);
+    watchlist_.rescue(step, near, kStoresTurn);
   }
 }
 

@@ -1,20 +1,26 @@
-// Has records written that no other helper will see to: their partner has gone or shares their failure
+// Finds the records that no other helper will see to: their partner has gone or shares their failure
 // domain, their packer does not pack them, or their sender never said who has them. A false alarm costs only
 // a second copy in the store.
 #pragma once
 
-#include "hold/stand_in.hpp"
+#include "hold/cover.hpp"
+#include "hold/watchlist.hpp"
 
 namespace tp {
 
 class PartnerWatch {
  public:
-  PartnerWatch(Node& node, const Holdings& holdings, WriteBack& write_back, StandIn& stand_in,
+  PartnerWatch(Node& node, const Holdings& holdings, WriteBack& write_back, Watchlist& watchlist,
                Presence& presence)
-      : node_(node), holdings_(holdings), write_back_(write_back), stand_in_(stand_in), presence_(presence) {}
+      : node_(node),
+        holdings_(holdings),
+        write_back_(write_back),
+        watchlist_(watchlist),
+        presence_(presence) {}
 
   void await_placing(std::span<const HeldRef> records);
   void watch(const Holders& partners);
+  void look_now() const { look_.ring(); }
 
  private:
   using ByStep = std::map<StepName, std::vector<HeldRef>>;
@@ -30,13 +36,14 @@ class PartnerWatch {
   Node& node_;
   const Holdings& holdings_;
   WriteBack& write_back_;
-  StandIn& stand_in_;
+  Watchlist& watchlist_;
   Presence& presence_;
   bool running_ = false;
   Instant next_look_at_domains_;
   std::deque<HeldRef> arrivals_;  // Oldest first.
   std::set<Incarnation> partners_;
   std::set<Incarnation> being_asked_;
+  Bell look_{node_.loop};
   Scope scope_;
 };
 

@@ -19,6 +19,12 @@ Presence::Presence(Node& node) : node_(node), news_(node.loop) {
   node_.directory.observe([this] {
     if (node_.directory.helpers_changed()) note_helpers();
   });
+  node_.rpc.on_link_lost([this](LinkId link) {
+    const auto was_there = [link](const auto& item) {
+      return item.second.link == link && item.second.answer;
+    };
+    if (std::ranges::any_of(sightings_, was_there)) on_doubt();
+  });
 }
 
 // Only a drain takes an id out of the directory. A restart keeps it, under another incarnation.
@@ -63,10 +69,12 @@ Task<> Presence::question(Incarnation helper, LinkId link) {
   if (!answer) answer = co_await answers.within(kLookInterval);
   if (!answer) {
     if (sightings_.contains(helper)) sightings_[helper].suspected_until = Instant::max();
+    on_doubt();
     answer = co_await answers;
   }
   if (!*answer && answer->error().code == Code::kTimeout) node_.peers.reset_if_dead(link, kPresencePatience);
   if (!sightings_.contains(helper)) co_return;
+  if (!*answer && node_.loop.now() >= sightings_[helper].suspected_until) on_doubt();
   Sighting& sighting = sightings_[helper] = {link, asked};
   if (*answer) sighting.answer = **answer;
   if (!*answer)

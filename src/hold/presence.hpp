@@ -24,6 +24,9 @@ class Presence {
   // To be awaited: an answer, or a change in the pool.
   [[nodiscard]] auto news(Instant deadline) { return news_.until(deadline); }
 
+  // A helper that was there has closed its link, or has become a suspect. It must not call back at once.
+  std::function<void()> on_doubt = [] {};
+
  private:
   struct Sighting {
     LinkId link = 0;

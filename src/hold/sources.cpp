@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "hold/if_up.hpp"
 #include "hold/pack_rules.hpp"
 
 namespace tp {
@@ -34,7 +33,7 @@ Task<std::vector<Obtained>> Sources::obtain(StripeRef stripe, std::vector<size_t
   co_return obtained;
 }
 
-Task<Result<Obtained>> Sources::fetch(StepName step, HeldStripe::Member member) {
+std::vector<Identity> Sources::holders_of(const HeldStripe::Member& member) {
   std::vector<const HelperEntry*> entries;
   entries.reserve(member.heirs.size() + 1);
   for (const Incarnation heir : member.heirs) entries.push_back(node_.directory.helper(heir));
@@ -42,9 +41,20 @@ Task<Result<Obtained>> Sources::fetch(StepName step, HeldStripe::Member member) 
   std::vector<Identity> holders;
   for (const HelperEntry* helper : entries) {
     if (helper == nullptr || helper->state == HelperState::kLost) continue;
-    const bool is_in_doubt = member.is_missing() || !if_up(node_.directory, helper->identity.incarnation);
-    if (packed_ || !is_in_doubt) holders.push_back(helper->identity);
+    if (packed_ || (!member.is_missing() && presence_.is_there(helper->identity.incarnation) != false))
+      holders.push_back(helper->identity);
   }
+  return holders;
+}
+
+// For repair. A record that is safe, and neither here nor with heirs, is in the store.
+bool Sources::is_out_of_reach(const StepName& step, const HeldStripe::Member& member) {
+  if (packed_ || holdings_.find(step, member.version)) return false;
+  return (member.is_safe() && member.heirs.empty()) || holders_of(member).empty();
+}
+
+Task<Result<Obtained>> Sources::fetch(StepName step, HeldStripe::Member member) {
+  const std::vector<Identity> holders = holders_of(member);
   Result<Obtained> obtained = fail(Code::kUnavailable, "the record's holder is away");
   for (const Identity& holder : holders) {
     if (!obtained && !silent_.contains(holder.incarnation))
@@ -56,13 +66,16 @@ Task<Result<Obtained>> Sources::fetch(StepName step, HeldStripe::Member member) 
 Task<Result<Obtained>> Sources::fetch_from(Identity holder, StepName step, HeldStripe::Member member) {
   const LinkId link = node_.peers.link(holder.address, Traffic::kRebuild);
   const FetchRecord request{holder.id, step, member.version};
-  Result<std::string> answer = co_await node_.rpc.ask(link, request, patience_for(member.size));
+  const Inbox<Result<Buffer>> answers(node_.loop);
+  node_.rpc.call_raw(link, FetchRecord::kType, serialize(request), {patience_for(member.size)},
+                     answers.sink());
+  const Result<Buffer> answer = co_await answers;
   if (!answer && answer.error().code == Code::kTimeout) {
     silent_.insert(holder.incarnation);
     node_.peers.reset(link);
   }
   if (!answer) co_return fail(answer.error());
-  Result<Record> record = decode_record(Buffer(std::move(*answer)));
+  Result<Record> record = decode_record(*answer);
   if (!record) co_return fail(record.error());
   if (version_of(record->header) != member.version) co_return fail(Code::kCorrupt, "another record came");
   co_return Obtained{std::move(*record), holder.incarnation};
@@ -86,6 +99,10 @@ Task<Result<Buffers>> Sources::body_of(StepName step, HeldStripe::Member member)
 }
 
 Task<Result<Record>> Sources::rebuild(StripeRef held, size_t lost) {
+  for (size_t i = 0; i < held->members.size(); ++i) {
+    if (i != lost && is_out_of_reach(held->step, held->members[i]))
+      co_return fail(Code::kUnavailable, "another record of the stripe is out of reach");
+  }
   Result<Stripe> stripe = co_await stripes_.load(held);
   if (!stripe) co_return fail(stripe.error());
   Rebuilding rebuilding(*stripe, stripe->members[lost].header);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "hold/holdings.hpp"
+#include "hold/presence.hpp"
 #include "hold/step_files.hpp"
 
 namespace tp {
@@ -15,14 +16,21 @@ struct Obtained {
 // For one round of work on one step.
 class Sources {
  public:
-  // With no `packed` it is in a hurry: it waits neither for the store nor for a holder that is in doubt.
-  Sources(Node& node, Holdings& holdings, Stripes& stripes, std::optional<PackedBodies> packed)
-      : node_(node), holdings_(holdings), stripes_(stripes), packed_(std::move(packed)) {}
+  // With no `packed` it serves repair: it uses neither the store nor a holder that is in doubt.
+  Sources(Node& node, Holdings& holdings, Stripes& stripes, Presence& presence,
+          std::optional<PackedBodies> packed)
+      : node_(node),
+        holdings_(holdings),
+        stripes_(stripes),
+        presence_(presence),
+        packed_(std::move(packed)) {}
 
   // Those of the members at these positions that can be had.
   Task<std::vector<Obtained>> obtain(StripeRef stripe, std::vector<size_t> wanted);
 
  private:
+  [[nodiscard]] std::vector<Identity> holders_of(const HeldStripe::Member& member);
+  [[nodiscard]] bool is_out_of_reach(const StepName& step, const HeldStripe::Member& member);
   Task<Result<Obtained>> fetch(StepName step, HeldStripe::Member member);
   Task<Result<Obtained>> fetch_from(Identity holder, StepName step, HeldStripe::Member member);
   Task<Result<Buffers>> body_of(StepName step, HeldStripe::Member member);
@@ -31,6 +39,7 @@ class Sources {
   Node& node_;
   Holdings& holdings_;
   Stripes& stripes_;
+  Presence& presence_;
   std::optional<PackedBodies> packed_;
   std::set<Incarnation> silent_;
 };

@@ -63,6 +63,7 @@ void Stripes::insert(const StepName& step, const std::vector<StripeMember>& memb
   for (const auto& [header, holder, disk] : members)
     held->members.push_back({version_of(header), header.body_size(), Incarnation{holder}, disk});
   add_partners(held->partners, partners);
+  if (!partners.empty()) held->giver = partners.back();
   by_step_[step].push_back(held);
   held_bytes_ += size;
   on_change();
@@ -91,7 +92,9 @@ void Stripes::note_safe(const StepName& step, std::span<const RecordVersion> rec
 
 void Stripes::note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Member::State state) const {
   if (member.is_safe() || std::exchange(member.state, state) == state) return;
-  held.efforts = {};
+  held.rebuilding.start_afresh();
+  held.storing.start_afresh();
+  on_doubt();
   on_change();
 }
 

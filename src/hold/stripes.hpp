@@ -3,6 +3,7 @@
 
 #include "env/journal.hpp"
 #include "format/stripe.hpp"
+#include "hold/attempts.hpp"
 #include "hold/messages.hpp"
 #include "node/node.hpp"
 
@@ -38,11 +39,11 @@ struct HeldStripe {
   std::optional<Journal::EntryId> entry;  // Empty once it is dropped.
   bool owes_tidying = false;              // As Held::owes_tidying.
   Holders partners;                       // Other helpers that have synced it.
-  struct Effort {
-    int attempts = 0;
-    Instant rests_until;
-  };
-  std::array<Effort, 2> efforts;       // Without the store, and with it.
+  Incarnation giver{};                    // The one of those that it came from.
+  Attempts rebuilding;                    // These two are repair's.
+  Attempts copying;
+  Attempts storing;
+  Instant exposed_since = Instant::max();
   std::optional<Instant> stuck_since;  // A record that is due can be neither fetched nor rebuilt.
   size_t failures_with_store = 0;
 
@@ -80,6 +81,7 @@ class Stripes {
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
 
   std::function<void()> on_change;
+  std::function<void()> on_doubt;  // A record that is not safe has changed its state.
 
  private:
   [[nodiscard]] StripeRef find(const Stripe& stripe) const;

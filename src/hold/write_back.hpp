@@ -26,8 +26,6 @@ class WriteBack {
   void flush(const Flush& request, const Caller& caller);
   // Call it when the holdings have become crowded.
   void wake() { work_.notify(); }
-  // To be awaited: it has something new to write.
-  [[nodiscard]] auto next_work() { return work_.until(Instant::max()); }
   // Whether records could wait long for the store: it fails, hangs or has no room for them.
   [[nodiscard]] bool is_stuck() const;
   // True while a pack is on its way, whose writer may have to remove it again, unless it hangs.

@@ -61,6 +61,7 @@ Placer::Ticket Copier::copy(const std::vector<Record>& records, Instant since,
 Piece Copier::piece_for(Errand errand, std::span<const Record> records) {
   Piece piece = piece_of(records);
   piece.repairs = true;
+  piece.bytes_behind = kMostUsed * kPieceBytes;  // Every disk that it may use shortens the repair.
   piece.may_share_domain = errand == Errand::kRepair;
   if (errand == Errand::kSpread) {
     const uint32_t domain = piece.taken.front().domain;

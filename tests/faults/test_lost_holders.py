@@ -68,6 +68,21 @@ def test_a_disk_dies_under_its_helper_and_later_the_other_holder_is_lost(make_dr
         assert np.array_equal(published(site, "jet", 0)["f"][:100], noise((100,)))
 
 
+def test_status_shows_a_block_with_one_copy_until_it_is_repaired(make_drill):
+    site = make_drill(helpers=5).site
+    with contextlib.closing(tidepool.connect(str(site.file), uplink="private")) as client:
+        _, (first, second) = save_first_of_two_blocks(site, client)
+        assert site.status()["exposed_bytes"] == 0
+        second.shim.set(Call.ANY_FILE, site.store, delay_s=600)
+        first.destroy()
+        wait_until(lambda: site.status()["exposed_seconds"] >= 1, 20, "the block to be shown")
+        assert site.status()["exposed_bytes"] >= 400
+        for helper in site.ledger_members("jet"):
+            helper.shim.clear()
+        wait_until(lambda: site.status()["exposed_bytes"] == 0, 20, "the block to be repaired")
+        assert not any(site.store.glob("jet/**/*.pack"))
+
+
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="two copies cannot bear two losses at once")
 def test_both_holders_are_lost_at_once_after_the_acknowledgement(make_drill):
     site = make_drill(helpers=5).site

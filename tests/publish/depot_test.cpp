@@ -139,6 +139,14 @@ TEST_F(Holding, StraysShareAFile) {
   EXPECT_THAT(packs(), ElementsAre(8));
 }
 
+TEST_F(Holding, AStrayIsWrittenThoughADrainerHasNamedItsHeirs) {
+  hold(first, 0, 1);
+  const GivenUp notice{step, {version_of(writer.record(0, 0, 1).header)}, Incarnation{77}, {both[1]}};
+  second.node.rpc.tell(second.node.peers.link(first.node.self.address), notice);
+  world.scheduler.run_for(15s);
+  EXPECT_THAT(packs(), ElementsAre(1));
+}
+
 TEST_F(Holding, AStrayOfAPublishedStepGoesWithoutAWrite) {
   hold(first, 0, 4);
   ASSERT_TRUE(world.files.put(layout::manifest(step.run, step.step), {}));

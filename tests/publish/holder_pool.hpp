@@ -47,6 +47,13 @@ class HolderPool {
     return record.header.slot;
   }
 
+  // One copy, whose sender says no more.
+  Slot save_stray(size_t number) {
+    const Record& record = new_record(1000);
+    holders[number].depot.hold({record}, [](const Result<>& synced) { EXPECT_TRUE(synced); });
+    return record.header.slot;
+  }
+
   // A stripe with a new block on each of `members`. It gives the first one's slot.
   Slot save_stripe(const std::vector<size_t>& members, size_t parity_holder, size_t bytes = 1000) {
     Stripe stripe{step.run};

@@ -74,6 +74,7 @@ TEST_F(Confirming, AHolderThatHasDrainedHasSeenToItsRecords) {
 TEST_F(Confirming, ParityServesForOneMissingRecordAndNotForTwo) {
   const RecordKey key = pool.key(pool.save_stripe({0, 2}, 1));
   pool.hang_store();
+  const sim::Undo not_rebuilt_yet = pool.holders[1].site.stuck_disk.impose();
   pool.destroy(0);
   EXPECT_TRUE(is_confirmed(80ms, key));
   pool.destroy(2);

@@ -297,14 +297,15 @@ TEST(Repair, ARecordInOneOfTwoDomainsIsStoredAtOnce) {
   EXPECT_THAT(pool.unstored(), IsEmpty());
 }
 
-TEST(Repair, AStoreThatWorksGetsTheRecordAndNoHelperDoes) {
+TEST(Repair, AStoreThatWorksGetsTheRecordOnceAndNoHelperKeepsIt) {
   HolderPool pool("abcde");
   pool.save(0, 1);
   pool.save_stripe({1, 2}, 3);
   pool.destroy(1);
   pool.wait(10s);
   EXPECT_THAT(pool.unstored(), ::testing::ElementsAre(2));
-  for (Holder& holder : pool.holders) EXPECT_EQ(holder.node.counters["pieces_held"], 0);
+  for (const Slot slot : {0, 1}) EXPECT_EQ(pool.domains_with(slot), "");
+  EXPECT_EQ(pool.world.files.list(layout::step_folder(pool.step.run, 0)).value().size(), 2);
 }
 
 TEST(Repair, AHolderThatCannotReachTheStoreHandsItsStripeOnAndDrains) {

@@ -75,7 +75,7 @@ class Service:
 
 @contextlib.contextmanager
 def running_service(
-    tidepool: Path, folder: Path, helpers: int, prefix: Sequence[str] = ()
+    tidepool: Path, folder: Path, helpers: int, prefix: Sequence[str] = (), options: Sequence[str] = ()
 ) -> Iterator[Service]:
     """Starts a pool, and kills what is left of it on the way out, also on SIGTERM or SIGHUP."""
     if ctypes.CDLL(None, use_errno=True).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) != 0:
@@ -84,7 +84,7 @@ def running_service(
         signal.signal(stop, signal.default_int_handler)
     service = Service(tidepool, folder, prefix)
     try:
-        service.run("up", "--helpers", helpers)
+        service.run("up", "--helpers", helpers, *options)
         yield service
     finally:
         service.kill()

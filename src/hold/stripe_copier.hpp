@@ -7,27 +7,22 @@
 
 namespace tp {
 
-class ParityCopier {
+class StripeCopier {
  public:
-  ParityCopier(Node& node, Stripes& stripes, Presence& presence)
+  StripeCopier(Node& node, Stripes& stripes, Presence& presence)
       : node_(node), stripes_(stripes), presence_(presence) {}
 
-  // Call it when the stripes have changed.
-  void start();
+  // True once enough others have synced it.
+  Task<bool> copy(StripeRef held, Cover lack);
 
  private:
-  Task<> run();
-  [[nodiscard]] std::optional<Cover> lack_of(const HeldStripe& stripe);
   [[nodiscard]] std::optional<Identity> choose(const std::vector<Identity>& holders, bool may_share_domain);
-  Task<> copy(StripeRef held, Cover lack);
   Task<bool> give(Identity helper, Holders partners, Buffers bytes);
 
   Node& node_;
   Stripes& stripes_;
   Presence& presence_;
-  bool running_ = false;
   std::map<Incarnation, Instant> rests_until_;  // Helpers that have failed to take one.
-  Scope scope_;
 };
 
 }  // namespace tp

@@ -1,81 +1,54 @@
-#include "hold/parity_copier.hpp"
+#include "hold/stripe_copier.hpp"
 
 #include "hold/pack_rules.hpp"
 
 namespace tp {
 
-void ParityCopier::start() {
-  if (!stripes_.by_step().empty() && !std::exchange(running_, true)) scope_.spawn(run());
-}
-
-Task<> ParityCopier::run() {
-  while (!stripes_.by_step().empty()) {
-    co_await sleep(node_.loop, kLookInterval);
-    std::erase_if(rests_until_, [this](const auto& item) { return item.second <= node_.loop.now(); });
-    std::vector<StripeRef> stuck;
-    for (const auto& [step, stripes] : stripes_.by_step()) {
-      for (const StripeRef& stripe : stripes) {
-        if (stripe->stuck_since) stuck.push_back(stripe);
-      }
-    }
-    for (const StripeRef& stripe : stuck) {
-      if (const std::optional<Cover> lack = lack_of(*stripe)) co_await copy(stripe, *lack);
-    }
-  }
-  running_ = false;
-}
-
-// Nothing if it needs no copy now.
-std::optional<Cover> ParityCopier::lack_of(const HeldStripe& stripe) {
-  if (!stripe.entry || !stripe.stuck_since || node_.loop.now() - *stripe.stuck_since < kStoresTurn)
-    return std::nullopt;
-  if (node_.draining) return Cover::kNone;
-  if (!stripe.is_broken()) return std::nullopt;
-  const Cover cover = cover_by(stripe.partners, node_, presence_);
-  return cover <= Cover::kNear ? std::optional(cover) : std::nullopt;
-}
-
 // With two holders in different domains, it does not matter where the stripe's records are.
-std::optional<Identity> ParityCopier::choose(const std::vector<Identity>& holders, bool may_share_domain) {
+std::optional<Identity> StripeCopier::choose(const std::vector<Identity>& holders, bool may_share_domain) {
   const std::vector<const HelperEntry*>& ring = node_.directory.ring();
   const uint64_t start = node_.loop.random() >> 1U;
   std::optional<Identity> near;
   for (size_t i = 0; i < ring.size(); ++i) {
     const Identity& helper = ring[(start + i) % ring.size()]->identity;
-    if (helper.id == node_.self.id || rests_until_.contains(helper.incarnation)) continue;
+    if (helper.id == node_.self.id || rests_until_.contains(helper.incarnation) ||
+        presence_.is_there(helper.incarnation) == false)
+      continue;
     if (std::ranges::count(holders, helper.domain, &Identity::domain) == 0) return helper;
     if (may_share_domain && std::ranges::count(holders, helper.id, &Identity::id) == 0) near = helper;
   }
   return near;
 }
 
-Task<> ParityCopier::copy(StripeRef held, Cover lack) {
+Task<bool> StripeCopier::copy(StripeRef held, Cover lack) {
+  std::erase_if(rests_until_, [this](const auto& item) { return item.second <= node_.loop.now(); });
   const bool leaving = node_.draining;
   const bool may_share_domain = lack == Cover::kNone && (!leaving || node_.directory.domain_count() < 2);
   std::vector<Identity> holders;
   if (!leaving) holders.push_back(node_.self);
-  if (node_.directory.ring().size() < kCopies || !choose(holders, may_share_domain)) co_return;
+  if (!choose(holders, may_share_domain)) co_return false;
   const Result<Stripe> stripe = co_await stripes_.load(held);
   if (!stripe) {
     if (leaving && stripe.error().code == Code::kCorrupt) stripes_.drop(held);
-    co_return;
+    co_return false;
   }
   Holders partners{node_.self.incarnation};
   while (holders.size() < kCopies && held->entry) {
     const std::optional<Identity> helper = choose(holders, may_share_domain);
-    if (!helper) co_return;
+    if (!helper) co_return false;
     const bool is_taken = co_await give(*helper, partners, encode_stripe(*stripe));
     if (!is_taken) continue;
     holders.push_back(*helper);
     partners.push_back(helper->incarnation);
     add_partners(held->partners, {helper->incarnation});
   }
-  if (holders.size() < kCopies) co_return;
+  if (holders.size() < kCopies) co_return false;
   node_.count(leaving ? "stripe_passed_to_peers" : "stripe_copied");
   if (leaving) stripes_.drop(held);
+  co_return true;
 }
 
-Task<bool> ParityCopier::give(Identity helper, Holders partners, Buffers bytes) {
+Task<bool> StripeCopier::give(Identity helper, Holders partners, Buffers bytes) {
   const LinkId link = node_.peers.link(helper.address, Traffic::kRebuild);
   const TakeStripe request{helper.incarnation, std::move(partners)};
   const Inbox<Result<NoReply>> answers(node_.loop);

@@ -1,0 +1,133 @@
+// Repair goes at the pace of disks and links, whatever the store does.
+#include "publish/holder_pool.hpp"
+
+namespace tp::testing {
+namespace {
+
+using ::testing::IsEmpty;
+
+enum class StoreIs : uint8_t { kWell, kSlow, kFailing, kHung };
+constexpr std::array kNames{"IsWell", "IsSlow", "Fails", "Hangs"};
+
+class Pace : public ::testing::TestWithParam<StoreIs> {
+ protected:
+  void begin() {
+    if (GetParam() == StoreIs::kSlow) pool.outage.push_back(pool.world.files.slow.impose());
+    if (GetParam() == StoreIs::kFailing) pool.break_store();
+    if (GetParam() == StoreIs::kHung) pool.hang_store();
+  }
+
+  std::multiset<Slot> on_disks() {
+    std::multiset<Slot> slots;
+    for (const size_t number : pool.running()) {
+      for (const auto& [id, entry] : pool.holders[number].disk.image()) {
+        if (entry.state == sim::Disk::Entry::State::kSynced && !is_stripe(entry.bytes.span()))
+          slots.insert(decode_record_head(entry.bytes.span())->header.slot);
+      }
+    }
+    return slots;
+  }
+
+  // Those that are neither on two disks nor in the store.
+  std::vector<Slot> at_risk(const std::map<Slot, StepIndex>& blocks) {
+    const std::multiset<Slot> held = on_disks();
+    std::vector<Slot> slots;
+    for (const auto& [slot, step] : blocks) {
+      pool.step.step = step;
+      if (held.count(slot) < 2 && std::ranges::count(pool.unstored(), slot) > 0) slots.push_back(slot);
+    }
+    return slots;
+  }
+
+  HolderPool pool{"abcdefgh"};
+};
+INSTANTIATE_TEST_SUITE_P(Store, Pace,
+                         ::testing::Values(StoreIs::kWell, StoreIs::kSlow, StoreIs::kFailing, StoreIs::kHung),
+                         [](const auto& store) { return kNames.at(store.index); });
+
+TEST_P(Pace, ABacklogOfManyStepsIsProtectedInAThirdOfASecond) {
+  std::map<Slot, StepIndex> blocks;
+  for (; pool.step.step < 300; ++pool.step.step) {
+    blocks[pool.save(0, 1)] = pool.step.step;
+    blocks[pool.save_stripe({0, 2, 3}, 4)] = pool.step.step;
+  }
+  begin();
+  pool.destroy(0);
+  pool.wait(333ms);
+  EXPECT_THAT(at_risk(blocks), IsEmpty());
+}
+
+TEST_P(Pace, RepairKeepsSlowDisksBusyAndUsesThemAll) {
+  constexpr size_t kBytes = 500'000;
+  constexpr double kBytesPerSecond = 20e6;
+  constexpr size_t kBlocks = 240;
+  std::map<Slot, StepIndex> blocks;
+  for (size_t i = 0; i < kBlocks; ++i) {
+    pool.step.step = i / 20;
+    blocks[pool.save(0, 1, kBytes)] = pool.step.step;
+  }
+  for (Holder& holder : pool.holders) holder.disk.bytes_per_second = kBytesPerSecond;
+  begin();
+  pool.destroy(0);
+  pool.wait(from_seconds(1.3 * kBlocks * kBytes / (6 * kBytesPerSecond)));  // Six can take copies.
+  EXPECT_THAT(at_risk(blocks), IsEmpty());
+}
+
+TEST_P(Pace, StripesWithARecordInTheStoreOutliveASecondLossSoonAfter) {
+  for (int i = 0; i < 100; ++i) pool.save_stripe({0, 1, 2}, 3);
+  pool.flush(1);
+  pool.wait(1s);
+  for (Holder& holder : pool.holders) holder.site.sync_time = 20ms;
+  begin();
+  pool.destroy(0);
+  pool.wait(500ms);
+  pool.destroy(3);
+  EXPECT_THAT(pool.lost(), IsEmpty());
+}
+
+TEST_P(Pace, ARecordWhoseSenderNeverNamedItsPartnerIsProtected) {
+  begin();
+  const Slot slot = pool.save_stray(0);
+  pool.wait(3500ms);
+  EXPECT_THAT(at_risk({{slot, 0}}), IsEmpty());
+}
+
+TEST(Repair, ACopyThatTheStoreOvertakesIsDroppedAndNotWritten) {
+  HolderPool pool("abc");
+  pool.save(0, 1);
+  pool.holders[2].site.sync_time = 100ms;
+  pool.destroy(0);
+  pool.wait(500ms);
+  EXPECT_THAT(pool.unstored(), IsEmpty());
+  EXPECT_EQ(pool.holders[2].node.counters["pieces_held"], 1);
+  EXPECT_EQ(pool.holders[2].depot.held_bytes(), 0);
+  EXPECT_EQ(pool.holders[2].node.counters["packs_written"], 0);
+}
+
+TEST(Repair, HelpersSayHowMuchIsExposedAndSinceWhenUntilItIsProtected) {
+  constexpr size_t kBytes = 40'000;
+  HolderPool pool("abcd");
+  pool.save(0, 1, kBytes);
+  pool.save_stripe({0, 1}, 2, kBytes);
+  pool.break_store();
+  pool.wait(1s);
+  for (Holder& holder : pool.holders) EXPECT_EQ(holder.depot.exposure().bytes, 0);
+  const Instant lost = pool.holders[1].node.loop.now();
+  {
+    const sim::Undo second = pool.holders[2].site.full_disk.impose();
+    const sim::Undo third = pool.holders[3].site.full_disk.impose();
+    pool.destroy(0);
+    pool.wait(3s);
+    const Exposed copy = pool.holders[1].depot.exposure();
+    EXPECT_NEAR(copy.bytes, kBytes, 1000);
+    EXPECT_LT(copy.since - lost, 200ms);
+    const Exposed stripe = pool.holders[2].depot.exposure();
+    EXPECT_EQ(stripe.bytes, 2 * kBytes);  // The parity no longer protects the other record either.
+    EXPECT_LT(stripe.since - lost, 200ms);
+  }
+  pool.wait(10s);
+  for (const size_t number : pool.running()) EXPECT_EQ(pool.holders[number].depot.exposure().bytes, 0);
+}
+
+}  // namespace
+}  // namespace tp::testing
