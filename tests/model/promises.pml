@@ -10,11 +10,11 @@ bit no_garbage = 1, not_stuck = 1;
 #define keeps(rule) (DROP != rule)
 #define drops(rule) (DROP == rule)
 
-/* Sets of up to four things, as bits. */
+/* Sets of up to six things, as bits. */
 #define only(i) (1 << (i))
 #define has(set, i) (((set) >> (i)) & 1)
-#define without(set, i) ((set) & (15 - only(i)))
-#define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3))
+#define without(set, i) ((set) & (63 - only(i)))
+#define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4) + has(set, 5))
 
 /* Each step of a model is one atomic block, which zeroes its scratch variables so that they add no states. */
 inline pick(chosen, set) {
@@ -23,5 +23,7 @@ inline pick(chosen, set) {
   :: has(set, 1) -> chosen = 1
   :: has(set, 2) -> chosen = 2
   :: has(set, 3) -> chosen = 3
+  :: has(set, 4) -> chosen = 4
+  :: has(set, 5) -> chosen = 5
   fi
 }

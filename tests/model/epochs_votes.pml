@@ -1,0 +1,76 @@
+/* The block's register in epochs.pml. */
+
+inline learn(digest_, e) {
+  promise(P2_right, (saved == 0 || saved == digest_) && (published == 0 || published == digest_));
+  promise(P1_saved, number[e] >= newest_empty);
+  saved = digest_
+}
+
+/* What a seal's answer adds to the driver's merge. */
+inline read_vote(e, h) {
+  if
+  :: keeps(SEAL_SHOWS_UNSYNCED) && copy(e, h).ballot > highest -> highest = copy(e, h).ballot; value = copy(e, h).digest
+  :: drops(SEAL_SHOWS_UNSYNCED) && copy(e, h).disk_ballot > highest ->
+     highest = copy(e, h).disk_ballot; value = copy(e, h).disk_digest
+  :: else
+  fi
+}
+
+#define BALLOT (keeps(UNIQUE_BALLOTS) -> me + 1 : 1)
+#define quorum(e) (drops(BOTH_OF_TWO_VOTE) -> (size(names[e]) + 1) / 2 : QUORUM)
+
+/* Proposer::try_once. Its Accept stays on the way for ever, as when another helper repeats a COMMIT. */
+proctype proposer(byte me) {
+  byte e, h, yes, highest, value = me + 1;
+  do
+  :: atomic {
+       if :: yes == 0 -> pick(e, decided) :: else fi;
+       if
+       :: pick(h, names[e] & ~yes);
+          if
+          :: voting(e, h) && copy(e, h).promised <= BALLOT ->
+             copy(e, h).promised = BALLOT;
+             yes = yes | only(h);
+             if :: copy(e, h).ballot > highest -> highest = copy(e, h).ballot; value = copy(e, h).digest :: else fi
+          :: else
+          fi
+       :: names[e] == 0
+       fi;
+       h = 0;
+       if
+       :: yes != 0 && size(yes) == quorum(e) -> yes = 0; highest = 0; break
+       :: yes == 0 -> e = 0
+       :: else
+       fi
+     }
+  od;
+  do
+  :: atomic { /* Acceptor::accept */
+       (names[e] & ~yes & ~syncing[me]) != 0 -> pick(h, names[e] & ~yes & ~syncing[me]);
+       if
+       :: voting(e, h) &&
+          (copy(e, h).ballot == DECIDED -> copy(e, h).digest == value : copy(e, h).promised <= BALLOT) ->
+          if
+          :: copy(e, h).ballot != DECIDED && copy(e, h).ballot != BALLOT ->
+             copy(e, h).promised = BALLOT; copy(e, h).ballot = BALLOT; copy(e, h).digest = value
+          :: else
+          fi;
+          syncing[me] = syncing[me] | only(h);
+          if :: drops(SYNC_BEFORE_REPLY) && size(yes | syncing[me]) >= QUORUM -> learn(value, e) :: else fi
+       :: else
+       fi;
+       h = 0
+     }
+  :: atomic { /* The vote is synced, and the proposer or a publisher hears of it. */
+       syncing[me] != 0 -> pick(h, syncing[me]);
+       syncing[me] = without(syncing[me], h);
+       if
+       :: holds(e, h) && copy(e, h).disk_ballot < BALLOT -> copy(e, h).disk_ballot = BALLOT; copy(e, h).disk_digest = value
+       :: else
+       fi;
+       yes = yes | only(h);
+       if :: size(yes) >= quorum(e) -> learn(value, e) :: else fi;
+       h = 0
+     }
+  od
+}
