@@ -18,7 +18,8 @@ namespace tp {
 class Helper::Parts {
  public:
   Parts(HelperConfig config, const HelperEnv& env)
-      : workers_(env.workers, env.store),
+      : network_(env.network),
+        workers_(env.workers, env.store),
         node_({config.id, Incarnation{env.loop.random()}, config.address, config.domain}, env.loop,
               env.network, env.kv, workers_, workers_.gate()),
         proof_(node_, workers_),
@@ -69,11 +70,16 @@ class Helper::Parts {
     report.backlogs = node_.traffic.backlogs(now);
     report.senders = health_desk_.senders();
     report.id = node_.self.id;
+    for (const Stranger& peer : network_.strangers())
+      report.refused.push_back({peer.host, peer.wire_version});
     for (const auto& [event, count] : node_.counters) report.counters.emplace(event, count);
     const Credit& credit = intake_.credit();
+    const Exposed exposure = depot_.exposure();
     report.gauges = {{"pieces_waiting", credit.waiting()},
                      {"busy_seconds", to_seconds(credit.busy_time())},
                      {"staged_bytes", depot_.held_bytes()},
+                     {"exposed_bytes", exposure.bytes},
+                     {"exposed_seconds", to_seconds(now - std::min(now, exposure.since))},
                      {"cached_bytes", depot_.cached_bytes()},
                      {"staging_full", depot_.full()},
                      {"store_failing", depot_.store_failing()},
@@ -127,6 +133,7 @@ class Helper::Parts {
     node_.loop.post(std::move(done));
   }
 
+  const Network& network_;
   HeldWorkers workers_;
   Node node_;
   StoreProof proof_;
