@@ -106,6 +106,7 @@ Task<bool> nominate(Node& node, RunRef run, const Sealed& sealed, Epoch next) {
       accepted[i] = Standing::kForgotten;
       continue;
     }
+    request.nominee.is_heard = answered[i].has_value();
     request.to = answered[i] ? sealed.states[i]->incarnation : epoch.members[i].incarnation;
     const HelperEntry* now = node.directory.helper(epoch.members[i].id);
     if (now == nullptr) continue;

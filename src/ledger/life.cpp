@@ -55,6 +55,10 @@ CopyEffect advance_life(CopyLife& life, const Epoch& own, const CopyEvent& event
   const auto* nominee = std::get_if<Nominee>(&event);
   if (nominee != nullptr && (nominee->ballot < life.promised || nominee->epoch.follows != own.number))
     return CopyEffect::kRefused;
+  // Drivers that disagree on who is forgotten may have heard sets that do not meet.
+  if (nominee != nullptr && !nominee->is_heard && life.accepted &&
+      life.accepted->epoch.id != nominee->epoch.id)
+    return CopyEffect::kRefused;
 
   invariant(*next >= life.stage, "a copy never goes back");
   bool changed = std::exchange(life.stage, *next) != *next;

@@ -22,7 +22,8 @@ enum class CopyStage : uint8_t {
 struct Nominee {
   Ballot ballot;
   Epoch epoch;
-  MSGPACK_DEFINE(ballot, epoch)
+  bool is_heard = true;  // The driver has this member's promise, and so knows what it had accepted.
+  MSGPACK_DEFINE(ballot, epoch, is_heard)
 };
 
 struct CopyLife {

@@ -43,6 +43,7 @@ CopyEffect Member::handle(const CopyEvent& event, Done done) {
 
 void Member::distrust() {
   handle(copy_event::Stopped{});
+  if (life().promised != Ballot()) handle(copy_event::Promise{{life().promised.round + 1}});
   if (standing_ == Standing::kIntact) standing_ = Standing::kRestarted;
 }
 

@@ -20,7 +20,7 @@ class Member : public std::enable_shared_from_this<Member> {
   // otherwise at once. kConflict if the event is refused.
   CopyEffect handle(const CopyEvent& event, Done done = nullptr);
 
-  // From now on it counts as restarted.
+  // From now on it counts as restarted, and the promises that it has given are void.
   void distrust();
 
   VoteReply prepare(const Prepare& request);

@@ -7,7 +7,9 @@ namespace {
 
 using namespace copy_event;  // NOLINT(google-build-using-namespace)
 
-Epoch epoch_of(uint64_t number, uint64_t id) { return {.number = number, .follows = number - 1, .id = ConfigId{id}}; }
+Epoch epoch_of(uint64_t number, uint64_t id) {
+  return {.number = number, .follows = number - 1, .id = ConfigId{id}};
+}
 Ballot ballot_of(uint64_t round) { return {round, Incarnation{1}, 1}; }
 
 class CopyLifeTest : public testing::Test {
@@ -49,6 +51,12 @@ TEST_F(CopyLifeTest, AcceptsNoLowerBallotAndNoOtherEpochsSuccessor) {
   EXPECT_EQ(advance_life(life, own, Nominee{ballot_of(3), epoch_of(6, 61)}), CopyEffect::kChanged);
   after(Promise{ballot_of(2)});
   EXPECT_EQ(life.promised, ballot_of(3));
+}
+
+TEST_F(CopyLifeTest, LetsNoDriverThatHasNotHeardItReplaceWhatItHasAccepted) {
+  EXPECT_EQ(advance_life(life, own, Nominee{ballot_of(1), epoch_of(6, 60), false}), CopyEffect::kChanged);
+  EXPECT_EQ(advance_life(life, own, Nominee{ballot_of(2), epoch_of(6, 61), false}), CopyEffect::kRefused);
+  EXPECT_EQ(advance_life(life, own, Nominee{ballot_of(2), epoch_of(6, 60), false}), CopyEffect::kChanged);
 }
 
 TEST_F(CopyLifeTest, IsReadBackAlikeInAnyOrder) {

@@ -44,7 +44,11 @@ class MembersTest : public testing::Test {
   }
 
   [[nodiscard]] Epoch epoch(uint64_t number) const {
-    return {.number = number, .kind = EpochKind::kOpen, .follows = number - 1, .id = ConfigId{number}, .members = {self}};
+    return {.number = number,
+            .kind = EpochKind::kOpen,
+            .follows = number - 1,
+            .id = ConfigId{number},
+            .members = {self}};
   }
   [[nodiscard]] Install install(uint64_t number) const {
     return {self.incarnation, {run, epoch(number), 4}, {}, self.incarnation};
@@ -121,6 +125,21 @@ TEST_F(MembersTest, AnInstallThatComesAgainRevivesNothing) {
   members.handle(members.of_run(run).at(0), copy_event::Released{});
   EXPECT_FALSE(ask(install(1)));
   EXPECT_EQ(ask(seal(1, self.incarnation))->standing, Standing::kWiped);
+}
+
+TEST_F(MembersTest, AHelperThatFindsItselfForgottenIsNoLongerIntactAndKeepsNoPromise) {
+  const auto list_as = [this](HelperState state, Revision revision) {
+    const HelperEntry entry{.identity = self, .state = state, .wire_version = kWireVersion};
+    node.directory.apply({.revision = revision, .changes = {{keys::helper(self.id), serialize(entry)}}});
+  };
+  finish_recovery();
+  list_as(HelperState::kActive, 1);
+  ASSERT_TRUE(ask(install(1)));
+  const Seal request = seal(1, self.incarnation);
+  EXPECT_EQ(ask(request)->standing, Standing::kIntact);
+  list_as(HelperState::kLost, 2);
+  EXPECT_FALSE(ask(Nominate{self.incarnation, run, epoch(1).id, {request.ballot, epoch(2)}}));
+  EXPECT_EQ(ask(request)->standing, Standing::kRestarted);
 }
 
 TEST_F(MembersTest, ADrainerTakesALedgerOnlyAsALastResortAndUntilItIsFree) {
