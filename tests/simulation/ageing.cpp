@@ -99,6 +99,8 @@ Task<> play_restored(Scene& scene) {
   co_await sleep(scene.loop, scene.random.around(10ms, 300ms));
   while (scene.history.runs.at(going).entry.ledger.parked()) co_await sleep(scene.loop, 1ms);
   const Etcd::Backup backup = scene.world.etcd.back_up();
+  std::map<Host*, Disk::Image> journals;
+  for (Host* host : scene.cluster.running()) journals[host] = host->votes.image();
   co_await ending.every_send_ends(10s);
   for (uint64_t moves = scene.random.from_to(1, 5); moves > 0; --moves) {
     scene.cluster.add();
@@ -110,8 +112,14 @@ Task<> play_restored(Scene& scene) {
   const Result<NoReply> done = co_await scene.ask(close);
   scene.scheduler.require(done.has_value(), "run_closes", "{} does not", to_string(closed));
 
+  // Members that have had the time to drop their copies may get back just those that agree with the backup.
+  const bool revives = scene.random.chance(0.5);
+  if (revives) co_await sleep(scene.loop, 2s);
   const std::vector<Host*> hosts = scene.cluster.running();
-  for (Host* host : hosts) scene.cluster.kill(*host, true);
+  for (Host* host : hosts) {
+    scene.cluster.kill(*host, true);
+    if (revives) host->votes.revive_only(journals[host]);
+  }
   co_await sleep(scene.loop, 10s);
   scene.scheduler.trace("etcd is restored");
   scene.world.etcd.restore(backup);

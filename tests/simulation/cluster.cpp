@@ -86,8 +86,8 @@ void Cluster::drain(Host& host) {
       end(host, Host::State::kDrained);
       if (!host.site.no_etcd && !world_.etcd.down) life.kv.end_lease();
       host.records.erase();
-      host.votes.erase();
       on_drained(host);
+      host.votes.erase();
     });
   });
 }

@@ -42,9 +42,9 @@ Scene::Scene(uint64_t seed, bool tracing, std::optional<Regime> given)
       seating(choose_seating(random, regime)),
       cluster(world, choose_shape(random, regime), data, ledger) {
   history.cluster = &cluster;
-  cluster.on_drained = [this](const Host& /*host*/) {
+  cluster.on_drained = [this](const Host& host) {
     data.saved_blocks_are_durable();
-    for (const auto& [id, run] : history.runs) ledger.members_have_not_left(id);
+    ledger.on_drained(host);
   };
 }
 

@@ -50,6 +50,11 @@ void EpochChecks::on_write(const Site& site, const LedgerPart& part) {
 
 // A quorum that has forgotten nothing has chosen, whether or not a driver lives to hear it.
 void EpochChecks::on_synced(const Site& site, const LedgerPart& part, size_t life) {
+  if (part.life.stage != CopyStage::kOffered && part.life.stage != CopyStage::kStranded &&
+      decided_.contains(part.epoch.id)) {
+    uint64_t& carried = carried_[part.run][site.name];
+    carried = std::max(carried, part.epoch.number);
+  }
   if (!part.life.accepted) return;
   Accepts& accepts = accepts_.at(part.epoch.id).at(part.life.accepted->ballot);
   if (accepts.synced.insert(site.name).second && is_intact({site.name, part.epoch.id}, life))
@@ -63,8 +68,10 @@ void EpochChecks::on_durable(const std::string& key, const Buffer& bytes) {
   if (const Result<OpenMark> mark = unwrap<OpenMark>(FileKind::kLeftRun, bytes.span()))
     marks_[key] = mark->run;
   for (const auto& [id, run] : history_.runs) {
-    if (folder_of(key) == layout::epoch_folder(id))
-      decide(id, unwrap<Epoch>(FileKind::kEpoch, bytes.span()).value(), "the store");
+    if (folder_of(key) != layout::epoch_folder(id)) continue;
+    const Epoch link = unwrap<Epoch>(FileKind::kEpoch, bytes.span()).value();
+    stored_[id] = std::max(stored_[id], link.number);
+    decide(id, link, "the store");
   }
 }
 
@@ -74,6 +81,15 @@ void EpochChecks::on_removed(const std::string& key) {
   // An exclusive create would succeed a second time.
   for (const auto& [id, run] : history_.runs)
     scheduler_.require(folder_of(key) != layout::epoch_folder(id), "links_stay", "{} is removed", key);
+}
+
+void EpochChecks::link_is_kept(const Site& site, const LedgerPart& tombstone, bool has_drained) {
+  const uint64_t number = tombstone.epoch.number;
+  const size_t carriers = std::ranges::count_if(carried_[tombstone.run], [&](const auto& item) {
+    return item.second > number && history_.cluster->find(item.first)->state != Host::State::kDrained;
+  });
+  scheduler_.require(stored_[tombstone.run] > number || (has_drained && carriers >= kQuorum), "link_is_kept",
+                     "{} gives up epoch {} of {} too soon", site.name, number, to_string(tombstone.run));
 }
 
 void EpochChecks::unfinished_run_stays_listed(const RunId& run) {

@@ -26,6 +26,10 @@ class EpochChecks final : public FileObserver {
   // Whether the operator has ever forgotten it.
   [[nodiscard]] bool was_forgotten(const HelperId& helper) const { return forgotten_.contains(helper); }
 
+  // A member may drop the last trace of an epoch only once the store has a later one. A drainer may leave
+  // that to a quorum of later members.
+  void link_is_kept(const Site& site, const LedgerPart& tombstone, bool has_drained);
+
   // Called once for each link, when the run's facts have it as their newest epoch.
   std::function<void(const RunId& run, const Epoch& next)> on_decided;
 
@@ -59,6 +63,9 @@ class EpochChecks final : public FileObserver {
   std::map<Seat, size_t> installed_;  // In this life.
   std::map<std::pair<Seat, size_t>, Word> words_;
   std::map<ConfigId, std::map<Ballot, Accepts>> accepts_;
+  std::map<RunId, uint64_t, ByName> stored_;  // The highest link.
+  // The highest epoch that each helper is a member of, and has synced as decided.
+  std::map<RunId, std::map<HelperId, uint64_t>, ByName> carried_;
   std::set<HelperId> forgotten_;
   std::map<std::string, RunId> marks_;  // Of open runs, by their keys in the store.
 };

@@ -65,6 +65,23 @@ void LedgerChecks::on_synced(const Site& site, Label label) {
   }
 }
 
+void LedgerChecks::on_released(const Site& site, Label label) {
+  const LedgerPart& part = written_.at(label).part;
+  const auto says_as_much = [&](Label other) {
+    return written_.at(other).part.epoch.id == part.epoch.id && written_.at(other).part.life.head;
+  };
+  const Disk& disk = history_.cluster->find(site.name)->votes;
+  if (part.life.head && !disk.has_destroyed(label) && std::ranges::none_of(disk.held(), says_as_much))
+    epochs_.link_is_kept(site, part, false);
+}
+
+void LedgerChecks::on_drained(const Host& host) {
+  for (const auto& [id, run] : history_.runs) members_have_not_left(id);
+  for (const Label label : host.votes.held()) {
+    if (written_.at(label).part.life.head) epochs_.link_is_kept(host.site, written_.at(label).part, true);
+  }
+}
+
 void LedgerChecks::decide(const BlockName& block, const Digest& digest) {
   const auto [place, is_new] = history_.decided.emplace(block, digest);
   scheduler_.require(place->second == digest, "block_has_one_digest", "{} is decided twice", to_text(block));

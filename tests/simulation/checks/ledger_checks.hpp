@@ -10,7 +10,8 @@ class LedgerChecks final : public DiskObserver {
  public:
   LedgerChecks(History& history, const DataChecks& data);
 
-  void members_have_not_left(const RunId& run);
+  // Call it before its folder is deleted.
+  void on_drained(const Host& host);
   // An entry of the host's that no ledger needs any more.
   [[nodiscard]] std::optional<std::string> garbage_on(const Host& host) const;
 
@@ -34,6 +35,8 @@ class LedgerChecks final : public DiskObserver {
 
   Label on_write(const Site& site, const Buffer& entry) override;
   void on_synced(const Site& site, Label label) override;
+  void on_released(const Site& site, Label label) override;
+  void members_have_not_left(const RunId& run);
   void on_reply(const Site& from, const Frame& request, const Frame& reply);
   void on_epoch(const RunId& run, const Epoch& next);
   void member_keeps_its_word(const Site& site, const LedgerPart& part, const Vote& vote);

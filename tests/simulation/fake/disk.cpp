@@ -29,6 +29,15 @@ void Disk::replace_with(Image image) {
   entries_ = std::move(image);
 }
 
+void Disk::revive_only(const Image& earlier) {
+  std::erase_if(entries_, [&](const auto& item) {
+    return item.second.state == EntryState::kReleased && !earlier.contains(item.first);
+  });
+  for (auto& [id, entry] : entries_) {
+    if (entry.state == EntryState::kReleased) entry.state = EntryState::kSynced;
+  }
+}
+
 void Disk::corrupt(Random& random, double share) {
   for (auto& [id, entry] : entries_) {
     if (entry.state == EntryState::kReleased || !random.chance(share)) continue;

@@ -44,6 +44,8 @@ class Disk {
   // Only while no process has it open.
   void replace_with(Image image);
   void corrupt(Random& random, double share);
+  // Of the released entries, just those that `earlier` held will be there at the next start.
+  void revive_only(const Image& earlier);
   // The folder is deleted, which is no fault once its helper has drained.
   void erase() { entries_.clear(); }
 
