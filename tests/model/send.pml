@@ -1,7 +1,7 @@
 /* Ranks send one block, retry it with the same or other bytes, and give up at any moment, while the uplinks and
  * helpers that they left carry on. An uplink may die, or be paused for any time. A rank may commit with any ballot,
  * as a late STAGED or a dishonest client would. Follows Session::send, Uplink, Intake, Seals, CommitDesk and Proposer,
- * over one configuration of three members. ledger.pml has the syncs and handovers. */
+ * over one configuration of three members. epochs.pml has the syncs and handovers. */
 #include "promises.pml"
 
 #define ONLY_COMMIT_SAVES 1

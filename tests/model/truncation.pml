@@ -1,15 +1,14 @@
 /* Several steps of one block each: members publish them in order, drop their registers and journal entries, and
- * hand over or park what is left. Follows Member, Publisher, merge_states and settle. Votes are synced at once and
- * handovers do not race, since ledger.pml has both. */
+ * hand over or park what is left. Follows Member, Publisher and merge_states. Votes are synced at once and
+ * handovers do not race, since epochs.pml has both. */
 #include "promises.pml"
 
 #define RELEASE_BEHIND_FLOOR 1
 #define FLOOR_AFTER_DURABLE 2
 #define PUBLISH_OLDEST 3
-#define SETTLE_STOPS_AT_GAP 4
-#define SNAPSHOT_KEEPS_FLOOR 5
-#define NO_VOTE_BELOW_FLOOR 6
-#define FORGETTING_READS_STORE 7
+#define SNAPSHOT_KEEPS_FLOOR 4
+#define NO_VOTE_BELOW_FLOOR 5
+#define FORGETTING_READS_STORE 6
 
 #ifndef STEPS /* Up to 4. */
 #define STEPS 2
@@ -80,22 +79,14 @@ proctype member(byte m) {
   od
 }
 
-/* Publisher::try_step or settle(), and then Assembler::publish. It carries on through handovers. */
+/* Publisher::try_step, and then Assembler::publish. It carries on through handovers. */
 proctype assembler(byte me) {
   byte m, s;
 again:
   atomic {
-    if
-    :: !parked -> pick(m, MEMBERS);
-       if :: s = floor[m] :: drops(PUBLISH_OLDEST) -> pick(s, ALL_STEPS) fi;
-       if :: has(restarted, m) || s == STEPS || voters(s) < 2 -> m = 0; s = 0; goto again :: else -> m = 0 fi
-    :: parked -> s = parked_floor;
-       do
-       :: s < STEPS && (has(parked_votes & durable, s) || drops(SETTLE_STOPS_AT_GAP)) -> s++
-       :: break
-       od;
-       if :: !has(parked_votes, s) -> s = 0; goto again :: else fi
-    fi
+    !parked -> pick(m, MEMBERS);
+    if :: s = floor[m] :: drops(PUBLISH_OLDEST) -> pick(s, ALL_STEPS) fi;
+    if :: has(restarted, m) || s == STEPS || voters(s) < 2 -> m = 0; s = 0; goto again :: else -> m = 0 fi
   }
   atomic { /* Creates the manifest, or finds it. */
     promise(P3_ordered, (below(s) & ~durable) == 0);

@@ -45,7 +45,9 @@ void LedgerChecks::member_keeps_its_word(const Site& site, const LedgerPart& par
 
 void LedgerChecks::on_synced(const Site& site, Label label) {
   const auto& [part, life] = written_.at(label);
-  if (part.life.stage == CopyStage::kOffered) conduct_[{site.name, part.epoch.id}].installs.push_back(label);
+  Conduct& conduct = conduct_[{site.name, part.epoch.id}];
+  conduct.synced.push_back(label);
+  if (part.life.stage == CopyStage::kOffered) conduct.installs.push_back(label);
   epochs_.on_synced(site, part, life);
   for (const Vote& vote : part.votes) {
     const BlockName block{part.run, vote.step, vote.slot};
@@ -212,7 +214,7 @@ void LedgerChecks::members_have_not_left(const RunId& run) {
     const Host& host = *history_.cluster->find(member.id);
     const auto is_destroyed = [&](Label label) { return host.votes.has_destroyed(label); };
     scheduler_.require(host.state != Host::State::kDrained ||
-                           std::ranges::any_of(conduct_[{member.id, epoch.id}].installs, is_destroyed),
+                           std::ranges::any_of(conduct_[{member.id, epoch.id}].synced, is_destroyed),
                        "members_have_not_left", "{} has drained, and is a member of {}", member.id,
                        to_string(run));
   }

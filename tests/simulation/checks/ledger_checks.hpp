@@ -22,7 +22,8 @@ class LedgerChecks final : public DiskObserver {
     bool sealed = false;
     std::map<Register, Ballot> promised;
     std::map<Register, Ballot> voted;
-    std::vector<Label> installs;  // Synced.
+    std::vector<Label> synced;
+    std::vector<Label> installs;  // Of those.
   };
   struct Written {
     LedgerPart part;
