@@ -45,7 +45,9 @@ void LedgerChecks::member_keeps_its_word(const Site& site, const LedgerPart& par
 
 void LedgerChecks::on_synced(const Site& site, Label label) {
   const auto& [part, life] = written_.at(label);
-  if (part.life.stage == CopyStage::kOffered) conduct_[{site.name, part.epoch.id}].installs.push_back(label);
+  Conduct& conduct = conduct_[{site.name, part.epoch.id}];
+  conduct.synced.push_back(label);
+  if (part.life.stage == CopyStage::kOffered) conduct.installs.push_back(label);
   epochs_.on_synced(site, part, life);
   for (const Vote& vote : part.votes) {
     const BlockName block{part.run, vote.step, vote.slot};
@@ -62,6 +64,23 @@ void LedgerChecks::on_synced(const Site& site, Label label) {
     scheduler_.require(is_current || !is_news, "handover_keeps_decisions",
                        "{} is decided in an epoch that has been replaced", to_text(block));
     decide(block, vote.digest);
+  }
+}
+
+void LedgerChecks::on_released(const Site& site, Label label) {
+  const LedgerPart& part = written_.at(label).part;
+  const auto says_as_much = [&](Label other) {
+    return written_.at(other).part.epoch.id == part.epoch.id && written_.at(other).part.life.head;
+  };
+  const Disk& disk = history_.cluster->find(site.name)->votes;
+  if (part.life.head && !disk.has_destroyed(label) && std::ranges::none_of(disk.held(), says_as_much))
+    epochs_.link_is_kept(site, part, false);
+}
+
+void LedgerChecks::on_drained(const Host& host) {
+  for (const auto& [id, run] : history_.runs) members_have_not_left(id);
+  for (const Label label : host.votes.held()) {
+    if (written_.at(label).part.life.head) epochs_.link_is_kept(host.site, written_.at(label).part, true);
   }
 }
 
@@ -195,7 +214,7 @@ void LedgerChecks::members_have_not_left(const RunId& run) {
     const Host& host = *history_.cluster->find(member.id);
     const auto is_destroyed = [&](Label label) { return host.votes.has_destroyed(label); };
     scheduler_.require(host.state != Host::State::kDrained ||
-                           std::ranges::any_of(conduct_[{member.id, epoch.id}].installs, is_destroyed),
+                           std::ranges::any_of(conduct_[{member.id, epoch.id}].synced, is_destroyed),
                        "members_have_not_left", "{} has drained, and is a member of {}", member.id,
                        to_string(run));
   }
