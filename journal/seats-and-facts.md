@@ -10,7 +10,7 @@ simulation, by how far its *forerunners* had come, whether they had closed, and 
 
 **Errors from guesses.** To fail a job with a missing block, a rank judged the shape of its own steps (a *steady series* with one hole), whether its other threads slept in `/proc`, and whether
 its peers would connect again. A correct job whose ranks each wrote through `multiprocessing.Pool(2)` was told that its steps could never be published, and exited with 1. All were then published.
-Nine known issues listed jobs that were told wrongly, or not told.
+Eight known issues listed jobs that were told wrongly, or not told.
 
 ## Who may open a default run
 

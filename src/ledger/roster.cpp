@@ -41,7 +41,8 @@ bool Roster::note(Visit visit) {
 Roll Roster::roll(const std::vector<Visit>& visitors) const {
   Roll roll{.present = present_,
             .is_over = seats_ > 0 && done_.size() == seats_ && present_ == 0,
-            .visits = visits_};
+            .visits = visits_,
+            .held = claims_.size() - done_.size()};
   for (const Visit& visit : visitors) {
     if (!visit.seat) continue;
     const auto claims = claims_.find(visit.seat->number);

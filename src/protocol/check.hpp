@@ -48,7 +48,8 @@ struct Roll {
   bool is_over = false;          // None has, and every seat is done.
   std::set<uint32_t> contested;  // The seats of those who ask, if another program has asked for them too.
   uint64_t visits = 0;  // Up to the latest of each writer. A member that has missed one counts fewer.
-  MSGPACK_DEFINE(present, is_over, contested, visits)
+  uint64_t held = 0;    // Seats that are taken, and not done.
+  MSGPACK_DEFINE(present, is_over, contested, visits, held)
 };
 
 struct RunProgress {

@@ -57,6 +57,18 @@ TEST_F(LargeJob, OnlyAFewRanksAskMoreThanOnceToClose) {
   EXPECT_THAT(askers, testing::AllOf(testing::Ge(16), testing::Le(32)));
 }
 
+TEST_F(LargeJob, OnlyTheLastFewToExitNameAGap) {
+  uint64_t held = kRanks;
+  size_t lines = 0;
+  for (Watch& watch : ranks_) {
+    watch.leave({.is_done = true, .at_exit = true}, kStart);
+    --held;
+    answer_all(watch, [&](Instant /*now*/) { return RunProgress{.roll = {.held = held}, .end = 2}; });
+    lines += watch.take_notices().size();
+  }
+  EXPECT_EQ(lines, 16);
+}
+
 TEST_F(LargeJob, ClosingGivesUpOnAPoolThatMakesNoHeadwayAndSaysSo) {
   Watch& watch = ranks_.front();
   watch.leave({}, kStart);
