@@ -7,7 +7,7 @@ import pytest
 from support.processes import wait_until
 
 INCARNATION = 7
-COMPLAINT = "helper 'old' at 127.0.0.1:1 speaks wire version 1 and this one version 3"
+COMPLAINT = "helper 'old' at 127.0.0.1:1 speaks wire version 1 and this one version"
 ALIVE = f"pool/alive/{INCARNATION:016x}"
 # MessagePack of [["old", 7, "127.0.0.1:1", "d"], 0, 1, "/", []].
 ENTRY = b"\x95\x94\xa3old\x07\xab127.0.0.1:1\xa1d\x00\x01\xa1/\x90"

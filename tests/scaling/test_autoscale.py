@@ -112,9 +112,10 @@ def test_a_store_outage_does_not_grow_the_pool(make_pool, tmp_path):
         (pool.dir / "file").touch()
         exchange(pool.store, pool.dir / "file")
         try:
+            # A burst alone can fill the staging space, before any write has been tried.
+            wait_until(lambda: "cannot write to the store" in pool.log_tails(lines=1000))
             wait_until(lambda: "keeping the size" in log.read_text())
             wait_until(lambda: "busy: staging space is full" in pool.log_tails())
-            assert "cannot write to the store" in pool.log_tails(lines=1000)
         finally:
             exchange(pool.store, pool.dir / "file")
     assert generator.returncode == 0
