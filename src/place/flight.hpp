@@ -39,8 +39,9 @@ class Flight {
   // The helper has granted credit, and has so many bytes.
   std::optional<Delivery> note_arrived(uint64_t bytes, Instant now);
 
-  // When the helper is late with the credit, the oldest part or the receipt.
-  [[nodiscard]] Instant due(Duration late_after) const;
+  // When the helper is late with the credit, the oldest part or the receipt. Others take `usual_receipt`,
+  // as wait_for_receipt() gives it.
+  [[nodiscard]] Instant due(Duration late_after, Duration usual_receipt = 0ms) const;
   // True if it makes headway, but the rest would take too long. Others take `usual` for as many bytes.
   [[nodiscard]] bool crawls(Duration late_after, Duration usual, Instant now) const;
   // True if it has arrived, and the receipt is late whatever headway the helper reports: a helper on a slow
@@ -59,7 +60,9 @@ class Flight {
 
  private:
   [[nodiscard]] Instant waits_since() const { return parts_.empty() ? heard_ : parts_.front().second; }
+  [[nodiscard]] Instant arrival() const { return goes_with_offer() ? began_ : *granted_ + on_its_way_; }
   [[nodiscard]] double allowance() const;
+  [[nodiscard]] Duration stretched(Duration wait, Duration usual_receipt) const;
 
   const Buffers& bytes_;
   uint64_t size_;

@@ -63,6 +63,12 @@ bool Placer::wants(const RunId& run) {
   return has_room(run) && std::ranges::none_of(jobs_, waits);
 }
 
+uint64_t Placer::held_bytes(const RunId& run) const {
+  uint64_t bytes = 0;
+  for (const auto& [serial, job] : jobs_) bytes += job.piece.run.id == run ? job.size : 0;
+  return bytes;
+}
+
 uint64_t Placer::waiting_bytes() const {
   uint64_t bytes = 0;
   for (const auto& [serial, job] : jobs_) bytes += job.lacks_a_copy() ? job.size : 0;
@@ -383,6 +389,7 @@ Duration Placer::late_after(const Copy& copy) const {
 }
 
 void Placer::watch(uint64_t number, Copy& copy) {
+  // Others' receipts only put it off, and check() looks at them.
   copy.check_at =
       std::clamp(copy.flight.due(late_after(copy)), loop_.now() + kQueueSlack / 2, loop_.now() + kLeastLate);
   copy.timer = loop_.at(copy.check_at, [this, number] { check(number); });
@@ -403,9 +410,10 @@ void Placer::check(uint64_t number) {
   }
   const Duration limit = late_after(copy);
   const Duration usual = routes_.usual_time(job.size, copy.to, now);
-  const bool is_late =
-      now >= copy.flight.due(limit) || copy.flight.crawls(limit, usual, now) ||
-      copy.flight.lingers(limit, usual, routes_.usual_wait(Routes::Wait::kReceipt, copy.to, now), now);
+  const Duration usual_receipt = routes_.usual_wait(Routes::Wait::kReceipt, copy.to, now);
+  const bool is_late = now >= copy.flight.due(limit, usual_receipt) ||
+                       copy.flight.crawls(limit, usual, now) ||
+                       copy.flight.lingers(limit, usual, usual_receipt, now);
   // A process that has itself been held up may not even have sent what it waits for.
   if (!is_late || (now - copy.check_at > kQueueSlack / 2 && !std::exchange(copy.excused, true)))
     return watch(number, copy);
@@ -430,10 +438,10 @@ void Placer::check(uint64_t number) {
   job.trouble = fmt::format("{}: it is late", copy.to);
   // Bytes that have arrived take no room, nor can those that went with the offer be taken back. And the hedge
   // may well do worse. Where two copies must keep to different domains, it has to be known who is in the
-  // race.
+  // race. But a large piece may be late on every disk, and would cost too much to send again.
   const bool may_have_arrived =
       copy.flight.has_arrived() || (copy.flight.goes_with_offer() && !job.piece.raw.empty());
-  if (may_have_arrived && job.piece.copies == 1 && !job.piece.stripe) {
+  if (may_have_arrived && (job.piece.copies == 1 || job.size > kLongSyncBytes) && !job.piece.stripe) {
     copy.is_hedged = true;
     --job.in_flight;
   } else {

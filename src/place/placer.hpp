@@ -81,6 +81,7 @@ class Placer {
   [[nodiscard]] bool wants(const RunId& run);
   [[nodiscard]] uint64_t window() { return window_.limit(loop_.now()); }
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
+  [[nodiscard]] uint64_t held_bytes(const RunId& run) const;
   [[nodiscard]] uint64_t waiting_bytes() const;  // Of pieces with a copy that has not left.
   // Why the run's oldest piece is not placed, if a helper has refused or failed it.
   [[nodiscard]] std::string trouble(const RunId& run) const;

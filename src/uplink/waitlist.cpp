@@ -23,7 +23,8 @@ void Waitlist::supply(Block& block, Buffer bytes) {
   if (found == runs_.end() || bytes.size() != block.size) return;
   Run& run = found->second;
   if (run.unfetched.erase(&block) + run.fetching.erase(&block) == 0) return;
-  if (held_bytes() >= kMostHeldBytes) {  // It came unasked, or after its room had lapsed.
+  if (held_bytes() >= kMostHeldBytes &&
+      !fits_own_room(block, run.ready_bytes)) {  // It came unasked, or after its room had lapsed.
     run.unfetched.insert(&block);
     return;
   }
@@ -47,6 +48,12 @@ uint64_t Waitlist::held_bytes() const {
   uint64_t bytes = placer_.held_bytes();
   for (const auto& [id, run] : runs_) bytes += run.ready_bytes;
   return bytes;
+}
+
+// Each run has room for one piece, so that another's large block never keeps it out.
+bool Waitlist::fits_own_room(const Block& block, uint64_t ahead) const {
+  const uint64_t bytes = ahead + block.size;
+  return bytes <= kPieceBytes && bytes + placer_.held_bytes(block.run.id) <= kPieceBytes;
 }
 
 // Room that a rank does not use lapses, as a helper's credit does.
@@ -159,8 +166,9 @@ void Waitlist::fetch_ahead(Run& run, uint64_t& held) {
   const std::map<LinkId, uint64_t> silent = silent_ranks(run);
   const uint64_t most_held = is_wary_ ? 2 * kLeastCredit : kMostHeldBytes;
   uint64_t ahead = run.ready_bytes + promised_bytes(run);
-  for (auto next = run.unfetched.begin(); next != run.unfetched.end() && held < most_held;) {
+  for (auto next = run.unfetched.begin(); next != run.unfetched.end();) {
     Block& block = **next++;
+    if (held >= most_held && (is_wary_ || !fits_own_room(block, ahead))) break;
     if (is_wary_ && (silent.contains(block.rank) || loop_.now() - block.heard >= 2 * kBeat)) continue;
     // A lower step must not wait for room that later ones have taken.
     const bool is_first = run.ready.empty() ? ahead == 0 : block.step < (*run.ready.begin())->step;

@@ -70,6 +70,7 @@ class Waitlist {
   void fetch_ahead(Run& run, uint64_t& held);
   void take_out(Run& run, Block& block);
   [[nodiscard]] uint64_t held_bytes() const;
+  [[nodiscard]] bool fits_own_room(const Block& block, uint64_t ahead) const;
   [[nodiscard]] bool has_lapsed(const Block& block) const;
   [[nodiscard]] std::map<LinkId, uint64_t> silent_ranks(const Run& run) const;
   [[nodiscard]] uint64_t promised_bytes(const Run& run) const;

@@ -85,5 +85,18 @@ TEST_F(LargeFlight, HeadwayDoesNotPutOffTheReceiptForEver) {
   EXPECT_FALSE(flight.lingers(150ms, 10ms, 1s, later));
 }
 
+TEST(Flight, TheLargestPieceIsLateInASecondUnlessOthersTakeLongerForIt) {
+  const Buffers bytes(128, counting(kPieceBytes));
+  Flight flight(bytes, kStart);
+  flight.note_arrived(0, kStart);
+  while (!flight.next_part(UINT64_MAX, kStart).empty()) flight.note_arrived(flight.sent(), kStart);
+  EXPECT_EQ(flight.due(kMostLate, 10ms), kStart + 1s);
+  EXPECT_TRUE(flight.lingers(kMostLate, 0ms, 10ms, kStart + 1100ms));
+
+  const Duration others = flight.wait_for_receipt(kStart + 3s).value();
+  EXPECT_GT(flight.due(kMostLate, others), kStart + 3s);
+  EXPECT_FALSE(flight.lingers(kMostLate, 0ms, others, kStart + 3s));
+}
+
 }  // namespace
 }  // namespace tp

@@ -84,6 +84,15 @@ TEST_F(Waiting, RoomThatARankDoesNotUseGoesToTheNext) {
   EXPECT_THAT(fetched, ElementsAre(0, 1));
 }
 
+TEST_F(Waiting, ALargeBlockLeavesRoomForAPieceOfAnotherRun) {
+  waitlist.supply(add("large", 0, 0, kMostHeldBytes), Buffer(std::string(kMostHeldBytes, 0)));
+  for (const Slot slot : {1, 2}) add("small", 0, slot, kPieceBytes);
+  waitlist.pump();
+  EXPECT_THAT(fetched, ElementsAre(1));
+  waitlist.supply(blocks[1], Buffer(std::string(kPieceBytes, 0)));
+  EXPECT_THAT(pieces(), ElementsAre("large 0: 0", "small 0: 1"));
+}
+
 TEST_F(Waiting, BehindPausedRanksOnlyThoseThatShowLifeAreAsked) {
   for (const Slot slot : {0, 1, 2, 3}) add("jet", 0, slot, kMostHeldBytes);
   for (int round = 0; round < 4; ++round) {
