@@ -20,6 +20,7 @@ enum class Code : uint8_t {
   kCorrupt = 6,      // Present, but damaged or of an unknown format version.
   kUnavailable = 7,  // A peer, disk or service failed. A retry may succeed.
   kTimeout = 8,      // No answer in time. The request may still take effect.
+  kNoSpace = 9,      // The store is full or over its quota. A retry succeeds once there is room.
 };
 
 struct Error {

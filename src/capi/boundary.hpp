@@ -20,7 +20,8 @@ inline tidepool_status status_of(const Result<>& result) {
   static_assert(static_cast<int>(Code::kInvalid) == TIDEPOOL_INVALID &&
                 static_cast<int>(Code::kTimeout) == TIDEPOOL_TIMEOUT);
   if (result) return TIDEPOOL_OK;
-  return report(static_cast<tidepool_status>(result.error().code), result.error().message);
+  const Code code = result.error().code == Code::kNoSpace ? Code::kUnavailable : result.error().code;
+  return report(static_cast<tidepool_status>(code), result.error().message);
 }
 
 // The body of every exported function that can fail. `body` returns a Result<> or a tidepool_status.

@@ -75,6 +75,7 @@ std::string successor(const RunId& run, uint64_t config) {
 
 std::string finished(const RunId& run) { return run_folder(run) + "/finished"; }
 std::string deleted(const RunId& run) { return run_folder(run) + "/deleted"; }
+std::string deleting(const RunId& run) { return run_folder(run) + "/deleting"; }
 std::string supersedes(const RunId& run) { return run_folder(run) + "/supersedes"; }
 
 std::string deletion(const RunId& run, StepIndex from, StepIndex to) {

@@ -47,6 +47,8 @@ std::string free(const RunId& run, uint64_t generation);
 std::string successor(const RunId& run, uint64_t config);
 std::string finished(const RunId& run);
 std::string deleted(const RunId& run);
+// Empty. `rm --all` has begun while the run was being closed, so closing need not wait for its blocks.
+std::string deleting(const RunId& run);
 // Empty. In a deleted run: the steps of older runs that it replaced stay out of the timeline.
 std::string supersedes(const RunId& run);
 // In a folder that exists, since a new one takes a block that a full disk lacks.

@@ -88,6 +88,7 @@ class Helper::Parts {
                      {"cached_bytes", depot_.cached_bytes()},
                      {"staging_full", depot_.full()},
                      {"store_failing", depot_.store_failing()},
+                     {"store_full", depot_.store_full()},
                      {"ledgers", members_.size()},
                      {"watches_etcd", feed_.watches_etcd()},
                      {"disk_failing", depot_.disk_failing() || members_.disk_failing()}};

@@ -1,6 +1,7 @@
 #include "helper/service_check.hpp"
 
 #include "async/heartbeat.hpp"
+#include "store/ballast.hpp"
 
 namespace tp {
 namespace {
@@ -10,7 +11,8 @@ constexpr Duration kProbeTime = 2s;
 Result<> write_and_remove(Store& store, size_t part) {
   const std::vector<Store*> parts = store.parts();
   Store& one = *parts[part % parts.size()];
-  const std::string key = ".probe";  // Always the same, so that the next try removes what an outage has left.
+  const std::string key =
+      kRoomProbe;  // Always the same, so that the next try removes what an outage has left.
   const Result<> written = one.put(key, {Buffer(key)});
   const Result<> removed = one.remove(key);
   return written ? removed : written;

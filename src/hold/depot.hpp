@@ -37,6 +37,7 @@ class Depot {
   [[nodiscard]] Exposed exposure() const { return repair_.exposure(); }
   [[nodiscard]] bool disk_failing() const { return disk_watch_.fails(); }
   [[nodiscard]] bool store_failing() const { return write_back_.store_failing(); }
+  [[nodiscard]] bool store_full() const { return write_back_.store_full(); }
 
  private:
   [[nodiscard]] std::optional<Journal::EntryId> any_entry() const;

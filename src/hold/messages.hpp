@@ -1,4 +1,4 @@
-// What the holders of records say to each other, and the assembler to them. Types 48 to 55, 59 and 63.
+// What the holders of records say to each other, and the assembler to them. Types 48 to 55 and 63.
 #pragma once
 
 #include "async/rpc.hpp"
@@ -123,14 +123,6 @@ struct Flush {
   Need need = Need::kAwaited;
   bool all = false;  // Every record of the step: one that no vote names may help to rebuild another.
   MSGPACK_DEFINE(step, slots, to, need, all)
-};
-
-// The reply is the step of the run that the helper is trying to publish, or soon will.
-struct WhichStepIsNext {
-  static constexpr uint16_t kType = 59;
-  using Reply = std::optional<StepIndex>;
-  RunId run;
-  MSGPACK_DEFINE(run)
 };
 
 }  // namespace tp

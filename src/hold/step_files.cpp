@@ -2,6 +2,7 @@
 
 #include "format/layout.hpp"
 #include "format/stripe.hpp"
+#include "hold/room_rule.hpp"
 #include "node/tidy.hpp"
 #include "store/results.hpp"
 #include "store/run_files.hpp"
@@ -11,7 +12,7 @@ namespace tp {
 std::string prefix_of(Incarnation writer) { return fmt::format("{:016x}-", static_cast<uint64_t>(writer)); }
 
 Result<> put_step_file(Store& store, const StepName& step, const std::string& name, const Buffers& contents) {
-  const auto put = [&](const std::string& key) { return store.put(key, contents); };
+  const auto put = [&](const std::string& key) { return put_in_room(store, step, key, contents); };
   return write_run_file(store, step.run, layout::step_file(step.run, step.step, name), put)
       .and_then([&](bool is_in_folder) { return is_in_folder ? tidy_if_published(store, step) : false; })
       .map([](bool /*published*/) {});

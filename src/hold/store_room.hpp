@@ -1,5 +1,5 @@
-// Later steps' packs could use up a store, with nothing published that could be deleted. So room is reserved
-// for a run's oldest step while it waits for blocks, and the room that an operator makes goes to that step.
+// Applies the rule of hold/room_rule.hpp to a helper's packs, and spares the store its requests while the
+// run's ledger shows that the run moves.
 #pragma once
 
 #include "hold/holdings.hpp"
@@ -10,27 +10,23 @@ class StoreRoom {
  public:
   StoreRoom(Node& node, const Holdings& holdings);
 
-  void note_failure() { failed_ = node_.loop.now(); }
-  // For records from an earlier life, which may have had a failure.
-  void note_recovery();
-  // True if the last failure is recent or this helper still has records of the run from before it, and an
-  // earlier step is being published, or lacks blocks while another such run can go on. It waits only in the
-  // first case. Just after a start with a long backlog, it is enough that an earlier step is not published.
-  Task<bool> is_needed_before(StepName step);
-  // Call it before writing a pack of this step. It fails if a reserve is due and the store does not take it.
-  Task<Result<>> reserve_before(StepName step, std::span<const HeldRef> records);
+  // After a write that failed, or for records from an earlier life: a backlog may meet a store with little
+  // room.
+  void note_backlog();
+  void note_no_space() { was_full_ = true; }
+  // Call it before writing a pack of this step. kNoSpace if that must wait.
+  Task<Result<>> make_for(StepName step, uint64_t bytes);
 
  private:
-  [[nodiscard]] bool has_backlog(const RunId& run) const;
-  Task<std::optional<StepGap>> find_gap(RunRef run);
-  void note_gap(const RunId& run, const StepGap& gap);
-  Task<bool> waits_for_ledger(StepName step);
-  Task<bool> yields_to_another_run(RunRef run, StepIndex step);
+  Task<bool> is_moving(StepName step);
+  Task<> drop_unneeded_ballast();
 
   Node& node_;
   const Holdings& holdings_;
-  std::optional<Instant> failed_;
-  Instant ledgers_expected_until_;
+  Instant wary_until_;
+  bool was_full_ = false;  // And the ballast for control files has not been seen whole since.
+  bool uses_ballast_ = false;
+  Scope scope_;
 };
 
 }  // namespace tp

@@ -6,6 +6,7 @@
 #include "format/pack.hpp"
 #include "hold/step_files.hpp"
 #include "node/tidy.hpp"
+#include "store/results.hpp"
 
 namespace tp {
 namespace {
@@ -23,6 +24,15 @@ constexpr Duration kHeadStart = 24h;
 size_t blocks_in(const Node& node, const StepName& step) {
   const RunRef run = node.directory.run(step.run);
   return run ? run->declaration.slot_count() : 0;
+}
+
+// True if `rm --all` has deleted this very run. Its step's folder is then empty.
+Result<bool> clear_if_deleted(Store& store, const StepName& step) {
+  const Result<bool> marked = has_file(store, layout::deleted(step.run));
+  if (!marked || !*marked) return marked;
+  return read_run_info(store, step.run).and_then([&](const RunInfo& /*of_this_uid*/) {
+    return remove_all_but(store, step, {}).map([] { return true; });
+  });
 }
 
 // kCorrupt, with nothing written, if a record no longer has the checksums that it was staged with.
@@ -48,7 +58,7 @@ WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, std::func
   node_.serve(this, &WriteBack::on_still_packing);
   for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer(i == 0));
   scope_.spawn(holdings_.recover(stripes_, [this](const HeldRef& held) {
-    room_.note_recovery();
+    room_.note_backlog();
     take(held->step, {&held, 1}, kRecoveryWait);
     Pending& pending = pending_[held->step];
     pending.whole = pending.urgent = true;
@@ -110,13 +120,14 @@ Task<> WriteBack::run_writer(bool only_awaited) {
     co_await see_to(next->first, pending);
     if (--pending.writers > 0 || !pending.queue.empty()) continue;
     turns_.set(next->first, {});
+    lacking_room_.erase(next->first);
     pending_.erase(next);
   }
 }
 
 bool WriteBack::is_stuck() const {
   const Instant now = node_.loop.now();
-  return store_error_ || now < puts_off_until_ || (writes_ > 0 && now >= last_move_ + kFlushLimit);
+  return store_error_ || store_full() || (writes_ > 0 && now >= last_move_ + kFlushLimit);
 }
 
 // Writes the step's next pack, or else rests.
@@ -126,17 +137,19 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   requeue(step, pending);
   if (mine.empty()) co_return;
   if (writes_++ == 0) last_move_ = node_.loop.now();
-  bool put_off = false;
-  if (!awaited) put_off = co_await room_.is_needed_before(step);
-  if (put_off) {
-    node_.count("pack_put_off");
-    puts_off_until_ = node_.loop.now() + 2 * kRewritePause;
-  } else {
-    Result<> written;
-    if (!awaited) written = co_await room_.reserve_before(step, mine);
-    if (written) written = co_await write_pack(step, mine, awaited);
-    note_outcome(written);
+  uint64_t bytes = 0;
+  for (const HeldRef& held : mine) bytes += held->size;
+  Result<> written = co_await room_.make_for(step, bytes);
+  if (!written) node_.count("pack_put_off");
+  if (const RunRef run = node_.directory.run(step.run); !run || run->closed) {
+    const Result<bool> deleted = co_await node_.in_store(Lane::kControl, clear_if_deleted, step);
+    if (deleted.value_or(false)) {
+      release(step, mine);
+      written = {};
+    }
   }
+  if (written && !std::ranges::all_of(mine, is_gone)) written = co_await write_pack(step, mine, awaited);
+  note_outcome(step, written, awaited);
   --writes_;
   if (std::ranges::all_of(mine, is_gone)) co_return;
   put_back(pending, mine);
@@ -151,15 +164,21 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   work_.notify();
 }
 
-void WriteBack::note_outcome(const Result<>& written) {
+void WriteBack::note_outcome(const StepName& step, const Result<>& written, bool awaited) {
   last_move_ = node_.loop.now();
   written_.notify();
+  const bool lacks_room = !written && written.error().code == Code::kNoSpace;
+  if (!lacks_room) lacking_room_.erase(step);
   if (written) return store_error_.reset();
-  if (!store_error_) spdlog::warn("cannot write to the store: {}", written.error().message);
+  if (!store_error_ && !(lacks_room && store_full()))
+    spdlog::warn("cannot write to the store: {}", written.error().message);
   store_error_ = written.error();
-  ++failures_;
+  if (awaited || !lacks_room) ++failures_;  // An awaited pack may get the room that another does not.
   node_.count("pack_write_failed");
-  room_.note_failure();
+  room_.note_backlog();
+  if (!lacks_room) return;
+  lacking_room_.insert(step);
+  room_.note_no_space();
 }
 
 // A second holder that cannot write either leaves records to their packer again. If both tried, a store that
@@ -266,10 +285,12 @@ void WriteBack::on_stored(const Stored& notice, const Caller& /*caller*/) {
 }
 
 void WriteBack::on_still_packing(const StillPacking& question, const Caller& caller) {
+  // A full store has no more room for the asker's copies.
+  const bool fails_here = store_error_ && store_error_->code != Code::kNoSpace;
   std::vector<StepName> steps;
   for (const StepName& step : question.steps) {
     const auto pending = pending_.find(step);
-    if (question.to != node_.self.incarnation || store_error_ || pending == pending_.end()) continue;
+    if (question.to != node_.self.incarnation || fails_here || pending == pending_.end()) continue;
     steps.push_back(step);
     if (question.hurry) take_now(step, {});
   }

@@ -30,7 +30,11 @@ class WriteBack {
   [[nodiscard]] bool is_stuck() const;
   // True while a pack is on its way, whose writer may have to remove it again, unless it hangs.
   [[nodiscard]] bool writing() const { return puts_ > 0 && node_.loop.now() <= last_put_ + kHungWrite; }
-  [[nodiscard]] bool store_failing() const { return store_error_ && holdings_.held_bytes() > 0; }
+  [[nodiscard]] bool store_failing() const {
+    return (store_error_ && holdings_.held_bytes() > 0) || store_full();
+  }
+  // True while records wait because the store has said that it has no space.
+  [[nodiscard]] bool store_full() const { return !lacking_room_.empty(); }
 
  private:
   // A step of which this helper has records to pack.
@@ -41,7 +45,7 @@ class WriteBack {
     bool whole = false;    // No remainder waits for more.
     bool urgent = false;   // It does not yield to intake.
     bool awaited = false;  // By an assembler.
-    bool resting = false;  // After a write that failed or was put off.
+    bool resting = false;  // After a write that failed.
     int writers = 0;
   };
 
@@ -52,7 +56,7 @@ class WriteBack {
   std::vector<HeldRef> next_pack(const StepName& step, Pending& pending);
   Task<> see_to(StepName step, Pending& pending);
   Task<Result<>> write_pack(StepName step, std::vector<HeldRef> mine, bool awaited);
-  void note_outcome(const Result<>& written);
+  void note_outcome(const StepName& step, const Result<>& written, bool awaited);
   void put_back(Pending& pending, std::span<const HeldRef> records);
   void release(const StepName& step, std::span<const HeldRef> records);
   void on_stored(const Stored& notice, const Caller& caller);
@@ -66,6 +70,7 @@ class WriteBack {
   StoreRoom room_;
   std::map<StepName, Pending> pending_;
   PackQueue turns_;                   // Of those. Call requeue() after each change.
+  std::set<StepName> lacking_room_;   // Those of them whose last write found no space.
   std::optional<Error> store_error_;  // Of the last write.
   int writes_ = 0;                    // In progress.
   int puts_ = 0;                      // Those of them that have got as far as the store.
@@ -73,7 +78,6 @@ class WriteBack {
   uint64_t last_name_ = 0;
   Instant last_move_;  // When a write last ended, or began with none in progress.
   Instant last_put_;   // When one last began.
-  Instant puts_off_until_;
   Signal work_;
   Signal written_;
   Scope scope_;

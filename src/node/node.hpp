@@ -91,7 +91,7 @@ class Node {
   bool draining = false;
   std::map<std::string_view, uint64_t> counters;
   TrafficLog traffic;
-  std::map<RunId, StepIndex> gaps;  // The step for which each run last had room reserved in the store.
+  std::map<RunId, StepIndex> gaps;  // The step for which each run last had packs of later ones held here.
   TakenRuns taken;
   RemovedRuns removed;
   DigestMemory published;

@@ -69,15 +69,7 @@ std::optional<StepGap> StepClock::gap(Instant now) const {
   if (steps_.empty()) return StepGap{published_};
   const auto& [index, oldest] = *steps_.begin();
   if (index == published_ && oldest.complete) return std::nullopt;
-  StepGap gap{published_, to_ms(now - (index == published_ ? oldest.last : oldest.first))};
-  constexpr int kStepsCompared = 4096;
-  auto later = steps_.upper_bound(published_);
-  for (int compared = 0; compared < kStepsCompared && later != steps_.end(); ++compared, ++later) {
-    if (later->second.blocks <= gap.fullest_blocks) continue;
-    gap.fullest = later->first;
-    gap.fullest_blocks = later->second.blocks;
-  }
-  return gap;
+  return StepGap{published_, to_ms(now - (index == published_ ? oldest.last : oldest.first))};
 }
 
 StepAges StepClock::ages(Instant now) const {

@@ -162,9 +162,7 @@ struct StepAges {
 struct StepGap {
   StepIndex step = 0;
   int64_t lacking_ms = 0;  // As in RunBacklog.
-  StepIndex fullest = 0;   // Of the next few steps.
-  uint64_t fullest_blocks = 0;
-  MSGPACK_DEFINE(step, lacking_ms, fullest, fullest_blocks)
+  MSGPACK_DEFINE(step, lacking_ms)
 };
 
 // To a member of the run's ledger.

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "format/labels.hpp"
-#include "hold/reserve.hpp"
 #include "ledger/roster_survey.hpp"
 #include "ledger/succession.hpp"
 #include "ledger/tenancy.hpp"
@@ -20,11 +19,8 @@ constexpr Duration kSweepDelay = 30s;
 constexpr int kMostSweeps = 10;
 constexpr uint32_t kMostAnalysisTries = 4;
 constexpr Duration kSlow = 1s;
-constexpr Duration kLongestWrite = 2s;    // That a drain waits for.
-constexpr Duration kNextStepWithin = 1s;  // If it is complete.
-constexpr Duration kRetryWithin = 7s;
-constexpr Duration kLongestAttempt = 30s;  // One that is abandoned leaves no word.
-constexpr size_t kMostAtFault = 4096;      // The list goes into every poll of the ledger, and into etcd.
+constexpr Duration kLongestWrite = 2s;  // That a drain waits for.
+constexpr size_t kMostAtFault = 4096;   // The list goes into every poll of the ledger, and into etcd.
 
 struct Draft {
   Manifest manifest;
@@ -98,12 +94,6 @@ Publication without_records(const Declaration& declaration, StepIndex step, Coll
 Assembler::Assembler(Node& node, Analyst& analyst, size_t least_early_flush)
     : node_(node), analyst_(analyst), flusher_(node, least_early_flush) {
   serve_holder_census(node_);
-  node_.rpc.serve<WhichStepIsNext>(
-      Access::kPoolKey, [this](const WhichStepIsNext& question, const Caller& caller) {
-        const auto next = next_.find(question.run);
-        const bool known = next != next_.end() && next->second.until > node_.loop.now();
-        caller.reply(known ? std::optional(next->second.step) : std::nullopt);
-      });
 }
 
 bool Assembler::is_writing() const {
@@ -111,20 +101,13 @@ bool Assembler::is_writing() const {
 }
 
 Task<Result<Publication>> Assembler::publish(RunRef run, StepIndex step, std::vector<Vote> votes) {
-  NextStep& last = next_[run->declaration.id];
-  const uint32_t failed = last.step == step ? last.failed_analyses : 0;
-  last = {step, node_.loop.now() + kLongestAttempt, failed};
+  const RunId id = run->declaration.id;
   Result<Publication> outcome = co_await attempt(run, step, std::move(votes));
-  const Instant now = node_.loop.now();
-  NextStep& next = next_[run->declaration.id];
-  if (outcome && outcome->visible()) {
-    next = {step + 1, now + kNextStepWithin};
-  } else {
-    node_.in_store(Lane::kControl, free_reserve, StepName{run->declaration.id, step});  // It may lack room.
-    next = {step, !outcome || outcome->kind == Publication::Kind::kWaiting ? now + kRetryWithin : now,
-            next.failed_analyses};
-  }
-  std::erase_if(next_, [&](const auto& item) { return item.second.until <= now; });
+  const bool is_over = outcome && outcome->visible();
+  std::erase_if(failed_analyses_, [&](const auto& item) {
+    const StepName& failed = item.first;
+    return failed.run == id ? is_over || failed.step != step : !node_.directory.run(failed.run);
+  });
   co_return outcome;
 }
 
@@ -176,9 +159,9 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     const Result<> recorded = co_await record_remark(node_, run, dispute);
     if (!recorded) co_return fail(recorded.error());
   }
-  const bool is_last_try = next_[step.run].failed_analyses + 1 >= kMostAnalysisTries;
+  const bool is_last_try = failed_analyses_[step] + 1 >= kMostAnalysisTries;
   const Result<> analysed = co_await analyst_.analyse(declaration, manifest, is_last_try);
-  if (!analysed) ++next_[step.run].failed_analyses;
+  if (!analysed) ++failed_analyses_[step];
   if (!analysed) co_return fail(analysed.error());
   const Result<> allowed = co_await check_tenancy(run);
   if (!allowed) co_return fail(allowed.error());

@@ -34,12 +34,6 @@ class Assembler {
   [[nodiscard]] bool is_writing() const;
 
  private:
-  struct NextStep {
-    StepIndex step = 0;
-    Instant until;  // Then this helper is no longer taken to be at it.
-    uint32_t failed_analyses = 0;
-  };
-
   Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes);
   Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes);
   Task<Result<>> check_tenancy(RunRef run);
@@ -48,7 +42,7 @@ class Assembler {
   Node& node_;
   Analyst& analyst_;
   Flusher flusher_;
-  std::map<RunId, NextStep> next_;
+  std::map<StepName, uint32_t> failed_analyses_;
   std::map<RunId, Instant> checked_;  // When the store last showed these to be this pool's.
   std::shared_ptr<bool> writes_ = std::make_shared<bool>();  // Each write of a manifest has a copy.
   Instant last_write_;

@@ -99,7 +99,12 @@ Task<Result<>> settle(Node& node, Assembler& assembler, RunRef run) {
   const std::span<const Vote> unpublished(std::ranges::lower_bound(ledger.votes, *step, {}, &Vote::step),
                                           ledger.votes.end());
   const Result<> flushed = co_await flush_unpublished(node, assembler.flusher(), run, unpublished);
-  if (!flushed) co_return flushed;
+  if (!flushed) {
+    if (!run->closed) co_return flushed;
+    const Result<bool> doomed =
+        co_await node.in_store(Lane::kControl, has_file, layout::deleting(declaration.id));
+    if (!doomed.value_or(false)) co_return flushed;
+  }
   // Only now: either mark tells readers, salvage and other pools that the store has all there is.
   const auto marking =
       run->closed

@@ -2,6 +2,7 @@
 
 #include "format/layout.hpp"
 #include "reader/published.hpp"
+#include "store/ballast.hpp"
 #include "store/keys.hpp"
 
 namespace tp {
@@ -49,18 +50,24 @@ Result<> remove_intact_mark(const Run& run) {
   return run.store().remove(key).and_then([&] { return run.store().sync(folder_of(key)); });
 }
 
-// In a store that refused a write with this error. See cleared_steps().
-Result<> begin_clearing(const Run& run, const Error& refusal) {
-  const Result<std::optional<Buffers>> mark = intact_mark_contents(run.store(), run.info());
-  if (mark && !*mark) {
-    return fail(
-        refusal.code,
-        "{}. An earlier release declared {}, and left no file whose removal could tell that steps are "
-        "deleted. Delete steps of another run first, or remove the oldest folder in {} by hand. Then "
-        "repeat the command",
-        refusal.message, to_string(run.id()), layout::steps_folder(run.id()));
+// For a run of an earlier release that has no mark to spare, in a full store. A step reads as damaged until
+// its deletion is recorded, so that is tried after each.
+Result<> remove_unmarked(const Run& run, const StepRange& steps, const StepRange& published,
+                         Removed& removed) {
+  Result<> written;
+  for (StepIndex step = published.from; step < published.to; ++step) {
+    const uint64_t freed = removed.bytes;
+    if (Result<> done = remove_files(run.store(), run.id(), step, removed); !done) return done;
+    if (removed.bytes == freed && step + 1 < published.to) continue;
+    written = write_tombstones(run, published);
+    if (written) break;
   }
-  return mark && remove_intact_mark(run) ? Result<>() : fail(refusal);
+  if (!written) {
+    removed.unrecorded = written.error();
+    removed.unrecorded->message +=
+        ". Until then they read as damaged, since an earlier release declared the run";
+  }
+  return remove_files(run, steps, removed);
 }
 
 // Only once no step depends on its absence.
@@ -89,7 +96,10 @@ Result<> remove(const Run& run, const std::vector<StepState>& listed, const Step
   Result<> written = write_tombstones(run, published);
   if (!written) {  // The store may be full.
     if (steps.from < first_unneeded(run.declaration())) return written;
-    if (Result<> begun = begin_clearing(run, written.error()); !begun) return begun;
+    const Result<std::optional<Buffers>> mark = intact_mark_contents(run.store(), run.info());
+    if (mark && !*mark && written.error().code == Code::kNoSpace)
+      return remove_unmarked(run, steps, published, removed);
+    if (!mark || !*mark || !remove_intact_mark(run)) return written;  // See cleared_steps().
   }
   if (Result<> done = remove_files(run, steps, removed); !done) return done;
   if (!written) written = write_tombstones(run, published);
@@ -116,6 +126,8 @@ Result<Removed> remove_steps(const Run& run, int64_t before) {
 Result<Removed> remove_stored_so_far(const Run& run) {
   const Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
   if (!listed) return fail(listed.error());
+  // If even that finds no room, a later call leaves it.
+  std::ignore = run.store().put(layout::deleting(run.id()), {});
   Removed removed;
   const StepRange steps{first_unneeded(run.declaration()), UINT64_MAX};
   return remove(run, *listed, steps, removed).map([&] { return removed; });
@@ -147,6 +159,8 @@ Result<Removed> remove_run(const Run& run) {
   if (done) done = run.store().put(layout::deleted(run.id()), {});
   // Packs may have landed meanwhile. The writer of any later one sees the mark, and removes it.
   if (done) done = remove_files(run, {0, UINT64_MAX}, removed);
+  // It may have been this run's. Helpers put back what others need.
+  if (done) std::ignore = drop_step_ballast(run.store());
   return done.map([&] { return removed; });
 }
 

@@ -1,5 +1,6 @@
 // Deletes results. Either call may be interrupted at any point, and finishes its work when it is made again.
-// A step reads as deleted from the moment that one of its files goes, so no reader sees half a step. Its
+// A step reads as deleted from the moment that one of its files goes, or as damaged if a full store cannot
+// record that, so no reader sees half a step. Its
 // manifest stays or becomes a tombstone, so no helper publishes it again.
 #pragma once
 

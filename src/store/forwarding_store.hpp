@@ -7,14 +7,15 @@ namespace tp {
 
 class ForwardingStore : public Store {
  public:
-  Result<> put(const std::string& key, const Buffers& contents) final;
-  Result<bool> create(const std::string& key, const Buffers& contents) final;
-  Result<bool> create_under(const std::string& head, const std::string& key, const Buffers& contents) final;
+  Result<> put(const std::string& key, const Buffers& contents) override;
+  Result<bool> create(const std::string& key, const Buffers& contents) override;
+  Result<bool> create_under(const std::string& head, const std::string& key,
+                            const Buffers& contents) override;
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) final;
   Result<std::vector<StoreEntry>> list(const std::string& folder) final;
   Result<> remove(const std::string& key) final;
   Result<> sync(const std::string& folder) final;
-  std::vector<Store*> parts() final;
+  std::vector<Store*> parts() override;
 
  private:
   // Where a call goes now, or else the error that it gets.

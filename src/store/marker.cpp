@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/layout.hpp"
+#include "store/ballast.hpp"
 #include "store/results.hpp"
 #include "store/s3_location.hpp"
 #include "store/shard_markers.hpp"
@@ -55,6 +56,7 @@ Result<> mark_store(Store& store) {
     });
     if (!marked) return fail(marked.error());
   }
+  std::ignore = restore_control_ballast(store);  // A full store is still to be used.
   return {};
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/agreeing_store.hpp"
+#include "store/ballast.hpp"
 #include "store/keys.hpp"
 #include "store/posix_store.hpp"
 #include "store/s3_store.hpp"
@@ -16,14 +17,17 @@ constexpr size_t kMaxShards = 64;
 
 Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge age) {
   if (location.starts_with(kS3Scheme)) {
-    return parse_s3_location(location, process_environment).map(make_s3_store).map(make_agreeing_store);
+    return parse_s3_location(location, process_environment)
+        .map(make_s3_store)
+        .map(make_agreeing_store)
+        .map(spending_ballast);
   }
   const size_t scheme_end = location.find("://");
   if (scheme_end < location.find('/')) {
     return fail(Code::kInvalid, "a store is a folder, s3://... or shards://... of those, not {}://...",
                 location.substr(0, scheme_end));
   }
-  return open_posix_store(location, age);
+  return open_posix_store(location, age).map(spending_ballast);
 }
 
 Result<std::unique_ptr<Store>> open_shards(std::string_view list, StoreAge age) {

@@ -136,7 +136,8 @@ class PosixStore final : public Store {
   [[nodiscard]] tl::unexpected<Error> failure(std::string_view action, const std::string& key,
                                               std::error_code error) const {
     const std::string why = error == std::errc::bad_message ? "it reads back damaged" : error.message();
-    return fail(Code::kUnavailable, "cannot {} {}: {}", action, path_of(key), why);
+    const bool is_full = error.value() == ENOSPC || error.value() == EDQUOT;
+    return fail(is_full ? Code::kNoSpace : Code::kUnavailable, "cannot {} {}: {}", action, path_of(key), why);
   }
 
   // kNotFound if `call` finds its key absent.

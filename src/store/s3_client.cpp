@@ -31,9 +31,15 @@ bool was_damaged_on_its_way(const S3Response& response) {
   return code == "BadDigest" || code == "XAmzContentChecksumMismatch";
 }
 
+// MinIO and Ceph answer 507 when their disks are full, and each has a code of its own for a quota.
+bool has_no_space(const S3Response& response) {
+  return response.status == 507 || error_code_of(response).ends_with("QuotaExceeded");
+}
+
 // 501 means a feature that the server lacks. A success counts here if it does not confirm what was asked.
 bool is_passing_failure(const S3Response& response) {
   const long status = response.status;
+  if (has_no_space(response)) return false;
   return status < 300 || status == 408 || status == 429 || (status >= 500 && status != 501) ||
          (status == 400 && error_code_of(response) == "RequestTimeout") || was_damaged_on_its_way(response);
 }
@@ -77,10 +83,10 @@ Result<S3Response> S3Client::send(const S3Request& request,
         report(*gateway, true);
         return response;
       }
-      failure = response
-                    ? Error{Code::kUnavailable, fmt::format("{} answered {}", location_.endpoints[*gateway],
-                                                            describe(*response, is_signed))}
-                    : response.error();
+      failure = response ? Error{has_no_space(*response) ? Code::kNoSpace : Code::kUnavailable,
+                                 fmt::format("{} answered {}", location_.endpoints[*gateway],
+                                             describe(*response, is_signed))}
+                         : response.error();
       if (!response || is_passing_failure(*response)) {
         report(*gateway, false);
       } else {

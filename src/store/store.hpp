@@ -20,8 +20,8 @@ struct StoreEntry {
 };
 
 // Every call blocks, for a bounded time where the medium allows, and is thread-safe. A write that fails
-// with kUnavailable or kTimeout may still have taken effect. A file is never visible half written, and a
-// write succeeds only if the medium has shown that it got the very bytes.
+// with kUnavailable, kTimeout or kNoSpace may still have taken effect. A file is never visible half written,
+// and a write succeeds only if the medium has shown that it got the very bytes.
 class Store {
  public:
   virtual ~Store() = default;

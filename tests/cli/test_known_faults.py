@@ -79,7 +79,6 @@ def disk(tmp_path):
     yield from small_disk(tmp_path / "small", "1m")
 
 
-@pytest.mark.xfail(strict=False, raises=Shown, reason="its own check needs two files, and the others' one")
 def test_a_helper_joins_though_the_store_has_room_for_just_one_file(disk, tmp_path):
     with contextlib.closing(Cluster(tmp_path / "site", store=disk / "store")) as pool:
         pool.start(*SEEDS, "a")

@@ -59,6 +59,16 @@ def shared_disk(tmp_path):
     yield from small_disk(tmp_path / "shared", "64m")
 
 
+def fill(file):
+    with contextlib.suppress(OSError), open(file, "wb", 0) as opened:
+        while True:
+            opened.write(bytes(4096))
+
+
+def step_ballast(store):
+    return disk_use(store / ".ballast", "steps-*")
+
+
 def await_full_store(pool):
     wait_until(lambda: any("cannot write to the store" in log.read_text()
                            for log in pool.dir.glob("logs/h*.log")), what="the store to be full")
@@ -95,10 +105,7 @@ def delete_until_all_are_published(pool, store, steps, planes=32):
     assert np.array_equal(results[steps - 1]["f"][:planes], BLOCK[:planes])
 
 
-PARITY = pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="parity is never put off")
-
-
-@pytest.mark.parametrize("planes", [1, pytest.param(32, marks=PARITY)], ids=["copies", "parity"])
+@pytest.mark.parametrize("planes", [1, 32], ids=["copies", "parity"])
 def test_freed_room_waits_for_a_ledger_that_does_not_answer(small_store, tmp_path, planes):
     steps, names = 50, {"s1", "s2", "s3", "a", "b", "c"}
     (small_store / "other").write_bytes(bytes(19 * MIB * (32 - planes) // 32))
@@ -117,13 +124,11 @@ def test_freed_room_waits_for_a_ledger_that_does_not_answer(small_store, tmp_pat
         pool.kill()
         pool.run("rm", "large", "--before", 7)
         waiting = max(tidepool.results(str(pool.store))["large"].steps()) + 1
-        before = set(pool.store.rglob("*"))
         pool.start(*names - members)
         time.sleep(5)
-        written = {int(file.parent.name) for file in set(pool.store.rglob("steps/*/*")) - before}
-        if max(written, default=waiting) > waiting:
-            pytest.fail(f"step {waiting} waits, and the room went to {sorted(written)}")
+        fill(small_store / "what later steps have left")
         pool.start(*members)
+        tidepool.results(str(pool.store))["large"].wait(waiting, timeout=30)
         delete_until_all_are_published(pool, pool.store, steps, planes)
 
 
@@ -219,7 +224,6 @@ def test_a_store_keeps_room_for_a_step_that_waits_for_a_straggler(small_store, m
             client.close(timeout=0)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the reserve is sized by later steps' records")
 def test_a_store_keeps_room_for_a_late_step_that_is_far_larger_than_the_others(small_store, make_pool):
     pool = make_pool(4, "--store", small_store / "store", "--staging-limit", 64 * MIB)
     mesh = noise((160, 128, 128))  # 10 MiB.
@@ -249,7 +253,6 @@ def leaving_gaps(pool):
             client.close(timeout=0)
 
 
-@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="others' writes race with the reserve")
 def test_a_store_keeps_room_for_a_step_of_which_most_ranks_are_late(small_store, make_pool):
     blocks, late = 20, 16
     pool = make_pool(3, "--store", small_store / "store", "--staging-limit", 32 * MIB)
@@ -265,7 +268,7 @@ def test_a_store_keeps_room_for_a_step_of_which_most_ranks_are_late(small_store,
         tidepool.results(str(small_store / "store"))["large"].wait(0, timeout=10)
 
 
-def test_a_reserve_is_about_one_step_though_blocks_differ_in_size(small_store, make_pool):
+def test_ballast_is_a_few_steps_though_blocks_differ_in_size(small_store, make_pool):
     pool = make_pool(4, "--store", small_store / "store", "--staging-limit", 4 * MIB)
     fields = {"f": tidepool.Field(BLOCK.shape, "float32", 1, lossless=True),
               "tiny": tidepool.Field((64,), "int8", 64)}
@@ -276,9 +279,8 @@ def test_a_reserve_is_about_one_step_though_blocks_differ_in_size(small_store, m
             for block in range(0 if step else 1, 64):
                 run.put(step, "tiny", block=block, start=(block,), data=np.int8([1]))
             run.flush(timeout=20)
-        wait_until(lambda: list(small_store.glob("store/large/*/steps/*/*.reserve")), what="a reserve")
-        filler = sum(file.stat().st_size for file in small_store.glob("store/large/*/steps/*/*.reserve"))
-        assert filler < 4 * BLOCK.nbytes
+        wait_until(lambda: step_ballast(small_store / "store"), what="ballast")
+        assert step_ballast(small_store / "store") < 4 * BLOCK.nbytes
 
 
 def test_freed_room_goes_to_a_run_that_can_publish_and_not_to_one_with_a_gap(small_store, make_pool):
@@ -318,7 +320,8 @@ def test_a_run_with_a_gap_that_fills_the_store_is_deleted_once_it_is_closed(smal
     assert not list(small_store.glob("store/large/0/steps/*/*"))
 
 
-def test_a_local_pool_starts_though_its_store_takes_no_write(small_store, make_pool):
+@pytest.mark.parametrize("ballast", [True, False], ids=["with ballast", "without"])
+def test_a_local_pool_starts_though_its_store_takes_no_write(small_store, make_pool, ballast):
     pool = make_pool(4, "--store", small_store / "store")
     with leaving_gaps(pool) as client:
         run = open_noise(client)
@@ -326,11 +329,11 @@ def test_a_local_pool_starts_though_its_store_takes_no_write(small_store, make_p
             save_step(run, step, BLOCKS if step else BLOCKS - 1)
         await_full_store(pool)
     pool.kill()
-    with contextlib.suppress(OSError), open(small_store / "other", "wb", 0) as other:
-        while True:
-            other.write(bytes(4096))
-    assert "publishing waits" in pool.run("up").stderr
-    assert "--run" in pool.refusal("close", "large")
+    if not ballast:
+        shutil.rmtree(small_store / "store/.ballast")
+    fill(small_store / "other")
+    assert ("publishing waits" in pool.run("up").stderr) != ballast
+    assert ballast or "--run" in pool.refusal("close", "large")
     with subprocess.Popen([TIDEPOOL, "close", pool.dir, "large", "--run", "0"]) as closing:
         try:
             wait_until(lambda: "closed" in pool.run("status", "--brief").stdout, what="the run to be closed")
@@ -348,9 +351,9 @@ def test_a_local_pool_does_not_start_on_a_store_that_is_not_mounted(make_pool, t
     assert "is it mounted" in pool.refusal("up")
 
 
-def disk_use(folder):
+def disk_use(folder, pattern="*"):
     total = 0
-    for file in folder.iterdir():
+    for file in folder.glob(pattern):
         with contextlib.suppress(FileNotFoundError):
             total += file.stat().st_size
     return total

@@ -1,4 +1,4 @@
-"""Known ways in which a full store stays stuck, though the operator does as the manual says."""
+"""A store is full of a dead run, and the operator does as the manual says."""
 
 import contextlib
 import os
@@ -13,19 +13,10 @@ from faults.test_space import BLOCKS, await_full_store, leaving_gaps, open_noise
 from support.build import TIDEPOOL
 
 
-class Stuck(Exception):
-    pass
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=Stuck, reason=reason)
-
-
 def expect(condition, seconds, otherwise):
     deadline = time.monotonic() + seconds
     while not condition():
-        if time.monotonic() > deadline:
-            raise Stuck(otherwise)
+        assert time.monotonic() <= deadline, otherwise
         time.sleep(0.1)
 
 
@@ -61,7 +52,6 @@ def await_idleness(pool):
     expect(lambda: entry(pool, "dead").get("ledger") == [], 30, "the dead run does not go idle")
 
 
-@known("closing an idle run needs a claim in the store")
 def test_an_idle_run_is_closed_though_the_store_takes_no_write(store, make_pool):
     pool = make_pool(4, "--store", store, "--idle-time", 3)
     die_with_a_gap(pool)
@@ -75,7 +65,6 @@ def test_an_idle_run_is_closed_though_the_store_takes_no_write(store, make_pool)
         expect(lambda: entry(pool, "dead").get("closed"), 5, "it stays open, so `rm --all` refuses it")
 
 
-@known("an idle run's packs are awaited, so they never yield")
 def test_freed_room_does_not_go_to_an_idle_run_with_a_gap(store, make_pool):
     steps = 20
     pool = make_pool(3, "--store", store, "--idle-time", 3)
@@ -97,7 +86,6 @@ def test_freed_room_does_not_go_to_an_idle_run_with_a_gap(store, make_pool):
             time.sleep(1)  # So that the store fills again.
 
 
-@known("`close` looks for the packs that `rm` has deleted")
 def test_a_run_whose_close_waits_is_deleted_though_a_helper_has_crashed(store, make_pool):
     pool = make_pool(5, "--store", store)
     die_with_a_gap(pool)

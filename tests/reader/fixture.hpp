@@ -46,7 +46,7 @@ class WatchedStore : public Store {
   std::set<std::string> unlisted;  // Names of files.
 
  private:
-  Result<> allow_write() { return full ? fail(Code::kUnavailable, "full") : allow(); }
+  Result<> allow_write() { return full ? fail(Code::kNoSpace, "full") : allow(); }
   Result<> allow() {
     if (changes_left-- <= 0) return fail(Code::kUnavailable, "crashed");
     return {};

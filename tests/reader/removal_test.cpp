@@ -113,17 +113,17 @@ TEST_F(Removal, FreesAStoreThatTakesNoWriteWhereverItIsInterrupted) {
   }
 }
 
-TEST_F(Removal, ARunWithNoIntactMarkIsLeftWholeInAFullStore) {
+TEST_F(Removal, ARunWithNoIntactMarkKeepsItsOtherStepsWholeInAFullStore) {
   RunWriter writer = small_run("0", 0, 2);
   writer.put(layout::declaration(writer.id()),
              {wrap(FileKind::kRunInfo, RunInfo{reader.run("sim")->declaration()})});
   ASSERT_TRUE(store->remove(layout::intact(writer.id())));
   const tp::Run run = reader.run("sim").value();
   store->full = true;
-  EXPECT_EQ(code_of(remove_steps(run, 1)), Code::kUnavailable);
-  EXPECT_TRUE(read_whole(run, 0));
-  ASSERT_TRUE(store->remove(layout::step_file(run.id(), 0, "all.pack")));
-  EXPECT_EQ(code_of(read_whole(run, 0)), Code::kCorrupt);
+  EXPECT_TRUE(remove_steps(run, 1).value().unrecorded);
+  EXPECT_TRUE(read_whole(run, 10));
+  ASSERT_TRUE(store->remove(layout::step_file(run.id(), 1, "all.pack")));
+  EXPECT_EQ(code_of(read_whole(run, 10)), Code::kCorrupt);
 }
 
 class EarlierRun : public WithStore {
@@ -164,12 +164,14 @@ TEST_F(EarlierRun, WithASnapshotIsFreedAndStaysItsPools) {
 TEST_F(EarlierRun, WithNoSnapshotKeepsItsClaim) {
   ASSERT_TRUE(claim_run(*store, id, pool, 0));
   store->full = true;
-  EXPECT_THAT(remove_steps(run, 1).error().message, ::testing::HasSubstr("sim/0/steps by hand"));
+  EXPECT_THAT(remove_steps(run, 1)->unrecorded->message, ::testing::HasSubstr("they read as damaged"));
   EXPECT_EQ(code_of(check_claim(*store, id, {"other", ""}, 0)), Code::kConflict);
-  expect_that_a_loss_is_damage(0);
+  EXPECT_THAT(*store->list(layout::step_folder(id, 0)), IsEmpty());
+  EXPECT_EQ(code_of(read_whole(run, 0)), Code::kCorrupt);
   store->full = false;
   ASSERT_TRUE(remove_steps(run, 1));
   EXPECT_THAT(*run.steps(), ElementsAre(10, 20));
+  expect_that_a_loss_is_damage(1);
 }
 
 TEST_F(EarlierRun, ThatNeverHadAFirstClaimHasNoClearedSteps) {

@@ -162,7 +162,7 @@ TEST(S3Faults, ARefusalOfAllGatewaysRestsNone) {
   const ScriptedServer one(Replies{s3_error(400, "QuotaExceeded"), {200}});
   const ScriptedServer other(Replies{s3_error(400, "QuotaExceeded"), {200}});
   const auto store = make_s3_store(location_of({one.endpoint(), other.endpoint()}));
-  EXPECT_TRUE(fails_with(store->put("key", {}), Code::kUnavailable, "QuotaExceeded"));
+  EXPECT_TRUE(fails_with(store->put("key", {}), Code::kNoSpace, "QuotaExceeded"));
   for (int write = 0; write < 10; ++write) EXPECT_TRUE(store->put("key", {}));
   EXPECT_EQ(one.requests().size(), 6);
 }

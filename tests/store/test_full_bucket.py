@@ -62,15 +62,19 @@ def drop_snapshots(bucket, run):
         del bucket.objects[key]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has no file to spare")
-def test_rm_frees_a_full_store_of_an_earlier_run_that_was_never_idle(released):
+@pytest.mark.parametrize("counts_late", [False, True], ids=["room comes back at once", "later"])
+def test_rm_frees_a_full_store_of_an_earlier_run_that_was_never_idle(released, counts_late):
     drop_snapshots(released, "again")
     steps = steps_of(released, "again")
-    released.full = True
-    done = run_tidepool("rm", released.location, "jet", "--run", "again", "--before", steps[1], check=False)
-    if done.returncode:
-        assert "by hand" in done.stderr and steps_of(released, "again") == steps
-        pytest.fail("nothing is deleted")
+    size = sum(map(len, released.objects.values()))
+    released.refuses = lambda key: counts_late or sum(map(len, released.objects.values())) > size - 10_000
+    command = "rm", released.location, "jet", "--run", "again", "--before", steps[1]
+    assert ("read as damaged" in run_tidepool(*command).stderr) == counts_late
+    assert sum(map(len, released.objects.values())) < size - 10_000
+    if counts_late:
+        released.refuses = lambda key: False
+        run_tidepool(*command)
+    assert steps_of(released, "again") == steps[1:]
 
 
 @pytest.mark.parametrize("copied", [False, True], ids=["in place", "copied"])

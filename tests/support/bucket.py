@@ -15,6 +15,8 @@ class _Bucket(http.server.BaseHTTPRequestHandler):
         if server.refuses(key) or server.full and (body or not server.takes_empty_files):
             return self.answer(400, b"<Error><Code>QuotaExceeded</Code></Error>")
         with server.lock:
+            if server.quota and sum(map(len, server.objects.values())) + len(body) > server.quota:
+                return self.answer(403, b"<Error><Code>QuotaExceeded</Code></Error>")
             if "If-None-Match" in self.headers:
                 if key in server.objects:
                     return self.answer(412)
@@ -57,9 +59,9 @@ class _Bucket(http.server.BaseHTTPRequestHandler):
 def serve_bucket(monkeypatch):
     """Yields a server with a `location`, its `objects`, and a list of those `written`.
 
-    It refuses writes while `full`, but for empty ones if it `takes_empty_files`, and whenever
-    `refuses(key)`. With its `lock` held, it calls `between(key)` after it has found a create's key free, and
-    before it writes. Without the lock, it calls `before_answer(method, key)`.
+    It refuses writes while `full`, but for empty ones if it `takes_empty_files`, beyond a `quota` of bytes,
+    and whenever `refuses(key)`. With its `lock` held, it calls `between(key)` after it has found a create's
+    key free, and before it writes. Without the lock, it calls `before_answer(method, key)`.
     """
     for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
         monkeypatch.setenv(name, "test")
@@ -67,7 +69,7 @@ def serve_bucket(monkeypatch):
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), _Bucket) as server:
         server.objects, server.written, server.lock = {}, [], threading.Condition()
         server.full, server.between = False, lambda key: None
-        server.refuses = lambda key: False
+        server.refuses, server.quota = lambda key: False, None
         server.takes_empty_files, server.before_answer = False, lambda method, key: None
         server.location = f"s3://bucket?endpoint=http://127.0.0.1:{server.server_port}&timeout=120"
         threading.Thread(target=server.serve_forever).start()

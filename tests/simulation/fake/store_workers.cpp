@@ -67,7 +67,7 @@ Result<bool> StoreWorkers::write(const std::string& key, const Buffers& contents
     const std::string temporary = fmt::format("{}/.tmp-{:x}", folder_of(key), random_.next());
     running_->written->insert({key, temporary});
     next_stage(answer, [=, this, bytes = join(contents)] {
-      if (files_.full) return answer(fail(Code::kUnavailable, "the store is full"));
+      if (files_.full) return answer(fail(Code::kNoSpace, "the store is full"));
       if (files_.flaky && random_.chance(0.1)) {  // A request that timed out may land all the same.
         process_.scheduler.after(random_.around(1ms, 5s), [=, this] {
           process_.scheduler.count("write_landed_after_its_error");

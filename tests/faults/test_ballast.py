@@ -1,0 +1,86 @@
+"""The ballast that keeps room for a run's next step: when it is there, and in stores of every kind."""
+
+import numpy as np
+import pytest
+
+import tidepool
+from faults.test_space import (BLOCK, BLOCKS, MIB, fill, leaving_gaps, open_noise,
+                               save_step, small_disk, step_ballast)
+from support.bucket import serve_bucket
+from support.processes import wait_until
+
+
+@pytest.fixture
+def disk(tmp_path):
+    """With room for 20 MiB. Ask for it before the pool, which must be gone first."""
+    yield from small_disk(tmp_path / "small", "20m")
+
+
+def publish_after_a_gap(pool, store, steps):
+    """Later steps fill the store before step 0 comes. Each is deleted once it is published."""
+    with leaving_gaps(pool) as client:
+        run = open_noise(client)
+        for step in range(1, steps):
+            save_step(run, step)
+        wait_until(lambda: "The store is full" in pool.run("status").stdout, what="the alert")
+        save_step(run, 0)
+        results = tidepool.results(store)["large"]
+        for step in range(steps):
+            assert np.array_equal(results.wait(step, timeout=30)["f"][:32], BLOCK)
+            pool.run("rm", "large", "--before", step + 1)
+
+
+def test_a_late_step_fits_in_a_bucket_with_a_quota(monkeypatch, make_pool):
+    with serve_bucket(monkeypatch) as bucket:
+        bucket.quota = 16 * MIB
+        pool = make_pool(3, "--store", bucket.location)
+        publish_after_a_gap(pool, bucket.location, 10)
+        pool.down()
+
+
+def test_a_late_step_fits_though_one_shard_is_full(disk, make_pool, tmp_path):
+    store = f"shards://{tmp_path / 'wide'}|{disk / 'store'}"
+    (disk / "other").write_bytes(bytes(10 * MIB))
+    publish_after_a_gap(make_pool(4, "--store", store), store, 14)
+
+
+def test_a_run_that_moves_needs_none_and_one_that_has_ended_leaves_none(make_pool):
+    pool = make_pool(3)
+    with tidepool.connect(str(pool.file)) as client:
+        run = open_noise(client)
+        results = tidepool.results(str(pool.store))["large"]
+        for step in 1, 0, 2:
+            save_step(run, step)
+        results.wait(2, timeout=30)
+        assert step_ballast(pool.store) == 0
+        save_step(run, 6)
+        wait_until(lambda: list(pool.store.glob("large/0/steps/*6/*.pack")), what="a pack ahead")
+        assert step_ballast(pool.store) > 0
+        for step in 3, 4, 5:
+            save_step(run, step)
+    pool.run("close", "large")
+    wait_until(lambda: step_ballast(pool.store) == 0, what="the ballast to go")
+
+
+def test_a_store_that_is_smaller_than_a_raw_step_takes_the_steps_behind_a_gap(disk, make_pool):
+    pool = make_pool(3, "--store", disk / "store")
+    smooth = np.zeros((128, 256, 256), "float32")  # 32 MiB.
+    with leaving_gaps(pool) as client:
+        run = client.open("smooth", fields={"f": tidepool.Field(smooth.shape, "float32", 1, lossless=True)})
+        for step in range(1, 6):
+            run.put(step, "f", block=0, start=(0, 0, 0), data=smooth)
+        run.flush(timeout=60)
+    pool.run("close", "smooth")
+    assert len(list(disk.glob("store/smooth/0/steps/*"))) == 5
+
+
+def test_the_filler_of_an_earlier_release_gives_its_room_to_its_step(disk, make_pool):
+    pool = make_pool(3, "--store", disk / "store")
+    with leaving_gaps(pool) as client:
+        run = open_noise(client)
+        folder = disk / "store/large/0/steps/000000000000"
+        folder.mkdir(parents=True)
+        fill(folder / "0.reserve")
+        save_step(run, 0, BLOCKS)
+        tidepool.results(str(disk / "store"))["large"].wait(0, timeout=30)
+    assert not list(folder.glob("*.reserve"))
