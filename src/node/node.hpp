@@ -89,7 +89,7 @@ class Node {
   bool draining = false;
   std::map<std::string_view, uint64_t> counters;
   TrafficLog traffic;
-  std::map<RunId, StepIndex> gaps;  // The step for which each run last had room reserved in the store.
+  std::map<RunId, StepIndex> gaps;  // The step for which each run last had packs of later ones held here.
   RemovedRuns removed;
   DigestMemory published;
   std::function<void(Revision)> on_written;  // Hears of each of this helper's writes to a watched key.

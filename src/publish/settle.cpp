@@ -1,10 +1,13 @@
 #include "publish/settle.hpp"
 
 #include "publish/collector.hpp"
+#include "store/results.hpp"
 
 namespace tp {
 
-Task<Result<bool>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, const MergedLedger& ledger) {
+namespace {
+
+Task<Result<bool>> flush_steps(Node& node, Flusher& flusher, RunRef run, const MergedLedger& ledger) {
   bool is_whole = true;
   for (std::span<const Vote> votes = ledger.votes; !votes.empty();) {
     const StepIndex step = votes.front().step;
@@ -24,6 +27,16 @@ Task<Result<bool>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, c
     votes = votes.subspan(count);
   }
   co_return is_whole;
+}
+
+}  // namespace
+
+Task<Result<bool>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, const MergedLedger& ledger) {
+  const Result<bool> is_whole = co_await flush_steps(node, flusher, run, ledger);
+  if (is_whole || !run->closed()) co_return is_whole;
+  const Result<bool> doomed =
+      co_await node.in_store(Lane::kControl, has_file, layout::deleting(run->declaration.id));
+  co_return doomed.value_or(false) ? false : is_whole;
 }
 
 }  // namespace tp

@@ -6,7 +6,8 @@
 namespace tp {
 
 // Has the holders store the records of a ledger that is to be parked, since salvage and other pools read the
-// store alone. A record that is proved lost holds up nothing. False if the oldest step has such a record.
+// store alone. A record that is proved lost holds up nothing, nor does one of a closed run that is being
+// deleted. False if the oldest step has such a record.
 Task<Result<bool>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, const MergedLedger& ledger);
 
 }  // namespace tp
