@@ -90,7 +90,9 @@ Result<> record(Store& store, const Request& request, const OldEtcd& etcd, const
   if (!plan.info) return put_aside(store, plan.run, plan.sequence, {plan.finding.generation + 1, snapshot});
   if (plan.finding.kind == Finding::Kind::kAtRest) {
     const Epoch epoch{.opened = plan.finding.snapshot, .pool = request.name};
-    return snapshot.blocks.empty() ? Result<>() : mark_open(store, entry_of(*plan.info, epoch));
+    // Only for listings, so a full store must not keep a pool that was stopped from starting.
+    if (!snapshot.blocks.empty()) std::ignore = mark_open(store, entry_of(*plan.info, epoch));
+    return {};
   }
   const Epoch epoch = first_epoch_of(request, etcd, plan);
   std::set<HelperId> sources;
