@@ -11,6 +11,7 @@
 #include "publish/collector.hpp"
 #include "publish/holder_census.hpp"
 #include "store/results.hpp"
+#include "store/run_files.hpp"
 
 namespace tp {
 namespace {
@@ -73,6 +74,8 @@ Result<bool> create_manifest(Store& store, const StepName& step, const Manifest&
   if (!created && created.error().code == Code::kNotFound && is_in_store(store, step.run).value_or(false))
     created = store.create(key, bytes);
   if (!created) return created;
+  if (const Result<> kept = withdraw_from_namesake(store, step.run, key, bytes.front()); !kept)
+    return fail(kept.error());
   if (!*created) return tidy_if_published(store, step).map([](bool /*published*/) { return false; });
   return remove_all_but(store, step, manifest.files).map([] { return true; });
 }

@@ -57,6 +57,18 @@ Result<bool> write_run_file(Store& store, const RunId& run, const std::string& k
   });
 }
 
+Result<> withdraw_from_namesake(Store& store, const RunId& run, const std::string& key,
+                                const Buffer& contents) {
+  const Result<RunInfo> there = read_run_info(store, run.by_name());
+  if (!there && !is_damage(there.error())) return fail(there.error());
+  if (!there || run.finds(there->declaration.id)) return {};
+  const Result<Buffer> found = store.read_all(key);
+  if (!found && found.error().code != Code::kNotFound) return fail(found.error());
+  const Result<> removed = found && found->text() == contents.text() ? store.remove(key) : Result<>();
+  if (!removed) return removed;
+  return fail(Code::kUnavailable, "the run has been removed from the store");
+}
+
 Result<bool> bring_back(Store& store, const RunId& run) {
   const Result<std::vector<std::string>> keys = step_files_aside(store, run);
   if (!keys) return fail(keys.error());

@@ -22,6 +22,11 @@ using WriteFile = std::function<Result<>(const std::string& key)>;
 // both before and after the write. Either way the file is durable, and what it holds may be released.
 Result<bool> write_run_file(Store& store, const RunId& run, const std::string& key, const WriteFile& write);
 
+// For a manifest, which must not go aside, just after its create. If another run has taken the name
+// meanwhile, it removes the file from that run's folder, provided that it has these contents, and fails.
+Result<> withdraw_from_namesake(Store& store, const RunId& run, const std::string& key,
+                                const Buffer& contents);
+
 // Moves the files of steps that went aside into the run's folder, if that is back. True if it moved any.
 Result<bool> bring_back(Store& store, const RunId& run);
 

@@ -77,6 +77,21 @@ TEST_F(RunFiles, AFileThatLandsInANamesakeIsAlsoPutAside) {
   EXPECT_TRUE(has(aside(run_, key_)));
 }
 
+TEST_F(RunFiles, AManifestThatLandsInANamesakeIsWithdrawn) {
+  const std::string key = layout::manifest(run_, 0);
+  const Buffer own(std::string("own"));
+  must(store_->put(key, {own}));
+  must(withdraw_from_namesake(*store_, run_, key, own));
+  EXPECT_TRUE(has(key));
+  archive();
+  declare(namesake_);
+  must(store_->put(key, {own}));
+  EXPECT_FALSE(withdraw_from_namesake(*store_, run_, key, Buffer(std::string("another"))));
+  EXPECT_TRUE(has(key));
+  EXPECT_FALSE(withdraw_from_namesake(*store_, run_, key, own));
+  EXPECT_FALSE(has(key));
+}
+
 TEST_F(RunFiles, ARunWithADamagedDeclarationKeepsItsFiles) {
   must(store_->put(layout::declaration(run_), {Buffer(std::string("damaged"))}));
   EXPECT_TRUE(write());
