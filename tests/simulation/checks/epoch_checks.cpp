@@ -36,7 +36,8 @@ void EpochChecks::on_write(const Site& site, const LedgerPart& part) {
     decide(part.run, part.epoch, site.name);
   if (life.head) decide(part.run, *life.head, site.name);
   if (!life.accepted) return;
-  const auto& [ballot, successor] = *life.accepted;
+  const Ballot& ballot = life.accepted->ballot;
+  const Epoch& successor = life.accepted->epoch;
   const Accepts& accepts = accepts_[part.epoch.id].try_emplace(ballot, Accepts{successor.id}).first->second;
   scheduler_.require(accepts.successor == successor.id, "ballot_has_one_successor", "in epoch {} of {}",
                      part.epoch.number, to_string(part.run));
