@@ -70,8 +70,11 @@ std::optional<Duty> Duties::to_move(const RunEntry& run, Concerns concerns) cons
   if (has_offer(run.declaration.id))
     return Duty{node_.draining ? kLongTurn : epoch.parked() ? kSlowResume : kLastResortWait};
   if (epoch.has_backlog && stands_by_for(run)) return Duty{kLongTurn};
-  if (!epoch.parked() && stands_by_for(run) &&
-      (lacks_a_member(node_.directory, run) || could_improve(node_.directory, run)))
+  if (epoch.parked()) return std::nullopt;
+  // While the store takes no write, the anchor alone can read it.
+  const bool is_anchor = node_.directory.anchor().identity.incarnation == node_.self.incarnation;
+  if (((stands_by_for(run) || is_anchor) && lacks_a_member(node_.directory, run)) ||
+      (stands_by_for(run) && could_improve(node_.directory, run)))
     return Duty{kLastResortWait, Aim::kBetterMembers};
   return std::nullopt;
 }

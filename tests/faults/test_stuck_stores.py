@@ -49,7 +49,8 @@ def die_with_a_gap(pool):
 
 
 def await_idleness(pool):
-    expect(lambda: entry(pool, "dead").get("ledger") == [], 30, "the dead run does not go idle")
+    """It cannot be parked, since the store does not take its blocks. Its members keep trying."""
+    expect(lambda: "the ledger of dead/0 waits" in pool.log_tails(1000), 30, "the dead run does not go idle")
 
 
 def test_an_idle_run_is_closed_though_the_store_takes_no_write(store, make_pool):
