@@ -8,7 +8,7 @@ import pytest
 from faults.rig.shim import Call
 from support.processes import wait_until
 
-ETCD_WRITE = "/v3/kv/txn"
+INSTALL, NOMINATE, DECIDED = "<36>", "<40>", "<38>"  # As in src/ledger/messages.hpp.
 BLOWS = pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
 
 
@@ -36,14 +36,14 @@ def test_grow_and_shrink_with_a_member_out(drill, blow):
 
 
 @BLOWS
-@pytest.mark.parametrize("earlier_writes", [1, 2, 3])
-def test_drainer_struck_while_it_drives_handovers(make_drill, earlier_writes, blow):
-    """It marks itself in etcd, and then writes an intent and a swap for each ledger. In a pool that was of
-    three, it has every ledger. Before a swap, the old members are sealed and the new ones are not in use."""
+@pytest.mark.parametrize("before", [INSTALL, NOMINATE, DECIDED], ids=["install", "nominate", "decided"])
+def test_drainer_struck_while_it_drives_handovers(make_drill, before, blow):
+    """In a pool that was of three, it has every ledger. The old members are sealed at each of these moments.
+    The new ones have no copy yet, or one that is undecided, or one whose decision is still untold."""
     drill = make_drill(3).start_usual_load()
     drill.site.grow(1)
     victim = drill.site.in_role("assembler", "wide")
-    victim.shim.set(Call.SEND, ETCD_WRITE, skipped=earlier_writes * 2 - 1, signal=blow)
+    victim.shim.set(Call.REQUEST, before, signal=blow)
     drill.await_burst()
     victim.signal(signal.SIGTERM)
     victim.shim.await_strike()
@@ -94,11 +94,11 @@ def test_drain_while_the_store_is_down(drill):
 
 
 @BLOWS
-def test_the_driver_of_a_repair_is_struck_just_before_its_swap(drill, blow):
-    """A member restarts, and whichever of the other two first gets to its swap is struck."""
+def test_the_driver_of_a_repair_is_struck_just_before_its_nomination(drill, blow):
+    """A member restarts, and whichever of the other two first has installed a successor is struck."""
     restarted, *drivers = drill.site.ledger_members("lagging")
     for driver in drivers:
-        driver.shim.set(Call.SEND, ETCD_WRITE, skipped=1, signal=blow)
+        driver.shim.set(Call.REQUEST, NOMINATE, signal=blow)
     restarted.kill()
     wait_until(lambda: any(driver.shim.has_struck() for driver in drivers), what="a driver to be struck")
     drill.site.mend_files()

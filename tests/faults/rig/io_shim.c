@@ -17,7 +17,8 @@
 #include <unistd.h>
 
 enum { kOpen = 1, kRead = 2, kWrite = 4, kSync = 8, kName = 16, kSend = 32, kDirectRead = 64, kStat = 128 };
-enum { kPathBytes = 1024 };
+enum { kRequest = 256 };
+enum { kPathBytes = 1024, kHeaderBytes = 32, kTypeOffset = 24 };
 
 struct Rule {
   atomic_int calls;  // The kinds of call that it applies to. Set last.
@@ -121,8 +122,21 @@ int renameat(int from_folder, const char* from, int folder, const char* name) {
   return fails_at(kName, folder, name) ? -1 : REAL(renameat)(from_folder, from, folder, name);
 }
 
-// Frames go out this way. Only an empty text matches them.
+// A frame's header begins a part of the message. A request of type 36 matches the text "<36>".
+static int fails_for_request(const struct msghdr* message) {
+  for (size_t i = 0; i < message->msg_iovlen; ++i) {
+    const unsigned char* header = message->msg_iov[i].iov_base;
+    if (message->msg_iov[i].iov_len < kHeaderBytes || memcmp(header + kTypeOffset + 1, "\0\0", 3) != 0)
+      continue;
+    char type[8];
+    if (fails(type, (size_t)snprintf(type, sizeof type, "<%d>", header[kTypeOffset]))) return 1;
+  }
+  return 0;
+}
+
+// Frames go out this way. For kSend, only an empty text matches them.
 ssize_t sendmsg(int socket, const struct msghdr* message, int flags) {
+  if (watches(kRequest) && fails_for_request(message)) return -1;
   return watches(kSend) && fails("", 0) ? -1 : REAL(sendmsg)(socket, message, flags);
 }
 

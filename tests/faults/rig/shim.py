@@ -20,6 +20,7 @@ class Call(enum.IntFlag):
     SEND = 32
     DIRECT_READ = 64  # Only those reads that go past the cache.
     STAT = 128
+    REQUEST = 256  # Sending one. The text is its type, as in "<36>".
     ANY_FILE = OPEN | READ | WRITE | SYNC | NAME
 
 
