@@ -40,6 +40,8 @@
 #define UNLISTED_DISTRUSTS 33
 #define DISTRUST_ENDS_PROMISES 34
 #define UNHEARD_KEEP_ACCEPTS 35
+#define CLOSING_IS_INHERITED 36
+#define CLOSED_IS_THE_LAST 37
 
 /* Bounds. Each proposer has one ballot and a digest of its own, and each driver has one turn. */
 #ifndef NAMES /* In an epoch: 3 or 5. */
@@ -71,6 +73,9 @@
 #endif
 #ifndef COMPLETE /* 1: the block is all of its step, which can then be published. */
 #define COMPLETE 0
+#endif
+#ifndef CLOSES /* 1: any driver may have been asked to close the run. */
+#define CLOSES 0
 #endif
 #ifndef STORE /* 0: it is down for good, and the search looks for a handover all the same. */
 #define STORE 1
@@ -111,6 +116,7 @@ Copy copies[EPOCHS * HELPERS];
 #define voting(e, h) (copy(e, h).standing == INTACT && copy(e, h).turn == 0)
 
 byte names[EPOCHS];          /* None: parked. */
+byte closed;                 /* The epochs that are closing, or closed if they are parked. */
 byte number[EPOCHS];
 byte installed[EPOCHS];      /* The digest that it starts with, or 0. */
 byte stored;                 /* The number of the highest link in the store. */
@@ -124,7 +130,7 @@ byte syncing[PROPOSERS + 1]; /* Members whose write of this proposer's vote is i
 /* What is true, whoever knows it. Anyone may learn it at any time. */
 byte decided = 1, head, next[EPOCHS];
 byte saved, newest_empty;    /* The newest epoch that began without a vote. */
-bit parked_is_free = 1, stays_put = 1;
+bit parked_is_free = 1, stays_closed = 1, stays_put = 1;
 #define has_lost(e) (!has(decided, e) && number[e] <= number[head])
 
 #include "epochs_votes.pml"
@@ -135,6 +141,7 @@ inline decide(old, e) {
   if
   :: next[old] == 0 ->
      if :: names[e] == 0 -> installed[e] = snapshot[number[e]] - 1 :: else fi;
+     promise(stays_closed, (closed & decided) == 0 || has(closed, e) && (names[head] != 0 || !has(closed, head)));
      next[old] = e; head = e; decided = decided | only(e);
      promise(P5_elastic, (names[e] & left & ~spoiled) == 0);
      promise(P1_saved, saved == 0 || installed[e] != 0);
@@ -202,6 +209,10 @@ inline propose() {
   e = (keeps(OWN_PROPOSAL_ID) -> me : number[old] + 1);
   number[e] = number[old] + 1;
   if
+  :: CLOSES -> closed = closed | only(e)
+  :: !has(closed, old) || drops(CLOSING_IS_INHERITED)
+  fi;
+  if
   :: targets = ONE_REPLACED
   :: VACANCIES -> targets = WITH_VACANCIES
   :: STORE && names[old] != 0 &&
@@ -232,6 +243,7 @@ proctype driver(byte me) {
   do
   :: atomic {
        if :: (heard | lost) == 0 -> pick(old, decided) :: else fi;
+       if :: names[old] == 0 && has(closed, old) && keeps(CLOSED_IS_THE_LAST) -> stop() :: else fi;
        if :: names[old] == 0 -> value = snapshot[number[old]] - 1; break :: else fi;
        pick(h, names[old] & ~heard & ~lost);
        if /* A forgotten helper may be alive, and the driver may not know that it is forgotten. */
