@@ -65,16 +65,16 @@ std::optional<Duty> Duties::to_move(const RunEntry& run, Concerns concerns) cons
   if (concerns.to_close && !epoch.closed()) return Duty{.aim = Aim::kClose};
   if (concerns.to_resume && epoch.parked()) return Duty();
   if (pool_stops()) return std::nullopt;
+  if (!epoch.closed() && node_.directory.is_to_close(run.declaration.id) &&
+      (epoch.position_of(node_.self.id) || stands_by_for(run)))
+    return Duty{epoch.position_of(node_.self.id).value_or(epoch.names()) * kTurn, Aim::kClose};
   if (const std::optional<int64_t> position = epoch.position_of(node_.self.id))
     return to_move_as_member(run, *position);
   if (has_offer(run.declaration.id))
     return Duty{node_.draining ? kLongTurn : epoch.parked() ? kSlowResume : kLastResortWait};
   if (epoch.has_backlog && stands_by_for(run)) return Duty{kLongTurn};
-  if (epoch.parked()) return std::nullopt;
-  // While the store takes no write, the anchor alone can read it.
-  const bool is_anchor = node_.directory.anchor().identity.incarnation == node_.self.incarnation;
-  if (((stands_by_for(run) || is_anchor) && lacks_a_member(node_.directory, run)) ||
-      (stands_by_for(run) && could_improve(node_.directory, run)))
+  if (!epoch.parked() && stands_by_for(run) &&
+      (lacks_a_member(node_.directory, run) || could_improve(node_.directory, run)))
     return Duty{kLastResortWait, Aim::kBetterMembers};
   return std::nullopt;
 }

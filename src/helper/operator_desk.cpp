@@ -131,7 +131,8 @@ Task<Result<PoolStatus>> OperatorDesk::pool_status(GetPoolStatus /*request*/, Pr
     status.helpers.push_back({id, {}, {}, HelperState::kSilent});
   for (const auto& [id, run] : directory.runs()) {
     if (!check_owner(id.name, run->owner, who)) continue;
-    RunSummary& summary = status.runs.emplace_back(RunSummary{id, run->owner, {}, run->closed()});
+    RunSummary& summary =
+        status.runs.emplace_back(RunSummary{id, run->owner, {}, run->closed() || directory.is_to_close(id)});
     for (const Identity& member : run->ledger.members) summary.ledger.push_back(member.id);
   }
   co_return status;
@@ -189,6 +190,7 @@ Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {
 
 Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
   const Instant deadline = node_.loop.now() + kCloseTime;
+  const Instant stuck_from = node_.loop.now() + kStoreTime;
   while (node_.loop.now() < deadline) {
     const Result<RunRef> found = co_await find(request.run, who);
     if (!found) co_return fail(found.error());
@@ -204,6 +206,9 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
       keeper_.close(id);
     } else if (!run->closed()) {
       keeper_.close(id);
+      // `rm --all` can then make the room for which the ledger may be waiting.
+      const RunRef hint = node_.directory.hint(id);
+      if (hint && !hint->is_to_close && node_.loop.now() >= stuck_from) co_await ask_to_close(node_, hint);
     }
     co_await sleep(node_.loop, kLookAgain);
   }

@@ -31,7 +31,9 @@ Handover::Handover(Node& node, Members& members, RunRef run, Terms terms, Flush 
 
 bool Handover::aims_for_store() const { return terms_.aim == Aim::kRest || terms_.aim == Aim::kStop; }
 
-bool Handover::closes() const { return from_.closed() || terms_.aim == Aim::kClose; }
+bool Handover::closes() const {
+  return from_.closed() || terms_.aim == Aim::kClose || (!from_.parked() && node_.directory.is_to_close(id_));
+}
 
 bool Handover::is_overtaken() const {
   const RunRef now = node_.directory.run(id_);

@@ -135,6 +135,13 @@ Task<Result<>> take_epoch(Node& node, Members& members, RunId run, Epoch stored,
   co_return Result<>();
 }
 
+Task<Result<>> put_hint(Node& node, RunEntry hint) {
+  const std::string key = keys::run(hint.declaration.id);
+  const KvTransaction change{.unchanged = {{key, hint.modified}}, .puts = {{key, serialize(hint)}}};
+  const Result<KvOutcome> outcome = co_await node.transact(change);
+  co_return outcome.map([](const KvOutcome& /*won_or_superseded*/) {});
+}
+
 }  // namespace
 
 Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller) {
@@ -168,10 +175,16 @@ Task<Result<>> post_hint(Node& node, RunId run) {
   const RunRef entry = node.directory.run(run);
   const RunRef hint = node.directory.hint(run);
   if (!entry || (hint && hint->ledger.number >= entry->ledger.number)) co_return Result<>();
-  const KvTransaction change{.unchanged = {{keys::run(run), hint ? hint->modified : 0}},
-                             .puts = {{keys::run(run), serialize(*entry)}}};
-  const Result<KvOutcome> outcome = co_await node.transact(change);
-  co_return outcome.map([](const KvOutcome& /*won_or_superseded*/) {});
+  RunEntry later = *entry;
+  later.is_to_close = hint && hint->is_to_close;
+  later.modified = hint ? hint->modified : 0;
+  co_return co_await put_hint(node, std::move(later));
+}
+
+Task<Result<>> ask_to_close(Node& node, RunRef hint) {
+  RunEntry marked = *hint;
+  marked.is_to_close = true;
+  return put_hint(node, std::move(marked));
 }
 
 Task<Result<>> remove_hint(Node& node, RunRef hint) {

@@ -21,9 +21,10 @@ Task<Result<>> look_up(Node& node, Members& members, RunId run);
 // The same for a run that has just been read from the store.
 Task<Result<>> take_in(Node& node, Members& members, RunEntry stored);
 
-// Makes etcd's hint name the directory's epoch, or removes it. Either succeeds if the hint has changed
-// meanwhile.
+// Makes etcd's hint name the directory's epoch, notes in it that the run is to be closed, or removes it. Each
+// succeeds if the hint has changed meanwhile.
 Task<Result<>> post_hint(Node& node, RunId run);
+Task<Result<>> ask_to_close(Node& node, RunRef hint);
 Task<Result<>> remove_hint(Node& node, RunRef hint);
 
 }  // namespace tp

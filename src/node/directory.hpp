@@ -56,6 +56,7 @@ class Directory {
   [[nodiscard]] RunRef find(const RunId& id) const;
   // What etcd has of the run, or null.
   [[nodiscard]] RunRef hint(const RunId& id) const;
+  [[nodiscard]] bool is_to_close(const RunId& id) const { return hint(id) && hint(id)->is_to_close; }
   // The id of what find() gives, or else `id`.
   [[nodiscard]] RunId resolve(const RunId& id) const;
   // The run, if `who` may write to it. kNotFound if it is unknown: this copy may lag, or the run have left.

@@ -35,9 +35,11 @@ struct RunEntry {
   std::string owner;
   Epoch ledger;
   uint64_t sequence = 0;  // Its RunInfo's.
+  bool is_to_close =
+      false;  // In a hint: `close` has found the ledger stuck, and leaves that to its next driver.
   Revision modified = 0;  // Not stored: etcd's, in a hint.
   [[nodiscard]] bool closed() const { return ledger.closed(); }
-  MSGPACK_DEFINE(declaration, owner, ledger, sequence)
+  MSGPACK_DEFINE(declaration, owner, ledger, sequence, is_to_close)
 };
 
 inline RunEntry entry_of(RunInfo info, Epoch epoch) {
