@@ -29,10 +29,13 @@ Result<RunId> choose_run(AdminClient& client, const std::string& name) {
   for (const RunSummary& run : status->runs) {
     if (run.id.name == name) (run.closed ? closed : open).push_back(run.id.run);
   }
+  // The pool may still have a run whose folder has gone, beside the next of its name.
+  open.erase(std::ranges::unique(open).begin(), open.end());
   if (open.size() > 1) {
     return fail(Code::kInvalid, "\"{}\" has several open runs ({}); choose one with --run", name,
                 fmt::join(open, ", "));
   }
+  if (open.empty() && !unlisted->elsewhere.empty()) return fail(Code::kConflict, "{}", unlisted->elsewhere);
   if (open.empty() && closed.empty()) return fail(Code::kNotFound, "the pool has no simulation \"{}\"", name);
   return RunId{name, open.empty() ? closed.back() : open.front()};
 }

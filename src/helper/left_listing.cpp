@@ -78,6 +78,7 @@ Task<Result<LeftRuns>> list_left_runs(Node& node, std::string name, Principal wh
     const Result<RunSummary> run = found.value_or(silent_store());
     if (run && check_owner(name, run->owner, who) && is_new(candidate)) left.runs.push_back(*run);
     if (!run && run.error().code == Code::kCorrupt) ++left.unnamed;
+    if (!run && run.error().code == Code::kConflict && who.is_pool()) left.elsewhere = run.error().message;
     if (!run && run.error().code >= Code::kUnavailable) outcome = fail(run.error());
   };
   // A note is known to be out of date only once it is read. So this goes on until it has one run too many.

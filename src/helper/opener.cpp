@@ -58,7 +58,8 @@ void Opener::note_change(const RunId& run) {
 
 Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) const {
   const bool late = node_.loop.now() >= deadline;
-  const RunId id = node_.directory.resolve(request.run);
+  const RunRef known = node_.directory.find(request.run, request.removed);
+  const RunId& id = known ? known->declaration.id : request.run;
   const Principal who{request.user};
   const Result<RunRef> run =
       request.declaration ? node_.directory.writable_run(id, who) : node_.directory.run_for(id, who);
@@ -70,26 +71,21 @@ Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) con
 
 Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
   const RunId id = declaration.id;
-  // A new job must not be answered from the ledger of an earlier run, whose folder has just been moved away.
-  if (const Result<RunRef> known = node_.directory.run_for(node_.directory.resolve(id.by_name()), who)) {
-    const auto looking = node_.in_store(Lane::kControl, is_in_store, (*known)->declaration.id);
-    const std::optional<Result<bool>> found = co_await looking.within(kLookForRemoval);
-    const bool is_gone = found && !found->value_or(true);
-    if (is_gone && !has_living_member(node_.directory, (*known)->ledger)) {
-      co_await look_up(node_, members_, (*known)->declaration.id);
-      if (node_.directory.run((*known)->declaration.id))
-        co_return fail(Code::kUnavailable, "an earlier run of that name is leaving the pool");
-    } else if (is_gone) {
-      co_return fail(
-          Code::kClosed,
-          "{} has been removed from the store while the pool still had it. Use another run name, or "
-          "wait until it has left the pool",
-          to_string(id));
-    }
-  }
-  keeper_.keep(node_.directory.resolve(id));
-  ArrangeRun request{id, std::move(declaration), std::move(who.user)};
+  ArrangeRun request{id, std::move(declaration), who.user};
   if (id.uid != RunUid::kUnknown) request.declaration.reset();
+  // A new job must not be answered from the ledger of an earlier run, whose folder has just been moved away.
+  if (const Result<RunRef> known = node_.directory.run_for(node_.directory.resolve(id), who);
+      known && request.declaration) {
+    const RunId& earlier = (*known)->declaration.id;
+    const auto looking = node_.in_store(Lane::kControl, is_in_store, earlier);
+    const std::optional<Result<bool>> found = co_await looking.within(kLookForRemoval);
+    if (found && !found->value_or(true)) request.removed = earlier.uid;
+    // Nothing else would end its stay soon.
+    if (request.removed == earlier.uid && (*known)->ledger.parked())
+      co_await look_up(node_, members_, earlier);
+  }
+  if (const RunRef known = node_.directory.find(request.run, request.removed))
+    keeper_.keep(known->declaration.id);
   Result<RunRef> run = co_await pursue(std::move(request));
   // The other helpers are about to get its blocks.
   const Instant deadline = node_.loop.now() + kHintTime;
@@ -155,7 +151,7 @@ Task<Result<>> Opener::delegate(const ArrangeRun& request, Instant deadline) {
       turn_ends = node_.loop.now();
     }
   }
-  co_return node_.directory.find(request.run) ? Result<>() : outcome;
+  co_return node_.directory.find(request.run, request.removed) ? Result<>() : outcome;
 }
 
 Task<> Opener::answer(ArrangeRun request, Caller caller) {
@@ -175,7 +171,7 @@ Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
   const RunId name = request.run.by_name();
   for (;;) {
     if (Verdict reached = verdict(request, deadline)) co_return std::move(*reached);
-    if (const RunRef run = node_.directory.find(request.run)) {
+    if (const RunRef run = node_.directory.find(request.run, request.removed)) {
       keeper_.wake(run->declaration.id);
     } else if (node_.directory.loaded() && declaring_.insert(name).second) {
       const Result<> done = co_await enter(request, deadline);

@@ -21,7 +21,8 @@ struct ArrangeRun {
   RunId run;
   std::optional<Declaration> declaration;  // Without one, `run` has a uid, and kClosed means removed.
   std::string user;
-  MSGPACK_DEFINE(run, declaration, user)
+  RunUid removed{};  // Of a run of that name which the pool may still have, and the store has not.
+  MSGPACK_DEFINE(run, declaration, user, removed)
 };
 
 class Opener {

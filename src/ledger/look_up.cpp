@@ -106,6 +106,27 @@ Task<Result<>> disown(Node& node, RunId run, Error why) {
   co_return fail(std::move(why));
 }
 
+// True if the restarted members of a removed run have its votes, so that they can yet park it aside.
+Task<bool> has_its_votes(Node& node, RunRef run) {
+  const Epoch& epoch = run->ledger;
+  const Inbox<Answer<LedgerState>> answers(node.loop);
+  size_t awaited = 0;
+  for (const Identity& member : epoch.members) {
+    const HelperEntry* now = node.directory.helper(member.id);
+    if (now == nullptr || now->state == HelperState::kLost) continue;
+    const ReadLedger request{.to = {run->declaration.id, epoch.id, member.id}, .most_steps = 0};
+    node.ask(now->identity.address, request, kOtherEtcdPatience, answers);
+    ++awaited;
+  }
+  size_t holding = 0;
+  size_t lacking = epoch.members.size() - awaited;
+  for (; awaited > 0; --awaited) {
+    const Answer<LedgerState> answer = co_await answers;
+    if (answer.result) ++(answer.result->standing == Standing::kWiped ? lacking : holding);
+  }
+  co_return holding > 0 && lacking <= epoch.failures;
+}
+
 // Its folder may be put back, so a helper keeps its votes for as long as it stays.
 Task<Result<>> let_go(Node& node, Members& members, RunId run) {
   for (const std::shared_ptr<Member>& member : members.of_run(run)) {
@@ -157,6 +178,9 @@ Task<Result<>> look_up(Node& node, Members& members, RunId run) {
     if (stored->head.number > 0) members.learn(run, stored->head);
     const RunRef known = node.directory.run(run);
     if (known && has_living_member(node.directory, known->ledger)) co_return Result<>();
+    bool goes_on = false;
+    if (known) goes_on = co_await has_its_votes(node, known);
+    if (goes_on || node.directory.run(run) != known) co_return Result<>();
     co_return co_await let_go(node, members, run);
   }
   if (!stored->info && !node.directory.run(run)) co_return fail(stored->info.error());

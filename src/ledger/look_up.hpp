@@ -15,8 +15,8 @@ struct HasOtherEtcd {
 Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller);
 
 // On success the directory has the run, in an epoch that is no earlier than the store's. kConflict if another
-// pool has the run, and kClosed if it has been removed and no member is at work. It then leaves the
-// directory.
+// pool has the run, and kClosed if it has been removed and its members have no votes to put aside. It then
+// leaves the directory.
 Task<Result<>> look_up(Node& node, Members& members, RunId run);
 // The same for a run that has just been read from the store.
 Task<Result<>> take_in(Node& node, Members& members, RunEntry stored);

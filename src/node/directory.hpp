@@ -53,7 +53,7 @@ class Directory {
   [[nodiscard]] const std::map<RunId, RunRef>& runs() const { return runs_; }
   [[nodiscard]] RunRef run(const RunId& id) const;  // Null if unknown, or if it has left the pool.
   // The same, but an id without a uid finds the newest run of its name.
-  [[nodiscard]] RunRef find(const RunId& id) const;
+  [[nodiscard]] RunRef find(const RunId& id, RunUid other_than = RunUid::kUnknown) const;
   // What etcd has of the run, or null.
   [[nodiscard]] RunRef hint(const RunId& id) const;
   [[nodiscard]] bool is_to_close(const RunId& id) const { return hint(id) && hint(id)->is_to_close; }

@@ -55,10 +55,11 @@ struct GetPoolStatus {
 
 struct LeftRuns {
   std::vector<RunSummary> runs;
-  uint64_t more = 0;     // That were not looked at, to keep the answer quick.
-  uint64_t unnamed = 0;  // Whose notes are damaged.
-  uint64_t away = 0;     // That were out of the store when they were last looked for, which was not now.
-  MSGPACK_DEFINE(runs, more, unnamed, away)
+  uint64_t more = 0;      // That were not looked at, to keep the answer quick.
+  uint64_t unnamed = 0;   // Whose notes are damaged.
+  uint64_t away = 0;      // That were out of the store when they were last looked for, which was not now.
+  std::string elsewhere;  // Why some run is left out that this pool may not take.
+  MSGPACK_DEFINE(runs, more, unnamed, away, elsewhere)
 };
 
 // From the store: one simulation's runs, or else all that have left etcd with unpublished blocks. Some may be

@@ -46,8 +46,9 @@ def test_a_run_that_was_moved_out_while_it_was_live_goes_on_when_it_is_back(pool
 def test_a_rerun_is_not_answered_from_the_ledger_of_the_run_that_was_moved(pool, tmp_path):
     write(pool, "r")
     shutil.move(pool.store / "jet" / "r", tmp_path)
-    with pytest.raises(tidepool.Closed, match="removed from the store"):
-        open_run(pool.file, run="r")
+    write(pool, "r")
+    assert_published(pool.store, [0])
+    pool.run("close", "jet")
 
 
 def test_a_live_run_writes_nothing_into_another_that_takes_its_place(pool, tmp_path):
@@ -71,12 +72,19 @@ def test_late_packs_do_not_pass_for_a_run_that_has_lost_its_declaration(pool):
     assert "kept" in pool.run("ls").stdout
 
 
-def test_a_folder_that_is_put_back_keeps_its_unpublished_blocks(cluster, tmp_path):
+@pytest.mark.parametrize("drains", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a ledger moves only with its declaration"))])
+def test_a_folder_that_is_put_back_keeps_its_unpublished_blocks(cluster, tmp_path, drains):
     save(open_run(cluster.file, run="r"), 0, [0, 1])
-    cluster.kill()
+    cluster.restore(None)
     shutil.move(cluster.store / "jet" / "r", tmp_path)
     cluster.start(*SEEDS)
     wait_until(lambda: has_left(cluster), what="the run to leave")
+    if drains:
+        cluster.drain(*SEEDS)
+        if "dropping the votes" in (cluster.dir / "s1.log").read_text():
+            pytest.fail("the saved blocks are given up")
+        cluster.start(*SEEDS)
     shutil.copytree(tmp_path / "r", cluster.store / "jet" / "r", dirs_exist_ok=True)
     save(open_run(cluster.file, run="r"), 0, [2, 3])
     assert_published(cluster.store, [0])
@@ -150,4 +158,15 @@ def test_the_blocks_of_an_archived_run_outlast_a_namesake_that_publishes_their_s
     (tmp_path / "archived").rename(pool.store / "jet/r")
     pool.up().run("close", "jet", "--run", "r")
     pool.run("salvage", "jet", tmp_path / "salvaged")
-    assert sorted(file.name for file in tmp_path.glob("salvaged/step-1/rho/*")) == ["block-0.npy", "block-1.npy"]
+    assert sorted(file.stem for file in tmp_path.glob("salvaged/step-1/rho/*")) == ["block-0", "block-1"]
+
+
+def test_a_run_that_is_archived_while_its_pool_is_dead_keeps_its_blocks(pool, tmp_path):
+    write(pool, "r")
+    save(open_run(pool.file, run="r"), 1, [0, 1])
+    pool.kill()
+    (pool.store / "jet/r").rename(tmp_path / "archived")
+    pool.up().down()
+    (tmp_path / "archived").rename(pool.store / "jet/r")
+    save(open_run(pool.up().file, run="r"), 1, [2, 3])
+    assert_published(pool.store, [0, 1])

@@ -59,7 +59,7 @@ def test_a_stopped_pools_run_passes_to_another_and_back(first, second, store):
     save(open_run(second.file), 0, [1])
     first.up()
     assert_refused(first, second)
-    assert "another pool" in first.refusal("close", "jet", "--run", "0")
+    assert "another pool" in first.refusal("close", "jet")
     second.down()
     save(open_run(first.file), 0, [2, 3])
     assert_published(store, [0])

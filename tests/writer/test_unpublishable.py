@@ -308,12 +308,11 @@ def test_a_lone_process_that_closes_too_far_past_a_skipped_step_fails_instead_of
                 "InvalidBlock.*step 0 of .* has no blocks")
 
 
-def test_a_rerun_after_its_folder_was_removed_fails_instead_of_hanging(pool):
+def test_a_rerun_after_its_folder_was_removed_is_a_new_run(pool):
     text = "start(run='r'); put([0, 1]); pool.close()"
     assert_quiet(run(pool, "jet", text))
     shutil.rmtree(pool.store / "jet")
-    assert_told(run(pool, "jet", text), "jet/r has been removed from the store.*another run name")
-    assert_quiet(run(pool, "jet", "start(); put([0, 1]); pool.close()"))
+    assert_quiet(run(pool, "jet", text))
     assert steps(pool, "jet") == [0, 1]
 
 
