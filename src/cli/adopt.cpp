@@ -47,7 +47,7 @@ Result<> adopt(const Options& options) {
   if (!pool) return fail(pool.error());
   const Result<Run> run = options.open_unambiguous();
   if (!run) return fail(run.error());
-  // kConflict: an earlier release has left it with members.
+  // kConflict: it has members that no pool of this release can ask.
   const Result<StoredRun> stored = read_run(run->store(), run->id());
   if (!stored && stored.error().code != Code::kConflict) return fail(stored.error());
   if (stored && check_pool(run->id(), stored->head, local::name_of_pool(*pool, options.store))) {

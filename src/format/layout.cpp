@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "base/digest.hpp"
+
 namespace tp::layout {
 namespace {
 
@@ -47,6 +49,7 @@ std::string name_folder(std::string_view name) { return escape(name); }
 std::string owner(std::string_view name) { return name_folder(name) + "/.owner"; }
 std::string run_order(std::string_view name) { return name_folder(name) + "/.order"; }
 std::string run_folder(const RunId& run) { return name_folder(run.name) + '/' + escape(run.run); }
+uint64_t folder_hash(const RunId& run) { return checksum(bytes_of(run_folder(run))); }
 std::string declaration(const RunId& run) { return run_folder(run) + "/declaration"; }
 std::string closed(const RunId& run) { return run_folder(run) + "/closed"; }
 std::string manifest_folder(const RunId& run) { return run_folder(run) + "/manifests"; }

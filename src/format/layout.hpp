@@ -31,6 +31,7 @@ std::string name_folder(std::string_view name);
 std::string owner(std::string_view name);
 std::string run_order(std::string_view name);
 std::string run_folder(const RunId& run);
+uint64_t folder_hash(const RunId& run);
 std::string declaration(const RunId& run);
 std::string closed(const RunId& run);
 std::string manifest_folder(const RunId& run);

@@ -58,6 +58,14 @@ Result<Epoch> head_in_folder(Store& store, const RunId& run) {
   };
   Result<Epoch> head =
       has(layout::epoch_folder(run)) ? highest_link(store, layout::epoch_folder(run)) : Epoch();
+  // Its members have nothing under this name, and may have saved blocks that the folder lacks.
+  if (head && !head->parked() && head->folder != 0 && head->folder != layout::folder_hash(run)) {
+    return fail(
+        Code::kConflict,
+        "{} was renamed or copied while it was open, so it can only be read. To go on with it or close "
+        "it, give its folder the former name",
+        to_string(run));
+  }
   if (!head || head->number > 0) return head;
   const bool is_closed = has(layout::closed(run));
   const bool has_past = is_closed || has(layout::ledger_folder(run)) || has(folder_of(layout::claim(run, 0)));

@@ -14,7 +14,7 @@ struct StoredRun {
 
   [[nodiscard]] bool is_removed() const { return !info && info.error().code == Code::kNotFound; }
 };
-// kConflict if an earlier release has left the run with members.
+// kConflict if an earlier release has left the run with members, or it has them under another name.
 Result<StoredRun> read_run(Store& store, const RunId& run);
 
 // kConflict if `head` has members in a pool of another name.

@@ -140,6 +140,7 @@ Task<Result<Epoch>> Handover::make_offer(const Sealed& sealed) {
   const auto successor = [&](EpochKind kind) {
     Epoch next = successor_of(from_, kind, lost_a_quorum(from_, sealed.answered()));
     next.pool = node_.pool;
+    next.folder = layout::folder_hash(id_);
     return next;
   };
   if (aims_for_store()) {

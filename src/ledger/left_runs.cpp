@@ -40,7 +40,7 @@ Result<std::vector<std::string>> note_folders(Store& store) {
 std::string note_on(const RunEntry& run) {
   const RunId& id = run.declaration.id;
   return fmt::format("{}/{}{:016x}-{}.{:016x}", layout::unfinished_folder(run.ledger.pool.id),
-                     prefix_for(run.owner), checksum(bytes_of(layout::run_folder(id))), run.ledger.opened,
+                     prefix_for(run.owner), layout::folder_hash(id), run.ledger.opened,
                      static_cast<uint64_t>(id.uid));
 }
 

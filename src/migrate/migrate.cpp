@@ -32,7 +32,8 @@ Epoch first_epoch_of(const Request& request, const OldEtcd& etcd, const RunPlan&
               .snapshot = number,
               .follows = finding.generation,
               .opened = number,
-              .pool = request.name};
+              .pool = request.name,
+              .folder = layout::folder_hash(plan.run)};
   // Members publish what is complete, and see the rest into the store.
   if (plan.is_closing || finding.ledger.last || !finding.ledger.votes.empty())
     epoch.members = choose_heirs(request, etcd, finding);

@@ -10,7 +10,7 @@ std::string records_folder(const RunId& run) { return layout::run_folder(run) + 
 std::string sources_key(const RunId& run) { return records_folder(run) + "/migrated"; }
 
 std::string old_aside_folder(const RunId& run, uint64_t sequence) {
-  return fmt::format(".removed/{:016x}-{}", checksum(bytes_of(layout::run_folder(run))), sequence);
+  return fmt::format(".removed/{:016x}-{}", layout::folder_hash(run), sequence);
 }
 
 // Nothing if it is absent or damaged.

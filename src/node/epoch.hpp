@@ -31,7 +31,8 @@ struct Epoch {
   size_t failures = kFailures;
   PoolName pool;             // That proposed it.
   bool has_backlog = false;  // Parked by a stop before a long row of steps with no field due.
-  MSGPACK_DEFINE(number, kind, snapshot, follows, opened, id, members, failures, pool, has_backlog)
+  uint64_t folder = 0;       // layout::folder_hash() of the name under which its members know the run.
+  MSGPACK_DEFINE(number, kind, snapshot, follows, opened, id, members, failures, pool, has_backlog, folder)
 
   [[nodiscard]] size_t names() const { return 2 * failures + 1; }
   [[nodiscard]] size_t quorum() const { return failures + 1; }
