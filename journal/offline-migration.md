@@ -26,4 +26,7 @@ number, and a record counts only if it has a decided digest.
 **A wrong turn.** The helper first checked its folder with the call that operators' commands use, which opens and closes the lock file. Closing any descriptor of a file ends the process's POSIX locks on it, so a local
 `up` saw the helper as stopped and started it twice. The check now runs under the claim of the folder.
 
+**Old pools on the same store.** An independent test had a pool of cbc8131 open a run that this release was serving, and publish over a saved block: it knows no epochs, and nothing claimed the run any more.
+A newer version of the declaration would keep old readers out too. So a run gets one claim before its first epoch, and snapshots name a pool that no old one is.
+
 **Not covered.** If etcd is lost, the release is one of the first two, and the operator leaves out every folder of the last members, nothing names them. Their folders are refused when they return.

@@ -164,6 +164,10 @@ Result<Epoch> create_epoch(Store& store, const RunEntry& run, const Epoch& next)
   const std::string key = layout::epoch(id, next.number);
   if (!run.ledger.parked()) return first_of(store, *is_there ? key : aside(id, key), FileKind::kEpoch, next);
   if (!*is_there) return fail(removed_error(id));
+  if (run.ledger.id == ConfigId{}) {
+    if (const Result<> fenced = fence_off(store, id, run.ledger.snapshot); !fenced)
+      return fail(fenced.error());
+  }
   RunEntry resumed = run;
   resumed.ledger = next;
   if (const Result<> marked = next.parked() ? Result<>() : mark_open(store, resumed); !marked)
@@ -178,7 +182,8 @@ Result<> mark_finished(Store& store, const RunId& run) {
   return create_file(store, run, layout::finished(run), {});
 }
 
-Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, const LedgerSnapshot& snapshot) {
+Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, LedgerSnapshot snapshot) {
+  snapshot.pool = later_release();
   return create_file(store, run, layout::ledger(run, number), {wrap(FileKind::kLedgerSnapshot, snapshot)});
 }
 

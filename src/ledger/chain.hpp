@@ -32,7 +32,7 @@ Result<> mark_finished(Store& store, const RunId& run);
 
 // A snapshot is data, and decides nothing. Racing drivers may offer different ones for one number. Each has
 // all that was chosen, and the first stays.
-Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, const LedgerSnapshot& snapshot);
+Result<> write_snapshot(Store& store, const RunId& run, uint64_t number, LedgerSnapshot snapshot);
 // Snapshot 0 is empty.
 Result<MergedLedger> read_snapshot(Store& store, const RunId& run, uint64_t number);
 

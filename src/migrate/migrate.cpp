@@ -98,6 +98,9 @@ Result<> record(Store& store, const Request& request, const OldEtcd& etcd, const
   const Epoch epoch = first_epoch_of(request, etcd, plan);
   std::set<HelperId> sources;
   for (const HelperFolder& folder : request.folders) sources.insert(folder.id);
+  // A claim that is there already keeps other pools off too.
+  const Result<> fenced = fence_off(store, plan.run, plan.finding.snapshot);
+  if (!fenced && fenced.error().code != Code::kConflict && !is_damage(fenced.error())) return fenced;
   return note_sources(store, plan.run, sources)
       .and_then([&] {
         return epoch.parked() ? write_snapshot(store, plan.run, epoch.number, snapshot) : Result<>();

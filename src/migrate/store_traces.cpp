@@ -63,9 +63,10 @@ Result<> read_claims(Store& store, const RunId& run, const PoolName& pool, Store
   traces.currency = *currency;
   return read_if_sound<PoolName>(store, layout::claim(run, traces.newest.generation), FileKind::kClaim)
       .map([&](const std::optional<PoolName>& claim) {
-        traces.is_claimed = claim.has_value();
+        traces.is_claimed = claim && claim->id != later_release().id;
         const std::string holder = claim.value_or(traces.newest.snapshot.pool).id;
-        traces.is_foreign = *currency == Currency::kSuperseded && !holder.empty() && holder != pool.id;
+        traces.is_foreign = *currency == Currency::kSuperseded && !holder.empty() && holder != pool.id &&
+                            holder != later_release().id;
       });
 }
 

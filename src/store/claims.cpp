@@ -18,6 +18,20 @@ Result<std::optional<PoolName>> heir_of_first_claim(Store& store, const RunId& r
   return had_one.map([&](bool had) { return had ? std::optional(newest->snapshot.pool) : std::nullopt; });
 }
 
+PoolName later_release() { return {"epochs", "of a later release"}; }
+
+Result<> fence_off(Store& store, const RunId& run, uint64_t snapshot) {
+  const std::string key = layout::claim(run, snapshot);
+  // This release has only just declared any other, and an exclusive create takes several requests.
+  if (run.uid != uid_of_earlier_run(run)) return store.put(key, {wrap(FileKind::kClaim, later_release())});
+  return first_of(store, key, FileKind::kClaim, later_release())
+      .and_then([&](const PoolName& holder) -> Result<> {
+        if (holder.id == later_release().id) return {};
+        return fail(Code::kConflict, "{} belongs to another pool that uses this store ({})", to_string(run),
+                    holder.place);
+      });
+}
+
 Result<Currency> currency_of(Store& store, const RunId& run, const StoredSnapshot& stored) {
   const auto links = list_numbered(store, layout::epoch_folder(run));
   if (!links) return fail(links.error());
@@ -33,9 +47,13 @@ Result<Currency> currency_of(Store& store, const RunId& run, const StoredSnapsho
 Result<Currency> currency_by_claims(Store& store, const RunId& run, const StoredSnapshot& stored) {
   const Result<bool> free = has_file(store, layout::free(run, stored.generation));
   if (!free) return fail(free.error());
-  const Result<bool> claimed = has_file(store, layout::claim(run, stored.generation));
-  if (!claimed) return fail(claimed.error());
-  if (*claimed) return Currency::kSuperseded;
+  const Result<PoolName> claim =
+      store.read_all(layout::claim(run, stored.generation)).and_then([](const Buffer& bytes) {
+        return unwrap<PoolName>(FileKind::kClaim, bytes.span());
+      });
+  if (!claim && !is_damage(claim.error())) return fail(claim.error());
+  if (claim ? claim->id != later_release().id : claim.error().code != Code::kNotFound)
+    return Currency::kSuperseded;
   if (*free) return Currency::kCurrent;
   return stored.snapshot.pool.id.empty() ? Currency::kUnknown : Currency::kSuperseded;
 }

@@ -10,6 +10,12 @@ namespace tp {
 // that snapshot has made needless. That claim itself may be gone.
 Result<std::optional<PoolName>> heir_of_first_claim(Store& store, const RunId& run);
 
+// Pools of earlier releases may share the store, and know no epochs. They keep off a run whose newest
+// snapshot has this writer, or a claim of this name.
+PoolName later_release();
+// Makes that claim, before the run's first epoch. kConflict if such a pool has taken the run meanwhile.
+Result<> fence_off(Store& store, const RunId& run, uint64_t snapshot);
+
 enum class Currency : uint8_t {
   kCurrent,
   kSuperseded,  // The ledger has had members since, which may have saved more.

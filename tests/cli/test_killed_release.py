@@ -126,6 +126,20 @@ def test_a_stopped_pool_needs_no_migration(tmp_path, release):
         assert_is_whole(cluster)
 
 
+def test_an_earlier_release_finds_the_runs_of_this_one_taken(tmp_path):
+    """It refuses a run whose newest snapshot has another pool's claim, or its name and no mark `.free`."""
+    with unpacked(tmp_path, "stopped", "cbc8131") as cluster:
+        cluster.start(*OLD)
+        for run, snapshot in ("r", 2), ("new", 0):
+            save(open_run(cluster.file, run=run), 1, [0])
+            assert b"later release" in (cluster.store / f"jet/{run}/claims/{snapshot:012}").read_bytes()
+        cluster.drain(*OLD)
+        for run in "r", "new":
+            newest = max((cluster.store / "jet" / run / "ledgers").iterdir())
+            assert b"later release" in newest.read_bytes()
+            assert not (cluster.store / "jet" / run / "claims" / f"{newest.name}.free").exists()
+
+
 def test_a_complete_step_is_published_with_no_job(tmp_path):
     with unpacked(tmp_path, "complete", "cbc8131") as cluster:
         upgrade(cluster, *OLD)

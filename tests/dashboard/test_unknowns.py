@@ -258,7 +258,8 @@ def test_runs_that_are_away_are_not_counted_or_taken_for_others(make_pool, tmp_p
     wait_until(lambda: not pool.status()["alerts"], what="the notes not to count")
     leave_unfinished(pool, [0, 1])
     status = pool.status()
-    assert not status["simulations"] and not status["alerts"]
+    [namesake] = status["simulations"]
+    assert namesake["unpublished"][0]["saved"] == 2 and not status["alerts"]
 
 
 def test_a_closed_run_that_is_damaged_is_an_alert(pool):
