@@ -105,7 +105,7 @@ Task<> HelperFaults::claim_credit(Host& host, Duration time) {
   const LinkId link = rpc.open(host.config.address);
   const Undo closed([&rpc, link] { rpc.close(link); });
   for (const Instant end = scene_.loop.now() + time; scene_.loop.now() < end;) {
-    const StepName step{random_.pick(scene_.history.runs).first, 0};
+    const StepName step{random_.pick(scene_.history.runs).second.entry.declaration.id, 0};
     rpc.tell(link, OfferPiece{random_.next(), step, {2 * kLeastCredit}});
     co_await sleep(scene_.loop, jittered(scene_.loop, kLongestHold));
   }
