@@ -7,6 +7,9 @@ analyses, plug-ins and every reader go on knowing one number. It costs a scan of
 
 **Not chosen.** Refusing the block would end a job whose meaning is plain. Taking every number that rounds to the same float32 would swallow real data near -999 or 0.
 
+**The first rule went too far.** With a fill value of 999999999, a lossless field lost its cells of 1e9, which is that number's float32. A twin such as
+1.00000002004e20 can only have come through float32, and a round one need not have, so a round one stays data.
+
 **Tests.** `test_a_fill_value_in_the_other_precision_is_no_data`, and `test_values_that_are_only_near_the_fill_value_are_data`.
 
 **Cost.** A lossless field returns such a cell as the declared number. Blocks that are already stored stay as they are.

@@ -11,14 +11,17 @@ namespace tp {
 namespace {
 
 // The mark through float32. If that is the mark itself, the number that people type for that float32.
+// A mark that float32 rounds to a number that people type, as 999999999 to 1e9, has no twin: that may be
+// data.
 // Not inlined, so that no arithmetic moves out from under the caller's DefaultFloatMode.
 [[gnu::noinline]] double twin_of(double mark) {
   const auto narrow = static_cast<float>(mark);
   if (!std::isnormal(narrow)) return mark;
-  if (narrow != mark) return narrow;
-  const std::string typed = fmt::format("{}", narrow);
-  std::from_chars(typed.data(), typed.data() + typed.size(), mark);
-  return mark;
+  const std::string text = fmt::format("{}", narrow);
+  double typed = 0;
+  std::from_chars(text.data(), text.data() + text.size(), typed);
+  if (narrow == mark) return typed;
+  return narrow == typed ? mark : narrow;
 }
 
 }  // namespace

@@ -140,7 +140,8 @@ def test_a_fill_value_in_the_other_precision_is_no_data(shared_pool, encode, dec
 
 
 def test_values_that_are_only_near_the_fill_value_are_data(write):
-    near = {-999.0: -999.00001, 0.0: 1e-60, 1e-60: 0.0, 1e300: np.inf, 1e20: np.nextafter(1e20, 0)}
+    near = {-999.0: -999.00001, 0.0: 1e-60, 1e-60: 0.0, 1e300: np.inf, 1e20: np.nextafter(1e20, 0),
+            999999999.0: 1e9, -99999999.0: -1e8, -999.99999: -1000.0}
     fields = {str(fill): Field((1,), "float64", 1, lossless=True, fill_value=fill) for fill in near}
     path = write("near", fields, [{str(fill): np.array([value]) for fill, value in near.items()}])
     step = tidepool.results(path.parent)["near"][0]
