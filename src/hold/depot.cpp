@@ -54,12 +54,25 @@ std::optional<Journal::EntryId> Depot::any_entry() const {
   return stripes_.by_step().empty() ? std::nullopt : stripes_.by_step().begin()->second.front()->entry;
 }
 
-std::function<void(Result<>)> Depot::admit(std::function<void(Result<>)> done) {
+bool Depot::is_late(const StepName& step) const {
+  const auto gap = node_.gaps.find(step.run);
+  return gap != node_.gaps.end() && gap->second == step.step;
+}
+
+// Later steps can leave neither the staging space nor a full store until this one has its blocks. On a disk
+// that is nearly full they come a few at a time, so that there is room to store each.
+bool Depot::takes_late(const StepName& step) const {
+  if (!is_late(step)) return false;
+  return !full_for_repairs() || (holdings_.only_disk_is_short() && !holdings_.batches().contains(step));
+}
+
+std::function<void(Result<>)> Depot::admit(const StepName& step, std::function<void(Result<>)> done) {
   const auto refusal = [](const char* why) {
     return Result<>(fail(Code::kUnavailable, "the helper {}", why));
   };
   // A disk that has just recovered may be the only place for a copy. Partners do not count on it yet.
-  if (node_.draining || disk_watch_.fails_now() || holdings_.disk_full()) {
+  const bool is_full = holdings_.disk_full() && !(is_late(step) && holdings_.only_disk_is_short());
+  if (node_.draining || disk_watch_.fails_now() || is_full) {
     const char* const trouble = disk_watch_.fails_now() ? "has a failing disk" : "has no staging space left";
     const Result<> refused = refusal(node_.draining ? "is draining" : trouble);
     node_.loop.post([refused, done = std::move(done)] { done(refused); });
@@ -71,14 +84,14 @@ std::function<void(Result<>)> Depot::admit(std::function<void(Result<>)> done) {
 }
 
 void Depot::hold(std::vector<Record> records, std::function<void(Result<>)> done) {
-  auto on_synced = admit(std::move(done));
+  auto on_synced = admit({records.front().run, records.front().header.step}, std::move(done));
   if (!on_synced) return;
   watch_.await_placing(holdings_.add(std::move(records), std::move(on_synced)));
   if (holdings_.crowded()) write_back_.wake();
 }
 
 void Depot::hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners) {
-  auto on_synced = admit(std::move(done));
+  auto on_synced = admit({stripe.run, stripe.members.front().header.step}, std::move(done));
   if (!on_synced) return;
   node_.count("stripes_held");
   stripes_.add(stripe, partners, std::move(on_synced));

@@ -36,13 +36,16 @@ class Depot {
   [[nodiscard]] uint64_t cached_bytes() const { return holdings_.cached_bytes(); }
   [[nodiscard]] Exposed exposure() const { return repair_.exposure(); }
   [[nodiscard]] bool disk_failing() const { return disk_watch_.fails(); }
+  // True if packs wait behind this step, and there is room for its blocks that others do not get.
+  [[nodiscard]] bool takes_late(const StepName& step) const;
   [[nodiscard]] bool store_failing() const { return write_back_.store_failing(); }
   [[nodiscard]] bool store_full() const { return write_back_.store_full(); }
 
  private:
+  [[nodiscard]] bool is_late(const StepName& step) const;
   [[nodiscard]] std::optional<Journal::EntryId> any_entry() const;
   // Empty if it has refused. Otherwise what to call once the bytes are synced.
-  std::function<void(Result<>)> admit(std::function<void(Result<>)> done);
+  std::function<void(Result<>)> admit(const StepName& step, std::function<void(Result<>)> done);
   // False if it has refused the call.
   [[nodiscard]] bool can_answer(const HelperId& to, const Caller& caller) const;
   [[nodiscard]] bool can_vouch(Incarnation to, const Caller& caller) const;

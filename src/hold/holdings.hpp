@@ -89,6 +89,10 @@ class Holdings {
   // The margin is for the last records that it takes.
   [[nodiscard]] bool disk_full() const { return disk_room() == 0 || count_ > kMostRecords; }
   [[nodiscard]] uint64_t disk_room() const { return intake_limit() - std::min(intake_limit(), disk_bytes()); }
+  // Its file system is nearly full, and it is within its own limits.
+  [[nodiscard]] bool only_disk_is_short() const {
+    return journal_.is_short_of_space() && disk_bytes() < disk_limit_ / 8 * 7 && count_ <= kMostRecords;
+  }
   [[nodiscard]] bool cache_crowded() const { return cached_bytes_ > cache_limit_ / 2; }
   // For records that are saved already. Those that are not synced yet cannot leave the cache.
   [[nodiscard]] bool full_for_repairs() const { return disk_full() || cached_bytes_ > 2 * cache_limit_; }

@@ -58,14 +58,31 @@ Task<Result<>> StoreRoom::make_for(StepName step, uint64_t bytes) {
   co_return ballasted.map([](bool /*ballasted*/) {});
 }
 
+Task<bool> StoreRoom::has_a_late_step() {
+  const std::map<RunId, StepIndex> gaps = node_.gaps;
+  for (const auto& [run, step] : gaps) {
+    const RunRef entry = node_.directory.run(run);
+    if (!entry || entry->ledger.parked()) continue;
+    const StepName ahead{run, step + 2};
+    const bool moves = co_await is_moving(ahead);
+    if (!moves) co_return true;
+  }
+  co_return false;
+}
+
 // Ballast only shows that there is room, so it may go at any time. It stays while any run is in use, to spare
 // writing it again, unless it may be what keeps blocks off a disk that the store shares with this helper.
+// A late step gets in all the same, and needs it.
 Task<> StoreRoom::drop_unneeded_ballast() {
   for (;;) {
     co_await sleep(node_.loop, kBallastLookInterval);
     const auto is_in_use = [](const auto& item) { return !item.second->ledger.parked(); };
     if (!holdings_.batches().empty()) continue;
-    if (!holdings_.full() && std::ranges::any_of(node_.directory.runs(), is_in_use)) continue;
+    if (std::ranges::any_of(node_.directory.runs(), is_in_use)) {
+      if (!holdings_.only_disk_is_short()) continue;
+      const bool is_awaited = co_await has_a_late_step();
+      if (is_awaited) continue;
+    }
     const Result<> dropped = co_await node_.in_store(Lane::kBulk, drop_step_ballast);
     if (dropped) break;
   }

@@ -19,6 +19,7 @@ class StoreRoom {
 
  private:
   Task<bool> is_moving(StepName step);
+  Task<bool> has_a_late_step();
   Task<> drop_unneeded_ballast();
 
   Node& node_;

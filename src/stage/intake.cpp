@@ -36,10 +36,8 @@ Result<std::shared_ptr<const Declaration>> Intake::screen(const OfferPiece& offe
     declaration = {*run, &(*run)->declaration};
   }
   if (node_.draining) return fail(Code::kUnavailable, "the helper is draining");
-  // Nothing that fills the staging space can leave it for a full store until that step has its blocks.
-  const auto gap = node_.gaps.find(offer.step.run);
-  const bool fills_gap = gap != node_.gaps.end() && gap->second == offer.step.step;
-  if (fills_gap || (offer.repairs && who.is_pool()) ? depot_.full_for_repairs() : depot_.full())
+  if ((offer.repairs && who.is_pool() ? depot_.full_for_repairs() : depot_.full()) &&
+      !depot_.takes_late(offer.step))
     return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
   return declaration;
 }

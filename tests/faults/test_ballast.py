@@ -1,11 +1,14 @@
 """The ballast that keeps room for a run's next step: when it is there, and in stores of every kind."""
 
+import itertools
+import time
+
 import numpy as np
 import pytest
 
 import tidepool
 from faults.test_space import (BLOCK, BLOCKS, MIB, fill, leaving_gaps, open_noise,
-                               save_step, small_disk, step_ballast)
+                               save_step, send, small_disk, step_ballast)
 from support.bucket import serve_bucket
 from support.processes import wait_until
 
@@ -42,6 +45,27 @@ def test_a_late_step_fits_though_one_shard_is_full(disk, make_pool, tmp_path):
     store = f"shards://{tmp_path / 'wide'}|{disk / 'store'}"
     (disk / "other").write_bytes(bytes(10 * MIB))
     publish_after_a_gap(make_pool(4, "--store", store), store, 14)
+
+
+def test_a_late_step_gets_in_though_later_ones_have_filled_the_disk_of_the_store_and_the_helpers(
+        disk, make_pool):
+    pool = make_pool(0)
+    pool.dir.mkdir()
+    (pool.dir / "helpers").symlink_to(disk)
+    pool.up(3, "--store", disk / "store")
+    with leaving_gaps(pool) as client:
+        run = open_noise(client)
+        for step, block in itertools.product(range(1, 100), range(BLOCKS)):
+            deadline = time.monotonic() + 5  # Room comes back as records are stored.
+            while not (saved := send(run, step, block)) and time.monotonic() < deadline:
+                pass
+            if not saved:
+                break
+        assert 2 < step < 99
+        for block in range(BLOCKS):
+            wait_until(lambda: send(run, 0, block), what="room for the late block")
+        assert np.array_equal(tidepool.results(str(disk / "store"))["large"].wait(0, timeout=30)["f"][:32],
+                              BLOCK)
 
 
 def test_a_run_that_moves_needs_none_and_one_that_has_ended_leaves_none(make_pool):
