@@ -8,7 +8,7 @@ from pathlib import Path
 import setuptools
 from setuptools.command.build_py import build_py
 
-PROGRAMS = ["tidepool", "tidepool-plugin-host"]
+PROGRAMS = ["tidepool", "tidepool-netcdf", "tidepool-plugin-host"]
 BUILD = Path("build-wheel")
 
 

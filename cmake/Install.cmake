@@ -12,7 +12,7 @@ function(tidepool_install_pkg_config name)
   install(FILES ${PROJECT_BINARY_DIR}/${name}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 endfunction()
 
-install(TARGETS tidepool tidepool-plugin-host)
+install(TARGETS tidepool tidepool-netcdf tidepool-plugin-host)
 install(TARGETS tidepool-uplink DESTINATION ${CMAKE_INSTALL_LIBDIR})
 install(TARGETS tidepool_library EXPORT Tidepool INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/ TYPE INCLUDE)

@@ -1,3 +1,4 @@
+#include "cli/netcdf_program.hpp"
 #include "cli/results_options.hpp"
 #include "export/vtk.hpp"
 #include "export/zarr.hpp"
@@ -9,6 +10,8 @@ namespace {
 struct Options : RunOptions {
   std::string zarr;
   std::string vtk;
+  std::string netcdf;
+  std::string time_units;
   bool compress = false;
   bool timeline = false;
   std::vector<std::string> fields;
@@ -30,21 +33,27 @@ Result<Series> choose(const Options& options) {
   });
 }
 
-Result<> write(const Options& options, const std::vector<TimelinePart>& parts) {
+Result<> write_format(const Options& options, const Dataset& dataset, NetcdfWriter write_netcdf) {
+  if (!options.netcdf.empty()) return write_netcdf(dataset, options.netcdf, step_progress());
+  if (!options.vtk.empty()) return export_vtk(dataset, options.vtk, step_progress());
+  const ZarrChunks chunks = options.compress ? ZarrChunks::kZstd : ZarrChunks::kPlain;
+  return export_zarr(dataset, options.zarr, chunks, step_progress());
+}
+
+Result<> write(const Options& options, const std::vector<TimelinePart>& parts, NetcdfWriter write_netcdf) {
   if (parts.front().steps.empty())
     return fail(Code::kNotFound, "'{}' has no published step to export", options.name);
-  const Result<Dataset> dataset = make_dataset(parts, options.fields);
+  Result<Dataset> dataset = make_dataset(parts, options.fields);
   if (!dataset) return fail(dataset.error());
-  const std::string& folder = options.zarr.empty() ? options.vtk : options.zarr;
-  const ZarrChunks chunks = options.compress ? ZarrChunks::kZstd : ZarrChunks::kPlain;
-  const Result<> written = options.zarr.empty() ? export_vtk(*dataset, folder, step_progress())
-                                                : export_zarr(*dataset, folder, chunks, step_progress());
-  return written.map([&] {
+  if (!options.time_units.empty()) dataset->attributes["time_units"] = {.text = options.time_units};
+  if (!options.netcdf.empty() && !dataset->time_name.empty() && !dataset->attributes.contains("time_units"))
+    dataset->remarks.emplace_back("The times have no units, so CDO takes them all for 0: give --time-units");
+  return write_format(options, *dataset, write_netcdf).map([&] {
     fmt::print("Wrote {} steps of {} fields to {}\n", dataset->steps.size(), dataset->variables.size(),
-               folder);
+               options.zarr + options.vtk + options.netcdf);
     for (const TimelinePart& part : parts)
       fmt::print("  steps {} of run {}\n", steps_text(part.steps), part.run.id().run);
-    for (const std::string& remark : options.zarr.empty() ? vtk_remarks(*dataset) : dataset->remarks)
+    for (const std::string& remark : options.vtk.empty() ? dataset->remarks : vtk_remarks(*dataset))
       fmt::print(stderr, "{}.\n", remark);
     if (!options.compress) return;
     fmt::print(stderr,
@@ -53,12 +62,15 @@ Result<> write(const Options& options, const std::vector<TimelinePart>& parts) {
 }
 
 Result<> export_steps(const Options& options) {
-  if (options.zarr.empty() == options.vtk.empty()) {
-    return fail(Code::kInvalid, "give one of --zarr FOLDER and --vtk FOLDER");
-  }
+  if (std::ranges::count(std::array{options.zarr, options.vtk, options.netcdf}, "") != 2)
+    return fail(Code::kInvalid, "give one of --zarr FOLDER, --vtk FOLDER and --netcdf FILE");
+  if (!options.time_units.empty() && options.netcdf.empty())
+    return fail(Code::kInvalid, "--time-units needs --netcdf");
   if (options.compress && options.zarr.empty()) return fail(Code::kInvalid, "--compress needs --zarr");
+  const Result<NetcdfWriter> write_netcdf = options.netcdf.empty() ? nullptr : netcdf_writer();
+  if (!write_netcdf) return fail(write_netcdf.error());
   return choose(options).and_then([&](const Series& series) {
-    Result<> done = write(options, series.parts);
+    Result<> done = write(options, series.parts, *write_netcdf);
     std::fflush(stdout);
     for (const std::string& note : series.left_out) fmt::print(stderr, "{}.\n", note);
     return done;
@@ -70,6 +82,8 @@ Action define(CLI::App& app) {
   options->add_to(app);
   app.add_option("--zarr", options->zarr, "Write a Zarr v2 group to this new folder");
   app.add_option("--vtk", options->vtk, "Write a ParaView time series (.pvd and .vti) to this new folder");
+  app.add_option("--netcdf", options->netcdf, "Write this new CF netCDF-4 file");
+  app.add_option("--time-units", options->time_units, "For netCDF, such as 'days since 2000-01-01'");
   app.add_flag("--compress", options->compress, "Compress Zarr's chunks with zstd, which ncdump may misread");
   app.add_flag("--timeline", options->timeline, "One sequence of steps across the runs of a restarted job");
   app.add_option("--field", options->fields, "Only this field; may be repeated")->allow_extra_args(false);
@@ -80,7 +94,8 @@ Action define(CLI::App& app) {
   return [options] { return export_steps(*options); };
 }
 
-const Command kCommand("export", "Write published steps as Zarr, or as a time series for ParaView", define);
+const Command kCommand("export", "Write published steps as netCDF, Zarr or a time series for ParaView",
+                       define);
 
 }  // namespace
 }  // namespace tp::cli::export_command

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <cerrno>
 
@@ -81,6 +82,33 @@ Result<> fill_new_folder(const fs::path& folder, const std::function<Result<>()>
   fs::remove(path, error);
   if (!done && made) fs::remove(folder, error);  // Only if it is still empty.
   return done;
+}
+
+Result<> fill_new_file(const fs::path& file, const std::function<Result<>(const std::string&)>& fill) {
+  std::error_code error;
+  if (!file.has_filename() || fs::exists(fs::symlink_status(file, error)))
+    return fail(Code::kInvalid, "{} exists or is a folder: remove it, or name another file", file.string());
+  const auto folder = make_durable_folder(file.has_parent_path() ? file.parent_path() : ".");
+  if (!folder) return cannot_write(file, folder.error());
+  const fs::path path = file.string() + kClaim;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> claim(std::fopen(path.c_str(), "wbx"), std::fclose);
+  if (!claim && errno != EEXIST) return cannot_write(file);
+  if (!claim) {
+    return fail(Code::kInvalid, "{} is from another command that is running or was interrupted",
+                path.string());
+  }
+  Result<> done = fill(fmt::format("/proc/self/fd/{}", fileno(claim.get())));
+  if (done && ::fsync(fileno(claim.get())) != 0) done = cannot_write(file);
+  if (!is_named(claim.get(), path))
+    return fail(Code::kUnavailable, "{} was removed while it was being written", path.string());
+  claim.reset();
+  // Unlike a rename, a link replaces nothing.
+  if (done && ::link(path.c_str(), file.c_str()) != 0) done = cannot_write(file);
+  fs::remove(path, error);
+  return done.and_then([&] {
+    const auto synced = sync_folder(*folder);
+    return synced ? Result<>() : cannot_write(file, synced.error());
+  });
 }
 
 Result<> sync_tree(const fs::path& folder) {

@@ -1,4 +1,4 @@
-// Where exports write: a folder of new files. Nothing that exists is ever replaced.
+// Where exports write: a new file, or a folder of them. Nothing that exists is ever replaced.
 #pragma once
 
 #include <cstdio>
@@ -20,6 +20,12 @@ std::string file_name_for(std::string_view text);
 // Makes `folder`, which must be absent or empty (kInvalid), and calls `fill`. If that fails, a folder that
 // was made here is removed again. Of several calls on one folder at once, only one gets it.
 Result<> fill_new_folder(const std::filesystem::path& folder, const std::function<Result<>()>& fill);
+
+// Calls `fill` with a path that has no text of the user's, to an empty file beside `file`. That becomes
+// `file`, durably, if `fill` succeeds, and is otherwise removed. kInvalid if `file` exists or another call is
+// at it.
+Result<> fill_new_file(const std::filesystem::path& file,
+                       const std::function<Result<>(const std::string& path)>& fill);
 
 // Makes all that the folder holds durable. fill_new_folder() does so at its end. Call it before writing the
 // files by which an export opens, so that one which a power loss cuts short does not.

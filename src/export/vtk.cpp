@@ -45,15 +45,12 @@ std::vector<Series> series_of(const Dataset& dataset) {
 }
 
 // The solver's times if they order the steps, since ParaView sorts and merges by time. Or else step numbers.
-std::vector<double> times_of(const std::vector<DatasetStep>& steps) {
-  std::vector<double> times;
-  for (const DatasetStep& step : steps) {
-    const std::optional<double>& time = step.label.time;
-    if (time && std::isfinite(*time) && (times.empty() || *time > times.back())) times.push_back(*time);
-  }
-  if (times.size() == steps.size()) return times;
-  times.clear();
-  for (const DatasetStep& step : steps) times.push_back(static_cast<double>(step.number));
+std::vector<double> times_of(const Dataset& dataset) {
+  std::vector<double> times(dataset.steps.size());
+  std::ranges::transform(dataset.steps, times.begin(),
+                         [timed = dataset.times_rise()](const DatasetStep& step) {
+                           return timed ? *step.label.time : static_cast<double>(step.number);
+                         });
   return times;
 }
 
@@ -70,7 +67,7 @@ Result<> write_collection(const fs::path& folder, const Series& series) {
 Result<> write_all(const Dataset& dataset, const fs::path& folder, const Progress& progress) {
   std::vector<Series> all = series_of(dataset);
   if (all.empty()) return fail(Code::kInvalid, "VTK has no place for coordinates without a field on them");
-  const std::vector<double> times = times_of(dataset.steps);
+  const std::vector<double> times = times_of(dataset);
   for (size_t position = 0; position < dataset.steps.size(); ++position) {
     const DatasetStep& step = dataset.steps[position];
     for (size_t grid = 0; grid < all.size(); ++grid) {

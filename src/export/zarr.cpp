@@ -6,13 +6,10 @@
 #include <cmath>
 #include <limits>
 
-#include "base/machine.hpp"
-#include "base/parallel.hpp"
-#include "codec/levels.hpp"
 #include "export/arrays.hpp"
+#include "export/chunks.hpp"
 #include "format/axes.hpp"
 #include "reader/describe.hpp"
-#include "reader/units.hpp"
 
 namespace tp {
 namespace {
@@ -20,8 +17,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kZstdLevel = 1;
-constexpr unsigned kMaxThreads = 4;  // Each holds up to three tiles.
-constexpr uint64_t kCoordinateChunk = uint64_t{1} << 20;
 constexpr double kNaN = std::numeric_limits<double>::quiet_NaN();
 
 struct ArrayLayout {
@@ -61,95 +56,31 @@ Json for_netcdf(Json attributes, const std::string& array_type = {}) {
   return attributes;
 }
 
-// From the field's type to the variable's.
-Buffer converted(const Variable& variable, const Buffer& values) {
-  const Dtype stored = scalar_of(variable.field.dtype);
-  if (variable.dtype == variable.field.dtype) return values;
-  const auto wide = std::make_shared<std::vector<double>>(values.size() / size_of(stored));
-  find_levels(stored, std::nullopt, values.span(), *wide);
-  return {wide, std::as_bytes(std::span(*wide))};
-}
-
 class ZarrWriter {
  public:
   ZarrWriter(const Dataset& dataset, fs::path folder, ZarrChunks chunks)
-      : dataset_(dataset), folder_(std::move(folder)), chunks_(chunks) {
-    for (const Variable& variable : dataset.variables) positions_.push_back(dataset.positions_of(variable));
-  }
+      : dataset_(dataset), folder_(std::move(folder)), chunks_(chunks) {}
 
   Result<> write(const Progress& progress) {
-    for (size_t position = 0; position < dataset_.steps.size(); ++position) {
-      if (Result<> done = write_step(position); !done) return done;
-      progress(position + 1, dataset_.steps.size());
+    const auto write_tile = [this](const TileValues& tile) {
+      const Variable& variable = dataset_.variables[tile.variable];
+      const auto index =
+          on_all_axes<uint64_t>(variable, tile.entry, own_axes(variable.field, tile.position), 0);
+      return write_chunk(variable.field.name, index, tile.values.span());
+    };
+    if (Result<> done = for_each_tile(dataset_, write_tile, progress); !done) return done;
+    for (const Coordinate& coordinate : coordinates_of(dataset_)) {
+      const auto write_values = [&](const auto& value_at) {
+        return write_coordinate(coordinate.name, coordinate.axis, coordinate.size, value_at);
+      };
+      if (Result<> done = std::visit(write_values, coordinate.value_at); !done) return done;
     }
-    for (const Axis& axis : dataset_.axes) {
-      if (!axis.even) continue;
-      const auto at = [&](uint64_t cell) { return axis.origin + axis.spacing * static_cast<double>(cell); };
-      if (Result<> done = write_coordinate(axis.name, axis.name, axis.size, at); !done) return done;
-    }
-    for (size_t number = 0; number < positions_.size(); ++number) {
-      const Variable& variable = dataset_.variables[number];
-      const std::vector<size_t>& positions = positions_[number];
-      declare_variable(variable, positions.size());
-      if (variable.step_axis == dataset_.step_name) continue;
-      const auto at = [&](uint64_t entry) { return dataset_.steps[positions[entry]].number; };
-      if (Result<> done = write_coordinate(variable.step_axis, variable.step_axis, positions.size(), at);
-          !done)
-        return done;
-    }
-    return write_labels().and_then([this] { return sync_tree(folder_); }).and_then([this] {
-      return write_metadata();
-    });
+    for (const Variable& variable : dataset_.variables)
+      declare_variable(variable, dataset_.positions_of(variable).size());
+    return sync_tree(folder_).and_then([this] { return write_metadata(); });
   }
 
  private:
-  Result<> write_step(size_t position) {
-    const DatasetStep& entry = dataset_.steps[position];
-    const Result<Step> step = entry.run.step(entry.number);
-    if (!step) return fail(step.error());
-    for (size_t number = 0; number < positions_.size(); ++number) {
-      const Variable& variable = dataset_.variables[number];
-      const auto place = std::ranges::equal_range(positions_[number], position);
-      if (place.empty() || variable.only_step.value_or(position) != position) continue;
-      // Where a field is not due, Zarr reads absent chunks as the array's fill value, if that is set.
-      const bool is_due = entry.has(variable.field);
-      if (!is_due && variable.masked) continue;
-      const Tiles tiles(variable.field.shape, variable.tile);
-      const auto write_tile = [&](size_t tile) {
-        const auto index = on_all_axes<uint64_t>(variable, place.begin() - positions_[number].begin(),
-                                                 own_axes(variable.field, tiles.position(tile)), 0);
-        const Result<Buffer> values = is_due ? read_padded(*step, variable, tiles.box(tile)) : hole(variable);
-        if (!values) return Result<>(fail(values.error()));
-        return write_chunk(variable.field.name, index, converted(variable, *values).span());
-      };
-      Result<> done = for_each_in_parallel(tiles.size(), std::min(usable_cores(), kMaxThreads), write_tile);
-      if (!done) return done;
-    }
-    return {};
-  }
-
-  static Buffer hole(const Variable& variable) {
-    const FreshBuffer values(cells_in(variable.tile) * size_of(variable.field.dtype));
-    fill_cells(variable.field.dtype, hole_value(variable.field), values.bytes);
-    return values.buffer;
-  }
-
-  // Zarr's chunks have their full size at the array's edges too.
-  static Result<Buffer> read_padded(const Step& step, const Variable& variable, const Box& box) {
-    const Result<const FieldResult*> field = step.field(variable.field.name);
-    if (!field) return fail(field.error());
-    const Dtype dtype = variable.field.dtype;
-    const Extent& tile = variable.tile;
-    const FreshBuffer values(box.cells() * size_of(dtype));
-    return step.read(**field, box, values.bytes, 1).map([&] {
-      if (box.extent == tile) return values.buffer;
-      const FreshBuffer padded(cells_in(tile) * size_of(dtype));
-      fill_cells(dtype, 0, padded.bytes);
-      Selection{box.start, tile}.gather(dtype, box, values.bytes, padded.bytes);
-      return padded.buffer;
-    });
-  }
-
   Result<> write_chunk(const std::string& array, const std::vector<uint64_t>& index, ByteSpan values) const {
     const fs::path path = folder_ / file_name_for(array) / fmt::format("{}", fmt::join(index, "."));
     if (chunks_ == ZarrChunks::kPlain) return write_new_file(path, {values});
@@ -176,34 +107,9 @@ class ZarrWriter {
     return {};
   }
 
-  Result<> write_labels() {
-    const std::vector<DatasetStep>& steps = dataset_.steps;
-    const auto write = [&](const std::string& name, auto value_of) -> Result<> {
-      if (name.empty()) return {};
-      return write_coordinate(name, dataset_.step_name, steps.size(),
-                              [&](uint64_t position) { return value_of(steps[position]); });
-    };
-    const auto has_cycle = [](const DatasetStep& step) { return step.label.cycle.has_value(); };
-    const auto cycle = [](const DatasetStep& step) { return step.label.cycle.value_or(0); };
-    const auto cycle_or_nan = [&](const DatasetStep& step) {
-      return has_cycle(step) ? static_cast<double>(cycle(step)) : kNaN;
-    };
-    return write(dataset_.step_name, [](const DatasetStep& step) { return step.number; })
-        .and_then([&] {
-          return write(dataset_.time_name,
-                       [](const DatasetStep& step) { return step.label.time.value_or(kNaN); });
-        })
-        .and_then([&] {
-          return std::ranges::all_of(steps, has_cycle) ? write(dataset_.cycle_name, cycle)
-                                                       : write(dataset_.cycle_name, cycle_or_nan);
-        });
-  }
-
   void declare_variable(const Variable& variable, size_t steps) {
     const FieldSpec& field = variable.field;
-    Json attributes = describe(cf_attributes(variable));
-    if (!field.units.empty()) attributes["units"] = cf_units(field);
-    if (cf_units(field) != field.units) attributes["declared_units"] = field.units;
+    Json attributes = describe(stored_attributes(variable));
     if (file_name_for(field.name) != field.name) attributes.emplace("long_name", field.name);
     std::vector<std::string> labels{dataset_.time_name, dataset_.cycle_name};
     std::erase(labels, "");
@@ -249,7 +155,6 @@ class ZarrWriter {
   const Dataset& dataset_;
   fs::path folder_;
   ZarrChunks chunks_;
-  std::vector<std::vector<size_t>> positions_;  // Dataset::positions_of() each variable.
   Json metadata_;
 };
 

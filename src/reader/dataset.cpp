@@ -289,6 +289,16 @@ std::vector<size_t> Dataset::positions_of(const Variable& variable) const {
   return positions;
 }
 
+bool Dataset::times_rise() const {
+  const auto has_time = [](const DatasetStep& step) {
+    return step.label.time && std::isfinite(*step.label.time);
+  };
+  const auto stalls = [](const DatasetStep& a, const DatasetStep& b) {
+    return !(*a.label.time < *b.label.time);
+  };
+  return std::ranges::all_of(steps, has_time) && std::ranges::adjacent_find(steps, stalls) == steps.end();
+}
+
 Result<> check_decoded_alike(const Dataset& dataset) {
   for (size_t position = 0; position < dataset.steps.size(); ++position) {
     const Run& run = dataset.steps[position].run;

@@ -58,6 +58,8 @@ struct Dataset {
 
   // The positions in `steps` of the entries along the variable's axis of steps.
   [[nodiscard]] std::vector<size_t> positions_of(const Variable& variable) const;
+  // True if every step has a finite time, and a later one than the step before.
+  [[nodiscard]] bool times_rise() const;
 };
 
 // Takes the fields named, or all if none is, with their coordinates. `parts` is not empty. Reads every step's

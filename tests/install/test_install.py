@@ -40,6 +40,8 @@ def main_job(make_pool, tmp_path):
         run_program(python, "-c", WRITE_AND_READ, prefix, pool.dir, ROOT / "tests", **away)
         await_no_uplink(pool.dir)
         run_program(program, "verify", pool.dir, "--record", record, **away)
+        run_program(program, "export", pool.dir, "jet", "--wait", 0, "--netcdf", "jet.nc", **away)
+        assert "float rho(step, z, y, x)" in run_program("ncdump", "-h", "jet.nc", **away).stdout
         run_program(program, "down", pool.dir, **away)
 
     yield run

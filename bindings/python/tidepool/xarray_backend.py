@@ -21,6 +21,7 @@ from .reading._indexing import split_index
 from .reading._native import Missing, RunHandle, StepHandle, StoreHandle
 
 _NO_SIMULATION = (Missing, ValueError, Unavailable)
+_NETCDF_FILL = 9.969209968386869e36
 
 
 class _Steps:
@@ -149,6 +150,20 @@ def _decode(dataset: xarray.Dataset, **options: Any) -> xarray.Dataset:
     return decoded.assign(chunkable)
 
 
+def _prepare_for_netcdf(dataset: xarray.Dataset, step_axis: str) -> xarray.Dataset:
+    """Has `to_netcdf` write what CDO and NCO need: a record dimension, and one number for no data."""
+    dataset.encoding["unlimited_dims"] = {step_axis} & set(dataset.dims)
+    for field in dataset.data_vars.values():
+        encoding = field.encoding
+        if np.dtype(encoding.get("dtype", field.dtype)).kind == "f" and "_FillValue" not in field.attrs:
+            mark = encoding.get("missing_value", field.attrs.get("missing_value", _NETCDF_FILL))
+            if np.isnan(encoding.get("_FillValue", np.nan)):
+                encoding["_FillValue"] = mark
+        if "missing_value" in encoding:
+            encoding["missing_value"] = encoding.setdefault("_FillValue", encoding["missing_value"])
+    return dataset
+
+
 def _coordinates(layout: Mapping[str, Any]) -> dict[str, Any]:
     names = layout["names"]
     coordinates = {name: (name, axis["origin"] + axis["spacing"] * np.arange(axis["size"], dtype=float))
@@ -212,4 +227,5 @@ class TidepoolBackend(BackendEntrypoint):
         variables = {field: _variable(steps, field, about) for field, about in layout["variables"].items()}
         attributes = {**layout["attributes"], "simulation": name}
         dataset = xarray.Dataset(variables, _coordinates(layout), attributes)
-        return _decode(dataset, decode_times=decode_times, decode_timedelta=decode_timedelta, **decoding)
+        dataset = _decode(dataset, decode_times=decode_times, decode_timedelta=decode_timedelta, **decoding)
+        return _prepare_for_netcdf(dataset, layout["names"]["step"])
