@@ -54,6 +54,15 @@ Before, ranks beyond the 16 that keep watch asked only after up to 10 minutes.
 
 **Cost.** A job that skips a step in a named run, without `tidepool run`, gets a line where it got an error. One that is 100,000 steps or 524,288 blocks past a gap waits until its time limit, where it failed after 10 s.
 
+Trials as a user found four faults in the first `tidepool run`.
+
+| Seen | Now |
+|---|---|
+| Started outside a batch job, it gave its name to every job below it. Two tasks of `sbatch --array`, or a job and its continuation, published a mixed step | A submitted job ignores the name. Slurm marks one with `ENVIRONMENT=BATCH`. A name for each job id was not chosen: it would part the `srun`s of one script on a login node |
+| With `--pool`, a job whose run it could not find ended with 0 in silence, and the ranks kept quiet for its sake | It says that nothing was checked, and a rank whose run it cannot find names the gap itself |
+| It failed a job for the block of another job that had their named run open | The block is only named. Under the fresh name it is still an error, since a writer that seems present there has been killed |
+| A disputed label went unreported if the ranks ended by `_exit` | It names the label |
+
 ## A disputed label
 
 It was in the members' memory. It is now an entry of the roster, so every handover and snapshot carries it with no code of its own. A quorum syncs it before the manifest is created; after that, an assembler that died
@@ -67,5 +76,6 @@ The tests of a script's next program went with the feature. Their cases are now 
 ## What is left
 
 - One program that runs two simulations of one name, or restarts one in a worker, makes the calls of one that connects for each output. It must name its runs. So must a script under one `tidepool run`.
+- Ranks that `exec` a second simulation can mix a step if some had not opened the first: their seats are free. The others are refused, so the job fails.
 - A roster of over 16,384 ranks loses seats in a handover. Such a launch is then not failed by its ranks, and only directness keeps programs apart.
 - A disputed label is not kept for a step that is published from a parked ledger, nor once the run is closed. Only the latest is kept.

@@ -76,7 +76,7 @@ Result<> add_runs_named(const std::string& run, const std::string& path, std::se
   return unlisted || !runs.empty() ? Result<>() : fail(unlisted.error());
 }
 
-Result<> check_run(const OpenedRun& opened) {
+Result<> check_run(const OpenedRun& opened, const std::string& jobs_run) {
   const Result<PoolFile> pool = read_pool_file(opened.pool_file);
   if (!pool) return fail(Code::kUnavailable, "{}", pool.error().message);
   const Result<RunStatus> status = AdminClient(*pool).run_statuses({opened.run}).front();
@@ -85,7 +85,7 @@ Result<> check_run(const OpenedRun& opened) {
     return fail(Code::kUnavailable, "cannot check that {} is published: {}", to_string(opened.run),
                 status.error().message);
   }
-  if (!status->closed) return check_ended_job(opened.pool_file, *pool, status->declaration);
+  if (!status->closed) return check_ended_job(opened.pool_file, *pool, status->declaration, jobs_run);
   if (status->open_step_count == status->complete_steps.value_or(0)) return {};
   return fail(Code::kInvalid, "{} has been closed before its step {} was published", to_string(opened.run),
               status->declaration.step_number(status->published));
@@ -101,9 +101,13 @@ int judge(const Options& options, const std::string& run, const std::vector<Open
   } else if (runs.empty() && options.pool.empty()) {
     say("no process on this machine has opened a run, so nothing was checked. For other machines, pass "
         "--pool");
+  } else if (runs.empty()) {
+    say(fmt::format(
+        "no process on this machine has opened a run, and the pool has none named {}, so nothing was checked",
+        run));
   }
   for (const OpenedRun& opened : runs) {
-    const Result<> checked = check_run(opened);
+    const Result<> checked = check_run(opened, run);
     if (checked) continue;
     say(checked.error().message);
     status =

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <cstdio>
 #include <fstream>
 #include <iterator>
 
@@ -21,6 +22,11 @@ std::string batch_job(const Surroundings& surroundings) {
   return job.empty() ? "" : fmt::format("{:x}", checksum(bytes_of(job)));
 }
 
+// Rather than made by srun or salloc, which stay with the command that called them.
+bool is_submitted(const Surroundings& surroundings) {
+  return surroundings.text("ENVIRONMENT") == "BATCH" || surroundings.has_any({"PBS_JOBID", "LSB_JOBID"});
+}
+
 }  // namespace
 
 std::map<std::string, std::string> job_variables(const std::string& run, const std::filesystem::path& notes,
@@ -36,19 +42,22 @@ GivenRun given_run(const Surroundings& surroundings) {
   const std::string run = job.substr(0, at);
   const std::string its_batch = job.substr(at + 1);
   const std::string own_batch = batch_job(surroundings);
-  if (!its_batch.empty() && !own_batch.empty() && its_batch != own_batch) return {named == run ? "" : named};
+  const bool is_in_another = !own_batch.empty() && its_batch != own_batch;
+  if (is_in_another && (!its_batch.empty() || is_submitted(surroundings))) return {named == run ? "" : named};
   return {named.empty() ? run : named, true};
 }
 
 // A note appears whole, since other ranks go on once it is there.
-void note_opened_run(const OpenedRun& opened, const Surroundings& surroundings) {
+bool note_opened_run(const OpenedRun& opened, const Surroundings& surroundings) {
   const std::filesystem::path notes = surroundings.text(kNotesVariable);
   const std::string bytes = serialize(opened);
   const std::filesystem::path note = notes / fmt::format("{:016x}", checksum(bytes_of(bytes)));
   std::error_code ignored;
-  if (notes.empty() || std::filesystem::exists(note, ignored)) return;
+  if (!notes.empty() && std::filesystem::exists(note, ignored)) return true;
   const std::filesystem::path draft = notes / fmt::format("{:x}-{}.draft", surroundings.process, gettid());
-  if (std::ofstream(draft) << bytes << std::flush) std::filesystem::rename(draft, note, ignored);
+  const bool is_noted = !notes.empty() && std::ofstream(draft) << bytes << std::flush &&
+                        std::rename(draft.c_str(), note.c_str()) == 0;
+  return is_noted || surroundings.text(kJobVariable).starts_with(opened.run.run + '@');
 }
 
 std::vector<OpenedRun> read_opened_runs(const std::filesystem::path& notes) {

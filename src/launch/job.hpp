@@ -30,7 +30,8 @@ struct OpenedRun {
   MSGPACK_DEFINE(pool_file, run)
 };
 // For a process that has a judge. It has an effect only where the folder for notes can be seen.
-void note_opened_run(const OpenedRun& opened, const Surroundings& surroundings);
+// False if the judge cannot find the run, by the note or by the job's name.
+bool note_opened_run(const OpenedRun& opened, const Surroundings& surroundings);
 std::vector<OpenedRun> read_opened_runs(const std::filesystem::path& notes);
 
 }  // namespace tp

@@ -46,7 +46,8 @@ struct Launch {
   bool is_worker = false;    // Of a rank's program, which may start another.
   bool has_judge = false;    // `tidepool run` will check the run once the job has ended.
 
-  bool is_judge = false;  // It is that check: no writer of the job is left.
+  bool is_judge = false;             // It is that check: no writer of the job is left.
+  bool may_have_other_jobs = false;  // For a judge: the run does not have the job's own name.
 
   // No other process can write to its run.
   [[nodiscard]] bool is_alone() const { return seat && seat->count == 1; }

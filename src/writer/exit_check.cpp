@@ -26,9 +26,11 @@ Result<> check_at_exit() {
 }
 
 Result<> check_ended_job(const std::filesystem::path& path, const PoolFile& pool,
-                         const Declaration& declaration) {
+                         const Declaration& declaration, const std::string& jobs_run) {
   Writer writer(path, pool, {.sharing = std::nullopt});
-  const Result<Writer::Run*> run = writer.open(declaration, {.run = declaration.id.run, .is_judge = true});
+  const std::string& name = declaration.id.run;
+  const Result<Writer::Run*> run =
+      writer.open(declaration, {.run = name, .is_judge = true, .may_have_other_jobs = name != jobs_run});
   return run ? writer.close(kNoLimit) : fail(run.error());
 }
 

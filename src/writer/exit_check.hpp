@@ -13,6 +13,6 @@ Result<> check_at_exit();
 // For an open run whose job has ended. It waits while the pool publishes the complete steps. kInvalid if a
 // step cannot be published.
 Result<> check_ended_job(const std::filesystem::path& path, const PoolFile& pool,
-                         const Declaration& declaration);
+                         const Declaration& declaration, const std::string& jobs_run);
 
 }  // namespace tp

@@ -240,11 +240,14 @@ void Watch::judge(const CheckRun& question, const RunProgress& progress, Instant
 void Watch::judge_remark(const StepRemark& remark) {
   if (remarked_ || remark.message.empty()) return;
   const auto process = presence_->lock();
-  if (remark.step < process->begin || remark.step >= process->end) return;
+  if (!launch_.is_judge && (remark.step < process->begin || remark.step >= process->end)) return;
   if (std::exchange(process->remarked, remark.step) == remark.step) return;
   remarked_ = true;
-  found({Code::kInvalid, fmt::format("in step {} of {}, {}", declaration_.step_number(remark.step),
-                                     to_string(declaration_.id), remark.message)});
+  std::string text = fmt::format("in step {} of {}, {}", declaration_.step_number(remark.step),
+                                 to_string(declaration_.id), remark.message);
+  // The step is published, and the job may have handled the error.
+  if (launch_.is_judge) return notices_.push_back(std::move(text));
+  found({Code::kInvalid, std::move(text)});
 }
 
 void Watch::judge_blockage(Blockage& blockage, const RunProgress& progress, Instant now) {

@@ -96,6 +96,12 @@ void Watch::judge_leaving(const RunProgress& progress) {
   if (settled() || progress.state == State::kAsleep) return;
   if (progress.state != State::kOpen) return note_checked();
   const bool has_gap = progress.has_gap();
+  if (has_gap && launch_.may_have_other_jobs && progress.roll.present > 0) {
+    notices_.push_back(describe_gap(declaration_, progress) +
+                       ". A writer that has not closed the run may yet send the rest");
+    note_checked();
+    return hang_up();
+  }
   if (has_gap && (launch_.is_judge || (launch_.seat && leave_.is_done && progress.roll.is_over)))
     return fail_leaving(gap_error(declaration_, launch_, progress));
 

@@ -66,7 +66,7 @@ Result<Writer::Run*> Writer::open(Declaration declaration, Launch launch) {
       [&](auto done) { connection_.open(*checked, deadline - now(), done); });
   if (!opened) return fail(opened.error());
   checked->id.uid = opened->uid;
-  if (launch.has_judge) note_opened_run({path_, checked->id}, {});
+  if (launch.has_judge) launch.has_judge = note_opened_run({path_, checked->id}, {});
   Lock lock(mutex_);
   const auto known = std::ranges::find(runs_, checked->id, [](const Run& run) { return run.declaration.id; });
   Run& run = known != runs_.end()

@@ -196,6 +196,16 @@ TEST(Launcher, AJobOfTidepoolRunHasItsNameButOneThatItSubmitsDoesNot) {
   EXPECT_EQ(std::tuple(next.run, next.has_judge), std::tuple("78.p000000000001.0", false));
 }
 
+TEST(Launcher, FromALoginNodeItsNameGoesToSrunButToNoBatchJob) {
+  const std::map<std::string, std::string> given = job_variables("fresh", "/notes", with({}));
+  Variables passed;
+  for (const auto& [name, value] : given) passed[name] = value.c_str();
+  EXPECT_EQ(choose_run(nullptr, with(kStep + passed))->run, "fresh");
+  for (const Variables& job :
+       {kJob + Variables{{"ENVIRONMENT", "BATCH"}}, Variables{{"PBS_JOBID", "5.head"}}})
+    EXPECT_THAT(choose_run(nullptr, with(passed + job))->run, HasSubstr("p000000000001"));
+}
+
 TEST(Launcher, ARankThatCannotSeeItsLauncherMustNameTheRun) {
   const Surroundings contained = with({{"MPI_LOCALNRANKS", "4"}, {"PMI_SIZE", "8"}});
   EXPECT_THAT(choose_run(nullptr, contained).error().message, HasSubstr("TIDEPOOL_RUN"));

@@ -10,7 +10,7 @@ import pytest
 import tidepool
 from support.build import TIDEPOOL, run_program
 from support.launchers import MPICH, OPEN_MPI
-from writer.ranks import (assert_quiet, assert_told, command, environment, judged, launch, run,
+from writer.ranks import (assert_quiet, assert_told, command, environment, judged, launch, run, slow_rank,
                           through_ssh)
 
 
@@ -90,6 +90,27 @@ def test_it_asks_the_pool_for_the_runs_of_other_machines(make_pool):
     text = f"""sys.argv[1] = "{token}"; {text}; pool.close()
 while tidepool.results("{pool.store}")["jet"].state() != "idle": time.sleep(0.1)"""
     assert_told(run(pool, "jet", text, under=judged(elsewhere, "--pool", token)), "step 0 of jet/.*block 1")
+
+
+def test_a_run_that_it_cannot_find_does_not_end_in_silence(shared_pool):
+    """The rank cannot see its folder, and names its own run."""
+    elsewhere = judged(["env", "TIDEPOOL_JOB_NOTES=/nowhere"], "--pool", shared_pool.file)
+    said = run(shared_pool, "unfound", "start(2, run='r'); put([0], 0)", under=elsewhere).stderr
+    assert "nothing was checked" in said and "block 1" in said
+
+
+def test_a_job_is_not_failed_for_the_block_of_another_that_has_the_run_open(shared_pool):
+    opening = "start(2, run='r'); "
+    with slow_rank(shared_pool, "coupled", opening + "pause(); put([0], 1)", judged(), RANK=0):
+        first = run(shared_pool, "coupled", opening + "put([0], 0)", under=judged())
+        assert first.returncode == 0 and "block 1" in first.stderr, first.stderr
+    assert steps(shared_pool, "coupled") == [[0]]
+
+
+def test_it_names_a_disputed_label_that_no_rank_has_waited_for(shared_pool):
+    text = "start(2); put([0], 0, time=0); put([0], 1, time=1)\ntry: sim.flush()\nfinally: os._exit(0)"
+    ended = run(shared_pool, "disputed", text, under=judged())
+    assert ended.returncode == 0 and "disagree on the time" in ended.stderr, ended.stderr
 
 
 def test_a_job_may_close_or_delete_its_run(shared_pool):

@@ -155,6 +155,12 @@ def test_a_container_in_a_job_that_a_task_has_submitted_is_refused(site):
     assert not (site.pool.store / "refused").exists()
 
 
+def test_batch_jobs_that_tidepool_run_submits_from_a_login_node_do_not_share_its_run(site):
+    site.script("each", "[ $SLURM_ARRAY_TASK_ID = 0 ] && set 1 half || set 2; srun -n4 ./task arrayed 4 $*")
+    site.submit("tidepool run -- sbatch -n4 --array=0-1%1 ./each")
+    assert site.values("arrayed") == APART
+
+
 def test_the_parts_of_a_heterogeneous_step_share_a_run(site):
     task = "./task parts 4 1"
     site.submit(f"salloc -N2 -n8 --ntasks-per-node=4 srun -N1 -n2 {task} : -N1 -n2 {task}")
