@@ -68,6 +68,19 @@ def test_a_late_step_gets_in_though_later_ones_have_filled_the_disk_of_the_store
                               BLOCK)
 
 
+def test_a_run_that_was_parked_before_the_store_filled_is_closed_and_deleted(disk, make_pool):
+    pool = make_pool(3, "--store", disk / "store")
+    with leaving_gaps(pool) as client:
+        run = open_noise(client)
+        save_step(run, 0)
+        save_step(run, 1, BLOCKS - 1)
+    pool.down()
+    for number, command in enumerate([["up"], ["close", "large"], ["rm", "large", "--all"]]):
+        fill(disk / f"other{number}")
+        assert "no write" not in pool.run(*command).stderr
+    assert not list(disk.glob("store/large/0/steps/*/*")) and (disk / "store/large/0/deleted").exists()
+
+
 def test_a_run_that_moves_needs_none_and_one_that_has_ended_leaves_none(make_pool):
     pool = make_pool(3)
     with tidepool.connect(str(pool.file)) as client:

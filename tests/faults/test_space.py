@@ -279,8 +279,9 @@ def test_ballast_is_a_few_steps_though_blocks_differ_in_size(small_store, make_p
             for block in range(0 if step else 1, 64):
                 run.put(step, "tiny", block=block, start=(block,), data=np.int8([1]))
             run.flush(timeout=20)
-        wait_until(lambda: step_ballast(small_store / "store"), what="ballast")
-        assert step_ballast(small_store / "store") < 4 * BLOCK.nbytes
+        last = small_store / "store/large/0/steps/000000000013"
+        wait_until(lambda: disk_use(last, "*.pack") > BLOCK.nbytes / 2, what="the last step's large block")
+        assert 0 < step_ballast(small_store / "store") < 4 * BLOCK.nbytes
 
 
 def test_freed_room_goes_to_a_run_that_can_publish_and_not_to_one_with_a_gap(small_store, make_pool):
