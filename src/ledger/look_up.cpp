@@ -98,9 +98,9 @@ Task<Result<>> check_ours(Node& node, Members& members, RunId run, Epoch stored)
 
 Task<Result<>> disown(Node& node, RunId run, Error why) {
   if (const RunRef hint = node.directory.hint(run)) {
-    spdlog::warn("{} leaves the pool: {}", to_string(run), why.message);
     const Result<> removed = co_await remove_hint(node, hint);
     if (!removed) co_return removed;
+    spdlog::warn("{} leaves the pool: {}", to_string(run), why.message);
   }
   node.directory.forget(run);
   co_return fail(std::move(why));
