@@ -17,10 +17,9 @@ class RemovedRuns {
   }
 
   // What to tell a sender of a run that this helper's copy of etcd lacks. `unknown` has it try again.
-  [[nodiscard]] Error refusal(const RunId& run, Error unknown, Instant now) const {
+  [[nodiscard]] Error refusal(const RunId& run, const Error& unknown, Instant now) const {
     const auto found = found_.find(run);
-    return found != found_.end() && now <= found->second.first + kLasts ? found->second.second
-                                                                        : std::move(unknown);
+    return found != found_.end() && now <= found->second.first + kLasts ? found->second.second : unknown;
   }
 
  private:
