@@ -68,9 +68,14 @@ typedef enum tidepool_results_state {
 TIDEPOOL_API tidepool_status tidepool_results_run_state(const tidepool_results_run* run,
                                                         tidepool_results_state* state);
 /* Waits for the first published step whose number is at least `from`. TIDEPOOL_CLOSED if the run has ended
- * without one, and TIDEPOOL_TIMEOUT if there is none in time. */
+ * without one, and TIDEPOOL_TIMEOUT if there is none in time. If the store hangs, that comes 2 s late, and a
+ * thread stays behind until the store's request has ended. */
 TIDEPOOL_API tidepool_status tidepool_results_run_wait(const tidepool_results_run* run, int64_t from,
                                                        uint32_t timeout_ms, int64_t* step);
+/* The same, but it sees each request to its end, however long that takes. For a loop of short waits, in which
+ * the call above would never get the answer of a slow store. */
+TIDEPOOL_API tidepool_status tidepool_results_run_poll(const tidepool_results_run* run, int64_t from,
+                                                       uint32_t period_ms, int64_t* step);
 
 /* TIDEPOOL_NOT_FOUND if the step is not declared, not published yet, or deleted. */
 TIDEPOOL_API tidepool_status tidepool_results_step_open(const tidepool_results_run* run, int64_t step,

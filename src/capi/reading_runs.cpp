@@ -1,4 +1,7 @@
 // The calls of <tidepool/results.h> on a store and its runs.
+#include <future>
+#include <thread>
+
 #include "capi/reading.hpp"
 #include "reader/series.hpp"
 
@@ -7,6 +10,25 @@ using tp::capi::call;
 using tp::capi::hand_out;
 
 namespace {
+
+// Run::wait(), left behind on a thread of its own if the store keeps it past its time.
+Result<int64_t> wait_on_time(const tp::Run& run, int64_t from, std::chrono::milliseconds timeout) {
+  constexpr std::chrono::seconds kGrace{2};  // For the last look, or the only one.
+  std::packaged_task<Result<int64_t>()> wait([=] { return run.wait(from, timeout); });
+  std::future<Result<int64_t>> found = wait.get_future();
+  std::thread thread;
+  try {
+    thread = std::thread(std::move(wait));
+  } catch (const std::system_error&) {  // The process is at its limit of threads.
+    return run.wait(from, timeout);
+  }
+  if (found.wait_for(timeout + kGrace) == std::future_status::timeout) {
+    thread.detach();
+    return tp::fail(tp::Code::kTimeout, "the store did not answer in time");
+  }
+  thread.join();
+  return found.get();
+}
 
 // The pointers, then the characters that they point to.
 const char** hand_out_texts(const std::vector<std::string>& texts) {
@@ -150,7 +172,16 @@ tidepool_status tidepool_results_run_state(const tidepool_results_run* run, tide
 tidepool_status tidepool_results_run_wait(const tidepool_results_run* run, int64_t from, uint32_t timeout_ms,
                                           int64_t* step) {
   return call({run, step}, [&] {
-    return run->run.wait(from, std::chrono::milliseconds(timeout_ms)).map([&](int64_t found) {
+    return wait_on_time(run->run, from, std::chrono::milliseconds(timeout_ms)).map([&](int64_t found) {
+      *step = found;
+    });
+  });
+}
+
+tidepool_status tidepool_results_run_poll(const tidepool_results_run* run, int64_t from, uint32_t period_ms,
+                                          int64_t* step) {
+  return call({run, step}, [&] {
+    return run->run.wait(from, std::chrono::milliseconds(period_ms)).map([&](int64_t found) {
       *step = found;
     });
   });

@@ -77,7 +77,7 @@ class Watcher {
       const std::vector<RunBoard> runs = board_.runs_to_count();
       if (runs.empty()) continue;
       lock.unlock();
-      const Result<Reader> reader = Reader::open(store);
+      const Result<Reader> reader = Reader::open(store, /*throttling_limit=*/{});
       for (const RunBoard& run : runs) count(run, reader, stop);
       lock.lock();
     }
@@ -174,7 +174,7 @@ Result<> serve(const Options& options, const std::function<void(const std::strin
   // The store is opened for each request, so the page also starts while the store is away.
   Server server(Guard(*key, hosts),
                 {[&] { return watcher.show(pool_json); }, [&] { return watcher.show(metrics_text); },
-                 [&] { return Reader::open(pool->store); }});
+                 [&] { return Reader::open(pool->store, /*throttling_limit=*/{}); }});
   const Result<int> port = server.start(options.host, options.port);
   if (!port) return fail(port.error());
   const std::jthread counter([&](const std::stop_token& stop) { watcher.keep_counting(stop, pool->store); });

@@ -28,10 +28,10 @@ Result<std::string> store_location(const std::string& location) {
 
 }  // namespace
 
-Result<Reader> Reader::open(const std::string& location) {
+Result<Reader> Reader::open(const std::string& location, std::chrono::seconds throttling_limit) {
   const Result<std::string> resolved = store_location(location);
   if (!resolved) return fail(resolved.error());
-  Result<std::unique_ptr<Store>> store = open_store(*resolved, StoreAge::kMayBeCopy);
+  Result<std::unique_ptr<Store>> store = open_store(*resolved, StoreAge::kMayBeCopy, throttling_limit);
   if (!store) return fail(store.error());
   // A pool file's location is right, even if nothing is there yet.
   if (is_url(location)) {

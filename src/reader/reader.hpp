@@ -13,8 +13,9 @@ class Reader {
   explicit Reader(std::shared_ptr<Store> store, std::string location = {})
       : store_(std::move(store)), location_(std::move(location)) {}
   // `location` is a store as for open_store(), a pool file, or a pool's folder. kNotFound if it is absent,
-  // and kUnavailable if it is a folder that holds no store.
-  static Result<Reader> open(const std::string& location);
+  // and kUnavailable if it is a folder that holds no store. `throttling_limit` is open_store()'s.
+  static Result<Reader> open(const std::string& location,
+                             std::chrono::seconds throttling_limit = std::chrono::minutes(2));
 
   [[nodiscard]] Store& store() const { return *store_; }
   // The store's own location, which does not depend on the working folder.

@@ -15,10 +15,14 @@ namespace {
 constexpr std::string_view kShardsScheme = "shards://";
 constexpr size_t kMaxShards = 64;
 
-Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge age) {
+Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge age,
+                                           std::chrono::seconds throttling_limit) {
   if (location.starts_with(kS3Scheme)) {
     return parse_s3_location(location, process_environment)
-        .map(make_s3_store)
+        .map([&](S3Location bucket) {
+          bucket.throttling_limit = throttling_limit;
+          return make_s3_store(std::move(bucket));
+        })
         .map(make_agreeing_store)
         .map(spending_ballast);
   }
@@ -30,7 +34,8 @@ Result<std::unique_ptr<Store>> open_single(const std::string& location, StoreAge
   return open_posix_store(location, age).map(spending_ballast);
 }
 
-Result<std::unique_ptr<Store>> open_shards(std::string_view list, StoreAge age) {
+Result<std::unique_ptr<Store>> open_shards(std::string_view list, StoreAge age,
+                                           std::chrono::seconds throttling_limit) {
   const std::vector<std::string_view> locations = split_list(list, '|');
   if (locations.size() < 2 || locations.size() > kMaxShards) {
     return fail(Code::kInvalid, "shards:// needs 2 to {} stores with '|' between them, but has {}",
@@ -41,7 +46,7 @@ Result<std::unique_ptr<Store>> open_shards(std::string_view list, StoreAge age) 
     if (std::ranges::count(locations, location) > 1) {
       return fail(Code::kInvalid, "shard '{}' is listed twice", location);
     }
-    auto store = open_single(std::string(location), age);
+    auto store = open_single(std::string(location), age, throttling_limit);
     if (!store) return store;
     shards.push_back({std::string(location), std::move(*store)});
   }
@@ -50,10 +55,11 @@ Result<std::unique_ptr<Store>> open_shards(std::string_view list, StoreAge age) 
 
 }  // namespace
 
-Result<std::unique_ptr<Store>> open_store(const std::string& location, StoreAge age) {
+Result<std::unique_ptr<Store>> open_store(const std::string& location, StoreAge age,
+                                          std::chrono::seconds throttling_limit) {
   if (location.starts_with(kShardsScheme))
-    return open_shards(std::string_view(location).substr(kShardsScheme.size()), age);
-  auto store = open_single(location, age);
+    return open_shards(std::string_view(location).substr(kShardsScheme.size()), age, throttling_limit);
+  auto store = open_single(location, age, throttling_limit);
   if (!store) return store;
   if (auto whole = check_not_a_shard(**store, location); !whole) return fail(whole.error());
   return store;

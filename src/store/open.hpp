@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+
 #include "store/store.hpp"
 
 namespace tp {
@@ -13,7 +15,9 @@ enum class StoreAge : uint8_t {
 
 // `location` is a folder, "s3://BUCKET/PREFIX?endpoint=URL[,URL...]" with the usual AWS_* variables, or
 // "shards://LOCATION|LOCATION..." (docs/stores.md). Reads from the store, to see that it answers and is not
-// sharded in another way (kInvalid). Writes nothing.
-Result<std::unique_ptr<Store>> open_store(const std::string& location, StoreAge age = StoreAge::kMayBeNew);
+// sharded in another way (kInvalid). Writes nothing. For `throttling_limit` in each call, a server's request
+// to slow down does not count as a failure. That is for callers who have no retries of their own.
+Result<std::unique_ptr<Store>> open_store(const std::string& location, StoreAge age = StoreAge::kMayBeNew,
+                                          std::chrono::seconds throttling_limit = {});
 
 }  // namespace tp

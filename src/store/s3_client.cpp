@@ -11,6 +11,7 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kMaxRounds = 5;  // A round has as many attempts as there are gateways.
 constexpr int kSilencesPerCall = 3;
 constexpr int kFirstBackOffMs = 100;
+constexpr size_t kMaxDoublings = 5;
 constexpr size_t kMaxIdleConnections = 64;
 
 std::string error_part(const S3Response& response, const char* part) {
@@ -34,6 +35,10 @@ bool was_damaged_on_its_way(const S3Response& response) {
 // MinIO and Ceph answer 507 when their disks are full, and each has a code of its own for a quota.
 bool has_no_space(const S3Response& response) {
   return response.status == 507 || error_code_of(response).ends_with("QuotaExceeded");
+}
+
+bool is_throttling(const S3Response& response) {
+  return response.status == 429 || (response.status == 503 && error_code_of(response) == "SlowDown");
 }
 
 // 501 means a feature that the server lacks. A success counts here if it does not confirm what was asked.
@@ -69,12 +74,15 @@ S3Client::S3Client(S3Location location)
 Result<S3Response> S3Client::send(const S3Request& request,
                                   const std::function<bool(const S3Response&)>& settles) {
   const bool is_signed = !location_.access_key.empty();
-  const auto deadline = Clock::now() + kSilencesPerCall * location_.silence_limit;
+  const auto began = Clock::now();
+  auto deadline = began + kSilencesPerCall * location_.silence_limit;
+  size_t last_round = kMaxRounds;
   std::set<size_t> refusing;
   std::optional<Error> refusal;
   Error failure;
   for (size_t round = 1;; ++round) {
     std::set<size_t> tried;
+    bool throttled = false;
     while (const std::optional<size_t> gateway = choose(tried)) {
       tried.insert(*gateway);
       Result<S3Response> response = exchange(*gateway, request);
@@ -87,6 +95,7 @@ Result<S3Response> S3Client::send(const S3Request& request,
                                  fmt::format("{} answered {}", location_.endpoints[*gateway],
                                              describe(*response, is_signed))}
                          : response.error();
+      throttled |= response && is_throttling(*response);
       if (!response || is_passing_failure(*response)) {
         report(*gateway, false);
       } else {
@@ -96,7 +105,11 @@ Result<S3Response> S3Client::send(const S3Request& request,
       // In the first round every gateway gets its chance, however long the others took.
       if (round > 1 && Clock::now() >= deadline) break;
     }
-    if (refusal || round == kMaxRounds || Clock::now() >= deadline) return fail(refusal.value_or(failure));
+    if (throttled && Clock::now() - began < location_.throttling_limit) {  // The round does not count.
+      ++last_round;
+      deadline = Clock::now() + kSilencesPerCall * location_.silence_limit;
+    }
+    if (refusal || round == last_round || Clock::now() >= deadline) return fail(refusal.value_or(failure));
     back_off(round);
   }
 }
@@ -134,7 +147,7 @@ std::unique_ptr<S3Connection> S3Client::take_connection() {
 }
 
 void S3Client::back_off(size_t round) {
-  const int most_ms = kFirstBackOffMs << (round - 1);
+  const int most_ms = kFirstBackOffMs << std::min(round - 1, kMaxDoublings);
   std::unique_lock lock(mutex_);
   const std::chrono::milliseconds pause(std::uniform_int_distribution(most_ms / 2, most_ms)(random_));
   lock.unlock();

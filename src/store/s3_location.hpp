@@ -21,6 +21,7 @@ struct S3Location {
   std::string secret_key;
   std::string session_token;
   std::string ca_bundle;
+  std::chrono::seconds throttling_limit{};  // As for open_store().
 };
 
 // The value of an environment variable, or "".

@@ -2,6 +2,7 @@ import pytest
 
 import tidepool
 from reader.sample import write_store
+from support.bucket import serve_bucket
 
 
 @pytest.fixture(scope="module")
@@ -14,6 +15,16 @@ def store(tmp_path_factory):
 def own_store(tmp_path_factory):
     """A sample store that the test may change."""
     return write_store(tmp_path_factory.mktemp("store"))
+
+
+@pytest.fixture
+def bucket(store, monkeypatch):
+    """An S3 server with the run jet/again of the sample store."""
+    with serve_bucket(monkeypatch) as server:
+        server.socket.listen(64)
+        files = [path for path in (store / "jet/again").rglob("*") if path.is_file()]
+        server.objects.update({str(path.relative_to(store)): path.read_bytes() for path in files})
+        yield server
 
 
 @pytest.fixture

@@ -1,12 +1,7 @@
 """What the README lists as known issues of reading from S3."""
 
-import threading
-import time
-
 import pytest
 
-import tidepool
-from support.bucket import serve_bucket
 from support.build import BUILD, ROOT, run_program
 
 FORKING = """
@@ -39,15 +34,6 @@ class Shown(Exception):
     """The issue, and not a broken set-up."""
 
 
-@pytest.fixture
-def bucket(store, monkeypatch):
-    with serve_bucket(monkeypatch) as server:
-        server.socket.listen(64)
-        files = [path for path in (store / "jet/again").rglob("*") if path.is_file()]
-        server.objects.update({str(path.relative_to(store)): path.read_bytes() for path in files})
-        yield server
-
-
 @pytest.mark.xfail(raises=Shown, reason="OpenSSL has locks that no fork takes")
 def test_a_child_may_be_forked_during_the_first_requests(bucket, tmp_path):
     (tmp_path / "forking.c").write_text(FORKING)
@@ -58,16 +44,3 @@ def test_a_child_may_be_forked_during_the_first_requests(bucket, tmp_path):
         if status == 1:
             raise Shown
         assert status == 0
-
-
-@pytest.mark.xfail(strict=True, raises=Shown, reason="it looks at its deadline only between two requests")
-def test_a_wait_ends_on_time_though_the_server_hangs(bucket):
-    run = tidepool.results(bucket.location)["jet"]
-    awake = threading.Event()
-    bucket.before_answer = lambda method, key: awake.wait()
-    threading.Timer(5, awake.set).start()
-    began = time.monotonic()
-    with pytest.raises((TimeoutError, tidepool.Closed)):
-        run.wait(10**6, timeout=0.5)
-    if time.monotonic() - began > 4:
-        raise Shown

@@ -32,6 +32,8 @@ class _Bucket(http.server.BaseHTTPRequestHandler):
         self.answer(204)
 
     def do_GET(self):
+        if refusal := self.server.refusal_of_read(self.key()):
+            return self.answer(refusal[0], f"<Error><Code>{refusal[1]}</Code></Error>".encode())
         with self.server.lock:
             objects = dict(self.server.objects)
         query = dict(urllib.parse.parse_qsl(urllib.parse.urlsplit(self.path).query))
@@ -62,6 +64,7 @@ def serve_bucket(monkeypatch):
     It refuses writes while `full`, but for empty ones if it `takes_empty_files`, beyond a `quota` of bytes,
     and whenever `refuses(key)`. With its `lock` held, it calls `between(key)` after it has found a create's
     key free, and before it writes. Without the lock, it calls `before_answer(method, key)`.
+    A read fails with the status and code that `refusal_of_read(key)` gives, if any.
     """
     for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
         monkeypatch.setenv(name, "test")
@@ -71,6 +74,7 @@ def serve_bucket(monkeypatch):
         server.full, server.between = False, lambda key: None
         server.refuses, server.quota = lambda key: False, None
         server.takes_empty_files, server.before_answer = False, lambda method, key: None
+        server.refusal_of_read = lambda key: None
         server.location = f"s3://bucket?endpoint=http://127.0.0.1:{server.server_port}&timeout=120"
         threading.Thread(target=server.serve_forever).start()
         try:

@@ -1,17 +1,22 @@
 """<tidepool/results.h>, with Python's types. Each handle is freed with its object, and pickles by name."""
 
 import ctypes
+import functools
 import json
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from ctypes import byref, c_char_p, c_double, c_int, c_int64, c_size_t, c_uint, c_uint32, c_uint64, c_void_p
-from typing import Any
+from typing import Any, ParamSpec, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from .. import errors
 from .._library import Status, c_string, check, function, last_error
+from ._abandoning import abandonable
+
+_Args = ParamSpec("_Args")
+_T = TypeVar("_T")
 
 
 class Missing(errors.NotFound, KeyError):
@@ -49,7 +54,7 @@ _run_json = _bind("run_json", _P, _P)
 _run_steps = _bind("run_steps", _P, _P, _P)
 _run_ended = _bind("run_ended", _P, _P)
 _run_state = _bind("run_state", _P, _P)
-_run_wait = _bind("run_wait", _P, c_int64, c_uint32, _P)
+_run_poll = _bind("run_poll", _P, c_int64, c_uint32, _P)
 _step_open = _bind("step_open", _P, c_int64, _P)
 _step_json = _bind("step_json", _P, _P)
 _step_read = _bind("step_read_components", _P, c_char_p, _P, _P, _P, _P, c_size_t, _P, c_size_t, c_uint)
@@ -92,24 +97,40 @@ def _json(call: Any, *args: Any) -> Any:
         _free(text)
 
 
+def _asks_store(method: Callable[_Args, _T]) -> Callable[_Args, _T]:
+    """If one of the arguments is a handle on a server, the call can be left behind, and keeps them alive."""
+    @functools.wraps(method)
+    def call(*args: _Args.args, **options: _Args.kwargs) -> _T:
+        if any(getattr(arg, "is_remote", False) for arg in args):
+            return abandonable(lambda: method(*args, **options))
+        return method(*args, **options)
+
+    return call
+
+
 class StoreHandle:
     def __init__(self, location: str):
-        self.pointer = _handle(self, _close, _open, location)
+        self.pointer = abandonable(lambda: _handle(self, _close, _open, location))
         self.location: str = _location(self.pointer).decode(errors="surrogateescape")
+        self.is_remote = "s3://" in self.location
 
     def __reduce__(self) -> tuple[Any, ...]:
         return StoreHandle, (self.location,)
 
+    @_asks_store
     def simulations(self) -> list[str]:
         return [name.decode(errors="replace") for name in _arrays([c_char_p], _simulations, self.pointer)[0]]
 
+    @_asks_store
     def runs(self, name: str) -> list[str]:
         return [run.decode() for run in _arrays([c_char_p], _runs, self.pointer, name)[0]]
 
+    @_asks_store
     def timeline(self, name: str) -> dict[int, str]:
         runs, steps = _arrays([c_char_p, c_int64], _timeline, self.pointer, name)
         return {step: run.decode() for step, run in zip(steps, runs)}
 
+    @_asks_store
     def dataset(self, name: str, run: str | None, timeline: bool) -> Any:
         return _json(_dataset_json, self.pointer, name, run, timeline)
 
@@ -117,8 +138,10 @@ class StoreHandle:
 class RunHandle:
     """The run that is named, or the newest. With `source_of`, the one that gives the timeline that step."""
 
+    @_asks_store
     def __init__(self, store: StoreHandle, name: str, run: str | None = None, source_of: int | None = None):
         self.store = store
+        self.is_remote = store.is_remote
         if source_of is None:
             self.pointer = _handle(self, _run_close, _run_open, store.pointer, name, run)
         else:
@@ -128,24 +151,30 @@ class RunHandle:
     def __reduce__(self) -> tuple[Any, ...]:
         return RunHandle, (self.store, self.declared["name"], self.declared["run"])
 
+    @_asks_store
     def steps(self) -> list[int]:
         return list(_arrays([c_int64], _run_steps, self.pointer)[0])
 
+    @_asks_store
     def ended(self) -> bool:
         return bool(_out(c_int, _run_ended, self.pointer))
 
+    @_asks_store
     def state(self) -> str:
         return ("open", "idle", "finished", "closed")[int(_out(c_int, _run_state, self.pointer))]
 
-    def wait(self, first: int, timeout_ms: int) -> int:
-        return int(_out(c_int64, _run_wait, self.pointer, first, timeout_ms))
+    @_asks_store
+    def poll(self, first: int, period_ms: int) -> int:
+        return int(_out(c_int64, _run_poll, self.pointer, first, period_ms))
 
 
 class StepHandle:
+    @_asks_store
     def __init__(self, run: RunHandle, number: int):
         if number not in STEP_NUMBERS:
             raise Missing(f"step {number} is not published")
         self.run = run
+        self.is_remote = run.is_remote
         self.number = number
         self.pointer = _handle(self, _step_close, _step_open, run.pointer, number)
 
@@ -155,6 +184,7 @@ class StepHandle:
     def describe(self) -> Any:
         return _json(_step_json, self.pointer)
 
+    @_asks_store
     def read(self, field: str, cells: Sequence[range], threads: int = 0,
              into: NDArray[Any] | None = None) -> NDArray[Any]:
         """`cells` has an ascending range for each dimension, and may have one more for the components.
@@ -175,5 +205,6 @@ class StepHandle:
     def quantile(self, field: str, probability: float) -> float:
         return float(_out(c_double, _step_quantile, self.pointer, field, probability))
 
+    @_asks_store
     def attachment(self, field: str, name: str) -> bytes:
         return bytes(_arrays([ctypes.c_char], _step_attachment, self.pointer, field, name)[0])

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from .. import errors
+from ._abandoning import time_limit
 from ._indexing import step_number
 from ._native import STEP_NUMBERS, Missing, RunHandle, StepHandle
 from ._series import Series, idle_check, polls
@@ -49,9 +50,10 @@ class Run(Series):
 
         Raises Closed if the run ends without one, and Timeout after `timeout` seconds.
         """
-        if step is None:
-            step = max(self.steps(), default=self.first_step - 1) + 1
-        return self._wait(step, timeout, until_idle=False)
+        with time_limit(timeout):
+            if step is None:
+                step = max(self.steps(), default=self.first_step - 1) + 1
+            return self._wait(step, timeout, until_idle=False)
 
     def follow(self, start: int | None = None, timeout: float | None = None, *,
                until_idle: bool = False) -> Iterator[Step]:
@@ -63,7 +65,8 @@ class Run(Series):
         first = self.first_step if start is None else start
         while True:
             try:
-                step = self._wait(first, timeout, until_idle)
+                with time_limit(timeout):
+                    step = self._wait(first, timeout, until_idle)
             except errors.Closed:
                 return
             yield step
@@ -79,7 +82,7 @@ class Run(Series):
             idle = until_idle and is_idle()
             # Missing: the step was deleted between being seen and being opened.
             with contextlib.suppress(errors.Timeout, Missing):
-                return self[self._handle.wait(first, math.ceil(seconds * 1000))]
+                return self[self._handle.poll(first, math.ceil(seconds * 1000))]
             if idle:
                 raise errors.Closed(f"run {self.run!r} of {self.name!r} is idle")
 

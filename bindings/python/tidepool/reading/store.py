@@ -4,6 +4,7 @@ import os
 import time
 from collections.abc import Iterator, Mapping
 
+from ._abandoning import time_limit
 from ._native import Missing, RunHandle, StoreHandle
 from ._series import polls
 from .run import Run
@@ -37,9 +38,10 @@ class Results(Mapping[str, Run]):
     def wait(self, name: str, timeout: float | None = None) -> Run:
         """`self[name]`, once the simulation has been declared. Raises Timeout after `timeout` seconds."""
         waits = polls(timeout, f"simulation {name!r}")
-        while name not in self:
-            time.sleep(next(waits))
-        return self[name]
+        with time_limit(timeout):
+            while name not in self:
+                time.sleep(next(waits))
+            return self[name]
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._store.simulations())

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Iterator
 
+from ._abandoning import time_limit
 from ._indexing import step_number
 from ._native import STEP_NUMBERS, Missing, RunHandle, StepHandle, StoreHandle
 from ._series import Series, idle_check, polls
@@ -47,20 +48,22 @@ class Timeline(Series):
         seen: set[tuple[int, str]] = set()
         is_idle = idle_check(self.state)
         while True:
-            for seconds in polls(timeout, f"a step of {self.name!r}"):
-                # In this order, so that a step published just before the close is not missed.
-                ended = RunHandle(self._store, self.name, None).ended() or (until_idle and is_idle())
-                fresh = [source for source in self.sources().items()
-                         if source not in seen and (start is None or source[0] >= start)]
-                if fresh or ended:
-                    break
-                time.sleep(seconds)
+            with time_limit(timeout):
+                for seconds in polls(timeout, f"a step of {self.name!r}"):
+                    # In this order, so that a step published just before the close is not missed.
+                    ended = RunHandle(self._store, self.name, None).ended() or (until_idle and is_idle())
+                    fresh = [source for source in self.sources().items()
+                             if source not in seen and (start is None or source[0] >= start)]
+                    if fresh or ended:
+                        break
+                    time.sleep(seconds)
             if not fresh:
                 return
             seen.update(fresh)
             for number, run in fresh:
                 try:
-                    step = Step(StepHandle(RunHandle(self._store, self.name, run), number))
+                    with time_limit(timeout):
+                        step = Step(StepHandle(RunHandle(self._store, self.name, run), number))
                 except Missing:  # Deleted since the listing.
                     continue
                 yield step
