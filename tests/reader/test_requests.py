@@ -60,7 +60,7 @@ def bucket(store, tmp_path_factory):
     for run in range(299):
         (folder / f"bucket/store/jet/{run}").symlink_to(store / "jet/first")
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), FolderAsBucket) as server:
-        server.folder = folder
+        server.folder, server.asked = folder, []
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()
