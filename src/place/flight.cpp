@@ -65,16 +65,15 @@ double Flight::allowance() const {
   return has_arrived() ? 1 + static_cast<double>(size_) / static_cast<double>(kLongSyncBytes) : 1;
 }
 
-// A faulty helper costs all of this wait. So size alone adds at most kMostLate to it, or doubles it. Only
-// what other helpers take for as many bytes can add more.
-Duration Flight::stretched(Duration wait, Duration usual_receipt) const {
-  const Duration others_take = from_seconds(to_seconds(usual_receipt) * allowance());
-  return std::min(from_seconds(to_seconds(wait) * allowance()),
-                  wait + std::max({wait, kMostLate, others_take}));
+// A faulty helper costs all of this wait. So size alone adds at most kMostLate to it, and only what other
+// helpers take for as many bytes can add more.
+Duration Flight::stretched(Duration wait, Duration usual_long_receipt) const {
+  const Duration others_take = from_seconds(to_seconds(usual_long_receipt) * allowance());
+  return std::min(from_seconds(to_seconds(wait) * allowance()), wait + std::max(kMostLate, others_take));
 }
 
-Instant Flight::due(Duration late_after, Duration usual_receipt) const {
-  return waits_since() + stretched(late_after, usual_receipt);
+Instant Flight::due(Duration late_after, Duration usual_long_receipt) const {
+  return waits_since() + stretched(late_after, usual_long_receipt);
 }
 
 bool Flight::crawls(Duration late_after, Duration usual, Instant now) const {
@@ -85,9 +84,10 @@ bool Flight::crawls(Duration late_after, Duration usual, Instant now) const {
 }
 
 // The helper may have to hedge the second copy itself, which takes up to kMostLate.
-bool Flight::lingers(Duration late_after, Duration usual, Duration usual_receipt, Instant now) const {
-  if (!has_arrived() || now - arrival() < stretched(late_after / 2, usual_receipt)) return false;
-  return now - *granted_ - 2 * usual > stretched(kMostLate + 2 * usual_receipt, usual_receipt);
+bool Flight::lingers(Duration late_after, Duration usual, Duration usual_receipt, Duration usual_long_receipt,
+                     Instant now) const {
+  if (!has_arrived() || now - arrival() < stretched(late_after / 2, usual_long_receipt)) return false;
+  return now - *granted_ - 2 * usual > stretched(kMostLate + 2 * usual_receipt, usual_long_receipt);
 }
 
 std::optional<Duration> Flight::wait_for_receipt(Instant now) const {

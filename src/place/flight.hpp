@@ -39,14 +39,15 @@ class Flight {
   // The helper has granted credit, and has so many bytes.
   std::optional<Delivery> note_arrived(uint64_t bytes, Instant now);
 
-  // When the helper is late with the credit, the oldest part or the receipt. Others take `usual_receipt`,
-  // as wait_for_receipt() gives it.
-  [[nodiscard]] Instant due(Duration late_after, Duration usual_receipt = 0ms) const;
+  // When the helper is late with the credit, the oldest part or the receipt. `usual_long_receipt` is
+  // the wait_for_receipt() of others' pieces of over kLongSyncBytes. Small ones show only a sync's latency.
+  [[nodiscard]] Instant due(Duration late_after, Duration usual_long_receipt = 0ms) const;
   // True if it makes headway, but the rest would take too long. Others take `usual` for as many bytes.
   [[nodiscard]] bool crawls(Duration late_after, Duration usual, Instant now) const;
   // True if it has arrived, and the receipt is late whatever headway the helper reports: a helper on a slow
   // link makes headway with the second copy for seconds. Others take `usual`, and then `usual_receipt`.
-  [[nodiscard]] bool lingers(Duration late_after, Duration usual, Duration usual_receipt, Instant now) const;
+  [[nodiscard]] bool lingers(Duration late_after, Duration usual, Duration usual_receipt,
+                             Duration usual_long_receipt, Instant now) const;
   // Since it arrived, and scaled as the other waits are.
   [[nodiscard]] std::optional<Duration> wait_for_receipt(Instant now) const;
   // The longest of those waits, up to now.
@@ -62,7 +63,7 @@ class Flight {
   [[nodiscard]] Instant waits_since() const { return parts_.empty() ? heard_ : parts_.front().second; }
   [[nodiscard]] Instant arrival() const { return goes_with_offer() ? began_ : *granted_ + on_its_way_; }
   [[nodiscard]] double allowance() const;
-  [[nodiscard]] Duration stretched(Duration wait, Duration usual_receipt) const;
+  [[nodiscard]] Duration stretched(Duration wait, Duration usual_long_receipt) const;
 
   const Buffers& bytes_;
   uint64_t size_;

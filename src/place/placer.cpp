@@ -362,8 +362,10 @@ void Placer::note_speed(Copy& copy) {
     routes_.note_wait(Routes::Wait::kArrival, copy.to, *wait, now);
   if (const std::optional<double> pace = copy.flight.seconds_per_byte(now))
     routes_.note_pace(copy.to, *pace, now);
-  if (const std::optional<Duration> wait = copy.flight.wait_for_receipt(now))
+  if (const std::optional<Duration> wait = copy.flight.wait_for_receipt(now)) {
     routes_.note_wait(Routes::Wait::kReceipt, copy.to, *wait, now);
+    if (copy.job.size > kLongSyncBytes) routes_.note_wait(Routes::Wait::kLongReceipt, copy.to, *wait, now);
+  }
 }
 
 // A piece that has been late twice gets twice as long each time, so it gets through however slow the link.
@@ -411,9 +413,9 @@ void Placer::check(uint64_t number) {
   const Duration limit = late_after(copy);
   const Duration usual = routes_.usual_time(job.size, copy.to, now);
   const Duration usual_receipt = routes_.usual_wait(Routes::Wait::kReceipt, copy.to, now);
-  const bool is_late = now >= copy.flight.due(limit, usual_receipt) ||
-                       copy.flight.crawls(limit, usual, now) ||
-                       copy.flight.lingers(limit, usual, usual_receipt, now);
+  const Duration usual_long = routes_.usual_wait(Routes::Wait::kLongReceipt, copy.to, now);
+  const bool is_late = now >= copy.flight.due(limit, usual_long) || copy.flight.crawls(limit, usual, now) ||
+                       copy.flight.lingers(limit, usual, usual_receipt, usual_long, now);
   // A process that has itself been held up may not even have sent what it waits for.
   if (!is_late || (now - copy.check_at > kQueueSlack / 2 && !std::exchange(copy.excused, true)))
     return watch(number, copy);

@@ -6,8 +6,6 @@
 namespace tp {
 namespace {
 
-constexpr size_t kPace = 4;
-
 uint64_t hash_of(const ViewEntry& helper, uint64_t seed) { return checksum(bytes_of(helper.address), seed); }
 
 }  // namespace

@@ -21,7 +21,7 @@ size_t set_size(size_t blocks);
 class Routes {
  public:
   // Each kind is judged against its like.
-  enum class Wait : uint8_t { kBytes, kVotes, kReceipt, kArrival };
+  enum class Wait : uint8_t { kBytes, kVotes, kReceipt, kArrival, kLongReceipt };
 
   // The seed gives this sender its own order within each run's set.
   explicit Routes(uint64_t seed) : seed_(seed) {}
@@ -68,6 +68,7 @@ class Routes {
   [[nodiscard]] Duration usual_time(uint64_t bytes, const Address& helper, Instant now) const;
 
  private:
+  static constexpr size_t kPace = static_cast<size_t>(Wait::kLongReceipt) + 1;
   struct Sample {
     double seconds = 0;
     std::optional<Instant> taken;
@@ -78,7 +79,7 @@ class Routes {
     Instant busy_until;
     Instant rests_until;
     Duration rest{0};
-    std::array<Sample, 5> samples;  // The newest of each Wait, and then of its pace.
+    std::array<Sample, kPace + 1> samples;  // The newest of each Wait, and then of its pace.
   };
   struct Usual {
     double seconds = 0;

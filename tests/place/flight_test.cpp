@@ -77,12 +77,12 @@ TEST_F(LargeFlight, CrawlsOnlyIfOthersAreFaster) {
 
 TEST_F(LargeFlight, HeadwayDoesNotPutOffTheReceiptForEver) {
   arrive(kStart);
-  EXPECT_FALSE(flight.lingers(150ms, 10ms, 10ms, kStart + kMostLate));
+  EXPECT_FALSE(flight.lingers(150ms, 10ms, 10ms, 0ms, kStart + kMostLate));
   const Instant later = kStart + 1s;
   flight.note_arrived(flight.size(), later);
   EXPECT_GT(flight.due(150ms), later);
-  EXPECT_TRUE(flight.lingers(150ms, 10ms, 10ms, later));
-  EXPECT_FALSE(flight.lingers(150ms, 10ms, 1s, later));
+  EXPECT_TRUE(flight.lingers(150ms, 10ms, 10ms, 0ms, later));
+  EXPECT_FALSE(flight.lingers(150ms, 10ms, 1s, 0ms, later));
 }
 
 TEST(Flight, TheLargestPieceIsLateInASecondUnlessOthersTakeLongerForIt) {
@@ -91,11 +91,12 @@ TEST(Flight, TheLargestPieceIsLateInASecondUnlessOthersTakeLongerForIt) {
   flight.note_arrived(0, kStart);
   while (!flight.next_part(UINT64_MAX, kStart).empty()) flight.note_arrived(flight.sent(), kStart);
   EXPECT_EQ(flight.due(kMostLate, 10ms), kStart + 1s);
-  EXPECT_TRUE(flight.lingers(kMostLate, 0ms, 10ms, kStart + 1100ms));
+  EXPECT_TRUE(flight.lingers(kMostLate, 0ms, 10ms, 0ms, kStart + 1100ms));
+  EXPECT_TRUE(flight.lingers(kMostLate, 0ms, 250ms, 0ms, kStart + 1600ms));  // Small pieces' syncs are slow.
 
   const Duration others = flight.wait_for_receipt(kStart + 3s).value();
   EXPECT_GT(flight.due(kMostLate, others), kStart + 3s);
-  EXPECT_FALSE(flight.lingers(kMostLate, 0ms, others, kStart + 3s));
+  EXPECT_FALSE(flight.lingers(kMostLate, 0ms, others, others, kStart + 3s));
 }
 
 }  // namespace
