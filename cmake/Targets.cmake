@@ -38,5 +38,8 @@ function(tidepool_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  if(NOT name MATCHES "^(ledger|publish|writer)$")  # Their files use one name for different things.
+    tidepool_join_sources(${name}_test)
+  endif()
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unit TIMEOUT 600)
 endfunction()
