@@ -38,7 +38,9 @@ bool suffices(const Epoch& epoch, const Standings& standings) {
 bool needs_the_store(const Epoch& epoch, const MemberStates& states) {
   const auto is_intact = [](const auto& state) { return state && state->standing == Standing::kIntact; };
   if (std::cmp_greater_equal(std::ranges::count_if(states, is_intact), epoch.quorum())) return false;
-  const auto is_forgotten = [](const auto& state) { return state && state->standing == Standing::kForgotten; };
+  const auto is_forgotten = [](const auto& state) {
+    return state && state->standing == Standing::kForgotten;
+  };
   if (std::cmp_greater_equal(std::ranges::count_if(states, is_forgotten), epoch.quorum())) return true;
   const auto witness = std::ranges::find_if(states, is_intact);
   return witness == states.end() || std::ranges::any_of(states, [&](const auto& state) {

@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "fake/files.hpp"
+#include "format/samples.hpp"
 #include "ledger/judging.hpp"
 #include "ledger/left_runs.hpp"
-#include "format/samples.hpp"
 #include "store/claims.hpp"
 
 namespace tp {
@@ -13,7 +13,10 @@ namespace {
 
 class Chain : public testing::Test {
  protected:
-  Chain() { run.declaration.id = id; EXPECT_TRUE(declare_run(files, {run.declaration})); }
+  Chain() {
+    run.declaration.id = id;
+    EXPECT_TRUE(declare_run(files, {run.declaration}));
+  }
 
   Epoch next(EpochKind kind, const PoolName& pool) {
     Epoch epoch = successor_of(run.ledger, kind, false);

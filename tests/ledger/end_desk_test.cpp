@@ -18,7 +18,8 @@ struct Peer : testing::FakeNode {
 class EndDeskTest : public ::testing::Test {
  protected:
   EndDeskTest() {
-    RunEntry entry{.declaration = {.id = run}, .ledger = {.number = 1, .kind = EpochKind::kOpen, .id = config}};
+    RunEntry entry{.declaration = {.id = run},
+                   .ledger = {.number = 1, .kind = EpochKind::kOpen, .id = config}};
     for (size_t i = 0; i < kLedgerMembers; ++i)
       entry.ledger.members.push_back(peers.emplace_back(world, i).node.self);
     for (size_t i = 0; i < kLedgerMembers; ++i) {

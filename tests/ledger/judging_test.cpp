@@ -7,7 +7,8 @@
 namespace tp {
 namespace {
 
-// One letter for each member: intact, restarted, wiped, forgotten, or '-' for no answer. Each lists all as living.
+// One letter for each member: intact, restarted, wiped, forgotten, or '-' for no answer. Each lists all as
+// living.
 Sealed answers(std::string_view letters) {
   Sealed sealed;
   for (const char letter : letters) {
@@ -46,7 +47,8 @@ TEST(Judging, AMemberThatHasPromisedMoreDoesNotCount) {
 TEST(Judging, TheStoreIsNeededUnlessAnIntactMemberWouldKnow) {
   for (const char* proved : {"ii-", "iiw", "irr", "irf"})
     EXPECT_FALSE(needs_the_store({}, answers(proved).states)) << proved;
-  for (const char* doubted : {"rrr", "irw", "rff", "iff"}) EXPECT_TRUE(needs_the_store({}, answers(doubted).states)) << doubted;
+  for (const char* doubted : {"rrr", "irw", "rff", "iff"})
+    EXPECT_TRUE(needs_the_store({}, answers(doubted).states)) << doubted;
   Sealed unlisted = answers("irr");
   unlisted.states[2]->living.clear();
   EXPECT_TRUE(needs_the_store({}, unlisted.states));
