@@ -41,6 +41,11 @@ And accepts from members whose promise the driver had not read, which spare a ro
 | A killed pool on a store with no room at all could not close a run, so `rm --all` refused | Restarted members need the store to move | After 2 s `close` leaves its request in the hint. Letting the anchor drive failed: such a pool has none |
 | Empty steps were no longer published after a stop | "Parked is free" left nobody to do it | The epoch says that it has a backlog, and one helper resumes it |
 
+## The drain
+
+With 38 of 40 steps of a closed run unpublished, on S3 at 0.1 s a request, a member now drains in 0.6 s (one trial). The script that showed the 65 s waited for the ledger to be parked before it sent SIGTERM, which no longer happens
+before the backlog is published. This trial waited for the run to be closed instead. `test_the_backlog_passes_to_helpers_that_stay` fails on the last release, and also counts the manifests written.
+
 ## Costs
 
 - A ledger of two that loses one waits for it or for `forget`. It used to move on the survivor's word and etcd's.
@@ -51,6 +56,7 @@ And accepts from members whose promise the driver had not read, which spare a ro
 ## Targets that were missed
 
 - **Size.** The lifecycle's files went from 6,135 lines to about 5,100, and not 2,000 fewer. The migration of earlier releases, which replaced 716 of those, is 1,361 more.
+- **The largest handover.** A ledger is still sealed while all its votes are copied, so one of 500,000 stays a known issue. Neither it nor a small one's stall was timed against the last release.
 - **Opening on S3.** A new run of a new simulation takes the time of 34 requests (10.1 s at 0.3 s each, one trial), against a target of 15. Four creates come in turn: the owner, the declaration, the claim that keeps earlier releases off, and the first link.
   Since only its declarer knows a new uid, the first link could be a plain write before the declaration. That was not built: a copy whose run is not yet declared could not tell a slow create from a removed run.
   A new version of the declaration would replace the claim, but would also keep earlier readers out.
