@@ -1,6 +1,7 @@
 """How long blocks stay on one disk after a helper is lost: see docs/promises.md."""
 
 import argparse
+import contextlib
 import errno
 import json
 import os
@@ -9,7 +10,6 @@ import signal
 import sys
 import tempfile
 import time
-from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -29,8 +29,7 @@ from support.s3 import BUCKET, S3Server  # noqa: E402
 
 SLOW_REQUEST_S = 0.04
 SAMPLE_S = 0.02
-LEAST_WRITTEN_BYTES = 100_000  # In a sample. Votes and logs take less.
-QUIET_S = 3  # With no such sample, repair has ended.
+QUIET_S = 3  # With no write, repair has ended.
 LONGEST_WAIT_S = 600
 MIB = 1 << 20
 
@@ -59,10 +58,10 @@ class Load:
         field = tidepool.Field(shape=(self.noise.size * self.blocks,), dtype="int32", blocks=self.blocks)
         return [pool.open(f"s{run}", "r", fields={"a": field}) for run in range(self.runs)]
 
-    def send(self, runs: list[Any]) -> None:
+    def send(self, runs: list[Any], blocks: range) -> None:
         for step in range(self.steps):
             for number, run in enumerate(runs):
-                for block in range(self.blocks):
+                for block in blocks:
                     run.put(step, "a", block, (self.noise.size * block,), self.values(number, step, block))
         for run in runs:
             run.flush(timeout=LONGEST_WAIT_S)
@@ -76,20 +75,21 @@ class Load:
                     raise RunFailed(f"step {step} of run {number} has wrong values")
 
 
-def written_bytes(pids: Iterable[int]) -> int:
+def written_bytes(thread: Path) -> int:
     """To disks. The store is reached through sockets, so it does not count."""
-    lines = (line.split() for pid in pids for line in Path(f"/proc/{pid}/io").read_text().splitlines())
-    return sum(int(count) for name, count in lines if name == "write_bytes:")
+    return int(dict(map(str.split, (thread / "io").read_text().splitlines()))["write_bytes:"])
 
 
 def watch_writes(pids: list[int]) -> tuple[float, int]:
     """How long these helpers go on writing from now, and how much. It takes no helper's word for it."""
     began = moved = time.monotonic()
-    first = last = written_bytes(pids)
+    # The thread that has written most is that of the records, and not that of the votes.
+    threads = [max(Path(f"/proc/{pid}/task").iterdir(), key=written_bytes) for pid in pids]
+    first = last = sum(map(written_bytes, threads))
     while time.monotonic() - moved < QUIET_S:
         time.sleep(SAMPLE_S)
-        before, last = last, written_bytes(pids)
-        if last - before >= LEAST_WRITTEN_BYTES:
+        before, last = last, sum(map(written_bytes, threads))
+        if last > before:
             moved = time.monotonic()
     return moved - began, last - first
 
@@ -127,10 +127,11 @@ def run_trial(work: Path, store: str, options: argparse.Namespace) -> Trial:
         with running_service(BUILD / "bin" / "tidepool", work / "pool", options.helpers, prefix,
                              ["--store", s3.location()]) as service:
             helpers = {helper["id"]: helper["pid"] for helper in service.status()["helpers"]}
-            with tidepool.connect(str(service.folder / "pool.toml")) as pool:
+            with contextlib.closing(tidepool.connect(str(service.folder / "pool.toml"))) as pool:
                 runs = load.open(pool)
                 shim.set(Call.SEND, f" /{BUCKET}", error=errno.ECONNRESET)
-                load.send(runs)
+                # No step is complete, or its assembler would have records fetched that are not at risk.
+                load.send(runs, range(1, load.blocks))
                 if store == "slow":
                     shim.set(Call.SEND, f" /{BUCKET}", delay_s=SLOW_REQUEST_S)
                 time.sleep(2)  # Each helper has tried the store again by then.
@@ -138,6 +139,8 @@ def run_trial(work: Path, store: str, options: argparse.Namespace) -> Trial:
                 held = sum(file.stat().st_size for file in first.rglob("*") if file.is_file())
                 os.kill(helpers.pop(first.name), signal.SIGKILL)
                 exposed_s, written = watch_writes(list(helpers.values()))
+                if service.status().get("exposed_bytes"):
+                    raise RunFailed("the helpers have stopped writing, and blocks are still exposed")
                 if options.verify:
                     os.kill(helpers[second.name], signal.SIGKILL)
                     time.sleep(0.5)
@@ -145,9 +148,12 @@ def run_trial(work: Path, store: str, options: argparse.Namespace) -> Trial:
                     shutil.rmtree(second)
                     shim.clear()
                     service.run("up")
+                    load.send(runs, range(1))
                     await_steps(service, load.runs * load.steps)
                     load.verify(s3.location())
-                shim.clear()
+                else:
+                    shim.clear()
+                    load.send(runs, range(1))
     shutil.rmtree(work / "pool")
     plain_s = time_plain_copy(work, written, options.helpers - 1)
     return Trial(store, held / 1e6, written / 1e6, exposed_s, plain_s, os.getloadavg()[0])
@@ -159,7 +165,7 @@ def main() -> None:
     parser.add_argument("--helpers", type=int, default=4, help="at least 4")
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--steps", type=int, default=20)
-    parser.add_argument("--blocks", type=int, default=20, help="in each step")
+    parser.add_argument("--blocks", type=int, default=21, help="in each step, of which one is sent last")
     parser.add_argument("--block-kib", type=int, default=8192, help="over 128")
     parser.add_argument("--stores", nargs="+", choices=["down", "slow"], default=["down", "slow"],
                         help=f"a slow one takes {SLOW_REQUEST_S} s for each request")
