@@ -55,9 +55,9 @@ class Repair {
   StripeCopier stripe_copier_;
   RepairPlan plan_;
   Instant planned_;
-  bool is_outdated_ = false;  // The plan.
-  Flow urgent_{kMostHeldBytes};
-  Flow spreading_{kMostHeldBytes / 4};
+  bool is_outdated_ = false;         // The plan.
+  Flow urgent_{uint64_t{48} << 20};  // Twice that was no quicker on a disk of 2 GB/s.
+  Flow spreading_{uint64_t{16} << 20};
   Bell work_;
   Scope jobs_;
   Scope scope_;
