@@ -48,6 +48,7 @@ Large copies were at the disk's limit already, and the other users of the disk d
 - The benchmark first counted all that helpers write, and gave 34 s for the old and 40 s for the new. A series showed that the new had ended after 1.5 s. The rest was votes,
   and, by all signs, records that slow assemblers had the parity's holder fetch.
 - That a record with partners needs no watching as a stray. A drainer can name heirs for a record that was never placed, which was then never written. Two of 3,000 `--striped` seeds showed it.
+- That only the first holder of a broken stripe need fetch its other records. Their holders count on every helper that asks after them, so one was left on a single disk, and a seeded test of losses in turn lost it.
 - That an empty list of payloads means no payload. A rank's pipe delivers one empty piece.
 
 ## Cost

@@ -187,7 +187,7 @@ Task<Result<PackedBodies>> Rebuilder::look_in_store(const Round& round) {
 }
 
 std::vector<size_t> Rebuilder::to_take(const HeldStripe& stripe) const {
-  std::vector<size_t> positions = unprotected_members(stripe, node_, presence_);
+  std::vector<size_t> positions = unprotected_members(stripe, node_);
   for (size_t i = 0; i < stripe.members.size(); ++i) {
     if (stripe.members[i].is_due() && std::ranges::count(positions, i) == 0) positions.push_back(i);
   }

@@ -100,7 +100,7 @@ Task<bool> Repair::rebuild(RepairJob job) {
     exposed_since = std::min(exposed_since, stripe->exposed_since);
   }
   const TakeOver::Choice choose = [this](const HeldStripe& stripe) {
-    return unprotected_members(stripe, node_, presence_);
+    return unprotected_members(stripe, node_);
   };
   take_over_.note_held(job.step, job.stripes);
   Sources sources(node_, holdings_, stripes_, presence_, std::nullopt);

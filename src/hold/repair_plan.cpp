@@ -37,7 +37,7 @@ RepairPlan RepairPlanner::plan(std::span<const StepName> steps, bool passes_all_
 
 void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
   const Instant now = node_.loop.now();
-  const std::vector<size_t> wanted = unprotected_members(*stripe, node_, presence_);
+  const std::vector<size_t> wanted = unprotected_members(*stripe, node_);
   const std::optional<Cover> lack = lack_of(*stripe);
   ++plan.looked_at;
   plan.has_more |= !wanted.empty() || stripe->stuck_since;
@@ -46,8 +46,7 @@ void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
   const bool is_copied = stripe->is_broken() && cover_by(stripe->partners, node_, presence_) != Cover::kNone;
   uint64_t exposed = 0;
   for (const HeldStripe::Member& member : stripe->members) {
-    const bool is_seen_to = member.is_missing() ? is_copied : presence_.is_there(stripe->giver) != false;
-    if (lacks_one && !member.is_safe() && !is_seen_to) exposed += member.size;
+    if (lacks_one && !member.is_safe() && !(member.is_missing() && is_copied)) exposed += member.size;
   }
   note_exposure(plan, stripe->exposed_since, exposed);
 

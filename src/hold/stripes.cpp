@@ -63,7 +63,6 @@ void Stripes::insert(const StepName& step, const std::vector<StripeMember>& memb
   for (const auto& [header, holder, disk] : members)
     held->members.push_back({version_of(header), header.body_size(), Incarnation{holder}, disk});
   add_partners(held->partners, partners);
-  if (!partners.empty()) held->giver = partners.back();
   by_step_[step].push_back(held);
   held_bytes_ += size;
   on_change();

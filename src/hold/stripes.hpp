@@ -39,7 +39,6 @@ struct HeldStripe {
   std::optional<Journal::EntryId> entry;  // Empty once it is dropped.
   bool owes_tidying = false;              // As Held::owes_tidying.
   Holders partners;                       // Other helpers that have synced it.
-  Incarnation giver{};                    // The one of those that it came from.
   Attempts rebuilding;                    // These two are repair's.
   Attempts copying;
   Attempts storing;

@@ -16,9 +16,9 @@ void trim_to(uint64_t room, std::vector<Obtained>& obtained) {
 
 }  // namespace
 
-std::vector<size_t> unprotected_members(const HeldStripe& stripe, const Node& node, Presence& presence) {
-  // The helper that gave it this stripe has taken the others over, or is about to.
-  const bool takes_all = stripe.is_broken() && presence.is_there(stripe.giver) == false;
+std::vector<size_t> unprotected_members(const HeldStripe& stripe, const Node& node) {
+  // Their holders count on each helper that has the stripe, so each takes them over.
+  const bool takes_all = stripe.is_broken();
   std::vector<size_t> positions;
   for (size_t i = 0; i < stripe.members.size(); ++i) {
     const HeldStripe::Member& member = stripe.members[i];

@@ -141,7 +141,8 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   for (const HeldRef& held : mine) bytes += held->size;
   Result<> written = co_await room_.make_for(step, bytes);
   if (!written) node_.count("pack_put_off");
-  if (const RunRef run = node_.directory.run(step.run); !run || run->closed()) {
+  const RunRef run = node_.directory.run(step.run);
+  if ((!written || store_error_) && (!run || run->closed())) {
     const Result<bool> deleted = co_await node_.in_store(Lane::kControl, clear_if_deleted, step);
     if (deleted.value_or(false)) {
       release(step, mine);

@@ -92,6 +92,24 @@ TEST_P(Pace, ARecordWhoseSenderNeverNamedItsPartnerIsProtected) {
   EXPECT_THAT(at_risk({{slot, 0}}), IsEmpty());
 }
 
+// A record's holder counts on every helper that asks after it, and a broken stripe cannot give it back.
+TEST(Repair, EachHolderOfABrokenStripeHasItsOtherRecords) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    HolderPool pool("abcdefgh", seed);
+    const Slot other = pool.save_stripe({0, 1, 2}, 3) + 2;
+    pool.flush(1);
+    pool.wait(1s);
+    pool.hang_store();
+    pool.destroy(0);
+    pool.wait(3s);
+    for (const size_t number : pool.running()) {
+      const Node& node = pool.holders[number].node;
+      if (!node.counters.contains("stripes_held")) continue;
+      EXPECT_THAT(pool.domains_with(other), ::testing::HasSubstr(node.self.domain)) << seed;
+    }
+  }
+}
+
 TEST(Repair, ACopyThatTheStoreOvertakesIsDroppedAndNotWritten) {
   HolderPool pool("abc");
   pool.save(0, 1);
