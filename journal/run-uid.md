@@ -31,3 +31,9 @@ and a helper must read its journal while the store is down. A new run never has 
 A file that has landed in a namesake's folder is left there. If that run has the same values, its assembler may have taken the file already. Otherwise it goes with the step's other garbage.
 
 **Cost.** Two reads of the declaration for each pack, and one for each manifest that a holder finds.
+
+## The votes of a run that is away
+
+After a kill, restarted members dropped such a run's votes at their next drain, so its records lay aside and no longer counted. If etcd still has the run, they now go on and park it aside. If it has not,
+no ledger can move, for want of the declaration. Each member then leaves its copy aside as it drops it, and the last one merges them and writes the parked epoch. A quorum of copies would not do:
+a member that has left one may later accept a successor as a blank, with a fellow that has not. If the folder returns when only some members have drained, the ledger waits for `forget` as after lost disks.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/bequest.hpp"
 #include "ledger/chain.hpp"
 #include "ledger/placement.hpp"
 
@@ -131,8 +132,20 @@ Task<bool> has_its_votes(Node& node, RunRef run) {
 Task<Result<>> let_go(Node& node, Members& members, RunId run) {
   for (const std::shared_ptr<Member>& member : members.of_run(run)) {
     if (member->life().is_over() || (member->acceptor().has_votes() && !node.draining)) continue;
-    if (member->acceptor().has_votes())
+    const CopyLife& life = member->life();
+    if (member->holds_votes() && life.stage == CopyStage::kSealed && !life.accepted) {
+      LedgerState state = member->state(UINT64_MAX);
+      LedgerPart copy{.run = run,
+                      .epoch = member->epoch(),
+                      .published = state.published,
+                      .votes = std::move(state.votes),
+                      .last = state.last};
+      copy.visits = member->roster.roster().visits();
+      const Result<> left = co_await node.in_store(Lane::kControl, bequeath, node.self.id, std::move(copy));
+      if (!left) co_return left;
+    } else if (member->acceptor().has_votes()) {
       spdlog::warn("dropping the votes of {}, which has been removed from the store", to_string(run));
+    }
     members.handle(member, copy_event::Released{});
   }
   Error why = removed_error(run);
