@@ -24,4 +24,7 @@ Each run also has room for one piece in its uplink, whatever the others hold.
 
 The block without a fault is the first of its connection, so the additions read a little low. With warm connections a pause added 0.97 s at 128 MiB, and 0.99 s at 64 MiB.
 
+**A wrong first guess.** "What others take" was at first any piece's wait for its receipt, scaled by size. With every sync 0.25 s late, that took a small piece's latency for a rate, and a pause added 2.0 to 3.0 s from 64 MiB on.
+Now only pieces of over 16 MiB count.
+
 **What remains.** A hedge sends and syncs the block once more. Where a link or disk needs over a second for that, the fault adds over 2 s. Only a further copy, sent before any fault, could avoid it.
