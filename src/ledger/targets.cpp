@@ -10,6 +10,7 @@ constexpr int kMostTargetRounds = 6;
 constexpr int kSilentInHungDomain = 2;
 constexpr size_t kPagesAtOnce = 8;  // Of an install. They share a sync.
 constexpr Duration kDeference = 1s;
+constexpr Duration kJoinTime = 200ms;
 constexpr Duration kPatiencePerVote = 10us;
 
 }  // namespace
@@ -53,15 +54,19 @@ std::vector<Identity> Targets::suspects_now() {
 Task<Result<>> Targets::find() {
   const Epoch& from = run_->ledger;
   // A helper that refuses at once costs little, and in a large shrink most do.
-  const Instant give_up = node_.loop.now() + kMostTargetRounds * terms_.patience;
+  Instant give_up = node_.loop.now() + kMostTargetRounds * terms_.patience;
   const Probe probe{.ballast = std::string(terms_.ballast, '\0')};
   while (node_.loop.now() < give_up) {
     found_ = choose();
     if (found_.size() < from.quorum()) break;
     const bool fit = co_await ask_all(found_, probe, terms_.patience);
-    // It may be this driver that is half cut off, and a vacancy costs dearly. So others get their turn.
-    if (fit && found_.size() < from.names() && node_.directory.ring().size() > from.names())
-      co_await sleep(node_.loop, kDeference);
+    if (fit && found_.size() < from.names()) {
+      // A vacancy costs dearly. A third helper may be joining, or it may be this driver that is half cut off.
+      const Duration wait = node_.directory.ring().size() > from.names() ? kDeference : kJoinTime;
+      co_await sleep(node_.loop, wait);
+      give_up += wait;
+      if (choose().size() > found_.size()) continue;
+    }
     if (fit) co_return Result<>();
     const std::vector<Identity> suspects = suspects_now();
     co_await ask_all(suspects, probe, terms_.patience);
@@ -85,6 +90,7 @@ Task<Result<Epoch>> Targets::install(Epoch next, MergedLedger ledger) {
     const bool installed = co_await install_pages(ledger, next);
     if (installed) co_return next;
     found_ = choose();
+    if (found_.size() < next.members.size()) break;  // Only find() settles for a vacancy.
   }
   co_return fail(Code::kUnavailable, "too few helpers took the ledger");
 }

@@ -20,6 +20,7 @@ add_test(NAME simulation.restores COMMAND simulate --seeds ${seeds} --jobs ${job
 add_test(NAME simulation.etcd_outage COMMAND simulate --seeds ${seeds} --jobs ${jobs} --etcd-outage)
 add_test(NAME simulation.blackout COMMAND simulate --seeds ${seeds} --jobs ${jobs} --blackout)
 add_test(NAME simulation.rivals COMMAND simulate --seeds ${seeds} --jobs ${jobs} --rivals)
+add_test(NAME simulation.refill COMMAND simulate --seeds ${seeds} --jobs ${jobs} --refill)
 add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 10 --jobs ${jobs} --twice)
 foreach(plot idle restored hung-domain lost-stripe slow-domain no-quorum dark)
   string(REPLACE - _ name simulation.${plot})
@@ -41,5 +42,5 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
   set_tests_properties(simulation.herd PROPERTIES LABELS unit TIMEOUT 600)
 endif()
 set_tests_properties(simulation.quick_share simulation.crowded simulation.striped simulation.moved simulation.restores
-                     simulation.etcd_outage simulation.blackout simulation.rivals simulation.seeds_replay
+                     simulation.etcd_outage simulation.blackout simulation.rivals simulation.refill simulation.seeds_replay
                      PROPERTIES LABELS unit TIMEOUT 600)

@@ -37,6 +37,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kEtcdOutage, "--etcd-outage", "etcd fails during a handover, and stays down while ranks send"},
     {Plot::kBlackout, "--blackout", "etcd and the store are both down, while members drain and ranks send"},
     {Plot::kRivals, "--rivals", "Chaos, in which ledgers keep moving and their handovers are disturbed"},
+    {Plot::kRefill, "--refill", "A run opens while two of four helpers are replaced, and a member dies"},
     {Plot::kCrowded, "--crowded", "The same faults, with dozens of ranks that send at once, and a large run"},
     {Plot::kStriped, "--striped", "The same faults, with crowds whose records get parity instead of a copy"},
     {Plot::kLostStripe, "--lost-stripe", "A record with parity loses its disk, and a sibling may be down"},

@@ -122,6 +122,28 @@ Task<> play_moved(Scene& scene) {
   scene.scheduler.stop();
 }
 
+// For a moment only two helpers are active, and a run is opened. Then one of its members dies.
+Task<> play_refill(Scene& scene) {
+  const RunId run{"opened", "0"};
+  for (int i = 0; i < 4; ++i) scene.cluster.add();
+  co_await sleep(scene.loop, 500ms);
+  const std::vector<Duration> times{0s, 500ms, 1s};
+  scene.add_ranks(plan_steps(scene.history, run, 2, 2, times));
+  co_await sleep(scene.loop, scene.random.up_to(60ms));
+  for (int i = 0; i < 2; ++i) {
+    const std::vector<Host*> serving = scene.cluster.in_state(Host::State::kServing);
+    scene.cluster.drain(*scene.random.pick(serving));
+  }
+  for (int i = 0; i < 2; ++i) scene.cluster.add();
+  const Epoch& epoch = scene.history.runs.at(run).entry.ledger;
+  while (epoch.parked()) co_await sleep(scene.loop, 1ms);
+  co_await sleep(scene.loop, scene.random.up_to(80ms));
+  scene.cluster.kill(*scene.cluster.find(scene.random.pick(epoch.members).id), true);
+  Ending ending(scene);
+  co_await ending.every_send_ends(20s);
+  scene.scheduler.stop();
+}
+
 ComparedPlot compared_plot(Plot plot) {
   if (plot == Plot::kLongQueue) return play_long_queue;
   if (plot == Plot::kShrink) return play_shrink;
@@ -160,6 +182,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kLostStripe) return play_lost_stripe(scene, aim);
   if (plot == Plot::kEtcdOutage) return play_etcd_outage(scene);
   if (plot == Plot::kBlackout) return play_blackout(scene);
+  if (plot == Plot::kRefill) return play_refill(scene);
   if (plot == Plot::kRestores) return play_restores(scene);
   if (plot == Plot::kBurst) return play_burst(scene);
   if (plot == Plot::kMoved) return play_moved(scene);

@@ -22,6 +22,7 @@ enum class Plot : uint8_t {
   kEtcdOutage,
   kBlackout,
   kRivals,
+  kRefill,
   kStriped,
   kLostStripe,
   kCrowded,
