@@ -153,6 +153,7 @@ void Members::on_decided(const Decided& notice, const Caller& caller) {
     if (std::ranges::any_of(copies, &Member::ailing))
       return caller.refuse({Code::kUnavailable, "the helper cannot write to its disk"});
     caller.reply(std::ranges::any_of(copies, [&](const std::shared_ptr<Member>& member) {
+      if (member->standing() == Standing::kWiped) return false;  // A seal made it, and synced nothing.
       return member->decided() != nullptr && member->decided()->number >= notice.epoch.number;
     }));
   });
