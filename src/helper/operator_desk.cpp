@@ -200,6 +200,9 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
       const auto recording = node_.in_store(Lane::kControl, record_epoch, id, run->ledger);
       const std::optional<Result<>> recorded = co_await recording.until(deadline);
       if (recorded && *recorded) co_return NoReply{};
+    } else if (run->ledger.parked() && node_.directory.ring().size() < run->ledger.quorum()) {
+      co_return fail(Code::kInvalid, "closing an idle run takes {} active helpers; start another",
+                     run->ledger.quorum());
     } else if (!node_.directory.run(id)) {
       const Result<> known = co_await take_in(node_, members_, *run);
       if (!known) co_return fail(known.error());

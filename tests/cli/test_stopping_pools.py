@@ -181,3 +181,12 @@ def test_a_pool_that_stops_keeps_no_run_that_it_was_opening(make_pool):
     with tidepool.connect(str(second.file)) as client:
         client.open("jet", run="r", fields={"u": field}).put(0, "u", 0, (0,), field_at(0)[0, 0, :1])
     tidepool.results(str(first.store))["jet"].wait(0, timeout=30)
+
+
+def test_a_lone_helper_says_why_it_cannot_close_an_idle_run(cluster):
+    save(open_run(cluster.file, run="r"), 0, [0])
+    cluster.drain(*SEEDS)
+    cluster.start("s1")
+    assert "takes 2 active helpers" in cluster.run("close", "jet", check=False, timeout=10).stderr
+    cluster.start("s2")
+    cluster.run("close", "jet")

@@ -63,5 +63,7 @@ def test_closed_runs_whose_plugin_hangs_keep_no_other_from_closing(make_pool, tm
         save(other, 0, "u", 0, (0,), CELL)
         client.close(timeout=0)
     with closing_in_background(pool, names):
+        wait_until(lambda: sum(run["closed"] and bool(run["ledger"]) for run in pool.status()["simulations"])
+                   == len(names), what="their members to be closing them")
         time.sleep(3)  # Each of their last members has begun to publish by then.
         pool.run("close", "other", timeout=20)
