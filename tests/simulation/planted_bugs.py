@@ -45,7 +45,8 @@ class Builder:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         entries = json.loads((folder / "compile_commands.json").read_text())
-        self.compile = {Path(e["file"]): shlex.split(e["command"]) for e in entries if e["file"].endswith(".cxx")}
+        joined = (entry for entry in entries if entry["file"].endswith(".cxx"))
+        self.compile = {Path(entry["file"]): shlex.split(entry["command"]) for entry in joined}
         commands = subprocess.check_output(["ninja", "-t", "commands", "simulate"], cwd=folder, text=True)
         self.link = [word for word in shlex.split(commands.splitlines()[-1]) if word not in (":", "&&")]
 
