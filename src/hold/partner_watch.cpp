@@ -49,7 +49,9 @@ void PartnerWatch::look_for_strays() {
     const bool is_unplaced = held->role == Held::Role::kUnplaced;
     if (is_gone(held) || (!is_unplaced && !held->partners.empty())) continue;
     if (!held->entry || held->since > overdue) break;
-    watchlist_.add(*held, held->since + kStrayAfter);
+    // In a burst most only wait in the queue for their second copy, and repairs would lengthen that.
+    const bool may_queue = write_back_.intake_is_busy() && !write_back_.is_stuck();
+    watchlist_.add(*held, held->since + kStrayAfter + (may_queue ? kStraysWait + kStoresTurn : 0s));
     if (!is_unplaced) continue;
     node_.count("records_never_placed");
     write_back_.take(held->step, {&held, 1}, kStraysWait);

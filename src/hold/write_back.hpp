@@ -28,6 +28,7 @@ class WriteBack {
   void wake() { work_.notify(); }
   // Whether records could wait long for the store: it fails, hangs or has no room for them.
   [[nodiscard]] bool is_stuck() const;
+  [[nodiscard]] bool intake_is_busy() const { return intake_is_busy_(); }
   // True while a pack is on its way, whose writer may have to remove it again, unless it hangs.
   [[nodiscard]] bool writing() const { return puts_ > 0 && node_.loop.now() <= last_put_ + kHungWrite; }
   [[nodiscard]] bool store_failing() const {

@@ -92,6 +92,22 @@ TEST_P(Pace, ARecordWhoseSenderNeverNamedItsPartnerIsProtected) {
   EXPECT_THAT(at_risk({{slot, 0}}), IsEmpty());
 }
 
+TEST(Repair, AStrayThatMayOnlyBeQueuedAddsNoCopyToABurst) {
+  HolderPool pool("abcd", 1);
+  pool.holders[0].intake_is_busy = true;
+  pool.save_stray(0);
+  const auto copies_elsewhere = [&] {
+    return std::ranges::count_if(pool.running(), [&](size_t number) {
+      return number != 0 && !pool.holders[number].disk.image().empty();
+    });
+  };
+  pool.wait(8s);
+  EXPECT_EQ(copies_elsewhere(), 0);
+  pool.hang_store();
+  pool.wait(1s);
+  EXPECT_EQ(copies_elsewhere(), 1);
+}
+
 // A record's holder counts on every helper that asks after it, and a broken stripe cannot give it back.
 TEST(Repair, EachHolderOfABrokenStripeHasItsOtherRecords) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
