@@ -36,6 +36,24 @@ A file system takes no checksum, so the file is read back with `O_DIRECT` betwee
 
 Reading through the cache would be nearly free, and would compare memory with itself. Overlapping the reading of one part with the writing of the next was not tried.
 
+## What it costs the main job
+
+`bench/run.py peak burst drain`, alternately on an idle 32-core EPYC VM, where the helpers and a folder store share one disk. The runs are in order, and every cell was verified.
+
+| | Just before (18e91b8) | With the checks (e207013) |
+|---|---|---|
+| Peak, raw GB/s | 6.56, 6.15, 4.91 | 4.38, 4.21, 3.76 |
+| Peak, worst lag, s | 0.63, 0.67, 2.01 | 2.50, 2.79, 2.93 |
+| Worst stall in a burst, s | 0.45, 0.50, 0.47 | 0.58, 0.69, 0.70 |
+| Draining half the pool, s | 0.28, 0.46, 0.38 | 0.65, 0.66, 0.79 |
+
+The peak's CPU for each GB hardly moved, which points at the disk that now reads back all that it stores. On another VM, with the uid, the epochs, the new repair and the ballast as well, the gap was no wider:
+
+| | cbc8131 | 18cd5a2 |
+|---|---|---|
+| Worst stall in a burst, s | 0.41, 0.52, 0.57 | 0.63, 0.68, 0.70 |
+| Draining half the pool, s | 0.33, 0.43, 0.52 | 0.57, 0.65, 0.64 |
+
 ## Before the pack
 
 A worker checks each chunk's checksum just before the write, which is one more pass of XXH3 over the pack and is not in the figures above. If one is wrong, the pack's records leave the cache, and the next try reads them from the disk. A header is encoded again and compared
