@@ -42,6 +42,8 @@ comes as a payload, and is no longer copied into and out of a string.
 The slow store is the gain. The benchmark leaves the steps incomplete, so the store has nothing else to do; with assemblers at it too, the old repair took over 10 s.
 Large copies were at the disk's limit already, and the other users of the disk decide those rows.
 
+On the idle machine, with 1.7 GB on each helper and a second disk destroyed 2 s after the first, blocks were still lost in 2 of 5 runs, and in 1 of 3 with cbc8131. So that case is not mended.
+
 ## Wrong guesses
 
 - That the 1.7 GB case was slow code. It was the promise that was wrong.
