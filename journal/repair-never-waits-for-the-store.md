@@ -42,7 +42,20 @@ comes as a payload, and is no longer copied into and out of a string.
 The slow store is the gain. The benchmark leaves the steps incomplete, so the store has nothing else to do; with assemblers at it too, the old repair took over 10 s.
 Large copies were at the disk's limit already, and the other users of the disk decide those rows.
 
-On the idle machine, with 1.7 GB on each helper and a second disk destroyed 2 s after the first, blocks were still lost in 2 of 5 runs, and in 1 of 3 with cbc8131. So that case is not mended.
+On the idle machine, with 1.7 GB on each helper and a second disk destroyed 2 s after the first, blocks were still lost in 2 of 5 runs, and in 1 of 3 with cbc8131.
+
+## Why no gap can be promised
+
+A pool that bears one loss has, after it, B bytes on one disk each, and must move them before it bears another. B is bounded only by the staging limit, so for any gap there is a backlog that outlasts it.
+These ways round that were weighed, and none was built:
+
+| Option | Why it is no fix |
+|---|---|
+| Count a copy in a third helper's memory as repair | It saves the write but not the read: at most half the time, for as much memory as the backlog |
+| Refuse blocks beyond what 2 s can repair | An outage of the store would stop every simulation within one burst |
+| A third copy of whatever has waited long | It ends the one case above. But a burst is as large and is exposed until those copies are made, staging holds a third less, and a stripe needs a second parity instead |
+
+Only protection against two losses *before* the acknowledgement ends the whole kind, and that is a different promise with a cost in every burst. So the README states this as a limit.
 
 ## Wrong guesses
 
