@@ -1,8 +1,7 @@
-// A record is one encoded block: what helpers sync, copy to each other and gather into packs.
+// A record is one encoded block or part: what helpers sync, copy to each other and gather into packs.
 #pragma once
 
-#include "base/digest.hpp"
-#include "format/declaration.hpp"
+#include "format/seats.hpp"
 
 namespace tp {
 
@@ -28,7 +27,8 @@ struct RecordHeader {
   double error = 0;  // The CodecSettings::error that it was encoded with.
   Stats stats;
   std::vector<StoredChunk> chunks;  // One for each of chunks_of(box).
-  MSGPACK_DEFINE(step, slot, digest, box, label, error, stats, chunks)
+  std::optional<PartHead> part;     // Makes it a part, whose chunks format/part.hpp describes.
+  MSGPACK_DEFINE(step, slot, digest, box, label, error, stats, chunks, part)
 
   [[nodiscard]] uint64_t body_size() const {
     uint64_t total = 0;
