@@ -10,6 +10,17 @@ namespace tp {
 // Gives the raw C-order bytes of one chunk: the same each time that it is asked.
 using ChunkSource = std::function<Buffer(const Chunk&)>;
 
+// Gives a record again with one piece of its body in fewer bytes, which decode to the same values. It owns
+// what it uses, and runs on any thread.
+using ShrinkPiece = std::function<Buffers(Buffers record, size_t piece)>;
+
+// For a stand-in that lacks the core which a real rank has: the record with every piece shrunk, and how long
+// that took. It is used only once the block has waited as long.
+struct ShrunkAhead {
+  Buffers record;
+  Duration took{0};
+};
+
 using BlockKey = std::pair<StepIndex, Slot>;
 
 // A checked block, ready to be sent any number of times.
@@ -21,7 +32,9 @@ struct OutgoingBlock {
   Digest digest;
   double value_range = 0;  // Measured only under a range-relative bound.
   ChunkSource values;
-  Buffers record;  // Optional: the block compressed ahead, by compress().
+  Buffers record;      // Optional: the block compressed ahead, by compress().
+  ShrinkPiece shrink;  // Optional.
+  std::optional<ShrunkAhead> shrunk;
 
   [[nodiscard]] BlockKey key() const { return {step, slot}; }
   [[nodiscard]] RawBlock raw() const { return {slot, digest, box, label, value_range}; }

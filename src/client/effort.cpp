@@ -8,6 +8,8 @@ Effort::~Effort() {
 
 Task<Result<Staged>> Effort::stage(const OutgoingBlock& block, bool prefers_raw, Instant deadline) {
   if (record_.empty()) record_ = block.record;
+  shrink_piece_ = block.shrink;
+  shrunk_ahead_ = block.shrunk;
   for (uint32_t failures = 0; loop_.now() < deadline;) {
     if (answer_ && (*answer_ || answer_->error().permanent())) co_return *answer_;
     if (answer_) {
@@ -54,6 +56,7 @@ void Effort::submit(const OutgoingBlock& block, bool is_raw) {
                        bytes,   as_ms(loop_.now() - since_)};
   Buffers payload;
   if (bytes <= kChunkBytes) payload = is_raw ? raw_values(block) : record_;
+  supplied_bytes_ = total_size(payload);
   submitted_ =
       line_.call(run_, request, std::move(payload), [weak = weak_from_this()](Result<Staged> answer) {
         const std::shared_ptr<Effort> effort = weak.lock();
@@ -68,9 +71,32 @@ void Effort::submit(const OutgoingBlock& block, bool is_raw) {
 
 void Effort::on_fetch() {
   if (!submitted_) return;
+  supplied_bytes_ = total_size(record_);
   if (!is_raw_) return submitted_->rpc->tell(submitted_->link, Supply{ticket_}, record_);
   is_fetched_ = true;
   changed_.ring();
+}
+
+void Effort::start_shrinking(Workers& workers) {
+  if (submitted_ && !is_raw_ && shrink_piece_ && !std::exchange(has_begun_shrinking_, true))
+    scope_.spawn(shrink(workers));
+}
+
+Task<> Effort::shrink(Workers& workers) {
+  if (const std::optional<ShrunkAhead> ahead = shrunk_ahead_) {
+    co_await sleep(loop_, ahead->took);
+    record_ = ahead->record;
+  } else {
+    const Inbox<Buffers> shrunk(loop_);
+    for (size_t piece = 0; submitted_ && piece + 1 < record_.size(); ++piece) {
+      const auto work = [effort = weak_from_this(), shrink = shrink_piece_, record = record_, piece] {
+        return effort.expired() ? record : shrink(record, piece);
+      };
+      offload(workers, Lane::kSpare, work, shrunk);
+      record_ = co_await shrunk;
+    }
+  }
+  if (!is_raw_ && total_size(record_) < supplied_bytes_) on_fetch();
 }
 
 }  // namespace tp

@@ -27,6 +27,8 @@ class Effort : public std::enable_shared_from_this<Effort> {
   Task<Result<Staged>> stage(const OutgoingBlock& block, bool prefers_raw, Instant deadline);
 
   void on_fetch();
+  // Nothing waits for it: a fetch gets the record as it is by then.
+  void start_shrinking(Workers& workers);
   void note_reason(std::string reason) { reason_ = std::move(reason); }
 
   [[nodiscard]] bool is_staged() const { return answer_ && *answer_; }
@@ -39,6 +41,7 @@ class Effort : public std::enable_shared_from_this<Effort> {
 
  private:
   Result<> encode_some(const OutgoingBlock& block);
+  Task<> shrink(Workers& workers);
   void submit(const OutgoingBlock& block, bool is_raw);
   [[nodiscard]] Buffers raw_values(const OutgoingBlock& block) const;
 
@@ -50,12 +53,17 @@ class Effort : public std::enable_shared_from_this<Effort> {
   Instant since_;
   std::optional<RecordBuilder> builder_;
   Buffers record_;
+  ShrinkPiece shrink_piece_;
+  std::optional<ShrunkAhead> shrunk_ahead_;
+  bool has_begun_shrinking_ = false;
+  uint64_t supplied_bytes_ = 0;  // Of the record that the uplink has.
   std::optional<Line::End> submitted_;
   bool is_raw_ = false;
   bool is_fetched_ = false;  // And the raw values have yet to be sent.
   std::optional<Result<Staged>> answer_;
   std::string reason_ = "the block is on its way";
   Bell changed_;
+  Scope scope_;
 };
 
 }  // namespace tp

@@ -12,6 +12,8 @@ Line::Line(Loop& loop, Network& pool, Seeds seeds, std::optional<SharedUplink> s
 void Line::listen_to(Rpc& rpc) {
   rpc.serve<Fetch>(Access::kAnyKey,
                    [this](const Fetch& fetch, const Caller& /*caller*/) { on_fetch(fetch); });
+  rpc.serve<Shrink>(Access::kAnyKey,
+                    [this](const Shrink& shrink, const Caller& /*caller*/) { on_shrink(shrink); });
   rpc.serve<Beat>(Access::kAnyKey, [this, &rpc](const Beat& beat, const Caller& caller) {
     if (beat.wants_answer) rpc.tell(caller.link(), Awake{});
     on_beat(beat);

@@ -37,6 +37,7 @@ class Line {
   void return_buffers() const;
 
   std::function<void(const Fetch&)> on_fetch;
+  std::function<void(const Shrink&)> on_shrink;
   std::function<void(const Beat&)> on_beat;
 
  private:

@@ -31,10 +31,15 @@ class Session::State {
   State(Loop& loop, Network& network, SessionConfig config)
       : loop_(loop),
         prefers_raw_(config.encode == Encode::kHelper),
+        shrinkers_(config.encode == Encode::kAuto ? config.workers : nullptr),
         line_(loop, network, std::move(config.seeds), config.shared) {
     if (config.shared) scope_.spawn(keep_an_uplink());
     line_.on_fetch = [this](const Fetch& fetch) {
       if (const EffortRef effort = find(fetch.ticket)) effort->on_fetch();
+    };
+    line_.on_shrink = [this](const Shrink& shrink) {
+      if (const EffortRef effort = find(shrink.ticket); effort && shrinkers_ != nullptr)
+        effort->start_shrinking(*shrinkers_);
     };
     line_.on_beat = [this](const Beat& beat) {
       for (const auto& [ticket, reason] : beat.reasons) {
@@ -229,6 +234,7 @@ class Session::State {
 
   Loop& loop_;
   bool prefers_raw_;
+  Workers* shrinkers_;
   Line line_;
   std::deque<RunState> runs_;
   RecentRuns recent_;

@@ -8,13 +8,15 @@
 
 namespace tp {
 
-// Who compresses a block. Under kAuto the rank does, since that costs it no more than sending raw values.
+// Who compresses a block. Under kAuto the rank does, since that costs it no more than sending raw values, and
+// it shrinks a record further while that waits for the link.
 enum class Encode : uint8_t { kHelper = 0, kRank = 1, kAuto = 2 };
 
 struct SessionConfig {
   Seeds seeds;
   Encode encode = Encode::kAuto;
   std::optional<SharedUplink> shared;  // Without one, the rank has an uplink of its own.
+  Workers* workers = nullptr;          // For shrinking records.
 };
 
 enum class Outcome : uint8_t { kSaved = 0, kBusy = 1, kInDoubt = 2 };

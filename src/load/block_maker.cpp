@@ -1,5 +1,7 @@
 #include "load/block_maker.hpp"
 
+#include "protocol/tuning.hpp"
+
 namespace tp::load {
 namespace {
 
@@ -47,6 +49,24 @@ void BlockMaker::make_again(const RankId& id, StepIndex step, uint32_t variant,
   const FieldKey key{id.simulation, step, variant};
   offload(
       workers_, Lane::kControl, [this, id, key] { return build(id, key, std::nullopt); }, made);
+}
+
+// Only the first step waits for it. For later ones it gives way to the making of blocks.
+std::optional<Shrinking> BlockMaker::shrink_ahead(Loop& loop, const OutgoingBlock& block) {
+  if (workload_.encode != Encode::kAuto || workload_.period_s == 0 ||
+      total_size(block.record) < kMessageBytes)
+    return std::nullopt;
+  Shrinking shrinking{Inbox<ShrunkAhead>(loop)};
+  const auto work = [is_wanted = std::weak_ptr(shrinking.is_wanted), shrink = block.shrink,
+                     record = block.record] {
+    const Micros began = thread_cpu_time();
+    Buffers shrunk = record;
+    for (size_t piece = 0; piece + 1 < record.size() && !is_wanted.expired(); ++piece)
+      shrunk = shrink(std::move(shrunk), piece);
+    return ShrunkAhead{std::move(shrunk), (thread_cpu_time() - began) * 1us};
+  };
+  offload(workers_, block.step == 0 ? lane_for(workload_) : Lane::kSpare, work, shrinking.result);
+  return shrinking;
 }
 
 void BlockMaker::recycle(MadeBlock& made) {

@@ -13,6 +13,12 @@ struct MadeBlock {
   Duration took{0};
 };
 
+// A block that is being shrunk ahead. The work is skipped if this has gone by its turn.
+struct Shrinking {
+  Inbox<ShrunkAhead> result;
+  std::shared_ptr<bool> is_wanted = std::make_shared<bool>();
+};
+
 // Use it only on the loop's thread. The workload and the field must outlive the workers.
 class BlockMaker {
  public:
@@ -25,8 +31,11 @@ class BlockMaker {
   void make(const RankId& id, StepIndex step, const Inbox<MadeBlock>& made);
   // A block that a rank needs now. It does not queue behind those of make().
   void make_again(const RankId& id, StepIndex step, uint32_t variant, const Inbox<MadeBlock>& made);
+  // Does now what a real rank would do while it waits. Nothing if the workload leaves no time for that.
+  [[nodiscard]] std::optional<Shrinking> shrink_ahead(Loop& loop, const OutgoingBlock& block);
   // Takes back the memory of a block that nothing reads any more.
   void recycle(MadeBlock& made);
+  [[nodiscard]] Workers& workers() const { return workers_; }
 
  private:
   [[nodiscard]] MadeBlock build(const RankId& id, const FieldKey& key, std::optional<FreshBuffer> held) const;

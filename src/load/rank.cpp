@@ -21,13 +21,15 @@ Rank::Rank(RankContext& context, RankId id, RankLinks links, Seeds seeds)
       id_(id),
       links_(std::move(links)),
       session_(context.loop, links_.to_helpers(),
-               {std::move(seeds), context.workload.encode, links_.shared()}),
+               {std::move(seeds), context.workload.encode, links_.shared(), &context.maker.workers()}),
       next_(context.loop) {}
 
 Task<Result<>> Rank::get_ready() {
   context_.maker.make(id_, 0, next_);
   MadeBlock first = co_await next_;
   context_.making_time += first.took;
+  if (const std::optional<Shrinking> shrinking = context_.maker.shrink_ahead(context_.loop, first.block))
+    first.block.shrunk = co_await shrinking->result;
   next_.push(std::move(first));
   const Workload& workload = context_.workload;
   if (workload.cold || from_seconds(workload.stagger_s * id_.simulation) > kOpenLead) co_return Result<>();
@@ -65,7 +67,11 @@ Task<Result<>> Rank::run(Instant start) {
     MadeBlock made = co_await next_;
     Instant due = start + workload.due_after(id_, step);
     if (workload.period_s == 0 && step > 0) due = std::max({due, free_since, made.ready});
+    std::optional<Shrinking> shrinking =
+        step == 0 ? std::nullopt : context_.maker.shrink_ahead(loop, made.block);
     co_await sleep_until(loop, due);
+    if (shrinking && !shrinking->result.empty()) made.block.shrunk = co_await shrinking->result;
+    shrinking.reset();
     if (step + 1 < workload.steps) {
       scope_.spawn(make_at(start + workload.due_after(id_, step + 1) - making_lead, step + 1));
     }

@@ -23,8 +23,12 @@ class ThreadWorkers final : public Workers {
 
  private:
   Courier courier_;
-  std::array<Crew, 5> crews_{
-      {{"tp-control", 16}, {"tp-bulk", 4}, {"tp-analysis", 1, 10}, {"tp-plugin", 4, 10}, {"tp-proof", 16}}};
+  std::array<Crew, 6> crews_{{{"tp-control", 16},
+                              {"tp-bulk", 4},
+                              {"tp-analysis", 1, 10},
+                              {"tp-plugin", 4, 10},
+                              {"tp-proof", 16},
+                              {"tp-spare", 1, 19}}};
 };
 
 }  // namespace

@@ -61,7 +61,14 @@ struct Fetch {
   MSGPACK_DEFINE(ticket)
 };
 
-// The payload is the block's bytes.
+// To the rank: its record waits for the link, and would leave sooner if it were smaller.
+struct Shrink {
+  static constexpr uint16_t kType = 27;
+  uint64_t ticket = 0;
+  MSGPACK_DEFINE(ticket)
+};
+
+// The payload is the block's bytes. A record may have shrunk since it was submitted, or last supplied.
 struct Supply {
   static constexpr uint16_t kType = 21;
   uint64_t ticket = 0;

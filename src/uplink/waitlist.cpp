@@ -10,6 +10,8 @@ Inbox<Result<Receipts>> Waitlist::add(Block& block) {
   Run& run = runs_[block.run.id];
   run.unfetched.insert(&block);
   run.bytes += block.size;
+  if (!block.is_raw && block.size >= std::min(least_striped_bytes_, kMessageBytes))
+    run.may_shrink.insert(&block);
   return block.placed.emplace(loop_);
 }
 
@@ -20,10 +22,15 @@ bool Waitlist::awaits_bytes(const Block& block) const {
 
 void Waitlist::supply(Block& block, Buffer bytes) {
   const auto found = runs_.find(block.run.id);
-  if (found == runs_.end() || bytes.size() != block.size) return;
+  const bool fits = block.is_raw ? bytes.size() == block.size : !bytes.empty() && bytes.size() <= block.size;
+  if (found == runs_.end() || !fits) return;
   Run& run = found->second;
-  if (run.unfetched.erase(&block) + run.fetching.erase(&block) == 0) return;
-  if (held_bytes() >= kMostHeldBytes &&
+  const bool was_ready = run.ready.erase(&block) > 0;
+  if (!was_ready && run.unfetched.erase(&block) + run.fetching.erase(&block) == 0) return;
+  if (was_ready) run.ready_bytes -= block.size;
+  run.bytes -= block.size - bytes.size();
+  block.size = bytes.size();
+  if (!was_ready && held_bytes() >= kMostHeldBytes &&
       !fits_own_room(block, run.ready_bytes)) {  // It came unasked, or after its room had lapsed.
     run.unfetched.insert(&block);
     return;
@@ -34,6 +41,7 @@ void Waitlist::supply(Block& block, Buffer bytes) {
 }
 
 void Waitlist::take_out(Run& run, Block& block) {
+  run.may_shrink.erase(&block);
   const bool was_ready = run.ready.erase(&block) > 0;
   if (was_ready) run.ready_bytes -= block.size;
   if (was_ready || run.unfetched.erase(&block) + run.fetching.erase(&block) > 0) run.bytes -= block.size;
@@ -102,6 +110,18 @@ void Waitlist::pump() {
   // The ranks of a suspended job wake together, and send all that they were asked for.
   is_wary_ = overdue > kMostHeldBytes / 2 && held + overdue >= kMostHeldBytes * 3 / 2;
   for (Run* run : in_turn) fetch_ahead(*run, held);
+  ask_to_shrink();
+}
+
+// A backlog that fits the window has left before a rank could do much about it.
+void Waitlist::ask_to_shrink() {
+  uint64_t backlog = placer_.waiting_bytes();
+  for (const auto& [id, run] : runs_) backlog += run.bytes;
+  if (backlog <= placer_.window()) return;
+  for (auto& [id, run] : runs_) {
+    if (run.may_shrink.empty() || placer_.wants(id)) continue;
+    for (const Block* block : std::exchange(run.may_shrink, {})) block->shrink();
+  }
 }
 
 bool Waitlist::send_stripe(Run& run) {

@@ -21,8 +21,9 @@ class Waitlist {
     Instant since;
     uint64_t serial = 0;
     LinkId rank = 0;
-    std::function<void()> fetch;  // Asks its rank for the bytes.
-    Instant heard;                // When its rank last showed life.
+    std::function<void()> fetch;           // Asks its rank for the bytes.
+    std::function<void()> shrink = [] {};  // Asks it for fewer.
+    Instant heard;                         // When its rank last showed life.
 
     // The Waitlist's own.
     std::optional<Inbox<Result<Receipts>>> placed;
@@ -61,6 +62,7 @@ class Waitlist {
     Blocks ready;
     uint64_t bytes = 0;  // Of all three.
     uint64_t ready_bytes = 0;
+    Blocks may_shrink;  // Of those, the ones that have not been asked to.
     uint64_t last_turn = 0;
   };
 
@@ -68,6 +70,7 @@ class Waitlist {
   void send_piece(Run& run);
   Piece take_piece(Run& run, std::span<Block* const> blocks);
   void fetch_ahead(Run& run, uint64_t& held);
+  void ask_to_shrink();
   void take_out(Run& run, Block& block);
   [[nodiscard]] uint64_t held_bytes() const;
   [[nodiscard]] bool fits_own_room(const Block& block, uint64_t ahead) const;

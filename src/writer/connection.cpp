@@ -13,7 +13,7 @@ Connection::Connection(const std::filesystem::path& path, const PoolFile& pool, 
       session_(
           std::make_unique<Session>(*loop_, links_->to_helpers(),
                                     SessionConfig{seeds_of(pool, std::filesystem::absolute(path), *workers_),
-                                                  encode, links_->shared()})),
+                                                  encode, links_->shared(), workers_.get()})),
       thread_(start_background_thread("tidepool-net", [this] { serve(); })) {}
 
 void Connection::open(Declaration declaration, Duration timeout, Done<OpenRun> done) {

@@ -52,6 +52,39 @@ TEST_F(Waiting, APieceHasWhatIsReadyOfTheLowestStepAndEachSlotOnce) {
   EXPECT_THAT(pieces(), ElementsAre("jet 4: 0 1 2", "jet 4: 1", "jet 5: 0"));
 }
 
+class WaitingRecords : public Waiting {
+ protected:
+  void add_record(Slot slot, uint64_t size, bool is_ready = true) {
+    const uint64_t serial = blocks.size();
+    Waitlist::Block& block = blocks.emplace_back(Waitlist::Block{
+        {{"jet", "0"}, 8}, 0, {.slot = slot}, false, size, loop.now(), serial, serial, [] {}});
+    block.shrink = [this, slot] { asked_to_shrink.push_back(slot); };
+    waitlist.add(block);
+    if (is_ready) waitlist.supply(block, Buffer(std::string(size, 'x')));
+    waitlist.pump();
+  }
+
+  std::vector<Slot> asked_to_shrink;
+};
+
+TEST_F(WaitingRecords, OnlyLargeOnesThatWaitForTheLinkAreAskedToShrinkAndOnlyOnce) {
+  add_record(0, kPieceBytes);
+  add_record(1, kPieceBytes);
+  add_record(2, 100);
+  add_record(3, kPieceBytes, false);
+  add_ready("jet", 0, 4, kPieceBytes);
+  waitlist.pump();
+  EXPECT_THAT(asked_to_shrink, ElementsAre(1, 3));
+}
+
+TEST_F(WaitingRecords, ASmallerOneReplacesOneThatIsReadyAndALargerOneDoesNot) {
+  for (const Slot slot : {0, 1}) add_record(slot, kPieceBytes);
+  for (const size_t size : {500, 600}) waitlist.supply(blocks[1], Buffer(std::string(size, 'x')));
+  waitlist.remove(blocks[0]);
+  waitlist.pump();
+  EXPECT_THAT(offers.back().piece.records, ElementsAre(500));
+}
+
 TEST_F(Waiting, RunsTakeTurnsAndTheRestWaitsForTheWindow) {
   for (const Slot slot : {0, 1, 2}) add_ready("flame", 0, slot, kPieceBytes);
   add_ready("jet", 9, 0, kPieceBytes);

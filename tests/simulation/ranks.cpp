@@ -1,6 +1,28 @@
 #include "ranks.hpp"
 
 namespace tp::sim {
+namespace {
+
+// Noise does not shrink. So the record starts out lossless, and shrinks to what the rank would have made.
+void leave_room_to_shrink(Scheduler& scheduler, Declaration run, RunUid uid, OutgoingBlock& block) {
+  run.id.uid = uid;
+  invariant(compress(run, block).has_value(), "a prepared block compresses");
+  block.shrink = [&scheduler, tight = block.record](const Buffers& loose, size_t /*piece*/) {
+    if (total_size(tight) >= total_size(loose)) return loose;
+    scheduler.count("record_shrunk");
+    return tight;
+  };
+  Record record = decode_record_head(block.record.front().span()).value();
+  record.header.chunks.clear();
+  for (const Chunk& chunk : chunks_of(block.box, Dtype::kFloat32)) {
+    const Buffer& bytes =
+        record.body.emplace_back(encode_chunk({}, chunk.box.extent, block.values(chunk).span()).bytes);
+    record.header.chunks.push_back({static_cast<uint32_t>(bytes.size()), checksum(bytes.span())});
+  }
+  block.record = encode_record(record);
+}
+
+}  // namespace
 
 SimulatedRank::SimulatedRank(History& history, AnswerChecks& checks, std::string name, RankPlan plan,
                              Machine& machine, bool shares)
@@ -24,6 +46,7 @@ void SimulatedRank::start() {
       networks_.emplace_back(history_.world.fabric, process, Principal{}, Endpoint::Reach::kLocal);
   SessionConfig config{seeds_for(*history_.cluster, process), plan_.encode};
   if (shares_) config.shared = {&local, machine_.address, [this] { machine_.start_uplink(); }};
+  config.workers = &workers_.emplace_back(history_.world.files, process);
   session_ = std::make_unique<Session>(process, network, std::move(config));
   threads_ = std::make_unique<Scope>();
   for (const std::vector<Errand>& errands : plan_.threads) threads_->spawn(run_thread(errands));
@@ -88,6 +111,8 @@ Task<Result<SendReport>> SimulatedRank::send(Session::RunHandle run, OutgoingBlo
     if (!answered) version.in_doubt = true;
   });
   scheduler_.trace("{} sends {}", site.name, to_text(version.block));
+  if (plan_.encode == Encode::kAuto && history_.least_striped_bytes == 0)
+    leave_room_to_shrink(scheduler_, history_.runs.at(plan_.run).declaration, session_->uid_of(run), block);
   const Duration called = scheduler_.now();
   const Inbox<Result<SendReport>> answers(process());
   session_->send(run, std::move(block), process().now(), answers.sink());

@@ -3,6 +3,7 @@
 
 #include "async/task.hpp"
 #include "checks/answer_checks.hpp"
+#include "fake/store_workers.hpp"
 #include "machine.hpp"
 #include "workload.hpp"
 
@@ -40,6 +41,7 @@ class SimulatedRank {
   Duration began_;
   std::list<Process> processes_;
   std::list<Endpoint> networks_;
+  std::list<StoreWorkers> workers_;
   std::unique_ptr<Session> session_;
   std::unique_ptr<Scope> threads_;
 };

@@ -34,7 +34,7 @@ constexpr std::array kRarePaths{
     "answer_busy", "answer_closed", "answer_conflict", "answer_in_doubt", "cheat_with_a_used_ballot",
     "cheat_with_an_undecodable_record", "cheat_with_unstaged_bytes", "commit_of_several_blocks",
     "fault_aimed_by_frame", "frames_replayed", "lost_block_sent_again", "piece_in_several_parts",
-    "piece_of_several_raw_blocks", "piece_of_several_records", "piece_outlived_its_credit",
+    "piece_of_several_raw_blocks", "piece_of_several_records", "piece_outlived_its_credit", "record_shrunk",
     "refused_block_changed", "released_entry_came_back", "second_round", "transaction_in_doubt",
     "uplink_did_not_start", "uplink_started_again", "write_landed_after_its_error"};
 

@@ -30,7 +30,8 @@ Task<> start_pool_for_stripes(Scene& scene) {
 Task<> run_with_faults(Scene& scene, Aim& aim, Ending& ending, Plot plot) {
   Workload workload = plan_workload(scene.history, plot == Plot::kCrowded || plot == Plot::kStriped);
   for (RankPlan& rank : workload.ranks) {
-    if (plot == Plot::kStriped && scene.random.chance(0.9)) rank.encode = Encode::kRank;
+    if (plot == Plot::kStriped && scene.random.chance(0.9))
+      rank.encode = std::max(rank.encode, Encode::kRank);
   }
   scene.add_ranks(std::move(workload.ranks));
   Faults faults(scene, aim, workload.span);
