@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Mapping
 from functools import partial
 
-from suite import limits, parts
+from suite import limits, links, parts
 from suite.capped import capped_loopback
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
@@ -93,6 +93,16 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "wide": partial(bursts, {"simulations": 1, "ranks": 2000, "steps": 1, "memory_mb": 0, **ANALYSES}),
         "reading": parts.reading,
         "codec": parts.codec,
+    },
+    "links": {
+        "links-ranks": partial(links.burst, links.real_ranks),
+        "links-generator": partial(links.burst, links.generator),
+        # More senders than helpers, so that the helpers' links are the limit.
+        "links-incast": partial(links.burst, links.generator, shape=links.Shape(12, 8, 6)),
+        "links-fast": partial(links.burst, links.real_ranks, shape=links.Shape(mbit_s_a_rank=100)),
+        "links-kill": partial(links.burst, links.real_ranks, fault=links.kill_one),
+        "links-pause": partial(links.burst, links.real_ranks, fault=links.pause_one),
+        "links-resize": partial(links.burst, links.real_ranks, fault=links.resize),
     },
     "shapes": {
         "4kb": partial(sustained, block="8x8x16", ranks=256, steps=60),

@@ -74,17 +74,24 @@ class Service:
 
 
 @contextlib.contextmanager
-def running_service(
-    tidepool: Path, folder: Path, helpers: int, prefix: Sequence[str] = (), options: Sequence[str] = ()
-) -> Iterator[Service]:
-    """Starts a pool, and kills what is left of it on the way out, also on SIGTERM or SIGHUP."""
+def adopted_service(tidepool: Path, folder: Path, prefix: Sequence[str] = ()) -> Iterator[Service]:
+    """Kills what is left of the processes that start in the block, also on SIGTERM or SIGHUP."""
     if ctypes.CDLL(None, use_errno=True).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) != 0:
         raise OSError(ctypes.get_errno(), "cannot adopt the pool's processes")
     for stop in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(stop, signal.default_int_handler)
     service = Service(tidepool, folder, prefix)
     try:
-        service.run("up", "--helpers", helpers, *options)
         yield service
     finally:
         service.kill()
+
+
+@contextlib.contextmanager
+def running_service(
+    tidepool: Path, folder: Path, helpers: int, prefix: Sequence[str] = (), options: Sequence[str] = ()
+) -> Iterator[Service]:
+    """Starts a local pool, which ends with the block."""
+    with adopted_service(tidepool, folder, prefix) as service:
+        service.run("up", "--helpers", helpers, *options)
+        yield service

@@ -1,0 +1,139 @@
+"""Bursts that links limit, from real ranks or from the generator."""
+
+import dataclasses
+import json
+import os
+import signal
+import statistics
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Sequence
+
+from harness.load import Report, as_arguments
+from harness.service import RunFailed
+
+from suite.machines import Cluster, Machine, capped_cluster
+from suite.setting import BUILD, ROOT, Figures, Setting, output_of, pinned
+
+STEPS = 3
+PERIOD_S = 6
+FAULT_AT_S = PERIOD_S + 0.5
+PAUSE_S = 4
+NEW_HELPERS = 2
+PREPARING_S = 0.04  # What the generator is given, on one core, for each block of its first step.
+
+
+@dataclasses.dataclass(frozen=True)
+class Shape:
+    senders: int = 4
+    helpers: int = 8
+    mbit_s_a_rank: float = 4  # Times a machine's ranks, it is the rate of every link, each way.
+
+
+@dataclasses.dataclass(frozen=True)
+class Outcome:
+    stalls: list[list[float]]  # By machine, then by step: the longest of its ranks' waits.
+    visible_s: list[float]  # By step, from when it was due.
+    compressed_bytes: float
+
+
+class Senders:
+    def __init__(self, setting: Setting, cluster: Cluster, machines: Sequence[Machine], ranks: int,
+                 fault: Callable[[Cluster], None] | None) -> None:
+        self.setting = setting
+        self.cluster = cluster
+        self.machines = machines
+        self.ranks = ranks  # On each machine.
+        self.fault = fault
+        self.processes: list[subprocess.Popen[str]] = []
+
+    def start(self, machine: Machine, /, *command: object, **options: object) -> None:
+        package = self.setting.tidepool.parents[1] / "python"
+        arguments = as_arguments({**options, "steps": STEPS, "period": PERIOD_S})
+        self.processes.append(subprocess.Popen(
+            [*machine.prefix, *pinned(self.setting.rank_cores), *map(str, command),
+             str(self.cluster.pool.folder), *arguments],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
+            env=os.environ | {"PYTHONPATH": str(package), "OPENBLAS_NUM_THREADS": "1"}))
+
+    def reports(self, start: float) -> list[Report]:
+        """Causes the fault, and waits for the end."""
+        if self.fault:
+            time.sleep(max(0, start + FAULT_AT_S - time.time()))
+            self.fault(self.cluster)
+        outputs = [process.communicate()[0] for process in self.processes]
+        if any(process.returncode for process in self.processes):
+            raise RunFailed("a sender has failed")
+        return list(map(json.loads, outputs))
+
+
+def real_ranks(senders: Senders) -> Outcome:
+    for number, machine in enumerate(senders.machines):
+        senders.start(machine, sys.executable, ROOT / "bench" / "network" / "ranks.py", machine=number,
+                      machines=len(senders.machines), ranks=senders.ranks,
+                      fields=senders.setting.fields or False,
+                      field_library=BUILD / "lib" / "libbench_field.so")
+    if not all(process.stdout and process.stdout.readline() for process in senders.processes):
+        raise RunFailed("the ranks did not start")
+    start = time.time() + 2
+    for process in senders.processes:
+        print(start, file=process.stdin, flush=True)
+    reports = senders.reports(start)
+    return Outcome([report["stalls"] for report in reports],
+                   [seen - start - step * PERIOD_S for step, seen in enumerate(reports[0]["visible"])],
+                   reports[0]["compressed_bytes"])
+
+
+def generator(senders: Senders) -> Outcome:
+    """It compresses ahead, so the time that one block took is added to each wait."""
+    tidepool, parts = senders.setting.tidepool, len(senders.machines)
+    ranks = parts * senders.ranks
+    start = round(time.time() + 3 + PREPARING_S * ranks / len(senders.setting.rank_cores))
+    records = [senders.cluster.path(f"record-{part}.tsv") for part in range(parts)]
+    for part, machine in enumerate(senders.machines):
+        senders.start(machine, tidepool, "generate", simulations=1, ranks=ranks, start_at=start,
+                      part=f"{part}/{parts}", record=records[part], json=True)
+    reports = senders.reports(start)
+    whole = json.loads(output_of(tidepool, "verify", senders.cluster.pool.folder, "--record", *records,
+                                 *as_arguments({"json": True, "allow_in_doubt": bool(senders.fault)})))
+    encoding_s = whole["compressing_cpu_s"] / (ranks * STEPS)
+    return Outcome([[step["stall_s"] + encoding_s for step in report["steps"]] for report in reports],
+                   [step["stall_s"] + step["lag_s"] + encoding_s for step in whole["steps"]],
+                   whole["raw_gb"] * 1e9 / whole["ratio"])
+
+
+def kill_one(cluster: Cluster) -> None:
+    cluster.helpers[0].kill()
+
+
+def pause_one(cluster: Cluster) -> None:
+    cluster.helpers[0].send_signal(signal.SIGSTOP)
+    time.sleep(PAUSE_S)
+    cluster.helpers[0].send_signal(signal.SIGCONT)
+
+
+def resize(cluster: Cluster) -> None:
+    """Some helpers drain, and as many join."""
+    for helper in cluster.helpers[:NEW_HELPERS]:
+        helper.terminate()
+        cluster.start_helper(cluster.add_machine())
+
+
+def burst(load: Callable[[Senders], Outcome], setting: Setting, shape: Shape = Shape(),
+          fault: Callable[[Cluster], None] | None = None) -> Figures:
+    """The fault comes in the second of three bursts."""
+    ranks = max(32, 4 * len(setting.rank_cores))
+    with capped_cluster(setting, shape.helpers, shape.mbit_s_a_rank * ranks) as cluster:
+        machines = [cluster.add_machine() for _ in range(shape.senders)]
+        outcome = load(Senders(setting, cluster, machines, ranks, fault))
+        wire_bytes = sum(machine.sent_bytes() for machine in machines)
+    steps = list(zip(*outcome.stalls))
+    narrowest_bytes_s = min(shape.senders, shape.helpers) * cluster.mbit_s * 1e6 / 8
+    return {"stall_max_s": max(max(stalls) for stalls in steps),
+            "slowest_over_median": max(max(stalls) / statistics.median(stalls) for stalls in steps),
+            "wire_over_compressed": wire_bytes / outcome.compressed_bytes,
+            "visible_max_s": max(outcome.visible_s),
+            "burst_mb": outcome.compressed_bytes / STEPS / 1e6,
+            "one_copy_s": outcome.compressed_bytes / STEPS / narrowest_bytes_s,
+            **{f"stall_{step}_s": max(stalls) for step, stalls in enumerate(steps)}}
