@@ -67,7 +67,8 @@ Keeper::Keeper(Node& node, Members& members, Proposer& proposer, Assembler& asse
   scope_.spawn(review_runs());
 }
 
-void Keeper::wake(const RunId& run) {
+void Keeper::wake(const RunId& run, bool is_new) {
+  wishes_[run].is_new |= is_new;
   wishes_[run].resume_until = node_.loop.now() + kWishTime;
   review_soon(run);
 }
@@ -280,8 +281,10 @@ Task<Result<>> Keeper::hand_over(RunRef run, Duty duty, Tending& tending) {
   const auto flush = [this](RunRef parked, const MergedLedger& ledger) {
     return flush_unpublished(node_, assembler_.flusher(), std::move(parked), ledger);
   };
-  Handover handover(node_, members_, run, {duty.aim, targets, member && members_.may_have_lost(*member)},
-                    flush, tending.turn);
+  const bool is_new = run->ledger.number == 0 && wishes_.contains(id) && wishes_.at(id).is_new;
+  Handover handover(node_, members_, run,
+                    {duty.aim, targets, member && members_.may_have_lost(*member), is_new}, flush,
+                    tending.turn);
   const Result<> done = co_await handover.attempt();
   if (handover.is_in_doubt()) in_doubt_.insert(id);
   if (done && this->duty(id, Chore::kPost)) scope_.spawn(post(id));

@@ -14,7 +14,8 @@ class Keeper {
   Keeper(Node& node, Members& members, Proposer& proposer, Assembler& assembler, LedgerOptions options);
 
   // These two have this helper try, for a few seconds, to give a parked ledger members, or to close a run.
-  void wake(const RunId& run);
+  // `is_new` if this helper has just declared the run.
+  void wake(const RunId& run, bool is_new = false);
   void close(const RunId& run);
   // Puts off the parking of a ledger that has members.
   void keep(const RunId& run) { idle_.keep(run); }
@@ -27,6 +28,7 @@ class Keeper {
   struct Wishes {
     Instant resume_until;
     Instant close_until;
+    bool is_new = false;
   };
   struct Tending {
     explicit Tending(Loop& loop) : changed(loop) {}

@@ -4,6 +4,7 @@
 #include "ledger/chain.hpp"
 #include "ledger/look_up.hpp"
 #include "ledger/placement.hpp"
+#include "store/results.hpp"
 
 namespace tp {
 namespace {
@@ -13,6 +14,8 @@ constexpr Duration kLongestEntry = 60s;
 constexpr Duration kHintTime = 300ms;
 constexpr Duration kLookForRemoval = 100ms;  // Opening goes on while the store is down.
 constexpr size_t kEntriesAtOnce = 8;
+constexpr size_t kPacersAtOnce = 2;
+constexpr int64_t kCallsToOpen = 20;    // In turn, with some to spare.
 constexpr Duration kFirstTurn = 400ms;  // The second is twice as long, and the third three times.
 
 Result<> check_same(const Declaration& existing, const std::optional<Declaration>& offered) {
@@ -34,7 +37,11 @@ std::vector<Address> in_turn(const Node& node, const RunId& run) {
 }  // namespace
 
 Opener::Opener(Node& node, Members& members, Keeper& keeper)
-    : node_(node), members_(members), keeper_(keeper), entering_(node.loop, kEntriesAtOnce) {
+    : node_(node),
+      members_(members),
+      keeper_(keeper),
+      entering_(node.loop, kEntriesAtOnce),
+      pacing_(node.loop, kPacersAtOnce) {
   node_.directory.observe([this] {
     for (const RunId& run : node_.directory.changed_runs()) note_change(run);
     if (!node_.directory.helpers_changed()) return;
@@ -134,7 +141,9 @@ Task<Result<>> Opener::delegate(const ArrangeRun& request, Instant deadline) {
   while (!verdict(request, deadline)) {
     if (asked < order.size() && node_.loop.now() >= turn_ends) {
       if (asked > 0) node_.count("opening_passed_on");
-      node_.rpc.call(node_.peers.link(order[asked]), request, {.patience = 2 * kOpenTime},
+      ArrangeRun passed = request;
+      passed.ahead = asked - failed;
+      node_.rpc.call(node_.peers.link(order[asked]), passed, {.patience = 2 * kOpenTime},
                      [this, answers, run = request.run](Result<Arranged> answer) {
                        answers->push_back(std::move(answer));
                        note_change(run);
@@ -171,9 +180,10 @@ Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
   const RunId name = request.run.by_name();
   for (;;) {
     if (Verdict reached = verdict(request, deadline)) co_return std::move(*reached);
-    if (const RunRef run = node_.directory.find(request.run, request.removed)) {
+    const bool may_act = !gives_way(request);
+    if (const RunRef run = node_.directory.find(request.run, request.removed); may_act && run) {
       keeper_.wake(run->declaration.id);
-    } else if (node_.directory.loaded() && declaring_.insert(name).second) {
+    } else if (may_act && node_.directory.loaded() && declaring_.insert(name).second) {
       const Result<> done = co_await enter(request, deadline);
       declaring_.erase(name);
       note_change(name);
@@ -182,6 +192,38 @@ Task<Result<RunRef>> Opener::arrange(ArrangeRun request) {
     }
     co_await await_change(request.run, deadline);
   }
+}
+
+bool Opener::gives_way(const ArrangeRun& request) {
+  if (request.ahead == 0 || !request.declaration) return false;
+  const auto [place, is_new] = giving_way_.try_emplace(request.run, true);
+  if (is_new) scope_.spawn(give_way(request));
+  return place->second;
+}
+
+// Those ahead may be late only because the store is slow, and rivals would then outbid each other. So they
+// get the time that an opening takes at the pace of the store, which is timed afresh in case it has
+// recovered.
+Task<> Opener::give_way(ArrangeRun request) {
+  const Instant began = node_.loop.now();
+  while (!verdict(request, Instant::max())) {
+    Duration call{0};
+    {
+      const Turns::Turn turn = co_await pacing_.take();
+      const Instant asked = node_.loop.now();
+      const Result<bool> read =
+          co_await node_.in_store(Lane::kControl, has_file, layout::owner(request.run.name));
+      if (read) call = node_.loop.now() - asked;
+    }
+    const Instant due = began + std::min<Duration>(call * kCallsToOpen * request.ahead, kLongestEntry);
+    if (node_.loop.now() < due)
+      co_await sleep(node_.loop, std::min<Duration>(due - node_.loop.now(), kFirstTurn));
+    if (node_.loop.now() >= due) break;
+  }
+  giving_way_[request.run] = false;
+  note_change(request.run);
+  co_await sleep(node_.loop, 2 * kOpenTime);
+  giving_way_.erase(request.run);
 }
 
 // The store decides which declaration counts.
@@ -208,7 +250,8 @@ Task<Result<>> Opener::enter(ArrangeRun request, Instant deadline) {
   if (entry.closed() && request.declaration) co_return fail(closed_error(request.run));
   if (const Result<> same = check_same(entry.declaration, request.declaration); !same) co_return same;
   if (entry.ledger.number > 0) node_.count("run_brought_back");
-  if (entry.ledger.parked() && !entry.closed()) keeper_.wake(entry.declaration.id);
+  const bool is_new = request.declaration && request.declaration->id.uid == entry.declaration.id.uid;
+  if (entry.ledger.parked() && !entry.closed()) keeper_.wake(entry.declaration.id, is_new);
   co_return co_await take_in(node_, members_, entry);
 }
 

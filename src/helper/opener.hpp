@@ -21,8 +21,9 @@ struct ArrangeRun {
   RunId run;
   std::optional<Declaration> declaration;  // Without one, `run` has a uid, and kClosed means removed.
   std::string user;
-  RunUid removed{};  // Of a run of that name which the pool may still have, and the store has not.
-  MSGPACK_DEFINE(run, declaration, user, removed)
+  RunUid removed{};    // Of a run of that name which the pool may still have, and the store has not.
+  uint32_t ahead = 0;  // Helpers that were asked before this one, and may still be at work.
+  MSGPACK_DEFINE(run, declaration, user, removed, ahead)
 };
 
 class Opener {
@@ -47,6 +48,8 @@ class Opener {
   Task<> reopen(RunId run);
   Task<> answer(ArrangeRun request, Caller caller);
   Task<Result<RunRef>> arrange(ArrangeRun request);
+  bool gives_way(const ArrangeRun& request);
+  Task<> give_way(ArrangeRun request);
   Task<Result<>> enter(ArrangeRun request, Instant deadline);
 
   Node& node_;
@@ -54,8 +57,10 @@ class Opener {
   Keeper& keeper_;
   std::map<RunId, Signal> delegated_;  // With the opens that wait behind the one at work.
   std::set<RunId> declaring_;
+  std::map<RunId, bool> giving_way_;  // False for a while after the others have had their time.
   std::multimap<RunId, Bell> waiting_;
   Turns entering_;
+  Turns pacing_;
   Scope scope_;
 };
 

@@ -164,14 +164,14 @@ Result<Epoch> create_epoch(Store& store, const RunEntry& run, const Epoch& next)
   const std::string key = layout::epoch(id, next.number);
   if (!run.ledger.parked()) return first_of(store, *is_there ? key : aside(id, key), FileKind::kEpoch, next);
   if (!*is_there) return fail(removed_error(id));
-  if (run.ledger.id == ConfigId{}) {
-    if (const Result<> fenced = fence_off(store, id, run.ledger.snapshot); !fenced)
-      return fail(fenced.error());
-  }
   RunEntry resumed = run;
   resumed.ledger = next;
-  if (const Result<> marked = next.parked() ? Result<>() : mark_open(store, resumed); !marked)
-    return fail(marked.error());
+  const Result<> marked = store.overlap(2, [&](size_t index) {
+    if (index == 0)
+      return run.ledger.id == ConfigId{} ? fence_off(store, id, run.ledger.snapshot) : Result<>();
+    return next.parked() ? Result<>() : mark_open(store, resumed);
+  });
+  if (!marked) return fail(marked.error());
   Result<Epoch> first = first_of(store, key, FileKind::kEpoch, next);
   if (first && !first->parked() && run.ledger.snapshot > 0)
     std::ignore = clear_mark(store, run);  // Or else a listing does.

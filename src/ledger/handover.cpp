@@ -114,6 +114,7 @@ Task<Result<>> Handover::prove_head(const Sealed& sealed) {
 }
 
 Task<Result<MergedLedger>> Handover::read_ledger(const Sealed& sealed) {
+  if (terms_.is_new) co_return MergedLedger();
   const Standings standings = sealed.answered();
   const bool has_gaps = lost_a_quorum(from_, standings);
   Result<MergedLedger> ledger = MergedLedger();

@@ -33,6 +33,7 @@ class Handover {
     Aim aim = Aim::kMembers;
     Targets::Terms targets;
     bool disk_fails = false;  // The driver's own, though it may still take writes.
+    bool is_new = false;      // The driver has just declared the run, so the store has nothing else of it.
   };
 
   Handover(Node& node, Members& members, RunRef run, Terms terms, Flush flush, Turn& turn);

@@ -1,6 +1,8 @@
 #include "store/agreeing_store.hpp"
 
 #include <future>
+#include <list>
+#include <mutex>
 #include <random>
 #include <thread>
 
@@ -18,6 +20,8 @@ constexpr auto kFirstPause = 20ms;
 constexpr auto kLongestPause = 1000ms;
 constexpr auto kSlowestCall = 2s;
 constexpr int kCallsToFinish = 5;  // That a caller needs after its ballot.
+constexpr size_t kCallsAtOnce = 16;
+constexpr size_t kMostExpected = 64;
 constexpr size_t kRoundDigits = 12;
 constexpr std::string_view kValueSuffix = ".value";
 
@@ -38,10 +42,21 @@ class Agreement {
  public:
   Agreement(Store& store, const std::string& key) : store_(store), folder_(ballots_folder(key)) {}
 
+  // The first half, which needs no bytes. True if no ballot is higher.
+  Result<bool> prepare() {
+    ballot_ = fmt::format("{:0{}}-{}", round_, kRoundDigits, random_name());
+    Result<bool> leads = cast(ballot_, {});
+    is_prepared_ = leads.value_or(false);
+    return leads;
+  }
+
+  [[nodiscard]] bool is_prepared() const { return is_prepared_; }
+
   // Nothing if a higher ballot is in the way.
   Result<std::optional<Buffer>> propose(const Buffer& mine) {
-    const std::string ballot = fmt::format("{:0{}}-{}", round_, kRoundDigits, random_name());
-    if (const Result<bool> leads = cast(ballot, ballot, {}); !leads.value_or(false)) return nothing(leads);
+    if (const Result<bool> leads = is_prepared_ ? true : prepare(); !leads.value_or(false))
+      return nothing(leads);
+    is_prepared_ = false;  // A ballot has one vote.
     Buffer value = mine;
     const auto vote = std::ranges::find_if(seen_.rbegin(), seen_.rend(), is_vote);
     if (vote != seen_.rend()) {
@@ -51,7 +66,7 @@ class Agreement {
       value = std::move(*earlier);
     }
     has_voted_ = true;
-    const Result<bool> chosen = cast(ballot, ballot + std::string(kValueSuffix), {value});
+    const Result<bool> chosen = cast(ballot_ + std::string(kValueSuffix), {value});
     if (!chosen.value_or(false)) return nothing(chosen);
     return value;
   }
@@ -89,7 +104,7 @@ class Agreement {
   }
 
   // True if no ballot is higher.
-  Result<bool> cast(const std::string& ballot, const std::string& name, const Buffers& contents) {
+  Result<bool> cast(const std::string& name, const Buffers& contents) {
     own_.push_back(name);
     if (const Result<> written = store_.put(folder_ + '/' + name, contents); !written)
       return fail(written.error());
@@ -103,12 +118,16 @@ class Agreement {
     // Either another has cleared up, or the listing cannot be trusted.
     if (std::ranges::count(seen_, name, &StoreEntry::name) == 0) return false;
     round_ = round_of(seen_.back()).value_or(0) + 1;
-    return seen_.back().name.starts_with(ballot);
+    // A ballot that went with its run's folder has stopped nobody since.
+    return seen_.back().name.starts_with(ballot_) &&
+           std::ranges::count(seen_, ballot_, &StoreEntry::name) > 0;
   }
 
   Store& store_;
   std::string folder_;
   uint64_t round_ = 0;
+  std::string ballot_;
+  bool is_prepared_ = false;
   bool has_voted_ = false;
   std::vector<std::string> own_;
   std::vector<StoreEntry> seen_;
@@ -122,10 +141,20 @@ class AgreeingStore final : public Store {
     // Empty files cannot differ, and a probe is there to test the server itself.
     if (total_size(contents) == 0 || key.starts_with(".probe") || !check_key(key))
       return store_->create(key, contents);
-    Agreement agreement(*store_, key);
-    Result<bool> created = create_by(agreement, key, join(contents));
-    if (!created) agreement.prune();
+    const std::shared_ptr<Agreement> expected = take_expected(key);
+    const std::shared_ptr<Agreement> agreement =
+        expected ? expected : std::make_shared<Agreement>(*store_, key);
+    Result<bool> created = create_by(*agreement, key, join(contents));
+    if (!created) {
+      agreement->prune();
+    } else if (!expected || !in_background("", agreement, &Agreement::clear)) {
+      agreement->clear();
+    }
     return created;
+  }
+
+  void expect_create(const std::string& key) override {
+    if (check_key(key)) in_background(key, std::make_shared<Agreement>(*store_, key), &Agreement::prepare);
   }
 
   Result<> put(const std::string& key, const Buffers& contents) override {
@@ -137,31 +166,66 @@ class AgreeingStore final : public Store {
   Result<std::vector<StoreEntry>> list(const std::string& folder) override { return store_->list(folder); }
   Result<> remove(const std::string& key) override { return store_->remove(key); }
   Result<> sync(const std::string& folder) override { return store_->sync(folder); }
+  [[nodiscard]] size_t calls_at_once() const override { return kCallsAtOnce; }
 
  private:
+  struct Errand {
+    std::string key;  // Of the create that will take it over, if any.
+    std::shared_ptr<Agreement> agreement;
+    std::future<void> done;
+  };
+
+  // False if too many are under way.
+  bool in_background(std::string key, const std::shared_ptr<Agreement>& agreement,
+                     std::function<void(Agreement&)> work) {
+    const std::lock_guard lock(mutex_);
+    const auto is_over = [](const Errand& one) {
+      return one.done.wait_for(0s) != std::future_status::timeout;
+    };
+    errands_.remove_if(
+        [&](const Errand& one) { return (one.key.empty() || one.key == key) && is_over(one); });
+    if (errands_.size() == kMostExpected && is_over(errands_.front())) errands_.pop_front();
+    if (errands_.size() == kMostExpected) return false;
+    errands_.push_back(
+        {std::move(key), agreement,
+         std::async(std::launch::async | std::launch::deferred, std::move(work), std::ref(*agreement))});
+    return true;
+  }
+
+  // Null if the create was not expected.
+  std::shared_ptr<Agreement> take_expected(const std::string& key) {
+    std::unique_lock lock(mutex_);
+    const auto found = std::ranges::find(errands_, key, &Errand::key);
+    if (found == errands_.end()) return nullptr;
+    const Errand errand = std::move(*found);
+    errands_.erase(found);
+    lock.unlock();
+    errand.done.wait();
+    return errand.agreement;
+  }
+
   Result<bool> create_by(Agreement& agreement, const std::string& key, const Buffer& mine) {
     for (int tries = 0; tries < kMostTries; ++tries) {
       const auto began = std::chrono::steady_clock::now();
-      const Result<Buffer> there = store_->read(key, 0, 1);
-      const auto read = std::chrono::steady_clock::now();
-      if (!there && there.error().code != Code::kNotFound) return fail(there.error());
-      if (there) {
-        agreement.clear();
-        return agreement.has_voted() ? holds(key, mine) : false;
+      const bool looks = !agreement.is_prepared();
+      if (looks) {
+        const Result<Buffer> there = store_->read(key, 0, 1);
+        if (there) return agreement.has_voted() ? holds(key, mine) : false;
+        if (there.error().code != Code::kNotFound) return fail(there.error());
       }
+      const auto read = std::chrono::steady_clock::now();
       const Result<std::optional<Buffer>> chosen = agreement.propose(mine);
       if (!chosen) return fail(chosen.error());
       if (const std::optional<Buffer>& value = *chosen) {
         const Result<bool> created = store_->create(key, {*value});
         if (!created) return created;
-        agreement.clear();
         if (value->text() != mine.text()) return false;
         return *created ? true : holds(key, mine);
       }
       // Whoever has outbid this caller must get the time to finish, or they take turns at that for ever.
-      const auto call =
-          std::chrono::duration_cast<std::chrono::milliseconds>(std::min<std::chrono::nanoseconds>(
-              {read - began, (std::chrono::steady_clock::now() - read) / 2, kSlowestCall}));
+      const auto call = std::chrono::duration_cast<std::chrono::milliseconds>(
+          std::min<std::chrono::nanoseconds>({looks ? read - began : kSlowestCall,
+                                              (std::chrono::steady_clock::now() - read) / 2, kSlowestCall}));
       const auto longest =
           std::min(kFirstPause * (1 << tries), kLongestPause) + std::min(2 * tries, 6) * call;
       std::this_thread::sleep_for(kCallsToFinish * call + longest / 2 +
@@ -177,6 +241,8 @@ class AgreeingStore final : public Store {
   }
 
   std::unique_ptr<Store> store_;
+  std::mutex mutex_;
+  std::list<Errand> errands_;  // Oldest first. Their end is awaited before the store goes.
 };
 
 }  // namespace

@@ -15,6 +15,10 @@ Result<bool> ForwardingStore::create_under(const std::string& head, const std::s
   return target().and_then([&](Store* store) { return store->create_under(head, key, contents); });
 }
 
+void ForwardingStore::expect_create(const std::string& key) {
+  if (const Result<Store*> store = target()) (*store)->expect_create(key);
+}
+
 Result<Buffer> ForwardingStore::read(const std::string& key, uint64_t offset, uint64_t size) {
   return target().and_then([&](Store* store) { return store->read(key, offset, size); });
 }
@@ -35,5 +39,7 @@ std::vector<Store*> ForwardingStore::parts() {
   const Result<Store*> store = target();
   return store ? (*store)->parts() : Store::parts();
 }
+
+size_t ForwardingStore::calls_at_once() const { return target().map(&Store::calls_at_once).value_or(1); }
 
 }  // namespace tp

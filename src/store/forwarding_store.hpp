@@ -11,11 +11,13 @@ class ForwardingStore : public Store {
   Result<bool> create(const std::string& key, const Buffers& contents) override;
   Result<bool> create_under(const std::string& head, const std::string& key,
                             const Buffers& contents) override;
+  void expect_create(const std::string& key) final;
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) final;
   Result<std::vector<StoreEntry>> list(const std::string& folder) final;
   Result<> remove(const std::string& key) final;
   Result<> sync(const std::string& folder) final;
   std::vector<Store*> parts() override;
+  [[nodiscard]] size_t calls_at_once() const final;
 
  private:
   // Where a call goes now, or else the error that it gets.

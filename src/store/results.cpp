@@ -67,6 +67,14 @@ Result<RunInfo> read_declaration(Store& store, const RunId& run) {
   return lost_declaration(run);
 }
 
+Result<RunInfo> create_declaration(Store& store, RunInfo mine) {
+  const RunId& run = mine.declaration.id;
+  mine.has_intact_mark = true;
+  const Result<bool> created = store.create(layout::declaration(run), {wrap(FileKind::kRunInfo, mine)});
+  if (!created) return fail(created.error());
+  return *created ? mine : read_run_info(store, run.by_name());
+}
+
 }  // namespace
 
 Result<bool> has_file(Store& store, const std::string& key) {
@@ -88,23 +96,24 @@ Result<std::map<uint64_t, uint64_t>> list_numbered(Store& store, const std::stri
 
 Result<RunInfo> declare_run(Store& store, RunInfo mine) {
   const RunId& run = mine.declaration.id;
-  if (const Result<RunInfo> known = read_declaration(store, run); !known) {
-    if (known.error().code != Code::kNotFound) return known;
-    // It would inherit the ledger of a run that was removed.
-    const auto entries = store.list(layout::run_folder(run));
-    if (!entries) return fail(entries.error());
-    if (has_ledger(run, *entries) && !read_declaration(store, run)) return lost_declaration(run);
-    for (const FieldSpec& field : mine.declaration.fields) {
-      if (const Result<> exact = check_missing_value(field); !exact) return fail(exact.error());
-    }
-    if (const Result<bool> marked = store.create(layout::intact(run), {}); !marked)
-      return fail(marked.error());
-  }
-  mine.has_intact_mark = true;
+  Result<RunInfo> known = read_declaration(store, run);
   // Also if it is there, since its writer may have died before it was durable.
-  const Result<bool> created = store.create(layout::declaration(run), {wrap(FileKind::kRunInfo, mine)});
-  if (!created) return fail(created.error());
-  return *created ? mine : read_run_info(store, run.by_name());
+  if (known) return create_declaration(store, std::move(mine));
+  if (known.error().code != Code::kNotFound) return known;
+  // It would inherit the ledger of a run that was removed.
+  const auto entries = store.list(layout::run_folder(run));
+  if (!entries) return fail(entries.error());
+  if (has_ledger(run, *entries) && !read_declaration(store, run)) return lost_declaration(run);
+  return declare_new_run(store, std::move(mine));
+}
+
+Result<RunInfo> declare_new_run(Store& store, RunInfo mine) {
+  for (const FieldSpec& field : mine.declaration.fields) {
+    if (const Result<> exact = check_missing_value(field); !exact) return fail(exact.error());
+  }
+  return store.create(layout::intact(mine.declaration.id), {}).and_then([&](bool /*is_first*/) {
+    return create_declaration(store, std::move(mine));
+  });
 }
 
 Result<RunInfo> read_run_info(Store& store, const RunId& run) {

@@ -29,6 +29,8 @@ Result<T> first_of(Store& store, const std::string& key, FileKind kind, const T&
 // The declaration that counts: `mine`, unless the run has one. kCorrupt if it had one, which is lost.
 // kInvalid for one that earlier versions took, and that is refused to new runs alone.
 Result<RunInfo> declare_run(Store& store, RunInfo mine);
+// The same, for a caller that has seen that the run has no folder.
+Result<RunInfo> declare_new_run(Store& store, RunInfo mine);
 // Its id has the uid. kNotFound if the run was never declared, or `run` has a uid and the store has another
 // of its name. kCorrupt if its declaration is damaged or lost.
 Result<RunInfo> read_run_info(Store& store, const RunId& run);

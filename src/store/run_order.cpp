@@ -1,5 +1,6 @@
 #include "store/run_order.hpp"
 
+#include <mutex>
 #include <set>
 
 #include "format/layout.hpp"
@@ -20,11 +21,15 @@ struct RunOrder {
 }  // namespace
 
 Result<uint64_t> next_sequence(Store& store, const RunId& run) {
-  const Result<std::vector<StoreEntry>> entries = store.list(layout::name_folder(run.name));
-  if (!entries) return fail(entries.error());
+  return store.list(layout::name_folder(run.name)).and_then([&](const std::vector<StoreEntry>& entries) {
+    return next_sequence(store, run, entries);
+  });
+}
+
+Result<uint64_t> next_sequence(Store& store, const RunId& run, std::span<const StoreEntry> entries) {
   const std::string key = layout::run_order(run.name);
   Result<RunOrder> stored = RunOrder();
-  if (std::ranges::count(*entries, key.substr(key.rfind('/') + 1), &StoreEntry::name) > 0) {
+  if (std::ranges::count(entries, key.substr(key.rfind('/') + 1), &StoreEntry::name) > 0) {
     stored = store.read_all(key).and_then(
         [](const Buffer& bytes) { return unwrap<RunOrder>(FileKind::kRunOrder, bytes.span()); });
   }
@@ -32,20 +37,29 @@ Result<uint64_t> next_sequence(Store& store, const RunId& run) {
   const RunOrder known = std::move(stored).value_or(RunOrder());
 
   RunOrder order{known.next};
-  size_t reads = 0;
-  for (const StoreEntry& entry : *entries) {
+  std::vector<std::pair<uint64_t, std::string>> unknown;
+  for (const StoreEntry& entry : entries) {
     const std::optional<std::string> other = layout::unescape(entry.name);
     if (!entry.is_folder || !other || *other == run.run) continue;
     const uint64_t name = checksum(bytes_of(entry.name));
-    if (!known.runs.contains(name)) {
-      const Result<RunInfo> info = read_run_info(store, {run.name, *other});
-      if (!info && !is_damage(info.error())) return fail(info.error());
-      if (!info) continue;
-      order.next = std::max(order.next, info->sequence + 1);
-      ++reads;
+    if (known.runs.contains(name)) {
+      order.runs.insert(name);
+    } else {
+      unknown.emplace_back(name, *other);
     }
-    order.runs.insert(name);
   }
+  size_t reads = 0;
+  std::mutex mutex;
+  const Result<> read = store.overlap(unknown.size(), [&](size_t index) -> Result<> {
+    const Result<RunInfo> info = read_run_info(store, {run.name, unknown[index].second});
+    if (!info) return is_damage(info.error()) ? Result<>() : fail(info.error());
+    const std::lock_guard lock(mutex);
+    order.next = std::max(order.next, info->sequence + 1);
+    order.runs.insert(unknown[index].first);
+    ++reads;
+    return {};
+  });
+  if (!read) return fail(read.error());
   const bool reuses_name = known.runs.contains(checksum(bytes_of(layout::escape(run.run))));
   if (reads < kReadsWorthSparing && !reuses_name) return order.next;
   return store.put(key, {wrap(FileKind::kRunOrder, order)}).map([&] { return order.next; });

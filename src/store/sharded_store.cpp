@@ -25,6 +25,10 @@ class ShardedStore final : public Store {
     });
   }
 
+  void expect_create(const std::string& key) override {
+    if (marked_) home_of(key).expect_create(key);
+  }
+
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
     return ready_to_read().and_then([&] { return home_of(key).read(key, offset, size); });
   }
@@ -61,6 +65,12 @@ class ShardedStore final : public Store {
     std::vector<Store*> stores(shards_.size());
     std::ranges::transform(shards_, stores.begin(), [](const Shard& shard) { return shard.store.get(); });
     return stores;
+  }
+
+  [[nodiscard]] size_t calls_at_once() const override {
+    size_t most = 1;
+    for (const Shard& shard : shards_) most = std::max(most, shard.store->calls_at_once());
+    return most;
   }
 
   // Until the set is marked, someone else may yet mark these shards in another order.

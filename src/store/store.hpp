@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/buffer.hpp"
-#include "base/result.hpp"
+#include "base/parallel.hpp"
 
 namespace tp {
 
@@ -37,6 +37,9 @@ class Store {
                                     const Buffers& contents) {
     return create(key, contents);
   }
+  // A hint that the caller has found this key free, and will soon create it. A store whose create takes
+  // several requests begins those that do not depend on the contents. It does not block, and decides nothing.
+  virtual void expect_create(const std::string& /*key*/) {}
   // Up to `size` bytes from `offset`; fewer only at the end of the file. kNotFound if absent.
   virtual Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) = 0;
   // Sorted by name; empty if the folder is absent. "" is the root. Unfinished writes may show, under names
@@ -49,8 +52,14 @@ class Store {
 
   // The independent stores that this one spreads its files over.
   virtual std::vector<Store*> parts() { return {this}; }
+  // How many small calls are worth a thread each.
+  [[nodiscard]] virtual size_t calls_at_once() const { return 1; }
 
   Result<Buffer> read_all(const std::string& key) { return read(key, 0, UINT64_MAX); }
+  // For calls that do not depend on each other. As for_each_in_parallel().
+  Result<> overlap(size_t count, const std::function<Result<>(size_t)>& call) const {
+    return for_each_in_parallel(count, calls_at_once(), call);
+  }
 };
 
 }  // namespace tp

@@ -113,6 +113,34 @@ TEST_F(AgreeingStore, RacingCreatesWriteOneVersionAndItsAuthorWins) {
   }
 }
 
+TEST_F(AgreeingStore, ExpectedCreatesRaceWithOthersAndWriteOneVersion) {
+  for (int race = 0; race < 20; ++race) {
+    const std::string key = fmt::format("jet/r/epochs/{}", race);
+    std::array<bool, 4> won{};
+    at_once(won.size(), [&](int caller) {
+      const auto own = make_agreeing_store(std::make_unique<SlippingStore>(*store, versions, INT32_MAX));
+      if (caller > 0) own->expect_create(key);
+      std::this_thread::sleep_for(race * 1ms);
+      if (caller < 3) won.at(caller) = must(own->create(key, text(std::to_string(caller))));
+    });
+    ASSERT_EQ(versions.by_key[key].size(), 1);
+    for (int caller = 0; caller < std::ssize(won); ++caller)
+      EXPECT_EQ(won.at(caller), text_at(*store, key) == std::to_string(caller));
+  }
+}
+
+TEST_F(AgreeingStore, AnExpectedCreateThatComesTooLateChangesNothingAndLeavesNoBallot) {
+  const std::string key = "jet/r/declaration";
+  {
+    const auto late = make_agreeing_store(std::make_unique<SlippingStore>(*store, versions, INT32_MAX));
+    late->expect_create(key);
+    EXPECT_TRUE(must(create(key, 1)));
+    EXPECT_FALSE(must(late->create(key, text("2"))));
+  }
+  EXPECT_EQ(text_at(*store, key), "1");
+  EXPECT_EQ(files(), 1);
+}
+
 TEST_F(AgreeingStore, RacersInASlowStoreLetTheLeaderFinish) {
   constexpr int kCalls = 24;  // For each, of which one that is alone needs 8.
   at_once(4, [&](int race) {

@@ -1,5 +1,6 @@
 """Declaring a run takes longer than one call of `open` lasts."""
 
+import threading
 import time
 
 import pytest
@@ -20,18 +21,39 @@ def test_a_run_opens_although_each_look_at_its_declaration_is_slow(monkeypatch, 
         pool.down()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it takes some 40 requests in a row")
-def test_a_new_run_opens_in_the_time_of_25_requests(monkeypatch, make_pool):
-    """The last release does."""
-    request_s = 0.3
+class Turns:
+    """Numbers each request: one more than the highest that had been answered when it came. Requests take a
+    while, so that those which are made side by side overlap, and other helpers are asked to stand in."""
+
+    def __init__(self, last_key):
+        self.last_key, self.answered, self.count = last_key, [0], None
+        self.opened = threading.Event()
+
+    def __call__(self, method, key):
+        if method == "DELETE":  # Nothing may wait for these.
+            self.opened.wait(60)
+            return
+        turn = max(self.answered) + 1
+        time.sleep(0.3)
+        if (method, key) == ("PUT", self.last_key):
+            self.count = turn
+            self.opened.set()
+        self.answered.append(turn)
+
+
+@pytest.mark.parametrize("earlier_runs", [0, 5, 20])
+def test_a_new_run_opens_in_15_requests_in_turn(monkeypatch, make_pool, earlier_runs):
+    fields = {"u": tidepool.Field((1,), "int8", 1)}
     with serve_bucket(monkeypatch) as bucket:
         pool = make_pool(3, "--store", bucket.location)
-        bucket.before_answer = lambda _method, _key: time.sleep(request_s)
         with tidepool.connect(str(pool.file), open_timeout=120) as client:
-            began = time.monotonic()
-            client.open("jet", fields={"u": tidepool.Field((1,), "int8", 1)})
-            took = time.monotonic() - began
+            for run in range(earlier_runs):
+                client.open("jet", run=str(run), fields=fields)
+            bucket.before_answer = turns = Turns("jet/new/epochs/000000000001")
+            client.open("jet", run="new", fields=fields)
+            assert turns.opened.wait(30)
             bucket.before_answer = lambda _method, _key: None
+        ballots = [key for key, _ in bucket.written if key.startswith("jet/new/.ballots")]
         pool.down()
-    if took > 25 * request_s:
-        pytest.fail(f"it took {took:.1f} s")
+    assert turns.count <= 15
+    assert len(ballots) == 4, "the declaration and the link each take one ballot and its vote"
