@@ -85,8 +85,8 @@ TIDEPOOL_API void tidepool_results_step_close(tidepool_results_step* step);
 TIDEPOOL_API tidepool_status tidepool_results_step_json(const tidepool_results_step* step, char** json);
 
 typedef struct tidepool_results_field {
-  int dimensions;    /* 1 to 3. */
-  uint64_t shape[3]; /* In C order. The entries from `dimensions` on are 1. */
+  int dimensions;    /* 1 to 5. */
+  uint64_t shape[3]; /* Of the first three axes, in C order. The entries from `dimensions` on are 1. */
   tidepool_dtype dtype;
   int components; /* Values in a cell. The figures below are of all of them together. */
   uint64_t count; /* Values that are not NaN, Inf or the fill value. With none, the figures below are NaN. */
@@ -100,6 +100,9 @@ typedef struct tidepool_results_field {
  * static field is in every step. */
 TIDEPOOL_API tidepool_status tidepool_results_step_field(const tidepool_results_step* step, const char* field,
                                                          tidepool_results_field* info);
+/* The lengths of all its axes, and then ones. */
+TIDEPOOL_API tidepool_status tidepool_results_step_shape(const tidepool_results_step* step, const char* field,
+                                                         uint64_t shape[TIDEPOOL_MAX_AXES]);
 /* Fills `values`, a C-order array of `count` cells in the field's type, which must have exactly `size_bytes`.
  * A cell's components lie next to each other. `start`, `count` and `stride` have one entry for each
  * dimension; null means from 0, to the end and every cell. Reads only the chunks it needs, on up to `threads`

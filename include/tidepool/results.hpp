@@ -47,12 +47,19 @@ class Step {
     return info;
   }
 
+  [[nodiscard]] std::vector<uint64_t> shape(const std::string& name) const {
+    std::vector<uint64_t> lengths(TIDEPOOL_MAX_AXES);
+    check(tidepool_results_step_shape(handle_.get(), name.c_str(), lengths.data()));
+    lengths.resize(field(name).dimensions);
+    return lengths;
+  }
+
   // Into a C-order array with exactly the selected number of cells, each with all its components. T must be
-  // the field's type.
+  // the field's type, or uint8_t for booleans.
   template <Value T>
   void read(const std::string& name, const Cells& cells, std::span<T> values, unsigned threads = 0) const {
     const tidepool_results_field info = field(name);
-    if (info.dtype != dtype_of<T>()) {
+    if (info.dtype != dtype_of<T>() && !(info.dtype == TIDEPOOL_BOOL && std::same_as<T, uint8_t>)) {
       throw Error(TIDEPOOL_INVALID, "field '" + name + "' has another type");
     }
     const auto axes = [&](const std::vector<uint64_t>& given) {
@@ -68,8 +75,9 @@ class Step {
   // The whole field.
   template <Value T>
   [[nodiscard]] std::vector<T> read(const std::string& name) const {
-    const tidepool_results_field info = field(name);
-    std::vector<T> values(info.shape[0] * info.shape[1] * info.shape[2] * info.components);
+    size_t count = field(name).components;
+    for (const uint64_t length : shape(name)) count *= length;
+    std::vector<T> values(count);
     read<T>(name, {}, values);
     return values;
   }

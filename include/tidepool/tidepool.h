@@ -45,8 +45,13 @@ typedef enum tidepool_dtype {
   TIDEPOOL_INT32 = 6,
   TIDEPOOL_UINT32 = 7,
   TIDEPOOL_INT64 = 8,
-  TIDEPOOL_UINT64 = 9
+  TIDEPOOL_UINT64 = 9,
+  TIDEPOOL_BOOL = 10,      /* One byte. Anything but 0 is true, and reads as 1. */
+  TIDEPOOL_COMPLEX64 = 11, /* Two floats: the real part, and the imaginary. */
+  TIDEPOOL_COMPLEX128 = 12
 } tidepool_dtype;
+
+#define TIDEPOOL_MAX_AXES 5
 
 /* Why the calling thread's latest failed call failed. Never null; valid until that thread's next call. */
 TIDEPOOL_API const char* tidepool_last_error(void);
@@ -92,26 +97,28 @@ typedef struct tidepool_options {
   double wait_timeout;
 } tidepool_options;
 
-/* A note on a run or a field, for readers and exports. Set one of `text`, `integers` and `reals`. It has no
- * struct_size, and will not grow. */
+/* A note on a run or a field, for readers and exports. Set one of `text`, `integers` and `reals`. A list
+ * of n texts is n of these in a row, each with the same name and a count of n. It has no struct_size, and
+ * will not grow. */
 typedef struct tidepool_attribute {
   const char* name;
   const char* text;
   const int64_t* integers;
   const double* reals;
-  size_t count; /* How many numbers (1). */
+  size_t count; /* How many numbers or texts (1). */
 } tidepool_attribute;
 
-/* Axes are in C order, the last varying fastest. Only the first `dimensions` entries of an array count. */
+/* Axes are in C order, the last varying fastest. Only the first `dimensions` entries of an array count.
+ * The entries of a fourth and a fifth axis follow in the `more_` members. */
 typedef struct tidepool_field {
   size_t struct_size;
   const char* name;
   int32_t dtype;      /* A tidepool_dtype. */
-  int32_t dimensions; /* 1 to 3. */
+  int32_t dimensions; /* 1 to 5. */
   int64_t shape[3];
   int64_t blocks; /* How many blocks make up one step of this field. */
 
-  /* Set exactly one of these four. Integers are always lossless, and need none. */
+  /* Set exactly one of these four. Integers and booleans are always lossless, and need none. */
   double abs_error;       /* |stored - value| <= abs_error */
   double rel_error;       /* |stored - value| <= rel_error * (max - min) of the step's valid cells */
   double pointwise_error; /* |stored - value| <= pointwise_error * |value| */
@@ -134,6 +141,18 @@ typedef struct tidepool_field {
   const char* axes[3];
   const tidepool_attribute* attributes;
   size_t attribute_count;
+
+  int64_t more_shape[2];
+  double more_origin[2];
+  double more_spacing[2];
+  const char* more_axes[2];
+  /* Whether a float64 or complex128 field is stored and read in single precision. The rounding counts towards
+   * the bound, and a value that float32 cannot hold within it is refused. With `lossless`, it is the only
+   * loss. */
+  int32_t as_float32;
+  /* The axes along which a box's last layer is also its neighbour's first: 1 << axis for each, or -1 for all.
+   * Only the last three axes can be nodal. */
+  int32_t nodal;
 } tidepool_field;
 
 /* Every rank of a run gives the same one. */
@@ -178,6 +197,11 @@ typedef struct tidepool_block {
   int64_t dtype;            /* The tidepool_dtype of `values`. */
   int64_t components;       /* Values in a cell, as the field declares (1). */
   int64_t component_stride; /* Bytes from a component to the next, of any sign. Zero stands for adjacent. */
+
+  /* The entries of a fourth and a fifth axis. */
+  int64_t more_start[2];
+  int64_t more_shape[2];
+  int64_t more_strides[2];
 } tidepool_block;
 
 /* Reads a pool file, or the pool.toml in a folder. A leading ~ is expanded. It does not wait for the pool.

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <complex>
 #include <concepts>
 #include <map>
 #include <memory>
@@ -30,16 +31,21 @@ inline void check(tidepool_status status) {
   if (status != TIDEPOOL_OK) throw Error(status, tidepool_last_error());
 }
 
-// One integer for each of one to three axes, such as {nz, ny, nx}.
+// One integer for each of one to five axes, such as {nz, ny, nx}.
 class Axes {
  public:
   template <std::integral... Integers>
-  requires(sizeof...(Integers) >= 1 && sizeof...(Integers) <= 3) Axes(Integers... values)
+  requires(sizeof...(Integers) >= 1 && sizeof...(Integers) <= TIDEPOOL_MAX_AXES) Axes(Integers... values)
       : values_{static_cast<int64_t>(values)...}, size_(sizeof...(values)) {}
 
   [[nodiscard]] int size() const { return size_; }
   int64_t operator[](int axis) const { return values_[axis]; }
   int64_t& operator[](int axis) { return values_[axis]; }
+
+  // Into the two members that a C struct has for them.
+  void copy_to(int64_t (&first)[3], int64_t (&more)[2], int64_t unit = 1) const {
+    for (int axis = 0; axis < size_; ++axis) (axis < 3 ? first[axis] : more[axis - 3]) = values_[axis] * unit;
+  }
 
   void require_size(int size, const char* what) const {
     if (size != size_)
@@ -47,17 +53,19 @@ class Axes {
   }
 
  private:
-  std::array<int64_t, 3> values_;
+  std::array<int64_t, TIDEPOOL_MAX_AXES> values_;
   int size_;
 };
 
 template <class T>
-concept Value = std::same_as<T, float> || std::same_as<T, double> ||
-    (std::integral<T> && !std::same_as<T, bool> && sizeof(T) <= 8);
+concept Value = std::same_as<T, float> || std::same_as<T, double> ||(std::integral<T> && sizeof(T) <= 8) ||
+                std::same_as<T, std::complex<float>> || std::same_as<T, std::complex<double>>;
 
 template <Value T>
 constexpr tidepool_dtype dtype_of() {
   if (std::floating_point<T>) return sizeof(T) == 4 ? TIDEPOOL_FLOAT32 : TIDEPOOL_FLOAT64;
+  if (std::same_as<T, bool>) return TIDEPOOL_BOOL;
+  if (!std::integral<T>) return sizeof(T) == 8 ? TIDEPOOL_COMPLEX64 : TIDEPOOL_COMPLEX128;
   return static_cast<tidepool_dtype>((std::is_signed_v<T> ? TIDEPOOL_INT8 : TIDEPOOL_UINT8) +
                                      2 * std::countr_zero(sizeof(T)));
 }
@@ -126,10 +134,8 @@ class Array {
   // Sets the members of `block` that describe its values.
   void describe(tidepool_block& block) const {
     block.dimensions = shape_.size();
-    for (int axis = 0; axis < shape_.size(); ++axis) {
-      block.shape[axis] = shape_[axis];
-      block.strides[axis] = strides_[axis] * static_cast<int64_t>(sizeof(T));
-    }
+    shape_.copy_to(block.shape, block.more_shape);
+    strides_.copy_to(block.strides, block.more_strides, sizeof(T));
     block.values = data_;
     block.dtype = dtype_of<T>();
     block.components = components_;
@@ -144,31 +150,46 @@ class Array {
   int64_t component_stride_ = 1;
 };
 
-// Text, a number or several numbers. See tidepool_attribute.
+// Text, a number, or several of either. See tidepool_attribute.
 class Attribute {
  public:
-  Attribute(std::string text) : text_(std::move(text)) {}
-  Attribute(const char* text) : text_(text) {}
+  Attribute(std::string text) : texts_{std::move(text)} {}
+  Attribute(const char* text) : texts_{text} {}
   Attribute(std::integral auto number) : integers_{static_cast<int64_t>(number)} {}
   Attribute(std::floating_point auto number) : reals_{static_cast<double>(number)} {}
+  Attribute(std::vector<std::string> texts) : texts_(std::move(texts)) {}
   template <std::integral T>
   Attribute(const std::vector<T>& numbers) : integers_(numbers.begin(), numbers.end()) {}
   template <std::floating_point T>
   Attribute(const std::vector<T>& numbers) : reals_(numbers.begin(), numbers.end()) {}
 
-  // The result points into this and `name`.
-  [[nodiscard]] tidepool_attribute describe(const std::string& name) const {
-    return {name.c_str(), text_ ? text_->c_str() : nullptr, integers_.empty() ? nullptr : integers_.data(),
-            reals_.empty() ? nullptr : reals_.data(), integers_.size() + reals_.size()};
+  // Appends entries that point into this and `name`.
+  void describe(const std::string& name, std::vector<tidepool_attribute>& entries) const {
+    for (const std::string& text : texts_)
+      entries.push_back({name.c_str(), text.c_str(), nullptr, nullptr, texts_.size()});
+    if (!texts_.empty()) return;
+    entries.push_back({name.c_str(), nullptr, integers_.empty() ? nullptr : integers_.data(),
+                       reals_.empty() ? nullptr : reals_.data(), integers_.size() + reals_.size()});
   }
 
  private:
-  std::optional<std::string> text_;
+  std::vector<std::string> texts_;
   std::vector<int64_t> integers_;
   std::vector<double> reals_;
 };
 
 using Attributes = std::map<std::string, Attribute>;
+
+// One value for each of up to five axes, in braces or in an array.
+template <class T>
+struct PerAxis : std::array<T, TIDEPOOL_MAX_AXES> {
+  PerAxis(T a = {}, T b = {}, T c = {}, T d = {}, T e = {})
+      : std::array<T, TIDEPOOL_MAX_AXES>{a, b, c, d, e} {}
+  template <size_t kSize>
+  requires(kSize <= TIDEPOOL_MAX_AXES) PerAxis(const std::array<T, kSize>& values) : PerAxis() {
+    std::ranges::copy(values, this->begin());
+  }
+};
 
 // See tidepool_field. Set exactly one of the three errors, or `lossless`. Integers need none.
 struct Field {
@@ -185,15 +206,17 @@ struct Field {
   std::optional<double> fill_value{};
   bool holes = false;
   std::string units{};
-  std::array<double, 3> origin{0, 0, 0};
-  std::array<double, 3> spacing{1, 1, 1};
+  PerAxis<double> origin{};
+  PerAxis<double> spacing{1, 1, 1, 1, 1};
   std::optional<double> features_above{};
   bool pictures = false;
   std::vector<std::string> plugins{};
   int32_t components = 1;
   bool is_static = false;
-  std::array<std::string, 3> axes{};
+  PerAxis<std::string> axes{};
   Attributes attributes{};
+  bool as_float32 = false;
+  int32_t nodal = 0;
 };
 
 struct Declaration {
@@ -233,13 +256,13 @@ tidepool_block c_block(int64_t step, const std::string& field, int64_t number, A
   block.time = address_of(label.time);
   data.describe(block);
   start.require_size(static_cast<int>(block.dimensions), "start");
-  for (int axis = 0; axis < start.size(); ++axis) block.start[axis] = start[axis];
+  start.copy_to(block.start, block.more_start);
   return block;
 }
 
 inline std::vector<tidepool_attribute> c_attributes(const Attributes& given) {
   std::vector<tidepool_attribute> described;
-  for (const auto& [name, attribute] : given) described.push_back(attribute.describe(name));
+  for (const auto& [name, attribute] : given) attribute.describe(name, described);
   return described;
 }
 
@@ -278,7 +301,13 @@ inline tidepool_field c_field(const Field& given, FieldLists& lists) {
           .is_static = given.is_static ? 1 : 0,
           .axes = {given.axes[0].c_str(), given.axes[1].c_str(), given.axes[2].c_str()},
           .attributes = attributes.data(),
-          .attribute_count = attributes.size()};
+          .attribute_count = attributes.size(),
+          .more_shape = {given.shape[3], given.shape[4]},
+          .more_origin = {given.origin[3], given.origin[4]},
+          .more_spacing = {given.spacing[3], given.spacing[4]},
+          .more_axes = {given.axes[3].c_str(), given.axes[4].c_str()},
+          .as_float32 = given.as_float32 ? 1 : 0,
+          .nodal = given.nodal};
 }
 
 }  // namespace detail

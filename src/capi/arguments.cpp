@@ -3,6 +3,8 @@
 #include <cstring>
 
 #include "capi/boundary.hpp"
+#include "format/axes.hpp"
+#include "format/narrowing.hpp"
 #include "format/text.hpp"
 
 namespace tp::capi {
@@ -46,36 +48,6 @@ std::optional<T> optional_at(const T* pointer) {
   return pointer == nullptr ? std::nullopt : std::optional(*pointer);
 }
 
-Result<Dtype> convert_type(int64_t dtype, int64_t components) {
-  if (components == 0) components = 1;
-  return check_range("dtype", dtype, TIDEPOOL_FLOAT32, TIDEPOOL_UINT64)
-      .and_then([&] { return check_range("the number of components", components, 1, kMaxComponents); })
-      .map([&] { return with_components(static_cast<Dtype>(dtype), components); });
-}
-
-Result<> set_attributes(const tidepool_attribute* given, size_t count, Attributes& attributes) {
-  if (given == nullptr && count > 0) return null_argument("attributes");
-  for (const tidepool_attribute& note : std::span(given, count)) {
-    if (note.name == nullptr) return null_argument("an attribute's name");
-    const auto refuse = [&](const char* cause) {
-      return fail(Code::kInvalid, "attribute {} {}", quoted_text(note.name), cause);
-    };
-    const std::array<const void*, 3> values{note.text, note.integers, note.reals};
-    if (std::ranges::count(values, nullptr) != 2)
-      return refuse("needs exactly one of text, integers and reals");
-    const size_t numbers = std::max<size_t>(note.count, 1);
-    if (note.text == nullptr && numbers > kMaxAttributeBytes / sizeof(double)) {
-      return refuse("has too many numbers: send large tables as static fields");
-    }
-    const auto [entry, is_new] = attributes.try_emplace(note.name);
-    if (!is_new) return refuse("is given twice");
-    if (note.text != nullptr) entry->second.text = note.text;
-    if (note.integers != nullptr) entry->second.integers.assign(note.integers, note.integers + numbers);
-    if (note.reals != nullptr) entry->second.reals.assign(note.reals, note.reals + numbers);
-  }
-  return {};
-}
-
 Result<> set_bound(const tidepool_field& given, FieldSpec& field) {
   int stated = given.lossless != 0 ? 1 : 0;
   for (const auto& [kind, error] : {std::pair(BoundKind::kAbsolute, given.abs_error),
@@ -91,18 +63,78 @@ Result<> set_bound(const tidepool_field& given, FieldSpec& field) {
               "give exactly one of abs_error, rel_error, pointwise_error and lossless, not {}", stated);
 }
 
+template <class T>
+std::array<T, kMaxAxes> joined(const T (&first)[3], const T (&more)[2]) {
+  return {first[0], first[1], first[2], more[0], more[1]};
+}
+
 Result<> set_grid(const tidepool_field& given, FieldSpec& field) {
-  field.dimensions = given.dimensions;
-  field.shape = {1, 1, 1};
-  const bool spaced = std::any_of(given.spacing, given.spacing + given.dimensions, std::identity());
-  for (int index = 0; index < given.dimensions; ++index) {
-    if (given.shape[index] < 1)
-      return fail(Code::kInvalid, "the shape has {} cells on an axis", given.shape[index]);
-    const size_t axis = 3 - given.dimensions + index;
-    field.shape[axis] = given.shape[index];
-    field.origin[axis] = given.origin[index];
-    if (given.axes[index] != nullptr) field.axis_names[axis] = given.axes[index];
-    if (spaced) field.spacing[axis] = given.spacing[index];
+  const auto shape = joined(given.shape, given.more_shape);
+  const auto origin = joined(given.origin, given.more_origin);
+  const auto spacing = joined(given.spacing, given.more_spacing);
+  const auto names = joined(given.axes, given.more_axes);
+  const bool spaced = std::any_of(spacing.begin(), spacing.begin() + given.dimensions, std::identity());
+  std::array<FieldAxis, kMaxAxes> axes;
+  for (int axis = 0; axis < given.dimensions; ++axis) {
+    if (shape[axis] < 1) return fail(Code::kInvalid, "the shape has {} cells on an axis", shape[axis]);
+    axes[axis] = {names[axis] == nullptr ? "" : names[axis], static_cast<uint64_t>(shape[axis]), origin[axis],
+                  spaced ? spacing[axis] : 1};
+  }
+  set_axes(field, std::span(axes).first(given.dimensions));
+  auto others = static_cast<uint32_t>(given.nodal);
+  for (size_t axis = field.outer.size(); axis < field.rank(); ++axis) {
+    field.nodal[axis + 3 - field.rank()] = (others & 1U << axis) != 0;
+    others &= ~(1U << axis);
+  }
+  if (others == 0 || given.nodal == -1) return {};
+  return fail(Code::kInvalid, "it can be nodal only along its last three axes");
+}
+
+bool starts_with_texts(std::span<const tidepool_attribute> notes) {
+  const tidepool_attribute& first = notes.front();
+  if (first.count < 2 || first.count > notes.size()) return false;
+  return std::ranges::all_of(notes.first(first.count), [&](const tidepool_attribute& note) {
+    return note.text != nullptr && note.name != nullptr && std::strcmp(note.name, first.name) == 0;
+  });
+}
+
+}  // namespace
+
+Result<Dtype> convert_type(int64_t dtype, int64_t components) {
+  if (components == 0) components = 1;
+  return check_range("dtype", dtype, 0, kPublicTypes.size() - 1).and_then([&] {
+    const Dtype one = kPublicTypes.at(dtype);
+    return check_range("the number of components", components, 1, kMaxComponents / components_of(one))
+        .map([&] { return with_values(one, components); });
+  });
+}
+
+Result<> set_attributes(const tidepool_attribute* given, size_t count, Attributes& attributes) {
+  if (given == nullptr && count > 0) return null_argument("attributes");
+  for (std::span rest(given, count); !rest.empty(); rest = rest.subspan(1)) {
+    const tidepool_attribute& note = rest.front();
+    if (note.name == nullptr) return null_argument("an attribute's name");
+    const auto refuse = [&](const char* cause) {
+      return fail(Code::kInvalid, "attribute {} {}", quoted_text(note.name), cause);
+    };
+    const std::array<const void*, 3> values{note.text, note.integers, note.reals};
+    if (std::ranges::count(values, nullptr) != 2)
+      return refuse("needs exactly one of text, integers and reals");
+    const size_t numbers = std::max<size_t>(note.count, 1);
+    if (note.text == nullptr && numbers > kMaxAttributeBytes / sizeof(double)) {
+      return refuse("has too many numbers: send large tables as static fields");
+    }
+    const auto [entry, is_new] = attributes.try_emplace(note.name);
+    if (!is_new) return refuse("is given twice");
+    if (starts_with_texts(rest)) {
+      for (const tidepool_attribute& each : rest.first(note.count))
+        entry->second.texts.emplace_back(each.text);
+      rest = rest.subspan(note.count - 1);
+    } else if (note.text != nullptr) {
+      entry->second.text = note.text;
+    }
+    if (note.integers != nullptr) entry->second.integers.assign(note.integers, note.integers + numbers);
+    if (note.reals != nullptr) entry->second.reals.assign(note.reals, note.reals + numbers);
   }
   return {};
 }
@@ -125,17 +157,17 @@ Result<FieldSpec> convert_field(const tidepool_field& given) {
     field.plugins.emplace_back(*plugin);
   }
   for (const Result<>& checked :
-       {check_range("the number of dimensions", given.dimensions, 1, 3),
+       {check_range("the number of dimensions", given.dimensions, 1, kMaxAxes),
         check_range("codec", given.codec, TIDEPOOL_CODEC_FAST, TIDEPOOL_CODEC_SMALL),
         check_range("blocks", given.blocks, 1, kMaxBlocksPerStep),
         check_range("every", given.every == 0 ? 1 : given.every, 1, UINT32_MAX), set_bound(given, field),
         set_attributes(given.attributes, given.attribute_count, field.attributes)}) {
     if (!checked) return fail(checked.error());
   }
-  return set_grid(given, field).map([&] { return std::move(field); });
+  return set_grid(given, field)
+      .and_then([&] { return given.as_float32 != 0 ? store_as_float32(field) : Result<>(); })
+      .map([&] { return std::move(field); });
 }
-
-}  // namespace
 
 Result<PoolOptions> convert(const tidepool_options* raw) {
   PoolOptions options;
@@ -182,37 +214,40 @@ Result<Declaration> convert(const tidepool_declaration* raw) {
   });
 }
 
-Result<UserBlock> convert(const tidepool_block* raw) {
-  const auto given = read_struct(raw, "tidepool_block");
-  const Result<> checked = given.and_then([](const tidepool_block& whole) {
-    return check_range("the block's number of dimensions", whole.dimensions, 1, 3);
-  });
+Result<UserArray> convert_array(const tidepool_block& given) {
+  const Result<> checked = check_range("the block's number of dimensions", given.dimensions, 1, kMaxAxes);
   if (!checked) return fail(checked.error());
-  if (given->field == nullptr) return null_argument("the block's field");
   const void* data = nullptr;
   int64_t scalar = TIDEPOOL_FLOAT32;
   using Member = std::pair<const void*, int64_t>;
-  for (const Member& member :
-       {Member(given->float32, TIDEPOOL_FLOAT32), Member(given->float64, TIDEPOOL_FLOAT64),
-        Member(given->values, given->dtype)}) {
+  for (const Member& member : {Member(given.float32, TIDEPOOL_FLOAT32),
+                               Member(given.float64, TIDEPOOL_FLOAT64), Member(given.values, given.dtype)}) {
     if (member.first == nullptr) continue;
     if (data != nullptr) return fail(Code::kInvalid, "set only one of float32, float64 and values");
     std::tie(data, scalar) = member;
   }
   // An empty box's type does not count.
-  const Result<Dtype> dtype = convert_type(scalar, data == nullptr ? 1 : given->components);
+  const Result<Dtype> dtype = convert_type(scalar, data == nullptr ? 1 : given.components);
   if (!dtype) return fail(dtype.error());
+  return UserArray{.dimensions = static_cast<int>(given.dimensions),
+                   .start = joined(given.start, given.more_start),
+                   .shape = joined(given.shape, given.more_shape),
+                   .strides = joined(given.strides, given.more_strides),
+                   .dtype = *dtype,
+                   .data = static_cast<const std::byte*>(data),
+                   .component_stride = given.component_stride};
+}
+
+Result<UserBlock> convert(const tidepool_block* raw) {
+  const auto given = read_struct(raw, "tidepool_block");
+  const Result<UserArray> array = given.and_then(convert_array);
+  if (!array) return fail(array.error());
+  if (given->field == nullptr) return null_argument("the block's field");
   return UserBlock{.step = given->step,
                    .field = given->field,
                    .block = given->block,
                    .label = {optional_at(given->cycle), optional_at(given->time)},
-                   .dimensions = static_cast<int>(given->dimensions),
-                   .start = std::to_array(given->start),
-                   .shape = std::to_array(given->shape),
-                   .strides = std::to_array(given->strides),
-                   .dtype = *dtype,
-                   .data = static_cast<const std::byte*>(data),
-                   .component_stride = given->component_stride};
+                   .array = *array};
 }
 
 Duration timeout_of(double seconds) {

@@ -27,17 +27,25 @@ tidepool_status call_on_field(const tidepool_results_step* step, const char* fie
 tp::Selection selection_of(const tp::FieldSpec& field, const uint64_t* start, const uint64_t* count,
                            const uint64_t* stride) {
   tp::Selection cells{{}, {1, 1, 1}};
-  for (size_t given = 0; given < field.dimensions; ++given) {
-    const size_t axis = given + 3 - field.dimensions;
-    if (start != nullptr) cells.start[axis] = start[given];
-    if (stride != nullptr) cells.stride[axis] = stride[given];
-    cells.count[axis] = count != nullptr ? count[given] : UINT64_MAX;
-  }
-  // Asking which of endlessly many cells lie in the field gives the counts that reach its end.
-  if (count == nullptr && tp::Selection{cells.start, {}, cells.stride}.fits(field.shape)) {
-    cells.count = cells.positions_in({{}, field.shape}).extent;
+  const tp::Point shape = field.domain().lengths();
+  for (size_t given = 0; given < field.rank(); ++given) {
+    const size_t axis = given + tp::kMaxAxes - field.rank();
+    tp::Slice slice{start == nullptr ? 0 : start[given], 0, stride == nullptr ? 1 : stride[given]};
+    if (count != nullptr) {
+      slice.count = count[given];
+    } else if (slice.start < shape[axis] && slice.stride > 0) {
+      slice.count = (shape[axis] - slice.start - 1) / slice.stride + 1;
+    }
+    cells.set(axis, slice);
   }
   return cells;
+}
+
+// The lengths of its own axes, and then ones.
+tp::Point padded_shape(const tp::FieldSpec& field) {
+  tp::Point shape = field.domain().lengths();
+  std::ranges::rotate(shape, shape.end() - field.rank());
+  return shape;
 }
 
 }  // namespace
@@ -67,14 +75,22 @@ tidepool_status tidepool_results_step_field(const tidepool_results_step* step, c
     const auto figure = [&](double value) { return stats.count > 0 ? value : std::nan(""); };
     *info = {spec.dimensions,
              {1, 1, 1},
-             static_cast<tidepool_dtype>(tp::scalar_of(spec.dtype)),
-             static_cast<int>(tp::components_of(spec.dtype)),
+             static_cast<tidepool_dtype>(tp::public_code(spec.dtype)),
+             static_cast<int>(tp::values_in(spec.dtype)),
              stats.count,
              figure(stats.min),
              figure(stats.max),
              figure(stats.mean),
              tp::variance(stats)};
-    std::ranges::copy(tp::own_axes(spec, spec.shape), info->shape);
+    std::copy_n(padded_shape(spec).begin(), std::size(info->shape), info->shape);
+    return Result<>();
+  });
+}
+
+tidepool_status tidepool_results_step_shape(const tidepool_results_step* step, const char* field,
+                                            uint64_t shape[TIDEPOOL_MAX_AXES]) {
+  return call_on_field(step, field, {shape}, [&](const tp::FieldResult& result) {
+    std::ranges::copy(padded_shape(step->step.spec(result)), shape);
     return Result<>();
   });
 }
@@ -96,7 +112,11 @@ tidepool_status tidepool_results_step_read_components(const tidepool_results_ste
     if (values == nullptr && size_bytes > 0) return tp::capi::null_argument("values");
     if (components == nullptr && component_count > 0) return tp::capi::null_argument("components");
     tp::Selection cells = selection_of(step->step.spec(result), start, count, stride);
-    cells.components.assign(components, components + component_count);
+    const uint32_t parts = tp::is_complex(step->step.spec(result).dtype) ? 2 : 1;
+    for (const uint32_t component : std::span(components, component_count)) {
+      const uint32_t first = std::min<uint32_t>(component, tp::kMaxComponents) * parts;
+      for (uint32_t part = 0; part < parts; ++part) cells.components.push_back(first + part);
+    }
     return step->step.read(result, cells, {static_cast<std::byte*>(values), size_bytes}, threads);
   });
 }

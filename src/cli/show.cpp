@@ -21,14 +21,19 @@ void print_attributes(const Attributes& attributes) {
 }
 
 void print_declared(const FieldSpec& field) {
-  fmt::print("{}: {} {} in {} blocks, {}", field.name, fmt::join(own_axes(field, field.shape), "x"),
-             type_text(field.dtype), field.blocks, describe(field)["bound"].get<std::string>());
+  fmt::print("{}: {} {} in {} blocks, {}", field.name,
+             fmt::join(own_axes(field, field.domain().lengths()), "x"), type_text(field.dtype), field.blocks,
+             describe(field)["bound"].get<std::string>());
   if (field.bound != BoundKind::kLossless) fmt::print(" error {}", field.error);
   if (!field.units.empty()) fmt::print(", in {}", field.units);
   if (field.fill_value) fmt::print(", fill value {}", *field.fill_value);
   if (field.every > 1) fmt::print(", in one step out of {}", field.every);
   if (field.is_static) fmt::print(", static");
-  if (!field.axis_names[2].empty()) fmt::print(", along {}", axes_text(field, field.axis_names));
+  if (!field.axis_names[2].empty()) {
+    fmt::print(", along ({})", fmt::join(describe(field)["axes"].get<std::vector<std::string>>(), ", "));
+  }
+  if (field.narrowed) fmt::print(", rounded from double precision");
+  if (field.nodal != decltype(field.nodal){}) fmt::print(", nodal");
   fmt::print("\n");
   print_attributes(field.attributes);
 }

@@ -27,7 +27,7 @@ Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step
       has_twins = true;
     }
     digests.push_back(digest_of(bytes.span()));
-    if (spec.bound != BoundKind::kRangeRelative) continue;
+    if (!needs_range(spec)) continue;
     if (const std::optional<ValueRange> part = value_range(spec.dtype, bytes.span(), spec.fill_value)) {
       range = range ? ValueRange{std::min(range->min, part->min), std::max(range->max, part->max)} : *part;
     }
@@ -39,7 +39,7 @@ Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step
     };
   }
   return OutgoingBlock{
-      *index,           *slot, box, label, block_digest(box, digests), range ? range->max - range->min : 0,
+      *index,           *slot, box, label, block_digest(box, digests), range ? scale_of(spec, *range) : 0,
       std::move(values)};
 }
 

@@ -9,24 +9,31 @@
 
 namespace tp {
 
+// Of a writer's step.
+constexpr size_t kMaxAttributeBytes = size_t{4} << 20;
 // Of a whole declaration. Every rank sends it, and etcd and every helper keep it.
-constexpr size_t kMaxAttributeBytes = size_t{16} << 10;
+constexpr size_t kMaxDeclaredAttributeBytes = size_t{16} << 10;
 
-// Its integers if it has any, or else its reals if it has any, or else its text.
+// Whichever of its lists is not empty, or else its text.
 struct Attribute {
   std::string text;
   std::vector<int64_t> integers;
   std::vector<double> reals;
-  MSGPACK_DEFINE(text, integers, reals)
+  std::vector<std::string> texts;
+  bool operator==(const Attribute&) const = default;
+  MSGPACK_DEFINE(text, integers, reals, texts)
 };
 
 using Attributes = std::map<std::string, Attribute>;
 
-// What counts towards kMaxAttributeBytes: the names, the text and eight bytes for each number.
+// What counts towards kMaxAttributeBytes: the names, the text and eight bytes for each entry of a list.
 size_t size_in_bytes(const Attributes& attributes);
 
 // kInvalid names an attribute that readers or exports could not show as it is.
 Result<> check_attributes(const Attributes& attributes);
+
+// Whether a reader of version 2 of a declaration would misread or refuse them.
+bool needs_version_3(const Attributes& attributes);
 
 // For messages, and complete: two attributes are equal if these are.
 std::string to_string(const Attribute& attribute);

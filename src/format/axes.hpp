@@ -5,8 +5,13 @@
 
 namespace tp {
 
-// The name declared for one of the three axes, or else "z", "y" or "x".
+// The name declared for one of the grid's three axes, or else "z", "y" or "x".
 std::string axis_name(const FieldSpec& field, size_t axis);
+
+// The field's one to five axes, in C order. Those without a name get theirs of "v", "w", "z", "y", "x".
+std::vector<FieldAxis> axes_of(const FieldSpec& field);
+// The reverse, which keeps empty names empty. Requires 1 to kMaxAxes of them.
+void set_axes(FieldSpec& field, std::span<const FieldAxis> axes);
 
 // True for a static 1D field of plain numbers that is named as its own axis is. Its values are the
 // coordinates of every axis of that name, so that no declaration has to carry them.

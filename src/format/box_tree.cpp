@@ -1,7 +1,5 @@
 #include "format/box_tree.hpp"
 
-#include <tuple>
-
 namespace tp {
 namespace {
 
@@ -11,7 +9,12 @@ bool meet(const Box& a, const Box& b) {
   for (size_t axis = 0; axis < 3; ++axis) {
     if (a.start[axis] >= b.end(axis) || b.start[axis] >= a.end(axis)) return false;
   }
-  return true;
+  return a.stack == b.stack || intersect(a, b).cells() > 0;
+}
+
+uint64_t twice_centre(const Box& box, size_t axis) {
+  if (axis < kStackAxes) return 2 * uint64_t{box.stack.start[axis]} + box.stack.extent[axis];
+  return box.start[axis - kStackAxes] + box.end(axis - kStackAxes);
 }
 
 struct Survey {
@@ -21,21 +24,24 @@ struct Survey {
 
 // The best axis to split is the one along which most boxes fit side by side, whatever their proportions.
 Survey survey(std::span<const BoxTree::Item> items) {
-  Extent low = items.front().box.start;
-  Extent high{};
-  std::array<double, 3> lengths{};
+  Point low = items.front().box.first();
+  Point high{};
+  std::array<double, kMaxAxes> lengths{};
   for (const BoxTree::Item& item : items) {
-    for (size_t axis = 0; axis < 3; ++axis) {
-      low[axis] = std::min(low[axis], item.box.start[axis]);
-      high[axis] = std::max(high[axis], item.box.end(axis));
-      lengths[axis] += static_cast<double>(item.box.extent[axis]);
+    const Point first = item.box.first();
+    const Point ends = item.box.ends();
+    for (size_t axis = 0; axis < kMaxAxes; ++axis) {
+      low[axis] = std::min(low[axis], first[axis]);
+      high[axis] = std::max(high[axis], ends[axis]);
+      lengths[axis] += static_cast<double>(ends[axis] - first[axis]);
     }
   }
-  Survey found{.bounds = {.start = low}};
-  std::array<double, 3> room{};
-  for (size_t axis = 0; axis < 3; ++axis) {
-    found.bounds.extent[axis] = high[axis] - low[axis];
-    room[axis] = static_cast<double>(found.bounds.extent[axis]) / lengths[axis];
+  Point spans{};
+  std::ranges::transform(high, low, spans.begin(), std::minus());
+  Survey found{.bounds = Box::of(low, spans)};
+  std::array<double, kMaxAxes> room{};
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) {
+    room[axis] = static_cast<double>(spans[axis]) / lengths[axis];
     if (room[axis] > room[found.best_axis]) found.best_axis = axis;
   }
   return found;
@@ -56,12 +62,16 @@ void BoxTree::build(size_t node, std::span<Item> items) {
   bounds_.resize(std::max(bounds_.size(), node + 1));
   bounds_[node] = found.bounds;
   if (items.size() <= kLeafItems) return;
-  const auto place = [first = found.best_axis](const Item& item) {
-    const auto centre = [&](size_t axis) { return item.box.start[axis % 3] + item.box.end(axis % 3); };
-    return std::tuple(centre(first), centre(first + 1), centre(first + 2));
+  const auto precedes = [best = found.best_axis](const Box& one, const Box& other) {
+    for (size_t turn = 0; turn < kMaxAxes; ++turn) {
+      const size_t axis = (best + turn) % kMaxAxes;
+      if (const auto order = twice_centre(one, axis) <=> twice_centre(other, axis); order != 0)
+        return order < 0;
+    }
+    return false;
   };
   const size_t half = items.size() / 2;
-  std::ranges::nth_element(items, items.begin() + static_cast<ptrdiff_t>(half), {}, place);
+  std::ranges::nth_element(items, items.begin() + static_cast<ptrdiff_t>(half), precedes, &Item::box);
   build(2 * node + 1, items.first(half));
   build(2 * node + 2, items.subspan(half));
 }

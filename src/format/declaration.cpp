@@ -29,16 +29,17 @@ Result<> check_due(const Declaration& declaration, StepIndex index, uint32_t fie
 }
 
 Result<> check_box(const FieldSpec& field, uint32_t block, const Box& box) {
-  for (size_t axis = 0; axis < 3; ++axis) {
-    if (box.start[axis] <= field.shape[axis] && box.extent[axis] <= field.shape[axis] - box.start[axis]) {
-      continue;
-    }
-    if (axis + field.dimensions < 3) {
+  const Point shape = field.domain().lengths();
+  const Point first = box.first();
+  const Point lengths = box.lengths();
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) {
+    if (first[axis] <= shape[axis] && lengths[axis] <= shape[axis] - first[axis]) continue;
+    if (axis + field.rank() < kMaxAxes) {
       return fail(Code::kInvalid, "block {} has more dimensions than field '{}', which has {}", block,
-                  field.name, field.dimensions);
+                  field.name, field.rank());
     }
     return fail(Code::kInvalid, "block {} of field '{}' ({}) lies outside the domain, whose shape is {}",
-                block, field.name, box_text(field, box), axes_text(field, field.shape));
+                block, field.name, box_text(field, box), axes_text(field, shape));
   }
   if (is_block_sized(box, field.dtype)) return {};
   return fail(Code::kInvalid, "block {} of field '{}' has {} bytes, and the limit is {}: use more blocks",
@@ -46,6 +47,18 @@ Result<> check_box(const FieldSpec& field, uint32_t block, const Box& box) {
 }
 
 }  // namespace
+
+Box FieldSpec::domain() const {
+  Box all{.extent = shape};
+  auto length = all.stack.extent.end() - outer.size();
+  for (const FieldAxis& axis : outer) *length++ = axis.length;
+  return all;
+}
+
+bool FieldSpec::needs_version_3() const {
+  return !outer.empty() || is_bool(dtype) || is_complex(dtype) || narrowed || nodal != decltype(nodal){} ||
+         tp::needs_version_3(attributes);
+}
 
 Result<StepIndex> Declaration::index_of(int64_t step) const {
   const auto stride = static_cast<uint64_t>(step_stride);
@@ -122,7 +135,7 @@ size_t Declaration::blocks_in(StepIndex index) const {
 double Declaration::step_bytes() const {
   double bytes = 0;
   for (const FieldSpec& field : fields) {
-    bytes += static_cast<double>(cells_in(field.shape) * size_of(field.dtype));
+    bytes += static_cast<double>(field.domain().cells() * size_of(field.dtype));
   }
   return bytes;
 }
@@ -137,6 +150,9 @@ Result<> Declaration::check_block(StepIndex index, Slot slot, const Box& box) co
 }
 
 uint16_t RunInfo::format_version() const {
+  if (declaration.writers > 0 || needs_version_3(declaration.attributes) ||
+      std::ranges::any_of(declaration.fields, &FieldSpec::needs_version_3))
+    return 3;
   const auto is_plain = [](const FieldSpec& field) {
     return field.dtype <= Dtype::kFloat64 && !field.is_static && field.axis_names[2].empty() &&
            field.attributes.empty();

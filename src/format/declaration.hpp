@@ -28,11 +28,21 @@ Result<> check_text(std::string_view what, std::string_view text, std::string_vi
 
 enum class BoundKind : uint8_t { kLossless = 0, kAbsolute = 1, kRangeRelative = 2, kPointwise = 3 };
 
+struct FieldAxis {
+  std::string name;
+  uint64_t length = 1;
+  double origin = 0;
+  double spacing = 1;
+  bool stretched = false;
+  bool operator==(const FieldAxis&) const = default;
+  MSGPACK_DEFINE(name, length, origin, spacing, stretched)
+};
+
 struct FieldSpec {
   std::string name;
-  uint8_t dimensions = 3;  // 1 to 3. The unused leading entries of `shape` are 1.
+  uint8_t dimensions = 3;  // The grid's, 1 to 3. The unused leading entries of `shape` are 1.
   Extent shape{};
-  Dtype dtype = Dtype::kFloat32;
+  Dtype dtype = Dtype::kFloat32;  // As stored.
   uint32_t blocks = 1;
   uint32_t every = 1;  // The field is in the steps whose index is a multiple of this.
   BoundKind bound = BoundKind::kLossless;
@@ -51,10 +61,27 @@ struct FieldSpec {
   // Set by normalize(): the axes whose coordinates are the values of the field that has the axis's name.
   std::array<bool, 3> stretched{};
   Attributes attributes;
+  std::vector<FieldAxis> outer;  // The axes before the grid's three, if it has more: see axes_of().
+  bool narrowed = false;         // Writers give it in double precision: see format/narrowing.hpp.
+  std::array<bool, 3> nodal{};   // The grid's axes along which boxes share their faces: see format/nodal.hpp.
+  bool operator==(const FieldSpec&) const = default;  // False if either has a fill value of NaN.
   MSGPACK_DEFINE(name, dimensions, shape, dtype, blocks, every, bound, error, codec, fill_value, holes, units,
                  origin, spacing, features_above, pictures, plugins, is_static, axis_names, stretched,
-                 attributes)
+                 attributes, outer, narrowed, nodal)
+
+  // How many axes users see.
+  [[nodiscard]] size_t rank() const { return outer.size() + dimensions; }
+  // All its cells.
+  [[nodiscard]] Box domain() const;
+  // Whether only version 3 of a declaration can describe it.
+  [[nodiscard]] bool needs_version_3() const;
 };
+
+// Those of a grid's three entries, or of a Point's five, that belong to the field's axes.
+template <class T, size_t kSize>
+std::vector<T> own_axes(const FieldSpec& field, const std::array<T, kSize>& values) {
+  return std::vector<T>(values.end() - std::min(field.rank(), kSize), values.end());
+}
 
 // Users name a step by its number: first_step, first_step + step_stride, ... The pool and the store name it
 // by its index: 0, 1, ...
@@ -73,7 +100,9 @@ struct Declaration {
   int64_t step_stride = 1;
   std::vector<FieldSpec> fields;  // Sorted by name: see normalize().
   Attributes attributes;
-  MSGPACK_DEFINE(id, first_step, step_stride, fields, attributes)
+  // Unless 0, the run has no fields, and each of so many writers ends each step: see format/seats.hpp.
+  uint32_t writers = 0;
+  MSGPACK_DEFINE(id, first_step, step_stride, fields, attributes, writers)
 
   // kInvalid, naming the cause, for a step, field or block that was not declared.
   [[nodiscard]] Result<StepIndex> index_of(int64_t step) const;
@@ -104,9 +133,12 @@ struct Declaration {
 // Checks every name, limit and enum of an untrusted declaration, and sorts its fields. kInvalid names the
 // cause.
 Result<Declaration> normalize(Declaration declaration);
+// The same for one field, but for what only a declaration can check: `blocks`, `every` and `stretched`.
+Result<> normalize_field(FieldSpec& field);
 
 // Empty if two normalized declarations agree. Otherwise says what differs, with both values.
 std::string describe_difference(const Declaration& existing, const Declaration& offered);
+std::string describe_difference(const FieldSpec& existing, const FieldSpec& offered);
 
 // The store's `declaration` file. Whoever creates it first has declared the run.
 struct RunInfo {
@@ -117,7 +149,7 @@ struct RunInfo {
       false;  // It was declared with layout::intact(), so that file's absence has a meaning.
   MSGPACK_DEFINE(declaration, owner, sequence, has_intact_mark)
 
-  // 2 if a reader of version 1 would misread the run, and otherwise 1.
+  // The lowest whose readers would not misread the run.
   [[nodiscard]] uint16_t format_version() const;
 };
 

@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "format/axes.hpp"
+#include "format/narrowing.hpp"
 #include "format/text.hpp"
 
 namespace tp {
@@ -20,20 +21,18 @@ std::string bound_text(const FieldSpec& field) {
   return field.bound == BoundKind::kLossless ? kind : fmt::format("{} {}", kind, field.error);
 }
 
-std::string point_text(const FieldSpec& field, std::array<double, 3> point) {
-  for (double& coordinate : point) coordinate += 0.0;
-  return axes_text(field, point);
-}
-
-std::string names_text(const FieldSpec& field) {
-  std::array<std::string, 3> names;
-  for (size_t axis = 0; axis < 3; ++axis) names[axis] = quoted_text(axis_name(field, axis));
-  return axes_text(field, names);
+template <class Describe>
+std::string along_axes(const FieldSpec& field, Describe describe) {
+  std::vector<std::string> texts;
+  for (const FieldAxis& axis : axes_of(field)) texts.push_back(describe(axis));
+  return fmt::format("({})", fmt::join(texts, ", "));
 }
 
 Properties properties_of(const FieldSpec& field) {
-  return {{"shape", axes_text(field, field.shape)},
-          {"dtype", type_text(field.dtype)},
+  return {{"shape", axes_text(field, field.domain().lengths())},
+          {"dtype", type_text(given_type(field))},
+          {"as_float32", fmt::to_string(field.narrowed)},
+          {"nodal", axes_text(field, field.nodal)},
           {"blocks", fmt::to_string(field.blocks)},
           {"every", fmt::to_string(field.every)},
           {"static", fmt::to_string(field.is_static)},
@@ -42,9 +41,9 @@ Properties properties_of(const FieldSpec& field) {
           {"fill_value", number_text(field.fill_value)},
           {"holes", fmt::to_string(field.holes)},
           {"units", quoted_text(field.units)},
-          {"axes", names_text(field)},
-          {"origin", point_text(field, field.origin)},
-          {"spacing", point_text(field, field.spacing)},
+          {"axes", along_axes(field, [](const FieldAxis& axis) { return quoted_text(axis.name); })},
+          {"origin", along_axes(field, [](const FieldAxis& axis) { return number_text(axis.origin); })},
+          {"spacing", along_axes(field, [](const FieldAxis& axis) { return number_text(axis.spacing); })},
           {"features_above", number_text(field.features_above)},
           {"pictures", fmt::to_string(field.pictures)},
           {"plugins", fmt::format("[{:?}]", fmt::join(field.plugins, ", "))}};
@@ -81,6 +80,21 @@ void compare(std::string_view subject, const Attributes& existing, const Attribu
   }
 }
 
+void compare(const FieldSpec& existing, const FieldSpec& offered, std::vector<std::string>& differences) {
+  const std::string subject = fmt::format("field '{}': ", existing.name);
+  compare(subject, properties_of(existing), properties_of(offered), differences);
+  compare(subject, existing.attributes, offered.attributes, differences);
+}
+
+std::string first_of(std::vector<std::string> differences) {
+  constexpr size_t kMostShown = 12;
+  if (const size_t count = differences.size(); count > kMostShown) {
+    differences.resize(kMostShown);
+    differences.push_back(fmt::format("and {} more", count - kMostShown));
+  }
+  return fmt::to_string(fmt::join(differences, "; "));
+}
+
 const FieldSpec* find_field(const Declaration& declaration, const std::string& name) {
   const auto found = std::ranges::find(declaration.fields, name, &FieldSpec::name);
   return found == declaration.fields.end() ? nullptr : &*found;
@@ -95,9 +109,7 @@ std::string describe_difference(const Declaration& existing, const Declaration& 
   compare("", existing.attributes, offered.attributes, differences);
   for (const FieldSpec& field : existing.fields) {
     if (const FieldSpec* other = find_field(offered, field.name)) {
-      const std::string subject = fmt::format("field '{}': ", field.name);
-      compare(subject, properties_of(field), properties_of(*other), differences);
-      compare(subject, field.attributes, other->attributes, differences);
+      compare(field, *other, differences);
     } else {
       differences.push_back(fmt::format("field '{}' is declared, but missing here", field.name));
     }
@@ -106,12 +118,13 @@ std::string describe_difference(const Declaration& existing, const Declaration& 
     if (find_field(existing, field.name) != nullptr) continue;
     differences.push_back(fmt::format("field '{}' is given here, but not declared", field.name));
   }
-  constexpr size_t kMostShown = 12;
-  if (const size_t count = differences.size(); count > kMostShown) {
-    differences.resize(kMostShown);
-    differences.push_back(fmt::format("and {} more", count - kMostShown));
-  }
-  return fmt::to_string(fmt::join(differences, "; "));
+  return first_of(std::move(differences));
+}
+
+std::string describe_difference(const FieldSpec& existing, const FieldSpec& offered) {
+  std::vector<std::string> differences;
+  compare(existing, offered, differences);
+  return first_of(std::move(differences));
 }
 
 }  // namespace tp

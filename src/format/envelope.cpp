@@ -41,7 +41,7 @@ Result<Header> read_header(FileKind kind, ByteSpan bytes) {
   }
   std::memcpy(&header, bytes.data(), sizeof header);
   if (header.magic != kMagic) return fail(Code::kCorrupt, "not a Tidepool {}", wanted);
-  const uint16_t newest = kind == FileKind::kRunInfo ? 2 : 1;
+  const uint16_t newest = kind == FileKind::kRunInfo ? 3 : 1;
   if (header.version == 0 || header.version > newest) {
     return fail(Code::kCorrupt, "the {} has format version {}, and this Tidepool reads up to version {}",
                 wanted, header.version, newest);

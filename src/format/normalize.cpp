@@ -2,6 +2,8 @@
 #include <cmath>
 
 #include "format/axes.hpp"
+#include "format/narrowing.hpp"
+#include "format/nodal.hpp"
 #include "format/text.hpp"
 
 namespace tp {
@@ -16,17 +18,26 @@ Result<> check_shape(const FieldSpec& field) {
   if (field.dimensions < 1 || field.dimensions > 3) {
     return fail(Code::kInvalid, "it has {} dimensions, and must have 1 to 3", field.dimensions);
   }
-  const std::string shape = axes_text(field, field.shape);
+  if (field.outer.size() > (field.dimensions == 3 ? kStackAxes : 0)) {
+    return fail(Code::kInvalid, "it has too many axes before its grid's");
+  }
+  for (const FieldAxis& axis : field.outer) {
+    if (axis.length <= INT32_MAX) continue;
+    return fail(Code::kInvalid, "only its last three axes may be over {} long, but another is {}", INT32_MAX,
+                axis.length);
+  }
+  const Point shape = field.domain().lengths();
   const uint64_t most = kMaxFieldCells / components_of(field.dtype);
   uint64_t cells = 1;
-  for (size_t axis = 0; axis < 3; ++axis) {
-    const uint64_t length = field.shape[axis];
-    if (axis + field.dimensions < 3 && length != 1) {
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) {
+    const uint64_t length = shape[axis];
+    if (axis + field.rank() < kMaxAxes && length != 1) {
       return fail(Code::kInvalid, "its shape has more than its {} dimensions", field.dimensions);
     }
-    if (length == 0) return fail(Code::kInvalid, "its shape {} has no cells", shape);
+    if (length == 0) return fail(Code::kInvalid, "its shape {} has no cells", axes_text(field, shape));
     if (length > most / cells) {
-      return fail(Code::kInvalid, "its shape {} is past the limit of {} cells", shape, most);
+      return fail(Code::kInvalid, "its shape {} is past the limit of {} cells", axes_text(field, shape),
+                  most);
     }
     cells *= length;
   }
@@ -39,7 +50,7 @@ Result<> check_blocks(const FieldSpec& field) {
   if (field.is_static && field.every != 1) {
     return fail(Code::kInvalid, "a static field is sent once, so it cannot have every = {}", field.every);
   }
-  if (!field.holes && cells_in(field.shape) * counted_size(field.dtype) > field.blocks * kMaxBlockBytes) {
+  if (!field.holes && field.domain().cells() * counted_size(field.dtype) > field.blocks * kMaxBlockBytes) {
     return fail(Code::kInvalid, "{} blocks cannot cover shape {}, since the limit for a block is {}",
                 field.blocks, axes_text(field, field.shape), block_limit_text(field.dtype));
   }
@@ -57,7 +68,12 @@ ValueRange range_of_fill_values(Dtype dtype) {
 Result<> check_integers(const FieldSpec& field) {
   if (!is_integer(field.dtype)) return {};
   if (field.bound != BoundKind::kLossless && field.error != 0) {
-    return fail(Code::kInvalid, "integers are always lossless, so it cannot have an error bound");
+    return fail(Code::kInvalid, "{} are always lossless, so it cannot have an error bound",
+                is_bool(field.dtype) ? "booleans" : "integers");
+  }
+  if (is_bool(field.dtype)) {
+    if (!field.fill_value) return {};
+    return fail(Code::kInvalid, "booleans cannot have a fill value: holes read as false");
   }
   if (field.holes && !field.fill_value) {
     return fail(Code::kInvalid, "integers have no NaN, so its holes need a fill value");
@@ -88,12 +104,25 @@ Result<> check_encoding(const FieldSpec& field) {
   return {};
 }
 
+Result<> check_grid(const FieldSpec& field) {
+  std::vector<FieldAxis> axes = field.outer;
+  for (size_t axis = 0; axis < 3; ++axis)
+    axes.push_back({.origin = field.origin[axis], .spacing = field.spacing[axis]});
+  for (const FieldAxis& axis : axes) {
+    if (!std::isfinite(axis.origin)) return fail(Code::kInvalid, "its origin must be finite");
+    if (!std::isnormal(axis.spacing)) return fail(Code::kInvalid, "its spacing must be finite and not zero");
+  }
+  for (size_t axis = 0; axis + field.dimensions < 3; ++axis) {
+    if (field.nodal[axis]) return fail(Code::kInvalid, "it is nodal along an axis that it does not have");
+  }
+  return {};
+}
+
 Result<> check_description(const FieldSpec& field) {
-  for (size_t axis = 0; axis < 3; ++axis) {
-    if (!std::isfinite(field.origin[axis])) return fail(Code::kInvalid, "its origin must be finite");
-    if (!std::isnormal(field.spacing[axis])) {
-      return fail(Code::kInvalid, "its spacing must be finite and not zero");
-    }
+  if ((field.features_above || field.pictures || !field.plugins.empty()) &&
+      (!field.outer.empty() || shares_faces(field))) {
+    return fail(Code::kInvalid, "features, pictures and plugins are not for a field {}",
+                field.outer.empty() ? "that is nodal and has holes" : "of more than three axes");
   }
   if (field.features_above && std::isnan(*field.features_above)) {
     return fail(Code::kInvalid, "features_above must be a number, not NaN");
@@ -108,10 +137,21 @@ Result<> check_description(const FieldSpec& field) {
   return field.units.empty() ? Result<>() : check_name("the text of its units", field.units);
 }
 
+Result<> check_size_of_attributes(const Declaration& declaration) {
+  size_t bytes = size_in_bytes(declaration.attributes);
+  for (const FieldSpec& field : declaration.fields) bytes += size_in_bytes(field.attributes);
+  if (bytes <= kMaxDeclaredAttributeBytes) return {};
+  return fail(Code::kInvalid,
+              "the attributes have {} bytes in all, and the limit is {}: send large tables as static fields",
+              bytes, kMaxDeclaredAttributeBytes);
+}
+
+}  // namespace
+
 Result<> normalize_field(FieldSpec& field) {
   if (auto named = check_name("a field's name", field.name); !named) return named;
-  for (const auto check : {check_type, check_shape, check_blocks, check_encoding, check_integers,
-                           check_axis_names, check_description}) {
+  for (const auto check : {check_type, check_shape, check_encoding, check_integers, check_narrowing,
+                           check_axis_names, check_grid, check_description}) {
     if (auto checked = check(field); !checked) {
       return fail(Code::kInvalid, "field '{}': {}", field.name, checked.error().message);
     }
@@ -123,17 +163,6 @@ Result<> normalize_field(FieldSpec& field) {
   if (field.fill_value == 0.0) field.fill_value = 0.0;  // Serializing drops the sign of a zero.
   return {};
 }
-
-Result<> check_size_of_attributes(const Declaration& declaration) {
-  size_t bytes = size_in_bytes(declaration.attributes);
-  for (const FieldSpec& field : declaration.fields) bytes += size_in_bytes(field.attributes);
-  if (bytes <= kMaxAttributeBytes) return {};
-  return fail(Code::kInvalid,
-              "the attributes have {} bytes in all, and the limit is {}: send large tables as static fields",
-              bytes, kMaxAttributeBytes);
-}
-
-}  // namespace
 
 Result<Declaration> normalize(Declaration declaration) {
   if (auto named = check_name("the simulation's name", declaration.id.name); !named)
@@ -154,6 +183,9 @@ Result<Declaration> normalize(Declaration declaration) {
   uint64_t blocks = 0;
   for (FieldSpec& field : fields) {
     if (auto checked = normalize_field(field); !checked) return fail(checked.error());
+    if (auto checked = check_blocks(field); !checked) {
+      return fail(Code::kInvalid, "field '{}': {}", field.name, checked.error().message);
+    }
     blocks += field.blocks;
   }
   if (blocks > kMaxBlocksPerStep) {

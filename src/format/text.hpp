@@ -8,20 +8,19 @@
 namespace tp {
 
 // "(4, 8)" for a 2D field: only the field's own axes.
-template <class T>
-std::string axes_text(const FieldSpec& field, const std::array<T, 3>& values) {
-  return fmt::format("({})", fmt::join(values.end() - field.dimensions, values.end(), ", "));
+template <class T, size_t kSize>
+std::string axes_text(const FieldSpec& field, const std::array<T, kSize>& values) {
+  return fmt::format("({})", fmt::join(own_axes(field, values), ", "));
 }
 
 // "start (0, 8), shape (4, 8)".
 inline std::string box_text(const FieldSpec& field, const Box& box) {
-  return fmt::format("start {}, shape {}", axes_text(field, box.start), axes_text(field, box.extent));
+  return fmt::format("start {}, shape {}", axes_text(field, box.first()), axes_text(field, box.lengths()));
 }
 
 // "float32", or "float32 x 3".
 inline std::string type_text(Dtype dtype) {
-  return components_of(dtype) == 1 ? name_of(dtype)
-                                   : fmt::format("{} x {}", name_of(dtype), components_of(dtype));
+  return values_in(dtype) == 1 ? name_of(dtype) : fmt::format("{} x {}", name_of(dtype), values_in(dtype));
 }
 
 // "128 MiB", or less for cells of under four bytes.

@@ -1,6 +1,7 @@
 // Boxes inside the domain tile it exactly when no two overlap and their cells add up to the domain's.
 #include "format/box_tree.hpp"
 #include "format/manifest.hpp"
+#include "format/nodal.hpp"
 #include "format/text.hpp"
 
 namespace tp {
@@ -41,47 +42,52 @@ uint64_t cells_covered(const Box& region, std::span<const Item> disjoint) {
   return cells;
 }
 
+// The same box, but from `low` to `high` along one of the five axes.
+Box spanning(const Box& box, size_t axis, uint64_t low, uint64_t high) {
+  Point first = box.first();
+  Point lengths = box.lengths();
+  first[axis] = low;
+  lengths[axis] = high - low;
+  return Box::of(first, lengths);
+}
+
 // Halves a region that is not fully covered until one uncovered cell is left.
 Box uncovered_cell(Box region, std::vector<Item> disjoint) {
   while (region.cells() > 1) {
-    const auto axis = static_cast<size_t>(std::ranges::max_element(region.extent) - region.extent.begin());
-    Box half = region;
-    half.extent[axis] /= 2;
-    if (cells_covered(half, disjoint) == half.cells()) {
-      half.start[axis] = half.end(axis);
-      half.extent[axis] = region.end(axis) - half.start[axis];
-    }
-    region = half;
+    const Point lengths = region.lengths();
+    const auto axis = static_cast<size_t>(std::ranges::max_element(lengths) - lengths.begin());
+    const uint64_t middle = region.first()[axis] + lengths[axis] / 2;
+    const Box half = spanning(region, axis, region.first()[axis], middle);
+    region = cells_covered(half, disjoint) < half.cells()
+                 ? half
+                 : spanning(region, axis, middle, region.ends()[axis]);
     std::erase_if(disjoint, [&](const Item& item) { return intersect(region, item.box).cells() == 0; });
   }
   return region;
 }
 
 // Widens an uncovered box along each axis, as far as the nearest blocks. Those are added to `borders`.
-Box widen(Box hole, const Extent& shape, std::span<const Item> items, std::vector<Slot>& borders) {
+Box widen(Box hole, const Point& shape, std::span<const Item> items, std::vector<Slot>& borders) {
   const auto in_line = [&](const Item& item, size_t axis) {
-    Box beam = hole;
-    beam.start[axis] = 0;
-    beam.extent[axis] = shape[axis];
-    return intersect(beam, item.box).cells() > 0;
+    return intersect(spanning(hole, axis, 0, shape[axis]), item.box).cells() > 0;
   };
-  for (const size_t axis : {2U, 1U, 0U}) {
+  for (size_t axis = kMaxAxes; axis-- > 0;) {
     uint64_t low = 0;
     uint64_t high = shape[axis];
     for (const Item& item : items) {
       if (!in_line(item, axis)) continue;
-      if (item.box.end(axis) <= hole.start[axis]) {
-        low = std::max(low, item.box.end(axis));
+      if (item.box.ends()[axis] <= hole.first()[axis]) {
+        low = std::max(low, item.box.ends()[axis]);
       } else {
-        high = std::min(high, item.box.start[axis]);
+        high = std::min(high, item.box.first()[axis]);
       }
     }
-    hole.start[axis] = low;
-    hole.extent[axis] = high - low;
+    hole = spanning(hole, axis, low, high);
   }
   for (const Item& item : items) {
-    for (size_t axis = 0; axis < 3; ++axis) {
-      const bool abuts = item.box.end(axis) == hole.start[axis] || item.box.start[axis] == hole.end(axis);
+    for (size_t axis = 0; axis < kMaxAxes; ++axis) {
+      const bool abuts =
+          item.box.ends()[axis] == hole.first()[axis] || item.box.first()[axis] == hole.ends()[axis];
       if (abuts && in_line(item, axis)) borders.push_back(item.id);
     }
   }
@@ -89,11 +95,11 @@ Box widen(Box hole, const Extent& shape, std::span<const Item> items, std::vecto
 }
 
 FieldFault find_hole(const FieldSpec& field, const std::vector<Item>& disjoint) {
-  const Box domain{.extent = field.shape};
+  const Box domain = field.domain();
   const uint64_t missing = domain.cells() - cells_covered(domain, disjoint);
   if (missing == 0) return std::nullopt;
   std::vector<Slot> blocks;
-  const Box hole = widen(uncovered_cell(domain, disjoint), field.shape, disjoint, blocks);
+  const Box hole = widen(uncovered_cell(domain, disjoint), domain.lengths(), disjoint, blocks);
   std::ranges::sort(blocks);
   std::string message =
       fmt::format("field '{}': no block covers the hole at {} ({} of {} cells are left out)", field.name,
@@ -106,7 +112,8 @@ FieldFault check_field(const FieldSpec& field, const FieldResult& result) {
   std::vector<Item> items;
   items.reserve(result.blocks.size());
   for (const StoredBlock& block : result.blocks) {
-    if (block.box.cells() > 0) items.push_back({block.box, block.block});
+    if (const Box owned = owned_box(field, block.box); owned.cells() > 0)
+      items.push_back({owned, block.block});
   }
   const BoxTree tree(std::move(items));
   FieldFault fault = find_overlaps(field, tree);

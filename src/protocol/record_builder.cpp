@@ -17,7 +17,7 @@ void RecordBuilder::add(ByteSpan values) {
   const Chunk* chunk = next_chunk();
   invariant(chunk != nullptr && chunk->size == values.size(), "a record is built from its own chunks");
   digests_.push_back(digest_of(values));
-  EncodedChunk encoded = encode_chunk(settings_, chunk->box.extent, values);
+  EncodedChunk encoded = encode_chunk(settings_, chunk->box.folded(), values);
   record_.header.stats.merge(encoded.stats);
   record_.header.chunks.push_back(
       {static_cast<uint32_t>(encoded.bytes.size()), checksum(encoded.bytes.span())});

@@ -74,10 +74,4 @@ Result<> check_decoded_alike(const Dataset& dataset);
 // The field's attributes and error bound for xarray and Zarr, but for its units and fill value.
 Attributes cf_attributes(const Variable& variable);
 
-// The entries of a three-axis array that belong to the field's own dimensions.
-template <class T>
-std::vector<T> own_axes(const FieldSpec& field, const std::array<T, 3>& values) {
-  return std::vector<T>(values.end() - field.dimensions, values.end());
-}
-
 }  // namespace tp

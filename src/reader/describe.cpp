@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "format/axes.hpp"
+#include "format/narrowing.hpp"
 #include "reader/figures.hpp"
 #include "reader/quantiles.hpp"
 #include "reader/units.hpp"
@@ -65,7 +66,7 @@ Json describe_result(const FieldSpec& spec, const FieldResult& field) {
   for (const Attachment& attachment : field.attachments) attachments.push_back(attachment.name);
   return {{"raw_bytes", raw_bytes(field, spec.dtype)},
           {"stored_bytes", stored_bytes(field)},
-          {"max_error", field.error},
+          {"max_error", value_error(spec, field.error)},
           {"analysis", describe_analysis(spec, field)},
           {"attachments", attachments}};
 }
@@ -91,15 +92,21 @@ Json describe(const Attributes& attributes) {
     json[name] = attribute.text;
     if (!attribute.integers.empty()) json[name] = numbers(attribute.integers);
     if (!attribute.reals.empty()) json[name] = numbers(attribute.reals);
+    if (!attribute.texts.empty()) json[name] = attribute.texts;
   }
   return json;
 }
 
 Json describe(const FieldSpec& field) {
-  const std::array names{axis_name(field, 0), axis_name(field, 1), axis_name(field, 2)};
-  return {{"shape", own_axes(field, field.shape)},
+  const auto of_each_axis = [axes = axes_of(field)](auto FieldAxis::*member) {
+    Json values = Json::array();
+    for (const FieldAxis& axis : axes) values.push_back(axis.*member);
+    return values;
+  };
+  const std::array nodal{false, false, field.nodal[0], field.nodal[1], field.nodal[2]};
+  return {{"shape", of_each_axis(&FieldAxis::length)},
           {"dtype", name_of(field.dtype)},
-          {"components", components_of(field.dtype)},
+          {"components", values_in(field.dtype)},
           {"blocks", field.blocks},
           {"every", field.every},
           {"static", field.is_static},
@@ -108,10 +115,12 @@ Json describe(const FieldSpec& field) {
           {"fill_value", field.fill_value ? json_number(*field.fill_value) : Json()},
           {"holes", field.holes},
           {"units", field.units},
-          {"axes", own_axes(field, names)},
-          {"stretched", own_axes(field, field.stretched)},
-          {"origin", own_axes(field, field.origin)},
-          {"spacing", own_axes(field, field.spacing)},
+          {"axes", of_each_axis(&FieldAxis::name)},
+          {"stretched", of_each_axis(&FieldAxis::stretched)},
+          {"origin", of_each_axis(&FieldAxis::origin)},
+          {"spacing", of_each_axis(&FieldAxis::spacing)},
+          {"nodal", own_axes(field, nodal)},
+          {"as_float32", field.narrowed},
           {"attributes", describe(field.attributes)}};
 }
 

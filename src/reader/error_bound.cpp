@@ -1,10 +1,13 @@
 #include "reader/error_bound.hpp"
 
+#include "format/narrowing.hpp"
+
 namespace tp {
 
 void ErrorBound::add(const FieldSpec& field, const FieldResult& result) {
-  double& kept = field.bound == BoundKind::kPointwise ? pointwise : absolute;
-  kept = std::max(kept, result.error);
+  const bool is_only_rounded = field.narrowed && field.bound == BoundKind::kLossless;
+  double& kept = field.bound == BoundKind::kPointwise || is_only_rounded ? pointwise : absolute;
+  kept = std::max(kept, value_error(field, result.error));
   if (field.bound == BoundKind::kRangeRelative) range_relative = std::max(range_relative, field.error);
 }
 

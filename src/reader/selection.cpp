@@ -9,18 +9,17 @@ namespace {
 template <class Copy>
 void for_each_cell(const Selection& cells, const Box& box, Copy copy) {
   const Box part = cells.positions_in(box);
-  const auto in_box = [&](size_t axis, uint64_t position) {
-    return cells.start[axis] + position * cells.stride[axis] - box.start[axis];
-  };
-  for (uint64_t i = part.start[0]; i < part.end(0); ++i) {
-    for (uint64_t j = part.start[1]; j < part.end(1); ++j) {
-      const uint64_t from = (in_box(0, i) * box.extent[1] + in_box(1, j)) * box.extent[2];
-      const uint64_t to = (i * cells.count[1] + j) * cells.count[2];
-      for (uint64_t k = part.start[2]; k < part.end(2); ++k) {
-        copy(from + in_box(2, k), to + k);
-      }
-    }
-  }
+  std::array<Slice, kMaxAxes> slices;
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) slices[axis] = cells.along(axis);
+  const Box selected = Box::of({}, cells.packed().lengths());
+  for_each_row(part, [=](const Point& row) {
+    Point cell{};
+    for (size_t axis = 0; axis < kMaxAxes; ++axis)
+      cell[axis] = slices[axis].start + row[axis] * slices[axis].stride;
+    const uint64_t from = box.position_of(cell);
+    const uint64_t to = selected.position_of(row);
+    for (uint64_t k = 0; k < part.extent[2]; ++k) copy(from + k * slices.back().stride, to + k);
+  });
 }
 
 template <class T>
@@ -30,33 +29,63 @@ void fill_with(T value, std::span<std::byte> values) {
 
 }  // namespace
 
-bool Selection::fits(const Extent& shape) const {
-  for (size_t axis = 0; axis < 3; ++axis) {
-    if (stride[axis] == 0 || start[axis] > shape[axis]) return false;
-    if (count[axis] == 0) continue;
-    const uint64_t room = shape[axis] - start[axis];
-    if (room == 0 || count[axis] - 1 > (room - 1) / stride[axis]) return false;
+Selection Selection::all_of(const Box& box) {
+  Selection cells;
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) cells.set(axis, {box.first()[axis], box.lengths()[axis]});
+  return cells;
+}
+
+Slice Selection::along(size_t axis) const {
+  if (axis < kStackAxes) return outer[axis];
+  return {start[axis - kStackAxes], count[axis - kStackAxes], stride[axis - kStackAxes]};
+}
+
+void Selection::set(size_t axis, const Slice& slice) {
+  if (axis < kStackAxes) {
+    outer[axis] = slice;
+  } else {
+    start[axis - kStackAxes] = slice.start;
+    count[axis - kStackAxes] = slice.count;
+    stride[axis - kStackAxes] = slice.stride;
+  }
+}
+
+Box Selection::packed() const {
+  return Box::of({outer[0].start, outer[1].start, start[0], start[1], start[2]},
+                 {outer[0].count, outer[1].count, count[0], count[1], count[2]});
+}
+
+bool Selection::fits(const Box& domain) const {
+  const Point shape = domain.lengths();
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) {
+    const Slice slice = along(axis);
+    if (slice.stride == 0 || slice.start > shape[axis]) return false;
+    if (slice.count == 0) continue;
+    const uint64_t room = shape[axis] - slice.start;
+    if (room == 0 || slice.count - 1 > (room - 1) / slice.stride) return false;
   }
   return true;
 }
 
 bool Selection::dense() const {
-  for (size_t axis = 0; axis < 3; ++axis) {
-    if (stride[axis] != 1 && count[axis] > 1) return false;
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) {
+    if (const Slice slice = along(axis); slice.stride != 1 && slice.count > 1) return false;
   }
   return components.empty();
 }
 
 Box Selection::positions_in(const Box& box) const {
-  Box positions;
-  for (size_t axis = 0; axis < 3; ++axis) {
-    const auto selected_before = [&](uint64_t cell) {
-      return cell <= start[axis] ? 0 : std::min(count[axis], (cell - start[axis] - 1) / stride[axis] + 1);
+  Point first = box.first();
+  Point lengths{};
+  const Point ends = box.ends();
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) {
+    const auto selected_before = [slice = along(axis)](uint64_t cell) {
+      return cell <= slice.start ? 0 : std::min(slice.count, (cell - slice.start - 1) / slice.stride + 1);
     };
-    positions.start[axis] = selected_before(box.start[axis]);
-    positions.extent[axis] = selected_before(box.end(axis)) - positions.start[axis];
+    first[axis] = selected_before(first[axis]);
+    lengths[axis] = selected_before(ends[axis]) - first[axis];
   }
-  return positions;
+  return Box::of(first, lengths);
 }
 
 void Selection::gather(Dtype dtype, const Box& box, ByteSpan source, std::span<std::byte> selected) const {

@@ -7,14 +7,30 @@
 
 namespace tp {
 
+struct Slice {
+  uint64_t start = 0;
+  uint64_t count = 1;
+  uint64_t stride = 1;
+};
+
 struct Selection {
+  // Along the grid's axes.
   Extent start{};
   Extent count{};
   Extent stride{1, 1, 1};
   std::vector<uint32_t> components;  // Those to take of each cell, or empty for all.
+  // Along the stack's.
+  std::array<Slice, kStackAxes> outer{};
 
-  // False for a stride of zero, or a cell outside an array of `shape`. The calls below require true.
-  [[nodiscard]] bool fits(const Extent& shape) const;
+  static Selection all_of(const Box& box);
+  // Along one of the five axes.
+  [[nodiscard]] Slice along(size_t axis) const;
+  void set(size_t axis, const Slice& slice);
+  // From the first selected cell, with the counts as its lengths.
+  [[nodiscard]] Box packed() const;
+
+  // False for a stride of zero, or a cell outside the field's domain. The calls below require true.
+  [[nodiscard]] bool fits(const Box& domain) const;
   // True if no component, and no cell between two selected ones, is left out.
   [[nodiscard]] bool dense() const;
   // The type of the selected cells of a field of this type.

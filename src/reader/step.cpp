@@ -10,6 +10,7 @@
 #include "format/axes.hpp"
 #include "format/chunks.hpp"
 #include "format/layout.hpp"
+#include "format/nodal.hpp"
 #include "format/text.hpp"
 #include "reader/published.hpp"
 
@@ -36,7 +37,7 @@ Result<> read_strided(Store& store, const std::string& key, const StoredBlock& b
 // Threads that first touch the same huge page together each have the kernel clear one.
 std::vector<const StoredBlock*> spread_out(std::vector<const StoredBlock*> blocks, size_t threads) {
   if (threads <= 1) return blocks;
-  std::ranges::sort(blocks, {}, [](const StoredBlock* block) { return block->box.start; });
+  std::ranges::sort(blocks, {}, [](const StoredBlock* block) { return block->box.first(); });
   const size_t share = (blocks.size() + threads - 1) / threads;
   std::vector<const StoredBlock*> spread;
   for (size_t round = 0; round < share; ++round) {
@@ -46,20 +47,30 @@ std::vector<const StoredBlock*> spread_out(std::vector<const StoredBlock*> block
 }
 
 Result<> check_request(const FieldSpec& field, const Selection& cells, size_t size_bytes) {
-  if (!cells.fits(field.shape)) {
+  if (!cells.fits(field.domain())) {
+    std::vector<uint64_t> start;
+    std::vector<uint64_t> count;
+    std::vector<uint64_t> stride;
+    for (size_t axis = kStackAxes - field.outer.size(); axis < kMaxAxes; ++axis) {
+      start.push_back(cells.along(axis).start);
+      count.push_back(cells.along(axis).count);
+      stride.push_back(cells.along(axis).stride);
+    }
+    const Point shape = field.domain().lengths();
     return fail(Code::kInvalid, "{} cells from ({}) with strides ({}) do not lie in '{}', which has {}",
-                fmt::join(cells.count, "x"), fmt::join(cells.start, ", "), fmt::join(cells.stride, ", "),
-                field.name, fmt::join(field.shape, "x"));
+                fmt::join(count, "x"), fmt::join(start, ", "), fmt::join(stride, ", "), field.name,
+                fmt::join(std::span(shape).last(count.size()), "x"));
   }
   const size_t components = components_of(field.dtype);
   if (cells.components.size() > components ||
       std::ranges::any_of(cells.components, [&](uint32_t component) { return component >= components; })) {
     return fail(Code::kInvalid, "'{}' has only {} components", field.name, components);
   }
-  const uint64_t needed = cells_in(cells.count) * size_of(cells.type_from(field.dtype));
+  const uint64_t needed = cells.packed().cells() * size_of(cells.type_from(field.dtype));
   if (size_bytes != needed) {
     return fail(Code::kInvalid, "{} cells of {} take {} bytes, but the array has {}",
-                fmt::join(cells.count, "x"), type_text(cells.type_from(field.dtype)), needed, size_bytes);
+                fmt::join(own_axes(field, cells.packed().lengths()), "x"),
+                type_text(cells.type_from(field.dtype)), needed, size_bytes);
   }
   return {};
 }
@@ -108,8 +119,13 @@ Result<> Step::read(const FieldResult& field, const Selection& cells, std::span<
     covered += selected;
     block_bytes += block.box.cells() * size_of(dtype);
   }
-  // Published boxes never overlap, so the sum tells whether there is a hole.
-  if (covered != cells_in(cells.count)) fill_cells(dtype, hole_value(spec(field)), values);
+  // Other published boxes never overlap, so the sum tells whether there is a hole.
+  const bool overlap = shares_faces(spec(field));
+  if (overlap) {
+    threads = 1;
+    std::ranges::sort(blocks, {}, [](const StoredBlock* block) { return block->box.first(); });
+  }
+  if (overlap || covered != cells.packed().cells()) fill_cells(dtype, hole_value(spec(field)), values);
 
   if (threads == 0) {
     threads = std::min<uint64_t>({usable_cores(), kMaxDefaultThreads, block_bytes / kBytesPerThread});
@@ -118,7 +134,7 @@ Result<> Step::read(const FieldResult& field, const Selection& cells, std::span<
   const auto read_one = [&](size_t item) {
     const StoredBlock& block = *blocks[item];
     const std::string key = key_of(field, block.file);
-    return cells.dense() ? read_block(*store_, key, block, dtype, {cells.start, cells.count}, values)
+    return cells.dense() ? read_block(*store_, key, block, dtype, cells.packed(), values)
                          : read_strided(*store_, key, block, dtype, cells, values);
   };
   return for_each_in_parallel(blocks.size(), threads, read_one).map_error([&](const Error& error) {

@@ -35,7 +35,7 @@ class Step {
                 unsigned threads = 0) const;
   Result<> read(const FieldResult& field, const Box& box, std::span<std::byte> values,
                 unsigned threads = 0) const {
-    return read(field, Selection{box.start, box.extent}, values, threads);
+    return read(field, Selection::all_of(box), values, threads);
   }
 
   // Where the cells lie along one of a field's three axes. Blocks.

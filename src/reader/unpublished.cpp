@@ -84,7 +84,7 @@ Result<> read_rebuilt(const Run& run, StepIndex index, const RecordSource& sourc
   ByteSpan rest = body.span();
   auto stored = header.chunks.begin();
   for (const Chunk& chunk : chunks_of(header.box, dtype)) {
-    const Result<> decoded = decode_chunk(dtype, chunk.box.extent, rest.first(stored->size),
+    const Result<> decoded = decode_chunk(dtype, chunk.box.folded(), rest.first(stored->size),
                                           values.subspan(chunk.offset, chunk.size));
     if (!decoded) return decoded;
     rest = rest.subspan((stored++)->size);

@@ -10,8 +10,9 @@ constexpr uint64_t kMaxPieceBytes = kMaxBlockBytes + kPieceBytes;  // With room 
 // Under a range-relative bound the sender states the range, and could overstate it.
 Result<> check_bound(const Declaration& run, const RecordHeader& header) {
   const Stats& stats = header.stats;
+  const FieldSpec& field = run.field_at(header.slot);
   if (stats.count == 0 ||
-      header.error <= codec_settings(run.field_at(header.slot), stats.max - stats.min).error)
+      header.error <= codec_settings(field, scale_of(field, {stats.min, stats.max})).error)
     return {};
   return fail(Code::kInvalid, "{} was compressed with a wider error than its field allows",
               describe_block(run, header.step, header.slot));
@@ -25,7 +26,7 @@ Result<> check_chunks(const Declaration& run, const Record& record) {
   size_t offset = 0;
   for (const Chunk& chunk : chunks_of(header.box, dtype)) {
     if (const Result<> sound =
-            check_chunk(dtype, chunk.box.extent, body.span().subspan(offset, stored->size));
+            check_chunk(dtype, chunk.box.folded(), body.span().subspan(offset, stored->size));
         !sound) {
       return fail(Code::kInvalid, "{} does not decode: {}", describe_block(run, header.step, header.slot),
                   sound.error().message);

@@ -38,15 +38,11 @@ std::span<const WantedChunk> first_read(std::span<const WantedChunk> chunks) {
   return chunks.first(count);
 }
 
-// A cell's position in the C-order array of a box.
-uint64_t position(const Box& array, const Extent& cell) {
-  return ((cell[0] - array.start[0]) * array.extent[1] + cell[1] - array.start[1]) * array.extent[2] +
-         cell[2] - array.start[2];
-}
-
 bool is_contiguous_in(const Box& array, const Box& part) {
-  const Extent last{part.end(0) - 1, part.end(1) - 1, part.end(2) - 1};
-  return intersect(array, part) == part && position(array, last) - position(array, part.start) < part.cells();
+  Point last = part.ends();
+  for (uint64_t& index : last) --index;
+  return intersect(array, part) == part &&
+         array.position_of(last) - array.position_of(part.first()) < part.cells();
 }
 
 class TargetArray {
@@ -59,12 +55,12 @@ class TargetArray {
       return fail(Code::kCorrupt, "a chunk's checksum is wrong");
     const size_t size = chunk.box.cells() * size_of(dtype_);
     if (is_contiguous_in(box_, chunk.box)) {
-      const size_t offset = position(box_, chunk.box.start) * size_of(dtype_);
-      return decode_chunk(dtype_, chunk.box.extent, encoded, values_.subspan(offset, size));
+      const size_t offset = box_.position_of(chunk.box.first()) * size_of(dtype_);
+      return decode_chunk(dtype_, chunk.box.folded(), encoded, values_.subspan(offset, size));
     }
     if (!scratch_ || scratch_->bytes.size() < size) scratch_.emplace(size);
     const auto decoded = scratch_->bytes.first(size);
-    return decode_chunk(dtype_, chunk.box.extent, encoded, decoded).map([&] {
+    return decode_chunk(dtype_, chunk.box.folded(), encoded, decoded).map([&] {
       copy_rows(chunk.box, decoded);
     });
   }
@@ -73,12 +69,10 @@ class TargetArray {
   void copy_rows(const Box& source, ByteSpan decoded) {
     const Box both = intersect(source, box_);
     const size_t cell_bytes = size_of(dtype_);
-    for (Extent row = both.start; row[0] < both.end(0); ++row[0]) {
-      for (row[1] = both.start[1]; row[1] < both.end(1); ++row[1]) {
-        std::memcpy(&values_[position(box_, row) * cell_bytes], &decoded[position(source, row) * cell_bytes],
-                    both.extent[2] * cell_bytes);
-      }
-    }
+    for_each_row(both, [&, source, target = box_](const Point& row) {
+      std::memcpy(&values_[target.position_of(row) * cell_bytes],
+                  &decoded[source.position_of(row) * cell_bytes], both.extent[2] * cell_bytes);
+    });
   }
 
   Dtype dtype_;

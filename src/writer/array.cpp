@@ -64,21 +64,38 @@ void copy_cells(const ArrayView& source, std::byte* target) {
       source.size_bytes() >= kLeastStreamedBytes) {
     return stream_rows(source, target);
   }
-  with_scalar(source.dtype, [&](auto zero) { copy_rows<sizeof zero>(source, target); });
+  with_scalar(source.dtype, [&](auto zero) {
+    if (is_complex(source.dtype)) return copy_rows<2 * sizeof zero>(source, target);
+    copy_rows<sizeof zero>(source, target);
+  });
 }
+
+Box box_of(const ArrayView& array) { return {.extent = array.extent, .stack = {.extent = array.stack}}; }
 
 }  // namespace
 
+ArrayView ArrayView::part(const Box& box) const {
+  ArrayView cells = *this;
+  cells.extent = box.extent;
+  cells.stack = box.stack.extent;
+  for (size_t axis = 0; axis < 3; ++axis) cells.data += static_cast<int64_t>(box.start[axis]) * strides[axis];
+  for (size_t axis = 0; axis < kStackAxes; ++axis) cells.data += box.stack.start[axis] * stack_strides[axis];
+  return cells;
+}
+
 bool ArrayView::interleaved() const {
-  return components_of(dtype) == 1 || component_stride == 0 ||
-         component_stride == static_cast<int64_t>(size_of(scalar_of(dtype)));
+  return values_in(dtype) == 1 || component_stride == 0 ||
+         component_stride == static_cast<int64_t>(size_of(with_values(dtype, 1)));
 }
 
 bool ArrayView::in_c_order() const {
   if (!interleaved()) return size_bytes() == 0;
-  const Strides expected = c_order_strides(extent, dtype);
+  const ArrayView expected = c_order_view(data, dtype, box_of(*this));
+  for (size_t axis = 0; axis < kStackAxes; ++axis) {
+    if (stack[axis] > 1 && stack_strides[axis] != expected.stack_strides[axis]) return size_bytes() == 0;
+  }
   for (size_t axis = 0; axis < 3; ++axis) {
-    if (extent[axis] > 1 && strides[axis] != expected[axis]) return size_bytes() == 0;
+    if (extent[axis] > 1 && strides[axis] != expected.strides[axis]) return size_bytes() == 0;
   }
   return true;
 }
@@ -89,9 +106,25 @@ Strides c_order_strides(const Extent& extent, Dtype dtype) {
           static_cast<int64_t>(cell)};
 }
 
+ArrayView c_order_view(const std::byte* data, Dtype dtype, const Box& box) {
+  const uint64_t grid = cells_in(box.extent) * size_of(dtype);
+  return {.data = data,
+          .dtype = dtype,
+          .extent = box.extent,
+          .strides = c_order_strides(box.extent, dtype),
+          .stack = box.stack.extent,
+          .stack_strides = {static_cast<int64_t>(grid * box.stack.extent[1]), static_cast<int64_t>(grid)}};
+}
+
 ArrayView copy_in_c_order(const ArrayView& source, std::byte* target) {
-  if (source.size_bytes() > 0) copy_cells(with_long_rows(source), target);
-  return {target, source.dtype, source.extent, c_order_strides(source.extent, source.dtype)};
+  const ArrayView copy = c_order_view(target, source.dtype, box_of(source));
+  if (source.size_bytes() == 0) return copy;
+  for_each_row({.extent = {1, 1, 1}, .stack = {.extent = source.stack}}, [&](const Point& grid) {
+    const auto [planes, rows, cells] = source.extent;
+    copy_cells(with_long_rows(source.part(Box::of(grid, {1, 1, planes, rows, cells}))), target);
+    target += copy.stack_strides[1];
+  });
+  return copy;
 }
 
 ArrayView copy_in_own_order(const ArrayView& source, std::byte* target) {
@@ -102,8 +135,9 @@ ArrayView copy_in_own_order(const ArrayView& source, std::byte* target) {
     sorted.extent[place] = source.extent[order[place]];
     sorted.strides[place] = source.strides[order[place]];
   }
-  const Strides packed = copy_in_c_order(sorted, target).strides;
-  ArrayView copy{target, source.dtype, source.extent};
+  ArrayView copy = copy_in_c_order(sorted, target);
+  const Strides packed = copy.strides;
+  copy.extent = source.extent;
   for (size_t place = 0; place < 3; ++place) copy.strides[order[place]] = packed[place];
   return copy;
 }

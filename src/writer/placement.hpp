@@ -7,18 +7,27 @@
 namespace tp {
 
 // Unchecked. Only the first `dimensions` entries of each array count.
+struct UserArray {
+  int dimensions = 0;
+  std::array<int64_t, kMaxAxes> start{};
+  std::array<int64_t, kMaxAxes> shape{};
+  std::array<int64_t, kMaxAxes> strides{};  // In bytes. All zero stands for C order.
+  Dtype dtype = Dtype::kFloat32;
+  const std::byte* data = nullptr;  // May be null if the box is empty.
+  int64_t component_stride = 0;
+};
+
 struct UserBlock {
   int64_t step = 0;
   std::string_view field;
   int64_t block = 0;
   StepLabel label;
-  int dimensions = 0;
-  std::array<int64_t, 3> start{};
-  std::array<int64_t, 3> shape{};
-  Strides strides{};  // All zero stands for C order.
-  Dtype dtype = Dtype::kFloat32;
-  const std::byte* data = nullptr;  // May be null if the box is empty.
-  int64_t component_stride = 0;
+  UserArray array;
+};
+
+struct PlacedArray {
+  Box box;           // What is stored of it, which lies in the field's domain.
+  ArrayView values;  // Of those cells, in the given type: see copy_as_stored().
 };
 
 struct Placement {
@@ -30,7 +39,8 @@ struct Placement {
   ArrayView values;
 };
 
-// kInvalid names the cause. It does not read the values.
+// kInvalid names the cause. They do not read the values.
+Result<PlacedArray> place_array(const FieldSpec& field, const UserArray& array);
 Result<Placement> place(const Declaration& declaration, const UserBlock& block);
 
 // Such as: step 50, field 'rho', block 3.

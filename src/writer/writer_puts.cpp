@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "protocol/tuning.hpp"
+#include "writer/conversion.hpp"
 #include "writer/waiting.hpp"
 #include "writer/writer.hpp"
 
@@ -39,7 +40,8 @@ Result<SendReport> Writer::send(Run& run, const UserBlock& block) {
 Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout, Duration left) {
   auto placement = place(run.declaration, block);
   if (!placement) return fail(placement.error());
-  const size_t bytes = SlabCache::capacity_for(placement->values.size_bytes());
+  const FieldSpec& field = run.declaration.fields[placement->position.field];
+  const size_t bytes = SlabCache::capacity_for(placement->box.cells() * size_of(field.dtype));
   // A block that passes a full buffer is sent from the caller's memory, if there is time for an attempt.
   for (const Instant began = now();;) {
     const auto has_time = [&](Duration needed) { return left - (now() - began) >= needed; };
@@ -58,12 +60,14 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout, Duratio
     if (now() - began >= timeout) return fail(not_taken({Code::kTimeout, report->reason}));
   }
   Slab slab;
+  Result<ArrayView> copy;
   try {
     slab = slabs_.take(bytes);
     // It takes no lock. A signal that is held back goes to any other thread, and this one would then go on
     // beside its exit.
     const Activity copying(Activity::kAtRest);
-    placement->values = copy_in_own_order(placement->values, slab.get());
+    copy = is_converted(field) ? copy_as_stored(field, placement->values, slab.get())
+                               : copy_in_own_order(placement->values, slab.get());
   } catch (...) {
     const Lock lock(mutex_);
     end_copy();
@@ -73,6 +77,11 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout, Duratio
   Lock lock(mutex_);
   end_copy();
   if (closed_) return closed();
+  if (!copy) {
+    progress_.notify_all();
+    return fail(copy.error());
+  }
+  placement->values = *copy;
   run.watch.took(placement->key);
   copies_.push_back({&run, run.backlog.add(*placement, gettid()), *placement, std::move(slab)});
   lock.unlock();
@@ -144,10 +153,16 @@ Result<> Writer::flush(Run& run, Duration timeout, uint64_t& mark) {
   });
 }
 
-// `slab` holds the placement's values, unless they are the caller's.
+// `slab` holds the placement's values in their stored type, unless they are the caller's.
 Result<OutgoingBlock> Writer::prepare(const Run& run, const Placement& placement, Slab slab) {
   ArrayView values = placement.values;
-  if (!values.in_c_order()) {
+  const FieldSpec& field = run.declaration.fields[placement.position.field];
+  if (!slab && is_converted(field)) {
+    slab = slabs_.take(placement.box.cells() * size_of(field.dtype));
+    const Result<ArrayView> stored = copy_as_stored(field, values, slab.get());
+    if (!stored) return fail(stored.error());
+    values = *stored;
+  } else if (!values.in_c_order()) {
     Slab ordered = slabs_.take(values.size_bytes());
     values = copy_in_c_order(values, ordered.get());
     slab = std::move(ordered);

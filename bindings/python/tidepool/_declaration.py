@@ -13,7 +13,9 @@ from ._library import c_string
 from .errors import Invalid
 
 DTYPES: dict[Any, int] = {np.dtype(name): number for number, name in enumerate(
-    ["float32", "float64", "int8", "uint8", "int16", "uint16", "int32", "uint32", "int64", "uint64"])}
+    ["float32", "float64", "int8", "uint8", "int16", "uint16", "int32", "uint32", "int64", "uint64",
+     "bool", "complex64", "complex128"])}
+MAX_AXES = 5
 MAX_COMPONENTS = 64
 
 
@@ -21,8 +23,8 @@ MAX_COMPONENTS = 64
 class Field:
     """One field of a simulation. Give exactly one of the three errors, or lossless=True. Integers need none.
 
-    shape            the whole field, with one to three axes
-    dtype            "float32", "float64", or an integer type from "int8" to "uint64"
+    shape            the whole field, with one to five axes
+    dtype            "float32", "float64", "int8" to "uint64", "bool", "complex64" or "complex128"
     blocks           how many blocks make up one step
     abs_error        |stored - value| <= abs_error
     fill_value       marks cells with no data, which come back exactly and are not analysed
@@ -38,7 +40,9 @@ class Field:
     components       values in a cell, such as 3 for a velocity; a block has them as its last axis
     static           whether it is sent in the first step alone, and read in every step
     axes             a name for each axis; a static 1D field that has an axis's name holds its coordinates
-    attributes       text, numbers or lists of numbers by name, for readers and exports
+    attributes       texts, numbers or lists of either by name, for readers and exports
+    as_float32       store float64 or complex128 in single precision; the rounding counts towards the bound
+    nodal            whether a box's last layer is also its neighbour's first: True, or one for each axis
     """
 
     shape: Sequence[int]
@@ -63,6 +67,8 @@ class Field:
     static: bool = False
     axes: Optional[Sequence[str]] = None
     attributes: Optional[Mapping[str, Any]] = dataclasses.field(default=None, hash=False)
+    as_float32: bool = False
+    nodal: bool | Sequence[bool] = False
 
 
 def integer(what: str, value: int, lowest: int = -2**63) -> int:
@@ -86,6 +92,16 @@ def _per_axis(what: str, values: Optional[Sequence[Any]], field: Field, default:
     return tuple(values)
 
 
+def _in_two(member: str, values: Sequence[Any]) -> dict[str, Any]:
+    return {member: tuple(values[:3]), f"more_{member}": tuple(values[3:])}
+
+
+def _nodal(field: Field) -> int:
+    if isinstance(field.nodal, (int, np.bool_)):
+        return -bool(field.nodal)
+    return sum(bool(shared) << axis for axis, shared in enumerate(_per_axis("nodal", field.nodal, field, 0)))
+
+
 def _optional(value: Optional[float]) -> Any:
     return None if value is None else ctypes.pointer(ctypes.c_double(value))
 
@@ -97,27 +113,27 @@ def _bound(field: Field) -> dict[str, float]:
     return {"lossless": lossless, **{name: error for name, error in errors.items() if error is not None}}
 
 
-def _c_attribute(name: str, value: Any) -> abi.Attribute:
-    if isinstance(value, str):
-        return abi.Attribute(c_string(name), text=c_string(value))
-    numbers = np.atleast_1d(np.asarray(value, object))
-    flat = [number.item() if isinstance(number, np.generic) else number for number in numbers]
+def _c_attribute(name: str, value: Any) -> list[abi.Attribute]:
+    items = np.atleast_1d(np.asarray(value, object))
+    flat = [item.item() if isinstance(item, np.generic) else item for item in items]
+    if flat and all(isinstance(item, str) for item in flat):
+        return [abi.Attribute(c_string(name), text=c_string(text), count=len(flat)) for text in flat]
     if not flat or not all(isinstance(number, (int, float)) for number in flat):
-        raise Invalid(f"attribute {name!r} must be text, a number or a list of numbers, but is {value!r:.80}")
+        raise Invalid(f"attribute {name!r} must be text, a number or a list of either, but is {value!r:.80}")
     if any(isinstance(number, float) for number in flat):
-        return abi.Attribute(c_string(name), reals=(ctypes.c_double * len(flat))(*flat), count=len(flat))
+        return [abi.Attribute(c_string(name), reals=(ctypes.c_double * len(flat))(*flat), count=len(flat))]
     integers = (ctypes.c_int64 * len(flat))(*(integer(f"attribute {name!r}", number) for number in flat))
-    return abi.Attribute(c_string(name), integers=integers, count=len(flat))
+    return [abi.Attribute(c_string(name), integers=integers, count=len(flat))]
 
 
 def _attributes(given: Optional[Mapping[str, Any]]) -> dict[str, Any]:
-    described = [_c_attribute(name, value) for name, value in (given or {}).items()]
+    described = [entry for name, value in (given or {}).items() for entry in _c_attribute(name, value)]
     return {"attributes": (abi.Attribute * len(described))(*described), "attribute_count": len(described)}
 
 
 def _c_field(name: str, field: Field) -> abi.Field:
-    if not 1 <= len(field.shape) <= 3:
-        raise Invalid(f"the shape has {len(field.shape)} dimensions, but must have 1 to 3")
+    if not 1 <= len(field.shape) <= MAX_AXES:
+        raise Invalid(f"the shape has {len(field.shape)} dimensions, but must have 1 to {MAX_AXES}")
     if isinstance(field.plugins, str) or isinstance(field.axes, str):
         raise Invalid("plugins and axes must be lists of names")
     if integer("components", field.components, 1) > MAX_COMPONENTS:
@@ -128,15 +144,16 @@ def _c_field(name: str, field: Field) -> abi.Field:
     return abi.Field(
         struct_size=ctypes.sizeof(abi.Field), name=c_string(name),
         dtype=choice("dtype", None if field.dtype is None else np.dtype(field.dtype), DTYPES),
-        dimensions=len(field.shape), shape=tuple(integer("an axis's size", size, 1) for size in field.shape),
+        dimensions=len(field.shape), as_float32=bool(field.as_float32), nodal=_nodal(field),
         blocks=integer("blocks", field.blocks, 1), every=integer("every", field.every, 1),
         codec=choice("codec", field.codec, abi.CODECS), fill_value=_optional(field.fill_value),
         holes=bool(field.holes), pictures=bool(field.pictures), units=c_string(field.units),
-        origin=_per_axis("origin", field.origin, field, 0), spacing=spacing,
         features_above=_optional(field.features_above),
         plugins=(ctypes.c_char_p * (len(field.plugins) + 1))(*map(c_string, field.plugins)),
         components=field.components, is_static=bool(field.static),
-        axes=tuple(map(c_string, _per_axis("axes", field.axes, field, ""))),
+        **_in_two("shape", [integer("an axis's size", size, 1) for size in field.shape]),
+        **_in_two("origin", _per_axis("origin", field.origin, field, 0)), **_in_two("spacing", spacing),
+        **_in_two("axes", [c_string(axis) for axis in _per_axis("axes", field.axes, field, "")]),
         **_attributes(field.attributes), **_bound(field))
 
 

@@ -13,7 +13,7 @@ from typing import Any, Optional, Union
 import numpy as np
 
 from . import _writing_abi as abi
-from ._declaration import DTYPES, Field, c_declaration, choice, integer
+from ._declaration import DTYPES, MAX_AXES, Field, c_declaration, choice, integer
 from ._ending import Handle, close_or_report, is_success, watch_over
 from ._library import Status, c_string, check, in_slices, slices
 from .errors import Invalid, InvalidBlock
@@ -98,19 +98,22 @@ class Simulation:
         array = self._array(field, data)
         axes = len(self._fields[field].shape)
         components = (array.shape[axes], array.strides[axes]) if array.ndim > axes else (1, 0)
-        unused = (0,) * (3 - axes)
+        unused = (0,) * (MAX_AXES - axes)
         try:
             if len(start) != axes:
                 raise InvalidBlock(f"start has {len(start)} numbers, but the field has {axes} axes")
             c_cycle = None if cycle is None else ctypes.c_int64.from_buffer_copy(struct.pack("q", cycle))
             c_time = None if time is None else ctypes.c_double(time)
+            first = (*start, *unused)
+            shape, strides = array.shape[:axes] + unused, array.strides[:axes] + unused
             return abi.BLOCK.pack(
                 abi.BLOCK.size, step, ctypes.addressof(self._c_names[field]), block, axes,
-                *start, *unused, *array.shape[:axes], *unused, *array.strides[:axes], *unused,
+                *first[:3], *shape[:3], *strides[:3],
                 0 if c_cycle is None else ctypes.addressof(c_cycle),
                 0 if c_time is None else ctypes.addressof(c_time),
                 array.__array_interface__["data"][0],  # `ctypes` imports a module, which fails at exit.
-                DTYPES[array.dtype], *components), (array, c_cycle, c_time)
+                DTYPES[array.dtype], *components,
+                *first[3:], *shape[3:], *strides[3:]), (array, c_cycle, c_time)
         except (struct.error, TypeError) as error:
             raise InvalidBlock(f"step {step!r}, block {block!r}, start {start!r} and cycle {cycle!r} must be "
                                f"64-bit integers, and time {time!r} a number: {error}") from None
@@ -131,9 +134,10 @@ class Simulation:
             raise InvalidBlock(
                 f'field "{field}" has {len(declared.shape)} dimensions, but the block has {array.ndim}')
         if isinstance(array, np.ma.MaskedArray) and np.ma.is_masked(array):
-            if declared.fill_value is None and array.dtype.kind != "f":
+            if declared.fill_value is None and array.dtype.kind not in "fc":
                 raise InvalidBlock(f'field "{field}" has no fill value for the masked cells of integers')
-            array = np.ma.filled(array, math.nan if declared.fill_value is None else declared.fill_value)
+            mark = math.nan if declared.fill_value is None else declared.fill_value
+            array = np.ma.filled(array, complex(mark, mark) if array.dtype.kind == "c" else mark)
         # To the library, zero strides between all cells, or between components, mean that they are adjacent.
         if declared.components > 1:
             return array if any(array.strides[:-1]) and array.strides[-1] else array.copy()

@@ -30,7 +30,9 @@ class Field(Structure):
                 ("units", c_char_p), ("origin", c_double * 3), ("spacing", c_double * 3),
                 ("features_above", POINTER(c_double)), ("plugins", POINTER(c_char_p)),
                 ("components", c_int32), ("is_static", c_int32), ("axes", c_char_p * 3),
-                ("attributes", POINTER(Attribute)), ("attribute_count", c_size_t)]
+                ("attributes", POINTER(Attribute)), ("attribute_count", c_size_t),
+                ("more_shape", c_int64 * 2), ("more_origin", c_double * 2), ("more_spacing", c_double * 2),
+                ("more_axes", c_char_p * 2), ("as_float32", c_int32), ("nodal", c_int32)]
 
 
 class Declaration(Structure):
@@ -41,7 +43,7 @@ class Declaration(Structure):
 
 # tidepool_block. Packing is faster than a Structure, and refuses integers that do not fit.
 # The members float32 and float64 stay null.
-BLOCK = struct.Struct("N q P q q 3q 3q 16x 3q P P P q q q")
+BLOCK = struct.Struct("N q P q q 3q 3q 16x 3q P P P q q q 2q 2q 2q")
 
 connect = function("tidepool_connect", c_char_p, POINTER(Options), POINTER(c_void_p))
 open_run = function("tidepool_open", c_void_p, POINTER(Declaration), POINTER(c_void_p))

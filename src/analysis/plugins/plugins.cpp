@@ -11,7 +11,7 @@
 namespace tp::analysis {
 namespace {
 
-static_assert(sizeof(Box) == offsetof(tidepool_plugin_chunk, values));
+static_assert(offsetof(Box, stack) == offsetof(tidepool_plugin_chunk, values));
 static_assert(kMaxNameBytes < sizeof(tidepool_plugin_field::name));
 
 template <class T>
@@ -100,7 +100,10 @@ class PluginMapper final : public Mapper {
 
   Result<> add(const Cells& cells) override {
     return started_
-        .and_then([&] { return process_.send(host::Message::kMap, object_bytes(cells.box), cells.bytes); })
+        .and_then([&] {
+          return process_.send(host::Message::kMap, object_bytes(cells.box).first(offsetof(Box, stack)),
+                               cells.bytes);
+        })
         .map_error(std::bind_front(excuse_if_unreadable, std::cref(job_)));
   }
 

@@ -220,8 +220,15 @@ class HeaderWriter {
     LegalNames names;
     for (const auto& [name, attribute] : attributes) names.keep(name);
     for (const auto& [declared, attribute] : attributes) {
-      const auto& [text, integers, reals] = attribute;
+      const auto& [text, integers, reals, texts] = attribute;
       const char* name = names.of(declared).c_str();
+      if (!texts.empty()) {
+        std::vector<const char*> entries(texts.size());
+        std::ranges::transform(texts, entries.begin(), &std::string::c_str);
+        check(nc_put_att_string(file_, id, name, entries.size(), entries.data()),
+              "the attribute " + declared);
+        continue;
+      }
       const auto fits = [&](auto value) { return can_hold(*values_type, static_cast<double>(value)); };
       nc_type type = integers.empty() ? NC_DOUBLE : NC_INT64;
       if (values_type && is_in_values_type(declared) && std::ranges::all_of(integers, fits) &&

@@ -32,6 +32,8 @@ class FieldInfo:
     static: bool
     axes: tuple[str, ...]
     stretched: tuple[bool, ...]  # Whether the field that has the axis's name holds its coordinates.
+    nodal: tuple[bool, ...]  # Whether the writers' boxes shared their faces.
+    as_float32: bool  # Whether they gave it in double precision.
     attributes: dict[str, Any] = dataclasses.field(hash=False)
 
     @property
