@@ -2,8 +2,7 @@
 
 #include <functional>
 
-#include "format/chunks.hpp"
-#include "protocol/send.hpp"
+#include "protocol/record_builder.hpp"
 
 namespace tp {
 
@@ -35,16 +34,20 @@ struct OutgoingBlock {
   Buffers record;      // Optional: the block compressed ahead, by compress().
   ShrinkPiece shrink;  // Optional.
   std::optional<ShrunkAhead> shrunk;
+  std::optional<RecordBuilder> begun;  // With the chunks that were compressed as they were digested.
 
   [[nodiscard]] BlockKey key() const { return {step, slot}; }
   [[nodiscard]] RawBlock raw() const { return {slot, digest, box, label, value_range}; }
 };
 
 // Checks a block against the declaration (kInvalid names the cause) and reads it once for its digest.
-// Runs on any thread.
+// Until `compress_until` it compresses in the same pass. Runs on any thread.
 Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step, uint32_t field,
-                                    int64_t block, const Box& box, const StepLabel& label,
-                                    ChunkSource values);
+                                    int64_t block, const Box& box, const StepLabel& label, ChunkSource values,
+                                    Instant compress_until = Instant::min());
+
+// Gives that chunk's digest.
+Digest add_next_chunk(RecordBuilder& builder, const ChunkSource& values);
 
 // Sets block.record. Runs on any thread.
 Result<> compress(const Declaration& declaration, OutgoingBlock& block);

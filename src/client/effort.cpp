@@ -20,7 +20,8 @@ Task<Result<Staged>> Effort::stage(const OutgoingBlock& block, bool prefers_raw,
       if (std::exchange(is_fetched_, false))
         submitted_->rpc->tell(submitted_->link, Supply{ticket_}, raw_values(block));
       co_await changed_.until(deadline);
-    } else if (const bool is_raw = prefers_raw && !line_.falls_back(); is_raw || !record_.empty()) {
+    } else if (const bool is_raw = prefers_raw && block.values && !line_.falls_back();
+               is_raw || !record_.empty()) {
       submit(block, is_raw);
     } else if (const Result<> encoded = encode_some(block); !encoded) {
       co_return fail(encoded.error());
@@ -31,10 +32,10 @@ Task<Result<Staged>> Effort::stage(const OutgoingBlock& block, bool prefers_raw,
   co_return fail(Error{Code::kUnavailable, reason_});
 }
 
-// Another thread may write to the user's array, and the codec reads a chunk more than once.
 Result<> Effort::encode_some(const OutgoingBlock& block) {
+  if (!builder_) builder_ = block.begun;
   if (!builder_) builder_.emplace(run_, block.step, block.raw());
-  if (const Chunk* chunk = builder_->next_chunk()) builder_->add(block.values(*chunk).owned().span());
+  if (builder_->next_chunk() != nullptr) add_next_chunk(*builder_, block.values);
   if (builder_->next_chunk() != nullptr) return {};
   return std::exchange(builder_, std::nullopt)->finish().map([this](const Record& record) {
     record_ = encode_record(record);

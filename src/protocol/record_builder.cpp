@@ -13,7 +13,7 @@ const Chunk* RecordBuilder::next_chunk() const {
   return digests_.size() < chunks_.size() ? &chunks_[digests_.size()] : nullptr;
 }
 
-void RecordBuilder::add(ByteSpan values) {
+Digest RecordBuilder::add(ByteSpan values) {
   const Chunk* chunk = next_chunk();
   invariant(chunk != nullptr && chunk->size == values.size(), "a record is built from its own chunks");
   digests_.push_back(digest_of(values));
@@ -22,6 +22,7 @@ void RecordBuilder::add(ByteSpan values) {
   record_.header.chunks.push_back(
       {static_cast<uint32_t>(encoded.bytes.size()), checksum(encoded.bytes.span())});
   record_.body.push_back(std::move(encoded.bytes));
+  return digests_.back();
 }
 
 Result<Record> RecordBuilder::finish() {

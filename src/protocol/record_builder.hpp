@@ -13,8 +13,11 @@ class RecordBuilder {
 
   // Null once it has them all.
   [[nodiscard]] const Chunk* next_chunk() const;
-  // The values must not change during the call, or the record may contradict its own statistics.
-  void add(ByteSpan values);
+  // The values must not change during the call, or the record may contradict its own statistics. Gives their
+  // digest.
+  Digest add(ByteSpan values);
+  // For a block whose digest was not known at the start.
+  void expect(const Digest& digest) { record_.header.digest = digest; }
   // Requires all chunks. kUnavailable if they do not match the digest.
   Result<Record> finish();
 
