@@ -9,17 +9,19 @@ namespace {
 
 class TidepoolCodec final : public Codec {
  public:
-  TidepoolCodec(const Field& field, double error, CodecMode mode)
+  TidepoolCodec(const Field& field, double error, CodecMode mode, bool shrinks)
       : values_(field.values),
         settings_{.dtype = field.dtype, .mode = mode, .error = error, .fill_value = field.fill_value},
         chunks_(chunks_of({.extent = field.extent}, field.dtype)),
-        encoded_(chunks_.size()) {}
+        encoded_(chunks_.size()),
+        shrinks_(shrinks) {}
 
   size_t compress() override {
     for (size_t i = 0; i < chunks_.size(); ++i) {
       const Chunk& chunk = chunks_[i];
       encoded_[i] =
           encode_chunk(settings_, chunk.box.extent, values_.subspan(chunk.offset, chunk.size)).bytes;
+      if (shrinks_) encoded_[i] = shrink_chunk(settings_.dtype, chunk.box.extent, encoded_[i]);
     }
     return total_size(encoded_);
   }
@@ -38,6 +40,7 @@ class TidepoolCodec final : public Codec {
   CodecSettings settings_;
   std::vector<Chunk> chunks_;
   Buffers encoded_;
+  bool shrinks_;
 };
 
 class ZfpCodec final : public Codec {
@@ -86,8 +89,8 @@ class ZfpCodec final : public Codec {
 
 }  // namespace
 
-std::unique_ptr<Codec> tidepool_codec(const Field& field, double error, CodecMode mode) {
-  return std::make_unique<TidepoolCodec>(field, error, mode);
+std::unique_ptr<Codec> tidepool_codec(const Field& field, double error, CodecMode mode, bool shrinks) {
+  return std::make_unique<TidepoolCodec>(field, error, mode, shrinks);
 }
 
 std::unique_ptr<Codec> zfp_codec(const Field& field, double error) {

@@ -11,8 +11,8 @@
 namespace tp::bench {
 namespace {
 
-constexpr std::array kCodecNames{"fast", "small", "zfp"};
-constexpr size_t kZfp = 2;
+constexpr std::array kCodecNames{"fast", "small", "lattice", "zfp"};
+constexpr size_t kZfp = kCodecNames.size() - 1;
 
 struct Options {
   std::string folder;
@@ -71,13 +71,13 @@ Score score(Codec& codec, const Field& field, double error, size_t repeats) {
 }
 
 void print_row(std::string_view field, size_t codec, const Score& score) {
-  fmt::print("{:<18}{:<7}{:>8.2f}{:>15.2f}{:>17.2f}{:>13}\n", field, kCodecNames[codec], score.ratio,
+  fmt::print("{:<18}{:<8}{:>8.2f}{:>15.2f}{:>17.2f}{:>13}\n", field, kCodecNames[codec], score.ratio,
              score.compress_gb_s, score.decompress_gb_s, score.wrong_cells);
 }
 
 // False if Tidepool got any cell wrong.
 bool compare(const std::vector<Field>& fields, const Options& options) {
-  fmt::print("{:<18}{:<7}{:>8}{:>15}{:>17}{:>13}\n", "field", "codec", "ratio", "compress GB/s",
+  fmt::print("{:<18}{:<8}{:>8}{:>15}{:>17}{:>13}\n", "field", "codec", "ratio", "compress GB/s",
              "decompress GB/s", "wrong cells");
   std::array<Score, kCodecNames.size()> means;
   const double weight = 1 / static_cast<double>(fields.size());
@@ -85,7 +85,8 @@ bool compare(const std::vector<Field>& fields, const Options& options) {
     const ValueRange range = value_range(field.dtype, field.values, field.fill_value).value_or(ValueRange{});
     const double error = options.error * (range.max - range.min);
     const std::array codecs{tidepool_codec(field, error, CodecMode::kFast),
-                            tidepool_codec(field, error, CodecMode::kSmall), zfp_codec(field, error)};
+                            tidepool_codec(field, error, CodecMode::kSmall),
+                            tidepool_codec(field, error, CodecMode::kFast, true), zfp_codec(field, error)};
     for (size_t i = 0; i < codecs.size(); ++i) {
       const Score one = score(*codecs[i], field, error, options.repeats);
       print_row(field.name, i, one);
@@ -100,7 +101,8 @@ bool compare(const std::vector<Field>& fields, const Options& options) {
     fmt::print("{} against ZFP: {:.1f}x the compression speed, {:.2f}x the ratio\n", kCodecNames[i],
                means[i].compress_gb_s / means[kZfp].compress_gb_s, means[i].ratio / means[kZfp].ratio);
   }
-  return means[0].wrong_cells + means[1].wrong_cells == 0;
+  return std::all_of(means.begin(), means.begin() + kZfp,
+                     [](const Score& mean) { return mean.wrong_cells == 0; });
 }
 
 int run(int argc, char** argv) {

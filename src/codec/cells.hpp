@@ -17,6 +17,9 @@ constexpr size_t kVectorBytes = 64;
 constexpr size_t divide_up(size_t count, size_t unit) { return (count + unit - 1) / unit; }
 constexpr size_t round_up(size_t count, size_t unit) { return divide_up(count, unit) * unit; }
 
+// A share of 2^16 for each sample. Steps of the golden ratio do not fall in with an array's rows.
+constexpr size_t golden_step(size_t sample) { return sample * 40503 & 0xFFFF; }
+
 // `bytes` need not be aligned, so cells must be reached through memcpy or unaligned vector loads.
 template <class T>
 const T* cells_of(ByteSpan bytes) {

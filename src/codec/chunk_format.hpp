@@ -12,7 +12,9 @@ namespace tp::codec {
 
 static_assert(std::endian::native == std::endian::little, "the format is little-endian");
 
+// A chunk has the version that brought its method.
 constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kModelledVersion = 2;
 
 // A chunk without codes has only the version and the method.
 constexpr size_t kRawHeaderBytes = 2;
@@ -38,6 +40,25 @@ constexpr Strides kPatternStrides{{1}, 1};
 template <class T>
 using IntegerCode = std::conditional_t<sizeof(T) <= 2, uint16_t, Bits<T>>;
 
+// Calls `use` with a zero of the type of the codes that `method` gives cells of type T.
+template <class T, class Use>
+auto with_code(Method method, Use use) {
+  if constexpr (std::is_integral_v<T>) {
+    return use(IntegerCode<T>{});
+  } else {
+    return method == Method::kNarrowGrid ? use(uint16_t{}) : use(Bits<T>{});
+  }
+}
+
+template <class T>
+Quantiser<T> quantiser_of(const ChunkHeader& header) {
+  return {.method = header.method,
+          .shift = header.shift,
+          .step = std::bit_cast<T>(static_cast<Bits<T>>(header.step_bits)),
+          .base = static_cast<Bits<T>>(header.base)};
+}
+
+// Encoding or decoding a chunk that has a ChunkHeader leaves its three arrays here.
 struct Workspace {
   Scratch codes{kMaxChunkBytes, kMaxChunkBytes};  // The strides add up to less than the chunk.
   Scratch bitmap{kMaxChunkCells / 8};
@@ -46,6 +67,7 @@ struct Workspace {
   Scratch output{sizeof(ChunkHeader) + kMaxBodyBytes};
   Scratch levels{kMaxChunkCells * sizeof(double)};
   Scratch planes{kMaxChunkBytes};
+  Scratch decoded{kMaxChunkBytes};
 
   static Workspace& of_this_thread() { return per_thread<Workspace>(); }
 };

@@ -34,13 +34,18 @@ struct EncodedChunk {
 // it. NaN, Inf and the fill value come back bit for bit.
 EncodedChunk encode_chunk(const CodecSettings& settings, const Extent& extent, ByteSpan values);
 
+// The same decoded bits in fewer bytes: the lattice coding, or `small` where that is shorter. Returns
+// `encoded` itself if it can do no better, or cannot decode it.
+Buffer shrink_chunk(Dtype dtype, const Extent& extent, const Buffer& encoded);
+
 // No encoding of `raw_bytes` is longer than this.
 constexpr size_t max_encoded_size(size_t raw_bytes) { return raw_bytes + 64; }
 
 // Fills `values`, which has the size of the array. Safe on any bytes: returns kCorrupt if it cannot decode.
 Result<> decode_chunk(Dtype dtype, const Extent& extent, ByteSpan encoded, std::span<std::byte> values);
 
-// Succeeds exactly if decode_chunk() would. It leaves out the arithmetic, which cannot fail.
+// Succeeds if decode_chunk() would give values, which it does not compute. A chunk of format 2 carries a hash
+// of its values, which only decode_chunk() can check.
 Result<> check_chunk(Dtype dtype, const Extent& extent, ByteSpan encoded);
 
 }  // namespace tp

@@ -43,35 +43,53 @@ EncodedChunk encode_components(const CodecSettings& settings, const Extent& exte
   CodecSettings scalar = settings;
   scalar.dtype = scalar_of(settings.dtype);
   rearrange<true>(settings.dtype, cells_in(extent), values.data(), planes());
-  const ChunkHeader header{.method = Method::kComponents};
-  std::vector<uint32_t> sizes(components);
-  Buffers pieces{Buffer::borrow(std::as_bytes(std::span(&header, 1)).first(kRawHeaderBytes)),
-                 Buffer::borrow(std::as_bytes(std::span(sizes)))};
+  Buffers parts;
   Stats stats;
   for (size_t component = 0; component < components; ++component) {
     EncodedChunk part = encode_chunk(scalar, extent, plane(settings.dtype, extent, component));
-    sizes[component] = part.bytes.size();
-    pieces.push_back(std::move(part.bytes));
+    parts.push_back(std::move(part.bytes));
     stats.merge(part.stats);
     stats.parts.push_back(std::move(part.stats));
   }
-  return {join(pieces), std::move(stats)};
+  return {join_components(parts), std::move(stats)};
 }
 
-bool decode_components(Dtype dtype, const Extent& extent, ByteSpan body, std::span<std::byte> values) {
-  const size_t components = components_of(dtype);
-  const Dtype scalar = scalar_of(dtype);
-  if (body.size() < components * sizeof(uint32_t)) return false;
-  ByteSpan rest = body.subspan(components * sizeof(uint32_t));
-  for (size_t component = 0; component < components; ++component) {
+Buffer join_components(const Buffers& parts) {
+  const ChunkHeader header{.method = Method::kComponents};
+  std::vector<uint32_t> sizes(parts.size());
+  std::ranges::transform(parts, sizes.begin(), &Buffer::size);
+  Buffers pieces{Buffer::borrow(std::as_bytes(std::span(&header, 1)).first(kRawHeaderBytes)),
+                 Buffer::borrow(std::as_bytes(std::span(sizes)))};
+  pieces.insert(pieces.end(), parts.begin(), parts.end());
+  return join(pieces);
+}
+
+std::vector<ByteSpan> split_components(Dtype dtype, ByteSpan body) {
+  std::vector<ByteSpan> parts(components_of(dtype));
+  if (body.size() < parts.size() * sizeof(uint32_t)) return {};
+  ByteSpan rest = body.subspan(parts.size() * sizeof(uint32_t));
+  for (size_t component = 0; component < parts.size(); ++component) {
     const auto size = load<uint32_t>(&body[component * sizeof(uint32_t)]);
-    if (size > rest.size() ||
-        !decode_chunk(scalar, extent, rest.first(size), plane(dtype, extent, component)))
-      return false;
+    if (size > rest.size()) return {};
+    parts[component] = rest.first(size);
     rest = rest.subspan(size);
   }
-  rearrange<false>(dtype, cells_in(extent), planes(), values.data());
-  return rest.empty();
+  if (!rest.empty()) return {};
+  return parts;
+}
+
+bool decode_components(Dtype dtype, const Extent& extent, ByteSpan body, std::span<std::byte> values,
+                       bool skims) {
+  const std::vector<ByteSpan> parts = split_components(dtype, body);
+  if (parts.empty()) return false;
+  const Dtype scalar = scalar_of(dtype);
+  for (size_t component = 0; component < parts.size(); ++component) {
+    if (!(skims ? check_chunk(scalar, extent, parts[component])
+                : decode_chunk(scalar, extent, parts[component], plane(dtype, extent, component))))
+      return false;
+  }
+  if (!skims) rearrange<false>(dtype, cells_in(extent), planes(), values.data());
+  return true;
 }
 
 }  // namespace tp::codec

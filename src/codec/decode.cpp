@@ -4,6 +4,7 @@
 #include "codec/entropy.hpp"
 #include "codec/escapes.hpp"
 #include "codec/integers.hpp"
+#include "codec/modelled.hpp"
 #include "codec/quantise.hpp"
 
 namespace tp {
@@ -14,10 +15,7 @@ template <class T, class Code>
 bool decode_as(const ChunkHeader& header, const Extent& extent, PlaneReader& reader,
                std::span<std::byte> values, bool skims) {
   if (header.shift > kMantissaBits<T>) return false;
-  const Quantiser<T> quantiser{.method = header.method,
-                               .shift = header.shift,
-                               .step = std::bit_cast<T>(static_cast<Bits<T>>(header.step_bits)),
-                               .base = static_cast<Bits<T>>(header.base)};
+  const Quantiser<T> quantiser = quantiser_of<T>(header);
   const Workspace& space = Workspace::of_this_thread();
   const std::span codes(space.codes.as<Code>(), header.cells);
   const std::span runs(space.runs.as<uint32_t>(), header.runs);
@@ -47,8 +45,9 @@ template <std::floating_point T>
 bool decode_with(const ChunkHeader& header, const Extent& extent, PlaneReader& reader,
                  std::span<std::byte> values, bool skims) {
   if (header.method > Method::kMantissa) return false;
-  return header.method == Method::kNarrowGrid ? decode_as<T, uint16_t>(header, extent, reader, values, skims)
-                                              : decode_as<T, Bits<T>>(header, extent, reader, values, skims);
+  return with_code<T>(header.method, [&]<class Code>(Code /*zero*/) {
+    return decode_as<T, Code>(header, extent, reader, values, skims);
+  });
 }
 
 // Fills `values` with copies of `bytes`.
@@ -61,6 +60,7 @@ void repeat(std::span<const uint8_t> bytes, std::span<std::byte> values) {
 
 bool decode(Dtype dtype, const Extent& extent, std::span<const uint8_t> encoded, std::span<std::byte> values,
             bool skims) {
+  if (encoded[0] == kModelledVersion) return read_modelled(dtype, extent, encoded, values, skims);
   const auto verbatim = encoded.subspan(kRawHeaderBytes);
   if (const Method method{encoded[1]}; method == Method::kRaw || method == Method::kUniform) {
     if (verbatim.size() != (method == Method::kRaw ? values.size() : size_of(dtype))) return false;
@@ -69,7 +69,7 @@ bool decode(Dtype dtype, const Extent& extent, std::span<const uint8_t> encoded,
   }
   if (components_of(dtype) > 1) {
     return Method{encoded[1]} == Method::kComponents &&
-           decode_components(dtype, extent, std::as_bytes(verbatim), values);
+           decode_components(dtype, extent, std::as_bytes(verbatim), values, skims);
   }
   if (encoded.size() < sizeof(ChunkHeader)) return false;
   const auto header = load<ChunkHeader>(encoded.data());
@@ -93,9 +93,9 @@ Result<> read_chunk(Dtype dtype, const Extent& extent, ByteSpan encoded, std::sp
   }
   const std::span bytes(cells_of<uint8_t>(encoded), encoded.size());
   if (bytes.size() < kRawHeaderBytes) return fail(Code::kCorrupt, "an encoded chunk is cut short");
-  if (bytes[0] != kFormatVersion) {
-    return fail(Code::kCorrupt, "a chunk has codec format {}, and this build reads format {}", bytes[0],
-                kFormatVersion);
+  if (bytes[0] < kFormatVersion || bytes[0] > kModelledVersion) {
+    return fail(Code::kCorrupt, "a chunk has codec format {}, and this build reads formats up to {}",
+                bytes[0], kModelledVersion);
   }
   const DefaultFloatMode float_mode;
   if (!decode(dtype, extent, bytes, values, skims))
@@ -111,9 +111,9 @@ Result<> decode_chunk(Dtype dtype, const Extent& extent, ByteSpan encoded, std::
 }
 
 Result<> check_chunk(Dtype dtype, const Extent& extent, ByteSpan encoded) {
-  thread_local const FreshBuffer scratch(kMaxChunkBytes);  // For the escapes.
+  auto* scratch = codec::Workspace::of_this_thread().decoded.as<std::byte>();  // For the escapes.
   const size_t size = std::min<uint64_t>(cells_in(extent) * size_of(dtype), kMaxChunkBytes);
-  return codec::read_chunk(dtype, extent, encoded, scratch.bytes.first(size), true);
+  return codec::read_chunk(dtype, extent, encoded, {scratch, size}, true);
 }
 
 }  // namespace tp

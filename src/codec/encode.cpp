@@ -1,9 +1,7 @@
-#include "codec/bit_planes.hpp"
-#include "codec/chunk_format.hpp"
+#include "codec/encode.hpp"
+
 #include "codec/components.hpp"
-#include "codec/entropy.hpp"
 #include "codec/escapes.hpp"
-#include "codec/integers.hpp"
 #include "codec/levels.hpp"
 #include "codec/quantise.hpp"
 
@@ -11,34 +9,10 @@ namespace tp {
 namespace codec {
 namespace {
 
-constexpr Search kFastSearch{.section_cells = 16 * kTileCells, .sample_one_in = 64};
-constexpr Search kSmallSearch{.section_cells = 4 * kTileCells, .sample_one_in = 16};
-// Below this, zstd's frames and tables cost more than they save.
-constexpr size_t kLeastSmallCells = 2048;
-
 struct Attempt {
   ByteSpan bytes;  // In the thread's workspace.
   size_t escapes = 0;
 };
-
-CodecMode mode_for(const CodecSettings& settings, const Extent& extent) {
-  return cells_in(extent) < kLeastSmallCells ? CodecMode::kFast : settings.mode;
-}
-
-// The header, and then the arrays that `write_arrays(writer, search)` writes. In the thread's workspace.
-template <class WriteArrays>
-ByteSpan write_chunk(const ChunkHeader& header, WriteArrays write_arrays) {
-  auto* output = Workspace::of_this_thread().output.as<uint8_t>();
-  store(output, header);
-  const auto write = [&](PlaneWriter&& writer, Search search) {
-    write_arrays(writer, search);
-    return writer.finish();
-  };
-  uint8_t* body = output + sizeof(ChunkHeader);
-  uint8_t* end = header.mode == CodecMode::kSmall ? write(EntropyWriter({body, kMaxBodyBytes}), kSmallSearch)
-                                                  : write(BitPlaneWriter(body), kFastSearch);
-  return std::as_bytes(std::span(output, end));
-}
 
 template <class T, class Code>
 Attempt encode_as(const Quantiser<T>& quantiser, CodecMode mode, const Extent& extent, ByteSpan values) {
@@ -57,18 +31,14 @@ Attempt encode_as(const Quantiser<T>& quantiser, CodecMode mode, const Extent& e
                            .base = quantiser.base,
                            .escapes = static_cast<uint32_t>(patterns.size()),
                            .cells = static_cast<uint32_t>(codes.size())};
-  const auto write = [&](PlaneWriter& writer, Search search) {
-    write_integers<Code>(codes, Strides::of(extent), search, writer);
-    write_integers<uint32_t>(runs, kRunStrides, search, writer);
-    write_integers<Bits<T>>(patterns, kPatternStrides, search, writer);
-  };
-  return {write_chunk(header, write), patterns.size()};
+  return {write_arrays<Code, Bits<T>>(header, extent), patterns.size()};
 }
 
 template <class T>
 Attempt encode_with(const Quantiser<T>& quantiser, CodecMode mode, const Extent& extent, ByteSpan values) {
-  return quantiser.method == Method::kNarrowGrid ? encode_as<T, uint16_t>(quantiser, mode, extent, values)
-                                                 : encode_as<T, Bits<T>>(quantiser, mode, extent, values);
+  return with_code<T>(quantiser.method, [&]<class Code>(Code /*zero*/) {
+    return encode_as<T, Code>(quantiser, mode, extent, values);
+  });
 }
 
 Buffer verbatim(Method method, ByteSpan bytes) {
@@ -107,7 +77,7 @@ EncodedChunk encode_floats(const CodecSettings& settings, const Extent& extent, 
   }
   const Survey<T> found = survey(values, fill);
   EncodedChunk chunk{.stats = measure(values, fill, found)};
-  const CodecMode mode = mode_for(settings, extent);
+  const CodecMode mode = mode_for(settings.mode, extent);
   const Attempt first = encode_with(choose_quantiser(settings, fill, found), mode, extent, values);
   chunk.bytes = keep(first.bytes, values);
 
@@ -141,10 +111,7 @@ Buffer encode_integers(CodecMode mode, const Extent& extent, ByteSpan values) {
   for (size_t i = 0; i < codes.size(); ++i) codes[i] = static_cast<Code>(load<T>(cells + i));
   const ChunkHeader header{
       .method = Method::kIntegers, .mode = mode, .cells = static_cast<uint32_t>(codes.size())};
-  const auto write = [&](PlaneWriter& writer, Search search) {
-    write_integers<Code>(codes, Strides::of(extent), search, writer);
-  };
-  return keep(write_chunk(header, write), values);
+  return keep(write_arrays<Code, Bits<T>>(header, extent), values);
 }
 
 // Not inlined, so that no arithmetic moves out from under the caller's DefaultFloatMode.
@@ -157,7 +124,7 @@ Buffer encode_integers(CodecMode mode, const Extent& extent, ByteSpan values) {
   }
   return with_scalar(settings.dtype, [&]<class T>(T /*zero*/) -> EncodedChunk {
     if constexpr (std::is_integral_v<T>) {
-      return {encode_integers<T>(mode_for(settings, extent), extent, values),
+      return {encode_integers<T>(mode_for(settings.mode, extent), extent, values),
               measure_levels(settings, extent, values)};
     } else {
       return encode_floats<T>(settings, extent, values);
@@ -166,6 +133,14 @@ Buffer encode_integers(CodecMode mode, const Extent& extent, ByteSpan values) {
 }
 
 }  // namespace
+
+Buffer encode_patterns(size_t pattern_bytes, ByteSpan patterns) {
+  const Extent extent{1, 1, patterns.size() / pattern_bytes};
+  return (pattern_bytes == 4
+              ? encode_integers<uint32_t>
+              : encode_integers<uint64_t>)(mode_for(CodecMode::kSmall, extent), extent, patterns);
+}
+
 }  // namespace codec
 
 EncodedChunk encode_chunk(const CodecSettings& settings, const Extent& extent, ByteSpan values) {

@@ -87,8 +87,7 @@ unsigned best_axes(const Code* codes, size_t count, const Strides& strides, size
   std::array<hn::Vec<Tag<Code>>, 8> costs;
   costs.fill(hn::Zero(d));
   for (size_t sample = 1; sample <= samples; ++sample) {
-    // Steps of the golden ratio do not fall in with the rows.
-    const Code* word = codes + ((sample * 40503 & 0xFFFF) * words >> 16) * kWordCells;
+    const Code* word = codes + (golden_step(sample) * words >> 16) * kWordCells;
     for (size_t i = 0; i < kWordCells; i += hn::Lanes(d)) add_costs(word + i, strides.cells, costs);
   }
   std::array<size_t, 8> totals{};

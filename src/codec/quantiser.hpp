@@ -15,6 +15,7 @@ enum class Method : uint8_t {
   kUniform = 4,     // No codes: the one bit pattern that every cell has.
   kIntegers = 5,    // The cells of an integer type are their own codes.
   kComponents = 6,  // No codes: a chunk for each component.
+  kLattice = 7,     // The codes of another method, in the lattice coding.
 };
 
 // Which tests the cells on a grid need, given their survey. Each includes those before it.

@@ -1,9 +1,10 @@
-// Results outlive the build that wrote them. The files in stored/ are chunks of format 1: never rewrite them.
+// Results outlive the build that wrote them. The files in stored/ are chunks as they were once written: never rewrite them.
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "codec/codec.hpp"
+#include "base/digest.hpp"
+#include "codec/samples.hpp"
 
 namespace tp {
 namespace {
@@ -37,6 +38,34 @@ TEST(CodecFormat, StoredChunksStillDecode) {
     EXPECT_THAT(decode(stored_chunk(name)).value(),
                 testing::Pointwise(testing::FloatNear(error), original_values()))
         << name;
+  }
+}
+
+// Ridges with noise that grows along the rows, and an island. All of it is exact in float32.
+std::vector<float> rough_values(const Extent& extent) {
+  std::vector<float> values;
+  for (size_t i = 0; i < cells_in(extent); ++i) {
+    const size_t x = i % extent[2];
+    const size_t y = i / extent[2] % extent[1];
+    const size_t z = i / extent[2] / extent[1];
+    const size_t phase = (3 * x + 2 * y + 5 * z) % 90;
+    const size_t height = phase * (90 - phase) + x * y + mix(i, 0) % (1 + x * x * x * x / 4096);
+    values.push_back(x * x + y * y < 9 * z ? -999 : static_cast<float>(height) / 32);
+  }
+  return values;
+}
+
+// Their hashes make any change of a bit an error.
+TEST(CodecFormat, StoredModelledChunksDecodeOnEverySimdTarget) {
+  constexpr Extent kRough{12, 30, 45};
+  for (const auto& [name, method] : {std::pair{"lattice", 7}}) {
+    const std::string chunk = stored_chunk(name);
+    ASSERT_EQ(chunk.at(1), method);
+    test::on_every_target([&] {
+      std::vector<float> values(cells_in(kRough));
+      ASSERT_TRUE(decode_chunk(Dtype::kFloat32, kRough, bytes_of(chunk), std::as_writable_bytes(std::span(values))));
+      EXPECT_THAT(values, testing::Pointwise(testing::FloatNear(0.126F), rough_values(kRough)));
+    });
   }
 }
 

@@ -1,5 +1,4 @@
 #include <gtest/gtest.h>
-#include <hwy/targets.h>
 
 #include <cfenv>
 
@@ -94,16 +93,10 @@ TYPED_TEST(Codec, HoldsTheBoundOnEveryFloatAroundTheGridsEdges) {
 }
 
 TYPED_TEST(Codec, GivesTheSameOutputOnEverySimdTarget) {
-  const int64_t supported = hwy::SupportedTargets();
   for (uint64_t seed = 0; seed < 400; ++seed) {
     const auto sample = SampleMaker<TypeParam>(seed).make();
     const std::string expected = all_output(sample);
-    for (int64_t rest = supported; rest != 0; rest &= rest - 1) {
-      const int64_t target = rest & -rest;
-      hwy::SetSupportedTargetsForTest(target);
-      EXPECT_TRUE(all_output(sample) == expected) << "seed " << seed << " on " << hwy::TargetName(target);
-    }
-    hwy::SetSupportedTargetsForTest(0);
+    on_every_target([&] { EXPECT_TRUE(all_output(sample) == expected) << "seed " << seed; });
   }
 }
 

@@ -1,6 +1,9 @@
 // Seeded random chunks that favour the awkward cases.
 #pragma once
 
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
 #include <bit>
 #include <cmath>
 #include <random>
@@ -9,6 +12,16 @@
 #include "codec/floats.hpp"
 
 namespace tp::test {
+
+template <class Check>
+void on_every_target(Check check) {
+  for (int64_t rest = hwy::SupportedTargets(); rest != 0; rest &= rest - 1) {
+    hwy::SetSupportedTargetsForTest(rest & -rest);
+    SCOPED_TRACE(hwy::TargetName(rest & -rest));
+    check();
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
 
 template <class T>
 struct Sample {

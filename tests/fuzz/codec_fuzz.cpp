@@ -8,8 +8,10 @@ namespace {
 
 bool decode(tp::Dtype dtype, const tp::Extent& extent, tp::ByteSpan chunk, std::span<std::byte> values) {
   const bool decodes = tp::decode_chunk(dtype, extent, chunk, values).has_value();
-  tp::invariant(tp::check_chunk(dtype, extent, chunk).has_value() == decodes,
-                "checking and decoding disagree");
+  // Only decoding checks the hash that a chunk of format 2 has, which may be that of a component.
+  const bool hashed = tp::components_of(dtype) > 1 || (!chunk.empty() && chunk[0] == std::byte{2});
+  const bool passes = tp::check_chunk(dtype, extent, chunk).has_value();
+  tp::invariant(passes == decodes || (passes && hashed), "checking and decoding disagree");
   return decodes;
 }
 
@@ -25,9 +27,17 @@ void encode_and_damage(const tp::CodecSettings& settings, tp::ByteSpan input, si
   tp::invariant(settings.error > 0 || std::memcmp(values.data(), input.data(), values.size()) == 0,
                 "lossless coding lost something");
 
-  std::vector<std::byte> damaged(chunk.bytes.span().begin(), chunk.bytes.span().end());
-  damaged[damage_at % damaged.size()] = input.back();
-  decode(settings.dtype, extent, damaged, values);
+  const tp::Buffer shrunk = tp::shrink_chunk(settings.dtype, extent, chunk.bytes);
+  std::vector<std::byte> same(values.size());
+  tp::invariant(decode(settings.dtype, extent, shrunk.span(), same) && same == values,
+                "shrinking changed a value");
+
+  for (const tp::ByteSpan good : {chunk.bytes.span(), shrunk.span()}) {
+    std::vector<std::byte> damaged(good.begin(), good.end());
+    damaged[damage_at % damaged.size()] = input.back();
+    decode(settings.dtype, extent, damaged, values);
+    tp::shrink_chunk(settings.dtype, extent, tp::Buffer::borrow(damaged));
+  }
 }
 
 }  // namespace

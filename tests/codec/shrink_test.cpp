@@ -1,0 +1,124 @@
+#include <gtest/gtest.h>
+
+#include "codec/samples.hpp"
+
+namespace tp::test {
+namespace {
+
+std::string values_of(Dtype dtype, const Extent& extent, const Buffer& chunk) {
+  std::string values(cells_in(extent) * size_of(dtype), '\0');
+  EXPECT_TRUE(check_chunk(dtype, extent, chunk.span()));
+  EXPECT_TRUE(decode_chunk(dtype, extent, chunk.span(), std::as_writable_bytes(std::span(values))));
+  return values;
+}
+
+// Returns the share of the bytes of `fast` that is left.
+double checked_shrink(CodecSettings settings, const Extent& extent, ByteSpan values) {
+  settings.mode = CodecMode::kFast;
+  const Buffer fast = encode_chunk(settings, extent, values).bytes;
+  const Buffer shrunk = shrink_chunk(settings.dtype, extent, fast);
+  const std::string expected = values_of(settings.dtype, extent, fast);
+  EXPECT_TRUE(values_of(settings.dtype, extent, shrunk) == expected);
+  EXPECT_LE(shrunk.size(), fast.size());
+  EXPECT_EQ(shrink_chunk(settings.dtype, extent, shrunk).span().data(), shrunk.span().data());
+  // Where `fast` gives up on the bound and keeps every bit, `small` may choose another method.
+  settings.mode = CodecMode::kSmall;
+  const Buffer small = encode_chunk(settings, extent, values).bytes;
+  if (settings.error == 0 || fast.text()[1] == small.text()[1]) {
+    EXPECT_LE(shrunk.size(), small.size());
+  }
+  return static_cast<double>(shrunk.size()) / static_cast<double>(fast.size());
+}
+
+template <class T>
+double checked_shrink(const Sample<T>& sample) {
+  return checked_shrink(sample.settings, sample.extent, sample.bytes());
+}
+
+template <class T>
+Buffer shrunk(const Sample<T>& sample) {
+  return shrink_chunk(sample.settings.dtype, sample.extent, sample.encode().bytes);
+}
+
+template <class T>
+class Shrink : public testing::Test {};
+using ShrunkTypes = testing::Types<float, double>;
+TYPED_TEST_SUITE(Shrink, ShrunkTypes);
+
+TYPED_TEST(Shrink, KeepsEveryBitOfRandomChunks) {
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    checked_shrink(SampleMaker<TypeParam>(seed).make());
+    ASSERT_FALSE(this->HasFailure()) << "seed " << seed;
+  }
+}
+
+TYPED_TEST(Shrink, GivesTheSameBytesOnEverySimdTarget) {
+  for (uint64_t seed = 0; seed < 150; ++seed) {
+    const auto sample = SampleMaker<TypeParam>(seed).make();
+    const Buffer expected = shrunk(sample);
+    on_every_target([&] {
+      EXPECT_TRUE(shrunk(sample).text() == expected.text()) << "seed " << seed;
+      values_of(sample.settings.dtype, sample.extent, expected);
+    });
+  }
+}
+
+TYPED_TEST(Shrink, ShortensFullChunksOfAnyShape) {
+  constexpr uint64_t kCells = kMaxChunkBytes / sizeof(TypeParam);
+  for (const Extent& extent :
+       {Extent{kCells, 1, 1}, Extent{1, kCells / 3, 3}, Extent{kCells / 9, 3, 3},
+        Extent{kCells / 512, 1, 512}, Extent{2, 2, kCells / 4}, Extent{kCells / 16384, 128, 128}}) {
+    auto sample = smooth_sample<TypeParam>(extent, 2e-3);
+    EXPECT_LT(checked_shrink(sample), 0.6) << extent[0];
+    std::ranges::replace_if(
+        sample.values, [](TypeParam value) { return value > 0.5; }, NAN);
+    EXPECT_LT(checked_shrink(sample), 0.7) << extent[0];
+  }
+}
+
+TEST(ShrinkCells, ShortensEveryTypeAndItsComponents) {
+  const auto waves = smooth_sample<double>({8, 32, 96}, 0);
+  for (const Dtype scalar :
+       {Dtype::kInt8, Dtype::kUint8, Dtype::kInt16, Dtype::kUint16, Dtype::kInt32, Dtype::kUint32,
+        Dtype::kInt64, Dtype::kUint64, Dtype::kFloat32, Dtype::kFloat64}) {
+    with_scalar(scalar, [&]<class T>(T /*zero*/) {
+      std::vector<T> cells(waves.values.size());
+      std::ranges::transform(waves.values, cells.begin(), [](double wave) {
+        return static_cast<T>(std::floor(120 * (wave + (std::is_signed_v<T> ? 0 : 1))));
+      });
+      for (const size_t components : {1, 3}) {
+        const CodecSettings settings{.dtype = with_components(scalar, components), .error = 0.5};
+        EXPECT_LT(checked_shrink(settings, {8, 32, 96 / components}, std::as_bytes(std::span(cells))), 0.75)
+            << name_of(settings.dtype);
+      }
+    });
+  }
+}
+
+TYPED_TEST(Shrink, DamageIsRefusedOrChangesNoValue) {
+  std::mt19937_64 random(1);
+  size_t caught_by_hash = 0;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    const auto sample = SampleMaker<TypeParam>(seed).make();
+    const Dtype dtype = sample.settings.dtype;
+    const Buffer good = shrunk(sample);
+    if (good.text()[0] != 2) continue;
+    const std::string expected = values_of(dtype, sample.extent, good);
+    ASSERT_FALSE(check_chunk(dtype, sample.extent, good.span().first(random() % good.size())));
+    ASSERT_FALSE(check_chunk(dtype, sample.extent, bytes_of(std::string(good.text()) + '\0')));
+    for (const size_t reach : {size_t{18}, size_t{60}, good.size(), good.size()}) {
+      std::string damaged(good.text());
+      damaged[random() % std::min(reach, good.size())] = static_cast<char>(random());
+      std::string values(expected.size(), '\0');
+      if (decode_chunk(dtype, sample.extent, bytes_of(damaged), std::as_writable_bytes(std::span(values)))) {
+        ASSERT_TRUE(values == expected) << "seed " << seed;
+      } else if (check_chunk(dtype, sample.extent, bytes_of(damaged))) {
+        ++caught_by_hash;
+      }
+    }
+  }
+  EXPECT_GT(caught_by_hash, 100);
+}
+
+}  // namespace
+}  // namespace tp::test
