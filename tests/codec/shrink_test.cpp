@@ -21,10 +21,14 @@ double checked_shrink(CodecSettings settings, const Extent& extent, ByteSpan val
   EXPECT_TRUE(values_of(settings.dtype, extent, shrunk) == expected);
   EXPECT_LE(shrunk.size(), fast.size());
   EXPECT_EQ(shrink_chunk(settings.dtype, extent, shrunk).span().data(), shrunk.span().data());
-  // Where `fast` gives up on the bound and keeps every bit, `small` may choose another method.
+  // Where `fast` gives up on the bound and keeps every bit, `small` may choose another quantiser.
   settings.mode = CodecMode::kSmall;
   const Buffer small = encode_chunk(settings, extent, values).bytes;
-  if (settings.error == 0 || fast.text()[1] == small.text()[1]) {
+  const auto method_and_shift = [](const Buffer& chunk) {
+    return std::pair(chunk.text()[1], chunk.text()[3]);
+  };
+  // A raw chunk does not tell its bound or its fill value.
+  if ((settings.error == 0 && !settings.fill_value) || method_and_shift(fast) == method_and_shift(small)) {
     EXPECT_LE(shrunk.size(), small.size());
   }
   return static_cast<double>(shrunk.size()) / static_cast<double>(fast.size());
