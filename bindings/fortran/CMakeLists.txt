@@ -15,12 +15,15 @@ macro(instantiate name)
   string(APPEND ${name}_instances "${instance}\n")
 endmacro()
 
-foreach(data real32 real64 int8 int16 int32 int64)
-  string(REGEX REPLACE "^int" "integer(int" data_type ${data})
-  string(REGEX REPLACE "^real" "real(real" data_type ${data_type})
-  string(APPEND data_type ")")
-  string(REPLACE real float dtype ${data})
-  string(TOUPPER TIDEPOOL_${dtype} dtype)
+# Each has the name of its procedures, its type in Fortran, and its type in the C interface.
+set(kinds "real32 real(real32) FLOAT32" "real64 real(real64) FLOAT64" "int8 integer(int8) INT8"
+  "int16 integer(int16) INT16" "int32 integer(int32) INT32" "int64 integer(int64) INT64"
+  "complex complex(real32) COMPLEX64" "double_complex complex(real64) COMPLEX128" "bool logical(c_bool) BOOL"
+  "logical logical BOOL")
+foreach(kind ${kinds})
+  separate_arguments(kind)
+  list(POP_FRONT kind data data_type dtype)
+  string(PREPEND dtype TIDEPOOL_)
   instantiate(locate)
   if(data MATCHES "32|64")
     instantiate(attribute)

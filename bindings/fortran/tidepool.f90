@@ -18,6 +18,7 @@ module tidepool
   private
   public :: tidepool_field, tidepool_attribute, tidepool_last_error
   public :: TIDEPOOL_FLOAT32, TIDEPOOL_FLOAT64, TIDEPOOL_INT8, TIDEPOOL_INT16, TIDEPOOL_INT32, TIDEPOOL_INT64
+  public :: TIDEPOOL_BOOL, TIDEPOOL_COMPLEX64, TIDEPOOL_COMPLEX128
 
   integer, parameter, public :: TIDEPOOL_OK = 0, TIDEPOOL_INVALID = 1, TIDEPOOL_CONFLICT = 2, &
     TIDEPOOL_DENIED = 3, TIDEPOOL_CLOSED = 4, TIDEPOOL_NOT_FOUND = 5, TIDEPOOL_CORRUPT = 6, &
@@ -123,7 +124,7 @@ contains
     integer :: i
 
     status = TIDEPOOL_OK
-    allocate (referents(size(fields)), converted(size(fields)), described(size(attributes)))
+    allocate (referents(size(fields)), converted(size(fields)))
     do i = 1, size(fields)
       call describe_field(fields(i), referents(i), converted(i), status)
     end do

@@ -8,7 +8,7 @@ module tidepool_attributes
   private
   public :: tidepool_attribute, describe_attributes
 
-  integer, parameter :: most_words = 2049  ! Above the library's limit, so that it refuses what is cut here.
+  integer, parameter :: own_words = 2048
   integer, parameter :: text = 1, integers = 2, reals = 3
 
   ! It has no allocatable components, for the reason that a tidepool_field has none.
@@ -16,22 +16,39 @@ module tidepool_attributes
     private
     character(text_length + 1, kind=c_char) :: name = ""
     character(text_length) :: field = "", problem = ""
-    integer :: holds = text, count = 0
-    integer(c_int64_t) :: words(most_words + 1)  ! The numbers' bits, or the text and a null.
+    integer :: holds = text, count = 0  ! Of numbers or texts.
+    integer(c_int64_t) :: words(own_words)  ! The numbers' bits, or texts of one length that each end with a null.
+    type(c_ptr) :: many_words = c_null_ptr  ! Instead, if they do not fit. Copies share them, so they are never freed.
+    integer :: words_in_a_text = 0
   end type
 
   interface tidepool_attribute
-    module procedure of_text, of_int32, of_int64, of_real32, of_real64, of_logical
+    module procedure of_text, of_texts, of_int32, of_int64, of_real32, of_real64, of_logical
   end interface
 
 contains
 
-  ! `value` is text, or one or several numbers of 32 or 64 bits. It belongs to the run, unless `field` names one.
+  ! `value` is one or several texts, or numbers of 32 or 64 bits. It belongs to the run, unless `field` names one.
   type(tidepool_attribute) function of_text(name, value, field) result(attribute)
     character(*), intent(in) :: name, value
     character(*), intent(in), optional :: field
+    attribute = of_texts(name, [value], field)
+  end function
+
+  type(tidepool_attribute) function of_texts(name, value, field) result(attribute)
+    character(*), intent(in) :: name, value(:)
+    character(*), intent(in), optional :: field
+    integer(int64), allocatable :: words(:, :)
+    integer :: i
+    allocate (words(len(value)/8 + 1, size(value)))
+    do i = 1, size(value)
+      words(:, i) = transfer(trim(value(i))//repeat(c_null_char, 8*size(words, 1) - len_trim(value(i))), words)
+    end do
     call begin(attribute, name, field)
-    call set(attribute, text, transfer(to_c(value(:min(len(value), 8*most_words)))//repeat(c_null_char, 7), [0_int64]))
+    call set(attribute, text, reshape(words, [size(words)]))
+    attribute%count = size(value)
+    attribute%words_in_a_text = size(words, 1)
+    if (size(value) == 0) attribute%problem = " must hold at least one text"
   end function
 
   include "tidepool_attribute.inc"
@@ -79,23 +96,51 @@ contains
     type(tidepool_attribute), intent(inout) :: attribute
     integer, intent(in) :: holds
     integer(int64), intent(in) :: words(:)
+    integer(int64), pointer :: many(:)
     attribute%holds = holds
-    attribute%count = min(size(words), size(attribute%words))
-    attribute%words(:attribute%count) = words(:attribute%count)
+    attribute%count = size(words)
+    if (size(words) <= own_words) then
+      attribute%words(:size(words)) = words
+    else
+      allocate (many, source=words)
+      attribute%many_words = c_loc(many(1))
+    end if
   end subroutine
+
+  ! The C interface takes an entry for each text.
+  elemental integer function entries_of(attribute)
+    type(tidepool_attribute), intent(in) :: attribute
+    entries_of = merge(max(attribute%count, 1), 1, attribute%holds == text)
+  end function
+
+  type(c_attribute) function entry_of(attribute, number) result(described)
+    type(tidepool_attribute), intent(in), target :: attribute
+    integer, intent(in) :: number
+    type(c_ptr) :: words
+    words = attribute%many_words
+    if (.not. c_associated(words)) words = c_loc(attribute%words)
+    words = transfer(transfer(words, 0_c_intptr_t) + 8_c_intptr_t*(number - 1)*attribute%words_in_a_text, words)
+    described%name = c_loc(attribute%name)
+    if (attribute%holds == text) described%text = words
+    if (attribute%holds == integers) described%integers = words
+    if (attribute%holds == reals) described%reals = words
+    described%count = attribute%count
+  end function
 
   ! Sorts the attributes into `described`, which points into `given`, and gives each field and the run its own.
   ! `names` are those of `fields`. Changes `status` only to an error.
   subroutine describe_attributes(given, names, described, fields, declaration, status)
     type(tidepool_attribute), intent(in), target :: given(:)
     character(*), intent(in) :: names(:)
-    type(c_attribute), intent(out), target :: described(:)
+    type(c_attribute), allocatable, intent(out), target :: described(:)
     type(c_field), intent(inout) :: fields(:)
     type(c_declaration), intent(inout) :: declaration
     integer, intent(inout) :: status
     logical :: taken(size(given))
-    integer :: i
+    integer :: i, next
 
+    allocate (described(sum(entries_of(given))))
+    next = 0
     taken = .false.
     call take("", declaration%attributes, declaration%attribute_count)
     do i = 1, size(fields)
@@ -112,18 +157,16 @@ contains
       character(*), intent(in) :: owner
       type(c_ptr), intent(inout) :: first
       integer(c_size_t), intent(inout) :: number
-      integer :: j, next
+      integer :: j, k
       do j = 1, size(given)
         if (taken(j) .or. given(j)%field /= owner) cycle
         taken(j) = .true.
-        next = count(taken)
-        described(next)%name = c_loc(given(j)%name)
-        if (given(j)%holds == text) described(next)%text = c_loc(given(j)%words)
-        if (given(j)%holds == integers) described(next)%integers = c_loc(given(j)%words)
-        if (given(j)%holds == reals) described(next)%reals = c_loc(given(j)%words)
-        described(next)%count = given(j)%count
-        if (number == 0) first = c_loc(described(next))
-        number = number + 1
+        do k = 1, entries_of(given(j))
+          next = next + 1
+          described(next) = entry_of(given(j), k)
+          if (number == 0) first = c_loc(described(next))
+          number = number + 1
+        end do
       end do
     end subroutine
 

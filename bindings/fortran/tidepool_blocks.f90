@@ -5,13 +5,13 @@ module tidepool_blocks
   use tidepool_c
   implicit none
   private
-  public :: located, locate, points_to_component, list_problem, read_list, submit, widen
+  public :: located, locate, points_to_component, list_problem, read_list, set_reversed, submit, widen
 
   type :: located
     integer :: dtype = 0, rank = 0
-    integer(int64) :: extent(4) = 1
+    integer(int64) :: extent(most_axes + 1) = 1
     logical :: is_misplaced = .false.
-    type(c_ptr) :: places(0:4) = c_null_ptr  ! Of the first value, and of its neighbour along each axis.
+    type(c_ptr) :: places(0:most_axes + 1) = c_null_ptr  ! Of the first value, and of its neighbour along each axis.
   end type
 
   character(*), parameter :: misplaced = " is a pointer to a component, as after p => cells%x, and gfortran "// &
@@ -22,8 +22,15 @@ module tidepool_blocks
     module procedure read_int64, read_real64
   end interface
 
+  ! Puts one number for each axis into the two members that a C struct has for them. The library refuses too many axes.
+  interface set_reversed
+    module procedure set_reversed_int64, set_reversed_real64
+  end interface
+
+  ! Of a default logical, the library reads the first byte.
   interface locate
     module procedure locate_real32, locate_real64, locate_int8, locate_int16, locate_int32, locate_int64
+    module procedure locate_complex, locate_double_complex, locate_bool, locate_logical
   end interface
 
 contains
@@ -90,13 +97,14 @@ contains
     integer, intent(in), optional :: component_axis
     type(c_block), intent(inout) :: block
     integer, intent(inout) :: status
-    integer(c_intptr_t) :: addresses(0:4)
+    integer(c_intptr_t) :: addresses(0:most_axes + 1)
+    integer(int64) :: lengths(most_axes), strides(most_axes)
     integer :: along, axis, place
 
     along = 1
     if (present(component_axis)) along = component_axis
-    if (axes < 1 .or. axes > 3 .or. (array%rank /= axes .and. array%rank /= axes + 1)) then
-      status = c_refuse(to_c("start needs one number for each of the data's 1 to 3 dimensions, components aside"))
+    if (axes < 1 .or. axes > most_axes .or. (array%rank /= axes .and. array%rank /= axes + 1)) then
+      status = c_refuse(to_c("start needs one number for each of the data's 1 to 5 dimensions, components aside"))
       return
     else if (along < 1 .or. along > array%rank .or. (array%rank == axes .and. present(component_axis))) then
       status = c_refuse(to_c("component_axis must be the one of the data's dimensions that start has no number for"))
@@ -109,17 +117,23 @@ contains
     block%values = array%places(0)
     block%dtype = array%dtype
     block%dimensions = axes
+    lengths = 0
+    strides = 0
     place = axes
     do axis = 1, array%rank
       if (array%rank > axes .and. axis == along) then
         block%components = array%extent(axis)
         block%component_stride = addresses(axis) - addresses(0)
       else
-        block%shape(place) = array%extent(axis)
-        block%strides(place) = addresses(axis) - addresses(0)
+        lengths(place) = array%extent(axis)
+        strides(place) = addresses(axis) - addresses(0)
         place = place - 1
       end if
     end do
+    block%shape = lengths(:3)
+    block%more_shape = lengths(4:)
+    block%strides = strides(:3)
+    block%more_strides = strides(4:)
   end subroutine
 
   ! Puts the block if `seconds` is present, and otherwise sends it.
@@ -172,7 +186,7 @@ contains
     if (any(start < 1)) then
       status = c_refuse(to_c("start lies outside the domain: cells count from 1"))
     else
-      block%start(size(start):1:-1) = start - 1
+      call set_reversed(start - 1, block%start, block%more_start)
     end if
   end subroutine
 

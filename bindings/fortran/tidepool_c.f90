@@ -6,7 +6,8 @@ module tidepool_c
   integer, parameter :: text_length = 511  ! Above the library's limits, so that it refuses what is cut here.
 
   integer, parameter :: TIDEPOOL_FLOAT32 = 0, TIDEPOOL_FLOAT64 = 1, TIDEPOOL_INT8 = 2, TIDEPOOL_INT16 = 4, &
-    TIDEPOOL_INT32 = 6, TIDEPOOL_INT64 = 8
+    TIDEPOOL_INT32 = 6, TIDEPOOL_INT64 = 8, TIDEPOOL_BOOL = 10, TIDEPOOL_COMPLEX64 = 11, TIDEPOOL_COMPLEX128 = 12
+  integer, parameter :: most_axes = 5
 
   type, bind(c) :: c_options
     integer(c_size_t) :: struct_size = 0
@@ -37,6 +38,10 @@ module tidepool_c
     integer(c_int32_t) :: components = 0, is_static = 0
     type(c_ptr) :: axes(3) = c_null_ptr, attributes = c_null_ptr
     integer(c_size_t) :: attribute_count = 0
+    integer(c_int64_t) :: more_shape(2) = 0
+    real(c_double) :: more_origin(2) = 0, more_spacing(2) = 0
+    type(c_ptr) :: more_axes(2) = c_null_ptr
+    integer(c_int32_t) :: as_float32 = 0, nodal = 0
   end type
 
   type, bind(c) :: c_declaration
@@ -58,6 +63,7 @@ module tidepool_c
     integer(c_int64_t) :: strides(3) = 0
     type(c_ptr) :: cycle = c_null_ptr, time = c_null_ptr, values = c_null_ptr
     integer(c_int64_t) :: dtype = 0, components = 0, component_stride = 0
+    integer(c_int64_t) :: more_start(2) = 0, more_shape(2) = 0, more_strides(2) = 0
   end type
 
   interface

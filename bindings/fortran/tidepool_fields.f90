@@ -38,7 +38,8 @@ module tidepool_fields
 
 contains
 
-  ! Give exactly one of the three errors, or `lossless`; integers need none. Sizes and real numbers may have 32 or 64 bits.
+  ! Give exactly one of the three errors, or `lossless`; integers and logicals need none.
+  ! Sizes and real numbers may have 32 or 64 bits.
   ! `plugins` and `axes` hold names, separated by blanks. Mistakes are reported when the field is opened.
   include "tidepool_field.inc"
 
@@ -51,7 +52,31 @@ contains
     call read_list(given, cells, fault)
     if (fault /= "") problem = "shape"//fault
     numbers%dimensions = size(cells)
-    if (size(cells) <= 3) numbers%shape(size(cells):1:-1) = cells  ! The library refuses more.
+    call set_reversed(cells, numbers%shape, numbers%more_shape)
+  end subroutine
+
+  subroutine set_nodal(given, numbers, problem)
+    logical, intent(in) :: given(..)
+    type(c_field), intent(inout) :: numbers
+    character(*), intent(inout) :: problem
+    character(:), allocatable :: fault
+    fault = list_problem(max(rank(given), 1), points_to_component(given, storage_size(given)/8))
+    if (rank(given) == 1 .and. size(given) /= numbers%dimensions) fault = " needs one logical, or one for each axis"
+    if (fault /= "") problem = "nodal"//fault
+    select rank (given)
+    rank (0)
+      numbers%nodal = merge(-1, 0, given)
+    rank (1)
+      if (fault == "") call set_bits(given)
+    end select
+  contains
+    subroutine set_bits(flags)
+      logical, intent(in) :: flags(:)
+      integer :: axis
+      do axis = 1, size(flags)
+        numbers%nodal = ior(shiftl(numbers%nodal, 1), merge(1, 0, flags(axis)))
+      end do
+    end subroutine
   end subroutine
 
   elemental character(text_length) function field_name(field)
@@ -91,10 +116,10 @@ contains
     end select
   end subroutine
 
-  subroutine set_for_axes(given, what, numbers, axes, problem)
+  subroutine set_for_axes(given, what, first, more, axes, problem)
     type(located), intent(in) :: given
     character(*), intent(in) :: what
-    real(c_double), intent(inout) :: numbers(3)
+    real(c_double), intent(inout) :: first(3), more(2)
     integer, intent(in) :: axes
     character(*), intent(inout) :: problem
     real(real64), allocatable :: list(:)
@@ -104,8 +129,8 @@ contains
       problem = what//fault
     else if (size(list) /= axes) then
       problem = "origin and spacing need one real for each axis"
-    else if (axes <= 3) then
-      numbers(axes:1:-1) = list
+    else
+      call set_reversed(list, first, more)
     end if
   end subroutine
 
@@ -115,16 +140,20 @@ contains
     type(field_referents), intent(out), target :: referents
     type(c_field), intent(out) :: described
     integer, intent(inout) :: status
+    type(c_ptr) :: names(most_axes)
     described = field%numbers
     described%name = stored(field%name, referents%name)
     described%units = stored(field%units, referents%units)
     call split(field%plugins, referents%plugins)
     described%plugins = c_loc(referents%plugins%words)
     call split(field%axes, referents%axes)
-    if (referents%axes%count == described%dimensions .and. described%dimensions <= 3) then
-      described%axes(described%dimensions:1:-1) = referents%axes%words(:described%dimensions)
+    if (referents%axes%count == described%dimensions .and. described%dimensions <= most_axes) then
+      names = c_null_ptr
+      names(described%dimensions:1:-1) = referents%axes%words(:described%dimensions)
+      described%axes = names(:3)
+      described%more_axes = names(4:)
     else if (referents%axes%count > 0) then
-      status = c_refuse(to_c("field '"//trim(field%name)//"': axes needs one name for each of 1 to 3 axes"))
+      status = c_refuse(to_c("field '"//trim(field%name)//"': axes needs one name for each of 1 to 5 axes"))
     end if
     if (field%has_fill_value) described%fill_value = c_loc(field%fill_value)
     if (field%has_features) described%features_above = c_loc(field%features_above)

@@ -73,7 +73,7 @@ tidepool_status tidepool_results_step_field(const tidepool_results_step* step, c
     const tp::FieldSpec& spec = step->step.spec(result);
     const tp::Stats& stats = result.stats;
     const auto figure = [&](double value) { return stats.count > 0 ? value : std::nan(""); };
-    *info = {spec.dimensions,
+    *info = {static_cast<int>(spec.rank()),
              {1, 1, 1},
              static_cast<tidepool_dtype>(tp::public_code(spec.dtype)),
              static_cast<int>(tp::values_in(spec.dtype)),

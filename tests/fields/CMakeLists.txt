@@ -1,9 +1,14 @@
-# Each writes the run that test_languages.py describes.
+# Each writes the run that test_flow_in_each_language.py or test_waves_in_each_language.py describes.
 add_executable(fields_in_c flow.c)
 add_executable(fields_in_cpp flow.cpp)
-target_link_libraries(fields_in_c PRIVATE Tidepool::tidepool)
-target_link_libraries(fields_in_cpp PRIVATE Tidepool::tidepool)
+add_executable(waves_in_cpp waves.cpp)
+foreach(program fields_in_c fields_in_cpp waves_in_cpp)
+  target_link_libraries(${program} PRIVATE Tidepool::tidepool)
+endforeach()
 if(TARGET tidepool_fortran)
   add_executable(fields_in_fortran flow.f90)
-  target_link_libraries(fields_in_fortran PRIVATE Tidepool::fortran)
+  add_executable(waves_in_fortran waves.f90)
+  foreach(program fields_in_fortran waves_in_fortran)
+    target_link_libraries(${program} PRIVATE Tidepool::fortran)
+  endforeach()
 endif()
