@@ -1,0 +1,43 @@
+// A dataset's layout, as the xarray backend takes it.
+#include "reader/describe.hpp"
+#include "reader/units.hpp"
+
+namespace tp {
+
+Json describe(const Dataset& dataset) {
+  Json steps = Json::array();
+  for (const DatasetStep& step : dataset.steps) {
+    steps.push_back({{"run", step.run.id().run}, {"step", step.number}});
+    steps.back().update(describe(step.label));
+  }
+  Json axes = Json::object();
+  for (const Axis& axis : dataset.axes) {
+    if (!axis.even) continue;
+    axes[axis.name] = {{"size", axis.size}, {"origin", axis.origin}, {"spacing", axis.spacing}};
+  }
+  Json variables = Json::object();
+  for (const Variable& variable : dataset.variables) {
+    Json& json = variables[variable.field.name] = describe(variable.field);
+    json["axes"] = variable.axes;
+    json["component_axis"] = variable.component_axis;
+    json["array_dtype"] = name_of(variable.dtype);
+    json["only_step"] = variable.only_step ? Json(*variable.only_step) : Json();
+    json["step_axis"] = variable.step_axis;
+    if (variable.step_axis != dataset.step_name) json["positions"] = dataset.positions_of(variable);
+    json["masked"] = variable.masked;
+    json["attributes"] = describe(cf_attributes(variable));
+    json["undated"] = is_undated(variable.field);
+    json["cf_units"] = cf_units(variable.field);
+    json["tile"] = own_axes(variable.field, variable.tile);
+  }
+  const Json names{{"step", dataset.step_name}, {"time", dataset.time_name}, {"cycle", dataset.cycle_name}};
+  return {{"name", dataset.name},
+          {"attributes", describe(dataset.attributes)},
+          {"names", names},
+          {"steps", steps},
+          {"axes", axes},
+          {"variables", variables},
+          {"remarks", dataset.remarks}};
+}
+
+}  // namespace tp
