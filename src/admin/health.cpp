@@ -210,8 +210,11 @@ RunHealth judge(const RunSummary& run, const RunFigures& figures, const Result<R
   }
   if (health.troubles.empty() && is_stored && !run.closed && oldest != nullptr && !oldest->missing.empty()) {
     add(Condition::kIncomplete,
-        fmt::format("its writers have gone, and step {} lacks {}. Send them, or close the run",
-                    read->declaration.step_number(oldest->step), counted(oldest->missing.size(), "block")));
+        fmt::format("its writers have gone, and {} lacks {}. Send them, or close the run",
+                    oldest->name(read->declaration),
+                    read->declaration.writers > 0
+                        ? "the arrays of " + counted(oldest->missing.size(), "writer")
+                        : counted(oldest->missing.size(), "block")));
   }
   if (status != nullptr && !*status)
     add(Condition::kUnknown, "its ledger cannot be read: " + status->error().message);

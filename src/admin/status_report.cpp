@@ -18,6 +18,10 @@ BlocksByField by_field(const Declaration& declaration, const std::vector<Slot>& 
   const Slot slot_count = declaration.slot_count();
   for (const Slot slot : slots) {
     if (slot >= slot_count) continue;
+    if (declaration.writers > 0) {
+      blocks["writers"].push_back(slot);
+      continue;
+    }
     const FieldBlock place = declaration.block_at(slot);
     blocks[declaration.fields[place.field].name].push_back(place.block);
   }
@@ -35,11 +39,14 @@ std::span<const OpenStep> begun_steps(const RunStatus& run) {
 void add_progress(Json& simulation, const RunStatus& run) {
   const Declaration& declaration = run.declaration;
   simulation["published"] = run.published;
-  simulation["next_step"] = declaration.step_number(run.published);
+  const auto or_null = [](std::optional<int64_t> number) { return number ? Json(*number) : Json(); };
+  const OpenStep next{.step = run.published};
+  simulation["next_step"] =
+      or_null((run.open_steps.empty() ? next : run.open_steps.front()).number(declaration));
   simulation["unpublished_count"] = run.open_step_count;
   simulation["unpublished"] = Json::array();
   for (const OpenStep& step : begun_steps(run)) {
-    simulation["unpublished"].push_back({{"step", declaration.step_number(step.step)},
+    simulation["unpublished"].push_back({{"step", or_null(step.number(declaration))},
                                          {"saved", step.saved},
                                          {"missing", by_field(declaration, step.missing)},
                                          {"problem", step.problem.empty() ? Json() : Json(step.problem)},
@@ -77,11 +84,13 @@ std::string describe(const BlocksByField& blocks) {
 void add_progress(std::vector<std::string>& lines, const RunStatus& run) {
   const Declaration& declaration = run.declaration;
   lines.push_back(run.published == 0 ? "  no step is published"
-                                     : fmt::format("  {} published, up to step {}", run.published,
-                                                   declaration.step_number(run.published - 1)));
+                                     : fmt::format("  {} published", run.published));
+  const auto last = declaration.writers > 0 ? run.last_number : declaration.step_number(run.published - 1);
+  if (run.published > 0 && last) lines.back() += fmt::format(", up to step {}", *last);
   for (const OpenStep& step : begun_steps(run)) {
-    std::string line = fmt::format("  step {}: {} of {} blocks saved", declaration.step_number(step.step),
-                                   step.saved, step.saved + step.missing.size());
+    std::string line =
+        fmt::format("  {}: {} of {} {}", step.name(declaration), step.saved, step.saved + step.missing.size(),
+                    declaration.writers > 0 ? "writers have ended it" : "blocks saved");
     if (!step.missing.empty()) line += "; missing " + describe_blocks(declaration, step.missing);
     lines.push_back(std::move(line));
     if (!step.problem.empty()) lines.push_back("    problem: " + step.problem);

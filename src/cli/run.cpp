@@ -87,8 +87,8 @@ Result<> check_run(const OpenedRun& opened, const std::string& jobs_run) {
   }
   if (!status->closed) return check_ended_job(opened.pool_file, *pool, status->declaration, jobs_run);
   if (status->open_step_count == status->complete_steps.value_or(0)) return {};
-  return fail(Code::kInvalid, "{} has been closed before its step {} was published", to_string(opened.run),
-              status->declaration.step_number(status->published));
+  return fail(Code::kInvalid, "{} has been closed before its {} was published", to_string(opened.run),
+              status->open_steps.at(0).name(status->declaration));
 }
 
 int judge(const Options& options, const std::string& run, const std::vector<OpenedRun>& noted) {

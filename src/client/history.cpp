@@ -46,7 +46,7 @@ Result<SendReport> History::without_verdict(const Declaration& declaration, cons
   const auto& [saved, label, rejected, calls] = earlier->second;
   if (!saved && rejected != block.digest) return SendReport{Outcome::kInDoubt, std::move(reason)};
   if (saved == block.digest) return SendReport{Outcome::kSaved, {}};
-  return fail(conflict_at(declaration, block.step, block.slot));
+  return fail(conflict_at(declaration, block.step, {block.slot, block.digest}, saved));
 }
 
 }  // namespace tp

@@ -4,6 +4,7 @@
 
 #include "client/effort.hpp"
 #include "client/history.hpp"
+#include "client/seat_order.hpp"
 #include "protocol/keep_open.hpp"
 
 namespace tp {
@@ -17,6 +18,11 @@ struct RunState {
   std::map<BlockKey, EffortRef> efforts;  // That wait for a retry.
   std::set<BlockKey> put_off;             // Staged once, and left for the next attempt to commit.
   bool is_finished = false;
+  SeatOrder seats;
+
+  [[nodiscard]] bool is_ending(const OutgoingBlock& block) const {
+    return declaration.writers > 0 && tp::is_ending(block.slot);
+  }
 };
 
 // Whether a commit risks running past the attempt's end, and a new attempt would give it much longer.
@@ -77,10 +83,77 @@ class Session::State {
     co_return co_await until_answered(forward, timeout);
   }
 
+  Task<Result<SeatPlace>> find_step(RunHandle handle, uint32_t seat, std::optional<int64_t> number,
+                                    Duration timeout) {
+    RunState& run = runs_.at(handle);
+    const FindStep request{run.declaration.id, seat, number};
+    const Result<std::string> reply =
+        co_await ask(run.declaration, FindStep::kType, serialize(request), timeout);
+    const Result<SeatPlace> place =
+        reply.and_then([](const std::string& bytes) { return deserialize<SeatPlace>(bytes_of(bytes)); });
+    if (place) run.seats.note_place(seat, *place);
+    seats_changed_.notify();
+    co_return place;
+  }
+
   Task<Result<SendReport>> send(RunHandle handle, OutgoingBlock block, Instant called) {
     RunState& run = runs_.at(handle);
-    History& history = run.history;
     recent_.note_use(run.declaration.id);
+    if (run.declaration.writers == 0) return send_for_vote(run, std::move(block), called);
+    if (run.is_ending(block)) return send_ending(run, std::move(block), called);
+    return send_earlier_part(run, std::move(block), called);
+  }
+
+ private:
+  // It has no register, so nothing is ever in doubt. Its commit only shows that a holder is still there.
+  Task<Result<SendReport>> send_earlier_part(RunState& run, OutgoingBlock part, Instant called) {
+    if (part.step < run.history.published()) co_return SendReport{Outcome::kSaved, {}};
+    const EffortRef effort = effort_for(run, part, called);
+    Result<Staged> staged = co_await effort->stage(part, false, called + kCommitBy);
+    line_.return_buffers();
+    if (!staged && !staged.error().permanent()) keep_for_retry(run, part.key(), effort);
+    if (staged) {
+      const Commit request{{run.declaration.id, part.step},
+                           {{part.slot, part.digest}, *staged, as_ms(loop_.now() - effort->since())}};
+      const Result<Saved> saved = co_await commit(run, *effort, request, called + kAnswerBy);
+      if (!saved && !is_final(saved.error())) co_return SendReport{Outcome::kBusy, saved.error().message};
+      if (!saved) staged = fail(saved.error());
+    }
+    if (!staged && !staged.error().permanent()) co_return SendReport{Outcome::kBusy, staged.error().message};
+    // A closed run may have the step already, which its ending finds out.
+    if (!staged && staged.error().code != Code::kClosed) co_return fail(staged.error());
+    run.seats.note_part(part, staged.value_or(Staged()));
+    seats_changed_.notify();
+    co_return SendReport{Outcome::kSaved, {}};
+  }
+
+  Task<Result<SendReport>> send_ending(RunState& run, OutgoingBlock ending, Instant called) {
+    const Result<SendReport> report = co_await send_for_vote(run, ending, called);
+    if (report && report->outcome == Outcome::kSaved) run.seats.note_saved(ending);
+    if (!report) run.seats.note_refused(ending, report.error());
+    run.seats.forget_before(run.history.published());
+    seats_changed_.notify();
+    co_return report;
+  }
+
+  Task<Result<Staged>> stage_ending(RunState& run, Effort& effort, OutgoingBlock ending, Instant deadline) {
+    const auto waits = [&](const auto& leave) {
+      return !leave && !leave.error().permanent() && loop_.now() < deadline &&
+             ending.step >= run.history.published();
+    };
+    Result<Buffers> record = run.seats.record_to_stage(ending);
+    for (; waits(record); record = run.seats.record_to_stage(ending)) co_await seats_changed_.until(deadline);
+    if (!record) co_return fail(record.error());
+    ending.record = std::move(*record);
+    const Result<Staged> staged = co_await effort.stage(ending, false, deadline);
+    if (!staged || !staged->binding) co_return staged;
+    Result<> turn = run.seats.check_turn(ending);
+    for (; waits(turn); turn = run.seats.check_turn(ending)) co_await seats_changed_.until(deadline);
+    co_return turn.and_then([&] { return staged; });
+  }
+
+  Task<Result<SendReport>> send_for_vote(RunState& run, OutgoingBlock block, Instant called) {
+    History& history = run.history;
     block.label = history.label_for(block);
     Commit request{{run.declaration.id, block.step}, {.key = {block.slot, block.digest}}};
     const EffortRef effort = effort_for(run, block, called);
@@ -88,7 +161,9 @@ class Session::State {
       // A block that cannot be refused loses nothing by a late commit.
       const Instant commit_by = called + (history.may_refuse(block) ? kCommitBy : kAnswerBy - kMostLate);
       const bool was_staged = effort->is_staged();
-      Result<Staged> staged = co_await effort->stage(block, prefers_raw_, commit_by);
+      Task<Result<Staged>> staging = run.is_ending(block) ? stage_ending(run, *effort, block, commit_by)
+                                                          : effort->stage(block, prefers_raw_, commit_by);
+      Result<Staged> staged = co_await staging;
       // BUSY costs only another call, which commits at once and has all its time for that. A call with other
       // values, or a late one, must stage again, so no block is put off twice.
       if (staged && !was_staged && history.may_refuse(block) && is_too_late(*staged, loop_.now() - called) &&
@@ -99,7 +174,8 @@ class Session::State {
       if (!staged && staged.error().code == Code::kClosed)
         co_return co_await compare(run, effort, block, request, called + kAnswerBy);
       if (!staged && staged.error().permanent()) co_return fail(staged.error());
-      if (!staged) keep_for_retry(run, block.key(), effort);
+      // An ending that waits long for its turn is staged anew, since its holders may go meanwhile.
+      if (!staged && !(was_staged && run.is_ending(block))) keep_for_retry(run, block.key(), effort);
       // Another thread's commit is about to settle what this attempt must answer.
       while (!staged && history.is_committing(block) && loop_.now() + kQueueSlack < called + kAnswerBy)
         co_await sleep(loop_, kRetryPause);
@@ -126,12 +202,11 @@ class Session::State {
     if (effort->commit) keep_for_retry(run, block.key(), effort);
     if (resumes && !effort->commit) {
       in_progress.reset();
-      co_return co_await send(handle, std::move(block), called);
+      co_return co_await send_for_vote(run, std::move(block), called);
     }
     co_return history.without_verdict(run.declaration, block, saved.error().message);
   }
 
- private:
   // A closed run takes no block, but knows those that it has. A commit with no binding only asks.
   Task<Result<SendReport>> compare(RunState& run, EffortRef effort, const OutgoingBlock& block,
                                    const Commit& request, Instant deadline) {
@@ -237,6 +312,7 @@ class Session::State {
   Workers* shrinkers_;
   Line line_;
   std::deque<RunState> runs_;
+  Signal seats_changed_{loop_};
   RecentRuns recent_;
   std::map<uint64_t, std::weak_ptr<Effort>> by_ticket_;
   uint64_t last_ticket_ = 0;
@@ -257,6 +333,11 @@ void Session::open(Declaration declaration, Duration timeout, std::function<void
 RunUid Session::uid_of(RunHandle run) const { return state_->uid_of(run); }
 
 bool Session::is_finished(RunHandle run) const { return state_->is_finished(run); }
+
+void Session::find_step(RunHandle run, uint32_t seat, std::optional<int64_t> number, Duration timeout,
+                        std::function<void(Result<SeatPlace>)> done) {
+  state_->start(state_->find_step(run, seat, number, timeout), std::move(done));
+}
 
 void Session::send(RunHandle run, OutgoingBlock block, Instant called,
                    std::function<void(Result<SendReport>)> done) {

@@ -4,6 +4,7 @@
 
 #include "client/block.hpp"
 #include "client/shared_uplink.hpp"
+#include "protocol/find_step.hpp"
 #include "uplink/seeds.hpp"
 
 namespace tp {
@@ -42,10 +43,19 @@ class Session {
   // True if it was when it was last opened.
   [[nodiscard]] bool is_finished(RunHandle run) const;
 
+  // In a run of whole steps: where a seat stands, and which of its steps has `number`. It retries until
+  // `timeout`. It must have succeeded once before the seat's first ending is sent.
+  void find_step(RunHandle run, uint32_t seat, std::optional<int64_t> number, Duration timeout,
+                 std::function<void(Result<SeatPlace>)> done);
+
   // One attempt, answered within 2 s of `called` (the moment that the user's call began). Errors are
   // permanent: kInvalid, kConflict or kClosed. After kBusy or kInDoubt, the same call may be made again at
   // once: the block keeps its place. No borrowed buffer from block.values is read after `done`. Several sends
   // may be in progress.
+  //
+  // Parts go the same way, in any order. Only an ending's answer is one for the user. An ending waits for the
+  // parts that it names and for the seat's previous ending to be saved, and is kBusy if they are not in time.
+  // Once a seat's new step has met a conflict, so do its later ones, until find_step() is called again.
   void send(RunHandle run, OutgoingBlock block, Instant called, std::function<void(Result<SendReport>)> done);
 
   // Puts a request about a run, which need not be open, to any helper, and to others if that is slow or

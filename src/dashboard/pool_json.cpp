@@ -31,7 +31,9 @@ void add_progress(Json& json, const RunBoard& run) {
   json["published"] = status.published;
   json["open_count"] = status.open_step_count;
   for (const OpenStep& step : status.open_steps) {
-    json["open"].push_back({{"step", std::to_string(declaration.step_number(step.step))},
+    const std::optional<int64_t> number = step.number(declaration);
+    json["open"].push_back({{"step", number ? std::to_string(*number) : "?"},
+                            {"of_writers", declaration.writers > 0},
                             {"saved", step.saved},
                             {"blocks", step.saved + step.missing.size()},
                             {"missing", describe_blocks(declaration, step.missing)},

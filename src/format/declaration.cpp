@@ -2,6 +2,7 @@
 #include "format/declaration.hpp"
 
 #include "format/chunks.hpp"
+#include "format/seats.hpp"
 #include "format/text.hpp"
 
 namespace tp {
@@ -101,7 +102,7 @@ int64_t Declaration::step_number(StepIndex index) const {
 }
 
 Slot Declaration::slot_count() const {
-  Slot count = 0;
+  Slot count = writers;
   for (const FieldSpec& field : fields) count += field.blocks;
   return count;
 }
@@ -116,6 +117,8 @@ FieldBlock Declaration::block_at(Slot slot) const {
 
 std::vector<Slot> Declaration::slots_in(StepIndex index) const {
   std::vector<Slot> slots;
+  slots.reserve(blocks_in(index));
+  for (Slot seat = 0; seat < writers; ++seat) slots.push_back(seat);
   Slot first = 0;
   for (uint32_t field = 0; field < fields.size(); first += fields[field++].blocks) {
     if (!has_field(index, field)) continue;
@@ -125,7 +128,7 @@ std::vector<Slot> Declaration::slots_in(StepIndex index) const {
 }
 
 size_t Declaration::blocks_in(StepIndex index) const {
-  size_t blocks = 0;
+  size_t blocks = writers;
   for (uint32_t field = 0; field < fields.size(); ++field) {
     if (has_field(index, field)) blocks += fields[field].blocks;
   }
@@ -141,6 +144,10 @@ double Declaration::step_bytes() const {
 }
 
 Result<> Declaration::check_block(StepIndex index, Slot slot, const Box& box) const {
+  if (writers > 0) {
+    if (index < kMaxSteps && seat_of(slot) < writers && slot / kMaxWriters < kMaxPartsOfASeat) return {};
+    return fail(Code::kInvalid, "a run of {} writers has no slot {} in step index {}", writers, slot, index);
+  }
   if (slot >= slot_count()) {
     return fail(Code::kInvalid, "block slot {} is not declared: a step has {} blocks", slot, slot_count());
   }

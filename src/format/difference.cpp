@@ -52,6 +52,7 @@ Properties properties_of(const FieldSpec& field) {
 Properties properties_of(const Declaration& declaration) {
   return {{"name", quoted_text(declaration.id.name)},
           {"run", quoted_text(declaration.id.run)},
+          {"writers", declaration.writers > 0 ? fmt::to_string(declaration.writers) : "none"},
           {"first_step", fmt::to_string(declaration.first_step)},
           {"step_stride", fmt::to_string(declaration.step_stride)}};
 }

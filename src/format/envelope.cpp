@@ -33,6 +33,18 @@ const char* kind_name(uint16_t kind) {
   return kNames[kind < kNames.size() ? kind : 0];
 }
 
+uint16_t newest_version(FileKind kind) {
+  switch (kind) {
+    case FileKind::kRunInfo:
+      return 3;
+    case FileKind::kRecord:
+    case FileKind::kStripe:
+      return 2;
+    default:
+      return 1;
+  }
+}
+
 Result<Header> read_header(FileKind kind, ByteSpan bytes) {
   const char* wanted = kind_name(static_cast<uint16_t>(kind));
   Header header;
@@ -41,7 +53,7 @@ Result<Header> read_header(FileKind kind, ByteSpan bytes) {
   }
   std::memcpy(&header, bytes.data(), sizeof header);
   if (header.magic != kMagic) return fail(Code::kCorrupt, "not a Tidepool {}", wanted);
-  const uint16_t newest = kind == FileKind::kRunInfo ? 3 : 1;
+  const uint16_t newest = newest_version(kind);
   if (header.version == 0 || header.version > newest) {
     return fail(Code::kCorrupt, "the {} has format version {}, and this Tidepool reads up to version {}",
                 wanted, header.version, newest);

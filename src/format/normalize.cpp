@@ -4,6 +4,7 @@
 #include "format/axes.hpp"
 #include "format/narrowing.hpp"
 #include "format/nodal.hpp"
+#include "format/seats.hpp"
 #include "format/text.hpp"
 
 namespace tp {
@@ -172,7 +173,14 @@ Result<Declaration> normalize(Declaration declaration) {
     return fail(Code::kInvalid, "step_stride must be at least 1, but is {}", declaration.step_stride);
   }
   std::vector<FieldSpec>& fields = declaration.fields;
-  if (fields.empty() || fields.size() > kMaxFields) {
+  if (declaration.writers > kMaxWriters)
+    return fail(Code::kInvalid, "a run has {} writers, and the limit is {}", declaration.writers,
+                kMaxWriters);
+  if (declaration.writers > 0 &&
+      (!fields.empty() || declaration.first_step != 0 || declaration.step_stride != 1))
+    return fail(Code::kInvalid,
+                "a run that declares its writers cannot declare fields, first_step or step_stride");
+  if (declaration.writers == 0 && (fields.empty() || fields.size() > kMaxFields)) {
     return fail(Code::kInvalid, "a simulation must have 1 to {} fields, but has {}", kMaxFields,
                 fields.size());
   }

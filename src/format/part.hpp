@@ -5,6 +5,7 @@
 // copies or rebuilds a record needs to know nothing of parts, and a pack can put the chunks in any order.
 #pragma once
 
+#include "format/chunks.hpp"
 #include "format/record.hpp"
 
 namespace tp {
@@ -64,9 +65,25 @@ struct PartTable {
   Buffer bytes;
 
   [[nodiscard]] FieldSpec field_of(const Section& section) const;  // With no attributes.
-  // Of a section that has boxes. It reuses the memory of `stats`. kCorrupt unless they are plausible.
+  // Of a section that has boxes. kCorrupt unless they are plausible.
   [[nodiscard]] Result<> read_stats(const Section& section, Stats& stats) const;
 };
+
+// The chunks of a table's sections, in the order of the body. Sections in a row most often have the same.
+class ChunksOfSections {
+ public:
+  explicit ChunksOfSections(const PartTable& table) : table_(table) {}
+  std::span<const Chunk> of(const Section& section);  // Valid until the next call.
+
+ private:
+  const PartTable& table_;
+  std::optional<std::pair<uint32_t, Dtype>> last_;
+  std::vector<Chunk> chunks_;
+};
+
+// Checks all of a table that does not depend on the codec, and counts each section's cells. Gives the raw
+// bytes, or kInvalid with the cause.
+Result<uint64_t> measure_part_table(PartTable& table);
 
 // `header` is a part's and has passed check_header(), and `table` is its chunk 0. Checks all but the
 // statistics and the other chunks, so that any index or box in the result is safe to use. kCorrupt otherwise.

@@ -4,6 +4,7 @@
 
 #include "format/chunks.hpp"
 #include "format/envelope.hpp"
+#include "format/part.hpp"
 #include "format/text.hpp"
 
 namespace tp {
@@ -13,7 +14,28 @@ struct Head {
   RunId run;
   RecordHeader header;
   MSGPACK_DEFINE(run, header)
+
+  [[nodiscard]] uint16_t format_version() const { return header.format_version(); }
 };
+
+Result<> check_part_header(const RecordHeader& header) {
+  const PartHead& part = *header.part;
+  const auto is_too_large = [](const StoredChunk& chunk) {
+    return chunk.size > max_encoded_size(kMaxChunkBytes);
+  };
+  if (header.chunks.empty() || header.chunks.front().size > kMaxTableBytes ||
+      part.raw_bytes > kMaxPartBytes || header.body_size() > kMaxBlockBytes ||
+      std::ranges::any_of(std::span(header.chunks).subspan(1), is_too_large))
+    return fail(Code::kCorrupt, "a part has no table, or is too large");
+  if (header.box != Box() || header.error != 0 || !header.stats.parts.empty() || !header.stats.plausible(0))
+    return fail(Code::kCorrupt, "a part has a box or statistics of its own");
+  const auto has_too_many = [](const EarlierPart& earlier) { return earlier.holders.size() > kMaxHolders; };
+  const bool is_sound = is_ending(header.slot) ? number_in(header.digest) == part.number &&
+                                                     part.earlier.size() < kMaxPartsOfASeat &&
+                                                     std::ranges::none_of(part.earlier, has_too_many)
+                                               : part.earlier.empty();
+  return is_sound ? Result<>() : fail(Code::kCorrupt, "a part's number or earlier parts do not fit its slot");
+}
 
 }  // namespace
 
@@ -25,7 +47,9 @@ uint64_t memory_of(const Stats& stats) {
 }
 
 uint64_t memory_of(const RecordHeader& header) {
-  return sizeof header + memory_of(header.stats) + header.chunks.size() * sizeof(StoredChunk);
+  const size_t earlier = header.part ? header.part->earlier.size() : 0;
+  return sizeof header + earlier * (sizeof(EarlierPart) + kMaxHolders * sizeof(uint64_t)) +
+         memory_of(header.stats) + header.chunks.size() * sizeof(StoredChunk);
 }
 
 bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks) {
@@ -39,7 +63,12 @@ bool stats_fit(const Stats& stats, Dtype dtype, uint64_t cells) {
   return stats.components() == (cells == 0 ? 1 : components_of(dtype)) && stats.plausible(cells);
 }
 
+bool keeps_bound(const FieldSpec& field, const Stats& stats, double error) {
+  return stats.count == 0 || error <= codec_settings(field, scale_of(field, {stats.min, stats.max})).error;
+}
+
 Result<> check_header(const RecordHeader& header) {
+  if (header.part) return check_part_header(header);
   // A record does not say its type: the declaration does. One type of each width stands for all.
   const auto fits = [&](Dtype scalar) {
     const size_t components = std::min(header.stats.components(), kMaxComponents);
@@ -57,6 +86,9 @@ Result<> check_header(const RecordHeader& header) {
 Result<> check_declared(const Declaration& declaration, const RecordHeader& header) {
   if (auto declared = declaration.check_block(header.step, header.slot, header.box); !declared)
     return declared;
+  if (header.part.has_value() != (declaration.writers > 0))
+    return fail(Code::kInvalid, "a run takes parts if it declares writers, and blocks if it declares fields");
+  if (header.part) return {};
   const FieldSpec& field = declaration.field_at(header.slot);
   if (chunks_fit(header.box, field.dtype, header.chunks) &&
       stats_fit(header.stats, field.dtype, header.box.cells()))

@@ -30,6 +30,8 @@ struct RecordHeader {
   std::optional<PartHead> part;     // Makes it a part, whose chunks format/part.hpp describes.
   MSGPACK_DEFINE(step, slot, digest, box, label, error, stats, chunks, part)
 
+  // Of a file that holds such a header.
+  [[nodiscard]] uint16_t format_version() const { return part ? 2 : 1; }
   [[nodiscard]] uint64_t body_size() const {
     uint64_t total = 0;
     for (const StoredChunk& chunk : chunks) total += chunk.size;
@@ -51,6 +53,9 @@ uint64_t memory_of(const RecordHeader& header);
 bool chunks_fit(const Box& box, Dtype dtype, std::span<const StoredChunk> chunks);
 // True if untrusted statistics can be those of so many cells of this type.
 bool stats_fit(const Stats& stats, Dtype dtype, uint64_t cells);
+// False if values with these statistics may not be encoded with that CodecSettings::error. Under a bound that
+// depends on their range, the sender states the range, and could overstate it.
+bool keeps_bound(const FieldSpec& field, const Stats& stats, double error);
 // kCorrupt unless the box, the chunk sizes and the statistics of an untrusted header are safe to compute
 // with.
 Result<> check_header(const RecordHeader& header);

@@ -12,6 +12,7 @@ namespace tp {
 
 constexpr uint32_t kMaxWriters = 1U << 16;
 constexpr uint32_t kMaxPartsOfASeat = 1U << 14;  // In one step, with its ending.
+constexpr size_t kMaxHolders = 4;                // Of any record, as a vote or an ending names them.
 
 // Of part `n`, from 0, unless that is the ending.
 constexpr Slot part_slot(uint32_t seat, uint32_t n) { return (n + 1) * kMaxWriters + seat; }
@@ -23,8 +24,10 @@ constexpr int64_t number_in(const Digest& ending) { return static_cast<int64_t>(
 
 struct EarlierPart {
   Digest digest;
-  std::vector<uint64_t> holders;  // Their incarnations, when it was saved. A hint, and in no digest.
-  MSGPACK_DEFINE(digest, holders)
+  // The pool's word that it was staged, and on which incarnations. These two are in no digest.
+  std::vector<uint64_t> holders;
+  uint64_t seal = 0;
+  MSGPACK_DEFINE(digest, holders, seal)
 };
 
 // What a part's header has beyond a block's.

@@ -12,6 +12,10 @@ struct StripeHead {
   RunId run;
   std::vector<StripeMember> members;
   MSGPACK_DEFINE(run, members)
+
+  [[nodiscard]] uint16_t format_version() const {
+    return members.empty() ? 1 : members.front().header.format_version();
+  }
 };
 
 void xor_into(std::byte* sum, ByteSpan bytes) {

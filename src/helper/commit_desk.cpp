@@ -17,12 +17,17 @@ CommitDesk::CommitDesk(Node& node, Proposer& proposer, const Seals& seals,
   });
 }
 
-template <class Request>
-Result<RunRef> CommitDesk::screen(const Request& request, const Principal& who) {
-  const RunId& id = request.step.run;
+Result<RunRef> CommitDesk::admit(const RunId& id, const Principal& who) {
   Result<RunRef> run = node_.directory.run_for(id, who);
   if (run ? (*run)->ledger.parked() && !(*run)->closed() : run.error().code == Code::kNotFound) wake_run_(id);
   if (!run) return fail(node_.removed.refusal(id, run.error(), node_.loop.now()));
+  return run;
+}
+
+template <class Request>
+Result<RunRef> CommitDesk::screen(const Request& request, const Principal& who) {
+  Result<RunRef> run = admit(request.step.run, who);
+  if (!run) return run;
   if (request.blocks.size() > kMaxBatchBlocks)
     return fail(Code::kInvalid, "a batch has at most {} blocks", kMaxBatchBlocks);
   std::set<Slot> slots;
@@ -52,6 +57,29 @@ Task<> CommitDesk::answer(Request request, Caller caller) {
   caller.reply(reply);
 }
 
+// An earlier part counts through the ending that names it, so the ledger need not hear of it.
+Task<Decisions> CommitDesk::propose(RunRef run, const StepName& step, const std::vector<Proposal>& proposals,
+                                    Instant deadline) {
+  const auto has_register = [&run](const Proposal& one) {
+    return run->declaration.writers == 0 || is_ending(one.slot);
+  };
+  std::vector<Proposal> voted;
+  std::ranges::copy_if(proposals, std::back_inserter(voted), has_register);
+  Decisions of_ledger = co_await proposer_.propose(step, std::move(voted), deadline);
+  Decisions decisions;
+  decisions.reserve(proposals.size());
+  for (auto next = of_ledger.begin(); const Proposal& proposal : proposals) {
+    if (has_register(proposal)) {
+      decisions.push_back(std::move(*next++));
+    } else if (proposal.own) {
+      decisions.emplace_back(Decision{Decision::Kind::kChosen, Seals::binding_of_part(*proposal.own)});
+    } else {
+      decisions.emplace_back(fail(closed_error(step.run)));
+    }
+  }
+  co_return decisions;
+}
+
 Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks& request, RunRef run) {
   const StepName& step = request.step;
   std::vector<Proposal> proposals;
@@ -64,7 +92,7 @@ Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks
     for (const Incarnation holder : proposal.holders) presence_.is_there(holder);
   }
   const Decisions decisions =
-      co_await proposer_.propose(step, proposals, node_.loop.now() + kAnswerBy - kQueueSlack);
+      co_await propose(run, step, proposals, node_.loop.now() + kAnswerBy - kQueueSlack);
 
   Outcomes<PrepareBlocks> outcomes;
   size_t next = 0;
@@ -76,7 +104,7 @@ Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks
     outcome = decisions[next++].and_then([&](const Decision& decision) -> Result<Staged> {
       if (decision.kind == Decision::Kind::kPublished) return Staged();
       if (decision.binding.digest != block.key.digest)
-        return fail(conflict_at(run->declaration, step.step, block.key.slot));
+        return fail(conflict_at(run->declaration, step.step, block.key, decision.binding.digest));
       return seals_.staged(step, block.key.slot, decision.binding, holders);
     });
   }
@@ -114,7 +142,7 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
   for (const Proposal& proposal : proposals) {
     for (const Incarnation holder : proposal.holders) presence_.ask(holder);
   }
-  Decisions decisions = co_await proposer_.propose(step, proposals, deadline);
+  Decisions decisions = co_await propose(run, step, proposals, deadline);
   co_await confirm_holders(step, proposals, decisions, came, deadline);
 
   Outcomes<CommitBlocks> outcomes;
@@ -141,7 +169,7 @@ Task<CommitDesk::Outcomes<CommitBlocks>> CommitDesk::decide(const CommitBlocks& 
       if (decision) decision->binding.digest = (**published)[slot];
     }
     if (decision && decision->binding.digest != block.key.digest)
-      decision = fail(conflict_at(run->declaration, step.step, slot));
+      decision = fail(conflict_at(run->declaration, step.step, block.key, decision->binding.digest));
     outcomes.push_back(decision.map([](const Decision& chosen) { return Saved{chosen.published}; }));
     if (!decision) continue;
     node_.count("commits_saved");

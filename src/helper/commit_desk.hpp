@@ -1,6 +1,7 @@
 // Answers senders' prepares and commits. It proposes only what other helpers have sealed.
 #pragma once
 
+#include "helper/seat_desk.hpp"
 #include "hold/presence.hpp"
 #include "ledger/proposer.hpp"
 #include "protocol/seals.hpp"
@@ -18,6 +19,9 @@ class CommitDesk {
 
   template <class Request>
   Task<> answer(Request request, Caller caller);
+  Result<RunRef> admit(const RunId& id, const Principal& who);
+  Task<Decisions> propose(RunRef run, const StepName& step, const std::vector<Proposal>& proposals,
+                          Instant deadline);
   template <class Request>
   [[nodiscard]] Result<RunRef> screen(const Request& request, const Principal& who);
   Task<Outcomes<PrepareBlocks>> decide(const PrepareBlocks& request, RunRef run);
@@ -30,6 +34,7 @@ class CommitDesk {
   Proposer& proposer_;
   const Seals& seals_;
   std::function<void(const RunId&)> wake_run_;
+  SeatDesk seat_desk_{node_, proposer_, std::bind_front(&CommitDesk::admit, this)};
   Scope scope_;
 };
 

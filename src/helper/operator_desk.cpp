@@ -5,6 +5,7 @@
 #include "ledger/chain.hpp"
 #include "ledger/look_up.hpp"
 #include "publish/holder_census.hpp"
+#include "publish/recall_number.hpp"
 #include "store/results.hpp"
 
 namespace tp {
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kStepsShown = 8;
 constexpr Duration kPatience = 500ms;
 constexpr Duration kStoreTime = 2s;
+constexpr Duration kNumberTime = 500ms;
 constexpr Duration kCloseTime = 60s;
 constexpr Duration kLookAgain = 20ms;
 
@@ -30,6 +32,7 @@ std::set<HelperId> absent_members(const Directory& directory) {
 OpenStep describe_step(const Declaration& declaration, const MergedLedger& ledger, StepIndex step) {
   const std::span<const Vote> votes = votes_in_step(ledger, step);
   OpenStep open{.step = step, .saved = static_cast<uint32_t>(votes.size())};
+  if (declaration.writers > 0 && !votes.empty()) open.given_number = number_in(votes.front().digest);
   for (const Slot slot : declaration.slots_in(step)) {
     if (!std::ranges::binary_search(votes, slot, {}, &Vote::slot)) open.missing.push_back(slot);
   }
@@ -157,14 +160,29 @@ Task<Result<RunRef>> OperatorDesk::find(RunId id, Principal who) {
 Task<Result<RunStatus>> OperatorDesk::run_status(GetRunStatus request, Principal who) {
   const Result<RunRef> run = co_await find(request.run, who);
   if (!run) co_return fail(run.error());
-  if ((*run)->ledger.parked()) {
-    const auto reading = node_.in_store(Lane::kControl, describe_parked, **run);
+  Result<RunStatus> status = co_await read_ledger(*run);
+  if (!status || status->declaration.writers == 0 || status->published == 0) co_return status;
+  const Inbox<Result<int64_t>> recalled(node_.loop);
+  const auto recall = [&]() -> Task<> {
+    const Result<int64_t> number = co_await recall_number(node_, *run, status->published - 1);
+    recalled.push(number);
+  };
+  Scope recalling;
+  recalling.spawn(recall());
+  const std::optional<Result<int64_t>> number = co_await recalled.within(kNumberTime);
+  if (number && *number) status->last_number = **number;
+  co_return status;
+}
+
+Task<Result<RunStatus>> OperatorDesk::read_ledger(RunRef run) {
+  if (run->ledger.parked()) {
+    const auto reading = node_.in_store(Lane::kControl, describe_parked, *run);
     const std::optional<Result<RunStatus>> status = co_await reading.within(kStoreTime);
     co_return status.value_or(fail(Code::kUnavailable, "the store does not answer"));
   }
-  const Result<MemberStates> states = co_await read_members(*run);
+  const Result<MemberStates> states = co_await read_members(run);
   if (!states) co_return fail(states.error());
-  co_return describe_run(**run, *states);
+  co_return describe_run(*run, *states);
 }
 
 Task<Result<MemberStates>> OperatorDesk::read_members(RunRef run) {

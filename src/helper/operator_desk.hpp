@@ -24,6 +24,7 @@ class OperatorDesk {
   // With `modified` 0 if it is not in etcd.
   Task<Result<RunRef>> find(RunId id, Principal who);
   Task<Result<RunStatus>> run_status(GetRunStatus request, Principal who);
+  Task<Result<RunStatus>> read_ledger(RunRef run);
   Task<Result<MemberStates>> read_members(RunRef run);
   Task<Result<NoReply>> close(CloseRun request, Principal who);
   Task<Result<NoReply>> forget(ForgetHelper request, Principal who);

@@ -12,6 +12,11 @@ constexpr int kMostRounds = 64;
 constexpr int kStepsLookedAhead = 1024;
 constexpr const char* kHandedOver = "the run's ledger is being handed over";
 
+std::optional<int64_t> number_voted_in(const Acceptor& ledger, StepIndex step) {
+  if (ledger.votes_in(step) == 0) return std::nullopt;
+  return number_in(ledger.votes(VotePage{step, 0, 1}).front().digest);
+}
+
 RunProgress read_member(const Declaration& declaration, const Member& member, const Survey& survey) {
   const Acceptor& ledger = member.acceptor();
   const auto is_full = [&](StepIndex step) {
@@ -28,6 +33,10 @@ RunProgress read_member(const Declaration& declaration, const Member& member, co
   StepIndex step = next_due(declaration, std::max(survey.from, ledger.published()));
   while (is_full(step)) step = next_due(declaration, step + 1);
   progress.incomplete = step;
+  if (declaration.writers > 0) {
+    progress.incomplete_number = number_voted_in(ledger, step);
+    progress.problem_number = number_voted_in(ledger, ledger.published());
+  }
   for (const Slot slot : ledger.lacking(step, declaration.slots_in(step))) progress.lacking.insert(slot);
   for (int looks = 0; looks < kStepsLookedAhead && progress.has_open_steps && !progress.overtaken; ++looks) {
     step = next_due(declaration, step + 1);
@@ -45,6 +54,7 @@ RunProgress merge(const std::vector<RunProgress>& answers) {
   merged.published = newest.published;
   merged.problem = newest.problem;
   merged.problem_is_permanent = newest.problem_is_permanent;
+  merged.problem_number = newest.problem_number;
   merged.has_open_steps = false;
   for (const RunProgress& answer : answers) {
     merged.has_open_steps |= answer.has_open_steps && answer.published == merged.published;
@@ -53,6 +63,7 @@ RunProgress merge(const std::vector<RunProgress>& answers) {
       merged.remark = answer.remark;
     if (answer.incomplete != merged.incomplete) continue;
     merged.lacking.keep_only(answer.lacking);
+    if (!merged.incomplete_number) merged.incomplete_number = answer.incomplete_number;
     if (!merged.overtaken) merged.overtaken = answer.overtaken;
   }
   // A handover may miss an end that only one member has.

@@ -60,7 +60,9 @@ Result<> drop_filler(Store& store, const StepName& step) {
 
 // No step needs more than its raw bytes from both of their holders.
 uint64_t ballast_for(const Declaration& declaration, double bytes_ahead) {
-  const double largest_step = declaration.step_bytes() + kOverheadOfABlock * declaration.slot_count();
+  const double largest_step = declaration.writers > 0
+                                  ? kMostBallastBytes
+                                  : declaration.step_bytes() + kOverheadOfABlock * declaration.slot_count();
   return static_cast<uint64_t>(
       std::min({kBallastRatio * bytes_ahead, kCopies * largest_step, kMostBallastBytes}));
 }

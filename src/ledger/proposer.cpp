@@ -182,7 +182,8 @@ Task<> Proposer::poll(Batch& batch, const Epoch& config, Request request, const 
     batch.settle_all(Decision{Kind::kPublished});
   } else if (tally.is_past_the_end) {
     // A rank whose staging is refused for good asks the manifest, which such a step lacks.
-    const bool is_final = tally.ended >= config.quorum() && batch.open.begin()->second.proposal.is_committed;
+    const Proposal& any = batch.open.begin()->second.proposal;
+    const bool is_final = tally.ended >= config.quorum() && (any.is_committed || !any.own);
     batch.settle_all(fail(is_final ? Code::kClosed : Code::kUnavailable,
                           "a writer has declared the run finished with an earlier step"));
   } else if (tally.too_far > 0) {

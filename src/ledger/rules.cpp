@@ -26,6 +26,7 @@ void drop_votes_past_the_end(MergedLedger& ledger) {
 uint64_t open_step_limit(const Declaration& declaration) {
   constexpr uint64_t kMostRegisters = uint64_t{1} << 19;
   constexpr uint64_t kMostOutputs = 100'000;
+  if (declaration.writers > 0) return std::min(kMostRegisters / declaration.writers, kMostOutputs);
   const auto fits = [&](uint64_t steps) {
     uint64_t blocks = 0;
     for (const FieldSpec& field : declaration.fields)

@@ -78,7 +78,16 @@ struct OpenStep {
   std::vector<Slot> missing;
   std::string problem;  // Why a complete step does not publish: overlapping boxes, a hole, a lost block.
   std::vector<Slot> at_fault;
-  MSGPACK_DEFINE(step, saved, missing, problem, at_fault)
+  std::optional<int64_t> given_number;  // By a writer of whole steps that has ended it.
+  MSGPACK_DEFINE(step, saved, missing, problem, at_fault, given_number)
+
+  [[nodiscard]] std::optional<int64_t> number(const Declaration& run) const {
+    return run.writers > 0 ? given_number : run.step_number(step);
+  }
+  // "step 50", for messages.
+  [[nodiscard]] std::string name(const Declaration& run) const {
+    return number(run) ? fmt::format("step {}", *number(run)) : "the next step";
+  }
 };
 
 struct RunStatus {
@@ -90,9 +99,10 @@ struct RunStatus {
   std::optional<uint64_t> complete_steps;
   bool settling = false;  // Its last members still try to publish those.
   bool closed = false;
-  std::optional<uint64_t> sequence;  // About the time of its declaration, in Unix ms.
+  std::optional<uint64_t> sequence;    // About the time of its declaration, in Unix ms.
+  std::optional<int64_t> last_number;  // Of the last published whole step, if that could be read in time.
   MSGPACK_DEFINE(declaration, published, open_step_count, open_steps, complete_steps, settling, closed,
-                 sequence)
+                 sequence, last_number)
 };
 
 // Answers within 3 s. kNotFound if the run is deleted, or never was.

@@ -10,7 +10,7 @@ namespace tp {
 
 // The first step from `from` on in which a field is due, or kMaxSteps.
 inline StepIndex next_due(const Declaration& declaration, StepIndex from) {
-  StepIndex next = kMaxSteps;
+  StepIndex next = declaration.writers > 0 ? std::min(from, kMaxSteps) : kMaxSteps;
   for (const FieldSpec& field : declaration.fields) {
     if (field.is_static && from > 0) continue;
     next = std::min(next, (from + field.every - 1) / field.every * field.every);
@@ -74,8 +74,11 @@ struct RunProgress {
   Roll roll;
   std::optional<StepIndex> last;  // The run ends with this step. A quorum has synced that.
   StepIndex end = 0;              // Past the last step that is published or has a block.
+  // In a run of whole steps: the numbers of steps `incomplete` and `published`, if a writer has ended them.
+  std::optional<int64_t> incomplete_number;
+  std::optional<int64_t> problem_number;
   MSGPACK_DEFINE(state, published, problem, problem_is_permanent, remark, incomplete, lacking, overtaken,
-                 has_open_steps, refused_from, roll, last, end)
+                 has_open_steps, refused_from, roll, last, end, incomplete_number, problem_number)
 
   // True if a step lacks a block although the run has come that far, or is to.
   [[nodiscard]] bool has_gap() const {

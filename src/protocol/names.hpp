@@ -1,8 +1,7 @@
 // The identifiers that ranks and helpers share.
 #pragma once
 
-#include "base/digest.hpp"
-#include "format/declaration.hpp"
+#include "format/seats.hpp"
 
 namespace tp {
 
@@ -36,12 +35,25 @@ struct RecordKey {
 
 // "block 3 of field 'rho' in step 50", for messages.
 inline std::string describe_block(const Declaration& declaration, StepIndex step, Slot slot) {
+  if (declaration.writers > 0) return fmt::format("a part from writer {}", seat_of(slot));
   const FieldBlock place = declaration.block_at(slot);
   return fmt::format("block {} of field '{}' in step {}", place.block, declaration.fields[place.field].name,
                      declaration.step_number(step));
 }
 
-inline Error conflict_at(const Declaration& declaration, StepIndex step, Slot slot) {
+// `saved`: what the register holds, if that is known.
+inline Error conflict_at(const Declaration& declaration, StepIndex step, const RecordKey& offered,
+                         std::optional<Digest> saved) {
+  const Slot slot = offered.slot;
+  if (const int64_t number = number_in(offered.digest); declaration.writers > 0) {
+    const std::string what = !saved
+                                 ? fmt::format("step {} with other contents, or another in its place", number)
+                             : number_in(*saved) == number
+                                 ? fmt::format("step {} with other contents", number)
+                                 : fmt::format("step {} in the place of step {}", number_in(*saved), number);
+    return {Code::kConflict,
+            fmt::format("writer {} of {} has already ended {}", slot, to_string(declaration.id), what)};
+  }
   return {Code::kConflict, fmt::format("{} of {} is already saved with other values or another box",
                                        describe_block(declaration, step, slot), to_string(declaration.id))};
 }
@@ -70,6 +82,11 @@ struct Binding {
 // Who held a block's record when it was staged, the one that will pack it first. Only a hint.
 using Holders = std::vector<Incarnation>;
 constexpr size_t kCopies = 2;
-constexpr size_t kMaxHolders = 4;
+
+inline Holders holders_in(const EarlierPart& part) {
+  Holders holders;
+  for (const uint64_t holder : part.holders) holders.push_back(Incarnation{holder});
+  return holders;
+}
 
 }  // namespace tp

@@ -48,4 +48,15 @@ bool Seals::is_genuine(const StepName& step, const RecordKey& key, const Staged&
          staged.seal == seal(PrepareBlocks::kType, step, key.slot, *staged.binding, staged.holders);
 }
 
+Result<> Seals::check_earlier_parts(const Record& record) const {
+  const RecordHeader& header = record.header;
+  for (uint32_t n = 0; header.part && n < header.part->earlier.size(); ++n) {
+    const EarlierPart& part = header.part->earlier[n];
+    const Staged shown{binding_of_part(part.digest), holders_in(part), part.seal};
+    if (!is_genuine({record.run, header.step}, {part_slot(header.slot, n), part.digest}, shown))
+      return fail(Code::kInvalid, "writer {} ends a step whose part {} is not staged", header.slot, n);
+  }
+  return {};
+}
+
 }  // namespace tp

@@ -25,6 +25,11 @@ class Seals {
   // Requires a binding.
   [[nodiscard]] bool is_genuine(const StepName& step, const RecordKey& key, const Staged& staged) const;
 
+  // A part that is no ending has no register, and so no ballot.
+  static Binding binding_of_part(const Digest& digest) { return {.digest = digest}; }
+  // kInvalid if the record is an ending that names a part which was never staged.
+  [[nodiscard]] Result<> check_earlier_parts(const Record& record) const;
+
  private:
   template <class... Fields>
   [[nodiscard]] uint64_t seal(uint16_t type, const Fields&... fields) const;

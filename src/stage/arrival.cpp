@@ -1,5 +1,6 @@
 #include "stage/arrival.hpp"
 
+#include "format/part.hpp"
 #include "protocol/tuning.hpp"
 
 namespace tp {
@@ -7,19 +8,15 @@ namespace {
 
 constexpr uint64_t kMaxPieceBytes = kMaxBlockBytes + kPieceBytes;  // With room for a record's header.
 
-// Under a range-relative bound the sender states the range, and could overstate it.
 Result<> check_bound(const Declaration& run, const RecordHeader& header) {
-  const Stats& stats = header.stats;
-  const FieldSpec& field = run.field_at(header.slot);
-  if (stats.count == 0 ||
-      header.error <= codec_settings(field, scale_of(field, {stats.min, stats.max})).error)
-    return {};
+  if (header.part || keeps_bound(run.field_at(header.slot), header.stats, header.error)) return {};
   return fail(Code::kInvalid, "{} was compressed with a wider error than its field allows",
               describe_block(run, header.step, header.slot));
 }
 
 Result<> check_chunks(const Declaration& run, const Record& record) {
   const RecordHeader& header = record.header;
+  if (header.part) return check_part(record);
   const Dtype dtype = run.field_at(header.slot).dtype;
   const Buffer body = join(record.body);
   auto stored = header.chunks.begin();
@@ -45,6 +42,7 @@ Result<Arrival> Arrival::begin(std::shared_ptr<const Declaration> run, OfferPiec
     return fail(Code::kInvalid, "a piece has at most {} blocks", kMaxBatchBlocks);
   if (!offer.stripe.empty() && offer.records.size() != offer.stripe.size() + 1)
     return fail(Code::kInvalid, "a stripe has an envelope for each receipt, and then its parity");
+  if (!offer.raw.empty() && run->writers > 0) return fail(Code::kInvalid, "a part is never sent raw");
   uint64_t size = 0;
   for (const uint64_t record : offer.records) size += std::min(record, kMaxPieceBytes + 1);
   for (const RawBlock& block : offer.raw) {
@@ -64,6 +62,13 @@ void Arrival::add(Buffer bytes) {
   while (records_.size() < offer_.raw.size() && finish_raw_block()) builder_.reset();
   while (records_.size() < offer_.records.size() && finish_record()) {
   }
+}
+
+double Arrival::step_bytes(const Declaration& run) const {
+  const double of_a_writer =
+      static_cast<double>(size_) /
+      static_cast<double>(std::max<size_t>(offer_.records.size() - offer_.stripe.size(), 1));
+  return run.step_bytes() + of_a_writer * run.writers + 1.0 * kMessageBytes * run.slot_count();
 }
 
 bool Arrival::finish_raw_block() {

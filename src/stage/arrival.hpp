@@ -21,6 +21,8 @@ class Arrival {
   [[nodiscard]] uint64_t size() const { return size_; }
   [[nodiscard]] uint64_t received() const { return received_; }
   [[nodiscard]] bool is_complete() const { return received_ == size_; }
+  // What a step of the run costs the helpers. A run of whole steps is judged by this piece.
+  [[nodiscard]] double step_bytes(const Declaration& run) const;
   // For each block, once it is complete. An error that is not permanent means damage on the way.
   std::vector<Result<Record>> take_records() { return std::move(records_); }
   // Instead, if the offer is of a stripe. Its receipts are not checked.

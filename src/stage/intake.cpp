@@ -64,8 +64,7 @@ void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffe
                           .is_raw = !offer.raw.empty(),
                           .goes_first = !*run};
   if (const RunRef known = node_.directory.run(offer.step.run))
-    request.step_bytes =
-        known->declaration.step_bytes() + 1.0 * kMessageBytes * known->declaration.slot_count();
+    request.step_bytes = arrival->step_bytes(known->declaration);
   pieces_.emplace(id, Incoming{std::move(*arrival), caller, *run,
                                is_whole ? std::optional(payload) : std::nullopt, request.since, now});
   first_piece_.ring();
@@ -126,6 +125,7 @@ void Intake::hold(uint64_t id, Incoming& piece) {
   const OfferPiece& offer = piece.arrival.offer();
   std::vector<Record> records;
   for (Result<Record>& record : piece.arrival.take_records()) {
+    if (record) record = seals_.check_earlier_parts(*record).map([&] { return std::move(*record); });
     piece.blocks.push_back(record.map([](const Record& sound) {
       return RecordKey{sound.header.slot, sound.header.digest};
     }));
@@ -133,8 +133,10 @@ void Intake::hold(uint64_t id, Incoming& piece) {
     if (!record) continue;
     const RecordHeader& header = records.emplace_back(std::move(*record)).header;
     if (!offer.counts || !piece.run) continue;
-    node_.traffic.staged(offer.step.run, header.step, piece.run->raw_bytes(header.slot, header.box),
-                         header.body_size(), piece.first_tried, *piece.granted - piece.first_tried);
+    const uint64_t raw_bytes =
+        header.part ? header.part->raw_bytes : piece.run->raw_bytes(header.slot, header.box);
+    node_.traffic.staged(offer.step.run, header.step, raw_bytes, header.body_size(), piece.first_tried,
+                         *piece.granted - piece.first_tried);
   }
   if (records.empty() || offer.raw.empty()) {
     piece.copied.emplace(records.size(), Receipts());

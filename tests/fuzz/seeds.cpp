@@ -4,6 +4,7 @@
 
 #include "format/envelope.hpp"
 #include "format/ledger_snapshot.hpp"
+#include "format/sample_part.hpp"
 #include "format/samples.hpp"
 #include "migrate/old_formats.hpp"
 #include "protocol/send.hpp"
@@ -42,6 +43,10 @@ int main(int count, char** arguments) {
     const std::vector journals(2, std::vector{part});
     write("old_ledger", serialize(std::tuple(journals, entry, snapshot, std::vector{entry.ledger}, 1, 0)));
   }
+  const Record sample = SamplePart().build().value();
+  std::vector<std::string_view> chunks(sample.body.size());
+  std::ranges::transform(sample.body, chunks.begin(), &Buffer::text);
+  write("part", serialize(std::pair(sample.header.part->raw_bytes, chunks)));
   write("envelope", encode_manifest(sample_manifest()).text());
   write("manifest", serialize(sample_manifest()));
   write("pack", contents(encode_pack(sample_records()).front()));

@@ -67,7 +67,8 @@ export function showRuns(shown, total, chosen, choose) {
 function openStep(step) {
   const cells = [...step.map].map((cell) => element("i", ["", "warning", "bad"][cell]));
   const box = element("div", "open-step", element("b", "", `Step ${step.step}`),
-    ` is not published: ${step.saved} of ${step.blocks} blocks are saved`, element("div", "blocks", ...cells));
+    ` is not published: ${step.saved} of ${step.blocks} ${step.of_writers ? "writers have ended it" : "blocks are saved"}`,
+    element("div", "blocks", ...cells));
   if (step.missing) box.append(element("p", "", `Missing: ${step.missing}`));
   if (step.problem) box.append(element("p", "bad", step.problem));
   if (step.at_fault) box.append(element("p", "", `At fault: ${step.at_fault}`));
