@@ -52,6 +52,7 @@ VoteReply Acceptor::accept(StepIndex step, std::span<const Vote> votes) {
       note_outbid(reply, vote.slot, held.promised);
     } else if (decided) {
       held.vote->holders = vote.holders;
+      if (is_watched_) changed_.emplace(step, vote.slot);
     } else if (!repeated) {
       held.promised = vote.ballot;
       record(vote);
@@ -69,7 +70,8 @@ void Acceptor::record(const Vote& vote) {
     step.voted[vote.slot / kGroupSlots].set(vote.slot % kGroupSlots);
     if (step.votes++ == 0) ++open_steps_;
   }
-  if (!held || held->ballot < vote.ballot) held = vote;
+  if (!held || held->ballot <= vote.ballot) held = vote;  // One that is installed again has new holders.
+  if (is_watched_) changed_.emplace(vote.step, vote.slot);
 }
 
 void Acceptor::mark_synced(const Vote& vote) {
@@ -96,6 +98,7 @@ bool Acceptor::advance(StepIndex published) {
 }
 
 void Acceptor::drop_steps(StepIndex from, StepIndex before) {
+  changed_.erase(changed_.lower_bound({from, 0}), changed_.lower_bound({before, 0}));
   for (auto step = steps_.lower_bound(from); step != steps_.end() && step->first < before;
        step = steps_.erase(step)) {
     vote_count_ -= step->second.votes;
@@ -173,7 +176,16 @@ std::vector<Vote> Acceptor::votes(uint64_t most_steps) const {
   return found;
 }
 
+std::vector<Vote> Acceptor::changes(const VotePage& page) const {
+  std::vector<Vote> found;
+  for (auto block = changed_.lower_bound({page.step, page.slot});
+       block != changed_.end() && found.size() < page.most; ++block)
+    found.push_back(*vote_at(block->first, block->second));
+  return found;
+}
+
 std::vector<Vote> Acceptor::votes(const VotePage& page) const {
+  if (page.only_changes && is_watched_) return changes(page);
   std::vector<Vote> found;
   for (auto step = steps_.lower_bound(page.step); step != steps_.end(); ++step) {
     const std::map<Slot, Register>& registers = step->second.registers;

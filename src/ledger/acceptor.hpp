@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <map>
+#include <set>
 
 #include "ledger/messages.hpp"
 
@@ -24,6 +25,8 @@ class Acceptor {
   // Call it only when a quorum has taken that proposal, so that no vote past it can have been chosen.
   void end_with(StepIndex last);
   void seal() { sealed_ = true; }
+  // From the first call on, it notes which votes change, for VotePage::only_changes.
+  void watch() { is_watched_ = true; }
   // Drops the registers of the steps before `published`. False if that is no news.
   bool advance(StepIndex published);
 
@@ -59,10 +62,13 @@ class Acceptor {
 
   [[nodiscard]] VoteReply screen(StepIndex step) const;
   void record(const Vote& vote);
+  [[nodiscard]] std::vector<Vote> changes(const VotePage& page) const;
   void drop_steps(StepIndex from, StepIndex before);
 
   uint64_t window_;
   bool sealed_ = false;
+  bool is_watched_ = false;
+  std::set<std::pair<StepIndex, Slot>> changed_;  // Each has a vote.
   StepIndex published_ = 0;
   std::optional<StepIndex> last_;
   std::map<StepIndex, Step> steps_;

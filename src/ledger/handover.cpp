@@ -11,6 +11,8 @@ namespace tp {
 namespace {
 
 constexpr int kMostBallots = 6;
+constexpr int kMostEarlyCopies =
+    3;  // Each that fails leaves its pages with its targets, until an epoch is decided.
 constexpr Duration kBallotPause = 4ms;  // Doubled each time that a rival comes between.
 
 }  // namespace
@@ -54,12 +56,18 @@ Task<Result<>> Handover::attempt() {
       offer && ((closes() && !offer->closed()) ||
                 !(aims_for_store() ? offer->parked() : targets_.are_members_of(*offer))))
     turn_.offered.reset();
+  if (!aims_for_store() && !from_.parked() && !turn_.offered) {
+    const Result<> copied = co_await copy_chosen_votes();
+    if (!copied) co_return copied;
+  }
 
   for (int ballots = 0; ballots < kMostBallots; ++ballots) {
     if (ballots > 1) co_await sleep(node_.loop, jittered(node_.loop, kBallotPause * (1 << ballots)));
     if (turn_.offered) node_.count("handover_offered_again");
     const size_t page_votes = turn_.offered ? 0 : terms_.targets.page_votes;
-    const Sealed sealed = co_await seal_members(node_, run_, turn_.round, page_votes);
+    const std::set<size_t> copied = early_ ? early_->sources() : std::set<size_t>();
+    Sealed sealed = co_await seal_members(node_, run_, turn_.round, page_votes, copied);
+    if (early_) early_->complete(sealed.states);
     turn_.round = sealed.next_round();
     if (sealed.later) {
       members_.learn(id_, *sealed.later);
@@ -92,6 +100,27 @@ Task<Result<>> Handover::find_targets() {
   if (found && may_stay && !targets_.are_better())
     co_return fail(Code::kUnavailable, "no better members are to be had");
   co_return found;
+}
+
+Epoch Handover::successor(EpochKind kind, bool quorum_is_lost) const {
+  Epoch next = successor_of(from_, kind, quorum_is_lost);
+  next.pool = node_.pool;
+  next.folder = layout::folder_hash(id_);
+  return next;
+}
+
+Task<Result<>> Handover::copy_chosen_votes() {
+  const std::shared_ptr<Member> own = members_.find(id_, from_.id);
+  const bool is_small = own && own->acceptor().vote_count() < terms_.targets.page_votes;
+  if (is_small || turn_.failed_copies == kMostEarlyCopies) co_return Result<>();
+  const Epoch next = successor(closes() ? EpochKind::kClosing : EpochKind::kOpen, false);
+  Result<std::optional<EarlyCopy>> copy = co_await copy_early(node_, run_, targets_, next);
+  if (!copy) {
+    ++turn_.failed_copies;
+    co_return fail(copy.error());
+  }
+  early_ = std::move(*copy);
+  co_return Result<>();
 }
 
 // Succeeds if the answers show all that the epoch has chosen, or if it has turned out not to be the last.
@@ -138,23 +167,27 @@ Task<Result<MergedLedger>> Handover::read_ledger(const Sealed& sealed) {
 Task<Result<Epoch>> Handover::make_offer(const Sealed& sealed) {
   Result<MergedLedger> ledger = co_await read_ledger(sealed);
   if (!ledger) co_return fail(ledger.error());
-  const auto successor = [&](EpochKind kind) {
-    Epoch next = successor_of(from_, kind, lost_a_quorum(from_, sealed.answered()));
-    next.pool = node_.pool;
-    next.folder = layout::folder_hash(id_);
-    return next;
-  };
+  const bool quorum_is_lost = lost_a_quorum(from_, sealed.answered());
   if (aims_for_store()) {
     const Result<bool> is_settled = co_await settle(*ledger);
     if (!is_settled) co_return fail(is_settled.error());
-    Epoch next = successor(closes() ? EpochKind::kClosed : EpochKind::kParked);
+    Epoch next = successor(closes() ? EpochKind::kClosed : EpochKind::kParked, quorum_is_lost);
     if (*is_settled) co_return co_await put_away(std::move(next), std::move(*ledger));
     node_.count("parking_found_work");
     const Result<> found = co_await targets_.find();
     if (!found) co_return fail(found.error());
   }
-  Epoch next = successor(closes() ? EpochKind::kClosing : EpochKind::kOpen);
-  co_return co_await targets_.install(std::move(next), std::move(*ledger));
+  Epoch next = successor(closes() ? EpochKind::kClosing : EpochKind::kOpen, quorum_is_lost);
+  co_return co_await install(std::move(next), std::move(*ledger));
+}
+
+Task<Result<Epoch>> Handover::install(Epoch next, MergedLedger ledger) {
+  if (early_ && early_->epoch.number == next.number && early_->epoch.kind == next.kind) {
+    const bool is_whole = co_await targets_.add(early_->epoch, early_->rest_of(ledger));
+    if (is_whole) co_return early_->epoch;
+  }
+  if (early_) ledger = early_->whole_of(std::move(ledger));
+  co_return co_await targets_.install(std::move(next), std::move(ledger));
 }
 
 // True if the store has all there is: the records of these votes, and a manifest for each step that can have

@@ -2,6 +2,7 @@
 // and attempts may race or be abandoned at any point. The epoch's judge picks the one that counts.
 #pragma once
 
+#include "ledger/early_copy.hpp"
 #include "ledger/judges.hpp"
 #include "ledger/members.hpp"
 #include "ledger/targets.hpp"
@@ -20,6 +21,7 @@ enum class Aim : uint8_t {
 struct Turn {
   uint64_t from = 0;  // The epoch's number.
   uint64_t round = 1;
+  int failed_copies = 0;         // Before the seal.
   std::optional<Epoch> offered;  // Installed in full, or with a durable snapshot.
   // Those whose answers came before a reading of the store that showed no later epoch.
   std::vector<std::pair<Incarnation, Standing>> proved_for;
@@ -49,6 +51,9 @@ class Handover {
   [[nodiscard]] bool closes() const;
   [[nodiscard]] bool is_overtaken() const;
   Task<Result<>> find_targets();
+  [[nodiscard]] Epoch successor(EpochKind kind, bool quorum_is_lost) const;
+  Task<Result<>> copy_chosen_votes();
+  Task<Result<Epoch>> install(Epoch next, MergedLedger ledger);
   Task<Result<>> prove_head(const Sealed& sealed);
   Task<Result<Epoch>> make_offer(const Sealed& sealed);
   Task<Result<MergedLedger>> read_ledger(const Sealed& sealed);
@@ -65,6 +70,7 @@ class Handover {
   Flush flush_;
   Turn& turn_;
   Targets targets_;
+  std::optional<EarlyCopy> early_;
   bool is_in_doubt_ = false;
 };
 

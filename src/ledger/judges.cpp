@@ -55,12 +55,14 @@ uint64_t Sealed::next_round() const {
   return round + 1;
 }
 
-Task<Sealed> seal_members(Node& node, RunRef run, uint64_t round, size_t page_votes) {
+Task<Sealed> seal_members(Node& node, RunRef run, uint64_t round, size_t page_votes,
+                          std::set<size_t> copied) {
   const Epoch& epoch = run->ledger;
   Sealed sealed{{round, node.self.incarnation, node.loop.random()}, MemberStates(epoch.members.size())};
   const Inbox<Answer<LedgerState>> answers(node.loop);
   const auto read = [&](size_t index, Address address) -> Task<> {
     Seal request{epoch.members[index].id, run->declaration.id, epoch, sealed.ballot, {.most = page_votes}};
+    request.page.only_changes = copied.contains(index);
     if (page_votes == 0) request.page.step = kMaxSteps;
     Result<LedgerState> state = co_await read_sealed(node, std::move(address), std::move(request));
     answers.push({index, std::move(state)});

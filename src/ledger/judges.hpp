@@ -19,8 +19,9 @@ struct Sealed {
 };
 
 // Seals the members, and with `page_votes` reads their votes, so many at a time. It ends once the answers
-// suffice, or no more can come. An epoch without members needs none.
-Task<Sealed> seal_members(Node& node, RunRef run, uint64_t round, size_t page_votes);
+// suffice, or no more can come. An epoch without members needs none. Those at the positions `copied` are
+// asked only for their changes.
+Task<Sealed> seal_members(Node& node, RunRef run, uint64_t round, size_t page_votes, std::set<size_t> copied);
 
 // True if members that suffice have synced `next` under the seal's ballot, which must have been promised.
 Task<bool> nominate(Node& node, RunRef run, const Sealed& sealed, Epoch next);

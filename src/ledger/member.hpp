@@ -28,6 +28,7 @@ class Member : public std::enable_shared_from_this<Member> {
   void accept(const Accept& request, std::function<void(Result<VoteReply>)> done);
   // Call it only when the manifests of the first `published` steps are durable.
   void advance(StepIndex published);
+  void watch() { acceptor_.watch(); }
   bool propose_end(StepIndex last) { return acceptor_.propose_end(last); }
   // Call it only when a quorum has taken that proposal. `done` runs once the end is synced.
   void end_with(StepIndex last, Done done);

@@ -56,8 +56,15 @@ void Members::on_read(const ReadLedger& request, const Caller& caller) {
   if (!member && (!recovered_ || request.to.member != node_.self.id))
     return caller.refuse(
         {Code::kUnavailable, fmt::format("helper {} is not serving here", request.to.member)});
+  if (request.to_copy && (!member || member->acceptor().sealed()))
+    return caller.refuse({Code::kUnavailable, "the member does not vote"});
   LedgerState state;
   if (member) state = request.only ? member->state(*request.only) : member->state(request.most_steps);
+  if (request.to_copy) {
+    member->watch();
+    state.votes = member->acceptor().votes(*request.to_copy);
+    note_copying(member->run(), state.votes.size());
+  }
   state.newest = news_for(request.to);
   caller.reply(state);
 }
@@ -78,7 +85,9 @@ void Members::on_seal(const Seal& request, const Caller& caller) {
   for (const Identity& fellow : request.epoch.members) {
     if (is_living(node_.directory, fellow)) state.living.insert(fellow.incarnation);
   }
-  state.votes = member->acceptor().votes(request.page);
+  VotePage page = request.page;
+  page.only_changes &= member->standing() == Standing::kIntact;
+  state.votes = member->acceptor().votes(page);
   if (request.page.step == 0 && request.page.slot == 0) state.visits = member->roster.roster().visits();
   note_copying(member->run(), state.votes.size());
   caller.reply(state);

@@ -105,7 +105,8 @@ struct VotePage {
   StepIndex step = 0;
   Slot slot = 0;
   uint64_t most = 0;
-  MSGPACK_DEFINE(step, slot, most)
+  bool only_changes = false;  // An intact member leaves out those that are as ReadLedger::to_copy gave them.
+  MSGPACK_DEFINE(step, slot, most, only_changes)
 };
 
 struct SomeBlocks {
@@ -120,7 +121,9 @@ struct ReadLedger {
   MemberRef to;
   uint64_t most_steps = UINT64_MAX;  // The oldest that have votes.
   std::optional<SomeBlocks> only;    // Their votes will do instead.
-  MSGPACK_DEFINE(to, most_steps, only)
+  std::optional<VotePage>
+      to_copy;  // For a handover. Only a member that votes answers, and it then notes its changes.
+  MSGPACK_DEFINE(to, most_steps, only, to_copy)
 };
 
 // Ends a member's voting, and is the prepare of the Paxos for its successor. It answers with a page

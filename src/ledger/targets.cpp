@@ -82,15 +82,23 @@ bool Targets::are_members_of(const Epoch& epoch) const {
                                      &Identity::incarnation);
 }
 
+Epoch Targets::with_members(Epoch next) const {
+  next.id = ConfigId{node_.loop.random()};
+  next.members = found_;
+  return next;
+}
+
+Duration Targets::patience_for(size_t votes) const {
+  return 2 * terms_.patience + kPatiencePerVote * static_cast<int64_t>(votes * kPagesAtOnce);
+}
+
+Task<bool> Targets::add(Epoch epoch, MergedLedger part) { co_return co_await install_pages(part, epoch); }
+
 Task<Result<Epoch>> Targets::install(Epoch next, MergedLedger ledger) {
-  for (Vote& vote : ledger.votes) vote.ballot = kDecided;
   for (int round = 0; round < kMostTargetRounds && found_.size() >= next.quorum(); ++round) {
-    next.id = ConfigId{node_.loop.random()};
-    next.members = found_;
+    next = with_members(std::move(next));
     const bool installed = co_await install_pages(ledger, next);
     if (installed) co_return next;
-    found_ = choose();
-    if (found_.size() < next.members.size()) break;  // Only find() settles for a vacancy.
   }
   co_return fail(Code::kUnavailable, "too few helpers took the ledger");
 }
@@ -112,12 +120,13 @@ Task<bool> Targets::install_pages(const MergedLedger& ledger, const Epoch& epoch
       install.run = *run_;
     }
     install.ledger.votes.assign(page.begin(), page.end());
-    const Duration patience =
-        2 * terms_.patience + kPatiencePerVote * std::ssize(page) * int64_t{kPagesAtOnce};
-    const bool all_took_it = co_await ask_all(epoch.members, std::move(install), patience);
+    for (Vote& vote : install.ledger.votes) vote.ballot = kDecided;
+    const bool all_took_it = co_await ask_all(epoch.members, std::move(install), patience_for(page.size()));
     taken = taken && all_took_it;
   };
   co_await side_by_side(node_.loop, ledger.votes.size() / terms_.page_votes + 1, kPagesAtOnce, install_page);
+  if (!taken) found_ = choose();
+  if (found_.size() < epoch.members.size()) found_.clear();  // Only find() settles for a vacancy.
   co_return taken;
 }
 

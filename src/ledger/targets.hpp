@@ -26,6 +26,12 @@ class Targets {
   [[nodiscard]] bool are_members_of(const Epoch& epoch) const;
   // Gives `next` an id and members, each of which has synced all of `ledger`. Those that fail are replaced.
   Task<Result<Epoch>> install(Epoch next, MergedLedger ledger);
+  // The same in steps. add() is false unless each member has synced `part`, and that epoch is then of no use.
+  [[nodiscard]] Epoch with_members(Epoch next) const;
+  Task<bool> add(Epoch epoch, MergedLedger part);
+
+  [[nodiscard]] size_t page_votes() const { return terms_.page_votes; }
+  [[nodiscard]] Duration patience_for(size_t votes) const;
 
  private:
   [[nodiscard]] std::vector<Identity> choose() const;

@@ -30,10 +30,6 @@ os._exit(0)
 """
 
 
-class HeldUp(Exception):
-    pass
-
-
 def longest_wait_in_a_drain(site, votes, rate=None, saving_s=120):
     command = [*site.network.on(0), "timeout", str(saving_s + 60), sys.executable, "-c", RANK, site.file,
                str(votes), str(saving_s)]
@@ -52,7 +48,5 @@ def test_a_drainer_with_a_slow_link_does_not_hold_the_run_up(make_drill):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=HeldUp, reason="a ledger is sealed while all its votes are copied")
 def test_the_largest_ledger_is_handed_over_within_two_seconds(make_drill):
-    if (longest := longest_wait_in_a_drain(make_drill(5).site, 500_000, saving_s=400)) >= 2:
-        raise HeldUp(f"{longest:.1f} s")
+    assert longest_wait_in_a_drain(make_drill(5).site, 500_000, saving_s=400) < 2

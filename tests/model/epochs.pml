@@ -42,6 +42,10 @@
 #define UNHEARD_KEEP_ACCEPTS 35
 #define CLOSING_IS_INHERITED 36
 #define CLOSED_IS_THE_LAST 37
+#define COPY_ONLY_CHOSEN 38
+#define SEAL_TELLS_CHANGES 39
+#define UNPROVED_ARE_KEPT 40
+#define LOSER_STAYS_OUT 41
 
 /* Bounds. Each proposer has one ballot and a digest of its own, and each driver has one turn. */
 #ifndef NAMES /* In an epoch: 3 or 5. */
@@ -76,6 +80,9 @@
 #endif
 #ifndef CLOSES /* 1: any driver may have been asked to close the run. */
 #define CLOSES 0
+#endif
+#ifndef EARLY /* 1: a driver may copy the vote before it seals. */
+#define EARLY 0
 #endif
 #ifndef STORE /* 0: it is down for good, and the search looks for a handover all the same. */
 #define STORE 1
@@ -180,7 +187,7 @@ inline blank(e, h, becomes) {
 
 inline stop() {
   old = 0; e = 0; h = 0; heard = 0; intact = 0; wiped = 0; lost = 0; doubted = 0; latest = 0; highest = 0; value = 0; targets = 0;
-  promisers[me] = 0;
+  promisers[me] = 0; forget_early();
   goto done
 }
 
@@ -201,7 +208,7 @@ inline seal(h) {
      latest = copy(old, h).accepted_turn; e = copy(old, h).accepted
   :: else
   fi;
-  read_vote(old, h)
+  if :: is_left_out(old, h) :: else -> read_vote(old, h) fi
 }
 
 /* Installs the votes on new members, or writes the snapshot, under an id of this driver's own. */
@@ -237,12 +244,21 @@ inline propose() {
 
 proctype driver(byte me) {
   byte old, e, h, heard, intact, wiped, lost, doubted, latest, highest, value, targets;
+  byte sources, told[HELPERS], proofs, chosen, chosen_ballot;
 #if DROP == READ_STORE_AFTER_SEAL
   stored == 0;
 #endif
   do
   :: atomic {
-       if :: (heard | lost) == 0 -> pick(old, decided) :: else fi;
+       EARLY && (heard | lost) == 0 && size(sources) < QUORUM;
+       if :: sources == 0 -> pick(old, decided) :: else fi;
+       if :: names[old] == 0 -> stop() :: else -> pick(h, names[old] & ~sources) fi;
+       if :: voting(old, h) -> copy_early(old, h) :: else -> stop() fi;
+       h = 0
+     }
+  :: atomic {
+       sources == 0 || size(sources) == QUORUM;
+       if :: (heard | lost | sources) == 0 -> pick(old, decided) :: else fi;
        if :: names[old] == 0 && has(closed, old) && keeps(CLOSED_IS_THE_LAST) -> stop() :: else fi;
        if :: names[old] == 0 -> value = snapshot[number[old]] - 1; break :: else fi;
        pick(h, names[old] & ~heard & ~lost);
@@ -264,6 +280,7 @@ proctype driver(byte me) {
     :: names[old] != 0 && needs_store && stored > number[old] && keeps(READ_STORE) && keeps(READ_STORE_AFTER_SEAL) -> stop()
     :: else
     fi;
+    add_chosen();
     if :: e == 0 -> propose() :: else fi;
     heard = 0; doubted = 0; latest = 0; highest = 0; value = 0
   }

@@ -16,6 +16,38 @@ inline read_vote(e, h) {
   fi
 }
 
+/* EarlyCopy::take. The copy is inert until it is nominated, so the model installs it with the rest. */
+inline copy_early(e, h) {
+  sources = sources | only(h); told[h] = copy(e, h).ballot;
+  if :: copy(e, h).ballot > highest -> highest = copy(e, h).ballot; value = copy(e, h).digest; proofs = 0 :: else fi;
+  proofs = proofs + (copy(e, h).ballot == highest && copy(e, h).disk_ballot == highest);
+  if
+  :: size(sources) == QUORUM ->
+     if :: highest == DECIDED || proofs == QUORUM || drops(COPY_ONLY_CHOSEN) -> chosen = value; chosen_ballot = highest :: else fi;
+     highest = 0; value = 0; proofs = 0
+  :: else
+  fi
+}
+
+/* Such a member tells the seal only what has changed, and the driver adds what it read and did not install. */
+#define is_left_out(e, h) \
+  (has(sources, h) && copy(e, h).standing == INTACT && \
+   (copy(e, h).ballot == told[h] -> chosen != 0 || drops(UNPROVED_ARE_KEPT) : drops(SEAL_TELLS_CHANGES)))
+
+inline forget_early() {
+  for (h : 0 .. HELPERS - 1) { told[h] = 0 }
+  h = 0; sources = 0; proofs = 0; chosen = 0; chosen_ballot = 0
+}
+
+/* EarlyCopy::rest_of. A new member that was given two digests could come back with either. */
+inline add_chosen() {
+  if
+  :: chosen != 0 && (value == 0 || highest < chosen_ballot && keeps(LOSER_STAYS_OUT)) -> value = chosen
+  :: else -> promise(P2_right, chosen == 0 || chosen == value)
+  fi;
+  forget_early()
+}
+
 #define BALLOT (keeps(UNIQUE_BALLOTS) -> me + 1 : 1)
 #define quorum(e) (drops(BOTH_OF_TWO_VOTE) -> (size(names[e]) + 1) / 2 : QUORUM)
 

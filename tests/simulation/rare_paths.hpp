@@ -24,6 +24,8 @@ constexpr std::array kRarePaths{
     "surplus_record_ignored", "too_far_ahead", "vote_write_failed",
     // With rival drivers, or a stale etcd.
     "handover_adopted_nominee", "handover_offered_again", "epoch_read_from_store", "parking_found_work",
+    // With a ledger of several pages.
+    "ledger_copied_early",
     // With parity.
     "record_fetched_for_stripe", "record_rebuilt", "record_rebuilt_in_store", "sibling_fetched",
     "sibling_read_from_store", "stripe_flushed_on_request", "stripe_left_in_store",

@@ -108,6 +108,8 @@ void LedgerChecks::on_reply(const Site& from, const Frame& request, const Frame&
     const ReadLedger read = deserialize<ReadLedger>(request.head.span()).value();
     const LedgerState state = deserialize<LedgerState>(reply.head.span()).value();
     only_destroyed_blocks_are_lost(read.to.run, state.published, state.problem);
+    for (const Vote& vote : read.to_copy ? state.votes : std::vector<Vote>())
+      conduct_[{from.name, read.to.config}].copied[{vote.step, vote.slot}] = vote.ballot;
   } else if (request.type == Seal::kType) {
     const Seal seal = deserialize<Seal>(request.head.span()).value();
     const LedgerState state = deserialize<LedgerState>(reply.head.span()).value();
@@ -120,6 +122,7 @@ void LedgerChecks::on_reply(const Site& from, const Frame& request, const Frame&
 void LedgerChecks::seal_shows_every_vote(const Site& site, const Conduct& conduct, const VotePage& page,
                                          const LedgerState& state) {
   std::map<Register, Ballot> shown;
+  if (page.only_changes) shown = conduct.copied;
   for (const Vote& vote : state.votes) shown[{vote.step, vote.slot}] = vote.ballot;
   for (const auto& [place, ballot] : conduct.voted) {
     if (place < Register{page.step, page.slot}) continue;

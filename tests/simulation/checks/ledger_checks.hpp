@@ -22,6 +22,7 @@ class LedgerChecks final : public DiskObserver {
     bool sealed = false;
     std::map<Register, Ballot> promised;
     std::map<Register, Ballot> voted;
+    std::map<Register, Ballot> copied;  // As it has told a driver before the seal.
     std::vector<Label> synced;
     std::vector<Label> installs;  // Of those.
   };
