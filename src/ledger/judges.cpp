@@ -109,6 +109,7 @@ Task<bool> nominate(Node& node, RunRef run, const Sealed& sealed, Epoch next) {
       continue;
     }
     request.nominee.is_heard = answered[i].has_value();
+    request.as_intact = !answered[i] || answered[i] == Standing::kIntact;
     request.to = answered[i] ? sealed.states[i]->incarnation : epoch.members[i].incarnation;
     const HelperEntry* now = node.directory.helper(epoch.members[i].id);
     if (now == nullptr) continue;

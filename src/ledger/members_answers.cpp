@@ -146,7 +146,8 @@ void Members::on_nominate(const Nominate& request, const Caller& caller) {
   if (const Result<> known = check_driver(request.nominee.ballot.proposer); !known)
     return caller.refuse(known.error());
   const auto member = request.to == node_.self.incarnation ? copy_of(request.run, request.config) : nullptr;
-  if (!member) return caller.refuse({Code::kUnavailable, "the helper has no such ledger"});
+  if (!member || (request.as_intact && member->standing() != Standing::kIntact))
+    return caller.refuse({Code::kUnavailable, "the helper has no such ledger"});
   handle(member, request.nominee,
          [caller](const Result<>& synced) { caller.reply(synced.map([] { return NoReply{}; })); });
 }

@@ -187,7 +187,8 @@ struct Nominate {
   RunId run;
   ConfigId config{};
   Nominee nominee;
-  MSGPACK_DEFINE(to, run, config, nominee)
+  bool as_intact = false;  // The driver will count it so. An incarnation may have dropped the copy that was.
+  MSGPACK_DEFINE(to, run, config, nominee, as_intact)
 };
 
 // To the members of an epoch that is decided, and to those of earlier ones. Answered once synced.

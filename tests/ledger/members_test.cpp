@@ -127,6 +127,18 @@ TEST_F(MembersTest, AnInstallThatComesAgainRevivesNothing) {
   EXPECT_EQ(ask(seal(1, self.incarnation))->standing, Standing::kWiped);
 }
 
+TEST_F(MembersTest, ACopyThatALateSealHasMadeDoesNotAcceptAsIntact) {
+  finish_recovery();
+  ASSERT_TRUE(ask(install(1)));
+  members.handle(members.find(run, epoch(1).id), copy_event::Released{});
+  const Seal late = seal(1, self.incarnation);
+  ASSERT_EQ(ask(late)->standing, Standing::kWiped);
+  Nominate request{self.incarnation, run, epoch(1).id, {late.ballot, epoch(2)}, true};
+  EXPECT_FALSE(ask(request));
+  request.as_intact = false;
+  EXPECT_TRUE(ask(request));
+}
+
 TEST_F(MembersTest, AHelperThatFindsItselfForgottenIsNoLongerIntactAndKeepsNoPromise) {
   const auto list_as = [this](HelperState state, Revision revision) {
     const HelperEntry entry{.identity = self, .state = state, .wire_version = kWireVersion};
