@@ -1,14 +1,13 @@
 #include <fmt/format.h>
-#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <cstdlib>
 #include <set>
 
 #include "admin/admin_client.hpp"
 #include "cli/command.hpp"
+#include "launch/job_process.hpp"
 #include "launch/launcher.hpp"
 #include "writer/exit_check.hpp"
 
@@ -28,37 +27,12 @@ struct Options {
 
 void say(const std::string& text) { fmt::print(stderr, "tidepool run: {}\n", text); }
 
-// Gives its status as a shell would. It has this process's streams and terminal, and gets the signals that a
-// batch system or a user sends to this one. Those of the terminal reach it by themselves.
-int run_to_end(std::vector<std::string> command) {
-  std::vector<char*> words(command.size() + 1);
-  std::ranges::transform(command, words.begin(), [](std::string& word) { return word.data(); });
-  sigset_t awaited;
-  sigset_t before;
-  sigemptyset(&awaited);
-  for (const int each : {SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU})
-    sigaddset(&awaited, each);
-  std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, no status would be kept.
-  pthread_sigmask(SIG_BLOCK, &awaited, &before);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setsigmask(&attributes, &before);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
-  pid_t child = 0;
-  const int error = posix_spawnp(&child, words[0], nullptr, &attributes, words.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  if (error != 0) {
-    say(fmt::format("cannot start {}: {}", command[0], std::generic_category().message(error)));
-    return error == ENOENT ? kStatusNotFound : kStatusNotRunnable;
-  }
-  int status = 0;
-  while (waitpid(child, &status, WNOHANG) == 0) {
-    siginfo_t signal{};
-    if (sigwaitinfo(&awaited, &signal) > 0 && signal.si_signo != SIGCHLD && signal.si_code != SI_KERNEL)
-      kill(child, signal.si_signo);
-  }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return WIFSIGNALED(status) ? kStatusOfSignals + WTERMSIG(status) : WEXITSTATUS(status);
+// As a shell would give it.
+int status_of(const std::vector<std::string>& command) {
+  const tl::expected<int, std::error_code> status = run_to_end(command);
+  if (status) return WIFSIGNALED(*status) ? kStatusOfSignals + WTERMSIG(*status) : WEXITSTATUS(*status);
+  say(fmt::format("cannot start {}: {}", command[0], status.error().message()));
+  return status.error() == std::errc::no_such_file_or_directory ? kStatusNotFound : kStatusNotRunnable;
 }
 
 // For ranks on other machines, whose notes do not reach this one.
@@ -126,7 +100,7 @@ Result<int> run_job(const Options& options) {
     return fail(Code::kUnavailable, "cannot make {}: {}", notes, std::generic_category().message(errno));
   const std::string run = fresh_run({});
   for (const auto& [name, value] : job_variables(run, notes, {})) setenv(name.c_str(), value.c_str(), 1);
-  const int status = run_to_end(options.command);
+  const int status = status_of(options.command);
   const std::vector<OpenedRun> noted = read_opened_runs(notes);
   std::error_code ignored;
   std::filesystem::remove_all(notes, ignored);

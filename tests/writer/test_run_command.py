@@ -1,15 +1,18 @@
 """`tidepool run` gives a job a fresh run, and the verdict that none of its ranks can give."""
 
+import os
 import shlex
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 import tidepool
 from support.build import TIDEPOOL, run_program
 from support.launchers import MPICH, OPEN_MPI
+from support.processes import wait_until
 from writer.ranks import (assert_quiet, assert_told, command, environment, judged, launch, run, slow_rank,
                           through_ssh)
 
@@ -158,3 +161,57 @@ def test_a_batch_system_s_signal_reaches_the_job(sent):
         running.stdout.readline()
         running.send_signal(sent)
         assert running.wait(timeout=60) == 9
+
+
+# Names each signal that it gets, and ends with SIGUSR2. With an argument it leaves its process group.
+LISTENER = """
+import os, signal, sys
+awaited = {signal.SIGINT, signal.SIGUSR1, signal.SIGUSR2}
+signal.pthread_sigmask(signal.SIG_BLOCK, awaited)
+signal.alarm(60)
+if sys.argv[1:]:
+    os.setpgrp()
+print(flush=True)
+while (got := signal.sigwait(awaited)) != signal.SIGUSR2:
+    print(got.name, flush=True)
+"""
+
+
+@pytest.mark.parametrize("sent", [signal.SIGINT, signal.SIGUSR1])
+@pytest.mark.parametrize("leaves", [[], ["leaves"]])
+def test_a_signal_to_the_process_group_reaches_the_job_once(sent, leaves):
+    with subprocess.Popen([*judged(), sys.executable, "-c", LISTENER, *leaves], stdout=subprocess.PIPE,
+                          text=True, start_new_session=True) as running:
+        def hears():
+            assert running.stdout.readline() == f"{sent.name}\n"
+
+        running.stdout.readline()
+        for _ in range(3):
+            running.send_signal(sent)
+            hears()
+            running.send_signal(signal.SIGSTOP)  # A second signal would merge with one that is pending.
+            os.waitpid(running.pid, os.WUNTRACED)
+            os.killpg(running.pid, sent)
+            if not leaves:
+                hears()
+            running.send_signal(signal.SIGCONT)
+            if leaves:
+                hears()
+            wait_until(lambda: not is_pending(running.pid, sent), what="the signal to be taken")
+        running.send_signal(signal.SIGUSR2)
+        assert running.stdout.read() == "" and running.wait() == 0
+
+
+def is_pending(pid, sent):
+    return int(Path(f"/proc/{pid}/status").read_text().split("ShdPnd:")[1].split()[0], 16) >> sent - 1 & 1
+
+
+def test_a_script_with_no_first_line_runs_as_in_a_shell(tmp_path):
+    plain = tmp_path / "plain job"
+    plain.write_text('printf "%s|" "$@" "${TIDEPOOL_RUN:+named}"; exit 7\n')
+    plain.chmod(0o755)
+    for name in plain, plain.name:
+        ended = job(*judged(), name, "a b", "$HOME", PATH=f"{tmp_path}:{os.defpath}")
+        assert (ended.returncode, ended.stdout) == (7, "a b|$HOME|named|")
+    plain.write_bytes(b"\x7fELF" + bytes(60))
+    assert job(*judged(), plain).returncode == 126
