@@ -3,6 +3,7 @@
 import contextlib
 import json
 import pathlib
+import re
 import shutil
 
 import pytest
@@ -114,6 +115,23 @@ def test_a_killed_pool_keeps_its_blocks(tmp_path, release, etcd):
         assert "jet/r: 1 steps published, 3 more blocks saved" in migrate(cluster, *OLD)
         cluster.start(*OLD)
         assert [run["run"] for run in cluster.status()["simulations"]] == ["r"]
+        assert_is_whole(cluster)
+        cluster.drain(*OLD)
+
+
+@pytest.mark.parametrize("etcd", ["kept", "empty"])
+def test_a_killed_pool_on_s3_keeps_its_blocks(tmp_path, s3_server, etcd):
+    """A bucket has the same files as a folder."""
+    with unpacked(tmp_path, "killed", "cbc8131") as cluster:
+        if etcd == "kept":
+            cluster.restore_etcd(cluster.dir / "backup")
+        folder, cluster.store = cluster.store, s3_server.upload(cluster.store)
+        shutil.rmtree(folder)
+        settings = cluster.file.read_text()
+        cluster.file.write_text(re.sub(r"(?m)^store = .*", f'store = "{cluster.store}"', settings))
+        assert "s3" in cluster.refusal("migrate", cluster.dir / "s1", cluster.dir / "s2").replace("s3://", "")
+        assert "jet/r: 1 steps published, 3 more blocks saved" in migrate(cluster, *OLD)
+        upgrade(cluster, *OLD)  # It can be repeated.
         assert_is_whole(cluster)
         cluster.drain(*OLD)
 

@@ -10,10 +10,11 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import urllib.parse
 import urllib.request
 from pathlib import Path
 
-from support.build import ROOT
+from support.build import ROOT, run_program
 from support.processes import free_port, wait_until
 
 BUCKET = "tidepool"
@@ -40,6 +41,16 @@ class S3Server:
 
     def location(self, prefix="store"):
         return f"s3://{BUCKET}/{prefix}?endpoint={self.endpoint}"
+
+    def upload(self, folder, prefix="store"):
+        """Copies a folder's files into the bucket, and returns their location."""
+        user = "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**self.variables)
+        for file in filter(Path.is_file, folder.rglob("*")):
+            key = urllib.parse.quote(f"{prefix}/{file.relative_to(folder)}")
+            run_program("curl", "-sS", "--fail-with-body", "--noproxy", "*", "--user", user,
+                        "--aws-sigv4", "aws:amz:us-east-1:s3", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+                        "--upload-file", file, f"{self.endpoint}/{BUCKET}/{key}")
+        return self.location(prefix)
 
     def start(self):
         """Also restarts a killed server, at the same address and with the same files."""
