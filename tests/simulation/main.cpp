@@ -50,6 +50,7 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kWide, "--wide", "320 ranks behind one narrow link, and a pool of 100 to 200"},
     {Plot::kWidePrivate, "--wide-private", "The same with private uplinks"},
     {Plot::kSlowDomain, "--slow-domain", "Two failure domains, one of which has slower disks"},
+    {Plot::kForgotten, "--forgotten", "The operator forgets two or all three members of a ledger"},
     {Plot::kNoQuorum, "--no-quorum", "One run's ledger loses two members, while another run sends"},
     {Plot::kDark, "--dark", "The pool moves or shrinks, and the machines that ranks know are switched off"},
 });

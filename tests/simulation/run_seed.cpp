@@ -5,6 +5,7 @@
 #include "checks/ending.hpp"
 #include "etcd_outage.hpp"
 #include "faults/faults.hpp"
+#include "forgotten.hpp"
 #include "hung_domain.hpp"
 #include "lost_stripe.hpp"
 #include "restores.hpp"
@@ -172,7 +173,9 @@ void measure_usual_stalls(Scene& measured, uint64_t seed, ComparedPlot plot) {
 // None if the seed chooses.
 std::optional<Regime> regime_of(Plot plot) {
   if (plot == Plot::kPlain || plot == Plot::kCrowded || plot == Plot::kStriped) return std::nullopt;
-  return plot == Plot::kLostStripe || plot == Plot::kRivals ? Regime::kChaos : Regime::kOneFaultyHelper;
+  return plot == Plot::kLostStripe || plot == Plot::kRivals || plot == Plot::kForgotten
+             ? Regime::kChaos
+             : Regime::kOneFaultyHelper;
 }
 
 Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
@@ -191,6 +194,7 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
   if (plot == Plot::kWide || plot == Plot::kWidePrivate) return play_wide(scene, plot == Plot::kWidePrivate);
   if (plot == Plot::kSlowDomain) return play_slow_domain(scene);
   if (plot == Plot::kNoQuorum) return play_no_quorum(scene);
+  if (plot == Plot::kForgotten) return play_forgotten(scene);
   if (plot == Plot::kDark) return play_dark(scene);
   return play(scene, aim, plot);
 }

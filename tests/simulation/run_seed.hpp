@@ -36,6 +36,7 @@ enum class Plot : uint8_t {
   kWidePrivate,
   kSlowDomain,
   kNoQuorum,
+  kForgotten,
   kDark,
 };
 
