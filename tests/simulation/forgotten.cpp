@@ -45,8 +45,16 @@ Task<> play_forgotten(Scene& scene) {
   co_await ending.every_send_ends(30s);
 
   const Epoch& head = scene.history.runs.at(run).entry.ledger;
-  co_await sleep(scene.loop, 45s);  // Its records are then in the store.
-  scene.scheduler.require(head.parked() == has_snapshot, "idle_run_is_parked", "{}", to_string(run));
+  // A record whose holders are both lost would be gone, and rightly so.
+  const auto is_safe = [&](const Version& version) {
+    return !version.saved || scene.data.is_in_store(version);
+  };
+  const auto is_ready = [&] {
+    return head.parked() == has_snapshot && std::ranges::all_of(scene.history.versions, is_safe);
+  };
+  for (const Instant give_up = scene.loop.now() + 10min; !is_ready() && scene.loop.now() < give_up;)
+    co_await sleep(scene.loop, 1s);
+  if (!scene.scheduler.require(is_ready(), "idle_run_is_stored", "{}", to_string(run))) co_return;
   if (has_snapshot) scene.add_rank(ranks.front());
   co_await ending.every_send_ends(30s);
 
