@@ -55,6 +55,8 @@ before the backlog is published. This trial waited for the run to be closed inst
 
 ## Targets that were missed
 
+The last two were met afterwards: see [the copy before the seal](copy-before-the-seal.md) and [opening on S3](opening-on-s3.md).
+
 - **Size.** The lifecycle's files went from 6,135 lines to about 5,100, and not 2,000 fewer. The migration of earlier releases, which replaced 716 of those, is 1,361 more.
 - **The largest handover.** A ledger is still sealed while all its votes are copied, so one of 500,000 stays a known issue. Neither it nor a small one's stall was timed against the last release.
 - **Opening on S3.** A new run of a new simulation takes the time of 34 requests (10.1 s at 0.3 s each, one trial), against a target of 15. Four creates come in turn: the owner, the declaration, the claim that keeps earlier releases off, and the first link.

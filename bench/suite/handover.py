@@ -39,11 +39,11 @@ LONGEST_HANDOVER_S = 60
 
 def stall(setting: Setting, votes: int) -> Figures:
     """The rank uses the Python package of the build that is timed."""
-    environment = os.environ | {"PYTHONPATH": str(setting.tidepool.parents[1] / "python")}
+    variables = os.environ | {"PYTHONPATH": str(setting.tidepool.parents[1] / "python")}
     with (setting.folder() as folder,
           running_service(setting.tidepool, folder / "pool", HELPERS, pinned(setting.service_cores)) as pool,
           subprocess.Popen([*pinned(setting.rank_cores), sys.executable, "-c", RANK, pool.folder, str(votes)],
-                           stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0, env=environment) as rank):
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0, env=variables) as rank):
         def longest_wait_s() -> float:
             assert rank.stdin and rank.stdout
             rank.stdin.write(b"\n")
