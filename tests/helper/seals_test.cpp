@@ -45,5 +45,20 @@ TEST_F(Sealing, ABallotCannotBeUsedWithAnotherDigestOrSlot) {
   EXPECT_FALSE(seals.is_genuine(step, other, staged));
 }
 
+TEST_F(Sealing, AnEndingCanNameOnlyPartsThatWereStaged) {
+  const Staged staged =
+      seals.staged(step, part_slot(7, 0), Seals::binding_of_part(key.digest), {Incarnation{1}});
+  const auto check = [&](Slot seat, const EarlierPart& part) {
+    return seals
+        .check_earlier_parts(
+            {step.run, {.step = step.step, .slot = seat, .part = PartHead{.earlier = {part}}}})
+        .has_value();
+  };
+  EXPECT_TRUE(check(7, {key.digest, {1}, staged.seal}));
+  EXPECT_FALSE(check(8, {key.digest, {1}, staged.seal}));
+  EXPECT_FALSE(check(7, {{5, 6}, {1}, staged.seal}));
+  EXPECT_FALSE(check(7, {key.digest, {2}, staged.seal}));
+}
+
 }  // namespace
 }  // namespace tp

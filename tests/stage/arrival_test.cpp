@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "format/sample_part.hpp"
 #include "format/samples.hpp"
 
 namespace tp {
@@ -103,6 +104,19 @@ TEST(RecordBuilder, EncodesEachChunkAndHoldsThemToTheDigest) {
   EXPECT_TRUE(join(encode_record(build().value())).text() == join(encode_record(expected)).text());
   values.back() = 0;
   EXPECT_EQ(build().error().code, Code::kUnavailable);
+}
+
+TEST_F(Arriving, ARunTakesEitherBlocksOrParts) {
+  SamplePart sample;
+  sample.place.step = 0;
+  Record ending = sample.build().value();
+  make_ending(ending, {}, {});
+  const Buffers piece{join(encode_record(ending)), join(encode_record(records[0]))};
+  EXPECT_EQ(between_sound_ones(piece[0]), Code::kInvalid);
+  run = std::make_shared<Declaration>(Declaration{.id = run->id, .writers = 3});
+  offer.records = {piece[0].size(), piece[1].size()};
+  EXPECT_THAT(deliver(piece), ElementsAre(kSound, Code::kInvalid));
+  EXPECT_FALSE(Arrival::begin(run, {.step = offer.step, .raw = {raw(0)}}));
 }
 
 }  // namespace
