@@ -13,7 +13,8 @@ constexpr size_t kMaxChunkCells = kMaxChunkBytes / sizeof(float);
 // cells, so narrow ones get no more to a chunk than float32 does.
 constexpr size_t counted_size(Dtype dtype) { return std::max(size_of(dtype), sizeof(float)); }
 
-enum class CodecMode : uint8_t { kFast = 0, kSmall = 1 };
+enum class CodecMode : uint8_t { kFast = 0, kSmall = 1, kBest = 2 };
+inline constexpr std::array kCodecModeNames{"fast", "small", "best"};
 
 struct CodecSettings {
   Dtype dtype = Dtype::kFloat32;

@@ -3,6 +3,7 @@
 #include "codec/components.hpp"
 #include "codec/escapes.hpp"
 #include "codec/levels.hpp"
+#include "codec/modelled.hpp"
 #include "codec/quantise.hpp"
 
 namespace tp {
@@ -69,6 +70,13 @@ EncodedChunk encode_uniform(ByteSpan cell, size_t copies, T fill) {
   return {verbatim(Method::kUniform, cell), std::move(stats)};
 }
 
+// `interpolated` may be empty. If it is well ahead of `small`, the lattice seldom beats it.
+Buffer best_of(Dtype dtype, const Extent& extent, const Buffer& small, const Buffer& interpolated) {
+  if (!interpolated.empty() && interpolated.size() < small.size() / 4 * 3) return interpolated;
+  const Buffer shrunk = shrink_chunk(dtype, extent, small);
+  return !interpolated.empty() && interpolated.size() < shrunk.size() ? interpolated : shrunk;
+}
+
 template <class T>
 EncodedChunk encode_floats(const CodecSettings& settings, const Extent& extent, ByteSpan values) {
   const T fill = fill_as<T>(settings.fill_value);
@@ -78,8 +86,13 @@ EncodedChunk encode_floats(const CodecSettings& settings, const Extent& extent, 
   const Survey<T> found = survey(values, fill);
   EncodedChunk chunk{.stats = measure(values, fill, found)};
   const CodecMode mode = mode_for(settings.mode, extent);
-  const Attempt first = encode_with(choose_quantiser(settings, fill, found), mode, extent, values);
+  const Quantiser<T> quantiser = choose_quantiser(settings, fill, found);
+  const Attempt first = encode_with(quantiser, mode, extent, values);
   chunk.bytes = keep(first.bytes, values);
+  Buffer interpolated;
+  if (settings.mode == CodecMode::kBest && quantiser.method != Method::kMantissa)
+    interpolated =
+        write_interpolated_chunk(quantiser, found, extent, load<ChunkHeader>(first.bytes.data()), values);
 
   // A bound near the spacing of the floats sends many valid cells to the escapes; lossless may then do
   // better.
@@ -88,6 +101,8 @@ EncodedChunk encode_floats(const CodecSettings& settings, const Extent& extent, 
     const Attempt exact = encode_with(lossless_quantiser(fill, found), mode, extent, values);
     if (exact.bytes.size() < chunk.bytes.size()) chunk.bytes = keep(exact.bytes, values);
   }
+  if (settings.mode == CodecMode::kBest)
+    chunk.bytes = best_of(settings.dtype, extent, chunk.bytes, interpolated);
   return chunk;
 }
 
@@ -124,7 +139,8 @@ Buffer encode_integers(CodecMode mode, const Extent& extent, ByteSpan values) {
   }
   return with_scalar(settings.dtype, [&]<class T>(T /*zero*/) -> EncodedChunk {
     if constexpr (std::is_integral_v<T>) {
-      return {encode_integers<T>(mode_for(settings.mode, extent), extent, values),
+      const Buffer bytes = encode_integers<T>(mode_for(settings.mode, extent), extent, values);
+      return {settings.mode == CodecMode::kBest ? shrink_chunk(settings.dtype, extent, bytes) : bytes,
               measure_levels(settings, extent, values)};
     } else {
       return encode_floats<T>(settings, extent, values);

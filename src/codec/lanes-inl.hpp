@@ -9,6 +9,7 @@
 #include <hwy/highway.h>
 
 #include "codec/cells.hpp"
+#include "codec/token_tables.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace tp::codec::HWY_NAMESPACE {
@@ -78,6 +79,24 @@ HWY_INLINE hn::TFromV<V> or_of_lanes(V v) {
   hn::TFromV<V> all = 0;
   for (const auto lane : lanes_of(v)) all |= lane;
   return all;
+}
+
+// Maps 0, -1, 1, -2... to 0, 1, 2, 3...
+template <class V>
+HWY_INLINE V zigzag(V v) {
+  const hn::DFromV<V> d;
+  const auto sign = hn::BroadcastSignBit(hn::BitCast(hn::RebindToSigned<decltype(d)>(), v));
+  return hn::Xor(hn::Add(v, v), hn::BitCast(d, sign));
+}
+
+// The tokens of unsigned lanes, of which the first `count` go to a TokenWriter.
+template <class V, class Writer>
+HWY_INLINE V tokens_of(V numbers, size_t count, Writer& writer) {
+  const hn::DFromV<V> d;
+  if (hn::AllTrue(d, hn::AndNot(hn::Set(d, kPlainTokens - 1), numbers) == hn::Zero(d))) return numbers;
+  auto lanes = lanes_of(numbers);
+  for (size_t i = 0; i < std::min(lanes.size(), count); ++i) lanes[i] = writer.token_of(lanes[i]);
+  return hn::LoadU(d, lanes.data());
 }
 
 }  // namespace tp::codec::HWY_NAMESPACE

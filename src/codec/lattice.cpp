@@ -178,13 +178,9 @@ void write_row(const Rows& row, const uint32_t* codes, const uint8_t* mask, Toke
       number &= kept;
       error &= kept;
     }
-    if (!hn::AllTrue(kWords, (number & all(~(kPlainTokens - 1))) == all(0))) {
-      auto lanes = lanes_of(number);
-      for (size_t i = 0; i < std::min(kLanes, length - x); ++i) lanes[i] = writer.token_of(lanes[i]);
-      number = words_at(lanes.data());
-    }
+    if (length - x < kLanes) number = hn::IfThenElseZero(hn::FirstN(kWords, length - x), number);
     hn::Store(error, kWords, errors + x);
-    hn::Store(offset * all(kTokens) + number, kWords, sums + x);
+    hn::Store(offset * all(kTokens) + tokens_of(number, length - x, writer), kWords, sums + x);
   }
   const hn::Rebind<Symbol, Tag<uint32_t>> symbols;
   Symbol* out = writer.next();
@@ -268,9 +264,7 @@ HWY_EXPORT(write_rows);
 HWY_EXPORT(read_rows);
 
 void write_lattice(const Extent& extent, uint32_t* codes, const uint8_t* mask, TokenWriter& writer) {
-  if (mask != nullptr) {
-    for_masked_runs({mask, cells_in(extent)}, [=](size_t first, size_t count) { std::fill_n(codes + first, count, *(codes + first - 1)); });
-  }
+  if (mask != nullptr) repeat_into_masked({mask, cells_in(extent)}, codes);
   HWY_DYNAMIC_DISPATCH(write_rows)(extent, codes, mask, writer);
 }
 

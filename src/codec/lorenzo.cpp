@@ -36,14 +36,6 @@ HWY_INLINE hn::Vec<D> prediction(D d, const hn::TFromD<D>* at, const Steps& step
   }
 }
 
-// Maps 0, -1, 1, -2... to 0, 1, 2, 3...
-template <class V>
-HWY_INLINE V zigzag(V v) {
-  const hn::DFromV<V> d;
-  const auto sign = hn::BroadcastSignBit(hn::BitCast(hn::RebindToSigned<decltype(d)>(), v));
-  return hn::Xor(hn::Add(v, v), hn::BitCast(d, sign));
-}
-
 template <class V>
 HWY_INLINE V unzigzag(V v) {
   const hn::DFromV<V> d;

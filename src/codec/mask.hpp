@@ -24,4 +24,11 @@ void for_masked_runs(std::span<const uint8_t> mask, Take take) {
   }
 }
 
+// Makes each masked cell repeat the one before it. `cells` is a Scratch.
+template <class T>
+void repeat_into_masked(std::span<const uint8_t> mask, T* cells) {
+  for_masked_runs(
+      mask, [=](size_t first, size_t count) { std::fill_n(cells + first, count, *(cells + first - 1)); });
+}
+
 }  // namespace tp::codec

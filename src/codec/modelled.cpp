@@ -2,16 +2,19 @@
 
 #include "codec/encode.hpp"
 #include "codec/frame.hpp"
+#include "codec/interpolation.hpp"
 #include "codec/lattice.hpp"
 #include "codec/layout.hpp"
 #include "codec/mask.hpp"
 #include "codec/quantise.hpp"
+#include "codec/units.hpp"
 
 namespace tp::codec {
 namespace {
 
 struct ModelMemory {
   Scratch cells{kMaxChunkBytes, kMaxChunkBytes};
+  Scratch given_cells{kMaxChunkBytes};
   Scratch given_mask{kMaxChunkCells};
   Scratch mask{kMaxChunkCells, 3 * kMaxChunkCells + kVectorBytes};  // As the Layout arranges it.
 };
@@ -118,7 +121,59 @@ void read_lattice_as(const Frame& frame, const Layout& layout, const uint8_t* ma
   }
 }
 
+// Where the cells are in the chunk's own order.
+float* given_cells(const Layout& layout) {
+  return (layout.moves_cells() ? model_memory().given_cells : model_memory().cells).as<float>();
+}
+
+template <class T>
+void restore_values(const Units<T>& units, const Layout& layout, std::span<std::byte> values) {
+  if (layout.moves_cells()) layout.restore(model_memory().cells.as<float>(), given_cells(layout));
+  from_units(units, given_cells(layout), values);
+}
+
+template <class T>
+void read_interpolated_as(const Frame& frame, const Layout& layout, const uint8_t* mask,
+                          std::span<std::byte> values) {
+  TokenReader reader(frame.body, kPassContexts);
+  const auto number = [&] { return std::bit_cast<T>(get_word<T>(reader.bits())); };
+  const Units<T> units{.least = number(), .most = number(), .step = number()};
+  read_interpolated(layout.extent(), model_memory().cells.as<float>(), mask, reader);
+  restore_values(units, layout, values);
+}
+
 }  // namespace
+
+template <class T>
+Buffer write_interpolated_chunk(const Quantiser<T>& grid, const Survey<T>& found, const Extent& extent,
+                                const ChunkHeader& header, ByteSpan values) {
+  const std::optional<Units<T>> units = choose_units(grid.tolerance, found);
+  if (!units) return {};
+  const Layout layout(extent);
+  auto* cells = model_memory().cells.as<float>();
+  to_units(*units, values, given_cells(layout));
+  if (layout.moves_cells()) layout.arrange(given_cells(layout), cells);
+  const uint8_t* mask = mask_of_runs(layout, header.runs);
+  if (mask != nullptr) repeat_into_masked({mask, header.cells}, cells);
+  if (!is_smooth(layout.extent(), cells, mask)) return {};
+  TokenWriter writer;
+  for (const T number : {units->least, units->most, units->step})
+    put_word<T>(std::bit_cast<Bits<T>>(number), writer.bits());
+  write_interpolated(layout.extent(), cells, mask, writer);
+
+  const Workspace& space = Workspace::of_this_thread();
+  const std::span decoded(space.decoded.as<std::byte>(), values.size());
+  restore_values(*units, layout, decoded);
+  if (mask != nullptr)
+    place_patterns(layout, {space.patterns.as<std::byte>(), header.escapes * sizeof(T)}, decoded);
+  if (!keeps_bound(grid, values, decoded)) return {};
+  return framed(Method::kInterpolated, layout, writer.finish(kPassContexts), header.escapes, decoded);
+}
+
+template Buffer write_interpolated_chunk(const Quantiser<float>&, const Survey<float>&, const Extent&,
+                                         const ChunkHeader&, ByteSpan);
+template Buffer write_interpolated_chunk(const Quantiser<double>&, const Survey<double>&, const Extent&,
+                                         const ChunkHeader&, ByteSpan);
 
 Buffer write_lattice_chunk(Dtype dtype, const Extent& extent, const ChunkHeader& header, ByteSpan decoded) {
   return with_scalar(dtype, [&]<class T>(T /*zero*/) {
@@ -133,7 +188,8 @@ bool read_modelled(Dtype dtype, const Extent& extent, std::span<const uint8_t> c
   const std::optional<Frame> frame = read_frame(chunk);
   if (!frame || frame->cells != cells_in(extent) || components_of(dtype) > 1) return false;
   const bool floats = dtype == Dtype::kFloat32 || dtype == Dtype::kFloat64;
-  if (frame->method != Method::kLattice) return false;
+  const bool interpolated = floats && frame->method == Method::kInterpolated;
+  if (!interpolated && frame->method != Method::kLattice) return false;
   const std::span patterns(Workspace::of_this_thread().patterns.as<std::byte>(),
                            frame->escapes * size_of(dtype));
   if (!patterns.empty()) {
@@ -148,7 +204,12 @@ bool read_modelled(Dtype dtype, const Extent& extent, std::span<const uint8_t> c
   const Layout layout(extent);
   auto* mask = patterns.empty() ? nullptr : model_memory().mask.as<uint8_t>();
   if (mask != nullptr) read_mask(layout.extent(), frame->mask, mask);
-  with_scalar(dtype, [&]<class T>(T /*zero*/) { read_lattice_as<T>(*frame, layout, mask, values); });
+  with_scalar(dtype, [&]<class T>(T /*zero*/) {
+    if constexpr (std::is_floating_point_v<T>) {
+      if (interpolated) return read_interpolated_as<T>(*frame, layout, mask, values);
+    }
+    read_lattice_as<T>(*frame, layout, mask, values);
+  });
   if (mask != nullptr) place_patterns(layout, patterns, values);
   return hash_of_values(values) == frame->hash;
 }

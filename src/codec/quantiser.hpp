@@ -8,14 +8,15 @@ namespace tp::codec {
 
 // The numbers are part of the format.
 enum class Method : uint8_t {
-  kRaw = 0,         // No codes: the values as they are.
-  kNarrowGrid = 1,  // The nearest multiple of `step`, in 16-bit codes.
-  kWideGrid = 2,    // The same in codes as wide as the values.
-  kMantissa = 3,    // The bit pattern, rounded to drop `shift` bits: pointwise bounds, and lossless.
-  kUniform = 4,     // No codes: the one bit pattern that every cell has.
-  kIntegers = 5,    // The cells of an integer type are their own codes.
-  kComponents = 6,  // No codes: a chunk for each component.
-  kLattice = 7,     // The codes of another method, in the lattice coding.
+  kRaw = 0,           // No codes: the values as they are.
+  kNarrowGrid = 1,    // The nearest multiple of `step`, in 16-bit codes.
+  kWideGrid = 2,      // The same in codes as wide as the values.
+  kMantissa = 3,      // The bit pattern, rounded to drop `shift` bits: pointwise bounds, and lossless.
+  kUniform = 4,       // No codes: the one bit pattern that every cell has.
+  kIntegers = 5,      // The cells of an integer type are their own codes.
+  kComponents = 6,    // No codes: a chunk for each component.
+  kLattice = 7,       // The codes of another method, in the lattice coding.
+  kInterpolated = 8,  // No codes: each cell is predicted from the decoded values around it.
 };
 
 // Which tests the cells on a grid need, given their survey. Each includes those before it.

@@ -1,8 +1,6 @@
 // A stencil is the Lorenzo predictor plus fitted multiples of each neighbour's difference from the nearest.
 #include "codec/stencils.hpp"
 
-#include <cmath>
-
 #include "codec/least_squares.hpp"
 #include "codec/weights.hpp"
 
@@ -114,14 +112,11 @@ std::vector<int32_t> fit_zone(const Zone& zone, const Extent& whole, const uint3
   const size_t cells = cells_in(zone.extent);
   Fit fit(zone.neighbours.size() - 1);
   const auto add_samples = HWY_DYNAMIC_DISPATCH(sampler)(zone.extent[2]);
-  // What too few samples lose goes with cells / samples, so the root shares them best among zones.
-  sample_runs(zone.extent, static_cast<size_t>(11 * std::sqrt(cells)),
-              [&](size_t z, size_t y, size_t x, size_t length) {
-                const size_t at =
-                    ((zone.start[0] + z) * whole[1] + zone.start[1] + y) * whole[2] + zone.start[2] + x;
-                add_samples(zone.neighbours, codes + at, fit);
-                fit.advance(length, mask == nullptr ? nullptr : mask + at);
-              });
+  sample_runs(zone.extent, [&](size_t z, size_t y, size_t x, size_t length) {
+    const size_t at = ((zone.start[0] + z) * whole[1] + zone.start[1] + y) * whole[2] + zone.start[2] + x;
+    add_samples(zone.neighbours, codes + at, fit);
+    fit.advance(length, mask == nullptr ? nullptr : mask + at);
+  });
   return fit.solve(
       {.population = cells, .most_weights = 40, .fraction_bits = zone.fraction_bits(), .noise = 0.5F});
 }

@@ -17,7 +17,8 @@ namespace tp::codec::HWY_NAMESPACE {
 constexpr auto kWordPicks = [] {
   std::array<std::array<uint16_t, kStates>, 1 << kStates> picks{};
   for (unsigned mask = 0; mask < picks.size(); ++mask) {
-    for (unsigned rest = mask, next = 0; rest != 0; rest &= rest - 1) picks[mask][next++] = 0x0100 + 0x0202 * std::countr_zero(rest);
+    for (unsigned rest = mask, next = 0; rest != 0; rest &= rest - 1)
+      picks[mask][next++] = 0x0100 + 0x0202 * std::countr_zero(rest);
   }
   return picks;
 }();

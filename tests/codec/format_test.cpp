@@ -1,4 +1,5 @@
-// Results outlive the build that wrote them. The files in stored/ are chunks as they were once written: never rewrite them.
+// Results outlive the build that wrote them. The files in stored/ are chunks as they were once written: never
+// rewrite them.
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -58,13 +59,14 @@ std::vector<float> rough_values(const Extent& extent) {
 // Their hashes make any change of a bit an error.
 TEST(CodecFormat, StoredModelledChunksDecodeOnEverySimdTarget) {
   constexpr Extent kRough{12, 30, 45};
-  for (const auto& [name, method] : {std::pair{"lattice", 7}}) {
+  for (const auto& [name, method, error] : {std::tuple{"lattice", 7, 0.126F}, {"interpolated", 8, 1.0F}}) {
     const std::string chunk = stored_chunk(name);
     ASSERT_EQ(chunk.at(1), method);
     test::on_every_target([&] {
       std::vector<float> values(cells_in(kRough));
-      ASSERT_TRUE(decode_chunk(Dtype::kFloat32, kRough, bytes_of(chunk), std::as_writable_bytes(std::span(values))));
-      EXPECT_THAT(values, testing::Pointwise(testing::FloatNear(0.126F), rough_values(kRough)));
+      ASSERT_TRUE(
+          decode_chunk(Dtype::kFloat32, kRough, bytes_of(chunk), std::as_writable_bytes(std::span(values))));
+      EXPECT_THAT(values, testing::Pointwise(testing::FloatNear(error), rough_values(kRough)));
     });
   }
 }

@@ -50,16 +50,28 @@ double checked_ratio(const Sample<T>& sample) {
   return static_cast<double>(sample.bytes().size()) / static_cast<double>(bytes.size());
 }
 
+std::string packed(const Stats& stats) {
+  const codec::DefaultFloatMode float_mode;  // msgpack compares the doubles that it packs.
+  msgpack::sbuffer bytes;
+  msgpack::pack(bytes, stats);
+  return {bytes.data(), bytes.size()};
+}
+
 // Everything that the codec says of a sample, as bytes.
 template <class T>
 std::string all_output(const Sample<T>& sample) {
   const EncodedChunk chunk = sample.encode();
   const std::vector<T> back = decoded(sample, chunk.bytes);
-  const codec::DefaultFloatMode float_mode;  // msgpack compares the doubles that it packs.
-  msgpack::sbuffer stats;
-  msgpack::pack(stats, chunk.stats);
-  return std::string(chunk.bytes.text()) + std::string(stats.data(), stats.size()) +
+  return std::string(chunk.bytes.text()) + packed(chunk.stats) +
          std::string(Buffer::borrow(std::as_bytes(std::span(back))).text());
+}
+
+// The first `plain` seeds give `fast` or `small`, and later ones `best`.
+template <class T>
+Sample<T> sample_in_any_mode(uint64_t seed, uint64_t plain) {
+  Sample<T> sample = SampleMaker<T>(seed).make();
+  if (seed >= plain) sample.settings.mode = CodecMode::kBest;
+  return sample;
 }
 
 template <class T>
@@ -68,8 +80,8 @@ using FloatTypes = testing::Types<float, double>;
 TYPED_TEST_SUITE(Codec, FloatTypes);
 
 TYPED_TEST(Codec, KeepsItsPromisesOnRandomChunks) {
-  for (uint64_t seed = 0; seed < 5000; ++seed) {
-    const auto sample = SampleMaker<TypeParam>(seed).make();
+  for (uint64_t seed = 0; seed < 7000; ++seed) {
+    const auto sample = sample_in_any_mode<TypeParam>(seed, 5000);
     ASSERT_TRUE(keeps_promises(sample, sample.encode().bytes)) << "seed " << seed;
   }
 }
@@ -93,16 +105,16 @@ TYPED_TEST(Codec, HoldsTheBoundOnEveryFloatAroundTheGridsEdges) {
 }
 
 TYPED_TEST(Codec, GivesTheSameOutputOnEverySimdTarget) {
-  for (uint64_t seed = 0; seed < 400; ++seed) {
-    const auto sample = SampleMaker<TypeParam>(seed).make();
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    const auto sample = sample_in_any_mode<TypeParam>(seed, 400);
     const std::string expected = all_output(sample);
     on_every_target([&] { EXPECT_TRUE(all_output(sample) == expected) << "seed " << seed; });
   }
 }
 
 TYPED_TEST(Codec, IgnoresAndRestoresTheCallersFloatMode) {
-  for (uint64_t seed = 0; seed < 400; ++seed) {
-    const auto sample = SampleMaker<TypeParam>(seed).make();
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    const auto sample = sample_in_any_mode<TypeParam>(seed, 400);
     const std::string expected = all_output(sample);
     const codec::DefaultFloatMode restore;
     std::fesetround(FE_UPWARD);
@@ -138,8 +150,48 @@ TYPED_TEST(Codec, CompressesFullChunksOfAnyShape) {
     const double fast = checked_ratio(sample);
     EXPECT_GT(fast, 1.5 * sizeof(TypeParam));
     sample.settings.mode = CodecMode::kSmall;
-    EXPECT_GE(checked_ratio(sample), fast);
+    const double small = checked_ratio(sample);
+    EXPECT_GE(small, fast);
+    sample.settings.mode = CodecMode::kBest;
+    EXPECT_GT(checked_ratio(sample), 3 * small);
   }
+}
+
+TYPED_TEST(Codec, BestIsNeverLargerThanSmallAndHasItsStatistics) {
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    auto sample = sample_in_any_mode<TypeParam>(seed, 0);
+    const EncodedChunk best = sample.encode();
+    sample.settings.mode = CodecMode::kSmall;
+    const EncodedChunk small = sample.encode();
+    ASSERT_LE(best.bytes.size(), small.bytes.size()) << "seed " << seed;
+    ASSERT_TRUE(packed(best.stats) == packed(small.stats)) << "seed " << seed;
+  }
+}
+
+TYPED_TEST(Codec, InterpolatesOddShapesAndMasksAlikeOnEverySimdTarget) {
+  for (const Extent& extent : {Extent{17, 33, 65}, Extent{2, 3, 4001}, Extent{1, 129, 127},
+                               Extent{1, 1, 20001}, Extent{700, 5, 7}, Extent{32, 32, 32}}) {
+    for (const size_t masked : {0, 300}) {
+      auto sample = smooth_sample<TypeParam>(extent, 1e-3);
+      sample.settings.mode = CodecMode::kBest;
+      std::fill_n(sample.values.rbegin(), masked, NAN);
+      ASSERT_EQ(sample.encode().bytes.text()[1], 8) << extent[2] << ", " << masked;
+      checked_ratio(sample);
+      const std::string expected = all_output(sample);
+      on_every_target([&] { EXPECT_TRUE(all_output(sample) == expected) << extent[2]; });
+    }
+  }
+}
+
+TYPED_TEST(Codec, InterpolationStaysInTheRangeOfTheCells) {
+  auto sample = smooth_sample<TypeParam>({16, 64, 64}, 1e-3);
+  sample.settings.mode = CodecMode::kBest;
+  for (TypeParam& value : sample.values) value = value > 0 ? value * value : 0;
+  const Buffer bytes = sample.encode().bytes;
+  ASSERT_EQ(bytes.text()[1], 8);
+  const auto [least, most] = std::ranges::minmax(decoded(sample, bytes));
+  EXPECT_GE(least, 0);
+  EXPECT_LE(most, 1);
 }
 
 TYPED_TEST(Codec, CompressesLosslessAndPointwise) {
@@ -175,7 +227,7 @@ TYPED_TEST(Codec, SurvivesTheWorstCaseForSize) {
   std::mt19937_64 random(1);
   for (TypeParam& value : sample.values)
     value = std::bit_cast<TypeParam>(static_cast<codec::Bits<TypeParam>>(random()));
-  for (const CodecMode mode : {CodecMode::kFast, CodecMode::kSmall}) {
+  for (const CodecMode mode : {CodecMode::kFast, CodecMode::kSmall, CodecMode::kBest}) {
     for (const double error : {0.0, 1e-3}) {
       sample.settings.mode = mode;
       sample.settings.error = error;

@@ -103,7 +103,8 @@ TYPED_TEST(Shrink, DamageIsRefusedOrChangesNoValue) {
   std::mt19937_64 random(1);
   size_t caught_by_hash = 0;
   for (uint64_t seed = 0; seed < 300; ++seed) {
-    const auto sample = SampleMaker<TypeParam>(seed).make();
+    auto sample = SampleMaker<TypeParam>(seed).make();
+    if (seed % 3 > 0) sample.settings.mode = CodecMode::kBest;
     const Dtype dtype = sample.settings.dtype;
     const Buffer good = shrunk(sample);
     if (good.text()[0] != 2) continue;

@@ -45,10 +45,11 @@ void encode_and_damage(const tp::CodecSettings& settings, tp::ByteSpan input, si
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size < 4) return 0;
   const auto scalar = static_cast<tp::Dtype>(data[1] / 4U % 5 * 2 + (data[0] & 1));
-  const tp::CodecSettings settings{.dtype = tp::with_components(scalar, data[2] / 64U + 1),
-                                   .mode = static_cast<tp::CodecMode>(data[0] >> 1 & 1),
-                                   .error = (data[0] >> 3) * 1e-3,
-                                   .pointwise = (data[0] & 4) != 0};
+  const tp::CodecSettings settings{
+      .dtype = tp::with_components(scalar, data[2] / 64U + 1),
+      .mode = static_cast<tp::CodecMode>(data[3] % 2 == 1 ? 2 : data[0] >> 1 & 1),
+      .error = (data[0] >> 3) * 1e-3,
+      .pointwise = (data[0] & 4) != 0};
   const tp::Extent extent{data[1] % 4U + 1, data[2] % 64U + 1, data[3] + 1U};
   const tp::ByteSpan input = std::as_bytes(std::span(data, size)).subspan(4);
   std::vector<std::byte> values(tp::cells_in(extent) * tp::size_of(settings.dtype));
