@@ -40,7 +40,8 @@ Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step
                          .slot = *slot,
                          .box = box,
                          .label = label,
-                         .values = without_twins(spec, std::move(values))};
+                         .values = without_twins(spec, std::move(values)),
+                         .shrink = std::bind_front(shrink_record, spec.dtype)};
   if (needs_range(spec)) outgoing.value_range = scale_of_chunks(spec, chunks, outgoing.values);
   std::vector<Digest> digests;
   if (Instant::clock::now() < compress_until) {

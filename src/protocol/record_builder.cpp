@@ -33,4 +33,16 @@ Result<Record> RecordBuilder::finish() {
   return std::move(record_);
 }
 
+Buffers shrink_record(Dtype dtype, Buffers encoded, size_t chunk) {
+  Result<Record> record = decode_record_head(encoded.front().span());
+  invariant(record && record->header.chunks.size() + 1 == encoded.size(),
+            "a built record has a piece for each chunk");
+  encoded.erase(encoded.begin());
+  record->body = std::move(encoded);
+  Buffer& bytes = record->body.at(chunk);
+  bytes = shrink_chunk(dtype, chunks_of(record->header.box, dtype)[chunk].box.folded(), bytes);
+  record->header.chunks[chunk] = {static_cast<uint32_t>(bytes.size()), checksum(bytes.span())};
+  return encode_record(*record);
+}
+
 }  // namespace tp

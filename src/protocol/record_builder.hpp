@@ -28,4 +28,7 @@ class RecordBuilder {
   Record record_;
 };
 
+// Recodes one chunk of what encode_record() has made of a builder's record. It decodes to the same values.
+Buffers shrink_record(Dtype dtype, Buffers encoded, size_t chunk);
+
 }  // namespace tp
