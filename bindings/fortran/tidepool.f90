@@ -14,9 +14,10 @@ module tidepool
   use tidepool_blocks
   use tidepool_fields
   use tidepool_attributes
+  use tidepool_steps
   implicit none
   private
-  public :: tidepool_field, tidepool_attribute, tidepool_last_error
+  public :: tidepool_field, tidepool_attribute, tidepool_step, tidepool_rows, tidepool_last_error
   public :: TIDEPOOL_FLOAT32, TIDEPOOL_FLOAT64, TIDEPOOL_INT8, TIDEPOOL_INT16, TIDEPOOL_INT32, TIDEPOOL_INT64
   public :: TIDEPOOL_BOOL, TIDEPOOL_COMPLEX64, TIDEPOOL_COMPLEX128
 
@@ -33,6 +34,7 @@ module tidepool
   contains
     procedure :: run => sim_run
     include "tidepool_bindings.inc"
+    procedure :: step => sim_step
     procedure :: flush => sim_flush
     procedure :: finish => sim_finish
   end type
@@ -41,7 +43,8 @@ module tidepool
     type(c_ptr), private :: handle = c_null_ptr
   contains
     procedure :: connect => pool_connect
-    procedure :: open => pool_open
+    procedure, private :: pool_open, pool_open_steps
+    generic :: open => pool_open, pool_open_steps
     procedure :: close => pool_close
     procedure :: free => pool_free
   end type
@@ -80,15 +83,14 @@ contains
     character(*), intent(in), optional :: run
     class(*), intent(in), optional :: first_step, step_stride
     type(tidepool_attribute), intent(in), optional, target :: attributes(..)
-    type(tidepool_attribute), target :: none(0)
 
     status = check_list(fields, storage_size(fields)/8, "fields")
-    if (status == TIDEPOOL_OK .and. present(attributes)) status = check_list(attributes, storage_size(none)/8, "attributes")
+    if (status == TIDEPOOL_OK .and. present(attributes)) status = check_list(attributes, storage_size(attributes)/8, "attributes")
     if (status /= TIDEPOOL_OK) return
     select rank (fields)
     rank (1)
       if (.not. present(attributes)) then
-        status = open_run(pool, sim, name, fields, run, first_step, step_stride, none)
+        status = open_run(pool, sim, name, fields, run, first_step, step_stride)
         return
       end if
       select rank (attributes)
@@ -96,6 +98,18 @@ contains
         status = open_run(pool, sim, name, fields, run, first_step, step_stride, attributes)
       end select
     end select
+  end function
+
+  ! For whole steps. `writer` counts from 0, as MPI ranks do.
+  integer function pool_open_steps(pool, sim, name, writer, writers, run, attributes) result(status)
+    class(tidepool_pool), intent(in) :: pool
+    type(tidepool_sim), intent(out) :: sim
+    character(*), intent(in) :: name
+    integer, intent(in) :: writer, writers
+    character(*), intent(in), optional :: run
+    type(tidepool_attribute), intent(in), optional :: attributes(:)
+    type(tidepool_field) :: none(0)
+    status = open_run(pool, sim, name, none, run, attributes=attributes, seat=[writer, writers])
   end function
 
   integer function check_list(list, entry_bytes, what) result(status)
@@ -108,14 +122,15 @@ contains
     if (problem /= "") status = c_refuse(to_c(what//problem))
   end function
 
-  integer function open_run(pool, sim, name, fields, run, first_step, step_stride, attributes) result(status)
+  integer function open_run(pool, sim, name, fields, run, first_step, step_stride, attributes, seat) result(status)
     class(tidepool_pool), intent(in) :: pool
     type(tidepool_sim), intent(inout) :: sim
     character(*), intent(in) :: name
     type(tidepool_field), intent(in), target :: fields(:)
     character(*), intent(in), optional :: run
     class(*), intent(in), optional :: first_step, step_stride
-    type(tidepool_attribute), intent(in), target :: attributes(:)
+    type(tidepool_attribute), intent(in), optional, target :: attributes(:)
+    integer, intent(in), optional :: seat(2)
     type(c_attribute), allocatable, target :: described(:)
     character(text_length + 1, kind=c_char), target :: c_name, c_run_name
     type(field_referents), allocatable, target :: referents(:)
@@ -128,7 +143,8 @@ contains
     do i = 1, size(fields)
       call describe_field(fields(i), referents(i), converted(i), status)
     end do
-    call describe_attributes(attributes, field_name(fields), described, converted, declaration, status)
+    if (present(seat)) declaration = c_declaration(writer=seat(1), writers=seat(2))
+    if (present(attributes)) call describe_attributes(attributes, field_name(fields), described, converted, declaration, status)
     declaration%struct_size = c_sizeof(declaration)
     declaration%name = stored(name, c_name)
     if (present(run)) declaration%run = stored(run, c_run_name)
@@ -159,6 +175,16 @@ contains
     run = from_c(c_run(sim%handle))
   end function
 
+  ! Begins this writer's next step. `number` and `cycle` are integers of 32 or 64 bits.
+  integer function sim_step(sim, step, number, time, cycle) result(status)
+    class(tidepool_sim), intent(in) :: sim
+    type(tidepool_step), intent(out) :: step
+    class(*), intent(in) :: number
+    real(real64), intent(in), optional :: time
+    class(*), intent(in), optional :: cycle
+    status = begin_step(sim%handle, step, number, time, cycle)
+  end function
+
   ! `data` is an array or a section, such as u(1:nx, 1:ny, 1:nz). `block` counts from 0, as MPI ranks do.
   ! `step`, `start` and `cycle` are integers of 32 or 64 bits.
   ! Components are the first dimension, as in v(3, nx, ny, nz), or else the one that `component_axis` numbers.
@@ -181,11 +207,5 @@ contains
     status = TIDEPOOL_OK
     call widen(last_step, last, status)
     if (status == TIDEPOOL_OK) status = c_finish(sim%handle, last, seconds(timeout))
-  end function
-
-  real(c_double) function seconds(timeout)
-    real, intent(in), optional :: timeout
-    seconds = -1
-    if (present(timeout)) seconds = timeout
   end function
 end module

@@ -5,7 +5,7 @@ module tidepool_blocks
   use tidepool_c
   implicit none
   private
-  public :: located, locate, points_to_component, list_problem, read_list, set_reversed, submit, widen
+  public :: located, locate, points_to_component, list_problem, read_list, set_box, set_reversed, submit, widen
 
   type :: located
     integer :: dtype = 0, rank = 0
@@ -150,22 +150,13 @@ contains
     character(text_length + 1, kind=c_char), target :: name
     integer(c_int64_t), target :: wide_cycle
     type(c_block) :: block
-    integer(int64), allocatable :: corner(:)
-    character(:), allocatable :: problem
 
-    call read_list(start, corner, problem)
-    if (problem /= "") then
-      status = c_refuse(to_c("start"//problem))
-      return
-    end if
-    status = 0
     block%struct_size = c_sizeof(block)
-    call set_values(array, size(corner), component_axis, block, status)
+    call set_box(start, array, component_axis, block, status)
     if (status /= 0) return
     block%field = stored(field, name)
     block%block = number
     call widen(step, block%step, status)
-    call set_start(corner, block, status)
     if (present(time)) block%time = c_loc(time)
     if (present(cycle)) then
       call widen(cycle, wide_cycle, status)
@@ -179,14 +170,22 @@ contains
     end if
   end function
 
-  subroutine set_start(start, block, status)
-    integer(int64), intent(in) :: start(:)
+  subroutine set_box(start, array, component_axis, block, status)
+    type(located), intent(in) :: start, array
+    integer, intent(in), optional :: component_axis
     type(c_block), intent(inout) :: block
-    integer, intent(inout) :: status
-    if (any(start < 1)) then
+    integer, intent(out) :: status
+    integer(int64), allocatable :: corner(:)
+    character(:), allocatable :: problem
+    status = 0
+    call read_list(start, corner, problem)
+    if (problem /= "") status = c_refuse(to_c("start"//problem))
+    if (status == 0) call set_values(array, size(corner), component_axis, block, status)
+    if (status /= 0) return
+    if (any(corner < 1)) then
       status = c_refuse(to_c("start lies outside the domain: cells count from 1"))
     else
-      call set_reversed(start - 1, block%start, block%more_start)
+      call set_reversed(corner - 1, block%start, block%more_start)
     end if
   end subroutine
 

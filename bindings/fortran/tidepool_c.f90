@@ -1,4 +1,4 @@
-! The writing half of <tidepool/tidepool.h>. Programs use the module `tidepool` instead.
+! The writing half of <tidepool/tidepool.h>, and <tidepool/steps.h>. Programs use the module `tidepool` instead.
 module tidepool_c
   use, intrinsic :: iso_c_binding
   implicit none
@@ -52,6 +52,21 @@ module tidepool_c
     integer(c_size_t) :: field_count = 0
     type(c_ptr) :: attributes = c_null_ptr
     integer(c_size_t) :: attribute_count = 0
+    integer(c_int64_t) :: writer = 0, writers = 0
+  end type
+
+  type, bind(c) :: c_step
+    type(c_ptr) :: sim = c_null_ptr
+    integer(c_int64_t) :: attempt = 0
+  end type
+
+  type, bind(c) :: c_array
+    integer(c_size_t) :: struct_size = 0
+    type(c_ptr) :: field = c_null_ptr
+    integer(c_int64_t) :: level = 0, start(most_axes) = 0, shape(most_axes) = 0
+    type(c_ptr) :: values = c_null_ptr
+    integer(c_int64_t) :: strides(most_axes) = 0, component_stride = 0
+    type(c_ptr) :: text = c_null_ptr
   end type
 
   type, bind(c) :: c_block
@@ -97,6 +112,54 @@ module tidepool_c
       type(c_ptr), value :: sim
       type(c_block), intent(in) :: block
       real(c_double), value :: seconds
+    end function
+
+    integer(c_int) function c_step_begin(sim, number, time, cycle, step) bind(c, name="tidepool_step_begin")
+      import
+      type(c_ptr), value :: sim
+      integer(c_int64_t), value :: number
+      real(c_double), intent(in), optional :: time
+      integer(c_int64_t), intent(in), optional :: cycle
+      type(c_step), intent(out) :: step
+    end function
+
+    integer(c_int) function c_step_put(step, array, seconds) bind(c, name="tidepool_step_put")
+      import
+      type(c_step), value :: step
+      type(c_array), intent(in) :: array
+      real(c_double), value :: seconds
+    end function
+
+    integer(c_int) function c_step_append(step, table, columns, count, seconds) bind(c, name="tidepool_step_append")
+      import
+      type(c_step), value :: step
+      character(kind=c_char), intent(in) :: table(*)
+      type(c_array), intent(in) :: columns(*)
+      integer(c_size_t), value :: count
+      real(c_double), value :: seconds
+    end function
+
+    integer(c_int) function c_step_attributes(step, attributes, count) bind(c, name="tidepool_step_attributes")
+      import
+      type(c_step), value :: step
+      type(c_ptr), value :: attributes
+      integer(c_size_t), value :: count
+    end function
+
+    integer(c_int) function c_step_submit(step) bind(c, name="tidepool_step_submit")
+      import
+      type(c_step), value :: step
+    end function
+
+    integer(c_int) function c_step_end(step) bind(c, name="tidepool_step_end")
+      import
+      type(c_step), value :: step
+    end function
+
+    integer(c_int) function c_step_abandon(step, why) bind(c, name="tidepool_step_abandon")
+      import
+      type(c_step), value :: step
+      type(c_ptr), value :: why
     end function
 
     integer(c_int) function c_flush(sim, seconds) bind(c, name="tidepool_flush")
@@ -145,6 +208,12 @@ module tidepool_c
   end interface
 
 contains
+
+  real(c_double) function seconds(timeout)
+    real, intent(in), optional :: timeout
+    seconds = -1
+    if (present(timeout)) seconds = timeout
+  end function
 
   ! Without the blanks that Fortran pads a string with.
   pure function to_c(text)

@@ -1,4 +1,5 @@
-/* Tidepool's C interface: statuses, and writing blocks to a pool. Reading is in <tidepool/results.h>.
+/* Tidepool's C interface: statuses, connections and runs, and writing declared blocks. Writing whole steps
+ * is in <tidepool/steps.h>, and reading in <tidepool/results.h>.
  *
  * Any thread may call any function, except that nothing may overlap or follow tidepool_free(). The library
  * installs no signal handler, raises no SIGPIPE and never starts an exit. Its threads keep no process alive.
@@ -155,7 +156,7 @@ typedef struct tidepool_field {
   int32_t nodal;
 } tidepool_field;
 
-/* Every rank of a run gives the same one. */
+/* Every rank of a run gives the same one, but for `writer`. */
 typedef struct tidepool_declaration {
   size_t struct_size;
   const char* name;
@@ -169,6 +170,10 @@ typedef struct tidepool_declaration {
   size_t field_count;
   const tidepool_attribute* attributes;
   size_t attribute_count;
+
+  /* A run of whole steps has 1 to 65,536 writers in place of fields, a first step and a stride. */
+  int64_t writer; /* This one, from 0. */
+  int64_t writers;
 } tidepool_declaration;
 
 /* A box of one field at one step. The same values in any layout are the same block. */

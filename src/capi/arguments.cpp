@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "capi/boundary.hpp"
+#include "capi/structs.hpp"
 #include "format/axes.hpp"
 #include "format/narrowing.hpp"
 #include "format/text.hpp"
@@ -10,42 +10,9 @@
 namespace tp::capi {
 namespace {
 
-// The size that each struct had in the first release.
-constexpr size_t first_size(const tidepool_options* /*tag*/) { return offsetof(tidepool_options, uplink); }
-constexpr size_t first_size(const tidepool_field* /*tag*/) { return offsetof(tidepool_field, components); }
-constexpr size_t first_size(const tidepool_declaration* /*tag*/) {
-  return offsetof(tidepool_declaration, attributes);
-}
-constexpr size_t first_size(const tidepool_block* /*tag*/) { return offsetof(tidepool_block, values); }
-
-// A caller built with an earlier header passes a shorter struct, whose missing members are zero. One built
-// with a later header passes a longer one, which is fine while it uses nothing new.
-template <class Struct>
-Result<Struct> read_struct(const Struct* given, const char* name) {
-  constexpr size_t kMaxStructBytes = 4096;
-  if (given == nullptr) return null_argument(name);
-  const size_t size = given->struct_size;
-  if (size < first_size(given) || size > kMaxStructBytes || size % alignof(Struct) != 0) {
-    return fail(Code::kInvalid, "struct_size is {}: set it to sizeof({})", size, name);
-  }
-  const size_t known = std::min(size, sizeof(Struct));
-  const ByteSpan unknown = ByteSpan(reinterpret_cast<const std::byte*>(given), size).subspan(known);
-  if (std::ranges::any_of(unknown, [](std::byte byte) { return byte != std::byte{0}; })) {
-    return fail(Code::kInvalid, "{} uses a member that Tidepool {} does not have", name, tidepool_version());
-  }
-  Struct whole{};
-  std::memcpy(&whole, given, known);
-  return whole;
-}
-
 Result<> check_range(std::string_view what, int64_t value, int64_t low, int64_t high) {
   if (value >= low && value <= high) return {};
   return fail(Code::kInvalid, "{} is {}, but must be from {} to {}", what, value, low, high);
-}
-
-template <class T>
-std::optional<T> optional_at(const T* pointer) {
-  return pointer == nullptr ? std::nullopt : std::optional(*pointer);
 }
 
 Result<> set_bound(const tidepool_field& given, FieldSpec& field) {
@@ -198,6 +165,13 @@ Result<Declaration> convert(const tidepool_declaration* raw) {
   Declaration declaration{.id = {given->name, {}},
                           .first_step = given->first_step,
                           .step_stride = given->step_stride == 0 ? 1 : given->step_stride};
+  if (given->writers != 0 || given->writer != 0) {
+    const Result<> seated = check_range("writers", given->writers, 1, kMaxWriters).and_then([&] {
+      return check_range("writer", given->writer, 0, given->writers - 1);
+    });
+    if (!seated) return fail(seated.error());
+    declaration.writers = given->writers;
+  }
   const tidepool_field* next = given->fields;
   while (declaration.fields.size() < given->field_count) {
     const auto whole = read_struct(next, "tidepool_field");
@@ -206,8 +180,7 @@ Result<Declaration> convert(const tidepool_declaration* raw) {
     auto field = convert_field(*whole);
     if (!field) return fail(Code::kInvalid, "field {}: {}", quoted_text(next->name), field.error().message);
     declaration.fields.push_back(std::move(*field));
-    next =
-        reinterpret_cast<const tidepool_field*>(reinterpret_cast<const std::byte*>(next) + next->struct_size);
+    next = next_struct(next);
   }
   return set_attributes(given->attributes, given->attribute_count, declaration.attributes).map([&] {
     return std::move(declaration);

@@ -1,8 +1,7 @@
 #include "capi/writing.hpp"
 
 #include "base/home.hpp"
-#include "capi/boundary.hpp"
-#include "capi/exit_guard.hpp"
+#include "capi/calls.hpp"
 #include "net/credentials.hpp"
 #include "writer/exit_check.hpp"
 #include "writer/main_thread.hpp"
@@ -19,41 +18,14 @@ namespace {
   watch_main_thread();
 }
 
-template <class Body>
-tidepool_status as_call(Body body, Activity::Kind kind = Activity::kInCall) {
-  if (Activity::is_interrupted())
-    return report(TIDEPOOL_CLOSED, "a signal handler has interrupted another call of this thread");
-  const Activity call(kind);
-  return guarded(body);
-}
-
-template <class Body>
-tidepool_status with_writer(tidepool_pool* pool, Body body, Activity::Kind kind = Activity::kInCall) {
-  return as_call(
-      [&] {
-        if (pool == nullptr) return report(TIDEPOOL_INVALID, "the pool or simulation is null");
-        if (pool->inherited()) {
-          return report(TIDEPOOL_CLOSED,
-                        "this connection belongs to the parent process: connect again after fork");
-        }
-        arm_exit_guard();
-        const tidepool_status status = status_of(body(pool->writer));
-        pool->latest_status = status;
-        return status;
-      },
-      kind);
-}
-
-// A solver spends most of its time in the library on these calls, and they touch no file.
-template <class Body>
-tidepool_status with_writer(tidepool_sim* sim, Body body) {
-  return with_writer(sim == nullptr ? nullptr : &sim->pool, body, Activity::kShielded);
-}
-
-tidepool_status status_of_send(const Result<SendReport>& answer) {
-  if (!answer) return status_of(fail(answer.error()));
-  if (answer->outcome == Outcome::kSaved) return TIDEPOOL_OK;
-  return report(answer->outcome == Outcome::kBusy ? TIDEPOOL_BUSY : TIDEPOOL_IN_DOUBT, answer->reason);
+Result<Writer::Seated> open_run(Writer& writer, const tidepool_declaration* given) {
+  Result<Declaration> declaration = convert(given);
+  if (!declaration) return fail(declaration.error());
+  return choose_run(given->run, {})
+      .and_then([&](Launch launch) { return writer.open(std::move(*declaration), std::move(launch)); })
+      .and_then([&](Writer::Run* run) {
+        return run->declaration.writers == 0 ? Writer::Seated{run} : writer.take_seat(*run, given->writer);
+      });
 }
 
 }  // namespace
@@ -87,16 +59,11 @@ tidepool_status tidepool_open(tidepool_pool* pool, const tidepool_declaration* d
   if (sim != nullptr) *sim = nullptr;
   return with_writer(pool, [&](Writer& writer) -> Result<> {
     if (sim == nullptr) return null_argument("sim");
-    return convert(declaration)
-        .and_then([&](tp::Declaration declared) {
-          return tp::choose_run(declaration->run, {}).and_then([&](tp::Launch launch) {
-            return writer.open(std::move(declared), std::move(launch));
-          });
-        })
-        .map([&](Writer::Run* run) {
-          const std::lock_guard lock(pool->sims_mutex);
-          *sim = &pool->sims.emplace(run, tidepool_sim{*pool, *run}).first->second;
-        });
+    return open_run(writer, declaration).map([&](Writer::Seated seat) {
+      const std::lock_guard lock(pool->sims_mutex);
+      const tidepool_sim opened{*pool, *seat.run, seat.steps};
+      *sim = &pool->sims.try_emplace({seat.run, seat.steps}, opened).first->second;
+    });
   });
 }
 
@@ -142,8 +109,11 @@ tidepool_status tidepool_flush_marked(tidepool_sim* sim, uint64_t* mark, double 
 }
 
 tidepool_status tidepool_finish(tidepool_sim* sim, int64_t last_step, double seconds) {
-  return with_writer(
-      sim, [&](Writer& writer) { return writer.finish(sim->run, last_step, sim->pool.limit(seconds)); });
+  return with_writer(sim, [&](Writer& writer) {
+    const tp::Duration limit = sim->pool.limit(seconds);
+    return sim->steps == nullptr ? writer.finish(sim->run, last_step, limit)
+                                 : writer.finish({&sim->run, sim->steps}, last_step, limit);
+  });
 }
 
 tidepool_status tidepool_wait(tidepool_pool* pool, double seconds) {

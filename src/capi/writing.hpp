@@ -11,6 +11,7 @@
 struct tidepool_sim {
   tidepool_pool& pool;
   tp::Writer::Run& run;
+  tp::SeatSteps* steps = nullptr;  // In a run of whole steps.
 };
 
 struct tidepool_pool {
@@ -31,5 +32,5 @@ struct tidepool_pool {
   std::atomic<tidepool_status> latest_status = TIDEPOOL_OK;
   tp::Writer writer;
   std::mutex sims_mutex;
-  std::map<const tp::Writer::Run*, tidepool_sim> sims;
+  std::map<std::pair<const tp::Writer::Run*, const tp::SeatSteps*>, tidepool_sim> sims;
 };

@@ -18,15 +18,30 @@ std::string list_blocks(const std::vector<std::string>& first_names, size_t coun
 }  // namespace
 
 Backlog::Ticket Backlog::add(const Placement& placement, pid_t thread) {
-  entries_.emplace(next_ticket_, Entry{placement, thread});
-  held_bytes_ += SlabCache::capacity_for(placement.values.size_bytes());
+  return add_part(placement, placement.values.size_bytes(), thread);
+}
+
+Backlog::Ticket Backlog::add_part(const Placement& placement, size_t raw_bytes, pid_t thread) {
+  entries_.emplace(next_ticket_, Entry{placement, thread, raw_bytes});
+  held_bytes_ += SlabCache::capacity_for(raw_bytes);
   return next_ticket_++;
+}
+
+void Backlog::withdraw(Ticket ticket, const std::optional<Error>& cause) {
+  if (!entries_.contains(ticket)) return;
+  ready_.erase({entries_.at(ticket).block.step, ticket});
+  cause ? give_up(ticket, *cause) : remove(ticket);
 }
 
 void Backlog::prepared(Ticket ticket, Result<OutgoingBlock> block) {
   if (!block) return give_up(ticket, block.error());
   ready_.emplace(block->step, ticket);
-  entries_.at(ticket).block = std::move(*block);
+  Entry& entry = entries_.at(ticket);
+  entry.block = std::move(*block);
+  if (declaration_.writers == 0) return;
+  held_bytes_ -= SlabCache::capacity_for(entry.bytes);
+  entry.bytes = total_size(entry.block.record);
+  held_bytes_ += SlabCache::capacity_for(entry.bytes);
 }
 
 std::vector<Backlog::Attempt> Backlog::start_attempts() {
@@ -37,7 +52,8 @@ std::vector<Backlog::Attempt> Backlog::start_attempts() {
     if (must_wait(entry)) break;
     started.push_back({ticket, entry.block});
     attempts_.insert(entry.block.key());
-    attempt_bytes_ += entry.placement.values.size_bytes();
+    attempt_bytes_ += entry.bytes;
+    under_way_[ticket] = {entry.block.key(), entry.bytes};
     ready_.erase(ready_.begin());
   }
   return started;
@@ -50,8 +66,10 @@ bool Backlog::must_wait(const Entry& entry) const {
 }
 
 void Backlog::answered(Ticket ticket, const Result<SendReport>& answer) {
-  attempts_.erase(entries_.at(ticket).block.key());
-  attempt_bytes_ -= entries_.at(ticket).placement.values.size_bytes();
+  const auto [key, bytes] = under_way_.extract(ticket).mapped();
+  attempts_.erase(key);
+  attempt_bytes_ -= bytes;
+  if (!entries_.contains(ticket)) return;
   if (!answer) return give_up(ticket, answer.error());
   if (answer->outcome == Outcome::kSaved) {
     last_refusal_.clear();
@@ -76,8 +94,9 @@ std::string Backlog::describe_unsaved() const {
   for (auto entry = entries_.begin(); entry != entries_.end() && names.size() < kMaxNames; ++entry) {
     names.push_back(describe(declaration_, entry->second.placement));
   }
-  return fmt::format("{} block(s) of {} not known to be saved ({}): {}", entries_.size(),
-                     to_string(declaration_.id), last_refusal_.empty() ? "no answer yet" : last_refusal_,
+  return fmt::format("{} {}(s) of {} not known to be saved ({}): {}", entries_.size(),
+                     declaration_.writers == 0 ? "block" : "part", to_string(declaration_.id),
+                     last_refusal_.empty() ? "no answer yet" : last_refusal_,
                      list_blocks(names, entries_.size()));
 }
 

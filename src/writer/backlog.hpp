@@ -27,6 +27,12 @@ class Backlog {
   explicit Backlog(const Declaration& declaration) : declaration_(declaration) {}
 
   Ticket add(const Placement& placement, pid_t thread = 0);
+  // A part of a whole step, whose placement has only its step and key. Once it is prepared, it holds the
+  // bytes of its record.
+  Ticket add_part(const Placement& placement, size_t raw_bytes, pid_t thread);
+  // It is not tried again, and the answer to an attempt that is under way is ignored. With a cause, it is a
+  // put that has failed.
+  void withdraw(Ticket ticket, const std::optional<Error>& cause);
   void prepared(Ticket ticket, Result<OutgoingBlock> block);
   // The attempts to start now. The lowest step goes first, since the pool may refuse later ones until it has
   // it.
@@ -55,6 +61,7 @@ class Backlog {
   struct Entry {
     Placement placement;
     pid_t thread = 0;
+    size_t bytes = 0;
     OutgoingBlock block;
   };
 
@@ -68,6 +75,7 @@ class Backlog {
   std::map<Ticket, Entry> entries_;
   std::set<std::pair<StepIndex, Ticket>> ready_;
   std::set<BlockKey> attempts_;
+  std::map<Ticket, std::pair<BlockKey, size_t>> under_way_;  // With their bytes.
   size_t attempt_bytes_ = 0;
   size_t held_bytes_ = 0;
   std::string last_refusal_;

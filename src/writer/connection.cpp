@@ -37,6 +37,13 @@ void Connection::send(Session::RunHandle run, OutgoingBlock block, Instant calle
       std::move(done));
 }
 
+void Connection::find_step(Session::RunHandle run, uint32_t seat, std::optional<int64_t> number,
+                           Duration timeout, Done<SeatPlace> done) {
+  call<SeatPlace>(
+      [=, this](auto answer) { session_->find_step(run, seat, number, timeout, std::move(answer)); },
+      std::move(done));
+}
+
 template <class Request>
 void Connection::ask(Declaration run, Request request, Duration timeout, Done<typename Request::Reply> done) {
   call<typename Request::Reply>(

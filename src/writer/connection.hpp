@@ -30,6 +30,8 @@ class Connection {
   // if the connection has stopped.
   void open(Declaration declaration, Duration timeout, Done<OpenRun> done);
   void send(Session::RunHandle run, OutgoingBlock block, Instant called, Done<SendReport> done);
+  void find_step(Session::RunHandle run, uint32_t seat, std::optional<int64_t> number, Duration timeout,
+                 Done<SeatPlace> done);
   template <class Request>
   void ask(Declaration run, Request request, Duration timeout, Done<typename Request::Reply> done);
   void find_run(Declaration declaration, Starter starter, Duration timeout, Done<std::string> done);

@@ -79,7 +79,17 @@ Result<PlacedArray> place_array(const FieldSpec& field, const UserArray& array) 
   return place_numbered(field, array, std::nullopt);
 }
 
+Result<> check_label(int64_t step, const StepLabel& label) {
+  if (!label.time || std::isfinite(*label.time)) return {};
+  return fail(Code::kInvalid, "the time of step {} is {}, but must be finite", step, *label.time);
+}
+
 Result<Placement> place(const Declaration& declaration, const UserBlock& block) {
+  if (declaration.writers > 0) {
+    return fail(Code::kInvalid,
+                "{} was opened with `writers`, so it takes no blocks: begin a step, and put into that",
+                to_string(declaration.id));
+  }
   const auto field = declaration.field_named(block.field);
   if (!field) return fail(field.error());
   const auto index = declaration.index_of(block.step);
@@ -87,10 +97,7 @@ Result<Placement> place(const Declaration& declaration, const UserBlock& block) 
   const auto slot = declaration.slot_of(*index, *field, block.block);
   if (!slot) return fail(slot.error());
 
-  if (block.label.time && !std::isfinite(*block.label.time)) {
-    return fail(Code::kInvalid, "the time of step {} is {}, but must be finite", block.step,
-                *block.label.time);
-  }
+  if (const Result<> checked = check_label(block.step, block.label); !checked) return fail(checked.error());
   const Result<PlacedArray> placed = place_numbered(declaration.fields[*field], block.array, block.block);
   if (!placed) return fail(placed.error());
   return declaration.check_block(*index, *slot, placed->box).map([&] {
@@ -104,6 +111,12 @@ Result<Placement> place(const Declaration& declaration, const UserBlock& block) 
 }
 
 std::string describe(const Declaration& declaration, const Placement& placement) {
+  if (declaration.writers > 0) {
+    const Slot slot = placement.key.second;
+    return fmt::format("{}step {} of writer {}",
+                       is_ending(slot) ? "" : fmt::format("part {} of ", slot / kMaxWriters), placement.step,
+                       seat_of(slot));
+  }
   return fmt::format("step {}, field '{}', block {}", placement.step,
                      declaration.fields[placement.position.field].name, placement.position.block);
 }

@@ -43,7 +43,9 @@ struct Placement {
 Result<PlacedArray> place_array(const FieldSpec& field, const UserArray& array);
 Result<Placement> place(const Declaration& declaration, const UserBlock& block);
 
-// Such as: step 50, field 'rho', block 3.
+Result<> check_label(int64_t step, const StepLabel& label);
+
+// Such as: step 50, field 'rho', block 3. Or: step 50 of writer 3.
 std::string describe(const Declaration& declaration, const Placement& placement);
 
 }  // namespace tp

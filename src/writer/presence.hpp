@@ -5,6 +5,7 @@
 
 #include "base/digest.hpp"
 #include "format/visit.hpp"
+#include "writer/step_names.hpp"
 
 namespace tp {
 
@@ -17,6 +18,7 @@ class Presence {
     uint64_t visits = 0;
     StepIndex begin = kMaxSteps;  // Its blocks are of the steps from here to just below `end`.
     StepIndex end = 0;
+    StepNames names;
     bool has_seat = false;
     std::optional<StepIndex> remarked;  // The user has heard of this step's disputed label,
     std::optional<StepIndex> noticed;   // and of this one's gap.

@@ -41,9 +41,12 @@ Slab SlabCache::take(size_t size) {
           }};
 }
 
-void SlabCache::clear() {
+void SlabCache::keep_idle(size_t bytes) {
   const std::lock_guard lock(mutex_);
-  free_idle_beyond(0);
+  if (allocated_bytes_ <= bytes) return;
+  size_t in_use = allocated_bytes_;
+  for (const auto& [capacity, memory] : idle_) in_use -= capacity;
+  free_idle_beyond(in_use + bytes);
 }
 
 size_t SlabCache::allocated_bytes() const {

@@ -22,7 +22,9 @@ class SlabCache {
 
   Slab take(size_t size);
   // Frees the idle slabs.
-  void clear();
+  void clear() { keep_idle(0); }
+  // Frees all but so many bytes of them.
+  void keep_idle(size_t bytes);
   [[nodiscard]] size_t allocated_bytes() const;
 
  private:

@@ -18,11 +18,6 @@ constexpr Duration kLongestNoticePeriod = 10min;
 
 }  // namespace
 
-Error finished_error(const Declaration& declaration, StepIndex last) {
-  return {Code::kClosed, fmt::format("{} has been declared finished with step {}", to_string(declaration.id),
-                                     declaration.step_number(last))};
-}
-
 Watch::Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Presence> presence, uint64_t lot,
              Instant now)
     : declaration_(declaration),
@@ -33,6 +28,15 @@ Watch::Watch(const Declaration& declaration, Launch launch, std::shared_ptr<Pres
       due_(now),
       writers_(launch_.ranks) {
   join();
+}
+
+void Watch::note_number(StepIndex step, std::optional<int64_t> number) {
+  if (number) presence_->lock()->names.note(step, *number);
+}
+
+Error Watch::finished_error(StepIndex last) const {
+  return {Code::kClosed,
+          fmt::format("{} has been declared finished with {}", to_string(declaration_.id), name(last))};
 }
 
 void Watch::join() {
@@ -90,7 +94,7 @@ Result<SendReport> Watch::attempted(StepIndex step, Result<SendReport> answer, I
   blockage_->reason = answer->reason;
   if (doom_ && doom_->code == Code::kClosed) return fail(*doom_);
   if (ends_with_ && step > *ends_with_ && answer->outcome == Outcome::kBusy)
-    return fail(finished_error(declaration_, *ends_with_));
+    return fail(finished_error(*ends_with_));
   return answer;
 }
 
@@ -111,8 +115,8 @@ void Watch::caller_waits(Instant now, bool closing) {
   }
   if (now < blockage.next_notice) return;
   blockage.next_notice = now + notice_period();
-  notices_.push_back(fmt::format("still waiting, after {:.0f} s, to save step {} of {}: {}{}",
-                                 to_seconds(now - blockage.since), declaration_.step_number(blockage.step),
+  notices_.push_back(fmt::format("still waiting, after {:.0f} s, to save {} of {}: {}{}",
+                                 to_seconds(now - blockage.since), name(blockage.step),
                                  to_string(declaration_.id), blockage.reason, blockage.cause));
 }
 
@@ -210,15 +214,16 @@ void Watch::judge(const CheckRun& question, const RunProgress& progress, Instant
   const bool leaving = phase_ == Phase::kLeaving;
   // What the program has done with its results since it closed is its own affair.
   if (progress.state == State::kRemoved && leaving && leave_.at_exit) return hang_up();
+  note_number(progress.incomplete, progress.incomplete_number);
+  note_number(progress.published, progress.problem_number);
   const bool is_news = !doom_;
   if (progress.state == State::kRemoved) {
     doom_ = {Code::kClosed, fmt::format("{} has been removed from the store while the pool still had it, so "
                                         "nothing more of it can be published. Use another run name",
                                         run)};
   } else if (progress.problem_is_permanent) {
-    doom_ = {Code::kInvalid,
-             fmt::format("step {} of {} cannot be published, nor can any later step: {}",
-                         declaration_.step_number(progress.published), run, progress.problem)};
+    doom_ = {Code::kInvalid, fmt::format("{} of {} cannot be published, nor can any later step: {}",
+                                         name(progress.published), run, progress.problem)};
   }
   if (progress.state == State::kOpen) refused_from_ = std::max(refused_from_, progress.refused_from);
   if (progress.state == State::kOpen) ends_with_ = progress.last;
@@ -243,7 +248,7 @@ void Watch::judge_remark(const StepRemark& remark) {
   if (!launch_.is_judge && (remark.step < process->begin || remark.step >= process->end)) return;
   if (std::exchange(process->remarked, remark.step) == remark.step) return;
   remarked_ = true;
-  std::string text = fmt::format("in step {} of {}, {}", declaration_.step_number(remark.step),
+  std::string text = fmt::format("in {} of {}, {}", process->names.of(declaration_, remark.step),
                                  to_string(declaration_.id), remark.message);
   // The step is published, and the job may have handled the error.
   if (launch_.is_judge) return notices_.push_back(std::move(text));
@@ -254,11 +259,12 @@ void Watch::judge_blockage(Blockage& blockage, const RunProgress& progress, Inst
   blockage.dead_end.reset();
   blockage.cause.clear();
   if (blockage.step < refused_from_ || progress.is_working_before(progress.incomplete)) return;
-  blockage.cause = ". The cause is that " + (doom_ ? doom_->message : describe_gap(declaration_, progress));
+  blockage.cause = ". The cause is that " +
+                   (doom_ ? doom_->message : describe_gap(declaration_, progress, name(progress.incomplete)));
   if (now - blockage.since < Blockage::kNoticeAfter) return;
   blockage.dead_end = doom_;
   if (!doom_ && launch_.is_alone() && blockage.is_closing && presence_->lock()->connections == 1)
-    blockage.dead_end = gap_error(declaration_, launch_, progress);
+    blockage.dead_end = gap_error(declaration_, launch_, progress, name(progress.incomplete));
 }
 
 void Watch::judge_overtaking(const RunProgress& progress, Instant now) {
@@ -267,7 +273,7 @@ void Watch::judge_overtaking(const RunProgress& progress, Instant now) {
     overtaken_since_ = {progress.incomplete, now};
   if (now - kOvertakingNoticeAfter < overtaken_since_->second) return;
   overtaken_since_->second = Instant::max();
-  notices_.push_back(describe_gap(declaration_, progress) +
+  notices_.push_back(describe_gap(declaration_, progress, name(progress.incomplete)) +
                      ". Later steps are saved, but not published until it is complete");
 }
 

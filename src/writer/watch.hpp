@@ -9,8 +9,6 @@
 
 namespace tp {
 
-Error finished_error(const Declaration& declaration, StepIndex last);
-
 class Watch {
  public:
   struct Leave {
@@ -66,6 +64,11 @@ class Watch {
   std::vector<std::string> take_notices() { return std::exchange(notices_, {}); }
   [[nodiscard]] std::optional<StepIndex> last_step() const { return leave_.last; }
   [[nodiscard]] bool must_tell_end() const { return leave_.last && !end_is_told_; }
+  void note_number(StepIndex step, std::optional<int64_t> number);
+  [[nodiscard]] std::string name(StepIndex step) const {
+    return presence_->lock()->names.of(declaration_, step);
+  }
+  [[nodiscard]] Error finished_error(StepIndex last) const;
   // Past the steps that the process answers for.
   [[nodiscard]] StepIndex end() const { return launch_.is_judge ? kMaxSteps : presence_->lock()->end; }
 

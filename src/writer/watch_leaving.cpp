@@ -64,9 +64,8 @@ void Watch::go_on_leaving(const Result<RunProgress>& answer, Instant now) {
   hang_up();
   if (!sentry_ || published_ >= end()) return;
   const std::string cause = answer ? answer->problem : answer.error().message;
-  notices_.push_back(fmt::format("{} is not known to be published from step {} on{}{}. See `tidepool status`",
-                                 run, declaration_.step_number(published_), cause.empty() ? "" : ": ",
-                                 cause));
+  notices_.push_back(fmt::format("{} is not known to be published from {} on{}{}. See `tidepool status`", run,
+                                 name(published_), cause.empty() ? "" : ": ", cause));
 }
 
 void Watch::judge_end(StepIndex last, const RunProgress& progress) {
@@ -74,20 +73,18 @@ void Watch::judge_end(StepIndex last, const RunProgress& progress) {
   if (progress.state == State::kClosed)
     return fail_leaving({Code::kClosed, fmt::format("{} was closed before it was finished", run)});
   if (progress.last > last) {
-    return fail_leaving(
-        {Code::kConflict, fmt::format("another writer has said that {} ends with step {}", run,
-                                      declaration_.step_number(progress.last.value_or(0)))});
+    return fail_leaving({Code::kConflict, fmt::format("another writer has said that {} ends with {}", run,
+                                                      name(progress.last.value_or(0)))});
   }
   if (progress.last && next_due(declaration_, *progress.last + 1) <= last)
-    return fail_leaving(finished_error(declaration_, *progress.last));
+    return fail_leaving(finished_error(*progress.last));
   if (!progress.last && progress.end > last + 1) {
-    return fail_leaving({Code::kConflict, fmt::format("{} cannot end with step {}, since another writer has "
-                                                      "given it step {}",
-                                                      run, declaration_.step_number(last),
-                                                      declaration_.step_number(progress.end - 1))});
+    return fail_leaving({Code::kConflict, fmt::format("{} cannot end with {}, since another writer has "
+                                                      "given it {}",
+                                                      run, name(last), name(progress.end - 1))});
   }
   if (progress.state == State::kFinished && next_due(declaration_, progress.end) <= last)
-    return fail_leaving(finished_error(declaration_, std::max<StepIndex>(progress.end, 1) - 1));
+    return fail_leaving(finished_error(std::max<StepIndex>(progress.end, 1) - 1));
   end_is_told_ = progress.state == State::kFinished || progress.last.has_value();
 }
 
@@ -97,13 +94,13 @@ void Watch::judge_leaving(const RunProgress& progress) {
   if (progress.state != State::kOpen) return note_checked();
   const bool has_gap = progress.has_gap();
   if (has_gap && launch_.may_have_other_jobs && progress.roll.present > 0) {
-    notices_.push_back(describe_gap(declaration_, progress) +
+    notices_.push_back(describe_gap(declaration_, progress, name(progress.incomplete)) +
                        ". A writer that has not closed the run may yet send the rest");
     note_checked();
     return hang_up();
   }
   if (has_gap && (launch_.is_judge || (launch_.seat && leave_.is_done && progress.roll.is_over)))
-    return fail_leaving(gap_error(declaration_, launch_, progress));
+    return fail_leaving(gap_error(declaration_, launch_, progress, name(progress.incomplete)));
 
   const bool keeps_seat =
       launch_.seat && !launch_.is_worker && !leave_.is_done && (launch_.ranks > 1 || has_gap);
@@ -116,7 +113,7 @@ void Watch::judge_leaving(const RunProgress& progress) {
   const bool has_waited = leave_.at_exit && presence_->lock()->has_waited;
   if (is_unattended && is_last_word && is_among_last && (has_waited || !is_worth_awaiting(progress)) &&
       std::exchange(presence_->lock()->noticed, progress.incomplete) != progress.incomplete) {
-    notices_.push_back(describe_gap(declaration_, progress) +
+    notices_.push_back(describe_gap(declaration_, progress, name(progress.incomplete)) +
                        ". No later step is published until another process sends the rest");
   }
   if (has_waited) hang_up();

@@ -117,6 +117,8 @@ void Writer::work_in_background() {
       ask_about(*next, std::move(lock));
     } else if (!copies_.empty()) {
       prepare_copy(std::move(lock));
+    } else if (!parts_.empty()) {
+      build_next_part(std::move(lock));
     } else {
       work_.wait_until(lock, work_due_);
     }

@@ -8,6 +8,7 @@
 #include "writer/backlog.hpp"
 #include "writer/connection.hpp"
 #include "writer/interruption.hpp"
+#include "writer/seat_steps.hpp"
 #include "writer/slabs.hpp"
 #include "writer/watch.hpp"
 
@@ -29,6 +30,13 @@ struct LastWord {
   std::optional<StepIndex> last;
 };
 
+// How far a put to a step has come, for a caller that waits in slices.
+struct CallProgress {
+  bool has_begun = false;
+  uint64_t pieces = 0;
+  uint64_t first_row = 0;
+};
+
 class Writer {
  public:
   // Lives as long as its Writer.
@@ -44,8 +52,14 @@ class Writer {
     const Session::RunHandle handle;
     const Launch launch;
     const std::shared_ptr<Presence> presence;
-    Backlog backlog{declaration};  // These two are guarded by the Writer's mutex.
+    Backlog backlog{declaration};  // These three are guarded by the Writer's mutex.
     Watch watch;
+    std::map<uint32_t, SeatSteps> seats;
+  };
+  // One writer of a run of whole steps.
+  struct Seated {
+    Run* run = nullptr;
+    SeatSteps* steps = nullptr;
   };
 
   Writer(const std::filesystem::path& path, const PoolFile& pool, const WriterOptions& options);
@@ -59,6 +73,17 @@ class Writer {
   // `mark` stands for the puts to wait for. If it is 0, it is set to those made so far.
   Result<> flush(Run& run, Duration timeout, uint64_t& mark);
   Result<> finish(Run& run, int64_t last_step, Duration timeout);
+
+  // Whole steps: see <tidepool/steps.h>. An attempt at a step has a serial number.
+  Result<Seated> take_seat(Run& run, uint32_t seat);
+  Result<uint64_t> begin_step(Seated seat, int64_t number, const StepLabel& label);
+  // After an error the caller must abandon the step, or after kTimeout may repeat the call.
+  Result<> put(Seated seat, uint64_t serial, const UserCall& call, Duration timeout, CallProgress& progress);
+  Result<> add_attributes(Seated seat, uint64_t serial, Attributes attributes);
+  Result<> submit_step(Seated seat, uint64_t serial);
+  Result<SendReport> end_step(Seated seat, uint64_t serial);
+  void abandon_step(Seated seat, uint64_t serial, std::string_view why);
+  Result<> finish(Seated seat, int64_t last_step, Duration timeout);
 
   // An error unless, in every run, each put is saved or has failed for good by then. It is not kTimeout if
   // the rest wait in vain. `closing`: the caller will send no more.
@@ -94,10 +119,21 @@ class Writer {
   Result<OutgoingBlock> prepare(const Run& run, const Placement& placement, Slab slab);
   // False if the buffer is full of puts that may be waiting for this very block, and it `may_pass` them.
   Result<bool> reserve(Run& run, StepIndex step, size_t bytes, Duration timeout, bool may_pass);
+  // Fills a new slab for which room is reserved, and then takes `lock`.
+  Result<> copy_to_slab(size_t bytes, Slab& slab, Lock& lock,
+                        const std::function<Result<>(std::byte*)>& copy);
+  // The caller's own attempt. It holds `lock` before and after.
+  Result<SendReport> send_once(Run& run, OutgoingBlock block, Instant called, Lock& lock);
+  Result<> finish_with(Run& run, StepIndex last, Duration timeout);
   // True once the pool has the run's end.
   Result<bool> try_finishing(Run& run, StepIndex last, Instant deadline);
   void work_in_background();
   void prepare_copy(Lock lock);
+  Result<SeatPlace> find_step(Run& run, uint32_t seat, std::optional<int64_t> number);
+  // It holds `lock` before, and after unless it fails.
+  Result<> take_piece(Seated seat, const AttemptRef& attempt, const StepPiece& piece, Instant deadline,
+                      Lock& lock);
+  void build_next_part(Lock lock);
   void ask_about(Run& run, Lock lock);
   void reopen(Run& run);
   void advance(Run& run, Lock lock);
@@ -109,6 +145,13 @@ class Writer {
 
   // These require the mutex.
   Result<> admit(Run& run, StepIndex step);
+  // The same, unless an earlier put has failed.
+  Result<> admit_put(Run& run, StepIndex step);
+  // Sends the attempt's part off, if the piece belongs in the next.
+  Result<> make_way(Seated seat, const AttemptRef& attempt, const StepPiece& piece);
+  void build_later(Seated seat, PartJob job);
+  // Has the ending built, if the attempt is still open. Null if it is saved.
+  Result<AttemptRef> stop_taking(Seated seat, uint64_t serial);
   // A run whose puts wait in vain, if that is so for all that have any.
   Run* dead_end();
   void begin_leaving(Run& run, std::optional<StepIndex> last);
@@ -131,6 +174,7 @@ class Writer {
   std::list<Turn> waiting_for_room_;  // First come, first served.
   std::map<std::thread::id, size_t> copying_bytes_;
   std::deque<Copy> copies_;
+  std::deque<std::pair<Seated, PartJob>> parts_;
   bool closed_ = false;
 
   Connection connection_;

@@ -34,12 +34,15 @@ Writer::Run* Writer::dead_end() {
 }
 
 Result<> Writer::finish(Run& run, int64_t last_step, Duration timeout) {
+  return run.declaration.index_of(last_step).and_then(
+      [&](StepIndex last) { return finish_with(run, last, timeout); });
+}
+
+Result<> Writer::finish_with(Run& run, StepIndex last, Duration timeout) {
   const Instant deadline = now() + timeout;
-  const Result<StepIndex> last = run.declaration.index_of(last_step);
-  if (!last) return fail(last.error());
   // Another thread's block undoes the leaving.
   Result<bool> told = false;
-  while (told && !*told) told = try_finishing(run, *last, deadline);
+  while (told && !*told) told = try_finishing(run, last, deadline);
   return told.map([](bool /*told*/) {});
 }
 
@@ -49,9 +52,8 @@ Result<bool> Writer::try_finishing(Run& run, StepIndex last, Instant deadline) {
   Lock lock(mutex_);
   if (const StepIndex end = std::max(run.watch.end(), run.watch.last_step().value_or(0) + 1);
       end > last + 1) {
-    return fail(Code::kInvalid, "{} cannot end with step {}, since this process has given it step {}",
-                to_string(run.declaration.id), run.declaration.step_number(last),
-                run.declaration.step_number(end - 1));
+    return fail(Code::kInvalid, "{} cannot end with {}, since this process has given it {}",
+                to_string(run.declaration.id), run.watch.name(last), run.watch.name(end - 1));
   }
   if (closed_) return closed();
   if (const Result<> earlier = run.take_failure(); !earlier) return fail(earlier.error());
@@ -131,16 +133,20 @@ std::string Writer::describe_unsaved() const {
 
 Result<> Writer::collect_losses() {
   Error losses{Code::kTimeout, describe_unsaved()};
+  const auto add = [&](const Result<>& failed) {
+    if (failed) return;
+    losses.code = failed.error().code;
+    losses.message += (losses.message.empty() ? "" : ". ") + failed.error().message;
+  };
   for (Run& run : runs_) {
+    for (auto& [seat, steps] : run.seats) add(steps.take_unended());
     Result<> failed = run.take_failure();
     if (failed && !run.backlog.empty()) failed = run.watch.take_dead_end();
     auto word = std::make_shared<LastWord>(
         LastWord{path_, pool_file_, run.declaration, run.launch, run.watch.last_step()});
     if (!run.backlog.empty()) run.presence->lock()->is_checked = true;
     if (!run.watch.is_turned_away()) run.presence->lock()->last_word = std::move(word);
-    if (failed) continue;
-    losses.code = failed.error().code;
-    losses.message += (losses.message.empty() ? "" : ". ") + failed.error().message;
+    add(failed);
   }
   return losses.message.empty() ? Result<>() : fail(std::move(losses));
 }

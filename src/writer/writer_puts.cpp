@@ -11,7 +11,13 @@ namespace {
 
 constexpr Duration kTurnKeptFor = 100ms;
 
-Error not_taken(const Error& why) { return {why.code, "this block was not taken, because " + why.message}; }
+const char* unit_of(const Writer::Run& run) { return run.declaration.writers == 0 ? "block" : "step"; }
+
+auto not_taken(const Writer::Run& run) {
+  return [unit = unit_of(run)](const Error& why) {
+    return Error{why.code, fmt::format("this {} was not taken, because {}", unit, why.message)};
+  };
+}
 
 }  // namespace
 
@@ -23,17 +29,23 @@ Result<SendReport> Writer::send(Run& run, const UserBlock& block) {
   if (!outgoing) return fail(outgoing.error());
   Lock lock(mutex_);
   if (const Result<> admitted = admit(run, placement->key.first); !admitted) return fail(admitted.error());
-  run.watch.took(placement->key);
+  Result<SendReport> answer = send_once(run, std::move(*outgoing), called, lock);
+  attend(run, std::move(lock));
+  return answer;
+}
+
+Result<SendReport> Writer::send_once(Run& run, OutgoingBlock block, Instant called, Lock& lock) {
+  const StepIndex step = block.step;
+  run.watch.took(block.key());
   lock.unlock();
   Result<SendReport> answer = wait_for_answer<SendReport>(
-      [&](auto done) { connection_.send(run.handle, std::move(*outgoing), called, done); });
+      [&](auto done) { connection_.send(run.handle, std::move(block), called, done); });
   lock.lock();
-  answer = run.watch.attempted(placement->key.first, std::move(answer), now());
-  if (answer && answer->outcome == Outcome::kBusy && placement->key.first >= run.watch.refused_from())
+  answer = run.watch.attempted(step, std::move(answer), now());
+  if (answer && answer->outcome == Outcome::kBusy && step >= run.watch.refused_from())
     answer = run.watch.take_dead_end().and_then([&] { return answer; });
   if (answer && answer->outcome == Outcome::kBusy) answer->reason += run.watch.cause();
   run.watch.caller_waits(now());
-  attend(run, std::move(lock));
   return answer;
 }
 
@@ -57,36 +69,43 @@ Result<> Writer::put(Run& run, const UserBlock& block, Duration timeout, Duratio
       copying_bytes_[std::this_thread::get_id()] = bytes;
       break;
     }
-    if (now() - began >= timeout) return fail(not_taken({Code::kTimeout, report->reason}));
+    if (now() - began >= timeout) return fail(not_taken(run)({Code::kTimeout, report->reason}));
   }
   Slab slab;
-  Result<ArrayView> copy;
-  try {
-    slab = slabs_.take(bytes);
-    // It takes no lock. A signal that is held back goes to any other thread, and this one would then go on
-    // beside its exit.
-    const Activity copying(Activity::kAtRest);
-    copy = is_converted(field) ? copy_as_stored(field, placement->values, slab.get())
-                               : copy_in_own_order(placement->values, slab.get());
-  } catch (...) {
-    const Lock lock(mutex_);
-    end_copy();
-    progress_.notify_all();
-    throw;
-  }
-  Lock lock(mutex_);
-  end_copy();
-  if (closed_) return closed();
-  if (!copy) {
-    progress_.notify_all();
-    return fail(copy.error());
-  }
-  placement->values = *copy;
+  Lock lock(mutex_, std::defer_lock);
+  Result<> copied = copy_to_slab(bytes, slab, lock, [&](std::byte* target) {
+    const Result<ArrayView> copy = is_converted(field) ? copy_as_stored(field, placement->values, target)
+                                                       : copy_in_own_order(placement->values, target);
+    return copy.map([&](const ArrayView& values) { placement->values = values; });
+  });
+  if (!copied) return copied;
   run.watch.took(placement->key);
   copies_.push_back({&run, run.backlog.add(*placement, gettid()), *placement, std::move(slab)});
   lock.unlock();
   work_.notify_one();
   return {};
+}
+
+Result<> Writer::copy_to_slab(size_t bytes, Slab& slab, Lock& lock,
+                              const std::function<Result<>(std::byte*)>& copy) {
+  Result<> copied;
+  try {
+    slab = slabs_.take(bytes);
+    // It takes no lock. A signal that is held back goes to any other thread, and this one would then go on
+    // beside its exit.
+    const Activity copying(Activity::kAtRest);
+    copied = copy(slab.get());
+  } catch (...) {
+    lock.lock();
+    end_copy();
+    progress_.notify_all();
+    throw;
+  }
+  lock.lock();
+  end_copy();
+  if (closed_) return closed();
+  if (!copied) progress_.notify_all();
+  return copied;
 }
 
 Result<bool> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration timeout, bool may_pass) {
@@ -114,15 +133,12 @@ Result<bool> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration ti
     turn->kept_until = now() + kTurnKeptFor;
   }
   if (!waiting_for_room_.empty()) progress_.notify_all();
-  if (Result<> admitted = admit(run, step); !admitted) return fail(admitted.error());
-  if (const auto earlier = run.backlog.take_warning(); !earlier) {
-    return fail(earlier.error().code, "this block was not taken, because earlier {}",
-                earlier.error().message);
-  }
+  if (Result<> admitted = admit_put(run, step); !admitted) return fail(admitted.error());
   if (Run* const stuck = ready || is_awaited() ? nullptr : dead_end())
-    return stuck->watch.take_dead_end().map_error(not_taken).map([] { return false; });
+    return stuck->watch.take_dead_end().map_error(not_taken(run)).map([] { return false; });
   if (!ready)
-    return fail(Code::kTimeout, "this block was not taken: the buffer is full. {}", describe_unsaved());
+    return fail(Code::kTimeout, "this {} was not taken: the buffer is full. {}", unit_of(run),
+                describe_unsaved());
   if (fits) copying_bytes_[std::this_thread::get_id()] = bytes;
   return fits;
 }
@@ -130,8 +146,16 @@ Result<bool> Writer::reserve(Run& run, StepIndex step, size_t bytes, Duration ti
 Result<> Writer::admit(Run& run, StepIndex step) {
   if (closed_) return closed();
   if (const std::optional<StepIndex> last = run.watch.last_step(); last && step > *last)
-    return fail(finished_error(run.declaration, *last));
-  return run.watch.take_warning().map_error(not_taken);
+    return fail(run.watch.finished_error(*last));
+  return run.watch.take_warning().map_error(not_taken(run));
+}
+
+Result<> Writer::admit_put(Run& run, StepIndex step) {
+  return admit(run, step).and_then([&] {
+    return run.backlog.take_warning().map_error([&](const Error& earlier) {
+      return not_taken(run)({earlier.code, "earlier " + earlier.message});
+    });
+  });
 }
 
 Result<> Writer::flush(Run& run, Duration timeout, uint64_t& mark) {

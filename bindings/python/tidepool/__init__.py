@@ -1,14 +1,15 @@
 """Send blocks of simulation fields to a Tidepool pool, and read the results that it publishes."""
 
 from ._declaration import Field
-from ._library import VERSION as __version__, last_error
-from ._writing import Outcome, Pool, Simulation, connect
+from ._library import VERSION as __version__, Outcome, last_error
+from ._steps import StepWriter
+from ._writing import Pool, Simulation, connect
 from .errors import (Closed, Conflict, Corrupt, Denied, Error, Invalid, InvalidBlock, LeftOutWarning,
                      NotFound, Timeout, Unavailable)
 from .reading import FieldArray, FieldInfo, Results, Run, Step, Timeline, results
 
 __all__ = [
-    "Field", "Outcome", "Pool", "Simulation", "connect", "last_error",
+    "Field", "Outcome", "Pool", "Simulation", "StepWriter", "connect", "last_error",
     "Closed", "Conflict", "Corrupt", "Denied", "Error", "Invalid", "InvalidBlock", "NotFound", "Timeout",
     "Unavailable", "LeftOutWarning", "__version__",
     "FieldArray", "FieldInfo", "Results", "Run", "Step", "Timeline", "results",

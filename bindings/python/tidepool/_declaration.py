@@ -126,13 +126,13 @@ def _c_attribute(name: str, value: Any) -> list[abi.Attribute]:
     return [abi.Attribute(c_string(name), integers=integers, count=len(flat))]
 
 
-def _attributes(given: Optional[Mapping[str, Any]]) -> dict[str, Any]:
+def c_attributes(given: Optional[Mapping[str, Any]]) -> dict[str, Any]:
     described = [entry for name, value in (given or {}).items() for entry in _c_attribute(name, value)]
     return {"attributes": (abi.Attribute * len(described))(*described), "attribute_count": len(described)}
 
 
-def _c_field(name: str, field: Field) -> abi.Field:
-    if not 1 <= len(field.shape) <= MAX_AXES:
+def c_field(name: str, field: Field, least_axes: int = 1) -> abi.Field:
+    if not least_axes <= len(field.shape) <= MAX_AXES:
         raise Invalid(f"the shape has {len(field.shape)} dimensions, but must have 1 to {MAX_AXES}")
     if isinstance(field.plugins, str) or isinstance(field.axes, str):
         raise Invalid("plugins and axes must be lists of names")
@@ -154,19 +154,24 @@ def _c_field(name: str, field: Field) -> abi.Field:
         **_in_two("shape", [integer("an axis's size", size, 1) for size in field.shape]),
         **_in_two("origin", _per_axis("origin", field.origin, field, 0)), **_in_two("spacing", spacing),
         **_in_two("axes", [c_string(axis) for axis in _per_axis("axes", field.axes, field, "")]),
-        **_attributes(field.attributes), **_bound(field))
+        **c_attributes(field.attributes), **_bound(field))
 
 
 def c_declaration(name: str, run: Optional[str], first_step: int, step_stride: int,
-                  fields: Mapping[str, Field], attributes: Optional[Mapping[str, Any]]) -> abi.Declaration:
+                  fields: Mapping[str, Field], attributes: Optional[Mapping[str, Any]],
+                  writer: Optional[int], writers: Optional[int]) -> abi.Declaration:
+    if (writer is None) != (writers is None):
+        raise Invalid("give both of writer and writers, or neither")
     converted = (abi.Field * len(fields))()
     for index, (field_name, field) in enumerate(fields.items()):
         try:
-            converted[index] = _c_field(field_name, field)
+            converted[index] = c_field(field_name, field)
         except (Invalid, TypeError) as error:
             raise Invalid(f'field "{field_name}": {error}') from None
     return abi.Declaration(
         struct_size=ctypes.sizeof(abi.Declaration), name=c_string(name),
         run=None if run is None else c_string(str(run)), first_step=integer("first_step", first_step),
         step_stride=integer("step_stride", step_stride, 1), fields=converted, field_count=len(fields),
-        **_attributes(attributes))
+        writer=integer("writer", writer or 0),
+        writers=0 if writers is None else integer("writers", writers, 1),
+        **c_attributes(attributes))

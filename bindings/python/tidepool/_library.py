@@ -32,6 +32,20 @@ class Status(enum.IntEnum):
     IN_DOUBT = 12
 
 
+class Outcome(enum.Enum):
+    """The answer to Simulation.send() or StepWriter.end(). Only SAVED is true.
+
+    After the others, last_error() says why. Make the call again.
+    """
+
+    SAVED = int(Status.OK)
+    BUSY = int(Status.BUSY)
+    IN_DOUBT = int(Status.IN_DOUBT)
+
+    def __bool__(self) -> bool:
+        return self is Outcome.SAVED
+
+
 _EXCEPTIONS: dict[int, type[Exception]] = {
     Status.CONFLICT: errors.Conflict,
     Status.DENIED: errors.Denied,
@@ -66,6 +80,12 @@ def check(status: int, invalid: type[Exception] = errors.Invalid) -> None:
     if status != Status.OK:
         kind = invalid if status == Status.INVALID else _EXCEPTIONS.get(status, errors.Error)
         raise kind(last_error())
+
+
+def outcome_of(status: int) -> Outcome:
+    if status not in (Status.BUSY, Status.IN_DOUBT):
+        check(status, errors.InvalidBlock)
+    return Outcome(status)
 
 
 def c_string(text: str) -> bytes:

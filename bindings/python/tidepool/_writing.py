@@ -2,8 +2,6 @@
 
 import concurrent.futures
 import ctypes
-import enum
-import math
 import os
 import struct
 import threading
@@ -13,24 +11,12 @@ from typing import Any, Optional, Union
 import numpy as np
 
 from . import _writing_abi as abi
+from ._arrays import address_of, as_cells
 from ._declaration import DTYPES, MAX_AXES, Field, c_declaration, choice, integer
 from ._ending import Handle, close_or_report, is_success, watch_over
-from ._library import Status, c_string, check, in_slices, slices
+from ._library import Outcome, Status, c_string, check, in_slices, outcome_of, slices
+from ._steps import FieldCache, StepWriter
 from .errors import Invalid, InvalidBlock
-
-
-class Outcome(enum.Enum):
-    """The answer to Simulation.send(). Only SAVED is true.
-
-    After the others, last_error() says why. Send the block again.
-    """
-
-    SAVED = int(Status.OK)
-    BUSY = int(Status.BUSY)
-    IN_DOUBT = int(Status.IN_DOUBT)
-
-    def __bool__(self) -> bool:
-        return self is Outcome.SAVED
 
 
 class Simulation:
@@ -43,6 +29,28 @@ class Simulation:
         self._handle = handle
         self._fields = dict(fields)
         self._c_names = {name: ctypes.create_string_buffer(c_string(name)) for name in fields}
+        self._step_fields = FieldCache()
+
+    def step(self, number: int, *, time: Optional[float] = None, cycle: Optional[int] = None,
+             attributes: Optional[Mapping[str, Any]] = None) -> StepWriter:
+        """Begins this writer's next step, in a run that was opened with `writers`.
+
+        Numbers must rise, and every writer must end every step. One that it has ended may be sent again.
+        """
+        try:
+            c_time = None if time is None else ctypes.c_double(time)
+            c_cycle = None if cycle is None else ctypes.c_int64(integer("cycle", cycle))
+            number = integer("the step's number", number)
+        except TypeError:
+            raise InvalidBlock(f"time is {time!r}, but must be a number") from None
+        except Invalid as error:
+            raise InvalidBlock(*error.args) from None
+        handle = abi.Step()
+        check(abi.step_begin(self._handle, number, c_time, c_cycle, handle), InvalidBlock)
+        step = StepWriter(number, handle, self._step_fields, self._pool._limit(None), self._pool)
+        if attributes:
+            step.set_attributes(attributes)
+        return step
 
     def send(self, step: int, field: str, block: int, start: Sequence[int], data: Any, *,
              cycle: Optional[int] = None, time: Optional[float] = None) -> Outcome:
@@ -53,10 +61,7 @@ class Simulation:
         `cycle` and `time` are the solver's own labels for the step.
         """
         packed, _referents = self._pack(step, field, block, start, data, cycle, time)
-        status = abi.send(self._handle, packed)
-        if status not in (Status.BUSY, Status.IN_DOUBT):
-            check(status, InvalidBlock)
-        return Outcome(status)
+        return outcome_of(abi.send(self._handle, packed))
 
     def put(self, step: int, field: str, block: int, start: Sequence[int], data: Any, *,
             cycle: Optional[int] = None, time: Optional[float] = None,
@@ -75,7 +80,7 @@ class Simulation:
             check(status, InvalidBlock)
 
     def flush(self, timeout: Optional[float] = None) -> None:
-        """Waits until every earlier put is saved, or raises the error of those that failed.
+        """Waits until every earlier put or submitted step is saved, or raises the error of those that failed.
 
         After Timeout, which names the unsaved blocks, they are still being retried.
         """
@@ -93,6 +98,8 @@ class Simulation:
     def _pack(self, step: int, field: str, block: int, start: Sequence[int], data: Any, cycle: Optional[int],
               time: Optional[float]) -> tuple[bytes, object]:
         """A tidepool_block, and the objects that it points to."""
+        if not self._fields:
+            raise InvalidBlock(f"{self.name} was opened with `writers`, so it takes no blocks: use step()")
         if field not in self._fields:
             raise InvalidBlock(f"field {field!r} was not declared: {self.name} has {', '.join(self._fields)}")
         array = self._array(field, data)
@@ -111,8 +118,7 @@ class Simulation:
                 *first[:3], *shape[:3], *strides[:3],
                 0 if c_cycle is None else ctypes.addressof(c_cycle),
                 0 if c_time is None else ctypes.addressof(c_time),
-                array.__array_interface__["data"][0],  # `ctypes` imports a module, which fails at exit.
-                DTYPES[array.dtype], *components,
+                address_of(array), DTYPES[array.dtype], *components,
                 *first[3:], *shape[3:], *strides[3:]), (array, c_cycle, c_time)
         except (struct.error, TypeError) as error:
             raise InvalidBlock(f"step {step!r}, block {block!r}, start {start!r} and cycle {cycle!r} must be "
@@ -133,18 +139,7 @@ class Simulation:
         elif array.ndim != len(declared.shape):
             raise InvalidBlock(
                 f'field "{field}" has {len(declared.shape)} dimensions, but the block has {array.ndim}')
-        if isinstance(array, np.ma.MaskedArray) and np.ma.is_masked(array):
-            if declared.fill_value is None and array.dtype.kind not in "fc":
-                raise InvalidBlock(f'field "{field}" has no fill value for the masked cells of integers')
-            mark = math.nan if declared.fill_value is None else declared.fill_value
-            array = np.ma.filled(array, complex(mark, mark) if array.dtype.kind == "c" else mark)
-        # To the library, zero strides between all cells, or between components, mean that they are adjacent.
-        if declared.components > 1:
-            return array if any(array.strides[:-1]) and array.strides[-1] else array.copy()
-        if any(array.strides) or array.size == 0:
-            return array
-        row = np.full(array.shape[-1], array.flat[0], array.dtype)
-        return np.ndarray(array.shape, array.dtype, row, strides=(0,) * (array.ndim - 1) + row.strides)
+        return as_cells(field, array, declared.fill_value, len(declared.shape))
 
 
 class Pool:
@@ -159,21 +154,26 @@ class Pool:
         return self._wait_timeout if timeout is None else timeout
 
     def open(self, name: str, run: Optional[str] = None, first_step: int = 0, step_stride: int = 1, *,
-             fields: Mapping[str, Field], attributes: Optional[Mapping[str, Any]] = None) -> Simulation:
+             fields: Optional[Mapping[str, Field]] = None, attributes: Optional[Mapping[str, Any]] = None,
+             writer: Optional[int] = None, writers: Optional[int] = None) -> Simulation:
         """Declares a run, or joins it. Every rank gives the same arguments, or Conflict shows the difference.
+
+        For whole steps, give the number of `writers`, and which `writer` this is, from 0. For blocks, give
+        the `fields`, `first_step` and `step_stride`.
 
         The run defaults to $TIDEPOOL_RUN, which `tidepool run` sets. Or else it is one that only the ranks of
         this srun or mpirun share, which must have started this program directly. A process that no launcher
         started gets a run of its own.
         """
-        declaration = c_declaration(name, run, first_step, step_stride, fields, attributes)
+        fields = fields or {}
+        declaration = c_declaration(name, run, first_step, step_stride, fields, attributes, writer, writers)
         opened: concurrent.futures.Future[Simulation] = concurrent.futures.Future()
 
         def open_run() -> None:
             try:
                 handle = ctypes.c_void_p()
                 check(abi.open_run(self._handle, declaration, handle))
-                opened.set_result(Simulation(self, handle, name, fields))
+                opened.set_result(Simulation(self, handle, name, fields or {}))
             except Exception as error:
                 opened.set_exception(error)
 

@@ -1,4 +1,4 @@
-"""The writing half of <tidepool/tidepool.h>."""
+"""The writing half of <tidepool/tidepool.h>, and <tidepool/steps.h>."""
 
 import struct
 from ctypes import (POINTER, Structure, c_char_p, c_double, c_int32, c_int64, c_size_t, c_uint64, c_void_p)
@@ -38,12 +38,20 @@ class Field(Structure):
 class Declaration(Structure):
     _fields_ = [("struct_size", c_size_t), ("name", c_char_p), ("run", c_char_p), ("first_step", c_int64),
                 ("step_stride", c_int64), ("fields", POINTER(Field)), ("field_count", c_size_t),
-                ("attributes", POINTER(Attribute)), ("attribute_count", c_size_t)]
+                ("attributes", POINTER(Attribute)), ("attribute_count", c_size_t),
+                ("writer", c_int64), ("writers", c_int64)]
 
+
+class Step(Structure):
+    _fields_ = [("sim", c_void_p), ("attempt", c_uint64)]
+
+
+Progress = c_uint64 * 3
 
 # tidepool_block. Packing is faster than a Structure, and refuses integers that do not fit.
 # The members float32 and float64 stay null.
 BLOCK = struct.Struct("N q P q q 3q 3q 16x 3q P P P q q q 2q 2q 2q")
+ARRAY = struct.Struct("N P q 5q 5q P 5q q P")  # tidepool_array.
 
 connect = function("tidepool_connect", c_char_p, POINTER(Options), POINTER(c_void_p))
 open_run = function("tidepool_open", c_void_p, POINTER(Declaration), POINTER(c_void_p))
@@ -53,6 +61,13 @@ put_within = function("tidepool_put_within", c_void_p, c_char_p, c_double)
 put_sliced = function("tidepool_put_sliced", c_void_p, c_char_p, c_double, c_double)
 flush = function("tidepool_flush_marked", c_void_p, POINTER(c_uint64), c_double)
 finish = function("tidepool_finish", c_void_p, c_int64, c_double)
+step_begin = function("tidepool_step_begin", c_void_p, c_int64, POINTER(c_double), POINTER(c_int64),
+                      POINTER(Step))
+step_put = function("tidepool_step_put_sliced", Step, c_char_p, c_char_p, c_size_t, Progress, c_double)
+step_attributes = function("tidepool_step_attributes", Step, POINTER(Attribute), c_size_t)
+step_submit = function("tidepool_step_submit", Step)
+step_end = function("tidepool_step_end", Step)
+step_abandon = function("tidepool_step_abandon", Step, c_char_p)
 wait = function("tidepool_wait", c_void_p, c_double)
 leave = function("tidepool_leave", c_void_p, c_double)
 close = function("tidepool_close", c_void_p, c_double)
