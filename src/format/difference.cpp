@@ -37,7 +37,7 @@ Properties properties_of(const FieldSpec& field) {
           {"every", fmt::to_string(field.every)},
           {"static", fmt::to_string(field.is_static)},
           {"error bound", bound_text(field)},
-          {"codec", field.codec == CodecMode::kFast ? "fast" : "small"},
+          {"codec", kCodecModeNames.at(static_cast<size_t>(field.codec))},
           {"fill_value", number_text(field.fill_value)},
           {"holes", fmt::to_string(field.holes)},
           {"units", quoted_text(field.units)},

@@ -14,7 +14,7 @@ namespace tp::load {
 constexpr auto choice_names(Dtype /*tag*/) { return std::array{"float32", "float64"}; }
 constexpr auto choice_names(FieldKind /*tag*/) { return std::array{"turbulence", "fill", "noise"}; }
 constexpr auto choice_names(BoundKind /*tag*/) { return std::array{"lossless", "abs", "rel", "pointwise"}; }
-constexpr auto choice_names(CodecMode /*tag*/) { return std::array{"fast", "small"}; }
+constexpr auto choice_names(CodecMode /*tag*/) { return kCodecModeNames; }
 constexpr auto choice_names(UplinkChoice /*tag*/) { return std::array{"shared", "private"}; }
 constexpr auto choice_names(Encode /*tag*/) { return std::array{"helper", "rank", "auto"}; }
 

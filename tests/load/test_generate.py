@@ -56,8 +56,9 @@ def attempts(record):
         ["--kind", "fill", "--bound", "pointwise", "--features-above", 0.1, "--pictures"],
         ["--kind", "noise", "--bound", "lossless", "--cold", "--encode", "auto"],
         ["--stragglers", 1, "--straggler-delay", 0.7, "--spread", 0.1, "--stagger", 2.1, "--view-delay", 1],
+        ["--codec", "best", "--kind", "fill"],
     ],
-    ids=["plain", "on demand", "float64", "fill", "noise", "uneven"],
+    ids=["plain", "on demand", "float64", "fill", "noise", "uneven", "best"],
 )
 def test_a_workload_is_saved_published_and_verified(shared_pool, tmp_path, options):
     record = tmp_path / "record"
