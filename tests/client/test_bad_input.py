@@ -67,7 +67,7 @@ def test_an_oversized_block_is_refused_before_it_is_copied(client):
     (dict(dtype="float16"), "float16"),
     (dict(dtype=None), "dtype"),
     (dict(shape=(4, 0, 4)), "size is 0"),
-    (dict(shape=(2, 2, 2, 2)), "4 dimensions"),
+    (dict(shape=(2,) * 6), "6 dimensions"),
     (dict(blocks=0), "blocks"),
     (dict(blocks=2**32 + 2), "blocks"),
     (dict(every=0), "every"),
