@@ -61,8 +61,7 @@ std::vector<Backlog::Attempt> Backlog::start_attempts() {
 
 // Of two puts under one identifier, the earlier must be the one that is saved.
 bool Backlog::must_wait(const Entry& entry) const {
-  return attempts_.contains(entry.block.key()) || attempts_.size() >= kMaxAttempts ||
-         attempt_bytes_ >= kMaxAttemptBytes;
+  return attempts_.contains(entry.block.key()) || !has_room_for_an_attempt();
 }
 
 void Backlog::answered(Ticket ticket, const Result<SendReport>& answer) {

@@ -37,6 +37,9 @@ class Backlog {
   // The attempts to start now. The lowest step goes first, since the pool may refuse later ones until it has
   // it.
   std::vector<Attempt> start_attempts();
+  [[nodiscard]] bool has_room_for_an_attempt() const {
+    return attempts_.size() < kMaxAttempts && attempt_bytes_ < kMaxAttemptBytes;
+  }
   void answered(Ticket ticket, const Result<SendReport>& answer);
 
   [[nodiscard]] Ticket next_ticket() const { return next_ticket_; }

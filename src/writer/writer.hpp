@@ -116,7 +116,7 @@ class Writer {
     Slab slab;
   };
 
-  Result<OutgoingBlock> prepare(const Run& run, const Placement& placement, Slab slab);
+  Result<OutgoingBlock> prepare(const Run& run, const Placement& placement, Slab slab, bool is_sent_next);
   // False if the buffer is full of puts that may be waiting for this very block, and it `may_pass` them.
   Result<bool> reserve(Run& run, StepIndex step, size_t bytes, Duration timeout, bool may_pass);
   // Fills a new slab for which room is reserved, and then takes `lock`.

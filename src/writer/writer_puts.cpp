@@ -10,6 +10,8 @@ namespace tp {
 namespace {
 
 constexpr Duration kTurnKeptFor = 100ms;
+// Each retry of a send does that work again, and it counts against the call's 2 s. The attempt does the rest.
+constexpr Duration kOnePassTime = 50ms;
 
 const char* unit_of(const Writer::Run& run) { return run.declaration.writers == 0 ? "block" : "step"; }
 
@@ -25,7 +27,7 @@ Result<SendReport> Writer::send(Run& run, const UserBlock& block) {
   const Instant called = now();
   const auto placement = place(run.declaration, block);
   if (!placement) return fail(placement.error());
-  auto outgoing = prepare(run, *placement, nullptr);
+  auto outgoing = prepare(run, *placement, nullptr, true);
   if (!outgoing) return fail(outgoing.error());
   Lock lock(mutex_);
   if (const Result<> admitted = admit(run, placement->key.first); !admitted) return fail(admitted.error());
@@ -178,7 +180,8 @@ Result<> Writer::flush(Run& run, Duration timeout, uint64_t& mark) {
 }
 
 // `slab` holds the placement's values in their stored type, unless they are the caller's.
-Result<OutgoingBlock> Writer::prepare(const Run& run, const Placement& placement, Slab slab) {
+Result<OutgoingBlock> Writer::prepare(const Run& run, const Placement& placement, Slab slab,
+                                      bool is_sent_next) {
   ArrayView values = placement.values;
   const FieldSpec& field = run.declaration.fields[placement.position.field];
   if (!slab && is_converted(field)) {
@@ -191,18 +194,22 @@ Result<OutgoingBlock> Writer::prepare(const Run& run, const Placement& placement
     values = copy_in_c_order(values, ordered.get());
     slab = std::move(ordered);
   }
+  // A record that had to wait would take memory beyond the buffer's.
+  const bool compresses = is_sent_next && options_.encode != Encode::kHelper;
   return prepare_block(run.declaration, placement.step, placement.position.field, placement.position.block,
                        placement.box, placement.label,
-                       chunks_from(Buffer(std::move(slab), {values.data, values.size_bytes()})));
+                       chunks_from(Buffer(std::move(slab), {values.data, values.size_bytes()})),
+                       compresses ? now() + kOnePassTime : Instant::min());
 }
 
 void Writer::prepare_copy(Lock lock) {
   Copy copy = std::move(copies_.front());
   copies_.pop_front();
+  const bool is_sent_next = copy.run->backlog.has_room_for_an_attempt();
   lock.unlock();
   Result<OutgoingBlock> block;
   try {
-    block = prepare(*copy.run, copy.placement, std::move(copy.slab));
+    block = prepare(*copy.run, copy.placement, std::move(copy.slab), is_sent_next);
   } catch (const std::exception& error) {
     block = fail(Code::kUnavailable, "cannot prepare the block: {}", error.what());
   }
