@@ -82,7 +82,11 @@ typedef enum tidepool_encode {
  * library starts and which ends after the last of them. A private uplink is within the rank. */
 typedef enum tidepool_uplink { TIDEPOOL_UPLINK_SHARED = 0, TIDEPOOL_UPLINK_PRIVATE = 1 } tidepool_uplink;
 
-typedef enum tidepool_codec { TIDEPOOL_CODEC_FAST = 0, TIDEPOOL_CODEC_SMALL = 1 } tidepool_codec;
+typedef enum tidepool_codec {
+  TIDEPOOL_CODEC_FAST = 0,
+  TIDEPOOL_CODEC_SMALL = 1,
+  TIDEPOOL_CODEC_BEST = 2
+} tidepool_codec;
 
 typedef struct tidepool_options {
   size_t struct_size;
