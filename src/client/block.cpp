@@ -52,7 +52,6 @@ Result<OutgoingBlock> prepare_block(const Declaration& declaration, int64_t step
   for (const Chunk& chunk : std::span(chunks).subspan(digests.size()))
     digests.push_back(digest_of(outgoing.values(chunk).span()));
   outgoing.digest = block_digest(box, digests);
-  if (outgoing.begun) outgoing.begun->expect(outgoing.digest);
   return outgoing;
 }
 

@@ -37,6 +37,7 @@ Result<> Effort::encode_some(const OutgoingBlock& block) {
   if (!builder_) builder_.emplace(run_, block.step, block.raw());
   if (builder_->next_chunk() != nullptr) add_next_chunk(*builder_, block.values);
   if (builder_->next_chunk() != nullptr) return {};
+  builder_->settle(block.raw());
   return std::exchange(builder_, std::nullopt)->finish().map([this](const Record& record) {
     record_ = encode_record(record);
   });

@@ -16,8 +16,11 @@ class RecordBuilder {
   // The values must not change during the call, or the record may contradict its own statistics. Gives their
   // digest.
   Digest add(ByteSpan values);
-  // For a block whose digest was not known at the start.
-  void expect(const Digest& digest) { record_.header.digest = digest; }
+  // For a block whose digest and label were not settled at the start.
+  void settle(const RawBlock& block) {
+    record_.header.digest = block.digest;
+    record_.header.label = block.label;
+  }
   // Requires all chunks. kUnavailable if they do not match the digest.
   Result<Record> finish();
 
