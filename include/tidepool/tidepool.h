@@ -71,7 +71,8 @@ typedef struct tidepool_pool tidepool_pool;
 /* An open run of a simulation. It belongs to its tidepool_pool. */
 typedef struct tidepool_sim tidepool_sim;
 
-/* Who compresses a block. Zero stands for TIDEPOOL_ENCODE_AUTO, under which the rank does at present. */
+/* Who compresses a block. Zero stands for TIDEPOOL_ENCODE_AUTO, under which the rank does, and does it
+ * more tightly while the block waits for a busy link. The values are the same under all three. */
 typedef enum tidepool_encode {
   TIDEPOOL_ENCODE_RANK = 1,
   TIDEPOOL_ENCODE_AUTO = 2,

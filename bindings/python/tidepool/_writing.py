@@ -210,7 +210,7 @@ def connect(path: Union[str, "os.PathLike[str]"], *, encode: str = "auto", buffe
             uplink: str = "shared", wait_timeout: Optional[float] = None) -> Pool:
     """Reads a pool file, or the pool.toml in a folder. It does not wait for the pool.
 
-    encode        who compresses: "rank", "helper", or "auto" (at present the rank)
+    encode        who compresses: "rank", "helper", or "auto" (the rank, more tightly on a busy link)
     buffer_bytes  the most that unsaved puts may hold
     open_timeout  seconds that Pool.open() keeps trying
     exit_timeout  seconds that a pool which was never closed waits for its puts, before it names the unsaved
