@@ -19,7 +19,8 @@ struct Principal {
 };
 
 // Limits on what a link accepts. A larger frame closes it.
-constexpr size_t kMaxUserFrameBytes = size_t{2} << 20;  // From the holder of a token.
+// From the holder of a token. The largest is a declaration that is full of attributes.
+constexpr size_t kMaxUserFrameBytes = size_t{6} << 20;
 constexpr size_t kMaxPoolFrameBytes = size_t{160} << 20;
 
 struct Frame {

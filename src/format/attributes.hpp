@@ -9,10 +9,9 @@
 
 namespace tp {
 
-// Of a writer's step.
+// Of a whole declaration, or of a writer's step.
 constexpr size_t kMaxAttributeBytes = size_t{4} << 20;
-// Of a whole declaration. Every rank sends it, and etcd and every helper keep it.
-constexpr size_t kMaxDeclaredAttributeBytes = size_t{16} << 10;
+constexpr size_t kMaxDeclaredAttributes = 32768;
 
 // Whichever of its lists is not empty, or else its text.
 struct Attribute {

@@ -8,6 +8,9 @@
 namespace tp {
 namespace {
 
+// All that version 2 of a declaration may have.
+constexpr size_t kShortAttributeBytes = size_t{16} << 10;
+
 // to - from, which always fits when to >= from.
 uint64_t distance(int64_t from, int64_t to) {
   return static_cast<uint64_t>(to) - static_cast<uint64_t>(from);
@@ -143,6 +146,22 @@ double Declaration::step_bytes() const {
   return bytes;
 }
 
+size_t Declaration::attribute_bytes() const {
+  size_t bytes = size_in_bytes(attributes);
+  for (const FieldSpec& field : fields) bytes += size_in_bytes(field.attributes);
+  return bytes;
+}
+
+Declaration Declaration::abridged() && {
+  if (attribute_bytes() <= kShortAttributeBytes) return std::move(*this);
+  std::string all = serialize(attributes);
+  for (FieldSpec& field : fields) all += serialize(std::exchange(field.attributes, {}));
+  const Digest digest = digest_of(bytes_of(all));
+  attributes = {
+      {"digest of all attributes", {.text = fmt::format("{:016x}{:016x}", digest.high, digest.low)}}};
+  return std::move(*this);
+}
+
 Result<> Declaration::check_block(StepIndex index, Slot slot, const Box& box) const {
   if (writers > 0) {
     if (index < kMaxSteps && seat_of(slot) < writers && slot / kMaxWriters < kMaxPartsOfASeat) return {};
@@ -157,7 +176,8 @@ Result<> Declaration::check_block(StepIndex index, Slot slot, const Box& box) co
 }
 
 uint16_t RunInfo::format_version() const {
-  if (declaration.writers > 0 || needs_version_3(declaration.attributes) ||
+  if (declaration.writers > 0 || declaration.attribute_bytes() > kShortAttributeBytes ||
+      needs_version_3(declaration.attributes) ||
       std::ranges::any_of(declaration.fields, &FieldSpec::needs_version_3))
     return 3;
   const auto is_plain = [](const FieldSpec& field) {

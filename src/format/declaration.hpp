@@ -124,6 +124,9 @@ struct Declaration {
   // The step's full declared set, ascending. Empty if no field is due in it.
   [[nodiscard]] std::vector<Slot> slots_in(StepIndex index) const;
   [[nodiscard]] size_t blocks_in(StepIndex index) const;  // How many those are.
+  [[nodiscard]] size_t attribute_bytes() const;           // The run's and the fields'.
+  // As etcd and every helper keep it: long attributes, which only readers need, give way to their digest.
+  [[nodiscard]] Declaration abridged() &&;
   // Raw size of all fields.
   [[nodiscard]] double step_bytes() const;
   // kInvalid unless the step has this slot, and the box lies in the domain and within kMaxBlockBytes.

@@ -139,12 +139,16 @@ Result<> check_description(const FieldSpec& field) {
 }
 
 Result<> check_size_of_attributes(const Declaration& declaration) {
-  size_t bytes = size_in_bytes(declaration.attributes);
-  for (const FieldSpec& field : declaration.fields) bytes += size_in_bytes(field.attributes);
-  if (bytes <= kMaxDeclaredAttributeBytes) return {};
+  size_t count = declaration.attributes.size();
+  for (const FieldSpec& field : declaration.fields) count += field.attributes.size();
+  if (count > kMaxDeclaredAttributes)
+    return fail(Code::kInvalid, "there are {} attributes in all, and the limit is {}", count,
+                kMaxDeclaredAttributes);
+  const size_t bytes = declaration.attribute_bytes();
+  if (bytes <= kMaxAttributeBytes) return {};
   return fail(Code::kInvalid,
               "the attributes have {} bytes in all, and the limit is {}: send large tables as static fields",
-              bytes, kMaxDeclaredAttributeBytes);
+              bytes, kMaxAttributeBytes);
 }
 
 }  // namespace

@@ -19,7 +19,8 @@ constexpr int64_t kCallsToOpen = 20;    // In turn, with some to spare.
 constexpr Duration kFirstTurn = 400ms;  // The second is twice as long, and the third three times.
 
 Result<> check_same(const Declaration& existing, const std::optional<Declaration>& offered) {
-  const std::string difference = offered ? describe_difference(existing, *offered) : "";
+  const std::string difference =
+      offered ? describe_difference(existing, Declaration(*offered).abridged()) : "";
   if (difference.empty()) return {};
   return fail(Code::kConflict, "run {} is already declared otherwise: {}", to_string(existing.id),
               difference);

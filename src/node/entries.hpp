@@ -31,7 +31,7 @@ struct HelperEntry {
 
 // A run, in an epoch that is decided.
 struct RunEntry {
-  Declaration declaration;
+  Declaration declaration;  // Abridged.
   std::string owner;
   Epoch ledger;
   uint64_t sequence = 0;  // Its RunInfo's.
@@ -43,7 +43,7 @@ struct RunEntry {
 };
 
 inline RunEntry entry_of(RunInfo info, Epoch epoch) {
-  return {std::move(info.declaration), std::move(info.owner), std::move(epoch), info.sequence};
+  return {std::move(info.declaration).abridged(), std::move(info.owner), std::move(epoch), info.sequence};
 }
 
 namespace keys {

@@ -19,7 +19,8 @@ program flow
   call refused(pool%open(sim, "bad", [tidepool_field("u", [4], TIDEPOOL_INT8, 1, axes="i j")]), "one name for each")
   call refused(pool%open(sim, "bad", fields, attributes=[tidepool_attribute("a", 1, field="w")]), "not declared")
   call refused(pool%open(sim, "bad", fields, attributes=[tidepool_attribute("a", .true.)]), "must be text")
-  call refused(pool%open(sim, "bad", fields, attributes=[tidepool_attribute("a", repeat("x", 30000))]), "limit")
+  call refused(pool%open(sim, "bad", fields, &
+                         attributes=[tidepool_attribute("a", repeat("x", 1050000*size(fields)))]), "limit")
   call check(pool%open(sim, "flow", fields, run="fortran", attributes=[ &
     tidepool_attribute("long_name", "velocity  ", field="v"), tidepool_attribute("title", "Flow at 20 °C"), &
     tidepool_attribute("limits", limits(3:1:-2), field="v"), tidepool_attribute("cells", 24_int64)]))

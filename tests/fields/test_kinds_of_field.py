@@ -181,7 +181,8 @@ def test_a_run_with_no_step_yet_opens_and_is_salvaged(shared_pool, tmp_path):
     ({"fill_value": 2**53 + 1}, "must be an integer from"), ({"axes": "x"}, "lists of names"),
     ({"axes": ["x", "y"]}, "2 entries"), ({"attributes": {"a": None}}, "must be text"),
     ({"attributes": {"a": [[1], [2]]}}, "must be text"), ({"attributes": {"a": 2**63}}, "must be an integer"),
-    ({"attributes": {"a": "x" * 20000}}, "limit is 16384"),
+    ({"attributes": {"a": "x" * 2**22}}, "limit is 4194304"),
+    ({"attributes": dict.fromkeys(map(str, range(32769)), 0)}, "limit is 32768"),
     ({"attributes": {"a": range(600000)}}, "too many")])
 def test_bad_declarations(shared_pool, options, cause):
     with pytest.raises(tidepool.Invalid, match=cause):

@@ -58,8 +58,8 @@ TEST(Fields, BadOnesAreRefused) {
                                       [](auto&all, auto&) { all.attributes["a"] = {.reals = {NAN}}; }},
                                      {"control character",
                                       [](auto&all, auto&) { all.attributes["a"] = {"fine\n\x1b"}; }},
-                                     {"16385 bytes in all", [](auto&all, auto&wall) {
-                                        all.attributes["a"].text.assign(8191, '\n');
+                                     {"4194305 bytes in all", [](auto&all, auto&wall) {
+                                        all.attributes["a"].text.assign(kMaxAttributeBytes - 8193, '\n');
                                         wall.attributes["b"].reals.resize(1024);
                                       }}}) {
     Declaration declaration = sample_declaration();
