@@ -106,6 +106,15 @@ void Acceptor::drop_steps(StepIndex from, StepIndex before) {
   }
 }
 
+bool Acceptor::shed(size_t most) {
+  for (; most > 0 && !steps_.empty(); --most) {
+    std::map<Slot, Register>& registers = steps_.begin()->second.registers;
+    if (!registers.empty()) registers.erase(registers.begin());
+    if (registers.empty()) steps_.erase(steps_.begin());
+  }
+  return !steps_.empty();
+}
+
 bool Acceptor::propose_end(StepIndex last) {
   if (last_ || end() > last + 1) return false;
   last_ = last;

@@ -29,6 +29,8 @@ class Acceptor {
   void watch() { is_watched_ = true; }
   // Drops the registers of the steps before `published`. False if that is no news.
   bool advance(StepIndex published);
+  // Frees up to `most` registers of one that is of no more use. False once none is left.
+  bool shed(size_t most);
 
   [[nodiscard]] bool sealed() const { return sealed_; }
   [[nodiscard]] StepIndex published() const { return published_; }

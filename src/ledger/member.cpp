@@ -27,7 +27,7 @@ void Member::load(const LedgerPart& part, Journal::EntryId entry) {
 CopyEffect Member::handle(const CopyEvent& event, Done done) {
   const bool was_over = life().is_over();
   const CopyEffect effect = advance_life(name_.life, name_.epoch, event);
-  if (life().is_over()) acceptor_ = Acceptor(0);
+  if (life().is_over()) spent = std::exchange(acceptor_, Acceptor(0));
   if (life().is_over() && !was_over) recorded = false;
   if (life().stage != CopyStage::kOffered && life().stage != CopyStage::kVoting) acceptor_.seal();
   invariant(acceptor_.sealed() || standing_ == Standing::kIntact, "only the installed incarnation votes");

@@ -68,6 +68,7 @@ class Member : public std::enable_shared_from_this<Member> {
   std::set<HelperId> told;  // These of its fellows.
 
   RosterLog roster;
+  std::optional<Acceptor> spent;  // The registers that handle() has dropped, for its caller to free.
 
   // The publisher's part. It hears of each synced vote, and of each advance, by the step concerned.
   std::function<void(StepIndex)> on_change;

@@ -7,6 +7,15 @@
 #include "node/read_entry.hpp"
 
 namespace tp {
+namespace {
+
+// To free a large ledger at once would hold up its successor.
+Task<> free_by_degrees(Loop& loop, Acceptor spent) {
+  constexpr size_t kRegistersAtOnce = 4096;
+  while (spent.shed(kRegistersAtOnce)) co_await sleep(loop, 1ms);
+}
+
+}  // namespace
 
 Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) {
   node_.rpc.serve<Recall>(Access::kPoolKey, [this](const Recall& request, const Caller& caller) {
@@ -139,6 +148,8 @@ std::optional<Epoch> Members::newest(const RunId& run) const {
 
 void Members::handle(const std::shared_ptr<Member>& member, const CopyEvent& event, Member::Done done) {
   const CopyEffect effect = member->handle(event, std::move(done));
+  if (auto spent = std::exchange(member->spent, {}))
+    scope_.spawn(free_by_degrees(node_.loop, std::move(*spent)));
   if (member->life().stage == CopyStage::kGone && copy_of(member->run(), member->config()) == member) {
     constexpr size_t kMostDropped = 16'384;
     members_.erase({member->run(), member->config()});
