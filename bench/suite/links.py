@@ -50,7 +50,7 @@ class Senders:
 
     def start(self, machine: Machine, /, *command: object, **options: object) -> None:
         package = self.setting.tidepool.parents[1] / "python"
-        arguments = as_arguments({**options, "steps": STEPS, "period": PERIOD_S})
+        arguments = as_arguments(dict(options, steps=STEPS, period=PERIOD_S))
         self.processes.append(subprocess.Popen(
             [*machine.prefix, *pinned(self.setting.rank_cores), *map(str, command),
              str(self.cluster.pool.folder), *arguments],

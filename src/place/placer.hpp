@@ -80,6 +80,7 @@ class Placer {
   // True if a new piece of this run would leave at once.
   [[nodiscard]] bool wants(const RunId& run);
   [[nodiscard]] uint64_t window() { return window_.limit(loop_.now()); }
+  [[nodiscard]] size_t stripe_width() const { return routes_.stripe_width(loop_.now()); }
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
   [[nodiscard]] uint64_t held_bytes(const RunId& run) const;
   [[nodiscard]] uint64_t waiting_bytes() const;  // Of pieces with a copy that has not left.

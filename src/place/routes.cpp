@@ -3,6 +3,8 @@
 #include <numeric>
 #include <set>
 
+#include "format/stripe.hpp"
+
 namespace tp {
 namespace {
 
@@ -127,6 +129,16 @@ bool Routes::is_resting(const Address& helper, Instant now) const { return known
 bool Routes::has_too_few_well(Instant now) const {
   const auto is_well = [&](const ViewEntry& helper) { return !is_resting(helper.address, now); };
   return std::ranges::count_if(view_.helpers, is_well) < int64_t{kCopies};
+}
+
+size_t Routes::stripe_width(Instant now) const {
+  constexpr size_t kFurtherDomains = 2;
+  std::set<uint32_t> domains;
+  for (const ViewEntry& helper : view_.helpers) {
+    if (!domains.contains(helper.domain) && !is_resting(helper.address, now)) domains.insert(helper.domain);
+    if (domains.size() == kMaxStripeRecords + kFurtherDomains) break;
+  }
+  return domains.size() - std::min(domains.size(), kFurtherDomains);
 }
 
 void Routes::note_begun(const Address& helper, uint64_t bytes) {

@@ -49,6 +49,9 @@ class Routes {
     return std::ranges::count(view_.helpers, helper, &ViewEntry::address) > 0;
   }
   [[nodiscard]] bool has_too_few_well(Instant now) const;  // For two copies.
+  // How many records a stripe should have: it leaves a domain that is well for the parity, and one to hedge
+  // to.
+  [[nodiscard]] size_t stripe_width(Instant now) const;
 
   void note_begun(const Address& helper, uint64_t bytes);
   void note_ended(const Address& helper, uint64_t bytes, Duration took);

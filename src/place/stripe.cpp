@@ -1,24 +1,88 @@
 #include "place/stripe.hpp"
 
-#include <set>
-
 #include "format/envelope.hpp"
 #include "format/stripe.hpp"
 
 namespace tp {
-namespace {
 
-using Outcome = std::pair<size_t, PieceReceipts>;
+Striping::Striping(Loop& loop, Placer& placer)
+    : loop_(loop), placer_(placer), width_(placer.stripe_width()) {}
 
-// `members` are positions in `pieces`.
-Piece parity_of(const std::vector<Piece>& pieces, const std::vector<size_t>& members) {
-  const Piece& first = pieces[members.front()];
+bool Striping::is_open() const {
+  return !is_closed_ && members_.size() < width_ && loop_.now() + kIdleTime < holders_->deadline;
+}
+
+bool Striping::takes(StepIndex step, Slot slot, uint64_t size) const {
+  const auto has_slot = [slot](const Member& member) { return member.piece.keys.front().slot == slot; };
+  return is_open() && step == this->step() && are_alike(size, longest_) &&
+         std::ranges::none_of(members_, has_slot);
+}
+
+uint64_t Striping::kept_bytes() const {
+  uint64_t bytes = 0;
+  for (const Member* member : synced_) bytes += total_size(member->piece.bytes);
+  return bytes;
+}
+
+void Striping::add(Piece piece, const Inbox<Result<Receipts>>& answer) {
+  Member& member = members_.emplace_back(Member{piece, answer});
+  longest_ = std::max<uint64_t>(longest_, total_size(piece.bytes));
+  piece.copies = 1;
+  piece.stripe = holders_;
+  ++under_way_;
+  tickets_.push_back(placer_.place(std::move(piece), [this, &member](const PieceReceipts& receipts) {
+    on_first_copy(member, receipts.front());
+  }));
+}
+
+void Striping::close() {
+  if (!std::exchange(is_closed_, true)) scope_.spawn(protect());
+}
+
+void Striping::on_first_copy(Member& member, const Result<Receipts>& receipts) {
+  if (receipts && !receipts->empty()) {
+    member.piece.first_copy = {holders_->holders.at(member.piece.keys.front().slot), receipts->front()};
+    synced_.push_back(&member);
+  }
+  --under_way_;
+  changed_.ring();
+}
+
+Task<> Striping::protect() {
+  while (under_way_ > 0) co_await changed_;
+  for (Member& member : members_) {
+    if (!member.piece.first_copy) mirror(member);
+  }
+  PieceReceipts seconds(synced_.size());
+  if (synced_.size() >= kLeastStripeRecords) {
+    const Inbox<PieceReceipts> placed(loop_);
+    tickets_.push_back(placer_.place(parity(), placed.sink()));
+    seconds = co_await placed;
+  }
+  auto next = seconds.begin();
+  for (Member* member : std::exchange(synced_, {})) {
+    const Result<Receipts>& second = *next++;
+    if (!second || second->empty()) {
+      mirror(*member);
+      continue;
+    }
+    Piece& piece = member->piece;
+    const Receipts both{piece.first_copy->receipt, second->front()};
+    placer_.tell_holders(piece, {both}, {piece.first_copy->holder});
+    piece.bytes.clear();
+    member->answer.push(both);
+  }
+}
+
+Piece Striping::parity() const {
+  const Piece& first = synced_.front()->piece;
   Piece parity{
       .run = first.run, .step = first.step, .since = first.since, .bytes_behind = first.bytes_behind};
   parity.copies = 1;
+  parity.stripe = holders_;
   Buffers bodies;
-  for (const size_t member : members) {
-    const Piece& piece = pieces[member];
+  for (const Member* member : synced_) {
+    const Piece& piece = member->piece;
     const Buffer& record = piece.bytes.front();
     const size_t head =
         envelope_size(FileKind::kRecord, record.span()).value();  // Its holder has checked it.
@@ -36,63 +100,11 @@ Piece parity_of(const std::vector<Piece>& pieces, const std::vector<size_t>& mem
   return parity;
 }
 
-}  // namespace
-
-size_t stripe_width(const View& view) {
-  std::set<uint32_t> domains;
-  for (const ViewEntry& helper : view.helpers) domains.insert(helper.domain);
-  return std::min(domains.size() / 2, kMaxStripeRecords);
-}
-
-Task<> place_stripe(Loop& loop, Placer& placer, std::vector<Piece> pieces,
-                    std::vector<Inbox<Result<Receipts>>> answers) {
-  const auto stripe = std::make_shared<StripeHolders>();
-  const Inbox<Outcome> outcomes(loop);
-  std::vector<Placer::Ticket> tickets;
-  const auto place = [&](size_t number, Piece piece) {
-    tickets.push_back(placer.place(std::move(piece), [outcomes, number](PieceReceipts receipts) {
-      outcomes.push({number, std::move(receipts)});
-    }));
-  };
-
-  for (size_t i = 0; i < pieces.size(); ++i) {
-    Piece data = pieces[i];
-    data.copies = 1;
-    data.stripe = stripe;
-    place(i, std::move(data));
-  }
-  std::vector<size_t> members;
-  std::set<size_t> unsettled;
-  while (unsettled.size() < pieces.size()) {
-    const Outcome outcome = co_await outcomes;
-    const auto& [i, receipts] = outcome;
-    unsettled.insert(i);
-    if (!receipts.front() || receipts.front()->empty()) continue;
-    members.push_back(i);
-    pieces[i].first_copy = {stripe->holders.at(pieces[i].keys.front().slot), receipts.front()->front()};
-  }
-
-  if (members.size() >= kLeastStripeRecords) {
-    Piece parity = parity_of(pieces, members);
-    parity.stripe = stripe;
-    place(0, std::move(parity));
-    const Outcome outcome = co_await outcomes;
-    for (size_t j = 0; j < members.size(); ++j) {
-      const Result<Receipts>& second = outcome.second[j];
-      if (!second || second->empty()) continue;
-      const Piece& piece = pieces[members[j]];
-      const Receipts both{piece.first_copy->receipt, second->front()};
-      placer.tell_holders(piece, {both}, {piece.first_copy->holder});
-      answers[members[j]].push(both);
-      unsettled.erase(members[j]);
-    }
-  }
-
-  for (const size_t i : unsettled) place(i, pieces[i]);
-  for (size_t awaited = unsettled.size(); awaited > 0; --awaited) {
-    Outcome outcome = co_await outcomes;
-    answers[outcome.first].push(std::move(outcome.second.front()));
-  }
+void Striping::mirror(Member& member) {
+  tickets_.push_back(placer_.place(member.piece, [answer = member.answer](PieceReceipts receipts) {
+    answer.push(std::move(receipts.front()));
+  }));
+  member.piece.bytes.clear();
 }
 
 }  // namespace tp

@@ -20,8 +20,9 @@ constexpr Duration kCreditLife = 200ms;
 constexpr Duration kLongestHold = 100ms;  // That a helper keeps a request for credit.
 constexpr Duration kIdleTime = 1s;        // Ends a burst.
 
-constexpr uint64_t kLeastStripedBytes =
-    kChunkBytes;  // Of a record that gets parity instead of a second copy.
+// Parity.
+constexpr uint64_t kLeastStripedBytes = kMessageBytes;  // Of a record that gets it instead of a second copy.
+constexpr Duration kLongestGap = 20ms;                  // Between two ranks' records that a stripe waits out.
 
 // Hedging.
 constexpr Duration kLeastLate = 150ms;

@@ -42,9 +42,10 @@ Uplink::Uplink(Loop& loop, Network& ranks, Network& pool, Seeds seeds, uint64_t 
                .on_no_helper = std::bind_front(&PoolCalls::doubt_view, &calls_)}) {
   calls_.on_view = [this] {
     placer_.note_view();
-    waitlist_.note_view(routes_.view());
+    waitlist_.note_view();
     room_.ring();
   };
+  waitlist_.lacks_a_rank = std::bind_front(&Uplink::lacks_a_rank, this);
   calls_.on_unknown_run = std::bind_front(&Uplink::reopen, this);
   // Another key may be a stranger's, who has the addresses while the pool restarts. An upgrade is for good.
   calls_.on_denied = [this, &pool](const Error& why) {
@@ -109,6 +110,14 @@ Uplink::DeclarationRef Uplink::attached(LinkId link, const RunId& run) const {
   return declaration == rank->second.runs.end() ? nullptr : declaration->second;
 }
 
+bool Uplink::lacks_a_rank(const RunId& run, StepIndex step) const {
+  return std::ranges::any_of(ranks_, [&](const auto& item) {
+    const Rank& rank = item.second;
+    const auto last = rank.last_steps.find(run);
+    return last == rank.last_steps.end() ? rank.runs.contains(run) : last->second < step;
+  });
+}
+
 void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer& payload) {
   const DeclarationRef run = attached(caller.link(), request.step.run);
   if (!run) return caller.refuse(unattached());
@@ -116,6 +125,7 @@ void Uplink::on_submit(const Submit& request, const Caller& caller, const Buffer
   const Result<> fits = run->check_block(request.step.step, request.block.slot, request.block.box);
   if (!fits) return caller.refuse(fits.error());
   ranks_.at(caller.link()).recent.note_use(run->id);
+  ranks_.at(caller.link()).last_steps[run->id] = request.step.step;
   Waitlist::Block block{
       .run = shape_of(*run),
       .step = request.step.step,
@@ -182,6 +192,7 @@ Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
     submitted.ledger_trouble.clear();
     const Inbox<Result<Receipts>> placing = waitlist_.add(block);
     const Result<Receipts> receipts = co_await placing;
+    room_.ring();  // A stripe has let go of its bytes.
     if (!receipts) co_return fail(receipts.error());
     const Instant placed = loop_.now();
     const PrepareBlocks::Block claim{{block.raw.slot, block.raw.digest}, *receipts};
@@ -244,7 +255,7 @@ void Uplink::refuse_all(const Error& why) {
 
 Task<> Uplink::pump() {
   for (;;) {
-    co_await room_;
+    co_await room_.until(waitlist_.next_pump());
     if (routes_.view().helpers.empty() && !by_age_.empty()) calls_.doubt_view();
     waitlist_.pump();
   }

@@ -36,7 +36,8 @@ class Uplink {
   };
   struct Rank {
     std::map<RunId, DeclarationRef> runs;
-    std::map<uint64_t, Submitted> blocks;  // By ticket.
+    std::map<uint64_t, Submitted> blocks;   // By ticket.
+    std::map<RunId, StepIndex> last_steps;  // That it has submitted a block of.
     size_t other_calls = 0;
     RecentRuns recent;
   };
@@ -62,6 +63,7 @@ class Uplink {
   Task<> pump();
 
   [[nodiscard]] DeclarationRef attached(LinkId link, const RunId& run) const;
+  [[nodiscard]] bool lacks_a_rank(const RunId& run, StepIndex step) const;
   [[nodiscard]] std::string reason(const Submitted& submitted) const;
   [[nodiscard]] std::vector<RunWait> waits() const;
   [[nodiscard]] RunShape some_run() const;

@@ -1,18 +1,34 @@
 #include "uplink/waitlist.hpp"
 
 #include "format/stripe.hpp"
-#include "place/stripe.hpp"
 
 namespace tp {
 
 Inbox<Result<Receipts>> Waitlist::add(Block& block) {
   block.piece.reset();
   Run& run = runs_[block.run.id];
+  block.striped_size = striped_size(block);
+  if (block.striped_size > 0)
+    run.is_gathering = loop_.now() < std::exchange(run.gap_ends, loop_.now() + kLongestGap);
   run.unfetched.insert(&block);
   run.bytes += block.size;
   if (!block.is_raw && block.size >= std::min(least_striped_bytes_, kMessageBytes))
     run.may_shrink.insert(&block);
   return block.placed.emplace(loop_);
+}
+
+uint64_t Waitlist::striped_size(const Block& block) const {
+  const bool fits = block.size >= least_striped_bytes_ && block.size <= kMaxStripeBodyBytes;
+  return fits && !block.is_raw ? block.size : 0;
+}
+
+// The block is in none of the three queues, whose order depends on its size.
+void Waitlist::resize(Run& run, Block& block, uint64_t size) const {
+  Blocks::node_type unasked = run.may_shrink.extract(&block);
+  run.bytes -= block.size - size;
+  block.size = size;
+  block.striped_size = striped_size(block);
+  run.may_shrink.insert(std::move(unasked));
 }
 
 bool Waitlist::awaits_bytes(const Block& block) const {
@@ -28,8 +44,7 @@ void Waitlist::supply(Block& block, Buffer bytes) {
   const bool was_ready = run.ready.erase(&block) > 0;
   if (!was_ready && run.unfetched.erase(&block) + run.fetching.erase(&block) == 0) return;
   if (was_ready) run.ready_bytes -= block.size;
-  run.bytes -= block.size - bytes.size();
-  block.size = bytes.size();
+  resize(run, block, bytes.size());
   if (!was_ready && held_bytes() >= kMostHeldBytes &&
       !fits_own_room(block, run.ready_bytes)) {  // It came unasked, or after its room had lapsed.
     run.unfetched.insert(&block);
@@ -54,7 +69,12 @@ void Waitlist::remove(Block& block) {
 
 uint64_t Waitlist::held_bytes() const {
   uint64_t bytes = placer_.held_bytes();
-  for (const auto& [id, run] : runs_) bytes += run.ready_bytes;
+  for (const auto& [id, run] : runs_) {
+    bytes += run.ready_bytes;
+    for (const std::weak_ptr<Striping>& weak : run.stripes) {
+      if (const auto stripe = weak.lock()) bytes += stripe->kept_bytes();
+    }
+  }
   return bytes;
 }
 
@@ -82,20 +102,24 @@ uint64_t Waitlist::promised_bytes(const Run& run) const {
   return bytes;
 }
 
-void Waitlist::note_view(const View& view) { stripe_width_ = stripe_width(view); }
-
 void Waitlist::pump() {
-  std::erase_if(runs_, [](const auto& item) {
-    return item.second.unfetched.empty() && item.second.fetching.empty() && item.second.ready.empty();
+  for (auto& [id, run] : runs_) {
+    std::erase_if(run.stripes, [](const auto& weak) { return weak.expired(); });
+    run.is_gathering = run.is_gathering && loop_.now() < run.gap_ends;
+  }
+  std::erase_if(runs_, [this](const auto& item) {
+    const Run& run = item.second;
+    return run.unfetched.empty() && run.fetching.empty() && run.ready.empty() && run.stripes.empty() &&
+           run.gap_ends <= loop_.now();
   });
-  while (stripe_width_) {
+  while (has_view_) {
     Run* next = nullptr;
     for (auto& [id, run] : runs_) {
       if (!run.ready.empty() && (next == nullptr || run.last_turn < next->last_turn) && placer_.wants(id))
         next = &run;
     }
     if (next == nullptr) break;
-    if (!send_stripe(*next)) send_piece(*next);
+    if (!send_in_stripe(*next)) send_piece(*next);
     next->last_turn = ++turns_;
   }
   std::vector<Run*> in_turn;
@@ -110,7 +134,14 @@ void Waitlist::pump() {
   // The ranks of a suspended job wake together, and send all that they were asked for.
   is_wary_ = overdue > kMostHeldBytes / 2 && held + overdue >= kMostHeldBytes * 3 / 2;
   for (Run* run : in_turn) fetch_ahead(*run, held);
+  for (const auto& [id, run] : runs_) close_stripes(id, run);
   ask_to_shrink();
+}
+
+Instant Waitlist::next_pump() const {
+  Instant next = Instant::max();
+  for (const auto& [id, run] : runs_) next = std::min(next, run.is_gathering ? run.gap_ends : next);
+  return next;
 }
 
 // A backlog that fits the window has left before a rank could do much about it.
@@ -124,26 +155,52 @@ void Waitlist::ask_to_shrink() {
   }
 }
 
-bool Waitlist::send_stripe(Run& run) {
-  const Block& first = **run.ready.begin();
-  std::vector<Block*> blocks;
-  for (Block* block : run.ready) {
-    if (block->step != first.step || blocks.size() == *stripe_width_) break;
-    if (block->is_raw || block->size < least_striped_bytes_ || block->size > kMaxStripeBodyBytes) break;
-    if (std::ranges::count(blocks, block->raw.slot, [](const Block* other) { return other->raw.slot; }) == 0)
-      blocks.push_back(block);
+bool Waitlist::expects_more(const RunId& id, StepIndex step) const {
+  return runs_.at(id).is_gathering && lacks_a_rank(id, step);
+}
+
+// A block that waits for memory, or for a silent rank, is not.
+bool Waitlist::is_coming(const Run& run, const std::function<bool(const Block&)>& fits) const {
+  return std::ranges::any_of(run.ready, [&](const Block* block) { return fits(*block); }) ||
+         std::ranges::any_of(run.fetching,
+                             [&](const Block* block) { return !has_lapsed(*block) && fits(*block); });
+}
+
+bool Waitlist::send_in_stripe(Run& run) {
+  Block* const block = *run.ready.begin();
+  if (block->striped_size == 0) return false;
+  const auto misfit = [&](const Striping& stripe) {
+    return std::max(stripe.longest(), block->size) - std::min(stripe.longest(), block->size);
+  };
+  std::shared_ptr<Striping> stripe;
+  for (const std::weak_ptr<Striping>& weak : run.stripes) {
+    const std::shared_ptr<Striping> other = weak.lock();
+    if (!other || !other->takes(block->step, block->raw.slot, block->size)) continue;
+    if (!stripe || misfit(*other) < misfit(*stripe)) stripe = other;
   }
-  if (blocks.size() < kLeastStripeRecords) return false;
-  std::vector<Piece> pieces;
-  std::vector<Inbox<Result<Receipts>>> answers;
-  for (Block* const& block : blocks) {
-    pieces.push_back(take_piece(run, {&block, 1}));
-    answers.push_back(*block->placed);
+  if (!stripe) {
+    const auto is_fellow = [block](const Block& other) {
+      return other.step == block->step && other.raw.slot != block->raw.slot &&
+             are_alike(other.striped_size, block->size);
+    };
+    if (placer_.stripe_width() < kLeastStripeRecords) return false;
+    if (!is_coming(run, is_fellow) && !expects_more(block->run.id, block->step)) return false;
+    run.stripes.emplace_back(stripe = std::make_shared<Striping>(loop_, placer_));
   }
-  const auto placing = std::make_shared<Scope>();
-  placing->spawn(place_stripe(loop_, placer_, std::move(pieces), std::move(answers)));
-  for (Block* block : blocks) block->piece = placing;
+  stripe->add(take_piece(run, {&block, 1}), *block->placed);
+  block->piece = stripe;
   return true;
+}
+
+void Waitlist::close_stripes(const RunId& id, const Run& run) {
+  for (const std::weak_ptr<Striping>& weak : run.stripes) {
+    const std::shared_ptr<Striping> stripe = weak.lock();
+    if (!stripe) continue;
+    const auto fits = [&](const Block& block) {
+      return stripe->takes(block.step, block.raw.slot, block.striped_size);
+    };
+    if (!stripe->is_open() || (!is_coming(run, fits) && !expects_more(id, stripe->step()))) stripe->close();
+  }
 }
 
 void Waitlist::send_piece(Run& run) {
@@ -152,9 +209,11 @@ void Waitlist::send_piece(Run& run) {
   std::vector<Inbox<Result<Receipts>>> answers;
   std::set<Slot> slots;
   uint64_t size = 0;
+  const bool has_stripes = placer_.stripe_width() >= kLeastStripeRecords;
   for (Block* block : run.ready) {
     if (block->step != first.step || blocks.size() == kMaxBatchBlocks) break;
     if (!blocks.empty() && size + block->size > kPieceBytes) break;
+    if (!blocks.empty() && has_stripes && block->striped_size > 0) break;
     if (block->is_raw != first.is_raw || !slots.insert(block->raw.slot).second) continue;
     size += block->size;
     blocks.push_back(block);

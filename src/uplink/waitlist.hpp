@@ -1,11 +1,13 @@
 // The blocks that wait in an uplink, tied to no helper. It fetches their bytes a little ahead of the window,
 // and makes a piece of whatever is ready when there is room: lowest step first, and the runs in turn.
+// Records that may get parity leave one at a time, smallest first. So a stripe's are of like sizes, and the
+// large ones have the most time to shrink.
 #pragma once
 
 #include <set>
 
 #include "async/inbox.hpp"
-#include "place/placer.hpp"
+#include "place/stripe.hpp"
 
 namespace tp {
 
@@ -28,11 +30,12 @@ class Waitlist {
     // The Waitlist's own.
     std::optional<Inbox<Result<Receipts>>> placed;
     std::optional<Instant> fetched;
+    uint64_t striped_size = 0;  // Its size, or 0 if it is not for a stripe.
     Buffer bytes;
     Placer::Ticket piece;
   };
 
-  // Records of `least_striped_bytes` or more get parity instead of a second copy, if several are ready.
+  // Records of `least_striped_bytes` or more get parity instead of a second copy, unless they are alone.
   Waitlist(Loop& loop, Placer& placer, uint64_t least_striped_bytes)
       : loop_(loop), placer_(placer), least_striped_bytes_(least_striped_bytes) {}
 
@@ -41,18 +44,24 @@ class Waitlist {
   void remove(Block& block);
   // Call it when there may be room, and now and then, since a rank may not answer a fetch.
   void pump();
+  // When pump() is due at the latest, for a stripe that waits for more ranks.
+  [[nodiscard]] Instant next_pump() const;
   // Nothing is sent before the first.
-  void note_view(const View& view);
+  void note_view() { has_view_ = true; }
 
   // True while ranks owe it so much that it asks only those that have just shown life.
   [[nodiscard]] bool is_wary() const { return is_wary_; }
   [[nodiscard]] bool awaits_bytes(const Block& block) const;
 
+  // True if a rank of the run has yet to submit a block of the step.
+  std::function<bool(const RunId&, StepIndex)> lacks_a_rank = [](const RunId&, StepIndex) { return false; };
+
  private:
   struct Earlier {
     using is_transparent = void;
     bool operator()(const Block* a, const Block* b) const {
-      return std::tie(a->step, a->since, a->serial) < std::tie(b->step, b->since, b->serial);
+      return std::tie(a->step, a->striped_size, a->since, a->serial) <
+             std::tie(b->step, b->striped_size, b->since, b->serial);
     }
   };
   using Blocks = std::set<Block*, Earlier>;
@@ -64,9 +73,17 @@ class Waitlist {
     uint64_t ready_bytes = 0;
     Blocks may_shrink;  // Of those, the ones that have not been asked to.
     uint64_t last_turn = 0;
+    std::vector<std::weak_ptr<Striping>> stripes;  // Their blocks own them.
+    Instant gap_ends = Instant::min();             // After the last record for a stripe.
+    bool is_gathering = false;                     // That record came in the gap after another.
   };
 
-  bool send_stripe(Run& run);
+  [[nodiscard]] uint64_t striped_size(const Block& block) const;
+  void resize(Run& run, Block& block, uint64_t size) const;
+  [[nodiscard]] bool expects_more(const RunId& id, StepIndex step) const;
+  [[nodiscard]] bool is_coming(const Run& run, const std::function<bool(const Block&)>& fits) const;
+  bool send_in_stripe(Run& run);
+  void close_stripes(const RunId& id, const Run& run);
   void send_piece(Run& run);
   Piece take_piece(Run& run, std::span<Block* const> blocks);
   void fetch_ahead(Run& run, uint64_t& held);
@@ -82,7 +99,7 @@ class Waitlist {
   Placer& placer_;
   std::map<RunId, Run> runs_;
   uint64_t least_striped_bytes_;
-  std::optional<size_t> stripe_width_;
+  bool has_view_ = false;
   uint64_t turns_ = 0;
   bool is_wary_ = false;
 };

@@ -11,7 +11,7 @@ class Waiting : public test::ScriptedPool {
  protected:
   Waiting() {
     start_helpers({"a", "b", "c"});
-    waitlist.note_view(routes.view());
+    waitlist.note_view();
   }
 
   // A raw block, so that it has one copy, from a rank of its own.
