@@ -1,6 +1,8 @@
 // The real Loop, Network and Workers.
 #pragma once
 
+#include <sys/types.h>
+
 #include <memory>
 
 #include "env/loop.hpp"
@@ -34,8 +36,9 @@ class EventLoop : public Loop {
   virtual Result<Listening> listen(const Address& address, const Key& pool_key) = 0;
 
   // A network that accepts on a listening Unix socket, which it takes over, from this user's holders of
-  // `key`.
-  virtual Result<std::unique_ptr<Network>> accept_local(int socket, const Key& key) = 0;
+  // `key`. `on_peer` hears of each process of this user's that connects.
+  virtual Result<std::unique_ptr<Network>> accept_local(int socket, const Key& key,
+                                                        std::function<void(pid_t)> on_peer) = 0;
 
   // Starts its few threads when they are first needed.
   virtual std::unique_ptr<Workers> workers() = 0;

@@ -86,9 +86,15 @@ bool peer_is_this_user(int socket) {
   int family = 0;
   socklen_t size = sizeof family;
   if (::getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &family, &size) == 0 && family != AF_UNIX) return true;
+  return peer_process(socket).has_value();
+}
+
+std::optional<pid_t> peer_process(int socket) {
   ucred peer{};
-  size = sizeof peer;
-  return ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.uid == ::geteuid();
+  socklen_t size = sizeof peer;
+  if (::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.uid != ::geteuid())
+    return std::nullopt;
+  return peer.pid;
 }
 
 }  // namespace tp::net

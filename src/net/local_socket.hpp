@@ -1,6 +1,10 @@
 // Abstract Unix sockets, whose addresses are "@name". They leave nothing behind, and have no permissions.
 #pragma once
 
+#include <sys/types.h>
+
+#include <optional>
+
 #include "env/address.hpp"
 
 namespace tp::net {
@@ -13,5 +17,7 @@ int connect_local(const Address& address);
 
 // True unless it is a Unix socket whose peer is another user.
 bool peer_is_this_user(int socket);
+// Of a Unix socket. Nothing if it is another user's, and 0 if this PID namespace lacks it.
+std::optional<pid_t> peer_process(int socket);
 
 }  // namespace tp::net

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/digest.hpp"
+#include "net/local_socket.hpp"
 #include "net/resolver.hpp"
 #include "net/tcp_network.hpp"
 #include "net/thread_workers.hpp"
@@ -174,9 +175,13 @@ Result<EventLoop::Listening> Reactor::listen(const Address& address, const Key& 
   });
 }
 
-Result<std::unique_ptr<Network>> Reactor::accept_local(int socket, const Key& key) {
+Result<std::unique_ptr<Network>> Reactor::accept_local(int socket, const Key& key,
+                                                       std::function<void(pid_t)> on_peer) {
+  const auto on_accepted = [on_peer = std::move(on_peer)](int accepted) {
+    if (const std::optional<pid_t> peer = peer_process(accepted)) on_peer(*peer);
+  };
   return Socket::adopt(*this, socket).map([&](Socket listening) -> std::unique_ptr<Network> {
-    return std::make_unique<TcpNetwork>(*this, key, std::move(listening));
+    return std::make_unique<TcpNetwork>(*this, key, std::move(listening), on_accepted);
   });
 }
 

@@ -39,7 +39,8 @@ class Reactor final : public EventLoop {
   void stop() override;
   std::unique_ptr<Network> client_network(const Credentials& credentials) override;
   Result<Listening> listen(const Address& address, const Key& pool_key) override;
-  Result<std::unique_ptr<Network>> accept_local(int socket, const Key& key) override;
+  Result<std::unique_ptr<Network>> accept_local(int socket, const Key& key,
+                                                std::function<void(pid_t)> on_peer) override;
   std::unique_ptr<Workers> workers() override;
 
   Poller& poller() { return poller_; }

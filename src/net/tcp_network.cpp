@@ -14,12 +14,16 @@ TcpNetwork::~TcpNetwork() {
   for (const auto& [id, link] : std::exchange(links_, {})) link->close();
 }
 
-TcpNetwork::TcpNetwork(Reactor& reactor, const Key& pool_key, Socket listening)
+TcpNetwork::TcpNetwork(Reactor& reactor, const Key& pool_key, Socket listening,
+                       std::function<void(int socket)> on_accepted)
     : reactor_(reactor),
       credentials_{"", pool_key},
-      listener_(Listener::open(reactor, std::move(listening), [this](Socket socket, bool admits_users) {
-        add_link().accept(std::move(socket), credentials_.key, admits_users);
-      })) {}
+      listener_(
+          Listener::open(reactor, std::move(listening),
+                         [this, on_accepted = std::move(on_accepted)](Socket socket, bool admits_users) {
+                           if (on_accepted) on_accepted(socket.number());
+                           add_link().accept(std::move(socket), credentials_.key, admits_users);
+                         })) {}
 
 Link& TcpNetwork::add_link() {
   const auto link = std::make_shared<Link>(reactor_, static_cast<Network::Handler&>(*this));

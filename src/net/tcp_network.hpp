@@ -14,7 +14,8 @@ class TcpNetwork final : public Network, private Network::Handler {
   TcpNetwork(Reactor& reactor, Credentials credentials)
       : reactor_(reactor), credentials_(std::move(credentials)) {}
   // One that also accepts.
-  TcpNetwork(Reactor& reactor, const Key& pool_key, Socket listening);
+  TcpNetwork(Reactor& reactor, const Key& pool_key, Socket listening,
+             std::function<void(int socket)> on_accepted = {});
   TcpNetwork(const TcpNetwork&) = delete;
   TcpNetwork& operator=(const TcpNetwork&) = delete;
   ~TcpNetwork() override;

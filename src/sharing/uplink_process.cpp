@@ -1,7 +1,9 @@
 #include "sharing/uplink_process.hpp"
 
+#include <fcntl.h>
 #include <malloc.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include "base/spawn.hpp"
@@ -11,14 +13,32 @@
 namespace tp {
 namespace {
 
+// Without leaving the session: Linux shares cores between sessions first, so one of its own would give the
+// uplink as much of a busy machine as its whole job.
+void leave_terminal() {
+  const int terminal = ::open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (terminal < 0) return;
+  ::ioctl(terminal, TIOCNOTTY);
+  ::close(terminal);
+}
+
+// The uplink runs on the cores of all its ranks. The first alone may be pinned and busy, and the machine's
+// others may not be the job's.
+void add_cores_of(pid_t rank) {
+  std::array<cpu_set_t, 8> ours{};  // For the 8,192 cores that Linux can have.
+  std::array<cpu_set_t, 8> its{};
+  if (::sched_getaffinity(0, sizeof ours, ours.data()) != 0 ||
+      ::sched_getaffinity(rank, sizeof its, its.data()) != 0)
+    return;
+  CPU_OR_S(sizeof ours, ours.data(), ours.data(), its.data());
+  ::sched_setaffinity(0, sizeof ours, ours.data());
+}
+
 Result<> detach() {
   const pid_t child = ::fork();
   if (child < 0) return fail(Code::kUnavailable, "cannot fork");
   if (child > 0) ::_exit(0);
-  ::setsid();
-  cpu_set_t all_cores;
-  std::memset(&all_cores, 0xff, sizeof all_cores);
-  ::sched_setaffinity(0, sizeof all_cores, &all_cores);  // Its first rank may be pinned, and busy.
+  leave_terminal();
   const sched_param no_priority{};
   ::sched_setscheduler(0, SCHED_OTHER, &no_priority);
   // The first touch of fresh memory costs more than a block's copy.
@@ -44,7 +64,8 @@ Result<> run_uplink_process(const std::filesystem::path& pool_path, Duration vie
   if (!pool) return fail(pool.error());
   const std::unique_ptr<EventLoop> loop = EventLoop::create();
   const std::unique_ptr<Workers> workers = loop->workers();
-  const Result<std::unique_ptr<Network>> ranks = loop->accept_local(kChildChannel, pool->credentials.key);
+  const Result<std::unique_ptr<Network>> ranks =
+      loop->accept_local(kChildChannel, pool->credentials.key, add_cores_of);
   if (!ranks) return fail(ranks.error());
   const std::unique_ptr<Network> helpers = loop->client_network(pool->credentials);
   Seeds seeds = seeds_of(*pool, pool_path, *workers);

@@ -109,20 +109,30 @@ def test_each_launch_has_its_own(ranks, mpirun):
 
 
 def test_it_takes_nothing_of_its_first_rank(ranks):
-    cores = os.sched_getaffinity(0)
     terminal, console = pty.openpty()
     with open(terminal, "rb"), open(console, "wb"), open(ranks.folder / "checkpoint", "w") as checkpoint:
-        rank = ranks.start(prefix=["setsid", "--ctty", "taskset", "-c", min(cores)], cwd=ranks.folder,
+        rank = ranks.start(prefix=["setsid", "--ctty"], cwd=ranks.folder,
                            stdin=console, stdout=console, stderr=console, pass_fds=[checkpoint.fileno()])
         [uplink] = ranks.await_saved(1)
         parent, _, _, tty = map(int, stat(uplink)[1:5])
         assert parent != rank.pid and tty == 0 != int(stat(rank.pid)[4])
         assert not has_children(rank.pid)
-        assert os.sched_getaffinity(uplink) >= cores
         shared = open_files(uplink) & open_files(rank.pid)
         assert not {file for file in shared if not file.startswith("anon_inode:")}
         assert Path(f"/proc/{uplink}/cwd").readlink() == Path("/")
         assert ranks.end() == [0]
+
+
+def test_it_has_the_cores_of_its_ranks_and_no_share_of_the_machine_beside_theirs(ranks):
+    cores = sorted(os.sched_getaffinity(0))
+    first = ranks.start(2, 0, prefix=["taskset", "-c", cores[0]])
+    [uplink] = ranks.await_saved(1)
+    assert os.sched_getaffinity(uplink) == {cores[0]}
+    ranks.start(2, 1, prefix=["taskset", "-c", cores[-1]])
+    ranks.await_saved(2)
+    assert os.sched_getaffinity(uplink) == {cores[0], cores[-1]}
+    assert os.getsid(uplink) == os.getsid(first.pid)
+    assert ranks.end() == [0, 1]
 
 
 def test_it_outlives_the_rank_that_started_it_and_ends_when_the_last_is_killed(ranks):
