@@ -169,8 +169,10 @@ void Placer::start_copy(Job& job) {
 
   const uint64_t number = ++last_copy_;
   const bool counts = !std::exchange(job.counted, true);
-  // After a hedge even a small piece waits for credit, which tells a slow helper from a dead one.
-  Flight flight(piece.bytes, now, job.hedges > 0 || job.unreached.size() >= kCopies);
+  // After a hedge even a small piece waits for credit, which tells a slow helper from a dead one. So does a
+  // stripe's: else it would fill the window until it is synced, and a refusal would waste its bytes.
+  const bool is_bulk = piece.stripe && job.size >= kLeastStripedBytes;
+  Flight flight(piece.bytes, now, is_bulk || job.hedges > 0 || job.unreached.size() >= kCopies);
   if (job.unreached.size() >= kCopies) flight.go_gently();
   Copy& copy = copies_
                    .emplace(number, Copy{job, to->address, to->domain, to->life, peers_.link(to->address), 0,

@@ -21,6 +21,13 @@ class ScriptedPool : public testing::Test, private Network {
     for (const Address& helper : helpers) view.helpers.push_back({helper, 0});
     routes.adopt(std::move(view));
   }
+  // A helper in each.
+  void start_domains(uint32_t count) {
+    View view{2, {}};
+    for (uint32_t domain = 0; domain < count; ++domain)
+      view.helpers.push_back({std::to_string(domain), domain});
+    routes.adopt(std::move(view));
+  }
 
  private:
   // Hands a helper's answers to the sender.
