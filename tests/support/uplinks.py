@@ -14,7 +14,7 @@ def uplinks(folder):
         with contextlib.suppress(OSError, ValueError):
             *command, pool = os.fsdecode(Path(f"/proc/{pid}/cmdline").read_bytes()).split("\0")[:-1]
             is_uplink = any(word.endswith("/tidepool-uplink") or word == "uplink" for word in command)
-            if is_uplink and Path(pool).is_relative_to(folder) and os.getsid(pid) == pid:
+            if is_uplink and Path(pool).is_relative_to(folder) and os.getpgid(pid) != pid:  # It has forked.
                 pids.append(pid)
     return pids
 
