@@ -29,6 +29,7 @@ class Shape:
     senders: int = 4
     helpers: int = 8
     mbit_s_a_rank: float = 4  # Times a machine's ranks, it is the rate of every link, each way.
+    weakest: float = 1  # The share of that rate which the first sender has.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -125,7 +126,7 @@ def burst(load: Callable[[Senders], Outcome], setting: Setting, shape: Shape = S
     """The fault comes in the second of three bursts."""
     ranks = max(32, 4 * len(setting.rank_cores))
     with capped_cluster(setting, shape.helpers, shape.mbit_s_a_rank * ranks) as cluster:
-        machines = [cluster.add_machine() for _ in range(shape.senders)]
+        machines = [cluster.add_machine(1 if number else shape.weakest) for number in range(shape.senders)]
         outcome = load(Senders(setting, cluster, machines, ranks, fault))
         wire_bytes = sum(machine.sent_bytes() for machine in machines)
     steps = list(zip(*outcome.stalls))

@@ -56,14 +56,15 @@ class Cluster:
         self.switch.bring_up("switch")
         pool.prefix = [*self.switch.prefix, *self.cores]
 
-    def add_machine(self) -> Machine:
+    def add_machine(self, speed: float = 1) -> Machine:
+        """Its link has this share of the usual rate."""
         machine, port = Machine(len(self.machines)), f"port{len(self.machines)}"
         self.machines.append(machine)
         self.switch.run(f"ip link add name {port} type veth peer name wire netns {machine.holder.pid}")
         self.switch.run(f"ip link set dev {port} mtu 9000 master switch up")
         machine.bring_up("wire")
-        self.switch.cap(port, self.mbit_s)
-        machine.cap("wire", self.mbit_s)
+        self.switch.cap(port, speed * self.mbit_s)
+        machine.cap("wire", speed * self.mbit_s)
         return machine
 
     def path(self, name: str) -> Path:

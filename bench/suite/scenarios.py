@@ -99,6 +99,8 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "links-generator": partial(links.burst, links.generator),
         # More senders than helpers, so that the helpers' links are the limit.
         "links-incast": partial(links.burst, links.generator, shape=links.Shape(12, 8, 6)),
+        # One sender's link is just its fair share of those, so it can never make up for lost time.
+        "links-weak": partial(links.burst, links.generator, shape=links.Shape(12, 8, 10, 8 / 12)),
         "links-fast": partial(links.burst, links.real_ranks, shape=links.Shape(mbit_s_a_rank=100)),
         "links-kill": partial(links.burst, links.real_ranks, fault=links.kill_one),
         "links-pause": partial(links.burst, links.real_ranks, fault=links.pause_one),
