@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Mapping
 from functools import partial
 
-from suite import limits, links, parts
+from suite import limits, links, parts, publishing
 from suite.capped import capped_loopback
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
@@ -105,6 +105,11 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "links-kill": partial(links.burst, links.real_ranks, fault=links.kill_one),
         "links-pause": partial(links.burst, links.real_ranks, fault=links.pause_one),
         "links-resize": partial(links.burst, links.real_ranks, fault=links.resize),
+    },
+    "publishing": {
+        "slow-s3": publishing.on_slow_s3,
+        "slow-s3-analyses": partial(publishing.on_slow_s3, steps=30, ranks=64, pictures=True),
+        "backlog": publishing.backlog,
     },
     "shapes": {
         "4kb": partial(sustained, block="8x8x16", ranks=256, steps=60),

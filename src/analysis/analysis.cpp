@@ -7,9 +7,8 @@
 #include "analysis/partial.hpp"
 #include "analysis/pictures/pictures.hpp"
 #include "analysis/plugins/plugins.hpp"
+#include "analysis/share_reader.hpp"
 #include "codec/levels.hpp"
-#include "format/chunks.hpp"
-#include "store/results.hpp"
 
 namespace tp {
 namespace analysis {
@@ -96,30 +95,26 @@ Error cancelled() { return {Code::kUnavailable, "the share was cancelled"}; }
 
 Result<> map_blocks(Store& store, const AnalysisShare& share, std::vector<Attempt<Mapper>>& mappers,
                     MapProgress& progress) {
-  // In the field's order, a block's neighbours follow soon, and few faces are open at a time.
-  std::vector<std::reference_wrapper<const StoredBlock>> blocks(share.blocks.begin(), share.blocks.end());
-  std::ranges::sort(blocks, {}, [](const StoredBlock& block) { return block.box.start; });
-  const Dtype dtype = share.field.dtype;
-  const FreshBuffer memory(kMaxChunkBytes);
+  ShareReader reader(store, share);
   std::vector<double> levels;
-  for (const StoredBlock& block : blocks) {
-    for (const Chunk& chunk : chunks_of(block.box, dtype)) {
+  for (;;) {
+    progress.is_analysing = false;
+    const Result<bool> fetched = reader.fetch();
+    progress.is_analysing = true;
+    if (!fetched || !*fetched) return fetched.map([](bool /*any*/) {});
+    const auto turn = progress.core ? std::unique_lock(*progress.core) : std::unique_lock<std::mutex>();
+    while (reader.has_fetched()) {
       if (progress.cancelled) return fail(cancelled());
-      const std::span<std::byte> values = memory.bytes.first(chunk.size);
-      progress.is_analysing = false;
-      Result<> read = read_block(store, share.keys[block.file], block, dtype, chunk.box, values);
-      progress.is_analysing = true;
-      if (!read) return read;
-      Cells cells{chunk.box, values, block.box};
+      Result<Cells> cells = reader.decode_next();
+      if (!cells) return fail(cells.error());
       if (needs_levels(share.field)) {
-        levels.resize(chunk.box.cells());
-        find_levels(dtype, share.field.fill_value, values, levels);
-        cells.bytes = std::as_bytes(std::span(levels));
+        levels.resize(cells->box.cells());
+        find_levels(share.field.dtype, share.field.fill_value, cells->bytes, levels);
+        cells->bytes = std::as_bytes(std::span(levels));
       }
-      for (Attempt<Mapper>& mapper : mappers) mapper.add(cells);
+      for (Attempt<Mapper>& mapper : mappers) mapper.add(*cells);
     }
   }
-  return {};
 }
 
 Result<Partial> finish_mapping(const AnalysisShare& share, std::vector<Attempt<Mapper>>& mappers) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "format/manifest.hpp"
 #include "store/store.hpp"
@@ -40,10 +41,12 @@ constexpr size_t kMaxPartialBytes = size_t{64} << 20;
 struct MapProgress {
   std::atomic<bool> is_analysing = false;  // Rather than waiting for a thread or for the store.
   std::atomic<bool> cancelled = false;
+  std::shared_ptr<std::mutex>
+      core;  // Mappings that share one wait for the store together, and compute in turn.
 };
 
-// Holds a few chunks in memory at a time. Fails if the store does, or it is interrupted or cancelled. An
-// analysis that fails is recorded as failed in the partial result.
+// Holds a few MB of the share in memory at a time. Fails if the store does, or it is interrupted or
+// cancelled. An analysis that fails is recorded as failed in the partial result.
 Result<std::string> map_share(Store& store, const AnalysisShare& share, const AnalysisOptions& options,
                               const std::shared_ptr<MapProgress>& progress = std::make_shared<MapProgress>());
 

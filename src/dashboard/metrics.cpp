@@ -76,6 +76,11 @@ void add_helpers(Families& families, const scaling::Survey& survey) {
     for (const HelperGauge& known : kHelperGauges)
       families.add(known.name, known.help, helper, gauge(*report, known.key));
     for (const auto& [event, count] : report->counters) {
+      if (constexpr std::string_view kLag = "lag_us_"; event.starts_with(kLag)) {
+        families.add("helper_lag_seconds_total", "The lag of the steps that it has published, by stage.",
+                     helper + ',' + label("stage", event.substr(kLag.size())), count / 1e6);
+        continue;
+      }
       families.add("helper_events_total", "Events since the helper started.",
                    helper + ',' + label("event", event), count);
     }

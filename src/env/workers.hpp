@@ -13,6 +13,7 @@ enum class Lane : uint8_t {
   kPlugin,    // Waiting for plug-ins' processes, which may hang. At low priority too.
   kProof,     // The files by which helpers show each other their store. All other use of it waits for them.
   kSpare,     // What is worth doing only on a core that has nothing else to do.
+  kPublish,   // What assemblers ask of the store, for several steps at once.
 };
 
 // Runs blocking work away from the loop.

@@ -12,6 +12,9 @@ namespace tp {
 namespace {
 
 constexpr int kWriters = 4;  // While some read records back, the others write.
+// A small pack takes the time of its requests, and little memory. So more may be on their way.
+constexpr int kWritersOfSmallPacks = 12;
+constexpr uint64_t kSmallPackBytes = uint64_t{512} << 10;
 constexpr Duration kIntakePoll = 20ms;
 constexpr Duration kMayBePublished = 5s;  // The step of a record of this age.
 constexpr Duration kRewritePause = 500ms;
@@ -24,6 +27,12 @@ constexpr Duration kHeadStart = 24h;
 size_t blocks_in(const Node& node, const StepName& step) {
   const RunRef run = node.directory.run(step.run);
   return run ? run->declaration.slot_count() : 0;
+}
+
+bool is_small(const std::deque<HeldRef>& records) {
+  uint64_t memory = 0;
+  return std::ranges::all_of(
+      records, [&](const HeldRef& held) { return (memory += held->memory) <= kSmallPackBytes; });
 }
 
 // True if `rm --all` has deleted this very run. Its step's folder is then empty.
@@ -56,7 +65,8 @@ WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, std::func
       written_(node.loop) {
   node_.serve(this, &WriteBack::on_stored);
   node_.serve(this, &WriteBack::on_still_packing);
-  for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer(i == 0));
+  for (int i = 0; i < kWriters; ++i) scope_.spawn(run_writer(i == 0 ? Takes::kAwaited : Takes::kAny));
+  for (int i = 0; i < kWritersOfSmallPacks; ++i) scope_.spawn(run_writer(Takes::kSmall));
   scope_.spawn(holdings_.recover(stripes_, [this](const HeldRef& held) {
     room_.note_backlog();
     take(held->step, {&held, 1}, kRecoveryWait);
@@ -104,18 +114,24 @@ Duration WriteBack::wait_of(const StepName& step, const Pending& pending) const 
 }
 
 // One writer is kept for assemblers, so that they never wait behind a backlog or its retries.
-Task<> WriteBack::run_writer(bool only_awaited) {
+Task<> WriteBack::run_writer(Takes takes) {
+  const bool only_awaited = takes == Takes::kAwaited;
   for (;;) {
     const bool crowded = holdings_.crowded();
     const bool yielding = !pending_.empty() && !crowded && !node_.draining && intake_is_busy_();
     const std::optional<PackQueue::Turn> turn =
         turns_.next({only_awaited, yielding, crowded}, node_.loop.now());
     if (const Instant due = turn ? turn->first : Instant::max(); !turn || due > node_.loop.now()) {
-      co_await work_.until(yielding && !only_awaited ? std::min(due, node_.loop.now() + kIntakePoll) : due);
+      co_await work_.until(yielding && takes == Takes::kAny ? std::min(due, node_.loop.now() + kIntakePoll)
+                                                            : due);
       continue;
     }
     const auto next = pending_.find(turn->second);
     Pending& pending = next->second;
+    if (takes == Takes::kSmall && (store_error_ || !is_small(pending.queue))) {
+      co_await written_.until(Instant::max());
+      continue;
+    }
     ++pending.writers;
     co_await see_to(next->first, pending);
     if (--pending.writers > 0 || !pending.queue.empty()) continue;

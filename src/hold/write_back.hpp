@@ -38,6 +38,7 @@ class WriteBack {
   [[nodiscard]] bool store_full() const { return !lacking_room_.empty(); }
 
  private:
+  enum class Takes : uint8_t { kAny, kAwaited, kSmall };  // Which packs a writer does.
   // A step of which this helper has records to pack.
   struct Pending {
     std::deque<HeldRef> queue;  // In no pack yet. Some may be gone.
@@ -53,7 +54,7 @@ class WriteBack {
   void enqueue(Pending& pending, const HeldRef& held);
   void requeue(const StepName& step, const Pending& pending);
   [[nodiscard]] Duration wait_of(const StepName& step, const Pending& pending) const;
-  Task<> run_writer(bool only_awaited);
+  Task<> run_writer(Takes takes);
   std::vector<HeldRef> next_pack(const StepName& step, Pending& pending);
   Task<> see_to(StepName step, Pending& pending);
   Task<Result<>> write_pack(StepName step, std::vector<HeldRef> mine, bool awaited);

@@ -23,12 +23,13 @@ class ThreadWorkers final : public Workers {
 
  private:
   Courier courier_;
-  std::array<Crew, 6> crews_{{{"tp-control", 16},
-                              {"tp-bulk", 4},
-                              {"tp-analysis", 1, 10},
+  std::array<Crew, 7> crews_{{{"tp-control", 16},
+                              {"tp-bulk", 16},
+                              {"tp-analysis", 4, 10},
                               {"tp-plugin", 4, 10},
                               {"tp-proof", 16},
-                              {"tp-spare", 1, 19}}};
+                              {"tp-spare", 1, 19},
+                              {"tp-publish", 48}}};
 };
 
 }  // namespace

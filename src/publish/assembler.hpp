@@ -4,6 +4,7 @@
 #include "ledger/messages.hpp"
 #include "publish/analyst.hpp"
 #include "publish/flusher.hpp"
+#include "publish/manifest_writer.hpp"
 
 namespace tp {
 
@@ -11,13 +12,13 @@ struct Publication {
   enum class Kind : uint8_t {
     kByThisHelper,
     kByAnother,
+    kDroppedOut,  // Of its procession.
     kWaiting,     // For records that only silent helpers can have.
     kLostBlocks,  // Until they are sent again.
     kBadTiling,   // For good.
   };
   Kind kind = Kind::kWaiting;
   StepProblem problem;
-  Duration store_time{0};  // That this helper took to write the manifest.
   // If so, its manifest is durable and its folder is tidy.
   [[nodiscard]] bool visible() const { return kind <= Kind::kByAnother; }
 };
@@ -26,25 +27,28 @@ class Assembler {
  public:
   Assembler(Node& node, Analyst& analyst, size_t least_early_flush);
 
-  // The step before must be visible. `votes` must be decided, in slot order, and the step's full declared
-  // set. kClosed if the run has been removed from the store.
-  Task<Result<Publication>> publish(RunRef run, StepIndex step, std::vector<Vote> votes);
+  // `votes` must be decided, in slot order, and the step's full declared set. kClosed if the run has been
+  // removed from the store.
+  Task<Result<Publication>> publish(RunRef run, StepIndex step, std::vector<Vote> votes,
+                                    ProcessionRef procession, StageTimes& times);
+  // Room to prepare a step before it is its run's oldest, for as long as the result is kept. Null if all runs
+  // together have used that up.
+  [[nodiscard]] std::shared_ptr<void> room_ahead(const Declaration& declaration, size_t blocks);
   Flusher& flusher() { return flusher_; }
-  // To leave now might leave a published step's folder untidy.
-  [[nodiscard]] bool is_writing() const;
+  [[nodiscard]] bool is_writing() const { return writer_.is_writing(); }
 
  private:
-  Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes);
-  Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes);
-  Task<> sweep_later(StepName step);
+  Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes,
+                                    ProcessionRef procession, StageTimes& times);
+  Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes,
+                                     ProcessionRef procession, StageTimes& times);
 
   Node& node_;
   Analyst& analyst_;
   Flusher flusher_;
+  ManifestWriter writer_;
   std::map<StepName, uint32_t> failed_analyses_;
-  std::shared_ptr<bool> writes_ = std::make_shared<bool>();  // Each write of a manifest has a copy.
-  Instant last_write_;
-  Scope scope_;
+  std::shared_ptr<uint64_t> bytes_ahead_ = std::make_shared<uint64_t>();
 };
 
 }  // namespace tp

@@ -54,7 +54,9 @@ Task<Result<Collection>> Collector::collect() {
     } else if (round != Round::kPackers) {
       node_.count(round == Round::kEveryone ? "flush_everyone" : "flush_all_holders");
     }
+    const Instant asked = node_.loop.now();
     collection.unheard = co_await flusher_.flush(orders_for(round));
+    collection.waited += node_.loop.now() - asked;
     failed_.insert(collection.unheard.begin(), collection.unheard.end());
     const Result<> scanned = co_await scan();
     if (!scanned) co_return fail(scanned.error());
@@ -136,7 +138,7 @@ Task<Result<>> Collector::scan() {
 
 Task<Result<>> Collector::read_packs() {
   const std::string folder = layout::step_folder(step_.run, step_.step);
-  const Result<std::vector<StoreEntry>> files = co_await node_.in_store(Lane::kControl, &Store::list, folder);
+  const Result<std::vector<StoreEntry>> files = co_await node_.in_store(Lane::kPublish, &Store::list, folder);
   if (!files) co_return fail(files.error());
   std::vector<std::string> unread;
   for (const StoreEntry& file : *files) {
@@ -147,7 +149,7 @@ Task<Result<>> Collector::read_packs() {
   const Inbox<PackIndex> indexes(node_.loop);
   for (size_t asked = 0, read = 0; read < unread.size(); ++read) {
     for (; asked < std::min(unread.size(), read + kIndexesAtOnce); ++asked)
-      node_.in_store(indexes, Lane::kControl, read_index, step_, unread[asked]);
+      node_.in_store(indexes, Lane::kPublish, read_index, step_, unread[asked]);
     PackIndex index = co_await indexes;
     if (!index.second && index.second.error().code == Code::kCorrupt) continue;
     if (!index.second) co_return fail(index.second.error());

@@ -13,6 +13,7 @@ struct Collection {
   std::vector<Slot> missing;
   std::vector<HelperId> unheard;  // Helpers that may hold those. If there are none, the blocks are lost.
   size_t asked_for = 0;           // Blocks that were not known to be in the store at the start.
+  Duration waited{0};             // For holders to write them.
 };
 
 class Collector {

@@ -8,8 +8,8 @@ constexpr int64_t kLaterWithTwo = 10;  // Two late helpers are more likely busy 
 
 }  // namespace
 
-Mapping::Mapping(Node& node, const AnalysisShare& share, const Address& helper)
-    : node_(node), share_(share), answers_(node.loop) {
+Mapping::Mapping(Node& node, const RunId& run, const AnalysisShare& share, const Address& helper)
+    : node_(node), run_(run), share_(share), answers_(node.loop) {
   call(helper);
 }
 
@@ -24,7 +24,8 @@ void Mapping::call(const Address& helper) {
                   node_.loop.now()};
   const auto note_report = [lead = plugin_lead_](uint64_t in_plugin) { *lead += in_plugin != 0 ? 1 : -1; };
   node_.rpc.call(
-      call.link, MapShare{call.number, share_}, {.patience = kMappingPatience, .on_progress = note_report},
+      call.link, MapShare{call.number, run_, share_},
+      {.patience = kMappingPatience, .on_progress = note_report},
       [&loop = node_.loop, answers = answers_, index = calls_.size()](Result<std::string> partial) {
         answers.push({index, loop.now(), std::move(partial)});
       });

@@ -14,8 +14,9 @@ struct MapShare {
   static constexpr uint16_t kType = 56;
   using Reply = std::string;
   uint64_t number = 0;  // Random.
+  RunId run;
   AnalysisShare share;
-  MSGPACK_DEFINE(number, share)
+  MSGPACK_DEFINE(number, run, share)
 };
 
 struct CancelShare {
@@ -32,8 +33,8 @@ class Mapping {
     Duration took{0};
   };
 
-  // Begins at once. The share must outlive it.
-  Mapping(Node& node, const AnalysisShare& share, const Address& helper);
+  // Begins at once. The run and the share must outlive it.
+  Mapping(Node& node, const RunId& run, const AnalysisShare& share, const Address& helper);
   Mapping(const Mapping&) = delete;
   Mapping& operator=(const Mapping&) = delete;
   // Stops the helpers that are still at it.
@@ -61,6 +62,7 @@ class Mapping {
   [[nodiscard]] Address another_helper();
 
   Node& node_;
+  const RunId& run_;
   const AnalysisShare& share_;
   std::vector<Call> calls_;
   Inbox<Heard> answers_;

@@ -15,6 +15,7 @@ constexpr Duration kLongestDeference = 8s;
 constexpr Duration kPausePerVote =
     10us;  // Between looks at a wide step, so that they take little of the loop.
 constexpr int kPollsBeforeFinishing = 5;
+constexpr size_t kMostStepsAtOnce = 24;  // A step takes about so many requests to S3 in a row.
 constexpr size_t kFinishers = 64;
 constexpr size_t kSampleBlocks = 32;
 constexpr size_t kMostBlocksAtOnce = 8192;
@@ -77,6 +78,7 @@ Publisher::Publisher(Node& node, Proposer& proposer, Assembler& assembler, RunRe
 }
 
 Publisher::~Publisher() {
+  if (procession_) procession_->cut(procession_->next_at(Procession::Gate::kVisible) + 1);
   node_.traffic.remove(clock_);
   member_->on_change = nullptr;
   member_->on_handoff = nullptr;
@@ -93,7 +95,7 @@ void Publisher::on_change(StepIndex step) {
   clock_.note(step, member_->acceptor().votes_in(step), is_full(step), node_.loop.now());
   if (std::exchange(oldest_, published) != published) {
     stuck_ = false;
-    member_->assembling = false;  // It may hang in an older step, which must not make the others defer.
+    note_assembling();
     deferring_since_.reset();
     on_rest_();
     leading_ = lead_.rank_of(position_) == 0;
@@ -154,6 +156,10 @@ Task<> Publisher::send(std::vector<FlushOrder> orders) {
   co_await assembler_.flusher().flush(std::move(orders));
 }
 
+Duration Publisher::quiet_for(StepIndex step) const {
+  return clock_.since_last_block(step, node_.loop.now());
+}
+
 Instant Publisher::next_poll() const {
   if (stuck_ || !member_->acceptor().has_votes()) return Instant::max();
   const int64_t turns =
@@ -169,51 +175,118 @@ Task<> Publisher::run() {
     }
     const Instant news = news_;
     const StepIndex step = oldest_;
-    co_await try_step(step);
+    co_await publish_from(step);
     if (news_ != news || oldest_ != step) continue;
     back_off_ = std::clamp(back_off_ * 2, kTurn, deferring_since_ ? 2 * kTurn : kLongestBackOff);
     not_before_ = node_.loop.now() + back_off_;
   }
 }
 
-Task<> Publisher::try_step(StepIndex step) {
-  std::optional<std::vector<Vote>> votes = co_await learn(step);
-  if (!votes || step != oldest_) co_return;
-  clock_.found_complete(step);
-  const Instant completed = node_.loop.now() - clock_.since_last_block(step, node_.loop.now());
-  Published notice{.published = step + 1, .blocks = digests_of(*votes)};
-  member_->assembling = true;
-  Result<Publication> publication = co_await assembler_.publish(run_, step, std::move(*votes));
-  member_->assembling = false;
-  if (publication && publication->visible()) {
-    if (publication->kind != Publication::Kind::kByThisHelper) co_return announce({.published = step + 1});
-    const bool is_backup = lead_.rank_of(position_) != 0;
-    const bool is_behind = member_->acceptor().open_steps() > 2;
-    const Handoff handoff = lead_.after_step(position_, publication->store_time, is_behind, node_.loop.now());
-    notice.handoff = handoff;
-    node_.published.note({member_->run(), step}, notice.blocks);
-    announce(std::move(notice));
-    node_.traffic.published(member_->run(), step, node_.loop.now() - completed);
-    if (is_backup) node_.count("step_published_by_backup");
-    if (handoff.yields) node_.count("slow_assembler_yielded");
-    leading_ = !handoff.yields;
-  } else if (step == oldest_) {
-    StepProblem problem =
-        publication ? std::move(publication->problem) : StepProblem{publication.error().message, {}};
-    if (problem.message != member_->problem.message) {
-      spdlog::warn("step {} of {} cannot be published: {}", run_->declaration.step_number(step),
-                   to_string(member_->run()), problem.message);
+Task<> Publisher::publish_from(StepIndex first) {
+  procession_ = std::make_shared<Procession>(node_.loop, first);
+  const auto begin = [this](StepIndex step, std::shared_ptr<void> room) {
+    under_way_.push_back({step, StageTimes(node_.loop, node_.loop.now() - quiet_for(step)), std::move(room)});
+    scope_.spawn(try_step(under_way_.back()));
+  };
+  begin(first, nullptr);
+  for (StepIndex next = first + 1; !under_way_.empty();) {
+    if (under_way_.front().is_over) {
+      Attempt attempt = std::move(under_way_.front());
+      under_way_.pop_front();
+      note_assembling();
+      if (attempt.outcome && attempt.outcome->visible()) {
+        note_visible(attempt);
+      } else if (attempt.step == oldest_) {
+        note_problem(std::move(attempt.outcome));
+      }
+    } else if (auto room = may_prepare(next)
+                               ? assembler_.room_ahead(run_->declaration, member_->acceptor().votes_in(next))
+                               : nullptr) {
+      node_.count("steps_prepared_ahead");
+      begin(next++, std::move(room));
+    } else {
+      co_await changed_;
     }
-    // A drainer may have been passing the records on, so one look does not prove them lost.
-    const bool is_lost = publication && publication->kind == Publication::Kind::kLostBlocks;
-    lost_since_ = is_lost ? lost_since_.value_or(node_.loop.now()) : std::optional<Instant>();
-    const bool is_removed = !publication && publication.error().code == Code::kClosed;
-    problem.rests =
-        problem.permanent || is_removed || (is_lost && node_.loop.now() >= *lost_since_ + kSecondLook);
-    stuck_ = problem.permanent;
-    member_->problem = std::move(problem);
-    on_rest_();
   }
+}
+
+// The votes that this member lacks of a quiet step are most likely with the others.
+bool Publisher::may_prepare(StepIndex step) const {
+  return leading_ && member_->assembling && member_->problem.message.empty() && procession_->has(step) &&
+         under_way_.size() < kMostStepsAtOnce &&
+         (is_full(step) ||
+          (quiet_for(step) >= kTurn && procession_->next_at(Procession::Gate::kComplete) == step));
+}
+
+// It may hang in an older step, which must not make the others defer.
+void Publisher::note_assembling() {
+  member_->assembling =
+      !under_way_.empty() && under_way_.front().step == oldest_ &&
+      procession_->next_at(procession_->has(oldest_) ? Procession::Gate::kComplete
+                                                     : Procession::Gate::kVisible) > oldest_;
+}
+
+Task<> Publisher::try_step(Attempt& attempt) {
+  const StepIndex step = attempt.step;
+  attempt.times.mark(StageTimes::kQueue);
+  std::optional<std::vector<Vote>> votes = co_await learn(step);
+  attempt.times.mark(StageTimes::kVotes);
+  if (!votes || step < oldest_) procession_->cut(step);
+  const bool goes_on = co_await procession_->reach(Procession::Gate::kComplete, step);
+  if (goes_on) {
+    attempt.times.mark(StageTimes::kQueue);
+    procession_->pass(Procession::Gate::kComplete, step);
+    clock_.found_complete(step);
+    note_assembling();
+    changed_.ring();
+    attempt.blocks = digests_of(*votes);
+    attempt.outcome = co_await assembler_.publish(run_, step, std::move(*votes), procession_, attempt.times);
+  }
+  // Whoever has published it instead is likely to be at the next ones too.
+  if (!attempt.outcome || attempt.outcome->kind != Publication::Kind::kByThisHelper) procession_->cut(step);
+  attempt.is_over = true;
+  changed_.ring();
+}
+
+void Publisher::note_visible(Attempt& attempt) {
+  Published notice{.published = attempt.step + 1};
+  if (attempt.outcome->kind != Publication::Kind::kByThisHelper) return announce(std::move(notice));
+  if (procession_->has(attempt.step)) {  // Or else it has yielded already.
+    if (lead_.rank_of(position_) != 0) node_.count("step_published_by_backup");
+    const bool is_behind = member_->acceptor().open_steps() > 2;
+    notice.handoff =
+        lead_.after_step(position_, attempt.times.of(StageTimes::kManifest), is_behind, node_.loop.now());
+  }
+  const bool goes_on = notice.handoff && !notice.handoff->yields;
+  if (notice.handoff && !goes_on) {
+    node_.count("slow_assembler_yielded");
+    procession_->cut(notice.published);
+  }
+  notice.blocks = std::move(attempt.blocks);
+  node_.published.note({member_->run(), attempt.step}, notice.blocks);
+  announce(std::move(notice));
+  node_.traffic.published(member_->run(), attempt.step, attempt.times.total());
+  attempt.times.count_in(node_);
+  leading_ = goes_on;
+}
+
+void Publisher::note_problem(Result<Publication> publication) {
+  if (publication && publication->kind == Publication::Kind::kDroppedOut) return;
+  StepProblem problem =
+      publication ? std::move(publication->problem) : StepProblem{publication.error().message, {}};
+  if (problem.message != member_->problem.message) {
+    spdlog::warn("step {} of {} cannot be published: {}", run_->declaration.step_number(oldest_),
+                 to_string(member_->run()), problem.message);
+  }
+  // A drainer may have been passing the records on, so one look does not prove them lost.
+  const bool is_lost = publication && publication->kind == Publication::Kind::kLostBlocks;
+  lost_since_ = is_lost ? lost_since_.value_or(node_.loop.now()) : std::optional<Instant>();
+  const bool is_removed = !publication && publication.error().code == Code::kClosed;
+  problem.rests =
+      problem.permanent || is_removed || (is_lost && node_.loop.now() >= *lost_since_ + kSecondLook);
+  stuck_ = problem.permanent;
+  member_->problem = std::move(problem);
+  on_rest_();
 }
 
 void Publisher::on_handoff(const Handoff& news) {
@@ -266,7 +339,8 @@ SomeBlocks Publisher::sample_of_lacking(StepIndex step) const {
 
 // A wide step in one message would hold up every other run. It stops at a page that is incomplete.
 Task<std::optional<std::vector<Vote>>> Publisher::look_at_all(StepIndex step) {
-  if (run_->declaration.blocks_in(step) <= kMostBlocksAtOnce) co_return co_await look(step, std::nullopt);
+  if (step == oldest_ && run_->declaration.blocks_in(step) <= kMostBlocksAtOnce)
+    co_return co_await look(step, std::nullopt);
   const std::vector<Slot> slots = run_->declaration.slots_in(step);
   std::vector<Vote> votes;
   for (size_t first = 0; first < slots.size() && votes.size() == first; first += kPageBlocks) {
@@ -314,6 +388,7 @@ Task<MemberStates> Publisher::poll(StepIndex step, std::optional<SomeBlocks> onl
     states[answer->from] = std::move(*answer->result);
   }
   states[position_] = only ? member_->state(*only) : member_->state(1);
+  states[position_]->assembling = false;
   co_return states;
 }
 

@@ -1,6 +1,9 @@
 // A ledger member's watch on its run's oldest unpublished step. The leader publishes it at once, and
 // the others back it up. Each polls the rest, because it may hold only two thirds of a full ledger.
+// The leader prepares the complete steps behind that one meanwhile.
 #pragma once
+
+#include <deque>
 
 #include "ledger/member.hpp"
 #include "ledger/proposer.hpp"
@@ -27,6 +30,16 @@ class Publisher {
     bool watched = false;  // By flush_early().
   };
 
+  // One step of a procession.
+  struct Attempt {
+    StepIndex step = 0;
+    StageTimes times;
+    std::shared_ptr<void> room;
+    bool is_over = false;
+    std::vector<BlockDigest> blocks;
+    Result<Publication> outcome = Publication{Publication::Kind::kDroppedOut};
+  };
+
   void on_change(StepIndex step);
   void watch_filling(StepIndex step);
   Task<> flush_early(StepIndex step);
@@ -36,7 +49,13 @@ class Publisher {
   [[nodiscard]] bool is_full(StepIndex step) const;
   [[nodiscard]] Instant next_poll() const;
   Task<> run();
-  Task<> try_step(StepIndex step);
+  [[nodiscard]] Duration quiet_for(StepIndex step) const;
+  Task<> publish_from(StepIndex first);
+  [[nodiscard]] bool may_prepare(StepIndex step) const;
+  Task<> try_step(Attempt& attempt);
+  void note_visible(Attempt& attempt);
+  void note_problem(Result<Publication> publication);
+  void note_assembling();
   Task<std::optional<std::vector<Vote>>> learn(StepIndex step);
   [[nodiscard]] SomeBlocks sample_of_lacking(StepIndex step) const;
   Task<std::optional<std::vector<Vote>>> look_at_all(StepIndex step);
@@ -66,6 +85,8 @@ class Publisher {
   Duration back_off_{0};
   std::optional<Instant> deferring_since_;
   std::optional<Instant> lost_since_;  // Blocks of the oldest step.
+  ProcessionRef procession_;           // The last one.
+  std::deque<Attempt> under_way_;      // Its steps, until they are announced.
   Bell changed_;
   Scope scope_;
 };

@@ -10,5 +10,6 @@ namespace tp {
 // They depend on the step alone, and not on the pool, so neither does whether an analysis keeps its limits.
 std::vector<AnalysisShare> share_out(const Declaration& declaration, const Manifest& manifest,
                                      const FieldResult& field);
+bool is_one_share(const FieldSpec& spec, const FieldResult& field);
 
 }  // namespace tp

@@ -73,6 +73,13 @@ class Agreement {
 
   [[nodiscard]] bool has_voted() const { return has_voted_; }
 
+  Result<> look() {
+    return store_.list(folder_).map([&](std::vector<StoreEntry> files) {
+      seen_ = std::move(files);
+      std::erase_if(seen_, [](const StoreEntry& file) { return !round_of(file); });
+    });
+  }
+
   // Call it only once the file exists. What it fails to remove does no harm.
   void clear() {
     std::vector<std::future<Result<>>> removals;
@@ -97,6 +104,9 @@ class Agreement {
   }
 
  private:
+  static std::optional<uint64_t> round_of(const StoreEntry& file) {
+    return layout::number_in(file.name.substr(0, kRoundDigits));
+  }
   static bool is_vote(const StoreEntry& file) { return file.is_file_ending(kValueSuffix); }
 
   static Result<std::optional<Buffer>> nothing(const Result<bool>& cast) {
@@ -108,13 +118,7 @@ class Agreement {
     own_.push_back(name);
     if (const Result<> written = store_.put(folder_ + '/' + name, contents); !written)
       return fail(written.error());
-    Result<std::vector<StoreEntry>> files = store_.list(folder_);
-    if (!files) return fail(files.error());
-    seen_ = std::move(*files);
-    const auto round_of = [](const StoreEntry& file) {
-      return layout::number_in(file.name.substr(0, kRoundDigits));
-    };
-    std::erase_if(seen_, [&](const StoreEntry& file) { return !round_of(file); });
+    if (const Result<> listed = look(); !listed) return fail(listed.error());
     // Either another has cleared up, or the listing cannot be trusted.
     if (std::ranges::count(seen_, name, &StoreEntry::name) == 0) return false;
     round_ = round_of(seen_.back()).value_or(0) + 1;
@@ -156,6 +160,27 @@ class AgreeingStore final : public Store {
   void expect_create(const std::string& key) override {
     if (check_key(key)) in_background(key, std::make_shared<Agreement>(*store_, key), &Agreement::prepare);
   }
+
+  Result<std::optional<Buffer>> agree(const std::string& key, const Buffer& mine) override {
+    Agreement agreement(*store_, key);
+    Result<std::optional<Buffer>> chosen = choose(agreement, key, mine);
+    if (!chosen) agreement.prune();
+    return chosen;
+  }
+
+  Result<bool> create_under(const std::string& /*head*/, const std::string& key,
+                            const Buffers& contents) override {
+    Result<bool> created = store_->create(key, contents);
+    if (Agreement agreement(*store_, key); !created && agreement.look()) agreement.prune();
+    return created;
+  }
+
+  Result<> end_agreement(const std::string& key) override {
+    Agreement agreement(*store_, key);
+    return agreement.look().map([&] { agreement.clear(); });
+  }
+
+  bool agrees_first() override { return true; }
 
   Result<> put(const std::string& key, const Buffers& contents) override {
     return store_->put(key, contents);
@@ -205,23 +230,28 @@ class AgreeingStore final : public Store {
   }
 
   Result<bool> create_by(Agreement& agreement, const std::string& key, const Buffer& mine) {
+    const Result<std::optional<Buffer>> chosen = choose(agreement, key, mine);
+    if (!chosen) return fail(chosen.error());
+    const std::optional<Buffer>& value = *chosen;
+    const Result<bool> created = value ? store_->create(key, {*value}) : false;
+    if (!created) return created;
+    if (value ? value->text() != mine.text() : !agreement.has_voted()) return false;
+    return *created ? true : holds(key, mine);
+  }
+
+  // Nothing if the file is there.
+  Result<std::optional<Buffer>> choose(Agreement& agreement, const std::string& key, const Buffer& mine) {
     for (int tries = 0; tries < kMostTries; ++tries) {
       const auto began = std::chrono::steady_clock::now();
       const bool looks = !agreement.is_prepared();
       if (looks) {
         const Result<Buffer> there = store_->read(key, 0, 1);
-        if (there) return agreement.has_voted() ? holds(key, mine) : false;
+        if (there) return std::nullopt;
         if (there.error().code != Code::kNotFound) return fail(there.error());
       }
       const auto read = std::chrono::steady_clock::now();
-      const Result<std::optional<Buffer>> chosen = agreement.propose(mine);
-      if (!chosen) return fail(chosen.error());
-      if (const std::optional<Buffer>& value = *chosen) {
-        const Result<bool> created = store_->create(key, {*value});
-        if (!created) return created;
-        if (value->text() != mine.text()) return false;
-        return *created ? true : holds(key, mine);
-      }
+      Result<std::optional<Buffer>> chosen = agreement.propose(mine);
+      if (!chosen || *chosen) return chosen;
       // Whoever has outbid this caller must get the time to finish, or they take turns at that for ever.
       const auto call = std::chrono::duration_cast<std::chrono::milliseconds>(
           std::min<std::chrono::nanoseconds>({looks ? read - began : kSlowestCall,

@@ -81,6 +81,9 @@ class BallastedStore final : public ForwardingStore {
                             const Buffers& contents) override {
     return with_room(key, contents, [&] { return shard_->create_under(head, key, contents); });
   }
+  Result<std::optional<Buffer>> agree(const std::string& key, const Buffer& mine) override {
+    return with_room(key, {mine}, [&] { return shard_->agree(key, mine); });
+  }
   std::vector<Store*> parts() override { return {this}; }
 
  private:

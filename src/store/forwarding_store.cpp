@@ -19,6 +19,16 @@ void ForwardingStore::expect_create(const std::string& key) {
   if (const Result<Store*> store = target()) (*store)->expect_create(key);
 }
 
+Result<std::optional<Buffer>> ForwardingStore::agree(const std::string& key, const Buffer& mine) {
+  return target().and_then([&](Store* store) { return store->agree(key, mine); });
+}
+
+Result<> ForwardingStore::end_agreement(const std::string& key) {
+  return target().and_then([&](Store* store) { return store->end_agreement(key); });
+}
+
+bool ForwardingStore::agrees_first() { return target().map(&Store::agrees_first).value_or(false); }
+
 Result<Buffer> ForwardingStore::read(const std::string& key, uint64_t offset, uint64_t size) {
   return target().and_then([&](Store* store) { return store->read(key, offset, size); });
 }

@@ -12,7 +12,10 @@ class ForwardingStore : public Store {
   Result<bool> create_under(const std::string& head, const std::string& key,
                             const Buffers& contents) override;
   void expect_create(const std::string& key) final;
-  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) final;
+  Result<std::optional<Buffer>> agree(const std::string& key, const Buffer& mine) override;
+  Result<> end_agreement(const std::string& key) final;
+  bool agrees_first() final;
+  Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override;
   Result<std::vector<StoreEntry>> list(const std::string& folder) final;
   Result<> remove(const std::string& key) final;
   Result<> sync(const std::string& folder) final;

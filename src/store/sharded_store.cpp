@@ -20,10 +20,24 @@ class ShardedStore final : public Store {
   }
 
   Result<bool> create(const std::string& key, const Buffers& contents) override {
-    return ready_to_write().and_then([&] { return ready_to_create(shard_of(key)); }).and_then([&] {
-      return home_of(key).create(key, contents);
-    });
+    return ready_to_create(key).and_then([&] { return home_of(key).create(key, contents); });
   }
+
+  Result<std::optional<Buffer>> agree(const std::string& key, const Buffer& mine) override {
+    return ready_to_create(key).and_then([&] { return home_of(key).agree(key, mine); });
+  }
+
+  // The head may be in another shard.
+  Result<bool> create_under(const std::string& /*head*/, const std::string& key,
+                            const Buffers& contents) override {
+    return ready_to_create(key).and_then([&] { return home_of(key).create_under("", key, contents); });
+  }
+
+  Result<> end_agreement(const std::string& key) override {
+    return ready_to_read().and_then([&] { return home_of(key).end_agreement(key); });
+  }
+
+  bool agrees_first() override { return std::ranges::any_of(parts(), &Store::agrees_first); }
 
   void expect_create(const std::string& key) override {
     if (marked_) home_of(key).expect_create(key);
@@ -86,8 +100,9 @@ class ShardedStore final : public Store {
   }
 
   // Checked only when it matters, since hundreds of helpers may start at once, and most never create a file.
-  Result<> ready_to_create(size_t shard) {
-    if (exclusive_[shard]) return {};
+  Result<> ready_to_create(const std::string& key) {
+    const size_t shard = shard_of(key);
+    if (auto ready = ready_to_write(); !ready || exclusive_[shard]) return ready;
     return check_exclusive_create(*shards_[shard].store).map([&] { exclusive_[shard] = true; });
   }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/buffer.hpp"
 #include "base/parallel.hpp"
@@ -31,12 +32,24 @@ class Store {
   // Writes a file unless the key exists. On success, whichever file has the key is durable. False means that
   // one was there already, which may be this caller's own from a retry: read it back to find out.
   virtual Result<bool> create(const std::string& key, const Buffers& contents) = 0;
-  // Like create(), for a file that belongs with the file `head`, which is one folder further up. A store
-  // whose folders can be renamed puts it wherever `head` has gone meanwhile, or else gives kNotFound.
+  // A create in three calls, of which only the second makes the file visible, and takes one request.
+  //
+  // The first gives the bytes that the file is to have: `mine`, unless the store has racing callers agree,
+  // and another's are chosen. Nothing if it finds the file there. Any later creator of the key may write
+  // them.
+  virtual Result<std::optional<Buffer>> agree(const std::string& /*key*/, const Buffer& mine) { return mine; }
+  // Like create(), with those bytes, for a file that belongs with the file `head`, if any, one folder further
+  // up. A store whose folders can be renamed puts it wherever `head` has gone meanwhile, or else gives
+  // kNotFound.
   virtual Result<bool> create_under(const std::string& /*head*/, const std::string& key,
                                     const Buffers& contents) {
     return create(key, contents);
   }
+  // Removes what agree() has written, once the file exists.
+  virtual Result<> end_agreement(const std::string& /*key*/) { return {}; }
+  // Whether agree() takes requests, and is worth calling early. It does not block.
+  virtual bool agrees_first() { return false; }
+
   // A hint that the caller has found this key free, and will soon create it. A store whose create takes
   // several requests begins those that do not depend on the contents. It does not block, and decides nothing.
   virtual void expect_create(const std::string& /*key*/) {}

@@ -1,0 +1,113 @@
+"""Later steps are prepared while one is published, and only their creates wait for each other."""
+
+import threading
+
+import numpy as np
+import pytest
+
+import tidepool
+from support.bucket import serve_bucket
+from support.dashboard import running_dashboard
+from support.processes import wait_until
+from support.small_run import assert_published, open_run, save
+
+STEPS = list(range(6))
+
+
+@pytest.fixture
+def bucket(monkeypatch):
+    with serve_bucket(monkeypatch) as server:
+        server.release = threading.Event()
+        yield server
+        server.release.set()
+
+
+def written(bucket, part):
+    return [key for key, _body in list(bucket.written) if part in key]
+
+
+def test_later_manifests_are_agreed_on_but_not_created_until_the_first_is(bucket, make_pool):
+    pool = make_pool(3, "--store", bucket.location)
+    run = open_run(pool.file, run="r")
+    bucket.written.clear()
+    bucket.before_answer = lambda verb, key: verb == "PUT" and "/manifests/" in key and bucket.release.wait()
+    for step in reversed(STEPS):
+        save(run, step)
+    wait_until(lambda: len(written(bucket, ".value")) >= len(STEPS) and written(bucket, "/manifests/"),
+               what="a vote for each step")
+    assert len(written(bucket, "/manifests/")) == 1
+    bucket.release.set()
+    assert_published(bucket.location, STEPS)
+    assert [int(key.rpartition("/")[2]) for key in written(bucket, "/manifests/")] == STEPS
+    times = [tidepool.results(bucket.location)["jet"][step].published for step in STEPS]
+    assert times == sorted(times)
+    pool.down()
+    assert not [key for key in bucket.objects if key.endswith(".value")]
+
+
+def test_prepared_steps_stay_behind_one_whose_manifest_is_refused(bucket, make_pool):
+    pool = make_pool(3, "--store", bucket.location)
+    run = open_run(pool.file, run="r")
+    refused = []
+    bucket.refuses = lambda key: "/manifests/" in key and key.endswith("2") and not refused.append(key)
+    for step in reversed(STEPS):
+        save(run, step)
+    wait_until(lambda: "cannot be published" in pool.log_tails(), what="an attempt to fail")
+    assert refused and len(written(bucket, "/manifests/")) == 2
+    bucket.refuses = lambda key: False
+    assert_published(bucket.location, STEPS)
+    pool.down()
+
+
+def test_the_metrics_tell_which_stage_was_slow(bucket, make_pool):
+    pool = make_pool(3, "--store", bucket.location)
+    bucket.before_answer = lambda verb, key: verb == "PUT" and ".pack" in key and bucket.release.wait(2)
+    save(open_run(pool.file, run="r"), 0)
+    with running_dashboard(pool.file, "--interval", 0.2) as dashboard:
+        wait_until(lambda: dashboard.metric("helper_lag_seconds_total"), what="the step's lag")
+        lag = {stage: sum(dashboard.metric("helper_lag_seconds_total", stage=stage))
+               for stage in ("queue", "votes", "packs", "indexes", "analyses", "manifest")}
+    assert max(lag, key=lag.get) == "packs" and lag["packs"] > 1 and lag["manifest"] > 0
+    pool.down()
+
+
+def save_with_pictures(client, name, blocks):
+    field = tidepool.Field((8 * blocks, 8, 8), "float32", blocks, abs_error=1e-3, pictures=True)
+    sim = client.open(name, "r", fields={"u": field})
+    for block in range(blocks):
+        sim.put(0, "u", block, (8 * block, 0, 0), np.random.default_rng(block).random((8, 8, 8), "float32"))
+    sim.flush(60)
+
+
+def test_an_analysis_reads_many_small_blocks_in_few_requests(bucket, make_pool):
+    pool = make_pool(3, "--store", bucket.location)
+    reads = []
+    bucket.before_answer = lambda method, key: method == "GET" and key.endswith(".pack") and reads.append(key)
+    with tidepool.connect(pool.file) as client:
+        save_with_pictures(client, "jet", 256)
+        wait_until(lambda: written(bucket, "/manifests/"), what="the step")
+    assert len(reads) < 64
+    pool.down()
+
+
+def test_a_run_whose_reads_hang_holds_up_no_analysis_of_another(bucket, make_pool):
+    pool = make_pool(3, "--store", bucket.location)
+    reads = []
+
+    def hold_all_but_the_index(method, key):
+        if method == "GET" and key.startswith("slow/") and key.endswith(".pack"):
+            reads.append(key)
+            if reads.count(key) > 1:
+                bucket.release.wait()
+
+    bucket.before_answer = hold_all_but_the_index
+    with tidepool.connect(pool.file) as client:
+        save_with_pictures(client, "slow", 1)
+        wait_until(lambda: len(reads) >= 3, what="two helpers to hang in the share")
+        for number in range(8):
+            save_with_pictures(client, f"other{number}", 1)
+        try:
+            wait_until(lambda: len(written(bucket, "/manifests/")) == 8, what="the other runs' steps")
+        finally:
+            bucket.release.set()
+    pool.down()
