@@ -16,7 +16,8 @@ namespace tp {
 // It installs no signal handler and raises no SIGPIPE.
 class EventLoop : public Loop {
  public:
-  static std::unique_ptr<EventLoop> create();
+  // Up to `haulers` other threads copy the payloads of large frames. Those must then own their memory.
+  static std::unique_ptr<EventLoop> create(size_t haulers = 0);
 
   // Until stop(). It may be run again afterwards.
   virtual void run() = 0;

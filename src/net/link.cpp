@@ -86,7 +86,7 @@ Result<> Link::shake_hands(ByteSpan& input) {
       owner_->on_stranger({socket_->peer_host(), *version});
     // A peer of another version learns ours, and can tell its user.
     active_at_ = reactor_.now();
-    if (outbox_.bytes() > 0) (void)outbox_.send_some(*socket_, kFarewellBytes);
+    if (outbox_.bytes() > 0) (void)outbox_.send_some(socket_->number(), kFarewellBytes);
     return outcome;
   }
   if (opening_->handshake.done()) {
@@ -120,6 +120,7 @@ void Link::on_readable() {
 }
 
 void Link::read() {
+  if (reactor_.haulers() != nullptr && decoder_.section().missing() >= kLeastHauledBytes) return haul_in();
   for (size_t total = 0; total < kTurnBytes;) {
     Section& section = decoder_.section();
     std::span<std::byte> direct;
@@ -129,7 +130,7 @@ void Link::read() {
       scratch = scratch.first(direct.size() == section.missing() ? kLookaheadBytes : 0);
     }
     std::array<iovec, 2> into{{{direct.data(), direct.size()}, {scratch.data(), scratch.size()}}};
-    const Result<size_t> received = socket_->receive(into);
+    const Result<size_t> received = Socket::receive(socket_->number(), into);
     if (!received) return abandon(received.error());
     const size_t placed = std::min(*received, direct.size());
     section.advance(placed);
@@ -140,6 +141,22 @@ void Link::read() {
     if (drained || decoder_.section().missing() >= kTurnBytes / 2) break;
   }
   await_input();
+}
+
+void Link::haul_in() {
+  const std::span<std::byte> space = decoder_.section().space();
+  const auto receive = [space, memory = decoder_.section().buffer()](int socket) {
+    iovec into{space.data(), std::min(space.size(), kMostHauledBytes)};
+    return Socket::receive(socket, {&into, 1});
+  };
+  reactor_.haulers()->haul(socket_->lend(), receive, step(&Link::hauled_in));
+}
+
+void Link::hauled_in(Result<size_t> received) {
+  if (!received) return abandon(std::move(received.error()));
+  decoder_.section().advance(*received);
+  consume({});
+  if (live_) await_input();
 }
 
 void Link::consume(ByteSpan input) {
@@ -175,17 +192,38 @@ void Link::request_flush() {
 }
 
 void Link::flush() {
-  const Result<bool> took_all = outbox_.send_some(*socket_, kTurnBytes);
+  if (reactor_.haulers() != nullptr && outbox_.bytes() >= kLeastHauledBytes) return haul_out();
+  const Result<bool> took_all = outbox_.send_some(socket_->number(), kTurnBytes);
   if (!took_all) return abandon(took_all.error());
-  if (!*took_all) return socket_->when_writable(step(&Link::flush));
+  flush_again(*took_all);
+}
+
+void Link::flush_again(bool took_all) {
+  if (!took_all) return socket_->when_writable(step(&Link::flush));
   flush_pending_ = outbox_.bytes() > 0;
   if (flush_pending_) reactor_.when_polled(step(&Link::flush));
+}
+
+void Link::haul_out() {
+  const auto send = [part = outbox_.front(kMostHauledBytes)](int socket) mutable {
+    const size_t offered = part.bytes();
+    return part.send_some(socket, kMostHauledBytes).map([&](bool /*took_all*/) {
+      return offered - part.bytes();
+    });
+  };
+  reactor_.haulers()->haul(socket_->lend(), send, step(&Link::hauled_out));
+}
+
+void Link::hauled_out(Result<size_t> sent) {
+  if (!sent) return abandon(std::move(sent.error()));
+  outbox_.drop(*sent);
+  flush_again(*sent > 0);
 }
 
 void Link::close() {
   owner_ = nullptr;
   if (outbox_.bytes() > 0 && outbox_.bytes() <= kFarewellBytes)
-    (void)outbox_.send_some(*socket_, kFarewellBytes);
+    (void)outbox_.send_some(socket_->number(), kFarewellBytes);
   shut();
 }
 

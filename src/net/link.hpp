@@ -54,9 +54,14 @@ class Link : public std::enable_shared_from_this<Link> {
   void await_input();
   void on_readable();
   void read();
+  void haul_in();
+  void hauled_in(Result<size_t> received);
   void consume(ByteSpan input);
   void request_flush();
   void flush();
+  void flush_again(bool took_all);
+  void haul_out();
+  void hauled_out(Result<size_t> sent);
 
   void timed_out();
   void abandon(Error why);

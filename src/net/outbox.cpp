@@ -28,7 +28,13 @@ void Outbox::copy_pieces() {
   copied_bytes_ = bytes_;
 }
 
-Result<bool> Outbox::send_some(Socket& socket, size_t budget) {
+Outbox Outbox::front(size_t bytes) const {
+  Outbox part;
+  for (size_t i = first_; i < pieces_.size() && part.bytes() < bytes; ++i) part.push(pieces_[i]);
+  return part;
+}
+
+Result<bool> Outbox::send_some(int socket, size_t budget) {
   std::array<iovec, IOV_MAX> vectors;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t count = 0;
   size_t offered = 0;
@@ -39,7 +45,7 @@ Result<bool> Outbox::send_some(Socket& socket, size_t budget) {
     vectors[count] = {const_cast<std::byte*>(piece.data()), size};
     offered += size;
   }
-  const Result<size_t> sent = socket.send(std::span(vectors).first(count));
+  const Result<size_t> sent = Socket::send(socket, std::span(vectors).first(count));
   if (!sent) return fail(sent.error());
   drop(*sent);
   return *sent == offered;

@@ -15,11 +15,12 @@ class Outbox {
   [[nodiscard]] size_t bytes() const { return bytes_; }
 
   // Sends about `budget` bytes in one system call. False if the socket took less than it was offered.
-  Result<bool> send_some(Socket& socket, size_t budget);
-
- private:
+  Result<bool> send_some(int socket, size_t budget);
+  // Its first pieces, until they have so many bytes.
+  [[nodiscard]] Outbox front(size_t bytes) const;
   void drop(size_t size);
 
+ private:
   Buffers pieces_;  // Not a deque, which would cost an idle link 600 bytes.
   size_t first_ = 0;
   size_t bytes_ = 0;

@@ -10,7 +10,9 @@
 
 namespace tp {
 
-std::unique_ptr<EventLoop> EventLoop::create() { return std::make_unique<net::Reactor>(); }
+std::unique_ptr<EventLoop> EventLoop::create(size_t haulers) {
+  return std::make_unique<net::Reactor>(haulers);
+}
 
 namespace net {
 namespace {
@@ -26,11 +28,15 @@ std::mt19937_64 seeded_generator() {
 
 }  // namespace
 
-Reactor::Reactor() : resolver_(std::make_unique<Resolver>(*this)), random_(seeded_generator()) {}
+Reactor::Reactor(size_t haulers)
+    : resolver_(std::make_unique<Resolver>(*this)),
+      haulers_(haulers > 0 ? std::make_unique<Haulers>(*this, haulers) : nullptr),
+      random_(seeded_generator()) {}
 
 // Destroying abandoned work may post more, or cancel timers.
 Reactor::~Reactor() {
   resolver_->stop();
+  haulers_.reset();
   while (!posted_.empty() || !timers_.empty()) {
     std::exchange(posted_, {});
     if (!timers_.empty()) timers_.remove_first();

@@ -10,6 +10,7 @@
 
 #include "base/buffer.hpp"
 #include "net/event_loop.hpp"
+#include "net/haulers.hpp"
 #include "net/poller.hpp"
 #include "net/timer_queue.hpp"
 
@@ -22,7 +23,7 @@ class Reactor final : public EventLoop {
   using Work = Poller::Work;
   enum class Queue : uint8_t { kOngoing, kNew };
 
-  Reactor();
+  explicit Reactor(size_t haulers = 0);
   Reactor(const Reactor&) = delete;
   Reactor& operator=(const Reactor&) = delete;
   ~Reactor() override;
@@ -44,6 +45,7 @@ class Reactor final : public EventLoop {
   std::unique_ptr<Workers> workers() override;
 
   Poller& poller() { return poller_; }
+  Haulers* haulers() { return haulers_.get(); }  // Null if it has none.
   Resolver& resolver() { return *resolver_; }
   // Runs `work` among the next turn's ready sockets.
   void when_polled(Work work) { ready_.push_back(std::move(work)); }
@@ -73,6 +75,7 @@ class Reactor final : public EventLoop {
 
   Poller poller_;
   std::unique_ptr<Resolver> resolver_;
+  std::unique_ptr<Haulers> haulers_;
   TimerQueue timers_;
   std::vector<Work> ready_;
   std::array<std::deque<Deferred>, 2> deferred_;

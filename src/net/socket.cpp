@@ -83,16 +83,24 @@ Result<std::optional<Socket>> Socket::accept() {
   return adopt(*reactor_, accepted);
 }
 
-Result<size_t> Socket::receive(std::span<iovec> into) {
+Result<size_t> Socket::receive(int number, std::span<iovec> into) {
   msghdr message{.msg_iov = into.data(), .msg_iovlen = into.size()};
-  const ssize_t received = ::recvmsg(number(), &message, 0);
+  const ssize_t received = ::recvmsg(number, &message, 0);
   if (received == 0) return fail(Code::kUnavailable, "the peer closed the connection");
   return bytes_moved(received);
 }
 
-Result<size_t> Socket::send(std::span<iovec> from) {
+Result<size_t> Socket::send(int number, std::span<iovec> from) {
   const msghdr message{.msg_iov = from.data(), .msg_iovlen = from.size()};
-  return bytes_moved(::sendmsg(number(), &message, MSG_NOSIGNAL));
+  return bytes_moved(::sendmsg(number, &message, MSG_NOSIGNAL));
+}
+
+std::shared_ptr<Loan> Socket::lend() {
+  if (!loan_) {
+    loan_ = std::make_shared<Loan>(number());
+    ends_loan_.reset(loan_.get());
+  }
+  return loan_;
 }
 
 void Socket::set_option(int level, int name, int value) {

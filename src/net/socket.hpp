@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "net/haulers.hpp"
 #include "net/resolver.hpp"
 
 namespace tp::net {
@@ -25,8 +26,10 @@ class Socket {
   void when_writable(Reactor::Work work) { watch_->when_writable(std::move(work)); }
 
   // They return the bytes moved, 0 if they would block. The end of the stream is an error.
-  Result<size_t> receive(std::span<iovec> into);
-  Result<size_t> send(std::span<iovec> from);
+  static Result<size_t> receive(int number, std::span<iovec> into);
+  static Result<size_t> send(int number, std::span<iovec> from);
+  // It ends before the socket is closed.
+  std::shared_ptr<Loan> lend();
 
   // The socket counts as readable only once this many bytes are there, or it has failed.
   void wake_at(size_t bytes);
@@ -50,6 +53,8 @@ class Socket {
   Reactor* reactor_;
   std::unique_ptr<Poller::Watch> watch_;
   size_t wake_at_ = 1;
+  std::shared_ptr<Loan> loan_;
+  std::unique_ptr<Loan, void (*)(Loan*)> ends_loan_{nullptr, [](Loan* loan) { loan->end(); }};
 };
 
 }  // namespace tp::net

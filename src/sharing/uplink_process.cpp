@@ -13,6 +13,8 @@
 namespace tp {
 namespace {
 
+constexpr size_t kHaulers = 8;  // At most. Each moves a few GB/s, so together they fill a link of 100 Gbit/s.
+
 // Without leaving the session: Linux shares cores between sessions first, so one of its own would give the
 // uplink as much of a busy machine as its whole job.
 void leave_terminal() {
@@ -31,7 +33,9 @@ void add_cores_of(pid_t rank) {
       ::sched_getaffinity(rank, sizeof its, its.data()) != 0)
     return;
   CPU_OR_S(sizeof ours, ours.data(), ours.data(), its.data());
-  ::sched_setaffinity(0, sizeof ours, ours.data());
+  std::error_code ignored;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task", ignored))
+    ::sched_setaffinity(std::stoi(thread.path().filename()), sizeof ours, ours.data());
 }
 
 Result<> detach() {
@@ -62,7 +66,7 @@ Result<> run_uplink_process(const std::filesystem::path& pool_path, Duration vie
   if (Result<> detached = detach(); !detached) return detached;
   const Result<PoolFile> pool = read_pool_file(pool_path);
   if (!pool) return fail(pool.error());
-  const std::unique_ptr<EventLoop> loop = EventLoop::create();
+  const std::unique_ptr<EventLoop> loop = EventLoop::create(kHaulers);
   const std::unique_ptr<Workers> workers = loop->workers();
   const Result<std::unique_ptr<Network>> ranks =
       loop->accept_local(kChildChannel, pool->credentials.key, add_cores_of);

@@ -24,7 +24,7 @@ struct Recorder : Network::Handler {
 
 class LinkedTest : public RealLoopTest {
  protected:
-  LinkedTest() {
+  explicit LinkedTest(size_t haulers = 0) : RealLoopTest(haulers) {
     EventLoop::Listening listening = loop->listen("127.0.0.1:0", pool_key).value();
     server = std::move(listening.network);
     server->set_handler(&at_server);

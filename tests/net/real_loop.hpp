@@ -12,6 +12,8 @@ namespace tp {
 
 class RealLoopTest : public testing::Test {
  protected:
+  explicit RealLoopTest(size_t haulers = 0) : loop(EventLoop::create(haulers)) {}
+
   void run_for(Duration time) {
     loop->at(loop->now() + time, [this] { loop->stop(); });
     loop->run();
@@ -36,7 +38,7 @@ class RealLoopTest : public testing::Test {
     return std::move(**result);
   }
 
-  std::unique_ptr<EventLoop> loop = EventLoop::create();
+  std::unique_ptr<EventLoop> loop;
 };
 
 inline std::string noise(size_t size, uint64_t seed = 1) {
