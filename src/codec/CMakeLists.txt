@@ -5,5 +5,5 @@ target_link_libraries(tp_codec PRIVATE hwy::hwy PkgConfig::zstd)
 # Also build for CPUs with a vector population count, which the histogram leans on.
 target_compile_definitions(tp_codec PRIVATE HWY_WANT_AVX3_DL)
 # These leave their plain loops to the compiler.
-set_source_files_properties(decode.cpp encode.cpp levels.cpp mask.cpp modelled.cpp tokens.cpp PROPERTIES
-  COMPILE_OPTIONS "-ftree-vectorize;-fno-math-errno")
+set_source_files_properties(decode.cpp encode.cpp levels.cpp mask.cpp modelled.cpp plateau.cpp tokens.cpp
+  PROPERTIES COMPILE_OPTIONS "-ftree-vectorize;-fno-math-errno")

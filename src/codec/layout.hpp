@@ -23,6 +23,11 @@ class Layout {
   [[nodiscard]] const Extent& extent() const { return extent_; }
   [[nodiscard]] bool moves_cells() const { return moved_ > 1; }
 
+  [[nodiscard]] size_t given_index(size_t arranged) const {
+    const size_t others = cells_in(extent_) / moved_;
+    return arranged % others * moved_ + arranged / others;
+  }
+
   // Calls `visit(given, arranged)` with each cell's two indices.
   template <class Visit>
   void each(Visit visit) const {

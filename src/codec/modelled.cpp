@@ -6,6 +6,7 @@
 #include "codec/lattice.hpp"
 #include "codec/layout.hpp"
 #include "codec/mask.hpp"
+#include "codec/plateau.hpp"
 #include "codec/quantise.hpp"
 #include "codec/units.hpp"
 
@@ -72,6 +73,17 @@ Bits<T> get_word(BitReader& bits) {
   return word;
 }
 
+// Makes escapes of the arranged codes' plateau, if they have one. Returns how many.
+template <class T>
+size_t escape_plateau(const Layout& layout, ByteSpan decoded) {
+  const std::span mask(model_memory().mask.as<uint8_t>(), cells_in(layout.extent()));
+  const size_t cells = mask_plateau({model_memory().cells.as<uint32_t>(), mask.size()}, mask.data());
+  if (cells == 0) return 0;
+  const size_t one = layout.given_index(std::ranges::find(mask, 1) - mask.begin());
+  std::fill_n(Workspace::of_this_thread().patterns.as<T>(), cells, load<T>(&decoded[one * sizeof(T)]));
+  return cells;
+}
+
 // The lattice has 32 bits. Narrower codes are extended as their cells are, and wider ones by their sign.
 template <class T, class Code>
 using Extended =
@@ -92,8 +104,14 @@ Buffer write_lattice_as(const ChunkHeader& header, const Layout& layout, ByteSpa
     put_word<T>(header.step_bits, writer.bits());
     put_word<T>(header.base, writer.bits());
   }
-  write_lattice(layout.extent(), cells, mask_of_runs(layout, header.runs), writer);
-  return framed(Method::kLattice, layout, writer.finish(kLatticeContexts), header.escapes, decoded);
+  const uint8_t* mask = mask_of_runs(layout, header.runs);
+  size_t escapes = header.escapes;
+  if (std::is_floating_point_v<T> && escapes == 0) {
+    escapes = escape_plateau<T>(layout, decoded);
+    mask = escapes == 0 ? nullptr : model_memory().mask.as<uint8_t>();
+  }
+  write_lattice(layout.extent(), cells, mask, writer);
+  return framed(Method::kLattice, layout, writer.finish(kLatticeContexts), escapes, decoded);
 }
 
 template <class T>

@@ -80,6 +80,18 @@ TYPED_TEST(Shrink, ShortensFullChunksOfAnyShape) {
   }
 }
 
+TYPED_TEST(Shrink, LandThatHoldsANumberCostsLittleMoreThanDeclaredLand) {
+  for (const Extent& extent : {Extent{16, 90, 90}, Extent{100, 100, 12}}) {
+    auto sample = smooth_sample<TypeParam>(extent, 1e-3);
+    std::ranges::replace_if(
+        sample.values, [](TypeParam value) { return value > 0.2; }, 5);
+    checked_shrink(sample);
+    const size_t undeclared = shrunk(sample).size();
+    sample.settings.fill_value = 5;
+    EXPECT_LT(undeclared, shrunk(sample).size() * 11 / 10);
+  }
+}
+
 TEST(ShrinkCells, ShortensEveryTypeAndItsComponents) {
   const auto waves = smooth_sample<double>({8, 32, 96}, 0);
   for (const Dtype scalar :

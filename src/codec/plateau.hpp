@@ -1,0 +1,14 @@
+// A plateau is a large part of a chunk that has one code and ends in a cliff: land that holds zeros, or the
+// gas ahead of a shock. Its outline costs less as a mask than as errors of prediction.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+namespace tp::codec {
+
+// Returns how many cells the plateau has, if there is one, and then sets a byte of `mask` to 0 or 1 for each
+// cell.
+size_t mask_plateau(std::span<const uint32_t> codes, uint8_t* mask);
+
+}  // namespace tp::codec
