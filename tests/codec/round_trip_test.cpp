@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <cfenv>
+#include <thread>
 
 #include "codec/samples.hpp"
 
@@ -109,6 +110,14 @@ TYPED_TEST(Codec, GivesTheSameOutputOnEverySimdTarget) {
     const auto sample = sample_in_any_mode<TypeParam>(seed, 400);
     const std::string expected = all_output(sample);
     on_every_target([&] { EXPECT_TRUE(all_output(sample) == expected) << "seed " << seed; });
+  }
+}
+
+TYPED_TEST(Codec, OwesNothingToWhatTheThreadCodedBefore) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    const auto sample = sample_in_any_mode<TypeParam>(seed, 0);
+    const std::string expected = all_output(sample);
+    std::jthread([&] { EXPECT_TRUE(all_output(sample) == expected) << "seed " << seed; }).join();
   }
 }
 

@@ -2,7 +2,7 @@
 // values, and that encoding is decoded whole and then damaged, which gets past the header's checks.
 #include <cstring>
 
-#include "codec/codec.hpp"
+#include "codec/frame.hpp"
 
 namespace {
 
@@ -40,6 +40,20 @@ void encode_and_damage(const tp::CodecSettings& settings, tp::ByteSpan input, si
   }
 }
 
+// A frame gets any bytes through to the modelled decoders.
+void decode_in_frame(tp::Dtype dtype, const tp::Extent& extent, std::span<const uint8_t> body,
+                     std::span<std::byte> values) {
+  const uint32_t cells = tp::cells_in(extent);
+  const std::array<uint8_t, 10> uniform{1, 4};
+  const tp::codec::Frame frame{.method = static_cast<tp::codec::Method>(7 + body.size() % 2),
+                               .cells = cells,
+                               .escapes = body.size() % 3 == 0 ? cells / 2 : 0,
+                               .body = body,
+                               .mask = body.subspan(body.size() / 2),
+                               .patterns = std::as_bytes(std::span(uniform)).first(2 + tp::size_of(dtype))};
+  decode(dtype, extent, tp::codec::write_frame(frame).span(), values.first(cells * tp::size_of(dtype)));
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -54,6 +68,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const tp::ByteSpan input = std::as_bytes(std::span(data, size)).subspan(4);
   std::vector<std::byte> values(tp::cells_in(extent) * tp::size_of(settings.dtype));
   decode(settings.dtype, extent, input, values);
+  decode_in_frame(scalar, extent, {data + 4, size - 4}, values);
   encode_and_damage(settings, input, extent[2], data[1] << 8 | data[2]);
   return 0;
 }
