@@ -81,8 +81,23 @@ TIDEPOOL_API tidepool_status tidepool_results_run_poll(const tidepool_results_ru
 TIDEPOOL_API tidepool_status tidepool_results_step_open(const tidepool_results_run* run, int64_t step,
                                                         tidepool_results_step** opened);
 TIDEPOOL_API void tidepool_results_step_close(tidepool_results_step* step);
-/* The labels, and each field's analysis and attachment names. */
+/* The labels, and each field's analysis and attachment names. Of a whole step it reads all the index, and
+ * also has what the next two calls give. */
 TIDEPOOL_API tidepool_status tidepool_results_step_json(const tidepool_results_step* step, char** json);
+/* The labels, and each field's kind, type, shape and levels. It does not ask the store. */
+TIDEPOOL_API tidepool_status tidepool_results_step_outline_json(const tidepool_results_step* step,
+                                                                char** json);
+/* The attributes that hold in this step, by their field's name. Those of the run have an empty one. */
+TIDEPOOL_API tidepool_status tidepool_results_step_attributes_json(const tidepool_results_step* step,
+                                                                   char** json);
+/* The names of its fields, sorted. A column of rows is named "TABLE/COLUMN". */
+TIDEPOOL_API tidepool_status tidepool_results_step_fields(const tidepool_results_step* step,
+                                                          const char*** names, size_t* count);
+
+/* A step shows each field on its coarsest level, which is 0 unless its writers left that out. This opens the
+ * same step on one level: it has the fields that have that level, with the level's shapes and figures. */
+TIDEPOOL_API tidepool_status tidepool_results_step_level(const tidepool_results_step* step, uint32_t level,
+                                                         tidepool_results_step** opened);
 
 typedef struct tidepool_results_field {
   int dimensions;    /* 1 to 5. */
@@ -103,6 +118,32 @@ TIDEPOOL_API tidepool_status tidepool_results_step_field(const tidepool_results_
 /* The lengths of all its axes, and then ones. */
 TIDEPOOL_API tidepool_status tidepool_results_step_shape(const tidepool_results_step* step, const char* field,
                                                          uint64_t shape[TIDEPOOL_MAX_AXES]);
+/* The levels that it has in this step, ascending. */
+TIDEPOOL_API tidepool_status tidepool_results_step_levels(const tidepool_results_step* step,
+                                                          const char* field, uint32_t** levels,
+                                                          size_t* count);
+typedef enum tidepool_results_kind {
+  TIDEPOOL_KIND_BOXES,
+  TIDEPOOL_KIND_ROWS,   /* One axis, which may be empty: by writer, and then in the order of its calls. */
+  TIDEPOOL_KIND_SCALAR, /* One axis of one cell. */
+  TIDEPOOL_KIND_TEXT    /* One axis of UTF-8 bytes. */
+} tidepool_results_kind;
+TIDEPOOL_API tidepool_status tidepool_results_step_kind(const tidepool_results_step* step, const char* field,
+                                                        tidepool_results_kind* kind);
+/* TIDEPOOL_INVALID if the field is of another kind. */
+TIDEPOOL_API tidepool_status tidepool_results_step_text(const tidepool_results_step* step, const char* field,
+                                                        char** text);
+typedef struct tidepool_results_box {
+  uint64_t start[TIDEPOOL_MAX_AXES]; /* Along the field's axes, and then zeros. */
+  uint64_t shape[TIDEPOOL_MAX_AXES]; /* Likewise, and then ones. */
+  uint64_t writer;                   /* In a declared run, the block's number. */
+} tidepool_results_box;
+/* The boxes that have cells, by writer. A large array of a whole step is stored as several. */
+TIDEPOOL_API tidepool_status tidepool_results_step_boxes(const tidepool_results_step* step, const char* field,
+                                                         tidepool_results_box** boxes, size_t* count);
+/* Its analysis and attachment names. */
+TIDEPOOL_API tidepool_status tidepool_results_step_field_json(const tidepool_results_step* step,
+                                                              const char* field, char** json);
 /* Fills `values`, a C-order array of `count` cells in the field's type, which must have exactly `size_bytes`.
  * A cell's components lie next to each other. `start`, `count` and `stride` have one entry for each
  * dimension; null means from 0, to the end and every cell. Reads only the chunks it needs, on up to `threads`

@@ -41,6 +41,49 @@ class Step {
  public:
   [[nodiscard]] int64_t number() const { return number_; }
 
+  [[nodiscard]] std::vector<std::string> fields() const {
+    detail::HandedOut<const char*> names;
+    check(tidepool_results_step_fields(handle_.get(), &names.data, &names.count));
+    return names.copy<std::vector<std::string>>();
+  }
+
+  // The same step on one level: step.level(2).read<float>("rho").
+  [[nodiscard]] Step level(uint32_t level) const {
+    tidepool_results_step* opened = nullptr;
+    check(tidepool_results_step_level(handle_.get(), level, &opened));
+    return {opened, number_};
+  }
+
+  [[nodiscard]] std::vector<uint32_t> levels(const std::string& name) const {
+    detail::HandedOut<uint32_t> found;
+    check(tidepool_results_step_levels(handle_.get(), name.c_str(), &found.data, &found.count));
+    return found.copy<std::vector<uint32_t>>();
+  }
+
+  [[nodiscard]] std::vector<tidepool_results_box> boxes(const std::string& name) const {
+    detail::HandedOut<tidepool_results_box> found;
+    check(tidepool_results_step_boxes(handle_.get(), name.c_str(), &found.data, &found.count));
+    return found.copy<std::vector<tidepool_results_box>>();
+  }
+
+  [[nodiscard]] tidepool_results_kind kind(const std::string& name) const {
+    tidepool_results_kind found{};
+    check(tidepool_results_step_kind(handle_.get(), name.c_str(), &found));
+    return found;
+  }
+
+  [[nodiscard]] std::string text(const std::string& name) const {
+    detail::HandedOut<char> found;
+    check(tidepool_results_step_text(handle_.get(), name.c_str(), &found.data));
+    return found.data;
+  }
+
+  [[nodiscard]] std::string attributes_json() const {
+    detail::HandedOut<char> found;
+    check(tidepool_results_step_attributes_json(handle_.get(), &found.data));
+    return found.data;
+  }
+
   [[nodiscard]] tidepool_results_field field(const std::string& name) const {
     tidepool_results_field info;
     check(tidepool_results_step_field(handle_.get(), name.c_str(), &info));

@@ -14,6 +14,7 @@ struct tidepool_results_run {
 };
 struct tidepool_results_step {
   tp::Step step;
+  std::optional<uint32_t> level;  // Each field's coarsest by default.
 };
 
 namespace tp::capi {
@@ -34,6 +35,9 @@ T* hand_out(std::span<const T> items) {
   std::ranges::copy(items, copy);
   return copy;
 }
+
+// The pointers, then the characters that they point to.
+const char** hand_out_texts(const std::vector<std::string>& texts);
 
 inline char* hand_out(const Json& json) {
   const std::string text = json_text(json);

@@ -8,6 +8,7 @@
 using tp::Result;
 using tp::capi::call;
 using tp::capi::hand_out;
+using tp::capi::hand_out_texts;
 
 namespace {
 
@@ -30,8 +31,13 @@ Result<int64_t> wait_on_time(const tp::Run& run, int64_t from, std::chrono::mill
   return found.get();
 }
 
-// The pointers, then the characters that they point to.
-const char** hand_out_texts(const std::vector<std::string>& texts) {
+std::optional<std::string> optional_text(const char* text) {
+  return text == nullptr ? std::nullopt : std::optional<std::string>(text);
+}
+
+}  // namespace
+
+const char** tp::capi::hand_out_texts(const std::vector<std::string>& texts) {
   size_t size = texts.size() * sizeof(char*);
   for (const std::string& text : texts) size += text.size() + 1;
   auto* pointers = static_cast<const char**>(::operator new(size));
@@ -42,12 +48,6 @@ const char** hand_out_texts(const std::vector<std::string>& texts) {
   }
   return pointers;
 }
-
-std::optional<std::string> optional_text(const char* text) {
-  return text == nullptr ? std::nullopt : std::optional<std::string>(text);
-}
-
-}  // namespace
 
 void tidepool_results_free(void* memory) { ::operator delete(memory); }
 

@@ -20,7 +20,9 @@ tidepool_status call_on_field(const tidepool_results_step* step, const char* fie
                               std::initializer_list<const void*> required, Body&& body) {
   if (step == nullptr || field == nullptr) return call({nullptr}, [] { return Result<>(); });
   return call(required, [&] {
-    return step->step.field(field).and_then([&](const tp::FieldResult* result) { return body(*result); });
+    return step->step.field(field, step->level).and_then([&](const tp::FieldResult* result) {
+      return body(*result);
+    });
   });
 }
 
@@ -62,7 +64,100 @@ void tidepool_results_step_close(tidepool_results_step* step) { delete step; }
 
 tidepool_status tidepool_results_step_json(const tidepool_results_step* step, char** json) {
   return call({step, json}, [&] {
-    *json = hand_out(tp::describe(step->step));
+    return tp::describe(step->step).map([&](const tp::Json& described) { *json = hand_out(described); });
+  });
+}
+
+tidepool_status tidepool_results_step_outline_json(const tidepool_results_step* step, char** json) {
+  return call({step, json}, [&] {
+    *json = hand_out(tp::describe_outline(step->step));
+    return Result<>();
+  });
+}
+
+tidepool_status tidepool_results_step_attributes_json(const tidepool_results_step* step, char** json) {
+  return call({step, json}, [&] {
+    return step->step.with_attributes().map([&](const tp::Step& described) {
+      tp::Json all{{"", tp::describe(described.declaration().attributes)}};
+      for (const tp::FieldSpec& field : described.declaration().fields)
+        all[field.name] = tp::describe(field.attributes);
+      *json = hand_out(all);
+    });
+  });
+}
+
+tidepool_status tidepool_results_step_fields(const tidepool_results_step* step, const char*** names,
+                                             size_t* count) {
+  return call({step, names, count}, [&] {
+    std::vector<std::string> found;
+    for (const tp::FieldSpec& field : step->step.declaration().fields) {
+      if (step->step.id_of(field.name, step->level)) found.push_back(field.name);
+    }
+    *names = tp::capi::hand_out_texts(found);
+    *count = found.size();
+    return Result<>();
+  });
+}
+
+tidepool_status tidepool_results_step_level(const tidepool_results_step* step, uint32_t level,
+                                            tidepool_results_step** opened) {
+  return call({step, opened}, [&] {
+    *opened = new tidepool_results_step{step->step, level};
+    return Result<>();
+  });
+}
+
+tidepool_status tidepool_results_step_levels(const tidepool_results_step* step, const char* field,
+                                             uint32_t** levels, size_t* count) {
+  return call({step, field, levels, count}, [&] {
+    return step->step.id_of(field).map([&](uint32_t /*coarsest*/) {
+      std::vector<uint32_t> found = step->step.outline().ids_of(field);
+      for (uint32_t& id : found) id = step->step.outline().entry(id).level;
+      *levels = hand_out<uint32_t>(found);
+      *count = found.size();
+    });
+  });
+}
+
+tidepool_status tidepool_results_step_kind(const tidepool_results_step* step, const char* field,
+                                           tidepool_results_kind* kind) {
+  return call({step, field, kind}, [&] {
+    return step->step.id_of(field).map([&](uint32_t id) {
+      *kind = static_cast<tidepool_results_kind>(step->step.outline().entry(id).kind);
+    });
+  });
+}
+
+tidepool_status tidepool_results_step_text(const tidepool_results_step* step, const char* field,
+                                           char** text) {
+  return call({step, field, text}, [&] {
+    return step->step.text(field).map([&](const std::string& found) {
+      *text = hand_out<char>({found.c_str(), found.size() + 1});
+    });
+  });
+}
+
+tidepool_status tidepool_results_step_boxes(const tidepool_results_step* step, const char* field,
+                                            tidepool_results_box** boxes, size_t* count) {
+  return call_on_field(step, field, {boxes, count}, [&](const tp::FieldResult& result) {
+    const tp::FieldSpec& spec = step->step.spec(result);
+    std::vector<tidepool_results_box> found;
+    for (const tp::StoredBlock& block : result.blocks) {
+      if (block.box.cells() == 0) continue;
+      found.push_back({{}, {1, 1, 1, 1, 1}, block.block});
+      std::ranges::copy(tp::own_axes(spec, block.box.first()), found.back().start);
+      std::ranges::copy(tp::own_axes(spec, block.box.lengths()), found.back().shape);
+    }
+    *boxes = hand_out<tidepool_results_box>(found);
+    *count = found.size();
+    return Result<>();
+  });
+}
+
+tidepool_status tidepool_results_step_field_json(const tidepool_results_step* step, const char* field,
+                                                 char** json) {
+  return call_on_field(step, field, {json}, [&](const tp::FieldResult& result) {
+    *json = hand_out(tp::describe(step->step.spec(result), result));
     return Result<>();
   });
 }

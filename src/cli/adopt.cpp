@@ -60,8 +60,11 @@ Result<> adopt(const Options& options) {
   const RunUid uid = uid_from(std::uniform_int_distribution<uint64_t>()(device));
   return continue_run(run->store(), run->info(), name, uid).map([&](const RunInfo& next) {
     const Declaration& declaration = next.declaration;
-    fmt::print("{} goes on as {}. Open it with the run name {} and the first step {}, and send from there.\n",
-               to_string(run->id()), to_string(declaration.id), name, declaration.first_step);
+    fmt::print("{} goes on as {}. Open it with the run name {}{}.\n", to_string(run->id()),
+               to_string(declaration.id), name,
+               declaration.writers > 0
+                   ? ", and send from its first unpublished step"
+                   : fmt::format(" and the first step {}, and send from there", declaration.first_step));
   });
 }
 

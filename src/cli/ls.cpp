@@ -22,7 +22,13 @@ Result<> list_simulation(const Reader& reader, const std::string& name, Listing&
     const Result<std::vector<int64_t>> steps = run.steps();
     if (!steps) return fail(steps.error());
     std::vector<std::string> fields;
-    for (const FieldSpec& field : run.declaration().fields) fields.push_back(field.name);
+    // A run of whole steps shows those of its last one, unless that is damaged or has just been deleted.
+    std::optional<Step> last;
+    if (run.declaration().writers > 0 && !steps->empty()) {
+      if (const Result<Step> found = run.listed_step(steps->back())) last = *found;
+    }
+    for (const FieldSpec& field : (last ? last->declaration() : run.declaration()).fields)
+      fields.push_back(field.name);
     listing.json.push_back({{"name", name},
                             {"run", run.id().run},
                             {"closed", is_closed(*state)},

@@ -62,7 +62,8 @@ void report(const Run& run, const Removed& removed) {
                removed.unrecorded->message);
   }
   if (!removed.kept_first) return;
-  fmt::print("Kept step {}, which holds the static fields of every step\n", run.declaration().first_step);
+  if (const Result<int64_t> first = run.numbering().number_of(0))
+    fmt::print("Kept step {}, which holds the static fields of every step\n", *first);
 }
 
 // Names the steps that the run keeps out of the timeline. A store that cannot tell changes nothing.

@@ -1,5 +1,7 @@
 #include "export/salvage.hpp"
 
+#include <fmt/format.h>
+
 #include "cli/results_options.hpp"
 
 namespace tp::cli::salvage_command {
@@ -9,8 +11,24 @@ struct Options : RunOptions {
   std::string folder;
 };
 
-void print_step(const SalvagedStep& step) {
-  fmt::print("step {}: {} blocks written, {} missing\n", step.number, step.written, step.missing);
+void print_writers(const SalvagedStep& step) {
+  fmt::print("step {}: {} written\n", step.number, counted(step.written, "array"));
+  const auto shown = std::span(step.unended_by).first(std::min<size_t>(step.unended_by.size(), 16));
+  if (!shown.empty()) {
+    fmt::print("  not ended by {}: {}{}\n", counted(step.missing, "writer"), fmt::join(shown, ", "),
+               shown.size() < step.missing ? ", ..." : "");
+  }
+  if (step.unended > 0)
+    fmt::print("  also {} of attempts that were never ended, listed as unended\n",
+               counted(step.unended, "array"));
+}
+
+void print_step(const Run& run, const SalvagedStep& step) {
+  if (run.declaration().writers > 0) {
+    print_writers(step);
+  } else {
+    fmt::print("step {}: {} blocks written, {} missing\n", step.number, step.written, step.missing);
+  }
   if (step.unconfirmed > 0)
     fmt::print("  {} more may have been saved after the snapshot\n", step.unconfirmed);
   if (!step.tiling_fault.empty()) fmt::print("  {}\n", step.tiling_fault);
@@ -26,7 +44,7 @@ Result<> salvage_run(const Options& options) {
   size_t lost = 0;
   size_t unconfirmed = 0;
   for (const SalvagedStep& step : report->steps) {
-    print_step(step);
+    print_step(*run, step);
     unconfirmed += step.unconfirmed;
     lost += step.lost.size();
   }

@@ -20,8 +20,8 @@ void print_attributes(const Attributes& attributes) {
   for (const auto& [name, attribute] : attributes) fmt::print("  {} = {}\n", name, to_string(attribute));
 }
 
-void print_declared(const FieldSpec& field) {
-  fmt::print("{}: {} {} in {} blocks, {}", field.name,
+void print_declared(const FieldSpec& field, std::string_view aspect) {
+  fmt::print("{}{}: {} {} in {} blocks, {}", field.name, aspect,
              fmt::join(own_axes(field, field.domain().lengths()), "x"), type_text(field.dtype), field.blocks,
              describe(field)["bound"].get<std::string>());
   if (field.bound != BoundKind::kLossless) fmt::print(" error {}", field.error);
@@ -38,11 +38,10 @@ void print_declared(const FieldSpec& field) {
   print_attributes(field.attributes);
 }
 
-void print_published(const FieldResult& field, const Json& described) {
+void print_published(const FieldSpec& spec, const FieldResult& field) {
   const Stats& stats = field.stats;
-  const auto raw = described["raw_bytes"].get<uint64_t>();
-  const auto stored = described["stored_bytes"].get<uint64_t>();
-  fmt::print("  stored     {} for {} of values\n", size_text(stored), size_text(raw));
+  fmt::print("  stored     {} for {} of values\n", size_text(stored_bytes(field)),
+             size_text(raw_bytes(field, spec.dtype)));
   fmt::print("  cells      {} valid, {} NaN, {} Inf, {} fill\n", stats.count, stats.nan_count,
              stats.inf_count, stats.fill_count);
   if (stats.count > 0) {
@@ -69,30 +68,66 @@ void print_published(const FieldResult& field, const Json& described) {
   }
 }
 
-void print_text(const Run& run, const Json& json, const std::optional<Step>& step) {
-  fmt::print("{}, run {}: {}\npublished steps: {}\n", run.id().name, run.id().run,
-             json["state"].get<std::string>(), steps_text(json["steps"]));
-  print_attributes(run.declaration().attributes);
+Result<> print_value(const Step& step, const FieldResult& field) {
+  const FieldSpec& spec = step.spec(field);
+  if (step.outline().entry(field.field).kind == ArrayKind::kText)
+    return step.text(spec.name).map([](const std::string& text) { fmt::print("{}", quoted_text(text)); });
+  return with_scalar(spec.dtype, [&]<class T>(T /*zero*/) {
+    std::vector<T> values(components_of(spec.dtype));
+    return step.read(field, spec.domain(), std::as_writable_bytes(std::span(values))).map([&] {
+      fmt::print("{} ({})", fmt::join(values, ", "), type_text(spec.dtype));
+    });
+  });
+}
+
+Result<> print_field(const Step& step, const FieldResult& field) {
+  const FieldSpec& spec = step.spec(field);
+  const StepFields::Entry& entry = step.outline().entry(field.field);
+  if (has_boxes(entry.kind)) {
+    print_declared(spec, entry.kind == ArrayKind::kRows ? ", rows"
+                         : entry.level > 0              ? fmt::format(", level {}", entry.level)
+                                                        : "");
+    print_published(spec, field);
+    return {};
+  }
+  fmt::print("{}: ", spec.name);
+  return print_value(step, field).map([&] {
+    fmt::print("{}\n", spec.units.empty() ? "" : ", in " + spec.units);
+    print_attributes(spec.attributes);
+  });
+}
+
+Result<> print_text(const Run& run, const Json& json, const std::optional<Step>& step) {
+  const Declaration& declaration = step ? step->declaration() : run.declaration();
+  fmt::print("{}, run {}: {}{}\npublished steps: {}\n", run.id().name, run.id().run,
+             json["state"].get<std::string>(),
+             declaration.writers > 0 ? ", " + counted(declaration.writers, "writer") : "",
+             steps_text(json["steps"]));
+  print_attributes(declaration.attributes);
   if (step) {
     const StepLabel& label = step->manifest().label;
     fmt::print("step {}{}{}\n", step->number(), label.cycle ? fmt::format(", cycle {}", *label.cycle) : "",
                label.time ? fmt::format(", time {}", *label.time) : "");
   }
-  for (const FieldSpec& field : run.declaration().fields) {
+  for (const FieldSpec& field : declaration.fields) {
     fmt::print("\n");
-    print_declared(field);
-    if (!step) continue;
-    if (const Result<const FieldResult*> result = step->field(field.name)) {
-      print_published(**result, json["step"]["fields"][field.name]);
-    } else {
-      fmt::print("  not in this step\n");
+    Result<std::vector<const FieldResult*>> levels;
+    if (step) levels = step->load(step->outline().ids_of(field.name));
+    if (!levels) return fail(levels.error());
+    if (levels->empty()) print_declared(field, "");
+    if (levels->empty() && step) fmt::print("  not in this step\n");
+    for (const FieldResult* level : *levels) {
+      if (Result<> printed = print_field(*step, *level); !printed) return printed;
     }
   }
+  return {};
 }
 
 Result<> write_attachments(const Step& step, const std::filesystem::path& folder) {
+  const Result<std::vector<const FieldResult*>> fields = step.fields();
+  if (!fields) return fail(fields.error());
   return fill_new_folder(folder, [&]() -> Result<> {
-    for (const FieldResult* field : step.fields()) {
+    for (const FieldResult* field : *fields) {
       for (const Attachment& attachment : field->attachments) {
         // An analysis names its files, and escapes whatever it takes from the declaration.
         if (attachment.name.starts_with('.') || attachment.name.find('/') != std::string::npos)
@@ -120,19 +155,20 @@ Result<> show(const Options& options) {
 
   std::optional<Step> step;
   if (options.step || !steps->empty()) {
-    const Result<Step> found = run->step(options.step ? *options.step : steps->back());
+    const Result<Step> found =
+        run->step(options.step ? *options.step : steps->back()).and_then(&Step::with_attributes);
     if (!found) return fail(found.error());
     step = *found;
   }
+  const Result<Json> described = step && options.json ? describe(*step) : Result<Json>(tl::in_place);
+  if (!described) return fail(described.error());
   Json json = describe(run->info());
-  json.update({{"closed", is_closed(*state)},
-               {"state", name_of(*state)},
-               {"steps", *steps},
-               {"step", step ? describe(*step) : Json()}});
+  json.update(
+      {{"closed", is_closed(*state)}, {"state", name_of(*state)}, {"steps", *steps}, {"step", *described}});
   if (options.json) {
     fmt::print("{}\n", json_text(json));
-  } else {
-    print_text(*run, json, step);
+  } else if (Result<> printed = print_text(*run, json, step); !printed) {
+    return printed;
   }
   if (options.attachments.empty()) return {};
   if (!step) return fail(Code::kNotFound, "no step is published, so there are no attachments");

@@ -30,7 +30,19 @@ Result<Step> find_step(const Reader& reader, const Query& query) {
   if (error != std::errc() || end != text.data() + text.size() || index >= kMaxSteps)
     return fail(Code::kInvalid, "index must be a step's position, from 0");
   return find_run(reader, query).and_then([&](const Run& run) {
-    return run.step(run.declaration().step_number(index));
+    return run.numbering().find_number(index).and_then([&](const std::optional<int64_t>& number) {
+      return number ? run.step(*number) : fail(Code::kNotFound, "the step is not published");
+    });
+  });
+}
+
+// A whole step may have thousands of fields, so only this one's results are read.
+Result<Json> outline_with(const Step& step, const std::string& name) {
+  Json json = describe_outline(step);
+  if (!step.id_of(name)) return json;
+  return step.field(name).map([&](const FieldResult* field) {
+    json["fields"][name].update(describe(step.spec(*field), *field));
+    return std::move(json);
   });
 }
 
@@ -61,9 +73,12 @@ Result<std::string> run_json(const Reader& reader, const Query& query) {
 }
 
 Result<std::string> step_json(const Reader& reader, const Query& query) {
-  return find_step(reader, query).map([](const Step& step) {
-    Json json = describe(step);
-    json["step"] = std::to_string(step.number());
+  const Result<Step> step = find_step(reader, query);
+  if (!step) return fail(step.error());
+  const Result<Json> described =
+      step->manifest().whole ? outline_with(*step, value_of(query, "field")) : describe(*step);
+  return described.map([&](Json json) {
+    json["step"] = std::to_string(step->number());
     return json_text(json);
   });
 }

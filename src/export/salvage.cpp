@@ -3,26 +3,16 @@
 #include <fmt/format.h>
 
 #include "export/arrays.hpp"
-#include "reader/describe.hpp"
-#include "reader/unpublished.hpp"
+#include "export/salvage_parts.hpp"
+#include "format/narrowing.hpp"
 
 namespace tp {
 namespace {
 
 namespace fs = std::filesystem;
 
-// Version 1.0 of NumPy's format: magic, a 16-bit length, and a dictionary padded to a multiple of 64 bytes.
-std::string npy_header(Dtype dtype, const std::vector<uint64_t>& shape) {
-  constexpr std::string_view kMagic("\x93NUMPY\x01\x00", 8);
-  std::string text =
-      fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({},)}}", numpy_type(dtype),
-                  fmt::join(with_component_axis<uint64_t>(dtype, shape, components_of(dtype)), ", "));
-  text.append(63 - (kMagic.size() + 2 + text.size()) % 64, ' ').push_back('\n');
-  return std::string(kMagic) + static_cast<char>(text.size() % 256) + static_cast<char>(text.size() / 256) +
-         text;
-}
-
 Json name_block(const Declaration& declaration, Slot slot) {
+  if (declaration.writers > 0) return {{"writer", slot}};
   const FieldBlock place = declaration.block_at(slot);
   return {{"field", declaration.fields[place.field].name}, {"block", place.block}};
 }
@@ -52,14 +42,14 @@ Result<> write_blocks(const Run& run, const UnpublishedStep& step, const fs::pat
     const RecordHeader& header = block.copies.front().record.entry.header;
     const Box& box = header.box;
     // An empty box may be empty along an axis that the field does not have.
-    const std::vector<uint64_t> shape = own_axes(field, box.cells() == 0 ? Extent{} : box.extent);
+    const std::vector<uint64_t> shape = own_axes(field, box.cells() == 0 ? Point{} : box.lengths());
     const std::string file =
         fmt::format("step-{}/{}/block-{}.npy", summary.number, file_name_for(field.name), place.block);
     Result<> done = write_new_file(folder / file, {bytes_of(npy_header(field.dtype, shape)), values->span()});
     if (!done) return done;
-    line.update({{"start", own_axes(field, box.start)},
+    line.update({{"start", own_axes(field, box.first())},
                  {"shape", shape},
-                 {"max_error", header.error},
+                 {"max_error", value_error(field, header.error)},
                  {"file", file}});
     entry["blocks"].push_back(line);
     ++summary.written;
@@ -77,7 +67,7 @@ void settle_unconfirmed(UnpublishedStep& step, Currency currency) {
 Result<SalvagedStep> write_step(const Run& run, const UnpublishedStep& step, const fs::path& folder,
                                 Json& entry) {
   const Declaration& declaration = run.declaration();
-  SalvagedStep summary{declaration.step_number(step.index), 0, step.missing.size(), step.unconfirmed.size()};
+  SalvagedStep summary{step.number, 0, step.missing.size(), step.unconfirmed.size()};
   entry["step"] = summary.number;
   entry.update(describe(step.label));
   entry.update({{"blocks", Json::array()},
@@ -90,7 +80,8 @@ Result<SalvagedStep> write_step(const Run& run, const UnpublishedStep& step, con
     summary.tiling_fault = fault->message;
     entry["tiling_fault"] = {{"message", fault->message}, {"blocks", name_blocks(declaration, fault->slots)}};
   }
-  return write_blocks(run, step, folder, entry, summary).map([&] { return summary; });
+  const auto write = declaration.writers > 0 ? write_parts : write_blocks;
+  return write(run, step, folder, entry, summary).map([&] { return summary; });
 }
 
 // The newest snapshot is the run's last, unless that is lost.
@@ -102,6 +93,17 @@ Result<Currency> currency_when_closed(const Run& run, const StoredSnapshot& stor
 }
 
 }  // namespace
+
+// Version 1.0 of NumPy's format: magic, a 16-bit length, and a dictionary padded to a multiple of 64 bytes.
+std::string npy_header(Dtype dtype, const std::vector<uint64_t>& shape) {
+  constexpr std::string_view kMagic("\x93NUMPY\x01\x00", 8);
+  std::string text =
+      fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({},)}}", numpy_type(dtype),
+                  fmt::join(with_component_axis<uint64_t>(dtype, shape, values_in(dtype)), ", "));
+  text.append(63 - (kMagic.size() + 2 + text.size()) % 64, ' ').push_back('\n');
+  return std::string(kMagic) + static_cast<char>(text.size() % 256) + static_cast<char>(text.size() / 256) +
+         text;
+}
 
 Result<SalvageReport> salvage(const Run& run, const fs::path& folder, const Progress& progress) {
   // In this order: a snapshot read after the mark of a closed run is its last.
@@ -130,7 +132,9 @@ Result<SalvageReport> salvage(const Run& run, const fs::path& folder, const Prog
       Result<UnpublishedStep> step = examine_step(run, step_index, saved);
       if (!step) return fail(step.error());
       progress(++examined, steps->size());
-      if (step->saved.empty() && (step->unconfirmed.empty() || *currency == Currency::kCurrent)) continue;
+      if (step->saved.empty() && step->unended.empty() &&
+          (step->unconfirmed.empty() || *currency == Currency::kCurrent))
+        continue;
       settle_unconfirmed(*step, *currency);
       Result<SalvagedStep> summary = write_step(run, *step, folder, index["steps"].emplace_back());
       if (!summary) return fail(summary.error());

@@ -14,6 +14,9 @@ struct SalvagedStep {
   size_t unconfirmed = 0;         // Blocks that may have been saved after the snapshot.
   std::vector<std::string> lost;  // Names each saved block that could not be read, and why.
   std::string tiling_fault;
+  // Of a whole step.
+  size_t unended = 0;            // Arrays that were written although no saved ending names them.
+  std::vector<Slot> unended_by;  // The writers that are `missing`.
 };
 
 struct SalvageReport {

@@ -27,6 +27,9 @@ uint64_t checksum_under(Header header, ByteSpan contents) {
 }
 
 const char* kind_name(uint16_t kind) {
+  if (kind == static_cast<uint16_t>(FileKind::kPartSum)) return "sum of parts";
+  if (kind == static_cast<uint16_t>(FileKind::kStepIndex)) return "step's index";
+  if (kind == static_cast<uint16_t>(FileKind::kAttributes)) return "file of attributes";
   constexpr std::array kNames{
       "file of an unknown kind", "declaration",       "record",      "pack", "manifest", "ledger entry",
       "ledger snapshot",         "note of ownership", "shard marker"};
@@ -38,6 +41,8 @@ uint16_t newest_version(FileKind kind) {
     case FileKind::kRunInfo:
       return 3;
     case FileKind::kRecord:
+    case FileKind::kPackIndex:
+    case FileKind::kManifest:
     case FileKind::kStripe:
       return 2;
     default:

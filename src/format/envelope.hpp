@@ -25,6 +25,9 @@ enum class FileKind : uint8_t {
   kLedgerCopy = 16,
   kEpoch = 17,
   kMigration = 18,
+  kPartSum = 24,
+  kStepIndex = 25,
+  kAttributes = 26,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

@@ -36,14 +36,15 @@ template <class T>
 std::string describe_clash(const Declaration& declaration, std::span<const PackedRecord> records,
                            std::optional<T> StepLabel::*part, std::string_view what) {
   const auto claim = [&](const RecordHeader& header) {
+    if (header.part) return fmt::format("writer {} has {}", header.slot, *(header.label.*part));
     const FieldBlock place = declaration.block_at(header.slot);
     return fmt::format("block {} of field '{}' has {}", place.block, declaration.fields[place.field].name,
                        *(header.label.*part));
   };
   const auto [first, other] = find_clash(records, part);
   if (other == nullptr) return {};
-  return fmt::format("the blocks disagree on the {0}: {1}, but {2}. The step is published with no {0}", what,
-                     claim(*first), claim(*other));
+  return fmt::format("the {3} disagree on the {0}: {1}, but {2}. The step is published with no {0}", what,
+                     claim(*first), claim(*other), first->part ? "writers" : "blocks");
 }
 
 }  // namespace

@@ -62,6 +62,18 @@ std::string step_file(const RunId& run, StepIndex step, std::string_view file) {
   return fmt::format("{}/{}", step_folder(run, step), file);
 }
 
+std::string number_folder(const RunId& run) { return run_folder(run) + "/numbers"; }
+std::string static_mark(const RunId& run) { return number_folder(run) + "/static"; }
+std::string attribute_folder(const RunId& run) { return run_folder(run) + "/attributes"; }
+
+std::string step_number(const RunId& run, StepIndex step, int64_t number) {
+  return fmt::format("{}/{}_{}", number_folder(run), numbered(step), number);
+}
+
+std::string attributes(const RunId& run, StepIndex step) {
+  return attribute_folder(run) + '/' + numbered(step);
+}
+
 std::string ledger(const RunId& run, uint64_t generation) {
   return ledger_folder(run) + '/' + numbered(generation);
 }

@@ -5,7 +5,10 @@
 //   NAME/RUN/declaration
 //   NAME/RUN/closed                 (present once the run is closed; tells how it stood then)
 //   NAME/RUN/manifests/INDEX        (12 digits)
-//   NAME/RUN/steps/INDEX/FILE       (packs and attachments)
+//   NAME/RUN/steps/INDEX/FILE       (packs and attachments, and a whole step's index)
+//   NAME/RUN/numbers/INDEX_NUMBER   (empty; tells the number of a whole step)
+//   NAME/RUN/numbers/static         (empty; the first whole step has static fields)
+//   NAME/RUN/attributes/INDEX       (the attributes that a whole step changed)
 //   NAME/RUN/epochs/NUMBER          (12 digits; a link of the run's chain)
 //   NAME/RUN/ledgers/NUMBER         (12 digits; the snapshot that was made for that epoch)
 //   NAME/RUN/finished               (empty; its writers ended it)
@@ -39,6 +42,11 @@ std::string manifest(const RunId& run, StepIndex step);
 std::string steps_folder(const RunId& run);
 std::string step_folder(const RunId& run, StepIndex step);
 std::string step_file(const RunId& run, StepIndex step, std::string_view file);
+std::string number_folder(const RunId& run);
+std::string step_number(const RunId& run, StepIndex step, int64_t number);
+std::string static_mark(const RunId& run);
+std::string attribute_folder(const RunId& run);
+std::string attributes(const RunId& run, StepIndex step);
 std::string ledger_folder(const RunId& run);
 std::string ledger(const RunId& run, uint64_t generation);
 std::string epoch_folder(const RunId& run);

@@ -28,25 +28,6 @@ Result<> check_blocks(const Declaration& declaration, const Manifest& manifest, 
     if (auto fits = declaration.check_block(manifest.step, *first_slot + block.block, block.box); !fits) {
       return fits;
     }
-    if (!lies_in_a_file(manifest, block.file, block.offset) ||
-        !chunks_fit(block.box, field.dtype, block.chunks)) {
-      return fail(Code::kCorrupt, "block {} of field '{}' has impossible chunks", block.block, field.name);
-    }
-  }
-  return {};
-}
-
-Result<> check_analyses(const Manifest& manifest, const FieldSpec& field, const FieldResult& result) {
-  uint64_t cells = 0;
-  for (const StoredBlock& block : result.blocks) cells += block.box.cells();
-  if (!std::isfinite(result.error) || result.error < 0 || !stats_fit(result.stats, field.dtype, cells)) {
-    return fail(Code::kCorrupt, "field '{}' has impossible statistics", field.name);
-  }
-  for (const Attachment& attachment : result.attachments) {
-    if (!layout::is_file_name(attachment.name) || attachment.size > kMaxFileBytes ||
-        !lies_in_a_file(manifest, attachment.file, attachment.offset)) {
-      return fail(Code::kCorrupt, "field '{}' has an impossible attachment", field.name);
-    }
   }
   return {};
 }
@@ -55,11 +36,18 @@ Result<> check_contents(const Declaration& declaration, const Manifest& manifest
   if (!std::ranges::all_of(manifest.files, layout::is_file_name)) {
     return fail(Code::kCorrupt, "it names a file outside the step's folder");
   }
+  if (manifest.whole.has_value() != (declaration.writers > 0))
+    return fail(Code::kCorrupt, "only one of them is of whole steps");
+  if (manifest.whole) {
+    if (!manifest.fields.empty() || manifest.whole->index_file >= manifest.files.size())
+      return fail(Code::kCorrupt, "it names no index");
+    return check_whole_step(*manifest.whole);
+  }
   uint32_t next = 0;
   for (const FieldResult& result : manifest.fields) {
     if (result.field < next) return fail(Code::kCorrupt, "its fields are out of order");
     if (auto blocks = check_blocks(declaration, manifest, result); !blocks) return blocks;
-    if (auto rest = check_analyses(manifest, declaration.fields[result.field], result); !rest) return rest;
+    if (auto rest = check_result(manifest, declaration.fields[result.field], result); !rest) return rest;
     next = result.field + 1;
   }
   return {};
@@ -77,7 +65,32 @@ std::vector<const PackedRecord*> one_for_each_slot(std::span<const PackedRecord>
 
 }  // namespace
 
-Buffer encode_manifest(const Manifest& manifest) { return wrap(FileKind::kManifest, manifest); }
+Result<> check_result(const Manifest& manifest, const FieldSpec& field, const FieldResult& result) {
+  uint64_t cells = 0;
+  for (const StoredBlock& block : result.blocks) {
+    if (!lies_in_a_file(manifest, block.file, block.offset) ||
+        !chunks_fit(block.box, field.dtype, block.chunks)) {
+      return fail(Code::kCorrupt, "block {} of field '{}' has impossible chunks", block.block, field.name);
+    }
+    cells += block.box.cells();
+  }
+  if (!std::isfinite(result.error) || result.error < 0 || !stats_fit(result.stats, field.dtype, cells)) {
+    return fail(Code::kCorrupt, "field '{}' has impossible statistics", field.name);
+  }
+  for (const Attachment& attachment : result.attachments) {
+    if (!layout::is_file_name(attachment.name) || attachment.size > kMaxFileBytes ||
+        !lies_in_a_file(manifest, attachment.file, attachment.offset)) {
+      return fail(Code::kCorrupt, "field '{}' has an impossible attachment", field.name);
+    }
+  }
+  return {};
+}
+
+Buffer encode_manifest(const Manifest& manifest) {
+  if (manifest.whole) return wrap_bytes(FileKind::kManifest, serialize(manifest), 2);
+  const auto& [step, label, published_unix_ms, files, fields, whole] = manifest;
+  return wrap(FileKind::kManifest, std::tie(step, label, published_unix_ms, files, fields));
+}
 
 Result<> check_manifest(const Declaration& declaration, const Manifest& manifest) {
   return check_contents(declaration, manifest).map_error([](const Error& error) {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "format/pack.hpp"
+#include "format/whole_step.hpp"
 
 namespace tp {
 
@@ -45,13 +45,16 @@ struct Manifest {
   int64_t published_unix_ms = 0;
   std::vector<std::string> files;  // Names in the step's folder. Any other file there is garbage.
   std::vector<FieldResult> fields;
-  MSGPACK_DEFINE(step, label, published_unix_ms, files, fields)
+  std::optional<WholeStep> whole;  // In a run of whole steps. There are then no `fields`.
+  MSGPACK_DEFINE(step, label, published_unix_ms, files, fields, whole)
 };
 
 Buffer encode_manifest(const Manifest& manifest);
 // kCorrupt unless every index, name, box and chunk list fits the declaration.
 Result<> check_manifest(const Declaration& declaration, const Manifest& manifest);
-// Also checks it so.
+// The same for one field of a whole step, but for its boxes.
+Result<> check_result(const Manifest& manifest, const FieldSpec& field, const FieldResult& result);
+// Also checks it as check_manifest() does.
 Result<Manifest> decode_manifest(const Declaration& declaration, ByteSpan bytes);
 
 struct PackedRecord {
@@ -71,5 +74,8 @@ struct TilingFault {
 
 // Finds boxes that overlap, or a hole in a field that is not declared to have them. Close to linear time.
 std::optional<TilingFault> check_tiling(const Declaration& declaration, const Manifest& manifest);
+// The same for one level of a whole step's field. The blocks' numbers, and the slots, are those of writers.
+std::optional<TilingFault> check_writers_boxes(const FieldSpec& field, uint32_t level,
+                                               std::span<const StoredBlock> blocks);
 
 }  // namespace tp

@@ -19,20 +19,39 @@ std::string blocks_text(const std::vector<Slot>& blocks) {
       shown.size() < blocks.size() ? fmt::format(" and {} more", blocks.size() - shown.size()) : "");
 }
 
-FieldFault find_overlaps(const FieldSpec& field, const BoxTree& tree) {
-  std::vector<Slot> blocks;
+// The boxes to check, and how a message names them. An item's id is its block's position.
+struct Tiles {
+  const FieldSpec& field;
+  std::span<const StoredBlock> blocks;
+  std::string subject;
+  std::string_view one;
+  std::string_view several;
+
+  // Ascending, each once.
+  [[nodiscard]] std::vector<Slot> numbers_of(std::vector<uint32_t> ids) const {
+    for (uint32_t& id : ids) id = blocks[id].block;
+    std::ranges::sort(ids);
+    ids.erase(std::ranges::unique(ids).begin(), ids.end());
+    return ids;
+  }
+};
+
+FieldFault find_overlaps(const Tiles& tiles, const BoxTree& tree) {
+  std::vector<uint32_t> ids;
   const Item* lowest = nullptr;
   for (const Item& item : tree.items()) {
     if (tree.find_overlap(item) == nullptr) continue;
-    blocks.push_back(item.id);
+    ids.push_back(item.id);
     if (lowest == nullptr || item.id < lowest->id) lowest = &item;
   }
   if (lowest == nullptr) return std::nullopt;
-  std::ranges::sort(blocks);
+  std::vector<Slot> blocks = tiles.numbers_of(std::move(ids));
   const Item* other = tree.find_overlap(*lowest);
-  std::string message = fmt::format("field '{}': blocks {} and {} overlap at {}", field.name, lowest->id,
-                                    other->id, box_text(field, intersect(lowest->box, other->box)));
-  if (blocks.size() > 2) message += "; the overlapping blocks are " + blocks_text(blocks);
+  std::string message = fmt::format("{}: {} {} and {} overlap at {}", tiles.subject, tiles.several,
+                                    tiles.blocks[lowest->id].block, tiles.blocks[other->id].block,
+                                    box_text(tiles.field, intersect(lowest->box, other->box)));
+  if (blocks.size() > 2)
+    message += fmt::format("; the overlapping {} are {}", tiles.several, blocks_text(blocks));
   return TilingFault{std::move(message), std::move(blocks)};
 }
 
@@ -94,32 +113,32 @@ Box widen(Box hole, const Point& shape, std::span<const Item> items, std::vector
   return hole;
 }
 
-FieldFault find_hole(const FieldSpec& field, const std::vector<Item>& disjoint) {
-  const Box domain = field.domain();
+FieldFault find_hole(const Tiles& tiles, const std::vector<Item>& disjoint) {
+  const Box domain = tiles.field.domain();
   const uint64_t missing = domain.cells() - cells_covered(domain, disjoint);
   if (missing == 0) return std::nullopt;
-  std::vector<Slot> blocks;
-  const Box hole = widen(uncovered_cell(domain, disjoint), domain.lengths(), disjoint, blocks);
-  std::ranges::sort(blocks);
+  std::vector<uint32_t> ids;
+  const Box hole = widen(uncovered_cell(domain, disjoint), domain.lengths(), disjoint, ids);
+  std::vector<Slot> blocks = tiles.numbers_of(std::move(ids));
   std::string message =
-      fmt::format("field '{}': no block covers the hole at {} ({} of {} cells are left out)", field.name,
-                  box_text(field, hole), missing, domain.cells());
-  if (!blocks.empty()) message += "; next to it are blocks " + blocks_text(blocks);
+      fmt::format("{}: no {} covers the hole at {} ({} of {} cells are left out)", tiles.subject, tiles.one,
+                  box_text(tiles.field, hole), missing, domain.cells());
+  if (!blocks.empty()) message += fmt::format("; next to it are {} {}", tiles.several, blocks_text(blocks));
   return TilingFault{std::move(message), std::move(blocks)};
 }
 
-FieldFault check_field(const FieldSpec& field, const FieldResult& result) {
+FieldFault check_tiles(const Tiles& tiles) {
   std::vector<Item> items;
-  items.reserve(result.blocks.size());
-  for (const StoredBlock& block : result.blocks) {
-    if (const Box owned = owned_box(field, block.box); owned.cells() > 0)
-      items.push_back({owned, block.block});
+  items.reserve(tiles.blocks.size());
+  for (uint32_t id = 0; id < tiles.blocks.size(); ++id) {
+    if (const Box owned = owned_box(tiles.field, tiles.blocks[id].box); owned.cells() > 0)
+      items.push_back({owned, id});
   }
   const BoxTree tree(std::move(items));
-  FieldFault fault = find_overlaps(field, tree);
-  if (!fault && !field.holes) fault = find_hole(field, tree.items());
+  FieldFault fault = find_overlaps(tiles, tree);
+  if (!fault && !tiles.field.holes) fault = find_hole(tiles, tree.items());
   if (fault && fault->slots.empty()) {  // Every block is empty, so all are at fault.
-    for (const StoredBlock& block : result.blocks) fault->slots.push_back(block.block);
+    for (const StoredBlock& block : tiles.blocks) fault->slots.push_back(block.block);
   }
   return fault;
 }
@@ -128,13 +147,22 @@ FieldFault check_field(const FieldSpec& field, const FieldResult& result) {
 
 std::optional<TilingFault> check_tiling(const Declaration& declaration, const Manifest& manifest) {
   for (const FieldResult& result : manifest.fields) {
-    FieldFault fault = check_field(declaration.fields[result.field], result);
+    const FieldSpec& field = declaration.fields[result.field];
+    FieldFault fault =
+        check_tiles({field, result.blocks, fmt::format("field '{}'", field.name), "block", "blocks"});
     if (!fault) continue;
     const Slot first = declaration.slot_of(manifest.step, result.field, 0).value();
     for (Slot& slot : fault->slots) slot += first;
     return fault;
   }
   return std::nullopt;
+}
+
+std::optional<TilingFault> check_writers_boxes(const FieldSpec& field, uint32_t level,
+                                               std::span<const StoredBlock> blocks) {
+  const std::string subject =
+      fmt::format("field '{}'{}", field.name, level > 0 ? fmt::format(", level {}", level) : "");
+  return check_tiles({field, blocks, subject, "box", "boxes of writers"});
 }
 
 }  // namespace tp

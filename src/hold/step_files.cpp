@@ -1,13 +1,23 @@
 #include "hold/step_files.hpp"
 
+#include <mutex>
+
 #include "format/layout.hpp"
 #include "format/stripe.hpp"
 #include "hold/room_rule.hpp"
 #include "node/tidy.hpp"
+#include "store/packed_parts.hpp"
 #include "store/results.hpp"
 #include "store/run_files.hpp"
 
 namespace tp {
+
+struct PackedTogether {
+  std::string key;
+  std::vector<PackEntry> entries;
+  std::mutex mutex;
+  Buffers bodies;  // Those that were read along with another, until they are asked for.
+};
 
 std::string prefix_of(Incarnation writer) { return fmt::format("{:016x}-", static_cast<uint64_t>(writer)); }
 
@@ -31,9 +41,14 @@ Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::
     const Result<std::vector<PackEntry>> index = read_pack_index(store, key);
     if (!index && (index.error().code == Code::kCorrupt || index.error().code == Code::kNotFound)) continue;
     if (!index) return fail(index.error());
+    std::shared_ptr<PackedTogether> among;
     for (const PackEntry& entry : *index) {
-      if (const RecordVersion version = version_of(entry.header); wanted.contains(version))
-        found.emplace(version, PackedBody{key, entry.offset, entry.header.body_size()});
+      const RecordVersion version = version_of(entry.header);
+      if (!wanted.contains(version) || found.contains(version)) continue;
+      if (!among || !entry.spread) among = std::make_shared<PackedTogether>();
+      among->key = key;
+      found.emplace(version, PackedBody{among, among->entries.size()});
+      among->entries.push_back(entry);
     }
   }
   if (found.empty()) return found;
@@ -41,7 +56,14 @@ Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::
 }
 
 Result<Buffer> read_body(Store& store, const PackedBody& body) {
-  return store.read(body.key, body.offset, body.size);
+  PackedTogether& among = *body.among;
+  const std::lock_guard lock(among.mutex);
+  if (among.bodies.empty() || among.bodies[body.position].empty()) {
+    Result<Buffers> bodies = read_packed_bodies(store, among.key, among.entries);
+    if (!bodies) return fail(bodies.error());
+    among.bodies = std::move(*bodies);
+  }
+  return std::exchange(among.bodies[body.position], {});
 }
 
 Result<bool> rebuild_in_store(Store& store, const StepName& step, const std::string& stripe_name,

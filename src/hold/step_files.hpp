@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "format/pack.hpp"
 #include "hold/messages.hpp"
 #include "store/store.hpp"
 
@@ -16,10 +17,12 @@ std::string prefix_of(Incarnation writer);
 // goes aside.
 Result<> put_step_file(Store& store, const StepName& step, const std::string& name, const Buffers& contents);
 
+// Records that are read together: one block, or the wanted parts of one pack, since each lies all over it.
+struct PackedTogether;
+
 struct PackedBody {
-  std::string key;
-  uint64_t offset = 0;
-  uint64_t size = 0;
+  std::shared_ptr<PackedTogether> among;
+  size_t position = 0;
 };
 using PackedBodies = std::map<RecordVersion, PackedBody>;
 

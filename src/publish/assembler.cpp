@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "format/labels.hpp"
 #include "ledger/chain.hpp"
 #include "ledger/roster_survey.hpp"
 #include "node/tidy.hpp"
 #include "publish/collector.hpp"
 #include "publish/holder_census.hpp"
+#include "publish/whole_steps.hpp"
 
 namespace tp {
 namespace {
@@ -17,24 +17,23 @@ namespace {
 constexpr uint64_t kMostBytesAhead = uint64_t{48} << 20;
 constexpr uint64_t kLeastBytesOfAStep = uint64_t{1} << 20;
 constexpr uint64_t kAssemblyBytesOfABlock = 2560;  // For each component, which has statistics of its own.
+constexpr uint64_t kAssemblyBytesOfAWriter = uint64_t{256} << 10;  // With two thousand arrays.
 constexpr uint32_t kMostAnalysisTries = 4;
 constexpr Duration kSlow = 1s;
 constexpr size_t kMostAtFault = 4096;  // The list goes into every poll of the ledger, and into etcd.
 
-struct Draft {
-  Manifest manifest;
-  std::string remark;
-  std::optional<TilingFault> fault;
-};
-
 // Too long for the event loop in a wide step, as is freeing its input. So the worker takes that over.
-Draft draft_manifest(Store& /*store*/, const RunRef& run, StepIndex step,
-                     const std::shared_ptr<Collection>& collection) {
+StepDraft draft_manifest(Store& /*store*/, const RunRef& run, StepIndex step,
+                         const std::shared_ptr<Collection>& collection) {
   const auto records = std::move(collection->records);
-  Draft draft{build_manifest(run->declaration, step, records),
-              describe_label_clash(run->declaration, records)};
-  draft.fault = check_tiling(run->declaration, draft.manifest);
-  return draft;
+  return draft_blocks(run->declaration, step, records);
+}
+
+Task<Result<StepDraft>> draft_of(Node& node, RunRef run, StepIndex step, Collection collection) {
+  if (run->declaration.writers > 0)
+    co_return co_await read_whole_step(node, run, step, std::move(collection.records));
+  co_return co_await node.in_store(Lane::kPublish, draft_manifest, run, step,
+                                   std::make_shared<Collection>(std::move(collection)));
 }
 
 StepProblem problem_of(std::string message, std::vector<Slot> at_fault, bool permanent = false) {
@@ -78,7 +77,9 @@ std::shared_ptr<void> Assembler::room_ahead(const Declaration& declaration, size
   uint64_t components = 1;
   for (const FieldSpec& field : declaration.fields)
     components = std::max<uint64_t>(components, components_of(field.dtype));
-  const uint64_t bytes = std::max(kLeastBytesOfAStep, blocks * components * kAssemblyBytesOfABlock);
+  const uint64_t bytes = std::max(
+      kLeastBytesOfAStep,
+      blocks * (declaration.writers > 0 ? kAssemblyBytesOfAWriter : components * kAssemblyBytesOfABlock));
   if (*bytes_ahead_ + bytes > kMostBytesAhead) return nullptr;
   *bytes_ahead_ += bytes;
   return {bytes_ahead_.get(), [used = bytes_ahead_, bytes](void* /*room*/) { *used -= bytes; }};
@@ -133,16 +134,17 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   times.transfer(collection->waited, StageTimes::kIndexes, StageTimes::kPacks);
   node_.count("blocks_flushed_at_publication", collection->asked_for);
   const size_t asked_for = collection->asked_for;
-  Draft draft = co_await node_.in_store(Lane::kPublish, draft_manifest, run, step.step,
-                                        std::make_shared<Collection>(std::move(*collection)));
-  auto& [manifest, remark, fault] = draft;
+  Result<StepDraft> draft = co_await draft_of(node_, run, step.step, std::move(*collection));
+  if (!draft) co_return fail(draft.error());
+  auto& [manifest, remark, fault, index] = *draft;
   if (fault) {
     node_.count("step_badly_tiled");
     co_return Publication{Publication::Kind::kBadTiling,
                           problem_of(std::move(fault->message), std::move(fault->slots), true)};
   }
   times.mark(StageTimes::kIndexes);
-  if (!remark.empty()) {  // The run must not tell of a step that is never published.
+  // The run must not tell of a step that is never published, and attributes build on those of earlier steps.
+  if (!remark.empty() || !index.attributes.empty()) {
     co_await procession->reach(Procession::Gate::kVisible, step.step);
     times.mark(StageTimes::kQueue);
   }
@@ -153,10 +155,15 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     if (!recorded) co_return fail(recorded.error());
   }
   const bool is_last_try = failed_analyses_[step] + 1 >= kMostAnalysisTries;
-  const Result<> analysed = co_await analyst_.analyse(declaration, manifest, is_last_try);
+  const Declaration& described = manifest.whole ? index.described : declaration;
+  const Result<> analysed = co_await analyst_.analyse(described, manifest, is_last_try);
   if (!analysed) ++failed_analyses_[step];
   if (!analysed) co_return fail(analysed.error());
   times.mark(StageTimes::kAnalyses);
+  if (manifest.whole) {
+    const Result<> indexed = co_await write_whole_step(node_, step, *draft);
+    if (!indexed) co_return fail(indexed.error());
+  }
   using Outcome = ManifestWriter::Outcome;
   const Result<Outcome> written = co_await writer_.write(step, std::move(manifest), procession, times);
   if (!written) co_return fail(written.error());

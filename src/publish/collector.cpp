@@ -20,6 +20,12 @@ PackIndex read_index(Store& store, const StepName& step, const std::string& name
   return {name, read_pack_index(store, layout::step_file(step.run, step.step, name))};
 }
 
+std::vector<Slot> seats_of(const std::vector<Slot>& slots) {
+  std::set<Slot> seats;
+  for (const Slot slot : slots) seats.insert(seat_of(slot));
+  return {seats.begin(), seats.end()};
+}
+
 }  // namespace
 
 Collector::Collector(Node& node, Flusher& flusher, const Declaration& declaration, StepIndex step,
@@ -37,7 +43,8 @@ Task<Result<Collection>> Collector::collect() {
   }
   Collection collection;
   collection.asked_for = missing_.size();
-  for (const Round round : kRounds) {
+  for (size_t next = 0; next < kRounds.size();) {
+    const Round round = kRounds[next++];
     if (missing_.empty() || (round == Round::kEveryoneAgain && !collection.unheard.empty())) break;
     if (round == Round::kEveryone && explained_by(collection.unheard)) break;
     if (round == Round::kOtherHolders && failed_.empty()) continue;
@@ -58,12 +65,14 @@ Task<Result<Collection>> Collector::collect() {
     collection.unheard = co_await flusher_.flush(orders_for(round));
     collection.waited += node_.loop.now() - asked;
     failed_.insert(collection.unheard.begin(), collection.unheard.end());
+    const size_t known_parts = earlier_parts_.size();
     const Result<> scanned = co_await scan();
     if (!scanned) co_return fail(scanned.error());
+    if (earlier_parts_.size() > known_parts) next = 0;
   }
   if (!missing_.empty() && collection.unheard.empty())
     collection.unheard = co_await unlisted_among(node_, holders_of_missing());
-  collection.missing = missing_slots();
+  collection.missing = declaration_.writers > 0 ? seats_of(missing_slots()) : missing_slots();
   collection.records.reserve(found_.size());
   while (!found_.empty()) {
     collection.records.push_back(std::move(found_.extract(found_.begin()).mapped()));
@@ -166,16 +175,35 @@ Task<Result<>> Collector::read_packs() {
 // Packs also hold refused and duplicate records. Only one with the decided digest, which fits the
 // declaration, counts.
 void Collector::take(const std::string& file, PackEntry entry) {
-  const auto wanted = missing_.find(entry.header.slot);
-  if (wanted == missing_.end() || entry.header.step != step_.step ||
-      entry.header.digest != wanted->second->digest || !check_declared(declaration_, entry.header)) {
+  const RecordKey key{entry.header.slot, entry.header.digest};
+  if (entry.header.part && !is_ending(key.slot) && missing_.contains(seat_of(key.slot))) {
+    unclaimed_.emplace(key, PackedRecord{file, std::move(entry)});
+    return;
+  }
+  const auto wanted = missing_.find(key.slot);
+  if (wanted == missing_.end() || entry.header.step != step_.step || key.digest != wanted->second->digest ||
+      !check_declared(declaration_, entry.header)) {
     return node_.count("surplus_record_ignored");
   }
   stats_bytes_ += memory_of(entry.header.stats);
   unmerged_.push_back(wanted->first);
   found_.emplace(wanted->first, PackedRecord{file, std::move(entry)});
   missing_.erase(wanted);
+  if (declaration_.writers > 0) return seek_earlier_parts(found_.at(key.slot).entry.header);
   if (stats_bytes_ > kMostStatsBytes) merge_stats();
+}
+
+void Collector::seek_earlier_parts(const RecordHeader& ending) {
+  for (uint32_t n = 0; const EarlierPart& part : ending.part->earlier) {
+    const Slot slot = part_slot(ending.slot, n++);
+    if (auto seen = unclaimed_.extract({slot, part.digest})) {
+      found_.emplace(slot, std::move(seen.mapped()));
+      continue;
+    }
+    node_.count("earlier_part_sought");
+    missing_[slot] =
+        &earlier_parts_.emplace_back(Vote{step_.step, slot, kDecided, part.digest, holders_in(part)});
+  }
 }
 
 // A large step's statistics do not fit in memory. Merging them before all have come changes only how means

@@ -1,6 +1,8 @@
 // Finds in the store one record for each saved block of a step, asking holders to flush until it has them
-// all.
+// all. An ending that it finds adds the parts that it names.
 #pragma once
+
+#include <deque>
 
 #include "format/manifest.hpp"
 #include "publish/flusher.hpp"
@@ -10,7 +12,7 @@ namespace tp {
 struct Collection {
   // In slot order. Whole only if nothing is missing. One may have the statistics of others of its field.
   std::vector<PackedRecord> records;
-  std::vector<Slot> missing;
+  std::vector<Slot> missing;      // In a run of whole steps, the seats that lack any part.
   std::vector<HelperId> unheard;  // Helpers that may hold those. If there are none, the blocks are lost.
   size_t asked_for = 0;           // Blocks that were not known to be in the store at the start.
   Duration waited{0};             // For holders to write them.
@@ -36,6 +38,7 @@ class Collector {
   Task<Result<>> scan();
   Task<Result<>> read_packs();
   void take(const std::string& file, PackEntry entry);
+  void seek_earlier_parts(const RecordHeader& ending);
   void merge_stats();
 
   Node& node_;
@@ -47,6 +50,8 @@ class Collector {
   std::vector<Slot> unmerged_;       // Of those, with statistics of their own.
   uint64_t stats_bytes_ = 0;         // Of all that were found. Past a limit, each is merged as it comes.
   std::map<uint32_t, Stats*> sums_;  // By field: those of the one record that has the others' too.
+  std::deque<Vote> earlier_parts_;   // What their votes would be, if they had any.
+  std::map<RecordKey, PackedRecord> unclaimed_;  // Parts that were found before their seat's ending.
   std::set<std::string> scanned_;
   std::set<std::string> stripes_;  // That their holders have left in the step's folder.
   std::set<HelperId> failed_;

@@ -231,12 +231,13 @@ Result<std::map<std::string, Seen>> read_steps(const std::vector<TimelinePart>& 
   std::map<std::string, Seen> fields;
   const auto read_one = [&](size_t item) {
     DatasetStep& entry = steps[item];
-    return entry.run.listed_step(entry.number).map([&](const Step& step) {
-      entry.label = step.manifest().label;
+    const Result<Step> step = entry.run.listed_step(entry.number);
+    return step.and_then(&Step::fields).map([&](const std::vector<const FieldResult*>& results) {
+      entry.label = step->manifest().label;
       const std::lock_guard lock(mutex);
-      for (const FieldResult* field : step.fields()) {
+      for (const FieldResult* field : results) {
         const Stats& stats = field->stats;
-        const FieldSpec& spec = step.spec(*field);
+        const FieldSpec& spec = step->spec(*field);
         Seen& seen = fields[spec.name];
         seen.is_wide |= is_integer(spec.dtype) && stats.count > 0 &&
                         (is_past_float64(stats.min) || is_past_float64(stats.max));

@@ -60,16 +60,6 @@ Json describe_analysis(const FieldSpec& spec, const FieldResult& field) {
   return analysis;
 }
 
-Json describe_result(const FieldSpec& spec, const FieldResult& field) {
-  Json attachments = Json::array();
-  for (const Attachment& attachment : field.attachments) attachments.push_back(attachment.name);
-  return {{"raw_bytes", raw_bytes(field, spec.dtype)},
-          {"stored_bytes", stored_bytes(field)},
-          {"max_error", value_error(spec, field.error)},
-          {"analysis", describe_analysis(spec, field)},
-          {"attachments", attachments}};
-}
-
 }  // namespace
 
 Json json_number(double value) {
@@ -130,8 +120,9 @@ Json describe(const RunInfo& run) {
   return {{"name", declaration.id.name},
           {"run", declaration.id.run},
           {"owner", run.owner},
-          {"first_step", declaration.first_step},
-          {"step_stride", declaration.step_stride},
+          {"writers", declaration.writers > 0 ? Json(declaration.writers) : Json()},
+          {"first_step", declaration.writers > 0 ? Json() : Json(declaration.first_step)},
+          {"step_stride", declaration.writers > 0 ? Json() : Json(declaration.step_stride)},
           {"attributes", describe(declaration.attributes)},
           {"fields", fields}};
 }
@@ -141,16 +132,14 @@ Json describe(const StepLabel& label) {
           {"time", label.time ? json_number(*label.time) : Json()}};
 }
 
-Json describe(const Step& step) {
-  const RunId& id = step.declaration().id;
-  Json json{{"name", id.name}, {"run", id.run}, {"step", step.number()}};
-  json.update(describe(step.manifest().label));
-  json["published_unix_ms"] = step.manifest().published_unix_ms;
-  Json& fields = json["fields"] = Json::object();
-  for (const FieldResult* field : step.fields()) {
-    fields[step.spec(*field).name] = describe_result(step.spec(*field), *field);
-  }
-  return json;
+Json describe(const FieldSpec& spec, const FieldResult& field) {
+  Json attachments = Json::array();
+  for (const Attachment& attachment : field.attachments) attachments.push_back(attachment.name);
+  return {{"raw_bytes", raw_bytes(field, spec.dtype)},
+          {"stored_bytes", stored_bytes(field)},
+          {"max_error", value_error(spec, field.error)},
+          {"analysis", describe_analysis(spec, field)},
+          {"attachments", attachments}};
 }
 
 }  // namespace tp

@@ -22,7 +22,12 @@ Json describe(const Attributes& attributes);
 Json describe(const FieldSpec& field);
 Json describe(const RunInfo& run);
 Json describe(const StepLabel& label);
-Json describe(const Step& step);
+// A field's sizes, analysis and attachments.
+Json describe(const FieldSpec& spec, const FieldResult& field);
+// The step's labels, and what each field is, without a request. A whole step's lack their attributes.
+Json describe_outline(const Step& step);
+// The labels and each field's results. For a whole step also all of the outline, and attributes. Blocks.
+Result<Json> describe(const Step& step);
 Json describe(const Dataset& dataset);
 
 }  // namespace tp

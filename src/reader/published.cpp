@@ -2,6 +2,7 @@
 
 #include "format/layout.hpp"
 #include "store/claims.hpp"
+#include "store/step_numbers.hpp"
 
 namespace tp {
 namespace {
@@ -93,13 +94,11 @@ Result<std::vector<StepState>> list_steps(Store& store, const RunInfo& run) {
   });
 }
 
-Error lost_manifest(const Declaration& declaration, StepIndex step) {
-  return {Code::kCorrupt,
-          fmt::format("step {} of {} was published, but the store has lost {}", declaration.step_number(step),
-                      to_string(declaration.id), layout::manifest(declaration.id, step))};
+Result<StepIndex> first_unneeded(Store& store, const Declaration& declaration) {
+  return first_step_has_static_fields(store, declaration).map([](bool has) -> StepIndex {
+    return has ? 1 : 0;
+  });
 }
-
-StepIndex first_unneeded(const Declaration& declaration) { return declaration.has_static_fields() ? 1 : 0; }
 
 std::string intact_mark(const RunInfo& run) {
   const RunId& id = run.declaration.id;
@@ -123,7 +122,9 @@ Result<StepRange> cleared_steps(Store& store, const RunInfo& run) {
   const Result<bool> intact = is_intact(store, run);
   if (!intact) return fail(intact.error());
   if (*intact) return StepRange{};
-  const StepIndex from = first_unneeded(run.declaration);
+  const Result<StepIndex> unneeded = first_unneeded(store, run.declaration);
+  if (!unneeded) return fail(unneeded.error());
+  const StepIndex from = *unneeded;
   return oldest_kept(store, run.declaration, from).map([&](StepIndex to) {
     while (to > from && run.declaration.blocks_in(to - 1) == 0) --to;  // Such a step never had a file.
     return StepRange{from, to};

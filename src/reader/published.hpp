@@ -12,12 +12,9 @@ enum class StepState : uint8_t { kThere, kDeleted, kLost };
 // is there but damaged counts as there, and reports its own error.
 Result<std::vector<StepState>> list_steps(Store& store, const RunInfo& run);
 
-// The kCorrupt for a step that is kLost.
-Error lost_manifest(const Declaration& declaration, StepIndex step);
-
 // The first step that may be deleted before the whole run is. Every step reads its static fields from index
 // 0.
-StepIndex first_unneeded(const Declaration& declaration);
+Result<StepIndex> first_unneeded(Store& store, const Declaration& declaration);
 
 // A store that takes no write cannot be told that steps are deleted, except by deleting. So the run's intact
 // mark goes, and then the files of its oldest steps. These are the steps that have gone so, with those

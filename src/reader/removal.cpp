@@ -31,6 +31,16 @@ Result<> remove_files(const Run& run, const StepRange& steps, Removed& removed) 
   return {};
 }
 
+Result<> remove_attributes(const Run& run, Removed& removed) {
+  const auto sizes = list_numbered(run.store(), layout::attribute_folder(run.id()));
+  if (!sizes) return fail(sizes.error());
+  for (const auto& [step, size] : *sizes) {
+    if (Result<> done = run.store().remove(layout::attributes(run.id(), step)); !done) return done;
+    removed.bytes += size;
+  }
+  return {};
+}
+
 Result<> write_tombstones(const Run& run, const StepRange& steps) {
   if (steps.from >= steps.to) return {};
   Store& store = run.store();
@@ -95,7 +105,7 @@ Result<> remove(const Run& run, const std::vector<StepState>& listed, const Step
     removed.steps += listed[step] == StepState::kDeleted ? 0 : 1;
   Result<> written = write_tombstones(run, published);
   if (!written) {  // The store may be full.
-    if (steps.from < first_unneeded(run.declaration())) return written;
+    if (steps.from < first_unneeded(run.store(), run.declaration()).value_or(1)) return written;
     const Result<std::optional<Buffers>> mark = intact_mark_contents(run.store(), run.info());
     if (mark && !*mark && written.error().code == Code::kNoSpace)
       return remove_unmarked(run, steps, published, removed);
@@ -117,8 +127,11 @@ Result<> remove(const Run& run, const std::vector<StepState>& listed, const Step
 Result<Removed> remove_steps(const Run& run, int64_t before) {
   const Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
   if (!listed) return fail(listed.error());
-  StepRange steps{first_unneeded(run.declaration()), listed->size()};
-  while (steps.to > 0 && run.declaration().step_number(steps.to - 1) >= before) --steps.to;
+  const Result<StepIndex> unneeded = first_unneeded(run.store(), run.declaration());
+  if (!unneeded) return fail(unneeded.error());
+  const Result<StepIndex> kept = run.numbering().index_from(before);
+  if (!kept) return fail(kept.error());
+  const StepRange steps{*unneeded, std::min<StepIndex>(*kept, listed->size())};
   Removed removed{.kept_first = steps.to > 0 && steps.from > 0};
   return remove(run, *listed, steps, removed).map([&] { return removed; });
 }
@@ -129,7 +142,9 @@ Result<Removed> remove_stored_so_far(const Run& run) {
   // If even that finds no room, a later call leaves it.
   std::ignore = run.store().put(layout::deleting(run.id()), {});
   Removed removed;
-  const StepRange steps{first_unneeded(run.declaration()), UINT64_MAX};
+  const Result<StepIndex> unneeded = first_unneeded(run.store(), run.declaration());
+  if (!unneeded) return fail(unneeded.error());
+  const StepRange steps{*unneeded, UINT64_MAX};
   return remove(run, *listed, steps, removed).map([&] { return removed; });
 }
 
@@ -145,7 +160,9 @@ Result<Removed> remove_run(const Run& run) {
   const Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
   if (!listed) return fail(listed.error());
   Removed removed;
-  const StepIndex first = first_unneeded(run.declaration());
+  const Result<StepIndex> unneeded = first_unneeded(run.store(), run.declaration());
+  if (!unneeded) return fail(unneeded.error());
+  const StepIndex first = *unneeded;
   Result<> done = remove(run, *listed, {first, UINT64_MAX}, removed);
   if (done && removed.unrecorded) {
     return fail(Code::kUnavailable,
@@ -159,6 +176,7 @@ Result<Removed> remove_run(const Run& run) {
   if (done) done = run.store().put(layout::deleted(run.id()), {});
   // Packs may have landed meanwhile. The writer of any later one sees the mark, and removes it.
   if (done) done = remove_files(run, {0, UINT64_MAX}, removed);
+  if (done && run.declaration().writers > 0) done = remove_attributes(run, removed);
   // It may have been this run's. Helpers put back what others need.
   if (done) std::ignore = drop_step_ballast(run.store());
   return done.map([&] { return removed; });

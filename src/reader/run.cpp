@@ -12,11 +12,11 @@ namespace {
 constexpr std::chrono::milliseconds kPollInterval{50};
 constexpr uint64_t kPollsPerLookAhead = 20;
 
-// The index of the first declared step whose number is at least `from`.
-StepIndex index_from(const Declaration& declaration, int64_t from) {
-  if (from <= declaration.first_step) return 0;
-  const uint64_t distance = static_cast<uint64_t>(from) - static_cast<uint64_t>(declaration.first_step);
-  return (distance - 1) / static_cast<uint64_t>(declaration.step_stride) + 1;
+tl::unexpected<Error> lost_manifest(const Run& run, StepIndex index) {
+  const Result<int64_t> number = run.numbering().number_of(index);
+  if (!number) return fail(number.error());
+  return fail(Code::kCorrupt, "step {} of {} was published, but the store has lost {}", *number,
+              to_string(run.id()), layout::manifest(run.id(), index));
 }
 
 tl::unexpected<Error> deleted_step(const RunId& run, int64_t number) {
@@ -29,21 +29,27 @@ const char* name_of(RunState state) {
   return std::array{"open", "idle", "finished", "closed"}.at(static_cast<size_t>(state));
 }
 
-Result<std::vector<int64_t>> step_numbers(const Declaration& declaration, std::span<const StepState> listed) {
+Result<std::vector<int64_t>> step_numbers(const Run& run, std::span<const StepState> listed) {
   std::vector<int64_t> numbers;
   for (StepIndex index = 0; index < listed.size(); ++index) {
-    if (listed[index] == StepState::kLost) return fail(lost_manifest(declaration, index));
-    if (listed[index] == StepState::kThere) numbers.push_back(declaration.step_number(index));
+    if (listed[index] == StepState::kLost) return lost_manifest(run, index);
+    if (listed[index] == StepState::kDeleted) continue;
+    const Result<int64_t> number = run.numbering().number_of(index);
+    if (!number) return fail(number.error());
+    numbers.push_back(*number);
   }
   return numbers;
 }
 
 Run::Run(std::shared_ptr<Store> store, RunInfo info)
-    : store_(std::move(store)), info_(std::make_shared<const RunInfo>(std::move(info))) {}
+    : store_(std::move(store)),
+      info_(std::make_shared<const RunInfo>(std::move(info))),
+      numbering_(std::make_shared<Numbering>(*store_, declaration())),
+      attributes_(std::make_shared<AttributeHistory>(*store_, id())) {}
 
 Result<std::vector<int64_t>> Run::steps() const {
   return list_steps(*store_, info()).and_then([this](const std::vector<StepState>& listed) {
-    return step_numbers(declaration(), listed);
+    return step_numbers(*this, listed);
   });
 }
 
@@ -56,23 +62,29 @@ Result<Step> Run::step(int64_t number) const {
 }
 
 Result<Step> Run::listed_step(int64_t number) const {
-  const Result<StepIndex> index = declaration().index_of(number);
-  if (!index) return fail(Code::kNotFound, "{}", index.error().message);
-  return manifest(*index).and_then([this](const SharedManifest& own) {
-    return manifest_of_static_fields().map(
-        [&](const SharedManifest& first) { return Step(store_, info_, own, first); });
+  const Result<StepIndex> index = numbering_->index_of(number);
+  if (!index) return fail(index.error());
+  return manifest(*index).and_then([&](const SharedManifest& own) -> Result<Step> {
+    if (own->whole && own->whole->number != number) {
+      return fail(Code::kCorrupt, "{} is a stray file: that step has the number {}",
+                  layout::step_number(id(), *index, number), own->whole->number);
+    }
+    return manifest_of_static_fields().map([&](const SharedManifest& first) {
+      return Step(store_, info_, StepFields(info_, own, first), attributes_);
+    });
   });
 }
 
 Result<Run::SharedManifest> Run::manifest(StepIndex index) const {
-  const int64_t number = declaration().step_number(index);
+  const Result<int64_t> known = numbering_->number_of(index);
+  if (!known) return fail(known.error());
+  const int64_t number = *known;
   Result<std::optional<Manifest>> stored = read_manifest(*store_, declaration(), index);
   if (!stored) {
     if (stored.error().code != Code::kNotFound) return fail(stored.error());
     const Result<std::vector<StepState>> listed = list_steps(*store_, info());
     if (!listed) return fail(listed.error());
-    if (index < listed->size() && (*listed)[index] == StepState::kLost)
-      return fail(lost_manifest(declaration(), index));
+    if (index < listed->size() && (*listed)[index] == StepState::kLost) return lost_manifest(*this, index);
     if (index < listed->size() && (*listed)[index] == StepState::kDeleted) return deleted_step(id(), number);
     return fail(Code::kNotFound, "step {} of {} is not published", number, to_string(id()));
   }
@@ -134,7 +146,14 @@ Result<int64_t> Run::wait(int64_t from, std::chrono::milliseconds timeout) const
 // Polling looks at one manifest's first byte, however long the run is. Only a deleted step calls for a
 // listing, or an absent one that may be lost: if the run has ended, or the next step is there.
 Result<std::optional<int64_t>> Run::first_published(int64_t from, bool ended, bool look_ahead) const {
-  StepIndex index = index_from(declaration(), from);
+  const Result<StepIndex> next = numbering_->index_from(from);
+  if (!next) return fail(next.error());
+  StepIndex index = *next;
+  // A whole step that has been published just now may have a lower number. The next look goes past it.
+  const auto if_late_enough = [&] {
+    return numbering_->number_of(index).map(
+        [&](int64_t number) { return number >= from ? std::optional(number) : std::nullopt; });
+  };
   const auto head_of = [&](StepIndex step) { return store_->read(layout::manifest(id(), step), 0, 1); };
   Result<Buffer> head = head_of(index);
   if (head && !head->empty()) {
@@ -142,7 +161,7 @@ Result<std::optional<int64_t>> Run::first_published(int64_t from, bool ended, bo
     if (!marks) return fail(marks.error());
     const Result<bool> intact = marks->has_intact ? true : is_intact(*store_, info());
     if (!intact) return fail(intact.error());
-    if (*intact && !marks->cover(index)) return declaration().step_number(index);
+    if (*intact && !marks->cover(index)) return if_late_enough();
   }
   if (!head && head.error().code == Code::kNotFound && !ended && look_ahead) head = head_of(index + 1);
   if (!head && head.error().code != Code::kNotFound) return fail(head.error());
@@ -152,8 +171,8 @@ Result<std::optional<int64_t>> Run::first_published(int64_t from, bool ended, bo
   if (!listed) return fail(listed.error());
   while (index < listed->size() && (*listed)[index] == StepState::kDeleted) ++index;
   if (index >= listed->size()) return std::nullopt;
-  if ((*listed)[index] == StepState::kLost) return fail(lost_manifest(declaration(), index));
-  return declaration().step_number(index);
+  if ((*listed)[index] == StepState::kLost) return lost_manifest(*this, index);
+  return if_late_enough();
 }
 
 }  // namespace tp

@@ -4,6 +4,7 @@
 
 #include <chrono>
 
+#include "reader/numbering.hpp"
 #include "reader/published.hpp"
 #include "reader/step.hpp"
 
@@ -28,9 +29,12 @@ class Run {
   [[nodiscard]] const Declaration& declaration() const { return info_->declaration; }
   [[nodiscard]] const RunId& id() const { return declaration().id; }
   [[nodiscard]] Store& store() const { return *store_; }
+  [[nodiscard]] Numbering& numbering() const { return *numbering_; }
 
   // The published steps that were not deleted, ascending. kCorrupt if the manifest of one is lost.
   [[nodiscard]] Result<std::vector<int64_t>> steps() const;
+  // The number of its first step, even if that is deleted. Nothing until a first whole step is complete.
+  [[nodiscard]] Result<std::optional<int64_t>> first_step() const { return numbering_->find_number(0); }
   // kNotFound says whether the step is not declared, not published yet, or deleted.
   [[nodiscard]] Result<Step> step(int64_t number) const;
 
@@ -61,11 +65,13 @@ class Run {
 
   std::shared_ptr<Store> store_;
   std::shared_ptr<const RunInfo> info_;
+  std::shared_ptr<Numbering> numbering_;
+  std::shared_ptr<AttributeHistory> attributes_;
   std::shared_ptr<First> first_ = std::make_shared<First>();
 };
 
 // The numbers of the steps that are there, of what list_steps() returned or its start. kCorrupt if one is
 // lost.
-Result<std::vector<int64_t>> step_numbers(const Declaration& declaration, std::span<const StepState> listed);
+Result<std::vector<int64_t>> step_numbers(const Run& run, std::span<const StepState> listed);
 
 }  // namespace tp

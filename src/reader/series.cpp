@@ -20,7 +20,7 @@ void keep_range(const SeriesChoice& choice, std::vector<Part>& parts) {
 // Whether the run may yet publish a step of the range, after those that it has.
 bool range_goes_on(const SeriesChoice& choice, const Run& run, const std::vector<int64_t>& published) {
   const Declaration& declaration = run.declaration();
-  if (published.empty()) return declaration.first_step <= choice.to;
+  if (published.empty()) return declaration.writers > 0 || declaration.first_step <= choice.to;
   return published.back() < choice.to &&
          static_cast<uint64_t>(choice.to) - static_cast<uint64_t>(published.back()) >=
              static_cast<uint64_t>(declaration.step_stride);
@@ -49,7 +49,8 @@ Result<> note_later_steps(const SeriesChoice& choice, const Run& run, RunState s
   return read_newest_snapshot(run.store(), run.id()).map([&](const StoredSnapshot& stored) {
     std::set<int64_t> steps;
     for (const SavedBlock& block : stored.snapshot.blocks) {
-      const int64_t step = run.declaration().step_number(block.step);
+      const int64_t step =
+          run.declaration().writers > 0 ? number_in(block.digest) : run.declaration().step_number(block.step);
       if ((published.empty() || step > published.back()) && step >= choice.from && step <= choice.to)
         steps.insert(step);
     }
@@ -69,7 +70,7 @@ std::vector<int64_t> steps_of(const Run& run, const std::vector<TimelinePart>& p
 Result<> note_unpublished(SeriesChoice choice, const Tenure& tenure, RunState state,
                           const std::vector<TimelinePart>& parts, Series& series) {
   if (tenure.is_superseded(choice.from)) return {};
-  if (tenure.successor) choice.to = std::min(choice.to, tenure.successor->run.declaration().first_step - 1);
+  if (tenure.successor) choice.to = std::min(choice.to, tenure.successor->first_step - 1);
   const std::vector<int64_t> published = steps_of(tenure.run, parts);
   if (!range_goes_on(choice, tenure.run, published)) return {};
   return note_later_steps(choice, tenure.run, state, published, series);
@@ -79,7 +80,7 @@ Result<> note_unpublished(SeriesChoice choice, const Tenure& tenure, RunState st
 Result<> note_gaps(const SeriesChoice& choice, std::span<const Tenure> tenures,
                    const std::vector<TimelinePart>& parts, Series& series) {
   for (const Tenure& tenure : std::views::reverse(tenures.first(tenures.size() - 1))) {
-    if (tenure.is_superseded(std::max(choice.from, tenure.run.declaration().first_step))) continue;
+    if (tenure.is_superseded(std::max(choice.from, tenure.first_step))) continue;
     const Result<> noted = tenure.run.state().and_then(
         [&](RunState state) { return note_unpublished(choice, tenure, state, parts, series); });
     if (!noted) return noted;

@@ -13,6 +13,7 @@
 #include "format/nodal.hpp"
 #include "format/text.hpp"
 #include "reader/published.hpp"
+#include "store/read_ahead.hpp"
 
 namespace tp {
 namespace {
@@ -33,15 +34,15 @@ Result<> read_strided(Store& store, const std::string& key, const StoredBlock& b
   return {};
 }
 
-// Orders blocks so that those which `threads` threads take at the same time lie far apart in the array.
+// Orders batches so that those which `threads` threads take at the same time lie far apart in the array.
 // Threads that first touch the same huge page together each have the kernel clear one.
-std::vector<const StoredBlock*> spread_out(std::vector<const StoredBlock*> blocks, size_t threads) {
-  if (threads <= 1) return blocks;
-  std::ranges::sort(blocks, {}, [](const StoredBlock* block) { return block->box.first(); });
-  const size_t share = (blocks.size() + threads - 1) / threads;
-  std::vector<const StoredBlock*> spread;
+std::vector<ReadAhead::Blocks> spread_out(std::vector<ReadAhead::Blocks> batches, size_t threads) {
+  if (threads <= 1) return batches;
+  std::ranges::sort(batches, {}, [](const ReadAhead::Blocks& batch) { return batch.front()->box.first(); });
+  const size_t share = (batches.size() + threads - 1) / threads;
+  std::vector<ReadAhead::Blocks> spread;
   for (size_t round = 0; round < share; ++round) {
-    for (size_t at = round; at < blocks.size(); at += share) spread.push_back(blocks[at]);
+    for (size_t at = round; at < batches.size(); at += share) spread.push_back(std::move(batches[at]));
   }
   return spread;
 }
@@ -81,27 +82,72 @@ double hole_value(const FieldSpec& field) {
   return field.fill_value.value_or(is_integer(field.dtype) ? 0 : std::numeric_limits<double>::quiet_NaN());
 }
 
-Step::Step(std::shared_ptr<Store> store, std::shared_ptr<const RunInfo> info,
-           std::shared_ptr<const Manifest> manifest, std::shared_ptr<const Manifest> first)
+Step::Step(std::shared_ptr<Store> store, std::shared_ptr<const RunInfo> info, StepFields fields,
+           std::shared_ptr<AttributeHistory> attributes)
     : store_(std::move(store)),
       info_(std::move(info)),
-      manifest_(std::move(manifest)),
-      first_(std::move(first)) {}
+      fields_(std::make_shared<const StepFields>(std::move(fields))),
+      attributes_(std::move(attributes)) {}
 
-std::vector<const FieldResult*> Step::fields() const {
-  std::vector<const FieldResult*> found;
-  for (uint32_t field = 0; field < declaration().fields.size(); ++field) {
-    if (const FieldResult* result = find(field)) found.push_back(result);
-  }
-  return found;
+int64_t Step::number_of(const Manifest& manifest) const {
+  return manifest.whole ? manifest.whole->number : declaration().step_number(manifest.step);
 }
 
-Result<const FieldResult*> Step::field(std::string_view name) const {
+Result<Step> Step::with_attributes() const {
+  if (!manifest().whole) return *this;
+  return attributes_->at(manifest().step).map([this](const StepAttributes& attributes) {
+    return Step(store_, info_, fields_->with(attributes), attributes_);
+  });
+}
+
+Result<std::vector<const FieldResult*>> Step::load(std::span<const uint32_t> ids) const {
+  return fields_->load(*store_, ids).map_error([this](const Error& error) {
+    return explain(manifest(), error);
+  });
+}
+
+Result<std::vector<const FieldResult*>> Step::fields() const {
+  std::vector<uint32_t> ids;
+  for (uint32_t id = 0; id < declaration().fields.size(); ++id) {
+    if (fields_->entry(id).manifest != nullptr) ids.push_back(id);
+  }
+  return load(ids);
+}
+
+Result<uint32_t> Step::id_of(std::string_view name, std::optional<uint32_t> level) const {
+  std::vector<uint32_t> levels;
+  for (const uint32_t id : fields_->ids_of(name)) {
+    levels.push_back(fields_->entry(id).level);
+    if (!level || level == levels.back()) return id;
+  }
+  const std::string step = fmt::format("step {} of {}", number(), to_string(declaration().id));
+  if (!levels.empty()) {
+    return fail(Code::kNotFound, "field '{}' has no level {} in {}: it has {}", name, *level, step,
+                fmt::join(levels, ", "));
+  }
+  if (manifest().whole) return fail(Code::kNotFound, "field {} is not in {}", quoted_text(name), step);
   const Result<uint32_t> position = declaration().field_named(name);
   if (!position) return fail(Code::kNotFound, "{}", position.error().message);
-  if (const FieldResult* result = find(*position)) return result;
-  return fail(Code::kNotFound, "field '{}' is not in step {} of {}: it is in one step out of every {}", name,
-              number(), to_string(declaration().id), declaration().fields[*position].every);
+  return fail(Code::kNotFound, "field '{}' is not in {}: it is in one step out of every {}", name, step,
+              declaration().fields[*position].every);
+}
+
+Result<const FieldResult*> Step::field(std::string_view name, std::optional<uint32_t> level) const {
+  return id_of(name, level)
+      .and_then([this](const uint32_t& id) {
+        return load({&id, 1});
+      })
+      .map([](const std::vector<const FieldResult*>& one) { return one.front(); });
+}
+
+Result<std::string> Step::text(std::string_view name) const {
+  const Result<const FieldResult*> found = field(name);
+  if (!found) return fail(found.error());
+  if (fields_->entry((*found)->field).kind != ArrayKind::kText)
+    return fail(Code::kInvalid, "field '{}' is no text", name);
+  const Box all = spec(**found).domain();
+  std::string bytes(all.cells(), '\0');
+  return read(**found, all, std::as_writable_bytes(std::span(bytes))).map([&] { return std::move(bytes); });
 }
 
 Result<> Step::read(const FieldResult& field, const Selection& cells, std::span<std::byte> values,
@@ -121,23 +167,26 @@ Result<> Step::read(const FieldResult& field, const Selection& cells, std::span<
   }
   // Other published boxes never overlap, so the sum tells whether there is a hole.
   const bool overlap = shares_faces(spec(field));
-  if (overlap) {
-    threads = 1;
-    std::ranges::sort(blocks, {}, [](const StoredBlock* block) { return block->box.first(); });
-  }
+  if (overlap) std::ranges::sort(blocks, {}, [](const StoredBlock* block) { return block->box.first(); });
   if (overlap || covered != cells.packed().cells()) fill_cells(dtype, hole_value(spec(field)), values);
 
   if (threads == 0) {
     threads = std::min<uint64_t>({usable_cores(), kMaxDefaultThreads, block_bytes / kBytesPerThread});
   }
-  blocks = spread_out(std::move(blocks), threads);
-  const auto read_one = [&](size_t item) {
-    const StoredBlock& block = *blocks[item];
-    const std::string key = key_of(field, block.file);
-    return cells.dense() ? read_block(*store_, key, block, dtype, cells.packed(), values)
-                         : read_strided(*store_, key, block, dtype, cells, values);
+  ReadAhead ahead(*store_, blocks, dtype, [&](uint32_t file) { return key_of(field, file); });
+  const std::vector<ReadAhead::Blocks> batches =
+      overlap ? std::vector<ReadAhead::Blocks>{blocks} : spread_out(ahead.batches(), threads);
+  const auto read_batch = [&](size_t item) -> Result<> {
+    for (const StoredBlock* block : batches[item]) {
+      const std::string& key = ahead.key_of(*block);
+      Result<> done = cells.dense() ? read_block(ahead, key, *block, dtype, cells.packed(), values)
+                                    : read_strided(ahead, key, *block, dtype, cells, values);
+      if (!done) return done;
+      ahead.done_with(*block);
+    }
+    return {};
   };
-  return for_each_in_parallel(blocks.size(), threads, read_one).map_error([&](const Error& error) {
+  return for_each_in_parallel(batches.size(), threads, read_batch).map_error([&](const Error& error) {
     return explain(field, error);
   });
 }
@@ -173,28 +222,16 @@ Result<Buffer> Step::attachment(const FieldResult& field, std::string_view name)
   return bytes;
 }
 
-const Manifest& Step::manifest_with(uint32_t field) const {
-  return declaration().fields[field].is_static ? *first_ : *manifest_;
-}
-
-const FieldResult* Step::find(uint32_t field) const {
-  const std::vector<FieldResult>& results = manifest_with(field).fields;
-  const auto found = std::ranges::find(results, field, &FieldResult::field);
-  return found == results.end() ? nullptr : &*found;
-}
-
 std::string Step::key_of(const FieldResult& field, uint32_t file) const {
-  const Manifest& holder = manifest_with(field.field);
+  const Manifest& holder = *fields_->entry(field.field).manifest;
   return layout::step_file(declaration().id, holder.step, holder.files[file]);
 }
 
 // A missing file is either a deletion that overtook this reader, or damage to the store.
-Error Step::explain(const FieldResult& field, const Error& error) const {
+Error Step::explain(const Manifest& holder, const Error& error) const {
   if (error.code != Code::kNotFound) return error;
-  const StepIndex index = manifest_with(field.field).step;
-  const std::string step =
-      fmt::format("step {} of {}", declaration().step_number(index), to_string(declaration().id));
-  const auto now = read_manifest(*store_, declaration(), index);
+  const std::string step = fmt::format("step {} of {}", number_of(holder), to_string(declaration().id));
+  const auto now = read_manifest(*store_, info_->declaration, holder.step);
   const Result<bool> deleted = now.and_then([&](const std::optional<Manifest>& manifest) {
     return manifest ? is_deleted(*store_, *info_, *manifest) : true;
   });

@@ -2,31 +2,43 @@
 #pragma once
 
 #include "reader/selection.hpp"
-#include "store/results.hpp"
+#include "reader/step_fields.hpp"
+#include "store/lasting_attributes.hpp"
 
 namespace tp {
 
-// What a cell that no block covers reads as: the fill value, or NaN. Integers with neither have no holes.
+// What a cell that no block covers reads as: the fill value, or NaN. Integers with neither read as 0.
 double hole_value(const FieldSpec& field);
 
 class Step {
  public:
-  // `first` is the manifest of the run's first step, and needed only if the run has static fields.
-  Step(std::shared_ptr<Store> store, std::shared_ptr<const RunInfo> info,
-       std::shared_ptr<const Manifest> manifest, std::shared_ptr<const Manifest> first);
+  Step(std::shared_ptr<Store> store, std::shared_ptr<const RunInfo> info, StepFields fields,
+       std::shared_ptr<AttributeHistory> attributes);
 
-  [[nodiscard]] const Declaration& declaration() const { return info_->declaration; }
-  [[nodiscard]] const Manifest& manifest() const { return *manifest_; }
-  [[nodiscard]] int64_t number() const { return declaration().step_number(manifest_->step); }
+  // The run's. That of a whole step also has the step's own fields, each on its coarsest level. A column, a
+  // scalar or a text is a field of one axis.
+  [[nodiscard]] const Declaration& declaration() const { return fields_->declaration(); }
+  [[nodiscard]] const Manifest& manifest() const { return fields_->manifest(); }
+  [[nodiscard]] int64_t number() const { return number_of(manifest()); }
+  // Each field's levels, kind and error, without a request.
+  [[nodiscard]] const StepFields& outline() const { return *fields_; }
+  // The same step, whose declaration and fields also have the attributes that came with whole steps. Blocks.
+  [[nodiscard]] Result<Step> with_attributes() const;
 
-  // Those that are due in this step, and the static ones. Valid while a copy of the step lives, as below.
-  [[nodiscard]] std::vector<const FieldResult*> fields() const;
-  // kNotFound if the field is not declared, or not one of those.
-  [[nodiscard]] Result<const FieldResult*> field(std::string_view name) const;
+  // Those that are in this step, and the static ones, each on its coarsest level. Valid while a copy of the
+  // step lives. For a whole step this and the next call block, the first time.
+  [[nodiscard]] Result<std::vector<const FieldResult*>> fields() const;
+  // kNotFound if the field is not one of those, or lacks the level.
+  [[nodiscard]] Result<const FieldResult*> field(std::string_view name,
+                                                 std::optional<uint32_t> level = {}) const;
+  // The same, but only its id in the outline.
+  [[nodiscard]] Result<uint32_t> id_of(std::string_view name, std::optional<uint32_t> level = {}) const;
+  // Several by their ids. Neighbours by name and level take one request.
+  [[nodiscard]] Result<std::vector<const FieldResult*>> load(std::span<const uint32_t> ids) const;
+  // kInvalid if the field is no text. Blocks.
+  [[nodiscard]] Result<std::string> text(std::string_view name) const;
   // `field` is one of this step's, here and below.
-  [[nodiscard]] const FieldSpec& spec(const FieldResult& field) const {
-    return declaration().fields[field.field];
-  }
+  [[nodiscard]] const FieldSpec& spec(const FieldResult& field) const { return fields_->spec(field.field); }
 
   // Fills `values`, a C-order array of cells.count in the field's type. Reads only the chunks that hold
   // a selected cell, on up to `threads` threads (0: as many as are useful). Blocks.
@@ -45,15 +57,17 @@ class Step {
   [[nodiscard]] Result<Buffer> attachment(const FieldResult& field, std::string_view name) const;
 
  private:
-  [[nodiscard]] const Manifest& manifest_with(uint32_t field) const;
-  [[nodiscard]] const FieldResult* find(uint32_t field) const;
+  [[nodiscard]] int64_t number_of(const Manifest& manifest) const;
   [[nodiscard]] std::string key_of(const FieldResult& field, uint32_t file) const;
-  [[nodiscard]] Error explain(const FieldResult& field, const Error& error) const;
+  [[nodiscard]] Error explain(const Manifest& holder, const Error& error) const;
+  [[nodiscard]] Error explain(const FieldResult& field, const Error& error) const {
+    return explain(*fields_->entry(field.field).manifest, error);
+  }
 
   std::shared_ptr<Store> store_;
   std::shared_ptr<const RunInfo> info_;
-  std::shared_ptr<const Manifest> manifest_;
-  std::shared_ptr<const Manifest> first_;
+  std::shared_ptr<const StepFields> fields_;
+  std::shared_ptr<AttributeHistory> attributes_;
 };
 
 }  // namespace tp

@@ -22,12 +22,20 @@ Result<std::vector<Tenure>> tenures_in(std::span<const PastRun> history) {
   std::vector<Tenure> tenures;
   std::optional<PastRun> successor;
   for (const PastRun& past : std::views::reverse(history)) {
-    Tenure tenure{past.run, false, successor};
-    if (!tenure.is_superseded(past.run.declaration().first_step)) {
+    const Result<std::optional<int64_t>> first = past.run.first_step();
+    if (!first) return fail(first.error());
+    Tenure tenure{past.run, false, successor, first->value_or(INT64_MIN)};
+    if (!tenure.is_superseded(tenure.first_step)) {
       const Result<bool> published = past.deleted ? true : has_published(past.run);
       if (!published) return fail(published.error());
       tenure.has_steps = *published;
-      if (*published) successor = past;
+    }
+    if (tenure.has_steps) {
+      const Result<int64_t> number = past.run.numbering().number_of(0);  // It may be published just now.
+      if (!number) return fail(number.error());
+      tenure.first_step = *number;
+      tenure.has_steps = !tenure.is_superseded(*number);
+      if (tenure.has_steps) successor = PastRun{past.run, past.deleted, *number};
     }
     if (!past.deleted) tenures.push_back(std::move(tenure));
   }
@@ -42,9 +50,12 @@ Result<std::vector<TimelinePart>> parts_of(std::span<const Tenure> tenures) {
     const Run& run = tenure.run;
     Result<std::vector<StepState>> listed = list_steps(run.store(), run.info());
     if (!listed) return fail(listed.error());
-    while (!listed->empty() && tenure.is_superseded(run.declaration().step_number(listed->size() - 1)))
-      listed->pop_back();
-    Result<std::vector<int64_t>> steps = step_numbers(run.declaration(), *listed);
+    if (tenure.successor) {
+      const Result<StepIndex> superseded = run.numbering().index_from(tenure.successor->first_step);
+      if (!superseded) return fail(superseded.error());
+      listed->resize(std::min<StepIndex>(listed->size(), *superseded));
+    }
+    Result<std::vector<int64_t>> steps = step_numbers(run, *listed);
     if (!steps) return fail(steps.error());
     if (!steps->empty()) parts.push_back({run, std::move(*steps)});
   }
@@ -53,8 +64,7 @@ Result<std::vector<TimelinePart>> parts_of(std::span<const Tenure> tenures) {
 
 Result<Run> source_of(std::span<const Tenure> tenures, int64_t step) {
   for (const Tenure& tenure : tenures) {
-    if (tenure.has_steps && step >= tenure.run.declaration().first_step && !tenure.is_superseded(step))
-      return tenure.run;
+    if (tenure.has_steps && step >= tenure.first_step && !tenure.is_superseded(step)) return tenure.run;
   }
   return fail(Code::kNotFound, "step {} is not in the timeline of '{}'", step, tenures.front().run.id().name);
 }
@@ -72,9 +82,10 @@ Result<std::vector<SupersededSteps>> superseded_in(std::span<const Tenure> tenur
     if (!listed) return fail(listed.error());
     std::vector<int64_t> steps;
     for (StepIndex index = 0; index < listed->size(); ++index) {
-      const int64_t step = tenure.run.declaration().step_number(index);
-      if ((*listed)[index] == StepState::kThere && tenure.is_superseded(step) && named.insert(step).second)
-        steps.push_back(step);
+      if ((*listed)[index] != StepState::kThere) continue;
+      const Result<int64_t> step = tenure.run.numbering().number_of(index);
+      if (!step && step.error().code != Code::kCorrupt) return fail(step.error());
+      if (step && tenure.is_superseded(*step) && named.insert(*step).second) steps.push_back(*step);
     }
     if (!steps.empty()) found.push_back({tenure.run, *tenure.successor, std::move(steps)});
   }
@@ -88,7 +99,7 @@ std::string to_string(const SupersededSteps& superseded) {
       "{} steps of {}, from {} to {}, are left out of the timeline, since run '{}' went back to step {}. To "
       "get them, name their run: `export --run`, or `run=` in xarray{}",
       steps.size(), to_string(run.id()), steps.front(), steps.back(), successor.run.id().run,
-      successor.run.declaration().first_step,
+      successor.first_step,
       successor.deleted ? ". The restart is deleted: if it was a mistake, repeat its `tidepool rm --all` "
                           "with `--restore-older`, which puts them back"
                         : "");

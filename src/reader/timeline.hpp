@@ -10,7 +10,8 @@ namespace tp {
 // A run that has a bearing on the timeline.
 struct PastRun {
   Run run;
-  bool deleted = false;  // It had published, and still replaces older runs.
+  bool deleted = false;            // It had published, and still replaces older runs.
+  int64_t first_step = INT64_MIN;  // Only a Tenure's successor has it.
 };
 
 // The stretch of the timeline that falls to a run which is not deleted.
@@ -18,10 +19,9 @@ struct Tenure {
   Run run;
   bool has_steps = false;            // It has published a step of that stretch, which may be gone since.
   std::optional<PastRun> successor;  // The newer run at whose first step the stretch ends.
+  int64_t first_step = INT64_MIN;    // It stays so until a run of whole steps has completed one.
 
-  [[nodiscard]] bool is_superseded(int64_t step) const {
-    return successor && step >= successor->run.declaration().first_step;
-  }
+  [[nodiscard]] bool is_superseded(int64_t step) const { return successor && step >= successor->first_step; }
 };
 
 // The steps that one run gives to a timeline, ascending.

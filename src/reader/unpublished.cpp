@@ -1,6 +1,7 @@
 #include "reader/unpublished.hpp"
 
 #include "format/chunks.hpp"
+#include "format/labels.hpp"
 #include "format/layout.hpp"
 #include "format/stripe.hpp"
 
@@ -66,30 +67,31 @@ Result<Sources> find_records(const Run& run, UnpublishedStep& step) {
   return sources;
 }
 
-Result<> read_rebuilt(const Run& run, StepIndex index, const RecordSource& source, Dtype dtype,
-                      std::span<std::byte> values) {
+Result<Record> rebuild_record(const Run& run, StepIndex index, const RecordSource& source,
+                              const std::function<Result<Buffer>(const PackedRecord&)>& body_of) {
   const Result<Stripe> stripe = read_stripe(run, index, source.record.file);
   if (!stripe) return fail(stripe.error());
-  const RecordHeader& header = source.record.entry.header;
-  Rebuilding rebuilding(*stripe, header);
+  Rebuilding rebuilding(*stripe, source.record.entry.header);
   for (const PackedRecord& sibling : source.siblings) {
-    const Result<Buffer> body = run.store().read(layout::step_file(run.id(), index, sibling.file),
-                                                 sibling.entry.offset, sibling.entry.header.body_size());
+    const Result<Buffer> body = body_of(sibling);
     if (!body) return fail(body.error());
     rebuilding.add({*body});
   }
-  const Result<Record> record = rebuilding.finish();
+  return rebuilding.finish();
+}
+
+Result<> read_rebuilt(const Run& run, StepIndex index, const RecordSource& source, Dtype dtype,
+                      std::span<std::byte> values) {
+  const RecordHeader& header = source.record.entry.header;
+  const Result<Record> record = rebuild_record(run, index, source, [&](const PackedRecord& sibling) {
+    return run.store().read(layout::step_file(run.id(), index, sibling.file), sibling.entry.offset,
+                            sibling.entry.header.body_size());
+  });
   if (!record) return fail(record.error());
   const Buffer body = join(record->body);
   ByteSpan rest = body.span();
-  auto stored = header.chunks.begin();
-  for (const Chunk& chunk : chunks_of(header.box, dtype)) {
-    const Result<> decoded = decode_chunk(dtype, chunk.box.folded(), rest.first(stored->size),
-                                          values.subspan(chunk.offset, chunk.size));
-    if (!decoded) return decoded;
-    rest = rest.subspan((stored++)->size);
-  }
-  return {};
+  std::span<const StoredChunk> chunks = header.chunks;
+  return decode_next_box(header.box, dtype, chunks, rest, values);
 }
 
 void check_boxes(Declaration declaration, UnpublishedStep& step) {
@@ -111,6 +113,30 @@ void check_boxes(Declaration declaration, UnpublishedStep& step) {
   step.tiling_fault = check_tiling(declaration, manifest);
 }
 
+// The step has its saved endings so far.
+void follow_endings(const Sources& records, std::span<const SavedBlock> saved, UnpublishedStep& step) {
+  std::map<std::pair<Slot, Digest>, std::vector<RecordSource>> parts;
+  for (const auto& [slot, source] : records)
+    parts[{slot, source.record.entry.header.digest}].push_back(source);
+  for (const SavedBlock& ending : saved) parts.erase({ending.slot, ending.digest});
+  std::vector<PackedRecord> endings;
+  for (const SalvageableBlock& ending : step.saved) {
+    if (!ending.copies.empty()) endings.push_back(ending.copies.front().record);
+  }
+  for (const PackedRecord& ending : endings) {
+    const RecordHeader& header = ending.entry.header;
+    for (uint32_t n = 0; n < header.part->earlier.size(); ++n) {
+      step.saved.push_back({part_slot(header.slot, n)});
+      if (auto found = parts.extract({part_slot(header.slot, n), header.part->earlier[n].digest}))
+        step.saved.back().copies = std::move(found.mapped());
+    }
+  }
+  for (auto& [key, copies] : parts) step.unended.push_back({key.first, std::move(copies)});
+  if (!records.empty()) step.number = records.begin()->second.record.entry.header.part->number;
+  if (!saved.empty()) step.number = number_in(std::ranges::min(saved, {}, &SavedBlock::slot).digest);
+  step.label = agreed_label(endings);
+}
+
 }  // namespace
 
 Result<std::map<StepIndex, std::vector<SavedBlock>>> unpublished_blocks(const Run& run,
@@ -129,7 +155,7 @@ Result<std::map<StepIndex, std::vector<SavedBlock>>> unpublished_blocks(const Ru
 }
 
 Result<UnpublishedStep> examine_step(const Run& run, StepIndex index, std::span<const SavedBlock> saved) {
-  UnpublishedStep step{index};
+  UnpublishedStep step{index, run.declaration().step_number(index)};
   const Result<Sources> records = find_records(run, step);
   if (!records) return fail(records.error());
   std::map<Slot, Digest> decided;
@@ -148,7 +174,11 @@ Result<UnpublishedStep> examine_step(const Run& run, StepIndex index, std::span<
         step.saved.back().copies.push_back(record->second);
     }
   }
-  check_boxes(run.declaration(), step);
+  if (run.declaration().writers > 0) {
+    follow_endings(*records, saved, step);
+  } else {
+    check_boxes(run.declaration(), step);
+  }
   return step;
 }
 
@@ -168,6 +198,50 @@ Result<Buffer> read_salvaged(const Run& run, StepIndex index, const SalvageableB
     if (done) return values.buffer;
     if (!is_damage(done.error())) return fail(done.error());
     last.message = done.error().message;
+  }
+  return fail(last);
+}
+
+Result<> decode_next_box(const Box& box, Dtype dtype, std::span<const StoredChunk>& chunks, ByteSpan& body,
+                         std::span<std::byte> values) {
+  for (const Chunk& chunk : chunks_of(box, dtype)) {
+    const Result<> decoded = decode_chunk(dtype, chunk.box.folded(), body.first(chunks.front().size),
+                                          values.subspan(chunk.offset, chunk.size));
+    if (!decoded) return decoded;
+    body = body.subspan(chunks.front().size);
+    chunks = chunks.subspan(1);
+  }
+  return {};
+}
+
+Result<Buffer> PartSalvager::body_of(const PackedRecord& record) {
+  const std::string key = layout::step_file(run_.id(), index_, record.file);
+  if (file_ != record.file) {
+    Result<Buffer> bytes = run_.store().read_all(key);
+    if (!bytes) return bytes;
+    std::tie(file_, pack_) = std::tie(record.file, *bytes);
+  }
+  Buffers pieces;
+  for (const FileRange& range : record.entry.ranges()) {
+    if (range.end() > pack_.size()) return fail(Code::kCorrupt, "{} is cut short", key);
+    pieces.push_back(pack_.slice(range.offset, range.size));
+  }
+  return join(pieces);
+}
+
+Result<Record> PartSalvager::read(const SalvageableBlock& part) {
+  Error last{Code::kCorrupt, "its record is not in the store"};
+  for (const RecordSource& source : part.copies) {
+    const RecordHeader& header = source.record.entry.header;
+    const auto checked = [&](const Buffer& body) {
+      return check_body(header, body.span()).map([&] { return Record{run_.id(), header, {body}}; });
+    };
+    Result<Record> record =
+        source.siblings.empty()
+            ? body_of(source.record).and_then(checked)
+            : rebuild_record(run_, index_, source, std::bind_front(&PartSalvager::body_of, this));
+    if (record || !is_damage(record.error())) return record;
+    last.message = record.error().message;
   }
   return fail(last);
 }

@@ -19,10 +19,13 @@ struct SalvageableBlock {
 
 struct UnpublishedStep {
   StepIndex index = 0;
+  int64_t number = 0;                   // If the writers of a whole step disagree, the first one's.
   std::vector<SalvageableBlock> saved;  // In slot order.
   std::vector<Slot> missing;            // Declared, and not saved according to the snapshot.
   // Of the missing blocks, those that have a record: refused ones, or ones saved after the snapshot.
   std::vector<Slot> unconfirmed;
+  // Of a whole step: the parts that no saved ending names. `saved` has those that one does, and the endings.
+  std::vector<SalvageableBlock> unended;
   std::vector<std::string> damaged_packs;
   StepLabel label;
   // Overlapping boxes; holes too, in a field whose blocks are all there.
@@ -38,5 +41,26 @@ Result<UnpublishedStep> examine_step(const Run& run, StepIndex index, std::span<
 
 // The values of the first copy that is intact. kCorrupt if there is none.
 Result<Buffer> read_salvaged(const Run& run, StepIndex index, const SalvageableBlock& block);
+
+// Decodes the box with which the rest of an intact record starts, and moves `chunks` and `body` past it.
+Result<> decode_next_box(const Box& box, Dtype dtype, std::span<const StoredChunk>& chunks, ByteSpan& body,
+                         std::span<std::byte> values);
+
+// Gathers the parts of one whole step again. It keeps the pack that it read last, so ask for them by pack.
+class PartSalvager {
+ public:
+  PartSalvager(Run run, StepIndex index) : run_(std::move(run)), index_(index) {}
+
+  // The first copy that is intact. kCorrupt if there is none.
+  Result<Record> read(const SalvageableBlock& part);
+
+ private:
+  Result<Buffer> body_of(const PackedRecord& record);
+
+  Run run_;
+  StepIndex index_;
+  std::string file_;
+  Buffer pack_;
+};
 
 }  // namespace tp

@@ -30,8 +30,8 @@ TEST(Envelope, NamesWhatIsWrong) {
   EXPECT_TRUE(fails_with(unwrapped(FileKind::kManifest), Code::kCorrupt, "checksum"));
   bytes.pop_back();
   EXPECT_TRUE(fails_with(unwrapped(FileKind::kManifest), Code::kCorrupt, "26 of 27 bytes"));
-  bytes[6] = 2;
-  EXPECT_TRUE(fails_with(unwrapped(FileKind::kManifest), Code::kCorrupt, "format version 2"));
+  bytes[6] = 3;
+  EXPECT_TRUE(fails_with(unwrapped(FileKind::kManifest), Code::kCorrupt, "format version 3"));
 }
 
 TEST(Record, ComesBackAsItWasOrNotAtAll) {

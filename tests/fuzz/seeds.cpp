@@ -6,8 +6,11 @@
 #include "format/ledger_snapshot.hpp"
 #include "format/sample_part.hpp"
 #include "format/samples.hpp"
+#include "format/step_index.hpp"
 #include "migrate/old_formats.hpp"
 #include "protocol/send.hpp"
+#include "publish/whole_samples.hpp"
+#include "store/lasting_attributes.hpp"
 
 int main(int count, char** arguments) {
   using namespace tp;
@@ -47,6 +50,15 @@ int main(int count, char** arguments) {
   std::vector<std::string_view> chunks(sample.body.size());
   std::ranges::transform(sample.body, chunks.begin(), &Buffer::text);
   write("part", serialize(std::pair(sample.header.part->raw_bytes, chunks)));
+  const whole_samples::TinyStep tiny;
+  write("pack", contents(tiny.pack[0]));
+  const IndexDraft& index = tiny.draft.index;
+  char form = 0;  // See whole_step_fuzz.cpp.
+  for (const Buffer& envelope :
+       {index.places[0][0], index.places[0][1], encode_index_figures(index.figures[0]), tiny.pack[1],
+        encode_manifest(tiny.draft.manifest),
+        wrap(FileKind::kAttributes, AttributeChanges{{1}, index.attributes})})
+    write("whole_step", form++ + contents(envelope));
   write("envelope", encode_manifest(sample_manifest()).text());
   write("manifest", serialize(sample_manifest()));
   write("pack", contents(encode_pack(sample_records()).front()));

@@ -26,11 +26,13 @@ class WatchedStore : public Store {
     return allow().and_then([&] { return inner_->remove(key); });
   }
   Result<Buffer> read(const std::string& key, uint64_t offset, uint64_t size) override {
+    ++requests;
     Result<Buffer> bytes = inner_->read(key, offset, size);
     if (bytes) bytes_read += bytes->size();
     return bytes;
   }
   Result<std::vector<StoreEntry>> list(const std::string& folder) override {
+    ++requests;
     return inner_->list(folder).map([&](std::vector<StoreEntry> entries) {
       std::erase_if(entries, [&](const StoreEntry& entry) {
         return !entry.is_folder && unlisted.contains(entry.name);
@@ -41,6 +43,7 @@ class WatchedStore : public Store {
   Result<> sync(const std::string& folder) override { return inner_->sync(folder); }
 
   std::atomic<uint64_t> bytes_read = 0;
+  std::atomic<uint64_t> requests = 0;  // Reads and listings.
   int64_t changes_left = INT64_MAX;
   bool full = false;
   std::set<std::string> unlisted;  // Names of files.

@@ -62,7 +62,7 @@ async function picture(query, { name, kind, axis, range }, units, signal) {
 async function describeField(query, result, signal) {
   if (!result) return [element("p", "dim", "This field is not in this step.")];
   const { pictures } = result.analysis;
-  const { units } = listed.fields[query.field];
+  const { units } = listed.writers ? result : listed.fields[query.field];
   const images = [...(pictures?.images ?? [])].sort((a, b) => b.kind.localeCompare(a.kind));
   const figures = await Promise.all(images.map((image) => picture(query, image, units, signal)));
   const gallery = pictures ? element("div", "pictures", ...figures)
@@ -80,9 +80,18 @@ async function list(signal) {
   if (!isNew) return;
   field.replaceChildren(...Object.keys(listed.fields).map((text) => new Option(text, text)));
   const before = recall("step")?.key === key ? recall("step") : { follow: true };
+  if (listed.writers && before.field) field.add(new Option(before.field, before.field));
   if (before.field in listed.fields) field.value = before.field;
   follow.checked = before.follow;
   Object.assign(position, { min: 0, max: listed.published, value: before.index });
+}
+
+// The fields of whole steps come and go. The chosen one stays on offer.
+function offerFields(step) {
+  const chosen = field.value;
+  const names = [...new Set([...Object.keys(step.fields), chosen].filter(Boolean))];
+  if (names.join("\n") === [...field.options].map((option) => option.value).join("\n")) return;
+  field.replaceChildren(...names.map((text) => new Option(text, text, false, text === chosen)));
 }
 
 // The nearest step that is kept, from `index` on in this direction if there is one.
@@ -124,6 +133,8 @@ async function loadWanted(signal) {
   if (!byId("controls").hidden) {
     const step = await getJson("step", query, signal);
     signal.throwIfAborted();
+    if (listed.writers) offerFields(step);
+    if (field.value !== query.field) return true;
     parts = await describeField(query, step.fields[query.field], signal);
     signal.throwIfAborted();
     update(byId("step-name"), `Step ${step.step}${step.time === null ? "" : `, t = ${figure(step.time, 12)}`}`);

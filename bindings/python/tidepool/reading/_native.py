@@ -56,12 +56,21 @@ _run_ended = _bind("run_ended", _P, _P)
 _run_state = _bind("run_state", _P, _P)
 _run_poll = _bind("run_poll", _P, c_int64, c_uint32, _P)
 _step_open = _bind("step_open", _P, c_int64, _P)
-_step_json = _bind("step_json", _P, _P)
+_step_level = _bind("step_level", _P, c_uint32, _P)
+_step_outline = _bind("step_outline_json", _P, _P)
+_step_attributes = _bind("step_attributes_json", _P, _P)
+_step_field = _bind("step_field_json", _P, c_char_p, _P)
+_step_boxes = _bind("step_boxes", _P, c_char_p, _P, _P)
 _step_read = _bind("step_read_components", _P, c_char_p, _P, _P, _P, _P, c_size_t, _P, c_size_t, c_uint)
 _step_quantile = _bind("step_quantile", _P, c_char_p, c_double, _P)
 _step_attachment = _bind("step_attachment", _P, c_char_p, c_char_p, _P, _P)
 
 STEP_NUMBERS = range(-2**63, 2**63)
+Box = tuple[tuple[int, ...], tuple[int, ...]]  # Its start and shape.
+
+
+class _Box(ctypes.Structure):
+    _fields_ = [("start", c_uint64 * 5), ("shape", c_uint64 * 5), ("writer", c_uint64)]
 
 
 def _out(kind: Any, call: Any, *args: Any) -> Any:
@@ -181,8 +190,38 @@ class StepHandle:
     def __reduce__(self) -> tuple[Any, ...]:
         return StepHandle, (self.run, self.number)
 
-    def describe(self) -> Any:
-        return _json(_step_json, self.pointer)
+    @functools.cached_property
+    def outline(self) -> Any:
+        return _json(_step_outline, self.pointer)
+
+    @functools.cached_property
+    def attributes(self) -> Any:
+        return self._read_attributes()
+
+    @_asks_store
+    def _read_attributes(self) -> Any:
+        return _json(_step_attributes, self.pointer)
+
+    def declared(self, field: str) -> Any:
+        return self.run.declared["fields"].get(field) or self.outline["fields"][field]
+
+    def levels(self, field: str) -> dict[int, Any]:
+        coarsest = self.outline["fields"][field]
+        return {level["level"]: level for level in (coarsest, *coarsest["finer"])}
+
+    @_asks_store
+    def results(self, field: str) -> Any:
+        return _json(_step_field, self.pointer, field)
+
+    @_asks_store
+    def boxes(self, field: str) -> list[Box]:
+        axes = len(self.declared(field)["shape"])
+        boxes, count = ctypes.POINTER(_Box)(), c_size_t()
+        try:
+            _step_boxes(self.pointer, field, byref(boxes), byref(count))
+            return [(tuple(box.start[:axes]), tuple(box.shape[:axes])) for box in boxes[:count.value]]
+        finally:
+            _free(boxes)
 
     @_asks_store
     def read(self, field: str, cells: Sequence[range], threads: int = 0,
@@ -191,7 +230,7 @@ class StepHandle:
 
         `into` is a C-order array of those cells in the field's type.
         """
-        declared = self.run.declared["fields"][field]
+        declared = self.declared(field)
         values = np.empty([*map(len, cells)], declared["dtype"]) if into is None else into
         cells, components = cells[:len(declared["shape"])], cells[len(declared["shape"]):]
         some = components[0] if components and len(components[0]) < declared["components"] else range(0)
@@ -202,9 +241,26 @@ class StepHandle:
                        values.ctypes.data, values.nbytes, threads)
         return values
 
+    @_asks_store
     def quantile(self, field: str, probability: float) -> float:
         return float(_out(c_double, _step_quantile, self.pointer, field, probability))
 
     @_asks_store
     def attachment(self, field: str, name: str) -> bytes:
         return bytes(_arrays([ctypes.c_char], _step_attachment, self.pointer, field, name)[0])
+
+
+class LevelHandle(StepHandle):
+    """The same step on one level."""
+
+    def __init__(self, step: StepHandle, level: int):
+        self.run, self.is_remote, self.number = step.run, step.is_remote, step.number
+        self.outline = step.outline
+        self._step, self._level = step, level
+        self.pointer = _handle(self, _step_close, _step_level, step.pointer, level)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return LevelHandle, (self._step, self._level)
+
+    def declared(self, field: str) -> Any:
+        return self.levels(field)[self._level]

@@ -10,12 +10,12 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from ._indexing import split_index
-from ._native import StepHandle
+from ._native import Box, LevelHandle, Missing, StepHandle
 
 
 @dataclasses.dataclass(frozen=True)
 class FieldInfo:
-    """What a run declared about a field. Tuples have one entry for each dimension, in the array's order."""
+    """What its writers said of a field. Tuples have one entry for each dimension, in the array's order."""
 
     shape: tuple[int, ...]
     dtype: np.dtype[Any]
@@ -92,40 +92,76 @@ class FieldArray:
     """Index it as a NumPy array: `field[...]`, `field[-1, ::4]`. Only the chunks it needs are read.
 
     Components are the last axis. Cells that no block covers read as the fill value, or NaN.
-    `described` is the step's JSON for the field.
+    A scalar or a text has no axes, and `field[...]` is its value. `kind` is "boxes", "rows", "scalar" or
+    "text". `levels` lists the levels that the field has in this step, and `level_number` is this one's.
     """
 
-    def __init__(self, step: StepHandle, name: str, described: Mapping[str, Any]):
+    def __init__(self, step: StepHandle, name: str):
         self._step = step
         self.name = name
-        self.info = FieldInfo.from_json(step.run.declared["fields"][name])
-        self.shape = self.info.array_shape
-        self.dtype = self.info.dtype
+        declared = step.declared(name)
+        self._info = FieldInfo.from_json(declared)
+        levels = step.levels(name)
+        self.levels = list(levels)
+        self.level_number: int = declared.get("level", 0)
+        self.kind: str = declared.get("kind", "boxes")
+        self.shape = self._info.array_shape[self.kind in ("scalar", "text"):]
+        self.dtype = np.dtype(str) if self.kind == "text" else self._info.dtype
         self.ndim = len(self.shape)
         self.size = math.prod(self.shape)
-        self.units = self.info.units
-        self.origin = self.info.origin
-        self.spacing = self.info.spacing
-        self.axes = self.info.axes
-        self.attributes = self.info.attributes
-        self.stored_bytes: int = described["stored_bytes"]
-        self.analysis = _analysis(described["analysis"])
-        self.attachments: Mapping[str, bytes] = _Attachments(described["attachments"],
-                                                             functools.partial(step.attachment, name))
+        self.units = self._info.units
+        spatial = slice(0 if self.kind in ("scalar", "text") else None)
+        self.origin = self._info.origin[spatial]
+        self.spacing = self._info.spacing[spatial]
+        self.axes = self._info.axes[spatial]
+        self.stored_bytes: int = levels[self.level_number]["stored_bytes"]
+
+    @property
+    def attributes(self) -> dict[str, Any]:
+        found: dict[str, Any] = self._step.attributes[self.name]
+        return found
+
+    @property
+    def info(self) -> FieldInfo:
+        return dataclasses.replace(self._info, attributes=self.attributes)
+
+    @functools.cached_property
+    def analysis(self) -> dict[str, Any]:
+        return _analysis(self._step.results(self.name)["analysis"])
+
+    @functools.cached_property
+    def attachments(self) -> Mapping[str, bytes]:
+        return _Attachments(self._step.results(self.name)["attachments"],
+                            functools.partial(self._step.attachment, self.name))
+
+    def level(self, number: int) -> "FieldArray":
+        """The field on one of its `levels`, with that level's shape, boxes and analysis."""
+        if number not in self.levels:
+            raise Missing(f"field {self.name!r} has no level {number!r} in step {self._step.number}: "
+                          f"it has {', '.join(map(str, self.levels))}")
+        return FieldArray(LevelHandle(self._step, int(number)), self.name)
+
+    def boxes(self) -> list[Box]:
+        """The start and shape of each stored box, by writer. A large array is stored as several."""
+        return self._step.boxes(self.name)
 
     def read(self, key: Any = Ellipsis, *, threads: int = 0) -> Any:
         """`self[key]`, on up to `threads` threads. With 0, on as many as are useful."""
         if threads < 0:
             raise ValueError(f"threads must not be negative, but is {threads}")
         cells, rest = split_index(key, self.shape)
+        if self.kind == "text":
+            return self._step.read(self.name, [range(self._info.shape[0])]).tobytes().decode()
+        if self.kind == "scalar":
+            return self._step.read(self.name, [range(1), *cells])[0, ...][rest][()]
         return self._step.read(self.name, cells, threads)[rest]
 
     def coordinates(self) -> dict[str, NDArray[Any]]:
         """Where the cells lie along each axis, by its name."""
-        info = self.info
+        info = self._info
         return {name: self._step.read(name, [range(size)]) if stretched else start + gap * np.arange(size)
                 for name, size, stretched, start, gap
-                in zip(info.axes, info.shape, info.stretched, info.origin, info.spacing)}
+                in zip(self.axes, info.shape, info.stretched, info.origin, info.spacing)}
 
     def quantile(self, probability: float) -> float:
         """Estimates numpy.quantile() of the valid raw values, within analysis["quantile_error"]."""
@@ -138,7 +174,12 @@ class FieldArray:
         return np.asarray(self.read(), dtype)
 
     def __len__(self) -> int:
+        if not self.shape:
+            raise TypeError(f"field {self.name!r} is a {self.kind}, and has no length")
         return self.shape[0]
+
+    def __bool__(self) -> bool:
+        return True
 
     def __repr__(self) -> str:
         return f"<tidepool field {self.name!r} of step {self._step.number}: {self.shape} {self.dtype}>"

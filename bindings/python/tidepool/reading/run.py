@@ -15,15 +15,19 @@ from .step import Step
 
 
 class Run(Series):
-    """`run[number]` is a published step, and `run.fields` what the run declared."""
+    """`run[number]` is a published step, and `run.fields` what the run declared.
+
+    A run of whole steps declares only its `writers`: it has no `fields`, `first_step` or `step_stride`.
+    """
 
     def __init__(self, handle: RunHandle):
         self._handle = handle
         declared = handle.declared
         self.name: str = declared["name"]
         self.run: str = declared["run"]
-        self.first_step: int = declared["first_step"]
-        self.step_stride: int = declared["step_stride"]
+        self.writers: int | None = declared["writers"]
+        self.first_step: int | None = declared["first_step"]
+        self.step_stride: int | None = declared["step_stride"]
         self.attributes: dict[str, Any] = declared["attributes"]
         self.fields = {name: FieldInfo.from_json(field) for name, field in declared["fields"].items()}
 
@@ -52,7 +56,7 @@ class Run(Series):
         """
         with time_limit(timeout):
             if step is None:
-                step = max(self.steps(), default=self.first_step - 1) + 1
+                step = max(self.steps(), default=STEP_NUMBERS[0] - 1) + 1
             return self._wait(step, timeout, until_idle=False)
 
     def follow(self, start: int | None = None, timeout: float | None = None, *,
@@ -62,7 +66,7 @@ class Run(Series):
         With `until_idle` it also ends when the run is idle, as it becomes if its writers die. `state()` then
         tells which it was. Raises Timeout if no step comes for `timeout` seconds.
         """
-        first = self.first_step if start is None else start
+        first = STEP_NUMBERS[0] if start is None else start
         while True:
             try:
                 with time_limit(timeout):
@@ -87,4 +91,5 @@ class Run(Series):
                 raise errors.Closed(f"run {self.run!r} of {self.name!r} is idle")
 
     def __repr__(self) -> str:
-        return f"<tidepool simulation {self.name!r}, run {self.run!r}: {', '.join(self.fields)}>"
+        declared = ", ".join(self.fields) or f"{self.writers} writers"
+        return f"<tidepool simulation {self.name!r}, run {self.run!r}: {declared}>"

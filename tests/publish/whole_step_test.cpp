@@ -1,0 +1,151 @@
+// A whole step's way from its parts, through packs and the index, to a reader.
+#include "format/layout.hpp"
+#include "reader/fixture.hpp"
+#include "store/packed_parts.hpp"
+#include "store/step_numbers.hpp"
+#include "whole_samples.hpp"
+
+namespace tp::whole_samples {
+namespace {
+
+class WholeStepFiles : public testing::WithStore {
+ protected:
+  static constexpr uint32_t kFields = 20;
+  static constexpr uint64_t kCells = 1024;
+
+  WholeStepFiles() {
+    declare_run(*store, {run}).value();
+    for (uint32_t seat = 0; seat < run.writers; ++seat)
+      endings.push_back(ending_of(run, seat, kFields, kCells));
+  }
+
+  [[nodiscard]] std::string key_of(const std::string& file) const {
+    return layout::step_file(run.id, 0, file);
+  }
+
+  std::vector<PackEntry> put_pack(const std::string& file, std::span<const Record> records) {
+    EXPECT_TRUE(store->put(key_of(file), encode_pack(records)));
+    return read_pack_index(*store, key_of(file)).value();
+  }
+
+  // Deals the endings to four packs. Each also gets the `surplus` records.
+  tp::Run publish(const std::vector<Record>& surplus = {}) {
+    std::vector<PackedRecord> parts(run.writers);
+    StepSum sum;
+    for (uint32_t number = 0; number < 4; ++number) {
+      std::vector<Record> records = surplus;
+      for (uint32_t seat = number; seat < run.writers; seat += 4) records.push_back(endings[seat]);
+      SummedPack pack{fmt::format("{}.pack", number)};
+      std::vector<const PackEntry*> chosen;
+      for (const PackEntry& entry : put_pack(pack.file, records)) {
+        if (entry.spread->position < surplus.size()) continue;
+        parts[entry.header.slot] = {pack.file, entry};
+        chosen.push_back(pack.parts[entry.spread->position] = &parts[entry.header.slot].entry);
+      }
+      pack.sum = read_part_sum(*store, key_of(pack.file), chosen).value();
+      sum.add(std::move(pack));
+    }
+    StepDraft draft = draft_whole_step(run, 0, parts, sum).value();
+    EXPECT_TRUE(store->put(key_of("0.index"), seal_index(draft.manifest, draft.index, "0.index")));
+    EXPECT_TRUE(note_step_number(*store, run.id, 0, 41, false));
+    EXPECT_TRUE(store->put(layout::manifest(run.id, 0), {encode_manifest(draft.manifest)}));
+    return reader.run("sim").value();
+  }
+
+  static Result<std::vector<float>> read(const tp::Run& from, const std::string& name) {
+    const Step step = from.step(41).value();
+    return step.field(name).and_then([&](const FieldResult* field) {
+      const Box all = step.spec(*field).domain();
+      std::vector<float> values(all.cells());
+      return step.read(*field, all, std::as_writable_bytes(std::span(values))).map([&] { return values; });
+    });
+  }
+
+  [[nodiscard]] std::vector<float> sent(uint32_t field) const {
+    std::vector<float> all;
+    for (uint32_t seat = 0; seat < run.writers; ++seat)
+      std::ranges::copy(values_of(seat, field, kCells), std::back_inserter(all));
+    return all;
+  }
+
+  void flip_a_bit(const std::string& file, uint64_t offset) {
+    std::string bytes(store->read_all(key_of(file))->text());
+    bytes.at(offset) ^= 1;
+    EXPECT_TRUE(store->put(key_of(file), {Buffer(bytes)}));
+  }
+
+  Declaration run = run_of(32);
+  std::vector<Record> endings;
+};
+
+TEST_F(WholeStepFiles, APackGivesItsPartsBackByteForByteInOneRequest) {
+  const std::vector<PackEntry> entries = put_pack("a.pack", endings);
+  store->requests = 0;
+  const Buffers bodies = read_packed_bodies(*store, key_of("a.pack"), entries).value();
+  EXPECT_EQ(store->requests, 1);
+  for (uint32_t seat = 0; seat < run.writers; ++seat)
+    EXPECT_TRUE(bodies[seat].text() == join(endings[seat].body).text()) << seat;
+}
+
+TEST_F(WholeStepFiles, OneFieldTakesARequestForEachPackAndFetchesNoOther) {
+  const tp::Run published = publish();
+  EXPECT_THAT(published.steps().value(), ::testing::ElementsAre(41));
+  store->requests = store->bytes_read = 0;
+  EXPECT_EQ(read(published, "f7").value(), sent(7));
+  EXPECT_LE(store->requests, 4 + 3);
+  EXPECT_LE(store->bytes_read, run.writers * kCells * sizeof(float) * 11 / 10);
+}
+
+TEST_F(WholeStepFiles, RecordsThatDoNotCountAreInNoFigure) {
+  const tp::Run published = publish({endings[5], ending_of(run, 6, kFields + 1, 8)});
+  EXPECT_EQ(read(published, "f0").value(), sent(0));
+  const Step step = published.step(41).value();
+  EXPECT_EQ(step.field("f0").value()->stats.count, run.writers * kCells);
+  EXPECT_EQ(step.declaration().fields.size(), kFields + 2);
+}
+
+TEST_F(WholeStepFiles, TablesStandInForADamagedSum) {
+  const std::vector<PackEntry> entries = put_pack("a.pack", std::span(endings).first(2));
+  const std::vector<const PackEntry*> both{entries.data(), &entries[1]};
+  const std::string intact = serialize(read_part_sum(*store, key_of("a.pack"), both).value());
+  flip_a_bit("a.pack", entries[0].spread->sum.end() - 1);
+  EXPECT_EQ(serialize(read_part_sum(*store, key_of("a.pack"), both).value()), intact);
+}
+
+TEST_F(WholeStepFiles, ADamagedSectionFailsOnlyItsField) {
+  const tp::Run published = publish();
+  flip_a_bit("0.index", published.step(41)->manifest().whole->fields[0].section.offset + 40);
+  EXPECT_EQ(testing::code_of(read(published, "f0")), Code::kCorrupt);
+  EXPECT_EQ(read(published, "f1").value(), sent(1));
+  ASSERT_TRUE(store->remove(key_of("0.index")));
+  EXPECT_EQ(testing::code_of(read(published, "f1")), Code::kCorrupt);
+}
+
+TEST_F(WholeStepFiles, TheManifestStandsInForALostOrDoubtfulNumber) {
+  publish();
+  ASSERT_TRUE(store->put(layout::step_number(run.id, 0, 7), {}));
+  EXPECT_THAT(reader.run("sim")->steps().value(), ::testing::ElementsAre(41));
+  ASSERT_TRUE(store->remove(layout::step_number(run.id, 0, 41)));
+  EXPECT_EQ(testing::code_of(reader.run("sim")->step(7)), Code::kCorrupt);
+  ASSERT_TRUE(store->remove(layout::step_number(run.id, 0, 7)));
+  EXPECT_EQ(read(reader.run("sim").value(), "f1").value(), sent(1));
+}
+
+TEST_F(WholeStepFiles, AnAttributeThatDoesNotChangeIsStoredOnce) {
+  StepAttributes given{{"", {{"namelist", {std::string(100'000, 'x')}}}}};
+  for (int64_t step = 0; step < 40; ++step) {
+    given["rho"][fmt::format("new{}", step)] = given[""]["count"] = {.integers = {step}};
+    ASSERT_TRUE(note_attributes(*store, run.id, 2 * step, given));
+    EXPECT_EQ(AttributeHistory(*store, run.id).at(2 * step + 1).value(), given);
+  }
+  uint64_t bytes = 0;
+  const auto sizes = list_numbered(*store, layout::attribute_folder(run.id)).value();
+  for (const auto& [step, size] : sizes) bytes += size;
+  EXPECT_LT(bytes, 120'000);
+  AttributeHistory history(*store, run.id);
+  EXPECT_LE(history.layers_at(79)->size(), 7);
+  EXPECT_EQ(history.at(21)->at("").at("count").integers.at(0), 10);
+}
+
+}  // namespace
+}  // namespace tp::whole_samples
