@@ -8,7 +8,7 @@ namespace tp {
 struct SeatPlace {
   StepIndex next = 0;               // The seat has ended all the steps before this one.
   std::optional<int64_t> last;      // The number of the latest of them.
-  std::optional<StepIndex> sought;  // The one with the number asked for, unless it is deleted.
+  std::optional<StepIndex> sought;  // The one with the number asked for.
   MSGPACK_DEFINE(next, last, sought)
 };
 

@@ -48,9 +48,11 @@ Result<StepDraft> draft_gathered(Store& /*store*/, const std::shared_ptr<Gatheri
   return draft_whole_step(all.run->declaration, all.step, all.parts, all.sum);
 }
 
-Result<> put_index(Store& store, const StepName& step, const std::shared_ptr<StepDraft>& draft,
-                   const std::string& name) {
-  const Buffers file = seal_index(draft->manifest, std::move(draft->index), name);
+Buffers seal_draft(Store& /*store*/, const std::shared_ptr<StepDraft>& draft, const std::string& name) {
+  return seal_index(draft->manifest, std::move(draft->index), name);
+}
+
+Result<> put_index(Store& store, const StepName& step, const std::string& name, const Buffers& file) {
   const auto put = [&](const std::string& key) { return put_in_room(store, step, key, file); };
   return write_run_file(store, step.run, layout::step_file(step.run, step.step, name), put)
       .and_then([&](bool is_in_folder) {
@@ -92,8 +94,10 @@ Task<Result<>> write_whole_step(Node& node, StepName step, StepDraft& draft) {
     node.in_store(written, Lane::kPublish, note_attributes, step.run, step.step, draft.index.attributes);
   const auto sealing = std::make_shared<StepDraft>(
       StepDraft{.manifest = std::move(draft.manifest), .index = std::move(draft.index)});
-  node.in_store(written, Lane::kPublish, put_index, step, sealing,
-                fmt::format("{}{:016x}.index", prefix_of(node.self.incarnation), node.loop.random()));
+  const std::string name =
+      fmt::format("{}{:016x}.index", prefix_of(node.self.incarnation), node.loop.random());
+  const Buffers file = co_await node.in_store(Lane::kPublish, seal_draft, sealing, name);
+  node.in_store(written, Lane::kPublish, put_index, step, name, file);
   for (int awaited = has_attributes ? 3 : 2; awaited > 0; --awaited) {
     const Result<> done = co_await written;
     if (!done) co_return done;

@@ -39,6 +39,8 @@ constexpr auto kPlotFlags = std::to_array<PlotFlag>({
     {Plot::kRivals, "--rivals", "Chaos, in which ledgers keep moving and their handovers are disturbed"},
     {Plot::kRefill, "--refill", "A run opens while two of four helpers are replaced, and a member dies"},
     {Plot::kCrowded, "--crowded", "The same faults, with dozens of ranks that send at once, and a large run"},
+    {Plot::kWhole, "--whole",
+     "The same faults, with writers of whole steps, and second programs on their seats"},
     {Plot::kStriped, "--striped", "The same faults, with crowds whose records get parity instead of a copy"},
     {Plot::kLostStripe, "--lost-stripe", "A record with parity loses its disk, and a sibling may be down"},
     {Plot::kBurst, "--burst", "A burst of 3,000 small blocks, with one helper on a narrow link"},

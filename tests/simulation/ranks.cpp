@@ -49,7 +49,9 @@ void SimulatedRank::start() {
   config.workers = &workers_.emplace_back(history_.world.files, process);
   session_ = std::make_unique<Session>(process, network, std::move(config));
   threads_ = std::make_unique<Scope>();
-  for (const std::vector<Errand>& errands : plan_.threads) threads_->spawn(run_thread(errands));
+  const bool has_seat = history_.runs.at(plan_.run).declaration.writers > 0;
+  for (const std::vector<Errand>& errands : plan_.threads)
+    threads_->spawn(has_seat ? run_seat(errands) : run_thread(errands));
 }
 
 void SimulatedRank::kill() {
@@ -111,7 +113,7 @@ Task<Result<SendReport>> SimulatedRank::send(Session::RunHandle run, OutgoingBlo
     if (!answered) version.in_doubt = true;
   });
   scheduler_.trace("{} sends {}", site.name, to_text(version.block));
-  if (plan_.encode == Encode::kAuto && history_.least_striped_bytes == 0)
+  if (block.values && plan_.encode == Encode::kAuto && history_.least_striped_bytes == 0)
     leave_room_to_shrink(scheduler_, history_.runs.at(plan_.run).declaration, session_->uid_of(run), block);
   const Duration called = scheduler_.now();
   const Inbox<Result<SendReport>> answers(process());

@@ -30,6 +30,10 @@ class SimulatedRank {
   Task<std::optional<Session::RunHandle>> open();
   // False if the run is closed.
   Task<bool> deliver(Session::RunHandle run, Errand errand, Duration due);
+  Task<> run_seat(const std::vector<Errand>& errands);
+  Task<std::optional<SeatPlace>> find_step(Session::RunHandle run, Errand errand);
+  // It says whether the step was taken.
+  Task<> deliver_step(Session::RunHandle run, Errand errand, Inbox<bool> ended);
   Task<Result<SendReport>> send(Session::RunHandle run, OutgoingBlock block);
 
   History& history_;

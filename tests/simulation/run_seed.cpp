@@ -10,6 +10,7 @@
 #include "lost_stripe.hpp"
 #include "restores.hpp"
 #include "shared_faults.hpp"
+#include "whole_steps.hpp"
 
 namespace tp::sim {
 namespace {
@@ -29,7 +30,9 @@ Task<> start_pool_for_stripes(Scene& scene) {
 }
 
 Task<> run_with_faults(Scene& scene, Aim& aim, Ending& ending, Plot plot) {
-  Workload workload = plan_workload(scene.history, plot == Plot::kCrowded || plot == Plot::kStriped);
+  Workload workload = plot == Plot::kWhole
+                          ? plan_whole_steps(scene.history)
+                          : plan_workload(scene.history, plot == Plot::kCrowded || plot == Plot::kStriped);
   for (RankPlan& rank : workload.ranks) {
     if (plot == Plot::kStriped && scene.random.chance(0.9))
       rank.encode = std::max(rank.encode, Encode::kRank);
@@ -85,8 +88,9 @@ Task<> play_round(Scene& scene, Aim& aim, Plot plot) {
 // A pool that has had time to heal must bear the loss of another disk. Damage that nobody has read never
 // heals.
 Task<> play(Scene& scene, Aim& aim, Plot plot) {
-  if (plot == Plot::kStriped || scene.random.chance(0.7)) scene.history.least_striped_bytes = 0;
-  Task<> starting = plot == Plot::kStriped ? start_pool_for_stripes(scene) : start_pool(scene);
+  const bool is_striped = plot == Plot::kStriped || (plot == Plot::kWhole && scene.random.chance(0.3));
+  if (is_striped || scene.random.chance(0.7)) scene.history.least_striped_bytes = 0;
+  Task<> starting = is_striped ? start_pool_for_stripes(scene) : start_pool(scene);
   co_await starting;
   if (plot == Plot::kCrowded) scene.add_rank(plan_large_run(scene.history));
   co_await play_round(scene, aim, plot);
@@ -172,7 +176,8 @@ void measure_usual_stalls(Scene& measured, uint64_t seed, ComparedPlot plot) {
 
 // None if the seed chooses.
 std::optional<Regime> regime_of(Plot plot) {
-  if (plot == Plot::kPlain || plot == Plot::kCrowded || plot == Plot::kStriped) return std::nullopt;
+  if (plot == Plot::kPlain || plot == Plot::kCrowded || plot == Plot::kStriped || plot == Plot::kWhole)
+    return std::nullopt;
   return plot == Plot::kLostStripe || plot == Plot::kRivals || plot == Plot::kForgotten
              ? Regime::kChaos
              : Regime::kOneFaultyHelper;

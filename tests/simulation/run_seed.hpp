@@ -38,6 +38,7 @@ enum class Plot : uint8_t {
   kNoQuorum,
   kForgotten,
   kDark,
+  kWhole,
 };
 
 // Starts a pool, runs a workload on it through resizes and faults, ends them, and lets the pool settle.

@@ -19,6 +19,7 @@ struct RankPlan {
   Encode encode = Encode::kHelper;
   bool changes_refused_bytes = false;
   std::vector<std::vector<Errand>> threads;  // They share a session.
+  bool puts = false;                         // It goes on to its next whole step before the last is saved.
 };
 
 struct Workload {

@@ -13,11 +13,20 @@ void AnswerChecks::on_answer(const Process& rank, Version& version, Duration cal
   const char* outcome = std::array{"saved", "busy", "in_doubt"}.at(static_cast<size_t>(answer->outcome));
   scheduler_.trace("{} hears {} for {} {}", rank.site.name, outcome, block, answer->reason);
   scheduler_.count(fmt::format("answer_{}", outcome));
+  if (history_.is_earlier_part(version.block)) {
+    version.saved |=
+        answer->outcome == Outcome::kSaved && !history_.runs.at(version.block.run).entry.closed();
+    return data_.saved_block_is_durable(version);
+  }
   const bool is_decided = history_.decision(version.block) == version.digest;
   switch (answer->outcome) {
     case Outcome::kSaved:
       version.saved = true;
       scheduler_.require(is_decided, "saved_block_has_a_quorum", "{} has none", block);
+      for (const Label part : version.earlier) {
+        history_.versions[part].saved = true;
+        data_.saved_block_is_durable(history_.versions[part]);
+      }
       return data_.saved_block_is_durable(version);
     case Outcome::kBusy:  // A rank cannot know of another's commit.
       scheduler_.require(!is_decided || version.senders.size() > 1, "refused_block_is_not_saved",
@@ -33,6 +42,8 @@ void AnswerChecks::on_answer(const Process& rank, Version& version, Duration cal
 void AnswerChecks::error_is_true(const Version& version, const Error& error) {
   scheduler_.trace("{} fails: {}", to_text(version.block), error.message);
   if (error.code != Code::kConflict) return on_open_failed(version.block.run, error);
+  if (error.message.find("follows one that was refused") != std::string::npos)
+    return scheduler_.count("step_followed_a_conflict");
   scheduler_.count("answer_conflict");
   scheduler_.require(history_.decision(version.block).value_or(version.digest) != version.digest,
                      "error_is_true", "{}: {}", to_text(version.block), error.message);

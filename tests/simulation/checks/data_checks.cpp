@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "reader/run.hpp"
 #include "store/results.hpp"
 
 namespace tp::sim {
@@ -14,6 +15,12 @@ DataChecks::DataChecks(History& history)
 bool DataChecks::is_in_store(const Version& version) const {
   return !version.packs.empty() || history_.is_published(version.block) ||
          stripes_.can_rebuild(version, [](const Host& /*host*/) { return false; });
+}
+
+bool DataChecks::all_that_is_left_is_in_store(const Version& version) const {
+  return (version.doomed || is_in_store(version)) && std::ranges::all_of(version.earlier, [&](Label part) {
+           return all_that_is_left_is_in_store(history_.versions[part]);
+         });
 }
 
 void DataChecks::saved_block_is_durable(const Version& version) {
@@ -98,6 +105,10 @@ void DataChecks::on_visible(const std::string& key, const Buffer& bytes) {
 void DataChecks::result_is_the_decided_set(const RunFacts& run, const Manifest& manifest) {
   const Declaration& declaration = run.declaration;
   std::vector<Slot> slots;
+  for (Slot seat = 0; seat < declaration.writers; ++seat) {
+    const std::optional<Digest> ending = history_.decision({declaration.id, manifest.step, seat});
+    if (ending && number_in(*ending) == manifest.whole->number) slots.push_back(seat);
+  }
   for (const FieldResult& field : manifest.fields) {
     for (const StoredBlock& stored : field.blocks) {
       slots.push_back(declaration.slot_of(manifest.step, field.field, stored.block).value());
@@ -136,6 +147,7 @@ void DataChecks::on_removed(const std::string& key) {
 void DataChecks::results_have_the_values_sent() {
   for (const auto& [step, manifest] : manifests_) {
     const Declaration& declaration = history_.runs.at(step.run).declaration;
+    if (manifest.whole) whole_step_has_the_values_sent(declaration, manifest);
     for (const FieldResult& field : manifest.fields) {
       const FieldSpec& spec = declaration.fields[field.field];
       scheduler_.require(
@@ -150,6 +162,38 @@ void DataChecks::results_have_the_values_sent() {
                                   stored);
       }
     }
+  }
+}
+
+// Each level has the boxes of the decided endings and of the parts that they name, and no others.
+void DataChecks::whole_step_has_the_values_sent(const Declaration& declaration, const Manifest& manifest) {
+  std::map<uint32_t, std::map<Extent, const Version*>> levels;
+  for (Slot seat = 0; seat < declaration.writers; ++seat) {
+    const BlockName block{declaration.id, manifest.step, seat};
+    const Version& ending = history_.version(block, history_.decided.at(block));
+    levels[0][ending.box.start] = &ending;
+    for (const Label part : ending.earlier)
+      levels[1][history_.versions[part].box.start] = &history_.versions[part];
+  }
+  const Run run({std::shared_ptr<Store>(), &files_}, {declaration});
+  const Step step = run.step(manifest.whole->number).value();
+  scheduler_.require(manifest.whole->fields.size() == levels.size(), "results_have_the_values_sent",
+                     "step {} of {} has other levels", manifest.step, to_string(declaration.id));
+  for (auto& [level, sent] : levels) {
+    const Result<const FieldResult*> field = step.field("a", level);
+    bool has_the_boxes = field && (*field)->blocks.size() == sent.size();
+    for (size_t i = 0; has_the_boxes && i < (*field)->blocks.size(); ++i) {
+      const StoredBlock& stored = (*field)->blocks[i];
+      const auto version = sent.extract(stored.box.start);
+      has_the_boxes = !version.empty();
+      if (!has_the_boxes) break;
+      block_has_the_values_sent(*version.mapped(), step.spec(**field),
+                                layout::step_file(declaration.id, manifest.step, manifest.files[stored.file]),
+                                stored);
+    }
+    scheduler_.require(has_the_boxes, "results_have_the_values_sent",
+                       "level {} of {} step {} has other boxes", level, to_string(declaration.id),
+                       manifest.step);
   }
 }
 

@@ -18,6 +18,8 @@ class DataChecks final : public DiskObserver, public FileObserver {
   // if the step's assembler has ended too.
   [[nodiscard]] std::optional<std::string> garbage_in_store();
   [[nodiscard]] bool is_in_store(const Version& version) const;
+  // Of it and the parts that it names.
+  [[nodiscard]] bool all_that_is_left_is_in_store(const Version& version) const;
   [[nodiscard]] const StripeFacts& stripes() const { return stripes_; }
 
  private:
@@ -33,6 +35,7 @@ class DataChecks final : public DiskObserver, public FileObserver {
   // Null unless the key is that of a manifest, or of a file in a step's folder.
   [[nodiscard]] RunFacts* run_of(const std::string& key, std::string (*folder)(const RunId&));
   void result_is_the_decided_set(const RunFacts& run, const Manifest& manifest);
+  void whole_step_has_the_values_sent(const Declaration& declaration, const Manifest& manifest);
   void block_has_the_values_sent(const Version& version, const FieldSpec& field, const std::string& key,
                                  const StoredBlock& stored);
 

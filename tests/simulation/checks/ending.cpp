@@ -36,7 +36,7 @@ bool Ending::has_complete_step(const RunFacts& run) const {
   return run.badly_tiled != step && std::ranges::all_of(run.declaration.slots_in(step), [&](Slot slot) {
            const BlockName block{run.declaration.id, step, slot};
            const std::optional<Digest> digest = history_.decision(block);
-           return digest && !(run.entry.closed() && history_.version(block, *digest).doomed);
+           return digest && !(run.entry.closed() && history_.is_doomed(history_.version(block, *digest)));
          });
 }
 
@@ -98,7 +98,7 @@ Task<> Ending::repair(const RunFacts& run) {
 void Ending::unpublished_blocks_are_in_the_store() {
   for (const auto& [block, digest] : history_.decided) {
     const Version& version = history_.version(block, digest);
-    scene_.scheduler.require(version.doomed || scene_.data.is_in_store(version),
+    scene_.scheduler.require(scene_.data.all_that_is_left_is_in_store(version),
                              "unpublished_blocks_are_in_the_store", "{} is not", to_text(block));
   }
 }

@@ -16,6 +16,7 @@ struct Version {
   Buffer values;
   uint32_t variant = 0;
   Label label = 0;
+  std::vector<Label> earlier;  // The parts that it names, if it is an ending.
   std::set<std::string> senders;
   std::set<std::string> synced_on;  // At any time.
   bool is_undecodable = false;
@@ -63,6 +64,14 @@ class History {
   }
   [[nodiscard]] bool is_published(const BlockName& block) const {
     return block.step < runs.at(block.run).durable_steps;
+  }
+  [[nodiscard]] bool is_earlier_part(const BlockName& block) const {
+    return runs.at(block.run).declaration.writers > 0 && !is_ending(block.slot);
+  }
+  // It, or a part that it names.
+  [[nodiscard]] bool is_doomed(const Version& version) const {
+    return version.doomed ||
+           std::ranges::any_of(version.earlier, [&](Label part) { return versions[part].doomed; });
   }
 
   World& world;

@@ -92,6 +92,13 @@ void LedgerChecks::decide(const BlockName& block, const Digest& digest) {
   const Version& version = history_.version(block, digest);
   scheduler_.require(version.sends_in_progress > 0 || version.in_doubt || version.saved,
                      "refused_block_is_not_saved", "{} is decided after its refusal", to_text(block));
+  if (history_.runs.at(block.run).declaration.writers == 0) return;
+  scheduler_.require(block.step == 0 || history_.decision({block.run, block.step - 1, block.slot}),
+                     "seat_has_no_gap", "{} is decided before the step before it", to_text(block));
+  for (const Label part : version.earlier) {
+    scheduler_.require(history_.versions[part].synced_on.size() >= kCopies, "ending_follows_its_parts",
+                       "{} was never on two disks", to_text(history_.versions[part].block));
+  }
 }
 
 void LedgerChecks::on_reply(const Site& from, const Frame& request, const Frame& reply) {
@@ -140,8 +147,8 @@ void LedgerChecks::only_destroyed_blocks_are_lost(const RunId& run, StepIndex st
   for (const Slot slot : problem.at_fault) {
     const BlockName block{run, step, slot};
     const std::optional<Digest> digest = history_.decision(block);
-    scheduler_.require(!digest || history_.version(block, *digest).doomed, "only_destroyed_blocks_are_lost",
-                       "{} is reported lost", to_text(block));
+    scheduler_.require(!digest || history_.is_doomed(history_.version(block, *digest)),
+                       "only_destroyed_blocks_are_lost", "{} is reported lost", to_text(block));
   }
 }
 
@@ -187,9 +194,9 @@ void LedgerChecks::parked_run_is_free(const RunId& run) {
   for (const auto& [block, digest] : history_.decided) {
     if (block.run.by_name() != run.by_name() || history_.is_published(block)) continue;
     const Version& version = history_.version(block, digest);
-    scheduler_.require(version.doomed || data_.is_in_store(version), "parked_run_is_free",
+    scheduler_.require(data_.all_that_is_left_is_in_store(version), "parked_run_is_free",
                        "{} is not in the store", to_text(block));
-    if (block.step == facts.durable_steps && !version.doomed) ++publishable;
+    if (block.step == facts.durable_steps && !history_.is_doomed(version)) ++publishable;
   }
   scheduler_.require(publishable == 0 || facts.badly_tiled == facts.durable_steps ||
                          publishable < facts.declaration.blocks_in(facts.durable_steps),
