@@ -1,4 +1,4 @@
-// What the encoder and the decoder share: the chunk header (docs/codec.md) and the working memory.
+// What the encoder and the decoder share: the chunk header (docs/codec-format.md) and the working memory.
 #pragma once
 
 #include <bit>

@@ -7,7 +7,10 @@ namespace {
 
 // The lowest bit of a context is the cell before, which mostly decides the table.
 constexpr std::array kMaskFamilies{kBinaryFamily, kBinaryFamily};
-constexpr Contexts kMaskContexts{512, kMaskFamilies};
+// Where all neighbours of a group of cells agree, one token tells whether any of the group differs from them.
+constexpr size_t kMaskGroup = sizeof(uint64_t);
+constexpr size_t kCalmContext = 512;
+constexpr Contexts kMaskContexts{kCalmContext + 2, kMaskFamilies};
 
 // The other eight bits, for the row at `at`.
 void look_around(const Extent& extent, const uint8_t* at, uint8_t* __restrict around) {
@@ -20,6 +23,15 @@ void look_around(const Extent& extent, const uint8_t* at, uint8_t* __restrict ar
                 32 * back[x + length] + 64 * north[x] + 128 * back[x];
   }
   for (size_t x = 0; x + 1 < length; ++x) around[x] += ahead(x);
+  if (length > 1) around[length - 1] += ahead(length - 2);
+}
+
+bool is_group_of(uint8_t byte, const uint8_t* group) {
+  return load<uint64_t>(group) == byte * (UINT64_MAX / 255);
+}
+
+bool is_calm(std::span<const uint8_t> around, size_t x, uint8_t last) {
+  return x + kMaskGroup <= around.size() && is_group_of(255 * last, &around[x]);
 }
 
 }  // namespace
@@ -31,8 +43,16 @@ std::vector<uint8_t> write_mask(const Extent& extent, const uint8_t* mask) {
   for (const uint8_t* row = mask; row < mask + cells_in(extent); row += length) {
     look_around(extent, row, around.data());
     Symbol* symbols = writer.next();
-    for (size_t x = 0; x < length; ++x) symbols[x] = (2 * around[x] + *(row + x - 1)) * kTokens + row[x];
-    writer.advance(length);
+    for (size_t group = 0; group < length; group += kMaskGroup) {
+      if (const uint8_t last = *(row + group - 1); is_calm(around, group, last)) {
+        const bool differs = !is_group_of(last, row + group);
+        *symbols++ = (kCalmContext + last) * kTokens + (differs ? 1 : 0);
+        if (!differs) continue;
+      }
+      for (size_t x = group; x < std::min(group + kMaskGroup, length); ++x)
+        *symbols++ = (2 * around[x] + *(row + x - 1)) * kTokens + row[x];
+    }
+    writer.advance(symbols - writer.next());
   }
   return writer.finish(kMaskContexts);
 }
@@ -41,11 +61,17 @@ void read_mask(const Extent& extent, std::span<const uint8_t> stream, uint8_t* m
   TokenReader reader(stream, kMaskContexts);
   const size_t length = extent[2];
   std::vector<uint8_t> around(length);
-  uint32_t last = 0;
+  uint8_t last = 0;
   for (uint8_t* row = mask; row < mask + cells_in(extent); row += length) {
     look_around(extent, row, around.data());
-    uint8_t* cell = row;
-    for (const uint8_t others : around) *cell++ = last = reader.number(2 * others + last);
+    for (size_t group = 0; group < length; group += kMaskGroup) {
+      if (is_calm(around, group, last) && reader.number(kCalmContext + last) == 0) {
+        std::fill_n(row + group, kMaskGroup, last);
+        continue;
+      }
+      for (size_t x = group; x < std::min(group + kMaskGroup, length); ++x)
+        row[x] = last = reader.number(2 * around[x] + last);
+    }
   }
 }
 

@@ -1,7 +1,6 @@
 #include "codec/tokens.hpp"
 
 #include "base/per_thread.hpp"
-#include "codec/codec.hpp"
 #include "codec/scratch.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -86,8 +85,8 @@ constexpr Symbol kPadding = kMaxSymbols;  // Its code stays 0, which leaves a st
 constexpr unsigned kContextCountBits = 10;
 
 struct TokenMemory {
-  Scratch symbols{kMaxChunkCells * sizeof(Symbol)};
-  Scratch words{kMaxChunkCells * sizeof(uint16_t)};
+  Scratch symbols{kMaxStreamSymbols * sizeof(Symbol)};
+  Scratch words{kMaxStreamSymbols * sizeof(uint16_t)};
   Scratch counts{2 * kMaxSymbols * sizeof(uint32_t)};
   Scratch codes{(kMaxSymbols + 1) * sizeof(uint32_t)};
 };
@@ -199,6 +198,7 @@ void TokenWriter::advance(size_t count, const uint8_t* skipped) {
 std::vector<uint8_t> TokenWriter::finish(const Contexts& contexts) {
   const TokenMemory& memory = per_thread<TokenMemory>();
   const std::span symbols(memory.symbols.as<Symbol>(), next_);
+  invariant(symbols.size() <= kMaxStreamSymbols, "a stream has room for its symbols");
   auto* codes = memory.codes.as<uint32_t>();
   std::vector<uint8_t> stream = choose_tables(symbols, contexts, codes);
   const std::vector<uint8_t> plain = bits_.finish();

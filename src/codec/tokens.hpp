@@ -4,13 +4,15 @@
 
 #include "codec/bit_stream.hpp"
 #include "codec/cells.hpp"
+#include "codec/codec.hpp"
 #include "codec/token_tables.hpp"
 
 namespace tp::codec {
 
 // context * kTokens + token.
 using Symbol = uint16_t;
-constexpr size_t kMaxContexts = 512;
+constexpr size_t kMaxContexts = 514;
+constexpr size_t kMaxStreamSymbols = kMaxChunkCells + kMaxChunkCells / 8;  // A mask has some for its groups.
 
 struct Contexts {
   size_t count = 0;
@@ -24,7 +26,7 @@ constexpr size_t kStateBytes = 5;
 constexpr uint64_t kLeastState = uint64_t{1} << 24;
 constexpr size_t kLeastStreamBytes = sizeof(uint16_t) + kStates * kStateBytes;
 
-// A thread can use one at a time. It takes as many symbols as a chunk has cells.
+// A thread can use one at a time.
 class TokenWriter {
  public:
   TokenWriter();
