@@ -122,7 +122,7 @@ Result<> Backlog::end_flush(pid_t thread) {
 }
 
 void Backlog::remove(Ticket ticket) {
-  held_bytes_ -= SlabCache::capacity_for(entries_.extract(ticket).mapped().placement.values.size_bytes());
+  held_bytes_ -= SlabCache::capacity_for(entries_.extract(ticket).mapped().bytes);
 }
 
 void Backlog::give_up(Ticket ticket, const Error& why) {

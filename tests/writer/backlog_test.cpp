@@ -43,6 +43,23 @@ TEST_F(BacklogTest, RetriesUntilSaved) {
   EXPECT_EQ(backlog.held_bytes(), 0U);
 }
 
+TEST(Backlog, APartGivesBackAllItsRoomHoweverItEnds) {
+  const Declaration declaration{.writers = 1};
+  Backlog backlog(declaration);
+  for (uint32_t n = 0; n < 4; ++n) backlog.add_part({}, 1 << 20, 0);
+  for (uint32_t n = 0; n < 3; ++n)
+    backlog.prepared(n,
+                     OutgoingBlock{.slot = part_slot(0, n), .record = {Buffer(std::string(1 << 16, 'x'))}});
+  EXPECT_EQ(backlog.held_bytes(), (1U << 20) + (3U << 16));
+  ASSERT_EQ(backlog.start_attempts().size(), 3U);
+  backlog.answered(0, SendReport{Outcome::kSaved});
+  backlog.answered(1, fail(Code::kInvalid, "refused"));
+  for (const Backlog::Ticket ticket : {2, 3}) backlog.withdraw(ticket, std::nullopt);
+  backlog.answered(2, SendReport{Outcome::kBusy});
+  EXPECT_THAT(backlog.start_attempts(), IsEmpty());
+  EXPECT_EQ(backlog.held_bytes(), 0U);
+}
+
 TEST_F(BacklogTest, RefusedLaterStepsDoNotStarveAnEarlierOne) {
   for (uint32_t block = 0; block < 2 * Backlog::kMaxAttempts; ++block) put(900, block);
   EXPECT_EQ(started().size(), Backlog::kMaxAttempts);
