@@ -223,14 +223,15 @@ void Writer::advance(Run& run, Lock lock) {
   std::vector<Backlog::Attempt> attempts = run.backlog.start_attempts();
   attend(run, std::move(lock));
   for (auto& [ticket, block] : attempts) {
-    const StepIndex step = block.step;
-    connection_.send(run.handle, std::move(block), now(),
-                     [this, &run, step, ticket = ticket](const Result<SendReport>& answer) {
-                       Lock answering(mutex_);
-                       if (closed_) return;
-                       run.backlog.answered(ticket, run.watch.attempted(step, answer, now()));
-                       advance(run, std::move(answering));
-                     });
+    const auto answered = [this, &run, key = block.key(), ticket = ticket](const Result<SendReport>& report) {
+      Lock answering(mutex_);
+      if (closed_) return;
+      const Result<SendReport> answer = run.watch.attempted(key.first, report, now());
+      run.backlog.answered(ticket, answer);
+      if (run.declaration.writers > 0) run.seats.at(seat_of(key.second)).answered(ticket, answer);
+      advance(run, std::move(answering));
+    };
+    connection_.send(run.handle, std::move(block), now(), answered);
   }
 }
 

@@ -6,8 +6,7 @@ program steps_fortran_rank
     real(8) :: mass
     integer :: id
   end type
-  type(ion), target :: ions(2) = [ion(1d0, 5), ion(2d0, 6)]
-  integer, pointer :: ids(:)
+  type(ion) :: ions(2) = [ion(1d0, 5), ion(2d0, 6)]
   type(tidepool_pool) :: pool
   type(tidepool_sim) :: sim
   type(tidepool_step) :: step
@@ -22,9 +21,8 @@ program steps_fortran_rank
   call check(pool%open(sim, "steps_fortran_rank", writer=0, writers=1))
 
   call check(sim%step(step, 3))
-  ids => ions%id
-  call rows%add("id", ids)
-  if (step%append("ions", rows) /= TIDEPOOL_INVALID) error stop "a pointer to a component was taken"
+  call rows%add("cube", reshape(values, [2, 3, 4]))
+  if (step%append("ions", rows) /= TIDEPOOL_INVALID) error stop "a column of three dimensions was taken"
   call check(sim%step(step, 4))
   if (step%put(tidepool_field("u", [6, 4]), [0, 0], values) /= TIDEPOOL_INVALID) error stop "a start of 0 was taken"
   if (step%submit() /= TIDEPOOL_OK) print "(a)", tidepool_last_error()

@@ -1,0 +1,186 @@
+"""What becomes of a writer's attempts at whole steps: refused, abandoned, repeated or left open."""
+
+import re
+import subprocess
+import sys
+import time
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+import tidepool
+from support.processes import wait_until
+from support.writing import noise, paused, published
+
+ONES = np.ones(4)
+SEVERAL_PARTS = 5_000_000  # Floats.
+
+
+@pytest.fixture
+def connection(shared_pool):
+    with tidepool.connect(shared_pool.file, wait_timeout=60) as connected:
+        yield connected
+
+
+def end(step):
+    wait_until(step.end, timeout=60, what="a step to be saved")
+
+
+def write(sim, number, values):
+    with sim.step(number) as step:
+        step.put("u", values)
+        end(step)
+
+
+MISTAKES = {
+    "outside the domain": lambda step: step.put("v", ONES, (1,), (4,)),
+    "starts at -1": lambda step: step.put("v", ONES, (-1,), (4,)),
+    "needs the shape": lambda step: step.put("v", ONES, (0,)),
+    "1 axes, its start 2": lambda step: step.put("v", ONES, (0, 0), (4,)),
+    "not an integer": lambda step: step.put("v", ONES, (0.5,), (8,)),
+    "must be from 0 to 63": lambda step: step.put("v", ONES, level=64),
+    "exactly one of": lambda step: step.put("v", ONES, abs_error=1, rel_error=0.1),
+    "abs_eror": lambda step: step.put("v", ONES, abs_eror=1),
+    "declare their fields": lambda step: step.put("v", ONES, every=2),
+    "float16": lambda step: step.put("v", ONES.astype("float16")),
+    "foreign byte order": lambda step: step.put("v", ONES.astype(">f8")),
+    "values are object": lambda step: step.put("v", None),
+    "name": lambda step: step.put("", ONES),
+    "NUL": lambda step: step.put("v", "a\0b"),
+    "must agree.*shape": lambda step: step.put("u", ONES, (4,), (8,)),
+    "float64 with 1 axes on level 0": lambda step: step.put("u", [1], level=1),
+    "is an array in this step": lambda step: step.put("u", 1.0),
+    "another value": lambda step: [step.put("dt", value) for value in (1, 1, 2)],
+    "has 3 rows": lambda step: step.append("e", {"x": ONES, "y": ONES[1:]}),
+    "has the columns": lambda step: [step.append("e", {name: ONES}) for name in "xy"],
+    "no columns": lambda step: step.append("e", {}),
+    "without a slash": lambda step: step.append("e", {"x/y": ONES}),
+    "not one of its columns": lambda step: step.append("e", {"x": ONES}, abs_error={"y": 1}),
+    "float32 cannot hold": lambda step: step.put("v", ONES * 1e300, as_float32=True),
+    "4096 fields": lambda step: [step.put(f"v{field}", 1) for field in range(4096)],
+    "limit is 4 GiB": lambda step: step.put("v", np.broadcast_to(ONES, (2**27 + 1, 4))),
+    "attributes have.*limit is 4194304": lambda step: step.set_attributes({"a": "a" * (4 << 20)}),
+    "text 'v' has.*limit": lambda step: step.put("v", "a" * ((4 << 20) + 1)),
+}
+
+
+def test_a_failed_put_names_its_cause_and_abandons_only_its_attempt(shared_pool, connection):
+    sim = connection.open("mistakes", writer=0, writers=1)
+    write(sim, 1, ONES)
+    for cause, mistake in MISTAKES.items():
+        with pytest.raises(tidepool.InvalidBlock, match=f"step 2 of writer 0 .* was abandoned.*{cause}"):
+            with sim.step(2) as step:
+                step.put("u", ONES)
+                with pytest.raises(tidepool.InvalidBlock, match=cause):
+                    mistake(step)
+    write(sim, 2, 2 * ONES)
+    for number in 1, 2:
+        step = published(shared_pool, "mistakes", number)
+        assert (list(step), step["u"][0]) == (["u"], number)
+
+
+def test_calls_out_of_order_are_refused(connection):
+    for cause, arguments in {"writer is 2": {"writer": 2, "writers": 2}, "both of": {"writers": 2},
+                             "1 to 65536": {"writer": 0, "writers": 65537}}.items():
+        with pytest.raises(tidepool.Invalid, match=cause):
+            connection.open("order", **arguments)
+    with pytest.raises(tidepool.Invalid, match="declares its fields"):
+        connection.open("declared", fields={"u": tidepool.Field((4,), "int8", 1)}).step(0)
+    sim = connection.open("order", writer=0, writers=1)
+    step = sim.step(10)
+    for call in sim.step, sim.finish:
+        with pytest.raises(tidepool.Invalid, match="step 10 .* is still open"):
+            call(20)
+    end(step)
+    for cause, call in {"takes nothing more": lambda: step.put("u", 1), "must rise": lambda: sim.step(5),
+                        "has ended step 10 last": lambda: sim.finish(20),
+                        "takes no blocks": lambda: sim.put(0, "u", 0, (0,), ONES),
+                        "must be finite": lambda: sim.step(20, time=np.nan),
+                        "first step alone": lambda: sim.step(20).put("u", ONES, static=True)}.items():
+        with pytest.raises(tidepool.Invalid, match=cause):
+            call()
+    sim.finish(10)
+    with pytest.raises(tidepool.Closed, match="finished with step 10"):
+        sim.step(20)
+
+
+def test_the_saved_parts_of_an_abandoned_attempt_are_never_published(shared_pool, connection):
+    sim = connection.open("abandoned", writer=0, writers=1)
+    with pytest.raises(ZeroDivisionError), sim.step(3) as step:
+        step.put("stale", noise(SEVERAL_PARTS))
+        sim.flush()
+        raise ZeroDivisionError
+    values = noise(SEVERAL_PARTS, seed=1)
+    write(sim, 3, values)
+    step = published(shared_pool, "abandoned", 3)
+    assert list(step) == ["u"]
+    assert_array_equal(step["u"][...], values)
+
+
+def test_a_new_program_goes_on_from_its_seat_and_may_send_steps_again(shared_pool, connection):
+    values = {10: ONES, 20: noise(SEVERAL_PARTS), 30: 3 * ONES, 40: 4 * ONES}
+    with tidepool.connect(shared_pool.file) as first:
+        sim = first.open("again", writer=0, writers=1)
+        for number in 10, 20, 30:
+            write(sim, number, values[number])
+    sim = connection.open("again", writer=0, writers=1)
+    for number in 10, 30:
+        with pytest.raises(tidepool.Conflict):
+            write(sim, number, -ONES)
+    for number in 20, 30, 40:
+        write(sim, number, values[number])
+    for number, sent in values.items():
+        assert_array_equal(published(shared_pool, "again", number)["u"][...], sent)
+
+
+def test_the_steps_behind_a_conflict_fail_with_it(shared_pool, connection):
+    loser = connection.open("rivals", writer=0, writers=1)
+    with tidepool.connect(shared_pool.file) as other:
+        write(other.open("rivals", writer=0, writers=1), 50, ONES)
+    with paused(shared_pool):
+        for number in 1, 2:
+            loser.step(number).submit()
+    with pytest.raises(tidepool.Conflict, match="step 1 of writer 0; step 2 of writer 0"):
+        loser.flush()
+    write(connection.open("rivals", writer=0, writers=1), 60, ONES)
+    published(shared_pool, "rivals", 60)
+    assert tidepool.results(shared_pool.store)["rivals"].steps() == [50, 60]
+
+
+def test_a_silent_pool_answers_end_in_time_and_times_a_put_out(make_pool):
+    pool = make_pool(3)
+    with tidepool.connect(pool.file, buffer_bytes=1 << 20) as connection:
+        sim = connection.open("silent", writer=0, writers=1)
+        with paused(pool):
+            with pytest.raises(tidepool.Timeout, match="buffer is full.*part 1 of step 5 of writer 0"):
+                sim.step(5).put("u", noise(SEVERAL_PARTS), timeout=0.3)
+            step = sim.step(5)
+            step.put("u", ONES)
+            began = time.monotonic()
+            assert step.end() is tidepool.Outcome.BUSY
+            assert time.monotonic() - began < 2
+            with pytest.raises(tidepool.Invalid, match="not saved yet"):
+                sim.step(6)
+        end(step)
+        assert step.end() is tidepool.Outcome.SAVED
+        with paused(pool):
+            with sim.step(6) as step:
+                pass
+            assert step.end() is tidepool.Outcome.IN_DOUBT
+        sim.flush()
+        assert step.end() is tidepool.Outcome.SAVED
+    assert_array_equal(published(pool, "silent", 5)["u"][...], ONES)
+
+
+@pytest.mark.parametrize("writers, ending, cause", [
+    (1, "", "step 7 of writer 0 of careless/.* was begun but never ended"),
+    (3, "step.submit()", "step 7 of careless/.* has not been ended by 2 of its 3 writers: writers 1, 2")])
+def test_a_program_that_exits_without_its_step_fails(shared_pool, monkeypatch, writers, ending, cause):
+    monkeypatch.delenv("TIDEPOOL_RUN")
+    program = (f"import tidepool; pool = tidepool.connect({str(shared_pool.file)!r}); "
+               f"step = pool.open('careless', writer=0, writers={writers}).step(7); "
+               f"step.put('u', 1); {ending}")
+    ended = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, timeout=60)
+    assert ended.returncode == 120
+    assert re.search(cause, ended.stderr), ended.stderr
