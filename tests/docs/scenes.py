@@ -104,4 +104,4 @@ def check_writing(session):
 BEFORE = {"docs/analysis.md": analysis, "docs/cluster.md": cluster, "docs/load-testing.md": load_testing,
           "docs/operating.md": operating, "docs/reading.md": reading, "docs/results.md": results,
           "docs/stores.md": stores}
-AFTER = {"docs/writing.md": check_writing}
+AFTER = {"docs/blocks.md": check_writing, "docs/writing.md": check_writing}
