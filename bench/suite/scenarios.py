@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Mapping
 from functools import partial
 
-from suite import handover, limits, links, parts, publishing
+from suite import handover, limits, links, parts, steps, publishing
 from suite.capped import capped_loopback
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
@@ -113,6 +113,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "slow-s3-analyses": partial(publishing.on_slow_s3, steps=30, ranks=64, pictures=True),
         "backlog": publishing.backlog,
     },
+    "steps": {"many-fields": steps.many_fields, "large-calls": steps.large_calls},
     "shapes": {
         "4kb": partial(sustained, block="8x8x16", ranks=256, steps=60),
         "256kb": partial(sustained, block="32x32x64", ranks=256, steps=40),
