@@ -34,7 +34,9 @@ std::array<float, 3> roughness_of(const Pyramid& pyramid) {
   }
   std::array<float, 3> bits{};
   for (size_t axis = 0; axis < 3; ++axis)
-    bits[axis] = extent[axis] == 1 ? INFINITY : static_cast<float>(logarithms[axis] / taken) * 0x1p-24F;
+    bits[axis] = extent[axis] == 1
+                     ? INFINITY
+                     : static_cast<float>(logarithms[axis]) / static_cast<float>(taken) * 0x1p-24F;
   return bits;
 }
 
