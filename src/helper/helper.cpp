@@ -28,7 +28,10 @@ class Helper::Parts {
         copier_(node_),
         depot_(node_, env.records, config.staging_bytes, config.cache_bytes,
                {std::bind_front(&Copier::copy_elsewhere, &copier_),
-                [this] { return intake_.credit().is_busy(); }}),
+                [this] {
+                  if (intake_.credit().is_pressed()) return IntakeLoad::kPressed;
+                  return intake_.credit().is_busy() ? IntakeLoad::kLight : IntakeLoad::kIdle;
+                }}),
         analyst_(node_, std::move(config.analysis)),
         assembler_(node_, analyst_, config.least_early_flush),
         keeper_(node_, members_, proposer_, assembler_, config.ledger),

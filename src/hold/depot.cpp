@@ -16,7 +16,7 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
       stripes_(node, journal),
       disk_watch_(node, journal, "records", [this] { return any_entry(); }),
       presence_(node),
-      write_back_(node, holdings_, stripes_, std::move(hooks.intake_is_busy)),
+      write_back_(node, holdings_, stripes_, std::move(hooks.intake_load)),
       watchlist_(node, holdings_, write_back_),
       watch_(node, holdings_, write_back_, watchlist_, presence_),
       parity_watch_(node, holdings_, stripes_, presence_),

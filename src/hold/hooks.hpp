@@ -18,9 +18,15 @@ enum class Errand : uint8_t {
 // none if it has found no place within a few seconds.
 using CopyElsewhere = std::function<Task<std::vector<Holders>>(std::vector<Record>, Errand)>;
 
+enum class IntakeLoad : uint8_t {
+  kIdle,
+  kLight,    // Blocks are streaming in right now.
+  kPressed,  // And they would have to wait for whatever else used the link or the disk.
+};
+
 struct DepotHooks {
   CopyElsewhere copy_elsewhere;
-  std::function<bool()> intake_is_busy;  // Blocks are streaming in right now.
+  std::function<IntakeLoad()> intake_load;
 };
 
 }  // namespace tp

@@ -16,10 +16,11 @@ void PackQueue::Order::set(const StepName& step, Times times) {
 void PackQueue::set(const StepName& step, Times times) {
   all_.set(step, times);
   awaited_.set(step, times.awaited ? times : Times());
+  small_.set(step, times.small ? times : Times());
 }
 
 std::optional<PackQueue::Turn> PackQueue::next(Choice choice, Instant now) const {
-  const Order& order = choice.only_awaited ? awaited_ : all_;
+  const Order& order = choice.takes == Takes::kAny ? all_ : choice.takes == Takes::kSmall ? small_ : awaited_;
   if (order.steps.empty()) return std::nullopt;
   const Turn& first = *(choice.yielding ? order.by_yielding : order.by_due).begin();
   return choice.crowded && first.first >= now ? Turn(now, order.steps.begin()->first) : first;

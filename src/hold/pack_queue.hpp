@@ -15,9 +15,11 @@ class PackQueue {
     Instant due = Instant::max();       // Never, if it is left so.
     Instant yielding = Instant::max();  // Counts instead while writes leave the link to intake.
     bool awaited = false;
+    bool small = false;
   };
+  enum class Takes : uint8_t { kAny, kAwaited, kSmall };  // Which packs a writer does.
   struct Choice {
-    bool only_awaited = false;
+    Takes takes = Takes::kAny;
     bool yielding = false;
     bool crowded = false;  // Every step is due now at the latest.
   };
@@ -37,6 +39,7 @@ class PackQueue {
 
   Order all_;
   Order awaited_;
+  Order small_;
 };
 
 }  // namespace tp

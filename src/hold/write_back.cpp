@@ -29,12 +29,6 @@ size_t blocks_in(const Node& node, const StepName& step) {
   return run ? run->declaration.slot_count() : 0;
 }
 
-bool is_small(const std::deque<HeldRef>& records) {
-  uint64_t memory = 0;
-  return std::ranges::all_of(
-      records, [&](const HeldRef& held) { return (memory += held->memory) <= kSmallPackBytes; });
-}
-
 // True if `rm --all` has deleted this very run. Its step's folder is then empty.
 Result<bool> clear_if_deleted(Store& store, const StepName& step) {
   const Result<bool> marked = has_file(store, layout::deleted(step.run));
@@ -55,11 +49,12 @@ Result<> put_pack(Store& store, const StepName& step, const std::string& name,
 
 }  // namespace
 
-WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes, std::function<bool()> intake_is_busy)
+WriteBack::WriteBack(Node& node, Holdings& holdings, Stripes& stripes,
+                     std::function<IntakeLoad()> intake_load)
     : node_(node),
       holdings_(holdings),
       stripes_(stripes),
-      intake_is_busy_(std::move(intake_is_busy)),
+      intake_load_(std::move(intake_load)),
       room_(node, holdings),
       work_(node.loop),
       written_(node.loop) {
@@ -101,11 +96,20 @@ void WriteBack::enqueue(Pending& pending, const HeldRef& held) {
   pending.bytes += held->size;
 }
 
-void WriteBack::requeue(const StepName& step, const Pending& pending) {
-  const Instant due = pending.resting ? Instant::max() : pending.due;
+// An assembler asks for several steps at once. Only a run's oldest has the whole head start, from when it
+// becomes so, and thus runs take turns.
+void WriteBack::requeue(const StepName& step, Pending& pending) {
+  const Instant due = pending.resting || pending.due == Instant::max()
+                          ? Instant::max()
+                          : pending.due + (pending.awaited && pending.behind ? kHeadStart / 2 : 0s);
   const bool yields = !pending.urgent && !pending.queue.empty();
   turns_.set(step, {due, yields ? std::max(due, pending.queue.front()->since + kLongestYield) : due,
-                    pending.awaited});
+                    pending.awaited && !pending.behind, pending.bytes <= kSmallPackBytes});
+  const auto next = pending_.upper_bound(step);
+  if (next == pending_.end() || next->first.run != step.run) return;
+  if (std::exchange(next->second.behind, pending.awaited) == pending.awaited) return;
+  if (next->second.awaited) next->second.due = node_.loop.now() - kHeadStart;
+  requeue(next->first, next->second);
 }
 
 Duration WriteBack::wait_of(const StepName& step, const Pending& pending) const {
@@ -115,12 +119,11 @@ Duration WriteBack::wait_of(const StepName& step, const Pending& pending) const 
 
 // One writer is kept for assemblers, so that they never wait behind a backlog or its retries.
 Task<> WriteBack::run_writer(Takes takes) {
-  const bool only_awaited = takes == Takes::kAwaited;
   for (;;) {
     const bool crowded = holdings_.crowded();
-    const bool yielding = !pending_.empty() && !crowded && !node_.draining && intake_is_busy_();
-    const std::optional<PackQueue::Turn> turn =
-        turns_.next({only_awaited, yielding, crowded}, node_.loop.now());
+    const bool yielding =
+        !pending_.empty() && !crowded && !node_.draining && intake_load_() == IntakeLoad::kPressed;
+    const std::optional<PackQueue::Turn> turn = turns_.next({takes, yielding, crowded}, node_.loop.now());
     if (const Instant due = turn ? turn->first : Instant::max(); !turn || due > node_.loop.now()) {
       co_await work_.until(yielding && takes == Takes::kAny ? std::min(due, node_.loop.now() + kIntakePoll)
                                                             : due);
@@ -128,7 +131,7 @@ Task<> WriteBack::run_writer(Takes takes) {
     }
     const auto next = pending_.find(turn->second);
     Pending& pending = next->second;
-    if (takes == Takes::kSmall && (store_error_ || !is_small(pending.queue))) {
+    if (takes == Takes::kSmall && store_error_) {
       co_await written_.until(Instant::max());
       continue;
     }
@@ -328,6 +331,10 @@ std::vector<HeldRef> WriteBack::start_flush(const Flush& request) {
   pending.whole = true;
   pending.urgent |= request.need != Need::kFilling;
   pending.awaited |= request.need == Need::kAwaited;
+  if (auto before = pending_.find(request.step); before != pending_.begin()) {
+    --before;
+    pending.behind = before->first.run == request.step.run && before->second.awaited;
+  }
   requeue(request.step, pending);
   work_.notify();
   return awaited;

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "hold/holdings.hpp"
+#include "hold/hooks.hpp"
 #include "hold/messages.hpp"
 #include "hold/pack_queue.hpp"
 #include "hold/pack_rules.hpp"
@@ -14,7 +15,7 @@ namespace tp {
 
 class WriteBack {
  public:
-  WriteBack(Node& node, Holdings& holdings, Stripes& stripes, std::function<bool()> intake_is_busy);
+  WriteBack(Node& node, Holdings& holdings, Stripes& stripes, std::function<IntakeLoad()> intake_load);
 
   // Makes this helper the packer of those that are synced. They wait for more for at most `longest`.
   void take(const StepName& step, std::span<const HeldRef> records, Duration longest = kLongestWait);
@@ -28,7 +29,7 @@ class WriteBack {
   void wake() { work_.notify(); }
   // Whether records could wait long for the store: it fails, hangs or has no room for them.
   [[nodiscard]] bool is_stuck() const;
-  [[nodiscard]] bool intake_is_busy() const { return intake_is_busy_(); }
+  [[nodiscard]] bool intake_is_busy() const { return intake_load_() != IntakeLoad::kIdle; }
   // True while a pack is on its way, whose writer may have to remove it again, unless it hangs.
   [[nodiscard]] bool writing() const { return puts_ > 0 && node_.loop.now() <= last_put_ + kHungWrite; }
   [[nodiscard]] bool store_failing() const {
@@ -38,7 +39,7 @@ class WriteBack {
   [[nodiscard]] bool store_full() const { return !lacking_room_.empty(); }
 
  private:
-  enum class Takes : uint8_t { kAny, kAwaited, kSmall };  // Which packs a writer does.
+  using Takes = PackQueue::Takes;
   // A step of which this helper has records to pack.
   struct Pending {
     std::deque<HeldRef> queue;  // In no pack yet. Some may be gone.
@@ -47,12 +48,13 @@ class WriteBack {
     bool whole = false;    // No remainder waits for more.
     bool urgent = false;   // It does not yield to intake.
     bool awaited = false;  // By an assembler.
+    bool behind = false;   // The step before it is awaited.
     bool resting = false;  // After a write that failed.
     int writers = 0;
   };
 
   void enqueue(Pending& pending, const HeldRef& held);
-  void requeue(const StepName& step, const Pending& pending);
+  void requeue(const StepName& step, Pending& pending);
   [[nodiscard]] Duration wait_of(const StepName& step, const Pending& pending) const;
   Task<> run_writer(Takes takes);
   std::vector<HeldRef> next_pack(const StepName& step, Pending& pending);
@@ -68,7 +70,7 @@ class WriteBack {
   Node& node_;
   Holdings& holdings_;
   Stripes& stripes_;
-  std::function<bool()> intake_is_busy_;
+  std::function<IntakeLoad()> intake_load_;
   StoreRoom room_;
   std::map<StepName, Pending> pending_;
   PackQueue turns_;                   // Of those. Call requeue() after each change.

@@ -90,19 +90,21 @@ void Acceptor::load(const LedgerPart& part) {
   }
 }
 
-bool Acceptor::advance(StepIndex published) {
+bool Acceptor::advance(StepIndex published, std::optional<Acceptor>* spent) {
   if (published <= published_) return false;
   published_ = published;
-  drop_steps(0, published);
+  drop_steps(0, published, spent);
   return true;
 }
 
-void Acceptor::drop_steps(StepIndex from, StepIndex before) {
+void Acceptor::drop_steps(StepIndex from, StepIndex before, std::optional<Acceptor>* spent) {
   changed_.erase(changed_.lower_bound({from, 0}), changed_.lower_bound({before, 0}));
   for (auto step = steps_.lower_bound(from); step != steps_.end() && step->first < before;
        step = steps_.erase(step)) {
     vote_count_ -= step->second.votes;
     if (step->second.votes > 0) --open_steps_;
+    if (spent == nullptr || step->second.votes <= kRegistersAtOnce) continue;
+    (*spent ? **spent : spent->emplace(0)).steps_.emplace(step->first, std::move(step->second));
   }
 }
 

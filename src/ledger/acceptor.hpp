@@ -27,10 +27,12 @@ class Acceptor {
   void seal() { sealed_ = true; }
   // From the first call on, it notes which votes change, for VotePage::only_changes.
   void watch() { is_watched_ = true; }
-  // Drops the registers of the steps before `published`. False if that is no news.
-  bool advance(StepIndex published);
+  // Drops the registers of the steps before `published`. False if that is no news. Those of wide steps go to
+  // `spent`, if it is given.
+  bool advance(StepIndex published, std::optional<Acceptor>* spent = nullptr);
   // Frees up to `most` registers of one that is of no more use. False once none is left.
   bool shed(size_t most);
+  static constexpr size_t kRegistersAtOnce = 4096;  // That may be freed in one turn of the loop.
 
   [[nodiscard]] bool sealed() const { return sealed_; }
   [[nodiscard]] StepIndex published() const { return published_; }
@@ -65,7 +67,7 @@ class Acceptor {
   [[nodiscard]] VoteReply screen(StepIndex step) const;
   void record(const Vote& vote);
   [[nodiscard]] std::vector<Vote> changes(const VotePage& page) const;
-  void drop_steps(StepIndex from, StepIndex before);
+  void drop_steps(StepIndex from, StepIndex before, std::optional<Acceptor>* spent = nullptr);
 
   uint64_t window_;
   bool sealed_ = false;

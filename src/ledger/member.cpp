@@ -80,7 +80,7 @@ void Member::accept(const Accept& request, std::function<void(Result<VoteReply>)
 }
 
 void Member::advance(StepIndex published) {
-  if (life().is_over() || !acceptor_.advance(published)) return;
+  if (life().is_over() || !acceptor_.advance(published, on_change ? &spent : nullptr)) return;
   problem = {};
   write({}, nullptr);
   if (on_change) on_change(published);

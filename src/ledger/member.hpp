@@ -68,7 +68,8 @@ class Member : public std::enable_shared_from_this<Member> {
   std::set<HelperId> told;  // These of its fellows.
 
   RosterLog roster;
-  std::optional<Acceptor> spent;  // The registers that handle() has dropped, for its caller to free.
+  // Registers that have been dropped, for the caller of handle() to free, or for `on_change`.
+  std::optional<Acceptor> spent;
 
   // The publisher's part. It hears of each synced vote, and of each advance, by the step concerned.
   std::function<void(StepIndex)> on_change;

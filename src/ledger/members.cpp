@@ -7,15 +7,10 @@
 #include "node/read_entry.hpp"
 
 namespace tp {
-namespace {
 
-// To free a large ledger at once would hold up its successor.
 Task<> free_by_degrees(Loop& loop, Acceptor spent) {
-  constexpr size_t kRegistersAtOnce = 4096;
-  while (spent.shed(kRegistersAtOnce)) co_await sleep(loop, 1ms);
+  while (spent.shed(Acceptor::kRegistersAtOnce)) co_await sleep(loop, 1ms);
 }
-
-}  // namespace
 
 Members::Members(Node& node, Journal& journal) : node_(node), journal_(journal) {
   node_.rpc.serve<Recall>(Access::kPoolKey, [this](const Recall& request, const Caller& caller) {

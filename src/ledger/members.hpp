@@ -9,6 +9,9 @@ namespace tp {
 
 using Copies = std::vector<std::shared_ptr<Member>>;
 
+// To free a large ledger or a wide step at once would hold up every vote.
+Task<> free_by_degrees(Loop& loop, Acceptor spent);
+
 class Members {
  public:
   Members(Node& node, Journal& journal);

@@ -121,6 +121,23 @@ Task<Result<Publication>> Assembler::attempt(RunRef run, StepIndex step, std::ve
   co_return Publication{Publication::Kind::kByAnother};
 }
 
+// The pauses between attempts let an interruption pass. If they did not help the run's last step, as when no
+// helper has its plug-in, this one has all its attempts at once.
+Task<Result<>> Assembler::analyse(StepName step, const Declaration& declaration, Manifest& manifest) {
+  for (;;) {
+    const bool is_last_try = failed_analyses_[step] + 1 >= kMostAnalysisTries;
+    Result<> analysed = co_await analyst_.analyse(declaration, manifest, is_last_try);
+    if (analysed) {
+      std::erase_if(interrupted_,
+                    [&](const RunId& run) { return run == step.run || !node_.directory.run(run); });
+      if (is_last_try) interrupted_.insert(step.run);
+      co_return analysed;
+    }
+    ++failed_analyses_[step];
+    if (is_last_try || !interrupted_.contains(step.run)) co_return analysed;
+  }
+}
+
 Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::vector<Vote> votes,
                                               ProcessionRef procession, StageTimes& times) {
   const Declaration& declaration = run->declaration;
@@ -154,10 +171,8 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     const Result<> recorded = co_await record_remark(node_, run, dispute);
     if (!recorded) co_return fail(recorded.error());
   }
-  const bool is_last_try = failed_analyses_[step] + 1 >= kMostAnalysisTries;
   const Declaration& described = manifest.whole ? index.described : declaration;
-  const Result<> analysed = co_await analyst_.analyse(described, manifest, is_last_try);
-  if (!analysed) ++failed_analyses_[step];
+  const Result<> analysed = co_await analyse(step, described, manifest);
   if (!analysed) co_return fail(analysed.error());
   times.mark(StageTimes::kAnalyses);
   if (manifest.whole) {

@@ -42,12 +42,14 @@ class Assembler {
                                     ProcessionRef procession, StageTimes& times);
   Task<Result<Publication>> assemble(RunRef run, StepName step, std::vector<Vote> votes,
                                      ProcessionRef procession, StageTimes& times);
+  Task<Result<>> analyse(StepName step, const Declaration& declaration, Manifest& manifest);
 
   Node& node_;
   Analyst& analyst_;
   Flusher flusher_;
   ManifestWriter writer_;
   std::map<StepName, uint32_t> failed_analyses_;
+  std::set<RunId> interrupted_;  // Their last analyses took every attempt.
   std::shared_ptr<uint64_t> bytes_ahead_ = std::make_shared<uint64_t>();
 };
 

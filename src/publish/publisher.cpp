@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/members.hpp"
+
 namespace tp {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr Duration kSecondAnswerWait = 250ms;
 constexpr Duration kSecondLook = 2s;
 constexpr Duration kStragglerWait = 20ms;
 constexpr Duration kLongestDeference = 8s;
+constexpr Duration kDeferencePerBlock = 100us;  // Three assemblers of a wide step only slow each other.
 constexpr Duration kPausePerVote =
     10us;  // Between looks at a wide step, so that they take little of the loop.
 constexpr int kPollsBeforeFinishing = 5;
@@ -25,7 +28,8 @@ constexpr size_t kPageBlocks = 2048;  // Each message of another run may wait be
 Duration longest_deference(const Declaration& declaration) {
   int64_t plugins = 0;
   for (const FieldSpec& field : declaration.fields) plugins += std::ssize(field.plugins);
-  return kLongestDeference + 1s * AnalysisOptions().plugin_seconds * plugins;
+  return kLongestDeference + kDeferencePerBlock * declaration.slot_count() +
+         1s * AnalysisOptions().plugin_seconds * plugins;
 }
 
 std::vector<BlockDigest> digests_of(std::span<const Vote> votes) {
@@ -91,6 +95,8 @@ bool Publisher::is_full(StepIndex step) const {
 
 void Publisher::on_change(StepIndex step) {
   const StepIndex published = member_->acceptor().published();
+  if (auto spent = std::exchange(member_->spent, {}))
+    scope_.spawn(free_by_degrees(node_.loop, std::move(*spent)));
   clock_.advance(published);
   clock_.note(step, member_->acceptor().votes_in(step), is_full(step), node_.loop.now());
   if (std::exchange(oldest_, published) != published) {

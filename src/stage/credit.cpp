@@ -1,5 +1,7 @@
 #include "stage/credit.hpp"
 
+#include <cmath>
+
 namespace tp {
 namespace {
 
@@ -122,7 +124,15 @@ Duration Credit::oldest_grant() const {
   return oldest == grants_.end() ? 0ms : loop_.now() - oldest->second.when;
 }
 
+double Credit::occupancy() const {
+  const double kept = std::exp(-to_seconds(loop_.now() - last_load_) / to_seconds(kCreditLife));
+  return std::lerp(is_occupied_ ? 1.0 : 0.0, occupancy_, kept);
+}
+
 void Credit::note_load() {
+  occupancy_ = occupancy();
+  last_load_ = loop_.now();
+  is_occupied_ = !grants_.empty();  // On a full link, grants lapse.
   busy_time_ = busy_time();
   busy_since_ = in_flight_ > 0 || !waiting_.empty() ? std::optional(loop_.now()) : std::nullopt;
 }

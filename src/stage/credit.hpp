@@ -41,6 +41,9 @@ class Credit {
 
   [[nodiscard]] size_t waiting() const { return waiting_.size(); }
   [[nodiscard]] bool is_busy() const { return loop_.now() - last_use_ < kCreditLife || in_flight_ > 0; }
+  // It has had pieces on their way for most of the last moments. If not, its link and its disk have time to
+  // spare.
+  [[nodiscard]] bool is_pressed() const { return is_busy() && (occupancy() > 0.5 || !waiting_.empty()); }
   [[nodiscard]] Duration busy_time() const;  // With anything granted or waiting.
 
  private:
@@ -62,6 +65,7 @@ class Credit {
   void refuse(uint64_t id);
   void release(Grant& grant);
   [[nodiscard]] Duration oldest_grant() const;
+  [[nodiscard]] double occupancy() const;
   void note_load();
 
   Loop& loop_;
@@ -77,6 +81,9 @@ class Credit {
   Instant last_use_;
   std::optional<Instant> busy_since_;
   Duration busy_time_{0};
+  double occupancy_ = 0;  // A running mean of `is_occupied_`, as of `last_load_`.
+  bool is_occupied_ = false;
+  Instant last_load_;
   bool pumping_ = false;
 };
 

@@ -11,6 +11,7 @@
 #include <bit>
 #include <climits>
 #include <cstring>
+#include <mutex>
 
 namespace tp {
 namespace {
@@ -102,14 +103,36 @@ SystemResult<> read_back(const Descriptor& file, const Buffers& contents, const 
   return unchecked.empty() ? SystemResult<>() : differs;
 }
 
-// Only threads that write large files pay for a large one.
-const DirectBuffer& stage_for(size_t file_size) {
-  if (file_size < kMinDirectBytes) {
-    thread_local const DirectBuffer small(kReadBackBytes, false);
-    return small;
+// There are as many as there have been writes of their size at once, which is far fewer than threads.
+class Stages {
+ public:
+  Stages(size_t size, bool huge_pages) : size_(size), huge_pages_(huge_pages) {}
+
+  std::unique_ptr<DirectBuffer> take() {
+    const std::lock_guard lock(mutex_);
+    if (spare_.empty()) return std::make_unique<DirectBuffer>(size_, huge_pages_);
+    std::unique_ptr<DirectBuffer> stage = std::move(spare_.back());
+    spare_.pop_back();
+    return stage;
   }
-  thread_local const DirectBuffer large(kStageBytes, true);
-  return large;
+
+  void give_back(std::unique_ptr<DirectBuffer> stage) {
+    const std::lock_guard lock(mutex_);
+    spare_.push_back(std::move(stage));
+  }
+
+ private:
+  size_t size_;
+  bool huge_pages_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<DirectBuffer>> spare_;
+};
+
+// Never destroyed, since a thread may still write while the process exits.
+Stages& stages_for(size_t file_size) {
+  static Stages& small = *new Stages(kReadBackBytes, false);
+  static Stages& large = *new Stages(kStageBytes, true);
+  return file_size < kMinDirectBytes ? small : large;
 }
 
 }  // namespace
@@ -128,11 +151,13 @@ SystemResult<Descriptor> Descriptor::open(int folder, const std::string& path, i
 
 SystemResult<> write_durably(const Descriptor& file, const Buffers& contents) {
   const bool direct = total_size(contents) >= kMinDirectBytes && bypass_page_cache(file);
-  const DirectBuffer& stage = stage_for(total_size(contents));
-  auto written = direct ? write_direct(file, contents, stage) : write_buffered(file, contents);
-  return written.and_then([&] { return outcome_of(::fdatasync(file.number())); }).and_then([&] {
-    return read_back(file, contents, stage);
-  });
+  Stages& stages = stages_for(total_size(contents));
+  std::unique_ptr<DirectBuffer> stage = stages.take();
+  SystemResult<> written = direct ? write_direct(file, contents, *stage) : write_buffered(file, contents);
+  if (written) written = outcome_of(::fdatasync(file.number()));
+  if (written) written = read_back(file, contents, *stage);
+  stages.give_back(std::move(stage));
+  return written;
 }
 
 SystemResult<Buffer> read_range(const Descriptor& file, uint64_t offset, uint64_t size) {

@@ -180,6 +180,15 @@ TEST_F(Holding, AFillingStepYieldsToIntakeAndIsWrittenAsSoonAsThatEnds) {
   EXPECT_THAT(packs(), ElementsAre(4));
 }
 
+TEST_F(Holding, IntakeWithTimeToSpareHoldsNoPack) {
+  stage(0, 4);
+  first.intake_is_busy = true;
+  first.load = IntakeLoad::kLight;
+  flush(Need::kFilling);
+  world.scheduler.run_for(200ms);
+  EXPECT_THAT(packs(), ElementsAre(4));
+}
+
 TEST_F(Holding, IntakeThatNeverPausesHoldsAPackForOnlySoLong) {
   stage(0, 4);
   first.intake_is_busy = true;

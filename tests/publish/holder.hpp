@@ -13,9 +13,11 @@ struct Holder : FakeNode {
          const std::string& domain = "")
       : FakeNode(world, number, domain),
         depot(node, journal, disk_bytes, 80 * kMiB,
-              {std::bind_front(&Copier::copy_elsewhere, &copier), [this] { return intake_is_busy; }}) {}
+              {std::bind_front(&Copier::copy_elsewhere, &copier),
+               [this] { return intake_is_busy ? load : IntakeLoad::kIdle; }}) {}
 
   bool intake_is_busy = false;
+  IntakeLoad load = IntakeLoad::kPressed;  // While it is.
   Copier copier{node};
   Depot depot;
   Seals seals{{}};

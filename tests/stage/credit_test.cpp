@@ -54,6 +54,24 @@ TEST_F(FullWindow, UnusedCreditLapsesButThatOfBytesOnTheDiskDoesNot) {
   EXPECT_THAT(refused, ElementsAre(3));
 }
 
+TEST_F(FullWindow, ItIsPressedOnlyIfPiecesAreOnTheirWayMostOfTheTime) {
+  credit.drop(1);
+  uint64_t id = 1;
+  const auto is_pressed_after = [&](Duration transfer, Duration pause) {
+    for (int piece = 0; piece < 20; ++piece) {
+      credit.ask(++id, large(1));
+      loop.run_for(transfer);
+      credit.note_synced(id);
+      loop.run_for(pause);
+    }
+    EXPECT_TRUE(credit.is_busy());
+    return credit.is_pressed();
+  };
+  EXPECT_FALSE(is_pressed_after(10ms, 30ms));
+  EXPECT_TRUE(is_pressed_after(30ms, 10ms));
+  EXPECT_FALSE(is_pressed_after(10ms, 30ms));
+}
+
 TEST_F(FullWindow, AHelpersCopyGoesFirstAndRawBlocksWaitForTheCopier) {
   Credit::Request raw = large(1);
   raw.is_raw = true;

@@ -1,5 +1,6 @@
 """Later steps are prepared while one is published, and only their creates wait for each other."""
 
+import re
 import threading
 
 import numpy as np
@@ -111,3 +112,17 @@ def test_a_run_whose_reads_hang_holds_up_no_analysis_of_another(bucket, make_poo
         finally:
             bucket.release.set()
     pool.down()
+
+
+def test_an_empty_plugin_folder_makes_only_the_first_step_wait(make_pool, tmp_path):
+    (tmp_path / "plugins").mkdir()
+    pool = make_pool(3, "--plugin-dir", tmp_path / "plugins")
+    field = tidepool.Field((4,), "float32", 1, lossless=True, plugins=["profile"])
+    with tidepool.connect(pool.file) as client:
+        sim = client.open("jet", "r", fields={"u": field})
+        for step in STEPS:
+            sim.put(step, "u", 0, (0,), np.zeros(4, "float32"))
+            result = tidepool.results(pool.store)["jet"].wait(step, timeout=60)
+            assert "is not installed" in result.analysis["u"]["plugins"]["profile"]["error"]
+    for log in pool.dir.glob("logs/h*.log"):
+        assert len(set(re.findall(r"step (\d+) of \S+ cannot be published", log.read_text()))) <= 3
