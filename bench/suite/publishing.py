@@ -1,7 +1,6 @@
 """How many small steps of one run are published in a second."""
 
 import time
-from collections.abc import Mapping
 
 from harness.load import running_generator, verify
 from harness.service import RunFailed, Service, running_service
@@ -10,7 +9,7 @@ from suite.pool import LEAST_HELPERS
 from suite.setting import Figures, Setting, Unavailable
 from suite.slow_s3 import slow_s3
 
-TINY: Mapping[str, object] = {"simulations": 1, "ranks": 8, "block": "8x8x16", "period": 0, "run": "r"}
+TINY: dict[str, object] = {"simulations": 1, "ranks": 8, "block": "8x8x16", "period": 0, "run": "r"}
 LONGEST_BACKLOG_S = 300
 
 
