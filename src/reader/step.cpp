@@ -179,7 +179,8 @@ Result<> Step::read(const FieldResult& field, const Selection& cells, std::span<
   const auto read_batch = [&](size_t item) -> Result<> {
     for (const StoredBlock* block : batches[item]) {
       const std::string& key = ahead.key_of(*block);
-      Result<> done = cells.dense() ? read_block(ahead, key, *block, dtype, cells.packed(), values)
+      Result<> done = cells.dense() ? read_block(ahead, key, *block, dtype, cells.packed(), values,
+                                                 threads / batches.size())
                                     : read_strided(ahead, key, *block, dtype, cells, values);
       if (!done) return done;
       ahead.done_with(*block);

@@ -1,6 +1,8 @@
 // The reader's hot path: from a block's encoded chunks to the caller's array.
+#include <chrono>
 #include <cstring>
 
+#include "base/parallel.hpp"
 #include "format/chunks.hpp"
 #include "store/results.hpp"
 
@@ -9,6 +11,7 @@ namespace {
 
 constexpr uint64_t kMaxReadBytes = uint64_t{8} << 20;
 constexpr uint64_t kMaxSkippedBytes = uint64_t{256} << 10;  // Cheaper to read through than to ask twice.
+constexpr std::chrono::milliseconds kWorthAThread{1};
 
 struct WantedChunk {
   Box box;
@@ -50,6 +53,24 @@ class TargetArray {
   TargetArray(Dtype dtype, const Box& box, std::span<std::byte> values)
       : dtype_(dtype), box_(box), values_(values) {}
 
+  // `bytes` begin with the first chunk. Codings differ in speed by 25 times, so the time that it takes
+  // decides whether the others are worth starting threads for.
+  Result<> place_all(std::span<const WantedChunk> chunks, ByteSpan bytes, size_t threads) {
+    const auto encoded = [&](size_t i) {
+      return bytes.subspan(chunks[i].offset - chunks[0].offset, chunks[i].stored.size);
+    };
+    const auto began = std::chrono::steady_clock::now();
+    Result<> placed = place(chunks[0], encoded(0));
+    if (placed && threads > 1 && std::chrono::steady_clock::now() - began > kWorthAThread) {
+      return for_each_in_parallel(chunks.size() - 1, threads, [&](size_t i) {
+        return TargetArray(dtype_, box_, values_).place(chunks[i + 1], encoded(i + 1));
+      });
+    }
+    for (size_t i = 1; placed && i < chunks.size(); ++i) placed = place(chunks[i], encoded(i));
+    return placed;
+  }
+
+ private:
   Result<> place(const WantedChunk& chunk, ByteSpan encoded) {
     if (checksum(encoded) != chunk.stored.checksum)
       return fail(Code::kCorrupt, "a chunk's checksum is wrong");
@@ -65,7 +86,6 @@ class TargetArray {
     });
   }
 
- private:
   void copy_rows(const Box& source, ByteSpan decoded) {
     const Box both = intersect(source, box_);
     const size_t cell_bytes = size_of(dtype_);
@@ -84,7 +104,7 @@ class TargetArray {
 }  // namespace
 
 Result<> read_block(Store& store, const std::string& key, const StoredBlock& block, Dtype dtype,
-                    const Box& target, std::span<std::byte> values) {
+                    const Box& target, std::span<std::byte> values, size_t threads) {
   invariant(values.size() >= target.cells() * size_of(dtype), "the array holds the target box");
   const auto damaged = [&](std::string_view cause) {
     return fail(Code::kCorrupt, "{}: block {} is damaged: {}", key, block.block, cause);
@@ -99,10 +119,8 @@ Result<> read_block(Store& store, const std::string& key, const StoredBlock& blo
     const auto bytes = store.read(key, start, batch.back().end() - start);
     if (!bytes) return fail(bytes.error());
     if (bytes->size() != batch.back().end() - start) return damaged("the file is cut short");
-    for (const WantedChunk& chunk : batch) {
-      const auto placed = array.place(chunk, bytes->span().subspan(chunk.offset - start, chunk.stored.size));
-      if (!placed) return damaged(placed.error().message);
-    }
+    const Result<> placed = array.place_all(batch, bytes->span(), threads);
+    if (!placed) return damaged(placed.error().message);
   }
   return {};
 }
