@@ -25,7 +25,7 @@ def on_slow_s3(setting: Setting, steps: int = 100, **changes: object) -> Figures
             raise Unavailable("no S3 server: run tests/support/install-s3-server")
         options = ["--store", store]
         with running_service(setting.tidepool, folder / "pool", LEAST_HELPERS, (), options) as pool:
-            with running_generator(pool, folder / "record.tsv", {**TINY, "steps": steps, **changes}) as load:
+            with running_generator(pool, folder / "record.tsv", dict(TINY, steps=steps, **changes)) as load:
                 start = load.start_time()
                 load.figures()
                 seen = [int(line[2]) / 1e6 - start for line in load.lines("visible")]
@@ -38,7 +38,7 @@ def backlog(setting: Setting, steps: int = 300) -> Figures:
     with setting.folder() as folder, running_service(setting.tidepool, folder / "pool", 8) as pool:
         obstacle = pool.folder / "store" / "sim-0" / "r" / "steps"
         manifests = obstacle.with_name("manifests")
-        workload = {**TINY, "steps": steps, "no_watch": True, "start_at": time.time() + 3}
+        workload = dict(TINY, steps=steps, no_watch=True, start_at=time.time() + 3)
         with running_generator(pool, folder / "record.tsv", workload) as load:
             load.start_time()
             obstacle.touch()
