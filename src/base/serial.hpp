@@ -2,8 +2,11 @@
 // an array. Add fields at the end only: a reader ignores extra ones and leaves missing ones at their default.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <msgpack.hpp>
 #include <type_traits>
+#include <utility>
 
 #include "base/buffer.hpp"
 #include "base/result.hpp"
@@ -32,16 +35,29 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
 
 namespace tp {
 
-struct StringWriter {
-  std::string bytes;
-  void write(const char* data, size_t size) { bytes.append(data, size); }
+// Most writes are of a byte or two, which are gathered inline: a string's append is a call into the library.
+class StringWriter {
+ public:
+  void write(const char* data, size_t size) {
+    if (size > gathered_.size() - used_) {
+      bytes_.append(gathered_.data(), std::exchange(used_, 0)).append(data, size);
+    } else {
+      std::copy_n(data, size, gathered_.data() + std::exchange(used_, used_ + size));
+    }
+  }
+  std::string take() { return std::move(bytes_.append(gathered_.data(), used_)); }
+
+ private:
+  std::string bytes_;
+  size_t used_ = 0;
+  std::array<char, 512> gathered_;
 };
 
 template <class T>
 std::string serialize(const T& value) {
   StringWriter writer;
   msgpack::pack(writer, value);
-  return std::move(writer.bytes);
+  return writer.take();
 }
 
 // Parses untrusted bytes with bounded depth and allocation. Throws on malformed input.

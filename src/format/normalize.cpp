@@ -105,13 +105,18 @@ Result<> check_encoding(const FieldSpec& field) {
   return {};
 }
 
+Result<> check_axis_grid(double origin, double spacing) {
+  if (!std::isfinite(origin)) return fail(Code::kInvalid, "its origin must be finite");
+  if (!std::isnormal(spacing)) return fail(Code::kInvalid, "its spacing must be finite and not zero");
+  return {};
+}
+
 Result<> check_grid(const FieldSpec& field) {
-  std::vector<FieldAxis> axes = field.outer;
-  for (size_t axis = 0; axis < 3; ++axis)
-    axes.push_back({.origin = field.origin[axis], .spacing = field.spacing[axis]});
-  for (const FieldAxis& axis : axes) {
-    if (!std::isfinite(axis.origin)) return fail(Code::kInvalid, "its origin must be finite");
-    if (!std::isnormal(axis.spacing)) return fail(Code::kInvalid, "its spacing must be finite and not zero");
+  for (const FieldAxis& axis : field.outer) {
+    if (Result<> checked = check_axis_grid(axis.origin, axis.spacing); !checked) return checked;
+  }
+  for (size_t axis = 0; axis < 3; ++axis) {
+    if (Result<> checked = check_axis_grid(field.origin[axis], field.spacing[axis]); !checked) return checked;
   }
   for (size_t axis = 0; axis + field.dimensions < 3; ++axis) {
     if (field.nodal[axis]) return fail(Code::kInvalid, "it is nodal along an axis that it does not have");

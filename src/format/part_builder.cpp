@@ -1,9 +1,10 @@
 #include "format/part_builder.hpp"
 
 #include <deque>
-#include <unordered_map>
 
+#include "codec/floats.hpp"
 #include "format/chunks.hpp"
+#include "format/distinct.hpp"
 #include "format/missing_value.hpp"
 
 namespace tp {
@@ -13,26 +14,6 @@ namespace {
 constexpr size_t kMostLooseChunks = 64;
 
 using ArrayGroup = std::span<const PartArray* const>;  // Those of one section, in the order of their calls.
-
-// Gives equal values one position in a list.
-template <class T>
-class Interner {
- public:
-  explicit Interner(std::vector<T>& values) : values_(values) {}
-
-  uint32_t position_of(const T& value) {
-    scratch_.bytes.clear();
-    msgpack::pack(scratch_, value);
-    const auto [known, is_new] = positions_.try_emplace(scratch_.bytes, values_.size());
-    if (is_new) values_.push_back(value);
-    return known->second;
-  }
-
- private:
-  std::vector<T>& values_;
-  StringWriter scratch_;
-  std::unordered_map<std::string, uint32_t> positions_;
-};
 
 std::pair<std::string_view, uint32_t> section_key(const PartArray* array) {
   return {array->field->name, array->level};
@@ -109,12 +90,16 @@ class PartMaker {
     for (const PartArray* array : group) {
       if (has_boxes(first.kind) && array->box.cells() > 0) boxes_.push_back(array->box);
     }
+    // Most fields are like the one before.
+    const Section* const before = table_.sections.empty() ? nullptr : &table_.sections.back();
+    const bool has_its_form = before != nullptr && table_.forms[before->form] == form_;
+    const bool has_its_layout = before != nullptr && table_.layouts[before->layout] == boxes_;
     table_.sections.push_back({.name = first.field->name,
                                .units = first.field->units,
                                .kind = first.kind,
                                .level = first.level,
-                               .form = forms_.position_of(form_),
-                               .layout = layouts_.position_of(boxes_),
+                               .form = has_its_form ? before->form : forms_.position_of(form_),
+                               .layout = has_its_layout ? before->layout : layouts_.position_of(boxes_),
                                .value = has_boxes(first.kind) ? "" : Buffer::borrow(first.values).text()});
   }
 
@@ -148,8 +133,8 @@ class PartMaker {
   }
 
   PartTable table_;
-  Interner<FieldSpec> forms_{table_.forms};
-  Interner<std::vector<Box>> layouts_{table_.layouts};
+  DistinctValues<FieldSpec> forms_{table_.forms};
+  DistinctValues<std::vector<Box>> layouts_{table_.layouts};
   std::vector<const PartArray*> arrays_;
   std::vector<ArrayGroup> groups_;  // One for each section.
   std::deque<std::string> stats_;   // The sections point at them.
@@ -168,6 +153,7 @@ Result<Record> build_part(const PartPlace& place, const PartContents& contents) 
   invariant(place.seat < kMaxWriters, "the seat is one of a run");
   if (place.n >= kMaxPartsOfASeat)
     return fail(Code::kInvalid, "a writer's step has at most {} parts", kMaxPartsOfASeat);
+  const codec::DefaultFloatMode float_mode;
   PartMaker maker;
   return maker.describe(contents).and_then([&] { return maker.encode(place); });
 }

@@ -18,7 +18,7 @@ Result<PlacedArray> place_text(const FieldSpec& field, const UserArray& array) {
                 kMaxTextBytes);
   }
   const Box box{.extent = {1, 1, text.size()}};
-  return check_text(fmt::format("text '{}'", field.name), text, "\t\n\r").map([&] {
+  return check_text(fmt::format("text '{}'", field.name), text, "\t\n\v\f\r\x1b").map([&] {
     return PlacedArray{box, c_order_view(array.data, field.dtype, box)};
   });
 }
