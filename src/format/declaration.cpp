@@ -104,6 +104,11 @@ int64_t Declaration::step_number(StepIndex index) const {
   return static_cast<int64_t>(static_cast<uint64_t>(first_step) + index * static_cast<uint64_t>(step_stride));
 }
 
+std::string Declaration::step_name(StepIndex index) const {
+  return writers > 0 ? fmt::format("the step at index {}", index)
+                     : fmt::format("step {}", step_number(index));
+}
+
 Slot Declaration::slot_count() const {
   Slot count = writers;
   for (const FieldSpec& field : fields) count += field.blocks;

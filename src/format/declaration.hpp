@@ -110,6 +110,8 @@ struct Declaration {
   [[nodiscard]] Result<Slot> slot_of(StepIndex index, uint32_t field, int64_t block) const;
 
   [[nodiscard]] int64_t step_number(StepIndex index) const;
+  // "step 50", for messages that have no vote at hand to tell a whole step's number.
+  [[nodiscard]] std::string step_name(StepIndex index) const;
   // Whether the field is sent in this step.
   [[nodiscard]] bool has_field(StepIndex index, uint32_t field) const {
     return fields[field].is_static ? index == 0 : index % fields[field].every == 0;

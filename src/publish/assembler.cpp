@@ -184,12 +184,12 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
   if (!written) co_return fail(written.error());
   if (*written == Outcome::kDroppedOut) co_return Publication{Publication::Kind::kDroppedOut};
   if (times.total() - times.of(StageTimes::kQueue) > kSlow) {
-    spdlog::info("step {} of {} was slow to publish, with {} of {} blocks to flush: {}",
-                 declaration.step_number(step.step), to_string(step.run), asked_for, votes.size(),
+    spdlog::info("{} of {} was slow to publish, with {} of {} blocks to flush: {}",
+                 declaration.step_name(step.step), to_string(step.run), asked_for, votes.size(),
                  times.describe());
   }
   if (!remark.empty())
-    spdlog::warn("in step {} of {}, {}", declaration.step_number(step.step), to_string(step.run), remark);
+    spdlog::warn("in {} of {}, {}", declaration.step_name(step.step), to_string(step.run), remark);
   co_return Publication{*written == Outcome::kCreated ? Publication::Kind::kByThisHelper
                                                       : Publication::Kind::kByAnother};
 }

@@ -281,7 +281,7 @@ void Publisher::note_problem(Result<Publication> publication) {
   StepProblem problem =
       publication ? std::move(publication->problem) : StepProblem{publication.error().message, {}};
   if (problem.message != member_->problem.message) {
-    spdlog::warn("step {} of {} cannot be published: {}", run_->declaration.step_number(oldest_),
+    spdlog::warn("{} of {} cannot be published: {}", run_->declaration.step_name(oldest_),
                  to_string(member_->run()), problem.message);
   }
   // A drainer may have been passing the records on, so one look does not prove them lost.

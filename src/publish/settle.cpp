@@ -16,8 +16,8 @@ Task<Result<bool>> flush_steps(Node& node, Flusher& flusher, RunRef run, const M
     const Result<Collection> collection = co_await collector.collect();
     if (!collection) co_return fail(collection.error());
     if (!collection->missing.empty() && !collection->unheard.empty()) {
-      co_return fail(Code::kUnavailable, "blocks of step {} wait for helper {} to store them",
-                     run->declaration.step_number(step), collection->unheard.front());
+      co_return fail(Code::kUnavailable, "blocks of {} wait for helper {} to store them",
+                     run->declaration.step_name(step), collection->unheard.front());
     }
     // A pack may be listed before its writer has synced the folder.
     const std::string folder = layout::step_folder(run->declaration.id, step);

@@ -9,6 +9,7 @@ namespace {
 
 // A run counts its fields' periods from its first step.
 StepIndex last_with_every_field(const Declaration& declaration, StepIndex most) {
+  if (declaration.writers > 0) return 0;  // Its writers give their own numbers.
   uint64_t period = 1;
   for (const FieldSpec& field : declaration.fields) {
     const uint64_t factor = field.every / std::gcd<uint64_t>(period, field.every);
