@@ -59,10 +59,12 @@ CLI::Option* add_extent(CLI::App& app, const char* name, Extent& extent, const c
 
 void add_size_options(CLI::App& app, load::Workload& workload) {
   app.add_option("--simulations", workload.simulations, "Simulations")->capture_default_str();
-  app.add_option("--ranks", workload.ranks, "Ranks in each; a rank sends one block a step")
+  app.add_option("--ranks", workload.ranks, "Ranks in each; a rank sends one block a step, or is a writer")
       ->capture_default_str();
   app.add_option("--steps", workload.steps, "Steps of each")->capture_default_str();
-  add_extent(app, "--block", workload.block, "Cells of a block")->default_str("128x128x128");
+  add_extent(app, "--block", workload.block,
+             "Cells of a block or box; 8x8x16 for fields, and 16x16x16 for amr")
+      ->default_str("128x128x128");
   app.add_option("--busy-simulations", workload.busy_simulations, "This many have more ranks than the rest");
   app.add_option("--busy-factor", workload.busy_factor, "How many times more")
       ->check(between(1, kMaxBlocksPerStep))
@@ -70,6 +72,28 @@ void add_size_options(CLI::App& app, load::Workload& workload) {
   app.add_option("--prefix", workload.prefix, "Simulations are named PREFIX-0, PREFIX-1, ...")
       ->capture_default_str();
   app.add_option("--run", workload.run, "Their run; by default the start time in milliseconds");
+}
+
+void add_whole_step_options(CLI::App& app, load::Workload& workload) {
+  add_choice(app, "--load", workload.load,
+             "Declared blocks, or whole steps of many fields, AMR or particles");
+  app.add_option("--fields", workload.fields, "Fields or columns of a whole step; 500 for --load fields")
+      ->capture_default_str();
+  app.add_option("--boxes", workload.boxes, "A writer's boxes on level 0 of AMR, on average")
+      ->capture_default_str();
+  app.add_option("--rows", workload.rows, "A writer's particles, on average")->capture_default_str();
+}
+
+Result<> check_options_of_load(const CLI::App& app, load::LoadKind kind) {
+  using enum load::LoadKind;
+  for (const auto& [name, applies] : {std::pair{"--fields", kind != kBlocks},
+                                      {"--boxes", kind == kAmr},
+                                      {"--rows", kind == kParticles},
+                                      {"--block", kind != kParticles}}) {
+    if (app.count(name) > 0 && !applies)
+      return fail(Code::kInvalid, "{} does not apply to --load {}", name, load::choice_name(kind));
+  }
+  return {};
 }
 
 void add_field_options(CLI::App& app, load::Workload& workload) {
@@ -134,9 +158,14 @@ void fill_in_defaults(const CLI::App& app, Arguments& arguments) {
     const double now = to_seconds(std::chrono::system_clock::now().time_since_epoch());
     workload.run = fmt::format("{:.0f}", arguments.options.start_at.value_or(now) * 1e3);
   }
+  if (workload.load == load::LoadKind::kFields) {
+    if (app.count("--fields") == 0) workload.fields = 500;
+    if (app.count("--block") == 0) workload.block = {8, 8, 16};
+  }
+  if (workload.load == load::LoadKind::kAmr && app.count("--block") == 0) workload.block = {16, 16, 16};
   if (!workload.file.empty()) {
     workload.file = std::filesystem::absolute(workload.file);
-    if (app.count("--block") == 0) workload.block = workload.file_shape;
+    if (app.count("--block") == 0 && !workload.has_whole_steps()) workload.block = workload.file_shape;
   }
   // The figures come from the record, so one is kept in memory even if nobody wants it.
   if (arguments.record.empty())
@@ -152,7 +181,8 @@ Result<> run(const Arguments& arguments) {
   const nlohmann::json figures = load::figures_of(*record);
   fmt::print("{}", arguments.json ? figures.dump() + "\n" : load::describe_figures(figures));
   if (generated->unsaved_blocks > 0)
-    return fail(Code::kUnavailable, "{} blocks were not saved", generated->unsaved_blocks);
+    return fail(Code::kUnavailable, "{} {} were not saved", generated->unsaved_blocks,
+                arguments.workload.units());
   if (figures.at("outcomes").at("error") != 0) return fail(Code::kUnavailable, "some resent blocks failed");
   if (generated->unseen_steps > 0) {
     return fail(Code::kTimeout, "{} steps did not become visible. {}", generated->unseen_steps,
@@ -167,12 +197,13 @@ Action define(CLI::App& app) {
   app.add_option("--record", arguments->record, "Write every attempt and answer here, for `verify`");
   app.add_flag("--json", arguments->json, "Print the figures as JSON");
   add_size_options(app, arguments->workload);
+  add_whole_step_options(app, arguments->workload);
   add_field_options(app, arguments->workload);
   add_timing_options(app, arguments->workload);
   add_running_options(app, arguments->options);
   return [&app, arguments] {
     fill_in_defaults(app, *arguments);
-    return run(*arguments);
+    return check_options_of_load(app, arguments->workload.load).and_then([&] { return run(*arguments); });
   };
 }
 

@@ -30,11 +30,12 @@ Result<nlohmann::json> check(Arguments& arguments) {
   if (!store) return fail(store.error());
   const Result<load::LoadRecord> record = load::read_records(arguments.records);
   if (!record) return fail(record.error());
-  arguments.options.progress = [next = Instant::clock::now() + kProgressInterval](uint64_t done,
-                                                                                  uint64_t of) mutable {
+  const char* pieces = record->workload.has_whole_steps() ? "fields" : "blocks";
+  arguments.options.progress = [pieces, next = Instant::clock::now() + kProgressInterval](
+                                   uint64_t done, uint64_t of) mutable {
     if (Instant::clock::now() < next) return;
     next = Instant::clock::now() + kProgressInterval;
-    fmt::print(stderr, "{} of {} blocks compared\n", done, of);
+    fmt::print(stderr, "{} of {} {} compared\n", done, of, pieces);
   };
   return verify::verify(*record, **store, arguments.options).map([&](const verify::Findings& findings) {
     return verify::make_report(*record, arguments.options.part, findings);

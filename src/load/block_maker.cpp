@@ -1,5 +1,7 @@
 #include "load/block_maker.hpp"
 
+#include "client/outgoing_part.hpp"
+#include "load/step_parts.hpp"
 #include "protocol/tuning.hpp"
 
 namespace tp::load {
@@ -31,7 +33,7 @@ BlockMaker::BlockMaker(const Workload& workload, const FieldSource& field, Worke
 
 void BlockMaker::make(const RankId& id, StepIndex step, const Inbox<MadeBlock>& made) {
   std::optional<FreshBuffer> held;
-  if (hold_ && workload_.encode == Encode::kHelper) {
+  if (hold_ && workload_.is_sent_raw()) {
     if (spare_.empty()) spare_.emplace_back(workload_.block_bytes());
     held = std::move(spare_.back());
     spare_.pop_back();
@@ -53,7 +55,7 @@ void BlockMaker::make_again(const RankId& id, StepIndex step, uint32_t variant,
 
 // Only the first step waits for it. For later ones it gives way to the making of blocks.
 std::optional<Shrinking> BlockMaker::shrink_ahead(Loop& loop, const OutgoingBlock& block) {
-  if (workload_.encode != Encode::kAuto || workload_.period_s == 0 ||
+  if (workload_.encode != Encode::kAuto || workload_.period_s == 0 || workload_.has_whole_steps() ||
       total_size(block.record) < kMessageBytes)
     return std::nullopt;
   Shrinking shrinking{Inbox<ShrunkAhead>(loop)};
@@ -73,7 +75,22 @@ void BlockMaker::recycle(MadeBlock& made) {
   if (made.held) spare_.push_back(*std::exchange(made.held, std::nullopt));
 }
 
+MadeBlock BlockMaker::build_whole_step(const RankId& id, const FieldKey& key) const {
+  const Instant began = Instant::clock::now();
+  const Micros cpu_before = thread_cpu_time();
+  MadeBlock made;
+  for (const Record& part : make_parts(workload_, field_, {id, key.step, static_cast<uint32_t>(key.variant)}))
+    made.earlier.push_back(outgoing_part(part));
+  made.block = std::move(made.earlier.back());
+  made.earlier.pop_back();
+  board_.compressing += thread_cpu_time() - cpu_before;
+  made.ready = Instant::clock::now();
+  made.took = made.ready - began;
+  return made;
+}
+
 MadeBlock BlockMaker::build(const RankId& id, const FieldKey& key, std::optional<FreshBuffer> held) const {
+  if (workload_.has_whole_steps()) return build_whole_step(id, key);
   const Instant began = Instant::clock::now();
   const Box box = workload_.box_of(id);
   const Declaration declaration = workload_.declaration_of(id.simulation);

@@ -11,6 +11,7 @@ struct MadeBlock {
   std::optional<FreshBuffer> held;  // Its values, if they are kept in memory.
   Instant ready;
   Duration took{0};
+  std::vector<OutgoingBlock> earlier;  // If `block` ends a whole step, the parts before it.
 };
 
 // A block that is being shrunk ahead. The work is skipped if this has gone by its turn.
@@ -23,7 +24,7 @@ struct Shrinking {
 class BlockMaker {
  public:
   // If it may `hold` blocks, it keeps them as they will be sent: raw, or compressed. Otherwise each chunk is
-  // computed again whenever it is read.
+  // computed again whenever it is read. Whole steps are always held, compressed.
   BlockMaker(const Workload& workload, const FieldSource& field, Workers& workers, bool hold,
              Scoreboard& board);
 
@@ -39,6 +40,7 @@ class BlockMaker {
 
  private:
   [[nodiscard]] MadeBlock build(const RankId& id, const FieldKey& key, std::optional<FreshBuffer> held) const;
+  [[nodiscard]] MadeBlock build_whole_step(const RankId& id, const FieldKey& key) const;
 
   const Workload& workload_;
   const FieldSource& field_;

@@ -12,6 +12,7 @@ namespace tp::load {
 
 // In the order of the enum's values.
 constexpr auto choice_names(Dtype /*tag*/) { return std::array{"float32", "float64"}; }
+constexpr auto choice_names(LoadKind /*tag*/) { return std::array{"blocks", "fields", "amr", "particles"}; }
 constexpr auto choice_names(FieldKind /*tag*/) { return std::array{"turbulence", "fill", "noise"}; }
 constexpr auto choice_names(BoundKind /*tag*/) { return std::array{"lossless", "abs", "rel", "pointwise"}; }
 constexpr auto choice_names(CodecMode /*tag*/) { return kCodecModeNames; }

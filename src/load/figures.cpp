@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "load/choices.hpp"
+#include "load/step_plan.hpp"
 
 namespace tp::load {
 namespace {
@@ -77,6 +78,24 @@ uint64_t blocks_planned(const LoadRecord& record) {
   return ranks * record.workload.steps;
 }
 
+StepSize size_saved(const LoadRecord& record) {
+  StepSize total;
+  for (const Attempts block : by_block(record.attempts)) {
+    if (acknowledgement(block) == nullptr) continue;
+    const StepSize size = planned_size(record.workload, block.front().id, block.front().step);
+    total.arrays += size.arrays;
+    total.raw_bytes += size.raw_bytes;
+  }
+  return total;
+}
+
+std::string describe_saved(const json& figures) {
+  const std::string saved = fmt::format("{} of {} saved, {:.3f} GB", figures.at("blocks_saved").dump(),
+                                        figures.at("blocks").dump(), figures.at("raw_gb").get<double>());
+  if (!figures.contains("arrays_saved")) return fmt::format("Blocks        {}\n", saved);
+  return fmt::format("Ended steps   {} in {} arrays\n", saved, figures.at("arrays_saved").dump());
+}
+
 double rate(double gigabytes, Micros time) { return time > 0 ? gigabytes / seconds_in(time) : 0; }
 
 std::string describe_times(const json& times) {
@@ -130,7 +149,8 @@ json figures_of(const LoadRecord& record) {
                      {"stall_s", seconds_in(step.stall)},
                      {"lag_s", step.lag ? json(seconds_in(*step.lag)) : json()}});
   }
-  const double raw_gb = static_cast<double>(saved * record.workload.block_bytes()) / 1e9;
+  const StepSize size = size_saved(record);
+  const double raw_gb = static_cast<double>(size.raw_bytes) / 1e9;
   json figures = answer_figures(record);
   figures.update({{"workload", record.workload},
                   {"blocks", blocks_planned(record)},
@@ -145,15 +165,14 @@ json figures_of(const LoadRecord& record) {
                   {"compressing_cpu_s", record.compressing_cpu_s},
                   {"uplinks_cpu_s", record.uplinks_cpu_s},
                   {"steps", steps}});
+  if (record.workload.has_whole_steps()) figures["arrays_saved"] = size.arrays;
   return figures;
 }
 
 std::string describe_figures(const json& figures) {
   const auto real = [&](const char* name) { return figures.at(name).get<double>(); };
   const auto answers = [&](const char* name) { return figures.at("outcomes").at(name).dump(); };
-  return fmt::format("Blocks        {} of {} saved, {:.3f} GB\n", figures.at("blocks_saved").dump(),
-                     figures.at("blocks").dump(), real("raw_gb")) +
-         fmt::format("Stall         {}\n", describe_times(figures.at("stall"))) +
+  return describe_saved(figures) + fmt::format("Stall         {}\n", describe_times(figures.at("stall"))) +
          fmt::format("Answers       {} saved, {} busy, {} in doubt, {} errors; the slowest took {:.3f} s\n",
                      answers("saved"), answers("busy"), answers("in_doubt"), answers("error"),
                      real("slowest_answer_s")) +

@@ -5,6 +5,7 @@
 #include "base/machine.hpp"
 #include "load/children.hpp"
 #include "load/rank_process.hpp"
+#include "load/step_plan.hpp"
 #include "load/watcher.hpp"
 #include "store/open.hpp"
 
@@ -49,13 +50,14 @@ std::vector<PlacedRank> place_ranks(std::span<const RankId> ids) {
 
 // A rank holds two blocks at most: the one that it sends, and the next. Compressed, most take under a
 // quarter.
-bool blocks_fit(const Workload& workload, uint64_t ranks, const GenerateOptions& options) {
+bool blocks_fit(const Workload& workload, std::span<const RankId> ids, const GenerateOptions& options) {
   const double budget =
       options.memory_mb ? *options.memory_mb * 1e6 : static_cast<double>(physical_memory_bytes()) / 4;
-  const bool shrinks = workload.encode != Encode::kHelper && workload.kind != FieldKind::kNoise &&
-                       workload.bound != BoundKind::kLossless;
-  return static_cast<double>(std::min(workload.steps, 2U) * ranks * workload.block_bytes()) <=
-         (shrinks ? 4 : 1) * budget;
+  const bool shrinks =
+      !workload.is_sent_raw() && workload.kind != FieldKind::kNoise && workload.bound != BoundKind::kLossless;
+  double bytes = 0;
+  for (const RankId& id : ids) bytes += static_cast<double>(planned_size(workload, id, 0).raw_bytes);
+  return std::min(workload.steps, 2U) * bytes <= (shrinks ? 4 : 1) * budget;
 }
 
 // The parent process's side of a run.
@@ -158,9 +160,9 @@ class Generator {
     const std::string visible =
         watcher_ ? fmt::format(", {} of {} steps visible", watcher_->steps_seen(), watcher_->steps_expected())
                  : "";
-    fmt::print(stderr, "{:6.1f} s: {} of {} blocks saved, {} retries{}\n",
-               seconds_in(job_.clock.now() - job_.board.start), saved(), blocks(), job_.board.retries.load(),
-               visible);
+    fmt::print(stderr, "{:6.1f} s: {} of {} {} saved, {} retries{}\n",
+               seconds_in(job_.clock.now() - job_.board.start), saved(), blocks(), job_.workload.units(),
+               job_.board.retries.load(), visible);
   }
 
   [[nodiscard]] uint64_t blocks() const { return ids_.size() * job_.workload.steps; }
@@ -182,6 +184,13 @@ class Generator {
 Result<Generated> generate(Workload workload, const std::filesystem::path& given_path,
                            const std::filesystem::path& record, const GenerateOptions& options) {
   if (auto valid = check_workload(workload); !valid) return fail(valid.error());
+  std::vector<RankId> ids = workload.ranks_in(options.part);
+  const bool fits = blocks_fit(workload, ids, options);
+  if (!fits && workload.has_whole_steps()) {
+    return fail(Code::kInvalid,
+                "whole steps are made ahead, and two of these do not fit in memory: raise --memory-mb, or "
+                "use several machines");
+  }
   const std::filesystem::path pool_path = std::filesystem::absolute(given_path);
   const Result<PoolFile> pool = read_pool_file(given_path);
   if (!pool) return fail(pool.error());
@@ -192,7 +201,6 @@ Result<Generated> generate(Workload workload, const std::filesystem::path& given
   const auto file = RecordFile::create(record);
   if (!file) return fail(file.error());
 
-  std::vector<RankId> ids = workload.ranks_in(options.part);
   const Job job{.workload = workload,
                 .field = **field,
                 .pool_path = pool_path,
@@ -200,7 +208,7 @@ Result<Generated> generate(Workload workload, const std::filesystem::path& given
                 .record = **file,
                 .board = **board,
                 .timeout = from_seconds(options.timeout_s),
-                .hold_blocks = blocks_fit(workload, ids.size(), options),
+                .hold_blocks = fits,
                 .uplink = options.uplink};
   return Generator(job, options, std::move(ids)).run();
 }

@@ -1,5 +1,7 @@
 #include "load/rank.hpp"
 
+#include "load/step_plan.hpp"
+
 namespace tp::load {
 namespace {
 
@@ -22,7 +24,8 @@ Rank::Rank(RankContext& context, RankId id, RankLinks links, Seeds seeds)
       links_(std::move(links)),
       session_(context.loop, links_.to_helpers(),
                {std::move(seeds), context.workload.encode, links_.shared(), &context.maker.workers()}),
-      next_(context.loop) {}
+      next_(context.loop),
+      declaration_(*normalize(context.workload.declaration_of(id.simulation))) {}
 
 Task<Result<>> Rank::get_ready() {
   context_.maker.make(id_, 0, next_);
@@ -39,11 +42,15 @@ Task<Result<>> Rank::get_ready() {
 Task<Result<>> Rank::open() {
   co_await context_.turnstile.pass();
   const Inbox<Result<Session::RunHandle>> opened(context_.loop);
-  session_.open(*normalize(context_.workload.declaration_of(id_.simulation)), context_.timeout,
-                opened.sink());
+  session_.open(declaration_, context_.timeout, opened.sink());
   const Result<Session::RunHandle> run = co_await opened;
   if (!run) co_return fail(run.error().code, "cannot open: {}", run.error().message);
   run_ = *run;
+  if (!context_.workload.has_whole_steps()) co_return Result<>();
+  const Inbox<Result<SeatPlace>> found(context_.loop);
+  session_.find_step(*run, id_.rank, std::nullopt, context_.timeout, found.sink());
+  const Result<SeatPlace> place = co_await found;
+  if (!place) co_return fail(place.error().code, "cannot take its seat: {}", place.error().message);
   co_return Result<>();
 }
 
@@ -76,7 +83,7 @@ Task<Result<>> Rank::run(Instant start) {
       scope_.spawn(make_at(start + workload.due_after(id_, step + 1) - making_lead, step + 1));
     }
     const Attempt first{.id = id_, .step = step, .due = context_.clock.micros(due)};
-    Result<> saved = co_await save(std::move(made.block), first);
+    Result<> saved = co_await save(std::move(made.block), std::move(made.earlier), first);
     context_.maker.recycle(made);
     if (!saved) co_return saved;
     ++context_.board.saved[id_.simulation];
@@ -96,27 +103,58 @@ Task<Result<>> Rank::send_again(StepIndex step) {
   const Inbox<MadeBlock> remade(context_.loop);
   context_.maker.make_again(id_, step, again.variant, remade);
   MadeBlock made = co_await remade;
-  co_return co_await save(std::move(made.block), again);
+  co_return co_await save(std::move(made.block), std::move(made.earlier), again);
 }
 
-Task<Result<>> Rank::save(OutgoingBlock block, Attempt attempt) {
+void Rank::note_answer(Attempt& attempt, Instant called, const Result<SendReport>& report) const {
+  attempt.start = context_.clock.micros(called);
+  attempt.end = context_.clock.now();
+  attempt.answer = answer_of(report);
+  attempt.reason = report ? report->reason : report.error().message;
+}
+
+void Rank::replace_parts(std::vector<OutgoingBlock> parts, const Attempt& attempt) {
+  for (const auto& part : std::exchange(parts_, {})) backlog_.withdraw(part.first, std::nullopt);
+  for (OutgoingBlock& part : parts) {
+    const Backlog::Ticket ticket =
+        backlog_.add_part({.step = planned_number(part.step), .key = part.key()}, 0, 0);
+    (parts_[ticket] = attempt).digest = part.digest;
+    backlog_.prepared(ticket, std::move(part));
+  }
+  send_parts();
+}
+
+void Rank::send_parts() {
+  for (Backlog::Attempt& started : backlog_.start_attempts()) {
+    const Instant called = context_.loop.now();
+    auto done = [this, called, ticket = started.ticket,
+                 attempt = parts_.at(started.ticket)](const Result<SendReport>& report) mutable {
+      note_answer(attempt, called, report);
+      context_.lines += part_line(attempt);
+      backlog_.answered(ticket, report);
+      send_parts();
+    };
+    session_.send(run_.value(), std::move(started.block), called, std::move(done));
+  }
+}
+
+Task<Result<>> Rank::save(OutgoingBlock block, std::vector<OutgoingBlock> earlier, Attempt attempt) {
   Loop& loop = context_.loop;
   const Instant deadline = loop.now() + context_.timeout;
   const Inbox<Result<SendReport>> reports(loop);
   bool may_change = !attempt.resend && context_.workload.changes_refused(id_, attempt.step);
+  replace_parts(std::move(earlier), attempt);
   for (;;) {
     co_await context_.turnstile.pass();
     const Instant called = loop.now();
     session_.send(run_.value(), block, called, reports.sink());
     const Result<SendReport> report = co_await reports;
-    attempt.start = context_.clock.micros(called);
-    attempt.end = context_.clock.now();
-    attempt.answer = answer_of(report);
+    note_answer(attempt, called, report);
     attempt.digest = block.digest;
-    attempt.reason = report ? report->reason : report.error().message;
     context_.lines += attempt_line(attempt);
     if (attempt.answer == Answer::kSaved) co_return Result<>();
     if (!report) co_return fail(report.error().code, "step {}: {}", attempt.step, attempt.reason);
+    if (const Result<> parts = backlog_.take_failure(); !parts) co_return parts;
     if (loop.now() >= deadline) {
       co_return fail(Code::kTimeout, "step {} was not saved within {} s: {}", attempt.step,
                      to_seconds(context_.timeout), attempt.reason);
@@ -129,6 +167,7 @@ Task<Result<>> Rank::save(OutgoingBlock block, Attempt attempt) {
       context_.maker.make_again(id_, attempt.step, ++attempt.variant, remade);
       MadeBlock made = co_await remade;
       block = std::move(made.block);
+      replace_parts(std::move(made.earlier), attempt);
     }
   }
 }

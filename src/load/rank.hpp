@@ -9,6 +9,7 @@
 #include "load/scoreboard.hpp"
 #include "load/turnstile.hpp"
 #include "sharing/rank_links.hpp"
+#include "writer/backlog.hpp"
 
 namespace tp::load {
 
@@ -39,7 +40,12 @@ class Rank {
   Task<Result<>> open();
   Task<> make_at(Instant when, StepIndex step);
   // `attempt` has the block's step, variant and due time.
-  Task<Result<>> save(OutgoingBlock block, Attempt attempt);
+  Task<Result<>> save(OutgoingBlock block, std::vector<OutgoingBlock> earlier, Attempt attempt);
+  // Sends the parts before an ending in the background, as a writer does, in place of any that are unsaved.
+  void replace_parts(std::vector<OutgoingBlock> parts, const Attempt& attempt);
+  void send_parts();
+  // Completes `attempt` with an answer that has just come.
+  void note_answer(Attempt& attempt, Instant called, const Result<SendReport>& report) const;
   Task<Result<>> send_again(StepIndex step);
 
   RankContext& context_;
@@ -49,6 +55,9 @@ class Rank {
   std::optional<Session::RunHandle> run_;
   Inbox<MadeBlock> next_;
   std::set<StepIndex> changed_;  // The steps that were sent in a second variant.
+  Declaration declaration_;
+  Backlog backlog_{declaration_};
+  std::map<Backlog::Ticket, Attempt> parts_;
   Scope scope_;
 };
 

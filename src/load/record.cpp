@@ -71,6 +71,16 @@ Attempt parse_attempt(Columns& columns, const Workload& workload) {
   return attempt;
 }
 
+std::string columns_of(const Attempt& attempt) {
+  std::string reason = attempt.reason;
+  std::ranges::replace_if(
+      reason, [](unsigned char letter) { return letter < ' '; }, ' ');
+  return fmt::format("\t{}\t{}\t{}\t{}\t{:d}\t{}\t{}\t{}\t{}\t{:016x}{:016x}\t{}\n", attempt.id.simulation,
+                     attempt.step, attempt.id.rank, attempt.variant, attempt.resend, attempt.due,
+                     attempt.start, attempt.end, choice_name(attempt.answer), attempt.digest.high,
+                     attempt.digest.low, reason);
+}
+
 // Returns the file's part number.
 uint32_t parse_header(Columns& columns, bool first_file, LoadRecord& record) {
   require(columns.text() == kMagic, "this is not a record of `tidepool generate`");
@@ -93,6 +103,8 @@ void parse_line(Columns& columns, uint32_t part, LoadRecord& record) {
   const std::string_view kind = columns.text();
   if (kind == "attempt") {
     record.attempts.push_back(parse_attempt(columns, record.workload));
+  } else if (kind == "part") {
+    record.part_attempts.push_back(parse_attempt(columns, record.workload));
   } else if (kind == "visible") {
     record.sightings.push_back({columns.below(record.workload.simulations),
                                 columns.below(record.workload.steps), columns.number<Micros>(),
@@ -159,15 +171,8 @@ std::string header_line(const Workload& workload, const Part& part) {
 
 std::string start_line(Micros start) { return fmt::format("start\t{}\n", start); }
 
-std::string attempt_line(const Attempt& attempt) {
-  std::string reason = attempt.reason;
-  std::ranges::replace_if(
-      reason, [](unsigned char letter) { return letter < ' '; }, ' ');
-  return fmt::format("attempt\t{}\t{}\t{}\t{}\t{:d}\t{}\t{}\t{}\t{}\t{:016x}{:016x}\t{}\n",
-                     attempt.id.simulation, attempt.step, attempt.id.rank, attempt.variant, attempt.resend,
-                     attempt.due, attempt.start, attempt.end, choice_name(attempt.answer),
-                     attempt.digest.high, attempt.digest.low, reason);
-}
+std::string attempt_line(const Attempt& attempt) { return "attempt" + columns_of(attempt); }
+std::string part_line(const Attempt& attempt) { return "part" + columns_of(attempt); }
 
 std::string sighting_line(const Sighting& sighting) {
   return fmt::format("visible\t{}\t{}\t{}\t{:016x}\n", sighting.simulation, sighting.step, sighting.time,

@@ -16,7 +16,7 @@ constexpr double seconds_in(Micros time) { return static_cast<double>(time) / 1e
 enum class Answer : uint8_t { kSaved, kBusy, kInDoubt, kError };
 constexpr auto choice_names(Answer /*tag*/) { return std::array{"saved", "busy", "in_doubt", "error"}; }
 
-// One call of Session::send.
+// One call of Session::send, with a block or a part.
 struct Attempt {
   RankId id;
   StepIndex step = 0;
@@ -48,11 +48,14 @@ struct LoadRecord {
   double uplinks_cpu_s = 0;
   std::vector<Attempt> attempts;    // By simulation, step and rank, then in the order made.
   std::vector<Sighting> sightings;  // Those of one simulation are in the order seen.
+  // At the parts before endings. No answer to one of these acknowledges anything.
+  std::vector<Attempt> part_attempts;
 };
 
 std::string header_line(const Workload& workload, const Part& part);
 std::string start_line(Micros start);
 std::string attempt_line(const Attempt& attempt);
+std::string part_line(const Attempt& attempt);
 std::string sighting_line(const Sighting& sighting);
 std::string spent_line(double uplinks_cpu_s, double compressing_cpu_s);
 std::string end_line(double ranks_cpu_s);

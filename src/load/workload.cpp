@@ -5,6 +5,8 @@
 #include <sstream>
 
 #include "load/field/tile.hpp"
+#include "load/step_plan.hpp"
+#include "writer/step_catalog.hpp"
 
 namespace tp::load {
 namespace {
@@ -18,18 +20,6 @@ double draw(const Workload& workload, Draw what, const RankId& id, StepIndex ste
   return unit_interval(random_at(random_at(random_at(stream, id.simulation), id.rank), step));
 }
 
-// Blocks along each axis: as near to a cube as the count allows.
-Extent grid_of(uint64_t blocks) {
-  Extent best{blocks, 1, 1};
-  for (uint64_t x = 1; x * x * x <= blocks; ++x) {
-    if (blocks % x != 0) continue;
-    for (uint64_t y = x; x * y * y <= blocks; ++y) {
-      if (blocks / x % y == 0 && blocks / x / y <= best[0]) best = {blocks / x / y, y, x};
-    }
-  }
-  return best;
-}
-
 Result<> check_counts(const Workload& workload) {
   if (workload.simulations == 0 || workload.simulations > kMaxSimulations) {
     return fail(Code::kInvalid, "there must be 1 to {} simulations", kMaxSimulations);
@@ -38,8 +28,9 @@ Result<> check_counts(const Workload& workload) {
     return fail(Code::kInvalid, "there are more busy simulations than simulations");
   }
   const uint64_t most = uint64_t{workload.ranks} * (workload.busy_simulations > 0 ? workload.busy_factor : 1);
-  if (most == 0 || most > kMaxBlocksPerStep) {
-    return fail(Code::kInvalid, "a simulation must have 1 to {} ranks", kMaxBlocksPerStep);
+  const uint32_t most_ranks = workload.has_whole_steps() ? kMaxWriters : kMaxBlocksPerStep;
+  if (most == 0 || most > most_ranks) {
+    return fail(Code::kInvalid, "a simulation must have 1 to {} ranks", most_ranks);
   }
   if (workload.stragglers > workload.ranks)
     return fail(Code::kInvalid, "there are more stragglers than ranks");
@@ -51,13 +42,25 @@ Result<> check_counts(const Workload& workload) {
   }
   auto bytes = static_cast<double>(size_of(workload.dtype));
   for (const uint64_t cells : workload.block) bytes *= static_cast<double>(cells);
-  if (bytes == 0 || bytes > kMaxBlockBytes) {
-    return fail(Code::kInvalid, "a block must have at least one cell and at most {} bytes", kMaxBlockBytes);
+  const uint64_t most_bytes = workload.has_whole_steps() ? kMaxCallBytes : kMaxBlockBytes;
+  if (bytes == 0 || bytes > static_cast<double>(most_bytes)) {
+    return fail(Code::kInvalid, "a block must have at least one cell and at most {} bytes", most_bytes);
   }
   return {};
 }
 
 }  // namespace
+
+Extent grid_of(uint64_t blocks) {
+  Extent best{blocks, 1, 1};
+  for (uint64_t x = 1; x * x * x <= blocks; ++x) {
+    if (blocks % x != 0) continue;
+    for (uint64_t y = x; x * y * y <= blocks; ++y) {
+      if (blocks / x % y == 0 && blocks / x / y <= best[0]) best = {blocks / x / y, y, x};
+    }
+  }
+  return best;
+}
 
 uint32_t Workload::ranks_of(uint32_t simulation) const {
   return simulation < busy_simulations ? ranks * busy_factor : ranks;
@@ -76,11 +79,10 @@ std::vector<RankId> Workload::ranks_in(const Part& part) const {
 
 RunId Workload::run_of(uint32_t simulation) const { return {fmt::format("{}-{}", prefix, simulation), run}; }
 
-Declaration Workload::declaration_of(uint32_t simulation) const {
+FieldSpec Workload::field_over(const Extent& grid) const {
   FieldSpec field{.name = "u",
-                  .shape = grid_of(ranks_of(simulation)),
+                  .shape = grid,
                   .dtype = dtype,
-                  .blocks = ranks_of(simulation),
                   .bound = bound,
                   .error = bound == BoundKind::kLossless ? 0 : error,
                   .codec = codec,
@@ -88,6 +90,13 @@ Declaration Workload::declaration_of(uint32_t simulation) const {
                   .features_above = features_above,
                   .pictures = pictures};
   for (size_t axis = 0; axis < 3; ++axis) field.shape[axis] *= block[axis];
+  return field;
+}
+
+Declaration Workload::declaration_of(uint32_t simulation) const {
+  if (has_whole_steps()) return {.id = run_of(simulation), .writers = ranks_of(simulation)};
+  FieldSpec field = field_over(grid_of(ranks_of(simulation)));
+  field.blocks = ranks_of(simulation);
   return {.id = run_of(simulation), .fields = {field}};
 }
 
@@ -127,7 +136,7 @@ Result<> check_workload(const Workload& workload) {
   // The first simulation is the largest, and the last has the longest name.
   return normalize(workload.declaration_of(0))
       .and_then([&](auto&&) { return normalize(workload.declaration_of(workload.simulations - 1)); })
-      .map([](auto&&) {});
+      .and_then([&](auto&&) { return workload.has_whole_steps() ? check_step_plan(workload) : Result<>(); });
 }
 
 Result<std::unique_ptr<FieldSource>> open_field(Workload& workload) {

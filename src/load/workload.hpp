@@ -18,8 +18,12 @@ struct Part {
 
 struct RankId {
   uint32_t simulation = 0;
-  uint32_t rank = 0;  // Also the number of its block.
+  uint32_t rank = 0;  // Also the number of its block, or its seat.
 };
+
+// A declared run, or one of the loads of whole steps in load/step_plan.hpp. In those, a writer's ended step
+// takes the place of a block wherever blocks are due, answered or counted.
+enum class LoadKind : uint8_t { kBlocks, kFields, kAmr, kParticles };
 
 struct Workload {
   std::string prefix = "sim";
@@ -30,6 +34,11 @@ struct Workload {
   uint32_t busy_simulations = 0;  // The first so many have busy_factor times the ranks.
   uint32_t busy_factor = 20;
   uint32_t steps = 3;
+
+  LoadKind load = LoadKind::kBlocks;
+  uint32_t fields = 4;      // Of a whole step, or the columns of its particles.
+  uint32_t boxes = 4;       // AMR: a writer's on level 0, on average.
+  uint64_t rows = 100'000;  // Particles: a writer's, on average.
 
   Extent block{128, 128, 128};
   Dtype dtype = Dtype::kFloat32;
@@ -55,10 +64,18 @@ struct Workload {
   double change_refused = 0;
   double resend = 0;
 
+  [[nodiscard]] bool has_whole_steps() const { return load != LoadKind::kBlocks; }
+  [[nodiscard]] bool is_sent_raw() const { return encode == Encode::kHelper && !has_whole_steps(); }
+  // For messages: what a rank's number names, and what is acknowledged.
+  [[nodiscard]] const char* sender() const { return has_whole_steps() ? "writer" : "block"; }
+  [[nodiscard]] const char* units() const { return has_whole_steps() ? "writers' steps" : "blocks"; }
+
   [[nodiscard]] uint32_t ranks_of(uint32_t simulation) const;
   [[nodiscard]] std::vector<RankId> ranks_in(const Part& part) const;
   [[nodiscard]] uint64_t block_bytes() const { return cells_in(block) * size_of(dtype); }
   [[nodiscard]] RunId run_of(uint32_t simulation) const;
+  // The field that so many blocks along each axis make up.
+  [[nodiscard]] FieldSpec field_over(const Extent& grid) const;
   [[nodiscard]] Declaration declaration_of(uint32_t simulation) const;
   [[nodiscard]] Box box_of(const RankId& id) const;
 
@@ -73,6 +90,9 @@ struct Workload {
 
 constexpr uint32_t kMaxSimulations = 4096;
 constexpr uint64_t kMaxBlocksInAll = 200'000'000;
+
+// Blocks along each axis: as near to a cube as the count allows.
+Extent grid_of(uint64_t blocks);
 
 // kInvalid names what is wrong. The members above need a workload that has passed.
 Result<> check_workload(const Workload& workload);

@@ -7,7 +7,7 @@ namespace tp::load {
 namespace {
 
 template <class AnyWorkload, class Visit>
-void for_each_entry(AnyWorkload& workload, Visit visit) {
+void for_each_entry(AnyWorkload& workload, bool has_whole_steps, Visit visit) {
   visit("prefix", workload.prefix);
   visit("run", workload.run);
   visit("seed", workload.seed);
@@ -38,12 +38,17 @@ void for_each_entry(AnyWorkload& workload, Visit visit) {
   visit("cold", workload.cold);
   visit("change_refused", workload.change_refused);
   visit("resend", workload.resend);
+  if (!has_whole_steps) return;
+  visit("load", workload.load);
+  visit("fields", workload.fields);
+  visit("boxes", workload.boxes);
+  visit("rows", workload.rows);
 }
 
 }  // namespace
 
 void to_json(nlohmann::json& json, const Workload& workload) {
-  for_each_entry(workload, [&]<class T>(const char* name, const T& value) {
+  for_each_entry(workload, workload.has_whole_steps(), [&]<class T>(const char* name, const T& value) {
     if constexpr (std::is_enum_v<T>) {
       json[name] = choice_name(value);
     } else if constexpr (std::is_same_v<T, std::optional<double>>) {
@@ -55,7 +60,7 @@ void to_json(nlohmann::json& json, const Workload& workload) {
 }
 
 void from_json(const nlohmann::json& json, Workload& workload) {
-  for_each_entry(workload, [&]<class T>(const char* name, T& value) {
+  for_each_entry(workload, json.contains("load"), [&]<class T>(const char* name, T& value) {
     if constexpr (std::is_enum_v<T>) {
       const std::optional<T> choice = choice_named<T>(json.at(name).get<std::string>());
       if (!choice) throw std::invalid_argument(fmt::format("unknown {} {}", name, json.at(name).dump()));

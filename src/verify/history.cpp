@@ -8,24 +8,34 @@ namespace {
 using load::Answer;
 using load::Attempt;
 
+std::string describe_sender(const load::Workload& workload, const Attempt& attempt) {
+  return fmt::format("{} {} {}", describe_step(workload, attempt.id.simulation, attempt.step),
+                     workload.sender(), attempt.id.rank);
+}
+
+// What holds for any call, whether it sends a block, an ending or an earlier part.
+void check_call(const load::Workload& workload, const Attempt& attempt, Findings& findings) {
+  if (attempt.end - attempt.start > load::kAnswerLimit) {
+    const auto what = fmt::format("{}: an answer took {:.3f} s", describe_sender(workload, attempt),
+                                  load::seconds_in(attempt.end - attempt.start));
+    findings.breach(Promise::kAnswered, what);
+    findings.breach(Promise::kUnblocked, what);
+  }
+  if (attempt.answer == Answer::kError) {
+    findings.breach(Promise::kAnswered, fmt::format("{}: a valid call failed: {}",
+                                                    describe_sender(workload, attempt), attempt.reason));
+  }
+}
+
 void check_answers(const load::Workload& workload, load::Attempts block, bool allow_in_doubt,
                    Findings& findings) {
   const auto breach = [&](Promise promise, const std::string& what) {
-    const Attempt& first = block.front();
-    findings.breach(promise,
-                    fmt::format("{} block {}: {}", describe_step(workload, first.id.simulation, first.step),
-                                first.id.rank, what));
+    findings.breach(promise, fmt::format("{}: {}", describe_sender(workload, block.front()), what));
   };
   const Attempt* saved = load::acknowledgement(block);
   bool in_doubt = false;
   for (const Attempt& attempt : block) {
-    if (attempt.end - attempt.start > load::kAnswerLimit) {
-      const auto what = fmt::format("an answer took {:.3f} s", load::seconds_in(attempt.end - attempt.start));
-      breach(Promise::kAnswered, what);
-      breach(Promise::kUnblocked, what);
-    }
-    if (attempt.answer == Answer::kError)
-      breach(Promise::kAnswered, "a valid block failed: " + attempt.reason);
+    check_call(workload, attempt, findings);
     if (attempt.answer == Answer::kInDoubt && !allow_in_doubt) {
       breach(Promise::kAnswered, "it was left in doubt: " + attempt.reason);
     }
@@ -66,6 +76,7 @@ void check_history(const load::LoadRecord& record, const Expectations& expectati
   for (const load::Attempts block : load::by_block(record.attempts)) {
     check_answers(record.workload, block, expectations.allow_in_doubt, findings);
   }
+  for (const Attempt& attempt : record.part_attempts) check_call(record.workload, attempt, findings);
   check_sightings(record, findings);
   check_stalls(record, expectations.max_stall_s, findings);
 }

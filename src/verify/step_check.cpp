@@ -15,17 +15,29 @@ namespace {
 using load::Answer;
 using load::Attempt;
 
-// The blocks that lie in the packs of a step's folder.
+// The blocks that lie in the packs of a step's folder. An ending counts only with all the parts that it
+// names.
 Result<std::set<std::pair<Slot, Digest>>> packed_blocks(Store& store, const RunId& run, StepIndex step) {
   const auto files = store.list(layout::step_folder(run, step));
   if (!files) return fail(files.error());
   std::set<std::pair<Slot, Digest>> blocks;
+  std::vector<RecordHeader> endings;
   for (const StoreEntry& file : *files) {
     if (!file.is_file_ending(layout::kPackSuffix)) continue;
     const auto entries = read_pack_index(store, layout::step_file(run, step, file.name));
     if (!entries && !is_damage(entries.error())) return fail(entries.error());
     if (!entries) continue;
-    for (const PackEntry& entry : *entries) blocks.emplace(entry.header.slot, entry.header.digest);
+    for (const PackEntry& entry : *entries) {
+      const RecordHeader& header = entry.header;
+      blocks.emplace(header.slot, header.digest);
+      if (header.part && !header.part->earlier.empty()) endings.push_back(header);
+    }
+  }
+  for (const RecordHeader& ending : endings) {
+    for (uint32_t n = 0; n < ending.part->earlier.size(); ++n) {
+      if (!blocks.contains({part_slot(ending.slot, n), ending.part->earlier[n].digest}))
+        blocks.erase({ending.slot, ending.digest});
+    }
   }
   return blocks;
 }
@@ -52,7 +64,7 @@ Result<> StepCheck::begin(Instant packs_due) {
     breach(Promise::kRight, "its manifest is not valid: " + manifest.error().message);
   } else if (!*manifest) {
     lost("it has been deleted");
-  } else if ((*manifest)->fields.size() != 1) {
+  } else if (workload_.has_whole_steps() ? !(*manifest)->whole : (*manifest)->fields.size() != 1) {
     breach(Promise::kRight, "its manifest lacks the field");
   } else {
     manifest_ = std::move(**manifest);
@@ -64,7 +76,7 @@ Result<> StepCheck::begin(Instant packs_due) {
 Result<> StepCheck::check_unpublished(Instant packs_due) {
   if (recorded_.fingerprint) breach(Promise::kOrdered, "it was visible, and no longer is");
   if (recorded_.publishable) {
-    lost("every block was acknowledged, but it is not published");
+    lost(fmt::format("every {} was acknowledged, but it is not published", workload_.sender()));
     return {};
   }
   ++findings_.totals.incomplete_steps;
@@ -81,7 +93,7 @@ Result<> StepCheck::check_unpublished(Instant packs_due) {
     std::this_thread::sleep_for(500ms);
   }
   for (const auto& block : missing)
-    lost(fmt::format("block {} was acknowledged, but no pack holds it", block.first));
+    lost(fmt::format("{} {} was acknowledged, but no pack holds it", workload_.sender(), block.first));
   return {};
 }
 
@@ -91,89 +103,69 @@ Result<> StepCheck::check_published() {
   if (recorded_.fingerprint && recorded_.fingerprint != *fingerprint) {
     breach(Promise::kRight, "it was published twice: its manifest has changed since it was first seen");
   }
-  std::vector<const StoredBlock*> stored(by_rank_.size());
-  for (const StoredBlock& block : manifest_.fields[0].blocks) {
-    if (std::exchange(stored.at(block.block), &block) != nullptr) {
-      breach(Promise::kElastic, fmt::format("block {} is in it twice", block.block));
-    }
-    for (const StoredChunk& chunk : block.chunks) findings_.totals.encoded_bytes += chunk.size;
-  }
-  for (uint32_t rank = 0; rank < stored.size(); ++rank) check_block(stored[rank], rank);
-
   const auto files = store_.list(layout::step_folder(declaration_.id, recorded_.step));
   if (!files) return fail(files.error());
   Totals& totals = findings_.totals;
   totals.published_steps = 1;
-  totals.blocks = manifest_.fields[0].blocks.size();
-  totals.raw_bytes = totals.blocks * workload_.block_bytes();
   totals.files = files->size() + 1;
   totals.stored_bytes = encode_manifest(manifest_).size();
   for (const StoreEntry& file : *files) totals.stored_bytes += file.size;
-  return {};
+  return check_contents();
 }
 
-void StepCheck::check_block(const StoredBlock* stored, uint32_t rank) {
+std::optional<uint32_t> StepCheck::check_digest(uint32_t rank, const Digest* stored) {
+  const auto name = [&] { return fmt::format("{} {}", workload_.sender(), rank); };
   const load::Attempts attempts = by_rank_[rank];
   const Attempt* saved = load::acknowledgement(attempts);
-  if (saved != nullptr && (stored == nullptr || stored->digest != saved->digest)) {
-    lost(fmt::format("block {} was acknowledged, but those bytes are not in it", rank));
-  }
-  if (stored == nullptr) return breach(Promise::kRight, fmt::format("it lacks block {}", rank));
-
-  const auto sent = std::ranges::find(attempts, stored->digest, &Attempt::digest);
-  if (sent == attempts.end() || stored->box != workload_.box_of({recorded_.simulation, rank})) {
-    return breach(Promise::kRight, fmt::format("block {} has bytes or a box that its rank never sent", rank));
+  if (saved != nullptr && (stored == nullptr || *stored != saved->digest))
+    lost(name() + " was acknowledged, but those bytes are not in it");
+  const auto sent =
+      stored != nullptr ? std::ranges::find(attempts, *stored, &Attempt::digest) : attempts.end();
+  if (sent == attempts.end()) {
+    breach(Promise::kRight,
+           stored != nullptr ? name() + " has bytes that its rank never sent" : "it lacks " + name());
+    return std::nullopt;
   }
   const bool committed = std::ranges::any_of(attempts, [&](const Attempt& attempt) {
-    return attempt.digest == stored->digest &&
+    return attempt.digest == sent->digest &&
            (attempt.answer == Answer::kSaved || attempt.answer == Answer::kInDoubt);
   });
-  if (!committed) breach(Promise::kAnswered, fmt::format("block {} has bytes that were refused", rank));
-  comparable_.push_back({stored, sent->variant});
+  if (!committed) breach(Promise::kAnswered, name() + " has bytes that were refused");
+  return sent->variant;
 }
 
-Result<> StepCheck::compare(size_t block) {
-  const auto& [stored, variant] = comparable_[block];
-  const size_t bytes = workload_.block_bytes();
+Result<bool> StepCheck::compare_block(const FieldSpec& field, const FieldResult& published,
+                                      const StoredBlock& stored, const Originals& originals,
+                                      CellTally& tally) {
+  const size_t bytes = stored.box.cells() * size_of(field.dtype);
   thread_local std::vector<std::byte> scratch;
-  scratch.resize(bytes + kMaxChunkBytes);
+  scratch.resize(std::max(scratch.size(), bytes + kMaxChunkBytes));
   const std::span decoded = std::span(scratch).first(bytes);
-  const std::string key = layout::step_file(declaration_.id, recorded_.step, manifest_.files[stored->file]);
-  if (auto read = read_block(store_, key, *stored, workload_.dtype, stored->box, decoded); !read) {
-    if (!is_damage(read.error())) return read;
-    const std::lock_guard lock(mutex_);
-    lost(fmt::format("block {} cannot be read: {}", stored->block, read.error().message));
-    return {};
+  const std::string key = layout::step_file(declaration_.id, recorded_.step, manifest_.files[stored.file]);
+  if (const Result<> read = read_block(store_, key, stored, field.dtype, stored.box, decoded); !read) {
+    if (!is_damage(read.error())) return fail(read.error());
+    lost(fmt::format("{} cannot be read: {}", originals.name(), read.error().message));
+    return false;
   }
-  CellTally tally;
-  for (const Chunk& chunk : chunks_of(stored->box, workload_.dtype)) {
+  CellTally own;
+  for (const Chunk& chunk : chunks_of(stored.box, field.dtype)) {
     const std::span original = std::span(scratch).subspan(bytes, chunk.size);
-    field_.fill({recorded_.simulation, recorded_.step, variant}, chunk.box, original);
-    tally.merge(compare_cells(declaration_.fields[0], manifest_.fields[0], original,
-                              decoded.subspan(chunk.offset, chunk.size)));
+    originals.fill(chunk.box, original);
+    own.merge(compare_cells(field, published, original, decoded.subspan(chunk.offset, chunk.size)));
   }
+  if (own.wrong > 0) {
+    breach(Promise::kRight, fmt::format("{} has {} cells outside the bound; the largest error is {}",
+                                        originals.name(), own.wrong, own.worst_error));
+  }
+  tally.merge(own);
   const std::lock_guard lock(mutex_);
-  if (tally.wrong > 0) {
-    breach(Promise::kRight, fmt::format("block {} has {} cells outside the bound; the largest error is {}",
-                                        stored->block, tally.wrong, tally.worst_error));
-  }
-  tally_.merge(tally);
-  findings_.totals.cells += stored->box.cells();
-  return {};
-}
-
-Findings StepCheck::finish() {
-  findings_.totals.worst_error = tally_.worst_error;
-  // If any cell is missing, that has been reported, and the statistics cannot be checked.
-  if (findings_.totals.cells == cells_in(declaration_.fields[0].shape)) {
-    for (const std::string& fault : check_field(declaration_.fields[0], manifest_.fields[0], tally_)) {
-      breach(Promise::kRight, fault);
-    }
-  }
-  return findings_;
+  findings_.totals.cells += stored.box.cells();
+  findings_.totals.worst_error = std::max(findings_.totals.worst_error, own.worst_error);
+  return true;
 }
 
 void StepCheck::breach(Promise promise, std::string_view what) {
+  const std::lock_guard lock(mutex_);
   findings_.breach(
       promise, fmt::format("{}: {}", describe_step(workload_, recorded_.simulation, recorded_.step), what));
 }

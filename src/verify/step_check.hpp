@@ -18,28 +18,35 @@ struct RecordedStep {
   std::optional<uint64_t> fingerprint;  // As the watching reader first saw it.
 };
 
-// Call begin(), then compare() for each of blocks() from any threads, then finish(). A store that cannot be
+// Call begin(), then compare() for each of pieces() from any threads, then finish(). A store that cannot be
 // reached is an error; one that has lost or damaged something is a finding.
 class StepCheck {
  public:
   StepCheck(const load::Workload& workload, const load::FieldSource& field, Store& store,
             const RecordedStep& recorded);
+  virtual ~StepCheck() = default;
 
   // Checks all that needs no cells. Blocks of an incomplete step have until `packs_due` to reach the store.
   Result<> begin(Instant packs_due);
-  [[nodiscard]] size_t blocks() const { return comparable_.size(); }
-  Result<> compare(size_t block);
-  Findings finish();
+  [[nodiscard]] virtual size_t pieces() const = 0;
+  virtual Result<> compare(size_t piece) = 0;
+  virtual Findings finish() { return findings_; }
 
- private:
-  struct Comparable {
-    const StoredBlock* stored = nullptr;
-    uint32_t variant = 0;
+ protected:
+  // What a stored block was made from.
+  struct Originals {
+    std::function<void(const Box&, std::span<std::byte>)> fill;
+    std::function<std::string()> name;  // For findings.
   };
 
-  Result<> check_published();
-  Result<> check_unpublished(Instant packs_due);
-  void check_block(const StoredBlock* stored, uint32_t rank);
+  // The rest of begin(), for a step that is published.
+  virtual Result<> check_contents() = 0;
+  // Judges what the step has of a rank, if anything. Gives the variant, if the rank sent those bytes.
+  std::optional<uint32_t> check_digest(uint32_t rank, const Digest* stored);
+  // Adds a block's cells to the tally. False if it cannot be read.
+  Result<bool> compare_block(const FieldSpec& field, const FieldResult& published, const StoredBlock& stored,
+                             const Originals& originals, CellTally& tally);
+  // These two are thread-safe.
   void breach(Promise promise, std::string_view what);
   // The record does not say what the pool was doing, so a loss counts against both promises that forbid it.
   void lost(std::string_view what);
@@ -51,10 +58,13 @@ class StepCheck {
   Declaration declaration_;
   std::vector<load::Attempts> by_rank_;
   Manifest manifest_;
-  std::vector<Comparable> comparable_;
-  std::mutex mutex_;  // Guards what follows, during compare().
-  CellTally tally_;
   Findings findings_;
+
+ private:
+  Result<> check_published();
+  Result<> check_unpublished(Instant packs_due);
+
+  std::mutex mutex_;  // Guards the findings, during compare().
 };
 
 }  // namespace tp::verify

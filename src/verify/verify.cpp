@@ -1,12 +1,12 @@
 #include "verify/verify.hpp"
 
-#include <deque>
-
 #include "base/machine.hpp"
 #include "base/parallel.hpp"
 #include "format/layout.hpp"
 #include "store/results.hpp"
-#include "verify/step_check.hpp"
+#include "store/step_numbers.hpp"
+#include "verify/declared_step_check.hpp"
+#include "verify/whole_step_check.hpp"
 
 namespace tp::verify {
 namespace {
@@ -41,6 +41,19 @@ std::vector<RecordedStep> recorded_steps(const load::LoadRecord& record) {
   return steps;
 }
 
+// Readers find a whole step by the note of its number.
+Result<> check_numbers(const load::Workload& workload, uint32_t simulation, StepIndex published, Store& store,
+                       Findings& findings) {
+  return read_step_numbers(store, workload.run_of(simulation)).map([&](const auto& numbers) {
+    for (StepIndex step = 0; step < published; ++step) {
+      if (numbers.contains(step) && numbers.at(step) == load::planned_number(step)) continue;
+      findings.breach(Promise::kRight,
+                      fmt::format("{} is not listed under its number, {}",
+                                  describe_step(workload, simulation, step), load::planned_number(step)));
+    }
+  });
+}
+
 // Lists the manifests itself, since a reader's listing fails at a gap.
 Result<> check_listing(const load::Workload& workload, uint32_t simulation, Store& store,
                        Findings& findings) {
@@ -66,7 +79,8 @@ Result<> check_listing(const load::Workload& workload, uint32_t simulation, Stor
            : info.error().message;
   if (!fault.empty())
     findings.breach(Promise::kRight, fmt::format("the declaration of {}: {}", to_string(run), fault));
-  return {};
+  if (!workload.has_whole_steps()) return {};
+  return check_numbers(workload, simulation, std::min<StepIndex>(expected, workload.steps), store, findings);
 }
 
 class StoreCheck {
@@ -81,33 +95,45 @@ class StoreCheck {
 
   Result<> run(const std::vector<RecordedStep>& steps, Findings& findings) {
     for (size_t i = options_.part.index; i < steps.size(); i += options_.part.count) {
-      planned_ += workload_.ranks_of(steps[i].simulation);
+      planned_ += pieces_in(steps[i]);
     }
     for (size_t i = options_.part.index; i < steps.size();) {
-      std::deque<StepCheck> batch;
+      Batch batch;
       for (size_t blocks = 0; i < steps.size() && blocks < kBatchBlocks; i += options_.part.count) {
-        batch.emplace_back(workload_, field_, store_, steps[i]);
-        blocks += workload_.ranks_of(steps[i].simulation);
+        batch.push_back(check_for(steps[i]));
+        blocks += std::max<size_t>(workload_.ranks_of(steps[i].simulation), pieces_in(steps[i]));
       }
       if (auto checked = check(batch); !checked) return checked;
-      for (StepCheck& step : batch) findings.merge(step.finish());
+      for (const auto& step : batch) findings.merge(step->finish());
     }
     return {};
   }
 
  private:
-  Result<> check(std::deque<StepCheck>& batch) {
+  using Batch = std::vector<std::unique_ptr<StepCheck>>;
+
+  [[nodiscard]] size_t pieces_in(const RecordedStep& step) const {
+    return workload_.has_whole_steps() ? workload_.fields * load::levels_of(workload_)
+                                       : workload_.ranks_of(step.simulation);
+  }
+
+  [[nodiscard]] std::unique_ptr<StepCheck> check_for(const RecordedStep& step) const {
+    if (workload_.has_whole_steps()) return std::make_unique<WholeStepCheck>(workload_, field_, store_, step);
+    return std::make_unique<DeclaredStepCheck>(workload_, field_, store_, step);
+  }
+
+  Result<> check(const Batch& batch) {
     if (auto begun = for_each_in_parallel(batch.size(), threads_,
-                                          [&](size_t i) { return batch[i].begin(packs_due_); });
+                                          [&](size_t i) { return batch[i]->begin(packs_due_); });
         !begun) {
       return begun;
     }
-    std::vector<std::pair<StepCheck*, size_t>> blocks;
-    for (StepCheck& step : batch) {
-      for (size_t block = 0; block < step.blocks(); ++block) blocks.emplace_back(&step, block);
+    std::vector<std::pair<StepCheck*, size_t>> pieces;
+    for (const auto& step : batch) {
+      for (size_t piece = 0; piece < step->pieces(); ++piece) pieces.emplace_back(step.get(), piece);
     }
-    return for_each_in_parallel(blocks.size(), threads_, [&](size_t i) {
-      Result<> compared = blocks[i].first->compare(blocks[i].second);
+    return for_each_in_parallel(pieces.size(), threads_, [&](size_t i) {
+      Result<> compared = pieces[i].first->compare(pieces[i].second);
       const std::lock_guard lock(mutex_);
       if (options_.progress) options_.progress(++compared_, planned_);
       return compared;

@@ -13,8 +13,8 @@ struct VerifyOptions {
   uint32_t threads = 0;  // 0: one for each core.
   // A running pool may keep the blocks of an incomplete step on its own disks for a while.
   Duration write_back_wait = kLongestWait + 30s;
-  std::function<void(uint64_t compared_blocks, uint64_t of)>
-      progress;  // Called from any thread, one at a time.
+  // It counts blocks, or the fields of whole steps. Called from any thread, one at a time.
+  std::function<void(uint64_t compared, uint64_t of)> progress;
 };
 
 // The record must have all of the generator's parts. An error means that the check could not be made.

@@ -1,1 +1,1 @@
-tidepool_test(load tp_verify)
+tidepool_test(load tp_verify tp_publish)

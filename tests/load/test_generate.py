@@ -29,9 +29,10 @@ SMALL = [
 
 
 def small(*options):
-    """SMALL, less the options that are given again."""
+    """SMALL, less the options that are given again. Loads of whole steps have their own boxes."""
     pairs = zip(SMALL[::2], SMALL[1::2])
-    return [str(word) for word in [*(w for pair in pairs if pair[0] not in options for w in pair), *options]]
+    given = [*options, "--block"] if "--load" in options else options
+    return [str(word) for word in [*(w for pair in pairs if pair[0] not in given for w in pair), *options]]
 
 
 def start_generate(pool, record, *options):
@@ -68,6 +69,28 @@ def test_a_workload_is_saved_published_and_verified(shared_pool, tmp_path, optio
     report = verified(shared_pool, record)
     assert report["store"]["cells"] == 36 * np.prod(report["workload"]["block"])
     assert report["stall"] == figures["stall"]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        ["fields", "--fields", 300, "--block", "2x3x4", "--resend", 1],
+        ["fields", "--fields", 1, "--block", "150x128x128", "--ranks", 2, "--steps", 2, "--resend", 1],
+        ["amr", "--stragglers", 1, "--straggler-delay", 1.2, "--bound", "rel", "--dtype", "float64"],
+        ["amr", "--kind", "fill", "--period", 0, "--cold", "--encode", "helper", "--features-above", 0.1],
+        ["particles", "--rows", 50, "--bound", "lossless", "--uplink", "private"],
+        ["particles", "--rows", 3_000_000, "--fields", 2, "--ranks", 3, "--steps", 1],
+    ],
+    ids=["many fields", "large arrays", "late finest level", "amr", "few particles", "many particles"],
+)
+def test_whole_steps_are_saved_published_and_verified(shared_pool, tmp_path, options):
+    record = tmp_path / "record"
+    shared_pool.run("generate", "--record", record, *small("--load", *options))
+    report = verified(shared_pool, record)
+    assert report["store"]["blocks"] == report["blocks_saved"] == report["blocks"]
+    compared_bytes = report["store"]["cells"] * np.dtype(report["workload"]["dtype"]).itemsize
+    assert compared_bytes == round(report["raw_gb"] * 1e9) > 0
+    assert ("\npart\t" in record.read_text()) == (compared_bytes / report["blocks"] > 9 << 20)
 
 
 def test_busy_simulations_and_resends(shared_pool, tmp_path):
@@ -137,13 +160,15 @@ def refuse_step_one(pool, record, until, *options):
         generator.kill()
 
 
-def test_refused_blocks_are_retried_with_other_bytes(make_pool, tmp_path):
+@pytest.mark.parametrize("load", [[], ["--load", "fields", "--fields", 10, "--block", "64x64x64"]],
+                         ids=["blocks", "steps of two parts"])
+def test_refused_blocks_are_retried_with_other_bytes(make_pool, tmp_path, load):
     pool, record = make_pool(3), tmp_path / "record"
 
     def all_refused(_):
         return len({(line[1], line[3]) for line in attempts(record) if line[9] == "busy"}) == 12
 
-    assert refuse_step_one(pool, record, all_refused, "--change-refused", 1) == 0
+    assert refuse_step_one(pool, record, all_refused, "--change-refused", 1, *load) == 0
     assert [line[4] for line in attempts(record) if line[2] == "1" and line[9] == "saved"] == ["1"] * 12
     assert verified(pool, record)["store"]["blocks"] == 24
 
@@ -167,6 +192,13 @@ def test_unsaved_blocks_fail_generate_but_break_no_promise(make_pool, tmp_path):
         (["--part", "0/2"], "--start-at"),
         (["--file", "/nonexistent", "--file-shape", "1x1x1"], "cannot read"),
         (["--simulations", 40, "--ranks", 2000], "processes"),
+        (["--fields", 3], "does not apply to --load blocks"),
+        (["--load", "fields", "--fields", 4097], "1 to 4096 fields"),
+        (["--load", "fields", "--memory-mb", 1], "do not fit in memory"),
+        (["--load", "amr", "--boxes", 4_000_000_000], "arrays"),
+        (["--load", "amr", "--error", -1], "error"),
+        (["--load", "particles", "--rows", 0], "rows"),
+        (["--load", "particles", "--ranks", 65537], "1 to 65536 ranks"),
     ],
 )
 def test_bad_options_name_the_cause(shared_pool, options, cause):
