@@ -5,7 +5,6 @@ import time
 import pytest
 
 import tidepool
-from faults.test_large_ledger import HeldUp
 from support.writing import noise, save
 
 pytestmark = pytest.mark.alone
@@ -33,6 +32,10 @@ def longest_wait_of_another_run(pool, blocks, components):
 
 def test_the_other_run_is_not_held_up(make_pool):
     assert longest_wait_of_another_run(make_pool(3), 20_000, 64) < 2
+
+
+class HeldUp(Exception):
+    pass
 
 
 @pytest.mark.slow
