@@ -90,6 +90,14 @@ TIDEPOOL_API tidepool_status tidepool_results_step_outline_json(const tidepool_r
 /* The attributes that hold in this step, by their field's name. Those of the run have an empty one. */
 TIDEPOOL_API tidepool_status tidepool_results_step_attributes_json(const tidepool_results_step* step,
                                                                    char** json);
+/* The solver's labels. TIDEPOOL_NOT_FOUND if the step has none. */
+TIDEPOOL_API tidepool_status tidepool_results_step_time(const tidepool_results_step* step, double* time);
+TIDEPOOL_API tidepool_status tidepool_results_step_cycle(const tidepool_results_step* step, int64_t* cycle);
+/* One attribute as a writer gives it: one entry, or one for each text of a list. With a null or empty `field`
+ * it is the run's. */
+TIDEPOOL_API tidepool_status tidepool_results_step_attribute(const tidepool_results_step* step,
+                                                             const char* field, const char* name,
+                                                             tidepool_attribute** entries, size_t* count);
 /* The names of its fields, sorted. A column of rows is named "TABLE/COLUMN". */
 TIDEPOOL_API tidepool_status tidepool_results_step_fields(const tidepool_results_step* step,
                                                           const char*** names, size_t* count);

@@ -84,6 +84,17 @@ class Step {
     return found.data;
   }
 
+  [[nodiscard]] std::optional<double> time() const {
+    double value = 0;
+    return tidepool_results_step_time(handle_.get(), &value) == TIDEPOOL_OK ? std::optional(value)
+                                                                            : std::nullopt;
+  }
+  [[nodiscard]] std::optional<int64_t> cycle() const {
+    int64_t value = 0;
+    return tidepool_results_step_cycle(handle_.get(), &value) == TIDEPOOL_OK ? std::optional(value)
+                                                                             : std::nullopt;
+  }
+
   [[nodiscard]] tidepool_results_field field(const std::string& name) const {
     tidepool_results_field info;
     check(tidepool_results_step_field(handle_.get(), name.c_str(), &info));

@@ -1,4 +1,4 @@
-# Each writes the run that test_flow_in_each_language.py or test_waves_in_each_language.py describes.
+# The programs that this folder's Python tests run.
 add_executable(fields_in_c flow.c)
 add_executable(fields_in_cpp flow.cpp)
 add_executable(waves_in_cpp waves.cpp)
@@ -8,7 +8,8 @@ endforeach()
 if(TARGET tidepool_fortran)
   add_executable(fields_in_fortran flow.f90)
   add_executable(waves_in_fortran waves.f90)
-  foreach(program fields_in_fortran waves_in_fortran)
+  add_executable(reading_in_fortran reading.f90)
+  foreach(program fields_in_fortran waves_in_fortran reading_in_fortran)
     target_link_libraries(${program} PRIVATE Tidepool::fortran)
   endforeach()
 endif()

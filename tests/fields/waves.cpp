@@ -42,13 +42,14 @@ void write_and_read(const std::string& path) {
   sim.put(0, "psi", 0, {0, 0}, Array(psi.data(), {3, 4}));
   sim.put(0, "wet", 0, {0, 0}, Array(wet.data(), {2, 4}));
   sim.put(0, "wet", 1, {2, 0}, Array(&wet[8], {1, 4}));
-  sim.put(0, "t", 0, {0, 0}, Array(t.data(), {3, 4}));
+  sim.put(0, "t", 0, {0, 0}, Array(t.data(), {3, 4}), {.cycle = 7});
   sim.put(0, "flux", 0, {0, 0}, Array(f.data(), {3, 3}, {4, 1}));
   sim.put(0, "flux", 1, {0, 2}, Array(&f[2], {3, 2}, {4, 1}));
   pool.close();
 
   const auto step = tidepool::Results(path).run("waves", "cpp").wait(0, std::chrono::minutes(1));
-  if (!step || step->shape("f") != std::vector<uint64_t>{2, 3, 4, 5, 6} || step->read<int32_t>("f") != f ||
+  if (!step || step->time() || step->cycle() != 7 ||
+      step->shape("f") != std::vector<uint64_t>{2, 3, 4, 5, 6} || step->read<int32_t>("f") != f ||
       step->read<std::complex<double>>("psi") != psi ||
       !std::ranges::equal(step->read<uint8_t>("wet"), wet)) {
     throw std::runtime_error("other values came back");
