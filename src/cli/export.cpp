@@ -45,14 +45,18 @@ Result<> write(const Options& options, const std::vector<TimelinePart>& parts, N
     return fail(Code::kNotFound, "'{}' has no published step to export", options.name);
   Result<Dataset> dataset = make_dataset(parts, options.fields);
   if (!dataset) return fail(dataset.error());
-  if (!options.time_units.empty()) dataset->attributes["time_units"] = {.text = options.time_units};
-  if (!options.netcdf.empty() && !dataset->time_name.empty() && !dataset->attributes.contains("time_units"))
+  if (!options.time_units.empty()) {
+    dataset->attributes["time_units"] = {.text = options.time_units};
+    dataset->time_scale.units = options.time_units;
+  }
+  if (!options.netcdf.empty() && !dataset->time_name.empty() && dataset->time_scale.units.empty())
     dataset->remarks.emplace_back("The times have no units, so CDO takes them all for 0: give --time-units");
   return write_format(options, *dataset, write_netcdf).map([&] {
     fmt::print("Wrote {} steps of {} fields to {}\n", dataset->steps.size(), dataset->variables.size(),
                options.zarr + options.vtk + options.netcdf);
     for (const TimelinePart& part : parts)
       fmt::print("  steps {} of run {}\n", steps_text(part.steps), part.run.id().run);
+    for (const std::string& note : dataset->left_out) fmt::print(stderr, "{}.\n", note);
     for (const std::string& remark : options.vtk.empty() ? dataset->remarks : vtk_remarks(*dataset))
       fmt::print(stderr, "{}.\n", remark);
     if (!options.compress) return;
@@ -64,8 +68,8 @@ Result<> write(const Options& options, const std::vector<TimelinePart>& parts, N
 Result<> export_steps(const Options& options) {
   if (std::ranges::count(std::array{options.zarr, options.vtk, options.netcdf}, "") != 2)
     return fail(Code::kInvalid, "give one of --zarr FOLDER, --vtk FOLDER and --netcdf FILE");
-  if (!options.time_units.empty() && options.netcdf.empty())
-    return fail(Code::kInvalid, "--time-units needs --netcdf");
+  if (!options.time_units.empty() && !options.vtk.empty())
+    return fail(Code::kInvalid, "--time-units needs --netcdf or --zarr");
   if (options.compress && options.zarr.empty()) return fail(Code::kInvalid, "--compress needs --zarr");
   const Result<NetcdfWriter> write_netcdf = options.netcdf.empty() ? nullptr : netcdf_writer();
   if (!write_netcdf) return fail(write_netcdf.error());
@@ -81,12 +85,13 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   options->add_to(app);
   app.add_option("--zarr", options->zarr, "Write a Zarr v2 group to this new folder");
-  app.add_option("--vtk", options->vtk, "Write a ParaView time series (.pvd and .vti) to this new folder");
+  app.add_option("--vtk", options->vtk, "Write a ParaView time series (.pvd) to this new folder");
   app.add_option("--netcdf", options->netcdf, "Write this new CF netCDF-4 file");
-  app.add_option("--time-units", options->time_units, "For netCDF, such as 'days since 2000-01-01'");
+  app.add_option("--time-units", options->time_units, "For netCDF and Zarr, such as 'days since 2000-01-01'");
   app.add_flag("--compress", options->compress, "Compress Zarr's chunks with zstd, which ncdump may misread");
   app.add_flag("--timeline", options->timeline, "One sequence of steps across the runs of a restarted job");
-  app.add_option("--field", options->fields, "Only this field; may be repeated")->allow_extra_args(false);
+  app.add_option("--field", options->fields, "Only this field or table; may be repeated")
+      ->allow_extra_args(false);
   app.add_option("--from", options->from, "The first step to export");
   app.add_option("--to", options->to, "The last step to export");
   app.add_option("--wait", options->wait_s, "Most seconds to wait while an open run goes on publishing")

@@ -23,25 +23,31 @@ Buffer converted(const Variable& variable, const Buffer& values) {
   return {wide, std::as_bytes(std::span(*wide))};
 }
 
-Buffer hole_tile(const Variable& variable) {
-  const FreshBuffer values(cells_in(variable.tile) * size_of(variable.field.dtype));
-  fill_cells(variable.field.dtype, hole_value(variable.field), values.bytes);
-  return values.buffer;
+FreshBuffer hole_tile(const Variable& variable) {
+  FreshBuffer values(Box::of({}, variable.tile).cells() * size_of(variable.dtype));
+  fill_cells(variable.dtype, variable.dtype == variable.field.dtype ? hole_value(variable.field) : kNoLabel,
+             values.bytes);
+  return values;
 }
 
-Result<Buffer> read_padded(const Step& step, const Variable& variable, const Box& box) {
-  const Result<const FieldResult*> field = step.field(variable.field.name);
-  if (!field) return fail(field.error());
-  const Dtype dtype = variable.field.dtype;
-  const Extent& tile = variable.tile;
-  const FreshBuffer values(box.cells() * size_of(dtype));
-  return step.read(**field, box, values.bytes, 1).map([&] {
-    if (box.extent == tile) return values.buffer;
-    const FreshBuffer padded(cells_in(tile) * size_of(dtype));
-    fill_cells(dtype, 0, padded.bytes);
-    Selection{box.start, tile}.gather(dtype, box, values.bytes, padded.bytes);
+Result<Buffer> read_padded(const Step& step, const FieldResult* field, const Variable& variable, Box box) {
+  box = field == nullptr ? Box{} : intersect(box, step.spec(*field).domain());
+  if (box.cells() == 0) return hole_tile(variable).buffer;
+  const FreshBuffer stored(box.cells() * size_of(variable.field.dtype));
+  return step.read(*field, box, stored.bytes, 1).map([&] {
+    Buffer values = converted(variable, stored.buffer);
+    if (box.lengths() == variable.tile) return values;
+    const FreshBuffer padded = hole_tile(variable);
+    Selection::all_of(Box::of(box.first(), variable.tile))
+        .gather(variable.dtype, box, values.span(), padded.bytes);
     return padded.buffer;
   });
+}
+
+Attributes with_units(Attributes attributes, const FieldSpec& field) {
+  if (!field.units.empty()) attributes["units"] = {.text = cf_units(field)};
+  if (cf_units(field) != field.units) attributes["declared_units"] = {.text = field.units};
+  return attributes;
 }
 
 template <class ValueAt>
@@ -67,15 +73,16 @@ Result<> for_each_tile(const Dataset& dataset, const std::function<Result<>(cons
       const Variable& variable = dataset.variables[number];
       const auto place = std::ranges::equal_range(positions[number], position);
       if (place.empty() || variable.only_step.value_or(position) != position) continue;
-      const bool is_due = entry.has(variable.field);
-      if (!is_due && variable.masked) continue;
-      const Tiles tiles(variable.field.shape, variable.tile);
+      const bool is_due = variable.present[position];
+      if (!is_due && variable.masked && variable.kind != ArrayKind::kText) continue;
+      const Result<const FieldResult*> field = is_due ? step->field(variable.field.name) : nullptr;
+      if (!field) return fail(field.error());
+      const Tiles tiles(variable.field.domain(), variable.tile);
       const auto along_steps = static_cast<uint64_t>(place.begin() - positions[number].begin());
       const auto write_tile = [&](size_t tile) {
-        const Result<Buffer> values =
-            is_due ? read_padded(*step, variable, tiles.box(tile)) : hole_tile(variable);
+        const Result<Buffer> values = read_padded(*step, *field, variable, tiles.box(tile));
         if (!values) return Result<>(fail(values.error()));
-        return write({number, along_steps, tiles.position(tile), converted(variable, *values)});
+        return write({number, along_steps, tiles.position(tile), *values});
       };
       const unsigned threads = std::min(usable_cores(), kMaxTileThreads);
       if (Result<> done = for_each_in_parallel(tiles.size(), threads, write_tile); !done) return done;
@@ -93,6 +100,17 @@ std::vector<Coordinate> coordinates_of(const Dataset& dataset) {
   };
   add_label(dataset.step_name, [&](uint64_t at) { return steps[at].number; });
   add_label(dataset.time_name, [&](uint64_t at) { return steps[at].label.time.value_or(kNoLabel); });
+  if (!dataset.time_name.empty()) {
+    const FieldSpec time = dataset.time_scale.as_field();
+    all.back().attributes = with_units(time.attributes, time);
+  }
+  for (const Track& track : dataset.tracks) {
+    if (track.is_whole) {
+      add_label(track.name, [&](uint64_t at) { return static_cast<int64_t>(track.values[at]); });
+    } else {
+      add_label(track.name, [&](uint64_t at) { return track.values[at]; });
+    }
+  }
   if (std::ranges::all_of(steps, [](const DatasetStep& step) { return step.label.cycle.has_value(); })) {
     add_label(dataset.cycle_name, [&](uint64_t at) { return *steps[at].label.cycle; });
   } else {
@@ -113,12 +131,8 @@ std::vector<Coordinate> coordinates_of(const Dataset& dataset) {
   return all;
 }
 
-Attributes stored_attributes(const Variable& variable) {
-  const FieldSpec& field = variable.field;
-  Attributes attributes = cf_attributes(variable);
-  if (!field.units.empty()) attributes["units"] = {.text = cf_units(field)};
-  if (cf_units(field) != field.units) attributes["declared_units"] = {.text = field.units};
-  return attributes;
+Attributes stored_attributes(const Dataset& dataset, const Variable& variable) {
+  return with_units(cf_attributes(dataset, variable), variable.field);
 }
 
 }  // namespace tp

@@ -12,8 +12,8 @@ namespace tp {
 struct TileValues {
   size_t variable = 0;  // Its position in the dataset.
   uint64_t entry = 0;   // Along its axis of steps.
-  Extent position{};    // Counted in tiles.
-  Buffer values;        // In the variable's type. Padded to the full tile at the array's edges.
+  Point position{};     // Counted in tiles.
+  Buffer values;        // In the variable's type. A full tile, with holes where the step has no cells.
 };
 
 // Calls `write` on several threads, step by step. Where a masked variable is not due it is given no tile: the
@@ -21,12 +21,14 @@ struct TileValues {
 Result<> for_each_tile(const Dataset& dataset, const std::function<Result<>(const TileValues&)>& write,
                        const Progress& progress);
 
-// A 1D array that no field holds: an even axis's coordinates, or the steps' numbers, times or cycles.
+// A 1D array that no field holds: an even axis's coordinates, or the steps' numbers, times or cycles, or a
+// track.
 struct Coordinate {
   std::string name;
   std::string axis;
   uint64_t size = 0;
   std::variant<std::function<double(uint64_t)>, std::function<int64_t(uint64_t)>> value_at;
+  Attributes attributes;
 };
 
 // They refer to `dataset`.
@@ -36,6 +38,6 @@ std::vector<Coordinate> coordinates_of(const Dataset& dataset);
 constexpr uint64_t kCoordinateChunk = uint64_t{1} << 20;
 
 // cf_attributes() and the units.
-Attributes stored_attributes(const Variable& variable);
+Attributes stored_attributes(const Dataset& dataset, const Variable& variable);
 
 }  // namespace tp

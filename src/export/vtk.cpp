@@ -4,7 +4,10 @@
 
 #include <cmath>
 
-#include "export/vtk_file.hpp"
+#include "export/vtk_image.hpp"
+#include "export/vtk_levels.hpp"
+#include "export/vtk_notes.hpp"
+#include "export/vtk_points.hpp"
 #include "format/axes.hpp"
 #include "format/missing_value.hpp"
 
@@ -13,21 +16,37 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The fields that lie on one grid.
+enum class VtkForm : uint8_t { kPoints, kImage, kLevels };
+
+// The fields that lie on one grid, or the columns of one table.
 struct Series {
+  VtkForm form;
+  std::vector<std::string> axes;
   std::vector<const Variable*> variables;
   std::string stem;
   std::vector<std::pair<double, std::string>> images;  // Time and file.
 };
 
+VtkForm form_of(const Variable& variable) {
+  if (variable.kind == ArrayKind::kRows) return VtkForm::kPoints;
+  return variable.is_refined && variable.field.dimensions > 1 && !is_stretched(variable.field)
+             ? VtkForm::kLevels
+             : VtkForm::kImage;
+}
+
 std::vector<Series> series_of(const Dataset& dataset) {
   std::vector<Series> all;
   for (const Variable& variable : dataset.variables) {
-    if (holds_coordinates(variable.field)) continue;
+    if (holds_coordinates(variable.field) || !has_boxes(variable.kind)) continue;
+    Series own{form_of(variable),
+               {variable.axes.end() - variable.field.dimensions, variable.axes.end()},
+               {&variable}};
     const auto same =
-        std::ranges::find(all, variable.axes, [](const Series& s) { return s.variables[0]->axes; });
+        std::ranges::find_if(all, [&](const Series& s) { return s.form == own.form && s.axes == own.axes; });
     if (same == all.end()) {
-      all.push_back({{&variable}, file_name_for(dataset.name + "-" + variable.field.name)});
+      own.stem = file_name_for(dataset.name + "-" +
+                               (own.form == VtkForm::kPoints ? own.axes[0] : variable.field.name));
+      all.push_back(std::move(own));
     } else {
       same->variables.push_back(&variable);
     }
@@ -38,7 +57,7 @@ std::vector<Series> series_of(const Dataset& dataset) {
     size_t plain = 0;
     for (size_t axis = 0; axis < 3; ++axis)
       plain += std::ranges::count(first.axes, axis_name(first.field, axis));
-    return std::tuple(series.variables.size(), first.axes.size(), plain);
+    return std::tuple(series.form, series.variables.size(), series.axes.size(), plain);
   };
   if (!all.empty()) std::ranges::max_element(all, {}, rank)->stem = file_name_for(dataset.name);
   return all;
@@ -64,23 +83,47 @@ Result<> write_collection(const fs::path& folder, const Series& series) {
   return write_new_file(folder / (series.stem + ".pvd"), {bytes_of(xml_text(document))});
 }
 
+// Returns the file's name, which is `stem` and a suffix.
+Result<std::string> write_one(const fs::path& folder, const std::string& stem, VtkForm form, const Step& step,
+                              std::span<const VtkArray> fields, const Attributes& values) {
+  std::pair way(vtk_suffix(fields[0].field()), &write_vtk_image);
+  if (form == VtkForm::kPoints) way = {"vtp", &write_vtk_points};
+  if (form == VtkForm::kLevels) way = {"vthb", &write_vtk_levels};
+  std::string file = fmt::format("{}.{}", stem, way.first);
+  return way.second(folder / file, step, fields, notes_on(step, values, fields)).map([&] { return file; });
+}
+
+Result<> write_grids(const Dataset& dataset, size_t position, double time, const fs::path& folder,
+                     std::vector<Series>& all) {
+  const DatasetStep& entry = dataset.steps[position];
+  const Result<Step> step = entry.run.step(entry.number).and_then(&Step::with_attributes);
+  if (!step) return fail(step.error());
+  const Result<Attributes> values = single_values(dataset, position, *step);
+  if (!values) return fail(values.error());
+  for (size_t grid = 0; grid < all.size(); ++grid) {
+    std::vector<VtkArray> due;
+    for (const Variable* variable : all[grid].variables) {
+      if (!variable->present[position]) continue;
+      const Result<const FieldResult*> field = step->field(variable->field.name);
+      if (!field) return fail(field.error());
+      due.emplace_back(*step, **field, variable->masked);
+    }
+    if (due.empty()) continue;
+    const Result<std::string> file = write_one(folder, fmt::format("grid-{}/step_{:06}", grid, entry.number),
+                                               all[grid].form, *step, due, *values);
+    if (!file) return fail(file.error());
+    all[grid].images.emplace_back(time, *file);
+  }
+  return {};
+}
+
 Result<> write_all(const Dataset& dataset, const fs::path& folder, const Progress& progress) {
   std::vector<Series> all = series_of(dataset);
-  if (all.empty()) return fail(Code::kInvalid, "VTK has no place for coordinates without a field on them");
+  if (all.empty())
+    return fail(Code::kInvalid, "VTK has no place for scalars, texts or coordinates without a field on them");
   const std::vector<double> times = times_of(dataset);
   for (size_t position = 0; position < dataset.steps.size(); ++position) {
-    const DatasetStep& step = dataset.steps[position];
-    for (size_t grid = 0; grid < all.size(); ++grid) {
-      std::vector<const Variable*> due;
-      for (const Variable* variable : all[grid].variables) {
-        if (step.has(variable->field)) due.push_back(variable);
-      }
-      if (due.empty()) continue;
-      const std::string file =
-          fmt::format("grid-{}/step_{:06}.{}", grid, step.number, vtk_suffix(all[grid].variables[0]->field));
-      if (Result<> done = write_vtk_file(folder / file, step, due); !done) return done;
-      all[grid].images.emplace_back(times[position], file);
-    }
+    if (Result<> done = write_grids(dataset, position, times[position], folder, all); !done) return done;
     progress(position + 1, dataset.steps.size());
   }
   if (Result<> synced = sync_tree(folder); !synced) return synced;
@@ -94,10 +137,19 @@ Result<> write_all(const Dataset& dataset, const fs::path& folder, const Progres
 }  // namespace
 
 Result<> export_vtk(const Dataset& dataset, const fs::path& folder, const Progress& progress) {
-  for (const Axis& axis : dataset.axes) {
-    if (axis.size > INT32_MAX) {
-      return fail(Code::kInvalid, "axis {} has {} cells, which is more than VTK allows", axis.name,
-                  axis.size);
+  constexpr uint64_t kMostGrids = 65536;
+  for (const Variable& variable : dataset.variables) {
+    const FieldSpec& field = variable.field;
+    const std::vector<uint64_t> shape = variable.on_axes(variable.shape());
+    const auto longest = std::ranges::max_element(shape);
+    if (variable.kind == ArrayKind::kBoxes && *longest > INT32_MAX) {
+      return fail(Code::kInvalid, "axis {} has {} cells, which is more than VTK allows",
+                  variable.axes[longest - shape.begin()], *longest);
+    }
+    if (const uint64_t grids = field.domain().stack.grids(); grids > kMostGrids) {
+      return fail(Code::kInvalid,
+                  "field '{}' would be {} arrays in VTK, and the limit is {}: export it to Zarr", field.name,
+                  grids, kMostGrids);
     }
   }
   return fill_new_folder(folder, [&] { return write_all(dataset, folder, progress); });
@@ -111,6 +163,12 @@ std::vector<std::string> vtk_remarks(const Dataset& dataset) {
     remarks.push_back(
         fmt::format("'{}' has integers that float64 cannot hold, so its cells without data are {}, not NaN",
                     variable.field.name, fmt::join(marks, " or ")));
+  }
+  for (const Variable& variable : dataset.variables) {
+    if (!variable.is_refined || form_of(variable) == VtkForm::kLevels) continue;
+    remarks.push_back(fmt::format(
+        "Only the coarsest level is taken of '{}': VTK has no levels on a line or a stretched grid",
+        variable.field.name));
   }
   return remarks;
 }

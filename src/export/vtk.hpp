@@ -1,4 +1,5 @@
-// A dataset as ParaView time series: one file of point data for each step, and a .pvd file that lists them.
+// A dataset as ParaView time series: an image, an AMR dataset or a cloud of points for each step, and a .pvd
+// file that lists them.
 #pragma once
 
 #include "export/output.hpp"
@@ -7,7 +8,7 @@
 namespace tp {
 
 // `folder` must be absent or empty. The fields on the most used grid make NAME.pvd, and those on each other
-// grid NAME-FIELD.pvd. The .pvd files are written last.
+// grid NAME-FIELD.pvd, and a table NAME-TABLE.pvd. The .pvd files are written last.
 Result<> export_vtk(const Dataset& dataset, const std::filesystem::path& folder, const Progress& progress);
 
 // A sentence for each field whose cells without data are not NaN in the export.

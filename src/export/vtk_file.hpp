@@ -1,19 +1,40 @@
-// One step's fields on one grid, as a VTK XML file.
+// A VTK XML file whose arrays follow the XML as raw bytes, where no name or text can disturb VTK's parser.
 #pragma once
 
 #include <pugixml.hpp>
 
 #include "export/output.hpp"
-#include "reader/dataset.hpp"
+#include "format/declaration.hpp"
 
 namespace tp {
 
-// "vti" for an image, or "vtr" if an axis is stretched.
-const char* vtk_suffix(const FieldSpec& field);
+class VtkFile {
+ public:
+  // Writes an array's bytes from this offset on.
+  using Writer = std::function<Result<>(OutputFile& file, uint64_t offset)>;
 
-// The fields share their axes, and the step has them all.
-Result<> write_vtk_file(const std::filesystem::path& path, const DatasetStep& entry,
-                        std::span<const Variable* const> variables);
+  // `kind` is such as "ImageData".
+  explicit VtkFile(const char* kind) { document_.append_child(kind); }
+
+  [[nodiscard]] pugi::xml_node root() const { return document_.first_child(); }
+
+  void add_notes(const Attributes& notes);
+  void add_small(pugi::xml_node parent, const std::string& name, const Attribute& values);
+  void add_large(pugi::xml_node parent, const std::string& name, Dtype dtype, uint64_t tuples, Writer writer);
+
+  Result<> write(const std::filesystem::path& path) const;
+
+ private:
+  pugi::xml_node add(pugi::xml_node parent, const std::string& name, const char* type, uint64_t size,
+                     Writer writer);
+
+  pugi::xml_document document_;
+  std::vector<std::pair<uint64_t, Writer>> arrays_;  // With their sizes in bytes.
+  uint64_t offset_ = 0;
+};
+
+// XML has no way to write U+FFFE and U+FFFF, which a name may have.
+std::string xml_name(std::string name);
 
 pugi::xml_node add_element(pugi::xml_node parent, const char* name,
                            std::initializer_list<std::pair<const char*, std::string>> attributes = {});

@@ -1,5 +1,7 @@
 #include "export/vtk_values.hpp"
 
+#include <fmt/format.h>
+
 #include <limits>
 
 #include "codec/cells.hpp"
@@ -31,10 +33,12 @@ Extent piece_of(const Extent& shape, size_t tuple_bytes, bool transposed) {
   return piece;
 }
 
+bool is_plane_vector(Dtype dtype) { return components_of(dtype) == 2 && !is_complex(dtype); }
+
 // Where a cell's components go in a VTK tuple. The two of a 2D field lie in its plane.
 std::vector<size_t> places_of_components(const FieldSpec& field, const VtkGrid& grid) {
   std::vector<size_t> places;
-  const bool in_plane = components_of(field.dtype) == 2 && field.dimensions == 2;
+  const bool in_plane = is_plane_vector(field.dtype) && field.dimensions == 2;
   for (size_t place = 0; places.size() < components_of(field.dtype); ++place) {
     if (!in_plane || grid[2 - place].stored != 0) places.push_back(place);
   }
@@ -125,24 +129,43 @@ Dtype VtkArray::dtype() const {
     return std::is_same_v<Masked<T>, float> ? Dtype::kFloat32 : Dtype::kFloat64;
   });
   const size_t components = components_of(stored);
-  return with_components(is_masked() ? masked : scalar_of(stored), components == 2 ? 3 : components);
+  return with_components(is_masked() ? masked : scalar_of(stored), is_plane_vector(stored) ? 3 : components);
 }
 
-Result<> VtkArray::write(const VtkGrid& grid, OutputFile& file, uint64_t offset) const {
+void VtkArray::add_to(VtkFile& file, pugi::xml_node parent, const VtkGrid& grid, Box box) const {
+  const FieldSpec& spec = field();
+  const size_t components = components_of(dtype());
+  const char* role = components == 1 ? "Scalars" : "Vectors";
+  for_each_row({.extent = {1, 1, 1}, .stack = spec.domain().stack}, [&](const Point& at) {
+    box.stack = Box::of(at, kOnes).stack;
+    const auto indexes = std::span(box.stack.start).last(spec.outer.size());
+    const std::string name =
+        indexes.empty() ? spec.name : fmt::format("{}[{}]", spec.name, fmt::join(indexes, ","));
+    if ((components == 1 || components == 3) && parent.attribute(role).empty())
+      parent.append_attribute(role) = xml_name(name).c_str();
+    file.add_large(parent, name, dtype(), box.cells(),
+                   std::bind_front(&VtkArray::write, this, std::cref(grid), box));
+  });
+}
+
+Result<> VtkArray::write(const VtkGrid& grid, const Box& window, OutputFile& file, uint64_t offset) const {
   const FieldSpec& spec = field();
   const size_t tuple = size_of(dtype());
-  const Extent piece = piece_of(spec.shape, tuple, is_transposed(grid));
+  if (window.cells() == 0) return {};
+  const Extent piece = piece_of(window.extent, tuple, is_transposed(grid));
   const FreshBuffer stored(cells_in(piece) * size_of(spec.dtype));
   RowMaker maker(spec, grid, dtype(), marks_);
   const auto write_tuples = [&](uint64_t first, ByteSpan tuples) {
     return file.write_at(offset + first * tuple, tuples);
   };
-  const Tiles pieces(spec.shape, piece);
+  const Tiles pieces(window, Box{.extent = piece}.lengths());
   for (uint64_t number = 0; number < pieces.size(); ++number) {
     const Box box = pieces.box(number);
     const std::span<std::byte> values = stored.bytes.first(box.cells() * size_of(spec.dtype));
     const Result<> done = step_->read(*result_, box, values).and_then([&] {
-      return write_rows(grid, box, values, maker, write_tuples);
+      Box within = box;
+      std::ranges::transform(box.start, window.start, within.start.begin(), std::minus());
+      return write_rows(grid, within, values, maker, write_tuples);
     });
     if (!done) return done;
   }

@@ -1,7 +1,7 @@
 // A field's values as VTK takes them: x fastest, then y, then z, and NaN where there is no data.
 #pragma once
 
-#include "export/output.hpp"
+#include "export/vtk_file.hpp"
 #include "export/vtk_grid.hpp"
 
 namespace tp {
@@ -16,14 +16,17 @@ class VtkArray {
   // Whether the fill value and `missing_value` are written as NaN, which is all that VTK knows of no data.
   [[nodiscard]] bool is_masked() const { return !marks_.empty(); }
   // Masked integers become the narrowest floats that hold them. ParaView's vectors have three components, so
-  // a field of two gets a third that is zero.
+  // a field of two gets a third that is zero, unless they are the parts of a complex value.
   [[nodiscard]] Dtype dtype() const;
-  [[nodiscard]] uint64_t size_bytes() const { return cells_in(field().shape) * size_of(dtype()); }
 
-  // Writes size_bytes() from `offset` on, holding only a piece of the field at a time.
-  Result<> write(const VtkGrid& grid, OutputFile& file, uint64_t offset) const;
+  // Adds the cells of `box`, which `grid` lays out, to a PointData or CellData element. A field of four or
+  // five axes gives an array for each of its grids, such as "f[0,2]". This and `grid` must outlive the file.
+  void add_to(VtkFile& file, pugi::xml_node parent, const VtkGrid& grid, Box box) const;
 
  private:
+  // Holds only a piece of the field at a time.
+  Result<> write(const VtkGrid& grid, const Box& window, OutputFile& file, uint64_t offset) const;
+
   const Step* step_;
   const FieldResult* result_;
   std::vector<double> marks_;

@@ -30,12 +30,15 @@ struct ArrayLayout {
 // An entry for each axis of the variable's array.
 template <class T>
 std::vector<T> on_all_axes(const Variable& variable, T step, std::vector<T> own, T component) {
+  if (variable.kind == ArrayKind::kText) own.clear();  // Its bytes are one value.
   if (!variable.only_step) own.insert(own.begin(), std::move(step));
   return with_component_axis(variable.dtype, std::move(own), std::move(component));
 }
 
 Json fill_value_of(const Variable& variable) {
-  if (!is_integer(variable.dtype)) return json_number(variable.field.fill_value.value_or(kNaN));
+  const Json real = json_number(variable.field.fill_value.value_or(kNaN));
+  if (is_complex(variable.dtype)) return Json::array({real, real});
+  if (!is_integer(variable.dtype)) return real;
   return variable.field.fill_value && variable.masked ? Json(static_cast<int64_t>(*variable.field.fill_value))
                                                       : Json();
 }
@@ -64,15 +67,12 @@ class ZarrWriter {
   Result<> write(const Progress& progress) {
     const auto write_tile = [this](const TileValues& tile) {
       const Variable& variable = dataset_.variables[tile.variable];
-      const auto index =
-          on_all_axes<uint64_t>(variable, tile.entry, own_axes(variable.field, tile.position), 0);
+      const auto index = on_all_axes<uint64_t>(variable, tile.entry, variable.on_axes(tile.position), 0);
       return write_chunk(variable.field.name, index, tile.values.span());
     };
     if (Result<> done = for_each_tile(dataset_, write_tile, progress); !done) return done;
     for (const Coordinate& coordinate : coordinates_of(dataset_)) {
-      const auto write_values = [&](const auto& value_at) {
-        return write_coordinate(coordinate.name, coordinate.axis, coordinate.size, value_at);
-      };
+      const auto write_values = [&](const auto& value_at) { return write_coordinate(coordinate, value_at); };
       if (Result<> done = std::visit(write_values, coordinate.value_at); !done) return done;
     }
     for (const Variable& variable : dataset_.variables)
@@ -93,8 +93,9 @@ class ZarrWriter {
 
   // `value_at` returns double or int64_t.
   template <class ValueAt>
-  Result<> write_coordinate(const std::string& name, const std::string& axis, uint64_t size,
-                            ValueAt value_at) {
+  Result<> write_coordinate(const Coordinate& coordinate, ValueAt value_at) {
+    const std::string& name = coordinate.name;
+    const uint64_t size = coordinate.size;
     using Value = decltype(value_at(0));
     std::vector<Value> chunk(std::clamp<uint64_t>(size, 1, kCoordinateChunk));
     for (uint64_t first = 0; first < size; first += chunk.size()) {
@@ -103,25 +104,35 @@ class ZarrWriter {
         return done;
       }
     }
-    declare(name, {{axis}, {size}, {chunk.size()}, std::is_integral_v<Value> ? "<i8" : "<f8", nullptr}, {});
+    declare(name,
+            {{coordinate.axis}, {size}, {chunk.size()}, std::is_integral_v<Value> ? "<i8" : "<f8", nullptr},
+            describe(coordinate.attributes));
     return {};
   }
 
   void declare_variable(const Variable& variable, size_t steps) {
     const FieldSpec& field = variable.field;
-    Json attributes = describe(stored_attributes(variable));
-    if (file_name_for(field.name) != field.name) attributes.emplace("long_name", field.name);
-    std::vector<std::string> labels{dataset_.time_name, dataset_.cycle_name};
+    Attributes attributes = stored_attributes(dataset_, variable);
+    if (file_name_for(field.name) != field.name)
+      attributes.emplace("long_name", Attribute{.text = field.name});
+    std::vector<std::string> labels = dataset_.coordinates_in(attributes);
+    if (!holds_coordinates(field)) labels.insert(labels.end(), {dataset_.time_name, dataset_.cycle_name});
+    labels.insert(labels.end(), variable.tracks.begin(), variable.tracks.end());
     std::erase(labels, "");
-    if (!labels.empty() && !holds_coordinates(field))
-      attributes["coordinates"] = fmt::format("{}", fmt::join(labels, " "));
-    const uint64_t components = components_of(field.dtype);
+    for (std::string& label : labels) label = file_name_for(label);
+    set_coordinates(attributes, labels);
+    std::string type = numpy_type(variable.dtype);
+    if (variable.kind == ArrayKind::kText) {
+      type = fmt::format("|S{}", variable.tile.back());
+      attributes["_Encoding"] = {.text = "utf-8"};
+    }
+    const uint64_t components = values_in(field.dtype);
     declare(field.name,
             {on_all_axes(variable, variable.step_axis, variable.axes, variable.component_axis),
-             on_all_axes<uint64_t>(variable, steps, own_axes(field, field.shape), components),
-             on_all_axes<uint64_t>(variable, 1, own_axes(field, variable.tile), components),
-             numpy_type(variable.dtype), fill_value_of(variable)},
-            attributes);
+             on_all_axes<uint64_t>(variable, steps, variable.on_axes(variable.shape()), components),
+             on_all_axes<uint64_t>(variable, 1, variable.on_axes(variable.tile), components), type,
+             fill_value_of(variable)},
+            describe(attributes));
   }
 
   void declare(const std::string& name, ArrayLayout layout, Json attributes) {
@@ -134,7 +145,8 @@ class ZarrWriter {
         {"compressor", compressor}, {"filters", nullptr}};
     for (std::string& axis : layout.axes) axis = file_name_for(axis);
     attributes["_ARRAY_DIMENSIONS"] = layout.axes;
-    if (!layout.fill_value.is_null()) attributes["_FillValue"] = layout.fill_value;
+    if (!layout.fill_value.is_null() && !layout.fill_value.is_array())
+      attributes["_FillValue"] = layout.fill_value;
     metadata_[folder + "/.zattrs"] = for_netcdf(attributes, layout.type);
   }
 

@@ -25,6 +25,12 @@ struct Attribute {
 
 using Attributes = std::map<std::string, Attribute>;
 
+// Empty if that attribute is absent, or is no text.
+inline std::string text_in(const Attributes& attributes, const std::string& name) {
+  const auto found = attributes.find(name);
+  return found == attributes.end() ? "" : found->second.text;
+}
+
 // What counts towards kMaxAttributeBytes: the names, the text and eight bytes for each entry of a list.
 size_t size_in_bytes(const Attributes& attributes);
 

@@ -1,170 +1,88 @@
 #include "reader/dataset.hpp"
 
-#include <bit>
-#include <cmath>
-#include <set>
+#include <fmt/format.h>
 
-#include "base/parallel.hpp"
+#include <cmath>
+#include <iterator>
+#include <sstream>
+
 #include "format/axes.hpp"
 #include "format/missing_value.hpp"
+#include "reader/dataset_axes.hpp"
 
 namespace tp {
 namespace {
 
 constexpr uint64_t kSmallTileBytes = uint64_t{4} << 20;
 constexpr uint64_t kLargeTileBytes = uint64_t{32} << 20;
-constexpr size_t kManifestThreads = 8;
 
-class Names {
- public:
-  std::string take(std::string wanted) {
-    while (!taken_.insert(wanted).second) wanted += '_';
-    return wanted;
-  }
-
- private:
-  std::set<std::string> taken_;
-};
-
-uint64_t fill_bits(const FieldSpec& field) {
-  return std::bit_cast<uint64_t>(
-      as_cell(field, field.fill_value.value_or(std::numeric_limits<double>::quiet_NaN())));
-}
-
-tl::unexpected<Error> changed(const Run& run, const char* what, const std::string& field) {
-  return fail(Code::kInvalid, "{} changes the {} of '{}': take the runs one at a time, or other fields",
-              to_string(run.id()), what, field);
+std::vector<std::string> named_coordinates(const Attributes& attributes) {
+  std::istringstream words(text_in(attributes, "coordinates"));
+  return {std::istream_iterator<std::string>(words), {}};
 }
 
 // Those named, or else all, and the fields that hold their coordinates.
-std::set<std::string> fields_to_take(const Declaration& declaration, const std::vector<std::string>& wanted) {
+Result<std::set<std::string>> names_to_take(const StepSurvey& survey, const std::string& simulation,
+                                            const std::vector<std::string>& wanted) {
   std::set<std::string> names;
-  for (const FieldSpec& field : declaration.fields) {
-    if (!wanted.empty() && std::ranges::count(wanted, field.name) == 0) continue;
-    names.insert(field.name);
-    for (size_t axis = 0; axis < 3; ++axis) {
-      if (field.stretched[axis]) names.insert(axis_name(field, axis));
+  std::set<std::string> unknown(wanted.begin(), wanted.end());
+  for (const auto& [name, surveyed] : survey.fields) {
+    const Variable& variable = surveyed.variable;
+    const std::string group = variable.kind == ArrayKind::kRows ? table_of_column(name) : name;
+    if (!wanted.empty() && std::ranges::count(wanted, name) + std::ranges::count(wanted, group) == 0)
+      continue;
+    unknown.erase(name);
+    unknown.erase(group);
+    names.insert(name);
+    for (const FieldAxis& axis : axes_of(variable.field)) {
+      if (axis.stretched) names.insert(axis.name);
     }
+    for (const std::string& other : named_coordinates(variable.field.attributes)) names.insert(other);
   }
-  return names;
-}
-
-// What keeps two runs' fields from being one array, or null.
-const char* mismatch(const FieldSpec& a, const FieldSpec& b) {
-  if (a.dimensions != b.dimensions || a.shape != b.shape) return "shape";
-  if (a.dtype != b.dtype) return "type";
-  for (size_t axis = 0; axis < 3; ++axis) {
-    if (axis_name(a, axis) != axis_name(b, axis)) return "axes";
-  }
-  if (a.is_static != b.is_static) return "static flag";
-  if (a.stretched != b.stretched) return "coordinates";
-  if (a.origin != b.origin || a.spacing != b.spacing) return "origin or spacing";
-  if (fill_bits(a) != fill_bits(b)) return "fill value";
-  return a.units != b.units ? "units" : nullptr;
-}
-
-Result<std::vector<Variable>> collect_fields(const std::vector<TimelinePart>& parts,
-                                             const std::vector<std::string>& wanted) {
-  std::map<std::string, FieldSpec> fields;
-  for (const TimelinePart& part : parts) {
-    const std::set<std::string> taken = fields_to_take(part.run.declaration(), wanted);
-    for (const FieldSpec& field : part.run.declaration().fields) {
-      if (!taken.contains(field.name)) continue;
-      FieldSpec& known = fields.emplace(field.name, field).first->second;
-      if (const char* what = mismatch(known, field)) return changed(part.run, what, field.name);
-      known = field;  // The newest run's attributes count.
-    }
-  }
-  for (const std::string& name : wanted) {
-    if (!fields.contains(name)) {
-      return fail(Code::kNotFound, "simulation '{}' has no field '{}'", parts.front().run.id().name, name);
-    }
-  }
-  std::vector<Variable> variables;
-  variables.reserve(fields.size());
-  for (auto& [name, field] : fields) variables.push_back({std::move(field)});
-  return variables;
-}
-
-// An axis of a variable, and where the name that it gets is to go.
-struct AxisUse {
-  const FieldSpec* field;
-  std::string* name;
-};
-
-// The fields that want one name, by whether the axis is even and by its size, origin and spacing.
-using Grids = std::map<std::tuple<bool, uint64_t, double, double>, std::vector<AxisUse>>;
-
-// The name goes to the grid that most fields share; among equals, to the one with the fewest cells. But a
-// field that holds coordinates shares its own name with their axis.
-void name_axes(const std::string& wanted, const Grids& grids, Dataset& dataset, Names& names) {
-  const auto has_coordinates = [&](const Grids::value_type& grid) {
-    return std::ranges::any_of(grid.second, [&](const AxisUse& use) {
-      return use.field->name == wanted && holds_coordinates(*use.field);
-    });
-  };
-  const auto common = std::ranges::max_element(
-      grids, {}, [&](const auto& grid) { return std::pair(has_coordinates(grid), grid.second.size()); });
-  for (const auto& grid : grids) {
-    const auto& [even, size, origin, spacing] = grid.first;
-    const std::string own = &grid == &*common ? wanted : wanted + "_" + grid.second[0].field->name;
-    const std::string name = has_coordinates(grid) ? wanted : names.take(own);
-    dataset.axes.push_back({name, size, origin, spacing, even});
-    for (const AxisUse& use : grid.second) *use.name = name;
-  }
-}
-
-void name_axes(Dataset& dataset, Names& names) {
-  std::map<std::string, Grids> wanted;
-  Grids components;
-  for (Variable& variable : dataset.variables) {
-    const FieldSpec& field = variable.field;
-    variable.axes.resize(field.dimensions);
-    for (size_t axis = 3 - field.dimensions; axis < 3; ++axis) {
-      wanted[axis_name(field, axis)]
-            [{!field.stretched[axis], field.shape[axis], field.origin[axis], field.spacing[axis]}]
-                .push_back({&field, &variable.axes[axis + field.dimensions - 3]});
-    }
-    if (const size_t count = components_of(field.dtype); count > 1) {
-      components[{false, count, 0, 1}].push_back({&field, &variable.component_axis});
-    }
-  }
-  for (const auto& [name, grids] : wanted) name_axes(name, grids, dataset, names);
-  name_axes("component", components, dataset, names);
+  if (unknown.empty()) return names;
+  return fail(Code::kNotFound, "simulation '{}' has no field '{}'", simulation, *unknown.begin());
 }
 
 // Each run sends its own.
-Result<> check_same_coordinates(const std::vector<DatasetStep>& steps, const FieldSpec& field) {
+Result<> check_same_coordinates(const std::vector<DatasetStep>& steps, const SurveyedField& surveyed) {
+  const Variable& variable = surveyed.variable;
+  const std::string& name = variable.field.name;
   std::optional<std::vector<double>> known;
   const RunId* checked = nullptr;
-  for (const DatasetStep& entry : steps) {
-    if ((checked != nullptr && *checked == entry.run.id()) || !entry.has(field)) continue;
+  for (size_t position = 0; position < steps.size(); ++position) {
+    const DatasetStep& entry = steps[position];
+    const bool same_run = checked != nullptr && *checked == entry.run.id();
+    if (!variable.present[position] || same_run) continue;
     checked = &entry.run.id();
+    FieldSpec then = variable.field;
+    then.shape[2] = surveyed.grids[position]->front().size;
     auto values = entry.run.listed_step(entry.number).and_then([&](const Step& step) {
-      return step.coordinates(field, 2);
+      return step.coordinates(then, 2);
     });
     if (!values) return fail(values.error());
-    if (known && *known != *values) return changed(entry.run, "coordinates", field.name);
+    if (known && *known != *values) return fail(change_of(*checked, std::nullopt, "coordinates", name));
     known = std::move(*values);
   }
   return {};
 }
 
-// Decides on the variable's type, and on its axis of steps. `is_wide` if float64 cannot hold all its values.
-Result<> lay_along_steps(Dataset& dataset, Variable& variable, bool is_wide, Names& names) {
+// Decides on the variable's type, and on its axis of steps.
+Result<> lay_along_steps(Dataset& dataset, SurveyedField& surveyed, UniqueNames& names) {
   const std::vector<DatasetStep>& steps = dataset.steps;
+  Variable& variable = surveyed.variable;
   const FieldSpec& field = variable.field;
-  const auto has_it = [&](const DatasetStep& step) { return step.has(field); };
-  const auto first = std::ranges::find_if(steps, has_it);
-  const bool one_run = first != steps.end() && steps.front().run.id() == steps.back().run.id();
-  if (first != steps.end() && (holds_coordinates(field) || (one_run && field.is_static))) {
-    variable.only_step = first - steps.begin();
-  }
-  const bool needs_nan = !variable.only_step && !field.fill_value && !std::ranges::all_of(steps, has_it);
-  variable.dtype = needs_nan && is_integer(field.dtype) && !is_wide
+  const bool is_wide = surveyed.is_wide;
+  const size_t first = variable.first_step();
+  const bool one_run = first < steps.size() && steps.front().run.id() == steps.back().run.id();
+  const bool is_constant = one_run && field.is_static;
+  if (first < steps.size() && variable.kind == ArrayKind::kBoxes && (holds_coordinates(field) || is_constant))
+    variable.only_step = first;
+  const bool has_no_mark = !variable.only_step && !field.fill_value && variable.kind != ArrayKind::kText;
+  const bool lacks_steps = has_no_mark && std::ranges::count(surveyed.grids, nullptr) > 0;
+  variable.dtype = (lacks_steps || (has_no_mark && variable.is_padded)) && is_integer(field.dtype) && !is_wide
                        ? with_components(Dtype::kFloat64, components_of(field.dtype))
                        : field.dtype;
-  variable.step_axis = needs_nan && is_wide ? names.take("step_" + field.name) : dataset.step_name;
+  variable.step_axis = lacks_steps && is_wide ? names.take("step_" + field.name) : dataset.step_name;
   const auto has = [&](const char* attribute) { return field.attributes.contains(attribute); };
   variable.masked = !is_wide || has("scale_factor") || has("add_offset");
   if (!variable.masked && (field.fill_value || has("missing_value"))) {
@@ -180,16 +98,21 @@ Result<> lay_along_steps(Dataset& dataset, Variable& variable, bool is_wide, Nam
                     "cells that had it",
                     field.name));
   }
-  return holds_coordinates(field) && !one_run ? check_same_coordinates(steps, field) : Result<>();
+  if (is_wide && has_no_mark && variable.is_padded) {
+    dataset.remarks.push_back(
+        fmt::format("'{}' has integers that float64 cannot hold, so shorter steps are padded with 0, not "
+                    "NaN. `{}` tells where they end",
+                    field.name, fmt::join(variable.tracks, "`, `")));
+  }
+  return holds_coordinates(field) && !is_constant ? check_same_coordinates(steps, surveyed) : Result<>();
 }
 
-Extent tile_from(Extent tile, const Variable& variable) {
-  const FieldSpec& field = variable.field;
-  const auto bytes = [&] { return cells_in(tile) * size_of(variable.dtype); };
-  for (const size_t axis : {2, 1, 0}) {
-    while (bytes() < kSmallTileBytes && tile[axis] < field.shape[axis]) {
-      tile[axis] = std::min(2 * tile[axis], field.shape[axis]);
-    }
+Point tile_from(Point tile, const Variable& variable) {
+  const Point shape = variable.shape();
+  const auto bytes = [&] { return Box::of({}, tile).cells() * size_of(variable.dtype); };
+  for (size_t axis = kMaxAxes; axis-- > 0;) {
+    while (bytes() < kSmallTileBytes && tile[axis] < shape[axis])
+      tile[axis] = std::min(2 * tile[axis], shape[axis]);
   }
   for (uint64_t& side : tile) {
     while (bytes() > kLargeTileBytes && side > 1) side = (side + 1) / 2;
@@ -197,58 +120,33 @@ Extent tile_from(Extent tile, const Variable& variable) {
   return tile;
 }
 
-// Follows the largest block of the first step that has the field.
-Result<Extent> choose_tile(const std::vector<DatasetStep>& steps, const Variable& variable) {
-  const FieldSpec& field = variable.field;
-  Extent largest{1, 1, 1};
-  const auto first = std::ranges::find_if(steps, [&](const DatasetStep& step) { return step.has(field); });
-  if (first == steps.end()) return tile_from(largest, variable);
-  return first->run.listed_step(first->number).and_then([&](const Step& step) {
-    return step.field(field.name).map([&](const FieldResult* result) {
-      for (const StoredBlock& block : result->blocks) {
-        if (block.box.cells() > cells_in(largest)) largest = block.box.extent;
-      }
-      return tile_from(largest, variable);
-    });
-  });
-}
-
-bool is_past_float64(double value) { return std::abs(value) >= 0x1p53; }
-
-// What the steps' manifests say of a field.
-struct Seen {
-  bool is_wide = false;  // It has an integer that float64 may not hold.
-  ErrorBound error;
-};
-
-// Fills in the steps.
-Result<std::map<std::string, Seen>> read_steps(const std::vector<TimelinePart>& parts,
-                                               std::vector<DatasetStep>& steps) {
-  for (const TimelinePart& part : parts) {
-    for (const int64_t number : part.steps) steps.push_back({part.run, number});
+// Each follows the largest block of the first step that has the field.
+Result<> choose_tiles(Dataset& dataset) {
+  static_assert(kMaxTextBytes <= kSmallTileBytes, "a text is one tile");
+  std::map<size_t, std::vector<Variable*>> by_first_step;
+  for (Variable& variable : dataset.variables) {
+    variable.tile = tile_from(kOnes, variable);
+    if (variable.tile != variable.shape() && variable.first_step() < dataset.steps.size())
+      by_first_step[variable.first_step()].push_back(&variable);
   }
-  std::mutex mutex;
-  std::map<std::string, Seen> fields;
-  const auto read_one = [&](size_t item) {
-    DatasetStep& entry = steps[item];
+  for (const auto& [position, variables] : by_first_step) {
+    const DatasetStep& entry = dataset.steps[position];
     const Result<Step> step = entry.run.listed_step(entry.number);
-    return step.and_then(&Step::fields).map([&](const std::vector<const FieldResult*>& results) {
-      entry.label = step->manifest().label;
-      const std::lock_guard lock(mutex);
-      for (const FieldResult* field : results) {
-        const Stats& stats = field->stats;
-        const FieldSpec& spec = step->spec(*field);
-        Seen& seen = fields[spec.name];
-        seen.is_wide |= is_integer(spec.dtype) && stats.count > 0 &&
-                        (is_past_float64(stats.min) || is_past_float64(stats.max));
-        seen.error.add(spec, *field);
+    if (!step) return fail(step.error());
+    for (Variable* variable : variables) {
+      const Result<const FieldResult*> result = step->field(variable->field.name);
+      if (!result) return fail(result.error());
+      Box largest = Box::of({}, kOnes);
+      for (const StoredBlock& block : (*result)->blocks) {
+        if (block.box.cells() > largest.cells()) largest = block.box;
       }
-    });
-  };
-  return for_each_in_parallel(steps.size(), kManifestThreads, read_one).map([&] { return fields; });
+      variable->tile = tile_from(largest.lengths(), *variable);
+    }
+  }
+  return {};
 }
 
-void name_labels(Dataset& dataset, Names& names) {
+void name_labels(Dataset& dataset, UniqueNames& names) {
   const auto has_time = [](const DatasetStep& step) { return step.label.time.has_value(); };
   const auto has_cycle = [](const DatasetStep& step) { return step.label.cycle.has_value(); };
   const auto has_wide_cycle = [](const DatasetStep& step) {
@@ -264,30 +162,54 @@ void name_labels(Dataset& dataset, Names& names) {
   }
 }
 
-// 1 and 1.0 are alike, and so are no scale and a scale of 1.
-std::string decoding_of(const FieldSpec& field, const std::string& name) {
-  const auto found = field.attributes.find(name);
-  if (found == field.attributes.end()) return name == "scale_factor" ? "1" : name == "add_offset" ? "0" : "";
-  const Attribute& attribute = found->second;
-  return attribute.reals.size() == 1 ? fmt::format("{}", attribute.reals[0] + 0.0) : to_string(attribute);
+// A step whose run has not said what its time counts is taken to mean the same as the others.
+void set_time_scale(Dataset& dataset) {
+  const auto meaning = [](const TimeScale& scale) {
+    return std::pair(cf_units(scale.as_field()), scale.calendar);
+  };
+  for (const DatasetStep& step : dataset.steps) {
+    TimeScale& known = dataset.time_scale;
+    if (!step.label.time || step.time_scale == TimeScale{} || step.time_scale == known) continue;
+    if (known != TimeScale{} && meaning(known) != meaning(step.time_scale)) {
+      dataset.remarks.push_back(
+          fmt::format("`{}` has no units, since step {} of {} changes `time_units` or `calendar`",
+                      dataset.time_name, step.number, to_string(step.run.id())));
+      known = {};
+      return;
+    }
+    known = step.time_scale;
+  }
+}
+
+void remark_on_levels(Dataset& dataset) {
+  std::vector<std::string_view> refined;
+  for (const Variable& variable : dataset.variables) {
+    if (variable.is_refined) refined.emplace_back(variable.field.name);
+  }
+  if (refined.empty()) return;
+  dataset.remarks.push_back(
+      fmt::format("Only the coarsest level is taken of '{}'. The reader and the export to VTK have all",
+                  fmt::join(refined, "', '")));
 }
 
 }  // namespace
 
-bool DatasetStep::has(const FieldSpec& field) const {
-  const Declaration& declaration = run.declaration();
-  const Result<uint32_t> position = declaration.field_named(field.name);
-  const Result<StepIndex> index = declaration.index_of(number);
-  return position && index &&
-         (declaration.fields[*position].is_static || declaration.has_field(*index, *position));
-}
-
 std::vector<size_t> Dataset::positions_of(const Variable& variable) const {
   std::vector<size_t> positions;
   for (size_t position = 0; position < steps.size(); ++position) {
-    if (variable.step_axis == step_name || steps[position].has(variable.field)) positions.push_back(position);
+    if (variable.step_axis == step_name || variable.present[position]) positions.push_back(position);
   }
   return positions;
+}
+
+std::vector<std::string> Dataset::coordinates_in(const Attributes& declared) const {
+  std::vector<std::string> names = named_coordinates(declared);
+  std::erase_if(names, [this](const std::string& word) {
+    return word != step_name && word != time_name && word != cycle_name &&
+           std::ranges::none_of(variables, [&](const Variable& each) { return each.field.name == word; }) &&
+           std::ranges::none_of(axes, [&](const Axis& axis) { return axis.even && axis.name == word; });
+  });
+  return names;
 }
 
 bool Dataset::times_rise() const {
@@ -301,26 +223,24 @@ bool Dataset::times_rise() const {
 }
 
 Result<> check_decoded_alike(const Dataset& dataset) {
-  for (size_t position = 0; position < dataset.steps.size(); ++position) {
-    const Run& run = dataset.steps[position].run;
-    if (position > 0 && run.id() == dataset.steps[position - 1].run.id()) continue;
-    for (const Variable& variable : dataset.variables) {
-      const Result<uint32_t> own = run.declaration().field_named(variable.field.name);
-      for (const char* name : {"scale_factor", "add_offset", "missing_value", "calendar"}) {
-        if (!own || decoding_of(run.declaration().fields[*own], name) == decoding_of(variable.field, name))
-          continue;
-        return fail(Code::kInvalid,
-                    "a run after {} changes the {} of '{}': take the runs one at a time, or other fields",
-                    to_string(run.id()), name, variable.field.name);
-      }
-    }
+  for (const Variable& variable : dataset.variables) {
+    if (variable.decoding_change) return fail(*variable.decoding_change);
   }
   return {};
 }
 
-Attributes cf_attributes(const Variable& variable) {
+void set_coordinates(Attributes& attributes, const std::vector<std::string>& names) {
+  std::vector<std::string> distinct;
+  std::ranges::copy_if(names, std::back_inserter(distinct),
+                       [&](const std::string& name) { return std::ranges::count(distinct, name) == 0; });
+  attributes.erase("coordinates");
+  if (!distinct.empty()) attributes["coordinates"] = {.text = fmt::to_string(fmt::join(distinct, " "))};
+}
+
+Attributes cf_attributes(const Dataset& dataset, const Variable& variable) {
   const FieldSpec& field = variable.field;
   Attributes attributes = field.attributes;
+  set_coordinates(attributes, dataset.coordinates_in(attributes));
   variable.error.note_in(attributes);
   const std::optional<double> missing = missing_value_of(field);
   if (missing && scalar_of(field.dtype) == Dtype::kFloat32)
@@ -333,31 +253,39 @@ Attributes cf_attributes(const Variable& variable) {
 }
 
 Result<Dataset> make_dataset(const std::vector<TimelinePart>& parts, const std::vector<std::string>& fields) {
-  Result<std::vector<Variable>> variables = collect_fields(parts, fields);
-  if (!variables) return fail(variables.error());
-  Dataset dataset{
-      parts.front().run.id().name, {}, {}, std::move(*variables), parts.back().run.declaration().attributes};
-  Result<std::map<std::string, Seen>> fields_seen = read_steps(parts, dataset.steps);
-  if (!fields_seen) return fail(fields_seen.error());
+  Result<StepSurvey> survey = survey_steps(parts);
+  if (!survey) return fail(survey.error());
+  Dataset dataset{.name = parts.front().run.id().name,
+                  .steps = std::move(survey->steps),
+                  .attributes = std::move(survey->attributes)};
+  const Result<std::set<std::string>> wanted = names_to_take(*survey, dataset.name, fields);
+  if (!wanted) return fail(wanted.error());
 
-  Names names;
-  for (const Variable& variable : dataset.variables) names.take(variable.field.name);
-  name_labels(dataset, names);
-  for (Variable& variable : dataset.variables) {
-    const Seen& seen = (*fields_seen)[variable.field.name];
-    variable.error = seen.error;
-    const Result<Extent> tile = lay_along_steps(dataset, variable, seen.is_wide, names).and_then([&] {
-      return choose_tile(dataset.steps, variable);
-    });
-    if (!tile) return fail(tile.error());
-    variable.tile = *tile;
+  UniqueNames names;
+  std::vector<SurveyedField> taken;
+  for (auto& [name, surveyed] : survey->fields) {
+    if (!wanted->contains(name)) continue;
+    if (!surveyed.change) {
+      names.take(name);
+      taken.push_back(std::move(surveyed));
+    } else if (fields.empty() && parts.size() == 1) {
+      dataset.left_out.push_back(fmt::format("'{}' is left out, since {}", name, surveyed.change->message));
+    } else {
+      return fail(*surveyed.change);
+    }
   }
-  name_axes(dataset, names);
-  // Coordinates are known only once a step is published.
-  std::erase_if(dataset.variables, [](const Variable& variable) {
-    return holds_coordinates(variable.field) && !variable.only_step;
-  });
-  return dataset;
+  name_labels(dataset, names);
+  set_time_scale(dataset);
+  lay_out_axes(taken, dataset, names);
+  for (SurveyedField& surveyed : taken) {
+    if (const Result<> laid = lay_along_steps(dataset, surveyed, names); !laid) return fail(laid.error());
+    // Coordinates are known only once a step is published.
+    if (!holds_coordinates(surveyed.variable.field) || surveyed.variable.only_step)
+      dataset.variables.push_back(std::move(surveyed.variable));
+  }
+  remark_on_levels(dataset);
+  set_coordinates(dataset.attributes, dataset.coordinates_in(dataset.attributes));
+  return choose_tiles(dataset).map([&] { return std::move(dataset); });
 }
 
 }  // namespace tp

@@ -25,17 +25,38 @@ Json describe(const Dataset& dataset) {
     json["step_axis"] = variable.step_axis;
     if (variable.step_axis != dataset.step_name) json["positions"] = dataset.positions_of(variable);
     json["masked"] = variable.masked;
-    json["attributes"] = describe(cf_attributes(variable));
+    json["attributes"] = describe(cf_attributes(dataset, variable));
     json["undated"] = is_undated(variable.field);
     json["cf_units"] = cf_units(variable.field);
-    json["tile"] = own_axes(variable.field, variable.tile);
+    json["tile"] = variable.on_axes(variable.tile);
+    json["kind"] = name_of(variable.kind);
+    Json& lacking = json["lacking"] = Json::array();
+    for (size_t position = 0; position < variable.present.size(); ++position) {
+      if (!variable.present[position]) lacking.push_back(position);
+    }
   }
+  Json tracks = Json::object();
+  for (const Track& track : dataset.tracks) {
+    Json& json =
+        tracks[track.name] = {{"dtype", track.is_whole ? "int64" : "float64"}, {"values", Json::array()}};
+    for (const double value : track.values) json["values"].push_back(json_number(value));
+  }
+  const FieldSpec time = dataset.time_scale.as_field();
+  const bool is_whole = !dataset.steps.empty() && dataset.steps.back().run.declaration().writers > 0;
   const Json names{{"step", dataset.step_name}, {"time", dataset.time_name}, {"cycle", dataset.cycle_name}};
   return {{"name", dataset.name},
           {"attributes", describe(dataset.attributes)},
           {"names", names},
           {"steps", steps},
+          {"time",
+           {{"units", time.units},
+            {"attributes", describe(time.attributes)},
+            {"undated", is_undated(time)},
+            {"cf_units", cf_units(time)},
+            {"indexed", dataset.times_rise() && (is_whole || !time.units.empty())}}},
           {"axes", axes},
+          {"tracks", tracks},
+          {"fields_left_out", dataset.left_out},
           {"variables", variables},
           {"remarks", dataset.remarks}};
 }

@@ -10,10 +10,7 @@ bool matches(const std::string& text, const char* pattern) {
   return std::regex_match(text, std::regex(pattern, std::regex::icase));
 }
 
-std::string calendar_of(const FieldSpec& field) {
-  const auto found = field.attributes.find("calendar");
-  return found == field.attributes.end() ? "" : found->second.text;
-}
+std::string calendar_of(const FieldSpec& field) { return text_in(field.attributes, "calendar"); }
 
 // The spelling that xarray reads without cftime, or empty if this is no unit of time.
 std::string time_unit(const std::string& word, const std::string& calendar) {
@@ -73,6 +70,16 @@ std::string cf_units(const FieldSpec& field) {
   const std::regex duration("(day|hour|minute|(milli|micro|nano)?second)s");
   if (std::regex_match(units, duration)) return units.substr(0, units.size() - 1);
   return std::regex_replace(units, std::regex("since"), "after");
+}
+
+FieldSpec TimeScale::as_field() const {
+  FieldSpec field{.units = units};
+  if (!calendar.empty()) field.attributes["calendar"] = {.text = calendar};
+  return field;
+}
+
+TimeScale time_scale_of(const Attributes& of_run) {
+  return {text_in(of_run, "time_units"), text_in(of_run, "calendar")};
 }
 
 }  // namespace tp

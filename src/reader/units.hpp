@@ -13,4 +13,16 @@ bool is_undated(const FieldSpec& field);
 // values alone. To UDUNITS they mean the same: "after" is "since", and "second" is "seconds".
 std::string cf_units(const FieldSpec& field);
 
+// What the steps' times count, from the run's attributes `time_units` and `calendar`.
+struct TimeScale {
+  std::string units;
+  std::string calendar;
+  bool operator==(const TimeScale&) const = default;
+
+  // A field with those units and that calendar, for the calls above.
+  [[nodiscard]] FieldSpec as_field() const;
+};
+
+TimeScale time_scale_of(const Attributes& of_run);
+
 }  // namespace tp

@@ -2,10 +2,12 @@
 
 import numpy as np
 import pytest
+import xarray
 from numpy.testing import assert_array_equal
 
 import tidepool
-from support.build import BUILD, run_program
+from support.build import BUILD, run_program, run_tidepool
+from support.exports import read_series, values_of
 from tidepool import Field
 
 AXES = ("species", "energy", "z", "y", "x")
@@ -53,3 +55,28 @@ def test_the_reader(run):
     figures = step.analysis
     assert (figures["f"]["count"], figures["flux"]["count"], figures["wet"]["max"]) == (1440, 12, 1)
     assert figures["psi"]["magnitude"]["max"] == pytest.approx(abs(VALUES["psi"]).max())
+
+
+@pytest.mark.parametrize("run", ["python"], indirect=True)
+def test_xarray_and_the_exports(run, shared_pool, tmp_path):
+    run.wait(0, timeout=60)
+    for kind in "zarr", "netcdf", "vtk":
+        run_tidepool("export", shared_pool.store, "waves", "--run", run.run, "--to", 0,
+                     f"--{kind}", tmp_path / kind)
+    with pytest.warns(tidepool.LeftOutWarning):
+        direct = xarray.open_dataset(shared_pool.store / "waves" / run.run, engine="tidepool")
+    netcdf = xarray.load_dataset(tmp_path / "netcdf")
+    netcdf["f"] = xarray.concat([netcdf["f_0"], netcdf["f_1"]], "component").transpose(..., "component")
+    netcdf["psi"] = netcdf["psi_real"] + 1j * netcdf["psi_imag"]
+    for dataset in direct, xarray.open_zarr(tmp_path / "zarr"), netcdf:
+        assert_array_equal(dataset["f"].sel(energy=6, species=6, step=0), VALUES["f"][1, 1])
+        for name, values in VALUES.items():
+            assert_array_equal(dataset[name][0].values, values, strict=True)
+        assert dataset["f"].dims == ("step", *AXES[:3], "y_f", "x_f", "component")
+        assert dataset.attrs["species"] == OF_RUN["species"]
+    plane = read_series(tmp_path / "vtk/waves.pvd")[0]
+    assert_array_equal(values_of(plane, "psi")[0] @ [1, 1j], VALUES["psi"])
+    assert_array_equal(values_of(plane, "wet")[0], VALUES["wet"])
+    assert plane.GetFieldData().GetAbstractArray("species").GetValue(1) == "ion"
+    vectors = values_of(read_series(tmp_path / "vtk/waves-f.pvd")[0], "f[1,2]")
+    assert_array_equal(vectors[..., :2], VALUES["f"][1, 2])

@@ -23,8 +23,8 @@ TEST_F(Layout, RunsThatDisagreeOnAFieldDoNotJoinButTheirOtherFieldsDo) {
   EXPECT_THAT(timeline().error().message, HasSubstr("sim/b changes the shape of 'f'"));
   const Dataset dataset = timeline({"g"}).value();
   ASSERT_EQ(dataset.steps.size(), 2);
-  EXPECT_FALSE(dataset.steps[0].has(dataset.variables.at(0).field));
-  EXPECT_TRUE(dataset.steps[1].has(dataset.variables.at(0).field));
+  EXPECT_FALSE(dataset.variables.at(0).present[0]);
+  EXPECT_TRUE(dataset.variables.at(0).present[1]);
 }
 
 TEST_F(Layout, ATimelineNamesTheUnpublishedStepsBeforeARestart) {
@@ -45,7 +45,7 @@ TEST_F(Layout, ARunWithNoStepHasItsFieldsAndTilesOfBoundedSize) {
       .close();
   const Dataset dataset = timeline().value();
   EXPECT_TRUE(dataset.steps.empty());
-  EXPECT_EQ(cells_in(dataset.variables.at(0).tile) * sizeof(float), 4 << 20);
+  EXPECT_EQ(Box::of({}, dataset.variables.at(0).tile).cells() * sizeof(float), 4 << 20);
 }
 
 }  // namespace

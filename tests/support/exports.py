@@ -3,7 +3,11 @@
 from xml.etree import ElementTree
 
 from vtkmodules.util.numpy_support import vtk_to_numpy
-from vtkmodules.vtkIOXML import vtkXMLImageDataReader, vtkXMLRectilinearGridReader
+from vtkmodules.vtkIOXML import (vtkXMLImageDataReader, vtkXMLPolyDataReader, vtkXMLRectilinearGridReader,
+                                 vtkXMLUniformGridAMRReader)
+
+READERS = {".vti": vtkXMLImageDataReader, ".vtr": vtkXMLRectilinearGridReader, ".vtp": vtkXMLPolyDataReader,
+           ".vthb": vtkXMLUniformGridAMRReader}
 
 
 def read_series(pvd):
@@ -11,7 +15,9 @@ def read_series(pvd):
     grids = {}
     for entry in ElementTree.parse(pvd).iter("DataSet"):
         file = pvd.parent / entry.get("file")
-        reader = vtkXMLImageDataReader() if file.suffix == ".vti" else vtkXMLRectilinearGridReader()
+        reader = READERS[file.suffix]()
+        if file.suffix == ".vthb":
+            reader.SetMaximumLevelsToReadByDefault(0)
         reader.SetFileName(str(file))
         reader.Update()
         grids[float(entry.get("timestep"))] = reader.GetOutput()

@@ -37,14 +37,13 @@ class _Steps:
         return _Steps, self._state
 
 
-def _is_due(field: str, step: StepHandle) -> bool:
-    declared = step.run.declared
-    index = (step.number - declared["first_step"]) // declared["step_stride"]
-    return field in declared["fields"] and index % declared["fields"][field]["every"] == 0
+def _hole(info: FieldInfo) -> complex:
+    mark = math.nan if info.fill_value is None else info.fill_value
+    return complex(mark, mark) if info.dtype.kind == "c" else mark
 
 
 class _FieldOverSteps(BackendArray):
-    """A step in which the field is not due reads as a hole does. With `only_step`, steps are not an axis."""
+    """What a step lacks of the field reads as a hole does. With `only_step`, steps are not an axis."""
 
     def __init__(self, steps: _Steps, name: str, described: Mapping[str, Any]):
         self._steps = steps
@@ -52,9 +51,12 @@ class _FieldOverSteps(BackendArray):
         self._info = FieldInfo.from_json(described)
         self._only_step = described["only_step"]
         self._positions = described.get("positions", range(steps.count))
-        cells = self._info.array_shape
+        self._lacking = set(described["lacking"])
+        self._kind = described["kind"]
+        # The reader gives a scalar and a text an axis.
+        cells = self._cells = self._info.array_shape[self._kind in ("scalar", "text"):]
         self.shape = (len(self._positions), *cells) if self._only_step is None else cells
-        self.dtype = np.dtype(described["array_dtype"])
+        self.dtype = np.dtype(object if self._kind == "text" else described["array_dtype"])
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         if not isinstance(key, indexing.VectorizedIndexer):
@@ -66,20 +68,32 @@ class _FieldOverSteps(BackendArray):
         if self._only_step is not None:
             key = (self._only_step, *key)
         positions = np.asarray(self._positions, int)[key[0]]
-        axes = [split_index(item, (size,)) for item, size in zip(key[1:], self._info.array_shape)]
+        axes = [split_index(item, (size,)) for item, size in zip(key[1:], self._cells)]
         cells = [spans[0] for spans, _ in axes]
         values = np.empty((positions.size, *map(len, cells)), self.dtype)
-        for row, position in zip(values, positions.flat):
-            self._read_step(self._steps.open(position), cells, row)
+        for row, position in enumerate(positions.flat):
+            self._read_step(position, cells, values[row, ...])
         for axis, (_, rest) in reversed(list(enumerate(axes, start=1))):
             values = values[(slice(None),) * axis + rest]
         return values.reshape(positions.shape + values.shape[1:])
 
-    def _read_step(self, step: StepHandle, cells: list[range], row: NDArray[Any]) -> None:
-        info = self._info
-        if not _is_due(self._name, step):
-            row.fill(math.nan if info.fill_value is None else info.fill_value)
-        elif row.dtype == info.dtype:
+    def _read_step(self, position: int, cells: list[range], row: NDArray[Any]) -> None:
+        if position in self._lacking:
+            row.fill("" if self._kind == "text" else _hole(self._info))
+            return
+        step = self._steps.open(position)
+        shape = step.declared(self._name)["shape"]
+        if self._kind == "text":
+            row.fill(step.read(self._name, [range(shape[0])]).tobytes().decode())
+            return
+        if self._kind == "scalar":
+            cells, row = [range(1), *cells], row[np.newaxis]
+        inside = [range(span.start, min(span.stop, size), span.step) for span, size in zip(cells, shape)]
+        inside += cells[len(shape):]
+        if inside != cells:
+            row.fill(_hole(self._info) if row.dtype.kind in "fc" else self._info.fill_value or 0)
+            row[tuple(slice(len(span)) for span in inside)] = step.read(self._name, inside)
+        elif row.dtype == self._info.dtype:
             step.read(self._name, cells, into=row)
         else:
             row[...] = step.read(self._name, cells)
@@ -164,15 +178,40 @@ def _prepare_for_netcdf(dataset: xarray.Dataset, step_axis: str) -> xarray.Datas
     return dataset
 
 
+def _units(described: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
+    """The attributes with the units, and the encoding from which _decode() learns what those mean."""
+    return ({**described["attributes"], **({"units": described["units"]} if described["units"] else {})},
+            {key: described[key] for key in ("undated", "cf_units")})
+
+
+def _with_dates(dataset: xarray.Dataset, name: str, units: str, use_cftime: bool | None) -> xarray.Dataset:
+    """Decodes the steps' times, if every step has one and the units name a date."""
+    if name not in dataset.coords or "since" not in units or np.isnan(dataset[name].values).any():
+        return dataset
+    times = dataset[name].variable.copy()
+    times.attrs["units"] = units
+    try:
+        dates = xarray.decode_cf(xarray.Dataset({name: times}), use_cftime=use_cftime)[name].variable.load()
+    except ValueError as error:
+        warnings.warn(f"`{name}` stays numbers: {error}", xarray.SerializationWarning, stacklevel=4)
+        return dataset
+    return dataset.assign_coords({name: dates})
+
+
 def _coordinates(layout: Mapping[str, Any]) -> dict[str, Any]:
     names = layout["names"]
-    coordinates = {name: (name, axis["origin"] + axis["spacing"] * np.arange(axis["size"], dtype=float))
-                   for name, axis in layout["axes"].items()}
+    coordinates: dict[str, tuple[Any, ...]] = {
+        name: (name, axis["origin"] + axis["spacing"] * np.arange(axis["size"], dtype=float))
+        for name, axis in layout["axes"].items()}
     for label in ("step", "cycle", "time"):
         if names[label]:
             values = [step[label] for step in layout["steps"]]
             whole = label != "time" and None not in values
             coordinates[names[label]] = (names["step"], np.array(values, np.int64 if whole else float))
+    if names["time"]:
+        coordinates[names["time"]] += _units(layout["time"])
+    for name, track in layout["tracks"].items():
+        coordinates[name] = (names["step"], np.array(list(map(float, track["values"])), track["dtype"]))
     for field in layout["variables"].values():
         if "positions" in field:
             numbers = [layout["steps"][position]["step"] for position in field["positions"]]
@@ -183,14 +222,15 @@ def _coordinates(layout: Mapping[str, Any]) -> dict[str, Any]:
 def _variable(steps: _Steps, name: str, described: Mapping[str, Any]) -> xarray.Variable:
     info = FieldInfo.from_json(described)
     chunks = {described["step_axis"]: 1} if described["only_step"] is None else {}
-    chunks.update(zip(described["axes"], described["tile"]))
+    if described["kind"] != "text":
+        chunks.update(zip(described["axes"], described["tile"]))
     if info.components > 1:
         chunks[described["component_axis"]] = info.components
-    attributes = {**info.attributes, **({"units": info.units} if info.units else {})}
+    attributes, encoding = _units(described)
     if info.fill_value is not None and described["masked"]:
-        attributes["_FillValue"] = info.dtype.type(info.fill_value)
+        attributes["_FillValue"] = info.dtype.type(_hole(info))
     values = indexing.LazilyIndexedArray(_FieldOverSteps(steps, name, described))
-    encoding = {"preferred_chunks": chunks, **{key: described[key] for key in ("undated", "cf_units")}}
+    encoding["preferred_chunks"] = chunks
     return xarray.Variable(tuple(chunks), values, attributes, encoding)
 
 
@@ -198,8 +238,9 @@ class TidepoolBackend(BackendEntrypoint):
     """Opens the newest run, the one that `run` or STORE/NAME/RUN names, or the `timeline` across runs.
 
     With `simulation`, the path is the store's own.
-    As elsewhere in xarray, fill values read as NaN unless `mask_and_scale` is False. Values with units of
-    time stay numbers unless `decode_times` or `decode_timedelta` is given.
+    As elsewhere in xarray, fill values read as NaN unless `mask_and_scale` is False. Fields with units of
+    time stay numbers unless `decode_times` or `decode_timedelta` is given. The steps' own times become dates
+    if the run's `time_units` name one, unless `decode_times` is False.
     """
 
     description = "Open the results of a simulation in a Tidepool store"
@@ -209,7 +250,7 @@ class TidepoolBackend(BackendEntrypoint):
 
     def open_dataset(  # type: ignore[override]
         self, filename_or_obj: str | os.PathLike[str], *, simulation: str | None = None,
-        run: str | int | None = None, timeline: bool = False, decode_times: Any = False,
+        run: str | int | None = None, timeline: bool = False, decode_times: Any = None,
         decode_timedelta: Any = False, **decoding: Any,
     ) -> xarray.Dataset:
         path, run = os.fspath(filename_or_obj), None if run is None else str(run)
@@ -219,7 +260,7 @@ class TidepoolBackend(BackendEntrypoint):
         else:
             store, layout = _find(path, run, timeline)
         name = layout["name"]
-        for note in layout["left_out"]:
+        for note in layout["left_out"] + layout["fields_left_out"]:
             warnings.warn(note, LeftOutWarning, stacklevel=3)
         for remark in layout["remarks"]:
             warnings.warn(remark, xarray.SerializationWarning, stacklevel=3)
@@ -227,5 +268,11 @@ class TidepoolBackend(BackendEntrypoint):
         variables = {field: _variable(steps, field, about) for field, about in layout["variables"].items()}
         attributes = {**layout["attributes"], "simulation": name}
         dataset = xarray.Dataset(variables, _coordinates(layout), attributes)
-        dataset = _decode(dataset, decode_times=decode_times, decode_timedelta=decode_timedelta, **decoding)
+        dataset = _decode(dataset, decode_times=decode_times or False, decode_timedelta=decode_timedelta,
+                          **decoding)
+        time = layout["names"]["time"]
+        if decode_times is None:
+            dataset = _with_dates(dataset, time, layout["time"]["cf_units"], decoding.get("use_cftime"))
+        if layout["time"]["indexed"] and time in dataset.coords:
+            dataset = dataset.set_xindex(time)
         return _prepare_for_netcdf(dataset, layout["names"]["step"])

@@ -22,7 +22,7 @@ constexpr uint64_t kSmallChunkBytes = 32 << 10;
 nc_type type_of(Dtype dtype) {
   constexpr std::array kTypes{NC_FLOAT,  NC_DOUBLE, NC_BYTE, NC_UBYTE, NC_SHORT,
                               NC_USHORT, NC_INT,    NC_UINT, NC_INT64, NC_UINT64};
-  return kTypes.at(static_cast<size_t>(scalar_of(dtype)));
+  return is_bool(dtype) ? NC_BYTE : kTypes.at(static_cast<size_t>(scalar_of(dtype)));
 }
 
 // Turns the texts of one namespace into distinct names that netCDF takes. Those that it takes stay as they
@@ -76,13 +76,22 @@ std::optional<double> fill_value_of(const Variable& variable) {
   return NC_FILL_DOUBLE;  // The same number as NC_FILL_FLOAT.
 }
 
-Extent chunk_of(const Variable& variable) {
-  Extent chunk{1, variable.tile[1], variable.tile[2]};
+Point chunk_of(const Variable& variable) {
+  Box chunk = Box::of({}, variable.tile);
+  if (chunk.stack.grids() > 1) return variable.tile;
+  const uint64_t all = std::exchange(chunk.extent[0], 1);
   const size_t size = size_of(scalar_of(variable.dtype));
-  while (chunk[0] < variable.tile[0] &&
-         (cells_in(chunk) * size < kSmallChunkBytes || variable.tile[0] % chunk[0] != 0))
-    ++chunk[0];
-  return chunk;
+  while (chunk.extent[0] < all && (chunk.cells() * size < kSmallChunkBytes || all % chunk.extent[0] != 0))
+    ++chunk.extent[0];
+  return chunk.lengths();
+}
+
+std::string component_name(const FieldSpec& field, size_t component) {
+  const size_t parts = is_complex(field.dtype) ? 2 : 1;
+  std::string name = field.name;
+  if (values_in(field.dtype) > 1) name += fmt::format("_{}", component / parts);
+  if (parts > 1) name += component % 2 == 0 ? "_real" : "_imag";
+  return name;
 }
 
 // CF wants these in the type of the values that they describe.
@@ -142,22 +151,14 @@ class HeaderWriter {
     int id = 0;
     check(nc_def_var(file_, names_.of(name).c_str(), type, 1, &dimension, &id), name);
     if (name == record_name()) put_attributes(id, {{"axis", {.text = "T"}}});
-    if (name == dataset_.time_name) put_attributes(id, time_attributes());
+    if (name == dataset_.time_name) put_attributes(id, {{"standard_name", {.text = "time"}}});
+    put_attributes(id, coordinate.attributes);
     std::vector<Value> values(std::min(coordinate.size, kCoordinateChunk));
     for (size_t first = 0; first < coordinate.size; first += values.size()) {
       const size_t count = std::min(values.size(), coordinate.size - first);
       for (size_t i = 0; i < count; ++i) values[i] = value_at(first + i);
       check(nc_put_vara(file_, id, &first, &count, values.data()), name);
     }
-  }
-
-  [[nodiscard]] Attributes time_attributes() const {
-    const Attributes& declared = dataset_.attributes;
-    Variable time;
-    time.field.attributes["standard_name"] = {.text = "time"};
-    if (declared.contains("calendar")) time.field.attributes["calendar"] = declared.at("calendar");
-    if (declared.contains("time_units")) time.field.units = declared.at("time_units").text;
-    return stored_attributes(time);
   }
 
   // xarray reads `coordinates` here too. On a variable it makes CDO warn.
@@ -167,7 +168,15 @@ class HeaderWriter {
     attributes["simulation"] = {.text = dataset_.name};
     std::vector<std::string> labels{dataset_.step_name, dataset_.time_name, dataset_.cycle_name};
     std::erase_if(labels, [&](const std::string& label) { return label.empty() || label == record_name(); });
-    if (!labels.empty()) attributes["coordinates"] = {.text = fmt::format("{}", fmt::join(labels, " "))};
+    for (const Track& track : dataset_.tracks) labels.push_back(track.name);
+    return with_coordinates(attributes, labels);
+  }
+
+  // Those given and those that the attributes name already, as the file calls them.
+  Attributes with_coordinates(Attributes attributes, std::vector<std::string> names) {
+    for (const std::string& name : dataset_.coordinates_in(attributes)) names.push_back(name);
+    for (std::string& name : names) name = names_.of(name);
+    set_coordinates(attributes, names);
     return attributes;
   }
 
@@ -176,31 +185,34 @@ class HeaderWriter {
     StoredVariable stored{
         {}, fill_value_of(variable), chunk_of(variable), dataset_.positions_of(variable).size()};
     std::vector<int> dimensions;
-    std::vector<size_t> chunk = own_axes(field, stored.chunk);
+    std::vector<size_t> chunk = variable.on_axes(stored.chunk);
     if (!variable.only_step) {
       dimensions.push_back(dimensions_.at(variable.step_axis));
       chunk.insert(chunk.begin(), 1);
     }
-    for (size_t axis = 0; axis < field.dimensions; ++axis) {
+    for (size_t axis = 0; axis < variable.axes.size(); ++axis) {
       const std::string& name = variable.axes[axis];
-      dimensions.push_back(define_dimension(name, name, own_axes(field, field.shape)[axis]));
+      dimensions.push_back(define_dimension(name, name, variable.on_axes(variable.shape())[axis]));
     }
-    Attributes attributes = stored_attributes(variable);
+    Attributes attributes = with_coordinates(stored_attributes(dataset_, variable), {});
+    // By these two, xarray restores the type.
+    if (is_bool(variable.dtype)) attributes["dtype"] = {.text = "bool"};
+    if (variable.kind == ArrayKind::kText) attributes["_Encoding"] = {.text = "utf-8"};
+    const nc_type type = variable.kind == ArrayKind::kText ? NC_CHAR : type_of(variable.dtype);
     if (stored.fill_value && attributes.contains("missing_value"))
       attributes["missing_value"] = {.reals = {*stored.fill_value}};
     const size_t components = components_of(field.dtype);
     for (size_t component = 0; component < components; ++component) {
-      const std::string wanted = components == 1 ? field.name : fmt::format("{}_{}", field.name, component);
+      const std::string wanted = component_name(field, component);
       const std::string name = components == 1 ? names_.of(wanted) : names_.fresh(wanted);
       int id = 0;
-      check(nc_def_var(file_, name.c_str(), type_of(variable.dtype), static_cast<int>(dimensions.size()),
-                       dimensions.data(), &id),
-            name);
+      check(
+          nc_def_var(file_, name.c_str(), type, static_cast<int>(dimensions.size()), dimensions.data(), &id),
+          name);
       check(nc_def_var_chunking(file_, id, NC_CHUNKED, chunk.data()), name);
       check(nc_def_var_deflate(file_, id, /*shuffle=*/1, /*deflate=*/1, /*deflate_level=*/1), name);
-      check(stored.fill_value
-                ? nc_put_att_double(file_, id, "_FillValue", type_of(variable.dtype), 1, &*stored.fill_value)
-                : nc_def_var_fill(file_, id, NC_NOFILL, nullptr),
+      check(stored.fill_value ? nc_put_att_double(file_, id, "_FillValue", type, 1, &*stored.fill_value)
+                              : nc_def_var_fill(file_, id, NC_NOFILL, nullptr),
             name);
       Attributes own = attributes;
       if (name != wanted) own.emplace("long_name", Attribute{.text = wanted});

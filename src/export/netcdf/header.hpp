@@ -7,11 +7,12 @@ namespace tp::netcdf {
 
 // How the file holds one of the dataset's variables.
 struct StoredVariable {
-  // One for each component, since CDO takes no dimension beyond time and space.
+  // One for each component and each part of a complex value, since CDO takes no dimension beyond time and
+  // space.
   std::vector<std::string> names;
   // The one mark of cells without data. NCO's arithmetic knows neither NaN nor `missing_value`.
   std::optional<double> fill_value;
-  Extent chunk{};        // Some planes of a tile: their number divides the tile's.
+  Point chunk{};         // A tile, or a number of its planes that divides the tile's.
   uint64_t entries = 0;  // Along its axis of steps.
 };
 

@@ -82,8 +82,8 @@ Result<> check_hdf5(int64_t status) {
 }
 
 // An entry for each axis of the variable's arrays.
-std::vector<hsize_t> on_file_axes(const Variable& variable, uint64_t step, const Extent& cells) {
-  std::vector<hsize_t> entries(cells.end() - variable.field.dimensions, cells.end());
+std::vector<hsize_t> on_file_axes(const Variable& variable, uint64_t step, const Point& cells) {
+  std::vector<hsize_t> entries(cells.end() - variable.axes.size(), cells.end());
   if (!variable.only_step) entries.insert(entries.begin(), step);
   return entries;
 }
@@ -111,7 +111,7 @@ class ValueWriter {
   Result<> open_arrays(hid_t file) {
     for (size_t number = 0; number < stored_.size(); ++number) {
       const Variable& variable = dataset_.variables[number];
-      const auto shape = on_file_axes(variable, stored_[number].entries, variable.field.shape);
+      const auto shape = on_file_axes(variable, stored_[number].entries, variable.shape());
       for (const std::string& name : stored_[number].names) {
         const hid_t array = H5Dopen2(file, name.c_str(), H5P_DEFAULT);
         if (array < 0) return check_hdf5(array);
@@ -125,12 +125,13 @@ class ValueWriter {
   Result<> write_tile(const TileValues& tile) {
     const Variable& variable = dataset_.variables[tile.variable];
     const StoredVariable& stored = stored_[tile.variable];
-    const size_t chunk_bytes = cells_in(stored.chunk) * size_of(variable.dtype);
+    const size_t chunk_bytes = Box::of({}, stored.chunk).cells() * size_of(variable.dtype);
     Deflater deflater(chunk_bytes / stored.names.size());
-    Extent start{};
-    for (size_t axis = 0; axis < 3; ++axis) start[axis] = tile.position[axis] * variable.tile[axis];
-    for (ByteSpan rest = tile.values.span(); !rest.empty() && start[0] < variable.field.shape[0];
-         rest = rest.subspan(chunk_bytes), start[0] += stored.chunk[0]) {
+    constexpr size_t kPlanes = kStackAxes;
+    Point start{};
+    for (size_t axis = 0; axis < kMaxAxes; ++axis) start[axis] = tile.position[axis] * variable.tile[axis];
+    for (ByteSpan rest = tile.values.span(); !rest.empty() && start[kPlanes] < variable.field.shape[0];
+         rest = rest.subspan(chunk_bytes), start[kPlanes] += stored.chunk[kPlanes]) {
       const auto offset = on_file_axes(variable, tile.entry, start);
       for (size_t component = 0; component < stored.names.size(); ++component) {
         with_scalar(variable.dtype, [&]<class T>(T) {
