@@ -46,6 +46,15 @@ uint64_t cells_near_zero(const Histogram& histogram, int64_t reach) {
   return cells;
 }
 
+void for_each_even_bin(const Stats& stats, const auto& visit) {
+  const Histogram& even = stats.histogram;
+  const int top = top_exponent({stats.min, stats.max});
+  for (int64_t i = 0; i < std::ssize(even.counts); ++i) {
+    if (even.counts[i] > 0)
+      visit(allowed_bin(even.exponent, even.first_bin + i, even.counts[i], kLogDigits, top));
+  }
+}
+
 }  // namespace
 
 // The further pass is dear, so it is kept for chunks whose middle half the even bins cannot tell from zero:
@@ -59,14 +68,9 @@ bool is_skewed(const Stats& stats) {
 LogHistogram log_histogram_of(const Stats& stats) {
   if (!stats.log_histogram.empty()) return stats.log_histogram;
   if (stats.min == 0 && stats.max == 0) return {.zeros = stats.count};
-  const Histogram& even = stats.histogram;
-  const int top = top_exponent({stats.min, stats.max});
   LogHistogram made;
-  made.bins.reserve(even.counts.size());
-  for (int64_t i = 0; i < std::ssize(even.counts); ++i) {
-    if (even.counts[i] == 0) continue;
-    made.bins.push_back(allowed_bin(even.exponent, even.first_bin + i, even.counts[i], kLogDigits, top));
-  }
+  made.bins.reserve(stats.histogram.counts.size());
+  for_each_even_bin(stats, [&](const LogBin& bin) { made.bins.push_back(bin); });
   join_equal_bins(made.bins);
   settle(made, {stats.min, stats.max});
   return made;
@@ -91,6 +95,34 @@ LogHistogram merge_log_histograms(const Stats& a, const Stats& b) {
   settle(both, {std::min(a.min, b.min), std::max(a.max, b.max)});
   both.bins.shrink_to_fit();
   return both;
+}
+
+LogHistogram merge_log_histograms(std::span<const Stats* const> all, ValueRange range) {
+  constexpr int kNumbers = 4 << kLogDigits;  // Of either sign.
+  std::vector<uint64_t> counts((kLogOctaves + 1) * kNumbers);
+  const int top = top_exponent(range);
+  const auto add = [&](const LogBin& given) {
+    const LogBin bin = allowed_bin(given.exponent, given.number, given.count, kLogDigits, top);
+    counts[(bin.exponent - top + kLogOctaves) * kNumbers + bin.number + kNumbers / 2] += bin.count;
+  };
+  LogHistogram sum;
+  for (const Stats* stats : all) {
+    if (const LogHistogram& own = stats->log_histogram; !own.empty()) {
+      sum.digits = std::min(sum.digits, own.digits);
+      sum.zeros += own.zeros;
+      std::ranges::for_each(own.bins, add);
+    } else if (stats->min == 0 && stats->max == 0) {
+      sum.zeros += stats->count;
+    } else {
+      for_each_even_bin(*stats, add);
+    }
+  }
+  for (int at = 0; at < std::ssize(counts); ++at) {
+    if (counts[at] > 0)
+      sum.bins.push_back({at / kNumbers + top - kLogOctaves, at % kNumbers - kNumbers / 2, counts[at]});
+  }
+  settle(sum, range);
+  return sum;
 }
 
 bool has_plausible_log_histogram(const Stats& stats) {

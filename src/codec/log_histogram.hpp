@@ -19,6 +19,8 @@ void settle(LogHistogram& histogram, ValueRange range);
 
 // Both have valid cells. The result does not depend on the order of merging.
 LogHistogram merge_log_histograms(const Stats& a, const Stats& b);
+// The same for many. Its fixed cost is that of a few merges of two.
+LogHistogram merge_log_histograms(std::span<const Stats* const> all, ValueRange range);
 
 // Of untrusted statistics whose other figures are plausible.
 bool has_plausible_log_histogram(const Stats& stats);

@@ -16,9 +16,8 @@ void add_counts(const Histogram& fine, Histogram& coarse) {
   }
 }
 
-// Both have valid cells.
+// Both have valid cells. It leaves the log histogram as it is.
 void merge_valid(Stats& into, const Stats& other) {
-  into.log_histogram = codec::merge_log_histograms(into, other);
   into.min = std::min(into.min, other.min);
   into.max = std::max(into.max, other.max);
 
@@ -62,8 +61,8 @@ std::optional<ValueRange> range_as(ByteSpan values, std::optional<double> fill_v
   return ValueRange{found.min, found.max};
 }
 
-// These two leave the parts aside.
-void merge_figures(Stats& into, const Stats& other) {
+// These leave the parts aside.
+void merge_all_but_log_bins(Stats& into, const Stats& other) {
   into.nan_count += other.nan_count;
   into.inf_count += other.inf_count;
   into.fill_count += other.fill_count;
@@ -76,6 +75,19 @@ void merge_figures(Stats& into, const Stats& other) {
   into.squared_deviations = other.squared_deviations;
   into.histogram = other.histogram;
   into.log_histogram = other.log_histogram;
+}
+
+void merge_figures(Stats& into, const Stats& other) {
+  if (into.count > 0 && other.count > 0) into.log_histogram = codec::merge_log_histograms(into, other);
+  merge_all_but_log_bins(into, other);
+}
+
+Stats sum_figures(std::vector<const Stats*> terms) {
+  Stats sum;
+  for (const Stats* term : terms) merge_all_but_log_bins(sum, *term);
+  std::erase_if(terms, [](const Stats* term) { return term->count == 0; });
+  if (terms.size() > 1) sum.log_histogram = codec::merge_log_histograms(terms, {sum.min, sum.max});
+  return sum;
 }
 
 bool plausible_figures(const Stats& stats, uint64_t values) {
@@ -95,6 +107,20 @@ void Stats::merge(const Stats& other) {
   merge_figures(*this, other);
   if (parts.size() < other.parts.size()) parts.resize(other.parts.size());
   for (size_t part = 0; part < other.parts.size(); ++part) merge_figures(parts[part], other.parts[part]);
+}
+
+Stats sum_of(std::span<const Stats> terms) {
+  const codec::DefaultFloatMode float_mode;
+  std::vector<const Stats*> wholes;
+  std::vector<std::vector<const Stats*>> parts;
+  for (const Stats& term : terms) {
+    wholes.push_back(&term);
+    parts.resize(std::max(parts.size(), term.parts.size()));
+    for (size_t part = 0; part < term.parts.size(); ++part) parts[part].push_back(&term.parts[part]);
+  }
+  Stats sum = sum_figures(std::move(wholes));
+  for (std::vector<const Stats*>& part : parts) sum.parts.push_back(sum_figures(std::move(part)));
+  return sum;
 }
 
 bool Stats::plausible(uint64_t cells) const {

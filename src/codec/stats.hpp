@@ -71,6 +71,9 @@ struct Stats {
                  parts, log_histogram)
 };
 
+// What merging them one by one gives, in far less time if they are many. Its log bins may be finer.
+Stats sum_of(std::span<const Stats> terms);
+
 struct ValueRange {
   double min = 0;
   double max = 0;

@@ -45,16 +45,18 @@ Result<FieldSum> sum_terms(std::span<const Term> terms, DistinctValues<std::vect
                  terms.front().from->forms[first.form]};
   if (!has_boxes(first.kind)) field.value = first.value;
   std::vector<PartBoxes> roster;
-  Stats stats;
+  std::vector<Stats> stats;
+  stats.reserve(terms.size());
   for (const auto& [from, section] : terms) {
     roster.push_back({from->part, from->layouts[section->layout]});
     field.first_chunks.push_back(section->first_chunk);
     field.chunk_counts.push_back(section->chunk_count);
     field.error = std::max(field.error, section->error);
     if (!has_boxes(first.kind)) continue;
-    if (const Result<> read = from->table->read_stats(*section, stats); !read) return fail(read.error());
-    field.stats.merge(stats);
+    if (const Result<> read = from->table->read_stats(*section, stats.emplace_back()); !read)
+      return fail(read.error());
   }
+  field.stats = sum_of(stats);
   field.roster = rosters.position_of(roster);
   return field;
 }
