@@ -94,8 +94,10 @@ Result<Run::SharedManifest> Run::manifest(StepIndex index) const {
 }
 
 Result<Run::SharedManifest> Run::manifest_of_static_fields() const {
-  if (const std::lock_guard lock(fork_lock()); first_->manifest || !declaration().has_static_fields())
-    return first_->manifest;
+  if (const std::lock_guard lock(fork_lock()); first_->manifest) return first_->manifest;
+  const Result<bool> needed = numbering_->has_static_fields();
+  if (!needed) return fail(needed.error());
+  if (!*needed) return nullptr;
   return manifest(0).map([this](const SharedManifest& first) {
     const std::lock_guard lock(fork_lock());
     return first_->manifest = first;

@@ -47,6 +47,22 @@ std::vector<ReadAhead::Blocks> spread_out(std::vector<ReadAhead::Blocks> batches
   return spread;
 }
 
+// Each chunk that has a selected cell, as a block of its own.
+std::vector<StoredBlock> chunk_by_chunk(const ReadAhead::Blocks& blocks, Dtype dtype,
+                                        const Selection& cells) {
+  std::vector<StoredBlock> pieces;
+  for (const StoredBlock* block : blocks) {
+    uint64_t offset = block->offset;
+    auto stored = block->chunks.begin();
+    for (const Chunk& chunk : chunks_of(block->box, dtype)) {
+      if (cells.positions_in(chunk.box).cells() > 0)
+        pieces.push_back({block->block, block->digest, chunk.box, block->file, offset, {*stored}});
+      offset += (stored++)->size;
+    }
+  }
+  return pieces;
+}
+
 Result<> check_request(const FieldSpec& field, const Selection& cells, size_t size_bytes) {
   if (!cells.fits(field.domain())) {
     std::vector<uint64_t> start;
@@ -172,6 +188,11 @@ Result<> Step::read(const FieldResult& field, const Selection& cells, std::span<
 
   if (threads == 0) {
     threads = std::min<uint64_t>({usable_cores(), kMaxDefaultThreads, block_bytes / kBytesPerThread});
+  }
+  std::vector<StoredBlock> pieces;
+  if (!overlap && 2 * blocks.size() <= threads) {
+    pieces = chunk_by_chunk(std::exchange(blocks, {}), dtype, cells);
+    for (const StoredBlock& piece : pieces) blocks.push_back(&piece);
   }
   ReadAhead ahead(*store_, blocks, dtype, [&](uint32_t file) { return key_of(field, file); });
   const std::vector<ReadAhead::Blocks> batches =

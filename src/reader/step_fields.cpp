@@ -6,6 +6,29 @@
 #include "format/step_index.hpp"
 
 namespace tp {
+namespace {
+
+// Nothing has refused an array that the coordinates of its axes do not fit. It keeps its origin and spacing.
+void link_what_fits(std::span<FieldSpec> fields, std::span<const StepFields::Entry> entries) {
+  std::map<std::string, FieldSpec*> arrays;
+  for (size_t id = 0; id < fields.size(); ++id) {
+    if (entries[id].kind == ArrayKind::kBoxes) arrays[fields[id].name] = &fields[id];
+  }
+  for (const auto& [name, field] : arrays) {
+    std::vector<FieldSpec*> group{field};
+    for (const FieldAxis& axis : axes_of(*field)) {
+      const auto line = arrays.find(axis.name);
+      if (line != arrays.end() && line->second != field && line->second->is_static)
+        group.push_back(line->second);
+    }
+    std::vector<FieldSpec> linked(group.size());
+    std::ranges::transform(group, linked.begin(), [](const FieldSpec* member) { return *member; });
+    if (!link_coordinates(linked)) continue;
+    for (size_t i = 0; i < group.size(); ++i) *group[i] = std::move(linked[i]);
+  }
+}
+
+}  // namespace
 
 StepFields::StepFields(const std::shared_ptr<const RunInfo>& run, SharedManifest own, SharedManifest first)
     : own_(std::move(own)), first_(std::move(first)), declaration_(run, &run->declaration) {
@@ -45,11 +68,7 @@ void StepFields::list_whole_step(const Declaration& run) {
   for (const auto& [name, levels] : by_name) {
     for (const Entry& level : std::span(levels).subspan(1)) add(level, finer_);
   }
-  // Nothing has refused coordinates that do not fit their axis. They are then fields like any other.
-  if (declaration.has_static_fields()) {
-    if (std::vector<FieldSpec> linked = declaration.fields; link_coordinates(linked))
-      declaration.fields = std::move(linked);
-  }
+  link_what_fits(declaration.fields, entries_);
   declaration_ = std::make_shared<const Declaration>(std::move(declaration));
   loaded_ = std::make_shared<std::map<uint32_t, FieldResult>>();
 }
