@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Mapping
 from functools import partial
 
-from suite import handover, limits, links, parts, steps, publishing
+from suite import handover, limits, links, many_fields, parts, steps, publishing
 from suite.capped import capped_loopback
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
@@ -93,6 +93,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "handover-large": partial(handover.stall, votes=500_000),
         "analyses": partial(bursts, {**BURST, "period": 1.5, "ranks": 16, "steps": 5, **ANALYSES}),
         "wide": partial(bursts, {"simulations": 1, "ranks": 2000, "steps": 1, "memory_mb": 0, **ANALYSES}),
+        "many-fields-published": many_fields.published,
         "reading": parts.reading,
         "codec": parts.codec,
     },

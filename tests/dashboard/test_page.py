@@ -189,3 +189,19 @@ def test_a_store_outage_blames_no_ended_run_and_delays_no_look(make_pool, tmp_pa
         wait_until(lambda: len(dashboard.pool()["samples"]) > looks + 20, 20, "looks at the pool")
         for alerts in status["alerts"], dashboard.pool()["alerts"]:
             assert "The store takes no writes" in alerts[0] and not any("ended" in alert for alert in alerts)
+
+
+def test_the_fields_of_whole_steps_come_and_go(pool, browser):
+    with (tidepool.connect(pool.file) as client,
+          running_dashboard(pool.file, "--interval", LOOK_S) as dashboard):
+        sim = client.open("blast", writer=0, writers=1)
+        with sim.step(41) as step:
+            step.put("rho", np.float32([11]), start=(0,), shape=(1,), units="kg")
+        browser.get(dashboard.url)
+        await_text(browser, "#step", "Mean\n11 kg")
+        with sim.step(77) as step:
+            step.put("dt", 5.0)
+        await_text(browser, "#step", "not in this step")
+        assert text_of(browser, "#step-name") == "Step 77"
+        browser.find_element(By.CSS_SELECTOR, "#field [value=dt]").click()
+        await_text(browser, "#step", "Mean\n5")

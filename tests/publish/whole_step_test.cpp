@@ -1,4 +1,6 @@
 // A whole step's way from its parts, through packs and the index, to a reader.
+#include <tidepool/results.hpp>
+
 #include "format/layout.hpp"
 #include "reader/fixture.hpp"
 #include "store/packed_parts.hpp"
@@ -94,6 +96,22 @@ TEST_F(WholeStepFiles, OneFieldTakesARequestForEachPackAndFetchesNoOther) {
   EXPECT_EQ(read(published, "f7").value(), sent(7));
   EXPECT_LE(store->requests, 4 + 3);
   EXPECT_LE(store->bytes_read, run.writers * kCells * sizeof(float) * 11 / 10);
+}
+
+TEST_F(WholeStepFiles, ThePublicInterfaceTellsWhatAStepHas) {
+  publish();
+  const tidepool::Step step = tidepool::Results(folder).run("sim").step(41);
+  EXPECT_EQ(step.fields().size(), kFields + 2);
+  EXPECT_EQ(step.level(0).read<float>("f3"), sent(3));
+  EXPECT_THAT(step.levels("f3"), ::testing::ElementsAre(0));
+  EXPECT_THAT(step.level(1).fields(), ::testing::IsEmpty());
+  EXPECT_THROW(std::ignore = step.level(1).field("f3"), tidepool::Error);
+  EXPECT_EQ(step.kind("ions/x"), TIDEPOOL_KIND_ROWS);
+  const tidepool_results_box box = step.boxes("ions/x").at(5);
+  EXPECT_THAT((std::array{box.writer, box.start[0], box.shape[0], box.shape[1]}),
+              ::testing::ElementsAre(5, 10, 2, 1));
+  EXPECT_EQ(step.text("note"), "calm");
+  EXPECT_THROW(std::ignore = step.text("f3"), tidepool::Error);
 }
 
 TEST_F(WholeStepFiles, RecordsThatDoNotCountAreInNoFigure) {
