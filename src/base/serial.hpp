@@ -2,8 +2,8 @@
 // an array. Add fields at the end only: a reader ignores extra ones and leaves missing ones at their default.
 #pragma once
 
-#include <algorithm>
 #include <array>
+#include <cstring>
 #include <msgpack.hpp>
 #include <type_traits>
 #include <utility>
@@ -38,16 +38,20 @@ namespace tp {
 // Most writes are of a byte or two, which are gathered inline: a string's append is a call into the library.
 class StringWriter {
  public:
-  void write(const char* data, size_t size) {
+  [[gnu::always_inline]] void write(const char* data, size_t size) {
     if (size > gathered_.size() - used_) {
-      bytes_.append(gathered_.data(), std::exchange(used_, 0)).append(data, size);
-    } else {
-      std::copy_n(data, size, gathered_.data() + std::exchange(used_, used_ + size));
+      spill(data, size);
+    } else if (size > 0) {
+      std::memcpy(gathered_.data() + std::exchange(used_, used_ + size), data, size);
     }
   }
   std::string take() { return std::move(bytes_.append(gathered_.data(), used_)); }
 
  private:
+  [[gnu::noinline]] void spill(const char* data, size_t size) {
+    bytes_.append(gathered_.data(), std::exchange(used_, 0)).append(data, size);
+  }
+
   std::string bytes_;
   size_t used_ = 0;
   std::array<char, 512> gathered_;
