@@ -28,8 +28,8 @@ def test_boxes_levels_rows_and_scalars_of_several_writers(shared_pool, connectio
             if writer == 1:
                 step.put("rho", fine, (2, 4, 0), (16, 12, 8), level=1, abs_error=1e-3)
                 step.put("note", "größer\n")
-    with sims[2].step(41):
-        pass
+    with sims[2].step(41) as step:
+        step.append("electrons", {"x": [], "id": []}, abs_error=1e-5)
 
     step = published(shared_pool, "amr", 41)
     assert (step.time, step.cycle, step["rho"].units) == (0.31, 7, "kg")

@@ -111,6 +111,9 @@ def test_the_saved_parts_of_an_abandoned_attempt_are_never_published(shared_pool
         step.put("stale", noise(SEVERAL_PARTS))
         sim.flush()
         raise ZeroDivisionError
+    with sim.step(3) as step:
+        step.put("stale", 1)
+        step.abandon()
     values = noise(SEVERAL_PARTS, seed=1)
     write(sim, 3, values)
     step = published(shared_pool, "abandoned", 3)

@@ -68,6 +68,7 @@ class StepWriter:
         self._handle = handle
         self._fields = fields
         self._wait_timeout = wait_timeout
+        self._is_abandoned = False
         self._owner = owner  # It keeps the connection alive.
 
     def put(self, field: str, values: Any, start: Optional[Sequence[int]] = None,
@@ -96,6 +97,10 @@ class StepWriter:
             for name, value in options.items():
                 if isinstance(value, Mapping) and (unknown := [key for key in value if key not in columns]):
                     raise Invalid(f"{name} names {unknown[0]!r}, which is not one of its columns")
+            # NumPy would take an empty list for float64, which other rows of the column may not be.
+            has_lists = any(not hasattr(values, "dtype") for values in columns.values())
+            if has_lists and not any(map(np.size, columns.values())):
+                return
             parts = [self._pack_column(table, name, values, options) for name, values in columns.items()]
             self._put(c_string(table), b"".join(packed for packed, _ in parts), len(parts), timeout)
         except BaseException as error:
@@ -121,15 +126,16 @@ class StepWriter:
     def abandon(self) -> None:
         """Nothing of this attempt will be published, unless it is already saved, submitted or in doubt."""
         check(abi.step_abandon(self._handle, None))
+        self._is_abandoned = True
 
     def __enter__(self) -> "StepWriter":
         return self
 
     def __exit__(self, failure: Optional[type[BaseException]], *_: object) -> None:
-        if failure is None:
-            self.submit()
-        else:
+        if failure is not None:
             abi.step_abandon(self._handle, f"of {failure.__name__}".encode())
+        elif not self._is_abandoned:
+            self.submit()
 
     def _give_up(self, error: BaseException, subject: str) -> None:
         """Abandons the step, and raises a mistake in the arguments as InvalidBlock."""
