@@ -20,3 +20,10 @@ from the numbers: a level with the coarsest's spacing covers the same region, an
 
 VTK hides a coarse cell that a finer box covers, for all arrays at once. Fields that are never refined therefore stay an ordinary image. Where refined fields have different boxes, a level
 gets their union, cut so that no two overlap.
+
+A 1D field was first written as a strip of one cell. VTK 9.1 read it, but hid none of the covered cells, so such a field now gives only its coarsest level.
+
+## Reading one of many fields
+
+The xarray backend first took each step's shape from the JSON of all its fields. One of 500 fields over 200 steps then took 3.6 s of CPU. Asking for that field's shape alone, it takes 0.13 s.
+Opening that dataset takes 0.32 s.

@@ -41,7 +41,9 @@ def datasets(path, folder):
 def test_fields_scalars_and_texts_that_come_and_go(write, tmp_path):
     def fill(step):
         step.put("dt", step.number / 4)
-        if step.number > 0:
+        if step.number == -3:
+            step.put("lev", np.array([1.0, 10]), static=True)
+        else:
             step.put("n", np.int16([step.number, 0]), axes=["lev"], attributes={"seen": step.number})
             step.put("phase", "π" * step.number)
             step.set_attributes({"time_units": "hours since 2000-01-01"})
@@ -52,7 +54,7 @@ def test_fields_scalars_and_texts_that_come_and_go(write, tmp_path):
         assert dataset["time"][2] == np.datetime64("2000-01-01T03:30")
         assert_array_equal(dataset["dt"], [-0.75, 0.5, 1.75])
         assert list(dataset["phase"].values) == ["", "ππ", "π" * 7]
-        assert_array_equal(dataset["n"].sel(lev=0), [NAN, 2, 7])
+        assert_array_equal(dataset["n"].sel(lev=1), [NAN, 2, 7])
         assert dataset["n"].attrs["seen"] == 7
     images = read_series(tmp_path / f"vtk/{path.name}.pvd")
     notes = images[1].GetFieldData()

@@ -49,6 +49,7 @@ class _FieldOverSteps(BackendArray):
         self._steps = steps
         self._name = name
         self._info = FieldInfo.from_json(described)
+        self._declared = {key: described[key] for key in ("dtype", "shape", "components")}
         self._only_step = described["only_step"]
         self._positions = described.get("positions", range(steps.count))
         self._lacking = set(described["lacking"])
@@ -82,9 +83,10 @@ class _FieldOverSteps(BackendArray):
             row.fill("" if self._kind == "text" else _hole(self._info))
             return
         step = self._steps.open(position)
-        shape = step.declared(self._name)["shape"]
+        shape = step.shape(self._name)[:len(self._info.shape)]
+        read = functools.partial(step.read, self._name, declared=self._declared)
         if self._kind == "text":
-            row.fill(step.read(self._name, [range(shape[0])]).tobytes().decode())
+            row.fill(read([range(shape[0])]).tobytes().decode())
             return
         if self._kind == "scalar":
             cells, row = [range(1), *cells], row[np.newaxis]
@@ -92,11 +94,11 @@ class _FieldOverSteps(BackendArray):
         inside += cells[len(shape):]
         if inside != cells:
             row.fill(_hole(self._info) if row.dtype.kind in "fc" else self._info.fill_value or 0)
-            row[tuple(slice(len(span)) for span in inside)] = step.read(self._name, inside)
+            row[tuple(slice(len(span)) for span in inside)] = read(inside)
         elif row.dtype == self._info.dtype:
-            step.read(self._name, cells, into=row)
+            read(cells, into=row)
         else:
-            row[...] = step.read(self._name, cells)
+            row[...] = read(cells)
 
 
 def _split(path: str) -> tuple[str, str]:

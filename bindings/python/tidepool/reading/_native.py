@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .. import errors
+from .._declaration import MAX_AXES
 from .._library import Status, c_string, check, function, last_error
 from ._abandoning import abandonable
 
@@ -61,6 +62,7 @@ _step_outline = _bind("step_outline_json", _P, _P)
 _step_attributes = _bind("step_attributes_json", _P, _P)
 _step_field = _bind("step_field_json", _P, c_char_p, _P)
 _step_boxes = _bind("step_boxes", _P, c_char_p, _P, _P)
+_step_shape = _bind("step_shape", _P, c_char_p, _P)
 _step_read = _bind("step_read_components", _P, c_char_p, _P, _P, _P, _P, c_size_t, _P, c_size_t, c_uint)
 _step_quantile = _bind("step_quantile", _P, c_char_p, c_double, _P)
 _step_attachment = _bind("step_attachment", _P, c_char_p, c_char_p, _P, _P)
@@ -224,13 +226,20 @@ class StepHandle:
             _free(boxes)
 
     @_asks_store
+    def shape(self, field: str) -> list[int]:
+        """The lengths of its axes, and then ones. Unlike `outline`, it costs nothing for other fields."""
+        lengths = (c_uint64 * MAX_AXES)()
+        _step_shape(self.pointer, field, lengths)
+        return list(lengths)
+
+    @_asks_store
     def read(self, field: str, cells: Sequence[range], threads: int = 0,
-             into: NDArray[Any] | None = None) -> NDArray[Any]:
+             into: NDArray[Any] | None = None, declared: Any = None) -> NDArray[Any]:
         """`cells` has an ascending range for each dimension, and may have one more for the components.
 
-        `into` is a C-order array of those cells in the field's type.
+        `into` is a C-order array of those cells in the field's type. `declared` spares looking the field up.
         """
-        declared = self.declared(field)
+        declared = declared or self.declared(field)
         values = np.empty([*map(len, cells)], declared["dtype"]) if into is None else into
         cells, components = cells[:len(declared["shape"])], cells[len(declared["shape"]):]
         some = components[0] if components and len(components[0]) < declared["components"] else range(0)
