@@ -5,7 +5,7 @@
 #include <optional>
 #include <string_view>
 
-#include "load/field/field.hpp"
+#include "load/workload.hpp"
 #include "sharing/rank_links.hpp"
 
 namespace tp::load {
