@@ -1,23 +1,23 @@
-"""The main job on ADIOS2, as one MPI program. Run it with the Python of ADIOS2's environment.
+"""One of the loads of loads.py on ADIOS2, as one MPI program. Run it with the Python of ADIOS2's environment.
 
 The first --writers ranks simulate. Any others read their steps over SST and store them with ZFP and BP5.
 With no others, the writers compress and store inline. Prints its figures as JSON.
 """
 
 import argparse
-import ctypes
 import json
 import os
+import re
+import resource
 import time
 from pathlib import Path
 from typing import Any
 
 import adios2.bindings as adios2
 import numpy as np
+from loads import LOADS
 from mpi4py import MPI
 
-SIDE = 128
-BLOCK = [SIDE] * 3
 ERROR = 1e-3
 WORLD = MPI.COMM_WORLD
 
@@ -28,17 +28,14 @@ class Job:
         self.simulates = WORLD.rank < options.writers
         self.group = WORLD.Split(int(self.simulates))
         self.adios = adios2.ADIOS(self.group)
-        self.blocks = options.writers * options.blocks_each
-        self.mine = range(self.group.rank, self.blocks, self.group.size)
-        self.field = ctypes.CDLL(options.field_library)
+        self.load = LOADS[options.load](options)
+        self.mine = [slab for block in range(self.group.rank, self.load.blocks, self.group.size)
+                     for slab in self.load.slabs(block)]
         self.stream = str(options.folder / "stream")
         self.result = str(options.folder / "result.bp")
 
-    def values(self, step: int, block: int) -> Any:
-        array = np.empty(BLOCK, "float32")
-        start = (ctypes.c_uint64 * 3)(block * SIDE, 0, 0)
-        self.field.bench_fill(ctypes.c_uint64(step), start, ctypes.c_uint64(SIDE), array.ctypes)
-        return array
+    def empty_arrays(self) -> list[Any]:
+        return [np.ones(slab.lengths, "float32") for slab in self.mine]
 
     def declare(self, name: str, engine: str, **parameters: object) -> Any:
         io = self.adios.DeclareIO(name)
@@ -52,53 +49,58 @@ class Job:
         else:
             io = self.declare("result", "BP5", AggregationType="EveryoneWrites",
                               NumAggregators=self.group.size)
-        shape = [self.blocks * SIDE, SIDE, SIDE]
-        variable = io.DefineVariable("u", np.empty(1, "float32"), shape, [0, 0, 0], BLOCK, False)
-        if not to_stream:
-            variable.AddOperation(self.adios.DefineOperator("zfp", "zfp", {}), {"accuracy": str(ERROR)})
-        return io.Open(self.stream if to_stream else self.result, adios2.Mode.Write), variable
+        cell, shape = np.empty(1, "float32"), self.load.shape
+        variables = {name: io.DefineVariable(name, cell, shape, [0, 0, 0], shape, False)
+                     for name in self.load.fields}
+        if not to_stream and not self.options.raw:
+            zfp = self.adios.DefineOperator("zfp", "zfp", {})
+            for variable in variables.values():
+                variable.AddOperation(zfp, {"accuracy": str(ERROR)})
+        return io.Open(self.stream if to_stream else self.result, adios2.Mode.Write), variables
 
-    def write_step(self, engine: Any, variable: Any, arrays: list[Any]) -> float:
+    def transfer(self, call: Any, variables: dict[str, Any], arrays: list[Any]) -> None:
+        deferred = adios2.Mode.Deferred
+        for (field, start, count), array in zip(self.mine, arrays):
+            variable = variables[field]
+            variable.SetSelection((start, count))
+            call(variable, array, deferred)
+
+    def write_step(self, engine: Any, variables: dict[str, Any], arrays: list[Any]) -> float:
         began = time.perf_counter()
         engine.BeginStep()
-        for block, array in zip(self.mine, arrays):
-            variable.SetSelection(([block * SIDE, 0, 0], BLOCK))
-            engine.Put(variable, array, adios2.Mode.Deferred)
+        self.transfer(engine.Put, variables, arrays)
         engine.EndStep()
         return time.perf_counter() - began
 
     def read_step(self, io: Any, engine: Any, arrays: list[Any]) -> None:
         if engine.BeginStep() != adios2.StepStatus.OK:
             raise RuntimeError("a step is missing")
-        variable = io.InquireVariable("u")
-        for block, array in zip(self.mine, arrays):
-            variable.SetSelection(([block * SIDE, 0, 0], BLOCK))
-            engine.Get(variable, array, adios2.Mode.Deferred)
+        self.transfer(engine.Get, {name: io.InquireVariable(name) for name in self.load.fields}, arrays)
         engine.EndStep()
 
     def simulate(self) -> tuple[float, float, list[float]]:
         """Returns wall seconds, CPU seconds and each step's stall. Making the data is not timed."""
-        steps = [[self.values(step, block) for block in self.mine] for step in range(self.options.steps)]
-        engine, variable = self.output(to_stream=WORLD.size > self.options.writers)
+        steps = [[self.load.values(step, slab) for slab in self.mine] for step in range(self.options.steps)]
+        engine, variables = self.output(to_stream=WORLD.size > self.options.writers)
         WORLD.Barrier()
         began, cpu = time.perf_counter(), time.process_time()
         stalls = []
         for arrays in steps:
-            stalls.append(self.write_step(engine, variable, arrays))
+            stalls.append(self.write_step(engine, variables, arrays))
             time.sleep(self.options.pause)
         engine.Close()
         return time.perf_counter() - began, time.process_time() - cpu, stalls
 
     def serve(self) -> tuple[float, float, list[float]]:
-        arrays = [np.ones(BLOCK, "float32") for _ in self.mine]
+        arrays = self.empty_arrays()
         io = self.declare("stream", "SST", DataTransport=self.options.transport)
         stream = io.Open(self.stream, adios2.Mode.Read)
-        engine, variable = self.output(to_stream=False)
+        engine, variables = self.output(to_stream=False)
         WORLD.Barrier()
         began, cpu = time.perf_counter(), time.process_time()
         for _ in range(self.options.steps):
             self.read_step(io, stream, arrays)
-            self.write_step(engine, variable, arrays)
+            self.write_step(engine, variables, arrays)
         stream.Close()
         engine.Close()
         return time.perf_counter() - began, time.process_time() - cpu, []
@@ -106,13 +108,30 @@ class Job:
     def check(self) -> None:
         io = self.declare("check", "BP5")
         engine = io.Open(self.result, adios2.Mode.Read)
-        arrays = [np.ones(BLOCK, "float32") for _ in self.mine]
+        arrays = self.empty_arrays()
         for step in range(self.options.steps):
             self.read_step(io, engine, arrays)
-            for block, array in zip(self.mine, arrays):
-                if not np.abs(array - self.values(step, block)).max() <= ERROR:
-                    raise RuntimeError(f"block {block} of step {step} is outside the bound")
+            for slab, array in zip(self.mine, arrays):
+                if not np.abs(array - self.load.values(step, slab)).max() <= ERROR:
+                    raise RuntimeError(f"{slab} of step {step} is outside the bound")
         engine.Close()
+
+    def read_one_field(self) -> dict[str, float]:
+        """Of the first step, by this rank alone. The kernel counts its reads."""
+        def reads() -> Any:
+            return np.array(re.findall(r"(?:rchar|syscr): (\d+)", Path("/proc/self/io").read_text()), float)
+
+        alone = adios2.ADIOS(MPI.COMM_SELF)
+        io = alone.DeclareIO("one field")
+        before, began = reads(), time.perf_counter()
+        engine = io.Open(self.result, adios2.Mode.Read)
+        engine.BeginStep()
+        values = np.empty(self.load.shape, "float32")
+        engine.Get(io.InquireVariable(self.load.fields[0]), values, adios2.Mode.Sync)
+        seconds, (size, count) = time.perf_counter() - began, reads() - before
+        engine.EndStep()
+        engine.Close()
+        return {"read_s": seconds, "reads": count, "read_mb": size / 1e6}
 
 
 def main() -> None:
@@ -121,6 +140,8 @@ def main() -> None:
     parser.add_argument("--field-library", required=True)
     parser.add_argument("--writers", type=int, required=True)
     parser.add_argument("--cores", type=int, nargs="+", required=True, help="one for each rank")
+    parser.add_argument("--load", choices=LOADS, default="blocks")
+    parser.add_argument("--raw", action="store_true", help="store the values without ZFP")
     parser.add_argument("--blocks-each", type=int, default=1)
     parser.add_argument("--steps", type=int, default=24)
     parser.add_argument("--pause", type=float, default=0, help="seconds between a writer's steps")
@@ -129,15 +150,23 @@ def main() -> None:
     os.sched_setaffinity(0, {options.cores[WORLD.rank]})
     job = Job(options)
     walls, cpus, stalls = zip(*WORLD.allgather(job.simulate() if job.simulates else job.serve()))
+    peaks_kib = WORLD.allgather(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss)
     if job.simulates:
         job.check()
     if WORLD.rank == 0:
-        raw_gb = 4 * SIDE**3 * job.blocks * options.steps / 1e9
+        raw_gb = 4 * np.prod(job.load.shape) * len(job.load.fields) * options.steps / 1e9
         stored_gb = sum(file.stat().st_size for file in Path(job.result).iterdir()) / 1e9
-        print(json.dumps({"gb_s": raw_gb / max(walls),
-                          "gb_per_cpu_s": raw_gb / sum(cpus[options.writers:] or cpus),
-                          "ratio": raw_gb / stored_gb,
-                          "stall_s": np.median(np.max(stalls[:options.writers], axis=0))}))
+        figures = {"gb_s": raw_gb / max(walls),
+                   "gb_per_cpu_s": raw_gb / sum(cpus[options.writers:] or cpus),
+                   "ratio": raw_gb / stored_gb,
+                   "stall_s": np.median(np.max(stalls[:options.writers], axis=0)),
+                   "all_cpu_s": sum(cpus) / options.steps}
+        if readers_kib := peaks_kib[options.writers:]:
+            figures["helper_mb"] = max(readers_kib) * 1024 / 1e6
+        if options.load == "fields":
+            figures["all_us_an_array"] = 1e6 * figures["all_cpu_s"] / job.load.blocks / len(job.load.fields)
+            figures |= job.read_one_field()
+        print(json.dumps(figures))
 
 
 if __name__ == "__main__":

@@ -3,26 +3,21 @@
 import argparse
 import json
 import os
-import signal
 import statistics
 import sys
 import tempfile
-import time
 from dataclasses import asdict, dataclass
 from pathlib import Path
-from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(ROOT / "tools"))
 
-from harness.load import Generator, running_generator, verify  # noqa: E402
-from harness.service import RunFailed, Service, running_service  # noqa: E402
+from harness.blows import BLOWS, STEPS, STRUCK_STEP, strike  # noqa: E402
+from harness.load import running_generator, verify  # noqa: E402
+from harness.service import RunFailed, running_service  # noqa: E402
 
 MOST_ADDED_S = 0.3
 SIMULATIONS = 2
-STRUCK_STEP = 2  # Those before it warm the pool up, and show how long a burst takes.
-STEPS = 4  # One more follows, which meets a paused helper that is still in the view.
-BLOWS = {"killed": signal.SIGKILL, "paused": signal.SIGSTOP}
 ROLES = ["member", "holder"]
 
 
@@ -34,24 +29,6 @@ class Trial:
     in_flight: int  # Sends under way at the blow.
     verified: bool
     load_average: float
-
-
-def choose_victim(status: dict[str, Any], role: str) -> int:
-    """The pid of a run's assembler, or of a helper that has no ledger."""
-    ledgers = [run["ledger"] for run in status["simulations"]]
-    pids = {helper["id"]: helper["pid"] for helper in status["helpers"]}
-    return pids[ledgers[0][0] if role == "member" else min(pids.keys() - set().union(*ledgers))]
-
-
-def strike(service: Service, generator: Generator, period: float, role: str, blow: str) -> float:
-    """A third of the way into the burst. Returns the time."""
-    due = generator.start_time() + STRUCK_STEP * period
-    time.sleep(max(0, due - period / 3 - time.time()))
-    victim = choose_victim(service.status(), role)
-    peak = due + generator.stall_so_far(STRUCK_STEP - 1) / 3
-    time.sleep(max(0, peak - time.time()))
-    os.kill(victim, BLOWS[blow])
-    return time.time()
 
 
 def run_trial(options: argparse.Namespace, fault: tuple[str, str] | None) -> Trial:

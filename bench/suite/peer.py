@@ -29,13 +29,16 @@ def install() -> None:
               "--channel", "conda-forge", *PACKAGES)
 
 
-def run_adios2(setting: Setting, in_transit: bool = True, **options: object) -> Figures:
+def run_adios2(setting: Setting, in_transit: bool = True, ranks: int | None = None,
+               **options: object) -> Figures:
+    """By default a rank simulates on each of the ranks' cores."""
     install()
-    cores = [*setting.rank_cores, *(setting.service_cores if in_transit else [])]
+    rank_cores = setting.rank_cores[:ranks]
+    cores = [*rank_cores, *(setting.service_cores if in_transit else [])]
     field_library = BUILD / "lib" / "libbench_field.so"
     with setting.folder() as folder:
         output = output_of(
             ENVIRONMENT / "bin" / "mpiexec", "-n", len(cores), ENVIRONMENT / "bin" / "python", "-m", "mpi4py",
             ROOT / "bench" / "adios2" / "peer.py", folder, "--field-library", field_library,
-            "--writers", len(setting.rank_cores), "--cores", *cores, *as_arguments(options), **TUNING)
+            "--writers", len(rank_cores), "--cores", *cores, *as_arguments(options), **TUNING)
     return json.loads(output.splitlines()[-1])

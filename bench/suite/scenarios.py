@@ -4,8 +4,9 @@ import statistics
 import time
 from collections.abc import Callable, Mapping
 from functools import partial
+from typing import Any
 
-from suite import handover, limits, links, many_fields, parts, steps, publishing
+from suite import handover, limits, links, many_fields, parts, publishing, steps, steps_faults
 from suite.capped import capped_loopback
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
@@ -22,6 +23,9 @@ UNEVEN: Workload = {"simulations": 8, "ranks": 96, "busy_simulations": 1, "busy_
 SPREAD: Workload = {**UNEVEN, "spread": 4, "steps": 1}
 CAPPED: Workload = {**UNEVEN, "ranks": 20}
 ANALYSES: Workload = {"features_above": 0.2, "pictures": True}
+WHOLE_STEPS: Workload = {"simulations": 1, "ranks": 512, "steps": 3, "period": 4}
+PEERS: dict[str, dict[str, Any]] = {"bp5": {"in_transit": False}, "sst": {},
+                                    "bp5-raw": {"in_transit": False, "raw": True}}
 SLOW_STORE = ["env", f"LD_PRELOAD={BUILD / 'lib' / 'libslow_store.so'}"]
 
 
@@ -70,6 +74,15 @@ def capped(setting: Setting, encode: str) -> Figures:
         return bursts({**CAPPED, "encode": encode}, setting)
 
 
+def many_fields_on_adios2(how: Mapping[str, Any], setting: Setting) -> Figures:
+    return run_adios2(setting, load="fields", blocks_each=setting.scaled(2000) // len(setting.rank_cores),
+                      steps=steps.STEPS, **how)
+
+
+def large_calls_on_adios2(how: Mapping[str, Any], setting: Setting) -> Figures:
+    return run_adios2(setting, load="calls", ranks=setting.scaled(8), steps=steps.STEPS, **how)
+
+
 Scenario = Callable[[Setting], Figures]
 GROUPS: dict[str, dict[str, Scenario]] = {
     "main": {
@@ -93,7 +106,6 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "handover-large": partial(handover.stall, votes=500_000),
         "analyses": partial(bursts, {**BURST, "period": 1.5, "ranks": 16, "steps": 5, **ANALYSES}),
         "wide": partial(bursts, {"simulations": 1, "ranks": 2000, "steps": 1, "memory_mb": 0, **ANALYSES}),
-        "many-fields-published": many_fields.published,
         "reading": parts.reading,
         "codec": parts.codec,
     },
@@ -114,7 +126,17 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "slow-s3-analyses": partial(publishing.on_slow_s3, steps=30, ranks=64, pictures=True),
         "backlog": publishing.backlog,
     },
-    "steps": {"many-fields": steps.many_fields, "large-calls": steps.large_calls},
+    "steps": {
+        "many-fields": steps.many_fields,
+        "many-fields-published": many_fields.published,
+        **{f"many-fields-{peer}": partial(many_fields_on_adios2, how) for peer, how in PEERS.items()},
+        "many-fields-faults": partial(steps_faults.added_waits, steps_faults.MANY_FIELDS),
+        "large-calls": steps.large_calls,
+        **{f"large-calls-{peer}": partial(large_calls_on_adios2, how) for peer, how in PEERS.items()},
+        "large-calls-faults": partial(steps_faults.added_waits, steps_faults.LARGE_CALLS),
+        "amr": partial(bursts, {**WHOLE_STEPS, "load": "amr", "fields": 10, "boxes": 16}),
+        "particles": partial(bursts, {**WHOLE_STEPS, "load": "particles", "fields": 7, "rows": 200_000}),
+    },
     "shapes": {
         "4kb": partial(sustained, block="8x8x16", ranks=256, steps=60),
         "256kb": partial(sustained, block="32x32x64", ranks=256, steps=40),
