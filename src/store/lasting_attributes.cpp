@@ -9,6 +9,8 @@ namespace tp {
 namespace {
 
 constexpr size_t kMostAttributeLayers = 64;
+// Of an empty file beside each file of changes. Without it, a lost one would bring older values back.
+constexpr const char* kWitnessSuffix = ".written";
 
 void lay_over(StepAttributes& under, const StepAttributes& over) {
   for (const auto& [owner, attributes] : over) {
@@ -58,7 +60,10 @@ Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const S
     changes.attributes = std::move(both);
   }
   for (const auto& [earlier, layer] : *layers) changes.earlier.push_back(earlier);
-  return create_lasting_file(store, run, layout::attributes(run, step), wrap(FileKind::kAttributes, changes));
+  const std::string key = layout::attributes(run, step);
+  return create_lasting_file(store, run, key, wrap(FileKind::kAttributes, changes)).and_then([&] {
+    return create_lasting_file(store, run, key + kWitnessSuffix, {});
+  });
 }
 
 Result<> AttributeHistory::load(StepIndex step, Layers& layers) {
@@ -83,10 +88,13 @@ Result<std::optional<StepIndex>> AttributeHistory::last_change(StepIndex step, L
   const Result<> own = load(step, read);
   if (own) return step;
   if (own.error().code != Code::kNotFound) return fail(own.error());
-  return list_numbered(store_, layout::attribute_folder(run_)).map([&](const auto& sizes) {
+  return store_.list(layout::attribute_folder(run_)).map([&](const std::vector<StoreEntry>& files) {
     const std::lock_guard lock(fork_lock());
     changes_.clear();
-    for (const auto& [changed, size] : sizes) changes_.push_back(changed);
+    for (const StoreEntry& file : files) {
+      const auto changed = layout::number_in(file.name.substr(0, file.name.find(kWitnessSuffix)));
+      if (changed && !file.is_folder) changes_.push_back(*changed);
+    }
     listed_ = step + 1;
     return last_among(changes_);
   });

@@ -29,7 +29,12 @@ Result<> note_step_number(Store& store, const RunId& run, StepIndex step, int64_
 
 Result<bool> first_step_has_static_fields(Store& store, const Declaration& declaration) {
   if (declaration.writers == 0) return declaration.has_static_fields();
-  return has_file(store, layout::static_mark(declaration.id));
+  if (Result<bool> marked = has_file(store, layout::static_mark(declaration.id)); !marked || *marked)
+    return marked;
+  // A copy of the store may lack its empty files.
+  const Result<std::optional<Manifest>> first = read_manifest(store, declaration, 0);
+  if (!first && !is_damage(first.error())) return fail(first.error());
+  return first && *first && (*first)->whole->has_static_fields();
 }
 
 Result<NumberNotes> read_number_notes(Store& store, const RunId& run) {

@@ -4,6 +4,7 @@ Run as a program, with a running pool's folder, this file writes what it holds.
 """
 
 import json
+import shutil
 import sys
 import tarfile
 from pathlib import Path
@@ -50,6 +51,12 @@ def test_every_kind_of_field_reads(store):
     assert_array_equal(step["rho"].coordinates()["x"], RHO[1])
     assert_array_equal(step["rho"].level(1)[:8, 2:8], RHO)
     assert_array_equal(step["ions/id"][...], np.repeat(range(8), range(8)))
+
+
+def test_static_fields_survive_the_loss_of_the_empty_files_that_tell_of_them(store):
+    shutil.rmtree(store / "blast/0/numbers")
+    run_tidepool("rm", store, "blast", "--before", 41)
+    assert_array_equal(tidepool.results(store)["blast"][41]["x"][...], RHO[1])
 
 
 def test_its_unpublished_parts_are_gathered_again(store, tmp_path):

@@ -165,5 +165,12 @@ TEST_F(WholeStepFiles, AnAttributeThatDoesNotChangeIsStoredOnce) {
   EXPECT_EQ(history.at(21)->at("").at("count").integers.at(0), 10);
 }
 
+TEST_F(WholeStepFiles, ALostChangeDoesNotBringTheOlderValueBack) {
+  for (int64_t step = 0; step < 2; ++step)
+    ASSERT_TRUE(note_attributes(*store, run.id, step, {{"", {{"stage", {.integers = {step}}}}}}));
+  ASSERT_TRUE(store->remove(layout::attributes(run.id, 1)));
+  EXPECT_EQ(testing::code_of(AttributeHistory(*store, run.id).at(5)), Code::kCorrupt);
+}
+
 }  // namespace
 }  // namespace tp::whole_samples
