@@ -94,6 +94,9 @@ std::optional<Duty> Duties::to_move_as_member(const RunEntry& run, int64_t posit
   if (lacks_one) return Duty{kLongTurn + position * kLongTurn, Aim::kBetterMembers};
   if (could_improve(node_.directory, run) || fellows_.has_gone_member(run))
     return Duty{kTurn + position * kLongTurn / 2, Aim::kBetterMembers};
+  // A driver may go between copying the ledger and sealing it.
+  if (!member->acceptor().sealed() && has_offer(run.declaration.id))
+    return Duty{kLastResortWait + copying + position * kLongTurn};
   return std::nullopt;
 }
 

@@ -30,6 +30,7 @@ void expect_the_sample_part(const Record& part) {
   must(check_part(part));
   const PartTable table = must(decode_part_table(part));
   std::vector<std::string> names;
+  names.reserve(table.sections.size());
   for (const Section& section : table.sections)
     names.push_back(fmt::format("{} {}", section.name, section.level));
   ASSERT_THAT(names, ElementsAre("dt 0", "ions/x 0", "note 0", "rho 0", "rho 1", "speed 0"));
