@@ -1,5 +1,7 @@
 #include "uplink/uplink.hpp"
 
+#include "format/stripe.hpp"
+
 namespace tp {
 namespace {
 
@@ -110,11 +112,14 @@ Uplink::DeclarationRef Uplink::attached(LinkId link, const RunId& run) const {
   return declaration == rank->second.runs.end() ? nullptr : declaration->second;
 }
 
+// Ranks that are too few to fill a stripe would save less by it than its further sync costs.
 bool Uplink::lacks_a_rank(const RunId& run, StepIndex step) const {
+  const auto is_its = [&](const auto& item) { return item.second.runs.contains(run); };
+  if (std::cmp_less(std::ranges::count_if(ranks_, is_its), kMaxStripeRecords)) return false;
   return std::ranges::any_of(ranks_, [&](const auto& item) {
     const Rank& rank = item.second;
     const auto last = rank.last_steps.find(run);
-    return last == rank.last_steps.end() ? rank.runs.contains(run) : last->second < step;
+    return last == rank.last_steps.end() ? is_its(item) : last->second < step;
   });
 }
 

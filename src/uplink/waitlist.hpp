@@ -53,7 +53,7 @@ class Waitlist {
   [[nodiscard]] bool is_wary() const { return is_wary_; }
   [[nodiscard]] bool awaits_bytes(const Block& block) const;
 
-  // True if a rank of the run has yet to submit a block of the step.
+  // True if the run has ranks enough here for a stripe, and one has yet to submit a block of the step.
   std::function<bool(const RunId&, StepIndex)> lacks_a_rank = [](const RunId&, StepIndex) { return false; };
 
  private:
