@@ -120,7 +120,8 @@ Result<> MeanGrid::merge(std::span<const std::string, kPackedArrays> arrays) {
   uint64_t bins = 0;
   for (const Box& box : *boxes) {
     for (size_t axis = 0; axis < 3; ++axis) {
-      if (box.start[axis] >= bins_[axis] || box.extent[axis] > bins_[axis] - box.start[axis])
+      if (box.stack != Stack{} || box.start[axis] >= bins_[axis] ||
+          box.extent[axis] > bins_[axis] - box.start[axis])
         return fail(Code::kCorrupt, "malformed data: a piece lies outside");
     }
     bins += box.cells();
