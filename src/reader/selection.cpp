@@ -12,13 +12,20 @@ void for_each_cell(const Selection& cells, const Box& box, Copy copy) {
   std::array<Slice, kMaxAxes> slices;
   for (size_t axis = 0; axis < kMaxAxes; ++axis) slices[axis] = cells.along(axis);
   const Box selected = Box::of({}, cells.packed().lengths());
-  for_each_row(part, [=](const Point& row) {
+  const uint64_t row_stride = cells.stride[1] * box.extent[2];
+  Box first_rows = part;
+  first_rows.extent[1] = 1;
+  for_each_row(first_rows, [=](const Point& row) {
     Point cell{};
     for (size_t axis = 0; axis < kMaxAxes; ++axis)
       cell[axis] = slices[axis].start + row[axis] * slices[axis].stride;
-    const uint64_t from = box.position_of(cell);
-    const uint64_t to = selected.position_of(row);
-    for (uint64_t k = 0; k < part.extent[2]; ++k) copy(from + k * slices.back().stride, to + k);
+    uint64_t from = box.position_of(cell);
+    uint64_t to = selected.position_of(row);
+    // Copies, since to the compiler any byte that is written may be one of the captures.
+    const auto [copy_cell, count, stride] = std::tuple(copy, part.extent[2], slices.back().stride);
+    for (uint64_t j = 0; j < part.extent[1]; ++j, from += row_stride, to += selected.extent[2]) {
+      for (uint64_t k = 0; k < count; ++k) copy_cell(from + k * stride, to + k);
+    }
   });
 }
 

@@ -89,9 +89,15 @@ class TargetArray {
   void copy_rows(const Box& source, ByteSpan decoded) {
     const Box both = intersect(source, box_);
     const size_t cell_bytes = size_of(dtype_);
-    for_each_row(both, [&, source, target = box_](const Point& row) {
-      std::memcpy(&values_[target.position_of(row) * cell_bytes],
-                  &decoded[source.position_of(row) * cell_bytes], both.extent[2] * cell_bytes);
+    Box first_rows = both;
+    first_rows.extent[1] = 1;
+    for_each_row(first_rows, [&](const Point& corner) {
+      std::byte* const to = &values_[box_.position_of(corner) * cell_bytes];
+      const std::byte* const from = &decoded[source.position_of(corner) * cell_bytes];
+      for (uint64_t row = 0; row < both.extent[1]; ++row) {
+        std::memcpy(to + row * box_.extent[2] * cell_bytes, from + row * source.extent[2] * cell_bytes,
+                    both.extent[2] * cell_bytes);
+      }
     });
   }
 

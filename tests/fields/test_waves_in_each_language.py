@@ -14,7 +14,7 @@ AXES = ("species", "energy", "z", "y", "x")
 OF_RUN = {"species": ["electron", "ion"]}
 FIELDS = {"f": Field((2, 3, 4, 5, 6), "int32", 2, components=2, axes=AXES, origin=(1, 2, 3, 4, 5),
                      spacing=(5, 4, 3, 2, 1)),
-          "psi": Field((3, 4), "complex128", 1, lossless=True),
+          "psi": Field((3, 4), "complex128", 1, lossless=True, codec="best"),
           "wet": Field((3, 4), bool, 2),
           "t": Field((3, 4), "float64", 1, lossless=True, as_float32=True),
           "flux": Field((3, 4), "int32", 2, nodal=(False, True))}

@@ -11,7 +11,7 @@ program waves
 
   fields(1) = tidepool_field("f", [6, 5, 4, 3, 2], TIDEPOOL_INT32, 2, components=2, axes="x y z energy species", &
                              origin=[5., 4., 3., 2., 1.], spacing=[1., 2., 3., 4., 5.])
-  fields(2) = tidepool_field("psi", [4, 3], TIDEPOOL_COMPLEX128, 1, lossless=.true.)
+  fields(2) = tidepool_field("psi", [4, 3], TIDEPOOL_COMPLEX128, 1, lossless=.true., codec=TIDEPOOL_CODEC_BEST)
   fields(3) = tidepool_field("wet", [4, 3], TIDEPOOL_BOOL, 2)
   fields(4) = tidepool_field("t", [4, 3], TIDEPOOL_FLOAT64, 1, lossless=.true., as_float32=.true.)
   fields(5) = tidepool_field("flux", [4, 3], TIDEPOOL_INT32, 2, nodal=[.true., .false.])
