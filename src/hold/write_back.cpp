@@ -138,6 +138,10 @@ Task<> WriteBack::run_writer(Takes takes) {
     ++pending.writers;
     co_await see_to(next->first, pending);
     if (--pending.writers > 0 || !pending.queue.empty()) continue;
+    if (std::exchange(pending.awaited, false)) {  // A later step may be behind it.
+      requeue(next->first, pending);
+      work_.notify();
+    }
     turns_.set(next->first, {});
     lacking_room_.erase(next->first);
     pending_.erase(next);
