@@ -189,6 +189,26 @@ TEST_F(Holding, IntakeWithTimeToSpareHoldsNoPack) {
   EXPECT_THAT(packs(), ElementsAre(4));
 }
 
+TEST_F(Holding, ARunThatAsksForManyStepsDoesNotKeepAnotherWaiting) {
+  constexpr StepIndex kSteps = 100;
+  const Declaration other = normalize({{"other", "0"}, 0, 1, declaration.fields}).value();
+  RunWriter other_writer{world.files, other};
+  std::vector<Record> records;
+  for (StepIndex index = 0; index < kSteps; ++index) records.push_back(writer.record(index, 0, 1));
+  records.push_back(other_writer.record(0, 0, 1));
+  for (const Record& record : records) first.depot.hold({record}, [](const Result<>& /*synced*/) {});
+  world.scheduler.run_for(500ms);
+  std::vector<RunId> answered;
+  for (const Record& record : records) {
+    second.node.rpc.call(second.node.peers.link(first.node.self.address),
+                         Flush{{record.run, record.header.step}, {0}, first.node.self.id, Need::kAwaited}, {},
+                         [&](const Result<NoReply>& /*answer*/) { answered.push_back(record.run); });
+  }
+  world.scheduler.run_for(5s);
+  ASSERT_EQ(answered.size(), kSteps + 1);
+  EXPECT_LT(std::ranges::find(answered, other.id) - answered.begin(), kSteps / 2);
+}
+
 TEST_F(Holding, IntakeThatNeverPausesHoldsAPackForOnlySoLong) {
   stage(0, 4);
   first.intake_is_busy = true;
