@@ -216,10 +216,11 @@ Task<> Publisher::publish_from(StepIndex first) {
   }
 }
 
-// The votes that this member lacks of a quiet step are most likely with the others.
+// The votes that this member lacks of a quiet step are most likely with the others. A step with no field due
+// is full from the start, but belongs to the run only once a later one has a block.
 bool Publisher::may_prepare(StepIndex step) const {
   return leading_ && member_->assembling && member_->problem.message.empty() && procession_->has(step) &&
-         under_way_.size() < kMostStepsAtOnce &&
+         under_way_.size() < kMostStepsAtOnce && step < member_->acceptor().end() &&
          (is_full(step) ||
           (quiet_for(step) >= kTurn && procession_->next_at(Procession::Gate::kComplete) == step));
 }
