@@ -96,9 +96,15 @@ Task<> Effort::shrink(Workers& workers) {
       };
       offload(workers, Lane::kSpare, work, shrunk);
       record_ = co_await shrunk;
+      // On a shared core it may have to leave before the end. Each supply costs the uplink a copy.
+      supply_if_under(supplied_bytes_ / 6 * 5);
     }
   }
-  if (!is_raw_ && total_size(record_) < supplied_bytes_) on_fetch();
+  supply_if_under(supplied_bytes_);
+}
+
+void Effort::supply_if_under(uint64_t bytes) {
+  if (!is_raw_ && total_size(record_) < bytes) on_fetch();
 }
 
 }  // namespace tp

@@ -42,6 +42,7 @@ class Effort : public std::enable_shared_from_this<Effort> {
  private:
   Result<> encode_some(const OutgoingBlock& block);
   Task<> shrink(Workers& workers);
+  void supply_if_under(uint64_t bytes);
   void submit(const OutgoingBlock& block, bool is_raw);
   [[nodiscard]] Buffers raw_values(const OutgoingBlock& block) const;
 
