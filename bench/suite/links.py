@@ -30,6 +30,7 @@ class Shape:
     helpers: int = 8
     mbit_s_a_rank: float = 4  # Times a machine's ranks, it is the rate of every link, each way.
     weakest: float = 1  # The share of that rate which the first sender has.
+    own_cores: bool = False  # Each rank has one, as on a real machine. So there are far fewer ranks.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -124,7 +125,8 @@ def resize(cluster: Cluster) -> None:
 def burst(load: Callable[[Senders], Outcome], setting: Setting, shape: Shape = Shape(),
           fault: Callable[[Cluster], None] | None = None) -> Figures:
     """The fault comes in the second of three bursts."""
-    ranks = max(32, 4 * len(setting.rank_cores))
+    cores = len(setting.rank_cores)
+    ranks = max(1, cores // shape.senders) if shape.own_cores else max(32, 4 * cores)
     with capped_cluster(setting, shape.helpers, shape.mbit_s_a_rank * ranks) as cluster:
         machines = [cluster.add_machine(1 if number else shape.weakest) for number in range(shape.senders)]
         outcome = load(Senders(setting, cluster, machines, ranks, fault))

@@ -111,6 +111,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
     },
     "links": {
         "links-ranks": partial(links.burst, links.real_ranks),
+        "links-cores": partial(links.burst, links.real_ranks, shape=links.Shape(senders=1, own_cores=True)),
         "links-generator": partial(links.burst, links.generator),
         # More senders than helpers, so that the helpers' links are the limit.
         "links-incast": partial(links.burst, links.generator, shape=links.Shape(12, 8, 6)),
