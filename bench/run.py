@@ -20,7 +20,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("names", nargs="*", default=["main"], help="scenarios, groups or `all` [main]")
     parser.add_argument("--tidepool", type=Path, default=BUILD / "bin" / "tidepool", help="what to time")
     parser.add_argument("--scratch", type=Path, default=tempfile.gettempdir(),
-                        help="a folder on the disk to time, with 8 GB free [%(default)s]")
+                        help="a folder on the disk to time, with 8 GB free, or 20 for `steps` [%(default)s]")
     parser.add_argument("--fields", type=Path, help="raw fields and manifest.json, for `codec` and `links`")
     parser.add_argument("--json", type=Path, help="add the figures to this file, as one line")
     options = parser.parse_args()
