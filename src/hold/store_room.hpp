@@ -16,6 +16,8 @@ class StoreRoom {
   void note_no_space() { was_full_ = true; }
   // Call it before writing a pack of this step. kNoSpace if that must wait.
   Task<Result<>> make_for(StepName step, uint64_t bytes);
+  // The store may be short of room.
+  [[nodiscard]] bool is_wary() const { return node_.loop.now() < wary_until_; }
 
  private:
   Task<bool> is_moving(StepName step);

@@ -131,7 +131,8 @@ Task<> WriteBack::run_writer(Takes takes) {
     }
     const auto next = pending_.find(turn->second);
     Pending& pending = next->second;
-    if (takes == Takes::kSmall && store_error_) {
+    // So many would race the oldest step for room.
+    if (takes == Takes::kSmall && (store_error_ || room_.is_wary())) {
       co_await written_.until(Instant::max());
       continue;
     }

@@ -142,7 +142,10 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
                                               ProcessionRef procession, StageTimes& times) {
   const Declaration& declaration = run->declaration;
   Collector collector(node_, flusher_, declaration, step.step, votes);
+  // The store may be full, and second copies of later steps would take the room that the oldest needs.
+  collector.before_others = [&] { return procession->reach(Procession::Gate::kVisible, step.step); };
   Result<Collection> collection = co_await collector.collect();
+  if (!procession->has(step.step)) co_return Publication{Publication::Kind::kDroppedOut};
   if (!collection) co_return fail(collection.error());
   if (!collection->missing.empty()) {
     node_.count(collection->unheard.empty() ? "blocks_found_lost" : "step_waits_for_holder");

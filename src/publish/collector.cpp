@@ -48,6 +48,10 @@ Task<Result<Collection>> Collector::collect() {
     if (missing_.empty() || (round == Round::kEveryoneAgain && !collection.unheard.empty())) break;
     if (round == Round::kEveryone && explained_by(collection.unheard)) break;
     if (round == Round::kOtherHolders && failed_.empty()) continue;
+    if (before_others && !failed_.empty()) {
+      const bool goes_on = co_await before_others();
+      if (!goes_on) break;
+    }
     if (round == Round::kAllHolders || round == Round::kEveryoneAgain) {
       const Result<bool> moved = co_await node_.in_store(Lane::kBulk, bring_back, step_.run);
       if (!moved) co_return fail(moved.error());

@@ -26,6 +26,10 @@ class Collector {
 
   Task<Result<Collection>> collect();
 
+  // If set, collect() awaits it before it turns from a helper that has failed to any other, and stops on
+  // false.
+  std::function<Task<bool>()> before_others;
+
  private:
   // The last comes before calling a block lost: this helper may not have heard of its holder.
   enum class Round : uint8_t { kPackers, kOtherHolders, kAllHolders, kEveryone, kEveryoneAgain };
