@@ -62,3 +62,18 @@ with the checksum that it had when it was staged.
 **Where it ends.** Memory that changes between that check and the CRC, or the write to a folder, is not noticed until the block is read.
 
 **Tests.** `tests/store/test_checked_writes.py` has a proxy before MinIO and flips bits in a running helper; all three cases fail at cbc8131. `tests/store/checked_writes_test.cpp` has the folder, and servers that ignore or refuse the CRC.
+
+## Trying to make the read-back cheaper
+
+A bare program wrote 12 MiB files from 24 threads on a busy VM. GB/s of three runs:
+
+| Read back | |
+|---|---|
+| Never | 0.45 (cold), 2.60, 2.60 |
+| After the sync, as now | 1.47, 1.51, 1.51 |
+| After each 4 MiB | 1.83, 1.42, 1.62 |
+| After each MiB | 1.73, 1.67, 1.54 |
+| During the sync | 1.74, 1.65, 1.83 |
+
+With two threads the last was the slowest. The disk takes about 0.7 of a write's time for the read, in any order, so the order was left alone. Checking only the buffer that the device was given would cost nothing, and would check less.
+What can be saved is the journal's own reads, [when write-back keeps up](write-back-yields.md#yielding-only-when-intake-is-pressed).

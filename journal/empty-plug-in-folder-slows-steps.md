@@ -4,4 +4,6 @@
 
 **Cause.** Since d0176ea a helper that cannot read a plug-in leaves it to another, and an empty folder counts as that. Each step then makes four attempts in turn.
 
-**Open.** That change stays, since without it one helper's bad mount marked a sound plug-in as failed for good. No fix was tried, and it has no test.
+**Fix.** That change stays, since without it one helper's bad mount marked a sound plug-in as failed for good. But the time went into the pauses between the attempts, so once a step has needed all four, the run's next one makes them at once.
+
+**Test.** `test_an_empty_plugin_folder_makes_only_the_first_step_wait`.

@@ -47,3 +47,18 @@ Medians of three runs of `journal_bench FOLDER 1100000 IN_FLIGHT 100000 3`, with
 Now only the bytes in flight limit it. Under 1 MiB still waits for the running sync, so that votes share writes. A lone vote changes threads once more:
 in the best of three runs it took 0.29 ms and 156 µs of CPU, against 0.24 ms and 117 µs. With quick syncs and four appends of 1 MB in flight, the disk's other load
 decided: 0.9 to 1.1 GB/s, against 0.6 to 1.9.
+
+## Yielding only when intake is pressed
+
+A holder yielded whenever a block had come in the last 200 ms, so a burst that was spread out left the store idle, and was then read back from the journal. It now yields only while pieces are on their way for over half of the time, or wait for credit.
+Going by the queue for credit alone was not built: on a full link the queue may stand in the network instead.
+
+Two steps of 800 blocks of 8 MiB, each spread over 4 s, went to four helpers. One run each, on four cores of a busy VM:
+
+| | Worst lag, s | Records read back | Page faults a raw GB | Largest helper, MB | Helpers' CPU-s a raw GB |
+|---|--:|--:|--:|--:|--:|
+| cbc8131 | 0.99 | 63% | 11,700 | 204 | 0.43 |
+| Steps side by side | 1.06 | 63% | 11,900 | 207 | 0.49 |
+| **And this rule, with shared write buffers** | 0.27 | 0 | 4,400 | 93 | 0.41 |
+
+So reading back was not what kept the CPU from 0.15 s a raw GB. Without pauses it was 0.31 to 0.35, against 0.39, and the profile is flat: receiving 15%, the loop's own code 16%, creating files 8%, sending 6%, and page faults, polling and the store's read-back 5% each.
