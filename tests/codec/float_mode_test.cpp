@@ -8,7 +8,7 @@ namespace {
 template <class T>
 void raise_flags() {
   volatile T zero = 0;
-  volatile T quotient = zero / zero;
+  volatile T quotient = 0 / zero;
   EXPECT_TRUE(std::isnan(quotient));
 }
 
