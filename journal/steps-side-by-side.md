@@ -19,7 +19,7 @@ A run that is moved in a bucket while it is published can leave up to eight mani
 
 - A step with no field due is full from the start, so one beyond the last block was published. Only steps up to the last vote are prepared now.
 - Later steps are now awaited too, and would have queued at a holder before another run's oldest. Only a run's oldest has the whole head start.
-- A full store once stayed stuck in `test_freed_room_waits_for_a_ledger_that_does_not_answer`. That was not reproduced. The suspects were later steps that ask second holders for more copies, and the twelve new writers of small packs.
+- A full store once stayed stuck in `test_freed_room_waits_for_a_ledger_that_does_not_answer`. That was not reproduced. The likeliest cause was [a pack that stayed behind](bugs/pack-stayed-behind-a-step-that-had-gone.md). Other suspects were later steps that ask second holders for more copies, and the twelve new writers of small packs.
   A step now turns to other holders only when it is the oldest, and those writers rest while the store may be short of room.
 
 ## A backlog after a restart

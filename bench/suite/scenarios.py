@@ -124,7 +124,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
     },
     "publishing": {
         "slow-s3": publishing.on_slow_s3,
-        "slow-s3-analyses": partial(publishing.on_slow_s3, steps=30, ranks=64, pictures=True),
+        "slow-s3-analyses": partial(publishing.on_slow_s3, steps=12, ranks=32, pictures=True),
         "backlog": publishing.backlog,
     },
     "steps": {
