@@ -56,3 +56,4 @@ With a fault in the second burst, the three stalls were these, in one run each:
 - The first burst of `links-fast` takes 0.2 s longer than the later ones, which are about as before. There 32 ranks share each core, and [the uplink now shares it too](uplink-keeps-to-its-job.md), so a trace showed
   25 to 100 ms for a round trip. The smallest records open a cold window in more round trips.
 - More blocks rest on seven disks instead of two or five, and a block's answer can wait for up to five that leave after it.
+- The script `repaired-copy-not-repaired-again` lost its trigger, since its records of 100 KiB now get parity and its set-up needs copies. With blocks of 24 KiB it passes.
