@@ -4,7 +4,10 @@ namespace tp {
 
 void SeatOrder::note_place(uint32_t seat, const SeatPlace& place) {
   Place& known = seats_[seat];
-  if (place.next >= known.next) known = {place.next, place.last};
+  if (place.next < known.next) return;
+  known.next = place.next;
+  known.last = place.last;
+  known.refusals.erase(known.refusals.begin(), known.refusals.upper_bound(place.next));
 }
 
 void SeatOrder::note_part(const OutgoingBlock& part, const Staged& staged) {
@@ -12,14 +15,18 @@ void SeatOrder::note_part(const OutgoingBlock& part, const Staged& staged) {
   if (staged.binding) known = staged;
 }
 
+void SeatOrder::note_attempt(const OutgoingBlock& ending) { seats_[ending.slot].refusals.erase(ending.step); }
+
 void SeatOrder::note_saved(const OutgoingBlock& ending) {
   Place& place = seats_[ending.slot];
-  if (ending.step >= place.next) place = {ending.step + 1, number_in(ending.digest)};
+  if (ending.step < place.next) return;
+  place.next = ending.step + 1;
+  place.last = number_in(ending.digest);
 }
 
 void SeatOrder::note_refused(const OutgoingBlock& ending, const Error& why) {
   Place& place = seats_[ending.slot];
-  if (ending.step == place.next) place.refusal = why;
+  if (ending.step >= place.next) place.refusals.insert_or_assign(ending.step, why);
 }
 
 void SeatOrder::forget_before(StepIndex step) {
@@ -53,9 +60,11 @@ Result<> SeatOrder::check_turn(const OutgoingBlock& ending) const {
                 ending.slot, *place.last, number);
   }
   if (ending.step <= place.next) return {};
-  if (!place.refusal) return fail(Code::kUnavailable, "the writer's previous step is not saved yet");
-  return fail(place.refusal->code, "step {} follows one that was refused: {}", number,
-              place.refusal->message);
+  const auto refusal = place.refusals.lower_bound(place.next);
+  if (refusal == place.refusals.end() || refusal->first >= ending.step)
+    return fail(Code::kUnavailable, "the writer's previous step is not saved yet");
+  return fail(refusal->second.code, "step {} follows one that was refused: {}", number,
+              refusal->second.message);
 }
 
 }  // namespace tp

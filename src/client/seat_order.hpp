@@ -16,6 +16,7 @@ class SeatOrder {
   void note_place(uint32_t seat, const SeatPlace& place);
   // With no binding, the run is closed and has not taken it.
   void note_part(const OutgoingBlock& part, const Staged& staged);
+  void note_attempt(const OutgoingBlock& ending);
   void note_saved(const OutgoingBlock& ending);
   void note_refused(const OutgoingBlock& ending, const Error& why);
   void forget_before(StepIndex step);
@@ -29,7 +30,7 @@ class SeatOrder {
   struct Place {
     StepIndex next = 0;
     std::optional<int64_t> last;
-    std::optional<Error> refusal;  // Of step `next`.
+    std::map<StepIndex, Error> refusals;  // A conflict is found at staging, so it may come before its turn.
   };
 
   std::map<uint32_t, Place> seats_;

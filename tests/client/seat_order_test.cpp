@@ -58,5 +58,14 @@ TEST_F(OneSeat, OnlyAConflictOfANewStepStopsLaterOnes) {
   must(order.check_turn(ending(2, 30)));
 }
 
+TEST_F(OneSeat, AConflictThatComesBeforeItsTurnStopsLaterOnesUntilItsStepIsSentAgain) {
+  order.note_place(0, {1, 10});
+  order.note_refused(ending(2, 30), conflict);
+  order.note_saved(ending(1, 20));
+  EXPECT_TRUE(fails_with(order.check_turn(ending(3, 40)), Code::kConflict, "other contents"));
+  order.note_attempt(ending(2, 30));
+  EXPECT_TRUE(fails_with(order.check_turn(ending(3, 40)), Code::kUnavailable));
+}
+
 }  // namespace
 }  // namespace tp
