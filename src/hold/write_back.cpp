@@ -163,7 +163,12 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   if (writes_++ == 0) last_move_ = node_.loop.now();
   uint64_t bytes = 0;
   for (const HeldRef& held : mine) bytes += held->size;
-  Result<> written = co_await room_.make_for(step, bytes);
+  // Packs that have found the ballast whole take its room if the next step drops it just then. So of a run's
+  // steps that lack room, only the oldest is tried, and the oldest that an assembler awaits.
+  const auto oldest = lacking_room_.lower_bound({step.run, 0});
+  Result<> written = fail(Code::kNoSpace, "an earlier step waits for room in the store");
+  if (oldest == lacking_room_.end() || *oldest >= step || (awaited && !pending.behind))
+    written = co_await room_.make_for(step, bytes);
   if (!written) node_.count("pack_put_off");
   const RunRef run = node_.directory.run(step.run);
   if ((!written || store_error_) && (!run || run->closed())) {
@@ -181,7 +186,7 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   pending.awaited |= awaited;
   if (std::exchange(pending.resting, true)) co_return;
   requeue(step, pending);
-  co_await sleep(node_.loop, kRewritePause);
+  co_await sleep(node_.loop, jittered(node_.loop, kRewritePause));
   pending.resting = false;
   pending.whole = pending.urgent = true;
   pending.due = node_.loop.now();
