@@ -1,18 +1,56 @@
 #include "net/thread_workers.hpp"
 
 #include <array>
+#include <atomic>
 
 #include "base/crew.hpp"
+#include "base/machine.hpp"
 #include "env/courier.hpp"
 
 namespace tp::net {
 namespace {
 
+constexpr Duration kSpareCorePoll = 200ms;
+
+// Null if each of the process's cores has spare work already. Hundreds of connections may share one, and as
+// many threads would together outweigh those that are waited for, whatever their priority.
+std::shared_ptr<void> take_spare_core() {
+  static std::atomic<unsigned> taken = 0;
+  const bool is_free = taken++ < usable_cores();
+  const std::shared_ptr<void> core(&taken, [](void* /*count*/) { --taken; });
+  return is_free ? core : nullptr;
+}
+
 class ThreadWorkers final : public Workers {
  public:
-  explicit ThreadWorkers(Loop& loop) : courier_(loop) {}
+  explicit ThreadWorkers(Loop& loop) : loop_(loop), courier_(loop) {}
+  ThreadWorkers(const ThreadWorkers&) = delete;
+  ThreadWorkers& operator=(const ThreadWorkers&) = delete;
+  ~ThreadWorkers() override {
+    if (spare_timer_ != 0) loop_.cancel(spare_timer_);
+  }
 
   void run(Lane lane, std::function<void()> work, std::function<void()> done) override {
+    if (lane != Lane::kSpare) return start(lane, std::move(work), std::move(done));
+    spare_.emplace_back(std::move(work), std::move(done));
+    if (spare_.size() == 1) start_spare();
+  }
+
+ private:
+  void start_spare() {
+    spare_core_ = take_spare_core();
+    spare_timer_ = spare_core_ ? 0 : loop_.at(loop_.now() + kSpareCorePoll, [this] { start_spare(); });
+    if (!spare_core_) return;
+    start(Lane::kSpare, std::move(spare_.front().first), [this] {
+      const std::function<void()> done = std::move(spare_.front().second);
+      spare_.pop_front();
+      spare_core_.reset();
+      if (!spare_.empty()) start_spare();
+      done();
+    });
+  }
+
+  void start(Lane lane, std::function<void()> work, std::function<void()> done) {
     crews_.at(static_cast<size_t>(lane))
         .add([this, work = std::move(work), done = std::move(done)]() mutable {
           work();
@@ -21,7 +59,10 @@ class ThreadWorkers final : public Workers {
         });
   }
 
- private:
+  Loop& loop_;
+  std::deque<std::pair<std::function<void()>, std::function<void()>>> spare_;  // Work, and what follows it.
+  std::shared_ptr<void> spare_core_;
+  Loop::TimerId spare_timer_ = 0;
   Courier courier_;
   std::array<Crew, 7> crews_{{{"tp-control", 16},
                               {"tp-bulk", 16},
