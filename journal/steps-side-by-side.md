@@ -26,7 +26,7 @@ A run that is moved in a bucket while it is published can leave up to eight mani
 
 The 8 steps a second that a long fault run had shown were not reproduced, in three runs of that seed or in restarts made for the purpose, which gave 100 to 230.
 The slowest case found was a paused ledger member, at 41 a second, since each poll waits 20 ms for it. Five such polls and their pauses, for votes that two members do not prove chosen, would make 130 ms, which fits.
-Polls of later steps now overlap, and that case gives over 100. `./run bench backlog` went from 102 to 272.
+Polls of later steps now overlap, and that case gives over 100. `./run bench backlog` went from 102 to 272. Once the writers of small packs rested after a restart, it gave 104, on busier cores.
 
 ## Analyses
 
