@@ -186,7 +186,7 @@ Task<> WriteBack::see_to(StepName step, Pending& pending) {
   pending.awaited |= awaited;
   if (std::exchange(pending.resting, true)) co_return;
   requeue(step, pending);
-  co_await sleep(node_.loop, jittered(node_.loop, kRewritePause));
+  co_await sleep(node_.loop, kRewritePause);
   pending.resting = false;
   pending.whole = pending.urgent = true;
   pending.due = node_.loop.now();
