@@ -2,6 +2,7 @@
 
 #include "admin/services.hpp"
 #include "cli/command.hpp"
+#include "cli/pool_options.hpp"
 
 namespace tp::cli::init_command {
 namespace {
@@ -67,6 +68,7 @@ Action define(CLI::App& app) {
   app.add_option("--seeds", pool.seeds, "host:port of helpers that will stay: 16 or more, or all")
       ->required()
       ->delimiter(',');
+  add_failures_option(app, pool.failures, "1");
   app.add_option("--etcd-ca", pool.etcd_ca_file, "PEM file of etcd's authority")->check(CLI::ExistingFile);
   CLI::Option* cert = app.add_option("--etcd-cert", pool.etcd_cert_file, "PEM file of a client certificate");
   CLI::Option* key = app.add_option("--etcd-key", pool.etcd_key_file, "PEM file of its key");

@@ -6,11 +6,20 @@
 #include <CLI/CLI.hpp>
 
 #include "local/local_pool.hpp"
+#include "protocol/failures.hpp"
 
 namespace tp::cli {
 
 inline void add_pool_argument(CLI::App& app, std::string& path) {
   app.add_option("DIR", path, "The pool's folder, or its pool file")->required();
+}
+
+template <class Number>
+void add_failures_option(CLI::App& app, Number& failures, const std::string& fallback) {
+  app.add_option("--failures", failures,
+                 fmt::format("Helpers or failure domains that may be lost at once; 2 takes five domains [{}]",
+                             fallback))
+      ->check(CLI::Range(1U, kMostFailures));
 }
 
 inline void show_progress(const std::string& line) { fmt::print(stderr, "{}\n", line); }

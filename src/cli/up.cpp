@@ -33,9 +33,10 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   options->pool.add_to(app);
   app.add_option("--helpers", options->up.helpers, "How many, 3 or more [as last time, or 4]");
+  add_failures_option(app, options->up.failures, "as last time, or 1");
   add_scaling_options(app, options->limits);
   app.add_option("--etcd-members", options->up.etcd_members, "Of a new pool [1]")
-      ->check(CLI::IsMember({1, 3}));
+      ->check(CLI::IsMember({1, 3, 5}));
   app.add_option("--store", options->up.store, "Of a new pool: a folder or an s3:// location [DIR/store]");
   options->tuning.add_to(app);
   return [options] { return run(*options); };

@@ -162,6 +162,14 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   config.feed.seeds = pool.seeds;
   config.seal_key = derive_seal_key(pool.credentials.key);
   if (Result<> taken = take_identity(config); !taken) return taken;
+  config.failures =
+      std::max(FailureSetting{.failures = pool.failures}, local::remembered_failures(config.dir));
+  // On the loop's thread, so that changes are written in order. A pool sees very few.
+  config.on_failures = [dir = config.dir](FailureSetting setting) {
+    spdlog::info("the pool is set to bear {} failures", setting.failures);
+    if (const Result<> kept = local::remember_failures(dir, setting); !kept)
+      spdlog::warn(kept.error().message);
+  };
 
   LateStore store(pool);
   store.await_first_try(kStorePatience);

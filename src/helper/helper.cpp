@@ -45,8 +45,12 @@ class Helper::Parts {
         writers_desk_(node_, members_),
         launch_desk_(node_),
         feed_(node_, env.kv, config.feed),
-        membership_(node_, env.kv, proof_, config.pid, std::move(config.dir)) {
+        membership_(node_, env.kv, proof_, config.failures, config.pid, std::move(config.dir)) {
     node_.pool = std::move(config.pool);
+    node_.directory.observe([this, known = config.failures, tell = std::move(config.on_failures)]() mutable {
+      const FailureSetting& now = node_.directory.failures_entry().setting;
+      if (known < now) tell(known = now);
+    });
     node_.rpc.serve<GetHelperReport>(
         Access::kPoolKey,
         [this](GetHelperReport /*request*/, const Caller& caller) { caller.reply(report()); });

@@ -10,6 +10,7 @@
 #include "format/ledger_snapshot.hpp"
 #include "ledger/options.hpp"
 #include "protocol/admin.hpp"
+#include "protocol/failures.hpp"
 #include "protocol/seals.hpp"
 #include "relay/options.hpp"
 #include "store/store.hpp"
@@ -22,6 +23,9 @@ struct HelperConfig {
   std::string domain;  // Failure domain.
   PoolName pool;
   SealKey seal_key{};
+  FailureSetting failures;  // As its pool file and its folder have it.
+  // Hears of each later setting, to keep it for the next start.
+  std::function<void(FailureSetting)> on_failures = [](FailureSetting) {};
   int64_t pid = 0;  // These two are only shown to operators.
   std::string dir;
   uint64_t staging_bytes = uint64_t{4} << 30;  // Most that it keeps on its disk before it answers busy.

@@ -19,10 +19,16 @@ std::vector<Incarnation> incarnations_before(Incarnation own, const HelperEntry&
   return former;
 }
 
+// The watch brings the outcome, or the entry that won instead.
+Instant retry_after(Loop& loop, const Result<KvOutcome>& outcome) {
+  return loop.now() + (outcome ? 10 : 1) * jittered(loop, kJoinPause);
+}
+
 }  // namespace
 
-Membership::Membership(Node& node, Kv& kv, StoreProof& proof, int64_t pid, std::string dir)
-    : node_(node), proof_(proof), pid_(pid), dir_(std::move(dir)), changed_(node.loop) {
+Membership::Membership(Node& node, Kv& kv, StoreProof& proof, FailureSetting known, int64_t pid,
+                       std::string dir)
+    : node_(node), proof_(proof), known_(known), pid_(pid), dir_(std::move(dir)), changed_(node.loop) {
   node_.directory.observe([this] {
     joined_ = joined_ || node_.directory.helper(node_.self.incarnation) != nullptr;
     changed_.ring();
@@ -41,8 +47,21 @@ bool Membership::is_up_to_date() const {
   return in_effect() && node_.directory.helper(node_.self.incarnation)->anchor == proof_.anchor();
 }
 
+// Before it joins, so that no sender has a view of it that asks for too few copies.
+Task<> Membership::restore_failures() {
+  while (!node_.directory.loaded()) co_await changed_;
+  while (!leaving_ && node_.directory.failures_entry().setting < known_) {
+    const FailuresEntry entry{known_, node_.directory.failures_entry().modified};
+    const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
+    const Instant retry = retry_after(node_.loop, outcome);
+    while (node_.loop.now() < retry && node_.directory.failures_entry().modified == entry.modified)
+      co_await changed_.until(retry);
+  }
+}
+
 // Every write is conditional, so one that an earlier incarnation left in flight cannot undo a later one.
 Task<> Membership::maintain() {
+  co_await restore_failures();
   while (!leaving_) {
     if (!node_.directory.loaded() || is_up_to_date() || pool_is_foreign()) {
       co_await changed_;
@@ -64,8 +83,7 @@ Task<> Membership::maintain() {
     if (now != nullptr) entry.former = incarnations_before(node_.self.incarnation, *now);
     asked_to_join_ = true;
     const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
-    // The watch brings the outcome, or the entry that won instead.
-    const Instant retry = node_.loop.now() + (outcome ? 10 : 1) * jittered(node_.loop, kJoinPause);
+    const Instant retry = retry_after(node_.loop, outcome);
     while (node_.loop.now() < retry && modified() == entry.modified) co_await changed_.until(retry);
   }
 }

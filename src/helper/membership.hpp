@@ -7,7 +7,8 @@ namespace tp {
 
 class Membership {
  public:
-  Membership(Node& node, Kv& kv, StoreProof& proof, int64_t pid, std::string dir);
+  // `known` is the setting as of its start, which it gives etcd if that has an earlier one.
+  Membership(Node& node, Kv& kv, StoreProof& proof, FailureSetting known, int64_t pid, std::string dir);
 
   // True once etcd shows this incarnation in the state that node.draining calls for.
   [[nodiscard]] bool in_effect() const;
@@ -20,12 +21,14 @@ class Membership {
 
  private:
   Task<> maintain();
+  Task<> restore_failures();
   [[nodiscard]] bool is_up_to_date() const;
   [[nodiscard]] bool pool_is_foreign() const;
   [[nodiscard]] Revision modified() const;  // Of the entry under its id.
 
   Node& node_;
   StoreProof& proof_;
+  FailureSetting known_;
   int64_t pid_;
   std::string dir_;
   bool asked_to_join_ = false;

@@ -106,6 +106,17 @@ fs::file_time_type last_headway(const fs::path& folder) {
   return fs::last_write_time(folder / "phase", absent);
 }
 
+Result<> remember_failures(const fs::path& folder, FailureSetting setting) {
+  return write_private_file(folder / "failures", fmt::format("{} {}\n", setting.failures, setting.changes));
+}
+
+FailureSetting remembered_failures(const fs::path& folder) {
+  FailureSetting setting;
+  const bool is_whole =
+      static_cast<bool>(std::ifstream(folder / "failures") >> setting.failures >> setting.changes);
+  return is_whole && setting.is_valid() ? setting : FailureSetting();
+}
+
 FolderState inspect_helper_folder(const fs::path& folder) {
   const std::optional<pid_t> holder = folder_holder(folder);
   const FolderState written = read_phase(folder);

@@ -3,6 +3,7 @@
 //   lock                held by the helper while it runs
 //   id                  whose journals these are
 //   phase               "PID PHASE", for whoever manages the process. Touched as a drain gets on
+//   failures            the last FailureSetting that the helper has heard of, if not the default
 //   records/, votes/    the journals
 #pragma once
 
@@ -12,6 +13,7 @@
 #include <optional>
 
 #include "protocol/admin.hpp"
+#include "protocol/failures.hpp"
 
 namespace tp::local {
 
@@ -34,6 +36,10 @@ void announce_phase(const std::filesystem::path& folder, Phase phase);
 bool announce_headway(const std::filesystem::path& folder);
 // When its helper last announced a phase or headway.
 std::filesystem::file_time_type last_headway(const std::filesystem::path& folder);
+
+Result<> remember_failures(const std::filesystem::path& folder, FailureSetting setting);
+// The default if the folder has none that is whole.
+FailureSetting remembered_failures(const std::filesystem::path& folder);
 
 struct FolderState {
   std::optional<pid_t> pid;  // Of the helper that runs in it.

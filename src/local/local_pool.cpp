@@ -58,7 +58,7 @@ std::set<fs::path> running_in(const PoolFolder& folder) {
 }
 
 // Writes the keys, and last the pool file: a folder without one is still new.
-Result<> create(PoolFolder& folder, const std::string& store) {
+Result<> create(PoolFolder& folder, const UpOptions& options) {
   if (!running_in(folder).empty())
     return fail(Code::kNotFound, "{} is gone while the pool runs; put it back", folder.pool_file().string());
   std::vector<std::string> names{helper_name(1)};
@@ -66,11 +66,12 @@ Result<> create(PoolFolder& folder, const std::string& store) {
   return folder.assign_ports(names).and_then([&] { return write_certificates(folder.tls()); }).and_then([&] {
     return write_pool_file(folder.pool_file(), {.seeds = {folder.address(helper_name(1))},
                                                 .credentials = {.key = random_key()},
-                                                .store = store.empty() ? "store" : store,
+                                                .store = options.store.empty() ? "store" : options.store,
                                                 .etcd_endpoints = etcd_endpoints(folder),
                                                 .etcd_ca_file = "tls/ca.pem",
                                                 .etcd_cert_file = "tls/client.pem",
-                                                .etcd_key_file = "tls/client.key"});
+                                                .etcd_key_file = "tls/client.key",
+                                                .failures = options.failures.value_or(1)});
   });
 }
 
@@ -101,7 +102,7 @@ Result<> configure(PoolFolder& folder, const UpOptions& options) {
     fmt::print(stderr, "{}; publishing waits until it takes writes\n", usable.error().message);
   }
   folder.make_subfolders();
-  return used ? Result<>() : create(folder, options.store);
+  return used ? Result<>() : create(folder, options);
 }
 
 // Deletes the folders of helpers that have finished draining, and plans for the rest.

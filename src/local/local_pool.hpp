@@ -26,6 +26,7 @@ struct Waiting {
 struct UpOptions {
   std::optional<int> helpers;
   std::optional<int> etcd_members;
+  std::optional<uint32_t> failures;
   std::string store;                                  // Absolute, or a URL. DIR/store by default.
   std::map<std::string, std::string> helper_options;  // Helpers that run with others are restarted.
   std::optional<scaling::Limits> limits;  // Follow the load. `helpers` without this fixes the size.

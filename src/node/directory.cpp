@@ -7,7 +7,6 @@
 namespace tp {
 namespace {
 
-constexpr size_t kDomainsToLoseOne = 3;
 constexpr size_t kMostRemembered = 32'768;
 
 uint64_t ring_place(const Identity& helper) { return checksum(bytes_of(helper.id)); }
@@ -40,6 +39,12 @@ std::optional<Entry> parse(const KvChange& change) {
   return std::move(*entry);
 }
 
+FailuresEntry failures_in(const KvChange& change) {
+  const std::optional<FailuresEntry> entry = parse<FailuresEntry>(change);
+  return entry && entry->setting.is_valid() ? *entry
+                                            : FailuresEntry{.modified = change.value ? change.modified : 0};
+}
+
 }  // namespace
 
 void Directory::apply(const KvUpdate& update) {
@@ -52,6 +57,7 @@ void Directory::apply(const KvUpdate& update) {
     active_in_domain_.clear();
     alive_.clear();
     anchor_ = {};
+    failures_ = {};
   }
   helpers_changed_ = update.reset;
   for (const KvChange& change : update.changes) {
@@ -72,6 +78,8 @@ void Directory::apply(const KvUpdate& update) {
       apply_helper(change);
     } else if (change.key.starts_with(keys::kAlive)) {
       apply_lease(change);
+    } else if (change.key == keys::kFailures) {
+      failures_ = failures_in(change);
     }
   }
   if (helpers_changed_) view_.reset();
@@ -217,7 +225,8 @@ const View& Directory::view() const {
       view_->helpers.push_back(
           view_entry(helper.address, helper.domain, static_cast<uint64_t>(helper.incarnation)));
     }
-    view_->keeps_apart = domain_count() >= kDomainsToLoseOne;
+    view_->keeps_apart = domain_count() >= domains_to_bear(failures());
+    view_->failures = failures();
   }
   return *view_;
 }

@@ -49,6 +49,9 @@ class Directory {
   [[nodiscard]] int64_t view_version() const { return view_version_; }
   [[nodiscard]] const View& view() const;
   [[nodiscard]] const HelperEntry& anchor() const { return anchor_; }  // Empty if there is none yet.
+  // How many failures the pool is set to bear. A change of it counts as one of the helpers, and of the view.
+  [[nodiscard]] uint32_t failures() const { return failures_.setting.failures; }
+  [[nodiscard]] const FailuresEntry& failures_entry() const { return failures_; }
 
   [[nodiscard]] const std::map<RunId, RunRef>& runs() const { return runs_; }
   [[nodiscard]] RunRef run(const RunId& id) const;  // Null if unknown, or if it has left the pool.
@@ -84,6 +87,7 @@ class Directory {
   std::set<Incarnation> remembered_;
   std::deque<Incarnation> remembered_by_age_;
   HelperEntry anchor_;
+  FailuresEntry failures_;
   HelperOrder ring_;
   HelperOrder by_age_;
   std::map<std::string, size_t> active_in_domain_;

@@ -5,6 +5,7 @@
 //   pool/ledgers/NAME/RUN/UID  RunEntry, until the run has been parked for a while. Only a hint
 //   pool/barrier               written by a helper that must know that its watch has caught up
 //   pool/anchor                HelperEntry of the helper whose store counts as the pool's
+//   pool/failures              FailuresEntry, unless the pool has always been set to bear one
 //   history                    changed by a helper that finds etcd emptied or restored
 //   marks/NUMBER               for a moment, to tell whether another helper has the same etcd
 #pragma once
@@ -13,6 +14,7 @@
 #include "env/wire_version.hpp"
 #include "format/layout.hpp"
 #include "node/epoch.hpp"
+#include "protocol/failures.hpp"
 
 namespace tp {
 
@@ -27,6 +29,12 @@ struct HelperEntry {
   Incarnation anchor{};             // The helper whose store this one has shown itself to have.
   std::vector<Incarnation> former;  // Its last few.
   MSGPACK_DEFINE(identity, state, pid, dir, unused, wire_version, anchor, former)
+};
+
+struct FailuresEntry {
+  FailureSetting setting;
+  Revision modified = 0;  // Not stored: etcd's.
+  MSGPACK_DEFINE(setting)
 };
 
 // A run, in an epoch that is decided.
@@ -54,6 +62,7 @@ constexpr std::string_view kAlive = "pool/alive/";
 constexpr std::string_view kRuns = "pool/ledgers/";
 constexpr std::string_view kBarrier = "pool/barrier";
 constexpr std::string_view kAnchor = "pool/anchor";
+constexpr std::string_view kFailures = "pool/failures";
 
 inline std::string helper(const HelperId& id) { return std::string(kHelpers) + id; }
 inline std::string alive(Incarnation incarnation) {
@@ -69,6 +78,11 @@ inline std::string run(const RunId& id) {
 // Writes an entry only if etcd still holds the one that it was made from.
 inline KvTransaction replace(const HelperEntry& entry) {
   const std::string key = keys::helper(entry.identity.id);
+  return {.unchanged = {{key, entry.modified}}, .puts = {{key, serialize(entry)}}};
+}
+
+inline KvTransaction replace(const FailuresEntry& entry) {
+  const std::string key(keys::kFailures);
   return {.unchanged = {{key, entry.modified}}, .puts = {{key, serialize(entry)}}};
 }
 

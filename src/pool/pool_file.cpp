@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "pool/private_file.hpp"
+#include "protocol/failures.hpp"
 #include "store/keys.hpp"
 
 namespace tp {
@@ -31,6 +32,16 @@ class Settings {
     if (node == nullptr) return {};
     if (!node->is_string()) complain(*node, fmt::format("\"{}\" must be text in quotes", name));
     return node->value_or(std::string());
+  }
+
+  // From 1, which is the default, to `most`.
+  uint32_t count(std::string_view name, uint32_t most) {
+    const toml::node* node = table_.get(name);
+    if (node == nullptr) return 1;
+    const int64_t value = node->value_exact<int64_t>().value_or(0);
+    if (value < 1 || value > most)
+      complain(*node, fmt::format("\"{}\" must be a whole number from 1 to {}, without quotes", name, most));
+    return static_cast<uint32_t>(value);
   }
 
   std::vector<std::string> list(std::string_view name) {
@@ -73,11 +84,12 @@ void read_etcd(Settings etcd, const fs::path& base, PoolFile& pool) {
 Result<PoolFile> interpret(const toml::table& table, const fs::path& base) {
   std::string problem;
   Settings top(table, problem);
-  top.allow_only({"seeds", "store", "user", "key", "etcd"});
+  top.allow_only({"seeds", "store", "user", "key", "failures", "etcd"});
   PoolFile pool;
   pool.seeds = top.list("seeds");
   pool.store = absolute_store(top.text("store"), base);
   pool.credentials.user = top.text("user");
+  pool.failures = top.count("failures", kMostFailures);
   const Result<Key> key = key_from_hex(top.text("key"));
   if (const toml::table* etcd = table["etcd"].as_table()) {
     read_etcd(Settings(*etcd, problem), base, pool);
@@ -190,6 +202,7 @@ Result<> write_pool_file(const fs::path& file, const PoolFile& pool) {
   toml::table table{
       {"seeds", to_array(pool.seeds)}, {"store", pool.store}, {"key", key_to_hex(pool.credentials.key)}};
   set_unless_empty(table, "user", pool.credentials.user);
+  if (pool.failures != 1) table.insert("failures", pool.failures);
   if (!pool.etcd_endpoints.empty()) {
     toml::table etcd{{"endpoints", to_array(pool.etcd_endpoints)}};
     set_unless_empty(etcd, "prefix", pool.etcd_prefix);

@@ -21,6 +21,7 @@ struct PoolFile {
   std::string etcd_key_file;
   std::string etcd_user;
   std::string etcd_password_file;
+  uint32_t failures = 1;  // What helpers give an etcd that has no later setting.
 };
 
 // `path` is a pool file, or a folder with a pool.toml. kInvalid or kNotFound names the file and the cause.

@@ -3,6 +3,7 @@
 
 #include "base/digest.hpp"
 #include "env/address.hpp"
+#include "protocol/failures.hpp"
 
 namespace tp {
 
@@ -21,9 +22,10 @@ inline ViewEntry view_entry(Address address, std::string_view domain, uint64_t i
 struct View {
   int64_t version = 0;
   std::vector<ViewEntry> helpers;  // The active ones.
-  // The active helpers are in three failure domains or more. Two copies then never share one.
+  // The active helpers are in domains_to_bear(failures) domains or more. Two copies then never share one.
   bool keeps_apart = false;
-  MSGPACK_DEFINE(version, helpers, keeps_apart)
+  uint32_t failures = 1;  // That the pool is set to bear.
+  MSGPACK_DEFINE(version, helpers, keeps_apart, failures)
 };
 
 }  // namespace tp
