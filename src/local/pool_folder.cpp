@@ -1,12 +1,8 @@
 #include "local/pool_folder.hpp"
 
-#include <netinet/in.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <charconv>
 #include <nlohmann/json.hpp>
-#include <random>
 #include <set>
 
 #include "pool/private_file.hpp"
@@ -19,35 +15,7 @@ namespace tp::local {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, etcd_members, helpers, helper_options, ports, limits)
 
-namespace {
-
 namespace fs = std::filesystem;
-
-// Below Linux's range for outgoing connections, so that none of those takes a port while its helper is down.
-constexpr uint16_t kFirstPort = 10000;
-constexpr uint16_t kLastPort = 32767;
-
-bool port_is_free(uint16_t port) {
-  const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const int on = 1;
-  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-  const bool bound = probe >= 0 && setsockopt(probe, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0 &&
-                     bind(probe, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
-  if (probe >= 0) close(probe);
-  return bound;
-}
-
-Result<uint16_t> pick_port(std::set<uint16_t>& tried) {
-  std::random_device random;
-  std::uniform_int_distribution<uint16_t> ports(kFirstPort, kLastPort);
-  for (int attempt = 0; attempt < 10000; ++attempt) {
-    const uint16_t port = ports(random);
-    if (tried.insert(port).second && port_is_free(port)) return port;
-  }
-  return fail(Code::kUnavailable, "found no free loopback port from {} to {}", kFirstPort, kLastPort);
-}
-
-}  // namespace
 
 std::string helper_name(int number) { return fmt::format("h{:04}", number); }
 std::string etcd_name(int number) { return fmt::format("etcd{}", number); }
@@ -122,12 +90,12 @@ Result<> PoolFolder::save_settings() const {
 }
 
 Result<> PoolFolder::assign_ports(const std::vector<std::string>& names) {
-  std::set<uint16_t> tried;
-  for (const auto& [name, port] : settings.ports) tried.insert(port);
+  std::set<uint16_t> assigned;
+  for (const auto& [name, port] : settings.ports) assigned.insert(port);
   bool changed = false;
   for (const std::string& name : names) {
-    if (settings.ports.contains(name) && port_is_free(settings.ports[name])) continue;
-    const Result<uint16_t> port = pick_port(tried);
+    if (settings.ports.contains(name) && ports_.keep(settings.ports[name])) continue;
+    const Result<uint16_t> port = ports_.pick(assigned);
     if (!port) return fail(port.error());
     settings.ports[name] = *port;
     changed = true;

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "env/network.hpp"
+#include "local/ports.hpp"
 #include "scaling/policy.hpp"
 
 namespace tp::local {
@@ -66,6 +67,7 @@ class PoolFolder {
 
  private:
   std::filesystem::path root_;
+  Ports ports_;
 };
 
 std::string helper_name(int number);

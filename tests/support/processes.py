@@ -8,6 +8,9 @@ import socket
 import time
 from pathlib import Path
 
+MOST_HELD_PORTS = 64
+_held_ports = []
+
 
 def wait_until(condition, timeout=30, what="the condition"):
     """Returns the first true value of condition()."""
@@ -49,8 +52,19 @@ def kill_and_wait(pids):
 
 
 def free_port():
-    """Below the ports that the kernel gives to connections, one of which could take it before it is used."""
+    """Below the ports that the kernel gives to connections, one of which could take it before it is used.
+
+    It stays bound, so that no other test is given it while its server is down. That server can still listen.
+    """
     while True:
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind(("127.0.0.1", random.SystemRandom().randrange(10_000, 32_000)))
-            return probe.getsockname()[1]
+        holder = socket.socket()
+        try:
+            holder.bind(("127.0.0.1", random.SystemRandom().randrange(10_000, 32_000)))
+        except OSError:
+            holder.close()
+            continue
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        _held_ports.append(holder)
+        if len(_held_ports) > MOST_HELD_PORTS:
+            _held_ports.pop(0).close()
+        return holder.getsockname()[1]
