@@ -13,6 +13,7 @@ from support.cluster import SEEDS, Cluster
 from support.local_pool import LocalPool
 
 pytest_plugins = ["support.scheduling"]
+FAILED = pytest.StashKey()
 
 sys.path.insert(0, str(BUILD / "python"))
 os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [sys.path[0], os.environ.get("PYTHONPATH")]))
@@ -26,6 +27,16 @@ def pytest_runtest_makereport(item):
     may_skip = hasattr(report, "wasxfail") or item.get_closest_marker("outside_data")
     if report.skipped and os.environ.get("CI") and not may_skip:
         report.outcome, report.longrepr = "failed", f"CI skips no test. {report.longrepr[2]}"
+    item.stash[FAILED] = item.stash.get(FAILED, False) or report.failed
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """Only a test that fails keeps its folder. All of them together would take 15 GB."""
+    yield tmp_path
+    if not request.node.stash[FAILED]:
+        shutil.rmtree(tmp_path, ignore_errors=True)
+        tmp_path.mkdir(exist_ok=True)  # So that no later test gets its name.
 
 
 def _pools(tmp_path_factory):
@@ -82,10 +93,12 @@ def s3_server(tmp_path_factory, monkeypatch):
     """A running S3 server with an empty bucket. This process and its children get its credentials."""
     if not s3.MINIO:
         pytest.skip(s3.NOT_INSTALLED)
-    with s3.S3Server(tmp_path_factory.mktemp("s3")) as server:
+    folder = tmp_path_factory.mktemp("s3")
+    with s3.S3Server(folder) as server:
         for name, value in server.variables.items():
             monkeypatch.setenv(name, value)
         yield server
+    shutil.rmtree(folder)
 
 
 @pytest.fixture(scope="session")
