@@ -111,14 +111,17 @@ def test_a_block_that_loses_both_copies_is_reported_and_a_resend_repairs_it(make
     def await_saved(blocks):
         wait_until(lambda: {*blocks} <= {one.block for one in simulation.attempts() if one.outcome == SAVED})
 
-    survivor.shim.set(Call.WRITE, f"{survivor.dir}/records/", error=errno.ENOSPC)
-    simulation.spawn(doomed, last_step=0)
+    first = simulation.spawn(others, last_step=0)
+    simulation.stragglers.append(first)
     drill.start()
-    await_saved(doomed)
-    site.break_store(Call.NAME, "/brisk/first/steps/", error=errno.ENOSPC)
     with victims[0].paused():
-        simulation.join(others, last_step=0)
+        simulation.release_stragglers()
         await_saved(others)
+    # The doomed come last, so that no repair can ever give the survivor a copy of them.
+    site.break_store(Call.NAME, "/brisk/first/steps/", error=errno.ENOSPC)
+    survivor.shim.set(Call.WRITE, f"{survivor.dir}/records/", error=errno.ENOSPC)
+    simulation.join(doomed, last_step=0)
+    await_saved(doomed)
     wait_until(lambda: [step["saved"] for step in unpublished(site)] == [BRISK.ranks])
     with site.paused():
         for helper in victims:
