@@ -49,7 +49,7 @@ def run(options: argparse.Namespace, work: Path) -> Report:
         with running_generator(service, record, workload) as generator:
             script = Script(service, generator, options.period)
             grow_s = script.resize(GROW_STEP, options.largest)
-            faults = [script.kill_one(KILL_STEP), script.pause_one(PAUSE_STEP, options.pause)]
+            faults = [script.kill(KILL_STEP), script.pause(PAUSE_STEP, options.pause)]
             drain_s = script.resize(shrink_step, SMALLEST_POOL)
             steps = generator.figures()["steps"]
         cpu_s = service.cpu_s() - cpu_before

@@ -1,12 +1,14 @@
 #!/usr/bin/python3
-"""Many ranks on one machine, while the pool swings between sizes with steps half built and two helpers fail.
+"""Many ranks on one machine, while the pool swings between sizes with steps half built and helpers fail.
 
-Each resize begins just before a burst. One helper is killed, and later one is paused, at the largest size.
+Each resize begins just before a burst. At the largest size, as many helpers as the pool bears are killed in one
+burst, and as many are paused in the next. Every cell is verified.
 Prints each step's stall and lag, and exits with 1 if a promise was broken,
 or a resize or a fault added over 2 s to the stall of a steady step.
 """
 
 import argparse
+import collections
 import os
 import sys
 import tempfile
@@ -17,7 +19,6 @@ from harness.load import Report, running_generator, senders_cpu_s, summarize, ve
 from harness.script import Script
 from harness.service import Service, running_service
 
-SIMULATIONS = 40
 MOST_ADDED_STALL_S = 2
 RANKS_SHARE = 0.4  # Of the cores.
 
@@ -68,17 +69,19 @@ def play(script: Script, sizes: list[int], pause_s: float) -> dict[int, str]:
         events[step] = f"to {size} helpers in {script.resize(step - 0.02, size):.1f} s"
         step += 1
         if size == max(sizes):
-            script.kill_one(step)
-            script.pause_one(step + 1, pause_s)
-            events |= {step: "one killed", step + 1: "one paused"}
+            killed = script.kill(step).began - script.due(step)
+            paused = script.pause(step + 1, pause_s).began - script.due(step + 1)
+            events[step] = f"{script.victims} killed after {killed:.2f} s"
+            events[step + 1] = f"{script.victims} paused after {paused:.2f} s"
             step += 2
     return events
 
 
 def run(options: argparse.Namespace, service: Service, record: Path) -> tuple[Report, dict[int, str]]:
     workload = {
-        "simulations": SIMULATIONS,
+        "simulations": options.simulations,
         "ranks": options.ranks,
+        "largest": options.largest or False,
         "block": options.block,
         "steps": len(options.sizes) + 4,
         "period": options.period,
@@ -88,9 +91,12 @@ def run(options: argparse.Namespace, service: Service, record: Path) -> tuple[Re
         "straggler_delay": options.period * 1.1,
     }
     with running_generator(service, record, workload, split_cores()[0]) as generator:
-        events = play(Script(service, generator, options.period), options.sizes, options.period / 3)
+        script = Script(service, generator, options.period, options.failures)
+        events = play(script, options.sizes, options.period / 3)
         steps = generator.figures()["steps"]
-    return verify(service, record) | {"steps": steps}, events
+        doubts = collections.Counter(int(line[1]) for line in generator.lines("attempt") if line[8] == "in_doubt")
+    figures = {"steps": steps, "doubts": doubts, "pool_cpu_s": service.cpu_s()}
+    return verify(service, record) | figures, events
 
 
 def slow_steps(report: Report) -> list[int]:
@@ -107,10 +113,12 @@ def show(report: Report, events: dict[int, str], peaks: Peaks) -> None:
         stall = summarize([row["stall_s"] for row in rows])
         lag = summarize([row["lag_s"] for row in rows])
         figures = "stall median {median_s:.2f} s, max {max_s:.2f} s".format(**stall)
-        print(f"step {step}: {figures}; lag {lag['max_s']:.2f} s; {events.get(step, 'steady')}")
+        figures += f"; lag {lag['max_s']:.2f} s; {report['doubts'][step]} in doubt"
+        print(f"step {step}: {figures}; {events.get(step, 'steady')}")
     print("answers: {outcomes}; the slowest took {slowest_answer_s:.2f} s".format(**report))
     print(f"files a block: {report['files_per_block']:.4f}")
     print(f"ranks' CPU: {senders_cpu_s(report):.1f} s, of which {report['uplinks_cpu_s']:.1f} in uplinks")
+    print(f"the pool's CPU: {report['pool_cpu_s']:.1f} s")
     largest = "; ".join(f"largest {kind}: {size:.0f} MB" for kind, size in peaks.megabytes.items())
     print(f"most descriptors: {peaks.descriptors}; {largest}")
     broken = {promise: found["count"] for promise, found in report["breaches"].items() if found["count"]}
@@ -124,18 +132,23 @@ def main() -> int:
     build = Path(os.environ.get("TIDEPOOL_BUILD", Path(__file__).resolve().parents[1] / "build"))
     parser.add_argument("--tidepool", type=Path, default=build / "bin/tidepool")
     parser.add_argument("--sizes", type=int, nargs="+", default=[64, 256, 512, 64], help="two or more")
-    parser.add_argument("--ranks", type=int, default=2000, help=f"in each of {SIMULATIONS} simulations")
+    parser.add_argument("--failures", type=int, default=1, help="that the pool bears, and gets, at once")
+    parser.add_argument("--simulations", type=int, default=40, help="two or more")
+    parser.add_argument("--ranks", type=int, default=2000, help="in each simulation, at least")
+    parser.add_argument("--largest", type=int, help="ranks of the first one; the k-th has a k-th of them")
     parser.add_argument("--block", default="8x8x16")
     parser.add_argument("--period", type=float, default=30)
     parser.add_argument("--view-delay", type=float, default=30)
     parser.add_argument("--stragglers", type=int, default=1)
+    parser.add_argument("--keep", type=Path, help="a new folder, in which the pool's logs and the record stay")
     options = parser.parse_args()
     peaks = Peaks(options.tidepool)
     peaks.thread.start()
-    with tempfile.TemporaryDirectory(prefix="tidepool-swings-") as work:
-        pool = Path(work, "pool")
-        with running_service(options.tidepool, pool, options.sizes[0], split_cores()[1]) as service:
-            report, events = run(options, service, Path(work, "record.tsv"))
+    with tempfile.TemporaryDirectory(prefix="tidepool-swings-") as temporary:
+        work = options.keep or Path(temporary)
+        borne = ["--failures", str(options.failures)] if options.failures != 1 else []
+        with running_service(options.tidepool, work / "pool", options.sizes[0], split_cores()[1], borne) as pool:
+            report, events = run(options, pool, work / "record.tsv")
     show(report, events, peaks)
     return 0 if report["ok"] and not slow_steps(report) else 1
 

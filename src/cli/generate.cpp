@@ -69,6 +69,10 @@ void add_size_options(CLI::App& app, load::Workload& workload) {
   app.add_option("--busy-factor", workload.busy_factor, "How many times more")
       ->check(between(1, kMaxBlocksPerStep))
       ->capture_default_str();
+  app.add_option("--largest", workload.largest,
+                 "The first has this many ranks, the second half as many, and so on down to --ranks");
+  app.add_option("--together", workload.together, "With --part, each part takes this many ranks in turn")
+      ->capture_default_str();
   app.add_option("--prefix", workload.prefix, "Simulations are named PREFIX-0, PREFIX-1, ...")
       ->capture_default_str();
   app.add_option("--run", workload.run, "Their run; by default the start time in milliseconds");

@@ -29,9 +29,10 @@ Result<> check_counts(const Workload& workload) {
   }
   const uint64_t most = uint64_t{workload.ranks} * (workload.busy_simulations > 0 ? workload.busy_factor : 1);
   const uint32_t most_ranks = workload.has_whole_steps() ? kMaxWriters : kMaxBlocksPerStep;
-  if (most == 0 || most > most_ranks) {
+  if (most == 0 || std::max<uint64_t>(most, workload.largest) > most_ranks) {
     return fail(Code::kInvalid, "a simulation must have 1 to {} ranks", most_ranks);
   }
+  if (workload.together == 0) return fail(Code::kInvalid, "parts must take at least one rank at a time");
   if (workload.stragglers > workload.ranks)
     return fail(Code::kInvalid, "there are more stragglers than ranks");
   uint64_t blocks = 0;
@@ -63,7 +64,7 @@ Extent grid_of(uint64_t blocks) {
 }
 
 uint32_t Workload::ranks_of(uint32_t simulation) const {
-  return simulation < busy_simulations ? ranks * busy_factor : ranks;
+  return std::max(simulation < busy_simulations ? ranks * busy_factor : ranks, largest / (simulation + 1));
 }
 
 std::vector<RankId> Workload::ranks_in(const Part& part) const {
@@ -71,7 +72,7 @@ std::vector<RankId> Workload::ranks_in(const Part& part) const {
   uint64_t position = 0;
   for (uint32_t simulation = 0; simulation < simulations; ++simulation) {
     for (uint32_t rank = 0; rank < ranks_of(simulation); ++rank) {
-      if (part.owns(position++)) owned.push_back({simulation, rank});
+      if (part.owns(position++ / together)) owned.push_back({simulation, rank});
     }
   }
   return owned;

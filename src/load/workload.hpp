@@ -33,6 +33,8 @@ struct Workload {
   uint32_t ranks = 8;
   uint32_t busy_simulations = 0;  // The first so many have busy_factor times the ranks.
   uint32_t busy_factor = 20;
+  uint32_t largest = 0;   // The k-th simulation has at least a k-th of so many ranks.
+  uint32_t together = 1;  // Parts take so many ranks at a time.
   uint32_t steps = 3;
 
   LoadKind load = LoadKind::kBlocks;

@@ -57,6 +57,8 @@ void to_json(nlohmann::json& json, const Workload& workload) {
       json[name] = value;
     }
   });
+  json["largest"] = workload.largest;
+  json["together"] = workload.together;
 }
 
 void from_json(const nlohmann::json& json, Workload& workload) {
@@ -71,6 +73,8 @@ void from_json(const nlohmann::json& json, Workload& workload) {
       json.at(name).get_to(value);
     }
   });
+  workload.largest = json.value("largest", workload.largest);  // Older records lack these two.
+  workload.together = json.value("together", workload.together);
 }
 
 }  // namespace tp::load

@@ -103,6 +103,13 @@ def test_busy_simulations_and_resends(shared_pool, tmp_path):
     assert report["outcomes"]["saved"] == 2 * report["store"]["blocks"]
 
 
+def test_simulations_fall_in_size_from_the_largest(shared_pool, tmp_path):
+    record = tmp_path / "record"
+    options = ["--simulations", 4, "--ranks", 6, "--largest", 21, "--steps", 1, "--block", "4x4x4"]
+    shared_pool.run("generate", "--record", record, *options)
+    assert verified(shared_pool, record)["store"]["blocks"] == 21 + 10 + 7 + 6
+
+
 def test_a_raw_file_keeps_its_special_values(shared_pool, tmp_path):
     values = np.random.default_rng(1).normal(size=(5, 6, 7)).astype("<f4")
     values.flat[:4] = [np.nan, np.inf, -np.inf, -999]

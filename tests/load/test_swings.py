@@ -18,4 +18,4 @@ def test_every_promise_holds_through_swings_with_stale_views_and_two_faults():
     done = subprocess.run(list(map(str, command)), text=True, stdout=subprocess.PIPE, timeout=300)
     assert done.returncode == 0, done.stdout
     assert "every promise was kept" in done.stdout
-    assert "one killed" in done.stdout and "one paused" in done.stdout
+    assert "1 killed" in done.stdout and "1 paused" in done.stdout

@@ -28,7 +28,8 @@ def sleep_until(unix_time: float) -> None:
 class Script:
     """Does things to the pool at set steps of a running generator."""
 
-    def __init__(self, service: Service, generator: Generator, period: float) -> None:
+    def __init__(self, service: Service, generator: Generator, period: float, victims: int = 1) -> None:
+        self.victims = victims  # Of each fault.
         self.service = service
         self.generator = generator
         self.period = period
@@ -57,26 +58,28 @@ class Script:
         sleep_until(self.due(0.75))
         self.burst_s = self.time_burst(1)
 
-    def strike(self, step: int, simulation: str, fault: signal.Signals) -> int:
-        """Signals a ledger member of the simulation a third of the way into a burst. Returns its pid."""
+    def strike(self, step: int, simulation: str, fault: signal.Signals) -> list[int]:
+        """Signals ledger members of the simulation a third of the way into a burst. Returns their pids."""
         sleep_until(self.due(step) - self.period / 2)
         status = self.service.status()
         ledger = next(run["ledger"] for run in status["simulations"] if run["name"] == simulation)
-        victim = next(h for h in status["helpers"] if h["id"] in ledger and h["state"] == "active")
+        victims = [h for h in status["helpers"] if h["id"] in ledger and h["state"] == "active"][:self.victims]
         burst_s = self.burst_s or self.time_burst(step)
         sleep_until(self.due(step) + min(burst_s, self.period) / 3)
-        os.kill(victim["pid"], fault)
-        self.say(f"{fault.name} to helper {victim['id']}, which is in the ledger of {simulation}")
-        return victim["pid"]
+        for victim in victims:
+            os.kill(victim["pid"], fault)
+            self.say(f"{fault.name} to helper {victim['id']}, which is in the ledger of {simulation}")
+        return [victim["pid"] for victim in victims]
 
-    def kill_one(self, step: int) -> Fault:
+    def kill(self, step: int) -> Fault:
         self.strike(step, "sim-0", signal.SIGKILL)
         return Fault("kill", time.time(), self.due(step + 1.5))
 
-    def pause_one(self, step: int, seconds: float) -> Fault:
-        pid = self.strike(step, "sim-1", signal.SIGSTOP)
+    def pause(self, step: int, seconds: float) -> Fault:
+        pids = self.strike(step, "sim-1", signal.SIGSTOP)
         began = time.time()
         time.sleep(seconds)
-        os.kill(pid, signal.SIGCONT)
-        self.say("the paused helper runs again")
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+            self.say("the paused helper runs again")
         return Fault("pause", began, time.time())
