@@ -15,7 +15,6 @@ constexpr Duration kRemembered = 10min;  // Far longer than a receipt or a commi
 }  // namespace
 
 Presence::Presence(Node& node) : node_(node), news_(node.loop) {
-  note_helpers();
   node_.directory.observe([this] {
     if (node_.directory.helpers_changed()) note_helpers();
   });
@@ -30,18 +29,15 @@ Presence::Presence(Node& node) : node_(node), news_(node.loop) {
 // Only a drain takes an id out of the directory. A restart keeps it, under another incarnation.
 void Presence::note_helpers() {
   const Instant now = node_.loop.now();
-  std::erase_if(drained_, [&](const auto& item) {
-    return now - item.second > kRemembered || node_.directory.helper(item.first) != nullptr;
-  });
-  std::erase_if(known_, [&](const auto& item) {
-    const auto& [incarnation, id] = item;
-    if (node_.directory.helper(incarnation) != nullptr) return false;
-    if (node_.directory.helper(id) == nullptr) drained_[incarnation] = now;
-    sightings_.erase(incarnation);
-    return true;
-  });
-  for (const auto& [id, helper] : node_.directory.helpers())
-    known_.try_emplace(helper.identity.incarnation, id);
+  if (now >= next_forgetting_) {
+    std::erase_if(drained_, [now](const auto& item) { return now - item.second > kRemembered; });
+    next_forgetting_ = now + kRemembered;
+  }
+  for (const Identity& helper : node_.directory.departed()) {
+    sightings_.erase(helper.incarnation);
+    drained_.erase(helper.incarnation);
+    if (node_.directory.helper(helper.id) == nullptr) drained_[helper.incarnation] = now;
+  }
   news_.notify();
 }
 

@@ -20,7 +20,9 @@ class Presence {
   // Unless it has only just been asked.
   void ask(Incarnation helper);
   // True only if this helper has seen it leave.
-  [[nodiscard]] bool has_drained(Incarnation helper) const { return drained_.contains(helper); }
+  [[nodiscard]] bool has_drained(Incarnation helper) const {
+    return drained_.contains(helper) && node_.directory.helper(helper) == nullptr;
+  }
   // To be awaited: an answer, or a change in the pool.
   [[nodiscard]] auto news(Instant deadline) { return news_.until(deadline); }
 
@@ -42,8 +44,8 @@ class Presence {
 
   Node& node_;
   std::map<Incarnation, Sighting> sightings_;
-  std::map<Incarnation, HelperId> known_;   // As of the directory's last update.
   std::map<Incarnation, Instant> drained_;  // Lately.
+  Instant next_forgetting_;
   Signal news_;
   Scope scope_;
 };

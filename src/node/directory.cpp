@@ -49,7 +49,9 @@ FailuresEntry failures_in(const KvChange& change) {
 
 void Directory::apply(const KvUpdate& update) {
   changed_runs_.clear();
+  departed_.clear();
   if (update.reset) {
+    for (const auto& [id, entry] : helpers_) departed_.push_back(entry.identity);
     while (!hints_.empty()) drop_hint(RunId(hints_.begin()->first));
     helpers_.clear();
     by_incarnation_.clear();
@@ -82,6 +84,7 @@ void Directory::apply(const KvUpdate& update) {
       failures_ = failures_in(change);
     }
   }
+  std::erase_if(departed_, [this](const Identity& old) { return helper(old.incarnation) != nullptr; });
   if (helpers_changed_) view_.reset();
   loaded_ = true;
   revision_ = update.revision;
@@ -96,6 +99,7 @@ void Directory::tell_observers() {
 
 void Directory::tell_of(const RunId& id) {
   changed_runs_ = {id};
+  departed_.clear();
   helpers_changed_ = false;
   tell_observers();
 }
@@ -123,6 +127,7 @@ void Directory::forget(const RunId& id) {
 void Directory::apply_helper(const KvChange& change) {
   const HelperId id = change.key.substr(keys::kHelpers.size());
   if (const HelperEntry* old = helper(id)) {
+    if (old->modified <= revision_) departed_.push_back(old->identity);
     by_incarnation_.erase(old->identity.incarnation);
     set_active(*old, false);
     helpers_.erase(id);
@@ -225,7 +230,7 @@ const View& Directory::view() const {
       view_->helpers.push_back(
           view_entry(helper.address, helper.domain, static_cast<uint64_t>(helper.incarnation)));
     }
-    view_->keeps_apart = domain_count() >= domains_to_bear(failures());
+    view_->keeps_apart = domain_count() > failures() + 1;
     view_->failures = failures();
   }
   return *view_;

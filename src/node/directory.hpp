@@ -31,6 +31,8 @@ class Directory {
   // What the last update did, for observers.
   [[nodiscard]] const std::vector<RunId>& changed_runs() const { return changed_runs_; }
   [[nodiscard]] bool helpers_changed() const { return helpers_changed_; }
+  // The incarnations that were listed before it, and are not now.
+  [[nodiscard]] const std::vector<Identity>& departed() const { return departed_; }
 
   [[nodiscard]] const std::map<HelperId, HelperEntry>& helpers() const { return helpers_; }
   [[nodiscard]] const HelperEntry* helper(const HelperId& id) const;
@@ -94,6 +96,7 @@ class Directory {
   std::map<RunId, RunRef> hints_;
   std::map<RunId, RunRef> runs_;
   std::vector<RunId> changed_runs_;
+  std::vector<Identity> departed_;
   bool helpers_changed_ = false;
   bool is_telling_ = false;
   std::vector<std::function<void()>> observers_;

@@ -22,7 +22,7 @@ inline ViewEntry view_entry(Address address, std::string_view domain, uint64_t i
 struct View {
   int64_t version = 0;
   std::vector<ViewEntry> helpers;  // The active ones.
-  // The active helpers are in domains_to_bear(failures) domains or more. Two copies then never share one.
+  // The active helpers are in more domains than a block has copies. Two copies then never share one.
   bool keeps_apart = false;
   uint32_t failures = 1;  // That the pool is set to bear.
   MSGPACK_DEFINE(version, helpers, keeps_apart, failures)

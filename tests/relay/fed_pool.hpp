@@ -29,6 +29,7 @@ class FedPool {
     sim::StoreWorkers workers;
     Node node;
     Feed feed;
+    std::set<Incarnation> listed;
   };
 
   explicit FedPool(uint64_t seed = 1) : scheduler(seed, false) {
@@ -41,7 +42,10 @@ class FedPool {
   // Its directory is checked against etcd's history after every update.
   Member& join() {
     Member& member = start(etcd);
-    member.node.directory.observe([this, &member] { check(member.node.directory); });
+    member.node.directory.observe([this, &member] {
+      check(member.node.directory);
+      check_departures(member);
+    });
     if (options.seeds.size() < 3) options.seeds.push_back(member.node.self.address);
     return member;
   }
@@ -86,6 +90,15 @@ class FedPool {
   std::deque<Member> members;
 
  private:
+  static void check_departures(Member& member) {
+    const Directory& directory = member.node.directory;
+    std::set<Incarnation> gone = std::exchange(member.listed, {});
+    for (const auto& [id, helper] : directory.helpers())
+      gone.erase(*member.listed.insert(helper.identity.incarnation).first);
+    for (const Identity& helper : directory.departed()) ASSERT_EQ(gone.erase(helper.incarnation), 1);
+    ASSERT_TRUE(gone.empty());
+  }
+
   void check(const Directory& directory) const {
     std::map<std::string, Revision> expected;
     for (const KvChange& change : history_) {
