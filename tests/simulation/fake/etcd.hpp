@@ -19,6 +19,7 @@ class Etcd {
   [[nodiscard]] Revision revision() const { return revision_; }
   [[nodiscard]] const std::map<std::string, KvChange>& rows() const { return rows_; }
 
+  double reset_chance = 0.05;  // That a watch starts again from a whole copy.
   Condition down;
   Condition shaky;  // Transactions are slow, and may take effect after their caller has had an error.
   std::function<void(const KvChange&)> on_change = [](const KvChange&) {};
