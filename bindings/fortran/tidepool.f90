@@ -75,7 +75,8 @@ contains
   end function
 
   ! `first_step` and `step_stride` are integers of 32 or 64 bits.
-  integer function pool_open(pool, sim, name, fields, run, first_step, step_stride, attributes) result(status)
+  integer function pool_open(pool, sim, name, fields, run, first_step, step_stride, attributes, expire_after, &
+      keep_last) result(status)
     class(tidepool_pool), intent(in) :: pool
     type(tidepool_sim), intent(out) :: sim
     character(*), intent(in) :: name
@@ -83,6 +84,7 @@ contains
     character(*), intent(in), optional :: run
     class(*), intent(in), optional :: first_step, step_stride
     type(tidepool_attribute), intent(in), optional, target :: attributes(..)
+    integer, intent(in), optional :: expire_after, keep_last  ! Seconds, and steps.
 
     status = check_list(fields, storage_size(fields)/8, "fields")
     if (status == TIDEPOOL_OK .and. present(attributes)) status = check_list(attributes, storage_size(attributes)/8, "attributes")
@@ -90,26 +92,30 @@ contains
     select rank (fields)
     rank (1)
       if (.not. present(attributes)) then
-        status = open_run(pool, sim, name, fields, run, first_step, step_stride)
+        status = open_run(pool, sim, name, fields, run, first_step, step_stride, expire_after=expire_after, &
+          keep_last=keep_last)
         return
       end if
       select rank (attributes)
       rank (1)
-        status = open_run(pool, sim, name, fields, run, first_step, step_stride, attributes)
+        status = open_run(pool, sim, name, fields, run, first_step, step_stride, attributes, expire_after, keep_last)
       end select
     end select
   end function
 
   ! For whole steps. `writer` counts from 0, as MPI ranks do.
-  integer function pool_open_steps(pool, sim, name, writer, writers, run, attributes) result(status)
+  integer function pool_open_steps(pool, sim, name, writer, writers, run, attributes, expire_after, keep_last) &
+      result(status)
     class(tidepool_pool), intent(in) :: pool
     type(tidepool_sim), intent(out) :: sim
     character(*), intent(in) :: name
     integer, intent(in) :: writer, writers
     character(*), intent(in), optional :: run
     type(tidepool_attribute), intent(in), optional :: attributes(:)
+    integer, intent(in), optional :: expire_after, keep_last
     type(tidepool_field) :: none(0)
-    status = open_run(pool, sim, name, none, run, attributes=attributes, seat=[writer, writers])
+    status = open_run(pool, sim, name, none, run, attributes=attributes, seat=[writer, writers], &
+      expire_after=expire_after, keep_last=keep_last)
   end function
 
   integer function check_list(list, entry_bytes, what) result(status)
@@ -122,7 +128,8 @@ contains
     if (problem /= "") status = c_refuse(to_c(what//problem))
   end function
 
-  integer function open_run(pool, sim, name, fields, run, first_step, step_stride, attributes, seat) result(status)
+  integer function open_run(pool, sim, name, fields, run, first_step, step_stride, attributes, expire_after, &
+      keep_last, seat) result(status)
     class(tidepool_pool), intent(in) :: pool
     type(tidepool_sim), intent(inout) :: sim
     character(*), intent(in) :: name
@@ -130,7 +137,7 @@ contains
     character(*), intent(in), optional :: run
     class(*), intent(in), optional :: first_step, step_stride
     type(tidepool_attribute), intent(in), optional, target :: attributes(:)
-    integer, intent(in), optional :: seat(2)
+    integer, intent(in), optional :: expire_after, keep_last, seat(2)
     type(c_attribute), allocatable, target :: described(:)
     character(text_length + 1, kind=c_char), target :: c_name, c_run_name
     type(field_referents), allocatable, target :: referents(:)
@@ -150,6 +157,8 @@ contains
     if (present(run)) declaration%run = stored(run, c_run_name)
     if (present(first_step)) call widen(first_step, declaration%first_step, status)
     if (present(step_stride)) call widen(step_stride, declaration%step_stride, status)
+    if (present(expire_after)) declaration%expire_after = expire_after
+    if (present(keep_last)) declaration%keep_last = keep_last
     declaration%field_count = size(fields)
     if (size(fields) > 0) declaration%fields = c_loc(converted)
     if (status == TIDEPOOL_OK) status = c_open(pool%handle, declaration, sim%handle)

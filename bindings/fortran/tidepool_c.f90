@@ -41,7 +41,8 @@ module tidepool_c
     integer(c_int64_t) :: more_shape(2) = 0
     real(c_double) :: more_origin(2) = 0, more_spacing(2) = 0
     type(c_ptr) :: more_axes(2) = c_null_ptr
-    integer(c_int32_t) :: as_float32 = 0, nodal = 0
+    integer(c_int32_t) :: as_float32 = 0, nodal = 0, periodic = 0, drop_snapshots = 0
+    integer(c_int64_t) :: mean_over = 0, variance_over = 0, min_over = 0, max_over = 0
   end type
 
   type, bind(c) :: c_declaration
@@ -53,6 +54,8 @@ module tidepool_c
     type(c_ptr) :: attributes = c_null_ptr
     integer(c_size_t) :: attribute_count = 0
     integer(c_int64_t) :: writer = 0, writers = 0
+    real(c_double) :: expire_after = 0
+    integer(c_int64_t) :: keep_last = 0
   end type
 
   type, bind(c) :: c_step

@@ -55,17 +55,19 @@ contains
     call set_reversed(cells, numbers%shape, numbers%more_shape)
   end subroutine
 
-  subroutine set_nodal(given, numbers, problem)
+  subroutine set_along_axes(given, what, axes, bits, problem)
     logical, intent(in) :: given(..)
-    type(c_field), intent(inout) :: numbers
+    character(*), intent(in) :: what
+    integer(c_int32_t), intent(in) :: axes
+    integer(c_int32_t), intent(inout) :: bits
     character(*), intent(inout) :: problem
     character(:), allocatable :: fault
     fault = list_problem(max(rank(given), 1), points_to_component(given, storage_size(given)/8))
-    if (rank(given) == 1 .and. size(given) /= numbers%dimensions) fault = " needs one logical, or one for each axis"
-    if (fault /= "") problem = "nodal"//fault
+    if (rank(given) == 1 .and. size(given) /= axes) fault = " needs one logical, or one for each axis"
+    if (fault /= "") problem = what//fault
     select rank (given)
     rank (0)
-      numbers%nodal = merge(-1, 0, given)
+      bits = merge(-1, 0, given)
     rank (1)
       if (fault == "") call set_bits(given)
     end select
@@ -74,7 +76,7 @@ contains
       logical, intent(in) :: flags(:)
       integer :: axis
       do axis = 1, size(flags)
-        numbers%nodal = ior(shiftl(numbers%nodal, 1), merge(1, 0, flags(axis)))
+        bits = ior(shiftl(bits, 1), merge(1, 0, flags(axis)))
       end do
     end subroutine
   end subroutine

@@ -159,6 +159,15 @@ typedef struct tidepool_field {
   /* The axes along which a box's last layer is also its neighbour's first: 1 << axis for each, or -1 for all.
    * Only the last three axes can be nodal. */
   int32_t nodal;
+
+  int32_t periodic; /* The axes around which features wrap, given as for `nodal`. */
+  /* Whether a step may be deleted once its windows are published. It is, if all its fields say so. */
+  int32_t drop_snapshots;
+  /* The pool publishes this statistic of each cell for every so many steps, as the simulation NAME.overN. */
+  int64_t mean_over;
+  int64_t variance_over;
+  int64_t min_over;
+  int64_t max_over;
 } tidepool_field;
 
 /* Every rank of a run gives the same one, but for `writer`. */
@@ -179,6 +188,11 @@ typedef struct tidepool_declaration {
   /* A run of whole steps has 1 to 65,536 writers in place of fields, a first step and a stride. */
   int64_t writer; /* This one, from 0. */
   int64_t writers;
+
+  /* If either is set, the pool deletes each step that was published over so many seconds ago, and is not
+   * among the run's last so many. */
+  double expire_after;
+  int64_t keep_last;
 } tidepool_declaration;
 
 /* A box of one field at one step. The same values in any layout are the same block. */

@@ -83,7 +83,9 @@ class Pool {
                                            attributes.data(),
                                            attributes.size(),
                                            given.writer,
-                                           given.writers};
+                                           given.writers,
+                                           given.expire_after,
+                                           given.keep_last};
     tidepool_sim* sim = nullptr;
     check(tidepool_open(handle_.get(), &declaration, &sim));
     return Simulation({handle_, sim});

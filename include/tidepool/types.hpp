@@ -216,6 +216,12 @@ struct Field {
   Attributes attributes{};
   bool as_float32 = false;
   int32_t nodal = 0;
+  int32_t periodic = 0;
+  int64_t mean_over = 0;
+  int64_t variance_over = 0;
+  int64_t min_over = 0;
+  int64_t max_over = 0;
+  bool drop_snapshots = false;
 };
 
 struct Declaration {
@@ -227,6 +233,8 @@ struct Declaration {
   Attributes attributes{};
   int64_t writer = 0;  // For whole steps, these two take the place of the fields.
   int64_t writers = 0;
+  double expire_after = 0;  // Seconds.
+  int64_t keep_last = 0;
 };
 
 // The solver's own names for a step.
@@ -313,7 +321,13 @@ inline tidepool_field c_field(const Field& given, FieldLists& lists) {
           .more_spacing = {given.spacing[3], given.spacing[4]},
           .more_axes = {given.axes[3].c_str(), given.axes[4].c_str()},
           .as_float32 = given.as_float32 ? 1 : 0,
-          .nodal = given.nodal};
+          .nodal = given.nodal,
+          .periodic = given.periodic,
+          .drop_snapshots = given.drop_snapshots ? 1 : 0,
+          .mean_over = given.mean_over,
+          .variance_over = given.variance_over,
+          .min_over = given.min_over,
+          .max_over = given.max_over};
 }
 
 }  // namespace detail

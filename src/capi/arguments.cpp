@@ -35,6 +35,28 @@ std::array<T, kMaxAxes> joined(const T (&first)[3], const T (&more)[2]) {
   return {first[0], first[1], first[2], more[0], more[1]};
 }
 
+// `bits` has 1 << axis for each, or is -1 for all.
+Result<> set_along_axes(const char* what, int32_t bits, const FieldSpec& field, std::array<bool, 3>& flags) {
+  auto others = static_cast<uint32_t>(bits);
+  for (size_t axis = field.outer.size(); axis < field.rank(); ++axis) {
+    flags[axis + 3 - field.rank()] = (others & 1U << axis) != 0;
+    others &= ~(1U << axis);
+  }
+  if (others == 0 || bits == -1) return {};
+  return fail(Code::kInvalid, "it can be {} only along its last three axes", what);
+}
+
+Result<> set_over_time(const tidepool_field& given, OverTime& over_time) {
+  constexpr std::array kOptions{"mean_over", "variance_over", "min_over", "max_over"};
+  const std::array windows{given.mean_over, given.variance_over, given.min_over, given.max_over};
+  for (size_t each = 0; each < windows.size(); ++each) {
+    if (Result<> fits = check_range(kOptions[each], windows[each], 0, kMaxWindowSteps); !fits) return fits;
+    over_time.windows[each] = windows[each];
+  }
+  over_time.drops_snapshots = given.drop_snapshots != 0;
+  return {};
+}
+
 Result<> set_grid(const tidepool_field& given, FieldSpec& field) {
   const auto shape = joined(given.shape, given.more_shape);
   const auto origin = joined(given.origin, given.more_origin);
@@ -48,13 +70,9 @@ Result<> set_grid(const tidepool_field& given, FieldSpec& field) {
                   spaced ? spacing[axis] : 1};
   }
   set_axes(field, std::span(axes).first(given.dimensions));
-  auto others = static_cast<uint32_t>(given.nodal);
-  for (size_t axis = field.outer.size(); axis < field.rank(); ++axis) {
-    field.nodal[axis + 3 - field.rank()] = (others & 1U << axis) != 0;
-    others &= ~(1U << axis);
-  }
-  if (others == 0 || given.nodal == -1) return {};
-  return fail(Code::kInvalid, "it can be nodal only along its last three axes");
+  return set_along_axes("nodal", given.nodal, field, field.nodal).and_then([&] {
+    return set_along_axes("periodic", given.periodic, field, field.periodic);
+  });
 }
 
 bool starts_with_texts(std::span<const tidepool_attribute> notes) {
@@ -128,6 +146,7 @@ Result<FieldSpec> convert_field(const tidepool_field& given) {
         check_range("codec", given.codec, TIDEPOOL_CODEC_FAST, TIDEPOOL_CODEC_BEST),
         check_range("blocks", given.blocks, 1, kMaxBlocksPerStep),
         check_range("every", given.every == 0 ? 1 : given.every, 1, UINT32_MAX), set_bound(given, field),
+        set_over_time(given, field.over_time),
         set_attributes(given.attributes, given.attribute_count, field.attributes)}) {
     if (!checked) return fail(checked.error());
   }
@@ -165,6 +184,9 @@ Result<Declaration> convert(const tidepool_declaration* raw) {
   Declaration declaration{.id = {given->name, {}},
                           .first_step = given->first_step,
                           .step_stride = given->step_stride == 0 ? 1 : given->step_stride};
+  if (Result<> fits = check_range("keep_last", given->keep_last, 0, INT64_MAX); !fits)
+    return fail(fits.error());
+  declaration.expiry = {given->expire_after, static_cast<uint64_t>(given->keep_last)};
   if (given->writers != 0 || given->writer != 0) {
     const Result<> seated = check_range("writers", given->writers, 1, kMaxWriters).and_then([&] {
       return check_range("writer", given->writer, 0, given->writers - 1);

@@ -22,6 +22,9 @@ Result<> complete_field(ArrayKind kind, int64_t level, tidepool_field& field) {
       (field.plugins != nullptr && *field.plugins != nullptr)) {
     return fail(Code::kInvalid, "levels, `nodal` and analyses are for boxes, not for rows, scalars or texts");
   }
+  if (kind != ArrayKind::kScalar &&
+      (field.mean_over | field.variance_over | field.min_over | field.max_over) != 0)
+    return fail(Code::kInvalid, "statistics over steps are for boxes and scalars, not for rows or texts");
   field.dimensions = 1;
   field.shape[0] = kind == ArrayKind::kRows ? kMaxRows : 1;
   if (kind == ArrayKind::kText) {

@@ -14,6 +14,7 @@ enum class Lane : uint8_t {
   kProof,     // The files by which helpers show each other their store. All other use of it waits for them.
   kSpare,     // What is worth doing only on a core that has nothing else to do.
   kPublish,   // What assemblers ask of the store, for several steps at once.
+  kUpkeep,    // Windows and expiry, at low priority.
 };
 
 // Runs blocking work away from the loop.

@@ -52,6 +52,10 @@ Result<> check_box(const FieldSpec& field, uint32_t block, const Box& box) {
 
 }  // namespace
 
+void FieldSpec::msgpack_unpack(const msgpack::object& object) { unpack_members(object, members(*this)); }
+
+void Declaration::msgpack_unpack(const msgpack::object& object) { unpack_members(object, members(*this)); }
+
 Box FieldSpec::domain() const {
   Box all{.extent = shape};
   auto length = all.stack.extent.end() - outer.size();

@@ -8,6 +8,7 @@
 
 #include "codec/codec.hpp"
 #include "format/attributes.hpp"
+#include "format/over_time.hpp"
 #include "format/run_id.hpp"
 
 namespace tp {
@@ -27,6 +28,20 @@ Result<> check_name(std::string_view what, std::string_view name);
 Result<> check_text(std::string_view what, std::string_view text, std::string_view allowed = {});
 
 enum class BoundKind : uint8_t { kLossless = 0, kAbsolute = 1, kRangeRelative = 2, kPointwise = 3 };
+
+// As MSGPACK_DEFINE, but the last few members are written only if they are used. So whatever does not use
+// them keeps its bytes, on which the digests of parts depend.
+template <class... Members>
+void pack_members(auto& packer, const std::tuple<Members...>& members, size_t unused) {
+  size_t left = sizeof...(Members) - unused;
+  packer.pack_array(left);
+  std::apply([&](const auto&... member) { std::ignore = (... && (packer.pack(member), --left > 0)); },
+             members);
+}
+void unpack_members(const msgpack::object& object, const auto& members) {
+  std::apply([&](auto&... member) { msgpack::type::make_define_array(member...).msgpack_unpack(object); },
+             members);
+}
 
 struct FieldAxis {
   std::string name;
@@ -64,10 +79,20 @@ struct FieldSpec {
   std::vector<FieldAxis> outer;  // The axes before the grid's three, if it has more: see axes_of().
   bool narrowed = false;         // Writers give it in double precision: see format/narrowing.hpp.
   std::array<bool, 3> nodal{};   // The grid's axes along which boxes share their faces: see format/nodal.hpp.
+  std::array<bool, 3> periodic{};  // The grid's axes around which features wrap.
+  OverTime over_time;
   bool operator==(const FieldSpec&) const = default;  // False if either has a fill value of NaN.
-  MSGPACK_DEFINE(name, dimensions, shape, dtype, blocks, every, bound, error, codec, fill_value, holes, units,
-                 origin, spacing, features_above, pictures, plugins, is_static, axis_names, stretched,
-                 attributes, outer, narrowed, nodal)
+
+  static auto members(auto& f) {
+    return std::tie(f.name, f.dimensions, f.shape, f.dtype, f.blocks, f.every, f.bound, f.error, f.codec,
+                    f.fill_value, f.holes, f.units, f.origin, f.spacing, f.features_above, f.pictures,
+                    f.plugins, f.is_static, f.axis_names, f.stretched, f.attributes, f.outer, f.narrowed,
+                    f.nodal, f.periodic, f.over_time);
+  }
+  void msgpack_pack(auto& packer) const {
+    pack_members(packer, members(*this), periodic == decltype(periodic){} && over_time == OverTime{} ? 2 : 0);
+  }
+  void msgpack_unpack(const msgpack::object& object);
 
   // How many axes users see.
   [[nodiscard]] size_t rank() const { return outer.size() + dimensions; }
@@ -102,7 +127,13 @@ struct Declaration {
   Attributes attributes;
   // Unless 0, the run has no fields, and each of so many writers ends each step: see format/seats.hpp.
   uint32_t writers = 0;
-  MSGPACK_DEFINE(id, first_step, step_stride, fields, attributes, writers)
+  Expiry expiry;
+
+  static auto members(auto& d) {
+    return std::tie(d.id, d.first_step, d.step_stride, d.fields, d.attributes, d.writers, d.expiry);
+  }
+  void msgpack_pack(auto& packer) const { pack_members(packer, members(*this), expiry.is_set() ? 0 : 1); }
+  void msgpack_unpack(const msgpack::object& object);
 
   // kInvalid, naming the cause, for a step, field or block that was not declared.
   [[nodiscard]] Result<StepIndex> index_of(int64_t step) const;

@@ -33,6 +33,12 @@ Properties properties_of(const FieldSpec& field) {
           {"dtype", type_text(given_type(field))},
           {"as_float32", fmt::to_string(field.narrowed)},
           {"nodal", axes_text(field, field.nodal)},
+          {"periodic", axes_text(field, field.periodic)},
+          {"mean_over", fmt::to_string(field.over_time.windows[0])},
+          {"variance_over", fmt::to_string(field.over_time.windows[1])},
+          {"min_over", fmt::to_string(field.over_time.windows[2])},
+          {"max_over", fmt::to_string(field.over_time.windows[3])},
+          {"drop_snapshots", fmt::to_string(field.over_time.drops_snapshots)},
           {"blocks", fmt::to_string(field.blocks)},
           {"every", fmt::to_string(field.every)},
           {"static", fmt::to_string(field.is_static)},
@@ -53,6 +59,7 @@ Properties properties_of(const Declaration& declaration) {
   return {{"name", quoted_text(declaration.id.name)},
           {"run", quoted_text(declaration.id.run)},
           {"writers", declaration.writers > 0 ? fmt::to_string(declaration.writers) : "none"},
+          {"expiry", to_string(declaration.expiry)},
           {"first_step", fmt::to_string(declaration.first_step)},
           {"step_stride", fmt::to_string(declaration.step_stride)}};
 }

@@ -28,6 +28,8 @@ enum class FileKind : uint8_t {
   kPartSum = 24,
   kStepIndex = 25,
   kAttributes = 26,
+  kUpkeepNote = 30,
+  kExpiry = 31,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

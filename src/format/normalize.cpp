@@ -120,6 +120,8 @@ Result<> check_grid(const FieldSpec& field) {
   }
   for (size_t axis = 0; axis + field.dimensions < 3; ++axis) {
     if (field.nodal[axis]) return fail(Code::kInvalid, "it is nodal along an axis that it does not have");
+    if (field.periodic[axis])
+      return fail(Code::kInvalid, "it is periodic along an axis that it does not have");
   }
   return {};
 }
@@ -143,6 +145,36 @@ Result<> check_description(const FieldSpec& field) {
   return field.units.empty() ? Result<>() : check_name("the text of its units", field.units);
 }
 
+Result<> check_over_time(const FieldSpec& field) {
+  const OverTime& asked = field.over_time;
+  if (asked.longest() > kMaxWindowSteps)
+    return fail(Code::kInvalid, "a window has {} steps, and the limit is {}", asked.longest(),
+                kMaxWindowSteps);
+  if (field.is_static && asked.longest() > 0)
+    return fail(Code::kInvalid, "a static field does not change, so it has no statistics over steps");
+  if (is_complex(field.dtype) && std::ranges::max(std::span(asked.windows).subspan(1)) > 0)
+    return fail(Code::kInvalid, "complex values have a mean over steps, but no variance, minimum or maximum");
+  return {};
+}
+
+// Only whole steps are deleted. Whoever counts on the room should learn at once that it will not come.
+Result<> check_drops(const std::vector<FieldSpec>& fields) {
+  for (const FieldSpec& field : fields) {
+    if (!field.over_time.drops_snapshots || field.is_static) continue;
+    if (std::ranges::none_of(fields, [](const FieldSpec& any) { return any.over_time.longest() > 0; }))
+      return fail(Code::kInvalid, "field '{}' has drop_snapshots, but no field has a window", field.name);
+    for (const FieldSpec& other : fields) {
+      if (other.is_static || other.over_time.drops_snapshots || field.every % other.every != 0) continue;
+      return fail(
+          Code::kInvalid,
+          "field '{0}' has drop_snapshots, but all its steps also hold '{1}', and steps are deleted whole: "
+          "give '{1}' drop_snapshots too, a larger `every`, or a simulation of its own",
+          field.name, other.name);
+    }
+  }
+  return {};
+}
+
 Result<> check_size_of_attributes(const Declaration& declaration) {
   size_t count = declaration.attributes.size();
   for (const FieldSpec& field : declaration.fields) count += field.attributes.size();
@@ -161,7 +193,7 @@ Result<> check_size_of_attributes(const Declaration& declaration) {
 Result<> normalize_field(FieldSpec& field) {
   if (auto named = check_name("a field's name", field.name); !named) return named;
   for (const auto check : {check_type, check_shape, check_encoding, check_integers, check_narrowing,
-                           check_axis_names, check_grid, check_description}) {
+                           check_axis_names, check_grid, check_description, check_over_time}) {
     if (auto checked = check(field); !checked) {
       return fail(Code::kInvalid, "field '{}': {}", field.name, checked.error().message);
     }
@@ -213,7 +245,10 @@ Result<Declaration> normalize(Declaration declaration) {
   if (const auto twin = std::ranges::adjacent_find(fields, {}, &FieldSpec::name); twin != fields.end()) {
     return fail(Code::kInvalid, "field '{}' is declared twice", twin->name);
   }
-  return link_coordinates(fields).map([&] { return std::move(declaration); });
+  return check_expiry(declaration.expiry)
+      .and_then([&] { return check_drops(fields); })
+      .and_then([&] { return link_coordinates(fields); })
+      .map([&] { return std::move(declaration); });
 }
 
 }  // namespace tp

@@ -2,6 +2,8 @@
 
 import ctypes
 import dataclasses
+import datetime
+import numbers
 import operator
 from collections.abc import Mapping, Sequence
 from typing import Any, Optional
@@ -43,6 +45,10 @@ class Field:
     attributes       texts, numbers or lists of either by name, for readers and exports
     as_float32       store float64 or complex128 in single precision; the rounding counts towards the bound
     nodal            whether a box's last layer is also its neighbour's first: True, or one for each axis
+    periodic         whether features wrap around the domain: True, or one for each axis
+    mean_over, variance_over, min_over, max_over
+                     the pool publishes this of each cell for every N steps, as the simulation NAME.overN
+    drop_snapshots   whether a step may be deleted once its windows are published; all its fields must say so
     """
 
     shape: Sequence[int]
@@ -69,6 +75,12 @@ class Field:
     attributes: Optional[Mapping[str, Any]] = dataclasses.field(default=None, hash=False)
     as_float32: bool = False
     nodal: bool | Sequence[bool] = False
+    periodic: bool | Sequence[bool] = False
+    mean_over: Optional[int] = None
+    variance_over: Optional[int] = None
+    min_over: Optional[int] = None
+    max_over: Optional[int] = None
+    drop_snapshots: bool = False
 
 
 def integer(what: str, value: int, lowest: int = -2**63) -> int:
@@ -96,10 +108,27 @@ def _in_two(member: str, values: Sequence[Any]) -> dict[str, Any]:
     return {member: tuple(values[:3]), f"more_{member}": tuple(values[3:])}
 
 
-def _nodal(field: Field) -> int:
-    if isinstance(field.nodal, (int, np.bool_)):
-        return -bool(field.nodal)
-    return sum(bool(shared) << axis for axis, shared in enumerate(_per_axis("nodal", field.nodal, field, 0)))
+def _axis_bits(what: str, field: Field) -> int:
+    flags = getattr(field, what)
+    if isinstance(flags, (int, np.bool_)):
+        return -bool(flags)
+    if any(isinstance(flag, str) for flag in _per_axis(what, flags, field, 0)):
+        raise Invalid(f"{what} is {flags!r}, but must be True, or have True or False for each axis")
+    return sum(bool(flag) << axis for axis, flag in enumerate(_per_axis(what, flags, field, 0)))
+
+
+def _count(what: str, steps: Optional[int]) -> int:
+    if isinstance(steps, bool):
+        raise Invalid(f"{what} is {steps}, but must be a number of steps")
+    return 0 if steps is None else integer(what, steps, 1)
+
+
+def c_expiry(expire_after: float | datetime.timedelta | None, keep_last: Optional[int]) -> tuple[float, int]:
+    seconds = expire_after.total_seconds() if isinstance(expire_after, datetime.timedelta) else expire_after
+    is_number = isinstance(seconds, numbers.Real) and not isinstance(seconds, (bool, np.timedelta64))
+    if seconds is not None and not (is_number and seconds > 0):
+        raise Invalid(f"expire_after is {expire_after!r}, but must be seconds or a timedelta above zero")
+    return float(seconds or 0), _count("keep_last", keep_last)
 
 
 def _optional(value: Optional[float]) -> Any:
@@ -144,7 +173,9 @@ def c_field(name: str, field: Field, least_axes: int = 1) -> abi.Field:
     return abi.Field(
         struct_size=ctypes.sizeof(abi.Field), name=c_string(name),
         dtype=choice("dtype", None if field.dtype is None else np.dtype(field.dtype), DTYPES),
-        dimensions=len(field.shape), as_float32=bool(field.as_float32), nodal=_nodal(field),
+        dimensions=len(field.shape), as_float32=bool(field.as_float32), nodal=_axis_bits("nodal", field),
+        periodic=_axis_bits("periodic", field), drop_snapshots=bool(field.drop_snapshots),
+        **{option: _count(option, getattr(field, option)) for option in abi.WINDOWS},
         blocks=integer("blocks", field.blocks, 1), every=integer("every", field.every, 1),
         codec=choice("codec", field.codec, abi.CODECS), fill_value=_optional(field.fill_value),
         holes=bool(field.holes), pictures=bool(field.pictures), units=c_string(field.units),

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import ctypes
+import datetime
 import os
 import struct
 import threading
@@ -12,7 +13,7 @@ import numpy as np
 
 from . import _writing_abi as abi
 from ._arrays import address_of, as_cells
-from ._declaration import DTYPES, MAX_AXES, Field, c_declaration, choice, integer
+from ._declaration import DTYPES, MAX_AXES, Field, c_declaration, c_expiry, choice, integer
 from ._ending import Handle, close_or_report, is_success, watch_over
 from ._library import Outcome, Status, c_string, check, in_slices, outcome_of, slices
 from ._steps import FieldCache, StepWriter
@@ -155,11 +156,16 @@ class Pool:
 
     def open(self, name: str, run: Optional[str] = None, first_step: int = 0, step_stride: int = 1, *,
              fields: Optional[Mapping[str, Field]] = None, attributes: Optional[Mapping[str, Any]] = None,
-             writer: Optional[int] = None, writers: Optional[int] = None) -> Simulation:
+             writer: Optional[int] = None, writers: Optional[int] = None,
+             expire_after: float | datetime.timedelta | None = None,
+             keep_last: Optional[int] = None) -> Simulation:
         """Declares a run, or joins it. Every rank gives the same arguments, or Conflict shows the difference.
 
         For whole steps, give the number of `writers`, and which `writer` this is, from 0. For blocks, give
         the `fields`, `first_step` and `step_stride`.
+
+        With `expire_after`, in seconds, or `keep_last`, the pool deletes each step that was published so long
+        ago and is not among the run's last so many.
 
         The run defaults to $TIDEPOOL_RUN, which `tidepool run` sets. Or else it is one that only the ranks of
         this srun or mpirun share, which must have started this program directly. A process that no launcher
@@ -167,6 +173,7 @@ class Pool:
         """
         fields = fields or {}
         declaration = c_declaration(name, run, first_step, step_stride, fields, attributes, writer, writers)
+        declaration.expire_after, declaration.keep_last = c_expiry(expire_after, keep_last)
         opened: concurrent.futures.Future[Simulation] = concurrent.futures.Future()
 
         def open_run() -> None:

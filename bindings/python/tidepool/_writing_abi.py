@@ -8,6 +8,7 @@ from ._library import function
 ENCODERS = {"rank": 1, "auto": 2, "helper": 3}
 UPLINKS = {"shared": 0, "private": 1}
 CODECS = {"fast": 0, "small": 1, "best": 2}
+WINDOWS = ("mean_over", "variance_over", "min_over", "max_over")
 
 
 class Options(Structure):
@@ -32,14 +33,15 @@ class Field(Structure):
                 ("components", c_int32), ("is_static", c_int32), ("axes", c_char_p * 3),
                 ("attributes", POINTER(Attribute)), ("attribute_count", c_size_t),
                 ("more_shape", c_int64 * 2), ("more_origin", c_double * 2), ("more_spacing", c_double * 2),
-                ("more_axes", c_char_p * 2), ("as_float32", c_int32), ("nodal", c_int32)]
+                ("more_axes", c_char_p * 2), ("as_float32", c_int32), ("nodal", c_int32),
+                ("periodic", c_int32), ("drop_snapshots", c_int32), *((name, c_int64) for name in WINDOWS)]
 
 
 class Declaration(Structure):
     _fields_ = [("struct_size", c_size_t), ("name", c_char_p), ("run", c_char_p), ("first_step", c_int64),
                 ("step_stride", c_int64), ("fields", POINTER(Field)), ("field_count", c_size_t),
                 ("attributes", POINTER(Attribute)), ("attribute_count", c_size_t),
-                ("writer", c_int64), ("writers", c_int64)]
+                ("writer", c_int64), ("writers", c_int64), ("expire_after", c_double), ("keep_last", c_int64)]
 
 
 class Step(Structure):

@@ -78,7 +78,11 @@ class FeatureReducer final : public Reducer {
   }
 
   Result<Json> finish(Attachments& /*attachments*/) override {
-    stitcher_.close();
+    for (size_t axis = 0; axis < 3; ++axis) {
+      if (field_.periodic[axis] && field_.shape[axis] > kMaxPeriodCells)
+        return fail(Code::kInvalid, "a periodic axis has over {} cells", kMaxPeriodCells);
+    }
+    stitcher_.close(field_.shape);
     const Census& census = stitcher_.census();
     if (__uint128_t{census.total.cells} * std::ranges::max(field_.shape) > UINT64_MAX) {
       return fail(Code::kInvalid, "the cells above the threshold times the longest axis exceed 2^64");
@@ -104,7 +108,8 @@ class FeatureReducer final : public Reducer {
     std::array<double, 3> centroid{};
     Extent stop{};
     for (size_t axis = 0; axis < 3; ++axis) {
-      const double index = static_cast<double>(region.index_sums[axis]) / static_cast<double>(region.cells);
+      const double mean = static_cast<double>(region.index_sums[axis]) / static_cast<double>(region.cells);
+      const double index = std::fmod(mean, static_cast<double>(field_.shape[axis]));  // It may wrap around.
       centroid[axis] = is_stretched(field_) ? index : field_.origin[axis] + index * field_.spacing[axis];
       stop[axis] = uint64_t{region.last[axis]} + 1;
     }

@@ -16,8 +16,8 @@ const Patch& Labeller::label(const Cells& cells) {
     find_regions(cells.values<double>());
   }
   for (size_t axis = 0; axis < 3; ++axis) {
-    if (box_.start[axis] > 0) add_face(axis, false);
-    if (box_.end(axis) < field_.shape[axis]) add_face(axis, true);
+    if (box_.start[axis] > 0 || field_.periodic[axis]) add_face(axis, false);
+    if (box_.end(axis) < field_.shape[axis] || field_.periodic[axis]) add_face(axis, true);
   }
   return patch_;
 }

@@ -12,7 +12,7 @@ class Labeller {
  public:
   explicit Labeller(FieldSpec field) : field_(std::move(field)) {}
 
-  // Valid until the next call. Faces on the domain's border are left out.
+  // Valid until the next call. Faces on the domain's border are left out, unless their axis is periodic.
   const Patch& label(const Cells& cells);
 
  private:

@@ -28,6 +28,21 @@ std::span<const FaceRun> runs_from_row(const FaceShape& face, std::span<const Fa
   return {std::ranges::partition_point(runs, [&](FaceRun run) { return run.first < cell; }), runs.end()};
 }
 
+// Calls `touch` with the regions of each two runs that lie against each other.
+void for_each_contact(const Face& a, const Face& b, const auto& touch) {
+  std::span<const FaceRun> a_runs = runs_from_row(a.shape, a.runs, b.shape.row);
+  std::span<const FaceRun> b_runs = runs_from_row(b.shape, b.runs, a.shape.row);
+  while (!a_runs.empty() && !b_runs.empty()) {
+    const Span here = span_of(a.shape, a_runs.front());
+    const Span there = span_of(b.shape, b_runs.front());
+    if (std::max(here.first, there.first) <= std::min(here.last, there.last)) {
+      touch(a_runs.front().region, b_runs.front().region);
+    }
+    a_runs = a_runs.subspan(here.last <= there.last ? 1 : 0);
+    b_runs = b_runs.subspan(there.last <= here.last ? 1 : 0);
+  }
+}
+
 }  // namespace
 
 void Stitcher::add(const Patch& patch) {
@@ -60,26 +75,12 @@ void Stitcher::meet_opposite_faces(Face& face) {
     FaceShape& other = opposite.shape;
     const uint32_t met = overlap(shape.row, shape.rows, other.row, other.rows) *
                          overlap(shape.column, shape.columns, other.column, other.columns);
-    if (met > 0) join_runs(face, opposite);
+    if (met > 0) for_each_contact(face, opposite, [this](uint32_t a, uint32_t b) { sets_.join(a, b); });
     shape.unmet_cells -= met;
     other.unmet_cells -= met;
     if (other.unmet_cells == 0) face_bytes_ -= kFaceOverheadBytes + other.run_count * sizeof(FaceRun);
   });
   if (found->second.empty()) sheets_.erase(found);
-}
-
-void Stitcher::join_runs(const Face& a, const Face& b) {
-  std::span<const FaceRun> a_runs = runs_from_row(a.shape, a.runs, b.shape.row);
-  std::span<const FaceRun> b_runs = runs_from_row(b.shape, b.runs, a.shape.row);
-  while (!a_runs.empty() && !b_runs.empty()) {
-    const Span here = span_of(a.shape, a_runs.front());
-    const Span there = span_of(b.shape, b_runs.front());
-    if (std::max(here.first, there.first) <= std::min(here.last, there.last)) {
-      sets_.join(a_runs.front().region, b_runs.front().region);
-    }
-    a_runs = a_runs.subspan(here.last <= there.last ? 1 : 0);
-    b_runs = b_runs.subspan(there.last <= here.last ? 1 : 0);
-  }
 }
 
 void Stitcher::keep(Face face) {
@@ -116,10 +117,30 @@ void Stitcher::settle() {
   settled_regions_ = kept;
 }
 
-void Stitcher::close() {
+std::vector<Seam> Stitcher::find_seams(const Extent& shape) {
+  std::vector<Seam> seams;
+  for (uint32_t axis = 0; axis < 3; ++axis) {
+    const auto start = sheets_.find({axis, 0, 0});
+    const auto end = sheets_.find({axis, static_cast<uint32_t>(shape[axis]), 1});
+    if (start == sheets_.end() || end == sheets_.end()) continue;
+    const auto add = [&](uint32_t at_start, uint32_t at_end) {
+      const Seam seam{at_start, at_end, axis};
+      if (seams.empty() || seams.back() != seam) seams.push_back(seam);
+    };
+    start->second.for_each([&](const Face& face) {
+      end->second.visit_near(face.shape,
+                             [&](const Face& opposite) { for_each_contact(face, opposite, add); });
+    });
+  }
+  return seams;
+}
+
+void Stitcher::close(const Extent& shape) {
+  settle();
+  const std::vector<Seam> seams = find_seams(shape);
   sheets_.clear();
   face_bytes_ = 0;
-  settle();
+  join_across_seams(std::exchange(regions_, {}), seams, shape, census_);
 }
 
 size_t Stitcher::held_bytes() const { return face_bytes_ + regions_.size() * sizeof(Region); }

@@ -6,7 +6,7 @@
 #include <deque>
 #include <map>
 
-#include "analysis/features/census.hpp"
+#include "analysis/features/seams.hpp"
 #include "analysis/features/sheet.hpp"
 
 namespace tp::analysis {
@@ -17,8 +17,8 @@ class Stitcher {
   void add(const Patch& patch);
   // Joins the regions that have been found to touch, and moves the whole ones to the census.
   void settle();
-  // Takes every region as whole: what is still open borders on holes.
-  void close();
+  // Joins the faces at the two ends of each axis, and takes every region as whole: the rest borders on holes.
+  void close(const Extent& shape);
 
   [[nodiscard]] Census& census() { return census_; }
   [[nodiscard]] size_t held_bytes() const;
@@ -29,7 +29,7 @@ class Stitcher {
   using SheetKey = std::array<uint32_t, 3>;  // Axis, plane and side.
 
   void meet_opposite_faces(Face& face);
-  void join_runs(const Face& a, const Face& b);
+  std::vector<Seam> find_seams(const Extent& shape);
   void keep(Face face);
 
   std::map<SheetKey, Sheet> sheets_;
