@@ -93,12 +93,10 @@ def s3_server(tmp_path_factory, monkeypatch):
     """A running S3 server with an empty bucket. This process and its children get its credentials."""
     if not s3.MINIO:
         pytest.skip(s3.NOT_INSTALLED)
-    folder = tmp_path_factory.mktemp("s3")
-    with s3.S3Server(folder) as server:
+    with s3.S3Server(tmp_path_factory.mktemp("s3")) as server:
         for name, value in server.variables.items():
             monkeypatch.setenv(name, value)
         yield server
-    shutil.rmtree(folder)
 
 
 @pytest.fixture(scope="session")
