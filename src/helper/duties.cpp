@@ -51,7 +51,7 @@ bool Duties::stands_by_for(const RunEntry& run) const {
   return ring[pick % ring.size()]->identity.incarnation == node_.self.incarnation;
 }
 
-bool Duties::pool_stops() const { return node_.draining && node_.directory.ring().size() < kQuorum; }
+bool Duties::pool_stops() const { return node_.draining && !has_a_quorum(node_.directory); }
 
 // Its driver may have died, and only a decision frees its holder.
 bool Duties::has_offer(const RunId& id) const {

@@ -4,6 +4,7 @@
 
 #include "ledger/chain.hpp"
 #include "ledger/look_up.hpp"
+#include "ledger/placement.hpp"
 #include "ledger/tombstones.hpp"
 #include "publish/settle.hpp"
 
@@ -272,8 +273,7 @@ Task<Result<>> Keeper::hand_over(RunRef run, Duty duty, Tending& tending) {
   if (is_sealed && member->standing() == Standing::kIntact) node_.count("handover_driven_by_sealed_member");
   // Patience starts again now and then, so that a silent helper does not cost ever more.
   Targets::Terms targets{kTargetPatience * (1 << (tending.failures % 5)), options_.page_votes};
-  targets.last_resort =
-      duty.aim == Aim::kStop || (duty.aim == Aim::kClose && node_.directory.ring().size() < kQuorum);
+  targets.last_resort = duty.aim == Aim::kStop || (duty.aim == Aim::kClose && !has_a_quorum(node_.directory));
   if (member && !is_sealed && duty.aim == Aim::kBetterMembers &&
       node_.loop.now() < tending.first_due + kChoosyTime)
     targets.ballast = ballast_for(*member);

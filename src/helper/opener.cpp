@@ -15,8 +15,9 @@ constexpr Duration kHintTime = 300ms;
 constexpr Duration kLookForRemoval = 100ms;  // Opening goes on while the store is down.
 constexpr size_t kEntriesAtOnce = 8;
 constexpr size_t kPacersAtOnce = 2;
-constexpr int64_t kCallsToOpen = 20;    // In turn, with some to spare.
-constexpr Duration kFirstTurn = 400ms;  // The second is twice as long, and the third three times.
+constexpr int64_t kCallsToOpen = 20;  // In turn, with some to spare.
+// The second is twice as long, and so on. They are shorter where more helpers may be paused.
+constexpr Duration kFirstTurn = 400ms;
 
 Result<> check_same(const Declaration& existing, const std::optional<Declaration>& offered) {
   const std::string difference =
@@ -149,7 +150,7 @@ Task<Result<>> Opener::delegate(const ArrangeRun& request, Instant deadline) {
                        answers->push_back(std::move(answer));
                        note_change(run);
                      });
-      turn_ends = node_.loop.now() + kFirstTurn * static_cast<int64_t>(++asked);
+      turn_ends = node_.loop.now() + kFirstTurn * static_cast<int64_t>(++asked) / node_.directory.failures();
     }
     co_await await_change(request.run, asked < order.size() ? std::min(turn_ends, deadline) : deadline);
     for (const Result<Arranged>& answer : std::exchange(*answers, {})) {

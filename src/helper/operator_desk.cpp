@@ -4,6 +4,7 @@
 #include "helper/left_listing.hpp"
 #include "ledger/chain.hpp"
 #include "ledger/look_up.hpp"
+#include "ledger/placement.hpp"
 #include "publish/holder_census.hpp"
 #include "publish/recall_number.hpp"
 #include "store/results.hpp"
@@ -41,7 +42,7 @@ OpenStep describe_step(const Declaration& declaration, const MergedLedger& ledge
 
 RunStatus describe_run(const RunEntry& run, const MemberStates& states) {
   const Declaration& declaration = run.declaration;
-  const MergedLedger ledger = merge_states(states);
+  const MergedLedger ledger = merge_states(states, run.ledger.quorum());
   RunStatus status{declaration, ledger.published, 0, {}};
   std::set<StepIndex> steps;
   for (const Vote& vote : ledger.votes) steps.insert(vote.step);
@@ -102,6 +103,7 @@ OperatorDesk::OperatorDesk(Node& node, Members& members, Keeper& keeper)
   serve(Access::kAnyKey, &OperatorDesk::run_status);
   serve(Access::kAnyKey, &OperatorDesk::close);
   serve(Access::kPoolKey, &OperatorDesk::forget);
+  serve(Access::kPoolKey, &OperatorDesk::set_failures);
 }
 
 template <class Request>
@@ -124,7 +126,8 @@ Task<> OperatorDesk::answer(Task<Result<Reply>> work, Caller caller) {
 Task<Result<PoolStatus>> OperatorDesk::pool_status(GetPoolStatus /*request*/, Principal who) {
   std::string doubt = co_await view_check_.doubt();
   const Directory& directory = node_.directory;
-  PoolStatus status{.view = directory.view_version(), .doubt = std::move(doubt)};
+  PoolStatus status{
+      .view = directory.view_version(), .doubt = std::move(doubt), .failures = directory.failures()};
   for (const auto& [id, helper] : directory.helpers()) {
     const Identity& identity = helper.identity;
     status.helpers.push_back({id, identity.address, identity.domain, directory.state_of(helper),
@@ -136,7 +139,11 @@ Task<Result<PoolStatus>> OperatorDesk::pool_status(GetPoolStatus /*request*/, Pr
     if (!check_owner(id.name, run->owner, who)) continue;
     RunSummary& summary =
         status.runs.emplace_back(RunSummary{id, run->owner, {}, run->closed() || directory.is_to_close(id)});
-    for (const Identity& member : run->ledger.members) summary.ledger.push_back(member.id);
+    for (const Identity& member : run->ledger.members) {
+      summary.ledger.push_back(member.id);
+      if (directory.helper(member.incarnation) != nullptr) summary.voters.push_back(member.id);
+    }
+    summary.quorum = run->ledger.quorum();
   }
   co_return status;
 }
@@ -218,9 +225,9 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
       const auto recording = node_.in_store(Lane::kControl, record_epoch, id, run->ledger);
       const std::optional<Result<>> recorded = co_await recording.until(deadline);
       if (recorded && *recorded) co_return NoReply{};
-    } else if (run->ledger.parked() && node_.directory.ring().size() < run->ledger.quorum()) {
+    } else if (run->ledger.parked() && !has_a_quorum(node_.directory)) {
       co_return fail(Code::kInvalid, "closing an idle run takes {} active helpers; start another",
-                     run->ledger.quorum());
+                     quorum_to_bear(node_.directory.failures()));
     } else if (!node_.directory.run(id)) {
       const Result<> known = co_await take_in(node_, members_, *run);
       if (!known) co_return fail(known.error());
@@ -265,6 +272,28 @@ Task<Result<NoReply>> OperatorDesk::forget(ForgetHelper request, Principal /*who
   if (!outcome) co_return fail(outcome.error());
   if (!outcome->won)
     co_return fail(Code::kUnavailable, "helper '{}' has just changed; try again", request.helper);
+  co_return NoReply{};
+}
+
+Task<Result<NoReply>> OperatorDesk::set_failures(SetFailures request, Principal /*who*/) {
+  const std::string doubt = co_await view_check_.doubt();
+  if (!doubt.empty()) co_return fail(Code::kUnavailable, "the pool's setting may be old, since {}", doubt);
+  const Directory& directory = node_.directory;
+  FailuresEntry entry = directory.failures_entry();
+  entry.setting = {entry.setting.changes + 1, request.failures};
+  if (!entry.setting.is_valid())
+    co_return fail(Code::kInvalid, "a pool bears 1 to {} failures, not {}", kMostFailures, request.failures);
+  if (request.failures == directory.failures()) co_return NoReply{};
+  if (request.failures > directory.failures() &&
+      directory.domain_count() < domains_to_bear(request.failures)) {
+    co_return fail(Code::kInvalid,
+                   "bearing {} failures takes active helpers in {} failure domains, and the pool has them in "
+                   "{}; start more first",
+                   request.failures, domains_to_bear(request.failures), directory.domain_count());
+  }
+  const Result<KvOutcome> outcome = co_await node_.transact(replace(entry));
+  if (!outcome) co_return fail(outcome.error());
+  if (!outcome->won) co_return fail(Code::kUnavailable, "the pool's setting has just changed; try again");
   co_return NoReply{};
 }
 

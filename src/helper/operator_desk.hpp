@@ -28,6 +28,7 @@ class OperatorDesk {
   Task<Result<MemberStates>> read_members(RunRef run);
   Task<Result<NoReply>> close(CloseRun request, Principal who);
   Task<Result<NoReply>> forget(ForgetHelper request, Principal who);
+  Task<Result<NoReply>> set_failures(SetFailures request, Principal who);
 
   Node& node_;
   Members& members_;

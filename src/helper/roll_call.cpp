@@ -45,8 +45,8 @@ RunProgress read_member(const Declaration& declaration, const Member& member, co
   return progress;
 }
 
-// Of the answers about the latest step. Two of them hold each of its saved blocks between them.
-RunProgress merge(const std::vector<RunProgress>& answers) {
+// Of the answers about the latest step. Each of its saved blocks is in any quorum of them.
+RunProgress merge(const std::vector<RunProgress>& answers, size_t quorum) {
   RunProgress merged = *std::ranges::max_element(answers, {}, &RunProgress::incomplete);
   const RunProgress& newest = *std::ranges::max_element(answers, {}, [](const RunProgress& answer) {
     return std::tuple(answer.published, answer.problem_is_permanent, !answer.problem.empty());
@@ -66,9 +66,9 @@ RunProgress merge(const std::vector<RunProgress>& answers) {
     if (!merged.incomplete_number) merged.incomplete_number = answer.incomplete_number;
     if (!merged.overtaken) merged.overtaken = answer.overtaken;
   }
-  // A handover may miss an end that only one member has.
+  // A handover may miss an end that no quorum has.
   merged.last = std::ranges::max_element(answers, {}, &RunProgress::last)->last;
-  if (std::cmp_less(std::ranges::count(answers, merged.last, &RunProgress::last), kQuorum))
+  if (std::cmp_less(std::ranges::count(answers, merged.last, &RunProgress::last), quorum))
     merged.last.reset();
   return merged;
 }
@@ -113,10 +113,11 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
   if (RunRef newest = node_.directory.run(run->declaration.id)) run = std::move(newest);
   std::vector<Identity> members = run->ledger.members;
   survey.to = {run->declaration.id, run->ledger.id, {}};
+  const size_t quorum = run->ledger.quorum();
   Roll roll;
   for (int round = 0; round < kMostRounds; ++round) {
-    const std::vector<RunProgress> answers = co_await ask(members, survey);
-    if (answers.size() < kQuorum) break;
+    const std::vector<RunProgress> answers = co_await ask(members, quorum, survey);
+    if (answers.size() < quorum) break;
     // One member's word, since writers that leave at once reach the members in different orders.
     if (round == 0) {
       roll =
@@ -127,13 +128,13 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
       }
       survey.visits.clear();
     }
-    RunProgress merged = merge(answers);
+    RunProgress merged = merge(answers, quorum);
     const bool complete = merged.lacking.size() == 0 && merged.incomplete < kMaxSteps;
     const size_t witnesses = std::ranges::count(answers, merged.incomplete, &RunProgress::incomplete);
     survey.from = merged.incomplete + (complete ? 1 : 0);
     // Another member may have answered before the last writer's last vote reached it.
     const bool too_early = round == 0 && (roll.present == 0 || roll.is_over);
-    if (complete || witnesses < kQuorum || too_early) continue;
+    if (complete || witnesses < quorum || too_early) continue;
     merged.roll = std::move(roll);
     merged.refused_from = merged.published + open_step_limit(run->declaration);
     co_return merged;
@@ -142,7 +143,7 @@ Task<Result<RunProgress>> RollCall::take(RunRef run, Survey survey) {
   co_return fail(Code::kUnavailable, "the run's ledger did not answer");
 }
 
-Task<std::vector<RunProgress>> RollCall::ask(std::vector<Identity>& members, Survey survey) {
+Task<std::vector<RunProgress>> RollCall::ask(std::vector<Identity>& members, size_t quorum, Survey survey) {
   const Inbox<Answer<RunProgress>> inbox(node_.loop);
   for (size_t i = 0; i < members.size(); ++i) node_.ask(members[i].address, survey, kPatience, inbox, i);
   std::map<size_t, RunProgress> heard;
@@ -151,7 +152,7 @@ Task<std::vector<RunProgress>> RollCall::ask(std::vector<Identity>& members, Sur
     std::optional<Answer<RunProgress>> answer = co_await inbox.until(deadline);
     if (!answer) break;
     if (answer->result) heard.emplace(answer->from, std::move(*answer->result));
-    if (heard.size() >= kQuorum) deadline = std::min(deadline, node_.loop.now() + kWaitForLast);
+    if (heard.size() >= quorum) deadline = std::min(deadline, node_.loop.now() + kWaitForLast);
   }
   const std::vector<Identity> asked = std::exchange(members, {});
   std::vector<RunProgress> answers;

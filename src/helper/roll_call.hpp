@@ -17,7 +17,7 @@ class RollCall {
  private:
   void answer(const Survey& survey, const Caller& caller);
   // In the order of `members`, from which the silent are removed.
-  Task<std::vector<RunProgress>> ask(std::vector<Identity>& members, Survey survey);
+  Task<std::vector<RunProgress>> ask(std::vector<Identity>& members, size_t quorum, Survey survey);
 
   Node& node_;
   Members& members_;

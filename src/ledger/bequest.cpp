@@ -33,9 +33,9 @@ Result<> bequeath(Store& store, const HelperId& member, const LedgerPart& copy) 
   Epoch next = successor_of(copy.epoch, copy.epoch.closed() ? EpochKind::kClosed : EpochKind::kParked, false);
   next.id = ConfigId{checksum(bytes_of(serialize(copy.epoch.id))) | 1U};
   next.pool = copy.epoch.pool;
-  return write_snapshot(store, copy.run, next.snapshot, to_snapshot(merge_states(states))).and_then([&] {
-    return record_epoch(store, copy.run, next);
-  });
+  return write_snapshot(store, copy.run, next.snapshot,
+                        to_snapshot(merge_states(states, copy.epoch.quorum())))
+      .and_then([&] { return record_epoch(store, copy.run, next); });
 }
 
 }  // namespace tp

@@ -44,7 +44,8 @@ MergedLedger EarlyCopy::take(MemberStates pages, uint64_t most) {
     if (page && last)
       page->votes.erase(std::ranges::upper_bound(page->votes, *last, {}, kBlockOfVote), page->votes.end());
   }
-  MergedLedger merged = merge_states(pages);
+  const size_t quorum = std::ranges::count_if(pages, &std::optional<LedgerState>::has_value);
+  MergedLedger merged = merge_states(pages, quorum);
   std::erase_if(merged.votes, [](const Vote& vote) { return !vote.synced; });
   chosen_.insert(chosen_.end(), merged.votes.begin(), merged.votes.end());
   for (size_t i = 0; i < pages.size(); ++i) {

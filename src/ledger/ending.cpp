@@ -8,7 +8,7 @@ constexpr Duration kWaitForLast = 50ms;
 constexpr Duration kProposalTime = 300ms;  // A commit that a proposal holds up must still get its answer.
 constexpr int kMostEndingRounds = 5;       // Three will do, unless a rival comes between.
 
-// The last member is waited for only if the others leave the matter in dispute.
+// The last members are waited for only if a quorum leaves the matter in dispute.
 Task<std::vector<EndState>> ask_members(Node& node, RunRef run, EndRun request, StepIndex wish) {
   const Inbox<Answer<EndState>> inbox(node.loop);
   for (const Identity& member : run->ledger.members) {
@@ -21,8 +21,8 @@ Task<std::vector<EndState>> ask_members(Node& node, RunRef run, EndRun request, 
     const std::optional<Answer<EndState>> answer = co_await inbox.until(deadline);
     if (!answer) break;
     if (answer->result) answers.push_back(*answer->result);
-    if (answers.size() < kQuorum) continue;
-    if (next_for_end(answers, wish).kind != EndMove::Kind::kDisputed) break;
+    if (answers.size() < run->ledger.quorum()) continue;
+    if (next_for_end(answers, wish, run->ledger.quorum()).kind != EndMove::Kind::kDisputed) break;
     deadline = std::min(deadline, node.loop.now() + kWaitForLast);
   }
   co_return answers;
@@ -35,8 +35,8 @@ Task<Result<EndState>> agree_on_end(Node& node, RunRef run, StepIndex wish) {
   EndRun request;
   for (int round = 0; round < kMostEndingRounds; ++round) {
     const std::vector<EndState> answers = co_await ask_members(node, run, request, wish);
-    if (answers.size() < kQuorum) break;
-    const EndMove move = next_for_end(answers, wish);
+    if (answers.size() < run->ledger.quorum()) break;
+    const EndMove move = next_for_end(answers, wish, run->ledger.quorum());
     if (move.kind == Kind::kEnded) co_return EndState{.last = move.step};
     if (move.kind == Kind::kGoesOn) co_return EndState{.end = move.step + 1};
     if (move.kind == Kind::kDisputed)

@@ -156,9 +156,9 @@ Task<Result<MergedLedger>> Handover::read_ledger(const Sealed& sealed) {
     MemberStates states = sealed.states;
     states.emplace_back(
         LedgerState{.published = earlier.published, .votes = earlier.votes, .last = earlier.last});
-    ledger = merge_states(states);
+    ledger = merge_states(states, from_.quorum());
   } else if (!from_.parked()) {
-    ledger = merge_states(sealed.states);
+    ledger = merge_states(sealed.states, from_.quorum());
   }
   if (!has_gaps && std::ranges::count(standings, Standing::kIntact) > 0) co_return ledger;
   co_return co_await node_.in_store(Lane::kControl, catch_up, id_, std::move(*ledger));

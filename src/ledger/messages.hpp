@@ -7,8 +7,8 @@
 
 namespace tp {
 
-constexpr size_t kLedgerMembers = 2 * kFailures + 1;
-constexpr size_t kQuorum = kFailures + 1;
+constexpr size_t kLedgerMembers = domains_to_bear(1);
+constexpr size_t kQuorum = quorum_to_bear(1);
 
 // The ballot of a vote that a handover installed. No later ballot can replace it.
 constexpr Ballot kDecided{UINT64_MAX, {}, 0};

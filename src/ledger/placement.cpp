@@ -40,7 +40,11 @@ std::vector<Identity> choose_members(const Directory& directory, const RunEntry&
     const bool is_member = std::ranges::count(run.ledger.members, helper->id, &Identity::id) > 0;
     return std::pair(!is_member, checksum(bytes_of(helper->id), seed));
   });
-  return spread_over_domains(candidates, run.ledger.names());
+  return spread_over_domains(candidates, domains_to_bear(directory.failures()));
+}
+
+bool has_a_quorum(const Directory& directory) {
+  return directory.ring().size() >= quorum_to_bear(directory.failures());
 }
 
 bool has_living_member(const Directory& directory, const Epoch& epoch) {
@@ -62,6 +66,7 @@ bool lacks_a_member(const Directory& directory, const RunEntry& run) {
 }
 
 bool could_improve(const Directory& directory, const RunEntry& run) {
+  if (run.ledger.failures != directory.failures()) return has_a_quorum(directory);
   const Strength now = strength_of(directory, run.ledger.members, {});
   const size_t names = run.ledger.names();
   if (now.domains == names) return false;
@@ -70,7 +75,8 @@ bool could_improve(const Directory& directory, const RunEntry& run) {
 
 bool improves(const Directory& directory, const RunEntry& run, const std::vector<Identity>& targets,
               const std::set<Incarnation>& unfit) {
-  return strength_of(directory, run.ledger.members, unfit) < strength_of(directory, targets, unfit);
+  return run.ledger.failures != directory.failures() ||
+         strength_of(directory, run.ledger.members, unfit) < strength_of(directory, targets, unfit);
 }
 
 }  // namespace tp

@@ -12,7 +12,7 @@ Task<Result<>> record_remark(Node& node, RunRef run, StepRemark remark) {
   size_t synced = 0;
   for (size_t awaited = run->ledger.members.size(); awaited > 0; --awaited) {
     const Answer<RunProgress> answer = co_await answers;
-    if (answer.result && ++synced == kQuorum) co_return Result<>();
+    if (answer.result && ++synced == run->ledger.quorum()) co_return Result<>();
   }
   co_return fail(Code::kUnavailable, "the run's ledger did not take the note of a disputed label");
 }

@@ -49,7 +49,7 @@ bool has_step_to_publish(const Declaration& declaration, StepIndex published, si
   return has_votes && votes_in_it == declaration.blocks_in(published);
 }
 
-MergedLedger merge_states(const MemberStates& states) {
+MergedLedger merge_states(const MemberStates& states, size_t quorum) {
   MergedLedger merged;
   Roster roster;
   std::vector<std::span<const Vote>> unread;
@@ -80,17 +80,17 @@ MergedLedger merge_states(const MemberStates& states) {
     Vote highest = **std::ranges::max_element(votes, {}, &Vote::ballot);
     const size_t synced = std::ranges::count_if(
         votes, [&](const Vote* vote) { return vote->synced && vote->ballot == highest.ballot; });
-    highest.synced = highest.ballot == kDecided || synced >= kQuorum;
+    highest.synced = highest.ballot == kDecided || synced >= quorum;
     merged.votes.push_back(std::move(highest));
   }
   drop_votes_past_the_end(merged);
   return merged;
 }
 
-EndMove next_for_end(std::span<const EndState> answers, StepIndex wish) {
+EndMove next_for_end(std::span<const EndState> answers, StepIndex wish, size_t quorum) {
   using Kind = EndMove::Kind;
   const auto has_quorum = [&](std::optional<StepIndex> step, auto field) {
-    return std::cmp_greater_equal(std::ranges::count(answers, step, field), kQuorum);
+    return std::cmp_greater_equal(std::ranges::count(answers, step, field), quorum);
   };
   std::set<StepIndex> proposed;
   for (const EndState& answer : answers) {
@@ -104,9 +104,9 @@ EndMove next_for_end(std::span<const EndState> answers, StepIndex wish) {
   const StepIndex last = proposed.empty() ? wish : *proposed.begin();
   const auto is_past = [](StepIndex step) { return [=](const EndState& one) { return one.end > step + 1; }; };
   if (proposed.size() <= 1 && std::ranges::none_of(answers, is_past(last))) return {Kind::kPropose, last};
-  // A proposal may yet win against a vote that only one member has.
+  // A proposal may yet win against a vote that no quorum has.
   const size_t witnesses = std::ranges::count_if(answers, is_past(wish));
-  if (witnesses < (proposed.empty() ? 1 : kQuorum)) return {Kind::kDisputed};
+  if (witnesses < (proposed.empty() ? 1 : quorum)) return {Kind::kDisputed};
   return {Kind::kGoesOn, std::ranges::max(answers, {}, &EndState::end).end - 1};
 }
 

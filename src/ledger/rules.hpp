@@ -19,7 +19,7 @@ struct MergedLedger {
 };
 
 // The highest ballot's vote for each block. Its `synced` says whether the answers prove it chosen.
-MergedLedger merge_states(const MemberStates& states);
+MergedLedger merge_states(const MemberStates& states, size_t quorum);
 
 // True if the oldest step is complete, so that the ledger needs members to publish it. Each step with no
 // field due takes a manifest too, and a pool that stops does not wait for very many of those.
@@ -39,7 +39,7 @@ struct EndMove {
 };
 
 // What a helper that wants the run to end with `wish` does after these answers from a quorum.
-EndMove next_for_end(std::span<const EndState> answers, StepIndex wish);
+EndMove next_for_end(std::span<const EndState> answers, StepIndex wish, size_t quorum);
 
 LedgerSnapshot to_snapshot(const MergedLedger& ledger);
 MergedLedger from_snapshot(const LedgerSnapshot& snapshot);

@@ -36,8 +36,9 @@ Task<bool> Targets::ask_all(const std::vector<Identity>& helpers, Request reques
   co_return all;
 }
 
-std::vector<Identity> Targets::choose() const {
-  return choose_members(node_.directory, *run_, unfit_, terms_.last_resort);
+void Targets::choose() {
+  failures_ = node_.directory.failures();
+  found_ = choose_members(node_.directory, *run_, unfit_, terms_.last_resort);
 }
 
 // When a whole domain hangs, its helpers would cost a round each.
@@ -52,20 +53,21 @@ std::vector<Identity> Targets::suspects_now() {
 }
 
 Task<Result<>> Targets::find() {
-  const Epoch& from = run_->ledger;
   // A helper that refuses at once costs little, and in a large shrink most do.
   Instant give_up = node_.loop.now() + kMostTargetRounds * terms_.patience;
   const Probe probe{.ballast = std::string(terms_.ballast, '\0')};
   while (node_.loop.now() < give_up) {
-    found_ = choose();
-    if (found_.size() < from.quorum()) break;
+    choose();
+    if (found_.size() < quorum_to_bear(failures_)) break;
     const bool fit = co_await ask_all(found_, probe, terms_.patience);
-    if (fit && found_.size() < from.names()) {
-      // A vacancy costs dearly. A third helper may be joining, or it may be this driver that is half cut off.
-      const Duration wait = node_.directory.ring().size() > from.names() ? kDeference : kJoinTime;
+    if (fit && found_.size() < domains_to_bear(failures_)) {
+      // A vacancy costs dearly. A helper may be joining. If more are silent than the pool bears, it may be
+      // this driver that is half cut off.
+      const size_t reached = found_.size();
+      const Duration wait = node_.directory.ring().size() > reached + failures_ ? kDeference : kJoinTime;
       co_await sleep(node_.loop, wait);
       give_up += wait;
-      if (choose().size() > found_.size()) continue;
+      if (choose_members(node_.directory, *run_, unfit_, terms_.last_resort).size() > reached) continue;
     }
     if (fit) co_return Result<>();
     const std::vector<Identity> suspects = suspects_now();
@@ -78,13 +80,15 @@ Task<Result<>> Targets::find() {
 bool Targets::are_better() const { return improves(node_.directory, *run_, found_, unfit_); }
 
 bool Targets::are_members_of(const Epoch& epoch) const {
-  return std::ranges::is_permutation(epoch.members, found_, {}, &Identity::incarnation,
+  return epoch.failures == failures_ &&
+         std::ranges::is_permutation(epoch.members, found_, {}, &Identity::incarnation,
                                      &Identity::incarnation);
 }
 
 Epoch Targets::with_members(Epoch next) const {
   next.id = ConfigId{node_.loop.random()};
   next.members = found_;
+  next.failures = failures_;
   return next;
 }
 
@@ -95,7 +99,7 @@ Duration Targets::patience_for(size_t votes) const {
 Task<bool> Targets::add(Epoch epoch, MergedLedger part) { co_return co_await install_pages(part, epoch); }
 
 Task<Result<Epoch>> Targets::install(Epoch next, MergedLedger ledger) {
-  for (int round = 0; round < kMostTargetRounds && found_.size() >= next.quorum(); ++round) {
+  for (int round = 0; round < kMostTargetRounds && found_.size() >= quorum_to_bear(failures_); ++round) {
     next = with_members(std::move(next));
     const bool installed = co_await install_pages(ledger, next);
     if (installed) co_return next;
@@ -125,7 +129,7 @@ Task<bool> Targets::install_pages(const MergedLedger& ledger, const Epoch& epoch
     taken = taken && all_took_it;
   };
   co_await side_by_side(node_.loop, ledger.votes.size() / terms_.page_votes + 1, kPagesAtOnce, install_page);
-  if (!taken) found_ = choose();
+  if (!taken) choose();
   if (found_.size() < epoch.members.size()) found_.clear();  // Only find() settles for a vacancy.
   co_return taken;
 }

@@ -34,7 +34,7 @@ class Targets {
   [[nodiscard]] Duration patience_for(size_t votes) const;
 
  private:
-  [[nodiscard]] std::vector<Identity> choose() const;
+  void choose();
   std::vector<Identity> suspects_now();
   Task<bool> install_pages(const MergedLedger& ledger, const Epoch& epoch);
   // Sends `request` to each helper, and marks those that fail as unfit. True if none did.
@@ -45,6 +45,7 @@ class Targets {
   RunRef run_;
   Terms terms_;
   std::vector<Identity> found_;
+  uint32_t failures_ = 1;  // The pool's setting when those were chosen.
   std::set<Incarnation> unfit_;
   std::map<std::string, int> silent_in_;  // By domain.
 };

@@ -67,7 +67,7 @@ MergedLedger merge_down(std::span<const Candidate> candidates) {
   std::map<std::pair<StepIndex, Slot>, Vote> votes;
   MemberStates rest;  // All but their votes.
   for (const Candidate& candidate : candidates) {
-    MergedLedger ledger = merge_states(candidate.states);
+    MergedLedger ledger = merge_states(candidate.states, kOldQuorum);
     const bool is_whole = candidate.proof != Proof::kNone && !candidate.states.empty();
     for (Vote& vote : ledger.votes) {
       const auto [place, is_new] = votes.try_emplace({vote.step, vote.slot}, vote);
@@ -79,7 +79,7 @@ MergedLedger merge_down(std::span<const Candidate> candidates) {
     if (is_whole) break;
   }
   for (auto& [block, vote] : votes) rest.front()->votes.push_back(std::move(vote));
-  return merge_states(rest);
+  return merge_states(rest, kOldQuorum);
 }
 
 }  // namespace

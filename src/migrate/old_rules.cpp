@@ -69,7 +69,7 @@ const OldConfig* find_unordered(std::span<const OldConfig> sorted, StepIndex pub
   VotesByBlock unfinished;  // Of handovers that may have been cut short, if no other is later.
   bool is_whole = false;
   for (const OldConfig& config : sorted) {
-    const MergedLedger ledger = merge_states(config.copies);
+    const MergedLedger ledger = merge_states(config.copies, kOldQuorum);
     const auto precedes = [&](const OldConfig* later) {
       return later->base <= reached || (later->base == config.base && !has_won(config)) ||
              follows(*later, config);
@@ -87,7 +87,7 @@ const OldConfig* find_unordered(std::span<const OldConfig> sorted, StepIndex pub
     }
   }
   const auto differs = std::ranges::find_if(others, [&](const OldConfig* config) {
-    return std::ranges::any_of(merge_states(config->copies).votes, [&](const Vote& vote) {
+    return std::ranges::any_of(merge_states(config->copies, kOldQuorum).votes, [&](const Vote& vote) {
       return vote.step >= published && !known.contains({vote.step, vote.slot, vote.digest});
     });
   });
@@ -125,7 +125,7 @@ OldVotes merge_old_configs(std::vector<OldConfig> configs, std::span<const Vote>
   // The latest handover may have been cut short. One that has won has all that was chosen before it.
   bool is_whole = false;
   for (const OldConfig& config : configs) {
-    const MergedLedger ledger = merge_states(config.copies);
+    const MergedLedger ledger = merge_states(config.copies, kOldQuorum);
     if (config.base < merged.floor && !is_whole && shares_a_vote(latest, ledger.votes))
       merged.floor = config.base;
     if (config.base < merged.floor && !config.is_named) continue;

@@ -8,6 +8,8 @@
 
 namespace tp::migrate {
 
+constexpr size_t kOldQuorum = 2;  // Those ledgers had three members.
+
 // Where a copy's entries lie in its helper's journal. Later ones have higher numbers.
 struct JournalSpot {
   uint64_t written = 0;  // The last that has votes, or else the first.

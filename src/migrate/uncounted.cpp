@@ -88,7 +88,8 @@ Result<Finding> weigh_uncounted(const Traces& traces) {
                         !(store.currency == Currency::kCurrent && entry->claimed);
   if (store.is_foreign && !is_named) return Finding{Finding::Kind::kForeign};
   Finding finding{
-      .ledger = merge_states({state_of(store.newest), store.aside ? state_of(*store.aside) : LedgerState()})};
+      .ledger = merge_states({state_of(store.newest), store.aside ? state_of(*store.aside) : LedgerState()},
+                             kOldQuorum)};
   // The first release left no trace in the store when it went on from a snapshot.
   const bool has_no_trace = listed.empty() && !store.aside && (!entry || entry->settlers.empty());
   if (!is_named &&

@@ -4,6 +4,7 @@
 
 #include "format/ledger_snapshot.hpp"
 #include "protocol/admin.hpp"
+#include "protocol/failures.hpp"
 #include "protocol/names.hpp"
 
 namespace tp {
@@ -16,8 +17,6 @@ struct Identity {
   MSGPACK_DEFINE(id, incarnation, address, domain)
 };
 
-constexpr size_t kFailures = 1;  // That a new ledger bears.
-
 // Stored as FileKind::kEpoch. Its first three fields are those of EpochLink. Epoch 0 is parked and empty.
 struct Epoch {
   uint64_t number = 0;
@@ -28,14 +27,14 @@ struct Epoch {
   ConfigId id{};
   // A name that has no member is vacant. It counts in every quorum as one that never answers.
   std::vector<Identity> members;
-  size_t failures = kFailures;
+  uint32_t failures = 1;     // The pool's setting when it was proposed.
   PoolName pool;             // That proposed it.
   bool has_backlog = false;  // Parked by a stop before a long row of steps with no field due.
   uint64_t folder = 0;       // layout::folder_hash() of the name under which its members know the run.
   MSGPACK_DEFINE(number, kind, snapshot, follows, opened, id, members, failures, pool, has_backlog, folder)
 
-  [[nodiscard]] size_t names() const { return 2 * failures + 1; }
-  [[nodiscard]] size_t quorum() const { return failures + 1; }
+  [[nodiscard]] size_t names() const { return domains_to_bear(failures); }
+  [[nodiscard]] size_t quorum() const { return quorum_to_bear(failures); }
   [[nodiscard]] bool parked() const { return !has_members(kind); }
   [[nodiscard]] bool closed() const { return kind == EpochKind::kClosing || kind == EpochKind::kClosed; }
   [[nodiscard]] std::optional<int64_t> position_of(const HelperId& helper) const {

@@ -35,7 +35,9 @@ struct RunSummary {
   std::string owner;
   std::vector<HelperId> ledger;  // Empty while the ledger lies in the store.
   bool closed = false;
-  MSGPACK_DEFINE(id, owner, ledger, closed)
+  std::vector<HelperId> voters;  // The members that have not restarted.
+  uint32_t quorum = 0;
+  MSGPACK_DEFINE(id, owner, ledger, closed, voters, quorum)
 };
 
 struct PoolStatus {
@@ -43,7 +45,8 @@ struct PoolStatus {
   std::vector<HelperStatus> helpers;  // A helper that has finished draining is not listed.
   std::vector<RunSummary> runs;       // Those that are in etcd: in use, or idle or closed a moment ago.
   std::string doubt;                  // Why all this may be old. Empty if etcd has just confirmed it.
-  MSGPACK_DEFINE(view, helpers, runs, doubt)
+  uint32_t failures = 1;              // That it is set to bear.
+  MSGPACK_DEFINE(view, helpers, runs, doubt, failures)
 };
 
 // Answered from the helper's own copy of etcd.
@@ -221,7 +224,8 @@ struct ServiceHealth {
   std::string etcd_error;
   std::string store_error;
   std::string etcd_members_error;  // Empty if all of etcd's members answer, or it takes no write anyway.
-  MSGPACK_DEFINE(etcd_error, store_error, etcd_members_error)
+  uint32_t etcd_bears = 0;         // How many more of its members may fail.
+  MSGPACK_DEFINE(etcd_error, store_error, etcd_members_error, etcd_bears)
 };
 
 // Answers within a few seconds.
@@ -246,6 +250,15 @@ struct ForgetHelper {
   using Reply = NoReply;
   HelperId helper;
   MSGPACK_DEFINE(helper)
+};
+
+// Changes how many failures the pool bears, and is safe to repeat. kInvalid if it has too few domains for
+// more.
+struct SetFailures {
+  static constexpr uint16_t kType = 78;
+  using Reply = NoReply;
+  uint32_t failures = 1;
+  MSGPACK_DEFINE(failures)
 };
 
 }  // namespace tp

@@ -52,7 +52,7 @@ class Lead {
 
   size_t members_;
   size_t leader_ = 0;
-  std::array<Pace, kLedgerMembers> paces_;
+  std::array<Pace, domains_to_bear(kMostFailures)> paces_;
 };
 
 }  // namespace tp

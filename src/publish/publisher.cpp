@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kTurn = 250ms;  // How much longer each member waits than the one before it.
 constexpr Duration kLongestBackOff = 5s;
-constexpr Duration kPollPatience = 2s;  // For the first answer, without which nothing can be learnt.
+constexpr Duration kPollPatience = 2s;  // For a quorum, without which nothing can be learnt.
 constexpr Duration kSecondAnswerWait = 250ms;
 constexpr Duration kSecondLook = 2s;
 constexpr Duration kStragglerWait = 20ms;
@@ -364,7 +364,7 @@ Task<std::optional<std::vector<Vote>>> Publisher::look_at_all(StepIndex step) {
 // The members' merged votes in the step. Nothing if it is published, or another member is at it.
 Task<std::optional<std::vector<Vote>>> Publisher::look(StepIndex step, std::optional<SomeBlocks> only) {
   const MemberStates states = co_await poll(step, std::move(only));
-  const MergedLedger merged = merge_states(states);
+  const MergedLedger merged = merge_states(states, run_->ledger.quorum());
   const auto lags = [&](const auto& state) { return state && state->published < merged.published; };
   if (std::ranges::any_of(states, lags)) announce({.published = merged.published});
   if (merged.published > step) co_return std::nullopt;
@@ -386,12 +386,13 @@ Task<MemberStates> Publisher::poll(StepIndex step, std::optional<SomeBlocks> onl
   }
   MemberStates states(members.size());
   Instant deadline = Instant::max();
-  for (size_t awaited = members.size() - 1; awaited > 0; --awaited) {
+  for (size_t awaited = members.size() - 1, heard = 1; awaited > 0; --awaited) {
     std::optional<Answer<LedgerState>> answer = co_await answers.until(deadline);
     if (!answer) break;
     if (!answer->result || answer->result->standing == Standing::kWiped) continue;
     const bool enough = only ? answer->result->votes.size() >= only->slots.size() : leading_ && is_full(step);
-    deadline = std::max(node_.loop.now() + kStragglerWait, enough ? began : began + kSecondAnswerWait);
+    if (++heard >= run_->ledger.quorum())
+      deadline = std::max(node_.loop.now() + kStragglerWait, enough ? began : began + kSecondAnswerWait);
     states[answer->from] = std::move(*answer->result);
   }
   states[position_] = only ? member_->state(*only) : member_->state(1);

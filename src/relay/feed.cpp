@@ -37,9 +37,10 @@ Task<> Feed::steer() {
   for (;;) {
     const Instant now = node_.loop.now();
     lag_.etcd_has(kv_.newest_revision(), now);
-    const std::vector<Identity> sources = choose_sources(candidates(), node_.self.incarnation);
+    const size_t wanted = source_count(node_.directory);
+    const std::vector<Identity> sources = choose_sources(candidates(), node_.self.incarnation, wanted);
     listen_to(sources);
-    const bool too_few = node_.directory.loaded() ? sources.size() < kSources : sources.empty() || watching_;
+    const bool too_few = node_.directory.loaded() ? sources.size() < wanted : sources.empty() || watching_;
     const bool stale = now >= give_up_at();
     if (stale && !too_few && !watching_) node_.count("relays_found_stale");
     watch_etcd(too_few || stale);

@@ -18,14 +18,15 @@ std::vector<Identity> choose_relays(const Directory& directory, size_t count) {
   return spread_over_domains(candidates, count);
 }
 
-std::vector<Identity> choose_sources(const std::vector<Identity>& candidates, Incarnation self) {
+std::vector<Identity> choose_sources(const std::vector<Identity>& candidates, Incarnation self,
+                                     size_t count) {
   std::vector<const Identity*> order;
   order.reserve(candidates.size());
   for (const Identity& candidate : candidates) order.push_back(&candidate);
   std::ranges::sort(order, {}, [self](const Identity* candidate) {
     return checksum(bytes_of(candidate->address), static_cast<uint64_t>(self));
   });
-  return spread_over_domains(order, kSources);
+  return spread_over_domains(order, count);
 }
 
 void Lag::etcd_has(Revision revision, Instant now) {

@@ -6,16 +6,17 @@
 
 namespace tp {
 
-// A helper listens to this many others at once, so that one which is paused, cut off or stale costs no time.
-constexpr size_t kSources = 2;
+// A helper listens to this many others at once, so that those which are paused, cut off or stale cost no
+// time.
+inline size_t source_count(const Directory& directory) { return directory.failures() + 1; }
 
 // The oldest active helpers, spread over the failure domains. Growth leaves the choice as it is, and so does
 // a shrink that takes the newest helpers.
 std::vector<Identity> choose_relays(const Directory& directory, size_t count);
 
-// Up to kSources of the candidates, in different domains if there are two. Each gets an equal share of the
+// Up to `count` of the candidates, in different domains if there are enough. Each gets an equal share of the
 // pool, and a change among the candidates moves few helpers.
-std::vector<Identity> choose_sources(const std::vector<Identity>& candidates, Incarnation self);
+std::vector<Identity> choose_sources(const std::vector<Identity>& candidates, Incarnation self, size_t count);
 
 // Compares what a helper's sources tell it with what etcd itself has told it.
 class Lag {

@@ -57,9 +57,12 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
   co_return fail(cause);
 }
 
+// Once a call is late, so many are made at once that one must reach a helper that is well.
 void PoolCalls::call_in_turn(Asking& asking) {
+  const int64_t borne = routes_.view().failures;
+  int64_t more = asking.calls.empty() ? 1 : std::max<int64_t>(borne + 1 - std::ssize(asking.calls), 1);
   Address to;
-  if (under_way(asking) < int64_t{kCallsAtOnce}) {
+  for (; more > 0 && under_way(asking) < int64_t{kCallsAtOnce} * borne; --more) {
     to = choose(asking);
     ++asking.tries;
     call(asking, to);

@@ -42,7 +42,7 @@ class EarlyCopies : public testing::Test {
       states[member] = LedgerState{.standing = Standing::kIntact, .votes = members[member].votes(page)};
     }
     copy.complete(states);
-    return merge_states(states);
+    return merge_states(states, 2);
   }
 
   static Found found_in(const MergedLedger& ledger) {

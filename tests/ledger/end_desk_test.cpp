@@ -8,6 +8,8 @@
 namespace tp {
 namespace {
 
+constexpr size_t kEndingMembers = 3;
+
 struct Peer : testing::FakeNode {
   using FakeNode::FakeNode;
 
@@ -20,9 +22,9 @@ class EndDeskTest : public ::testing::Test {
   EndDeskTest() {
     RunEntry entry{.declaration = {.id = run},
                    .ledger = {.number = 1, .kind = EpochKind::kOpen, .id = config}};
-    for (size_t i = 0; i < kLedgerMembers; ++i)
+    for (size_t i = 0; i < kEndingMembers; ++i)
       entry.ledger.members.push_back(peers.emplace_back(world, i).node.self);
-    for (size_t i = 0; i < kLedgerMembers; ++i) {
+    for (size_t i = 0; i < kEndingMembers; ++i) {
       Node& node = peers[i].node;
       node.directory.apply({.reset = true, .revision = 1, .changes = {{keys::run(run), serialize(entry)}}});
       const LedgerPart part{.run = run, .epoch = entry.ledger, .window = 4};
@@ -72,7 +74,7 @@ class EndDeskTest : public ::testing::Test {
 TEST_F(EndDeskTest, AProposalThatReachedOneMemberIsCompleted) {
   propose(0, 2);
   world.scheduler.run_for(1s);
-  for (size_t i = 0; i < kLedgerMembers; ++i) {
+  for (size_t i = 0; i < kEndingMembers; ++i) {
     EXPECT_EQ(member(i).last(), 2);
     EXPECT_FALSE(member(i).acceptor().sealed());
   }
@@ -102,7 +104,7 @@ TEST_F(EndDeskTest, AMemberWhoseProposalHasLostSealsItself) {
   vote(2, 1);
   EXPECT_TRUE(commit(1));
   EXPECT_TRUE(member(0).acceptor().sealed());
-  for (size_t i = 0; i < kLedgerMembers; ++i) EXPECT_FALSE(member(i).last());
+  for (size_t i = 0; i < kEndingMembers; ++i) EXPECT_FALSE(member(i).last());
 }
 
 TEST_F(EndDeskTest, ASplitBesideADeadMemberIsLeftToAHandover) {

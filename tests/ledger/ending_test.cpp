@@ -1,4 +1,4 @@
-// Blocks, ends and handovers race at three members, over a network that reorders and loses messages.
+// Blocks, ends and handovers race at three or five members, over a network that reorders and loses messages.
 #include <gtest/gtest.h>
 
 #include <random>
@@ -13,7 +13,10 @@ constexpr StepIndex kSteps = 4;
 
 class Race {
  public:
-  explicit Race(uint64_t seed) : random_(seed) { install({}); }
+  Race(uint64_t seed, uint32_t failures)
+      : random_(seed), quorum_(quorum_to_bear(failures)), members_(domains_to_bear(failures)) {
+    install({});
+  }
 
   void run() {
     for (int event = 0; event < 200; ++event) {
@@ -51,14 +54,15 @@ class Race {
   }
 
   void hand_over() {
-    MemberStates states(kLedgerMembers);
-    const size_t unheard = random_() % (kLedgerMembers + 1);
-    for (size_t i = 0; i < kLedgerMembers; ++i) {
-      if (i == unheard) continue;
+    MemberStates states(members_.size());
+    std::set<size_t> unheard;
+    for (size_t i = quorum_; i < members_.size(); ++i) unheard.insert(random_() % (members_.size() + 1));
+    for (size_t i = 0; i < members_.size(); ++i) {
+      if (unheard.contains(i)) continue;
       members_[i]->acceptor.seal();
       states[i] = LedgerState{.votes = members_[i]->acceptor.votes(kSteps), .last = members_[i]->last};
     }
-    install(merge_states(states));
+    install(merge_states(states, quorum_));
   }
 
   void commit(StepIndex step) {
@@ -69,16 +73,16 @@ class Race {
         const VoteReply reply = member->acceptor.accept(step, {&vote, 1});
         if (reply.verdict != Verdict::kYes || !reply.outbid.empty()) return;
         member->acceptor.mark_synced(vote);
-        if (++*yes == kQuorum) saved.insert(step);
+        if (++*yes == quorum_) saved.insert(step);
       });
     }
   }
 
   void ask(StepIndex wish, const EndRun& request) { ask(wish, request, members_); }
 
-  void ask(StepIndex wish, const EndRun& request, const std::array<std::shared_ptr<Copy>, 3>& members) {
+  void ask(StepIndex wish, const EndRun& request, const std::vector<std::shared_ptr<Copy>>& members) {
     const auto answers = std::make_shared<std::vector<EndState>>();
-    const size_t heard = kQuorum + random_() % 2;
+    const size_t heard = quorum_ + random_() % quorum_;
     for (const std::shared_ptr<Copy>& member : members) {
       in_flight_.emplace_back([=, this] {
         Acceptor& acceptor = member->acceptor;
@@ -88,7 +92,7 @@ class Race {
         answers->push_back({member->last, acceptor.last(), acceptor.end()});
         if (answers->size() != heard) return;
         using Kind = EndMove::Kind;
-        const auto [kind, step] = next_for_end(*answers, wish);
+        const auto [kind, step] = next_for_end(*answers, wish, quorum_);
         if (kind == Kind::kEnded) ends.insert(step);
         if (kind == Kind::kPropose || kind == Kind::kConfirm)
           ask(wish, {.last = step, .is_chosen = kind == Kind::kConfirm}, members);
@@ -98,14 +102,18 @@ class Race {
 
   std::mt19937_64 random_;
   uint64_t round_ = 0;
-  std::array<std::shared_ptr<Copy>, kLedgerMembers> members_;
+  size_t quorum_;
+  std::vector<std::shared_ptr<Copy>> members_;
   std::vector<std::function<void()>> in_flight_;
 };
 
-TEST(Ending, OneEndIsChosenForGoodAndCutsOffNoSavedBlock) {
+class EndingRace : public ::testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Failures, EndingRace, ::testing::Values(1, 2));
+
+TEST_P(EndingRace, OneEndIsChosenForGoodAndCutsOffNoSavedBlock) {
   size_t ended = 0;
   for (uint64_t seed = 0; seed < 20'000; ++seed) {
-    Race race(seed);
+    Race race(seed, GetParam());
     race.run();
     for (const StepIndex step : race.saved) ASSERT_FALSE(votes_in_step(race.ledger, step).empty()) << seed;
     for (const StepIndex last : race.ends) {
@@ -120,7 +128,15 @@ TEST(Ending, OneEndIsChosenForGoodAndCutsOffNoSavedBlock) {
 TEST(Ending, AHandoverKeepsTheEndAgainstAVoteThatLostToIt) {
   const Vote late{1, 0, {1, {}, 0}, {1, 1}, {}, true};
   const MergedLedger merged =
-      merge_states({LedgerState{.last = 0}, LedgerState{.votes = {late}}, std::nullopt});
+      merge_states({LedgerState{.last = 0}, LedgerState{.votes = {late}}, std::nullopt}, 2);
+  EXPECT_EQ(merged.last, 0);
+  EXPECT_TRUE(merged.votes.empty());
+}
+
+TEST(Ending, TwoVotesOfFiveDoNotOutweighTheEnd) {
+  const LedgerState late{.votes = {{1, 0, {1, {}, 0}, {1, 1}, {}, true}}};
+  const MergedLedger merged =
+      merge_states({LedgerState{.last = 0}, late, late, std::nullopt, std::nullopt}, 3);
   EXPECT_EQ(merged.last, 0);
   EXPECT_TRUE(merged.votes.empty());
 }

@@ -12,7 +12,7 @@ constexpr Ballot kHigh{2, Incarnation{1}, 2};
 
 TEST(Rules, AVoteIsChosenOnlyWhenTwoMembersHaveSyncedOneBallot) {
   const auto merged = [](Vote a, Vote b) {
-    return merge_states({LedgerState{.votes = {std::move(a)}}, LedgerState{.votes = {std::move(b)}}})
+    return merge_states({LedgerState{.votes = {std::move(a)}}, LedgerState{.votes = {std::move(b)}}}, 2)
         .votes.at(0);
   };
   EXPECT_TRUE(merged({0, 0, kLow, {1, 1}, {}, true}, {0, 0, kLow, {1, 1}, {}, true}).synced);
@@ -26,7 +26,8 @@ TEST(Rules, MergesMembersThatEachLackSomeVotes) {
   const auto vote = [](StepIndex step, Slot slot) { return Vote{step, slot, kLow, {1, 1}, {}, true}; };
   const MergedLedger merged =
       merge_states({LedgerState{.votes = {vote(0, 0), vote(1, 2), vote(2, 0)}}, std::nullopt,
-                    LedgerState{.published = 1, .votes = {vote(1, 1), vote(1, 2)}}});
+                    LedgerState{.published = 1, .votes = {vote(1, 1), vote(1, 2)}}},
+                   2);
   std::vector<std::tuple<StepIndex, Slot, bool>> found;
   found.reserve(merged.votes.size());
   for (const Vote& one : merged.votes) found.emplace_back(one.step, one.slot, one.synced);
