@@ -48,6 +48,7 @@ shell_scripts() {
 }
 
 install_packages build test lint
+tests/support/install-programs adios2 || say "Without ADIOS2, clang-tidy will fail on the sources of its engine."
 configure "$BUILD-lint" -DTIDEPOOL_TESTS=ON -DTIDEPOOL_JOIN_SOURCES=OFF
 failed=()
 for linter in clang_format python_style python_types shell_scripts clang_tidy; do

@@ -2,13 +2,11 @@
 
 import json
 import shutil
-import sys
 
 from harness.load import as_arguments
 
 from suite.setting import BUILD, ROOT, Figures, Setting, Unavailable, output_of
 
-PACKAGES = ["adios2=2.12.*=mpi_mpich*", "mpi4py", "numpy"]
 ENVIRONMENT = ROOT / ".cache" / "adios2"
 TUNING = {
     "MPIR_CVAR_ENABLE_HEAVY_YIELD": "1",  # Or waiting ranks starve SST's own threads.
@@ -24,9 +22,7 @@ def install() -> None:
         return
     if not shutil.which("micromamba"):
         raise Unavailable("ADIOS2 is installed with micromamba, which is not on the PATH")
-    print(f"Installing ADIOS2 in {ENVIRONMENT}", file=sys.stderr)
-    output_of("micromamba", "create", "--yes", "--quiet", "--prefix", ENVIRONMENT, "--override-channels",
-              "--channel", "conda-forge", *PACKAGES)
+    output_of(ROOT / "tests/support/install-programs", "adios2")
 
 
 def run_adios2(setting: Setting, in_transit: bool = True, ranks: int | None = None,

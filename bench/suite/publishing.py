@@ -22,7 +22,7 @@ def on_slow_s3(setting: Setting, steps: int = 100, **changes: object) -> Figures
     """Every request takes 100 ms more. The time runs from the first block until a reader has seen all."""
     with slow_s3(0.1) as store, setting.folder() as folder:
         if store is None:
-            raise Unavailable("no S3 server: run tests/support/install-s3-server")
+            raise Unavailable("no S3 server: run tests/support/install-programs s3-server")
         options = ["--store", store]
         with running_service(setting.tidepool, folder / "pool", LEAST_HELPERS, (), options) as pool:
             with running_generator(pool, folder / "record.tsv", dict(TINY, steps=steps, **changes)) as load:

@@ -19,7 +19,7 @@ from support.processes import free_port, wait_until
 
 BUCKET = "tidepool"
 MINIO = shutil.which("minio", path=ROOT / ".cache/s3-server/bin") or shutil.which("minio")
-NOT_INSTALLED = "no S3 server: run tests/support/install-s3-server"
+NOT_INSTALLED = "no S3 server: run tests/support/install-programs s3-server"
 SKIPPED = 77  # The exit status that CTest is told to count as a skip.
 
 
