@@ -37,7 +37,7 @@ USERS = {
     "src/uplink": f"{RANK} place faults simulation",
     "src/verify": "load",
     "src/writer": RANK,
-    "bindings": f"{RANK} {RESULTS} install",
+    "bindings": f"{RANK} {RESULTS} install adios2 paraview",
     "include": f"{RANK} reader analysis install",
     "examples": "examples install",
     "tools": "load tools",

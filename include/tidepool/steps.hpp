@@ -83,10 +83,14 @@ class StepWriter {
   // A scalar or a text.
   template <Value T>
   void put(const std::string& name, T value, const std::string& units = {}) const {
+    put(Field{.name = name, .units = units}, value);
+  }
+  template <Value T>
+  void put(const Field& field, T value) const {
     tidepool_block cells{};
     cells.values = &value;
     cells.dtype = dtype_of<T>();
-    put_cells({.name = name, .units = units}, cells, 0, nullptr, TIDEPOOL_FOREVER);
+    put_cells(field, cells, 0, nullptr, TIDEPOOL_FOREVER);
   }
   void put(const std::string& name, const std::string& text) const {
     if (text.find('\0') != std::string::npos) refuse("text '" + name + "' contains a NUL character");

@@ -1,5 +1,7 @@
 """What a page takes for granted, and stand-ins for what a test cannot have. Most pages need neither."""
 
+from docs.pages import PAGES
+from support import conda
 from support.local_pool import LocalPool
 from support.processes import free_port
 from support.small_run import open_run, save
@@ -27,6 +29,14 @@ tidepool.results("pool")["jet"].wait(0, timeout=60)
 def finished_run(session):
     session.run("python", f'field = tidepool.Field((16, 32, 64), "float32", 1, abs_error=1e-3){WRITE_JET}')
     session.pool.run("close", "jet")
+
+
+def adios2(session, _):
+    for name in "adios2", "warpx":
+        session.variables["PATH"] = f"{conda.environment(name)}/bin:{session.variables['PATH']}"
+    session.variables.update(OMP_NUM_THREADS="1", UCX_TLS="self,sm")
+    [page] = (page for page in PAGES if page.name == "docs/adios2.md")
+    (session.dir / "adios2.xml").write_text(page.blocks[0].text)
 
 
 def analysis(session, _):
@@ -103,5 +113,5 @@ def check_writing(session):
 
 BEFORE = {"docs/analysis.md": analysis, "docs/cluster.md": cluster, "docs/load-testing.md": load_testing,
           "docs/operating.md": operating, "docs/reading.md": reading, "docs/results.md": results,
-          "docs/stores.md": stores}
+          "docs/stores.md": stores, "docs/adios2.md": adios2}
 AFTER = {"docs/blocks.md": check_writing, "docs/writing.md": check_writing}

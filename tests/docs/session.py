@@ -7,6 +7,7 @@ import shlex
 import subprocess
 import sys
 import tomllib
+from xml.etree import ElementTree
 
 import yaml
 
@@ -15,7 +16,8 @@ from support.dashboard import running_dashboard
 from support.local_pool import LocalPool
 from support.processes import kill_and_wait, pids_working_in, wait_until
 
-PARSERS = {"json": json.loads, "toml": tomllib.loads, "yaml": yaml.safe_load, "text": str}
+PARSERS = {"json": json.loads, "toml": tomllib.loads, "yaml": yaml.safe_load, "xml": ElementTree.XML,
+           "text": str}
 COMPILERS = {"c": ["cc", "-x", "c", f"-I{ROOT}/include"],
              "cpp": ["c++", "-std=c++20", "-x", "c++", f"-I{ROOT}/include"],
              "fortran": ["gfortran", "-x", "f95", "-ffree-form", f"-I{BUILD}/fortran"]}

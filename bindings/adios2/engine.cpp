@@ -1,0 +1,47 @@
+#include "engine.hpp"
+
+namespace tp::adios {
+namespace {
+thread_local const Engine* last_asked = nullptr;
+}
+
+Engine::Engine(adios2::IO io, adios2::Mode mode)
+    : PluginEngineInterface(io, "tidepool", mode),
+      settings_(io.Parameters()),
+      is_column_major_(is_column_major(io)) {}
+
+size_t Engine::CurrentStep() const {
+  last_asked = this;
+  return current_step_;
+}
+
+// An IO may have several files open. Ours is the one whose calls arrive here.
+Opening Engine::opening() const {
+  for (const adios2::Engine& engine : engines_of(m_IO)) {
+    if (engine.Type() != "Plugin") continue;
+    last_asked = nullptr;
+    engine.CurrentStep();
+    if (last_asked == this) return opening_of(engine);
+  }
+  refuse("the engine is not among those of IO {:?}", m_IO.Name());
+}
+
+Window Engine::memory_of(const adios2::core::Selection& selection, const Dims& count,
+                         const std::string& variable) const {
+  if (!selection.HasMemorySelection()) return Window::whole(count);
+  Window memory{reordered(selection.GetMemoryCount()), reordered(selection.GetMemoryStart())};
+  memory.require_room(count, "memory selection", variable);
+  return memory;
+}
+
+}  // namespace tp::adios
+
+using adios2::plugin::PluginEngineInterface;
+
+extern "C" TIDEPOOL_API PluginEngineInterface* EngineCreate(adios2::IO io, const std::string& /*plugin*/,
+                                                            adios2::Mode mode) {
+  const bool writes = mode == adios2::Mode::Write || mode == adios2::Mode::Append;
+  return (writes ? tp::adios::make_writer(io, mode) : tp::adios::make_reader(io)).release();
+}
+
+extern "C" TIDEPOOL_API void EngineDestroy(PluginEngineInterface* engine) { delete engine; }

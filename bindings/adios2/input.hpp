@@ -1,0 +1,34 @@
+// The steps of a simulation, one after another, as they are published.
+#pragma once
+
+#include <deque>
+#include <tidepool/results.hpp>
+
+#include "settings.hpp"
+
+namespace tp::adios {
+
+// Follows the run that the settings name, or else the timeline.
+class Input {
+ public:
+  Input(const Settings& settings, const std::string& path);
+
+  // Sets `step` if the status is OK. A negative timeout is none.
+  adios2::StepStatus next(double timeout_s, std::optional<tidepool::Step>& step);
+
+ private:
+  // Takes up the newest run, and says whether that is another than before.
+  bool find_run();
+
+  tidepool::Results results_;
+  std::string simulation_;
+  std::optional<std::string> named_run_;
+  double open_timeout_s_;
+  std::chrono::steady_clock::time_point opened_ = std::chrono::steady_clock::now();
+  std::string run_name_;
+  std::optional<tidepool::Run> run_;
+  std::deque<std::pair<int64_t, std::string>> listed_;  // Of the timeline, when that run was found.
+  int64_t from_ = INT64_MIN;
+};
+
+}  // namespace tp::adios

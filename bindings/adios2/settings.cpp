@@ -1,0 +1,80 @@
+#include "settings.hpp"
+
+#include <fnmatch.h>
+#include <strings.h>
+
+#include <charconv>
+#include <cmath>
+#include <filesystem>
+#include <sstream>
+
+namespace tp::adios {
+namespace {
+
+bool same_word(const std::string& given, const char* word) { return strcasecmp(given.c_str(), word) == 0; }
+
+template <class T>
+T number_in(const std::string& key, const std::string& text, T least) {
+  T number{};
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size() || !std::isfinite(number) || number < least)
+    refuse("parameter {} needs a number of at least {}, but has {:?}", key, least, text);
+  return number;
+}
+
+size_t choice_in(const std::string& key, const std::string& text, std::initializer_list<const char*> words) {
+  const auto* found = std::ranges::find_if(words, [&](const char* word) { return same_word(text, word); });
+  if (found == words.end())
+    refuse("parameter {} must be one of {}, but is {:?}", key, fmt::join(words, ", "), text);
+  return found - words.begin();
+}
+
+}  // namespace
+
+Settings::Settings(const adios2::Params& parameters) {
+  const auto add_bounds = [&](const std::string& key, const std::string& text,
+                              double tidepool::Field::*kind) {
+    std::istringstream entries(text);
+    for (std::string entry; entries >> entry;) {
+      const size_t colon = entry.rfind(':');
+      const bool has_pattern = colon != std::string::npos;
+      bounds.push_back({has_pattern ? entry.substr(0, colon) : "", kind,
+                        number_in(key, has_pattern ? entry.substr(colon + 1) : entry, 0.0)});
+      if (std::ranges::count(bounds, bounds.back().pattern, &Bound::pattern) > 1)
+        refuse("parameter {} has {:?}, but those variables already have a bound", key, entry);
+    }
+  };
+  for (const auto& [key, text] : parameters) {
+    if (same_word(key, "Pool")) pool = text;
+    if (same_word(key, "Name")) name = text;
+    if (same_word(key, "Run")) run = text;
+    if (same_word(key, "Finish"))
+      finishes = choice_in(key, text, {"true", "false", "on", "off", "yes", "no"}) % 2 == 0;
+    if (same_word(key, "AppendAfterSteps")) append_after = number_in<int64_t>(key, text, -1);
+    if (same_word(key, "OpenTimeoutSecs")) open_timeout_s = number_in(key, text, 0.0);
+    if (same_word(key, "Codec"))
+      codec = static_cast<tidepool_codec>(choice_in(key, text, {"fast", "small", "best"}));
+    if (same_word(key, "AbsError")) add_bounds(key, text, &tidepool::Field::abs_error);
+    if (same_word(key, "RelError")) add_bounds(key, text, &tidepool::Field::rel_error);
+    if (same_word(key, "PointwiseError")) add_bounds(key, text, &tidepool::Field::pointwise_error);
+  }
+  if (pool.empty()) refuse("the engine needs the parameter Pool, with the path of a pool file");
+  std::ranges::stable_sort(bounds, std::greater<>(), [](const Bound& bound) { return bound.pattern.size(); });
+}
+
+std::string Settings::simulation(const std::string& path) const {
+  if (name) return *name;
+  const std::filesystem::path file = path.substr(0, path.find_last_not_of('/') + 1);
+  constexpr std::array<std::string_view, 4> kExtensions{".bp", ".bp4", ".bp5", ".sst"};
+  return std::ranges::count(kExtensions, file.extension().string()) > 0 ? file.stem() : file.filename();
+}
+
+bool Settings::set_bound(const std::string& variable, tidepool::Field& field) const {
+  const auto found = std::ranges::find_if(bounds, [&](const Bound& bound) {
+    return bound.pattern.empty() || fnmatch(bound.pattern.c_str(), variable.c_str(), 0) == 0;
+  });
+  if (found != bounds.end()) field.*found->kind = found->error;
+  return found != bounds.end();
+}
+
+}  // namespace tp::adios

@@ -1,0 +1,34 @@
+// The engine's parameters. docs/adios2.md lists them.
+#pragma once
+
+#include "types.hpp"
+
+namespace tp::adios {
+
+struct Settings {
+  // Throws for a bad value. Unknown names are ignored, since codes set those of other engines.
+  explicit Settings(const adios2::Params& parameters);
+
+  // The simulation that stands for the file at `path`.
+  [[nodiscard]] std::string simulation(const std::string& path) const;
+
+  // Sets the bound that is given for this variable, and says whether there is one.
+  bool set_bound(const std::string& variable, tidepool::Field& field) const;
+
+  struct Bound {
+    std::string pattern;
+    double tidepool::Field::*kind;
+    double error;
+  };
+
+  std::string pool;
+  std::optional<std::string> name;
+  std::optional<std::string> run;
+  bool finishes = true;
+  int64_t append_after = -1;
+  double open_timeout_s = 0;
+  tidepool_codec codec = TIDEPOOL_CODEC_FAST;
+  std::vector<Bound> bounds;  // The longest pattern first.
+};
+
+}  // namespace tp::adios

@@ -1,0 +1,101 @@
+"""A program gives the same result through the pool as in its own BP5 file."""
+
+import difflib
+import json
+import pickle
+
+import numpy as np
+
+import tidepool
+from support import conda
+from support.build import ROOT
+from support.writing import published
+
+EXAMPLES = ROOT / "examples/adios2"
+
+TO_PICKLE = """
+import pickle
+with adios2.Stream(io, {path!r}, "r") as file:
+    steps = [{{name: file.read(name) for name in file.available_variables()}} for _ in file.steps()]
+steps = [{{name: (a.shape, a.dtype.name, a.tobytes()) for name, a in step.items()}} for step in steps]
+with open("steps.pickle", "wb") as file:
+    pickle.dump(steps, file)
+"""
+
+
+def arrays_in_bp5(site, path):
+    site.use("BP5")
+    site.python(TO_PICKLE.format(path=path))
+    return [{name: np.ndarray(*array) for name, array in step.items()}
+            for step in pickle.loads((site.dir / "steps.pickle").read_bytes())]
+
+
+def assert_stored(site, simulation, expected):
+    """By Tidepool's own reader, so that a fault in writing cannot be undone by one in reading."""
+    steps = list(tidepool.results(site.pool.store)[simulation].follow(timeout=60))
+    assert [step.number for step in steps] == [0, 1, 2]
+    for step, arrays in zip(steps, expected, strict=True):
+        assert set(step) == {*arrays, "adios2"}
+        for name, array in arrays.items():
+            stored = step[name][...]
+            assert stored.dtype == array.dtype
+            np.testing.assert_array_equal(np.nan_to_num(stored), array, name)  # A hole reads as 0 from BP5.
+
+
+def test_every_type_and_kind(site):
+    dumps = []
+    for choose in lambda: site.use("BP5"), site.use_pool:
+        choose()
+        site.compiled("adios2_write_all")
+        dumps.append(site.dump("all.bp"))
+    assert len(dumps[0]) > 1000
+    assert not "\n".join(difflib.unified_diff(*dumps))
+    step = published(site.pool, "all", 1)
+    memory = (np.arange(3, 3 + 4 * 6 * 9) % 101).reshape(4, 6, 9)
+    np.testing.assert_array_equal(step["float/global"][2:], memory[1:3, 2:5, 3:6])
+    assert step.attributes["float/three"] == [1, 2, 3] and step["text"][...] == "step 1"
+    assert step["int32_t/local.blocks/count0"][...].tolist() == [3, 4]
+
+
+def test_fortran_with_ghost_layers(site):
+    site.run("gfortran", ROOT / "tests/adios2/ghosts.f90", "-o", "ghosts", "-Wl,--allow-shlib-undefined",
+             f"-I{site.adios2}/include/adios2/fortran", site.adios2 / "lib/libadios2_fortran.so")
+    dumps = []
+    for choose in lambda: site.use("BP5"), site.use_pool:
+        choose()
+        site.compiled(site.dir / "ghosts")
+        dumps.append(site.dump("ghosts.bp") + site.dump("ghosts.bp", "column-major"))
+    k, j, i = np.ogrid[1:4, 1:5, 1:6]
+    np.testing.assert_array_equal(published(site.pool, "ghosts", 0)["u"][...], i + 10 * j + 100 * k)
+    assert dumps[0] == dumps[1]
+
+
+def test_adios2s_own_mpi_program(site):
+    dumps = []
+    for choose in lambda: site.use("BP5"), site.use_pool:
+        choose()
+        site.run(site.adios2 / "bin/adios2_iotest", "-a", 1, "-c", EXAMPLES / "iotest.txt",
+                 "-x", "adios2.xml", "-w", "-d", "2,2,1", ranks=4)
+        dumps.append(site.dump("iotest.bp"))
+    assert dumps[0] == dumps[1]
+    assert_stored(site, "iotest", arrays_in_bp5(site, "iotest.bp"))
+
+
+def test_warpx_writes_and_openpmd_reads(site):
+    programs = conda.environment("warpx") / "bin"
+    warpx = programs / "warpx.3d", EXAMPLES / "warpx.inputs"
+    parameters = site.parameters(Name="slab")
+    site.run(*warpx)
+    expected = arrays_in_bp5(site, "diags/diag/openpmd.bp5")
+    assert expected[2]["/data/fields/E_lvl1/x"].any() and expected[2]["/data/particles/electrons/id"].any()
+
+    site.run(*warpx, "diag.file_prefix=unused", "diag.adios2_engine.type=plugin",
+             *(f"diag.adios2_engine.parameters.{key}={value}" for key, value in parameters.items()),
+             OPENPMD_ADIOS2_PRETEND_ENGINE="bp5")
+    assert_stored(site, "slab", expected)
+
+    engine = {"type": "plugin", "pretend_engine": "sst", "parameters": parameters}
+    site.run(programs / "python", programs / "openpmd-pipe", "--infile", "slab.sst", "--outfile", "copy.bp5",
+             "--inconfig", json.dumps({"adios2": {"engine": engine}}),
+             "--outconfig", json.dumps({"iteration_encoding": "variable_based"}))
+    assert_stored(site, "slab", arrays_in_bp5(site, "copy.bp5"))

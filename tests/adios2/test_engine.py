@@ -1,0 +1,152 @@
+"""What the engine does beyond BP5: bounds, runs, streams and refusals."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import tidepool
+from support.processes import wait_until
+from support.writing import published
+
+WRITE = """
+def write(path, mode, *values):
+    with adios2.Stream(io, path, mode) as file:
+        for value in values:
+            file.begin_step()
+            file.write("n", np.array(value))
+            file.end_step()
+"""
+
+
+def values_in(site, simulation, last):
+    published(site.pool, simulation, last)
+    timeline = tidepool.results(site.pool.store).timeline(simulation)
+    return [timeline[number]["n"][...] for number in timeline.steps()]
+
+
+def test_what_cannot_be_stored_is_refused(site):
+    site.use_pool(Name="refused")
+    errors = site.compiled("adios2_write_all", "refused").splitlines()
+    causes = ("span", "memory selection", "long double", "6 axes", "slowest", "global value", "Flush",
+              "not ended")
+    for error, cause in zip(errors, causes, strict=True):
+        assert cause in error
+    assert set(published(site.pool, "refused", 0)) == {"adios2", "kept"}
+
+
+@pytest.mark.parametrize("parameters, cause", [
+    ({"Pool": ""}, "needs the parameter Pool"),
+    ({"Pool": "absent.toml"}, "absent.toml"),
+    ({"AbsError": "u:1e-3x"}, 'but has "1e-3x"'),
+    ({"AbsError": "1", "RelError": "0.1"}, "already have a bound"),
+    ({"Codec": "zip"}, "one of fast, small, best"),
+])
+def test_a_bad_parameter_is_named(site, parameters, cause):
+    site.use_pool(**parameters)
+    done = site.python(WRITE + "write('bad.bp', 'w', 1)", check=False)
+    assert done.returncode == 1 and cause in done.stderr
+
+
+def test_bounds(site):
+    site.use_pool(abserror="fields/*:1e-2  fields/exact:0", RelError="rho:1e-3", Codec="Small")
+    site.python("""
+values = np.sin(np.arange(4096.0))
+with adios2.Stream(io, "bounds.bp", "w") as file:
+    for name in "fields/u", "fields/exact", "rho", "other":
+        file.write(name, values, [4096], [0], [4096])
+    file.write("zfp", values, [4096], [0], [4096], [("zfp", {"accuracy": "0.25"})])
+    file.write("fields/id", np.arange(9), [9], [0], [9])
+""")
+    step = published(site.pool, "bounds", 0)
+    assert {name: (each.info.bound, each.info.error) for name, each in step.items() if each.info.error} == {
+        "fields/u": ("absolute", 1e-2), "rho": ("range-relative", 1e-3), "zfp": ("absolute", 0.25)}
+    assert 1e-6 < abs(step["fields/u"][...] - step["other"][...]).max() <= 1e-2
+
+
+def test_writers_are_the_ranks_of_the_files_communicator(site):
+    site.use_pool()
+    site.python("""
+from mpi4py import MPI
+world = MPI.COMM_WORLD
+parallel = adios2.Adios("adios2.xml", world)
+group = world.Split(world.rank % 2, -world.rank)
+with adios2.Stream(parallel.declare_io("output"), f"group{world.rank % 2}.bp", "w", group) as file:
+    file.write("who", np.array([world.rank]), [], [], [1])
+""", ranks=3)
+    assert published(site.pool, "group0", 0)["who/local"][...].tolist() == [2, 0]
+    assert published(site.pool, "group1", 0)["who/local"][...].tolist() == [1]
+
+
+def test_files_of_one_io_stay_apart(site):
+    site.use_pool()
+    site.python("""
+files = [io.open(f"{name}.bp", adios2.bindings.Mode.Write) for name in ("right", "left")]
+variable = io.define_variable("n", np.array(0))
+for value, file in enumerate(files):
+    file.put(variable, np.array(value))
+for file in files:
+    file.close()
+""")
+    assert values_in(site, "right", 0) == [0] and values_in(site, "left", 0) == [1]
+
+
+def test_appending_and_writing_anew(site):
+    site.use_pool()
+    site.python(WRITE + "write('log.bp', 'w', 9, 9, 9, 9); write('log.bp', 'w', 1); write('log.bp', 'a', 2)")
+    assert values_in(site, "log", 1) == [1, 2]
+    site.python(WRITE + "write('log.bp', 'a', 3, 4); write('fresh.bp', 'a', 7)")
+    assert values_in(site, "log", 3) == [1, 2, 3, 4] and values_in(site, "fresh", 0) == [7]
+    site.use_pool(AppendAfterSteps=2)
+    site.python(WRITE + "write('log.bp', 'a', 5)")
+    assert values_in(site, "log", 2) == [1, 2, 5]
+
+
+def test_a_file_for_each_step(site):
+    script = WRITE + "for n in range(3): write(f'out{n}.bp', 'w', n)"
+    site.use_pool(Name="clash")
+    assert '"out1.bp" would replace "out0.bp"' in site.python(script, check=False).stderr
+    assert values_in(site, "clash", 0) == [0]
+    site.use_pool(Name="joined", Finish="false")
+    site.python(script)
+    assert values_in(site, "joined", 2) == [0, 1, 2]
+    assert len(tidepool.results(site.pool.store).runs("joined")) == 1
+
+
+def test_overlapping_blocks_fail_the_program(site):
+    site.use_pool()
+    done = site.python("""
+with adios2.Stream(io, "twice.bp", "w") as file:
+    for start in 0, 2:
+        file.write("u", np.ones(4), [6], [start], [4])
+""", check=False)
+    assert done.returncode != 0 and "overlap" in done.stderr
+
+
+def test_a_reader_follows_a_run_of_the_native_interface(site):
+    site.use_pool()
+    velocity = np.arange(24.0).reshape(2, 4, 3)
+    script = """
+from adios2.bindings import StepStatus
+with adios2.Stream(io, "native", "r") as file:
+    assert file.begin_step(timeout=0.01) == StepStatus.NotReady
+    open("seen", "w").close()
+    while file.begin_step() == StepStatus.OK:
+        print(file.read("v", [1, 2, 1], [1, 2, 2]).tolist(), file.read("level1/v").shape,
+              file.read("ions/x").tolist(), file.read_attribute("v/long_name"))
+        open(f"seen{file.current_step()}", "w").close()
+        file.end_step()
+"""
+    with ThreadPoolExecutor() as threads, tidepool.connect(site.pool.file) as pool:
+        reader = threads.submit(site.python, script)
+        for number, sign in (10, "seen"), (25, "seen0"):
+            wait_until(lambda: (site.dir / sign).exists() or reader.done(), timeout=60, what=sign)
+            if number == 10:
+                sim = pool.open("native", writer=0, writers=1)
+            with sim.step(number) as step:
+                step.put("v", velocity, components=3, attributes={"long_name": "Velocity"})
+                step.put("v", velocity, start=(0, 0), shape=(4, 8), components=3, level=1)
+                step.append("ions", {"x": [number / 2]})
+        sim.finish(25)
+    assert reader.result().stdout.splitlines() == [
+        f"{velocity[1:, 2:, 1:].tolist()} (4, 8, 3) [{x}] Velocity" for x in (5.0, 12.5)]
