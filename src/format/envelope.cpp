@@ -38,12 +38,12 @@ const char* kind_name(uint16_t kind) {
 
 uint16_t newest_version(FileKind kind) {
   switch (kind) {
+    case FileKind::kStripe:
     case FileKind::kRunInfo:
       return 3;
     case FileKind::kRecord:
     case FileKind::kPackIndex:
     case FileKind::kManifest:
-    case FileKind::kStripe:
       return 2;
     default:
       return 1;

@@ -1,4 +1,6 @@
-// A stripe protects a few records of one step, which lie on as many disks, with the XOR of their bodies.
+// A stripe protects a few records of one step, which lie on as many disks, with a parity of their bodies for
+// each failure. It is a Reed-Solomon code over GF(2^8): row r is the sum of 2^(r i) times body i, so row 0 is
+// their XOR.
 #pragma once
 
 #include "format/record.hpp"
@@ -7,6 +9,7 @@ namespace tp {
 
 constexpr size_t kLeastStripeRecords = 2;
 constexpr size_t kMaxStripeRecords = 6;
+constexpr size_t kMaxStripeRows = 2;
 constexpr uint64_t kMaxStripeBodyBytes = uint64_t{16} << 20;  // Of each record: rebuilding needs them whole.
 
 struct StripeMember {
@@ -16,34 +19,48 @@ struct StripeMember {
   MSGPACK_DEFINE(header, holder, disk)
 };
 
+// With one of its parities.
 struct Stripe {
   RunId run;
   std::vector<StripeMember> members;
   Buffer parity;  // As long as the longest body.
+  uint32_t row = 0;
 };
 
-// The XOR of bodies, each cut off or padded with zeros to one size.
-class Xor {
+// The same for each parity of one stripe.
+uint64_t hash_of_records(const Stripe& stripe);
+
+// The first rows of parity, of bodies that are each cut off or padded with zeros to one size.
+class Parities {
  public:
-  explicit Xor(size_t size);
-  void add(const Buffers& body);
-  [[nodiscard]] const Buffer& result() const { return sum_.buffer; }
+  Parities(size_t size, size_t rows);
+  void add(size_t position, const Buffers& body);
+  void add_to_row(size_t row, const Buffer& bytes);
+  [[nodiscard]] const Buffer& row(size_t row) const { return sums_.at(row).buffer; }
 
  private:
-  FreshBuffer sum_;
+  std::vector<FreshBuffer> sums_;
 };
 
-// Makes one of a stripe's records from its parity and the bodies of all the others.
+// Makes one of a stripe's records from the others. Each further parity stands in for one of those.
 class Rebuilding {
  public:
-  Rebuilding(const Stripe& stripe, const RecordHeader& lost);
-  void add(const Buffers& sibling) { body_.add(sibling); }
-  // kCorrupt unless it has its header's checksums.
+  // Further parities are among the first `rows`.
+  Rebuilding(const Stripe& stripe, size_t lost, size_t rows = kMaxStripeRows);
+  void add(size_t position, const Buffers& sibling);
+  // It ignores one of other records, or of a row that it has or does not expect.
+  void add_parity(const Stripe& stripe);
+  [[nodiscard]] bool has_enough() const { return unknown_.size() <= rows_.size(); }
+  // kCorrupt unless it has enough, and the record has its header's checksums.
   [[nodiscard]] Result<Record> finish() const;
 
  private:
-  Xor body_;
   Record record_;
+  uint64_t hash_;
+  size_t most_rows_;
+  Parities rest_;                // What the unknown bodies have added to each row.
+  std::vector<size_t> unknown_;  // Their positions, the lost one's first.
+  std::vector<size_t> rows_;     // Whose parity it has.
 };
 
 // kCorrupt unless its members are of one step, of different slots and disks, and fit the parity.

@@ -83,9 +83,11 @@ Task<Decisions> CommitDesk::propose(RunRef run, const StepName& step, const std:
 Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks& request, RunRef run) {
   const StepName& step = request.step;
   std::vector<Proposal> proposals;
+  Outcomes<PrepareBlocks> outcomes;
   for (const PrepareBlocks::Block& block : request.blocks) {
-    if (std::optional<Holders> holders = seals_.holders_of(step, block.key, block.receipts))
-      proposals.push_back({block.key.slot, block.key.digest, false, std::move(*holders), {}});
+    Result<Holders> holders = seals_.holders_of(step, block.key, block.receipts, node_.directory.failures());
+    outcomes.push_back(holders.map([](const Holders& /*enough*/) { return Staged(); }));
+    if (holders) proposals.push_back({block.key.slot, block.key.digest, false, std::move(*holders), {}});
   }
   // A link that is first opened at the commit would wait behind the whole burst.
   for (const Proposal& proposal : proposals) {
@@ -94,14 +96,12 @@ Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks
   const Decisions decisions =
       co_await propose(run, step, proposals, node_.loop.now() + kAnswerBy - kQueueSlack);
 
-  Outcomes<PrepareBlocks> outcomes;
   size_t next = 0;
-  for (const PrepareBlocks::Block& block : request.blocks) {
-    Result<Staged>& outcome =
-        outcomes.emplace_back(fail(Code::kInvalid, "the receipts do not show two copies"));
-    if (next == proposals.size() || proposals[next].slot != block.key.slot) continue;
+  for (size_t i = 0; i < outcomes.size(); ++i) {
+    if (!outcomes[i]) continue;
+    const PrepareBlocks::Block& block = request.blocks[i];
     const Holders& holders = proposals[next].holders;
-    outcome = decisions[next++].and_then([&](const Decision& decision) -> Result<Staged> {
+    outcomes[i] = decisions[next++].and_then([&](const Decision& decision) -> Result<Staged> {
       if (decision.kind == Decision::Kind::kPublished) return Staged();
       if (decision.binding.digest != block.key.digest)
         return fail(conflict_at(run->declaration, step.step, block.key, decision.binding.digest));
@@ -111,7 +111,7 @@ Task<CommitDesk::Outcomes<PrepareBlocks>> CommitDesk::decide(const PrepareBlocks
   co_return outcomes;
 }
 
-// Both holders may have gone since they gave their receipts. The rank then stays in doubt, and stages again.
+// All holders may have gone since they gave their receipts. The rank then stays in doubt, and stages again.
 Task<> CommitDesk::confirm_holders(const StepName& step, const std::vector<Proposal>& proposals,
                                    Decisions& decisions, Instant came, Instant deadline) {
   std::vector<size_t> positions;

@@ -87,6 +87,7 @@ class Helper::Parts {
                      {"staged_bytes", depot_.held_bytes()},
                      {"exposed_bytes", exposure.bytes},
                      {"exposed_seconds", to_seconds(now - std::min(now, exposure.since))},
+                     {"records_bear", depot_.bears()},
                      {"cached_bytes", depot_.cached_bytes()},
                      {"staging_full", depot_.full()},
                      {"store_failing", depot_.store_failing()},

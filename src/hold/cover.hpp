@@ -1,43 +1,24 @@
-// How well its partners protect something that this helper holds.
+// How well its partners protect something that this helper holds. It takes one partner, in a failure domain
+// of its own, for each failure that the pool is to bear.
 #pragma once
 
 #include "hold/presence.hpp"
 
 namespace tp {
 
-enum class Cover : uint8_t {
-  kNone,
-  kNear,     // Only from this helper's own failure domain, although the pool has another.
-  kUnknown,  // A partner is being asked.
-  kSound,
+struct Cover {
+  enum class Lack : uint8_t {
+    kNothing,  // Or a partner is being asked.
+    kDomain,   // It has enough, but some share a failure domain, although the pool has another.
+    kCopy,
+  };
+  Lack lack = Lack::kNothing;
+  Holders partners;  // Those that count: a further copy must be apart from them.
+  size_t disks = 0;  // Of all that are there.
 };
 
-inline bool has_other_domain(const Node& node) {
-  const std::vector<const HelperEntry*>& active = node.directory.ring();
-  return node.directory.domain_count() > 1 ||
-         (!active.empty() && active.front()->identity.domain != node.self.domain);
-}
-
-// True if one domain's loss could take both, and need not.
-inline bool is_near(const Node& node, Incarnation partner) {
-  const HelperEntry* helper = node.directory.helper(partner);
-  return helper != nullptr && helper->identity.domain == node.self.domain && has_other_domain(node);
-}
-
-// It takes one partner for each loss that is to be survived.
-inline Cover cover_by(const Holders& partners, const Node& node, Presence& presence) {
-  constexpr size_t kNeeded = kCopies - 1;
-  size_t far = 0;
-  size_t near = 0;
-  size_t unknown = 0;
-  for (const Incarnation partner : partners) {
-    const std::optional<bool> is_there = presence.is_there(partner);
-    if (!is_there) ++unknown;
-    if (is_there == true) ++(is_near(node, partner) ? near : far);
-  }
-  if (far >= kNeeded) return Cover::kSound;
-  if (far + unknown >= kNeeded) return Cover::kUnknown;
-  return far + unknown + near >= kNeeded ? Cover::kNear : Cover::kNone;
-}
+Cover cover_by(const Holders& partners, const Node& node, Presence& presence);
+// The same, if they were all there.
+Cover best_cover_by(Holders partners, const Node& node);
 
 }  // namespace tp

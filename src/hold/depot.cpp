@@ -36,6 +36,11 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
   };
   // It has forgotten its partners. But many such records were stored long ago, and are dropped at once.
   holdings_.on_recovered = [this](Held& held) { watchlist_.add(held, node_.loop.now() + kStoresTurn); };
+  node_.directory.observe([this, failures = uint32_t{1}]() mutable {
+    const uint32_t before = std::exchange(failures, node_.directory.failures());
+    if (failures > before) watchlist_.add_all();
+    if (failures != before) repair_.wake();
+  });
   node_.serve(this, &Depot::on_flush);
   node_.serve(this, &Depot::on_still_holding);
   node_.serve(this, &Depot::on_fetch);
@@ -98,27 +103,37 @@ void Depot::hold(const Stripe& stripe, std::function<void(Result<>)> done, const
   if (holdings_.crowded()) write_back_.wake();
 }
 
-void Depot::placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders) {
+void Depot::placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders,
+                   size_t parities) {
   Holders partners = holders;
   if (holders.size() > kMaxHolders || std::erase(partners, node_.self.incarnation) == 0) return;
-  const bool packs = holders.front() == node_.self.incarnation;
+  if (parities > partners.size()) return stripes_.note_fellows(step, keys, partners);
   std::vector<HeldRef> records = holdings_.find(step, keys);
   std::erase_if(records, [](const HeldRef& held) { return !held->entry; });
   if (records.empty()) return;
+  const Holders with_copies(partners.begin(), partners.end() - static_cast<ptrdiff_t>(parities));
   for (const HeldRef& held : records) {
-    held->add_partners(partners);
+    held->add_partners(with_copies);
+    for (uint32_t row = 0; row < parities; ++row) held->add_parity(partners[with_copies.size() + row], row);
+  }
+  assign(step, records, holders.front());
+  watch_.watch(partners);
+}
+
+void Depot::assign(const StepName& step, std::span<const HeldRef> records, Incarnation packer) {
+  const bool packs = packer == node_.self.incarnation;
+  for (const HeldRef& held : records) {
     if (held->role == Held::Role::kPacker) continue;
     if (packs) {
       held->fresh = held->role == Held::Role::kUnplaced;
       held->packer = {};
     } else {
       held->role = Held::Role::kBackup;
-      held->packer = holders.front();
+      held->packer = packer;
       holdings_.uncache(*held);
     }
   }
   if (packs) write_back_.take(step, records);
-  watch_.watch(partners);
 }
 
 bool Depot::can_answer(const HelperId& to, const Caller& caller) const {
@@ -151,22 +166,35 @@ Task<> Depot::rebuild_and_flush(Flush request, Caller caller) {
 void Depot::on_still_holding(const StillHolding& question, const Caller& caller) {
   if (!can_answer(question.to, caller)) return;
   StillHolding::Reply reply{.store_failing = write_back_.is_stuck()};
-  std::map<StepName, std::vector<RecordKey>> keys;
+  if (question.rows.size() != question.records.size())
+    return caller.refuse({Code::kInvalid, "each record needs the row of its parity"});
+  std::map<StepName, std::vector<HeldRef>> by_step;
+  auto row = question.rows.begin();
   for (const auto& [step, version] : question.records) {
     const HeldRef held = holdings_.find(step, version);
     reply.held.push_back(held && held->entry);
-    if (held) keys[step].push_back(version.key);
+    if (reply.held.back()) by_step[step].emplace_back(held)->add_parity(question.from, *row);
+    ++row;
   }
-  for (const auto& [step, held] : keys) {
-    placed(step, held, {node_.self.incarnation, question.from});
+  for (const auto& [step, records] : by_step) {
+    assign(step, records, node_.self.incarnation);
     if (question.hurry) write_back_.take_now(step, {});
   }
+  if (!by_step.empty()) watch_.watch({question.from});
   caller.reply(reply);
 }
 
 void Depot::on_fetch(const FetchRecord& request, const Caller& caller) {
-  if (can_answer(request.to, caller))
-    scope_.spawn(answer_fetch(holdings_.find(request.step, request.record), caller));
+  if (!can_answer(request.to, caller)) return;
+  if (request.parity_of)
+    return scope_.spawn(answer_fetch(stripes_.find(request.step, *request.parity_of), caller));
+  scope_.spawn(answer_fetch(holdings_.find(request.step, request.record), caller));
+}
+
+Task<> Depot::answer_fetch(StripeRef held, Caller caller) {
+  if (!held) co_return caller.refuse({Code::kNotFound, "the helper cannot give the parity"});
+  const Result<Stripe> stripe = co_await stripes_.load(held);
+  stripe ? caller.reply_with_payload(encode_stripe(*stripe)) : caller.refuse(stripe.error());
 }
 
 Task<> Depot::answer_fetch(HeldRef held, Caller caller) {

@@ -21,7 +21,8 @@ class Depot {
   void hold(const Stripe& stripe, std::function<void(Result<>)> done, const Holders& partners = {});
   // The sender's word on who has synced these records; the first packs. It may come twice, be wrong or never
   // come, so it decides only who writes them first. The caller checks that the sender may write to the run.
-  void placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders);
+  void placed(const StepName& step, const std::vector<RecordKey>& keys, const Holders& holders,
+              size_t parities = 0);
   // Then senders should get no more room.
   [[nodiscard]] bool full() const { return holdings_.full(); }
   // Then other helpers get none either, for records that are saved already.
@@ -35,6 +36,8 @@ class Depot {
   [[nodiscard]] uint64_t held_bytes() const { return holdings_.held_bytes() + stripes_.held_bytes(); }
   [[nodiscard]] uint64_t cached_bytes() const { return holdings_.cached_bytes(); }
   [[nodiscard]] Exposed exposure() const { return repair_.exposure(); }
+  // How many further failures all that it holds would survive, up to the pool's setting.
+  [[nodiscard]] uint32_t bears() const { return repair_.bears(); }
   [[nodiscard]] bool disk_failing() const { return disk_watch_.fails(); }
   // True if packs wait behind this step, and there is room for its blocks that others do not get.
   [[nodiscard]] bool takes_late(const StepName& step) const;
@@ -46,6 +49,7 @@ class Depot {
   [[nodiscard]] std::optional<Journal::EntryId> any_entry() const;
   // Empty if it has refused. Otherwise what to call once the bytes are synced.
   std::function<void(Result<>)> admit(const StepName& step, std::function<void(Result<>)> done);
+  void assign(const StepName& step, std::span<const HeldRef> records, Incarnation packer);
   // False if it has refused the call.
   [[nodiscard]] bool can_answer(const HelperId& to, const Caller& caller) const;
   [[nodiscard]] bool can_vouch(Incarnation to, const Caller& caller) const;
@@ -54,6 +58,7 @@ class Depot {
   void on_still_holding(const StillHolding& question, const Caller& caller);
   void on_fetch(const FetchRecord& request, const Caller& caller);
   Task<> answer_fetch(HeldRef held, Caller caller);
+  Task<> answer_fetch(StripeRef held, Caller caller);
   void on_given_up(const GivenUp& notice, const Caller& caller);
   void on_are_you_there(const AreYouThere& question, const Caller& caller);
   void on_can_you_give(const CanYouGive& question, const Caller& caller);

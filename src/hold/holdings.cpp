@@ -6,6 +6,25 @@
 
 namespace tp {
 
+void Held::add_partners(const Holders& others) {
+  tp::add_partners(partners, others);
+  std::erase_if(parities, [&](const auto& parity) {
+    return std::ranges::count(others, parity.first) > 0 || std::ranges::count(partners, parity.first) == 0;
+  });
+}
+
+void Held::add_parity(Incarnation holder, uint32_t row) {
+  const bool has_a_copy = std::ranges::count(partners_with_copies(), holder) > 0;
+  add_partners({holder});
+  if (!has_a_copy) parities.emplace_back(holder, row);
+}
+
+Holders Held::partners_with_copies() const {
+  Holders holders = partners;
+  for (const auto& [holder, row] : parities) std::erase(holders, holder);
+  return holders;
+}
+
 std::map<Address, std::vector<RecordVersion>> by_partner(const Directory& directory,
                                                          std::span<const HeldRef> records) {
   std::map<Address, std::vector<RecordVersion>> shares;

@@ -27,6 +27,7 @@ struct Held {
   Instant since;
   Instant repair_due = Instant::max();  // If it is on the watchlist.
   Instant exposed_since = Instant::max();
+  Instant lacks_since = Instant::max();  // A copy.
   Attempts copying;
   Role role = Role::kUnplaced;
   bool stored = false;  // Why it is gone.
@@ -39,8 +40,13 @@ struct Held {
   std::optional<Journal::EntryId> entry;
   Incarnation packer{};  // If its sender chose another helper.
   Holders partners;      // Other helpers that are said to have synced it, the latest last.
+  // Those of them that have only a parity of its stripe, each with its row.
+  std::vector<std::pair<Incarnation, uint32_t>> parities;
 
-  void add_partners(const Holders& others) { tp::add_partners(partners, others); }
+  // That have the record itself.
+  void add_partners(const Holders& others);
+  void add_parity(Incarnation holder, uint32_t row);
+  [[nodiscard]] Holders partners_with_copies() const;
 };
 using HeldRef = std::shared_ptr<Held>;
 
@@ -72,7 +78,7 @@ class Holdings {
   void uncache(Held& held);
   // Only if the record is durable elsewhere, its step is published, or nobody was told that it is synced.
   void drop(const HeldRef& held);
-  // Drops records that are synced on both `heirs`, or damaged if there are none, and tells their partners.
+  // Drops records that are synced on all `heirs`, or damaged if there are none, and tells their partners.
   void give_up(const StepName& step, std::span<const HeldRef> records, const Holders& heirs);
   // Reads the journal back, and hands each record to `found`.
   Task<> recover(Stripes& stripes, std::function<void(const HeldRef&)> found);

@@ -11,12 +11,13 @@ namespace tp {
 enum class Errand : uint8_t {
   kRepair,  // One more copy, in another failure domain if possible. This helper stays their packer.
   kSpread,  // The same, but only in another domain.
-  kPassOn,  // Two copies, which look after each other.
+  kPassOn,  // One more copy than helpers may fail, which look after each other.
 };
 
-// Syncs records of one step on other helpers, and tells those placed(). Gives each record's new holders, or
-// none if it has found no place within a few seconds.
-using CopyElsewhere = std::function<Task<std::vector<Holders>>(std::vector<Record>, Errand)>;
+// Syncs records of one step on other helpers, apart from the partners that have them all, and tells those
+// placed(). Gives each record's new holders, or none if it has found no place within a few seconds.
+using CopyElsewhere =
+    std::function<Task<std::vector<Holders>>(std::vector<Record>, Errand, Holders partners)>;
 
 enum class IntakeLoad : uint8_t {
   kIdle,

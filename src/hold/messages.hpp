@@ -39,13 +39,14 @@ struct StillPacking {
   MSGPACK_DEFINE(to, steps, hurry)
 };
 
-// The sender no longer has these records.
+// These records are with the heirs. Unless the sender is among those, it no longer has them.
 struct GivenUp {
   static constexpr uint16_t kType = 52;
   StepName step;
   std::vector<RecordVersion> records;
   Incarnation from{};
-  Holders heirs;  // Two that have each of them, and look after each other. None if they were damaged.
+  // One more than may fail, which each have them all and look after each other. None if they were damaged.
+  Holders heirs;
   MSGPACK_DEFINE(step, records, from, heirs)
 };
 
@@ -91,8 +92,9 @@ struct StillHolding {
   HelperId to;
   Incarnation from{};
   std::vector<std::pair<StepName, RecordVersion>> records;
-  bool hurry = false;  // The asker is short of space, or drains.
-  MSGPACK_DEFINE(to, from, records, hurry)
+  bool hurry = false;          // The asker is short of space, or drains.
+  std::vector<uint32_t> rows;  // Of its parity, for each record.
+  MSGPACK_DEFINE(to, from, records, hurry, rows)
 };
 
 // The reply's payload is the encoded record.
@@ -101,7 +103,8 @@ struct FetchRecord {
   HelperId to;
   StepName step;
   RecordVersion record;
-  MSGPACK_DEFINE(to, step, record)
+  std::optional<uint64_t> parity_of;  // Asks instead for the stripe whose records have this hash.
+  MSGPACK_DEFINE(to, step, record, parity_of)
 };
 
 constexpr Duration kWritingHeartbeat = 100ms;

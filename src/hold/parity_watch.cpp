@@ -60,7 +60,10 @@ Task<> ParityWatch::ask(uint64_t disk, Identity helper, std::vector<Watched> rec
   Holder& holder = holders_.at(disk);
   holder = {.asked = node_.loop.now(), .is_asked = true, .incarnation = helper.incarnation};
   StillHolding question{helper.id, node_.self.incarnation, {}, node_.draining || holdings_.crowded()};
-  for (const auto& [stripe, member] : records) question.records.emplace_back(stripe->step, member->version);
+  for (const auto& [stripe, member] : records) {
+    question.records.emplace_back(stripe->step, member->version);
+    question.rows.push_back(stripe->row);
+  }
   const LinkId link = node_.peers.link(helper.address);
   const Result<StillHolding::Reply> answer = co_await node_.rpc.ask(link, question, kPartnerPatience);
   holder.is_asked = false;

@@ -21,6 +21,7 @@ void PartnerWatch::start() {
 
 void PartnerWatch::watch(const Holders& partners) {
   partners_.insert(partners.begin(), partners.end());
+  has_thin_cover_ = has_thin_cover_ || best_cover_by(partners, node_).lack != Cover::Lack::kNothing;
   start();
 }
 
@@ -29,7 +30,7 @@ Task<> PartnerWatch::run() {
     co_await look_.within(kLookInterval);
     look_for_strays();
     look_for_lost_partners();
-    look_for_near_partners();
+    look_for_thin_cover();
     if (node_.loop.now() - surveyed < (holdings_.crowded() ? kCrowdedSurveyInterval : kSurveyInterval))
       continue;
     surveyed = node_.loop.now();
@@ -78,18 +79,25 @@ void PartnerWatch::look_for_lost_partners() {
   }
 }
 
-// Senders use one domain twice if the pool has only one, or if the other of two is busy. Such records are on
-// two disks, so the store has its turn before that domain gets more to do.
-void PartnerWatch::look_for_near_partners() {
-  const auto shares_domain = [this](Incarnation partner) { return is_near(node_, partner); };
-  if (node_.loop.now() < next_look_at_domains_ || std::ranges::none_of(partners_, shares_domain)) return;
-  next_look_at_domains_ = node_.loop.now() + kCrowdedSurveyInterval;
+// Senders use a domain twice if the pool has too few, or if the last one is busy. Such records are on enough
+// disks, so the store has its turn before that domain gets more to do.
+void PartnerWatch::look_for_thin_cover() {
+  const bool has_news = has_thin_cover_ || view_looked_at_ != node_.directory.view_version();
+  if (!has_news || node_.loop.now() < next_look_at_all_) return;
+  has_thin_cover_ = false;
+  view_looked_at_ = node_.directory.view_version();
+  next_look_at_all_ = node_.loop.now() + kCrowdedSurveyInterval;
+  std::map<Holders, Cover::Lack> lacks;
   for (const auto& [step, batch] : holdings_.batches()) {
     std::vector<HeldRef> near;
     for (const auto& [key, held] : batch) {
-      if (held->role == Held::Role::kPacker && held->repair_due == Instant::max() &&
-          !held->partners.empty() && std::ranges::all_of(held->partners, shares_domain))
-        near.push_back(held);
+      if (held->repair_due != Instant::max() || held->partners.empty()) continue;
+      const bool is_striped = held->parities.size() >= node_.directory.failures();
+      const auto [lack, is_new] =
+          lacks.try_emplace(is_striped ? held->partners : held->partners_with_copies());
+      if (is_new) lack->second = best_cover_by(lack->first, node_).lack;
+      if (lack->second == Cover::Lack::kCopy) watchlist_.add(*held, node_.loop.now());
+      if (lack->second == Cover::Lack::kDomain && held->role == Held::Role::kPacker) near.push_back(held);
     }
     if (near.empty()) continue;
     node_.count("record_packed_for_its_domain", near.size());

@@ -1,6 +1,6 @@
-// Finds the records that no other helper will see to: their partner has gone or shares their failure
-// domain, their packer does not pack them, or their sender never said who has them. A false alarm costs only
-// a second copy in the store.
+// Finds the records that no other helper will see to: their partners have gone, are too few or share a
+// failure domain, their packer does not pack them, or their sender never said who has them. A false alarm
+// costs only a second copy in the store.
 #pragma once
 
 #include "hold/cover.hpp"
@@ -29,7 +29,7 @@ class PartnerWatch {
   Task<> run();
   void look_for_strays();
   void look_for_lost_partners();
-  void look_for_near_partners();
+  void look_for_thin_cover();
   void survey();
   Task<> check_packer(Incarnation packer, ByStep backups);
 
@@ -39,7 +39,9 @@ class PartnerWatch {
   Watchlist& watchlist_;
   Presence& presence_;
   bool running_ = false;
-  Instant next_look_at_domains_;
+  bool has_thin_cover_ = false;  // Some record has been given such partners since the last look at all.
+  int64_t view_looked_at_ = 0;
+  Instant next_look_at_all_;
   std::deque<HeldRef> arrivals_;  // Oldest first.
   std::set<Incarnation> partners_;
   std::set<Incarnation> being_asked_;

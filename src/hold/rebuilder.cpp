@@ -1,7 +1,6 @@
 #include "hold/rebuilder.hpp"
 
 #include "async/side_by_side.hpp"
-#include "format/layout.hpp"
 #include "node/tidy.hpp"
 
 namespace tp {
@@ -194,14 +193,15 @@ std::vector<size_t> Rebuilder::to_take(const HeldStripe& stripe) const {
   return positions;
 }
 
-// Two of its records are out of reach. If one comes back, the step's assembler can still rebuild the other.
+// Too much of the stripe is out of reach. If that comes to the store too, the assembler can still rebuild the
+// rest.
 Task<Result<>> Rebuilder::leave_in_store(StripeRef held) {
   if (!is_due(held)) co_return Result<>();
   const Result<Stripe> stripe = co_await stripes_.load(held);
   if (!stripe && stripe.error().code != Code::kCorrupt) co_return fail(stripe.error());
   if (stripe) {
     const std::string name =
-        fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, layout::kStripeSuffix);
+        fmt::format("{}{}{}", prefix_of(node_.self.incarnation), ++last_name_, ending_of(*stripe));
     held->owes_tidying = true;
     ++puts_;
     last_put_ = node_.loop.now();

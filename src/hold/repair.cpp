@@ -114,14 +114,15 @@ Task<bool> Repair::rebuild(RepairJob job) {
   Loaded alone;
   for (size_t i = 0; i < outcome->kept.held.size(); ++i) {
     const HeldRef& held = outcome->kept.held[i];
-    if (held->copying.is_under_way || planner_.remedy_for(*held) != Remedy::kCopy) continue;
+    const Cover cover = planner_.cover_of(*held);
+    if (held->copying.is_under_way || cover.lack != Cover::Lack::kCopy || cover.disks > 0) continue;
     held->exposed_since = exposed_since;
     alone.held.push_back(held);
     alone.records.push_back(std::move(outcome->kept.records[i]));
   }
   outcome->kept = {};
   copying.records = alone.held;
-  if (planner_.has_other_helpers()) co_await copy_records(std::move(copying), std::move(alone));
+  if (planner_.has_helpers_besides({})) co_await copy_records(std::move(copying), std::move(alone));
   co_return true;
 }
 
@@ -131,19 +132,19 @@ Task<bool> Repair::copy_records(RepairJob job, std::optional<Loaded> loaded) {
   for (const HeldRef& held : job.records) held->copying.is_under_way = true;
   if (!loaded) loaded = co_await holdings_.load(job.records);
   std::vector<Holders> placed;
-  if (!loaded->held.empty()) placed = co_await copy_(std::move(loaded->records), errand);
+  if (!loaded->held.empty()) placed = co_await copy_(std::move(loaded->records), errand, job.partners);
   std::map<Holders, std::vector<HeldRef>> by_holders;
   for (size_t i = 0; i < placed.size(); ++i) {
     if (!placed[i].empty()) by_holders[placed[i]].push_back(loaded->held[i]);
   }
   for (const HeldRef& held : job.records) held->copying.end(false, node_.loop.now(), kLongestCopyPause);
-  for (const auto& [holders, records] : by_holders) note_copies(job.step, errand, holders, records);
+  for (const auto& [holders, records] : by_holders) note_copies(job, errand, holders, records);
   co_return !by_holders.empty();
 }
 
-void Repair::note_copies(const StepName& step, Errand errand, const Holders& holders,
+void Repair::note_copies(const RepairJob& job, Errand errand, const Holders& holders,
                          const std::vector<HeldRef>& records) {
-  Stored stored{step, {}};  // While they were on their way, so that their new holders have not been told.
+  Stored stored{job.step, {}};  // While they were on their way, so that their new holders have not been told.
   for (const HeldRef& held : records) {
     held->copying.start_afresh();
     if (held->stored) stored.records.push_back(held->version);
@@ -155,17 +156,30 @@ void Repair::note_copies(const StepName& step, Errand errand, const Holders& hol
   }
   if (errand == Errand::kPassOn) {
     node_.count("record_passed_to_peers", records.size());
-    return holdings_.give_up(step, records, holders);
+    return holdings_.give_up(job.step, records, holders);
   }
   node_.count(errand == Errand::kSpread ? "record_spread" : "record_repaired", records.size());
   for (const HeldRef& held : records) held->add_partners(holders);
+  if (job.partners.empty() || job.partners.size() + holders.size() < node_.directory.failures()) return;
+  GivenUp notice{job.step, {}, node_.self.incarnation, {node_.self.incarnation}};
+  for (const Holders& some : {job.partners, holders})
+    notice.heirs.insert(notice.heirs.end(), some.begin(), some.end());
+  // Holders of parity hear of it too, and then need not keep that for these records' sake.
+  std::vector<HeldRef> kept;
+  std::ranges::copy_if(records, std::back_inserter(kept), std::not_fn(is_gone));
+  for (const HeldRef& held : kept) notice.records.push_back(held->version);
+  stripes_.note_safe(job.step, notice.records, notice.heirs);
+  for (auto& [address, versions] : by_partner(node_.directory, kept)) {
+    notice.records = std::move(versions);
+    node_.rpc.tell(node_.peers.link(address), notice);
+  }
 }
 
 Task<bool> Repair::copy_stripe(StripeRef stripe) {
-  const std::optional<Cover> lack = planner_.lack_of(*stripe);
-  if (!lack) co_return false;
+  const Cover cover = planner_.cover_of(*stripe);
+  if (cover.lack == Cover::Lack::kNothing) co_return false;
   stripe->copying.is_under_way = true;
-  const bool is_copied = co_await stripe_copier_.copy(stripe, *lack);
+  const bool is_copied = co_await stripe_copier_.copy(stripe, cover);
   stripe->copying.end(is_copied, node_.loop.now(), kLongestCopyPause);
   co_return is_copied;
 }

@@ -18,8 +18,9 @@ class Repair {
 
   // Call it when something may have lost its protection, or a drain has begun.
   void wake();
-  // As of the last plan.
+  // These two as of the last plan.
   [[nodiscard]] Exposed exposure() const { return plan_.exposure; }
+  [[nodiscard]] uint32_t bears() const { return static_cast<uint32_t>(plan_.bears); }
 
  private:
   // Jobs under way. The window grows for as long as more of them get more done.
@@ -40,7 +41,7 @@ class Repair {
   Task<bool> rebuild(RepairJob job);
   Task<bool> copy_records(RepairJob job, std::optional<Loaded> loaded = std::nullopt);
   Task<bool> copy_stripe(StripeRef stripe);
-  void note_copies(const StepName& step, Errand errand, const Holders& holders,
+  void note_copies(const RepairJob& job, Errand errand, const Holders& holders,
                    const std::vector<HeldRef>& records);
 
   Node& node_;

@@ -23,6 +23,8 @@ struct RepairJob {
   Remedy remedy = Remedy::kCopy;
   StepName step;
   bool is_retry = false;
+  bool is_anothers = false;  // That helper has had its turn.
+  Holders partners;          // That have all its records.
   std::vector<HeldRef> records;
   std::vector<StripeRef> stripes;
   uint64_t memory = 0;  // That it needs while it is under way.
@@ -38,6 +40,7 @@ struct RepairPlan {
   std::deque<RepairJob> urgent;
   std::deque<RepairJob> spreading;  // Apart, so that nothing urgent waits for a domain that takes no copies.
   Exposed exposure;
+  size_t bears = 1;  // The fewest further failures that anything would survive, up to the pool's setting.
   size_t looked_at = 0;
   bool has_more = false;  // A later plan may have other jobs, with no change to tell of it.
 };
@@ -50,15 +53,18 @@ class RepairPlanner {
   // For all stripes, and the records of `steps`, which are in order. With `passes_all_on` a drainer gives all
   // of those to others. It notes in each since when it has been exposed.
   RepairPlan plan(std::span<const StepName> steps, bool passes_all_on);
-  // Nothing if it has all the copies that it needs.
-  [[nodiscard]] std::optional<Remedy> remedy_for(const Held& held);
-  // What the stripe's own copies leave to be desired, if it needs more.
-  [[nodiscard]] std::optional<Cover> lack_of(const HeldStripe& stripe);
-  [[nodiscard]] bool has_other_helpers() const { return node_.directory.ring().size() >= kCopies; }
+  // By copies of the record. It lacks nothing while it has a parity for each failure instead.
+  [[nodiscard]] Cover cover_of(const Held& held);
+  // By the stripe's own copies, which it needs only once it is stuck.
+  [[nodiscard]] Cover cover_of(const HeldStripe& stripe);
+  // For one more copy, or for all of a drainer's.
+  [[nodiscard]] bool has_helpers_besides(const Holders& partners) const;
 
  private:
   void add_stripe(RepairPlan& plan, const StripeRef& stripe);
   void add_record(RepairPlan& plan, const HeldRef& held, bool passes_on);
+  [[nodiscard]] size_t parities_of(const Held& held);
+  [[nodiscard]] bool falls_to_one_of(const Holders& others, uint64_t lot) const;
   void note_exposure(RepairPlan& plan, Instant& since, uint64_t bytes) const;
 
   Node& node_;

@@ -5,17 +5,22 @@
 #include "hold/pack_rules.hpp"
 
 namespace tp {
+namespace {
+
+bool is_in_doubt(const HeldStripe::Member& member) {
+  return !member.is_safe() && (member.awaited || member.is_missing());
+}
+
+}  // namespace
 
 // A record whose holder is in doubt is rebuilt before its holder is tried, since that may take a whole wait.
 Task<std::vector<Obtained>> Sources::obtain(StripeRef stripe, std::vector<size_t> wanted) {
-  const auto is_in_doubt = [](const HeldStripe::Member& member) {
-    return !member.is_safe() && (member.awaited || member.is_missing());
-  };
-  const bool one_in_doubt = std::ranges::count_if(stripe->members, is_in_doubt) == 1;
+  const bool parities_suffice = std::cmp_less_equal(std::ranges::count_if(stripe->members, is_in_doubt),
+                                                    1 + fellows_of(*stripe).size());
   std::vector<Obtained> obtained;
   for (const size_t position : wanted) {
     const HeldStripe::Member member = stripe->members[position];
-    const bool rebuilds_first = one_in_doubt && is_in_doubt(member);
+    const bool rebuilds_first = parities_suffice && is_in_doubt(member);
     for (const bool rebuilds : {rebuilds_first, !rebuilds_first}) {
       Result<Obtained> one;
       if (rebuilds) {
@@ -47,6 +52,15 @@ std::vector<Identity> Sources::holders_of(const HeldStripe::Member& member) {
   return holders;
 }
 
+std::vector<Identity> Sources::fellows_of(const HeldStripe& stripe) {
+  std::vector<Identity> fellows;
+  for (const Incarnation fellow : stripe.fellows) {
+    if (presence_.is_there(fellow) != false && !silent_.contains(fellow))
+      fellows.push_back(node_.directory.helper(fellow)->identity);
+  }
+  return fellows;
+}
+
 // For repair. A record that is safe, and neither here nor with heirs, is in the store.
 bool Sources::is_out_of_reach(const StepName& step, const HeldStripe::Member& member) {
   if (packed_ || holdings_.find(step, member.version)) return false;
@@ -63,17 +77,21 @@ Task<Result<Obtained>> Sources::fetch(StepName step, HeldStripe::Member member) 
   co_return obtained;
 }
 
-Task<Result<Obtained>> Sources::fetch_from(Identity holder, StepName step, HeldStripe::Member member) {
+Task<Result<Buffer>> Sources::ask(Identity holder, FetchRecord request, uint64_t size) {
   const LinkId link = node_.peers.link(holder.address, Traffic::kRebuild);
-  const FetchRecord request{holder.id, step, member.version};
   const Inbox<Result<Buffer>> answers(node_.loop);
-  node_.rpc.call_raw(link, FetchRecord::kType, serialize(request), {patience_for(member.size)},
-                     answers.sink());
+  node_.rpc.call_raw(link, FetchRecord::kType, serialize(request), {patience_for(size)}, answers.sink());
   const Result<Buffer> answer = co_await answers;
   if (!answer && answer.error().code == Code::kTimeout) {
     silent_.insert(holder.incarnation);
     node_.peers.reset(link);
   }
+  co_return answer;
+}
+
+Task<Result<Obtained>> Sources::fetch_from(Identity holder, StepName step, HeldStripe::Member member) {
+  const FetchRecord request{holder.id, step, member.version};
+  const Result<Buffer> answer = co_await ask(holder, request, member.size);
   if (!answer) co_return fail(answer.error());
   Result<Record> record = decode_record(*answer);
   if (!record) co_return fail(record.error());
@@ -98,21 +116,42 @@ Task<Result<Buffers>> Sources::body_of(StepName step, HeldStripe::Member member)
   co_return fetched->record.body;
 }
 
+// Each fellow's parity stands in for one more record: one that cannot be had, or else one that is in doubt.
 Task<Result<Record>> Sources::rebuild(StripeRef held, size_t lost) {
+  const Error too_few{Code::kUnavailable, "too much of the stripe is out of reach"};
+  const std::vector<Identity> fellows = fellows_of(*held);
+  std::vector<size_t> sound;
+  std::vector<size_t> doubtful;
   for (size_t i = 0; i < held->members.size(); ++i) {
-    if (i != lost && is_out_of_reach(held->step, held->members[i]))
-      co_return fail(Code::kUnavailable, "another record of the stripe is out of reach");
+    if (i != lost && !is_out_of_reach(held->step, held->members[i]))
+      (is_in_doubt(held->members[i]) ? doubtful : sound).push_back(i);
   }
+  auto spare = std::ssize(sound) + std::ssize(doubtful) + std::ssize(fellows) + 1 - std::ssize(held->members);
+  if (spare < 0) co_return fail(too_few);
   Result<Stripe> stripe = co_await stripes_.load(held);
   if (!stripe) co_return fail(stripe.error());
-  Rebuilding rebuilding(*stripe, stripe->members[lost].header);
+  Rebuilding rebuilding(*stripe, lost, 1 + fellows.size());
   stripe->parity = {};
-  for (size_t i = 0; i < held->members.size(); ++i) {
-    if (i == lost) continue;
-    const Result<Buffers> body = co_await body_of(held->step, held->members[i]);
-    if (!body) co_return fail(body.error());
-    rebuilding.add(*body);
+  const auto add_bodies = [&](const std::vector<size_t>& positions) -> Task<> {
+    for (const size_t position : positions) {
+      if (spare < 0 || rebuilding.has_enough()) break;
+      const Result<Buffers> body = co_await body_of(held->step, held->members[position]);
+      if (body) rebuilding.add(position, *body);
+      if (!body) --spare;
+    }
+  };
+  co_await add_bodies(sound);
+  for (const Identity& fellow : fellows) {
+    if (spare < 0 || rebuilding.has_enough()) break;
+    const FetchRecord request{fellow.id, held->step, {}, held->hash};
+    const Result<Buffer> answer = co_await ask(fellow, request, held->size);
+    const Result<Stripe> other = answer.and_then(decode_stripe);
+    if (other) rebuilding.add_parity(*other);
+    if (other) node_.count("parity_fetched");
+    if (!other) --spare;
   }
+  co_await add_bodies(doubtful);
+  if (!rebuilding.has_enough()) co_return fail(too_few);
   Result<Record> record = rebuilding.finish();
   if (!record) spdlog::error("a stripe of {} does not match its records", to_string(held->step.run));
   co_return record;

@@ -1,4 +1,4 @@
-// Gets a stripe's records from wherever they are: this helper, the store, their holders, or the parity and
+// Gets a stripe's records from wherever they are: this helper, the store, their holders, or the parities and
 // each other.
 #pragma once
 
@@ -30,9 +30,11 @@ class Sources {
 
  private:
   [[nodiscard]] std::vector<Identity> holders_of(const HeldStripe::Member& member);
+  [[nodiscard]] std::vector<Identity> fellows_of(const HeldStripe& stripe);
   [[nodiscard]] bool is_out_of_reach(const StepName& step, const HeldStripe::Member& member);
   Task<Result<Obtained>> fetch(StepName step, HeldStripe::Member member);
   Task<Result<Obtained>> fetch_from(Identity holder, StepName step, HeldStripe::Member member);
+  Task<Result<Buffer>> ask(Identity holder, FetchRecord request, uint64_t size);
   Task<Result<Buffers>> body_of(StepName step, HeldStripe::Member member);
   Task<Result<Record>> rebuild(StripeRef held, size_t lost);
 

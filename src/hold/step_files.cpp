@@ -3,7 +3,6 @@
 #include <mutex>
 
 #include "format/layout.hpp"
-#include "format/stripe.hpp"
 #include "hold/room_rule.hpp"
 #include "node/tidy.hpp"
 #include "store/packed_parts.hpp"
@@ -20,6 +19,10 @@ struct PackedTogether {
 };
 
 std::string prefix_of(Incarnation writer) { return fmt::format("{:016x}-", static_cast<uint64_t>(writer)); }
+
+std::string ending_of(const Stripe& stripe) {
+  return fmt::format("-{:016x}{}", hash_of_records(stripe), layout::kStripeSuffix);
+}
 
 Result<> put_step_file(Store& store, const StepName& step, const std::string& name, const Buffers& contents) {
   const auto put = [&](const std::string& key) { return put_in_room(store, step, key, contents); };
@@ -66,33 +69,61 @@ Result<Buffer> read_body(Store& store, const PackedBody& body) {
   return std::exchange(among.bodies[body.position], {});
 }
 
+namespace {
+
+// Those that are intact.
+Result<std::vector<Stripe>> read_other_parities(Store& store, const StepName& step, const std::string& name,
+                                                const Stripe& stripe) {
+  const Result<std::vector<StoreEntry>> files = store.list(layout::step_folder(step.run, step.step));
+  if (!files) return fail(files.error());
+  const std::string ending = ending_of(stripe);
+  std::vector<Stripe> others;
+  for (const StoreEntry& file : *files) {
+    if (file.name == name || !file.is_file_ending(ending)) continue;
+    const Result<Buffer> bytes = store.read_all(layout::step_file(step.run, step.step, file.name));
+    if (!bytes) return fail(bytes.error());
+    if (Result<Stripe> other = decode_stripe(*bytes)) others.push_back(std::move(*other));
+  }
+  return others;
+}
+
+}  // namespace
+
 Result<bool> rebuild_in_store(Store& store, const StepName& step, const std::string& stripe_name,
                               const std::set<RecordKey>& missing, const std::string& pack_name) {
   const Result<Buffer> bytes = store.read_all(layout::step_file(step.run, step.step, stripe_name));
   if (!bytes) return fail(bytes.error());
   const Result<Stripe> stripe = decode_stripe(*bytes);
   if (!stripe) return false;
-  const auto lost = std::ranges::find_if(stripe->members, [&](const StripeMember& member) {
-    return missing.contains(version_of(member.header).key);
-  });
-  if (lost == stripe->members.end()) return false;
-  std::set<RecordVersion> siblings;
-  for (const StripeMember& member : stripe->members) {
-    if (&member == &*lost) continue;
-    siblings.insert(version_of(member.header));
-  }
-  const Result<PackedBodies> packed = find_packed(store, step, siblings, {""});
+  std::vector<RecordVersion> versions;
+  versions.reserve(stripe->members.size());
+  for (const StripeMember& member : stripe->members) versions.push_back(version_of(member.header));
+  const auto is_missing = [&](const RecordVersion& version) { return missing.contains(version.key); };
+  if (std::ranges::none_of(versions, is_missing)) return false;
+  const Result<PackedBodies> packed = find_packed(store, step, {versions.begin(), versions.end()}, {""});
   if (!packed) return fail(packed.error());
-  if (packed->size() < siblings.size()) return false;
-  Rebuilding rebuilding(*stripe, lost->header);
+  Result<std::vector<Stripe>> others;
+  if (packed->size() + 1 < versions.size()) others = read_other_parities(store, step, stripe_name, *stripe);
+  if (!others) return fail(others.error());
+  std::vector<Rebuilding> rebuildings;
+  for (size_t i = 0; i < versions.size(); ++i) {
+    if (!is_missing(versions[i]) || packed->contains(versions[i])) continue;
+    rebuildings.emplace_back(*stripe, i);
+    for (const Stripe& other : *others) rebuildings.back().add_parity(other);
+  }
+  if (rebuildings.empty() || packed->size() + 1 + others->size() < versions.size()) return false;
   for (const auto& [version, place] : *packed) {
     const Result<Buffer> body = read_body(store, place);
     if (!body) return fail(body.error());
-    rebuilding.add({*body});
+    const size_t position = std::ranges::find(versions, version) - versions.begin();
+    for (Rebuilding& rebuilding : rebuildings) rebuilding.add(position, {*body});
   }
-  const Result<Record> record = rebuilding.finish();
-  if (!record) return false;
-  return put_step_file(store, step, pack_name, encode_pack({&*record, 1})).map([] { return true; });
+  std::vector<Record> records;
+  for (const Rebuilding& rebuilding : rebuildings) {
+    if (Result<Record> record = rebuilding.finish()) records.push_back(std::move(*record));
+  }
+  if (records.empty()) return false;
+  return put_step_file(store, step, pack_name, encode_pack(records)).map([] { return true; });
 }
 
 }  // namespace tp

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "format/pack.hpp"
+#include "format/stripe.hpp"
 #include "hold/messages.hpp"
 #include "store/store.hpp"
 
@@ -12,6 +13,8 @@ namespace tp {
 
 // Starts the name of every file that this life of a helper writes.
 std::string prefix_of(Incarnation writer);
+// Ends the name of the file of each of a stripe's parities, so that one leads to the others.
+std::string ending_of(const Stripe& stripe);
 
 // A file that lands after its step was tidied is removed by its writer. One whose run is not in the store
 // goes aside.
@@ -31,8 +34,8 @@ Result<PackedBodies> find_packed(Store& store, const StepName& step, const std::
                                  const std::set<std::string>& prefixes);
 Result<Buffer> read_body(Store& store, const PackedBody& body);
 
-// For a stripe that its holder left in the store: if all its records are there but one of `missing`, rebuilds
-// that one into a pack of this name. True if it did.
+// For a stripe that its holder left in the store: if the store has a parity for each of its records that it
+// lacks, rebuilds those of `missing` into a pack of this name. True if it did.
 Result<bool> rebuild_in_store(Store& store, const StepName& step, const std::string& stripe_name,
                               const std::set<RecordKey>& missing, const std::string& pack_name);
 

@@ -4,7 +4,7 @@
 
 namespace tp {
 
-// With two holders in different domains, it does not matter where the stripe's records are.
+// With enough holders in different domains, it does not matter where the stripe's records are.
 std::optional<Identity> StripeCopier::choose(const std::vector<Identity>& holders, bool may_share_domain) {
   const std::vector<const HelperEntry*>& ring = node_.directory.ring();
   const uint64_t start = node_.loop.random() >> 1U;
@@ -20,20 +20,25 @@ std::optional<Identity> StripeCopier::choose(const std::vector<Identity>& holder
   return near;
 }
 
-Task<bool> StripeCopier::copy(StripeRef held, Cover lack) {
+Task<bool> StripeCopier::copy(StripeRef held, Cover cover) {
   std::erase_if(rests_until_, [this](const auto& item) { return item.second <= node_.loop.now(); });
   const bool leaving = node_.draining;
-  const bool may_share_domain = lack == Cover::kNone && (!leaving || node_.directory.domain_count() < 2);
+  const bool may_share_domain = cover.lack == Cover::Lack::kCopy &&
+                                (!leaving || node_.directory.domain_count() <= node_.directory.failures());
   std::vector<Identity> holders;
   if (!leaving) holders.push_back(node_.self);
+  for (const Incarnation partner : cover.partners)
+    holders.push_back(node_.directory.helper(partner)->identity);
+  const size_t enough = 1 + (leaving ? node_.directory.failures() : holders.size());
   if (!choose(holders, may_share_domain)) co_return false;
   const Result<Stripe> stripe = co_await stripes_.load(held);
   if (!stripe) {
     if (leaving && stripe.error().code == Code::kCorrupt) stripes_.drop(held);
     co_return false;
   }
-  Holders partners{node_.self.incarnation};
-  while (holders.size() < kCopies && held->entry) {
+  Holders partners = cover.partners;
+  partners.push_back(node_.self.incarnation);
+  while (holders.size() < enough && held->entry) {
     const std::optional<Identity> helper = choose(holders, may_share_domain);
     if (!helper) co_return false;
     const bool is_taken = co_await give(*helper, partners, encode_stripe(*stripe));
@@ -42,7 +47,7 @@ Task<bool> StripeCopier::copy(StripeRef held, Cover lack) {
     partners.push_back(helper->incarnation);
     add_partners(held->partners, {helper->incarnation});
   }
-  if (holders.size() < kCopies) co_return false;
+  if (holders.size() < enough) co_return false;
   node_.count(leaving ? "stripe_passed_to_peers" : "stripe_copied");
   if (leaving) stripes_.drop(held);
   co_return true;

@@ -1,5 +1,6 @@
 // While a missing record cannot be rebuilt, its stripe is all that there is of it. So the stripe gets a
-// second holder, which may also reach a store that this helper cannot. A drainer passes it on to two.
+// further holder for each failure, which may also reach a store that this helper cannot. A drainer passes it
+// on to one more.
 #pragma once
 
 #include "hold/cover.hpp"
@@ -12,8 +13,8 @@ class StripeCopier {
   StripeCopier(Node& node, Stripes& stripes, Presence& presence)
       : node_(node), stripes_(stripes), presence_(presence) {}
 
-  // True once enough others have synced it.
-  Task<bool> copy(StripeRef held, Cover lack);
+  // True once one more has synced it, or for a drainer enough.
+  Task<bool> copy(StripeRef held, Cover cover);
 
  private:
   [[nodiscard]] std::optional<Identity> choose(const std::vector<Identity>& holders, bool may_share_domain);

@@ -25,42 +25,43 @@ const HelperEntry* helper_with(const Directory& directory, Incarnation incarnati
   return nullptr;
 }
 
-StripeRef Stripes::find(const Stripe& stripe) const {
-  std::vector<RecordVersion> versions;
-  versions.reserve(stripe.members.size());
-  for (const StripeMember& member : stripe.members) versions.push_back(version_of(member.header));
-  for (const StripeRef& held : of(step_of(stripe))) {
-    if (std::ranges::equal(held->members, versions, {}, &HeldStripe::Member::version)) return held;
+StripeRef Stripes::find(const StepName& step, uint64_t hash, std::optional<uint32_t> row) const {
+  for (const StripeRef& held : of(step)) {
+    if (held->hash == hash && held->row == row.value_or(held->row)) return held;
   }
   return nullptr;
 }
 
 void Stripes::add(const Stripe& stripe, const Holders& partners, std::function<void(Result<>)> done) {
   // A sender's may have the same records on other holders.
-  if (const StripeRef held = partners.empty() ? nullptr : find(stripe)) {
+  if (const StripeRef held =
+          partners.empty() ? nullptr : find(step_of(stripe), hash_of_records(stripe), stripe.row)) {
     add_partners(held->partners, partners);
     return node_.loop.post([done = std::move(done)] { done({}); });
   }
   Buffers bytes = encode_stripe(stripe);
   const uint64_t size = total_size(bytes);
-  journal_.append(std::move(bytes), [this, step = step_of(stripe), members = stripe.members, size, partners,
-                                     done = std::move(done)](const Result<Journal::EntryId>& entry) {
-    done(entry.map([&](Journal::EntryId synced) { insert(step, members, size, synced, partners); }));
-  });
+  journal_.append(std::move(bytes),
+                  [this, head = Stripe{stripe.run, stripe.members, {}, stripe.row}, size, partners,
+                   done = std::move(done)](const Result<Journal::EntryId>& entry) {
+                    done(entry.map([&](Journal::EntryId synced) { insert(head, size, synced, partners); }));
+                  });
 }
 
 void Stripes::recover(Journal::EntryId entry, const Buffer& bytes) {
   const Result<Stripe> stripe = decode_stripe(bytes);
   node_.count(stripe ? "stripes_recovered" : "record_damaged");
-  if (stripe) return insert(step_of(*stripe), stripe->members, bytes.size(), entry);
+  if (stripe) return insert(*stripe, bytes.size(), entry);
   spdlog::error("skipping a damaged stripe: {}", stripe.error().message);
   journal_.release(entry);
 }
 
-void Stripes::insert(const StepName& step, const std::vector<StripeMember>& members, uint64_t size,
-                     Journal::EntryId entry, const Holders& partners) {
+void Stripes::insert(const Stripe& head, uint64_t size, Journal::EntryId entry, const Holders& partners) {
+  const StepName step = step_of(head);
   const StripeRef held = std::make_shared<HeldStripe>(HeldStripe{step, {}, size, node_.loop.now(), entry});
-  for (const auto& [header, holder, disk] : members)
+  held->hash = hash_of_records(head);
+  held->row = head.row;
+  for (const auto& [header, holder, disk] : head.members)
     held->members.push_back({version_of(header), header.body_size(), Incarnation{holder}, disk});
   add_partners(held->partners, partners);
   by_step_[step].push_back(held);
@@ -87,6 +88,14 @@ void Stripes::note_safe(const StepName& step, std::span<const RecordVersion> rec
     if (!held->owes_tidying && std::ranges::all_of(held->members, &HeldStripe::Member::is_safe)) drop(held);
   }
   on_change();
+}
+
+void Stripes::note_fellows(const StepName& step, std::span<const RecordKey> records,
+                           const Holders& fellows) const {
+  const auto key_of = [](const HeldStripe::Member& member) { return member.version.key; };
+  for (const StripeRef& held : of(step)) {
+    if (std::ranges::equal(held->members, records, {}, key_of)) add_partners(held->fellows, fellows);
+  }
 }
 
 void Stripes::note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Member::State state) const {

@@ -18,7 +18,7 @@ struct HeldStripe {
       kWithHolder,  // Who will write it.
       kOverdue,     // Its holder has it, but this helper is to write it.
       kMissing,     // Its holder has gone, is silent or does not have it.
-      kSafe,        // Without this stripe: in the store, in this helper's holdings, or on two other disks.
+      kSafe,        // Without this stripe: in the store, in this helper's holdings, or on enough other disks.
     };
     RecordVersion version;
     uint64_t size = 0;
@@ -37,13 +37,18 @@ struct HeldStripe {
   uint64_t size = 0;
   Instant since;                          // Its holders are trusted to write their records.
   std::optional<Journal::EntryId> entry;  // Empty once it is dropped.
-  bool owes_tidying = false;              // As Held::owes_tidying.
-  Holders partners;                       // Other helpers that have synced it.
-  Attempts rebuilding;                    // These two are repair's.
+  uint64_t hash = 0;                      // Of its records.
+  uint32_t row = 0;
+  Holders fellows;  // That have its other parities. A restart forgets them, and the parities then meet in the
+                    // store.
+  bool owes_tidying = false;  // As Held::owes_tidying.
+  Holders partners;           // Other helpers that have synced it.
+  Attempts rebuilding;        // These two are repair's.
   Attempts copying;
   Attempts storing;
   Instant exposed_since = Instant::max();
-  std::optional<Instant> stuck_since;  // A record that is due can be neither fetched nor rebuilt.
+  Instant lacks_since = Instant::max();  // A record.
+  std::optional<Instant> stuck_since;    // A record that is due can be neither fetched nor rebuilt.
   size_t failures_with_store = 0;
 
   // Nothing protects its other records while one that is missing cannot be rebuilt.
@@ -65,9 +70,11 @@ class Stripes {
   Task<Result<Stripe>> load(StripeRef held);
   // Drops the stripes that this leaves with nothing to protect. `heirs` have them now.
   void note_safe(const StepName& step, std::span<const RecordVersion> records, const Holders& heirs = {});
+  // The sender's word on who has the other parities of the stripe of these records.
+  void note_fellows(const StepName& step, std::span<const RecordKey> records, const Holders& fellows) const;
   // Unless it is safe.
   void note(HeldStripe& held, HeldStripe::Member& member, HeldStripe::Member::State state) const;
-  // Only if its records are safe, its step is published, or it is in the store or on two other disks.
+  // Only if its records are safe, its step is published, or it is in the store or on enough other disks.
   void drop(const StripeRef& held);
   // The same, for one that is damaged or has been left in the store, so that its records may be lost.
   void abandon(const StripeRef& held);
@@ -77,15 +84,15 @@ class Stripes {
 
   [[nodiscard]] const std::map<StepName, std::vector<StripeRef>>& by_step() const { return by_step_; }
   [[nodiscard]] std::vector<StripeRef> of(const StepName& step) const;
+  // By the hash of its records. Null if there is none.
+  [[nodiscard]] StripeRef find(const StepName& step, uint64_t hash, std::optional<uint32_t> row = {}) const;
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
 
   std::function<void()> on_change;
   std::function<void()> on_doubt;  // A record that is not safe has changed its state.
 
  private:
-  [[nodiscard]] StripeRef find(const Stripe& stripe) const;
-  void insert(const StepName& step, const std::vector<StripeMember>& members, uint64_t size,
-              Journal::EntryId entry, const Holders& partners = {});
+  void insert(const Stripe& head, uint64_t size, Journal::EntryId entry, const Holders& partners = {});
 
   Node& node_;
   Journal& journal_;

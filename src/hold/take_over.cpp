@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kStripesAtOnce = 16;
 
+static_assert(kMaxStripeRows == 2, "a fellow has the one other row");
+
 void trim_to(uint64_t room, std::vector<Obtained>& obtained) {
   size_t count = 0;
   for (uint64_t bytes = 0; count < obtained.size() && bytes < room; ++count)
@@ -99,6 +101,15 @@ void TakeOver::adopt(const StepName& step, std::span<const HeldRef> records) {
   std::vector<RecordVersion> versions;
   versions.reserve(records.size());
   for (const HeldRef& held : records) versions.push_back(held->version);
+  // The holders of the other parities are to hear when the records are safe.
+  const std::set<RecordVersion> adopted(versions.begin(), versions.end());
+  for (const StripeRef& stripe : stripes_.of(step)) {
+    for (const HeldStripe::Member& member : stripe->members) {
+      if (stripe->fellows.empty() || !adopted.contains(member.version)) continue;
+      for (const Incarnation fellow : stripe->fellows)
+        holdings_.find(step, member.version)->add_parity(fellow, 1 - stripe->row);
+    }
+  }
   watchlist_.rescue(step, records);
   stripes_.note_safe(step, versions);
 }

@@ -89,17 +89,22 @@ bool can_give(Presence& presence, const Holdings& holdings, const Stripes& strip
               const RecordKey& key, Instant since) {
   const auto is_synced = [](const HeldRef& held) { return held->entry.has_value(); };
   if (std::ranges::any_of(holdings.find(step, {&key, 1}), is_synced)) return true;
-  const auto is_at_hand = [&](const HeldStripe::Member& member) {
-    if (member.is_safe() || presence.has_drained(member.holder)) return true;
-    presence.ask(member.holder);
-    return !member.is_missing() && presence.answer_since(member.holder, since).has_value();
+  const auto answers = [&](Incarnation helper) {
+    presence.ask(helper);
+    return presence.answer_since(helper, since).has_value();
+  };
+  const auto is_away = [&](const HeldStripe::Member& member) {
+    if (member.is_safe() || presence.has_drained(member.holder)) return false;
+    return !answers(member.holder) || member.is_missing();
   };
   bool is_needed = false;
   for (const StripeRef& stripe : stripes.of(step)) {
     const auto own = std::ranges::find(stripe->members, key, [](const auto& one) { return one.version.key; });
     if (own == stripe->members.end()) continue;
     is_needed = true;
-    if (own->is_safe() || std::ranges::count_if(stripe->members, std::not_fn(is_at_hand)) <= 1) return true;
+    if (own->is_safe() || std::ranges::count_if(stripe->members, is_away) <=
+                              1 + std::ranges::count_if(stripe->fellows, answers))
+      return true;
   }
   return !is_needed && !stripes.was_abandoned(step, key);
 }

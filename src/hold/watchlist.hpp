@@ -18,6 +18,12 @@ class Watchlist {
     on_change();
   }
 
+  void add_all() {
+    for (const auto& [step, batch] : holdings_.batches()) {
+      for (const auto& [version, held] : batch) add(*held, node_.loop.now());
+    }
+  }
+
   // Lists them, and has them written at once too. Whichever of the two ends first makes them safe.
   void rescue(const StepName& step, std::span<const HeldRef> records, Duration grace = 0s) {
     for (const HeldRef& held : records) add(*held, node_.loop.now() + grace);

@@ -30,12 +30,13 @@ Placer::Ticket Placer::place(Piece piece, std::function<void(PieceReceipts)> don
     job.holders = job.piece.taken = {first->holder};
     job.disks = {first->receipt.disk};
   }
+  job.copies = copies_for(job.piece);
   start_copies();
   return {nullptr, [this, serial](void* /*nothing*/) { drop(serial); }};
 }
 
-// Two copies may always be under way, so that one slow helper never has the whole window. And a run that has
-// none may pass a few others, so that a large one never has it either.
+// One more copy than helpers may fail can always be under way, so that those never have the whole window. And
+// a run that has none may pass a few others, so that a large one never has it either.
 bool Placer::has_room(const RunId& run) {
   uint64_t owed = 0;
   size_t under_way = 0;
@@ -53,7 +54,7 @@ bool Placer::has_room(const RunId& run) {
       others.push_back(&its);
     }
   }
-  return under_way < kCopies || (!has_one && others.size() < kCallsAtOnce) || owed < window();
+  return under_way <= routes_.failures() || (!has_one && others.size() < kCallsAtOnce) || owed < window();
 }
 
 bool Placer::wants(const RunId& run) {
@@ -98,6 +99,7 @@ void Placer::note_view() {
     end_copy(copy, false);
   }
   for (auto& [serial, job] : jobs_) {
+    job.copies = copies_for(job.piece);
     std::erase_if(job.unreached, [this](const Address& helper) { return !routes_.is_in_view(helper); });
     if (job.failures > 0 && !job.has_no_place) job.not_before = std::min(job.not_before, loop_.now());
   }
@@ -117,8 +119,11 @@ void Placer::wake_at(Instant when) {
 void Placer::pump() {
   for (auto next = jobs_.begin(); next != jobs_.end();) {
     Job& job = next++->second;
-    if (job.has_no_place)
+    if (job.has_no_place) {
       finish(job, PieceReceipts(job.receipts.size(), fail(Code::kUnavailable, "no domain is left")));
+    } else if (job.holders.size() >= job.copies) {  // The pool has been set to bear fewer failures.
+      complete(job);
+    }
   }
   send_parts();
   start_copies();
@@ -133,6 +138,10 @@ void Placer::start_copies() {
   }
 }
 
+size_t Placer::copies_for(const Piece& piece) const {
+  return piece.copies.value_or(routes_.failures() + (piece.packer ? 0 : 1));
+}
+
 bool Placer::keeps_apart(const Piece& piece) const {
   return piece.stripe || (routes_.keeps_apart() && !piece.may_share_domain);
 }
@@ -141,10 +150,11 @@ bool Placer::keeps_apart(const Piece& piece) const {
 std::optional<ViewEntry> Placer::choose(Job& job) {
   const Piece& piece = job.piece;
   const Instant now = loop_.now();
-  const size_t width = std::min<uint64_t>(kCopies + 1 + piece.bytes_behind / kPieceBytes, kMostUsed);
-  if (job.silent) {
+  const size_t width =
+      std::min<uint64_t>(routes_.failures() + 2 + piece.bytes_behind / kPieceBytes, kMostUsed);
+  if (!job.silent.empty()) {
     std::vector<ViewEntry> avoided = job.taken();
-    avoided.push_back(*job.silent);
+    avoided.insert(avoided.end(), job.silent.begin(), job.silent.end());
     std::optional<ViewEntry> elsewhere = routes_.for_copy(piece.run, width, avoided, now, true);
     if (elsewhere && !routes_.is_resting(elsewhere->address, now)) return elsewhere;
   }
@@ -161,8 +171,10 @@ void Placer::start_copy(Job& job) {
     job.not_before = Instant::max();
     return wake_at(now);
   }
-  if (!to && apart) return note_failure(job, "no helper of another failure domain can take a second copy");
-  if (!to) return note_failure(job, "the pool has no other helper for a second copy");
+  const char* const which = job.taken().size() < 2 ? "second" : "further";
+  if (!to && apart)
+    return note_failure(job, fmt::format("no helper of another failure domain can take a {} copy", which));
+  if (!to) return note_failure(job, fmt::format("the pool has no other helper for a {} copy", which));
   job.taken().push_back(*to);
   ++job.in_flight;
   routes_.note_begun(to->address, job.size + kMessageBytes);
@@ -172,8 +184,9 @@ void Placer::start_copy(Job& job) {
   // After a hedge even a small piece waits for credit, which tells a slow helper from a dead one. So does a
   // stripe's: else it would fill the window until it is synced, and a refusal would waste its bytes.
   const bool is_bulk = piece.stripe && job.size >= kLeastStripedBytes;
-  Flight flight(piece.bytes, now, is_bulk || job.hedges > 0 || job.unreached.size() >= kCopies);
-  if (job.unreached.size() >= kCopies) flight.go_gently();
+  const bool own_link_drops = job.unreached.size() > routes_.failures();
+  Flight flight(piece.bytes, now, is_bulk || job.hedges > 0 || own_link_drops);
+  if (own_link_drops) flight.go_gently();
   Copy& copy = copies_
                    .emplace(number, Copy{job, to->address, to->domain, to->life, peers_.link(to->address), 0,
                                          counts, flight})
@@ -189,7 +202,8 @@ void Placer::start_copy(Job& job) {
                          piece.from_helper,
                          piece.parity_of,
                          piece.parity_checksum,
-                         piece.repairs};
+                         piece.repairs,
+                         piece.parity_row};
   rpc_.call(
       copy.control, offer,
       {kLongestRest, whole ? piece.bytes : Buffers(), std::bind_front(&Placer::on_progress, this, number)},
@@ -270,7 +284,9 @@ void Placer::take_receipts(Copies::iterator copy, const PieceAnswer& answer) {
     const Result<Receipts> receipts = block.result();
     if (!receipts && !is_final(receipts.error()) && job.piece.from_helper)
       return give_up(copy, receipts.error());
-    if (receipts && !receipts->empty()) disk = receipts->front().disk;
+    if (!receipts || receipts->empty()) continue;
+    disk = receipts->front().disk;
+    routes_.note_failures(receipts->front().failures);
   }
   if (disk && std::ranges::count(job.disks, *disk) > 0)
     return give_up(copy, {Code::kUnavailable, "it has the first copy, from another address"});
@@ -291,32 +307,36 @@ void Placer::take_receipts(Copies::iterator copy, const PieceAnswer& answer) {
   routes_.note_well(copy->second.to);
   job.holders.push_back(*std::ranges::find(job.taken(), copy->second.to, &ViewEntry::address));
   end_copy(copy, true);
-  if (job.holders.size() < job.piece.copies) return;
+  job.copies = std::max(job.copies, copies_for(job.piece));
+  if (job.holders.size() < job.copies) return;
+  complete(job);
+}
 
+void Placer::complete(Job& job) {
   if (job.piece.stripe) {
-    job.piece.stripe->deadline = std::min(job.piece.stripe->deadline, now + kStagedLasts);
-    job.piece.stripe->holders[job.piece.keys.front().slot] = job.holders.front();
+    job.piece.stripe->deadline = std::min(job.piece.stripe->deadline, loop_.now() + kStagedLasts);
+    if (!job.disks.empty()) job.piece.stripe->holders[job.disks.front()] = job.holders.front();
   } else if (job.piece.raw.empty()) {
-    tell_holders(job.piece, job.receipts, job.holders);
+    tell_holders(job);
   }
   finish(job, std::move(job.receipts));
 }
 
-void Placer::tell_holders(const Piece& piece, const PieceReceipts& receipts,
-                          const std::vector<ViewEntry>& holders) {
-  Placed notice{{piece.run.id, piece.step}, {}, {}};
-  if (piece.packer) notice.holders.push_back(*piece.packer);
-  for (size_t i = 0; i < receipts.size(); ++i) {
-    if (!receipts[i]) continue;
+void Placer::tell_holders(const Job& job) {
+  const Piece& piece = job.piece;
+  Placed notice{{piece.run.id, piece.step}, {}, piece.partners};
+  if (piece.packer) notice.holders.insert(notice.holders.begin(), *piece.packer);
+  for (size_t i = 0; i < job.receipts.size(); ++i) {
+    if (!job.receipts[i]) continue;
     notice.keys.push_back(piece.keys[i]);
     if (notice.keys.size() > 1) continue;
-    for (const Receipt& receipt : *receipts[i]) notice.holders.push_back(receipt.holder);
+    for (const Receipt& receipt : *job.receipts[i]) notice.holders.push_back(receipt.holder);
   }
   if (notice.keys.empty()) return;
-  for (const ViewEntry& holder : holders) rpc_.tell(peers_.link(holder.address), notice);
+  for (const ViewEntry& holder : job.holders) tell(holder, notice);
 }
 
-// One busy helper means trying another. Two are no single fault, so the run waits for the first to be free.
+// A busy helper means trying another. With more than may be faulty, the run waits for the first to be free.
 void Placer::put_off(Copies::iterator copy, Duration busy_for, std::string reason) {
   Job& job = copy->second.job;
   // A helper's guess is poor early in a burst, so a sender waits at most a part of what it has waited.
@@ -325,9 +345,10 @@ void Placer::put_off(Copies::iterator copy, Duration busy_for, std::string reaso
   routes_.note_busy(copy->second.to, free);
   end_copy(copy, false);
   job.trouble = std::move(reason);
-  if (job.first_refusal_ends) job.silent.reset();  // The other domains are busy.
-  if (job.first_refusal_ends) job.not_before = std::min(free, *job.first_refusal_ends);
-  job.first_refusal_ends = job.first_refusal_ends ? std::nullopt : std::optional(free);
+  job.refusals_end.push_back(free);
+  if (job.refusals_end.size() <= routes_.failures()) return;
+  job.silent.clear();  // The other domains are busy.
+  job.not_before = std::ranges::min(std::exchange(job.refusals_end, {}));
 }
 
 void Placer::give_up(Copies::iterator copy, const Error& why) {
@@ -342,7 +363,7 @@ void Placer::give_up(Copies::iterator copy, const Error& why) {
   // again.
   if (is_news) job.not_before = loop_.now() + kRetryPause;
   // Helpers that are slow even to fail are overloaded, or the way to them is.
-  if (job.failures > kCopies) job.not_before += random_part(loop_, std::min(took, kMemory));
+  if (job.failures > routes_.failures() + 1) job.not_before += random_part(loop_, std::min(took, kMemory));
 }
 
 void Placer::note_failure(Job& job, std::string reason) {
@@ -370,8 +391,8 @@ void Placer::note_speed(Copy& copy) {
   }
 }
 
-// A piece that has been late twice gets twice as long each time, so it gets through however slow the link.
-// But a helper that has not said a word gets that only if no other has.
+// A piece that has been late more often than helpers may fail gets twice as long each time, so it gets
+// through however slow the link. But a helper that has not said a word gets that only if no other has.
 Duration Placer::late_after(const Copy& copy) const {
   const Job& job = copy.job;
   const uint32_t hedges = copy.flight.is_granted() ? job.hedges : job.silences;
@@ -387,8 +408,9 @@ Duration Placer::late_after(const Copy& copy) const {
   }
   if (rpc_.is_connecting(copy.control)) return limit;
   // One hedge has shown that it is not the helpers, if all of them are as silent as the first.
-  if (hedges > 0 && job.in_flight > 1 && heard_ < job.began && routes_.is_in_view(copy.to)) return kMemory;
-  for (uint32_t hedge = 1; hedge < hedges && 2 * limit < kLongestRest; ++hedge) limit *= 2;
+  if (hedges > 0 && job.in_flight > routes_.failures() && heard_ < job.began && routes_.is_in_view(copy.to))
+    return kMemory;
+  for (size_t hedge = routes_.failures(); hedge < hedges && 2 * limit < kLongestRest; ++hedge) limit *= 2;
   return limit;
 }
 
@@ -422,7 +444,8 @@ void Placer::check(uint64_t number) {
   if (!is_late || (now - copy.check_at > kQueueSlack / 2 && !std::exchange(copy.excused, true)))
     return watch(number, copy);
 
-  if (!copy.flight.is_granted()) job.silent = {copy.to, copy.domain};
+  if (!copy.flight.is_granted()) job.silent.push_back({copy.to, copy.domain});
+  if (job.silent.size() > routes_.failures()) job.silent.erase(job.silent.begin());
   if (rpc_.is_stuck(copy.control, kLeastLate) || rpc_.is_stuck(copy.bulk, kLeastLate))
     job.unreached.insert(copy.to);
   // A machine that is switched off says nothing of how long others may take.
@@ -445,14 +468,14 @@ void Placer::check(uint64_t number) {
   // race. But a large piece may be late on every disk, and would cost too much to send again.
   const bool may_have_arrived =
       copy.flight.has_arrived() || (copy.flight.goes_with_offer() && !job.piece.raw.empty());
-  if (may_have_arrived && (job.piece.copies == 1 || job.size > kLongSyncBytes) && !job.piece.stripe) {
+  if (may_have_arrived && (job.copies == 1 || job.size > kLongSyncBytes) && !job.piece.stripe) {
     copy.is_hedged = true;
     --job.in_flight;
   } else {
     recall(number, copy);
     end_copy(found, false);
   }
-  if (job.hedges > kCopies || heard_ < job.began) hooks_.on_failure();
+  if (job.hedges > routes_.failures() + 1 || heard_ < job.began) hooks_.on_failure();
   pump();
 }
 

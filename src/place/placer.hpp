@@ -15,8 +15,8 @@ namespace tp {
 // What the pieces of one stripe share.
 struct StripeHolders {
   std::vector<ViewEntry> taken;
-  Instant deadline = Instant::max();  // For its other pieces to leave, once one is synced.
-  std::map<Slot, ViewEntry> holders;  // By a piece's first slot, once it is synced.
+  Instant deadline = Instant::max();      // For its other pieces to leave, once one is synced.
+  std::map<uint64_t, ViewEntry> holders;  // By disk, once a piece is synced there.
 };
 
 // Blocks of one step.
@@ -29,17 +29,20 @@ struct Piece {
   Buffers bytes;
   Instant since;              // When a rank first sent one of them.
   uint64_t bytes_behind = 0;  // That wait for it. The more there are, the more helpers it may choose from.
-  size_t copies = kCopies;
+  // By default one more than the failures that the pool bears, with the packer's and the first copy.
+  std::optional<size_t> copies;
   // For a helper's own records.
   bool from_helper = false;
   std::optional<Incarnation> packer;  // A holder that is not to be told.
+  Holders partners;                   // Further ones, of which the new holders are told.
   std::vector<ViewEntry> taken;       // Helpers that have a copy already.
   bool may_share_domain = false;      // As the last resort for a block that is acknowledged already.
   bool repairs = false;               // As in OfferPiece.
   // For a piece of a stripe. It needs a domain of its own, and its holder is told of no other.
   std::shared_ptr<StripeHolders> stripe;
-  Receipts parity_of;  // These two as in OfferPiece.
+  Receipts parity_of;  // These three as in OfferPiece.
   uint64_t parity_checksum = 0;
+  uint32_t parity_row = 0;
   // For a record whose stripe has come to nothing.
   struct Held {
     ViewEntry holder;
@@ -73,14 +76,14 @@ class Placer {
   // time.
   [[nodiscard]] Ticket place(Piece piece, std::function<void(PieceReceipts)> done,
                              std::function<void()> on_headway = {});
-  // Tells some holders of a piece who has it.
-  void tell_holders(const Piece& piece, const PieceReceipts& receipts, const std::vector<ViewEntry>& holders);
+  void tell(const ViewEntry& holder, const Placed& notice) { rpc_.tell(peers_.link(holder.address), notice); }
   // Call it when the routes have a new view.
   void note_view();
   // True if a new piece of this run would leave at once.
   [[nodiscard]] bool wants(const RunId& run);
   [[nodiscard]] uint64_t window() { return window_.limit(loop_.now()); }
   [[nodiscard]] size_t stripe_width() const { return routes_.stripe_width(loop_.now()); }
+  [[nodiscard]] size_t failures() const { return routes_.failures(); }
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
   [[nodiscard]] uint64_t held_bytes(const RunId& run) const;
   [[nodiscard]] uint64_t waiting_bytes() const;  // Of pieces with a copy that has not left.
@@ -97,21 +100,22 @@ class Placer {
     PieceReceipts receipts;
     std::vector<ViewEntry> holders;
     std::vector<uint64_t> disks;
-    std::optional<ViewEntry> silent;  // The last helper that was late without a word.
-    std::set<Address> unreached;      // Packets to them were lost.
+    std::vector<ViewEntry> silent;  // The last helpers that were late without a word, one for each failure.
+    std::set<Address> unreached;    // Packets to them were lost.
+    size_t copies = 0;              // That it needs.
     size_t in_flight = 0;
     bool counted = false;
     bool has_no_place = false;  // In its stripe.
     uint32_t hedges = 0;
     uint32_t silences = 0;  // Hedges since any helper last spoke of it.
     uint32_t failures = 0;
-    std::optional<Instant> first_refusal_ends;
+    std::vector<Instant> refusals_end;  // Since it last waited.
     Instant began;
     Instant not_before;
     std::string trouble;
 
     std::vector<ViewEntry>& taken() { return piece.stripe ? piece.stripe->taken : piece.taken; }
-    [[nodiscard]] bool lacks_a_copy() const { return holders.size() + in_flight < piece.copies; }
+    [[nodiscard]] bool lacks_a_copy() const { return holders.size() + in_flight < copies; }
   };
   struct Copy {
     Job& job;
@@ -134,6 +138,7 @@ class Placer {
   void pump();
   void start_copies();
   [[nodiscard]] bool has_room(const RunId& run);
+  [[nodiscard]] size_t copies_for(const Piece& piece) const;
   [[nodiscard]] bool keeps_apart(const Piece& piece) const;
   [[nodiscard]] std::optional<ViewEntry> choose(Job& job);
   void start_copy(Job& job);
@@ -142,6 +147,8 @@ class Placer {
   void on_answer(uint64_t number, Result<PieceAnswer> answer);
   [[nodiscard]] Result<> check_domain(Job& job, const Address& from, const PieceAnswer& answer);
   void take_receipts(Copies::iterator copy, const PieceAnswer& answer);
+  void complete(Job& job);
+  void tell_holders(const Job& job);
   void put_off(Copies::iterator copy, Duration busy_for, std::string reason);
   void give_up(Copies::iterator copy, const Error& why);
   void note_failure(Job& job, std::string reason);

@@ -40,6 +40,7 @@ std::vector<Address> Routes::adopt(View view) {
   }
   view_ = std::move(view);
   apart_at_ = 0;
+  least_failures_ = 1;
   orders_.clear();
   std::set<std::string_view> present;
   for (const ViewEntry& helper : view_.helpers) present.insert(helper.address);
@@ -76,8 +77,8 @@ std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
   const size_t in_set = set_size(run.blocks);
   size_t looked = 0;
   for (const uint32_t position : order(run)) {
-    // It goes beyond the set only for want of a second domain, or of helpers that are well.
-    if (looked++ >= in_set && best[kOtherDomain].seen >= kCopies) break;
+    // It goes beyond the set only for want of further domains, or of helpers that are well.
+    if (looked++ >= in_set && best[kOtherDomain].seen > failures()) break;
     const ViewEntry& helper = view_.helpers[position];
     if (std::ranges::count(taken, helper.address, &ViewEntry::address) > 0) continue;
     const Known& state = known(helper.address);
@@ -94,7 +95,7 @@ std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
     if (best[kOtherDomain].free == width) break;
   }
   // A helper that is alone in the other domains must not set the pace for all, nor if its fellow is slow.
-  const bool one_holds_up = best[kOtherDomain].seen <= kCopies && best[kOtherDomain].free == 0;
+  const bool one_holds_up = best[kOtherDomain].seen <= failures() + 1 && best[kOtherDomain].free == 0;
   if (one_holds_up && best[kSameDomain].free > 0) return *best[kSameDomain].helper;
   for (const Best& tier : best) {
     if (tier.helper != nullptr) return *tier.helper;
@@ -128,17 +129,17 @@ bool Routes::is_resting(const Address& helper, Instant now) const { return known
 
 bool Routes::has_too_few_well(Instant now) const {
   const auto is_well = [&](const ViewEntry& helper) { return !is_resting(helper.address, now); };
-  return std::ranges::count_if(view_.helpers, is_well) < int64_t{kCopies};
+  return std::cmp_less_equal(std::ranges::count_if(view_.helpers, is_well), failures());
 }
 
 size_t Routes::stripe_width(Instant now) const {
-  constexpr size_t kFurtherDomains = 2;
+  const size_t further = failures() + 1;
   std::set<uint32_t> domains;
   for (const ViewEntry& helper : view_.helpers) {
     if (!domains.contains(helper.domain) && !is_resting(helper.address, now)) domains.insert(helper.domain);
-    if (domains.size() == kMaxStripeRecords + kFurtherDomains) break;
+    if (domains.size() == kMaxStripeRecords + further) break;
   }
-  return domains.size() - std::min(domains.size(), kFurtherDomains);
+  return domains.size() - std::min(domains.size(), further);
 }
 
 void Routes::note_begun(const Address& helper, uint64_t bytes) {
@@ -201,9 +202,9 @@ Duration Routes::late_after(Wait kind, const Address& helper, Instant now) const
   if (!others && kind == Wait::kArrival) others = usual(static_cast<size_t>(Wait::kBytes), helper, now);
   if (!others) return (kLeastLate + kMostLate) / 2;
   const Duration limit = std::clamp(2 * kLateFactor * from_seconds(others->seconds), kLeastLate, kMostLate);
-  // Two that are slow are no single fault, and hedging would only add to the load.
+  // More that are slow than may be faulty mean an overload, to which hedging would only add.
   const bool is_copy = kind == Wait::kBytes || kind == Wait::kArrival;
-  if (!is_copy || !is_alike || others->fresh < 2) return limit;
+  if (!is_copy || !is_alike || others->fresh < 2 * failures()) return limit;
   const Duration usual_wait = from_seconds(others->seconds);
   return std::clamp(kLateFactor * usual_wait, limit, usual_wait + kIdleTime);
 }

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "protocol/failures.hpp"
 #include "protocol/send.hpp"
 #include "protocol/tuning.hpp"
 
@@ -33,6 +34,11 @@ class Routes {
   // A helper whose view has this version keeps copies apart. That holds until this view has caught up.
   void note_apart(int64_t version) { apart_at_ = std::max(apart_at_, version); }
   [[nodiscard]] bool keeps_apart() const { return view_.keeps_apart || view_.version < apart_at_; }
+  // A helper knows the pool to bear so many. That holds until the next view.
+  void note_failures(size_t failures) {
+    least_failures_ = std::clamp<size_t>(failures, least_failures_, kMostFailures);
+  }
+  [[nodiscard]] size_t failures() const { return std::max<size_t>(view_.failures, least_failures_); }
 
   // The least loaded of the first `width` that are free, in a domain that `taken` lacks. Unless they must be
   // `apart`, it turns to their domains when no other will serve.
@@ -48,8 +54,8 @@ class Routes {
   [[nodiscard]] bool is_in_view(const Address& helper) const {
     return std::ranges::count(view_.helpers, helper, &ViewEntry::address) > 0;
   }
-  [[nodiscard]] bool has_too_few_well(Instant now) const;  // For two copies.
-  // How many records a stripe should have: it leaves a domain that is well for the parity, and one to hedge
+  [[nodiscard]] bool has_too_few_well(Instant now) const;  // For a block's copies.
+  // How many records a stripe should have: it leaves a domain that is well for each parity, and one to hedge
   // to.
   [[nodiscard]] size_t stripe_width(Instant now) const;
 
@@ -97,6 +103,7 @@ class Routes {
   Duration time_given_{0};  // Of the last one chosen.
   View view_;
   int64_t apart_at_ = 0;
+  size_t least_failures_ = 1;
   Instant quick_until_ = Instant::min();
   std::map<RunId, std::vector<uint32_t>> orders_;  // Positions in the view.
   std::map<Address, Known> known_;

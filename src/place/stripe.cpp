@@ -41,7 +41,7 @@ void Striping::close() {
 
 void Striping::on_first_copy(Member& member, const Result<Receipts>& receipts) {
   if (receipts && !receipts->empty()) {
-    member.piece.first_copy = {holders_->holders.at(member.piece.keys.front().slot), receipts->front()};
+    member.piece.first_copy = {holders_->holders.at(receipts->front().disk), receipts->front()};
     synced_.push_back(&member);
   }
   --under_way_;
@@ -53,28 +53,41 @@ Task<> Striping::protect() {
   for (Member& member : members_) {
     if (!member.piece.first_copy) mirror(member);
   }
-  PieceReceipts seconds(synced_.size());
-  if (synced_.size() >= kLeastStripeRecords) {
-    const Inbox<PieceReceipts> placed(loop_);
-    tickets_.push_back(placer_.place(parity(), placed.sink()));
-    seconds = co_await placed;
+  std::vector<Inbox<PieceReceipts>> placing;
+  for (Piece& parity : parities())
+    tickets_.push_back(placer_.place(std::move(parity), placing.emplace_back(loop_).sink()));
+  std::vector<PieceReceipts> rows;
+  for (const Inbox<PieceReceipts>& placed : placing) {
+    PieceReceipts row = co_await placed;
+    if (std::ranges::all_of(row, [](const Result<Receipts>& one) { return one && !one->empty(); }))
+      rows.push_back(std::move(row));
   }
-  auto next = seconds.begin();
-  for (Member* member : std::exchange(synced_, {})) {
-    const Result<Receipts>& second = *next++;
-    if (!second || second->empty()) {
-      mirror(*member);
-      continue;
-    }
-    Piece& piece = member->piece;
-    const Receipts both{piece.first_copy->receipt, second->front()};
-    placer_.tell_holders(piece, {both}, {piece.first_copy->holder});
-    piece.bytes.clear();
-    member->answer.push(both);
-  }
+  // Their holders may have told of more failures to bear.
+  if (rows.size() >= std::max(placing.size(), placer_.failures())) co_return answer(rows);
+  for (Member* member : std::exchange(synced_, {})) mirror(*member);
 }
 
-Piece Striping::parity() const {
+void Striping::answer(const std::vector<PieceReceipts>& rows) {
+  const Piece& first = synced_.front()->piece;
+  Placed of_all{{first.run.id, first.step}, {}, {}, static_cast<uint32_t>(rows.size())};
+  for (const PieceReceipts& row : rows) of_all.holders.push_back(row.front()->front().holder);
+  for (Member* member : std::exchange(synced_, {})) {
+    Piece& piece = member->piece;
+    Receipts receipts{piece.first_copy->receipt};
+    for (const PieceReceipts& row : rows) receipts.push_back(row[of_all.keys.size()]->front());
+    Placed notice{of_all.step, piece.keys, {}, of_all.parities};
+    for (const Receipt& receipt : receipts) notice.holders.push_back(receipt.holder);
+    placer_.tell(piece.first_copy->holder, notice);
+    of_all.keys.push_back(piece.keys.front());
+    piece.bytes.clear();
+    member->answer.push(std::move(receipts));
+  }
+  if (rows.size() == 1) return;
+  for (const PieceReceipts& row : rows) placer_.tell(holders_->holders.at(row.front()->front().disk), of_all);
+}
+
+std::vector<Piece> Striping::parities() const {
+  if (synced_.size() < kLeastStripeRecords) return {};
   const Piece& first = synced_.front()->piece;
   Piece parity{
       .run = first.run, .step = first.step, .since = first.since, .bytes_behind = first.bytes_behind};
@@ -92,12 +105,16 @@ Piece Striping::parity() const {
     parity.bytes.push_back(record.slice(0, head));
     bodies.push_back(record.slice(head, record.size() - head));
   }
-  Xor sum(std::ranges::max(bodies, {}, &Buffer::size).size());
-  for (const Buffer& body : bodies) sum.add({body});
-  parity.bytes.push_back(sum.result());
-  parity.parity_checksum = checksum(sum.result().span());
-  parity.records.push_back(parity.bytes.back().size());
-  return parity;
+  std::vector<Piece> pieces(placer_.failures(), parity);
+  Parities sums(std::ranges::max(bodies, {}, &Buffer::size).size(), pieces.size());
+  for (size_t position = 0; position < bodies.size(); ++position) sums.add(position, {bodies[position]});
+  for (uint32_t row = 0; Piece & piece : pieces) {
+    const Buffer& sum = piece.bytes.emplace_back(sums.row(row));
+    piece.records.push_back(sum.size());
+    piece.parity_checksum = checksum(sum.span());
+    piece.parity_row = row++;
+  }
+  return pieces;
 }
 
 void Striping::mirror(Member& member) {

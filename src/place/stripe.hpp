@@ -1,6 +1,6 @@
-// Places a few records with one piece of parity instead of a second copy of each. Each record leaves as it
-// joins, to a failure domain of its own. The parity goes last, with their receipts, so its holder knows who
-// has what. What cannot be striped after all is mirrored.
+// Places a few records with a piece of parity for each failure, instead of further copies of each. Each
+// record leaves as it joins, to a failure domain of its own. The parities go last, with their receipts, so
+// their holders know who has what. What cannot be striped after all is mirrored.
 #pragma once
 
 #include "async/inbox.hpp"
@@ -39,7 +39,8 @@ class Striping {
 
   void on_first_copy(Member& member, const Result<Receipts>& receipts);
   Task<> protect();
-  [[nodiscard]] Piece parity() const;
+  [[nodiscard]] std::vector<Piece> parities() const;
+  void answer(const std::vector<PieceReceipts>& rows);
   void mirror(Member& member);
 
   Loop& loop_;

@@ -16,25 +16,29 @@ uint64_t Seals::seal(uint16_t type, const Fields&... fields) const {
   return std::bit_cast<uint64_t>(code);
 }
 
-Receipt Seals::receipt(const StepName& step, const RecordKey& key, Incarnation holder, uint64_t disk) const {
-  return {holder, disk, seal(OfferPiece::kType, step, key, holder, disk)};
+Receipt Seals::receipt(const StepName& step, const RecordKey& key, Incarnation holder, uint64_t disk,
+                       uint32_t failures) const {
+  return {holder, disk, seal(OfferPiece::kType, step, key, holder, disk, failures), failures};
 }
 
 bool Seals::is_genuine(const StepName& step, const RecordKey& key, const Receipt& shown) const {
-  return shown.seal == receipt(step, key, shown.holder, shown.disk).seal;
+  return shown.seal == receipt(step, key, shown.holder, shown.disk, shown.failures).seal;
 }
 
-std::optional<Holders> Seals::holders_of(const StepName& step, const RecordKey& key,
-                                         const Receipts& receipts) const {
-  if (receipts.size() > kMaxHolders) return std::nullopt;
+Result<Holders> Seals::holders_of(const StepName& step, const RecordKey& key, const Receipts& receipts,
+                                  uint32_t failures) const {
+  if (receipts.size() > kMaxHolders)
+    return fail(Code::kInvalid, "a block has at most {} receipts", kMaxHolders);
   Holders holders;
   std::set<uint64_t> disks;
   for (const Receipt& shown : receipts) {
-    if (!is_genuine(step, key, shown)) return std::nullopt;
+    if (!is_genuine(step, key, shown) || !disks.insert(shown.disk).second)
+      return fail(Code::kInvalid, "the receipts do not show copies of the block on different disks");
     holders.push_back(shown.holder);
-    disks.insert(shown.disk);
+    failures = std::max(failures, shown.failures);
   }
-  if (disks.size() < kCopies) return std::nullopt;
+  if (disks.size() <= failures)
+    return fail(Code::kNotFound, "the receipts do not show {} copies", failures + 1);
   return holders;
 }
 

@@ -14,12 +14,13 @@ class Seals {
  public:
   explicit Seals(const SealKey& key) : key_(key) {}
 
-  [[nodiscard]] Receipt receipt(const StepName& step, const RecordKey& key, Incarnation holder,
-                                uint64_t disk) const;
+  [[nodiscard]] Receipt receipt(const StepName& step, const RecordKey& key, Incarnation holder, uint64_t disk,
+                                uint32_t failures = 1) const;
   [[nodiscard]] bool is_genuine(const StepName& step, const RecordKey& key, const Receipt& shown) const;
-  // Nothing unless the receipts are all genuine, and from enough disks.
-  [[nodiscard]] std::optional<Holders> holders_of(const StepName& step, const RecordKey& key,
-                                                  const Receipts& receipts) const;
+  // kInvalid unless the receipts are genuine, and each from another disk. kNotFound if they are too few for
+  // `failures`, or for the setting that any of their helpers knows.
+  [[nodiscard]] Result<Holders> holders_of(const StepName& step, const RecordKey& key,
+                                           const Receipts& receipts, uint32_t failures) const;
 
   [[nodiscard]] Staged staged(const StepName& step, Slot slot, const Binding& binding, Holders holders) const;
   // Requires a binding.

@@ -74,7 +74,8 @@ struct Receipt {
   Incarnation holder{};
   uint64_t disk = 0;  // A hash of its id: two addresses or incarnations can be one helper.
   uint64_t seal = 0;
-  MSGPACK_DEFINE(holder, disk, seal)
+  uint32_t failures = 1;  // That the pool is set to bear, as far as this helper knows.
+  MSGPACK_DEFINE(holder, disk, seal, failures)
 };
 using Receipts = std::vector<Receipt>;  // The first is the packer's.
 
@@ -90,7 +91,7 @@ struct PieceAnswer {
 
 // Asks a helper to hold a piece: some blocks of one step, as records or raw. A piece of up to kChunkBytes may
 // be the payload. Otherwise the first progress report is the credit, and each counts the bytes that have
-// arrived. The helper compresses raw blocks and places their second copy, so they get two receipts.
+// arrived. The helper compresses raw blocks and places their other copies, so they get all their receipts.
 // kNotFound: the helper does not know the run, which may need opening again.
 struct OfferPiece {
   static constexpr uint16_t kType = 3;
@@ -108,7 +109,9 @@ struct OfferPiece {
   std::vector<Receipt> stripe;
   uint64_t parity_checksum = 0;
   bool repairs = false;  // Its records are saved already, so it may use the room that is kept for repairs.
-  MSGPACK_DEFINE(piece, step, records, raw, waited_ms, counts, from_helper, stripe, parity_checksum, repairs)
+  uint32_t parity_row = 0;
+  MSGPACK_DEFINE(piece, step, records, raw, waited_ms, counts, from_helper, stripe, parity_checksum, repairs,
+                 parity_row)
 };
 
 // On the bulk link. The payload is the piece's next bytes.
@@ -131,7 +134,10 @@ struct Placed {
   StepName step;
   std::vector<RecordKey> keys;
   Holders holders;
-  MSGPACK_DEFINE(step, keys, holders)
+  // How many of them, at the end, have only a parity of the records' stripe. They are in the order of its
+  // rows.
+  uint32_t parities = 0;
+  MSGPACK_DEFINE(step, keys, holders, parities)
 };
 
 // All that a commit needs, through any uplink and any helper.
@@ -152,6 +158,7 @@ struct BatchAnswer {
 };
 
 // Has a ballot bound to each block's digest, which saves nothing. Any helper takes it. kNotFound as above.
+// For one block it means that a copy is lacking: the pool bears as many failures as it has receipts.
 struct PrepareBlocks {
   static constexpr uint16_t kType = 7;
   struct Block {

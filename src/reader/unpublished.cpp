@@ -26,23 +26,35 @@ Result<> add_pack(const Run& run, StepIndex index, const std::string& file, Sour
 const PackedRecord* find_packed(const Sources& sources, const RecordHeader& header) {
   for (auto [source, end] = sources.equal_range(header.slot); source != end; ++source) {
     const RecordHeader& found = source->second.record.entry.header;
-    if (source->second.siblings.empty() && found.digest == header.digest &&
+    if (source->second.parities.empty() && found.digest == header.digest &&
         serialize(found.chunks) == serialize(header.chunks))
       return &source->second.record;
   }
   return nullptr;
 }
 
-Result<> add_stripe(const Run& run, StepIndex index, const std::string& file, Sources& sources) {
+// The stripes that have been read so far: their files by row, by the hash of their records.
+using ParityFiles = std::map<uint64_t, std::map<uint32_t, std::string>>;
+
+Result<> add_stripe(const Run& run, StepIndex index, const std::string& file, ParityFiles& files,
+                    Sources& sources) {
   return read_stripe(run, index, file).map([&](const Stripe& stripe) {
-    for (const StripeMember& member : stripe.members) {
-      RecordSource source{{file, {member.header}}};
-      for (const StripeMember& other : stripe.members) {
-        const PackedRecord* sibling = &other == &member ? nullptr : find_packed(sources, other.header);
-        if (sibling != nullptr) source.siblings.push_back(*sibling);
+    std::map<uint32_t, std::string>& rows = files[hash_of_records(stripe)];
+    rows[stripe.row] = file;
+    for (size_t lost = 0; lost < stripe.members.size(); ++lost) {
+      const RecordHeader& header = stripe.members[lost].header;
+      RecordSource source{{file, {header}}, {}, {file}, lost};
+      for (size_t i = 0; i < stripe.members.size(); ++i) {
+        const PackedRecord* sibling = i == lost ? nullptr : find_packed(sources, stripe.members[i].header);
+        if (sibling != nullptr) source.siblings.emplace(i, *sibling);
       }
-      if (source.siblings.size() + 1 == stripe.members.size())
-        sources.emplace(member.header.slot, std::move(source));
+      const auto suffices = [&] {
+        return source.siblings.size() + source.parities.size() == stripe.members.size();
+      };
+      for (const auto& [row, other] : rows) {
+        if (row != stripe.row && !suffices()) source.parities.push_back(other);
+      }
+      if (suffices()) sources.emplace(header.slot, std::move(source));
     }
   });
 }
@@ -51,11 +63,12 @@ Result<Sources> find_records(const Run& run, UnpublishedStep& step) {
   const Result<std::vector<StoreEntry>> files = run.store().list(layout::step_folder(run.id(), step.index));
   if (!files) return fail(files.error());
   Sources sources;
-  for (const auto& [suffix, add] :
-       {std::pair(layout::kPackSuffix, &add_pack), std::pair(layout::kStripeSuffix, &add_stripe)}) {
+  ParityFiles parities;
+  for (const bool of_packs : {true, false}) {
     for (const StoreEntry& file : *files) {
-      const Result<> added =
-          file.is_file_ending(suffix) ? add(run, step.index, file.name, sources) : Result<>();
+      if (!file.is_file_ending(of_packs ? layout::kPackSuffix : layout::kStripeSuffix)) continue;
+      const Result<> added = of_packs ? add_pack(run, step.index, file.name, sources)
+                                      : add_stripe(run, step.index, file.name, parities, sources);
       if (!added && !is_damage(added.error())) return fail(added.error());
       if (!added) step.damaged_packs.push_back(layout::step_file(run.id(), step.index, file.name));
     }
@@ -71,11 +84,16 @@ Result<Record> rebuild_record(const Run& run, StepIndex index, const RecordSourc
                               const std::function<Result<Buffer>(const PackedRecord&)>& body_of) {
   const Result<Stripe> stripe = read_stripe(run, index, source.record.file);
   if (!stripe) return fail(stripe.error());
-  Rebuilding rebuilding(*stripe, source.record.entry.header);
-  for (const PackedRecord& sibling : source.siblings) {
+  Rebuilding rebuilding(*stripe, source.position);
+  for (const std::string& file : std::span(source.parities).subspan(1)) {
+    const Result<Stripe> other = read_stripe(run, index, file);
+    if (!other) return fail(other.error());
+    rebuilding.add_parity(*other);
+  }
+  for (const auto& [position, sibling] : source.siblings) {
     const Result<Buffer> body = body_of(sibling);
     if (!body) return fail(body.error());
-    rebuilding.add({*body});
+    rebuilding.add(position, {*body});
   }
   return rebuilding.finish();
 }
@@ -191,7 +209,7 @@ Result<Buffer> read_salvaged(const Run& run, StepIndex index, const SalvageableB
     const RecordHeader& header = copy.entry.header;
     const StoredBlock stored{place.block, header.digest, header.box, 0, copy.entry.offset, header.chunks};
     const FreshBuffer values(header.box.cells() * size_of(dtype));
-    const Result<> done = !source.siblings.empty()
+    const Result<> done = !source.parities.empty()
                               ? read_rebuilt(run, index, source, dtype, values.bytes)
                               : read_block(run.store(), layout::step_file(run.id(), index, copy.file), stored,
                                            dtype, header.box, values.bytes);
@@ -237,7 +255,7 @@ Result<Record> PartSalvager::read(const SalvageableBlock& part) {
       return check_body(header, body.span()).map([&] { return Record{run_.id(), header, {body}}; });
     };
     Result<Record> record =
-        source.siblings.empty()
+        source.parities.empty()
             ? body_of(source.record).and_then(checked)
             : rebuild_record(run_, index_, source, std::bind_front(&PartSalvager::body_of, this));
     if (record || !is_damage(record.error())) return record;

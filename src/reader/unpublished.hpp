@@ -7,8 +7,10 @@ namespace tp {
 
 struct RecordSource {
   PackedRecord record;  // Its file is a pack, or a stripe.
-  // For a stripe, its other records. It is no source unless they are all in packs.
-  std::vector<PackedRecord> siblings;
+  // For a stripe: its records that are in packs, by position, and a file of parity for each that is not.
+  std::map<size_t, PackedRecord> siblings;
+  std::vector<std::string> parities;
+  size_t position = 0;
 };
 
 struct SalvageableBlock {

@@ -109,7 +109,7 @@ Result<Record> Arrival::check(const Buffer& bytes) const {
 }
 
 Result<Stripe> Arrival::take_stripe() {
-  Stripe stripe{offer_.step.run};
+  Stripe stripe{.run = offer_.step.run, .row = offer_.parity_row};
   for (const Receipt& receipt : offer_.stripe) {
     Result<Record> head = decode_record_head(take(offer_.records[stripe.members.size()])->span());
     if (const Result<> checked = check_head(head); !checked) return fail(checked.error());

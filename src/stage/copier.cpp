@@ -16,17 +16,14 @@ void Copier::refresh_view() {
   if (routes_.view().version == pool.view_version()) return;
   View view = pool.view();
   const ViewEntry self = view_entry(node_.self.address, node_.self.domain);
-  const auto would_serve = [&](const ViewEntry& helper) {
-    return view.keeps_apart ? helper.domain != self.domain : helper.address != self.address;
-  };
   // An expired lease may only mean that etcd is in trouble. But most silent helpers are long dead.
-  if (std::ranges::none_of(view.helpers, would_serve)) {
+  std::erase_if(view.helpers, [&](const ViewEntry& helper) { return helper.address == self.address; });
+  if (view.helpers.size() < view.failures) {
     for (const auto& [id, helper] : pool.helpers()) {
-      if (pool.state_of(helper) == HelperState::kSilent)
+      if (pool.state_of(helper) == HelperState::kSilent && helper.identity.address != self.address)
         view.helpers.push_back(view_entry(helper.identity.address, helper.identity.domain));
     }
   }
-  std::erase_if(view.helpers, [&](const ViewEntry& helper) { return helper.address == self.address; });
   routes_.adopt(std::move(view));
 }
 
@@ -37,7 +34,6 @@ Piece Copier::piece_of(std::span<const Record> records) {
               .step = records.front().header.step,
               .since = node_.loop.now(),
               .bytes_behind = placer_.waiting_bytes(),
-              .copies = 1,
               .from_helper = true,
               .packer = node_.self.incarnation,
               .taken = {view_entry(node_.self.address, node_.self.domain)}};
@@ -58,25 +54,35 @@ Placer::Ticket Copier::copy(const std::vector<Record>& records, Instant since,
   return placer_.place(std::move(piece), std::move(done), std::move(on_headway));
 }
 
-Piece Copier::piece_for(Errand errand, std::span<const Record> records) {
+Piece Copier::piece_for(Errand errand, const Holders& partners, std::span<const Record> records) {
   Piece piece = piece_of(records);
   piece.repairs = true;
   piece.bytes_behind = kMostUsed * kPieceBytes;  // Every disk that it may use shortens the repair.
   piece.may_share_domain = errand == Errand::kRepair;
-  if (errand == Errand::kSpread) {
-    const uint32_t domain = piece.taken.front().domain;
-    std::ranges::copy_if(routes_.view().helpers, std::back_inserter(piece.taken),
-                         [&](const ViewEntry& helper) { return helper.domain == domain; });
-  } else if (errand == Errand::kPassOn) {
-    piece.copies = kCopies;
+  if (errand == Errand::kPassOn) {
     piece.packer.reset();
     piece.taken.clear();
+    return piece;
+  }
+  piece.copies = 1;
+  piece.partners = partners;
+  for (const Incarnation partner : partners) {
+    if (const HelperEntry* helper = node_.directory.helper(partner))
+      piece.taken.push_back(view_entry(helper->identity.address, helper->identity.domain));
+  }
+  if (errand == Errand::kSpread) {
+    const std::vector<ViewEntry> holders = piece.taken;
+    std::ranges::copy_if(routes_.view().helpers, std::back_inserter(piece.taken),
+                         [&](const ViewEntry& helper) {
+                           return std::ranges::count(holders, helper.domain, &ViewEntry::domain) > 0;
+                         });
   }
   return piece;
 }
 
 // Each piece goes to helpers of its own.
-Task<std::vector<Holders>> Copier::copy_elsewhere(std::vector<Record> records, Errand errand) {
+Task<std::vector<Holders>> Copier::copy_elsewhere(std::vector<Record> records, Errand errand,
+                                                  Holders partners) {
   using Outcome = std::pair<size_t, PieceReceipts>;  // With the position of the piece's first record.
   const Inbox<Outcome> outcomes(node_.loop);
   std::vector<Placer::Ticket> tickets;
@@ -86,7 +92,7 @@ Task<std::vector<Holders>> Copier::copy_elsewhere(std::vector<Record> records, E
     while (end < std::min(records.size(), first + kMaxBatchBlocks) &&
            (bytes += records[end].header.body_size()) <= kPieceBytes)
       ++end;
-    Piece piece = piece_for(errand, std::span(records).subspan(first, end - first));
+    Piece piece = piece_for(errand, partners, std::span(records).subspan(first, end - first));
     total += total_size(piece.bytes);
     tickets.push_back(placer_.place(std::move(piece), [outcomes, first](PieceReceipts receipts) {
       outcomes.push({first, std::move(receipts)});

@@ -11,11 +11,11 @@ class Copier {
  public:
   explicit Copier(Node& node);
 
-  // One more copy of records of one step, which this helper packs. As Placer::place().
+  // The other copies of records of one step, which this helper packs. As Placer::place().
   Placer::Ticket copy(const std::vector<Record>& records, Instant since,
                       std::function<void(PieceReceipts)> done, std::function<void()> on_headway);
   // As CopyElsewhere.
-  Task<std::vector<Holders>> copy_elsewhere(std::vector<Record> records, Errand errand);
+  Task<std::vector<Holders>> copy_elsewhere(std::vector<Record> records, Errand errand, Holders partners);
 
   [[nodiscard]] bool is_behind() { return placer_.waiting_bytes() > placer_.window() + kPieceBytes; }
 
@@ -23,7 +23,7 @@ class Copier {
 
  private:
   Piece piece_of(std::span<const Record> records);
-  Piece piece_for(Errand errand, std::span<const Record> records);
+  Piece piece_for(Errand errand, const Holders& partners, std::span<const Record> records);
   void refresh_view();
 
   Node& node_;

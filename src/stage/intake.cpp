@@ -208,11 +208,14 @@ void Intake::answer_if_done(uint64_t id) {
   for (const Result<RecordKey>& key : piece.blocks) {
     Result<Receipts> receipts = key.and_then([&](const RecordKey& /*sound*/) { return *copied++; });
     if (receipts && !receipts->empty()) {
-      holders = {node_.self.incarnation, receipts->front().holder};
+      holders.resize(1);
+      for (const Receipt& receipt : *receipts) holders.push_back(receipt.holder);
       copied_keys.push_back(*key);
     }
-    if (receipts)
-      receipts->insert(receipts->begin(), seals_.receipt(step, *key, node_.self.incarnation, disk_));
+    if (receipts) {
+      receipts->insert(receipts->begin(),
+                       seals_.receipt(step, *key, node_.self.incarnation, disk_, node_.directory.failures()));
+    }
     answer.blocks.push_back(PerBlock<Receipts>::of(std::move(receipts)));
   }
   if (!copied_keys.empty()) depot_.placed(step, copied_keys, holders);
@@ -232,7 +235,7 @@ void Intake::on_placed(const Placed& notice, const Caller& caller) {
   const bool may_write =
       caller.principal().is_pool() || node_.directory.run_for(notice.step.run, caller.principal());
   if (may_write && !notice.holders.empty() && notice.holders.size() <= kMaxHolders)
-    depot_.placed(notice.step, notice.keys, notice.holders);
+    depot_.placed(notice.step, notice.keys, notice.holders, notice.parities);
 }
 
 void Intake::end(uint64_t id, const Error& why) {

@@ -207,7 +207,11 @@ Task<Result<Staged>> Uplink::place_and_prepare(Submitted& submitted) {
       const Inbox<Result<Staged>> preparing = prepares_.ask(block.run, block.step, claim);
       Result<Staged> staged = co_await preparing;
       if (staged) staged->prepare_ms = as_ms(loop_.now() - placed - age);
-      if (staged && staged->binding && age > kStagedLasts) break;  // Both holders may have gone since.
+      if (staged && staged->binding && age > kStagedLasts) break;  // Its holders may have gone since.
+      if (!staged && staged.error().code == Code::kNotFound) {
+        routes_.note_failures(receipts->size());
+        break;
+      }
       if (staged || is_final(staged.error())) co_return staged;
       submitted.ledger_trouble = staged.error().message;
       co_await sleep(loop_, jittered(loop_, std::clamp(age / kLateFactor, kRetryPause, kMostLate)));

@@ -227,8 +227,8 @@ void Waitlist::send_piece(Run& run) {
 
 Piece Waitlist::take_piece(Run& run, std::span<Block* const> blocks) {
   const Block& first = *blocks.front();
-  Piece piece{
-      .run = first.run, .step = first.step, .since = first.since, .copies = first.is_raw ? 1 : kCopies};
+  Piece piece{.run = first.run, .step = first.step, .since = first.since};
+  if (first.is_raw) piece.copies = 1;
   for (Block* block : blocks) {
     take_out(run, *block);
     piece.keys.push_back({block->raw.slot, block->raw.digest});

@@ -18,20 +18,29 @@ class Sealing : public ::testing::Test {
 
 TEST_F(Sealing, ReceiptsCountOnlyForTheirOwnBlockAndPool) {
   const Receipts both{receipt(1), receipt(2)};
-  EXPECT_EQ(seals.holders_of(step, key, both), (Holders{Incarnation{1}, Incarnation{2}}));
-  EXPECT_FALSE(seals.holders_of(step, {7, {1, 3}}, both));
-  EXPECT_FALSE(seals.holders_of(step, {8, key.digest}, both));
-  EXPECT_FALSE(seals.holders_of({step.run, 5}, key, both));
-  EXPECT_FALSE(seals.holders_of({{"jet", "1"}, 4}, key, both));
-  EXPECT_FALSE(Seals(SealKey{2}).holders_of(step, key, both));
+  EXPECT_EQ(seals.holders_of(step, key, both, 1), (Holders{Incarnation{1}, Incarnation{2}}));
+  EXPECT_FALSE(seals.holders_of(step, {7, {1, 3}}, both, 1));
+  EXPECT_FALSE(seals.holders_of(step, {8, key.digest}, both, 1));
+  EXPECT_FALSE(seals.holders_of({step.run, 5}, key, both, 1));
+  EXPECT_FALSE(seals.holders_of({{"jet", "1"}, 4}, key, both, 1));
+  EXPECT_FALSE(Seals(SealKey{2}).holders_of(step, key, both, 1));
 }
 
 TEST_F(Sealing, OneDiskIsNotTwoCopies) {
-  EXPECT_FALSE(seals.holders_of(step, key, {receipt(1)}));
-  EXPECT_FALSE(seals.holders_of(step, key, {receipt(1), seals.receipt(step, key, Incarnation{9}, 1)}));
+  EXPECT_FALSE(seals.holders_of(step, key, {receipt(1)}, 1));
+  EXPECT_FALSE(seals.holders_of(step, key, {receipt(1), seals.receipt(step, key, Incarnation{9}, 1)}, 1));
   Receipt renamed = receipt(1);
   renamed.disk = 2;
-  EXPECT_FALSE(seals.holders_of(step, key, {receipt(1), renamed}));
+  EXPECT_FALSE(seals.holders_of(step, key, {receipt(1), renamed}, 1));
+}
+
+TEST_F(Sealing, OneHelperThatKnowsOfTwoFailuresMakesItThreeCopies) {
+  Receipt knows = seals.receipt(step, key, Incarnation{3}, 3, 2);
+  EXPECT_EQ(seals.holders_of(step, key, {receipt(1), receipt(2)}, 2).error().code, Code::kNotFound);
+  EXPECT_EQ(seals.holders_of(step, key, {receipt(1), knows}, 1).error().code, Code::kNotFound);
+  EXPECT_TRUE(seals.holders_of(step, key, {receipt(1), receipt(2), knows}, 2));
+  knows.failures = 1;
+  EXPECT_EQ(seals.holders_of(step, key, {receipt(1), knows}, 1).error().code, Code::kInvalid);
 }
 
 TEST_F(Sealing, ABallotCannotBeUsedWithAnotherDigestOrSlot) {

@@ -41,10 +41,18 @@ class HolderPool {
   }
 
   // Two copies. It gives the block's slot.
-  Slot save(size_t packer, size_t backup, size_t bytes = 1000) {
+  Slot save(size_t packer, size_t backup, size_t bytes = 1000) { return save_on({packer, backup}, bytes); }
+
+  // The first packs.
+  Slot save_on(const std::vector<size_t>& numbers, size_t bytes = 1000) {
     const Record& record = new_record(bytes);
-    for (const size_t number : {packer, backup}) hold(number, record, packer, backup);
+    for (const size_t number : numbers) hold(number, record, numbers);
     return record.header.slot;
+  }
+
+  void set_failures(uint32_t failures) {
+    announce({{std::string(keys::kFailures),
+               serialize(FailuresEntry{{.changes = ++settings_, .failures = failures}})}});
   }
 
   // One copy, whose sender says no more.
@@ -56,18 +64,31 @@ class HolderPool {
 
   // A stripe with a new block on each of `members`. It gives the first one's slot.
   Slot save_stripe(const std::vector<size_t>& members, size_t parity_holder, size_t bytes = 1000) {
+    return save_stripe_on(members, {parity_holder}, bytes);
+  }
+
+  Slot save_stripe_on(const std::vector<size_t>& members, const std::vector<size_t>& of_parity,
+                      size_t bytes = 1000, bool tells_fellows = true) {
     Stripe stripe{step.run};
-    Xor parity(bytes);
+    Parities parities(bytes, of_parity.size());
+    std::vector<RecordKey> keys;
     for (const size_t number : members) {
       const Record& record = new_record(bytes);
-      hold(number, record, number, parity_holder);
-      parity.add(record.body);
+      std::vector<size_t> all = of_parity;
+      all.insert(all.begin(), number);
+      hold(number, record, all, of_parity.size());
+      parities.add(keys.size(), record.body);
+      keys.push_back(key(record.header.slot));
       stripe.members.push_back(
           {record.header, static_cast<uint64_t>(incarnation(number)), disk_of(holders[number].node.self.id)});
     }
-    stripe.parity = parity.result();
-    holders[parity_holder].depot.hold(stripe, [](const Result<>& synced) { EXPECT_TRUE(synced); });
-    wait(20ms);
+    for (const size_t number : of_parity) {
+      stripe.parity = parities.row(stripe.row);
+      holders[number].depot.hold(stripe, [](const Result<>& synced) { EXPECT_TRUE(synced); });
+      wait(20ms);
+      if (tells_fellows) holders[number].depot.placed(step, keys, incarnations(of_parity), of_parity.size());
+      ++stripe.row;
+    }
     return stripe.members.front().header.slot;
   }
 
@@ -192,11 +213,16 @@ class HolderPool {
     return records_.emplace_back(std::move(record));
   }
 
-  void hold(size_t number, const Record& record, size_t first, size_t second) {
+  [[nodiscard]] Holders incarnations(const std::vector<size_t>& numbers) const {
+    Holders all;
+    for (const size_t number : numbers) all.push_back(incarnation(number));
+    return all;
+  }
+
+  void hold(size_t number, const Record& record, const std::vector<size_t>& all, size_t parities = 0) {
     holders[number].depot.hold({record}, [](const Result<>& synced) { EXPECT_TRUE(synced); });
     wait(20ms);
-    holders[number].depot.placed(step, {version_of(record.header).key},
-                                 {incarnation(first), incarnation(second)});
+    holders[number].depot.placed(step, {version_of(record.header).key}, incarnations(all), parities);
   }
 
   void announce(const std::vector<KvChange>& changes) {
@@ -208,6 +234,7 @@ class HolderPool {
   }
 
   std::deque<Record> records_;  // By slot.
+  uint32_t settings_ = 0;
   Revision revision_ = 0;
   std::vector<KvChange> changes_;
 };

@@ -33,24 +33,25 @@ class Striping : public ::testing::Test {
   }
 
   // The records of `lost` slots never reach their holders, which is what an emptied disk looks like.
-  void stage(const std::set<Slot>& lost = {}) {
+  Stripe stage(const std::set<Slot>& lost = {}) {
     Stripe stripe{step.run};
-    Xor parity(std::ranges::max(records, {}, [](const Record& one) {
-                 return one.header.body_size();
-               }).header.body_size());
+    Parities parity(std::ranges::max(records, {}, [](const Record& one) { return one.header.body_size(); })
+                        .header.body_size(),
+                    1);
     for (const Record& record : records) {
       Holder& holder = holders[record.header.slot];
       const Identity& self = holder.node.self;
-      parity.add(record.body);
+      parity.add(record.header.slot, record.body);
       stripe.members.push_back({record.header, static_cast<uint64_t>(self.incarnation), disk_of(self.id)});
       if (lost.contains(record.header.slot)) continue;
       hold(holder, record);
       holder.depot.placed(step, {version_of(record.header).key},
                           {self.incarnation, parity_holder().node.self.incarnation});
     }
-    stripe.parity = parity.result();
+    stripe.parity = parity.row(0);
     parity_holder().depot.hold(stripe, [](const Result<>& synced) { EXPECT_TRUE(synced); });
     world.scheduler.run_for(50ms);
+    return stripe;
   }
 
   // True if it says within a second that it has written all that it can.
@@ -125,11 +126,11 @@ TEST_F(Striping, AFullParityHolderStillRebuilds) {
 
 TEST_F(Striping, AStripeThatCannotBeRebuiltGoesToTheStoreAndServesOnceARecordIsBack) {
   start();
-  stage({0, 1});
+  const std::string ending = ending_of(stage({0, 1}));
   world.scheduler.run_for(10s);
   EXPECT_EQ(parity_holder().depot.drain_obstacle(), nullptr);
   EXPECT_THAT(stored(), ElementsAre(2));
-  const std::string stripe = fmt::format("{}1.stripe", prefix_of(parity_holder().node.self.incarnation));
+  const std::string stripe = fmt::format("{}1{}", prefix_of(parity_holder().node.self.incarnation), ending);
   const std::set<RecordKey> missing{version_of(records[0].header).key};
   EXPECT_EQ(rebuild_in_store(world.files, step, stripe, missing, "new.pack"), false);
   writer.pack("back.pack", {records[1]});
@@ -139,8 +140,8 @@ TEST_F(Striping, AStripeThatCannotBeRebuiltGoesToTheStoreAndServesOnceARecordIsB
 
 TEST_F(Striping, WrongParityMakesNoRecord) {
   Stripe stripe{step.run, {{records[0].header, 1, 1}, {records[1].header, 2, 2}}, join(records[1].body)};
-  Rebuilding rebuilding(stripe, records[0].header);
-  rebuilding.add(records[1].body);
+  Rebuilding rebuilding(stripe, 0);
+  rebuilding.add(1, records[1].body);
   EXPECT_EQ(rebuilding.finish().error().code, Code::kCorrupt);
 }
 

@@ -106,14 +106,14 @@ TEST_F(Salvage, UsesAnIntactCopyAndNamesBlocksThatHaveNone) {
 TEST_F(Salvage, RebuildsABlockFromItsStripe) {
   const std::vector<Record> saved{writer.record(1, 0, 1), writer.record(1, 1, 2), writer.record(1, 2, 3)};
   Stripe stripe{writer.id()};
-  Xor parity(std::ranges::max(saved, {}, [](const Record& one) {
-               return one.header.body_size();
-             }).header.body_size());
+  Parities parity(std::ranges::max(saved, {}, [](const Record& one) { return one.header.body_size(); })
+                      .header.body_size(),
+                  2);
   for (const Record& record : saved) {
     stripe.members.push_back({record.header, record.header.slot + 1U, record.header.slot + 1U});
-    parity.add(record.body);
+    parity.add(record.header.slot, record.body);
   }
-  stripe.parity = parity.result();
+  stripe.parity = parity.row(0);
   writer.put(layout::step_file(writer.id(), 1, "a.stripe"), encode_stripe(stripe));
   writer.pack("b.pack", {saved[2], saved[0]});
   writer.snapshot(1, 1, saved);
@@ -124,6 +124,14 @@ TEST_F(Salvage, RebuildsABlockFromItsStripe) {
   damage_last_byte("b.pack");
   EXPECT_THAT(salvage_run().value().steps.at(0).lost,
               ElementsAre(HasSubstr("block 0 "), HasSubstr("block 1 ")));
+
+  std::filesystem::remove_all(folder / ".out");
+  writer.pack("b.pack", {saved[1]});
+  writer.put(layout::step_file(writer.id(), 1, "c.stripe"),
+             encode_stripe({stripe.run, stripe.members, parity.row(1), 1}));
+  EXPECT_THAT(salvage_run().value().steps.at(0).lost, IsEmpty());
+  EXPECT_TRUE(holds("step-10/f/block-0.npy", saved[0], 1));
+  EXPECT_TRUE(holds("step-10/f/block-2.npy", saved[2], 3));
 }
 
 TEST_F(Salvage, IgnoresARecordThatDoesNotFitTheDeclaration) {
