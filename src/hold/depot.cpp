@@ -209,6 +209,9 @@ void Depot::on_given_up(const GivenUp& notice, const Caller& /*caller*/) {
   if (!notice.heirs.empty()) stripes_.note_safe(notice.step, notice.records, notice.heirs);
   Holders heirs = notice.heirs;
   std::erase(heirs, node_.self.incarnation);
+  // A partner that has completed a repair may not know who else has a parity.
+  const bool is_repair = heirs.size() < notice.heirs.size() && std::ranges::count(heirs, notice.from) > 0;
+  std::map<Address, std::vector<RecordVersion>> of_parity;
   std::vector<HeldRef> records;
   for (const RecordVersion& version : notice.records) {
     const HeldRef held = holdings_.find(notice.step, version);
@@ -217,7 +220,14 @@ void Depot::on_given_up(const GivenUp& notice, const Caller& /*caller*/) {
     held->add_partners(heirs);
     if (held->packer == notice.from) held->packer = heirs.empty() ? Incarnation{} : heirs.front();
     records.push_back(held);
+    for (const auto& [holder, row] : held->parities) {
+      if (const HelperEntry* helper = is_repair ? node_.directory.helper(holder) : nullptr)
+        of_parity[helper->identity.address].push_back(version);
+    }
   }
+  for (auto& [address, versions] : of_parity)
+    node_.rpc.tell(node_.peers.link(address),
+                   GivenUp{notice.step, std::move(versions), notice.from, notice.heirs});
   if (records.empty()) return;
   heirs.empty() ? watchlist_.rescue(notice.step, records) : watch_.watch(heirs);
 }

@@ -33,6 +33,7 @@ class Depot {
   // What keeps a draining helper from leaving, or null.
   [[nodiscard]] const char* drain_obstacle() const;
 
+  [[nodiscard]] const Holdings& holdings() const { return holdings_; }
   [[nodiscard]] uint64_t held_bytes() const { return holdings_.held_bytes() + stripes_.held_bytes(); }
   [[nodiscard]] uint64_t cached_bytes() const { return holdings_.cached_bytes(); }
   [[nodiscard]] Exposed exposure() const { return repair_.exposure(); }

@@ -47,6 +47,7 @@ std::pair<HeldRef, bool> Holdings::emplace(const Record& record, uint64_t encode
                                      encoded_size + header_memory, node_.loop.now()});
   ++count_;
   held_bytes_ += held->size;
+  held_by_run_[step.run] += held->size;
   return {held, true};
 }
 
@@ -143,6 +144,7 @@ void Holdings::drop(const HeldRef& held) {
   if (held->entry) journal_.release(*std::exchange(held->entry, std::nullopt));
   --count_;
   held_bytes_ -= held->size;
+  if ((held_by_run_[held->step.run] -= held->size) == 0) held_by_run_.erase(held->step.run);
   const auto batch = batches_.find(held->step);
   batch->second.erase(held->version);
   if (batch->second.empty()) batches_.erase(batch);
@@ -179,11 +181,22 @@ Task<> Holdings::recover(Stripes& stripes, std::function<void(const HeldRef&)> f
   recovered_ = true;
 }
 
-// A record that is rebuilt from parity gets two copies, so one loss among n adds up to 2 / (n - 1).
+// A record that is rebuilt from parity gets f + 1 copies, so f losses among n add up to f (f + 1) / (n - f).
+uint64_t Holdings::reserve_of(uint64_t room) const {
+  const uint64_t failures = node_.directory.failures();
+  const uint64_t parts = (node_.directory.ring().size() + 1) / (failures * (failures + 1));
+  return room / std::clamp<uint64_t>(parts, domains_to_bear(failures) / failures, 8);
+}
+
 bool Holdings::full() const {
-  const uint64_t parts = std::clamp<uint64_t>((node_.directory.ring().size() + 1) / 2, 3, 8);
-  return full_for_repairs() || disk_room() < intake_limit() / parts ||
-         count_ > kMostRecords - kMostRecords / parts;
+  return full_for_repairs() || disk_room() < reserve_of(intake_limit()) ||
+         count_ > kMostRecords - reserve_of(kMostRecords);
+}
+
+std::pair<uint64_t, uint64_t> Holdings::room_for_new() const {
+  const uint64_t bytes = intake_limit() - reserve_of(intake_limit());
+  const uint64_t records = kMostRecords - reserve_of(kMostRecords);
+  return {bytes, bytes - std::min(bytes, std::max(disk_bytes(), bytes / records * count_))};
 }
 
 std::vector<StepName> Holdings::steps() const {

@@ -106,6 +106,9 @@ class Holdings {
   [[nodiscard]] bool full() const;
   [[nodiscard]] size_t count() const { return count_; }
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
+  [[nodiscard]] const std::map<RunId, uint64_t>& held_by_run() const { return held_by_run_; }
+  // How much new records may take in all, and how much of that is left before it is full().
+  [[nodiscard]] std::pair<uint64_t, uint64_t> room_for_new() const;
   [[nodiscard]] uint64_t cached_bytes() const { return cached_bytes_; }
 
   std::function<void(Held&)> on_recovered = [](Held& /*held*/) {};
@@ -115,6 +118,8 @@ class Holdings {
   [[nodiscard]] uint64_t disk_limit() const { return journal_.is_short_of_space() ? 0 : disk_limit_; }
   [[nodiscard]] uint64_t intake_limit() const { return disk_limit() / 8 * 7; }
   [[nodiscard]] uint64_t disk_bytes() const { return std::max(held_bytes_, journal_.footprint()); }
+  // The part of so much room that new records leave to repairs and drains.
+  [[nodiscard]] uint64_t reserve_of(uint64_t room) const;
   // The second is true if it was not held before.
   std::pair<HeldRef, bool> emplace(const Record& record, uint64_t encoded_size);
   void note_synced(const HeldRef& held, Journal::EntryId entry);
@@ -128,6 +133,7 @@ class Holdings {
   uint64_t held_bytes_ = 0;
   uint64_t cached_bytes_ = 0;
   std::map<StepName, Batch> batches_;
+  std::map<RunId, uint64_t> held_by_run_;
 };
 
 }  // namespace tp

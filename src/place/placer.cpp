@@ -256,6 +256,8 @@ void Placer::on_answer(uint64_t number, Result<PieceAnswer> answer) {
   } else if (answer.error().code == Code::kNotFound) {
     hooks_.on_unknown_run(job.piece.run.id);
     put_off(copy, kQueueSlack, answer.error().message);
+  } else if (answer.error().code == Code::kNoSpace) {  // A quota, of which every helper would say the same.
+    put_off(copy, kMostLate, answer.error().message);
   } else if (is_final(answer.error()) ||
              (!job.piece.parity_of.empty() && rpc_.is_open(copy->second.control))) {
     // Parity may be refused for another holder's sake, so that says nothing of this helper.

@@ -76,6 +76,8 @@ TEST(TwoFailures, AStripeOutlivesAnyTwoOfItsDisks) {
       for (const size_t number : std::set{first, second}) pool.destroy(number);
       pool.wait(900ms);
       EXPECT_EQ(pool.bears(), 2);
+      pool.wait(10s);
+      EXPECT_EQ(pool.count("record_fetched_for_stripe"), 0);
       for (const size_t number : {first, second}) {
         if (number >= 4) continue;
         EXPECT_THAT(pool.domains_with(static_cast<Slot>(number)), SizeIs(3));
