@@ -6,6 +6,15 @@ Result<> ForwardingStore::put(const std::string& key, const Buffers& contents) {
   return target().and_then([&](Store* store) { return store->put(key, contents); });
 }
 
+Result<> ForwardingStore::put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) {
+  if (free_bytes == 0) return put(key, contents);
+  return target().and_then([&](Store* store) { return store->put_leaving(key, contents, free_bytes); });
+}
+
+std::optional<StoreSpace> ForwardingStore::space() {
+  return target().map(&Store::space).value_or(std::nullopt);
+}
+
 Result<bool> ForwardingStore::create(const std::string& key, const Buffers& contents) {
   return target().and_then([&](Store* store) { return store->create(key, contents); });
 }

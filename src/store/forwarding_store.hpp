@@ -8,6 +8,8 @@ namespace tp {
 class ForwardingStore : public Store {
  public:
   Result<> put(const std::string& key, const Buffers& contents) override;
+  Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) final;
+  std::optional<StoreSpace> space() final;
   Result<bool> create(const std::string& key, const Buffers& contents) override;
   Result<bool> create_under(const std::string& head, const std::string& key,
                             const Buffers& contents) override;

@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include "store/keys.hpp"
 
@@ -23,10 +24,20 @@ SystemResult<bool> link_exclusively(int folder, const std::string& temporary, co
   return ::fstatat(folder, temporary.c_str(), &status, 0) == 0 && status.st_nlink > 1;
 }
 
-SystemResult<> write_temporary(int folder, const std::string& name, const Buffers& contents) {
-  const auto file = Descriptor::open(folder, name, O_RDWR | O_CREAT | O_EXCL);
+SystemResult<> check_room(const Descriptor& folder, uint64_t bytes, uint64_t leaves_free) {
+  const std::optional<StoreSpace> space = leaves_free > 0 ? space_of(folder) : std::nullopt;
+  if (!space || space->free_bytes >= bytes + std::min(leaves_free, last_part_of(space->total_bytes)))
+    return {};
+  return tl::unexpected(std::error_code(ENOSPC, std::generic_category()));
+}
+
+// The second look at the room shows what others have written meanwhile.
+SystemResult<> write_temporary(const Descriptor& folder, const std::string& name, const Buffers& contents,
+                               uint64_t leaves_free) {
+  if (auto room = check_room(folder, total_size(contents), leaves_free); !room) return room;
+  const auto file = Descriptor::open(folder.number(), name, O_RDWR | O_CREAT | O_EXCL);
   if (!file) return tl::unexpected(file.error());
-  return write_durably(*file, contents);
+  return write_durably(*file, contents).and_then([&] { return check_room(folder, 0, leaves_free); });
 }
 
 void note_unsynced(int folder, const std::string& name) {
@@ -94,11 +105,17 @@ SystemResult<std::vector<std::string>> read_names(const Descriptor& folder) {
   }
 }
 
+std::optional<StoreSpace> space_of(const Descriptor& folder) {
+  struct statvfs space {};
+  if (::fstatvfs(folder.number(), &space) != 0 || space.f_blocks == 0) return std::nullopt;
+  return StoreSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
+}
+
 SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
-                              IfPresent if_present) {
+                              IfPresent if_present, uint64_t leaves_free) {
   const int at = folder.number();
   const std::string temporary = ".tmp-" + random_name();
-  const auto named = write_temporary(at, temporary, contents).and_then([&] {
+  const auto named = write_temporary(folder, temporary, contents, leaves_free).and_then([&] {
     if (if_present == IfPresent::kKeep) return link_exclusively(at, temporary, name);
     return outcome_of(::renameat(at, temporary.c_str(), at, name.c_str())).map([] { return true; });
   });

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include "store/posix_file.hpp"
+#include "store/store.hpp"
 
 namespace tp {
 
@@ -30,11 +31,13 @@ SystemResult<> sync_for_reader(const Descriptor& folder, const std::string& path
 // Without "." and "..", and in no order. It reads on from the descriptor's position, so use a fresh one.
 SystemResult<std::vector<std::string>> read_names(const Descriptor& folder);
 
+std::optional<StoreSpace> space_of(const Descriptor& folder);
+
 enum class IfPresent : uint8_t { kReplace, kKeep };
 
 // False if a file was there and is kept. A file gets its name only once its bytes are synced, so syncing a
-// folder makes all that it shows durable.
+// folder makes all that it shows durable. `leaves_free` is as in Store::put_leaving().
 SystemResult<bool> write_file(const Descriptor& folder, const std::string& name, const Buffers& contents,
-                              IfPresent if_present);
+                              IfPresent if_present, uint64_t leaves_free = 0);
 
 }  // namespace tp

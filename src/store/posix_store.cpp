@@ -82,6 +82,12 @@ class PosixStore final : public Store {
     return write(key, contents, IfPresent::kReplace).map([](bool) {});
   }
 
+  Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override {
+    return write(key, contents, IfPresent::kReplace, "", free_bytes).map([](bool) {});
+  }
+
+  std::optional<StoreSpace> space() override { return root_.open().map(space_of).value_or(std::nullopt); }
+
   Result<bool> create(const std::string& key, const Buffers& contents) override {
     return write(key, contents, IfPresent::kKeep);
   }
@@ -152,7 +158,7 @@ class PosixStore final : public Store {
   }
 
   Result<bool> write(const std::string& key, const Buffers& contents, IfPresent if_present,
-                     const std::string& head = "") {
+                     const std::string& head = "", uint64_t leaves_free = 0) {
     if (auto valid = check_key(key); !valid) return fail(valid.error());
     const Result<Descriptor> root = root_.open_to_write();
     if (!root) return fail(root.error());
@@ -165,7 +171,7 @@ class PosixStore final : public Store {
         return fail(Code::kNotFound, "{} does not exist", path_of(head));
       }
       const auto written = opened.and_then([&](const DurableFolders::Folder& found) {
-        return write_file(*found, name, contents, if_present);
+        return write_file(*found, name, contents, if_present, leaves_free);
       });
       if (written) return *written;
       const bool is_gone = is_absent(written.error()) || written.error().value() == ESTALE;

@@ -19,6 +19,20 @@ class ShardedStore final : public Store {
     return ready_to_write().and_then([&] { return home_of(key).put(key, contents); });
   }
 
+  Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t free_bytes) override {
+    return ready_to_write().and_then([&] { return home_of(key).put_leaving(key, contents, free_bytes); });
+  }
+
+  // That of the shard that will be full first.
+  std::optional<StoreSpace> space() override {
+    std::optional<StoreSpace> least;
+    for (Store* part : parts()) {
+      const std::optional<StoreSpace> space = part->space();
+      if (space && (!least || space->free_bytes < least->free_bytes)) least = space;
+    }
+    return least;
+  }
+
   Result<bool> create(const std::string& key, const Buffers& contents) override {
     return ready_to_create(key).and_then([&] { return home_of(key).create(key, contents); });
   }

@@ -20,6 +20,15 @@ struct StoreEntry {
   }
 };
 
+// Of the file system that a store is on.
+struct StoreSpace {
+  uint64_t total_bytes = 0;
+  uint64_t free_bytes = 0;
+};
+
+// The end of a store or of the staging space, which is kept for users who have little.
+constexpr uint64_t last_part_of(uint64_t bytes) { return bytes / 10; }
+
 // Every call blocks, for a bounded time where the medium allows, and is thread-safe. A write that fails
 // with kUnavailable, kTimeout or kNoSpace may still have taken effect. A file is never visible half written,
 // and a write succeeds only if the medium has shown that it got the very bytes.
@@ -29,6 +38,13 @@ class Store {
 
   // Writes a file, durably, replacing any other. Makes the folders it needs, durably too.
   virtual Result<> put(const std::string& key, const Buffers& contents) = 0;
+  // The same, but kNoSpace unless so many bytes stay free, or the last part of the file system if that is
+  // less. That holds among racing writers too. A store that cannot tell its space just writes.
+  virtual Result<> put_leaving(const std::string& key, const Buffers& contents, uint64_t /*free_bytes*/) {
+    return put(key, contents);
+  }
+  // Nothing if the medium does not tell.
+  virtual std::optional<StoreSpace> space() { return std::nullopt; }
   // Writes a file unless the key exists. On success, whichever file has the key is durable. False means that
   // one was there already, which may be this caller's own from a retry: read it back to find out.
   virtual Result<bool> create(const std::string& key, const Buffers& contents) = 0;
