@@ -1,22 +1,28 @@
 #include <fmt/format.h>
 
 #include "cli/results_options.hpp"
+#include "cli/table.hpp"
 #include "reader/describe.hpp"
+#include "usage/store_usage.hpp"
 
 namespace tp::cli::ls_command {
 namespace {
 
-using Row = std::array<std::string, 5>;
+using Row = std::array<std::string, 7>;
 
 struct Listing {
   Json json = Json::array();
-  std::vector<Row> rows{{"SIMULATION", "RUN", "STATE", "STEPS", "FIELDS"}};
+  std::vector<Row> rows{{"SIMULATION", "RUN", "STATE", "STEPS", "USER", "STORED", "FIELDS"}};
 };
 
 Result<> list_simulation(const Reader& reader, const std::string& name, Listing& listing) {
   const Result<std::vector<Run>> runs = reader.runs(name);
   if (!runs) return fail(runs.error());
+  const Result<SimulationUsage> usage = measure_simulation(reader.store(), name, {});
+  if (!usage) return fail(usage.error());
   for (const Run& run : *runs) {
+    const std::string user = shown_user(run.info().owner);
+    const uint64_t bytes = usage->contains(run.id().run) ? usage->at(run.id().run)->bytes : 0;
     const Result<RunState> state = run.state();
     if (!state) return fail(state.error());
     const Result<std::vector<int64_t>> steps = run.steps();
@@ -34,22 +40,13 @@ Result<> list_simulation(const Reader& reader, const std::string& name, Listing&
                             {"closed", is_closed(*state)},
                             {"state", name_of(*state)},
                             {"steps", *steps},
-                            {"fields", fields}});
-    listing.rows.push_back({name, run.id().run, name_of(*state), steps_text(*steps),
+                            {"fields", fields},
+                            {"user", user},
+                            {"stored_bytes", bytes}});
+    listing.rows.push_back({name, run.id().run, name_of(*state), steps_text(*steps), user, size_text(bytes),
                             fmt::format("{}", fmt::join(fields, ", "))});
   }
   return {};
-}
-
-void print_table(const std::vector<Row>& rows) {
-  std::array<size_t, 4> widths{};
-  for (const Row& row : rows) {
-    for (size_t i = 0; i < widths.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
-  }
-  for (const Row& row : rows) {
-    for (size_t i = 0; i < widths.size(); ++i) fmt::print("{:{}}  ", row[i], widths[i]);
-    fmt::print("{}\n", row.back());
-  }
 }
 
 Result<> list(const RunOptions& options, bool as_json) {

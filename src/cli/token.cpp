@@ -1,9 +1,8 @@
-#include <algorithm>
-
 #include "admin/services.hpp"
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
 #include "format/layout.hpp"
+#include "usage/user_settings.hpp"
 
 namespace tp::cli::token_command {
 namespace {
@@ -15,14 +14,6 @@ struct Options {
   std::string user;
   std::string output;
 };
-
-Result<> check_user(const std::string& user) {
-  const auto allowed = [](unsigned char c) {
-    return std::isalnum(c) != 0 || std::strchr("-_.@", c) != nullptr;
-  };
-  if (!user.empty() && user.size() <= 64 && std::ranges::all_of(user, allowed)) return {};
-  return fail(Code::kInvalid, "a user's name is 1 to 64 letters, digits, '-', '_', '.' or '@'");
-}
 
 // Only a token may be overwritten: a slip must not destroy the one copy of a pool's key.
 Result<> check_output(const fs::path& output) {
@@ -50,7 +41,7 @@ Action define(CLI::App& app) {
   app.add_option("USER", options->user, "The user's name")->required();
   app.add_option("-o,--output", options->output, "The file to write [DIR/tokens/USER.toml]");
   return [options] {
-    return check_user(options->user)
+    return check_user_name(options->user)
         .and_then([&] { return read_operator_file(options->pool); })
         .and_then([&](const PoolFile& pool) { return issue(pool, *options); });
   };

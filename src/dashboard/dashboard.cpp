@@ -7,12 +7,14 @@
 
 #include "admin/services.hpp"
 #include "dashboard/server.hpp"
+#include "dashboard/usage_watch.hpp"
 #include "dashboard/views.hpp"
 
 namespace tp::dashboard {
 namespace {
 
 constexpr int kLooksBetweenChecks = 2;  // Each writes to etcd and the store.
+constexpr int kLooksBetweenMeasurements = 5;
 constexpr int kLooksBetweenListings = 30;
 constexpr Duration kStorePatience = 250ms;  // A later answer goes into a later look.
 constexpr Duration kStartPatience = 10s;
@@ -83,7 +85,7 @@ class Watcher {
     }
   }
 
-  std::string show(std::string (*view)(const Board&)) {
+  std::string show(const std::function<std::string(const Board&)>& view) {
     const std::lock_guard lock(mutex_);
     return view(board_);
   }
@@ -164,6 +166,7 @@ Result<> serve(const Options& options, const std::function<void(const std::strin
   if (!key) return fail(key.error());
   Result<scaling::Surveyor> surveyor = scaling::Surveyor::open(options.pool_file);
   if (!surveyor) return fail(surveyor.error());
+  UsageWatch usage(pool->store, kLooksBetweenMeasurements * from_seconds(options.interval_seconds));
   Watcher watcher;
   watcher.refresh(*surveyor, true);
 
@@ -172,9 +175,12 @@ Result<> serve(const Options& options, const std::function<void(const std::strin
   std::vector<std::string> hosts = options.allowed_hosts;
   hosts.push_back(host);
   // The store is opened for each request, so the page also starts while the store is away.
-  Server server(Guard(*key, hosts),
-                {[&] { return watcher.show(pool_json); }, [&] { return watcher.show(metrics_text); },
-                 [&] { return Reader::open(pool->store, /*throttling_limit=*/{}); }});
+  Server server(
+      Guard(*key, hosts),
+      {[&] { return watcher.show(pool_json); },
+       [&] { return watcher.show([&](const Board& board) { return metrics_text(board, usage.latest()); }); },
+       [&] { return usage_json(usage.latest()); },
+       [&] { return Reader::open(pool->store, /*throttling_limit=*/{}); }});
   const Result<int> port = server.start(options.host, options.port);
   if (!port) return fail(port.error());
   const std::jthread counter([&](const std::stop_token& stop) { watcher.keep_counting(stop, pool->store); });

@@ -123,9 +123,20 @@ void add_run(Families& families, const RunBoard& run) {
   add("problem", "1 if that step is complete and cannot be published.", !oldest.problem.empty());
 }
 
+void add_users(Families& families, const StoreUsage& usage) {
+  families.add("usage_complete", "1 if the figures by user leave out no part of the store.", "",
+               usage.errors.empty());
+  for (const auto& [name, user] : usage.users) {
+    const std::string labels = label("user", name);
+    families.add("user_stored_bytes", "What the user's runs take in the store.", labels, user.stored_bytes);
+    families.add("user_runs", "The user's runs in the store.", labels, user.runs);
+    families.add("user_quota_bytes", "The most that the user may store.", labels, user.quota_bytes);
+  }
+}
+
 }  // namespace
 
-std::string metrics_text(const Board& board) {
+std::string metrics_text(const Board& board, const StoreUsage& usage) {
   Families families;
   families.add("up", "1 if the pool answered.", "", board.error().empty());
   families.add("healthy", "1 if nothing needs attention.", "", board.alerts().empty());
@@ -135,6 +146,7 @@ std::string metrics_text(const Board& board) {
   families.add("store_up", "1 if a helper could write to the store.", "",
                services && services->store_error.empty());
   add_helpers(families, board.survey());
+  add_users(families, usage);
   for (const auto& [version, hosts] : refused_hosts(board.survey().reports)) {
     families.add("refused_hosts",
                  "Machines whose programs were refused for their wire version in the last minute.",

@@ -106,6 +106,7 @@ class Server::Routes {
       return refuse(response, 401, "This needs the dashboard's key.");
     }
     if (path == "/api/pool") return response.set_content(sources_.pool_json(), kJson);
+    if (path == "/api/usage") return response.set_content(sources_.usage_json(), kJson);
     if (path == "/metrics")
       return response.set_content(sources_.metrics_text(), "text/plain; version=0.0.4; charset=utf-8");
     if (path == "/api/run") return read_store(run_json, kJson, request, response);

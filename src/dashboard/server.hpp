@@ -12,6 +12,7 @@ namespace tp::dashboard {
 struct Sources {
   std::function<std::string()> pool_json;
   std::function<std::string()> metrics_text;
+  std::function<std::string()> usage_json;
   std::function<Result<Reader>()> results;
 };
 

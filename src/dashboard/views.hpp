@@ -2,12 +2,13 @@
 #pragma once
 
 #include "dashboard/board.hpp"
+#include "usage/store_usage.hpp"
 
 namespace tp::dashboard {
 
 std::string pool_json(const Board& board);
 
 // In Prometheus's text format, version 0.0.4.
-std::string metrics_text(const Board& board);
+std::string metrics_text(const Board& board, const StoreUsage& usage = {});
 
 }  // namespace tp::dashboard

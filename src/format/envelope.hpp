@@ -30,6 +30,8 @@ enum class FileKind : uint8_t {
   kAttributes = 26,
   kUpkeepNote = 30,
   kExpiry = 31,
+  kQuota = 32,
+  kTally = 33,
 };
 
 constexpr size_t kEnvelopeHeaderBytes = 24;

@@ -1,1 +1,1 @@
-tidepool_module(node tp_protocol tp_store spdlog::spdlog)
+tidepool_module(node tp_protocol tp_usage spdlog::spdlog)

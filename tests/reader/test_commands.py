@@ -13,7 +13,9 @@ def test_ls(store):
     assert ["jet", "again", "closed", "100", "to", "200", "(3)"] in [
         line.split()[:7] for line in run_tidepool("ls", store).stdout.splitlines()]
     assert json.loads(run_tidepool("ls", store, "died", "--json").stdout) == [
-        {"name": "died", "run": "0", "closed": False, "state": "open", "steps": [10], "fields": ["t"]}]
+        {"name": "died", "run": "0", "closed": False, "state": "open", "steps": [10], "fields": ["t"],
+         "user": "(pool)",
+         "stored_bytes": sum(file.stat().st_size for file in store.glob("died/0/**/*") if file.is_file())}]
 
 
 def test_ls_lists_the_others_beside_a_damaged_simulation(own_store):

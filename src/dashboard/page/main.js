@@ -4,6 +4,7 @@ import { byId, bytes, element, fact, recall, remember, seconds, update } from ".
 import { showHelpers } from "./helpers.js";
 import { nameOf, needsAttention, runsToShow, showChosenRun, showRuns } from "./runs.js";
 import { showSteps } from "./steps.js";
+import { showUsers } from "./users.js";
 
 const REFRESH_MS = 2000;
 const LATE_MS = 1500;  // The dashboard answers from memory.
@@ -88,6 +89,7 @@ async function refresh() {
   if (!pool.error) showTiles(pool);
   showPictures();
   showSimulations();
+  showUsers();
 }
 
 async function keepRefreshing() {

@@ -1,0 +1,1 @@
+tidepool_module(usage tp_store)

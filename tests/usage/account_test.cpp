@@ -1,0 +1,59 @@
+#include "usage/account.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tp {
+namespace {
+
+constexpr Instant kThen = Instant() + 1h;
+
+TEST(Account, CountsBytesOnceOnTheirWayToTheStore) {
+  Account account;
+  account.note_stored(100, kThen);
+  account.answer(1, {30, 60}, kThen);
+  EXPECT_EQ(account.used_bytes(), 130U);
+  account.note_stored(110, kThen);
+  EXPECT_EQ(account.used_bytes(), 130U);
+  account.note_stored(150, kThen);  // With 20 that are yet to be reported.
+  account.answer(2, {20, 0}, kThen);
+  EXPECT_EQ(account.used_bytes(), 150U);
+}
+
+TEST(Account, ForgetsWhatIsNeitherStoredNorHeld) {
+  Account account;
+  account.note_stored(100, kThen);
+  account.answer(1, {30, 30}, kThen);
+  account.note_stored(40, kThen);
+  EXPECT_EQ(account.used_bytes(), 70U);
+  account.note_stored(40, kThen + 1min);
+  EXPECT_EQ(account.used_bytes(), 40U);
+}
+
+TEST(Allowances, ManyHelpersTogetherStopAtTheQuotaWithoutAMeasurement) {
+  constexpr uint64_t kQuota = 10'000'000;
+  constexpr uint64_t kPiece = 100;
+  std::vector<Allowances> helpers(1024);
+  Account account;
+  account.quota_bytes = kQuota;
+  account.helpers = helpers.size();
+  uint64_t taken = 0;
+  size_t reports = 0;
+  const auto report = [&](size_t helper) {
+    const UserReport figures = helpers[helper].reports({}, kThen).at("ann");
+    helpers[helper].note_answer("ann", figures, account.answer(helper, figures, kThen));
+    ++reports;
+  };
+  for (size_t offer = 0; offer < 2 * kQuota / kPiece; ++offer) {
+    const size_t helper = offer % helpers.size();
+    if (helpers[helper].note_active("ann", kThen)) report(helper);
+    if (!helpers[helper].check_quota("ann")) continue;
+    taken += kPiece;
+    if (helpers[helper].note_taken("ann", kPiece)) report(helper);
+  }
+  EXPECT_GE(taken, kQuota);
+  EXPECT_LE(taken, kQuota + 2 * kPiece * helpers.size());
+  EXPECT_LE(reports, 2 * std::bit_width(kQuota / kPiece / helpers.size()) * helpers.size());
+}
+
+}  // namespace
+}  // namespace tp
