@@ -21,7 +21,7 @@ void Credit::ask(uint64_t id, Request request) {
   if (request.goes_first) {
     first_.push_back(id);
   } else {
-    queue_.add(request.run, request.step_bytes, entry_of(id, request), now);
+    queue_.add(request.user, request.run, request.step_bytes, entry_of(id, request), now);
   }
   waiting_[id] = {std::move(request)};
   pump();
@@ -66,7 +66,7 @@ Credit::Request Credit::take_out(uint64_t id) {
   if (waiting.request.goes_first) {
     first_.remove(id);
   } else {
-    queue_.remove(waiting.request.run, entry_of(id, waiting.request));
+    queue_.remove(waiting.request.user, waiting.request.run, entry_of(id, waiting.request));
   }
   return std::move(waiting.request);
 }
@@ -74,7 +74,7 @@ Credit::Request Credit::take_out(uint64_t id) {
 void Credit::grant(uint64_t id, uint64_t& account) {
   const Instant now = last_use_ = loop_.now();
   if (const Request& request = waiting_.at(id).request; !request.goes_first)
-    queue_.charge(request.run, static_cast<double>(request.bytes), now);
+    queue_.charge(request.user, request.run, static_cast<double>(request.bytes), now);
   const uint64_t bytes = take_out(id).bytes;
   account += bytes;
   // The piece may still come, but a slow or paused sender must not keep others out.

@@ -5,7 +5,7 @@
 #include <list>
 
 #include "protocol/window.hpp"
-#include "stage/fair_queue.hpp"
+#include "stage/user_queue.hpp"
 
 namespace tp {
 
@@ -19,6 +19,7 @@ class Credit {
     uint64_t bytes = 0;
     bool is_raw = false;
     bool goes_first = false;  // Another helper's own credit may depend on it.
+    std::string user;         // The run's owner.
   };
   // One of the first two is called for each request, unless it is dropped first.
   struct Hooks {
@@ -71,7 +72,7 @@ class Credit {
   Loop& loop_;
   Hooks hooks_;
   Window window_{kLeastCredit};
-  FairQueue queue_;
+  UserQueue queue_;
   std::list<uint64_t> first_;
   std::map<uint64_t, Waiting> waiting_;
   std::map<uint64_t, Grant> grants_;

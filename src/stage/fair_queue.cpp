@@ -14,14 +14,31 @@ double tie_breaker(const RunId& run) {
 
 }  // namespace
 
+void VirtualClock::advance(double bytes, size_t sharing, double start, double cost, Instant now) {
+  if (history_.empty() || now - history_.back().first >= kLongestHold) history_.emplace_back(now, time_);
+  if (now - history_.front().first > kLongestRest) history_.pop_front();
+  const double each = bytes / static_cast<double>(std::max<size_t>(sharing, 1));
+  // One helper sees only part of a step, so time is kept inside the first half of the turn that is being
+  // served.
+  time_ = std::max(time_, std::clamp(time_ + each, start, start + cost / 2));
+}
+
+double VirtualClock::start_for(Instant first_attempt) const {
+  const auto next =
+      std::ranges::lower_bound(history_, first_attempt - kMostLate, {}, &std::pair<Instant, double>::first);
+  return next == history_.end() ? time_ : next->second;
+}
+
+bool VirtualClock::is_idle(Instant now) const {
+  return !history_.empty() && now - history_.back().first > kIdleTime;
+}
+
 void FairQueue::add(const RunId& run, double step_bytes, const Entry& entry, Instant now) {
-  if (empty() && !history_.empty() && now - history_.back().first > kIdleTime)
-    *this = {};  // Each burst starts level.
+  if (empty() && clock_.is_idle(now)) *this = {};
   Lane& lane = lanes_[run];
   if (!lane.step) lane.step_cost = step_bytes * tie_breaker(run);
   waiting_.erase({lane.finish, run});
   lane.entries.insert(entry);
-  bytes_ += entry.bytes;
   schedule(run, lane);
 }
 
@@ -29,7 +46,6 @@ void FairQueue::remove(const RunId& run, const Entry& entry) {
   Lane& lane = lanes_.at(run);
   waiting_.erase({lane.finish, run});
   lane.entries.erase(entry);
-  bytes_ -= entry.bytes;
   schedule(run, lane);
 }
 
@@ -38,27 +54,20 @@ void FairQueue::schedule(const RunId& run, Lane& lane) {
   const StepIndex step = lane.entries.begin()->step;
   if (!lane.step || step > *lane.step) {
     lane.step = step;
-    lane.start = std::max(virtual_time_at(lane.entries.begin()->since - kMostLate), lane.finish);
+    lane.start = std::max(clock_.start_for(lane.entries.begin()->since), lane.finish);
     lane.finish = lane.start + lane.step_cost;
   }
   waiting_.emplace(lane.finish, run);
 }
 
-double FairQueue::virtual_time_at(Instant when) const {
-  const auto next = std::ranges::lower_bound(history_, when, {}, &std::pair<Instant, double>::first);
-  return next == history_.end() ? virtual_time_ : next->second;
+void FairQueue::charge(const RunId& run, double bytes, Instant now) {
+  const Lane& lane = lanes_.at(run);
+  clock_.advance(bytes, waiting_.size(), lane.start, lane.step_cost, now);
 }
 
-void FairQueue::charge(const RunId& run, double bytes, Instant now) {
-  if (history_.empty() || now - history_.back().first >= kLongestHold)
-    history_.emplace_back(now, virtual_time_);
-  if (now - history_.front().first > kLongestRest) history_.pop_front();
-  const auto sharing = static_cast<double>(std::max<size_t>(waiting_.size(), 1));
-  // One helper sees only part of a step, so time is kept inside the first half of the turn that is being
-  // served.
+FairQueue::Turn FairQueue::turn_of(const RunId& run) const {
   const Lane& lane = lanes_.at(run);
-  virtual_time_ = std::max(virtual_time_, std::clamp(virtual_time_ + bytes / sharing, lane.start,
-                                                     lane.start + lane.step_cost / 2));
+  return {*lane.step, lane.entries.begin()->since, lane.step_cost};
 }
 
 const FairQueue::Entry* FairQueue::first(const std::function<bool(const Entry&)>& ready) const {

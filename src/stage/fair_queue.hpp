@@ -1,4 +1,4 @@
-// The order in which requests for credit are served. No I/O.
+// The order in which one user's requests for credit are served. No I/O.
 //
 // It is fair queueing in which the packet is a whole timestep. Runs get equal shares of bytes over time, so a
 // small run passes a large one. Runs that are alike are served one step after another, in an order that every
@@ -14,6 +14,21 @@
 
 namespace tp {
 
+// The time of fair queueing: the bytes that each who waits has had.
+class VirtualClock {
+ public:
+  // For a grant in a turn that has this start and cost.
+  void advance(double bytes, size_t sharing, double start, double cost, Instant now);
+  // A rank that comes late from another helper takes the place that it would have had here.
+  [[nodiscard]] double start_for(Instant first_attempt) const;
+  // Then the next burst starts level.
+  [[nodiscard]] bool is_idle(Instant now) const;
+
+ private:
+  double time_ = 0;
+  std::deque<std::pair<Instant, double>> history_;
+};
+
 class FairQueue {
  public:
   struct Entry {
@@ -22,6 +37,11 @@ class FairQueue {
     uint64_t id = 0;
     uint64_t bytes = 0;
     auto operator<=>(const Entry&) const = default;
+  };
+  struct Turn {
+    StepIndex step = 0;
+    Instant since;
+    double cost = 0;
   };
 
   void add(const RunId& run, double step_bytes, const Entry& entry, Instant now);
@@ -34,7 +54,9 @@ class FairQueue {
   [[nodiscard]] const Entry* first(const std::function<bool(const Entry&)>& ready) const;
   // The last to be served. Requires a queue that is not empty.
   [[nodiscard]] const Entry& back() const { return *lanes_.at(waiting_.rbegin()->second).entries.rbegin(); }
-  [[nodiscard]] uint64_t bytes() const { return bytes_; }
+  // These two require that too, and a run that has an entry.
+  [[nodiscard]] const RunId& first_run() const { return waiting_.begin()->second; }
+  [[nodiscard]] Turn turn_of(const RunId& run) const;
 
  private:
   struct Lane {
@@ -46,14 +68,10 @@ class FairQueue {
   };
 
   void schedule(const RunId& run, Lane& lane);
-  [[nodiscard]] double virtual_time_at(Instant when) const;
 
   std::map<RunId, Lane> lanes_;
   std::set<std::pair<double, RunId>> waiting_;  // Lanes with entries, by finish.
-  double virtual_time_ = 0;
-  // Its recent past. A rank that comes late from another helper takes the place that it would have had here.
-  std::deque<std::pair<Instant, double>> history_;
-  uint64_t bytes_ = 0;
+  VirtualClock clock_;
 };
 
 }  // namespace tp
