@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "helper/accountant.hpp"
 #include "helper/commit_desk.hpp"
 #include "helper/front_desk.hpp"
 #include "helper/health_desk.hpp"
@@ -9,6 +10,7 @@
 #include "helper/membership.hpp"
 #include "helper/operator_desk.hpp"
 #include "helper/service_check.hpp"
+#include "helper/user_reports.hpp"
 #include "helper/writers_desk.hpp"
 #include "relay/feed.hpp"
 #include "stage/intake.hpp"
@@ -98,6 +100,9 @@ class Helper::Parts {
     return report;
   }
 
+  Node& node() { return node_; }
+  Assembler& assembler() { return assembler_; }
+
  private:
   // One that has joined may have been given blocks and votes.
   void give_up(const Error& why) {
@@ -161,6 +166,8 @@ class Helper::Parts {
   OperatorDesk operator_desk_;
   ServiceCheck service_check_;
   HealthDesk health_desk_{node_};
+  Accountant accountant_{node_};
+  UserReports user_reports_{node_, intake_};
   WritersDesk writers_desk_;
   LaunchDesk launch_desk_;
   Feed feed_;
@@ -178,5 +185,7 @@ std::optional<Error> Helper::refusal() const { return parts_->refusal(); }
 bool Helper::is_alone_without_store() const { return parts_->is_alone_without_store(); }
 void Helper::drain(std::function<void()> done) { parts_->drain(std::move(done)); }
 HelperReport Helper::report() const { return parts_->report(); }
+Node& Helper::node() { return parts_->node(); }
+Assembler& Helper::assembler() { return parts_->assembler(); }
 
 }  // namespace tp

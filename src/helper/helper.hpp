@@ -17,6 +17,9 @@
 
 namespace tp {
 
+class Assembler;
+class Node;
+
 struct HelperConfig {
   HelperId id;
   Address address;     // Where others reach it. Its Network must already listen there.
@@ -63,6 +66,9 @@ class Helper {
   // exit and its folder may be deleted.
   void drain(std::function<void()> done);
   [[nodiscard]] HelperReport report() const;
+  // For services that run beside it on its loop.
+  [[nodiscard]] Node& node();
+  [[nodiscard]] Assembler& assembler();
 
  private:
   class Parts;

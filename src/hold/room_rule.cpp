@@ -82,16 +82,18 @@ Result<bool> make_room(Store& store, const StepName& step, uint64_t bytes, uint6
   }
 }
 
-Result<> put_in_room(Store& store, const StepName& step, const std::string& key, const Buffers& contents) {
+Result<> put_in_room(Store& store, const StepName& step, const std::string& key, const Buffers& contents,
+                     uint64_t leaves_free) {
   if (key.ends_with(layout::kStripeSuffix)) {
     const Result<bool> room = make_room(store, step, total_size(contents), checksum(bytes_of(key)));
     if (!room) return fail(room.error());
   }
-  Result<> written = store.put(key, contents);
+  Result<> written = store.put_leaving(key, contents, leaves_free);
   if (written || written.error().code != Code::kNoSpace || !is_next(store, step).value_or(false))
     return written;
   // All of it goes, or those that put it back would keep ahead of this write.
-  return drop_step_ballast(store) && drop_filler(store, step) ? store.put(key, contents) : written;
+  return drop_step_ballast(store) && drop_filler(store, step) ? store.put_leaving(key, contents, leaves_free)
+                                                              : written;
 }
 
 }  // namespace tp

@@ -15,7 +15,8 @@ uint64_t ballast_for(const Declaration& declaration, double bytes_ahead);
 Result<bool> make_room(Store& store, const StepName& step, uint64_t bytes, uint64_t seed);
 
 // Writes a pack or a stripe. One of a next step takes the ballast's room if it must. Any other pack must have
-// had make_room(); a stripe gets it here.
-Result<> put_in_room(Store& store, const StepName& step, const std::string& key, const Buffers& contents);
+// had make_room(); a stripe gets it here. `leaves_free` is as in Store::put_leaving().
+Result<> put_in_room(Store& store, const StepName& step, const std::string& key, const Buffers& contents,
+                     uint64_t leaves_free = 0);
 
 }  // namespace tp

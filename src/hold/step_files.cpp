@@ -25,7 +25,14 @@ std::string ending_of(const Stripe& stripe) {
 }
 
 Result<> put_step_file(Store& store, const StepName& step, const std::string& name, const Buffers& contents) {
-  const auto put = [&](const std::string& key) { return put_in_room(store, step, key, contents); };
+  return put_step_file_leaving(store, step, name, contents, 0);
+}
+
+Result<> put_step_file_leaving(Store& store, const StepName& step, const std::string& name,
+                               const Buffers& contents, uint64_t leaves_free) {
+  const auto put = [&](const std::string& key) {
+    return put_in_room(store, step, key, contents, leaves_free);
+  };
   return write_run_file(store, step.run, layout::step_file(step.run, step.step, name), put)
       .and_then([&](bool is_in_folder) { return is_in_folder ? tidy_if_published(store, step) : false; })
       .map([](bool /*published*/) {});

@@ -19,6 +19,9 @@ std::string ending_of(const Stripe& stripe);
 // A file that lands after its step was tidied is removed by its writer. One whose run is not in the store
 // goes aside.
 Result<> put_step_file(Store& store, const StepName& step, const std::string& name, const Buffers& contents);
+// The same, as with Store::put_leaving().
+Result<> put_step_file_leaving(Store& store, const StepName& step, const std::string& name,
+                               const Buffers& contents, uint64_t leaves_free);
 
 // Records that are read together: one block, or the wanted parts of one pack, since each lies all over it.
 struct PackedTogether;

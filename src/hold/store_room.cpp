@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kWaryFor = 30s;
 constexpr Duration kGapPatience = 200ms;  // One member's answer will do, and a run's packs wait for it.
+constexpr Duration kAllowancePoll = 20ms;
 constexpr Duration kBallastLookInterval = 2s;
 
 }  // namespace
@@ -44,7 +45,17 @@ Task<bool> StoreRoom::is_moving(StepName step) {
   co_return false;
 }
 
+// Only in a store so full that it matters.
+Task<> StoreRoom::await_allowance(RunId run) {
+  const std::optional<StoreSpace> space = co_await node_.in_store(Lane::kBulk, &Store::space);
+  const Instant deadline = node_.loop.now() + 2 * kReportPeriod;
+  while (is_tight(space) && leaves_free(run) == UINT64_MAX && node_.loop.now() < deadline)
+    co_await sleep(node_.loop, kAllowancePoll);
+}
+
 Task<Result<>> StoreRoom::make_for(StepName step, uint64_t bytes) {
+  node_.note_user(node_.owner_of(step.run));
+  if (leaves_free(step.run) == UINT64_MAX) co_await await_allowance(step.run);
   if (std::exchange(was_full_, false)) {
     const Result<> restored = co_await node_.in_store(Lane::kBulk, restore_control_ballast);
     was_full_ = was_full_ || !restored;

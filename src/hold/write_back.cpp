@@ -40,11 +40,11 @@ Result<bool> clear_if_deleted(Store& store, const StepName& step) {
 
 // kCorrupt, with nothing written, if a record no longer has the checksums that it was staged with.
 Result<> put_pack(Store& store, const StepName& step, const std::string& name,
-                  const std::vector<Record>& records) {
+                  const std::vector<Record>& records, uint64_t leaves_free) {
   for (const Record& record : records) {
     if (Result<> intact = check_body(record.header, record.body); !intact) return intact;
   }
-  return put_step_file(store, step, name, encode_pack(records));
+  return put_step_file_leaving(store, step, name, encode_pack(records), leaves_free);
 }
 
 }  // namespace
@@ -279,7 +279,8 @@ Task<Result<>> WriteBack::write_pack(StepName step, std::vector<HeldRef> mine, b
   for (const Record& record : pack.records) bytes += record.header.body_size();
   ++puts_;
   last_put_ = node_.loop.now();
-  Result<> written = co_await node_.in_store(Lane::kBulk, put_pack, step, name, std::move(pack.records));
+  Result<> written = co_await node_.in_store(Lane::kBulk, put_pack, step, name, std::move(pack.records),
+                                             room_.leaves_free(step.run));
   if (const RunRef run = node_.directory.run(step.run); written && (!run || run->closed()))
     written = co_await node_.in_store(Lane::kControl, tidy_if_deleted, step);
   --puts_;

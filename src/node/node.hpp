@@ -9,6 +9,7 @@
 #include "node/removed_runs.hpp"
 #include "node/traffic.hpp"
 #include "store/store.hpp"
+#include "usage/account.hpp"
 
 namespace tp {
 
@@ -80,6 +81,15 @@ class Node {
   // Counts an event, for metrics and for tests that a rare path was reached. `event` is a literal.
   void count(std::string_view event, uint64_t amount = 1) { counters[event] += amount; }
 
+  // Empty for the pool's key, and if the run is not known here.
+  [[nodiscard]] std::string owner_of(const RunId& id) const {
+    const RunRef run = directory.run(id);
+    return run ? run->owner : "";
+  }
+  void note_user(const std::string& user) {
+    if (allowances.note_active(user, loop.now())) report_due.ring();
+  }
+
   const Identity self;
   PoolName pool;
   Loop& loop;
@@ -90,6 +100,8 @@ class Node {
   std::map<std::string_view, uint64_t> counters;
   TrafficLog traffic;
   std::map<RunId, StepIndex> gaps;  // The step for which each run last had packs of later ones held here.
+  Allowances allowances;
+  Bell report_due{loop};  // On users, to the pool's accountant.
   RemovedRuns removed;
   DigestMemory published;
   std::function<void(Revision)> on_written;  // Hears of each of this helper's writes to a watched key.

@@ -36,10 +36,28 @@ Result<std::shared_ptr<const Declaration>> Intake::screen(const OfferPiece& offe
     declaration = {*run, &(*run)->declaration};
   }
   if (node_.draining) return fail(Code::kUnavailable, "the helper is draining");
-  if ((offer.repairs && who.is_pool() ? depot_.full_for_repairs() : depot_.full()) &&
-      !depot_.takes_late(offer.step))
+  return check_room(offer, offer.repairs && who.is_pool(), !declaration).map([&] { return declaration; });
+}
+
+std::map<std::string, uint64_t> Intake::held_by_user() const {
+  std::map<std::string, uint64_t> held = offered_bytes_;
+  std::erase_if(held, [](const auto& item) { return item.second == 0; });
+  return held;
+}
+
+// A late step gets in all the same, since what waits behind it can be neither published nor deleted. Parity
+// and a helper's copy add nothing to the store.
+Result<> Intake::check_room(const OfferPiece& offer, bool repairs, bool is_copy) {
+  const std::string user = repairs ? "" : node_.owner_of(offer.step.run);
+  node_.note_user(user);
+  if (depot_.takes_late(offer.step)) return {};
+  if (Result<> within = node_.allowances.check_quota(user); !within && !is_copy && offer.stripe.empty()) {
+    node_.count("pieces_over_quota");
+    return within;
+  }
+  if (repairs ? depot_.full_for_repairs() : depot_.full())
     return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
-  return declaration;
+  return {};
 }
 
 void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffer& payload) {
@@ -62,11 +80,14 @@ void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffe
                           .since = now - offer.waited_ms * 1ms,
                           .bytes = arrival->size() + kMessageBytes,
                           .is_raw = !offer.raw.empty(),
-                          .goes_first = !*run};
+                          .goes_first = !*run,
+                          .user = node_.owner_of(offer.step.run)};
+  offered_bytes_[request.user] += arrival->size();
   if (const RunRef known = node_.directory.run(offer.step.run))
     request.step_bytes = arrival->step_bytes(known->declaration);
-  pieces_.emplace(id, Incoming{std::move(*arrival), caller, *run,
-                               is_whole ? std::optional(payload) : std::nullopt, request.since, now});
+  pieces_.emplace(
+      id, Incoming{std::move(*arrival), caller, *run, is_whole ? std::optional(payload) : std::nullopt,
+                   request.since, now, request.user});
   first_piece_.ring();
   // Senders that are slow have more on its way than credit shows.
   if (arriving_bytes_ > 2 * kMostHeldBytes) return on_refused(id, kMostLate);
@@ -117,6 +138,7 @@ void Intake::add_bytes(uint64_t id, Incoming& piece, Buffer bytes) {
   piece.arrival.add(std::move(bytes));
   if (!piece.arrival.is_complete()) return;
   arriving_bytes_ -= piece.arrival.size();
+  offered_bytes_[piece.owner] -= piece.arrival.size();
   credit_.note_arrived(id);
   piece.arrival.offer().stripe.empty() ? hold(id, piece) : hold_stripe(id, piece);
 }
@@ -137,6 +159,7 @@ void Intake::hold(uint64_t id, Incoming& piece) {
         header.part ? header.part->raw_bytes : piece.run->raw_bytes(header.slot, header.box);
     node_.traffic.staged(offer.step.run, header.step, raw_bytes, header.body_size(), piece.first_tried,
                          *piece.granted - piece.first_tried);
+    if (node_.allowances.note_taken(piece.owner, header.body_size())) node_.report_due.ring();
   }
   if (records.empty() || offer.raw.empty()) {
     piece.copied.emplace(records.size(), Receipts());
@@ -252,6 +275,7 @@ void Intake::forget(uint64_t id) {
   ids_.erase({piece.arrival.offer().piece, piece.caller.principal().user});
   if (!piece.blocks.empty()) return;
   arriving_bytes_ -= piece.arrival.received();
+  offered_bytes_[piece.owner] -= piece.arrival.size();
   credit_.drop(id);
 }
 

@@ -19,6 +19,8 @@ class Intake {
   void close();
   [[nodiscard]] bool has_pieces() const { return !pieces_.empty(); }
   [[nodiscard]] const Credit& credit() const { return credit_; }
+  // Records, and those on their way.
+  [[nodiscard]] std::map<std::string, uint64_t> held_by_user() const;
 
  private:
   struct Incoming {
@@ -28,6 +30,7 @@ class Intake {
     std::optional<Buffer> payload;  // That came with the offer, until it is granted.
     Instant first_tried;
     Instant heard;
+    std::string owner;
     std::optional<Instant> granted;
     std::vector<Result<RecordKey>> blocks;  // Once it is complete.
     bool is_synced = false;
@@ -37,6 +40,7 @@ class Intake {
 
   [[nodiscard]] Result<std::shared_ptr<const Declaration>> screen(const OfferPiece& offer,
                                                                   const Principal& who);
+  [[nodiscard]] Result<> check_room(const OfferPiece& offer, bool repairs, bool is_copy);
   void on_offer(const OfferPiece& offer, const Caller& caller, const Buffer& payload);
   void on_part(const PiecePart& part, const Caller& caller, const Buffer& payload);
   void on_cancel(const CancelPiece& request, const Caller& caller);
@@ -67,6 +71,7 @@ class Intake {
   std::map<uint64_t, Incoming> pieces_;
   std::map<std::pair<uint64_t, std::string>, uint64_t> ids_;  // By the sender's number and user.
   uint64_t arriving_bytes_ = 0;
+  std::map<std::string, uint64_t> offered_bytes_;  // Of pieces that have yet to arrive, by owner.
   Instant next_log_ = Instant::min();
   Bell first_piece_;
   Scope scope_;
