@@ -245,8 +245,8 @@ TIDEPOOL_API const char* tidepool_run(const tidepool_sim* sim);
  * TIDEPOOL_BUSY or TIDEPOOL_IN_DOUBT. The values must not change during the call. TIDEPOOL_BUSY says
  * that no send of this connection has saved the block, or will. Another process may have.
  *
- * Once the pool knows that the run cannot be published, or that ranks disagree on a step's time or cycle, the
- * next send or put is refused with the cause, and so is the next flush or close. */
+ * Once the pool knows that the run cannot be published, the next send or put is refused with the cause, and
+ * so is the next flush or close. Only the last two tell that ranks disagree on a step's time or cycle. */
 TIDEPOOL_API tidepool_status tidepool_send(tidepool_sim* sim, const tidepool_block* block);
 
 /* Copies a block, and sends it in the background until it is saved. Waits while the buffer is full.

@@ -64,6 +64,7 @@ void Watch::took(const BlockKey& block) {
     process->end = std::max(process->end, step + 1);
     process->is_checked = process->has_waited = false;
   }
+  if (untold_remark_) notices_.push_back(*std::exchange(untold_remark_, std::nullopt));
   sentry_ |= slot % ((declaration_.slot_count() + kSentries - 1) / kSentries) == 0;
   if (blockage_ && step < refused_from_) blockage_->dead_end.reset();
   if (std::exchange(phase_, Phase::kWriting) == Phase::kWriting) return;
@@ -252,7 +253,9 @@ void Watch::judge_remark(const StepRemark& remark) {
                                  to_string(declaration_.id), remark.message);
   // The step is published, and the job may have handled the error.
   if (launch_.is_judge) return notices_.push_back(std::move(text));
-  found({Code::kInvalid, std::move(text)});
+  // To refuse a later block for it would leave a gap, which holds up the whole run.
+  if (!failure_) failure_ = {Code::kInvalid, text};
+  untold_remark_ = std::move(text);
 }
 
 void Watch::judge_blockage(Blockage& blockage, const RunProgress& progress, Instant now) {
@@ -284,6 +287,7 @@ Result<> Watch::take_warning() {
 
 Result<> Watch::take_failure() {
   warning_.reset();
+  if (failure_ && failure_->message == untold_remark_) untold_remark_.reset();
   if (!failure_) return {};
   return fail(*std::exchange(failure_, std::nullopt));
 }

@@ -58,6 +58,7 @@ class Watch {
   void reopened(const Result<>& outcome, Instant now);
 
   // What is wrong with the run is an error of one take_warning(), and of one take_failure() as well.
+  // What a published step had to leave out is one of the latter only.
   Result<> take_warning();
   Result<> take_failure();
   // Lines for standard error.
@@ -127,6 +128,7 @@ class Watch {
   std::optional<Error> doom_;  // The run can never be published, whatever is sent.
   std::optional<Error> warning_;
   std::optional<Error> failure_;
+  std::optional<std::string> untold_remark_;  // A notice, if the program goes on without having flushed.
   std::vector<std::string> notices_;
 };
 
