@@ -40,11 +40,14 @@ Result<AttributeChanges> decode_attribute_changes(StepIndex step, ByteSpan bytes
 }
 
 Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const StepAttributes& given) {
-  Result<AttributeHistory::Layers> layers;
-  if (step > 0) layers = AttributeHistory(store, run).layers_at(step - 1);
-  if (!layers) return fail(layers.error());
-  StepAttributes held = flatten_layers(*layers);
+  Result<AttributeHistory::Stack> stack;
+  if (step > 0) stack = AttributeHistory(store, run).stack_at(step - 1);
+  if (!stack) return fail(stack.error());
+  AttributeHistory::Layers& layers = stack->layers;
+  StepAttributes held = flatten_layers(layers);
   AttributeChanges changes;
+  // Readers must go on hearing of the damage, and find all again if the file is restored.
+  if (stack->damage) changes.earlier.push_back(stack->damage->first);
   for (const auto& [owner, attributes] : given) {
     for (const auto& [name, value] : attributes) {
       const auto known = held[owner].find(name);
@@ -53,13 +56,13 @@ Result<> note_attributes(Store& store, const RunId& run, StepIndex step, const S
   }
   if (changes.attributes.empty()) return {};
   // Each layer is over twice as large as the next. So they are few, and a small change rewrites little.
-  while (!layers->empty() &&
-         serialize(layers->rbegin()->second->attributes).size() <= 2 * serialize(changes.attributes).size()) {
-    StepAttributes both = layers->extract(std::prev(layers->end())).mapped()->attributes;
+  while (!layers.empty() &&
+         serialize(layers.rbegin()->second->attributes).size() <= 2 * serialize(changes.attributes).size()) {
+    StepAttributes both = layers.extract(std::prev(layers.end())).mapped()->attributes;
     lay_over(both, changes.attributes);
     changes.attributes = std::move(both);
   }
-  for (const auto& [earlier, layer] : *layers) changes.earlier.push_back(earlier);
+  for (const auto& [earlier, layer] : layers) changes.earlier.push_back(earlier);
   const std::string key = layout::attributes(run, step);
   return create_lasting_file(store, run, key, wrap(FileKind::kAttributes, changes)).and_then([&] {
     return create_lasting_file(store, run, key + kWitnessSuffix, {});
@@ -86,7 +89,7 @@ Result<std::optional<StepIndex>> AttributeHistory::last_change(StepIndex step, L
   };
   if (const std::lock_guard lock(fork_lock()); step < listed_) return last_among(changes_);
   const Result<> own = load(step, read);
-  if (own) return step;
+  if (own || own.error().code == Code::kCorrupt) return step;
   if (own.error().code != Code::kNotFound) return fail(own.error());
   return store_.list(layout::attribute_folder(run_)).map([&](const std::vector<StoreEntry>& files) {
     const std::lock_guard lock(fork_lock());
@@ -100,21 +103,32 @@ Result<std::optional<StepIndex>> AttributeHistory::last_change(StepIndex step, L
   });
 }
 
-Result<AttributeHistory::Layers> AttributeHistory::layers_at(StepIndex step) {
-  Layers layers;
-  const Result<std::optional<StepIndex>> last = last_change(step, layers);
+Result<AttributeHistory::Stack> AttributeHistory::stack_at(StepIndex step) {
+  Stack stack;
+  const Result<std::optional<StepIndex>> last = last_change(step, stack.layers);
   if (!last) return fail(last.error());
-  if (!*last) return layers;
-  Result<> loaded = load(**last, layers);
-  for (size_t i = 0; loaded && i < layers.at(**last)->earlier.size(); ++i)
-    loaded = load(layers.at(**last)->earlier[i], layers);
-  if (!loaded && loaded.error().code == Code::kNotFound)
-    return fail(Code::kCorrupt, "attributes of {} are lost: {}", to_string(run_), loaded.error().message);
-  if (!loaded) return fail(loaded.error());
+  for (std::optional<StepIndex> next = *last; next;) {
+    Result<> loaded = load(*next, stack.layers);
+    if (!loaded && loaded.error().code == Code::kNotFound)
+      loaded = fail(Code::kCorrupt, "attributes of {} are lost: {}", to_string(run_), loaded.error().message);
+    if (!loaded && loaded.error().code != Code::kCorrupt) return fail(loaded.error());
+    if (!loaded) {
+      stack.damage = {*next, loaded.error()};
+      break;
+    }
+    const std::vector<StepIndex>& earlier = stack.layers.at(*next)->earlier;
+    next = earlier.empty() ? std::nullopt : std::optional(earlier.back());
+  }
   const std::lock_guard lock(fork_lock());
-  return recent_ = layers;
+  recent_ = stack.layers;
+  return stack;
 }
 
-Result<StepAttributes> AttributeHistory::at(StepIndex step) { return layers_at(step).map(flatten_layers); }
+Result<StepAttributes> AttributeHistory::at(StepIndex step) {
+  return stack_at(step).and_then([](const Stack& stack) -> Result<StepAttributes> {
+    if (stack.damage) return fail(stack.damage->second);
+    return flatten_layers(stack.layers);
+  });
+}
 
 }  // namespace tp

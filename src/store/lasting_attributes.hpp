@@ -9,7 +9,8 @@
 namespace tp {
 
 struct AttributeChanges {
-  std::vector<StepIndex> earlier;  // The steps whose changes lie under these, ascending. There are few.
+  // The steps whose changes lie under these, ascending. There are few. The first may name further ones.
+  std::vector<StepIndex> earlier;
   StepAttributes attributes;
   MSGPACK_DEFINE(earlier, attributes)
 };
@@ -26,8 +27,12 @@ class AttributeHistory {
   AttributeHistory(Store& store, RunId run) : store_(store), run_(std::move(run)) {}
 
   using Layers = std::map<StepIndex, std::shared_ptr<const AttributeChanges>>;
+  struct Stack {
+    Layers layers;
+    std::optional<std::pair<StepIndex, Error>> damage;  // The layer under those, if it cannot be read.
+  };
   // The changes that make up the attributes of a published step.
-  Result<Layers> layers_at(StepIndex step);
+  Result<Stack> stack_at(StepIndex step);
   Result<StepAttributes> at(StepIndex step);
 
  private:

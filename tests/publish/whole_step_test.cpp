@@ -161,7 +161,7 @@ TEST_F(WholeStepFiles, AnAttributeThatDoesNotChangeIsStoredOnce) {
   for (const auto& [step, size] : sizes) bytes += size;
   EXPECT_LT(bytes, 120'000);
   AttributeHistory history(*store, run.id);
-  EXPECT_LE(history.layers_at(79)->size(), 7);
+  EXPECT_LE(history.stack_at(79)->layers.size(), 7);
   EXPECT_EQ(history.at(21)->at("").at("count").integers.at(0), 10);
 }
 
