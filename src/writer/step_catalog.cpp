@@ -74,6 +74,11 @@ Result<const FieldSpec*> StepCatalog::enter(Entry& entry, UserPut& put) {
                   field.rank(), put.level);
     }
   }
+  if (put.level > 0 && is_integer(field.dtype) && !is_bool(field.dtype) && !field.fill_value) {
+    return fail(Code::kInvalid,
+                "field '{}': level {} may have holes, and integers have no NaN, so it needs a fill value",
+                field.name, put.level);
+  }
   return &entry.levels.emplace(put.level, std::move(field)).first->second;
 }
 

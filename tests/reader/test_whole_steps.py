@@ -64,7 +64,7 @@ def test_levels_have_their_own_shapes_boxes_and_figures(job):
         if writer == 1:
             for x in (8, 0):
                 step.put("rho", GRID + x, start=(4, 6, x), shape=(16, 24, 32), level=2, spacing=(.25,) * 3)
-            step.put("tag", np.full(2, 7), start=(1,), shape=(4,), level=1)
+            step.put("tag", np.full(2, 7), start=(1,), shape=(4,), level=1, fill_value=-1)
 
     step = job.publish(41, fill, time=0.31)
     assert (step.number, step.time, list(step), step["rho"].levels) == (41, 0.31, ["rho", "tag"], [0, 2])
@@ -77,7 +77,7 @@ def test_levels_have_their_own_shapes_boxes_and_figures(job):
     assert fine.boxes() == [((4, 6, 8), GRID.shape), ((4, 6, 0), GRID.shape)]
     assert (fine.spacing, fine.analysis["count"]) == ((.25,) * 3, 2 * GRID.size)
     assert step.analysis["rho"]["max"] == fine.level(0).analysis["max"] == GRID.max()
-    assert (step["tag"].level_number, list(step["tag"].level(1)[...])) == (1, [0, 7, 7, 0])
+    assert (step["tag"].level_number, list(step["tag"].level(1)[...])) == (1, [-1, 7, 7, -1])
     with pytest.raises(KeyError, match="no level 1"):
         step["rho"].level(1)
 
@@ -159,6 +159,23 @@ def test_attributes_and_static_fields_outlast_the_steps_that_gave_them(job):
     assert run[45]["rho"].info.stretched == (False, True, True)
     with pytest.raises(KeyError, match="step 20 .* deleted"):
         run[20]
+
+
+@pytest.mark.parametrize("harm", [lambda file: file.write_bytes(b"?"), lambda file: file.unlink()],
+                         ids=["damaged", "lost"])
+def test_unreadable_attributes_hold_up_no_later_step(job, harm):
+    given = [{"title": "a" * 1000}, {"stage": 1, "note": "b" * 100}, {"stage": 1}, {"stage": 2}]
+    for number in 0, 1:
+        job.publish(number, halves, attributes=given[number])
+    file = job.pool.store / job.name / f"0/attributes/{1:012}"
+    intact = file.read_bytes()
+    harm(file)
+    for number in 2, 3:
+        assert_array_equal(job.publish(number, halves, attributes=given[number])["rho"][...], GRID)
+    with pytest.raises(tidepool.Corrupt, match=file.name):
+        tidepool.results(job.pool.file)[job.name][3].attributes
+    file.write_bytes(intact)
+    assert tidepool.results(job.pool.file)[job.name][3].attributes == given[0] | given[1] | given[3]
 
 
 def test_a_restart_takes_over_the_timeline_even_once_its_first_step_is_deleted(job):

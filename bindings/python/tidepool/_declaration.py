@@ -193,6 +193,8 @@ def c_declaration(name: str, run: Optional[str], first_step: int, step_stride: i
                   writer: Optional[int], writers: Optional[int]) -> abi.Declaration:
     if (writer is None) != (writers is None):
         raise Invalid("give both of writer and writers, or neither")
+    if writers is not None and integer("writers", writers) == 0:  # To C that means a declared run.
+        raise Invalid("writers is 0, but must be from 1 to 65536")
     converted = (abi.Field * len(fields))()
     for index, (field_name, field) in enumerate(fields.items()):
         try:
@@ -204,5 +206,5 @@ def c_declaration(name: str, run: Optional[str], first_step: int, step_stride: i
         run=None if run is None else c_string(str(run)), first_step=integer("first_step", first_step),
         step_stride=integer("step_stride", step_stride, 1), fields=converted, field_count=len(fields),
         writer=integer("writer", writer or 0),
-        writers=0 if writers is None else integer("writers", writers, 1),
+        writers=0 if writers is None else integer("writers", writers),
         **c_attributes(attributes))
