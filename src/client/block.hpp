@@ -35,6 +35,7 @@ struct OutgoingBlock {
   ShrinkPiece shrink;  // Optional.
   std::optional<ShrunkAhead> shrunk;
   std::optional<RecordBuilder> begun;  // With the chunks that were compressed as they were digested.
+  bool is_presumed_new = false;        // Of an ending: its index was counted, and not looked up.
 
   [[nodiscard]] BlockKey key() const { return {step, slot}; }
   [[nodiscard]] RawBlock raw() const { return {slot, digest, box, label, value_range}; }

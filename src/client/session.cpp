@@ -87,10 +87,7 @@ class Session::State {
                                     Duration timeout) {
     RunState& run = runs_.at(handle);
     const FindStep request{run.declaration.id, seat, number};
-    const Result<std::string> reply =
-        co_await ask(run.declaration, FindStep::kType, serialize(request), timeout);
-    const Result<SeatPlace> place =
-        reply.and_then([](const std::string& bytes) { return deserialize<SeatPlace>(bytes_of(bytes)); });
+    const Result<SeatPlace> place = co_await ask_for_place(run, request, timeout);
     if (place) run.seats.note_place(seat, *place);
     seats_changed_.notify();
     co_return place;
@@ -105,6 +102,13 @@ class Session::State {
   }
 
  private:
+  Task<Result<SeatPlace>> ask_for_place(const RunState& run, FindStep request, Duration timeout) {
+    const Result<std::string> reply =
+        co_await ask(run.declaration, FindStep::kType, serialize(request), timeout);
+    co_return reply.and_then(
+        [](const std::string& bytes) { return deserialize<SeatPlace>(bytes_of(bytes)); });
+  }
+
   // It has no register, so nothing is ever in doubt. Its commit only shows that a holder is still there.
   Task<Result<SendReport>> send_earlier_part(RunState& run, OutgoingBlock part, Instant called) {
     if (part.step < run.history.published()) co_return SendReport{Outcome::kSaved, {}};
@@ -128,12 +132,29 @@ class Session::State {
   }
 
   Task<Result<SendReport>> send_ending(RunState& run, OutgoingBlock ending, Instant called) {
-    const Result<SendReport> report = co_await send_for_vote(run, ending, called);
+    Result<SendReport> report = co_await send_for_vote(run, ending, called);
+    if (!report && report.error().code == Code::kConflict && ending.is_presumed_new)
+      report = co_await seek_elsewhere(run, ending, report.error(), called + kAnswerBy);
     if (report && report->outcome == Outcome::kSaved) run.seats.note_saved(ending);
     if (!report) run.seats.note_refused(ending, report.error());
     run.seats.forget_before(run.history.published());
     seats_changed_.notify();
     co_return report;
+  }
+
+  // Another program may have gone on with the seat. A digest does not cover the index, so no part is needed.
+  // The place is not noted, since the steps behind this one have indexes that were counted too.
+  Task<Result<SendReport>> seek_elsewhere(RunState& run, const OutgoingBlock& ending, Error conflict,
+                                          Instant deadline) {
+    const Inbox<Result<SeatPlace>> answer(loop_);
+    const FindStep request{run.declaration.id, ending.slot, number_in(ending.digest), ending.digest};
+    start<Result<SeatPlace>>(ask_for_place(run, request, kAnswerBy), answer.sink());
+    const std::optional<Result<SeatPlace>> place = co_await answer.until(deadline);
+    if (!place || (!*place && !place->error().permanent()))
+      co_return SendReport{Outcome::kInDoubt, "another program has the seat, and may have ended this step"};
+    if (!*place) co_return fail(place->error());
+    if (!(*place)->has_digest) co_return fail(std::move(conflict));
+    co_return SendReport{.outcome = Outcome::kSaved, .is_elsewhere = true};
   }
 
   Task<Result<Staged>> stage_ending(RunState& run, Effort& effort, OutgoingBlock ending, Instant deadline) {

@@ -25,6 +25,8 @@ enum class Outcome : uint8_t { kSaved = 0, kBusy = 1, kInDoubt = 2 };
 struct SendReport {
   Outcome outcome = Outcome::kBusy;
   std::string reason;  // Why it was not saved.
+  // Of a saved ending: another program had ended that very step, and at a later index.
+  bool is_elsewhere = false;
 };
 
 class Session {

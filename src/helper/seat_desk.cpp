@@ -4,6 +4,7 @@
 #include "format/seats.hpp"
 #include "ledger/rules.hpp"
 #include "protocol/tuning.hpp"
+#include "publish/recall.hpp"
 #include "publish/recall_number.hpp"
 
 namespace tp {
@@ -12,7 +13,7 @@ class SeatDesk::Search {
  public:
   Search(SeatDesk& desk, RunRef run, uint32_t seat) : desk_(desk), run_(std::move(run)), seat_(seat) {}
 
-  Task<Result<SeatPlace>> find(std::optional<int64_t> number) {
+  Task<Result<SeatPlace>> find(std::optional<int64_t> number, std::optional<Digest> digest) {
     const Result<StepIndex> next = co_await find_next();
     if (!next) co_return fail(next.error());
     SeatPlace place{*next};
@@ -29,6 +30,10 @@ class SeatDesk::Search {
       if (*found < *number) low = step + 1;
       if (*found > *number) high = step;
     }
+    if (!place.sought || !digest) co_return place;
+    const Result<Digest> saved = co_await digest_at(*place.sought);
+    if (!saved) co_return fail(saved.error());
+    place.has_digest = *saved == *digest;
     co_return place;
   }
 
@@ -59,7 +64,7 @@ class SeatDesk::Search {
     if (!decision && decision.error().code == Code::kClosed) co_return false;
     if (!decision) co_return fail(Error{Code::kUnavailable, decision.error().message});
     published_ = std::max(published_, decision->published);
-    if (decision->kind == Decision::Kind::kChosen) voted_[step] = number_in(decision->binding.digest);
+    if (decision->kind == Decision::Kind::kChosen) voted_[step] = decision->binding.digest;
     co_return decision->kind != Decision::Kind::kEmpty;
   }
 
@@ -74,7 +79,7 @@ class SeatDesk::Search {
                        to_string(run_->declaration.id), seat_);
       }
     }
-    if (voted_.contains(step)) co_return voted_.at(step);
+    if (voted_.contains(step)) co_return number_in(voted_.at(step));
     const StepName name{run_->declaration.id, step};
     if (desk_.numbers_.contains(name)) co_return desk_.numbers_.at(name);
     const Result<int64_t> number = co_await recall_number(desk_.node_, run_, step);
@@ -83,11 +88,20 @@ class SeatDesk::Search {
     co_return number;
   }
 
+  // Follows number_of().
+  Task<Result<Digest>> digest_at(StepIndex step) {
+    if (voted_.contains(step)) co_return voted_.at(step);
+    const std::vector<Slot> slots{seat_};
+    Result<Digests> published = co_await recall_digests(desk_.node_, run_, step, slots);
+    if (!published) co_return fail(published.error());
+    co_return (*published)[seat_];
+  }
+
   SeatDesk& desk_;
   RunRef run_;
   uint32_t seat_;
   StepIndex published_ = 0;
-  std::map<StepIndex, int64_t> voted_;
+  std::map<StepIndex, Digest> voted_;
 };
 
 SeatDesk::SeatDesk(Node& node, Proposer& proposer, Admit admit)
@@ -107,7 +121,7 @@ Task<> SeatDesk::answer(FindStep request, Caller caller) {
   }
   const Heartbeat heartbeat(node_.loop, caller, kMostLate);
   Search search(*this, *run, request.seat);
-  const Result<SeatPlace> place = co_await search.find(request.number);
+  const Result<SeatPlace> place = co_await search.find(request.number, request.digest);
   caller.reply(place);
 }
 

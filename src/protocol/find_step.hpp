@@ -1,6 +1,7 @@
 // How a writer of whole steps learns where its seat stands. Type 9.
 #pragma once
 
+#include "base/digest.hpp"
 #include "format/declaration.hpp"
 
 namespace tp {
@@ -9,7 +10,8 @@ struct SeatPlace {
   StepIndex next = 0;               // The seat has ended all the steps before this one.
   std::optional<int64_t> last;      // The number of the latest of them.
   std::optional<StepIndex> sought;  // The one with the number asked for.
-  MSGPACK_DEFINE(next, last, sought)
+  bool has_digest = false;          // That one has the digest asked for.
+  MSGPACK_DEFINE(next, last, sought, has_digest)
 };
 
 // Any helper takes it, any number of times, also for a closed run. kNotFound: the run may need opening again.
@@ -19,7 +21,8 @@ struct FindStep {
   RunId run;
   uint32_t seat = 0;
   std::optional<int64_t> number;
-  MSGPACK_DEFINE(run, seat, number)
+  std::optional<Digest> digest;  // Of an ending.
+  MSGPACK_DEFINE(run, seat, number, digest)
 };
 
 }  // namespace tp

@@ -12,7 +12,9 @@ std::string SeatSteps::describe(int64_t number) const {
 }
 
 void SeatSteps::learn(const SeatPlace& place) {
-  if (in_hand_ || place.next <= next_) return;
+  if (in_hand_) return;
+  is_overtaken_ = false;
+  if (place.next <= next_) return;
   next_ = place.next;
   last_ = place.last;
 }
@@ -26,7 +28,7 @@ std::optional<StepIndex> SeatSteps::recall(int64_t number) const {
   return std::nullopt;
 }
 
-bool SeatSteps::must_look_up(int64_t number) const { return !recall(number); }
+bool SeatSteps::must_look_up(int64_t number) const { return is_overtaken_ || !recall(number); }
 
 Error SeatSteps::still_in_hand() const {
   return {Code::kInvalid,
@@ -116,6 +118,7 @@ void SeatSteps::built(const PartJob& job, Result<OutgoingBlock> part) {
   StepAttempt& attempt = *job.attempt;
   if (attempt.is_settled()) return;
   const std::optional<Backlog::Ticket> ticket = job.ticket ? job.ticket : attempt.ending_ticket;
+  if (part) part->is_presumed_new = !attempt.is_resend;
   if (ticket) backlog_.prepared(*ticket, part);
   if (!part) return give_up(job.attempt, part.error());
   if (job.ticket) attempt.digests.push_back(part->digest);
@@ -129,17 +132,18 @@ void SeatSteps::answered(Backlog::Ticket ticket, const Result<SendReport>& answe
   const AttemptRef& attempt = entry.mapped();
   attempt->tickets.erase(ticket);
   if (!answer) return give_up(attempt, answer.error());
-  if (ticket == attempt->ending_ticket) save(attempt);
+  if (ticket == attempt->ending_ticket) save(attempt, *answer);
 }
 
 void SeatSteps::ended(const AttemptRef& attempt, const Result<SendReport>& answer) {
   if (attempt->state != AttemptState::kHeld) return;
   if (!answer) return give_up(attempt, answer.error());
-  if (answer->outcome == Outcome::kSaved) save(attempt);
+  if (answer->outcome == Outcome::kSaved) save(attempt, *answer);
   if (answer->outcome == Outcome::kBusy) --attempt->doubts;
 }
 
-void SeatSteps::save(const AttemptRef& attempt) {
+void SeatSteps::save(const AttemptRef& attempt, const SendReport& report) {
+  is_overtaken_ |= report.is_elsewhere;
   attempt->state = AttemptState::kSaved;
   saved_attributes_ = {attempt->index, attempt->attributes};
   pass(*attempt);
@@ -149,6 +153,7 @@ void SeatSteps::save(const AttemptRef& attempt) {
 // A seat's steps have no gaps, so those that were to follow a new one fail with it.
 void SeatSteps::give_up(const AttemptRef& attempt, const Error& why) {
   const bool was_counted = attempt->state == AttemptState::kQueued && !attempt->is_resend;
+  is_overtaken_ |= why.code == Code::kConflict && !attempt->is_resend;
   drop(*attempt, why);
   if (!was_counted) return;
   const Error follows{why.code, fmt::format("{} has failed: {}", describe(attempt->number), why.message)};

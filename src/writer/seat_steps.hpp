@@ -62,6 +62,7 @@ class SeatSteps {
   // What the pool has said of the seat.
   void learn(const SeatPlace& place);
 
+  [[nodiscard]] bool is_overtaken() const { return is_overtaken_; }
   // True if only the pool can know which step has this number.
   [[nodiscard]] bool must_look_up(int64_t number) const;
   // `found` is the pool's answer, if one was needed. An attempt in hand at the same step is abandoned.
@@ -96,7 +97,7 @@ class SeatSteps {
   [[nodiscard]] Error still_in_hand() const;
   Backlog::Ticket add_to_backlog(const AttemptRef& attempt, Slot slot, size_t bytes, pid_t thread);
   void pass(const StepAttempt& attempt);
-  void save(const AttemptRef& attempt);
+  void save(const AttemptRef& attempt, const SendReport& report);
   void give_up(const AttemptRef& attempt, const Error& why);
   void drop(StepAttempt& attempt, const Error& why);
 
@@ -105,6 +106,7 @@ class SeatSteps {
   const uint32_t seat_;
   StepIndex next_ = 0;  // These two count the steps that are saved or queued.
   std::optional<int64_t> last_;
+  bool is_overtaken_ = false;  // Another program has ended steps that those do not count.
   uint64_t serials_ = 0;
   AttemptRef in_hand_;  // Open or held.
   std::map<uint64_t, AttemptRef> unsaved_;

@@ -66,6 +66,7 @@ Result<uint64_t> Writer::begin_step(Seated seat, int64_t number, const StepLabel
     if (!place) return fail(place.error());
     found = place->sought;
     lock.lock();
+    seat.steps->learn(*place);
   }
   const Result<AttemptRef> begun = seat.steps->begin(number, found);
   if (!begun) return fail(begun.error());
@@ -195,12 +196,22 @@ void Writer::abandon_step(Seated seat, uint64_t serial, std::string_view why) {
 }
 
 Result<> Writer::finish(Seated seat, int64_t last_step, Duration timeout) {
-  Lock lock(mutex_);
-  const Result<StepIndex> last = seat.steps->index_of_last(last_step);
-  // The reason why a step is missing says more than that it is.
-  if (!last) return seat.run->take_failure().and_then([&] { return Result<>(fail(last.error())); });
-  lock.unlock();
-  return finish_with(*seat.run, *last, timeout);
+  const Instant deadline = now() + timeout;
+  for (Lock lock(mutex_);; lock.lock()) {
+    const Result<StepIndex> last = seat.steps->index_of_last(last_step);
+    // The reason why a step is missing says more than that it is.
+    if (!last) return seat.run->take_failure().and_then([&] { return Result<>(fail(last.error())); });
+    lock.unlock();
+    // Only their answers show whether the steps have the indexes that they were given.
+    uint64_t mark = 0;
+    if (Result<> flushed = flush(*seat.run, deadline - now(), mark); !flushed) return flushed;
+    lock.lock();
+    const bool is_overtaken = seat.steps->is_overtaken();
+    lock.unlock();
+    if (!is_overtaken) return finish_with(*seat.run, *last, deadline - now());
+    if (const Result<Seated> found = take_seat(*seat.run, seat.steps->seat()); !found)
+      return fail(found.error());
+  }
 }
 
 void Writer::build_next_part(Lock lock) {

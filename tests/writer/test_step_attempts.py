@@ -49,7 +49,8 @@ MISTAKES = {
     "name": lambda step: step.put("", ONES),
     "NUL": lambda step: step.put("v", "a\0b"),
     "must agree.*shape": lambda step: step.put("u", ONES, (4,), (8,)),
-    "float64 with 1 axes on level 0": lambda step: step.put("u", [1], level=1),
+    "float64 with 1 axes on level 0": lambda step: step.put("u", [1], level=1, fill_value=0),
+    "level 1 may have holes.*fill value": lambda step: step.put("v", [1], (0,), (2,), level=1),
     "is an array in this step": lambda step: step.put("u", 1.0),
     "another value": lambda step: [step.put("dt", value) for value in (1, 1, 2)],
     "has 3 rows": lambda step: step.append("e", {"x": ONES, "y": ONES[1:]}),
@@ -82,7 +83,8 @@ def test_a_failed_put_names_its_cause_and_abandons_only_its_attempt(shared_pool,
 
 def test_calls_out_of_order_are_refused(connection):
     for cause, arguments in {"writer is 2": {"writer": 2, "writers": 2}, "both of": {"writers": 2},
-                             "1 to 65536": {"writer": 0, "writers": 65537}}.items():
+                             "1 to 65536": {"writer": 0, "writers": 65537},
+                             "writers is 0.* 1 to 65536": {"writer": 0, "writers": 0}}.items():
         with pytest.raises(tidepool.Invalid, match=cause):
             connection.open("order", **arguments)
     with pytest.raises(tidepool.Invalid, match="declares its fields"):
@@ -135,6 +137,28 @@ def test_a_new_program_goes_on_from_its_seat_and_may_send_steps_again(shared_poo
         write(sim, number, values[number])
     for number, sent in values.items():
         assert_array_equal(published(shared_pool, "again", number)["u"][...], sent)
+
+
+@pytest.mark.parametrize("writers", [1, 2], ids=["published", "open"])
+def test_a_connection_that_opened_its_seat_earlier_may_send_steps_again(shared_pool, connection, writers):
+    name = f"early-{writers}"
+    values = {10: ONES, 20: noise(SEVERAL_PARTS), 30: 3 * ONES, 40: 4 * ONES, 50: ONES, 60: ONES, 70: ONES}
+    early = connection.open(name, writer=0, writers=writers)
+    with tidepool.connect(shared_pool.file) as other:
+        sim = other.open(name, writer=0, writers=writers)
+        for seat, number in (sim, 10), (sim, 20), (sim, 30), (early, 20), (early, 40), (sim, 40):
+            write(seat, number, values[number])
+        for number in 50, 60:
+            write(sim, number, values[number])
+    with pytest.raises(tidepool.Conflict, match="step 60"):
+        write(early, 60, -ONES)
+    write(early, 70, values[70])
+    for writer in range(1, writers):
+        last = connection.open(name, writer=writer, writers=writers)
+        for number in values:
+            last.step(number).submit()
+    for number, sent in values.items():
+        assert_array_equal(published(shared_pool, name, number)["u"][...], sent)
 
 
 def test_the_steps_behind_a_conflict_fail_with_it(shared_pool, connection):
