@@ -44,7 +44,7 @@ Result<> write_blocks(const Run& run, const UnpublishedStep& step, const fs::pat
     // An empty box may be empty along an axis that the field does not have.
     const std::vector<uint64_t> shape = own_axes(field, box.cells() == 0 ? Point{} : box.lengths());
     const std::string file =
-        fmt::format("step-{}/{}/block-{}.npy", summary.number, file_name_for(field.name), place.block);
+        fmt::format("step-{}/{}/block-{}.npy", step.number, file_name_for(field.name), place.block);
     Result<> done = write_new_file(folder / file, {bytes_of(npy_header(field.dtype, shape)), values->span()});
     if (!done) return done;
     line.update({{"start", own_axes(field, box.first())},
@@ -64,24 +64,25 @@ void settle_unconfirmed(UnpublishedStep& step, Currency currency) {
   std::erase_if(step.missing, [&](Slot slot) { return std::ranges::binary_search(step.unconfirmed, slot); });
 }
 
-Result<SalvagedStep> write_step(const Run& run, const UnpublishedStep& step, const fs::path& folder,
-                                Json& entry) {
-  const Declaration& declaration = run.declaration();
-  SalvagedStep summary{step.number, 0, step.missing.size(), step.unconfirmed.size()};
-  entry["step"] = summary.number;
+// Completes its summary, and gives its entry in index.json.
+Json index_entry(const Declaration& declaration, const UnpublishedStep& step, WrittenStep& written) {
+  SalvagedStep& summary = written.summary;
+  summary.number = step.number;
+  summary.missing = step.missing.size();
+  summary.unconfirmed = step.unconfirmed.size();
+  if (declaration.writers > 0) summary.unended_by = step.missing;
+  Json entry{{"step", step.number}};
   entry.update(describe(step.label));
-  entry.update({{"blocks", Json::array()},
-                {"missing", name_blocks(declaration, step.missing)},
+  entry.update({{"missing", name_blocks(declaration, step.missing)},
                 {"unconfirmed", name_blocks(declaration, step.unconfirmed)},
-                {"lost", Json::array()},
                 {"damaged_packs", step.damaged_packs},
                 {"tiling_fault", nullptr}});
   if (const std::optional<TilingFault>& fault = step.tiling_fault) {
     summary.tiling_fault = fault->message;
     entry["tiling_fault"] = {{"message", fault->message}, {"blocks", name_blocks(declaration, fault->slots)}};
   }
-  const auto write = declaration.writers > 0 ? write_parts : write_blocks;
-  return write(run, step, folder, entry, summary).map([&] { return summary; });
+  entry.update(written.entry);
+  return entry;
 }
 
 // The newest snapshot is the run's last, unless that is lost.
@@ -127,19 +128,27 @@ Result<SalvageReport> salvage(const Run& run, const fs::path& folder, const Prog
   const auto write_all = [&]() -> Result<> {
     Json index = describe(run.info());
     index.update({{"closed", *closed}, {"steps", Json::array()}});
+    const auto list = [&](UnpublishedStep step, WrittenStep written) {
+      settle_unconfirmed(step, *currency);
+      index["steps"].push_back(index_entry(run.declaration(), step, written));
+      report.steps.push_back(std::move(written.summary));
+    };
+    WholeStepSalvage whole(run, folder);
     size_t examined = 0;
     for (const auto& [step_index, saved] : *steps) {
       Result<UnpublishedStep> step = examine_step(run, step_index, saved);
       if (!step) return fail(step.error());
       progress(++examined, steps->size());
-      if (step->saved.empty() && step->unended.empty() &&
-          (step->unconfirmed.empty() || *currency == Currency::kCurrent))
-        continue;
-      settle_unconfirmed(*step, *currency);
-      Result<SalvagedStep> summary = write_step(run, *step, folder, index["steps"].emplace_back());
-      if (!summary) return fail(summary.error());
-      report.steps.push_back(std::move(*summary));
+      if (run.declaration().writers > 0) {
+        if (Result<> done = whole.add(std::move(*step), saved); !done) return done;
+      } else if (!step->saved.empty() || (!step->unconfirmed.empty() && *currency != Currency::kCurrent)) {
+        WrittenStep written;
+        if (Result<> done = write_blocks(run, *step, folder, written.entry, written.summary); !done)
+          return done;
+        list(std::move(*step), std::move(written));
+      }
     }
+    whole.finish(list);
     return sync_tree(folder).and_then(
         [&] { return write_new_file(folder / "index.json", {bytes_of(json_text(index))}); });
   };

@@ -1,6 +1,7 @@
 #include "export/salvage_parts.hpp"
 
 #include "format/chunks.hpp"
+#include "format/labels.hpp"
 #include "format/narrowing.hpp"
 
 namespace tp {
@@ -68,37 +69,82 @@ Result<> write_part(const Record& part, const std::filesystem::path& folder, std
   return {};
 }
 
+// What lies at one index, by the numbers that its writers gave.
+std::map<int64_t, UnpublishedStep> split_by_number(UnpublishedStep all, std::span<const SavedBlock> endings) {
+  std::map<Slot, int64_t> numbers;
+  for (const SavedBlock& ending : endings) numbers[ending.slot] = number_in(ending.digest);
+  std::map<int64_t, UnpublishedStep> steps;
+  for (SalvageableBlock& part : all.saved)
+    steps[numbers.at(seat_of(part.slot))].saved.push_back(std::move(part));
+  for (SalvageableBlock& part : all.unended) {
+    UnpublishedStep& step = steps[part.copies.front().record.entry.header.part->number];
+    if (std::ranges::binary_search(all.unconfirmed, part.slot)) step.unconfirmed.push_back(part.slot);
+    step.unended.push_back(std::move(part));
+  }
+  for (auto& [number, step] : steps)
+    std::tie(step.index, step.number, step.damaged_packs) = std::tie(all.index, number, all.damaged_packs);
+  return steps;
+}
+
 }  // namespace
 
-Result<> write_parts(const Run& run, const UnpublishedStep& step, const std::filesystem::path& folder,
-                     Json& entry, SalvagedStep& summary) {
+Result<> WholeStepSalvage::add(UnpublishedStep found, std::span<const SavedBlock> endings) {
+  for (const auto& [number, share] : split_by_number(std::move(found), endings)) {
+    Numbered& step = steps_[number];
+    step.unconfirmed.insert(share.unconfirmed.begin(), share.unconfirmed.end());
+    std::ranges::copy(share.damaged_packs, std::back_inserter(step.damaged_packs));
+    for (const SalvageableBlock& part : share.saved) {
+      if (!is_ending(part.slot)) continue;
+      step.ended.insert(part.slot);
+      if (!part.copies.empty())
+        step.labels.emplace_back().entry.header.label = part.copies.front().record.entry.header.label;
+    }
+    if (Result<> done = write(share, step.written); !done) return done;
+  }
+  return {};
+}
+
+Result<> WholeStepSalvage::write(const UnpublishedStep& step, WrittenStep& written) const {
   std::multimap<std::string, std::pair<const SalvageableBlock*, bool>> by_pack;
   for (const std::vector<SalvageableBlock>* parts : {&step.saved, &step.unended}) {
     for (const SalvageableBlock& part : *parts)
       by_pack.insert(
           {part.copies.empty() ? "" : part.copies.front().record.file, {&part, parts == &step.saved}});
   }
-  entry.update({{"unended", Json::array()}, {"attributes", Json::object()}});
-  PartSalvager salvager(run, step.index);
+  Json& entry = written.entry;
+  entry.emplace("unended", Json::array());
+  entry.emplace("attributes", Json::object());
+  PartSalvager salvager(run_, step.index);
   for (const auto& [file, item] : by_pack) {
     const bool is_saved = item.second;
     Json unsaved_attributes;
     Result<> done = salvager.read(*item.first).and_then([&](const Record& part) {
-      return write_part(
-          part, folder,
-          is_saved ? fmt::format("step-{}", step.number) : fmt::format("unended-{}", step.index),
-          entry[is_saved ? "blocks" : "unended"], is_saved ? entry["attributes"] : unsaved_attributes);
+      return write_part(part, folder_, fmt::format("{}-{}", is_saved ? "step" : "unended", step.number),
+                        entry[is_saved ? "blocks" : "unended"],
+                        is_saved ? entry["attributes"] : unsaved_attributes);
     });
     if (!done && done.error().code != Code::kCorrupt) return done;
     if (done || !is_saved) continue;
     const uint32_t writer = seat_of(item.first->slot);
     entry["lost"].push_back({{"writer", writer}, {"cause", done.error().message}});
-    summary.lost.push_back(fmt::format("a part of writer {}: {}", writer, done.error().message));
+    written.summary.lost.push_back(fmt::format("a part of writer {}: {}", writer, done.error().message));
   }
-  summary.written = entry["blocks"].size();
-  summary.unended = entry["unended"].size();
-  summary.unended_by = step.missing;
+  written.summary.written = entry["blocks"].size();
+  written.summary.unended = entry["unended"].size();
   return {};
+}
+
+void WholeStepSalvage::finish(const std::function<void(UnpublishedStep, WrittenStep)>& list) {
+  for (auto& [number, step] : steps_) {
+    UnpublishedStep outline{
+        .number = number, .damaged_packs = std::move(step.damaged_packs), .label = agreed_label(step.labels)};
+    for (Slot seat = 0; seat < run_.declaration().writers; ++seat) {
+      if (step.ended.contains(seat)) continue;
+      outline.missing.push_back(seat);
+      if (step.unconfirmed.contains(seat)) outline.unconfirmed.push_back(seat);
+    }
+    list(std::move(outline), std::move(step.written));
+  }
 }
 
 }  // namespace tp
