@@ -70,7 +70,7 @@ def check_kept(history, blocks):
 
 def check_result(history, blocks, step, result):
     load = history.load
-    if not isinstance(result, Result) or result.values.shape != load.shape:
+    if not isinstance(result, Result) or result.values.shape != load.result_shape(step):
         yield Breach("P1", "result unreadable", f"step {step}: {result}")
         return
     if (first := history.first_fingerprints.get(step)) != result.fingerprint:
@@ -81,11 +81,12 @@ def check_result(history, blocks, step, result):
         attempts = blocks[step, block]
         if not any(attempt.outcome in MAY_SAVE and attempt.began < seen for attempt in attempts):
             yield Breach("P2", "published without its full set", f"step {step}, block {block}")
-        sent, breaches = check_cells(load, step, block, attempts, result.values[load.planes(block)])
+        sent, breaches = check_cells(load, step, block, attempts, result.values[load.share(step, block)])
         raw.append(sent)
         yield from breaches
     if all(values is not None for values in raw):
-        yield from check_analysis(step, np.concatenate(raw), result.analysis)
+        for values, analysis in load.analysed(step, np.concatenate(raw), result.analysis):
+            yield from check_analysis(step, values, analysis)
 
 
 def check_cells(load, step, block, attempts, stored):
@@ -93,7 +94,7 @@ def check_cells(load, step, block, attempts, stored):
     where = f"step {step}, block {block}"
     for variant in sorted({attempt.variant for attempt in attempts}, reverse=True):
         sent = load.values(step, block, variant)
-        if sent.shape == stored.shape and np.abs(np.subtract(stored, sent, dtype=float)).max() <= BOUND:
+        if sent.shape == stored.shape and np.all(np.abs(np.subtract(stored, sent, dtype=float)) <= BOUND):
             if not any(attempt.variant == variant and attempt.outcome in MAY_SAVE for attempt in attempts):
                 return sent, [Breach("P4", "refused bytes stored", f"{where}, variant {variant}")]
             if any(attempt.variant != variant and attempt.outcome == SAVED for attempt in attempts):

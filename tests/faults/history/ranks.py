@@ -23,19 +23,28 @@ RESEND_EVERY = 5
 class Rank:
     def __init__(self, pool_file, load, block, record):
         self.load, self.block, self.record = load, block, record
-        declared = tidepool.Field(shape=load.shape, dtype="float32", blocks=load.ranks, abs_error=BOUND)
         self.pool = tidepool.connect(pool_file, **load.way(block))
-        self.run = self.pool.open(load.name, load.run, load.first_step, fields={FIELD: declared})
+        self.run = self.open()
         self.saved = {}  # The variant of each step.
 
-    def attempt(self, step, variant, due=0):
+    def open(self):
+        load = self.load
+        declared = tidepool.Field(shape=load.shape, dtype="float32", blocks=load.ranks, abs_error=BOUND)
+        return self.pool.open(load.name, load.run, load.first_step, fields={FIELD: declared})
+
+    def prepare(self, step, variant, due):
+        """Returns the call that is to be timed, once it is due."""
         values = self.load.values(step, self.block, variant)
+        start = (self.load.planes(self.block).start, 0, 0)
         time.sleep(max(0, due - time.monotonic()))
+        return lambda: self.run.send(step, FIELD, self.block, start, values)
+
+    def attempt(self, step, variant, due=0):
+        send = self.prepare(step, variant, due)
         attempt = Attempt(step, self.block, variant, time.monotonic())
         self.note(attempt)
         try:
-            start = (self.load.planes(self.block).start, 0, 0)
-            answer = {"outcome": self.run.send(step, FIELD, self.block, start, values).name}
+            answer = {"outcome": send().name}
         except tidepool.Error as error:
             answer = {"outcome": type(error).__name__, "message": str(error)}
         self.note(replace(attempt, ended=time.monotonic(), **answer))
@@ -69,11 +78,11 @@ class Rank:
             step += 1
 
 
-def main(pool_file, load, blocks, record_file, last_step=math.inf):
-    load = Load(**load)
+def main(rank_type, load_type, pool_file, load, blocks, record_file, last_step=math.inf):
+    load = load_type(**load)
     os.environ.pop("LD_PRELOAD", None)  # A shim is for these ranks, and not for an uplink that they start.
     with open(record_file, "ab", buffering=0) as record, ThreadPoolExecutor(len(blocks)) as threads:
-        ranks = list(threads.map(lambda block: Rank(pool_file, load, block, record), blocks))
+        ranks = list(threads.map(lambda block: rank_type(pool_file, load, block, record), blocks))
         print("ready", flush=True)
         start = float(input())
 
@@ -86,4 +95,4 @@ def main(pool_file, load, blocks, record_file, last_step=math.inf):
 
 
 if __name__ == "__main__":
-    main(**json.loads(sys.argv[1]))
+    main(Rank, Load, **json.loads(sys.argv[1]))

@@ -6,17 +6,16 @@ import zlib
 
 import tidepool
 from faults.history.record import Listing, Result
-from faults.history.workload import FIELD
 
 LOOK_EVERY_S = 0.02
 
 
-def read_result(run, number):
+def read_result(run, load, step):
     """A Result, or why there is none."""
     try:
-        step = run[number]
-        values = step[FIELD][...]
-        return Result(values, step.analysis[FIELD], (step.published, zlib.crc32(values)))
+        published = run[load.number(step)]
+        values, analysis = load.read(step, published)
+        return Result(values, analysis, (published.published, zlib.crc32(values)))
     except (tidepool.Error, KeyError) as error:
         return f"{type(error).__name__}: {error}"
 
@@ -25,6 +24,7 @@ class Watcher:
     """Notes each change in the list of steps, and reads each step as soon as it is listed."""
 
     def __init__(self, store, load):
+        self.load = load
         self.run = tidepool.results(str(store)).run(load.name, load.run)
         self.listings = [Listing(time.monotonic(), ())]
         self.first_fingerprints = {}
@@ -40,10 +40,10 @@ class Watcher:
         self._thread.join()
 
     def look(self):
-        steps = tuple(self.run.steps())
+        steps = tuple(map(self.load.step_of, self.run.steps()))
         at = time.monotonic()
         for step in set(steps) - self.first_fingerprints.keys():
-            result = read_result(self.run, step)
+            result = read_result(self.run, self.load, step)
             self.first_fingerprints[step] = getattr(result, "fingerprint", result)
         if steps != self.steps():
             self.listings.append(Listing(at, steps))

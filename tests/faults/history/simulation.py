@@ -29,7 +29,7 @@ class Simulation:
                      "blocks": list(range(self.load.ranks) if blocks is None else blocks), **options}
         variables = dict(variables, PYTHONPATH=f"{ROOT / 'tests'}:{os.environ['PYTHONPATH']}",
                          OPENBLAS_NUM_THREADS="1")
-        command = [*self._prefix, sys.executable, "-m", "faults.history.ranks", json.dumps(arguments)]
+        command = [*self._prefix, sys.executable, "-m", *self.load.program(json.dumps(arguments))]
         self.processes.append(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                                                text=True, env={**os.environ, **variables}))
         return self.processes[-1]
@@ -78,7 +78,7 @@ class Simulation:
     def history(self):
         self.watcher.stop()
         self.watcher.look()
-        results = {step: read_result(self.watcher.run, step) for step in self.watcher.steps()}
+        results = {step: read_result(self.watcher.run, self.load, step) for step in self.watcher.steps()}
         return History(self.load, self.attempts(), self.watcher.listings, self.watcher.first_fingerprints,
                        results)
 

@@ -25,6 +25,10 @@ class Load:
     first_step: int = 0
     only_shared: bool = False
 
+    def program(self, arguments):
+        """What follows `python -m` for a process of its ranks."""
+        return ["faults.history.ranks", arguments]
+
     def way(self, block):
         return WAYS[block % len(WAYS)] | ({"uplink": "shared"} if self.only_shared else {})
 
@@ -35,9 +39,37 @@ class Load:
     def planes(self, block):
         return slice(block * self.block_shape[0], (block + 1) * self.block_shape[0])
 
+    def generator(self, step, block, variant):
+        return np.random.default_rng([zlib.crc32(f"{self.name}/{self.run}".encode()), step, block, variant])
+
     def values(self, step, block, variant):
-        seed = [zlib.crc32(f"{self.name}/{self.run}".encode()), step, block, variant]
-        return np.random.default_rng(seed).random(self.block_shape, np.float32)
+        return self.generator(step, block, variant).random(self.block_shape, np.float32)
+
+    def step_of(self, number):
+        return number
+
+    def number(self, step):
+        """As the pool knows it."""
+        return step
+
+    def read(self, step, published):
+        """The values and the analysis of a Result."""
+        return published[FIELD][...], published.analysis[FIELD]
+
+    def result_shape(self, step):
+        return self.shape
+
+    def share(self, step, block):
+        """Where it lies in a Result's values."""
+        return self.planes(block)
+
+    def analysed(self, step, raw, analysis):
+        """Each field's raw values, with its analysis."""
+        return [(raw, analysis)]
+
+    def salvaged(self, entry, folder):
+        """The values of each block of a step in salvage's index."""
+        return {block["block"]: np.load(folder / block["file"]) for block in entry["blocks"]}
 
 
 # Blocks of two chunks, so that a fault can fall between them.

@@ -7,11 +7,10 @@ import signal
 import time
 from pathlib import Path
 
-import numpy as np
-
 from faults.history.checker import check
 from faults.history.record import BUSY
 from faults.history.simulation import Simulation
+from faults.history.whole_loads import AMR, MANY_FIELDS, PARTICLES
 from faults.history.workload import BRISK, LAGGING, WIDE
 from support.processes import wait_until
 
@@ -35,6 +34,15 @@ class Drill:
         self.simulation(WIDE).spawn()
         self.simulation(BRISK).spawn()
         self.simulation(LAGGING).spawn_with_straggler()
+        self.start()
+        self.await_progress()
+        return self
+
+    def start_whole_steps(self):
+        """Likewise. The only writer of AMR's finest level is a straggler."""
+        self.simulation(PARTICLES).spawn()
+        self.simulation(MANY_FIELDS).spawn()
+        self.simulation(AMR).spawn_with_straggler()
         self.start()
         self.await_progress()
         return self
@@ -93,8 +101,8 @@ class Drill:
         self.site.run("salvage", load.name, folder, "--run", load.run)
         index = json.loads((folder / "index.json").read_text())
         history = simulation.history()
-        history.salvaged = {(step["step"], block["block"]): np.load(folder / block["file"])
-                            for step in index["steps"] for block in step["blocks"]}
+        history.salvaged = {(load.step_of(entry["step"]), block): values for entry in index["steps"]
+                            for block, values in load.salvaged(entry, folder).items()}
         return history, index
 
     def describe(self):

@@ -19,7 +19,9 @@ class Site(LocalPool):
         self.etcd = []
         self.members = {}  # Every helper so far, by id.
 
-    def boot(self, helpers, etcd_members=1, helpers_per_domain=1, options=()):
+    def boot(self, helpers, etcd_members=1, helpers_per_domain=1, options=(), store=None):
+        """`store` is a bucket's location, in place of a folder."""
+        self.store = store or self.store
         self.dir.mkdir()
         self._helpers_per_domain = helpers_per_domain
         self._options = options
@@ -30,8 +32,9 @@ class Site(LocalPool):
         seeds = ",".join(f"{self.network.address(host + 1)}:{HELPER_PORT}" for host in range(SEEDS))
         self.run("init", "--etcd", ",".join(member.url for member in self.etcd), "--store", self.store,
                  "--seeds", seeds, "--offline")
-        self.store.mkdir()
-        (self.store / ".tidepool-store").touch()
+        if not store:
+            self.store.mkdir()
+            (self.store / ".tidepool-store").touch()
         self.grow(helpers)
         return self
 
