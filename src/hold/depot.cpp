@@ -1,6 +1,7 @@
 #include "hold/depot.hpp"
 
 #include "async/heartbeat.hpp"
+#include "hold/held_steps.hpp"
 #include "hold/vouching.hpp"
 
 namespace tp {
@@ -41,6 +42,7 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
     if (failures > before) watchlist_.add_all();
     if (failures != before) repair_.wake();
   });
+  serve_held_steps(node_, holdings_);
   node_.serve(this, &Depot::on_flush);
   node_.serve(this, &Depot::on_still_holding);
   node_.serve(this, &Depot::on_fetch);

@@ -1,11 +1,14 @@
 #include "publish/settle.hpp"
 
+#include "hold/held_steps.hpp"
 #include "publish/collector.hpp"
 #include "store/results.hpp"
 
 namespace tp {
 
 namespace {
+
+constexpr Duration kHeldStepsPatience = 2s;
 
 Task<Result<bool>> flush_steps(Node& node, Flusher& flusher, RunRef run, const MergedLedger& ledger) {
   bool is_whole = true;
@@ -37,6 +40,29 @@ Task<Result<bool>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, c
   const Result<bool> doomed =
       co_await node.in_store(Lane::kControl, has_file, layout::deleting(run->declaration.id));
   co_return doomed.value_or(false) ? false : is_whole;
+}
+
+Task<> flush_unended(Node& node, RunRef run) {
+  if (run->declaration.writers == 0) co_return;
+  const HeldSteps question{run->declaration.id};
+  const Result<bool> finished =
+      co_await node.in_store(Lane::kControl, has_file, layout::finished(question.run));
+  if (finished.value_or(false)) co_return;
+  Flusher flusher(node, 0);
+  std::vector<Identity> asked;
+  const Inbox<Answer<HeldSteps::Reply>> answers(node.loop);
+  for (const auto& [id, helper] : node.directory.helpers()) {
+    if (flusher.holder(helper.identity.incarnation) == nullptr) continue;
+    node.ask(helper.identity.address, question, kHeldStepsPatience, answers, asked.size());
+    asked.push_back(helper.identity);
+  }
+  std::vector<FlushOrder> orders;
+  for (size_t awaited = asked.size(); awaited > 0; --awaited) {
+    const Answer<HeldSteps::Reply> answer = co_await answers;
+    for (const StepName& step : answer.result.value_or(HeldSteps::Reply()))
+      orders.push_back({asked[answer.from].address, {.step = step, .to = asked[answer.from].id}});
+  }
+  co_await flusher.flush(std::move(orders));
 }
 
 }  // namespace tp

@@ -10,4 +10,8 @@ namespace tp {
 // deleted. False if the oldest step has such a record.
 Task<Result<bool>> flush_unpublished(Node& node, Flusher& flusher, RunRef run, const MergedLedger& ledger);
 
+// For a closed run of whole steps that was not finished: has the helpers that answer write the parts which no
+// ending names, so that they can be salvaged. None of those was acknowledged, so nothing here is a failure.
+Task<> flush_unended(Node& node, RunRef run);
+
 }  // namespace tp
