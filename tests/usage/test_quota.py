@@ -62,7 +62,9 @@ def test_a_quota_counts_closed_runs_and_outlasts_etcd(cluster):
         old = open_noise(client, "old")
         save_step(old, 0)
     cluster.run("close", "old")
-    with open(cluster.store / "old/0/sparse", "wb") as file:
+    unpublished = cluster.store / "old/0/steps/000000000009"
+    unpublished.mkdir()
+    with open(unpublished / "sparse.pack", "wb") as file:
         file.truncate(10**9)
     cluster.run("quota", "ann", "--store", "1GB")
     cluster.restore(None)
