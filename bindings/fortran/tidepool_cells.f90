@@ -7,7 +7,7 @@ module tidepool_cells
   use tidepool_results_c
   implicit none
   private
-  public :: read_attribute, read_cells, shape_of
+  public :: level_or_coarsest, read_attribute, read_cells, read_series, shape_of
 
 contains
 
@@ -36,7 +36,9 @@ contains
     integer(int64), allocatable :: lengths(:), first(:), gaps(:), cells(:)
     integer(int8), allocatable, target :: packed(:, :)
     character(:), allocatable :: problem
-    integer :: axes, stored_bytes
+    integer(c_size_t) :: size_bytes
+    type(c_ptr) :: place
+    integer :: axes, most_threads
 
     status = shape_of(step, field, figures, lengths)
     if (status /= 0) return
@@ -50,31 +52,101 @@ contains
     if (problem == "" .and. .not. has_start) then
       if (any(cells /= (lengths + gaps - 1)/gaps)) problem = "the array has another shape: give `start` to read a part"
     end if
-    if (problem /= "") then
-      status = c_refuse(to_c("field '"//trim(field)//"': "//problem))
-      return
-    end if
+    status = refuse_if_any(field, problem)
+    if (status /= 0) return
 
-    stored_bytes = merge(1, bytes, array%dtype == TIDEPOOL_BOOL)
-    if (stored_bytes == bytes .and. is_packed(array, bytes)) then
-      status = read_to(array%places(0))
-    else if (product(array%extent) > 0) then
-      allocate (packed(stored_bytes, product(array%extent)))
-      status = read_to(c_loc(packed))
-      if (status == 0) call scatter(packed, array, bytes)
-    end if
-
-  contains
-
-    integer function read_to(place)
-      type(c_ptr), intent(in) :: place
-      integer :: most_threads
-      most_threads = 0
-      if (present(threads)) most_threads = max(threads, 0)
-      read_to = r_step_read(step, to_c(field), first(axes:1:-1) - 1, cells(axes:1:-1), gaps(axes:1:-1), place, &
-                            int(product(array%extent)*stored_bytes, c_size_t), most_threads)
-    end function
+    most_threads = 0
+    if (present(threads)) most_threads = max(threads, 0)
+    call find_room(array, bytes, packed, place, size_bytes)
+    status = r_step_read(step, to_c(field), first(axes:1:-1) - 1, cells(axes:1:-1), gaps(axes:1:-1), place, size_bytes, &
+                         most_threads)
+    if (status == 0 .and. allocated(packed)) call scatter(packed, array, bytes)
   end function
+
+  integer function level_or_coarsest(level)
+    integer, intent(in), optional :: level
+    level_or_coarsest = -1
+    if (present(level)) level_or_coarsest = level
+  end function
+
+  integer function read_series(run, field, steps, array, bytes, start, stride, level) result(status)
+    type(c_ptr), intent(in) :: run
+    character(*), intent(in) :: field
+    integer(int64), intent(in) :: steps(:)
+    type(located), intent(in) :: array
+    integer, intent(in) :: bytes
+    class(*), intent(in) :: start(:)
+    integer, intent(in), optional :: stride(:), level
+    type(c_sample) :: last
+    type(c_cells) :: cells
+    type(located) :: one_step
+    integer(int64), allocatable, target :: given(:), first(:), gaps(:), lengths(:)
+    integer(int8), allocatable, target :: packed(:, :)
+    character(:), allocatable :: problem
+    integer(c_size_t) :: size_bytes
+    type(c_ptr) :: place
+    integer :: axes, axis
+
+    status = 0
+    allocate (given(size(start)))
+    do axis = 1, size(start)
+      call widen(start(axis), given(axis), status)
+    end do
+    if (status /= 0 .or. size(steps) == 0) return
+    status = r_run_last_sample(run, to_c(field), level_or_coarsest(level), steps, size(steps, kind=c_size_t), last)
+    if (status /= 0) return
+    axes = last%dimensions
+    problem = ""
+    first = spread(1_int64, 1, axes)
+    gaps = first
+    call take_list(locate(given), "start", first, problem)
+    if (present(stride)) then
+      given = stride
+      call take_list(locate(given), "stride", gaps, problem)
+    end if
+    one_step = array
+    one_step%rank = max(array%rank - 1, 0)
+    one_step%extent(one_step%rank + 1:) = 1
+    call take_shape(one_step, c_figures(axes, 1, last%dtype, last%components, 0, 0, 0, 0, 0), lengths, problem)
+    if (array%rank > size(array%extent)) then
+      problem = "the array has too many dimensions"
+    else if (array%extent(one_step%rank + 1) /= size(steps)) then
+      problem = "the array's last dimension must be the steps"
+    end if
+    status = refuse_if_any(field, problem)
+    if (status /= 0) return
+
+    cells = c_cells(last%dtype, axes)
+    cells%start(:axes) = first(axes:1:-1) - 1
+    cells%count(:axes) = lengths(axes:1:-1)
+    cells%stride(:axes) = gaps(axes:1:-1)
+    call find_room(array, bytes, packed, place, size_bytes)
+    status = r_run_series(run, to_c(field), level_or_coarsest(level), steps, size(steps, kind=c_size_t), cells, place, &
+                          size_bytes, c_null_ptr)
+    if (status == 0 .and. allocated(packed)) call scatter(packed, array, bytes)
+  end function
+
+  integer function refuse_if_any(field, problem) result(status)
+    character(*), intent(in) :: field, problem
+    status = 0
+    if (problem /= "") status = c_refuse(to_c("field '"//trim(field)//"': "//problem))
+  end function
+
+  ! Where the library is to put the array's values: in the array itself, or else in `packed`.
+  subroutine find_room(array, bytes, packed, place, size_bytes)
+    type(located), intent(in) :: array
+    integer, intent(in) :: bytes
+    integer(int8), allocatable, intent(out), target :: packed(:, :)
+    type(c_ptr), intent(out) :: place
+    integer(c_size_t), intent(out) :: size_bytes
+    integer :: stored_bytes
+    stored_bytes = merge(1, bytes, array%dtype == TIDEPOOL_BOOL)
+    size_bytes = product(array%extent)*stored_bytes
+    place = array%places(0)
+    if (size_bytes == 0 .or. (stored_bytes == bytes .and. is_packed(array, bytes))) return
+    allocate (packed(stored_bytes, product(array%extent)))
+    place = c_loc(packed)
+  end subroutine
 
   subroutine take_list(list, what, numbers, problem)
     type(located), intent(in) :: list
@@ -110,7 +182,7 @@ contains
     if (array%is_misplaced) problem = "the array"//list_problem(1, .true.)
   end subroutine
 
-  logical function is_packed(array, bytes)
+  pure logical function is_packed(array, bytes)
     type(located), intent(in) :: array
     integer, intent(in) :: bytes
     integer(c_intptr_t) :: addresses(0:most_axes + 1)

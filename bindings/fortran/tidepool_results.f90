@@ -24,6 +24,15 @@ module tidepool_results
     real(real64) :: min = 0, max = 0, mean = 0, variance = 0
   end type
 
+  ! A field in one step of a series. `time` is NaN if the step has none.
+  type, public :: tidepool_sample
+    integer(int64) :: step = 0
+    real(real64) :: time = 0
+    logical :: has_field = .false.
+    integer(int64) :: count = 0
+    real(real64) :: min = 0, max = 0, mean = 0, variance = 0
+  end type
+
   type, public :: tidepool_results_step
     type(c_ptr), private :: handle = c_null_ptr
     integer(int64) :: number = 0
@@ -40,7 +49,8 @@ module tidepool_results
     type(c_ptr), private :: handle = c_null_ptr
   contains
     procedure :: steps => run_steps, step => run_step, wait => run_wait, state => run_state
-    procedure :: json => run_json, close => run_close
+    include "tidepool_series_bindings.inc"
+    procedure :: statistics => run_statistics, json => run_json, close => run_close
   end type
 
   type, public :: tidepool_store
@@ -151,6 +161,24 @@ contains
       if (status /= timed_out .or. left <= 0) exit
     end do
     if (status == 0) status = run%step(step, found)
+  end function
+
+  ! `values` is as for a step's `read` with `start`, and has one more dimension, its last, for the steps.
+  include "tidepool_series.inc"
+
+  integer function run_statistics(run, field, steps, samples, level) result(status)
+    class(tidepool_results_run), intent(in) :: run
+    character(*), intent(in) :: field
+    integer(int64), intent(in) :: steps(:)
+    type(tidepool_sample), allocatable, intent(out) :: samples(:)
+    integer, intent(in), optional :: level
+    type(c_sample), allocatable :: found(:)
+    integer :: n
+    allocate (found(size(steps)))
+    status = r_run_statistics(run%handle, to_c(field), level_or_coarsest(level), steps, size(steps, kind=c_size_t), found)
+    if (status /= 0) return
+    samples = [(tidepool_sample(found(n)%step, found(n)%time, found(n)%dimensions > 0, found(n)%count, found(n)%min, &
+                                found(n)%max, found(n)%mean, found(n)%variance), n=1, size(found))]
   end function
 
   integer function run_state(run, state) result(status)

@@ -15,7 +15,57 @@ module tidepool_results_c
     integer(c_int64_t) :: start(5), shape(5), writer
   end type
 
+  type, bind(c) :: c_cells
+    integer(c_int) :: dtype = 0, dimensions = 0
+    integer(c_int64_t) :: start(5) = 0, count(5) = 0, stride(5) = 0
+    type(c_ptr) :: lists(5) = c_null_ptr
+    integer(c_int) :: paired = 0, padded = 0
+    type(c_ptr) :: components = c_null_ptr
+    integer(c_size_t) :: component_count = 0
+  end type
+
+  type, bind(c) :: c_sample
+    integer(c_int64_t) :: step
+    real(c_double) :: time
+    integer(c_int) :: dimensions, dtype, components
+    integer(c_int64_t) :: shape(5), count
+    real(c_double) :: min, max, mean, variance
+  end type
+
   interface
+    integer(c_int) function r_run_statistics(run, field, level, steps, count, samples) &
+      bind(c, name="tidepool_results_run_statistics")
+      import
+      type(c_ptr), value :: run
+      character(kind=c_char), intent(in) :: field(*)
+      integer(c_int), value :: level
+      integer(c_int64_t), intent(in) :: steps(*)
+      integer(c_size_t), value :: count
+      type(c_sample), intent(out) :: samples(*)
+    end function
+
+    integer(c_int) function r_run_last_sample(run, field, level, steps, count, sample) &
+      bind(c, name="tidepool_results_run_last_sample")
+      import
+      type(c_ptr), value :: run
+      character(kind=c_char), intent(in) :: field(*)
+      integer(c_int), value :: level
+      integer(c_int64_t), intent(in) :: steps(*)
+      integer(c_size_t), value :: count
+      type(c_sample), intent(out) :: sample
+    end function
+
+    integer(c_int) function r_run_series(run, field, level, steps, count, cells, values, size_bytes, samples) &
+      bind(c, name="tidepool_results_run_series")
+      import
+      type(c_ptr), value :: run, values, samples
+      character(kind=c_char), intent(in) :: field(*)
+      integer(c_int), value :: level
+      integer(c_int64_t), intent(in) :: steps(*)
+      integer(c_size_t), value :: count, size_bytes
+      type(c_cells), intent(in) :: cells
+    end function
+
     integer(c_int) function r_open(location, results) bind(c, name="tidepool_results_open")
       import
       character(kind=c_char), intent(in) :: location(*)

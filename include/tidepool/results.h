@@ -57,6 +57,10 @@ TIDEPOOL_API tidepool_status tidepool_results_run_json(const tidepool_results_ru
 /* The published steps, ascending, read afresh. */
 TIDEPOOL_API tidepool_status tidepool_results_run_steps(const tidepool_results_run* run, int64_t** steps,
                                                         size_t* count);
+/* The last step that was published, even if it has been deleted since. It lists no manifests.
+ * TIDEPOOL_NOT_FOUND if there is none. */
+TIDEPOOL_API tidepool_status tidepool_results_run_last_published(const tidepool_results_run* run,
+                                                                 int64_t* step);
 /* Whether the simulation has been closed, and so takes no more blocks. */
 TIDEPOOL_API tidepool_status tidepool_results_run_ended(const tidepool_results_run* run, int* ended);
 typedef enum tidepool_results_state {
@@ -172,6 +176,64 @@ TIDEPOOL_API tidepool_status tidepool_results_step_quantile(const tidepool_resul
 TIDEPOOL_API tidepool_status tidepool_results_step_attachment(const tidepool_results_step* step,
                                                               const char* field, const char* name,
                                                               char** bytes, size_t* size);
+
+/* Any cells of a field. Start from zeros. They are read as a C-order array with the lengths `count`. */
+typedef struct tidepool_results_cells {
+  tidepool_dtype dtype; /* These two must be the field's. */
+  int dimensions;
+  uint64_t start[TIDEPOOL_MAX_AXES];
+  uint64_t count[TIDEPOOL_MAX_AXES];
+  uint64_t stride[TIDEPOOL_MAX_AXES]; /* 0 means 1. */
+  /* If not null, `count` indexes in any order, which take the place of the axis's `start` and `stride`. */
+  const uint64_t* lists[TIDEPOOL_MAX_AXES];
+  /* The lists are equally long, and their n-th entries together are one place. In the array they share the
+   * first of their axes. Otherwise every mix of their entries is read. */
+  int paired;
+  int padded; /* Cells beyond the field's shape read as holes do, and are not TIDEPOOL_INVALID. */
+  const uint32_t* components; /* With none, all are read. */
+  size_t component_count;
+} tidepool_results_cells;
+/* As tidepool_results_step_read(). */
+TIDEPOOL_API tidepool_status tidepool_results_step_read_cells(const tidepool_results_step* step,
+                                                              const char* field,
+                                                              const tidepool_results_cells* cells,
+                                                              void* values, size_t size_bytes,
+                                                              unsigned threads);
+
+/* A field in one step of a series. */
+typedef struct tidepool_results_sample {
+  int64_t step;
+  double time;    /* NaN if the step has none. */
+  int dimensions; /* 0 if the step lacks the field. */
+  tidepool_dtype dtype;
+  int components;
+  uint64_t shape[TIDEPOOL_MAX_AXES]; /* The lengths of its axes, and then ones. */
+  uint64_t count;                    /* These are as in tidepool_results_field. */
+  double min;
+  double max;
+  double mean;
+  double variance;
+} tidepool_results_sample;
+enum { TIDEPOOL_COARSEST_LEVEL = -1 };
+/* A field's figures in each of `step_count` steps. It reads many steps at once, and no values.
+ * TIDEPOOL_NOT_FOUND if one of the steps is not there. */
+TIDEPOOL_API tidepool_status tidepool_results_run_statistics(const tidepool_results_run* run,
+                                                             const char* field, int level,
+                                                             const int64_t* steps, size_t step_count,
+                                                             tidepool_results_sample* samples);
+/* The same for only the last of them that has the field, to learn its type and shape. TIDEPOOL_NOT_FOUND if
+ * none has. */
+TIDEPOOL_API tidepool_status tidepool_results_run_last_sample(const tidepool_results_run* run,
+                                                              const char* field, int level,
+                                                              const int64_t* steps, size_t step_count,
+                                                              tidepool_results_sample* sample);
+/* Fills `values` with the cells of one step after the other. `samples` may be null. Steps
+ * that lack the field read as holes do. TIDEPOOL_NOT_FOUND if all of them do, unless the cells are `padded`.
+ */
+TIDEPOOL_API tidepool_status tidepool_results_run_series(const tidepool_results_run* run, const char* field,
+                                                         int level, const int64_t* steps, size_t step_count,
+                                                         const tidepool_results_cells* cells, void* values,
+                                                         size_t size_bytes, tidepool_results_sample* samples);
 
 #ifdef __cplusplus
 }

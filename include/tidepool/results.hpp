@@ -37,6 +37,39 @@ struct Cells {
   std::vector<uint64_t> stride;
 };
 
+// Single cells, each with one index for each dimension.
+using Points = std::vector<std::vector<uint64_t>>;
+
+namespace detail {
+
+// Booleans are read as uint8_t.
+template <Value T>
+tidepool_dtype dtype_for(tidepool_dtype stored) {
+  return stored == TIDEPOOL_BOOL && std::same_as<T, uint8_t> ? stored : dtype_of<T>();
+}
+
+// `lists` keeps what the result points to.
+inline tidepool_results_cells paired_cells(const Points& points, int dimensions,
+                                           std::vector<uint64_t>& lists) {
+  tidepool_results_cells cells{};
+  cells.dimensions = dimensions;
+  cells.paired = 1;
+  const auto axes = static_cast<size_t>(dimensions);
+  lists.resize(points.size() * axes);
+  for (size_t axis = 0; axis < axes; ++axis) {
+    cells.count[axis] = points.size();
+    cells.lists[axis] = lists.data() + axis * points.size();
+    for (size_t n = 0; n < points.size(); ++n) {
+      if (points[n].size() != axes)
+        throw Error(TIDEPOOL_INVALID, "a point needs an index for each dimension");
+      lists[axis * points.size() + n] = points[n][axis];
+    }
+  }
+  return cells;
+}
+
+}  // namespace detail
+
 class Step {
  public:
   [[nodiscard]] int64_t number() const { return number_; }
@@ -113,7 +146,7 @@ class Step {
   template <Value T>
   void read(const std::string& name, const Cells& cells, std::span<T> values, unsigned threads = 0) const {
     const tidepool_results_field info = field(name);
-    if (info.dtype != dtype_of<T>() && !(info.dtype == TIDEPOOL_BOOL && std::same_as<T, uint8_t>)) {
+    if (info.dtype != detail::dtype_for<T>(info.dtype)) {
       throw Error(TIDEPOOL_INVALID, "field '" + name + "' has another type");
     }
     const auto axes = [&](const std::vector<uint64_t>& given) {
@@ -133,6 +166,19 @@ class Step {
     for (const uint64_t length : shape(name)) count *= length;
     std::vector<T> values(count);
     read<T>(name, {}, values);
+    return values;
+  }
+
+  // The components of one point after the other.
+  template <Value T>
+  [[nodiscard]] std::vector<T> read_points(const std::string& name, const Points& points) const {
+    const tidepool_results_field info = field(name);
+    std::vector<uint64_t> lists;
+    tidepool_results_cells cells = detail::paired_cells(points, info.dimensions, lists);
+    cells.dtype = detail::dtype_for<T>(info.dtype);
+    std::vector<T> values(points.size() * static_cast<size_t>(info.components));
+    check(tidepool_results_step_read_cells(handle_.get(), name.c_str(), &cells, values.data(),
+                                           values.size() * sizeof(T), 0));
     return values;
   }
 
@@ -176,6 +222,32 @@ class Run {
     tidepool_results_step* opened = nullptr;
     check(tidepool_results_step_open(handle_.get(), number, &opened));
     return {opened, number};
+  }
+
+  [[nodiscard]] std::vector<tidepool_results_sample> statistics(const std::string& field,
+                                                                std::span<const int64_t> steps,
+                                                                int level = TIDEPOOL_COARSEST_LEVEL) const {
+    std::vector<tidepool_results_sample> samples(steps.size());
+    check(tidepool_results_run_statistics(handle_.get(), field.c_str(), level, steps.data(), steps.size(),
+                                          samples.data()));
+    return samples;
+  }
+
+  // What Step::read_points() gives, for one step after the other. Steps that lack the field read as holes do.
+  template <Value T>
+  [[nodiscard]] std::vector<T> series(const std::string& field, std::span<const int64_t> steps,
+                                      const Points& points, int level = TIDEPOOL_COARSEST_LEVEL) const {
+    if (steps.empty()) return {};
+    tidepool_results_sample last;
+    check(tidepool_results_run_last_sample(handle_.get(), field.c_str(), level, steps.data(), steps.size(),
+                                           &last));
+    std::vector<uint64_t> lists;
+    tidepool_results_cells cells = detail::paired_cells(points, last.dimensions, lists);
+    cells.dtype = detail::dtype_for<T>(last.dtype);
+    std::vector<T> values(steps.size() * points.size() * static_cast<size_t>(last.components));
+    check(tidepool_results_run_series(handle_.get(), field.c_str(), level, steps.data(), steps.size(), &cells,
+                                      values.data(), values.size() * sizeof(T), nullptr));
+    return values;
   }
 
   // The first published step whose number is at least `from`, or none if the run is closed without one.

@@ -3,8 +3,11 @@
 
 #include <tidepool/results.h>
 
+#include <cmath>
+
 #include "capi/boundary.hpp"
 #include "reader/describe.hpp"
+#include "reader/figures.hpp"
 
 struct tidepool_results {
   tp::Reader reader;
@@ -38,6 +41,21 @@ T* hand_out(std::span<const T> items) {
 
 // The pointers, then the characters that they point to.
 const char** hand_out_texts(const std::vector<std::string>& texts);
+
+// The lengths of its own axes, and then ones.
+Point padded_shape(const FieldSpec& field);
+// From components as users count them, to whom a complex value is one.
+std::vector<uint32_t> stored_components(Dtype dtype, std::span<const uint32_t> components);
+
+// Of a tidepool_results_field or a tidepool_results_sample.
+void set_figures(const Stats& stats, auto& figures) {
+  const auto figure = [&](double value) { return stats.count > 0 ? value : std::nan(""); };
+  figures.count = stats.count;
+  figures.min = figure(stats.min);
+  figures.max = figure(stats.max);
+  figures.mean = figure(stats.mean);
+  figures.variance = variance(stats);
+}
 
 inline char* hand_out(const Json& json) {
   const std::string text = json_text(json);

@@ -157,6 +157,16 @@ tidepool_status tidepool_results_run_steps(const tidepool_results_run* run, int6
   });
 }
 
+tidepool_status tidepool_results_run_last_published(const tidepool_results_run* run, int64_t* step) {
+  return call({run, step}, [&] {
+    return run->run.last_published().and_then([&](const std::optional<int64_t>& last) -> Result<> {
+      if (!last) return tp::fail(tp::Code::kNotFound, "{} has published no step", to_string(run->run.id()));
+      *step = *last;
+      return {};
+    });
+  });
+}
+
 tidepool_status tidepool_results_run_ended(const tidepool_results_run* run, int* ended) {
   return call({run, ended},
               [&] { return run->run.closed().map([&](bool closed) { *ended = closed ? 1 : 0; }); });

@@ -1,14 +1,12 @@
 // The calls of <tidepool/results.h> on one published step.
-#include <cmath>
-
 #include "capi/reading.hpp"
-#include "reader/figures.hpp"
 #include "reader/quantiles.hpp"
 
 using tp::Code;
 using tp::Result;
 using tp::capi::call;
 using tp::capi::hand_out;
+using tp::capi::padded_shape;
 
 // Callers that were built without `components` have padding there.
 static_assert(offsetof(tidepool_results_field, count) == 40 && sizeof(tidepool_results_field) == 80);
@@ -41,13 +39,6 @@ tp::Selection selection_of(const tp::FieldSpec& field, const uint64_t* start, co
     cells.set(axis, slice);
   }
   return cells;
-}
-
-// The lengths of its own axes, and then ones.
-tp::Point padded_shape(const tp::FieldSpec& field) {
-  tp::Point shape = field.domain().lengths();
-  std::ranges::rotate(shape, shape.end() - field.rank());
-  return shape;
 }
 
 }  // namespace
@@ -166,17 +157,11 @@ tidepool_status tidepool_results_step_field(const tidepool_results_step* step, c
                                             tidepool_results_field* info) {
   return call_on_field(step, field, {info}, [&](const tp::FieldResult& result) {
     const tp::FieldSpec& spec = step->step.spec(result);
-    const tp::Stats& stats = result.stats;
-    const auto figure = [&](double value) { return stats.count > 0 ? value : std::nan(""); };
     *info = {static_cast<int>(spec.rank()),
              {1, 1, 1},
              static_cast<tidepool_dtype>(tp::public_code(spec.dtype)),
-             static_cast<int>(tp::values_in(spec.dtype)),
-             stats.count,
-             figure(stats.min),
-             figure(stats.max),
-             figure(stats.mean),
-             tp::variance(stats)};
+             static_cast<int>(tp::values_in(spec.dtype))};
+    tp::capi::set_figures(result.stats, *info);
     std::copy_n(padded_shape(spec).begin(), std::size(info->shape), info->shape);
     return Result<>();
   });
@@ -207,11 +192,8 @@ tidepool_status tidepool_results_step_read_components(const tidepool_results_ste
     if (values == nullptr && size_bytes > 0) return tp::capi::null_argument("values");
     if (components == nullptr && component_count > 0) return tp::capi::null_argument("components");
     tp::Selection cells = selection_of(step->step.spec(result), start, count, stride);
-    const uint32_t parts = tp::is_complex(step->step.spec(result).dtype) ? 2 : 1;
-    for (const uint32_t component : std::span(components, component_count)) {
-      const uint32_t first = std::min<uint32_t>(component, tp::kMaxComponents) * parts;
-      for (uint32_t part = 0; part < parts; ++part) cells.components.push_back(first + part);
-    }
+    cells.components =
+        tp::capi::stored_components(step->step.spec(result).dtype, {components, component_count});
     return step->step.read(result, cells, {static_cast<std::byte*>(values), size_bytes}, threads);
   });
 }

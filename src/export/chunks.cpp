@@ -6,6 +6,7 @@
 #include "base/parallel.hpp"
 #include "codec/levels.hpp"
 #include "export/arrays.hpp"
+#include "export/each_step.hpp"
 #include "reader/units.hpp"
 
 namespace tp {
@@ -65,31 +66,27 @@ Result<> for_each_tile(const Dataset& dataset, const std::function<Result<>(cons
   std::vector<std::vector<size_t>> positions(dataset.variables.size());
   std::ranges::transform(dataset.variables, positions.begin(),
                          [&](const Variable& variable) { return dataset.positions_of(variable); });
-  for (size_t position = 0; position < dataset.steps.size(); ++position) {
-    const DatasetStep& entry = dataset.steps[position];
-    const Result<Step> step = entry.run.step(entry.number);
-    if (!step) return fail(step.error());
+  return for_each_step(dataset, progress, [&](size_t position, const Step& step) -> Result<> {
     for (size_t number = 0; number < positions.size(); ++number) {
       const Variable& variable = dataset.variables[number];
       const auto place = std::ranges::equal_range(positions[number], position);
       if (place.empty() || variable.only_step.value_or(position) != position) continue;
       const bool is_due = variable.present[position];
       if (!is_due && variable.masked && variable.kind != ArrayKind::kText) continue;
-      const Result<const FieldResult*> field = is_due ? step->field(variable.field.name) : nullptr;
+      const Result<const FieldResult*> field = is_due ? step.field(variable.field.name) : nullptr;
       if (!field) return fail(field.error());
       const Tiles tiles(variable.field.domain(), variable.tile);
       const auto along_steps = static_cast<uint64_t>(place.begin() - positions[number].begin());
       const auto write_tile = [&](size_t tile) {
-        const Result<Buffer> values = read_padded(*step, *field, variable, tiles.box(tile));
+        const Result<Buffer> values = read_padded(step, *field, variable, tiles.box(tile));
         if (!values) return Result<>(fail(values.error()));
         return write({number, along_steps, tiles.position(tile), *values});
       };
       const unsigned threads = std::min(usable_cores(), kMaxTileThreads);
       if (Result<> done = for_each_in_parallel(tiles.size(), threads, write_tile); !done) return done;
     }
-    progress(position + 1, dataset.steps.size());
-  }
-  return {};
+    return {};
+  });
 }
 
 std::vector<Coordinate> coordinates_of(const Dataset& dataset) {

@@ -16,7 +16,7 @@ struct TileValues {
   Buffer values;        // In the variable's type. A full tile, with holes where the step has no cells.
 };
 
-// Calls `write` on several threads, step by step. Where a masked variable is not due it is given no tile: the
+// Calls `write` on several threads, in any order. Where a masked variable is not due it is given no tile: the
 // format must read absent chunks as the fill value.
 Result<> for_each_tile(const Dataset& dataset, const std::function<Result<>(const TileValues&)>& write,
                        const Progress& progress);

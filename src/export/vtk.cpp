@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "export/each_step.hpp"
 #include "export/vtk_image.hpp"
 #include "export/vtk_levels.hpp"
 #include "export/vtk_notes.hpp"
@@ -24,7 +25,7 @@ struct Series {
   std::vector<std::string> axes;
   std::vector<const Variable*> variables;
   std::string stem;
-  std::vector<std::pair<double, std::string>> images;  // Time and file.
+  std::vector<std::string> images;  // Each step's file, or empty.
 };
 
 VtkForm form_of(const Variable& variable) {
@@ -73,13 +74,16 @@ std::vector<double> times_of(const Dataset& dataset) {
   return times;
 }
 
-Result<> write_collection(const fs::path& folder, const Series& series) {
+Result<> write_collection(const fs::path& folder, const Series& series, std::span<const double> times) {
   pugi::xml_document document;
   const pugi::xml_node list = add_element(
       add_element(document, "VTKFile", {{"type", "Collection"}, {"version", "1.0"}}), "Collection");
-  for (const auto& [time, file] : series.images) {
-    add_element(list, "DataSet", {{"timestep", fmt::format("{}", time)}, {"part", "0"}, {"file", file}});
+  for (size_t at = 0; at < times.size(); ++at) {
+    if (series.images[at].empty()) continue;
+    add_element(list, "DataSet",
+                {{"timestep", fmt::format("{}", times[at])}, {"part", "0"}, {"file", series.images[at]}});
   }
+  if (list.first_child().empty()) return {};
   return write_new_file(folder / (series.stem + ".pvd"), {bytes_of(xml_text(document))});
 }
 
@@ -93,10 +97,9 @@ Result<std::string> write_one(const fs::path& folder, const std::string& stem, V
   return way.second(folder / file, step, fields, notes_on(step, values, fields)).map([&] { return file; });
 }
 
-Result<> write_grids(const Dataset& dataset, size_t position, double time, const fs::path& folder,
+Result<> write_grids(const Dataset& dataset, size_t position, const Step& plain, const fs::path& folder,
                      std::vector<Series>& all) {
-  const DatasetStep& entry = dataset.steps[position];
-  const Result<Step> step = entry.run.step(entry.number).and_then(&Step::with_attributes);
+  const Result<Step> step = plain.with_attributes();
   if (!step) return fail(step.error());
   const Result<Attributes> values = single_values(dataset, position, *step);
   if (!values) return fail(values.error());
@@ -109,10 +112,10 @@ Result<> write_grids(const Dataset& dataset, size_t position, double time, const
       due.emplace_back(*step, **field, variable->masked);
     }
     if (due.empty()) continue;
-    const Result<std::string> file = write_one(folder, fmt::format("grid-{}/step_{:06}", grid, entry.number),
-                                               all[grid].form, *step, due, *values);
+    const Result<std::string> file = write_one(
+        folder, fmt::format("grid-{}/step_{:06}", grid, step->number()), all[grid].form, *step, due, *values);
     if (!file) return fail(file.error());
-    all[grid].images.emplace_back(time, *file);
+    all[grid].images[position] = *file;
   }
   return {};
 }
@@ -122,14 +125,14 @@ Result<> write_all(const Dataset& dataset, const fs::path& folder, const Progres
   if (all.empty())
     return fail(Code::kInvalid, "VTK has no place for scalars, texts or coordinates without a field on them");
   const std::vector<double> times = times_of(dataset);
-  for (size_t position = 0; position < dataset.steps.size(); ++position) {
-    if (Result<> done = write_grids(dataset, position, times[position], folder, all); !done) return done;
-    progress(position + 1, dataset.steps.size());
-  }
+  for (Series& series : all) series.images.resize(times.size());
+  const Result<> written = for_each_step(dataset, progress, [&](size_t position, const Step& step) {
+    return write_grids(dataset, position, step, folder, all);
+  });
+  if (!written) return written;
   if (Result<> synced = sync_tree(folder); !synced) return synced;
   for (const Series& series : all) {
-    if (series.images.empty()) continue;
-    if (Result<> done = write_collection(folder, series); !done) return done;
+    if (Result<> done = write_collection(folder, series, times); !done) return done;
   }
   return {};
 }

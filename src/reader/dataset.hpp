@@ -35,6 +35,7 @@ struct Variable {
   std::vector<std::string> tracks;  // Those of its axes.
   bool is_padded = false;           // In some step it is shorter than an axis. The rest reads as a hole.
   bool is_refined = false;          // Some step has it on a level above 0. The array is of its coarsest.
+  uint64_t level_cells = 0;         // The most that one level has in a whole step.
   Point tile{};                     // A size to read it in: a few MiB, made of whole blocks where they allow.
   std::string component_axis;       // It comes last. Empty for a field of plain numbers.
   // The field's type, except that integers and booleans become float64 if a step lacks cells of them, no fill

@@ -46,6 +46,12 @@ Result<int64_t> Numbering::number_of(StepIndex index) {
   });
 }
 
+Result<int64_t> Numbering::number_of_one(StepIndex index) {
+  const Result<std::optional<int64_t>> asked = known(index) ? known(index) : ask_manifest(index);
+  if (!asked && !is_damage(asked.error())) return fail(asked.error());
+  return number_of(index);
+}
+
 // Whoever follows a run asks for the step after the last, again and again. That takes one request, however
 // long the run is.
 Result<StepIndex> Numbering::index_from(int64_t from) {

@@ -15,6 +15,8 @@ class Numbering {
   Result<std::optional<int64_t>> find_number(StepIndex index);
   // Of a step that was published. kCorrupt if it is lost.
   Result<int64_t> number_of(StepIndex index);
+  // The same, but from the step's manifest if that is there, which spares a listing.
+  Result<int64_t> number_of_one(StepIndex index);
   // Of the first step that has, or may yet have, a number of at least `from`.
   Result<StepIndex> index_from(int64_t from);
   // kNotFound unless a step has this number. That step may be unpublished.

@@ -132,10 +132,14 @@ Result<StepRange> cleared_steps(Store& store, const RunInfo& run) {
 }
 
 Result<bool> is_deleted(Store& store, const RunInfo& run, const Manifest& manifest) {
-  const Result<Marks> marks = read_marks(store, run.declaration.id);
-  if (!marks) return fail(marks.error());
-  if (marks->cover(manifest.step)) return true;
-  if (marks->has_intact) return false;
+  return read_marks(store, run.declaration.id).and_then([&](const Marks& marks) {
+    return is_deleted(store, run, manifest, marks);
+  });
+}
+
+Result<bool> is_deleted(Store& store, const RunInfo& run, const Manifest& manifest, const Marks& marks) {
+  if (marks.cover(manifest.step)) return true;
+  if (marks.has_intact) return false;
   const Result<bool> intact = is_intact(store, run);
   if (!intact) return intact;
   if (*intact) return false;

@@ -29,5 +29,7 @@ Result<bool> is_intact(Store& store, const RunInfo& run);
 
 // Whether the step is cleared or marked as deleted, although it has this manifest.
 Result<bool> is_deleted(Store& store, const RunInfo& run, const Manifest& manifest);
+// The same, with marks that the caller has read.
+Result<bool> is_deleted(Store& store, const RunInfo& run, const Manifest& manifest, const Marks& marks);
 
 }  // namespace tp

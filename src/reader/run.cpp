@@ -1,5 +1,6 @@
 #include "reader/run.hpp"
 
+#include <numeric>
 #include <thread>
 
 #include "base/fork_lock.hpp"
@@ -53,12 +54,56 @@ Result<std::vector<int64_t>> Run::steps() const {
   });
 }
 
+Result<Step> Run::unless_deleted(const Step& step, const Result<bool>& deleted) const {
+  if (!deleted) return fail(deleted.error());
+  if (*deleted) return deleted_step(id(), step.number());
+  return step;
+}
+
 Result<Step> Run::step(int64_t number) const {
-  Result<Step> found = listed_step(number);
-  if (!found) return found;
-  const Result<bool> gone = is_deleted(*store_, info(), found->manifest());
-  if (!gone) return fail(gone.error());
-  return *gone ? deleted_step(id(), number) : found;
+  return listed_step(number).and_then([this](const Step& step) {
+    return unless_deleted(step, is_deleted(*store_, info(), step.manifest()));
+  });
+}
+
+Result<> Run::for_each_step(std::span<const int64_t> numbers,
+                            const std::function<Result<>(size_t, const Step&)>& visit) const {
+  if (numbers.empty()) return {};
+  // What all the steps need is read once, before the threads would each miss it.
+  const Result<Marks> marks = listed_step(std::ranges::max(numbers)).and_then([this](const Step& /*last*/) {
+    return read_marks(*store_, id());
+  });
+  if (!marks) return fail(marks.error());
+  return for_each_in_parallel(numbers.size(), kStepsAtOnce, [&](size_t position) {
+    return listed_step(numbers[position])
+        .and_then([&](const Step& step) {
+          return unless_deleted(step, is_deleted(*store_, info(), step.manifest(), *marks));
+        })
+        .and_then([&](const Step& step) { return visit(position, step); });
+  });
+}
+
+// Manifests appear in order and stay, if only empty. So it strides ever further, and then halves the rest.
+Result<std::optional<int64_t>> Run::last_published() const {
+  std::unique_lock lock(fork_lock());
+  StepIndex count = learnt_->published;
+  lock.unlock();
+  std::optional<StepIndex> absent;
+  for (StepIndex stride = 1; absent != count; stride *= 2) {
+    const StepIndex index = absent ? std::midpoint(count, *absent) : count + stride - 1;
+    const Result<Buffer> head = store_->read(layout::manifest(id(), index), 0, 1);
+    if (!head && head.error().code != Code::kNotFound) return fail(head.error());
+    if (head) {
+      count = index + 1;
+    } else {
+      absent = index;
+    }
+  }
+  if (count == 0) return std::nullopt;
+  lock.lock();
+  learnt_->published = count;
+  lock.unlock();
+  return numbering_->number_of_one(count - 1);
 }
 
 Result<Step> Run::listed_step(int64_t number) const {
@@ -94,13 +139,13 @@ Result<Run::SharedManifest> Run::manifest(StepIndex index) const {
 }
 
 Result<Run::SharedManifest> Run::manifest_of_static_fields() const {
-  if (const std::lock_guard lock(fork_lock()); first_->manifest) return first_->manifest;
+  if (const std::lock_guard lock(fork_lock()); learnt_->first) return learnt_->first;
   const Result<bool> needed = numbering_->has_static_fields();
   if (!needed) return fail(needed.error());
   if (!*needed) return nullptr;
   return manifest(0).map([this](const SharedManifest& first) {
     const std::lock_guard lock(fork_lock());
-    return first_->manifest = first;
+    return learnt_->first = first;
   });
 }
 
@@ -151,6 +196,7 @@ Result<std::optional<int64_t>> Run::first_published(int64_t from, bool ended, bo
   const Result<StepIndex> next = numbering_->index_from(from);
   if (!next) return fail(next.error());
   StepIndex index = *next;
+  if (const std::lock_guard lock(fork_lock()); learnt_->deleted.has(index)) index = learnt_->deleted.to;
   // A whole step that has been published just now may have a lower number. The next look goes past it.
   const auto if_late_enough = [&] {
     return numbering_->number_of(index).map(
@@ -172,6 +218,7 @@ Result<std::optional<int64_t>> Run::first_published(int64_t from, bool ended, bo
   const Result<std::vector<StepState>> listed = list_steps(*store_, info());
   if (!listed) return fail(listed.error());
   while (index < listed->size() && (*listed)[index] == StepState::kDeleted) ++index;
+  if (const std::lock_guard lock(fork_lock()); index > *next) learnt_->deleted = {*next, index};
   if (index >= listed->size()) return std::nullopt;
   if ((*listed)[index] == StepState::kLost) return lost_manifest(*this, index);
   return if_late_enough();

@@ -37,6 +37,11 @@ class Run {
   [[nodiscard]] Result<std::optional<int64_t>> first_step() const { return numbering_->find_number(0); }
   // kNotFound says whether the step is not declared, not published yet, or deleted.
   [[nodiscard]] Result<Step> step(int64_t number) const;
+  // Calls `visit(position, step)` for each of these, on many threads, until one fails.
+  Result<> for_each_step(std::span<const int64_t> numbers,
+                         const std::function<Result<>(size_t, const Step&)>& visit) const;
+  // The number of the last step that was published, even if it is deleted. It lists no manifests.
+  [[nodiscard]] Result<std::optional<int64_t>> last_published() const;
 
   // Of a step that steps() has just given. It spares a request, and a deletion since may show only in a read.
   [[nodiscard]] Result<Step> listed_step(int64_t number) const;
@@ -53,11 +58,14 @@ class Run {
 
  private:
   using SharedManifest = std::shared_ptr<const Manifest>;
-  // The first step's manifest, once it has been read for its static fields. Guarded by fork_lock().
-  struct First {
-    SharedManifest manifest;
+  // What it has seen that never changes. Guarded by fork_lock().
+  struct Learnt {
+    SharedManifest first;     // Once it has been read for its static fields.
+    StepIndex published = 0;  // At least so many steps are.
+    StepRange deleted;        // The last steps that a wait had to pass.
   };
 
+  [[nodiscard]] Result<Step> unless_deleted(const Step& step, const Result<bool>& deleted) const;
   [[nodiscard]] Result<SharedManifest> manifest(StepIndex index) const;
   [[nodiscard]] Result<SharedManifest> manifest_of_static_fields() const;
   [[nodiscard]] Result<std::optional<int64_t>> first_published(int64_t from, bool ended,
@@ -67,7 +75,7 @@ class Run {
   std::shared_ptr<const RunInfo> info_;
   std::shared_ptr<Numbering> numbering_;
   std::shared_ptr<AttributeHistory> attributes_;
-  std::shared_ptr<First> first_ = std::make_shared<First>();
+  std::shared_ptr<Learnt> learnt_ = std::make_shared<Learnt>();
 };
 
 // The numbers of the steps that are there, of what list_steps() returned or its start. kCorrupt if one is

@@ -2,32 +2,10 @@
 
 #include <cstring>
 
+#include "reader/picker.hpp"
+
 namespace tp {
 namespace {
-
-// Calls `copy` with each selected cell's position in `box`, and that among the selected ones.
-template <class Copy>
-void for_each_cell(const Selection& cells, const Box& box, Copy copy) {
-  const Box part = cells.positions_in(box);
-  std::array<Slice, kMaxAxes> slices;
-  for (size_t axis = 0; axis < kMaxAxes; ++axis) slices[axis] = cells.along(axis);
-  const Box selected = Box::of({}, cells.packed().lengths());
-  const uint64_t row_stride = cells.stride[1] * box.extent[2];
-  Box first_rows = part;
-  first_rows.extent[1] = 1;
-  for_each_row(first_rows, [=](const Point& row) {
-    Point cell{};
-    for (size_t axis = 0; axis < kMaxAxes; ++axis)
-      cell[axis] = slices[axis].start + row[axis] * slices[axis].stride;
-    uint64_t from = box.position_of(cell);
-    uint64_t to = selected.position_of(row);
-    // Copies, since to the compiler any byte that is written may be one of the captures.
-    const auto [copy_cell, count, stride] = std::tuple(copy, part.extent[2], slices.back().stride);
-    for (uint64_t j = 0; j < part.extent[1]; ++j, from += row_stride, to += selected.extent[2]) {
-      for (uint64_t k = 0; k < count; ++k) copy_cell(from + k * stride, to + k);
-    }
-  });
-}
 
 template <class T>
 void fill_with(T value, std::span<std::byte> values) {
@@ -57,6 +35,16 @@ void Selection::set(size_t axis, const Slice& slice) {
   }
 }
 
+Point Selection::lengths() const {
+  Point all{};
+  bool is_first = true;
+  for (size_t axis = 0; axis < kMaxAxes; ++axis) {
+    all[axis] = along(axis).count;
+    if (!lists[axis].empty()) all[axis] = std::exchange(is_first, false) || !paired ? lists[axis].size() : 1;
+  }
+  return all;
+}
+
 Box Selection::packed() const {
   return Box::of({outer[0].start, outer[1].start, start[0], start[1], start[2]},
                  {outer[0].count, outer[1].count, count[0], count[1], count[2]});
@@ -65,7 +53,7 @@ Box Selection::packed() const {
 bool Selection::fits(const Box& domain) const {
   const Point shape = domain.lengths();
   for (size_t axis = 0; axis < kMaxAxes; ++axis) {
-    const Slice slice = along(axis);
+    const Slice slice = lists[axis].empty() ? along(axis) : Slice{std::ranges::max(lists[axis])};
     if (slice.stride == 0 || slice.start > shape[axis]) return false;
     if (slice.count == 0) continue;
     const uint64_t room = shape[axis] - slice.start;
@@ -77,6 +65,7 @@ bool Selection::fits(const Box& domain) const {
 bool Selection::dense() const {
   for (size_t axis = 0; axis < kMaxAxes; ++axis) {
     if (const Slice slice = along(axis); slice.stride != 1 && slice.count > 1) return false;
+    if (!lists[axis].empty()) return false;
   }
   return components.empty();
 }
@@ -96,24 +85,7 @@ Box Selection::positions_in(const Box& box) const {
 }
 
 void Selection::gather(Dtype dtype, const Box& box, ByteSpan source, std::span<std::byte> selected) const {
-  // A size that is a constant makes each copy one instruction.
-  const auto copy = [to = selected.data(), from = source.data()](uint64_t out, uint64_t in, auto size) {
-    std::memcpy(to + out * size, from + in * size, size);
-  };
-  with_scalar(dtype, [&](auto zero) {
-    constexpr std::integral_constant<size_t, sizeof zero> kScalar;
-    const size_t all = components_of(dtype);
-    if (!components.empty()) {
-      for_each_cell(*this, box, [&](uint64_t in, uint64_t out) {
-        for (size_t i = 0; i < components.size(); ++i)
-          copy(out * components.size() + i, in * all + components[i], kScalar);
-      });
-    } else if (all > 1) {
-      for_each_cell(*this, box, [copy, all](uint64_t in, uint64_t out) { copy(out, in, all * sizeof zero); });
-    } else {
-      for_each_cell(*this, box, [copy, kScalar](uint64_t in, uint64_t out) { copy(out, in, kScalar); });
-    }
-  });
+  Picker(*this, box.lengths()).gather(dtype, box, source, selected);
 }
 
 void fill_cells(Dtype dtype, double value, std::span<std::byte> values) {

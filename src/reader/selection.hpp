@@ -1,4 +1,4 @@
-// Evenly spaced cells of a field, as a slice with strides picks them.
+// Some cells of a field: along each axis evenly spaced ones, or those in a list.
 #pragma once
 
 #include <vector>
@@ -21,12 +21,19 @@ struct Selection {
   std::vector<uint32_t> components;  // Those to take of each cell, or empty for all.
   // Along the stack's.
   std::array<Slice, kStackAxes> outer{};
+  // A list that is not empty takes the place of its axis's slice. It may have any order, and repeats.
+  std::array<std::span<const uint64_t>, kMaxAxes> lists{};
+  // The lists are equally long, and their n-th entries together are one place. Otherwise every mix is taken.
+  bool paired = false;
+  bool padded = false;  // Cells beyond the field's shape read as holes do.
 
   static Selection all_of(const Box& box);
   // Along one of the five axes.
   [[nodiscard]] Slice along(size_t axis) const;
   void set(size_t axis, const Slice& slice);
-  // From the first selected cell, with the counts as its lengths.
+  // Of the array of the selected cells. Paired lists share the first of their axes.
+  [[nodiscard]] Point lengths() const;
+  // From the slices' first cell, with their counts as its lengths.
   [[nodiscard]] Box packed() const;
 
   // False for a stride of zero, or a cell outside the field's domain. The calls below require true.
@@ -37,7 +44,7 @@ struct Selection {
   [[nodiscard]] Dtype type_from(Dtype dtype) const {
     return components.empty() ? dtype : with_components(dtype, components.size());
   }
-  // The selected cells that lie in `box`, as positions in the array of `count`.
+  // The slices' cells that lie in `box`, as positions in the array of `count`.
   [[nodiscard]] Box positions_in(const Box& box) const;
 
   // Copies the selected cells of `source`, a C-order array of `box`, to their places in `selected`.

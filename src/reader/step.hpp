@@ -1,14 +1,15 @@
 // One published step. It is immutable, cheap to copy and safe to share between threads.
 #pragma once
 
-#include "reader/selection.hpp"
+#include "reader/read_cells.hpp"
 #include "reader/step_fields.hpp"
 #include "store/lasting_attributes.hpp"
 
 namespace tp {
 
-// What a cell that no block covers reads as: the fill value, or NaN. Integers with neither read as 0.
-double hole_value(const FieldSpec& field);
+// A step takes two or three requests, one after the other. So whoever reads many keeps this many under way,
+// which is as many connections as an S3 store keeps open.
+constexpr size_t kStepsAtOnce = 64;
 
 class Step {
  public:
@@ -40,7 +41,7 @@ class Step {
   // `field` is one of this step's, here and below.
   [[nodiscard]] const FieldSpec& spec(const FieldResult& field) const { return fields_->spec(field.field); }
 
-  // Fills `values`, a C-order array of cells.count in the field's type. Reads only the chunks that hold
+  // Fills `values`, a C-order array of cells.lengths() in the field's type. Reads only the chunks that hold
   // a selected cell, on up to `threads` threads (0: as many as are useful). Blocks.
   // kInvalid if a cell lies outside the field, or `values` has another size.
   Result<> read(const FieldResult& field, const Selection& cells, std::span<std::byte> values,

@@ -9,9 +9,6 @@
 namespace tp {
 namespace {
 
-constexpr size_t kManifestThreads = 8;
-constexpr size_t kStepsAtOnce = 32;
-
 uint64_t fill_bits(const FieldSpec& field) {
   return std::bit_cast<uint64_t>(
       as_cell(field, field.fill_value.value_or(std::numeric_limits<double>::quiet_NaN())));
@@ -61,6 +58,15 @@ void share_role(const FieldSpec& known, FieldSpec& other) {
   other.stretched = known.stretched;
 }
 
+uint64_t most_cells_of_a_level(const Step& step, const std::string& field) {
+  uint64_t most = 0;
+  for (const uint32_t id : step.outline().ids_of(field)) {
+    const StepFields::Entry& entry = step.outline().entry(id);
+    if (entry.manifest->whole) most = std::max(most, entry.manifest->whole->fields[entry.position].cells);
+  }
+  return most;
+}
+
 struct OpenedStep {
   std::optional<Step> step;
   std::set<uint32_t> wide;  // The fields with an integer that float64 may not hold.
@@ -95,9 +101,12 @@ class Surveyor {
     survey_.attributes = part.run.declaration().attributes;
     for (const FieldSpec& field : part.run.declaration().fields)
       describe(field, ArrayKind::kBoxes, part.run.id(), std::nullopt);
+    // One look at the last step tells which of the others change attributes. Its error comes in its turn.
+    if (part.run.declaration().writers > 0 && part.steps.size() > 1)
+      std::ignore = part.run.listed_step(part.steps.back()).and_then(&Step::with_attributes);
     for (const size_t end = next_ + part.steps.size(); next_ < end;) {
       std::vector<OpenedStep> batch(std::min(kStepsAtOnce, end - next_));
-      const Result<> read = for_each_in_parallel(batch.size(), kManifestThreads, [&](size_t item) {
+      const Result<> read = for_each_in_parallel(batch.size(), kStepsAtOnce, [&](size_t item) {
         return open_step(survey_.steps[next_ + item]).map([&](OpenedStep step) {
           batch[item] = std::move(step);
         });
@@ -157,6 +166,8 @@ class Surveyor {
       if (entry.level == known.level) known.grids[position] = &*survey_.grids.insert(grid_of(field)).first;
       known.variable.is_refined |= entry.level > 0 || step.outline().ids_of(field.name).size() > 1;
       known.variable.error.add(field, {.error = entry.error});
+      known.variable.level_cells =
+          std::max(known.variable.level_cells, most_cells_of_a_level(step, field.name));
       known.is_wide |= opened.wide.contains(id);
     }
   }

@@ -72,6 +72,6 @@ Result<std::optional<Closing>> read_closing(Store& store, const RunId& run);
 // leaves its other cells alone. Reads only the chunks it needs, and checks their checksums (kCorrupt).
 // `key` is the file that holds the block.
 Result<> read_block(Store& store, const std::string& key, const StoredBlock& block, Dtype dtype,
-                    const Box& target, std::span<std::byte> values, size_t threads = 1);
+                    const Box& target, std::span<std::byte> values);
 
 }  // namespace tp

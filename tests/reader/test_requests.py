@@ -94,3 +94,20 @@ def test_a_step_of_a_timeline_is_found_without_a_list_of_steps(bucket, store):
     bucket.asked = []
     assert {step: timeline[step].run for step in sample.TIMELINE} == sample.TIMELINE
     assert not [request for request in bucket.asked if "list-type" in request and "manifests" in request]
+
+
+def test_waiting_lists_no_manifests(bucket, store):
+    jet = shutil.copytree(store / "jet", bucket.folder / "bucket/live/jet") / "again"
+    (jet / "closed").unlink()
+    last = max((jet / "manifests").iterdir())
+    last.rename(jet / "later")
+    results = tidepool.results(f"s3://bucket/live?endpoint=http://127.0.0.1:{bucket.server_port}")
+    steps = results.timeline("jet").follow(start=150, timeout=1)
+    assert next(steps).number == 150
+    bucket.asked = []
+    (jet / "later").rename(last)
+    assert next(steps).number == 200
+    for wait in steps.__next__, lambda: results["jet"].wait(timeout=0.2):
+        with pytest.raises(TimeoutError):
+            wait()
+    assert not [request for request in bucket.asked if "list-type" in request and "manifests" in request]

@@ -98,6 +98,22 @@ def test_ctrl_c_gets_through_while_the_server_hangs(bucket, hang, call):
         assert b"KeyboardInterrupt" in program.stderr.read()
 
 
+def test_a_folder_that_hangs_holds_neither_a_wait_nor_ctrl_c(own_store):
+    """Opening a pipe that has no writer hangs, as opening any file does on a dead mount."""
+    script = ("import signal, sys, tidepool\n"
+              "run = tidepool.results(sys.argv[1])['died']\n"
+              "try: run.wait(10**6, timeout=0)\n"
+              "except TimeoutError: print('timed out')\n"
+              "signal.signal(signal.SIGALRM, signal.default_int_handler)\n"
+              "signal.siginterrupt(signal.SIGALRM, False)\n"
+              "signal.setitimer(signal.ITIMER_REAL, 0.2)\n"
+              "run.closed()")
+    os.mkfifo(own_store / "died" / tidepool.results(own_store)["died"].run / "closed")
+    done = subprocess.run([sys.executable, "-c", script, own_store], capture_output=True, timeout=60,
+                          env={**os.environ, "PYTHONPATH": str(BUILD / "python")})
+    assert done.stdout == b"timed out\n" and b"KeyboardInterrupt" in done.stderr
+
+
 def test_a_slow_answer_counts_within_the_timeout_and_after_the_wait(bucket):
     run = tidepool.results(bucket.location)["jet"]
     delays = [2.5]

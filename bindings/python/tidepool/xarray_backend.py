@@ -17,8 +17,9 @@ from xarray.core import indexing
 
 from .errors import LeftOutWarning, Unavailable
 from .reading import FieldInfo
-from .reading._indexing import split_index
+from .reading._indexing import Cells, split_index
 from .reading._native import Missing, RunHandle, StepHandle, StoreHandle
+from .reading.probe import read_steps, texts_of
 
 _NO_SIMULATION = (Missing, ValueError, Unavailable)
 _NETCDF_FILL = 9.969209968386869e36
@@ -29,9 +30,20 @@ class _Steps:
 
     def __init__(self, store: StoreHandle, name: str, sources: list[tuple[str, int]]):
         self._state = (store, name, sources)
-        run = functools.cache(functools.partial(RunHandle, store, name))
+        run = self._run = functools.cache(functools.partial(RunHandle, store, name))
         self.count = len(sources)
         self.open = functools.lru_cache(16)(lambda at: StepHandle(run(sources[at][0]), sources[at][1]))
+
+    def read(self, positions: NDArray[Any], field: str, declared: Any,
+             cells: Cells) -> tuple[NDArray[Any], NDArray[Any]]:
+        """The cells and the field's shape in each step. Dask asks for one step's tiles in turn."""
+        if len(positions) == 1:
+            step = self.open(int(positions[0]))
+            return step.read(field, cells, declared=declared)[np.newaxis], np.array([step.shape(field)])
+        sources = [self._state[2][position] for position in positions]
+        values, samples = read_steps([(self._run(run), number) for run, number in sources], field, None,
+                                     declared, cells)
+        return values, samples["shape"]
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _Steps, self._state
@@ -51,54 +63,82 @@ class _FieldOverSteps(BackendArray):
         self._info = FieldInfo.from_json(described)
         self._declared = {key: described[key] for key in ("dtype", "shape", "components")}
         self._only_step = described["only_step"]
-        self._positions = described.get("positions", range(steps.count))
-        self._lacking = set(described["lacking"])
+        self._positions = np.array(described.get("positions", np.arange(steps.count)), int)
+        self._lacking = np.zeros(steps.count, bool)
+        self._lacking[described["lacking"]] = True
         self._kind = described["kind"]
         # The reader gives a scalar and a text an axis.
         cells = self._cells = self._info.array_shape[self._kind in ("scalar", "text"):]
+        self._grid_axes = len(cells) - (self._info.components > 1)
         self.shape = (len(self._positions), *cells) if self._only_step is None else cells
         self.dtype = np.dtype(object if self._kind == "text" else described["array_dtype"])
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
-        if not isinstance(key, indexing.VectorizedIndexer):
-            return self._read(key.tuple)  # Debian 12's adapter turns some negative strides into other cells.
-        return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER, self._read)
+        is_static = self._only_step is not None
+        items = key.tuple
+        if isinstance(key, indexing.VectorizedIndexer):
+            items = indexing._arrayize_vectorized_indexer(key, self.shape).tuple
+            return self._read_points([np.array(self._only_step)] * is_static + list(items))
+        return self._read_outer((self._only_step,) * is_static + items)
 
-    def _read(self, key: tuple[Any, ...]) -> NDArray[Any]:
+    def _read_outer(self, key: tuple[Any, ...]) -> NDArray[Any]:
         """Each entry of `key` indexes its own axis, whatever the others are."""
-        if self._only_step is not None:
-            key = (self._only_step, *key)
-        positions = np.asarray(self._positions, int)[key[0]]
-        axes = [split_index(item, (size,)) for item, size in zip(key[1:], self._cells)]
-        cells = [spans[0] for spans, _ in axes]
-        values = np.empty((positions.size, *map(len, cells)), self.dtype)
-        for row, position in enumerate(positions.flat):
-            self._read_step(position, cells, values[row, ...])
-        for axis, (_, rest) in reversed(list(enumerate(axes, start=1))):
-            values = values[(slice(None),) * axis + rest]
+        positions = self._positions[key[0]]
+        axes = [split_index(item, (size,), axis < self._grid_axes)
+                for axis, (item, size) in enumerate(zip(key[1:], self._cells))]
+        values = self._read(positions.ravel(), Cells([cells.axes[0] for cells, _ in axes]))
+        for axis, (_, finish) in reversed(list(enumerate(axes, start=1))):
+            along = finish(np.moveaxis(values, axis, 1))
+            values = np.moveaxis(along, 1, axis) if along.ndim == values.ndim else along
         return values.reshape(positions.shape + values.shape[1:])
 
-    def _read_step(self, position: int, cells: list[range], row: NDArray[Any]) -> None:
-        if position in self._lacking:
-            row.fill("" if self._kind == "text" else _hole(self._info))
-            return
-        step = self._steps.open(position)
-        shape = step.shape(self._name)[:len(self._info.shape)]
-        read = functools.partial(step.read, self._name, declared=self._declared)
+    def _read_points(self, key: list[NDArray[Any]]) -> NDArray[Any]:
+        """The entries of `key` broadcast against each other."""
+        key = list(np.broadcast_arrays(*key))
+        if key[0].size == 0:
+            return np.empty(key[0].shape, self.dtype)
+        steps, *points = map(_without_repeats, key)
+        shape = np.broadcast_shapes(*(point.shape for point in points))
+        if steps.size * math.prod(shape) == math.prod(np.broadcast_shapes(steps.shape, shape)):
+            cells, finish = split_index(tuple(points), self._cells, self._grid_axes)
+            table = finish(self._read(self._positions[steps.ravel()], cells)).reshape(steps.size, -1)
+            rows, columns = (np.arange(math.prod(own)).reshape(own) for own in (steps.shape, shape))
+            return np.asarray(table[np.broadcast_to(rows, key[0].shape), columns], self.dtype)
+        values = np.empty(key[0].shape, self.dtype)
+        for step in np.unique(steps):  # Each has its own cells.
+            own = key[0] == step
+            values[own] = self._read_points([entry[own] for entry in key])
+        return values
+
+    def _read(self, positions: NDArray[Any], cells: Cells) -> NDArray[Any]:
+        has_it = ~self._lacking[positions]
+        found = self._read_present(positions[has_it], cells)
+        if has_it.all():
+            return found
+        values = np.full((len(positions), *found.shape[1:]),
+                         "" if self._kind == "text" else _hole(self._info), self.dtype)
+        values[has_it] = found
+        return values
+
+    def _read_present(self, positions: NDArray[Any], cells: Cells) -> NDArray[Any]:
+        if self._grid_axes == 0:
+            cells = Cells([range(self._info.shape[0]), *cells.axes])
+        stored, shapes = self._steps.read(positions, self._name, self._declared, cells)
         if self._kind == "text":
-            row.fill(read([range(shape[0])]).tobytes().decode())
-            return
-        if self._kind == "scalar":
-            cells, row = [range(1), *cells], row[np.newaxis]
-        inside = [range(span.start, min(span.stop, size), span.step) for span, size in zip(cells, shape)]
-        inside += cells[len(shape):]
-        if inside != cells:
-            row.fill(_hole(self._info) if row.dtype.kind in "fc" else self._info.fill_value or 0)
-            row[tuple(slice(len(span)) for span in inside)] = read(inside)
-        elif row.dtype == self._info.dtype:
-            read(cells, into=row)
-        else:
-            row[...] = read(cells)
+            return texts_of(stored, shapes)
+        values = stored.astype(self.dtype, copy=False)
+        if values is not stored:  # The integers were padded with 0.
+            for padding, row in zip(map(cells.beyond, shapes[:, :len(self._info.shape)]), values):
+                row[padding] = _hole(self._info)
+        return values[:, 0] if self._kind == "scalar" else values
+
+
+def _without_repeats(array: NDArray[Any]) -> NDArray[Any]:
+    """The smallest array that broadcasts to it."""
+    for axis in range(array.ndim):
+        first = array.take([0], axis)
+        array = first if (array == first).all() else array
+    return array
 
 
 def _split(path: str) -> tuple[str, str]:

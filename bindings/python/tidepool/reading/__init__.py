@@ -1,9 +1,10 @@
 """Reading published results. It needs the store alone, not a running pool."""
 
 from .field import FieldArray, FieldInfo
+from .probe import Probe
 from .run import Run
 from .step import Step
 from .store import Results, results
 from .timeline import Timeline
 
-__all__ = ["FieldArray", "FieldInfo", "Results", "Run", "Step", "Timeline", "results"]
+__all__ = ["FieldArray", "FieldInfo", "Probe", "Results", "Run", "Step", "Timeline", "results"]

@@ -3,6 +3,7 @@
 import ctypes
 import functools
 import json
+import operator
 import weakref
 from collections.abc import Callable, Sequence
 from ctypes import byref, c_char_p, c_double, c_int, c_int64, c_size_t, c_uint, c_uint32, c_uint64, c_void_p
@@ -12,9 +13,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .. import errors
-from .._declaration import MAX_AXES
+from .._declaration import DTYPES, MAX_AXES
 from .._library import Status, c_string, check, function, last_error
 from ._abandoning import abandonable
+from ._indexing import Cells
 
 _Args = ParamSpec("_Args")
 _T = TypeVar("_T")
@@ -56,6 +58,9 @@ _run_steps = _bind("run_steps", _P, _P, _P)
 _run_ended = _bind("run_ended", _P, _P)
 _run_state = _bind("run_state", _P, _P)
 _run_poll = _bind("run_poll", _P, c_int64, c_uint32, _P)
+_run_last = _bind("run_last_published", _P, _P)
+_run_statistics = _bind("run_statistics", _P, c_char_p, c_int, _P, c_size_t, _P)
+_run_series = _bind("run_series", _P, c_char_p, c_int, _P, c_size_t, _P, _P, c_size_t, _P)
 _step_open = _bind("step_open", _P, c_int64, _P)
 _step_level = _bind("step_level", _P, c_uint32, _P)
 _step_outline = _bind("step_outline_json", _P, _P)
@@ -63,7 +68,7 @@ _step_attributes = _bind("step_attributes_json", _P, _P)
 _step_field = _bind("step_field_json", _P, c_char_p, _P)
 _step_boxes = _bind("step_boxes", _P, c_char_p, _P, _P)
 _step_shape = _bind("step_shape", _P, c_char_p, _P)
-_step_read = _bind("step_read_components", _P, c_char_p, _P, _P, _P, _P, c_size_t, _P, c_size_t, c_uint)
+_step_read = _bind("step_read_cells", _P, c_char_p, _P, _P, c_size_t, c_uint)
 _step_quantile = _bind("step_quantile", _P, c_char_p, c_double, _P)
 _step_attachment = _bind("step_attachment", _P, c_char_p, c_char_p, _P, _P)
 
@@ -73,6 +78,42 @@ Box = tuple[tuple[int, ...], tuple[int, ...]]  # Its start and shape.
 
 class _Box(ctypes.Structure):
     _fields_ = [("start", c_uint64 * 5), ("shape", c_uint64 * 5), ("writer", c_uint64)]
+
+
+class _Cells(ctypes.Structure):
+    _fields_ = [("dtype", c_int), ("dimensions", c_int), ("start", c_uint64 * 5), ("count", c_uint64 * 5),
+                ("stride", c_uint64 * 5), ("lists", c_void_p * 5), ("paired", c_int), ("padded", c_int),
+                ("components", ctypes.POINTER(c_uint32)), ("component_count", c_size_t)]
+
+    def __init__(self, declared: Any, cells: Cells):
+        """It points into `cells`. The caller has checked them against a shape, so they are `padded`."""
+        axes = len(declared["shape"])
+        super().__init__(DTYPES[np.dtype(declared["dtype"])], axes, paired=cells.paired, padded=True)
+        for axis, along in enumerate(cells.axes[:axes]):
+            self.count[axis] = len(along)
+            if isinstance(along, range):
+                self.start[axis], self.stride[axis] = along.start, along.step
+            else:
+                self.lists[axis] = along.ctypes.data
+        for some in cells.axes[axes:]:
+            if len(some) < declared["components"]:
+                self.components, self.component_count = (c_uint32 * len(some))(*some), len(some)
+            if len(some) == 0:  # To the library, none means all.
+                self.count[0] = 0
+
+
+SAMPLE = np.dtype([("step", "i8"), ("time", "f8"), ("dimensions", "i4"), ("dtype", "i4"),
+                   ("components", "i4"), ("shape", "i8", MAX_AXES), ("count", "i8"),
+                   *((name, "f8") for name in ("min", "max", "mean", "variance"))], align=True)
+
+
+def _probing(level: int | None, steps: Sequence[int]) -> tuple[Any, ...]:
+    if level is not None and not 0 <= operator.index(level) < 2**31:
+        raise ValueError(f"there is no level {level!r}")
+    for step in steps:
+        if step not in STEP_NUMBERS:
+            raise Missing(f"step {step} is not published")
+    return -1 if level is None else level, (c_int64 * len(steps))(*steps), len(steps)
 
 
 def _out(kind: Any, call: Any, *args: Any) -> Any:
@@ -109,12 +150,10 @@ def _json(call: Any, *args: Any) -> Any:
 
 
 def _asks_store(method: Callable[_Args, _T]) -> Callable[_Args, _T]:
-    """If one of the arguments is a handle on a server, the call can be left behind, and keeps them alive."""
+    """The call can be left behind, and keeps its arguments alive."""
     @functools.wraps(method)
     def call(*args: _Args.args, **options: _Args.kwargs) -> _T:
-        if any(getattr(arg, "is_remote", False) for arg in args):
-            return abandonable(lambda: method(*args, **options))
-        return method(*args, **options)
+        return abandonable(lambda: method(*args, **options))
 
     return call
 
@@ -123,7 +162,6 @@ class StoreHandle:
     def __init__(self, location: str):
         self.pointer = abandonable(lambda: _handle(self, _close, _open, location))
         self.location: str = _location(self.pointer).decode(errors="surrogateescape")
-        self.is_remote = "s3://" in self.location
 
     def __reduce__(self) -> tuple[Any, ...]:
         return StoreHandle, (self.location,)
@@ -152,7 +190,6 @@ class RunHandle:
     @_asks_store
     def __init__(self, store: StoreHandle, name: str, run: str | None = None, source_of: int | None = None):
         self.store = store
-        self.is_remote = store.is_remote
         if source_of is None:
             self.pointer = _handle(self, _run_close, _run_open, store.pointer, name, run)
         else:
@@ -178,6 +215,25 @@ class RunHandle:
     def poll(self, first: int, period_ms: int) -> int:
         return int(_out(c_int64, _run_poll, self.pointer, first, period_ms))
 
+    @_asks_store
+    def last_published(self) -> int:
+        return int(_out(c_int64, _run_last, self.pointer))
+
+    @_asks_store
+    def statistics(self, field: str, level: int | None, steps: Sequence[int]) -> NDArray[Any]:
+        samples = np.empty(len(steps), SAMPLE)
+        _run_statistics(self.pointer, field, *_probing(level, steps), samples.ctypes.data)
+        return samples
+
+    @_asks_store
+    def series(self, field: str, level: int | None, steps: Sequence[int], declared: Any, cells: Cells,
+               values: NDArray[Any]) -> NDArray[Any]:
+        """Fills `values`, a C-order array of the steps and the cells, and returns the samples."""
+        samples = np.empty(len(steps), SAMPLE)
+        _run_series(self.pointer, field, *_probing(level, steps), byref(_Cells(declared, cells)),
+                    values.ctypes.data, values.nbytes, samples.ctypes.data)
+        return samples
+
 
 class StepHandle:
     @_asks_store
@@ -185,7 +241,6 @@ class StepHandle:
         if number not in STEP_NUMBERS:
             raise Missing(f"step {number} is not published")
         self.run = run
-        self.is_remote = run.is_remote
         self.number = number
         self.pointer = _handle(self, _step_close, _step_open, run.pointer, number)
 
@@ -233,21 +288,13 @@ class StepHandle:
         return list(lengths)
 
     @_asks_store
-    def read(self, field: str, cells: Sequence[range], threads: int = 0,
-             into: NDArray[Any] | None = None, declared: Any = None) -> NDArray[Any]:
-        """`cells` has an ascending range for each dimension, and may have one more for the components.
-
-        `into` is a C-order array of those cells in the field's type. `declared` spares looking the field up.
-        """
+    def read(self, field: str, cells: Cells, threads: int = 0, declared: Any = None) -> NDArray[Any]:
+        """Cells beyond the field's shape read as holes do. `declared` spares looking the field up."""
         declared = declared or self.declared(field)
-        values = np.empty([*map(len, cells)], declared["dtype"]) if into is None else into
-        cells, components = cells[:len(declared["shape"])], cells[len(declared["shape"]):]
-        some = components[0] if components and len(components[0]) < declared["components"] else range(0)
-        extent = c_uint64 * len(cells)
-        start, count, stride = (extent(*axes) for axes in zip(*((r.start, len(r), r.step) for r in cells)))
+        values = np.empty(cells.shape, declared["dtype"])
         if values.size > 0:
-            _step_read(self.pointer, field, start, count, stride, (c_uint32 * len(some))(*some), len(some),
-                       values.ctypes.data, values.nbytes, threads)
+            _step_read(self.pointer, field, byref(_Cells(declared, cells)), values.ctypes.data, values.nbytes,
+                       threads)
         return values
 
     @_asks_store
@@ -263,7 +310,7 @@ class LevelHandle(StepHandle):
     """The same step on one level."""
 
     def __init__(self, step: StepHandle, level: int):
-        self.run, self.is_remote, self.number = step.run, step.is_remote, step.number
+        self.run, self.number = step.run, step.number
         self.outline = step.outline
         self._step, self._level = step, level
         self.pointer = _handle(self, _step_close, _step_level, step.pointer, level)

@@ -3,9 +3,13 @@
 import abc
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+from numpy.typing import NDArray
 
 from .. import errors
+from .probe import Probe, Source, probe, statistics
 from .step import Step
 
 POLL_SECONDS = 0.1
@@ -49,6 +53,23 @@ class Series(abc.ABC):
     @abc.abstractmethod
     def __getitem__(self, number: int) -> Step:
         """KeyError unless the step with this number is published."""
+
+    @abc.abstractmethod
+    def _sources(self, steps: Iterable[int] | None) -> list[Source]:
+        """Of these steps, or else of all."""
+
+    def series(self, field: str, index: Any = Ellipsis, *, steps: Iterable[int] | None = None,
+               level: int | None = None) -> Probe:
+        """`self[step][field][index]` in each step that has the field, or each of `steps` that does.
+
+        It reads many steps at once. IndexError if the index means other cells in a step of another shape.
+        """
+        return probe(self._sources(steps), field, index, level)
+
+    def statistics(self, field: str, *, steps: Iterable[int] | None = None,
+                   level: int | None = None) -> dict[str, NDArray[Any]]:
+        """The arrays "step", "time", "count", "min", "max", "mean" and "variance", over the same steps."""
+        return statistics(self._sources(steps), field, level)
 
     def latest(self) -> Step:
         """The published step with the highest number. LookupError if there is none."""

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from ._indexing import split_index
+from ._indexing import Cells, is_dense_mask, split_index
 from ._native import Box, LevelHandle, Missing, StepHandle
 
 
@@ -149,17 +149,22 @@ class FieldArray:
         """`self[key]`, on up to `threads` threads. With 0, on as many as are useful."""
         if threads < 0:
             raise ValueError(f"threads must not be negative, but is {threads}")
-        cells, rest = split_index(key, self.shape)
+        if is_dense_mask(key, self.shape):
+            return self.read(threads=threads)[key]
+        cells, finish = split_index(key, self.shape, len(self.axes))
         if self.kind == "text":
-            return self._step.read(self.name, [range(self._info.shape[0])]).tobytes().decode()
+            return self._step.read(self.name, Cells([range(self._info.shape[0])])).tobytes().decode()
         if self.kind == "scalar":
-            return self._step.read(self.name, [range(1), *cells])[0, ...][rest][()]
-        return self._step.read(self.name, cells, threads)[rest]
+            return finish(self._step.read(self.name, Cells([range(1), *cells.axes])))[0]
+        values = finish(self._step.read(self.name, cells, threads)[np.newaxis])
+        has_ellipsis = isinstance(key, tuple) and any(item is Ellipsis for item in key)
+        return values[0, ...] if has_ellipsis else values[0]
 
     def coordinates(self) -> dict[str, NDArray[Any]]:
         """Where the cells lie along each axis, by its name."""
         info = self._info
-        return {name: self._step.read(name, [range(size)]) if stretched else start + gap * np.arange(size)
+        return {name: self._step.read(name, Cells([range(size)])) if stretched
+                else start + gap * np.arange(size)
                 for name, size, stretched, start, gap
                 in zip(self.axes, info.shape, info.stretched, info.origin, info.spacing)}
 

@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from .. import errors
@@ -11,6 +11,7 @@ from ._indexing import step_number
 from ._native import STEP_NUMBERS, Missing, RunHandle, StepHandle
 from ._series import Series, idle_check, polls
 from .field import FieldInfo
+from .probe import Source
 from .step import Step
 
 
@@ -34,6 +35,9 @@ class Run(Series):
     def steps(self) -> list[int]:
         return self._handle.steps()
 
+    def _sources(self, steps: Iterable[int] | None) -> list[Source]:
+        return [(self._handle, step_number(step)) for step in (self.steps() if steps is None else steps)]
+
     def closed(self) -> bool:
         """Whether the run has been closed, and so takes no more blocks."""
         return self._handle.ended()
@@ -56,7 +60,9 @@ class Run(Series):
         """
         with time_limit(timeout):
             if step is None:
-                step = max(self.steps(), default=STEP_NUMBERS[0] - 1) + 1
+                step = STEP_NUMBERS[0]
+                with contextlib.suppress(Missing):
+                    step = self._handle.last_published() + 1
             return self._wait(step, timeout, until_idle=False)
 
     def follow(self, start: int | None = None, timeout: float | None = None, *,
