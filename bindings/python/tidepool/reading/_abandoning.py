@@ -46,7 +46,7 @@ def _serve(inbox: "queue.SimpleQueue[Any]") -> None:
                 return _idle.remove(inbox)
             continue
         try:
-            outcome = [(call(), None)]
+            outcome: list[tuple[Any, BaseException | None]] = [(call(), None)]
         except BaseException as error:
             outcome = [(None, error)]
         del call  # So that the caller alone decides how long its handles and arrays live.
