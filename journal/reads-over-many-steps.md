@@ -1,0 +1,58 @@
+# Reads over many steps, and of scattered cells
+
+## The problem
+
+With 20 ms a request, probes and exports went at 14 steps a second. Each step took a manifest, a listing for
+deletion marks and a pack, one after the other, and a whole step its index too. An index array was read as the
+evenly spaced cells around it, which for scattered cells is the whole field. A strided read made a request for each
+chunk, where the whole field made one for 8 MiB. A timeline's `follow` listed every manifest ten times a second.
+
+## Many steps
+
+The format needs two requests a step, or three for whole steps, and each depends on the one before. With 64 under way,
+1,000 steps cannot take under 0.63 s, or 0.94 s. The store's 16 calls at once would give 2.5 s and 3.75 s, which misses 3 s.
+
+| Option | Verdict |
+|---|---|
+| 64 steps at once on threads, and one look at the deletion marks | Taken. The S3 client already keeps 64 connections, and it serves slow mounts too. |
+| Threads in Python | Not tried: C, Fortran and the exports would each need their own. |
+| Keeping every manifest that opening a dataset has read | Not tried. It saves a request a step, but a manifest of 2,000 blocks is large. |
+| A file of figures over steps | Not tried: a new stored format, and no help for cells. |
+
+An export keeps as many steps under way as have 32 MiB in their largest field, so large steps still go one at a time.
+Under dask a probe is a task for each step, and dask decides how many run. Points that differ from step to step, as along a
+path in xarray, are still read a step at a time.
+
+## Selections
+
+An axis has a slice or a list, and lists may be paired into points. A counting sort puts a list into buckets about a chunk
+in size, so each chunk looks only at the entries near it. Python then shapes the result with views. Points that are
+over a 64th of the cells are read as the box around them, since each costs some 50 bytes of indexes. Those, and dense masks
+over several axes, take the whole field's time and then NumPy's.
+
+A 512³ float32 field in 64 blocks, on three cores of a busy machine, medians of seven reads in ms, one run each:
+
+| Read | Before | After |
+|---|---|---|
+| All | 645 | 623 |
+| `[..., ::2]` | 525 | 664 |
+| A mask on the last axis | 983 | 647 |
+| A mask on each axis | 680 | 785 |
+| The last axis shuffled | 2,175 | 536 |
+| 20 cells | 441 | 24 |
+| 100,000 cells | 938 | 498 |
+
+Decoding took nearly all of the whole field's time, and the load moved that by a quarter between like reads. So only the larger gaps mean anything.
+
+## One way to fetch chunks
+
+`read_block`, a store that read ahead for small blocks, and the analyses' reader each joined requests and checked chunks
+in their own way. `store/chunk_reads` does it for all, on chunks and not on blocks, which is also what joins strided reads.
+
+## Waiting
+
+Manifests appear in order and stay, so a wait for a new step finds the last by doubling and halving. A timeline lists its steps at first, at its end
+and when its runs change, and otherwise asks each run for its next step. A wait remembers the deleted steps that it has passed.
+
+Python now makes every call to a store on another thread, since a folder can hang as a server can. The thread lingers
+for 50 ms, so a loop starts only one. Reading one cell took 0.2 ms before and after.
