@@ -43,16 +43,22 @@ class Job:
         io.SetParameters({key: str(value) for key, value in parameters.items()})
         return io
 
+    def declare_pool(self, name: str) -> Any:
+        return self.declare(name, "Plugin", PluginName="tidepool", PluginLibrary=self.options.engine,
+                            Pool=self.options.pool, AbsError=ERROR)
+
     def output(self, to_stream: bool) -> tuple[Any, Any]:
         if to_stream:
             io = self.declare("stream", "SST", DataTransport=self.options.transport, QueueLimit=2)
+        elif self.options.pool:
+            io = self.declare_pool("result")
         else:
             io = self.declare("result", "BP5", AggregationType="EveryoneWrites",
                               NumAggregators=self.group.size)
         cell, shape = np.empty(1, "float32"), self.load.shape
         variables = {name: io.DefineVariable(name, cell, shape, [0, 0, 0], shape, False)
                      for name in self.load.fields}
-        if not to_stream and not self.options.raw:
+        if not to_stream and not self.options.raw and not self.options.pool:
             zfp = self.adios.DefineOperator("zfp", "zfp", {})
             for variable in variables.values():
                 variable.AddOperation(zfp, {"accuracy": str(ERROR)})
@@ -105,16 +111,21 @@ class Job:
         engine.Close()
         return time.perf_counter() - began, time.process_time() - cpu, []
 
-    def check(self) -> None:
-        io = self.declare("check", "BP5")
+    def check(self) -> float:
+        """Returns the seconds that it takes to read a step."""
+        io = self.declare_pool("check") if self.options.pool else self.declare("check", "BP5")
         engine = io.Open(self.result, adios2.Mode.Read)
         arrays = self.empty_arrays()
+        seconds = []
         for step in range(self.options.steps):
+            began = time.perf_counter()
             self.read_step(io, engine, arrays)
+            seconds.append(time.perf_counter() - began)
             for slab, array in zip(self.mine, arrays):
                 if not np.abs(array - self.load.values(step, slab)).max() <= ERROR:
                     raise RuntimeError(f"{slab} of step {step} is outside the bound")
         engine.Close()
+        return float(np.median(seconds))
 
     def read_one_field(self) -> dict[str, float]:
         """Of the first step, by this rank alone. The kernel counts its reads."""
@@ -142,6 +153,8 @@ def main() -> None:
     parser.add_argument("--cores", type=int, nargs="+", required=True, help="one for each rank")
     parser.add_argument("--load", choices=LOADS, default="blocks")
     parser.add_argument("--raw", action="store_true", help="store the values without ZFP")
+    parser.add_argument("--pool", type=Path, help="store the steps through the pool in this folder")
+    parser.add_argument("--engine", help="the path of Tidepool's engine, for --pool")
     parser.add_argument("--blocks-each", type=int, default=1)
     parser.add_argument("--steps", type=int, default=24)
     parser.add_argument("--pause", type=float, default=0, help="seconds between a writer's steps")
@@ -151,19 +164,22 @@ def main() -> None:
     job = Job(options)
     walls, cpus, stalls = zip(*WORLD.allgather(job.simulate() if job.simulates else job.serve()))
     peaks_kib = WORLD.allgather(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss)
-    if job.simulates:
-        job.check()
+    read_step_s = max(WORLD.allgather(job.check() if job.simulates else 0))
     if WORLD.rank == 0:
         raw_gb = 4 * np.prod(job.load.shape) * len(job.load.fields) * options.steps / 1e9
-        stored_gb = sum(file.stat().st_size for file in Path(job.result).iterdir()) / 1e9
+        files = options.pool.glob("store/*/*/steps/*/*") if options.pool else Path(job.result).iterdir()
+        stored_gb = sum(file.stat().st_size for file in files) / 1e9
         figures = {"gb_s": raw_gb / max(walls),
                    "gb_per_cpu_s": raw_gb / sum(cpus[options.writers:] or cpus),
                    "ratio": raw_gb / stored_gb,
                    "stall_s": np.median(np.max(stalls[:options.writers], axis=0)),
+                   "read_step_s": read_step_s,
                    "all_cpu_s": sum(cpus) / options.steps}
         if readers_kib := peaks_kib[options.writers:]:
             figures["helper_mb"] = max(readers_kib) * 1024 / 1e6
-        if options.load == "fields":
+        if options.pool:  # The helpers' CPU time is not among the ranks'.
+            del figures["gb_per_cpu_s"], figures["all_cpu_s"]
+        elif options.load == "fields":
             figures["all_us_an_array"] = 1e6 * figures["all_cpu_s"] / job.load.blocks / len(job.load.fields)
             figures |= job.read_one_field()
         print(json.dumps(figures))

@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
-from suite import handover, limits, links, many_fields, parts, publishing, steps, steps_faults
+from suite import handover, limits, links, many_fields, parts, plugins, publishing, steps, steps_faults
 from suite.capped import capped_loopback
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
@@ -138,6 +138,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "amr": partial(bursts, {**WHOLE_STEPS, "load": "amr", "fields": 10, "boxes": 16}),
         "particles": partial(bursts, {**WHOLE_STEPS, "load": "particles", "fields": 7, "rows": 200_000}),
     },
+    "plugins": plugins.SCENARIOS,
     "shapes": {
         "4kb": partial(sustained, block="8x8x16", ranks=256, steps=60),
         "256kb": partial(sustained, block="32x32x64", ranks=256, steps=40),
