@@ -31,7 +31,7 @@ setuptools.setup(
     version=re.findall(r"project\(Tidepool VERSION (\S+)", Path("CMakeLists.txt").read_text())[0],
     package_dir={"": "bindings/python"},
     packages=setuptools.find_packages("bindings/python"),
-    package_data={"tidepool": ["py.typed"]},
+    package_data={"tidepool": ["py.typed", "paraview/*.py"]},
     data_files=[("bin", [str(BUILD / "bin" / program) for program in PROGRAMS])],
     cmdclass={"build_py": BuildWithCMake},
     distclass=NativeDistribution,

@@ -82,6 +82,11 @@ def operating(session, _):
     session.service("tidepool autoscale", (session.dir / "asked-for-64").exists)
 
 
+def paraview(session, _):
+    finished_run(session)
+    session.variables["PATH"] += f":{conda.environment('paraview')}/bin"
+
+
 def reading(session, _):
     finished_run(session)
     session.stand_in("--ranks 64", "--ranks 8")
@@ -113,5 +118,6 @@ def check_writing(session):
 
 BEFORE = {"docs/analysis.md": analysis, "docs/cluster.md": cluster, "docs/load-testing.md": load_testing,
           "docs/operating.md": operating, "docs/reading.md": reading, "docs/results.md": results,
-          "docs/stores.md": stores, "docs/adios2.md": adios2}
+          "docs/stores.md": stores, "docs/adios2.md": adios2,
+          "docs/paraview.md": paraview}
 AFTER = {"docs/blocks.md": check_writing, "docs/writing.md": check_writing}

@@ -1,0 +1,67 @@
+"""Values as VTK arrays."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from vtkmodules.util.numpy_support import numpy_to_vtk
+from vtkmodules.vtkCommonCore import vtkStringArray
+
+from ..reading import FieldArray, Step
+
+
+def masked(field: FieldArray, values: NDArray[Any]) -> NDArray[Any]:
+    """With NaN where there is no data, unless that would round integers. It may change `values`."""
+    marks = [mark for mark in (field._info.fill_value, field.attributes.get("missing_value"))
+             if mark is not None]
+    if not marks:
+        return values
+    if values.dtype.kind in "iub":
+        if max(-field.analysis["min"], field.analysis["max"]) >= 2**53:
+            return values
+        values = values.astype(np.promote_types(values.dtype, np.float32))
+    parts = values.view(values.real.dtype)
+    for mark in marks:
+        parts[parts == parts.dtype.type(mark)] = np.nan
+    return values
+
+
+def add_tuples(data: Any, name: str, values: NDArray[Any], zero_at: int = 2) -> None:
+    """`values` has a row for each cell. Two components make a vector, with a zero in place `zero_at`."""
+    if values.shape[1] == 2 and values.dtype.kind != "c":
+        values = np.insert(values, zero_at, 0, axis=1)
+    data.AddArray(vtk_array(name, values))
+    components = data.GetArray(name).GetNumberOfComponents()
+    if components == 1 and data.GetScalars() is None:
+        data.SetActiveScalars(name)
+    elif components == 3 and data.GetVectors() is None:
+        data.SetActiveVectors(name)
+
+
+def vtk_array(name: str, values: NDArray[Any]) -> Any:
+    """It shares the memory of contiguous numbers."""
+    if values.dtype.kind == "U":
+        array = vtkStringArray()
+        for text in values.flat:
+            array.InsertNextValue(str(text))
+    else:
+        plain = np.dtype("uint8") if values.dtype == bool else values.real.dtype
+        array = numpy_to_vtk(np.ascontiguousarray(values).view(plain))
+    array.SetName(name)
+    return array
+
+
+def add_notes(output: Any, step: Step, fields: Iterable[FieldArray]) -> None:
+    """The labels, scalars, texts, units and attributes, as field data."""
+    notes: list[tuple[str, Any]] = [("step", step.number), ("cycle", step.cycle), ("time", step.time)]
+    notes += [(name, field[...]) for name, field in step.items() if field.kind in ("scalar", "text")]
+    for field in fields:
+        own = {"units": field.units or None, **field.attributes}
+        notes += [(f"{field.name}.{name}", value) for name, value in own.items()]
+    data = output.GetFieldData()
+    for name, value in [*notes, *step.attributes.items()]:
+        while data.HasArray(name):
+            name += "_"
+        if value is not None:
+            data.AddArray(vtk_array(name, np.atleast_1d(value)))
