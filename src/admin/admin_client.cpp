@@ -284,4 +284,8 @@ Result<> AdminClient::forget_helper(const HelperId& helper) {
   return ask_all<ForgetHelper>({ForgetHelper{helper}}, {1s, 8s}).front().map([](NoReply) {});
 }
 
+Result<> AdminClient::set_failures(uint32_t failures) {
+  return ask_all<SetFailures>({SetFailures{failures}}, {1s, 8s}).front().map([](NoReply) {});
+}
+
 }  // namespace tp

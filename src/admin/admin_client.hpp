@@ -41,6 +41,7 @@ class AdminClient {
   // `on_progress` is called whenever a helper says that it is still at work.
   Result<> close_run(const RunId& run, const std::function<void()>& on_progress = {});
   Result<> forget_helper(const HelperId& helper);
+  Result<> set_failures(uint32_t failures);
 
  private:
   struct Pace {

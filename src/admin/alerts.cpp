@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/bearing.hpp"
 #include "base/wording.hpp"
 #include "env/wire_version.hpp"
 
@@ -63,8 +64,11 @@ std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports
   if (services && !services->store_error.empty())
     alerts.push_back("The store takes no writes, so publishing waits: " + services->store_error);
   if (!pool.helpers.empty() &&
-      std::ranges::count(pool.helpers, HelperState::kActive, &HelperStatus::state) < 2)
-    alerts.emplace_back("Fewer than two helpers are active, so any rank that sends must wait");
+      std::ranges::count(pool.helpers, HelperState::kActive, &HelperStatus::state) <= pool.failures)
+    alerts.push_back(fmt::format("Fewer than {} helpers are active, so any rank that sends must wait",
+                                 pool.failures == 1 ? "two" : "three"));
+  if (const Bearing bearing = bearing_of(pool, reports); falls_short(bearing))
+    alerts.push_back(describe(bearing));
   std::vector<HelperId> silent;
   std::vector<HelperId> failing;
   std::vector<HelperId> full;
@@ -84,10 +88,10 @@ std::vector<std::string> pool_alerts(const PoolStatus& pool, const HelperReports
   add_helpers(alerts, ailing, "with a failing disk, to be replaced");
   if (const Exposure exposure = exposure_of(reports);
       exposure.bytes > 0 && exposure.seconds >= kLongExposure) {
-    alerts.push_back(
-        fmt::format("{} of saved blocks have had no second copy for up to {:.0f} s, so another lost "
-                    "disk may destroy them",
-                    size_text(static_cast<uint64_t>(exposure.bytes)), exposure.seconds));
+    alerts.push_back(fmt::format(
+        "{} of saved blocks have had too few copies for up to {:.0f} s, so losing {} may destroy them",
+        size_text(static_cast<uint64_t>(exposure.bytes)), exposure.seconds,
+        counted(pool.failures, "more disk")));
   }
   for (const auto& [version, hosts] : refused_hosts(reports)) {
     alerts.push_back(

@@ -6,13 +6,13 @@
 #include <set>
 
 #include "base/wording.hpp"
+#include "protocol/failures.hpp"
 
 namespace tp {
 namespace {
 
 constexpr double kLongStall = 2;  // The promise to ranks.
 constexpr Duration kLongSilence = 2 * kPulsePeriod + 1s;
-constexpr size_t kLeastMembers = 2;  // That can save a block.
 constexpr int64_t kMinuteMs = 60'000;
 constexpr int64_t kQuietMs = 120'000;
 constexpr int64_t kLongLagMs = 10'000;         // Analyses of one large step may take seconds.
@@ -108,7 +108,7 @@ void add_absent_members(std::map<RunId, RunFigures>& runs, const HelperReports& 
   for (const RunSummary& run : pool.runs) {
     std::vector<HelperId> absent = run.ledger;
     std::erase_if(absent, [&](const HelperId& member) { return heard.contains(member); });
-    if (absent.empty() || run.ledger.size() - absent.size() >= kLeastMembers) continue;
+    if (absent.empty() || run.ledger.size() - absent.size() >= quorum_to_bear(run.failures)) continue;
     std::ranges::sort(absent);
     RunFigures& figures = runs[run.id];
     figures.lacks_quorum = true;

@@ -34,9 +34,13 @@ std::vector<Address> choose_seeds(const SeedList& current, const PoolStatus& sta
       ++in_domain[helper.domain];
     }
   }
-  while (seeds.size() < kSeedCount && !others.empty()) {
-    const auto rarest = std::ranges::min_element(
-        others, {}, [&](const HelperStatus* other) { return in_domain[other->domain]; });
+  while (!others.empty()) {
+    const auto rarest = std::ranges::min_element(others, {}, [&](const HelperStatus* other) {
+      return in_domain.contains(other->domain) ? in_domain[other->domain] : 0;
+    });
+    const bool adds_a_needed_domain =
+        in_domain.size() <= status.failures && !in_domain.contains((*rarest)->domain);
+    if (seeds.size() >= kSeedCount && !adds_a_needed_domain) break;
     seeds.push_back((*rarest)->address);
     ++in_domain[(*rarest)->domain];
     others.erase(rarest);

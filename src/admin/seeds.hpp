@@ -16,7 +16,7 @@ using SeedList = std::map<HelperId, Address>;
 SeedList identify_seeds(const PoolFile& pool, const PoolStatus& status);
 
 // Up to kSeedCount active helpers: those of `current` that still are, then others, spread over the failure
-// domains.
+// domains. It takes more only if all of those could fail at once.
 std::vector<Address> choose_seeds(const SeedList& current, const PoolStatus& status);
 
 }  // namespace tp

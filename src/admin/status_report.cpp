@@ -179,6 +179,7 @@ void add_health(Json& json, const StatusReport& report) {
   json["healthy"] = verdict.alerts.empty();
   json["alerts"] = verdict.alerts;
   json.update(services_json(report.checkup->services));
+  json.update(bearing_json(bearing_of(report.pool, report.checkup->reports)));
   const Exposure exposure = exposure_of(report.checkup->reports);
   json["exposed_bytes"] = static_cast<uint64_t>(exposure.bytes);
   json["exposed_seconds"] = exposure.seconds;
@@ -197,6 +198,14 @@ Json services_json(const Result<ServiceHealth>& services) {
   Json json{{"etcd", service(&ServiceHealth::etcd_error)}, {"store", service(&ServiceHealth::store_error)}};
   json["etcd"]["members_error"] = or_nothing(services ? services->etcd_members_error : "");
   return json;
+}
+
+Json bearing_json(const Bearing& bearing) {
+  return {{"failures", bearing.wanted},
+          {"bears",
+           {{"helpers", bearing.helpers},
+            {"domains", bearing.domains},
+            {"cause", bearing.cause.empty() ? Json() : Json(bearing.cause)}}}};
 }
 
 Json health_json(const RunFigures& figures, const RunHealth& health) {
@@ -248,6 +257,7 @@ Json status_json(const StatusReport& report) {
   }
   Json json{{"view", report.pool.view},
             {"view_doubt", report.pool.doubt.empty() ? Json() : Json(report.pool.doubt)},
+            {"failures", report.pool.failures},
             {"etcd_pids", report.etcd_pids},
             {"helpers", std::move(helpers)},
             {"simulations", std::move(simulations)},
@@ -260,6 +270,7 @@ std::string status_text(const StatusReport& report) {
   const Verdict verdict = verdict_of(report);
   std::vector<std::string> lines;
   add_helpers(lines, report.pool);
+  if (report.checkup) lines.push_back(describe(bearing_of(report.pool, report.checkup->reports)) + '.');
   if (report.pool.runs.empty()) lines.emplace_back("No simulations.");
   for (size_t i = 0; i < report.pool.runs.size(); ++i) {
     lines.push_back(headline(report.pool.runs[i]));

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "admin/health.hpp"
+#include "admin/bearing.hpp"
 
 namespace tp {
 
@@ -30,6 +30,8 @@ std::string describe_blocks(const Declaration& declaration, const std::vector<Sl
 
 // "etcd" and "store", each with "ok" and "error".
 nlohmann::ordered_json services_json(const Result<ServiceHealth>& services);
+// "failures", and "bears" with "helpers", "domains" and "cause".
+nlohmann::ordered_json bearing_json(const Bearing& bearing);
 // "state", "troubles" and the figures.
 nlohmann::ordered_json health_json(const RunFigures& figures, const RunHealth& health);
 

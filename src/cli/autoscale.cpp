@@ -25,6 +25,11 @@ struct Options {
 Result<> run(const Options& options) {
   if (Result<> valid = scaling::check_limits(options.limits); !valid) return valid;
   const fs::path file = fs::absolute(pool_file_path(options.pool));
+  const Result<PoolFile> known = read_pool_file(file);
+  if (!known) return fail(known.error());
+  if (Result<> enough = scaling::check_bears(options.limits.least, known->failures);
+      !enough && !options.local)
+    return enough;
   scaling::Resize resize = [&](int size, const PoolStatus& /*pool*/) {
     return local::follow_load(file, size);
   };

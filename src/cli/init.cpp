@@ -1,5 +1,7 @@
 #include <algorithm>
+#include <set>
 
+#include "admin/bearing.hpp"
 #include "admin/services.hpp"
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
@@ -19,6 +21,12 @@ struct Options {
 Result<PoolFile> complete(PoolFile pool) {
   for (const Address& seed : pool.seeds) {
     if (const Result<> valid = check_address(seed); !valid) return fail(valid.error());
+  }
+  if (pool.failures > 1 && std::set(pool.seeds.begin(), pool.seeds.end()).size() <= pool.failures) {
+    return fail(Code::kInvalid,
+                "--failures {0} takes helpers in {1} failure domains, and --seeds in at least {2} of them, "
+                "so that jobs find the pool with {0} down",
+                pool.failures, domains_to_bear(pool.failures), pool.failures + 1);
   }
   for (const std::string& url : pool.etcd_endpoints) {
     if (!url.starts_with("https://") && !url.starts_with("http://"))
@@ -54,8 +62,12 @@ Result<> run(const Options& options) {
                "Warning: etcd takes no client certificate or password, so anyone who reaches it controls the "
                "pool.\n");
   }
+  fmt::print(stderr, "{}", advice_on_etcd(pool->failures, pool->etcd_endpoints.size()));
   fmt::print("Wrote {0}. On each machine, start helpers with:\n  tidepool helper {0} --dir LOCAL_FOLDER\n",
              file.string());
+  if (pool->failures > 1)
+    fmt::print("The pool takes runs once it has helpers in {} failure domains.\n",
+               domains_to_bear(pool->failures));
   return {};
 }
 
@@ -68,7 +80,7 @@ Action define(CLI::App& app) {
   app.add_option("--seeds", pool.seeds, "host:port of helpers that will stay: 16 or more, or all")
       ->required()
       ->delimiter(',');
-  add_failures_option(app, pool.failures, "1");
+  app.add_option("--failures", pool.failures, kFailuresHelp)->check(failure_counts())->capture_default_str();
   app.add_option("--etcd-ca", pool.etcd_ca_file, "PEM file of etcd's authority")->check(CLI::ExistingFile);
   CLI::Option* cert = app.add_option("--etcd-cert", pool.etcd_cert_file, "PEM file of a client certificate");
   CLI::Option* key = app.add_option("--etcd-key", pool.etcd_key_file, "PEM file of its key");

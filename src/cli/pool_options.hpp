@@ -14,12 +14,12 @@ inline void add_pool_argument(CLI::App& app, std::string& path) {
   app.add_option("DIR", path, "The pool's folder, or its pool file")->required();
 }
 
-template <class Number>
-void add_failures_option(CLI::App& app, Number& failures, const std::string& fallback) {
-  app.add_option("--failures", failures,
-                 fmt::format("Helpers or failure domains that may be lost at once; 2 takes five domains [{}]",
-                             fallback))
-      ->check(CLI::Range(1U, kMostFailures));
+constexpr const char* kFailuresHelp = "Helpers or domains that may fail at once; 2 takes five domains";
+
+inline CLI::Validator failure_counts() {
+  std::vector<std::string> counts;
+  for (uint32_t count = 1; count <= kMostFailures; ++count) counts.push_back(std::to_string(count));
+  return CLI::IsMember(counts);
 }
 
 inline void show_progress(const std::string& line) { fmt::print(stderr, "{}\n", line); }

@@ -9,7 +9,7 @@ Action define(CLI::App& app) {
   auto pool = std::make_shared<LocalPoolOptions>();
   auto helpers = std::make_shared<int>();
   pool->add_to(app);
-  app.add_option("N", *helpers, "How many helpers, 3 or more")->required();
+  app.add_option("N", *helpers, "How many helpers, 3 or more, or 5 to bear two failures")->required();
   return [pool, helpers] {
     if (Result<> own = local::check_not_refused(pool->dir); !own) return own;
     return local::scale(pool->dir, *helpers, pool->waiting()).map([&] {

@@ -1,3 +1,4 @@
+#include "admin/bearing.hpp"
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
 #include "cli/scaling_options.hpp"
@@ -25,6 +26,8 @@ Result<> run(const Options& options) {
     up.helper_options["--plugin-dir"] = std::filesystem::absolute(tuning.plugin_dir);
   if (Result<> own = local::check_not_refused(options.pool.dir); !own) return own;
   return local::up(options.pool.dir, up, options.pool.waiting()).map([&](int helpers) {
+    if (const Result<PoolFile> pool = read_pool_file(options.pool.dir); pool && up.failures)
+      fmt::print(stderr, "{}", advice_on_etcd(*up.failures, pool->etcd_endpoints.size()));
     fmt::print("The pool is up with {} helpers: {}\n", helpers, pool_file_path(options.pool.dir).string());
   });
 }
@@ -32,8 +35,10 @@ Result<> run(const Options& options) {
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   options->pool.add_to(app);
-  app.add_option("--helpers", options->up.helpers, "How many, 3 or more [as last time, or 4]");
-  add_failures_option(app, options->up.failures, "as last time, or 1");
+  app.add_option("--helpers", options->up.helpers,
+                 "How many, 3 or more, or 5 with --failures 2 [as last time, or 4]");
+  app.add_option("--failures", options->up.failures, fmt::format("{} [as last time, or 1]", kFailuresHelp))
+      ->check(failure_counts());
   add_scaling_options(app, options->limits);
   app.add_option("--etcd-members", options->up.etcd_members, "Of a new pool [1]")
       ->check(CLI::IsMember({1, 3, 5}));

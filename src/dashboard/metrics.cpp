@@ -87,6 +87,14 @@ void add_helpers(Families& families, const scaling::Survey& survey) {
   }
 }
 
+void add_bearing(Families& families, const Bearing& bearing) {
+  constexpr std::string_view kHelp =
+      "How many helpers, or failure domains, may fail now with no promise broken.";
+  families.add("failures_wanted", "Failures at once that the pool is set to bear.", "", bearing.wanted);
+  families.add("failures_borne", kHelp, label("of", "helpers"), bearing.helpers);
+  families.add("failures_borne", kHelp, label("of", "domains"), bearing.domains);
+}
+
 void add_run(Families& families, const RunBoard& run) {
   const std::string labels =
       label("simulation", run.summary.id.name) + ',' + label("run", run.summary.id.run);
@@ -146,6 +154,7 @@ std::string metrics_text(const Board& board, const StoreUsage& usage) {
   families.add("store_up", "1 if a helper could write to the store.", "",
                services && services->store_error.empty());
   add_helpers(families, board.survey());
+  add_bearing(families, bearing_of(board.survey().pool, board.survey().reports));
   add_users(families, usage);
   for (const auto& [version, hosts] : refused_hosts(board.survey().reports)) {
     families.add("refused_hosts",

@@ -22,6 +22,20 @@ Result<std::optional<RunUid>> find_finished(Store& store, const Declaration& dec
   return info->declaration.id.uid;
 }
 
+// Helpers that have failed count, since the pool is there to bear that. With the default setting it may be on
+// one machine.
+Result<> check_domains(const Directory& directory) {
+  const uint32_t failures = directory.failures();
+  std::set<std::string_view> domains;
+  for (const auto& [id, helper] : directory.helpers()) domains.insert(helper.identity.domain);
+  if (failures == 1 || domains.size() >= domains_to_bear(failures)) return {};
+  return fail(
+      Code::kUnavailable,
+      "the pool is set to bear {} failures, which takes helpers in {} failure domains, and has them in {}. "
+      "Its operator must start more, or run `tidepool failures POOL 1`",
+      failures, domains_to_bear(failures), domains.size());
+}
+
 }  // namespace
 
 FrontDesk::FrontDesk(Node& node, Opener& opener) : node_(node), opener_(opener) {
@@ -39,6 +53,10 @@ FrontDesk::FrontDesk(Node& node, Opener& opener) : node_(node), opener_(opener) 
 Task<> FrontDesk::answer_open(Declaration declaration, Caller caller) {
   Result<Declaration> normalized = normalize(std::move(declaration));
   if (!normalized) co_return caller.refuse(normalized.error());
+  if (normalized->id.uid == RunUid::kUnknown && !node_.directory.find(normalized->id)) {
+    if (const Result<> enough = check_domains(node_.directory); !enough)
+      co_return caller.refuse(enough.error());
+  }
   const Heartbeat heartbeat(node_.loop, caller, kMostLate);
   const Result<RunRef> run = co_await opener_.open(*normalized, caller.principal());
   if (!run && run.error().code == Code::kClosed) {

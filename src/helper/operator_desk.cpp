@@ -7,6 +7,7 @@
 #include "ledger/placement.hpp"
 #include "publish/holder_census.hpp"
 #include "publish/recall_number.hpp"
+#include "publish/settle.hpp"
 #include "store/results.hpp"
 
 namespace tp {
@@ -143,7 +144,7 @@ Task<Result<PoolStatus>> OperatorDesk::pool_status(GetPoolStatus /*request*/, Pr
       summary.ledger.push_back(member.id);
       if (directory.helper(member.incarnation) != nullptr) summary.voters.push_back(member.id);
     }
-    summary.quorum = run->ledger.quorum();
+    summary.failures = run->ledger.failures;
   }
   co_return status;
 }
@@ -222,6 +223,7 @@ Task<Result<NoReply>> OperatorDesk::close(CloseRun request, Principal who) {
     const RunRef& run = *found;
     const RunId& id = run->declaration.id;
     if (run->ledger.kind == EpochKind::kClosed) {
+      co_await flush_unended(node_, run);
       const auto recording = node_.in_store(Lane::kControl, record_epoch, id, run->ledger);
       const std::optional<Result<>> recorded = co_await recording.until(deadline);
       if (recorded && *recorded) co_return NoReply{};

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "admin/admin_client.hpp"
+#include "admin/change_failures.hpp"
 #include "admin/seeds.hpp"
 #include "admin/services.hpp"
 #include "local/certificates.hpp"
@@ -44,7 +45,15 @@ Result<> exclusively(const PoolFolder& folder, const Waiting& waiting,
   }
 }
 
-Result<> check_size(int helpers) {
+// That of a new pool, if its file cannot be read. Whoever needs the file says so.
+uint32_t failures_of(const PoolFolder& folder) {
+  return read_pool_file(folder.pool_file()).value_or(PoolFile()).failures;
+}
+
+int least_size(uint32_t failures) { return static_cast<int>(domains_to_bear(failures)); }
+
+Result<> check_size(int helpers, uint32_t failures) {
+  if (failures > 1 && helpers < least_size(failures)) return scaling::check_bears(helpers, failures);
   if (helpers >= kMinHelpers && helpers <= kMaxHelpers) return {};
   return fail(Code::kInvalid, "a local pool has {} to {} helpers, not {}", kMinHelpers, kMaxHelpers, helpers);
 }
@@ -118,7 +127,7 @@ ResizePlan plan_for(const PoolFolder& folder, int helpers) {
     present.insert(number);
     if (state.pid && state.phase >= Phase::kDraining) leaving.insert(number);
   }
-  return plan_resize(present, leaving, helpers, kMinHelpers);
+  return plan_resize(present, leaving, helpers, least_size(failures_of(folder)));
 }
 
 Result<> write_seeds(const PoolFolder& folder, const std::vector<int>& helpers) {
@@ -176,6 +185,7 @@ Result<> carry_out(PoolFolder& folder, const ResizePlan& plan, const Waiting& wa
 // Plans afresh until the view agrees, since a helper may die, or be told to drain, at any moment.
 Result<> resize(PoolFolder& folder, int helpers, const Waiting& waiting) {
   constexpr int kRounds = 10;
+  const int fixed = std::min(helpers, least_size(failures_of(folder)));
   folder.settings.helpers = helpers;
   Result<> outcome = folder.save_settings();
   if (!outcome) return outcome;
@@ -190,7 +200,7 @@ Result<> resize(PoolFolder& folder, int helpers, const Waiting& waiting) {
       return !dead_among(folder, plan.keep).empty() || etcd_has_stopped_member(folder);
     });
     // One of the lowest numbers may have been draining, and is free only now.
-    if (outcome && plan.keep[kMinHelpers - 1] == kMinHelpers) break;
+    if (outcome && plan.keep[fixed - 1] == fixed) break;
   }
   return outcome;
 }
@@ -208,12 +218,13 @@ Result<> drain_all(PoolFolder& folder, const Waiting& waiting) {
   return drain_helpers(folder, plan.drain, waiting.patience, waiting.progress);
 }
 
-Result<> check_sizes(const UpOptions& options) {
-  if (!options.limits) return check_size(options.helpers.value_or(kMinHelpers));
+Result<> check_sizes(const UpOptions& options, uint32_t failures) {
+  if (!options.limits) return check_size(options.helpers.value_or(least_size(failures)), failures);
   const scaling::Limits& limits = *options.limits;
   if (Result<> valid = scaling::check_limits(limits); !valid) return valid;
+  if (Result<> enough = check_size(limits.least, failures); !enough) return enough;
   const int first = options.helpers.value_or(limits.least);
-  if (first >= limits.least && first <= limits.most) return check_size(first);
+  if (first >= limits.least && first <= limits.most) return check_size(first, failures);
   return fail(Code::kInvalid, "--helpers {} is not from --min {} to --max {}", first, limits.least,
               limits.most);
 }
@@ -240,8 +251,9 @@ Result<> check_running(const PoolFolder& folder) {
 }  // namespace
 
 Result<int> up(const fs::path& dir, const UpOptions& options, const Waiting& waiting) {
-  if (Result<> valid = check_sizes(options); !valid) return fail(valid.error());
   PoolFolder folder(dir);
+  const uint32_t failures = options.failures.value_or(failures_of(folder));
+  if (Result<> valid = check_sizes(options, failures); !valid) return fail(valid.error());
   if (!fs::exists(folder.settings_file()))
     stop_orphans(folder, waiting);  // They would write to the new pool.
   std::error_code error;
@@ -250,9 +262,12 @@ Result<int> up(const fs::path& dir, const UpOptions& options, const Waiting& wai
   const auto command = [&]() -> Result<> {
     if (Result<> configured = configure(folder, options); !configured) return configured;
     const std::set<fs::path> before = running_in(folder);
-    const int helpers = options.helpers.value_or(starting_size(folder.settings, !before.empty()));
+    const int helpers = options.helpers.value_or(
+        std::max(starting_size(folder.settings, !before.empty()), least_size(failures)));
     stop_autoscaler(folder);
-    Result<> resized = resize(folder, helpers, waiting).and_then([&] { return restart_autoscaler(folder); });
+    Result<> resized = resize(folder, helpers, waiting);
+    if (resized && options.failures) resized = change_failures(folder.pool_file(), failures);
+    if (resized) resized = restart_autoscaler(folder);
     if (resized) return {};
     std::vector<fs::path> started;
     std::ranges::set_difference(running_in(folder), before, std::back_inserter(started));
@@ -274,9 +289,9 @@ Result<> scale(const fs::path& dir, int helpers, const Waiting& waiting) {
     stop_autoscaler(folder);
     return resize(folder, helpers, waiting);
   };
-  return check_size(helpers).and_then([&] { return folder.load_settings(); }).and_then([&] {
-    return exclusively(folder, waiting, command);
-  });
+  return check_size(helpers, failures_of(folder))
+      .and_then([&] { return folder.load_settings(); })
+      .and_then([&] { return exclusively(folder, waiting, command); });
 }
 
 Result<> follow_load(const fs::path& dir, int helpers) {

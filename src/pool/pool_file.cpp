@@ -135,6 +135,10 @@ void set_unless_empty(toml::table& table, std::string_view name, const std::stri
   if (!value.empty()) table.insert(name, value);
 }
 
+void set_unless_default(toml::table& table, uint32_t failures) {
+  if (failures != 1) table.insert("failures", failures);
+}
+
 std::string text_of(const toml::table& table) {
   std::ostringstream text;
   text << "# A Tidepool pool file. It holds a key: keep it private.\n"
@@ -202,7 +206,7 @@ Result<> write_pool_file(const fs::path& file, const PoolFile& pool) {
   toml::table table{
       {"seeds", to_array(pool.seeds)}, {"store", pool.store}, {"key", key_to_hex(pool.credentials.key)}};
   set_unless_empty(table, "user", pool.credentials.user);
-  if (pool.failures != 1) table.insert("failures", pool.failures);
+  set_unless_default(table, pool.failures);
   if (!pool.etcd_endpoints.empty()) {
     toml::table etcd{{"endpoints", to_array(pool.etcd_endpoints)}};
     set_unless_empty(etcd, "prefix", pool.etcd_prefix);
@@ -222,6 +226,15 @@ Result<> write_pool_file(const fs::path& file, const PoolFile& pool) {
 
 Result<> replace_seeds(const fs::path& path, const std::vector<Address>& seeds) {
   return replace_list(path, "seeds", seeds);
+}
+
+Result<> replace_failures(const fs::path& path, uint32_t failures) {
+  const fs::path file = target_of(pool_file_path(path));
+  return parse(file).and_then([&](toml::table table) {
+    table.erase("failures");
+    set_unless_default(table, failures);
+    return rewrite_file(file, text_of(table));
+  });
 }
 
 Result<> replace_etcd_endpoints(const fs::path& path, const std::vector<std::string>& endpoints) {

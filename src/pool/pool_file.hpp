@@ -31,9 +31,10 @@ Result<PoolFile> read_pool_file(const std::filesystem::path& path);
 // to the file.
 Result<> write_pool_file(const std::filesystem::path& file, const PoolFile& pool);
 
-// These rewrite the file with one list changed, and keep its other settings. `path` is as for
+// These rewrite the file with one setting changed, and keep the others. `path` is as for
 // read_pool_file().
 Result<> replace_seeds(const std::filesystem::path& path, const std::vector<Address>& seeds);
+Result<> replace_failures(const std::filesystem::path& path, uint32_t failures);
 Result<> replace_etcd_endpoints(const std::filesystem::path& path, const std::vector<std::string>& endpoints);
 
 // The file that read_pool_file(path) reads.

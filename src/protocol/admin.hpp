@@ -36,8 +36,8 @@ struct RunSummary {
   std::vector<HelperId> ledger;  // Empty while the ledger lies in the store.
   bool closed = false;
   std::vector<HelperId> voters;  // The members that have not restarted.
-  uint32_t quorum = 0;
-  MSGPACK_DEFINE(id, owner, ledger, closed, voters, quorum)
+  uint32_t failures = 1;         // That the ledger was made to bear.
+  MSGPACK_DEFINE(id, owner, ledger, closed, voters, failures)
 };
 
 struct PoolStatus {
@@ -224,8 +224,7 @@ struct ServiceHealth {
   std::string etcd_error;
   std::string store_error;
   std::string etcd_members_error;  // Empty if all of etcd's members answer, or it takes no write anyway.
-  uint32_t etcd_bears = 0;         // How many more of its members may fail.
-  MSGPACK_DEFINE(etcd_error, store_error, etcd_members_error, etcd_bears)
+  MSGPACK_DEFINE(etcd_error, store_error, etcd_members_error)
 };
 
 // Answers within a few seconds.

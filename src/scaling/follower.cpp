@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <future>
 
+#include "protocol/failures.hpp"
 #include "scaling/requests.hpp"
 
 namespace tp::scaling {
@@ -25,7 +26,9 @@ class Follower {
     const int active = count_active(survey.pool);
     if (!policy_) policy_.emplace(limits_, active);
     const bool held = policy_->holding();
-    const int size = policy_->advance(load_of(survey, meter_.advance(survey)));
+    // The pool may have been set to bear more since the limits were given.
+    const int size = std::max(policy_->advance(load_of(survey, meter_.advance(survey))),
+                              static_cast<int>(domains_to_bear(survey.pool.failures)));
     if (held != policy_->holding()) {
       spdlog::info(held ? "the store takes records again, and the pool has caught up"
                         : "keeping the size: helpers cannot get their records into the store");

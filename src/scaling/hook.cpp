@@ -10,6 +10,7 @@
 #include "base/poll.hpp"
 #include "base/spawn.hpp"
 #include "pool/pool_file.hpp"
+#include "protocol/failures.hpp"
 #include "scaling/survey.hpp"
 
 namespace tp::scaling {
@@ -60,8 +61,10 @@ std::vector<HelperId> choose_leavers(const PoolStatus& pool, const SeedList& see
   for (int surplus = count_active(pool) - size; surplus > 0 && !candidates.empty(); --surplus) {
     const auto leaver = std::ranges::max_element(
         candidates, {}, [&](const HelperStatus* helper) { return in_domain[helper->domain]; });
+    const std::string& domain = (*leaver)->domain;
+    if (in_domain[domain] == 1 && in_domain.size() == domains_to_bear(pool.failures)) break;
     leavers.push_back((*leaver)->id);
-    --in_domain[(*leaver)->domain];
+    if (--in_domain[domain] == 0) in_domain.erase(domain);
     candidates.erase(leaver);
   }
   return leavers;
@@ -75,7 +78,9 @@ Result<> run_hook(const std::filesystem::path& program, const std::filesystem::p
   const std::vector<HelperId> leavers =
       size < active ? choose_leavers(pool, identify_seeds(*file, pool), size) : std::vector<HelperId>();
   if (const int left = active - static_cast<int>(leavers.size()); left > size)
-    spdlog::warn("{} helpers stay, because the pool file names them as seeds", left);
+    spdlog::warn(
+        "{} helpers stay, because the pool file names them as seeds, or the pool needs their failure domains",
+        left);
   std::vector<std::string> command{program, pool_file, std::to_string(size), std::to_string(active)};
   command.insert(command.end(), leavers.begin(), leavers.end());
   return spawn(command, pool).and_then([&](pid_t pid) { return await(pid, limit); });

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/failures.hpp"
+
 namespace tp::scaling {
 namespace {
 
@@ -21,6 +23,13 @@ Result<> check_limits(const Limits& limits) {
     return fail(Code::kInvalid, "--min {} is above --max {}", limits.least, limits.most);
   if (limits.stall_seconds > 0 && limits.hold_seconds > 0) return {};
   return fail(Code::kInvalid, "--target-stall and --hold must be numbers above 0");
+}
+
+Result<> check_bears(int helpers, uint32_t failures) {
+  if (std::cmp_greater_equal(helpers, domains_to_bear(failures))) return {};
+  return fail(Code::kInvalid,
+              "bearing {} failures takes at least {} helpers, each in a failure domain of its own, not {}",
+              failures, domains_to_bear(failures), helpers);
 }
 
 Policy::Policy(const Limits& limits, int size)

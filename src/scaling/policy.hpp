@@ -22,6 +22,8 @@ struct Limits {
 };
 
 Result<> check_limits(const Limits& limits);
+// kInvalid if so few helpers cannot bear so many failures.
+Result<> check_bears(int helpers, uint32_t failures);
 
 struct RunLoad {
   double work_seconds = 0;

@@ -175,7 +175,7 @@ TEST(Health, BlocksOnOneDiskAFullStoreAndRefusedProgramsAreAlerts) {
   };
   EXPECT_THAT(alerts({.gauges = {{"exposed_bytes", 6e8}, {"exposed_seconds", 0.2}}}), testing::IsEmpty());
   EXPECT_THAT(alerts({.gauges = {{"exposed_bytes", 6e8}, {"exposed_seconds", 3}}}),
-              ElementsAre(HasSubstr("1.2 GB of saved blocks have had no second copy for up to 3 s")));
+              ElementsAre(HasSubstr("1.2 GB of saved blocks have had too few copies for up to 3 s")));
   EXPECT_THAT(alerts({.gauges = {{"store_full", 1}}}), ElementsAre(HasSubstr("The store is full")));
   EXPECT_THAT(alerts({.refused = {{"10.0.0.2", 3}, {"10.0.0.1", 3}, {"10.0.0.9", 200}}}),
               ElementsAre(testing::ContainsRegex("an earlier release.* version 3,.*: 10.0.0.1 10.0.0.2$"),

@@ -22,5 +22,18 @@ TEST(Seeds, KeepLiveOnesAndSpreadOverDomains) {
     EXPECT_THAT(seeds, testing::Contains(testing::StartsWith(fmt::format("host-{}:", host))).Times(2));
 }
 
+TEST(Seeds, AreNotAllInDomainsThatMayFailAtOnce) {
+  PoolStatus status{.failures = 2};
+  SeedList current;
+  for (size_t i = 0; i < 80; ++i) {
+    const std::string host = fmt::format("host-{}", i / 16);
+    status.helpers.push_back({std::to_string(i), fmt::format("{}:{}", host, i), host});
+    if (i < kSeedCount) current[status.helpers.back().id] = status.helpers.back().address;
+  }
+  EXPECT_EQ(choose_seeds(current, status).back(), "host-2:32");
+  status.failures = 1;
+  EXPECT_EQ(choose_seeds(current, status).size(), kSeedCount);
+}
+
 }  // namespace
 }  // namespace tp

@@ -1,4 +1,4 @@
-"""Faults in random order, one helper at a time, each while the pool is resized."""
+"""Faults in random order, as many at a time as the pool bears, and always while it is resized."""
 
 import contextlib
 import errno
@@ -46,23 +46,31 @@ def bad_files(site, victim, choices):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
-def test_soak(make_drill, seed):
-    drill = make_drill(namespaces=True).start_usual_load()
+@pytest.mark.parametrize("failures", [1, 2])
+def test_soak(make_drill, failures, seed):
+    drill = make_drill(3 + 2 * failures, namespaces=True)
     site = drill.site
+    site.run("failures", failures)
+    drill.start_usual_load()
     choices = random.Random(seed)
     for _ in range(ROUNDS):
         # The first helper stays, as a seed must.
         leaver = choices.choice(site.running()[1:])
-        victim = choices.choice([helper for helper in site.running() if helper is not leaver])
-        fault = choices.choice([paused, killed, cut, bad_files])
-        print(f"{time.monotonic():.3f}: {victim.id} {fault.__name__}, {leaver.id} leaves")
+        faults = {}
+        for _ in range(failures):
+            victim = choices.choice([helper for helper in site.running() if helper not in (leaver, *faults)])
+            faults[victim] = choices.choice([paused, killed, cut, bad_files])
+            print(f"{time.monotonic():.3f}: {victim.id} {faults[victim].__name__}, {leaver.id} leaves")
         drill.await_burst()
-        with fault(site, victim, choices):
+        with contextlib.ExitStack() as stack:
+            for victim, fault in faults.items():
+                stack.enter_context(fault(site, victim, choices))
             site.grow(1)
             drill.await_burst()
             leaver.signal(signal.SIGTERM)
             time.sleep(choices.choice([0.3, 1, 3, 6]))
         leaver.await_drained()
-        site.await_state(victim, "active")
+        for victim in faults:
+            site.await_state(victim, "active")
         drill.await_progress()
     drill.finish()

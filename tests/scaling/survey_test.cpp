@@ -56,8 +56,17 @@ TEST(Leavers, ComeFromTheFullestDomainsAndAreNeverSeeds) {
   pool.helpers[3].state = HelperState::kDraining;
   const SeedList seeds{{"h1", "host-1:1"}, {"h2", "host-2:1"}};
   EXPECT_THAT(choose_leavers(pool, seeds, 3), testing::ElementsAre("h4", "h5", "h6"));
-  EXPECT_EQ(choose_leavers(pool, seeds, 1).size(), 4);
+  EXPECT_THAT(choose_leavers(pool, seeds, 1), testing::ElementsAre("h4", "h5", "h6"));
   EXPECT_TRUE(choose_leavers(pool, seeds, 6).empty());
+}
+
+TEST(Leavers, LeaveThePoolTheDomainsThatItNeeds) {
+  PoolStatus pool = survey_at(0s, std::vector<std::optional<HelperReport>>(8)).pool;
+  for (size_t i = 0; i < 8; ++i) pool.helpers[i].domain = std::string(1, "aaabcdef"[i]);
+  const SeedList seeds{{"h0", "a:1"}, {"h1", "a:2"}, {"h2", "a:3"}};
+  EXPECT_EQ(choose_leavers(pool, seeds, 5).size(), 3);
+  pool.failures = 2;
+  EXPECT_EQ(choose_leavers(pool, seeds, 5).size(), 1);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ let pool = null;
 let chosenName = recall("run");  // It outlasts a filter that hides the run, and a while in which it is not listed.
 let shownName = null;
 
-function showTiles({ samples, helpers, runs, etcd, store, services_checked }) {
+function showTiles({ samples, helpers, runs, etcd, store, services_checked, failures, bears }) {
   const troubled = runs.filter(needsAttention).length;
   const recent = samples.filter((sample) => sample.unix_ms > samples.at(-1).unix_ms - RECENT_MS);
   const stall = Math.max(0, ...recent.map((sample) => sample.stall_s), ...runs.map((run) => run.worst_stall_s));
@@ -32,6 +32,7 @@ function showTiles({ samples, helpers, runs, etcd, store, services_checked }) {
     service("etcd", etcd),
     service("Store", store),
     fact("Active helpers", samples.at(-1).active),
+    fact("Failures borne", `${bears.domains} of ${failures}`, bears.domains < failures ? "warning" : ""),
     fact("Running", runs.filter((run) => run.running).length),
     fact("In trouble", troubled, troubled ? "warning" : ""),
     fact("Worst stall, last minute", worst, unsure || stall > LONG_STALL_S ? "warning" : ""),
