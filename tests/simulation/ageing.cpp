@@ -52,7 +52,7 @@ Task<> play_idle(Scene& scene) {
   const std::vector<Duration> times{0s, kPeriod};
   scene.add_ranks(plan_steps(scene.history, seldom, 1, 1, times));
   co_await sleep(scene.loop, kPeriod - 1s);
-  nothing_is_left_of(scene, dead, kLedgerMembers);
+  nothing_is_left_of(scene, dead, domains_to_bear(scene.failures));
   {
     const Undo no_etcd = scene.world.etcd.down.impose();
     const Undo no_store = scene.world.files.down.impose();

@@ -28,11 +28,13 @@ Task<> play_lost_stripe(Scene& scene, Aim& aim) {
   if (const std::vector<Host*> holders = holders_of_a_stripe(scene); holders.size() >= 2) {
     const Duration sibling_away = random.chance(0.5) ? random.around(8s, 20s) : 0s;
     if (sibling_away > 0s) strikes.spawn(faults.crash(*holders[1], sibling_away));
-    Host& loser = *holders[0];
-    scene.cluster.kill(loser, random.chance(0.5));
-    loser.records.replace_with({});
-    loser.votes.replace_with({});
-    scene.cluster.start(loser);
+    const std::array losers{holders.front(), holders.back()};
+    for (Host* loser : std::span(losers).first(scene.failures)) {
+      scene.cluster.kill(*loser, random.chance(0.5));
+      loser->records.replace_with({});
+      loser->votes.replace_with({});
+      scene.cluster.start(*loser);
+    }
     co_await sleep(scene.loop, random.up_to(sibling_away + 10ms));
   }
   scene.add_rank(std::move(straggler));

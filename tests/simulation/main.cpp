@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "protocol/failures.hpp"
 #include "rare_paths.hpp"
 #include "run_seed.hpp"
 
@@ -64,6 +65,7 @@ struct Options {
   uint64_t most_failures = 10;
   bool trace = false;
   Plot plot = Plot::kPlain;
+  uint32_t failures = 1;
   bool twice = false;
   bool coverage = false;
 };
@@ -84,9 +86,9 @@ class Sweep {
          index = next_++) {
       const uint64_t seed = options_.first + index;
       *fmt::format_to(last_words.data(), "seed {} FAILED nothing_crashes\n", seed) = '\0';
-      SeedReport report = run_seed(seed, options_.plot, options_.trace);
+      SeedReport report = run_seed(seed, options_.plot, options_.failures, options_.trace);
       if (options_.twice && !report.breach) {
-        const SeedReport again = run_seed(seed, options_.plot, false);
+        const SeedReport again = run_seed(seed, options_.plot, options_.failures, false);
         if (again.fingerprint != report.fingerprint || again.counters != report.counters)
           report.breach = {"seed_replays_exactly", "the second run differs"};
       }
@@ -110,7 +112,7 @@ class Sweep {
       fmt::print("With one fault, seed {} stalled for {} ms\n", seed, to_ms(stall));
     const auto* flag = std::ranges::find(kPlotFlags, options_.plot, &PlotFlag::plot);
     if (failures_ > 0) {
-      fmt::print("Replay one with: simulate --first SEED --trace {}\n",
+      fmt::print("Replay one with: simulate --first SEED --trace --failures {} {}\n", options_.failures,
                  flag == kPlotFlags.end() ? "" : flag->name);
     }
     return covered && failures_ == 0;
@@ -146,6 +148,9 @@ int run(int argc, char** argv) {
   app.add_option("--seeds", options.seeds, "How many")->capture_default_str();
   app.add_option("--jobs", options.jobs, "Threads")->check(CLI::PositiveNumber);
   app.add_option("--most-failures", options.most_failures, "Stop after this many")->capture_default_str();
+  app.add_option("--failures", options.failures, "That the pool bears, and meets")
+      ->check(CLI::Range(1U, kMostFailures))
+      ->capture_default_str();
   app.add_flag("--trace", options.trace, "Print every fault, frame, write and answer");
   CLI::Option_group* plots = app.add_option_group("Plots");
   plots->require_option(0, 1);

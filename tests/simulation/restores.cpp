@@ -33,7 +33,8 @@ Task<> resize(Scene& scene, std::vector<Etcd::Backup>& backups) {
 }
 
 Task<> bring_back(Scene& scene) {
-  for (uint64_t left = scene.random.chance(0.4) ? kLedgerMembers : 0; left > 0; --left) scene.cluster.add();
+  for (uint64_t left = scene.random.chance(0.4) ? domains_to_bear(scene.failures) : 0; left > 0; --left)
+    scene.cluster.add();
   const Duration pace = scene.random.around(1ms, 5s);
   for (;;) {
     const std::vector<Host*> down = scene.cluster.in_state(Host::State::kDown);
@@ -43,7 +44,8 @@ Task<> bring_back(Scene& scene) {
     scene.cluster.start(host);
     if (scene.random.chance(0.3)) scene.cluster.drain(host);
   }
-  while (scene.cluster.in_state(Host::State::kServing).size() < kLedgerMembers) scene.cluster.add();
+  while (scene.cluster.in_state(Host::State::kServing).size() < domains_to_bear(scene.failures))
+    scene.cluster.add();
 }
 
 // With an old disk it does not know all of its ledgers, and may drain before etcd names it as their member.

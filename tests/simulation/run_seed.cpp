@@ -5,6 +5,7 @@
 #include "checks/ending.hpp"
 #include "etcd_outage.hpp"
 #include "faults/faults.hpp"
+#include "faults/setting_changes.hpp"
 #include "forgotten.hpp"
 #include "hung_domain.hpp"
 #include "lost_stripe.hpp"
@@ -16,7 +17,11 @@ namespace tp::sim {
 namespace {
 
 Task<> start_pool(Scene& scene) {
-  for (uint64_t left = scene.random.from_to(5, 7); left > 0; --left) scene.cluster.add();
+  const uint64_t domains = domains_to_bear(scene.failures);
+  scene.domains_fail =
+      scene.failures > 1 && scene.regime == Regime::kOneFaultyHelper && scene.random.chance(0.4);
+  for (uint64_t left = domains + scene.random.from_to(2, scene.domains_fail ? 8 : 4); left > 0; --left)
+    scene.cluster.add(scene.domains_fail ? std::optional(left % domains) : std::nullopt);
   co_await sleep(scene.loop, 200ms);
 }
 
@@ -24,8 +29,10 @@ Task<> start_pool(Scene& scene) {
 Task<> start_pool_for_stripes(Scene& scene) {
   scene.seating.ranks_on_a_machine = scene.random.from_to(16, 64);
   scene.seating.sharing = 1;
-  const uint64_t domains = scene.random.from_to(4, 12);
-  for (uint64_t i = std::max(domains, scene.random.from_to(5, 9)); i > 0; --i) scene.cluster.add(i % domains);
+  const uint64_t domains = scene.random.from_to(3 + scene.failures, 12);
+  for (uint64_t i = std::max(domains, domains_to_bear(scene.failures) + scene.random.from_to(2, 6)); i > 0;
+       --i)
+    scene.cluster.add(i % domains);
   co_await sleep(scene.loop, 200ms);
 }
 
@@ -46,14 +53,15 @@ Task<> run_with_faults(Scene& scene, Aim& aim, Ending& ending, Plot plot) {
   co_await ending.every_send_ends(60s);
   co_await ending.complete_steps_are_published(60s);
   co_await ending.drains_finish();
-  scene.faulty_helper = nullptr;
+  scene.faulty.clear();
 }
 
 // As an operator would: brings back what is down, and tops the pool up.
 void mend_pool(Scene& scene) {
   scene.scheduler.trace("THE FAULTS END");
   for (Host* host : scene.cluster.in_state(Host::State::kDown)) scene.cluster.start(*host);
-  while (scene.cluster.in_state(Host::State::kServing).size() < kLedgerMembers) scene.cluster.add();
+  while (scene.cluster.in_state(Host::State::kServing).size() < domains_to_bear(scene.failures))
+    scene.cluster.add();
 }
 
 // A helper whose disk has lost its copy may drain before it hears that it is a member.
@@ -90,6 +98,9 @@ Task<> play_round(Scene& scene, Aim& aim, Plot plot) {
 Task<> play(Scene& scene, Aim& aim, Plot plot) {
   const bool is_striped = plot == Plot::kStriped || (plot == Plot::kWhole && scene.random.chance(0.3));
   if (is_striped || scene.random.chance(0.7)) scene.history.least_striped_bytes = 0;
+  Scope operators;
+  if (scene.failures > 1 && scene.regime != Regime::kDoubleFault && scene.random.chance(0.25))
+    operators.spawn(change_setting(scene));
   Task<> starting = is_striped ? start_pool_for_stripes(scene) : start_pool(scene);
   co_await starting;
   if (plot == Plot::kCrowded) scene.add_rank(plan_large_run(scene.history));
@@ -161,7 +172,7 @@ ComparedPlot compared_plot(Plot plot) {
 // The same seed without the fault, which is what P6 is measured from.
 void measure_usual_stalls(Scene& measured, uint64_t seed, ComparedPlot plot) {
   constexpr Duration kAnyStall = 1min;
-  Scene scene(seed, false, Regime::kOneFaultyHelper);
+  Scene scene(seed, false, Regime::kOneFaultyHelper, measured.failures);
   scene.answers.most_stall = kAnyStall;
   Scope scope;
   scope.spawn(plot(scene, false));
@@ -206,9 +217,9 @@ Task<> play_plot(Scene& scene, Aim& aim, Plot plot) {
 
 }  // namespace
 
-SeedReport run_seed(uint64_t seed, Plot plot, bool tracing) {
+SeedReport run_seed(uint64_t seed, Plot plot, uint32_t failures, bool tracing) {
   if (plot == Plot::kPlain && seed % 4 == 0) plot = Plot::kStriped;
-  Scene scene(seed, tracing, regime_of(plot));
+  Scene scene(seed, tracing, regime_of(plot), failures);
   const char* regime = std::array{"one_faulty_helper", "one_faulty_uplink", "chaos", "double_fault"}.at(
       static_cast<size_t>(scene.regime));
   scene.scheduler.count(fmt::format("seeds_of_{}", regime));

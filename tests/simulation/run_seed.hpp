@@ -42,6 +42,6 @@ enum class Plot : uint8_t {
 };
 
 // Starts a pool, runs a workload on it through resizes and faults, ends them, and lets the pool settle.
-SeedReport run_seed(uint64_t seed, Plot plot, bool tracing);
+SeedReport run_seed(uint64_t seed, Plot plot, uint32_t failures, bool tracing);
 
 }  // namespace tp::sim

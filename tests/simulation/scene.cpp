@@ -18,10 +18,10 @@ Seating choose_seating(Random& random, Regime regime) {
   return seating;
 }
 
-Cluster::Shape choose_shape(Random& random, Regime regime) {
+Cluster::Shape choose_shape(Random& random, Regime regime, uint32_t failures) {
   constexpr uint64_t kRecordBytes = 4200;  // As a helper counts a tiny one.
   constexpr std::array<size_t, 5> kDomains{1, 2, 3, 4, 100};
-  Cluster::Shape shape{random.pick(kDomains), {}};
+  Cluster::Shape shape{random.pick(kDomains) + domains_to_bear(failures) - domains_to_bear(1), {}};
   if (random.chance(0.7)) shape.limits.feed.relays = random.from_to(2, 4);  // Or else all watch etcd.
   if (random.chance(0.3)) shape.limits.feed.logged_changes = random.from_to(1, 4);
   if (random.chance(0.6)) shape.limits.least_early_flush = 1;
@@ -36,12 +36,14 @@ Cluster::Shape choose_shape(Random& random, Regime regime) {
 
 }  // namespace
 
-Scene::Scene(uint64_t seed, bool tracing, std::optional<Regime> given)
+Scene::Scene(uint64_t seed, bool tracing, std::optional<Regime> given, uint32_t to_bear)
     : world(seed, tracing),
       regime(given ? *given : choose_regime(random)),
+      failures(to_bear),
       seating(choose_seating(random, regime)),
-      cluster(world, choose_shape(random, regime), data, ledger) {
+      cluster(world, choose_shape(random, regime, failures), data, ledger) {
   history.cluster = &cluster;
+  history.failures = cluster.limits().failures.failures = failures;
   cluster.on_drained = [this](const Host& host) {
     data.saved_blocks_are_durable();
     ledger.on_drained(host);

@@ -7,11 +7,12 @@
 
 namespace tp::sim {
 
+// Where the pool bears two failures, each "one helper" here is two.
 enum class Regime : uint8_t {
   kOneFaultyHelper,  // All else works, and every promise holds, those of time too.
   kOneFaultyUplink,  // The same, with no faulty helper.
   kChaos,            // Anything, but only one helper's disk loses data. Nothing is promised of time.
-  kDoubleFault,      // Two disks lose their records.
+  kDoubleFault,      // All the disks with some block lose their records.
 };
 
 // Where the next ranks run.
@@ -23,7 +24,7 @@ struct Seating {
 
 struct Scene {
   // The seed chooses the regime, unless one is given.
-  Scene(uint64_t seed, bool tracing, std::optional<Regime> given = std::nullopt);
+  Scene(uint64_t seed, bool tracing, std::optional<Regime> given = std::nullopt, uint32_t to_bear = 1);
 
   // Asks a random helper that runs.
   template <class Request>
@@ -43,11 +44,17 @@ struct Scene {
   }
 
   [[nodiscard]] bool has_one_fault() const { return regime <= Regime::kOneFaultyUplink; }
+  // Helpers that have the same count as one failure.
+  [[nodiscard]] const std::string& fate_of(const Host& host) const {
+    return domains_fail ? host.config.domain : host.site.name;
+  }
 
   World world;
   Scheduler& scheduler = world.scheduler;
   Random& random = world.random;
   const Regime regime;
+  const uint32_t failures;  // That the pool is set to bear, at least in the end.
+  bool domains_fail = false;
   History history{world};
   DataChecks data{history};
   LedgerChecks ledger{history, data};
@@ -61,7 +68,7 @@ struct Scene {
   Rpc user_rpc{loop, user_network};  // For clients that break the protocol.
   Seating seating;
   Cluster cluster;
-  const Host* faulty_helper = nullptr;  // While it is the only one.
+  std::set<std::string> faulty;  // By their fates, while they are the only ones.
   std::list<Machine> machines;
   std::list<SimulatedRank> ranks;
   size_t free_seats = 0;  // On the newest machine.

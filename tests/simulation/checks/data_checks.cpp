@@ -29,11 +29,22 @@ void DataChecks::saved_block_is_durable(const Version& version) {
   for (const Host& host : history_.cluster->hosts) {
     if (host.records.answers_for(version.label)) holders.push_back(&host);
   }
-  const auto is_another = [&](const Host& host) { return &host != holders.front(); };
-  scheduler_.require(
-      holders.size() >= 2 || (holders.size() == 1 && stripes_.can_rebuild(version, is_another)),
-      "saved_block_is_durable", "{} is on {} disks, not in the store, and in no whole stripe",
-      to_text(version.block), holders.size());
+  scheduler_.require(!holders.empty() && outlives(version, holders), "saved_block_is_durable",
+                     "{} is on {} disks, not in the store, and in no whole stripe", to_text(version.block),
+                     holders.size());
+}
+
+// With any others, up to the failures that the pool bears.
+bool DataChecks::outlives(const Version& version, std::vector<const Host*> lost) const {
+  if (lost.size() > history_.failures) return true;
+  if (lost.size() == history_.failures)
+    return stripes_.can_rebuild(version,
+                                [&](const Host& host) { return std::ranges::count(lost, &host) == 0; });
+  lost.emplace_back();
+  return std::ranges::all_of(history_.cluster->hosts, [&](const Host& other) {
+    lost.back() = &other;
+    return outlives(version, lost);
+  });
 }
 
 void DataChecks::note_fewer_copies(Label label) {

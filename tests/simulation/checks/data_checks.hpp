@@ -23,6 +23,7 @@ class DataChecks final : public DiskObserver, public FileObserver {
   [[nodiscard]] const StripeFacts& stripes() const { return stripes_; }
 
  private:
+  [[nodiscard]] bool outlives(const Version& version, std::vector<const Host*> lost) const;
   Label on_write(const Site& site, const Buffer& entry) override;
   void on_synced(const Site& site, Label label) override;
   void on_released(const Site& site, Label label) override;

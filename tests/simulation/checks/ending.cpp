@@ -51,7 +51,7 @@ Ending::Obstacle Ending::unpublished_step() {
 
 Ending::Obstacle Ending::unfinished_drain() {
   std::vector<Host*> draining = scene_.cluster.in_state(Host::State::kDraining);
-  std::erase(draining, scene_.faulty_helper);
+  std::erase_if(draining, [this](const Host* host) { return scene_.faulty.contains(scene_.fate_of(*host)); });
   return draining.empty() ? Obstacle() : fmt::format("{} is still draining", draining.front()->site.name);
 }
 

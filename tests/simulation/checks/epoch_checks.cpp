@@ -61,7 +61,8 @@ void EpochChecks::on_synced(const Site& site, const LedgerPart& part, size_t lif
   if (accepts.synced.insert(site.name).second && is_intact({site.name, part.epoch.id}, life))
     ++accepts.intact;
   const Epoch& next = part.life.accepted->epoch;
-  if (accepts.intact >= kQuorum && next.number == next.follows + 1) decide(part.run, next, "a quorum");
+  if (accepts.intact >= part.epoch.quorum() && next.number == next.follows + 1)
+    decide(part.run, next, "a quorum");
 }
 
 void EpochChecks::on_durable(const std::string& key, const Buffer& bytes) {
@@ -89,8 +90,9 @@ void EpochChecks::link_is_kept(const Site& site, const LedgerPart& tombstone, bo
   const size_t carriers = std::ranges::count_if(carried_[tombstone.run], [&](const auto& item) {
     return item.second > number && history_.cluster->find(item.first)->state != Host::State::kDrained;
   });
-  scheduler_.require(stored_[tombstone.run] > number || (has_drained && carriers >= kQuorum), "link_is_kept",
-                     "{} gives up epoch {} of {} too soon", site.name, number, to_string(tombstone.run));
+  scheduler_.require(
+      stored_[tombstone.run] > number || (has_drained && carriers >= tombstone.life.head->quorum()),
+      "link_is_kept", "{} gives up epoch {} of {} too soon", site.name, number, to_string(tombstone.run));
 }
 
 void EpochChecks::unfinished_run_stays_listed(const RunId& run) {
@@ -171,7 +173,7 @@ bool EpochChecks::has_its_judge(const RunId& run, const Epoch& from, const Epoch
              return !accepts.synced.contains(member.id) && !was_forgotten(member.id);
            };
            return accepts.successor == next.id &&
-                  (accepts.intact >= kQuorum || std::ranges::none_of(from.members, is_missed));
+                  (accepts.intact >= from.quorum() || std::ranges::none_of(from.members, is_missed));
          });
 }
 

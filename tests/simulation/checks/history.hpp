@@ -76,6 +76,8 @@ class History {
 
   World& world;
   Scheduler& scheduler;
+  // That the pool must bear now. After a change of its setting, that follows what its helpers report.
+  uint32_t failures = 1;
   Cluster* cluster = nullptr;
   uint64_t least_striped_bytes = kLeastStripedBytes;  // For shared uplinks.
   std::map<RunId, RunFacts, ByName> runs;

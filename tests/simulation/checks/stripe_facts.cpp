@@ -8,7 +8,7 @@ Label StripeFacts::label_of(const Stripe& stripe) {
     const RecordHeader& header = member.header;
     members.push_back(history_.version({stripe.run, header.step, header.slot}, header.digest).label);
   }
-  const auto [place, is_new] = labels_.try_emplace(members, kFirstLabel + members_.size());
+  const auto [place, is_new] = labels_.try_emplace({members, stripe.row}, kFirstLabel + members_.size());
   if (is_new) {
     for (const Label member : members) stripes_.emplace(member, place->second);
     members_.push_back(std::move(members));
@@ -37,13 +37,15 @@ bool StripeFacts::can_rebuild(const Version& version, const std::function<bool(c
       return counts(host) && host.records.answers_for(label);
     });
   };
-  const auto is_at_hand = [&](Label sibling) {
-    return sibling == version.label || !history_.versions.at(sibling).packs.empty() || is_on_a_disk(sibling);
+  const auto is_lacking = [&](Label record) {
+    return record == version.label || (history_.versions.at(record).packs.empty() && !is_on_a_disk(record));
   };
+  std::map<std::vector<Label>, int64_t> parities;  // By their records.
   return std::ranges::any_of(stripes_of(version.label), [&](Label stripe) {
     const bool is_stored =
         std::ranges::any_of(files_, [&](const auto& file) { return file.second == stripe; });
-    return (is_stored || is_on_a_disk(stripe)) && std::ranges::all_of(members(stripe), is_at_hand);
+    return (is_stored || is_on_a_disk(stripe)) &&
+           ++parities[members(stripe)] >= std::ranges::count_if(members(stripe), is_lacking);
   });
 }
 

@@ -10,7 +10,7 @@ class StripeFacts {
  public:
   explicit StripeFacts(History& history) : history_(history) {}
 
-  // Stripes of the same records have one label, which no record has.
+  // Stripes of the same records and row have one label, which no record has.
   Label label_of(const Stripe& stripe);
   static bool is_stripe(Label label) { return label >= kFirstLabel; }
   [[nodiscard]] const std::vector<Label>& members(Label stripe) const;
@@ -28,7 +28,7 @@ class StripeFacts {
   static constexpr Label kFirstLabel = Label{1} << 40;
 
   History& history_;
-  std::map<std::vector<Label>, Label> labels_;
+  std::map<std::pair<std::vector<Label>, uint32_t>, Label> labels_;
   std::vector<std::vector<Label>> members_;
   std::multimap<Label, Label> stripes_;  // By record.
   std::map<std::string, Label> files_;   // Durable ones.

@@ -115,7 +115,7 @@ Task<> DishonestClient::offer(Address helper, std::vector<Forged> blocks, std::v
 
 Task<std::vector<Receipts>> DishonestClient::offer_to_two(std::vector<Forged> blocks) {
   std::vector<Receipts> receipts(blocks.size());
-  for (size_t copy = 0; copy < kCopies; ++copy) co_await offer(any_helper(), blocks, receipts);
+  for (size_t copy = 0; copy <= scene_.failures; ++copy) co_await offer(any_helper(), blocks, receipts);
   co_return receipts;
 }
 

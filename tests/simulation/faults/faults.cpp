@@ -22,7 +22,8 @@ Faults::Faults(Scene& scene, Aim& aim, Duration span)
   if (random_.chance(0.15)) scope_.spawn(sometime(&Faults::cheat));
   switch (scene.regime) {
     case Regime::kOneFaultyHelper:
-      scope_.spawn(sometime(&Faults::one_faulty_helper));
+      for (uint32_t left = scene.failures; left > 0; --left)
+        scope_.spawn(sometime(&Faults::one_faulty_helper));
       break;
     case Regime::kOneFaultyUplink:
       scope_.spawn(one_faulty_uplink());
@@ -60,6 +61,7 @@ void Faults::plan_chaos() {
                                       &Faults::resize};
   scope_.spawn(sometime(&Faults::any_helper));
   if (random_.chance(0.5)) scope_.spawn(break_stripe(scene_, helper_));
+  if (scene_.failures > 1 && random_.chance(0.4)) scope_.spawn(sometime(&Faults::lose_holders));
   for (uint64_t kinds = random_.from_to(1, 5); kinds > 0; --kinds) {
     const Fault fault = random_.pick(kFaults);
     for (uint64_t left = random_.from_to(1, 3); left > 0; --left) scope_.spawn(sometime(fault));
@@ -79,15 +81,21 @@ void Faults::note(const char* fault) {
 }
 
 Task<> Faults::resize() {
-  constexpr size_t kMostHelpers = 9;
-  const size_t least = scene_.regime == Regime::kChaos ? 2 : 4;
+  const size_t most = scene_.domains_fail ? 14 : 7 + 2 * scene_.failures;
+  const size_t least = 1 + (scene_.regime == Regime::kChaos ? 1 : 3) * scene_.failures;
   const bool shrink = random_.chance(0.6);
   for (uint64_t left = random_.from_to(1, 4); left > 0; --left) {
     const std::vector<Host*> serving = cluster_.in_state(State::kServing);
-    if (serving.size() > least && (shrink || serving.size() >= kMostHelpers)) {
-      cluster_.drain(*random_.pick(serving));
+    std::vector<Host*> may_leave;
+    std::ranges::copy_if(serving, std::back_inserter(may_leave), [&](const Host* host) {
+      const auto is_beside = [&](const Host* other) { return other->config.domain == host->config.domain; };
+      return !scene_.domains_fail || std::ranges::count_if(serving, is_beside) > 1;
+    });
+    if (serving.size() > least && (shrink || serving.size() >= most)) {
+      cluster_.drain(*random_.pick(may_leave));
     } else {
-      cluster_.add();
+      cluster_.add(scene_.domains_fail ? std::optional(random_.below(domains_to_bear(scene_.failures)))
+                                       : std::nullopt);
     }
     resized_ = true;
     co_await sleep(scene_.loop, random_.around(100us, 200ms));
@@ -124,8 +132,10 @@ Task<> Faults::disturb_rank() {
 
 Task<> Faults::one_faulty_helper() {
   Host* host = co_await aim_.at_anyone(span_ / 2);
-  scene_.faulty_helper = host;
+  if (scene_.faulty.size() == scene_.history.failures) co_return;
+  scene_.faulty.insert(scene_.fate_of(*host));
   struck_ = true;
+  if (scene_.domains_fail && random_.chance(0.7)) co_return fail_domain(*host);
   if (random_.chance(0.15)) {  // Until the end, when all must be published without it.
     Task<> lasting = random_.chance(0.5) ? helper_.crash(*host, 24h) : helper_.cut_off(*host, 24h);
     co_await lasting;
@@ -135,6 +145,39 @@ Task<> Faults::one_faulty_helper() {
     co_await sleep(scene_.loop, random_.up_to(span_ / 2));
     co_await aim_.at_anyone(span_ / 4, host);
   } while (random_.chance(0.5));
+}
+
+void Faults::fail_domain(const Host& first) {
+  note("whole_domain");
+  const Duration time = helper_.duration();
+  const uint64_t kind = random_.below(4);
+  for (Host* host : cluster_.running()) {
+    if (host->config.domain != first.config.domain) continue;
+    if (kind == 0) scope_.spawn(helper_.crash(*host, time));
+    if (kind == 1) scope_.spawn(helper_.cut_off(*host, time));
+    if (kind == 2) scope_.spawn(helper_.pause(*host, time));
+    if (kind == 3) scope_.spawn(helper_.lose_for_good(*host));
+  }
+}
+
+// All but one of a saved block's holders are destroyed within 50 ms, and the store is down.
+Task<> Faults::lose_holders() {
+  const Undo outage = scene_.world.files.down.impose();
+  co_await aim_.at_receiver(Accept::kType, span_);
+  co_await sleep(scene_.loop, random_.around(1ms, 1s));
+  auto& versions = scene_.history.versions;
+  const auto target = std::ranges::find_if(versions, [this](const Version& version) {
+    return version.saved && version.packs.empty() && !scene_.history.is_published(version.block);
+  });
+  if (target == versions.end()) co_return;
+  note("holders_lost");
+  std::vector<std::string> holders(target->synced_on.begin(), target->synced_on.end());
+  holders.erase(holders.begin() + static_cast<ptrdiff_t>(random_.below(holders.size())));
+  for (const std::string& name : holders) {
+    scope_.spawn(helper_.lose_for_good(*cluster_.find(name)));
+    co_await sleep(scene_.loop, random_.up_to(50ms));
+  }
+  co_await sleep(scene_.loop, helper_.duration());
 }
 
 // One fault after another, each when the ranks have had time to get over the last.
@@ -268,22 +311,26 @@ Task<> Faults::drain_new_member() {
   if (host != nullptr) cluster_.drain(*host);
 }
 
-// One member misses some votes, a second forgets them, and the third is hard to reach.
+// One member misses some votes, a second forgets them, and the third is hard to reach. With five, so are two,
+// two and one.
 Task<> Faults::forgetful_majority() {
   co_await aim_.at_receiver(Prepare::kType, span_);
-  std::vector<Identity> members = random_.pick(scene_.history.runs).second.entry.ledger.members;
-  if (members.size() < kLedgerMembers) co_return;
+  const Epoch epoch = random_.pick(scene_.history.runs).second.entry.ledger;
+  std::vector<Identity> members = epoch.members;
+  if (members.size() < epoch.names()) co_return;
   note("forgetful_majority");
-  std::ranges::rotate(members, members.begin() + static_cast<ptrdiff_t>(random_.below(kLedgerMembers)));
+  std::ranges::rotate(members, members.begin() + static_cast<ptrdiff_t>(random_.below(members.size())));
   const Duration time = random_.around(20ms, 1s);
-  const Site& ignorant = cluster_.find(members[0].id)->site;
-  scope_.spawn(helper_.return_with_old_disk(*cluster_.find(members[1].id), time, 1ms));
-  {
-    const Undo cut =
-        scene_.world.fabric.cut([&ignorant](const Site&, const Site& to) { return &to == &ignorant; });
-    co_await sleep(scene_.loop, time);
+  std::list<Undo> cuts;
+  for (size_t i = 0; i < epoch.failures; ++i) {
+    const Site& ignorant = cluster_.find(members[2 * i].id)->site;
+    scope_.spawn(helper_.return_with_old_disk(*cluster_.find(members[2 * i + 1].id), time, 1ms));
+    cuts.push_back(
+        scene_.world.fabric.cut([&ignorant](const Site&, const Site& to) { return &to == &ignorant; }));
   }
-  co_await impose(scene_, cluster_.find(members[2].id)->site.mute, random_.around(500ms, 5s));
+  co_await sleep(scene_.loop, time);
+  cuts.clear();
+  co_await impose(scene_, cluster_.find(members.back().id)->site.mute, random_.around(500ms, 5s));
 }
 
 // The disks that hold a saved block lose all their records.

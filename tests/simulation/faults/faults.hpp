@@ -25,6 +25,8 @@ class Faults {
   Task<> close_run();
   Task<> disturb_rank();
   Task<> one_faulty_helper();
+  void fail_domain(const Host& first);
+  Task<> lose_holders();
   Task<> one_faulty_uplink();
   Task<> any_uplink();
   Task<> narrow_link();

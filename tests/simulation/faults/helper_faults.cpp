@@ -13,8 +13,8 @@ void HelperFaults::note(const Host& host, const std::string& fault) {
 }
 
 bool HelperFaults::may_lose_data(Host& host) {
-  if (loses_data_ == nullptr) loses_data_ = &host;
-  return loses_data_ == &host;
+  if (lose_data_.size() < scene_.history.failures) lose_data_.insert(scene_.fate_of(host));
+  return lose_data_.contains(scene_.fate_of(host));
 }
 
 Task<> HelperFaults::any(Host& host) {

@@ -15,16 +15,16 @@ class HelperFaults {
   Task<> any(Host& host);
   Task<> crash(Host& host, Duration time);
   Task<> cut_off(Host& host, Duration time);
+  Task<> pause(Host& host, Duration time);
   // A client keeps offering large pieces, and sends none.
   Task<> claim_credit(Host& host, Duration time);
-  // These two do nothing if another helper's disk has had its turn.
+  // These two do nothing if other helpers' disks have had all the turns.
   Task<> return_with_old_disk(Host& host, Duration age, Duration time);
   Task<> lose_for_good(Host& host);
 
   [[nodiscard]] Duration duration() { return random_.around(30ms, random_.chance(0.8) ? 8s : 60s); }
 
  private:
-  Task<> pause(Host& host, Duration time);
   Task<> stutter(Host& host, Duration time);
   Task<> cut_some_links(Host& host, Duration time);
   Task<> trouble(Host& host, Duration time);
@@ -37,7 +37,7 @@ class HelperFaults {
   Scene& scene_;
   Aim& aim_;
   Random& random_;
-  Host* loses_data_ = nullptr;
+  std::set<std::string> lose_data_;  // By their fates.
 };
 
 }  // namespace tp::sim

@@ -30,15 +30,17 @@ Task<> break_stripe(Scene& scene, HelperFaults& faults) {
     for (Host& host : scene.cluster.hosts) outage.push_back(host.site.no_store.impose());
   }
   Scope strikes;
-  Host* const loser = random.pick(holders);
+  std::vector<Host*> losers;
+  while (losers.size() < scene.failures) losers.push_back(random.pick(holders));
   for (Host* host : holders) {
-    if (host == loser) {
+    if (std::ranges::count(losers, host) > 0) {
       strikes.spawn(random.chance(0.5) ? faults.lose_for_good(*host)
                                        : faults.return_with_old_disk(*host, 1ms, faults.duration()));
     } else if (random.chance(0.25)) {
       strikes.spawn(random.chance(0.5) ? faults.cut_off(*host, faults.duration())
                                        : faults.crash(*host, faults.duration()));
-    } else if (random.chance(0.25) && scene.cluster.in_state(Host::State::kServing).size() > 2) {
+    } else if (random.chance(0.25) &&
+               scene.cluster.in_state(Host::State::kServing).size() > scene.failures + 1) {
       scene.cluster.drain(*host);
     }
     co_await sleep(scene.loop, random.around(100us, 300ms));
