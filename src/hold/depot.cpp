@@ -36,7 +36,10 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
     repair_.wake();
   };
   // It has forgotten its partners. But many such records were stored long ago, and are dropped at once.
-  holdings_.on_recovered = [this](Held& held) { watchlist_.add(held, node_.loop.now() + kStoresTurn); };
+  holdings_.on_recovered = [this](Held& held) {
+    watchlist_.add(held, node_.loop.now() + kStoresTurn);
+    repair_.note_bare();
+  };
   node_.directory.observe([this, failures = uint32_t{1}]() mutable {
     const uint32_t before = std::exchange(failures, node_.directory.failures());
     if (failures > before) watchlist_.add_all();

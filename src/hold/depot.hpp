@@ -38,7 +38,7 @@ class Depot {
   [[nodiscard]] uint64_t cached_bytes() const { return holdings_.cached_bytes(); }
   [[nodiscard]] Exposed exposure() const { return repair_.exposure(); }
   // How many further failures all that it holds would survive, up to the pool's setting.
-  [[nodiscard]] uint32_t bears() const { return repair_.bears(); }
+  [[nodiscard]] uint32_t bears() const { return holdings_.recovered() ? repair_.bears() : 0; }
   [[nodiscard]] bool disk_failing() const { return disk_watch_.fails(); }
   // True if packs wait behind this step, and there is room for its blocks that others do not get.
   [[nodiscard]] bool takes_late(const StepName& step) const;

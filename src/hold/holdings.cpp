@@ -174,6 +174,7 @@ Task<> Holdings::recover(Stripes& stripes, std::function<void(const HeldRef&)> f
     }
     const HeldRef held = emplace(*record, bytes->size()).first;
     note_synced(held, entry);
+    held->recovered = true;
     node_.count("records_recovered");
     found(held);
     on_recovered(*held);
@@ -186,6 +187,11 @@ uint64_t Holdings::reserve_of(uint64_t room) const {
   const uint64_t failures = node_.directory.failures();
   const uint64_t parts = (node_.directory.ring().size() + 1) / (failures * (failures + 1));
   return room / std::clamp<uint64_t>(parts, domains_to_bear(failures) / failures, 8);
+}
+
+// A disk that takes no new records must count, or it would be in no hurry to write those that it has.
+bool Holdings::crowded() const {
+  return disk_bytes() > std::min(disk_limit() / 2, room_for_new().first) || count_ > kMostRecords / 2;
 }
 
 bool Holdings::full() const {

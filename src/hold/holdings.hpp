@@ -30,8 +30,9 @@ struct Held {
   Instant lacks_since = Instant::max();  // A copy.
   Attempts copying;
   Role role = Role::kUnplaced;
-  bool stored = false;  // Why it is gone.
-  bool fresh = false;   // Its sender chose this helper to pack it. Any other's step may well be published.
+  bool stored = false;     // Why it is gone.
+  bool recovered = false;  // So it has forgotten its partners.
+  bool fresh = false;      // Its sender chose this helper to pack it. Any other's step may well be published.
   // A write that fails may still leave a file. So one record of each pack stays until a write has succeeded,
   // and looked at the step's folder, whatever other holders have stored.
   bool owes_tidying = false;
@@ -91,7 +92,7 @@ class Holdings {
   [[nodiscard]] HeldRef find(const StepName& step, const RecordVersion& version) const;
   // Those that it holds, in every version.
   [[nodiscard]] std::vector<HeldRef> find(const StepName& step, std::span<const RecordKey> keys) const;
-  [[nodiscard]] bool crowded() const { return disk_bytes() > disk_limit() / 2 || count_ > kMostRecords / 2; }
+  [[nodiscard]] bool crowded() const;
   // The margin is for the last records that it takes.
   [[nodiscard]] bool disk_full() const { return disk_room() == 0 || count_ > kMostRecords; }
   [[nodiscard]] uint64_t disk_room() const { return intake_limit() - std::min(intake_limit(), disk_bytes()); }

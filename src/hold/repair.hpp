@@ -18,6 +18,8 @@ class Repair {
 
   // Call it when something may have lost its protection, or a drain has begun.
   void wake();
+  // Of a record with no partner, which the last plan has not seen.
+  void note_bare() { plan_.bears = 0; }
   // These two as of the last plan.
   [[nodiscard]] Exposed exposure() const { return plan_.exposure; }
   [[nodiscard]] uint32_t bears() const { return static_cast<uint32_t>(plan_.bears); }

@@ -83,7 +83,11 @@ void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
 void RepairPlanner::add_record(RepairPlan& plan, const HeldRef& held, bool passes_on) {
   const Instant now = node_.loop.now();
   ++plan.looked_at;
-  if (held->role == Held::Role::kUnplaced) return;
+  if (held->recovered && held->partners.empty()) plan.bears = 0;
+  if (held->role == Held::Role::kUnplaced) {  // Its receipt is from before the pool was set to bear more.
+    plan.bears = std::min<size_t>(plan.bears, 1);
+    return;
+  }
   Cover cover = cover_of(*held);
   const bool lacks_a_copy = cover.lack == Cover::Lack::kCopy;
   const size_t bears = std::max(cover.partners.size(), lacks_a_copy ? parities_of(*held) : 0);

@@ -7,9 +7,6 @@
 
 namespace tp {
 
-constexpr size_t kLedgerMembers = domains_to_bear(1);
-constexpr size_t kQuorum = quorum_to_bear(1);
-
 // The ballot of a vote that a handover installed. No later ballot can replace it.
 constexpr Ballot kDecided{UINT64_MAX, {}, 0};
 

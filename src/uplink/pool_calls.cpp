@@ -57,18 +57,23 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
   co_return fail(cause);
 }
 
-// Once a call is late, so many are made at once that one must reach a helper that is well.
+// Once a call is late, so many are made at once that one must reach a helper that is well. But without a view
+// nothing tells which seeds share a failure domain, so their number doubles while none says a word.
 void PoolCalls::call_in_turn(Asking& asking) {
   const int64_t borne = routes_.view().failures;
-  int64_t more = asking.calls.empty() ? 1 : std::max<int64_t>(borne + 1 - std::ssize(asking.calls), 1);
+  constexpr int64_t kSeedsAtOnce = 8;
+  const int64_t made = std::ssize(asking.calls);
+  const bool is_blind = routes_.view().helpers.empty() && made < kSeedsAtOnce &&
+                        std::ranges::none_of(asking.calls, [](const Call& call) { return *call.has_spoken; });
+  int64_t more = made == 0 ? 1 : is_blind ? made : std::max<int64_t>(borne + 1 - made, 1);
   Address to;
-  for (; more > 0 && under_way(asking) < int64_t{kCallsAtOnce} * borne; --more) {
+  for (; more > 0 && under_way(asking) < (is_blind ? kSeedsAtOnce : int64_t{kCallsAtOnce} * borne); --more) {
     to = choose(asking);
     ++asking.tries;
     call(asking, to);
   }
   const Duration late = routes_.late_after(Routes::Wait::kVotes, to, loop_.now());
-  asking.next_call = loop_.now() + late * std::max<int64_t>(under_way(asking), 1);
+  asking.next_call = loop_.now() + late * (is_blind ? 1 : std::max<int64_t>(under_way(asking), 1));
   if (asking.tries >= kCallsAtOnce) reload_seeds();
   if (asking.tries > kCallsAtOnce && asking.question.is_vote) doubt_view();
 }
