@@ -16,6 +16,7 @@ add_test(NAME simulation.quick_share COMMAND simulate --seeds ${seeds} --jobs ${
 add_test(NAME simulation.crowded COMMAND simulate --seeds ${seeds} --jobs ${jobs} --crowded)
 add_test(NAME simulation.striped COMMAND simulate --seeds ${seeds} --jobs ${jobs} --striped)
 add_test(NAME simulation.whole COMMAND simulate --seeds ${seeds} --jobs ${jobs} --whole)
+add_test(NAME simulation.two_failures COMMAND simulate --seeds 40 --jobs ${jobs} --failures 2)
 add_test(NAME simulation.moved COMMAND simulate --seeds ${seeds} --jobs ${jobs} --moved)
 add_test(NAME simulation.restores COMMAND simulate --seeds ${seeds} --jobs ${jobs} --restores)
 add_test(NAME simulation.etcd_outage COMMAND simulate --seeds ${seeds} --jobs ${jobs} --etcd-outage)
@@ -44,5 +45,5 @@ if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
 endif()
 set_tests_properties(simulation.quick_share simulation.crowded simulation.striped simulation.moved simulation.restores
                      simulation.etcd_outage simulation.blackout simulation.rivals simulation.refill simulation.seeds_replay
-                     simulation.whole
+                     simulation.whole simulation.two_failures
                      PROPERTIES LABELS unit TIMEOUT 600)

@@ -100,7 +100,9 @@ class Sweep {
   bool summarize(Duration took) {
     bool covered = true;
     if (options_.coverage) {
-      for (const char* path : kRarePaths) counters_.try_emplace(path, 0);
+      using Paths = std::span<const char* const>;
+      for (const char* path : options_.failures == 1 ? Paths(kRarePaths) : Paths(kRarePathsOfTwo))
+        counters_.try_emplace(path, 0);
       for (const auto& [event, count] : counters_) {
         fmt::print("{:>12} {}{}\n", count, event, count == 0 ? " was NEVER REACHED" : "");
         covered = covered && count > 0;

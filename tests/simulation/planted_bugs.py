@@ -69,7 +69,7 @@ class Builder:
 
 def first_failure(program: Path, bug: Bug, first: int, seeds: int, jobs: int = 1) -> re.Match[str] | None:
     options = ["--first", str(first), "--seeds", str(seeds), "--jobs", str(jobs), "--most-failures", "1"]
-    options += [bug.plot] if bug.plot else []
+    options += bug.plot.split() if bug.plot else []
     output = subprocess.run([str(program), *options], capture_output=True, text=True, errors="replace").stdout
     return re.search(r"^seed (\d+) FAILED (\w+)", output, re.MULTILINE)
 

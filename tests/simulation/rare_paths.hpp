@@ -40,4 +40,9 @@ constexpr std::array kRarePaths{
     "refused_block_changed", "released_entry_came_back", "second_round", "transaction_in_doubt",
     "uplink_did_not_start", "uplink_started_again", "write_landed_after_its_error"};
 
+// With two failures, which shares the code of the others.
+constexpr std::array kRarePathsOfTwo{"fault_holders_lost", "parity_fetched",      "record_passed_to_peers",
+                                     "record_rebuilt",     "record_repaired",     "setting_took_effect",
+                                     "stripe_copied",      "stripe_left_in_store"};
+
 }  // namespace tp::sim

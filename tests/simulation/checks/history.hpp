@@ -18,7 +18,8 @@ struct Version {
   Label label = 0;
   std::vector<Label> earlier;  // The parts that it names, if it is an ending.
   std::set<std::string> senders;
-  std::set<std::string> synced_on;  // At any time.
+  std::set<std::string> synced_on;    // At any time.
+  bool predates_the_setting = false;  // It was in the store before the pool had to bear two failures.
   bool is_undecodable = false;
   int sends_in_progress = 0;
   bool in_doubt = false;  // A send ended IN_DOUBT, or its rank died.
@@ -67,6 +68,9 @@ class History {
   }
   [[nodiscard]] bool is_earlier_part(const BlockName& block) const {
     return runs.at(block.run).declaration.writers > 0 && !is_ending(block.slot);
+  }
+  [[nodiscard]] bool was_staged(const Version& version) const {
+    return version.synced_on.size() > (version.predates_the_setting ? 1 : failures);
   }
   // It, or a part that it names.
   [[nodiscard]] bool is_doomed(const Version& version) const {

@@ -22,8 +22,8 @@ Label LedgerChecks::on_write(const Site& site, const Buffer& entry) {
     const Tally& tally =
         tallies_.try_emplace({part.epoch.id, block, vote.ballot}, Tally{vote.digest}).first->second;
     scheduler_.require(tally.digest == vote.digest, "ballot_has_one_digest", "{}", to_text(block));
-    scheduler_.require(history_.version(block, vote.digest).synced_on.size() > history_.failures,
-                       "vote_is_for_staged_bytes", "{} was never on enough disks", to_text(block));
+    scheduler_.require(history_.was_staged(history_.version(block, vote.digest)), "vote_is_for_staged_bytes",
+                       "{} was never on enough disks", to_text(block));
     member_keeps_its_word(site, part, vote);
   }
   return written_.size() - 1;
@@ -96,9 +96,8 @@ void LedgerChecks::decide(const BlockName& block, const Digest& digest) {
   scheduler_.require(block.step == 0 || history_.decision({block.run, block.step - 1, block.slot}),
                      "seat_has_no_gap", "{} is decided before the step before it", to_text(block));
   for (const Label part : version.earlier) {
-    scheduler_.require(history_.versions[part].synced_on.size() > history_.failures,
-                       "ending_follows_its_parts", "{} was never on enough disks",
-                       to_text(history_.versions[part].block));
+    scheduler_.require(history_.was_staged(history_.versions[part]), "ending_follows_its_parts",
+                       "{} was never on enough disks", to_text(history_.versions[part].block));
   }
 }
 

@@ -28,6 +28,8 @@ Task<> change_setting(Scene& scene) {
   scene.scheduler.trace("THE POOL CLAIMS TO BEAR {}", setting.failures);
   scene.scheduler.count("setting_took_effect");
   scene.history.failures = scene.failures;
+  for (Version& version : scene.history.versions)
+    version.predates_the_setting = !version.packs.empty() || scene.history.is_published(version.block);
   scene.data.saved_blocks_are_durable();
 }
 
