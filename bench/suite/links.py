@@ -31,6 +31,7 @@ class Shape:
     mbit_s_a_rank: float = 4  # Times a machine's ranks, it is the rate of every link, each way.
     weakest: float = 1  # The share of that rate which the first sender has.
     own_cores: bool = False  # Each rank has one, as on a real machine. So there are far fewer ranks.
+    failures: int = 1
 
 
 @dataclasses.dataclass(frozen=True)
@@ -87,7 +88,7 @@ def real_ranks(senders: Senders) -> Outcome:
                    reports[0]["compressed_bytes"])
 
 
-def generator(senders: Senders) -> Outcome:
+def generator(senders: Senders, **options: object) -> Outcome:
     """It compresses ahead, so the time that one block took is added to each wait."""
     tidepool, parts = senders.setting.tidepool, len(senders.machines)
     ranks = parts * senders.ranks
@@ -95,7 +96,7 @@ def generator(senders: Senders) -> Outcome:
     records = [senders.cluster.path(f"record-{part}.tsv") for part in range(parts)]
     for part, machine in enumerate(senders.machines):
         senders.start(machine, tidepool, "generate", simulations=1, ranks=ranks, start_at=start,
-                      part=f"{part}/{parts}", record=records[part], json=True)
+                      part=f"{part}/{parts}", record=records[part], json=True, **options)
     reports = senders.reports(start)
     whole = json.loads(output_of(tidepool, "verify", senders.cluster.pool.folder, "--record", *records,
                                  *as_arguments({"json": True, "allow_in_doubt": bool(senders.fault)})))
@@ -110,9 +111,13 @@ def kill_one(cluster: Cluster) -> None:
 
 
 def pause_one(cluster: Cluster) -> None:
-    cluster.helpers[0].send_signal(signal.SIGSTOP)
+    """One for each failure that the pool bears."""
+    paused = cluster.helpers[:cluster.failures]
+    for helper in paused:
+        helper.send_signal(signal.SIGSTOP)
     time.sleep(PAUSE_S)
-    cluster.helpers[0].send_signal(signal.SIGCONT)
+    for helper in paused:
+        helper.send_signal(signal.SIGCONT)
 
 
 def resize(cluster: Cluster) -> None:
@@ -127,7 +132,7 @@ def burst(load: Callable[[Senders], Outcome], setting: Setting, shape: Shape = S
     """The fault comes in the second of three bursts."""
     cores = len(setting.rank_cores)
     ranks = max(1, cores // shape.senders) if shape.own_cores else max(32, 4 * cores)
-    with capped_cluster(setting, shape.helpers, shape.mbit_s_a_rank * ranks) as cluster:
+    with capped_cluster(setting, shape.helpers, shape.mbit_s_a_rank * ranks, shape.failures) as cluster:
         machines = [cluster.add_machine(1 if number else shape.weakest) for number in range(shape.senders)]
         outcome = load(Senders(setting, cluster, machines, ranks, fault))
         wire_bytes = sum(machine.sent_bytes() for machine in machines)

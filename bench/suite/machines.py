@@ -45,8 +45,9 @@ class Machine:
 class Cluster:
     """Make it with capped_cluster(). etcd and the operator are on the switch, and the store is a folder."""
 
-    def __init__(self, setting: Setting, pool: Service, mbit_s: float) -> None:
+    def __init__(self, setting: Setting, pool: Service, mbit_s: float, failures: int) -> None:
         self.pool = pool
+        self.failures = failures
         self.mbit_s = mbit_s
         self.cores = pinned(setting.service_cores)
         self.helpers: list[subprocess.Popen[bytes]] = []
@@ -86,7 +87,8 @@ class Cluster:
         machines = [self.add_machine() for _ in range(helpers)]
         self.path("store").mkdir()
         self.path("store/.tidepool-store").touch()
-        self.pool.run("init", "--offline", "--etcd", url, "--store", self.path("store"), "--seeds",
+        setting = [f"--failures={self.failures}"] if self.failures > 1 else []  # Earlier releases lack it.
+        self.pool.run("init", "--offline", *setting, "--etcd", url, "--store", self.path("store"), "--seeds",
                       ",".join(f"{machine.address}:{HELPER_PORT}" for machine in machines))
         for machine in machines:
             self.start_helper(machine)
@@ -100,9 +102,9 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def capped_cluster(setting: Setting, helpers: int, mbit_s: float) -> Iterator[Cluster]:
+def capped_cluster(setting: Setting, helpers: int, mbit_s: float, failures: int = 1) -> Iterator[Cluster]:
     """Each helper has a machine and a failure domain of its own. All that starts in the block is ended."""
     with setting.folder() as folder, adopted_service(setting.tidepool, folder / "pool") as pool:
-        cluster = Cluster(setting, pool, mbit_s)
+        cluster = Cluster(setting, pool, mbit_s, failures)
         cluster.start_pool(helpers)
         yield cluster
