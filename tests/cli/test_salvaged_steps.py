@@ -4,8 +4,11 @@ import contextlib
 import json
 
 import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
 
 import tidepool
+from support.writing import noise
 
 
 def close_and_salvage(pool, name, folder):
@@ -27,3 +30,21 @@ def test_arrays_go_by_the_numbers_that_their_writers_gave(shared_pool, tmp_path)
         (10, 5, [2]), (20, 10, [0, 2]), (30, 15, [2])]
     assert [sorted(np.load(tmp_path / "out" / array["file"])[0] for array in step["blocks"])
             for step in steps] == [[10, 11], [21], [30, 31]]
+
+
+@pytest.mark.parametrize("other_ends", [False, True])
+def test_a_closed_run_has_every_saved_part_of_an_unended_step(shared_pool, tmp_path, other_ends):
+    name, values = f"unended-{other_ends}", noise(2 << 20)  # It fills a part.
+    with contextlib.suppress(tidepool.InvalidBlock), tidepool.connect(shared_pool.file) as connection:
+        sims = [connection.open(name, writer=writer, writers=2) for writer in range(2)]
+        if other_ends:
+            sims[0].step(70).submit()
+        step = sims[1].step(70)
+        for field in "abc":
+            step.put(field, values)
+        sims[1].flush()
+        step.abandon()
+    _, [saved] = close_and_salvage(shared_pool, name, tmp_path / "out")
+    assert (saved["step"], sorted(array["field"] for array in saved["unended"])) == (70, ["a", "b"])
+    for array in saved["unended"]:
+        assert_array_equal(np.load(tmp_path / "out" / array["file"]), values)
