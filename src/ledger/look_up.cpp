@@ -184,6 +184,14 @@ Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller) {
   caller.reply(outcome.map([](const KvOutcome& found) { return found.won; }));
 }
 
+bool is_inherited(const Node& node, const Epoch& epoch) {
+  const auto is_here = [&](const Identity& member) {
+    return node.directory.helper(member.incarnation) != nullptr;
+  };
+  return !epoch.parked() && epoch.pool.id != node.pool.id &&
+         std::cmp_less(std::ranges::count_if(epoch.members, is_here), epoch.quorum());
+}
+
 Task<Result<>> look_up(Node& node, Members& members, RunId run) {
   Result<StoredRun> stored = co_await node.in_store(Lane::kControl, read_run, run);
   if (!stored) co_return fail(stored.error());

@@ -14,6 +14,10 @@ struct HasOtherEtcd {
 };
 Task<> answer_other_etcd(Node& node, HasOtherEtcd request, Caller caller);
 
+// True if the epoch was made under another name of the pool, and has no quorum here. This may be a copy of a
+// pool's folder, in whose original those members still vote. So nothing is asked of them.
+bool is_inherited(const Node& node, const Epoch& epoch);
+
 // On success the directory has the run, in an epoch that is no earlier than the store's. kConflict if another
 // pool has the run, and kClosed if it has been removed and its members have no votes to put aside. It then
 // leaves the directory.

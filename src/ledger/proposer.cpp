@@ -1,6 +1,7 @@
 #include "ledger/proposer.hpp"
 
 #include "ledger/chain.hpp"
+#include "ledger/look_up.hpp"
 #include "protocol/tuning.hpp"
 
 namespace tp {
@@ -35,6 +36,8 @@ Task<Decisions> Proposer::propose(StepName step, std::vector<Proposal> proposals
     const Epoch config = newest_config(batch.step.run);
     if (attempt > 0 && node_.loop.now() >= deadline) {
       batch.settle_all(fail(batch.cause));
+    } else if (is_inherited(node_, config)) {
+      batch.cause.message = "the run's ledger is being handed over";
     } else if (config.kind == EpochKind::kClosing) {
       co_await look_up_closing(batch, config);
     } else if (!config.parked()) {

@@ -11,7 +11,7 @@ import pytest
 
 import tidepool
 from support.cluster import Cluster
-from support.processes import wait_until
+from support.processes import pids_working_in, wait_until
 from support.small_run import EDGE, assert_published, field_at, open_run, save
 
 SEEDS = ("s1", "s2", "s3")
@@ -107,6 +107,24 @@ def test_a_started_copy_of_a_running_pool_leaves_its_run_alone(make_pool, tmp_pa
     save(run, 0, [2, 3])
     assert_published(tmp_path / "store", [0])
     copy.down()
+
+
+def test_a_started_copy_saves_no_block_through_the_first_pool_s_ledger(make_pool, tmp_path):
+    pool = make_pool(3, "--store", tmp_path / "store")
+    run = open_run(pool.file, run="r")
+    save(run, 0, [0, 1])
+    signal_all(pool, signal.SIGSTOP)
+    copy = copy_folder(pool, make_pool(0)).up()
+    rival = open_run(copy.file, run="r")
+    [etcd] = pids_working_in(copy.dir / "etcd")
+    os.kill(etcd, signal.SIGSTOP)  # Without it, the copy cannot find out that it is one.
+    signal_all(pool, signal.SIGCONT)
+    assert tidepool.Outcome.SAVED not in [send_other_values(rival, 1) for _ in range(2)]
+    os.kill(etcd, signal.SIGCONT)
+    ends_in_conflict(rival, 1)
+    save(run, 0, [2, 3])
+    save(run, 1)
+    assert_published(tmp_path / "store", [0, 1])
 
 
 def test_a_writer_whose_run_has_gone_to_another_pool_gets_a_conflict(pools):
