@@ -28,6 +28,8 @@ install(DIRECTORY ${PROJECT_BINARY_DIR}/python/ DESTINATION ${TIDEPOOL_INSTALL_P
   PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY docs examples DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/tidepool USE_SOURCE_PERMISSIONS
   PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
+install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME tidepool.conf)
 
 install(EXPORT Tidepool NAMESPACE Tidepool:: FILE TidepoolConfig.cmake DESTINATION ${package_dir})
 write_basic_package_version_file(TidepoolConfigVersion.cmake COMPATIBILITY SameMajorVersion)
@@ -44,9 +46,10 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "python3 (>= 3.10), python3-numpy")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "python3 (>= 3.10), python3-numpy, systemd | systemd-sysusers")
 # Not Depends: only `tidepool up` needs etcd, and a compute node should not run that package's service.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS etcd-server)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS python3-xarray)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/triggers)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA triggers postinst prerm)
+list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${PROJECT_SOURCE_DIR}/packaging/)
 include(CPack)

@@ -12,7 +12,7 @@ from support.build import BUILD, run_program
 from support.cluster import SEEDS, Cluster
 from support.local_pool import LocalPool
 
-pytest_plugins = ["support.scheduling"]
+pytest_plugins = ["support.scheduling", "support.machines"]
 FAILED = pytest.StashKey()
 
 sys.path.insert(0, str(BUILD / "python"))
