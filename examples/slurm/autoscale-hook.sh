@@ -1,7 +1,7 @@
 #!/bin/bash
 # Starts and drains the jobs of helper.sh, which lies beside this file. Run it as the helpers' user, through:
 #   LOCAL_DISK=/scratch tidepool autoscale POOL_FILE --min 64 --max 512 --hook autoscale-hook.sh
-# HELPER_OPTIONS holds options for `tidepool helper`, such as "--plugin-dir /opt/plugins", with blanks between words.
+# HELPER_OPTIONS holds options for `tidepool helper`, such as "--interface ib0 --plugin-dir /opt/plugins", with blanks between words.
 # It is called again while the pool has another size than is wanted. So every job that Slurm has counts, queued or
 # running, whether or not its helper has joined the pool.
 set -euo pipefail

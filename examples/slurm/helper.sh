@@ -5,7 +5,8 @@
 # Plain scancel drains too, but kills after the cluster's KillWait. The pool survives that as it does a crash.
 # POOL_FILE's seeds should name helpers that stay. LOCAL_DISK is a folder on a disk of each node, not in memory.
 # The options go to `tidepool helper`. Give the same --plugin-dir as the pool's other helpers have, and then more
-# memory too, with sbatch's --mem.
+# memory too, with sbatch's --mem. A helper joins the seeds' network. To take blocks on another, as InfiniBand may be:
+#   sbatch helper.sh POOL_FILE LOCAL_DISK --interface ib0
 #
 #SBATCH --job-name=tidepool-helper
 #SBATCH --nodes=1 --ntasks=1 --cpus-per-task=1 --mem=2G --time=24:00:00

@@ -32,7 +32,10 @@ Action define(CLI::App& app) {
   app.add_option("--dir", config.dir, "This helper's own folder, on a local disk")->required();
   app.add_option("--id", config.id, "Its name in the pool [the folder's, or a new one]");
   app.add_option("--listen", options->process.listen, "host:port, host or :port [a free seed port, or any]");
-  app.add_option("--advertise", config.address, "host or host:port where others reach it [the host's name]");
+  app.add_option("--advertise", config.address,
+                 "host or host:port where others reach it [on the seeds' network]");
+  app.add_option("--interface", options->process.interface,
+                 "Others reach it on this interface or subnet, such as ib0");
   app.add_option("--domain", config.domain, "Helpers that may fail together share one [the host's name]");
   options->tuning.add_to(app);
   return [options] { return run(*options); };

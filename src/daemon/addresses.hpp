@@ -3,9 +3,17 @@
 
 #include <vector>
 
+#include "daemon/this_machine.hpp"
 #include "env/network.hpp"
 
 namespace tp {
+
+// As the operator gave them. Each may be empty, and the addresses may lack the host or the port.
+struct AddressOptions {
+  Address listen;
+  Address advertise;
+  std::string interface;  // A name, or a subnet.
+};
 
 struct AddressPlan {
   std::string listen_host;
@@ -14,9 +22,8 @@ struct AddressPlan {
   uint16_t advertised_port = 0;  // 0 is the port that it listens on.
 };
 
-// `listen` and `advertise` may lack the host, the port or both. With no port, a helper takes one that the
-// seeds give for its host, if one is free. With no host, it stays on loopback if all seeds are there.
-Result<AddressPlan> plan_addresses(const Address& listen, const Address& advertise,
-                                   const std::vector<Address>& seeds, const std::string& host_name);
+// By the rules in docs/cluster.md. kInvalid if nothing shows where others would reach the helper.
+Result<AddressPlan> plan_addresses(const AddressOptions& options, const std::vector<Address>& seeds,
+                                   const NetworkFacts& machine);
 
 }  // namespace tp

@@ -44,12 +44,6 @@ void tune_process() {
   mallopt(M_ARENA_MAX, 1);
 }
 
-std::string host_name() {
-  std::array<char, 256> name{};
-  gethostname(name.data(), name.size() - 1);
-  return name.data();
-}
-
 // Makes the folder this process's own, and fills in all of the configuration but the address.
 Result<> take_identity(HelperConfig& config) {
   config.dir = fs::weakly_canonical(fs::absolute(config.dir));
@@ -62,9 +56,9 @@ Result<> take_identity(HelperConfig& config) {
 }
 
 // Sets `advertised` to the whole address that others are to use.
-Result<std::unique_ptr<Network>> listen(EventLoop& loop, const PoolFile& pool, const Address& wanted,
+Result<std::unique_ptr<Network>> listen(EventLoop& loop, const PoolFile& pool, const AddressOptions& wanted,
                                         Address& advertised) {
-  const Result<AddressPlan> plan = plan_addresses(wanted, advertised, pool.seeds, host_name());
+  const Result<AddressPlan> plan = plan_addresses(wanted, pool.seeds, network_facts());
   if (!plan) return fail(plan.error());
   Result<EventLoop::Listening> listening;
   for (const uint16_t port : plan->listen_ports) {
@@ -181,7 +175,8 @@ Result<> run_helper_process(const PoolFile& pool, HelperProcessOptions options) 
   if (!records) return fail(records.error());
   const auto votes = open_segment_journal(*loop, fs::path(config.dir) / "votes", kVoteSegmentBytes);
   if (!votes) return fail(votes.error());
-  const Result<std::unique_ptr<Network>> network = listen(*loop, pool, options.listen, config.address);
+  const Result<std::unique_ptr<Network>> network =
+      listen(*loop, pool, {options.listen, config.address, options.interface}, config.address);
   if (!network) return fail(network.error());
   EtcdConfig etcd = etcd_config(pool);
   // Only a new incarnation weighs its disk against etcd.

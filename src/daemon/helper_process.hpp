@@ -8,8 +8,9 @@ namespace tp {
 
 // What is left empty gets a default.
 struct HelperProcessOptions {
-  HelperConfig config;  // `dir` is needed. `address` is the one to advertise, and may be just a host.
-  Address listen;       // "host:port", "host" or ":port".
+  HelperConfig config;    // `dir` is needed. `address` is the one to advertise, and may be just a host.
+  Address listen;         // "host:port", "host" or ":port".
+  std::string interface;  // A name or a subnet, whose address it advertises.
 };
 
 // Serves until SIGTERM or SIGINT, drains, and returns. It takes over the process's signals, log and allocator

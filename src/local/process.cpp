@@ -47,16 +47,25 @@ bool take_lock(const char* file) {
   struct flock whole = {.l_type = F_WRLCK};
   if (descriptor < 0) return false;
   if (fcntl(descriptor, F_SETLK, &whole) == 0) return true;
+  const int number = errno == EAGAIN || errno == EACCES ? EBUSY : errno;
   close(descriptor);
-  errno = EBUSY;
+  errno = number;
   return false;
+}
+
+Error lock_failure(const fs::path& path, int number) {
+  const bool has_none = number == ENOSYS || number == ENOLCK || number == EOPNOTSUPP;
+  return {
+      Code::kInvalid,
+      fmt::format("cannot lock {}: {}{}", path.string(), std::generic_category().message(number),
+                  has_none ? ". Its file system has no locks: use a local disk, or mount it with them, as "
+                             "Lustre's option `flock` does"
+                           : "")};
 }
 
 Result<> lock_folder(const fs::path& folder) {
   if (take_lock((folder / kLockName).c_str())) return {};
-  if (errno != EBUSY)
-    return fail(Code::kInvalid, "cannot lock {}: {}", folder.string(),
-                std::generic_category().message(errno));
+  if (errno != EBUSY) return fail(lock_failure(folder, errno));
   return fail(Code::kConflict, "{} is in use by process {}", folder.string(),
               folder_holder(folder).value_or(0));
 }

@@ -18,6 +18,9 @@ constexpr const char* kLockName = "lock";
 // Locks that file until this process ends, or sets errno. Safe between fork and exec.
 bool take_lock(const char* file);
 
+// Why a lock that nobody holds could not be taken, given errno.
+Error lock_failure(const std::filesystem::path& path, int number);
+
 // Takes the folder's lock until this process ends. kConflict if another process has it.
 Result<> lock_folder(const std::filesystem::path& folder);
 

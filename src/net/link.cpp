@@ -15,6 +15,8 @@ constexpr size_t kLookaheadBytes = 512;
 constexpr size_t kFarewellBytes = size_t{64} << 10;
 // Between an answer and the next request, within one block.
 constexpr Duration kLongestPause = 2s;
+// Before a host's next address is tried beside one that is silent, as in RFC 8305.
+constexpr Duration kAttemptDelay = 250ms;
 
 }  // namespace
 
@@ -35,7 +37,12 @@ void Link::connect(const Address& address, const Credentials& credentials) {
   if (!is_local(address)) return reactor_.resolver().resolve(address, step(&Link::resolved));
   Result<Socket> socket = Socket::adopt(reactor_, connect_local(address));
   if (!socket) return abandon(socket.error());
-  socket_.emplace(std::move(*socket)).when_writable(step(&Link::connected));
+  await_connection(0, std::move(*socket));
+}
+
+bool Link::is_connecting() {
+  return opening_ && !opening_->attempts.empty() &&
+         std::ranges::none_of(opening_->attempts, [](auto& attempt) { return attempt.second.has_peer(); });
 }
 
 void Link::accept(Socket socket, const Key& pool_key, bool admits_users) {
@@ -56,23 +63,38 @@ void Link::timed_out() {
 
 void Link::resolved(Result<Endpoints> endpoints) {
   if (!endpoints) return abandon({Code::kUnavailable, endpoints.error().message});
-  opening_->untried.assign(endpoints->rbegin(), endpoints->rend());
+  opening_->endpoints = std::move(*endpoints);
   try_next_endpoint({});
 }
 
 void Link::try_next_endpoint(Error why) {
-  while (!opening_->untried.empty()) {
-    Result<Socket> socket = Socket::connect(reactor_, opening_->untried.back());
-    opening_->untried.pop_back();
-    if (socket) return socket_.emplace(std::move(*socket)).when_writable(step(&Link::connected));
+  reactor_.cancel(std::exchange(opening_->next_attempt, 0));
+  while (opening_->tried < opening_->endpoints.size()) {
+    const size_t attempt = opening_->tried++;
+    Result<Socket> socket = Socket::connect(reactor_, opening_->endpoints[attempt]);
+    if (socket) return await_connection(attempt, std::move(*socket));
     why = socket.error();
   }
-  abandon(std::move(why));
+  if (opening_->attempts.empty()) abandon(std::move(why));
 }
 
-void Link::connected() {
-  if (const Result<> outcome = socket_->connect_outcome(); !outcome)
+void Link::await_connection(size_t attempt, Socket socket) {
+  Socket& kept = opening_->attempts.emplace(attempt, std::move(socket)).first->second;
+  kept.when_writable([go_on = step(&Link::connected), attempt] { go_on(attempt); });
+  if (opening_->tried == opening_->endpoints.size()) return;
+  opening_->next_attempt = reactor_.at(reactor_.now() + kAttemptDelay,
+                                       [go_on = step(&Link::try_next_endpoint)] { go_on(Error()); });
+}
+
+void Link::connected(size_t attempt) {
+  if (socket_) return;
+  auto ended = opening_->attempts.extract(attempt);
+  if (const Result<> outcome = ended.mapped().connect_outcome(); !outcome)
     return try_next_endpoint(outcome.error());
+  socket_.emplace(std::move(ended.mapped()));
+  opening_->attempts.clear();
+  reactor_.cancel(std::exchange(opening_->next_attempt, 0));
+  if (attempt > 0) reactor_.resolver().prefer(address_, opening_->endpoints[attempt]);
   outbox_.push(Buffer(opening_->handshake.take_output()));
   request_flush();
   await_input();
@@ -96,11 +118,17 @@ Result<> Link::shake_hands(ByteSpan& input) {
     if (faces_user() && !opening_->admits_users) return fail(Code::kUnavailable, "too many connections");
     decoder_ = FrameDecoder(faces_user() ? kMaxUserFrameBytes : kMaxPoolFrameBytes);
     outbox_.append(std::move(opening_->held));
-    reactor_.cancel(opening_->deadline);
-    opening_.reset();
+    end_opening();
   }
   request_flush();
   return {};
+}
+
+void Link::end_opening() {
+  reactor_.cancel(opening_->deadline);
+  reactor_.cancel(opening_->next_attempt);
+  for (auto& [attempt, socket] : opening_->attempts) socket.discard_on_close();
+  opening_.reset();
 }
 
 void Link::await_input() {
@@ -237,13 +265,12 @@ void Link::abandon(Error why) {
 
 void Link::shut() {
   live_ = false;
-  if (opening_) reactor_.cancel(opening_->deadline);
+  if (opening_) end_opening();
   // A reset is one packet, and is never sent again. An orderly close is four, and only a last answer needs
   // it.
   const bool has_answered = address_.empty() && reactor_.now() - active_at_ < kLongestPause;
   if (socket_ && (outbox_.bytes() > 0 || !has_answered)) socket_->discard_on_close();
   socket_.reset();
-  opening_.reset();
   outbox_ = {};
 }
 

@@ -1,6 +1,8 @@
 // One TCP connection: it connects, shakes hands, and then carries frames.
 #pragma once
 
+#include <map>
+
 #include "net/framing.hpp"
 #include "net/handshake.hpp"
 #include "net/outbox.hpp"
@@ -23,7 +25,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void accept(Socket socket, const Key& pool_key, bool admits_users);
 
   [[nodiscard]] LinkId id() const { return id_; }
-  [[nodiscard]] bool is_connecting() { return opening_ && socket_ && !socket_->has_peer(); }
+  [[nodiscard]] bool is_connecting();
   [[nodiscard]] bool is_stuck(Duration time) {
     return is_connecting() || (socket_ && socket_->awaits_ack(time));
   }
@@ -39,7 +41,10 @@ class Link : public std::enable_shared_from_this<Link> {
     Handshake handshake;
     Loop::TimerId deadline = 0;
     bool admits_users = true;
-    Endpoints untried;
+    Endpoints endpoints;
+    size_t tried = 0;
+    std::map<size_t, Socket> attempts;  // By the place of their endpoint. The first to connect is kept.
+    Loop::TimerId next_attempt = 0;
     Outbox held;  // Frames wait until the peer has proved itself.
   };
 
@@ -48,7 +53,9 @@ class Link : public std::enable_shared_from_this<Link> {
   void begin(Handshake handshake);
   void resolved(Result<Endpoints> endpoints);
   void try_next_endpoint(Error why);
-  void connected();
+  void await_connection(size_t attempt, Socket socket);
+  void connected(size_t attempt);
+  void end_opening();
   Result<> shake_hands(ByteSpan& input);
 
   void await_input();

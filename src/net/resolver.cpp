@@ -51,11 +51,17 @@ void Resolver::resolve(const Address& address, Done done) {
 
   Host& host = hosts_[parts->host];
   auto answer = [&host, done = std::move(done), port = parts->port] {
+    const auto is_preferred = [&](const Endpoint& one) { return one.address() == host.preferred; };
+    if (host.endpoints) std::stable_partition(host.endpoints->begin(), host.endpoints->end(), is_preferred);
     done(with_port(host.endpoints, port));
   };
   if (reactor_.now() < host.expires) return reactor_.post(std::move(answer));
   host.waiting.emplace_back(std::move(answer));
   if (host.waiting.size() == 1) look_up(parts->host);
+}
+
+void Resolver::prefer(const Address& address, const Endpoint& endpoint) {
+  hosts_[std::string(host_of(address))].preferred = endpoint.address();
 }
 
 void Resolver::look_up(const std::string& name) {

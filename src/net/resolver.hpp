@@ -20,6 +20,8 @@ class Resolver {
 
   // Calls `done` on a later turn, with at least one endpoint or an error.
   void resolve(const Address& address, Done done);
+  // Puts this one first from now on, among the endpoints of that host.
+  void prefer(const Address& address, const Endpoint& endpoint);
   // Blocks.
   static Result<Endpoints> resolve_now(const Address& address);
   // Waits for the lookup in progress. No other will start.
@@ -28,6 +30,7 @@ class Resolver {
  private:
   struct Host {
     Result<Endpoints> endpoints;  // Without ports.
+    asio::ip::address preferred;
     Instant expires;
     std::vector<std::function<void()>> waiting;
   };

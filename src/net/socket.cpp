@@ -69,6 +69,7 @@ Result<Socket> Socket::connect(Reactor& reactor, const Endpoint& endpoint) {
 
 Result<Socket> Socket::listen(Reactor& reactor, const Endpoint& endpoint) {
   Result<Socket> socket = open(reactor, endpoint);
+  if (socket && endpoint.address().is_v6()) socket->set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0);
   if (socket && (::bind(socket->number(), endpoint.data(), endpoint.size()) != 0 ||
                  ::listen(socket->number(), kListenBacklog) != 0)) {
     return system_failure();

@@ -28,7 +28,8 @@ Result<> race_two_creates(Store& store, const std::string& key) {
   return fail(
       Code::kInvalid,
       "the store does not create files exclusively, so a result could be published twice: an S3 server "
-      "must honour If-None-Match, and all its endpoints must serve the same bucket");
+      "must honour If-None-Match, as some do not in a versioned bucket, and all its endpoints must serve the "
+      "same bucket");
 }
 
 }  // namespace

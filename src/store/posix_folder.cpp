@@ -15,9 +15,20 @@ constexpr size_t kListingBytes = size_t{32} << 10;
 // the files that must be written again. It need not be durable: it matters only while the cache lasts.
 constexpr const char* kUnsynced = ".unsynced";
 
+struct NoHardLinks : std::error_category {
+  [[nodiscard]] const char* name() const noexcept override { return "link"; }
+  [[nodiscard]] std::string message(int /*number*/) const override {
+    return "its file system refuses a hard link, which a folder store needs to create a file exclusively";
+  }
+};
+
 // True if `name` is now the temporary file.
 SystemResult<bool> link_exclusively(int folder, const std::string& temporary, const std::string& name) {
   if (::linkat(folder, temporary.c_str(), folder, name.c_str(), 0) == 0) return true;
+  // The file is this process's own, so it is the file system that forbids a link.
+  static const NoHardLinks kNoHardLinks;
+  if (errno == EPERM || errno == ENOSYS || errno == EOPNOTSUPP)
+    return tl::unexpected(std::error_code(errno, kNoHardLinks));
   if (errno != EEXIST) return last_error();
   // NFS repeats a request whose reply was lost, so the winner too can get EEXIST.
   struct stat status {};
