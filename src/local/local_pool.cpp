@@ -33,11 +33,14 @@ Result<> exclusively(const PoolFolder& folder, const Waiting& waiting,
   if (!lock)
     return fail(Code::kInvalid, "cannot open {}: {}", file.string(), std::generic_category().message(errno));
   const Progress now_and_then = throttled(waiting.progress);
-  const bool locked = poll_until(5 * waiting.patience, [&] {
-    now_and_then("waiting for another tidepool command on this pool to finish");
-    return flock(fileno(lock.get()), LOCK_EX | LOCK_NB) == 0;
+  int refusal = 0;
+  const bool is_free = poll_until(5 * waiting.patience, [&] {
+    refusal = flock(fileno(lock.get()), LOCK_EX | LOCK_NB) == 0 ? 0 : errno;
+    if (refusal == EWOULDBLOCK) now_and_then("waiting for another tidepool command on this pool to finish");
+    return refusal != EWOULDBLOCK;
   });
-  if (!locked) return fail(Code::kTimeout, "another tidepool command still holds {}", file.string());
+  if (!is_free) return fail(Code::kTimeout, "another tidepool command still holds {}", file.string());
+  if (refusal != 0) return fail(lock_failure(file, refusal));
   try {
     return command();
   } catch (const fs::filesystem_error& error) {

@@ -102,7 +102,7 @@ Result<> Handshake::answer(std::string_view part) {
   if (!matches(authenticate(key_, Purpose::kAcceptorProof, transcript_), part.substr(sizeof(Key)))) {
     // The helper cannot tell which, since a user's key is made from the name.
     return fail(Code::kDenied, "wrong key: either {}, or the pool file does not belong to this helper's pool",
-                user_.empty() ? "it is a token's, and the line with its \"user\" is missing"
+                user_.empty() ? "it is a token's, and \"user\" is missing or empty"
                               : fmt::format("it was issued for another user than \"{}\"", user_));
   }
   output_ += text_of(authenticate(key_, Purpose::kConnectorProof, transcript_));

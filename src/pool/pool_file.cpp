@@ -82,6 +82,7 @@ void read_etcd(Settings etcd, const fs::path& base, PoolFile& pool) {
 }
 
 Result<PoolFile> interpret(const toml::table& table, const fs::path& base) {
+  if (table.empty()) return fail(Code::kInvalid, "it is empty. `tidepool token` or `init` writes one");
   std::string problem;
   Settings top(table, problem);
   top.allow_only({"seeds", "store", "user", "key", "failures", "etcd"});
