@@ -14,7 +14,8 @@ def two_over_one(load: Callable[[links.Senders], links.Outcome], setting: Settin
     one, two = (links.burst(load, setting, links.Shape(helpers=helpers, failures=failures), fault)
                 for failures in (1, 2))
     return {"stall_ratio": two["stall_max_s"] / one["stall_max_s"],
-            **{f"{name}_{key}": figures[key] for key in ("stall_max_s", "wire_over_compressed", "visible_max_s")
+            **{f"{name}_{key}": figures[key]
+               for key in ("stall_max_s", "wire_over_compressed", "visible_max_s")
                for name, figures in (("one", one), ("two", two))}}
 
 

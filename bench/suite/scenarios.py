@@ -6,7 +6,8 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
-from suite import handover, limits, links, many_fields, parts, plugins, publishing, steps, steps_faults
+from suite import (failures, handover, limits, links, many_fields, parts, plugins, publishing, reads, steps,
+                   steps_faults)
 from suite.capped import capped_loopback
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
@@ -107,6 +108,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "analyses": partial(bursts, {**BURST, "period": 1.5, "ranks": 16, "steps": 5, **ANALYSES}),
         "wide": partial(bursts, {"simulations": 1, "ranks": 2000, "steps": 1, "memory_mb": 0, **ANALYSES}),
         "reading": parts.reading,
+        "reading-s3": reads.on_slow_s3,
         "codec": parts.codec,
     },
     "links": {
@@ -122,6 +124,7 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "links-pause": partial(links.burst, links.real_ranks, fault=links.pause_one),
         "links-resize": partial(links.burst, links.real_ranks, fault=links.resize),
     },
+    "failures": failures.SCENARIOS,
     "publishing": {
         "slow-s3": publishing.on_slow_s3,
         "slow-s3-analyses": partial(publishing.on_slow_s3, steps=12, ranks=32, pictures=True),
