@@ -48,8 +48,8 @@
 #define LOSER_STAYS_OUT 41
 
 /* Bounds. Each proposer has one ballot and a digest of its own, and each driver has one turn. */
-#ifndef NAMES /* In an epoch: 3 or 5. */
-#define NAMES 3
+#ifndef RESIZES /* 1: the setting changes, so any epoch may bear one failure fewer. */
+#define RESIZES 0
 #endif
 #ifndef VACANCIES /* 0: every name has a member. */
 #define VACANCIES 1
@@ -88,13 +88,12 @@
 #define STORE 1
 #endif
 
-#define BORNE (NAMES / 2)
-#define QUORUM (BORNE + 1)
-#define HELPERS (NAMES + 1)
+#define borne(e) (FAILURES - has(smaller, e))
+#define majority(e) (borne(e) + 1)
+#define HELPERS (MEMBER_COUNT + 1)
 #define EVERYONE (only(HELPERS) - 1)
-#define FIRST_NAMES (only(NAMES) - 1)
-#define ONE_REPLACED (FIRST_NAMES << 1)
-#define WITH_VACANCIES (only(QUORUM) - 1)
+#define first_names(e) (only(2 * borne(e) + 1) - 1)
+#define with_vacancies(e) (only(majority(e)) - 1)
 #define EPOCHS (DRIVERS + 1) /* The first, and what each driver proposes. */
 #define DECIDED 3
 
@@ -123,6 +122,7 @@ Copy copies[EPOCHS * HELPERS];
 #define voting(e, h) (copy(e, h).standing == INTACT && copy(e, h).turn == 0)
 
 byte names[EPOCHS];          /* None: parked. */
+byte smaller;
 byte closed;                 /* The epochs that are closing, or closed if they are parked. */
 byte number[EPOCHS];
 byte installed[EPOCHS];      /* The digest that it starts with, or 0. */
@@ -181,9 +181,9 @@ inline blank(e, h, becomes) {
 
 /* Whether the promises, or the accepts, of these members count. */
 #define enough_intact(set) \
-  (size((set) & intact | drops(FORGOTTEN_IS_NO_SEAL) * lost) + drops(SEAL_NEEDS_QUORUM) >= QUORUM)
+  (size((set) & intact | drops(FORGOTTEN_IS_NO_SEAL) * lost) + drops(SEAL_NEEDS_QUORUM) >= majority(old))
 #define suffices(set) \
-  (enough_intact(set) || ((set) | lost) == names[old] && size(wiped | lost) <= BORNE && ((set) & ~wiped) != 0)
+  (enough_intact(set) || ((set) | lost) == names[old] && size(wiped | lost) <= borne(old) && ((set) & ~wiped) != 0)
 
 inline stop() {
   old = 0; e = 0; h = 0; heard = 0; intact = 0; wiped = 0; lost = 0; doubted = 0; latest = 0; highest = 0; value = 0; targets = 0;
@@ -219,9 +219,10 @@ inline propose() {
   :: CLOSES -> closed = closed | only(e)
   :: !has(closed, old) || drops(CLOSING_IS_INHERITED)
   fi;
+  if :: RESIZES -> smaller = smaller | only(e) :: skip fi;
   if
-  :: targets = ONE_REPLACED
-  :: VACANCIES -> targets = WITH_VACANCIES
+  :: targets = first_names(e) << 1
+  :: VACANCIES -> targets = with_vacancies(e)
   :: STORE && names[old] != 0 &&
      (!COMPLETE || value == 0 || published != 0 || drops(PUBLISH_BEFORE_PARKING) || drops(PUBLISH_ONLY_DECIDED)) ->
      if :: drops(PUBLISH_ONLY_DECIDED) && published == 0 -> published = value :: else fi;
@@ -250,14 +251,14 @@ proctype driver(byte me) {
 #endif
   do
   :: atomic {
-       EARLY && (heard | lost) == 0 && size(sources) < QUORUM;
+       EARLY && (heard | lost) == 0 && size(sources) < majority(old);
        if :: sources == 0 -> pick(old, decided) :: else fi;
        if :: names[old] == 0 -> stop() :: else -> pick(h, names[old] & ~sources) fi;
        if :: voting(old, h) -> copy_early(old, h) :: else -> stop() fi;
        h = 0
      }
   :: atomic {
-       sources == 0 || size(sources) == QUORUM;
+       sources == 0 || size(sources) == majority(old);
        if :: (heard | lost | sources) == 0 -> pick(old, decided) :: else fi;
        if :: names[old] == 0 && has(closed, old) && keeps(CLOSED_IS_THE_LAST) -> stop() :: else fi;
        if :: names[old] == 0 -> value = snapshot[number[old]] - 1; break :: else fi;
@@ -308,7 +309,7 @@ proctype driver(byte me) {
        copy(old, h).turn = TURN; copy(old, h).accepted_turn = TURN; copy(old, h).accepted = e;
        heard = heard | only(h); promisers[me] = without(promisers[me], h); h = 0;
        if
-       :: suffices(heard) || drops(ACCEPTS_MUST_SUFFICE) && size(heard) >= QUORUM -> decide(old, e); stop()
+       :: suffices(heard) || drops(ACCEPTS_MUST_SUFFICE) && size(heard) >= majority(old) -> decide(old, e); stop()
        :: else
        fi
      }
@@ -322,7 +323,8 @@ done:
 init {
   byte i;
   atomic {
-    if :: names[0] = FIRST_NAMES :: VACANCIES -> names[0] = WITH_VACANCIES fi;
+    if :: RESIZES -> smaller = 1 :: skip fi;
+    if :: names[0] = first_names(0) :: VACANCIES -> names[0] = with_vacancies(0) fi;
     for (i : 0 .. HELPERS - 1) { copy(0, i).standing = has(names[0], i) }
     for (i : 0 .. PROPOSERS - 1) { run proposer(i) }
     for (i : 1 .. DRIVERS) { run driver(i) }

@@ -22,8 +22,8 @@ inline copy_early(e, h) {
   if :: copy(e, h).ballot > highest -> highest = copy(e, h).ballot; value = copy(e, h).digest; proofs = 0 :: else fi;
   proofs = proofs + (copy(e, h).ballot == highest && copy(e, h).disk_ballot == highest);
   if
-  :: size(sources) == QUORUM ->
-     if :: highest == DECIDED || proofs == QUORUM || drops(COPY_ONLY_CHOSEN) -> chosen = value; chosen_ballot = highest :: else fi;
+  :: size(sources) == majority(e) ->
+     if :: highest == DECIDED || proofs == majority(e) || drops(COPY_ONLY_CHOSEN) -> chosen = value; chosen_ballot = highest :: else fi;
      highest = 0; value = 0; proofs = 0
   :: else
   fi
@@ -49,7 +49,7 @@ inline add_chosen() {
 }
 
 #define BALLOT (keeps(UNIQUE_BALLOTS) -> me + 1 : 1)
-#define quorum(e) (drops(BOTH_OF_TWO_VOTE) -> (size(names[e]) + 1) / 2 : QUORUM)
+#define quorum(e) (drops(BOTH_OF_TWO_VOTE) -> (size(names[e]) + 1) / 2 : majority(e))
 
 /* Proposer::try_once. Its Accept stays on the way for ever, as when another helper repeats a COMMIT. */
 proctype proposer(byte me) {
@@ -88,7 +88,7 @@ proctype proposer(byte me) {
           :: else
           fi;
           syncing[me] = syncing[me] | only(h);
-          if :: drops(SYNC_BEFORE_REPLY) && size(yes | syncing[me]) >= QUORUM -> learn(value, e) :: else fi
+          if :: drops(SYNC_BEFORE_REPLY) && size(yes | syncing[me]) >= majority(e) -> learn(value, e) :: else fi
        :: else
        fi;
        h = 0

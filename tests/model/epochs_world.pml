@@ -59,7 +59,7 @@ inline leave(h) {
     for (e : 0 .. EPOCHS - 1) {
       survey(next[e]);
       may = may && !awaits_outcome(e) &&
-            (next[e] == 0 || is_stored(e) || !has(names[e], h) || size(holders) >= QUORUM || drops(DRAINER_TELLS_SUCCESSORS))
+            (next[e] == 0 || is_stored(e) || !has(names[e], h) || size(holders) >= majority(next[e]) || drops(DRAINER_TELLS_SUCCESSORS))
     }
     carriers = 0;
     for (e : 0 .. EPOCHS - 1) {
@@ -68,7 +68,7 @@ inline leave(h) {
          if :: !is_stored(e) && keeps(DRAINER_TELLS_FELLOWS) -> retire(e, EVERYONE & ~left) :: else -> retire(e, only(h)) fi;
          for (i : 0 .. HELPERS - 1) {
            if
-           :: !is_stored(e) && keeps(DRAINER_TELLS_SUCCESSORS) && holds(next[e], i) && carriers < QUORUM ->
+           :: !is_stored(e) && keeps(DRAINER_TELLS_SUCCESSORS) && holds(next[e], i) && carriers < majority(next[e]) ->
               copy(next[e], i).carries = 1; carriers++
            :: else
            fi
@@ -93,8 +93,8 @@ inline check_way_on() {
     }
     for (e : 0 .. EPOCHS - 1) {
       survey(e);
-      promise(not_stuck, !has(decided, e) || number[e] < h || names[e] == 0 || size(intact) >= QUORUM ||
-                         (names[e] & left & ~spoiled) == 0 && size(names[e] & ~holders) <= BORNE && holders != 0)
+      promise(not_stuck, !has(decided, e) || number[e] < h || names[e] == 0 || size(intact) >= majority(e) ||
+                         (names[e] & left & ~spoiled) == 0 && size(names[e] & ~holders) <= borne(e) && holders != 0)
     }
     end_survey()
   }
@@ -134,7 +134,7 @@ proctype world() {
   :: atomic { drains < DRAINS -> pick(h, EVERYONE & ~left); leave(h) }
   :: atomic { /* A helper that has drained starts again, with or without its folder. */
        left != 0 && restarts < RESTARTS -> restarts++; pick(h, left); left = without(left, h);
-       for (e : 0 .. EPOCHS - 1) { may = may || copy(e, h).standing == RETIRED && !is_stored(e) && size(names[e]) < NAMES }
+       for (e : 0 .. EPOCHS - 1) { may = may || copy(e, h).standing == RETIRED && !is_stored(e) && size(names[e]) <= 2 * borne(e) }
        if /* Beside a vacancy, a tombstone that is deleted too early counts as a bad disk. */
        :: may = 0; restart(h, same_disk, 0)
        :: !may || bad_disks < BAD_DISKS -> bad_disks = bad_disks + may; may = 0; restart(h, wiped_disk, 0)

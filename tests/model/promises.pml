@@ -16,6 +16,15 @@ bit no_garbage = 1, not_stuck = 1;
 #define without(set, i) ((set) & (63 - only(i)))
 #define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4) + has(set, 5))
 
+/* -DFAILURES=2 builds a model of a pool that is set to bear two. */
+#ifndef FAILURES
+#define FAILURES 1
+#endif
+#define COPIES (FAILURES + 1)
+#define MAJORITY (FAILURES + 1)
+#define MEMBER_COUNT (2 * FAILURES + 1)
+#define MEMBERS (only(MEMBER_COUNT) - 1)
+
 /* Each step of a model is one atomic block, which zeroes its scratch variables so that they add no states. */
 inline pick(chosen, set) {
   if
@@ -26,4 +35,13 @@ inline pick(chosen, set) {
   :: has(set, 4) -> chosen = 4
   :: has(set, 5) -> chosen = 5
   fi
+}
+
+/* Adds members of `set` to `chosen` until it has `count`. `scratch` is left at 0. */
+inline pick_some(chosen, set, count, scratch) {
+  do
+  :: size(chosen) < count -> pick(scratch, (set) & ~chosen); chosen = chosen | only(scratch)
+  :: else -> break
+  od;
+  scratch = 0
 }

@@ -1,7 +1,7 @@
 /* Ranks send one block, retry it with the same or other bytes, and give up at any moment, while the uplinks and
  * helpers that they left carry on. An uplink may die, or be paused for any time. A rank may commit with any ballot,
  * as a late STAGED or a dishonest client would. Follows Session::send, Uplink, Intake, Seals, CommitDesk and Proposer,
- * over one configuration of three members. epochs.pml has the syncs and handovers. */
+ * over one configuration. epochs.pml has the syncs and handovers. */
 #include "promises.pml"
 
 #define ONLY_COMMIT_SAVES 1
@@ -34,10 +34,9 @@
 #define HELPERS_PER_COMMIT 2
 #endif
 
-#define MEMBERS 7
-
-byte promised[3], vote[3];    /* Ballots count from 1. */
-byte value[3];                /* The digest of each member's vote, 1 or 2. */
+byte promised[MEMBER_COUNT];
+byte vote[MEMBER_COUNT];      /* Ballots count from 1. */
+byte value[MEMBER_COUNT];     /* The digest of each member's vote, 1 or 2. */
 byte bound[BALLOTS + 1];      /* The digest that each ballot's proposer chose. */
 byte yes[2 * BALLOTS];        /* The members that have accepted each ballot with each digest. */
 byte accepting[3];            /* By digest: ballots whose Accept is on the way, for ever, less 1. */
@@ -54,29 +53,32 @@ bit committed[ATTEMPTS];
 byte commit_ballots[ATTEMPTS]; /* Ballots under which helpers have proposed its COMMIT, less 1. */
 
 #define yes_to(ballot, d) yes[2 * (ballot) + (d) - 3]
-#define chosen(ballot, d) (size(yes_to(ballot, d)) >= 2)
+#define chosen(ballot, d) (size(yes_to(ballot, d)) >= MAJORITY)
 #define anyone_wants(d) has(wanted[0] | wanted[RANKS - 1], d)
 
 /* Seals::holders_of. A sender can ask one disk for two receipts. */
 #define receipts(d) (disks[d] + drops(RECEIPT_AFTER_SYNC) + (drops(RECEIPTS_OF_TWO_DISKS) && disks[d] > 0))
-#define shows_two_copies(d) (receipts(d) >= 2 || drops(PREPARE_NEEDS_RECEIPTS))
+#define shows_its_copies(d) (receipts(d) >= COPIES || drops(PREPARE_NEEDS_RECEIPTS))
 /* Seals::is_genuine */
 #define is_genuine(ballot, d) \
   (drops(COMMIT_NEEDS_SEAL) || has(sealed, ballot - 1) && (bound[ballot] == d || drops(SEAL_NAMES_DIGEST)))
 
-/* Phase 1 with any two members and any unused ballot. Leaves `ballot` 0 if it fails or finds nothing to propose. */
+/* Phase 1 with any majority and any unused ballot. Leaves `ballot` 0 if it fails or finds nothing to propose. */
 inline prepare(own) {
   select (ballot : 1 .. BALLOTS);
-  if :: a = 0; b = 1 :: a = 0; b = 2 :: a = 1; b = 2 fi;
+  for (m : 0 .. MEMBER_COUNT - 1) { a = a | (promised[m] < ballot) << m }
   if
-  :: bound[ballot] == 0 && promised[a] < ballot && promised[b] < ballot ->
-     promised[a] = ballot; promised[b] = ballot;
-     a = (vote[a] > vote[b] -> value[a] : value[b]);
+  :: bound[ballot] == 0 && size(a) >= MAJORITY ->
+     pick_some(asked, a, MAJORITY, m); a = 0;
+     for (m : 0 .. MEMBER_COUNT - 1) {
+       if :: has(asked, m) -> promised[m] = ballot :: else fi;
+       if :: has(asked, m) && vote[m] >= b -> b = vote[m]; a = value[m] :: else fi
+     }
      bound[ballot] = (a != 0 && (keeps(ADOPT_EARLIER_VOTE) || own == 0) -> a : own);
      if :: bound[ballot] == 0 -> bound[ballot] = 3; ballot = 0 :: else fi
   :: else -> ballot = 0
   fi;
-  a = 0; b = 0
+  a = 0; b = 0; m = 0; asked = 0
 }
 
 #define propose(ballot, d) accepting[d] = accepting[d] | only(ballot - 1)
@@ -92,7 +94,7 @@ proctype members() {
           promised[m] = ballot; vote[m] = ballot; value[m] = d; yes_to(ballot, d) = yes_to(ballot, d) | only(m);
           if
           :: chosen(ballot, d) ->
-             promise(P1_saved, disks[d] == 2);
+             promise(P1_saved, disks[d] == COPIES);
              promise(P2_right, saved == 0 || saved == d);
              saved = d;
              promise(P4_refused, anyone_wants(saved))
@@ -107,11 +109,11 @@ proctype members() {
 
 /* Whatever uplinks and helpers do for attempt `t`, however long ago its rank gave up. */
 proctype pool(byte t) {
-  byte ballot, a, b;
+  byte ballot, a, b, m, asked;
   do
-  :: atomic { digest[t] != 0 && disks[digest[t]] < 2 -> disks[digest[t]]++ }
+  :: atomic { digest[t] != 0 && disks[digest[t]] < COPIES -> disks[digest[t]]++ }
   :: atomic { /* PrepareBlocks. Another digest's vote is driven to a decision. */
-       digest[t] != 0 && staged[t] == 0 && shows_two_copies(digest[t]) -> prepare(digest[t]);
+       digest[t] != 0 && staged[t] == 0 && shows_its_copies(digest[t]) -> prepare(digest[t]);
        staged[t] = ballot;
        if
        :: ballot != 0 && (bound[ballot] != digest[t] || drops(ONLY_COMMIT_SAVES)) -> propose(ballot, bound[ballot])
@@ -138,10 +140,10 @@ proctype pool(byte t) {
 
 /* Publisher::finish_votes */
 proctype assembler() {
-  byte ballot, a, b;
+  byte ballot, a, b, m, asked;
   atomic {
-    vote[0] + vote[1] + vote[2] > 0 || drops(FINISHER_HAS_NO_VALUE) ->
-    prepare(drops(FINISHER_HAS_NO_VALUE) * (disks[1] == 2));
+    vote[0] + vote[1] + vote[2] + vote[MEMBER_COUNT - 2] + vote[MEMBER_COUNT - 1] > 0 || drops(FINISHER_HAS_NO_VALUE) ->
+    prepare(drops(FINISHER_HAS_NO_VALUE) * (disks[1] == COPIES));
     if :: ballot != 0 -> propose(ballot, bound[ballot]) :: else fi;
     ballot = 0
   }

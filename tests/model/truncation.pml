@@ -26,14 +26,13 @@
 #define ASSEMBLERS 1
 #endif
 
-#define MEMBERS 7
 #define ALL_STEPS (only(STEPS) - 1)
 #define below(floor) (only(floor) - 1)
 
 /* Sets of steps, and floors: counts of published steps. */
-byte votes[3], floor[3];
-byte disk_votes[3], disk_floor[3];
-byte refilled[3];                /* Votes cast in a register that the member had dropped. */
+byte votes[MEMBER_COUNT], floor[MEMBER_COUNT];
+byte disk_votes[MEMBER_COUNT], disk_floor[MEMBER_COUNT];
+byte refilled[MEMBER_COUNT];     /* Votes cast in a register that the member had dropped. */
 byte restarted;
 byte parked_votes, parked_floor; /* The snapshot in the store. */
 bit parked;
@@ -43,7 +42,10 @@ byte creating[ASSEMBLERS];       /* The manifest that an assembler has seen, and
 byte news;                       /* Floors that have been announced, less 1. They may arrive at any time. */
 byte handovers;
 
-#define voters(s) (has(votes[0], s) + has(votes[1], s) + has(votes[2], s))
+#define members_with(sets, s) \
+  (has(sets[0], s) + has(sets[1], s) + has(sets[2], s) + \
+   (FAILURES - 1) * (has(sets[MEMBER_COUNT - 2], s) + has(sets[MEMBER_COUNT - 1], s)))
+#define voters(s) members_with(votes, s)
 
 /* Member::write and Member::track: every entry carries the floor. */
 inline sync(m) { disk_floor[m] = floor[m]; disk_votes[m] = votes[m] }
@@ -67,9 +69,9 @@ proctype member(byte m) {
        :: !has(votes[m], s) && (s >= floor[m] || drops(NO_VOTE_BELOW_FLOOR)) ->
           votes[m] = votes[m] | only(s); sync(m);
           if :: s < floor[m] -> refilled[m] = refilled[m] | only(s) :: else fi;
-          /* Two members that have both dropped the register could agree on another digest. */
-          promise(P2_right, has(refilled[0], s) + has(refilled[1], s) + has(refilled[2], s) < 2);
-          if :: voters(s) >= 2 -> saved = saved | only(s) :: else fi
+          /* A majority that has dropped the register could agree on another digest. */
+          promise(P2_right, members_with(refilled, s) < MAJORITY);
+          if :: voters(s) >= MAJORITY -> saved = saved | only(s) :: else fi
        :: else
        fi;
        s = 0
@@ -86,7 +88,7 @@ again:
   atomic {
     !parked -> pick(m, MEMBERS);
     if :: s = floor[m] :: drops(PUBLISH_OLDEST) -> pick(s, ALL_STEPS) fi;
-    if :: has(restarted, m) || s == STEPS || voters(s) < 2 -> m = 0; s = 0; goto again :: else -> m = 0 fi
+    if :: has(restarted, m) || s == STEPS || voters(s) < MAJORITY -> m = 0; s = 0; goto again :: else -> m = 0 fi
   }
   atomic { /* Creates the manifest, or finds it. */
     promise(P3_ordered, (below(s) & ~durable) == 0);
@@ -111,13 +113,9 @@ proctype driver() {
        if
        :: parked -> new_votes = parked_votes; new_floor = parked_floor
        :: else ->
-          if
-          :: pick(m, MEMBERS); heard = without(MEMBERS, m); /* That one is silent, wiped or forgotten. */
-          :: heard = MEMBERS
-          :: pick(m, MEMBERS); heard = only(m); lost = 1    /* The operator has forgotten two, */
-          :: lost = 1                                       /* or all three. */
-          fi;
-          for (m : 0 .. 2) {
+          select (heard : 0 .. MEMBERS); /* The others are silent, wiped or forgotten. */
+          lost = size(heard) < MAJORITY;
+          for (m : 0 .. MEMBER_COUNT - 1) {
             if
             :: has(heard, m) -> new_votes = new_votes | votes[m];
                new_floor = (floor[m] > new_floor -> floor[m] : new_floor)
@@ -131,7 +129,7 @@ proctype driver() {
           new_votes = new_votes & ~below(new_floor);
           if :: drops(SNAPSHOT_KEEPS_FLOOR) -> new_floor = 0 :: else fi
        fi;
-       /* Forgetting two members may lose unpublished blocks, which ranks can send again. */
+       /* Forgetting a majority may lose unpublished blocks, which ranks can send again. */
        if :: lost -> saved = saved & (new_votes | visible) :: else fi;
        promise(P1_saved, (saved & ~new_votes & ~below(new_floor)) == 0);
        promise(P5_elastic, (below(new_floor) & ~durable) == 0);
@@ -140,7 +138,7 @@ proctype driver() {
        :: !parked -> parked = 1; parked_votes = new_votes; parked_floor = new_floor; new_votes = 0; new_floor = 0
        :: parked = 0
        fi;
-       for (m : 0 .. 2) { votes[m] = new_votes; floor[m] = new_floor; sync(m) }
+       for (m : 0 .. MEMBER_COUNT - 1) { votes[m] = new_votes; floor[m] = new_floor; sync(m) }
        m = 0; heard = 0; lost = 0; new_votes = 0; new_floor = 0
      }
   od
@@ -164,7 +162,7 @@ proctype world() {
 init {
   byte i;
   atomic {
-    for (i : 0 .. 2) { run member(i) }
+    for (i : 0 .. MEMBER_COUNT - 1) { run member(i) }
     for (i : 0 .. ASSEMBLERS - 1) { run assembler(i) }
     run driver();
     run world()

@@ -20,7 +20,7 @@
 #define RECORDS 2
 #endif
 #ifndef HELPERS
-#define HELPERS 3
+#define HELPERS (COPIES + 1)
 #endif
 #ifndef PACKS /* That can be written before publication. Up to 4. */
 #define PACKS 3
@@ -32,7 +32,7 @@
 #define DRAINS 0
 #endif
 #ifndef LOSSES /* Of a helper with its disk. */
-#define LOSSES 1
+#define LOSSES FAILURES
 #endif
 #ifndef RESTARTS
 #define RESTARTS 0
@@ -58,7 +58,7 @@ byte manifest, manifest_packs, publications;
 byte draining, gone;
 
 #define last(array) array[HELPERS - 1]
-#define anywhere(array) (array[0] | array[1] | array[2] | last(array))
+#define anywhere(array) (array[0] | array[1] | array[2] | array[HELPERS - 2] | last(array))
 #define in_packs(set) \
   (has(set, 0) * pack[0] | has(set, 1) * pack[1] | has(set, PACKS - 2) * pack[PACKS - 2] | \
    has(set, PACKS - 1) * pack[PACKS - 1])
@@ -78,35 +78,44 @@ inline tidy(kept) {
 #define hold(h, r) backing[h] = backing[h] | (only(r) & ~packing[h])
 #define take(h, r) packing[h] = packing[h] | (backing[h] & only(r)); backing[h] = without(backing[h], r)
 
-/* The sender places two copies, one after the other, and may die at any point. The rank may commit without
+inline place_last_copy() {
+  pick(peer, without(EVERYONE, h) & ~peers);
+  if
+  :: takes_copies(peer) && keeps(TWO_COPIES) -> hold(peer, r); staged = staged | only(r)
+  :: drops(TWO_COPIES) -> staged = staged | only(r)
+  :: true
+  fi;
+  if
+  :: take(h, r)
+  :: keeps(UNPLACED_IS_KEPT)
+  :: drops(UNPLACED_IS_KEPT) -> backing[h] = without(backing[h], r)
+  fi;
+  h = 0; peer = 0; peers = 0
+}
+
+/* The sender places its copies, one after the other, and may die at any point. The rank may commit without
  * Depot::placed ever being called. */
 proctype stager(byte r) {
-  byte h, peer;
+  byte h, peer, peers;
   atomic {
     pick(h, only(r + 1) - 1); /* Helpers are alike. */
     if :: takes_copies(h) -> hold(h, r) :: else -> h = 0; goto done fi
   }
-  atomic {
-    pick(peer, without(EVERYONE, h));
-    if
-    :: takes_copies(peer) && keeps(TWO_COPIES) -> hold(peer, r); staged = staged | only(r)
-    :: drops(TWO_COPIES) -> staged = staged | only(r)
-    :: true
-    fi;
-    if
-    :: take(h, r)
-    :: keeps(UNPLACED_IS_KEPT)
-    :: drops(UNPLACED_IS_KEPT) -> backing[h] = without(backing[h], r)
-    fi;
-    h = 0; peer = 0
-  }
+  do
+  :: atomic {
+       size(peers) < FAILURES - 1 -> pick(peer, without(EVERYONE, h));
+       if :: takes_copies(peer) -> hold(peer, r) :: else -> h = 0; peer = 0; goto done fi;
+       peers = peers | only(peer); peer = 0
+     }
+  :: atomic { size(peers) == FAILURES - 1 -> place_last_copy(); break }
+  od;
   atomic { has(staged & DECLARED, r) -> saved = saved | only(r) }
 done:
   false
 }
 
 proctype helper(byte h) {
-  byte i, r, first, second;
+  byte i, r, heirs;
   bit put;
   do
   :: atomic { /* WriteBack::write_pack */
@@ -145,18 +154,16 @@ proctype helper(byte h) {
        writing[h] != 0 && !put && !has(draining, h) && keeps(BACKUP_PACKS_ITSELF) ->
        backing[h] = backing[h] | writing[h]; packing[h] = packing[h] & ~writing[h]; writing[h] = 0
      }
-  :: atomic { /* keep_safe: the store is down, so a drainer passes a record to two others. */
+  :: atomic { /* keep_safe: the store is down, so a drainer passes a record to as many others as a sender would. */
        has(draining, h) && packing[h] != 0 && writing[h] == 0 && passes < DRAINS -> passes++;
-       pick(r, packing[h]); pick(first, without(EVERYONE, h));
-       second = (keeps(DRAINER_MAKES_TWO_COPIES) -> without(without(EVERYONE, h), first) : only(first));
-       pick(second, second & EVERYONE);
+       pick(r, packing[h]); pick_some(heirs, without(EVERYONE, h), (COPIES - drops(DRAINER_MAKES_TWO_COPIES)), i);
        if
-       :: takes_copies(first) && takes_copies(second) ->
-          hold(first, r); hold(second, r);
+       :: (heirs & (gone | draining)) == 0 ->
+          for (i : 0 .. HELPERS - 1) { if :: has(heirs, i) -> hold(i, r) :: else fi }
           packing[h] = without(packing[h], r)
        :: else
        fi;
-       r = 0; first = 0; second = 0
+       r = 0; i = 0; heirs = 0
      }
   :: atomic {
        has(draining & ~gone, h) && ((packing[h] | backing[h]) == 0 || drops(DRAIN_WAITS_FOR_RECORDS)) ->

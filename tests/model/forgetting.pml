@@ -1,0 +1,109 @@
+/* One epoch whose members are destroyed and forgotten, in any number and at any moment, while two drivers look for its
+ * successor. Follows Handover and lost_a_quorum. epochs.pml has everything that a minority's faults can do. */
+#include "promises.pml"
+
+#define HEARS_EVERY_SURVIVOR 1
+#define ADOPT_ACCEPTED 2
+#define READ_STORE 3
+#define NUMBERED_FAR_AHEAD 4
+#define STORE_JUDGES 5
+
+#ifndef VOTES /* 0: the ledger is empty. */
+#define VOTES 1
+#endif
+
+#define NEXT 1
+#define FAR_AHEAD (keeps(NUMBERED_FAR_AHEAD) -> 2 : NEXT)
+
+byte forgotten, voters; /* Of one block. */
+byte turn[MEMBER_COUNT], accepted_turn[MEMBER_COUNT], accepted[MEMBER_COUNT];
+
+/* Successors, each named by the driver that made it. */
+byte number[3], acceptors[3];
+byte has_vote, forced, decided;
+byte link[3]; /* In the store, by number. */
+
+#define is_lost (size(lost) >= MAJORITY)
+#define suffices(set) (size(set) >= MAJORITY || ((set) | lost) == MEMBERS || drops(HEARS_EVERY_SURVIVOR) && is_lost)
+#define rival (3 - e)
+
+inline stop() { h = 0; e = 0; heard = 0; promisers = 0; lost = 0; latest = 0; was_stored = 0; goto done }
+
+/* What a forced successor gives up is only what the forgotten alone knew. */
+inline decide() {
+  if
+  :: has(forced, e) ->
+     promise(P1_saved, (voters & ~forgotten) == 0 || has(has_vote, e));
+     promise(P1_saved, !was_stored);
+     promise(P1_saved, !has(decided & ~forced, rival) || (acceptors[rival] & ~forgotten) == 0)
+  :: else -> promise(P1_saved, size(voters) < MAJORITY || has(has_vote, e))
+  fi;
+  promise(P2_right, forced == 0 || !has(decided, rival) || number[rival] != number[e]);
+  decided = decided | only(e); acceptors[e] = heard
+}
+
+proctype driver(byte me) {
+  byte h, e, heard, promisers, lost, latest;
+  bit was_stored;
+  do
+  :: atomic {
+       pick(h, MEMBERS & ~heard & ~lost);
+       if
+       :: has(forgotten, h) -> lost = lost | only(h)
+       :: !has(forgotten, h) && turn[h] <= me ->
+          turn[h] = me; heard = heard | only(h);
+          if :: keeps(ADOPT_ACCEPTED) && accepted_turn[h] > latest -> latest = accepted_turn[h]; e = accepted[h] :: else fi
+       :: else -> stop()
+       fi;
+       h = 0;
+       if :: suffices(heard) -> break :: else fi
+     }
+  od;
+  atomic { /* Handover::prove_head and make_offer */
+    was_stored = is_lost && link[NEXT] != 0;
+    if :: was_stored && keeps(READ_STORE) -> stop() :: else fi;
+    if
+    :: e == 0 ->
+       e = me; has_vote = has_vote | ((voters & heard) != 0) << e;
+       forced = forced | is_lost << e; number[e] = (is_lost -> FAR_AHEAD : NEXT)
+    :: else
+    fi;
+    promisers = heard; heard = 0; latest = 0
+  }
+  do
+  :: atomic { /* `heard` are now those that have accepted. */
+       !suffices(heard) -> pick(h, MEMBERS & ~heard & ~lost);
+       if
+       :: has(forgotten, h) || turn[h] > me || !has(promisers, h) && accepted[h] != 0 && accepted[h] != e -> stop()
+       :: else
+       fi;
+       turn[h] = me; accepted_turn[h] = me; accepted[h] = e; heard = heard | only(h); h = 0
+     }
+  :: atomic { /* Handover::conclude */
+       suffices(heard) ->
+       if
+       :: !has(forced, e) -> decide()
+       :: has(forced, e) && (link[number[e]] == 0 || drops(STORE_JUDGES)) -> link[number[e]] = e; decide()
+       :: else
+       fi;
+       stop()
+     }
+  od;
+done:
+  false
+}
+
+active proctype world() {
+  byte h;
+  do
+  :: atomic { forgotten != MEMBERS -> forgotten = 2 * forgotten + 1 } /* Members are alike. */
+  :: atomic { link[NEXT] == 0 && (decided & ~forced) != 0 -> pick(h, decided & ~forced); link[NEXT] = h; h = 0 }
+  od
+}
+
+init {
+  atomic {
+    if :: VOTES -> select (voters : 0 .. MEMBERS) :: else fi;
+    run driver(1); run driver(2)
+  }
+}
