@@ -37,20 +37,21 @@ class Helper::Parts {
         analyst_(node_, std::move(config.analysis)),
         assembler_(node_, analyst_, config.least_early_flush),
         keeper_(node_, members_, proposer_, assembler_, config.ledger),
-        opener_(node_, members_, keeper_),
+        opener_(node_, members_, keeper_, looks_),
         seals_(config.seal_key),
         intake_(node_, depot_, copier_, seals_, std::bind_front(&Opener::wake, &opener_)),
         commit_desk_(node_, proposer_, seals_, std::bind_front(&Opener::wake, &opener_)),
         front_desk_(node_, opener_),
         operator_desk_(node_, members_, keeper_),
         service_check_(node_, env.kv),
-        writers_desk_(node_, members_),
-        launch_desk_(node_),
+        writers_desk_(node_, members_, elders_, looks_),
+        launch_desk_(node_, elders_),
         feed_(node_, env.kv, config.feed),
         membership_(node_, env.kv, proof_, config.failures, config.pid, std::move(config.dir)) {
     node_.pool = std::move(config.pool);
-    node_.directory.observe([this, known = config.failures, tell = std::move(config.on_failures)]() mutable {
-      const FailureSetting& now = node_.directory.failures_entry().setting;
+    node_.directory.observe([this, given = config.failures, known = FailureSetting(),
+                             tell = std::move(config.on_failures)]() mutable {
+      const FailureSetting now = std::max(given, node_.directory.failures_entry().setting);
       if (known < now) tell(known = now);
     });
     node_.rpc.serve<GetHelperReport>(
@@ -123,6 +124,7 @@ class Helper::Parts {
     if (membership_.displaced()) return nullptr;
     if (!membership_.in_effect()) return "etcd does not answer";
     if (!keeper_.is_free()) return "it has ledgers to hand over";
+    if (!elders_.is_free()) return "it has news to hand on";
     return nullptr;
   }
 
@@ -133,6 +135,7 @@ class Helper::Parts {
     depot_.drain();
     intake_.close();
     keeper_.drain();
+    elders_.drain();
     Instant logged = node_.loop.now();
     while (const char* obstacle = drain_obstacle()) {
       if (node_.loop.now() - logged >= kLogPeriod) {
@@ -158,6 +161,8 @@ class Helper::Parts {
   Analyst analyst_;
   Assembler assembler_;
   Keeper keeper_;
+  Elders elders_{node_};
+  RunLooks looks_{node_};
   Opener opener_;
   Seals seals_;
   Intake intake_;

@@ -1,16 +1,12 @@
 #include "helper/launch_desk.hpp"
 
-#include "helper/news.hpp"
-
 namespace tp {
 namespace {
 
 constexpr size_t kMostKnown = 16384;
 constexpr Duration kLeastNotePeriod = 200ms;
 constexpr Duration kLaunchPatience = 1s;
-constexpr size_t kElders = 4;
 constexpr Duration kStampPatience = 500ms;
-constexpr Duration kInheritPatience = 10s;
 constexpr uint64_t kMostAgeMs = uint64_t{1} << 40;
 
 FoundRun found(const std::optional<PlacedRun>& placed) {
@@ -19,13 +15,13 @@ FoundRun found(const std::optional<PlacedRun>& placed) {
 
 }  // namespace
 
-LaunchDesk::LaunchDesk(Node& node) : node_(node) {
+LaunchDesk::LaunchDesk(Node& node, Elders& elders) : node_(node), elders_(elders) {
   node_.serve(this, &LaunchDesk::take, Access::kAnyKey);
   node_.serve(this, &LaunchDesk::hear);
-  node_.serve(this, &LaunchDesk::tell_silence);
+  node_.serve(this, &LaunchDesk::tell_known);
   node_.rpc.serve<GetStamp>(Access::kAnyKey,
                             [this](GetStamp /*request*/, const Caller& caller) { caller.reply(present()); });
-  node_.directory.observe(std::bind_front(&LaunchDesk::inherit, this));
+  elders_.add_kind<AskLaunches>(std::bind_front(&LaunchDesk::take_known, this));
 }
 
 void LaunchDesk::take(const FindRun& request, const Caller& caller) {
@@ -65,6 +61,8 @@ Task<Result<std::optional<PlacedRun>>> LaunchDesk::find(FindRun request, Princip
     const auto news = news_.find(mark);
     return news == news_.end() ? std::nullopt : recall(news->second, request, alive_since(mark, began));
   };
+  const std::function<bool()> has_news = [&] { return from_news().has_value(); };
+  co_await ask_elders(mark, has_news);
   if (!request.site && from_news()) co_return from_news();
   for (Evidence evidence{alive_since(mark, began)};;) {
     const auto looking = node_.in_store(Lane::kControl, find_run, request, who, evidence);
@@ -72,21 +70,19 @@ Task<Result<std::optional<PlacedRun>>> LaunchDesk::find(FindRun request, Princip
     while (!answer) {
       answer = co_await looking.until(node_.loop.now() + kLaunchPatience);
       const bool store_fails = !answer || (!*answer && !answer->error().permanent());
+      if (store_fails) co_await ask_elders(mark, has_news);
       if (store_fails && from_news()) co_return from_news();
     }
     if (!*answer) co_return fail(answer->error());
     if (const PlacedRun* placed = std::get_if<PlacedRun>(&**answer)) {
       const LaunchNews news{request, who.user, placed->placing.launch, placed->run};
       remember(news);
-      if (placed->is_new) tell_all(node_, news);
+      if (placed->is_new) elders_.tell(news);
       co_return *placed;
     }
     const Doubt doubt = std::get<Doubt>(**answer);
     if (!doubt.alive) co_return std::nullopt;
     const Stamp now = co_await date(mark, doubt.launch, *doubt.alive);
-    const AskSilence question{mark};
-    const std::function<bool()> is_dated = [&] { return alive_since(mark, began).has_value(); };
-    if (!now.has_stopwatch_of(*doubt.alive)) co_await ask_elders(question, kStampPatience, is_dated);
     Evidence found{alive_since(mark, began)};
     if (is_long_over(*doubt.alive, now, node_.loop.now() - began)) found.long_over = doubt.launch;
     if (std::exchange(evidence, found) == found) co_return std::nullopt;
@@ -116,39 +112,29 @@ Task<Stamp> LaunchDesk::date(Mark mark, uint64_t launch, Stamp stamp) {
   co_return *later;
 }
 
-// The oldest helpers are the likeliest to have had a launch's news.
-Task<> LaunchDesk::ask_elders(AskSilence question, Duration patience, std::function<bool()> enough) {
-  const Instant asked = node_.loop.now();
-  const Inbox<Answer<std::vector<Silence>>> answers(node_.loop);
-  size_t awaited = 0;
-  for (const HelperEntry* elder : node_.directory.by_age()) {
-    if (elder->identity.incarnation == node_.self.incarnation) continue;
-    node_.ask(elder->identity.address, question, patience, answers);
-    if (++awaited == kElders) break;
-  }
-  for (; awaited > 0 && !enough(); --awaited) {
-    const Answer<std::vector<Silence>> answer = co_await answers;
-    if (!answer.result) continue;
-    for (const Silence& silence : *answer.result) note_silence(silence, asked);
-  }
+Task<> LaunchDesk::ask_elders(Mark mark, std::function<bool()> enough) {
+  return elders_.ask(AskLaunches{std::move(mark)}, std::bind_front(&LaunchDesk::take_known, this),
+                     std::move(enough));
 }
 
-// So that what the pool knows outlasts the helpers that learnt it. Later news comes by itself.
-void LaunchDesk::inherit() {
-  if (has_inherited_ || !node_.directory.is_active(node_.self.incarnation)) return;
-  has_inherited_ = true;
-  scope_.spawn(ask_elders({}, kInheritPatience, [] { return false; }));
+void LaunchDesk::tell_known(const AskLaunches& request, const Caller& caller) {
+  const auto wanted = [&](const auto& all) {
+    const auto [first, last] =
+        request.mark ? all.equal_range(*request.mark) : std::pair(all.begin(), all.end());
+    return std::map(first, last);
+  };
+  KnownLaunches known;
+  for (const auto& [mark, news] : wanted(news_)) known.news.push_back(news);
+  for (const auto& [mark, life] : wanted(lives_)) {
+    const auto silent_ms = static_cast<uint64_t>((node_.loop.now() - life.alive) / 1ms);
+    known.silences.push_back({mark, life.launch, silent_ms + 1});
+  }
+  caller.reply(known);
 }
 
-void LaunchDesk::tell_silence(const AskSilence& request, const Caller& caller) {
-  const auto [first, last] =
-      request.mark ? lives_.equal_range(*request.mark) : std::pair(lives_.begin(), lives_.end());
-  std::vector<Silence> silences;
-  for (auto life = first; life != last; ++life) {
-    const auto silent_ms = static_cast<uint64_t>((node_.loop.now() - life->second.alive) / 1ms);
-    silences.push_back({life->first, life->second.launch, silent_ms + 1});
-  }
-  caller.reply(silences);
+void LaunchDesk::take_known(const KnownLaunches& known, Instant asked) {
+  for (const LaunchNews& news : known.news) remember(news);
+  for (const Silence& silence : known.silences) note_silence(silence, asked);
 }
 
 void LaunchDesk::note_silence(const Silence& silence, Instant asked) {
@@ -176,6 +162,7 @@ std::optional<uint64_t> LaunchDesk::alive_since(const Mark& mark, Instant since)
 
 void LaunchDesk::hear(const LaunchNews& news, const Caller& caller) {
   remember(news);
+  elders_.note_news();
   // Now, since that helper may be gone when a late machine asks.
   scope_.spawn(date_news(news));
   caller.reply(NoReply());

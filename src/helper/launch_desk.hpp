@@ -1,14 +1,14 @@
 // Answers FindRun. The ranks of one machine share each look in the store.
 #pragma once
 
+#include "helper/elders.hpp"
 #include "helper/launches.hpp"
-#include "node/node.hpp"
 
 namespace tp {
 
 class LaunchDesk {
  public:
-  explicit LaunchDesk(Node& node);
+  LaunchDesk(Node& node, Elders& elders);
 
  private:
   using Key = std::tuple<RunId, uint64_t, std::string, bool>;  // The mark, starter, user and is_named.
@@ -31,9 +31,9 @@ class LaunchDesk {
   // Asks that helper how long ago the stamp was made. Gives its stamp of the present, or else this helper's.
   Task<Stamp> date(Mark mark, uint64_t launch, Stamp stamp);
   // Ends early once it has `enough`.
-  Task<> ask_elders(AskSilence question, Duration patience, std::function<bool()> enough);
-  void inherit();
-  void tell_silence(const AskSilence& request, const Caller& caller);
+  Task<> ask_elders(Mark mark, std::function<bool()> enough);
+  void tell_known(const AskLaunches& request, const Caller& caller);
+  void take_known(const KnownLaunches& known, Instant asked);
   void note_silence(const Silence& silence, Instant asked);
   Task<> date_news(LaunchNews news);
   [[nodiscard]] Stamp present() const;
@@ -42,8 +42,8 @@ class LaunchDesk {
   void remember(const LaunchNews& news);
 
   Node& node_;
+  Elders& elders_;
   const uint64_t stopwatch_ = node_.loop.stopwatch();
-  bool has_inherited_ = false;
   std::map<Key, Known> known_;
   std::map<Key, std::vector<Caller>> waiting_;
   std::map<Mark, LaunchNews> news_;  // These two are of the newest launch.

@@ -23,7 +23,7 @@ struct PlacedRun {
   bool is_new = false;  // This request has given the launch its run.
 };
 
-// From the helper that has given a launch its run to all others, so that late ranks find the run while the
+// From the helper that has given a launch its run to the elders, so that late ranks find the run while the
 // store is down. It is sent once, and kept in memory.
 struct LaunchNews {
   static constexpr uint16_t kType = 87;
@@ -44,11 +44,17 @@ struct Silence {
   MSGPACK_DEFINE(mark, launch, ms)
 };
 
-// What another helper knows of the newest launch with a mark, for when the helper of its stamp has gone.
-struct AskSilence {
+struct KnownLaunches {
+  std::vector<LaunchNews> news;
+  std::vector<Silence> silences;  // For when the helper of a launch's stamp has gone.
+  MSGPACK_DEFINE(news, silences)
+};
+
+// What another helper knows of the newest launch with a mark.
+struct AskLaunches {
   static constexpr uint16_t kType = 93;
-  using Reply = std::vector<Silence>;
-  std::optional<LaunchMark> mark;  // Or else every mark, for a helper that has just joined.
+  using Reply = KnownLaunches;
+  std::optional<LaunchMark> mark;  // Or else every mark, for a new elder.
   MSGPACK_DEFINE(mark)
 };
 

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kOpenTime = 3s;
 constexpr Duration kLongestEntry = 60s;
 constexpr Duration kHintTime = 300ms;
-constexpr Duration kLookForRemoval = 100ms;  // Opening goes on while the store is down.
+constexpr Duration kLookForRemoval = RunLooks::kLongestRest + 200ms;  // Opening goes on without a store.
 constexpr size_t kEntriesAtOnce = 8;
 constexpr size_t kPacersAtOnce = 2;
 constexpr int64_t kCallsToOpen = 20;  // In turn, with some to spare.
@@ -38,10 +38,11 @@ std::vector<Address> in_turn(const Node& node, const RunId& run) {
 
 }  // namespace
 
-Opener::Opener(Node& node, Members& members, Keeper& keeper)
+Opener::Opener(Node& node, Members& members, Keeper& keeper, RunLooks& looks)
     : node_(node),
       members_(members),
       keeper_(keeper),
+      looks_(looks),
       entering_(node.loop, kEntriesAtOnce),
       pacing_(node.loop, kPacersAtOnce) {
   node_.directory.observe([this] {
@@ -86,9 +87,9 @@ Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
   if (const Result<RunRef> known = node_.directory.run_for(node_.directory.resolve(id), who);
       known && request.declaration) {
     const RunId& earlier = (*known)->declaration.id;
-    const auto looking = node_.in_store(Lane::kControl, is_in_store, earlier);
-    const std::optional<Result<bool>> found = co_await looking.within(kLookForRemoval);
-    if (found && !found->value_or(true)) request.removed = earlier.uid;
+    const Inbox<Result<RunMarks>> looking = looks_.look({earlier});
+    const std::optional<Result<RunMarks>> found = co_await looking.within(kLookForRemoval);
+    if (found && *found && !(*found)->is_there) request.removed = earlier.uid;
     // Nothing else would end its stay soon.
     if (request.removed == earlier.uid && (*known)->ledger.parked())
       co_await look_up(node_, members_, earlier);

@@ -5,6 +5,7 @@
 
 #include "async/turns.hpp"
 #include "helper/keeper.hpp"
+#include "helper/run_looks.hpp"
 
 namespace tp {
 
@@ -28,7 +29,7 @@ struct ArrangeRun {
 
 class Opener {
  public:
-  Opener(Node& node, Members& members, Keeper& keeper);
+  Opener(Node& node, Members& members, Keeper& keeper, RunLooks& looks);
 
   // The run, once it takes blocks. If its ledger is still parked after a few seconds, the run as it is.
   Task<Result<RunRef>> open(Declaration declaration, Principal who);
@@ -55,6 +56,7 @@ class Opener {
   Node& node_;
   Members& members_;
   Keeper& keeper_;
+  RunLooks& looks_;
   std::map<RunId, Signal> delegated_;  // With the opens that wait behind the one at work.
   std::set<RunId> declaring_;
   std::map<RunId, bool> giving_way_;  // False for a while after the others have had their time.

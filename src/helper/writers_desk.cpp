@@ -1,8 +1,5 @@
 #include "helper/writers_desk.hpp"
 
-#include "helper/news.hpp"
-#include "store/results.hpp"
-
 namespace tp {
 namespace {
 
@@ -20,28 +17,13 @@ bool has_ended(const RunProgress& progress) {
          !progress.is_working_before(*progress.last + 1);
 }
 
-// Past the last published step, which most likely is the one that the asker names.
-Result<StepIndex> read_end(Store& store, const RunId& id, StepIndex last) {
-  const bool is_right = has_file(store, layout::manifest(id, last)).value_or(false) &&
-                        !has_file(store, layout::manifest(id, last + 1)).value_or(true);
-  return is_right ? last + 1 : count_published(store, id);
-}
-
 // Of a run that has no ledger in this pool.
-Result<RunProgress> read_state(Store& store, const CheckRun& request, const Principal& who) {
-  const RunId& id = request.run;
-  const Result<RunInfo> info = read_run_info(store, id);
-  if (!info && info.error().code == Code::kNotFound) return RunProgress{.state = State::kRemoved};
-  if (!info) return fail(Code::kUnavailable, "{}", info.error().message);
-  if (const Result<> allowed = check_owner(id.name, info->owner, who); !allowed) return fail(allowed.error());
-  // In this order, since the marks are made in the other.
-  const Result<bool> closed = has_file(store, layout::closed(id));
-  const Result<bool> finished = closed.and_then([&](bool) { return has_file(store, layout::finished(id)); });
-  if (!finished) return fail(Code::kUnavailable, "{}", finished.error().message);
-  if (!*finished) return RunProgress{.state = *closed ? State::kClosed : State::kAsleep};
-  const Result<StepIndex> end = request.visit.last ? read_end(store, id, *request.visit.last) : 0;
-  if (!end) return fail(Code::kUnavailable, "{}", end.error().message);
-  return RunProgress{.state = State::kFinished, .end = *end};
+Result<RunProgress> progress_of(const RunMarks& stored, const RunId& id, const Principal& who) {
+  if (!stored.is_there) return RunProgress{.state = State::kRemoved};
+  return check_owner(id.name, stored.owner, who).map([&] {
+    if (stored.is_finished) return RunProgress{.state = State::kFinished, .end = stored.end};
+    return RunProgress{.state = stored.is_closed ? State::kClosed : State::kAsleep};
+  });
 }
 
 void answer(const CheckRun& request, const Caller& caller, const Result<RunProgress>& progress) {
@@ -52,13 +34,17 @@ void answer(const CheckRun& request, const Caller& caller, const Result<RunProgr
 
 }  // namespace
 
-WritersDesk::WritersDesk(Node& node, Members& members)
+WritersDesk::WritersDesk(Node& node, Members& members, Elders& elders, RunLooks& looks)
     : node_(node),
       members_(members),
+      elders_(elders),
+      looks_(looks),
       roll_call_(node, members),
       end_desk_(node, members, std::bind_front(&WritersDesk::follow, this)) {
   node_.serve(this, &WritersDesk::take, Access::kAnyKey);
   node_.serve(this, &WritersDesk::hear);
+  node_.serve(this, &WritersDesk::tell_finished);
+  elders_.add_kind<AskFinished>(take_news_);
   members_.observe(std::bind_front(&WritersDesk::follow, this));
   node_.directory.observe([this] {
     for (const RunId& run : node_.directory.changed_runs()) {
@@ -109,21 +95,20 @@ Task<> WritersDesk::serve(RunId id) {
 }
 
 Task<> WritersDesk::answer_from_store(CheckRun request, Caller caller) {
-  const auto looking = node_.in_store(Lane::kControl, read_state, request, caller.principal());
-  std::optional<Result<RunProgress>> progress;
-  while (!progress) {
-    progress = co_await looking.within(kLookUpTime);
-    const bool store_fails = !progress || (!*progress && !progress->error().permanent());
-    const auto news = finished_.find(request.run);
-    if (!store_fails || news == finished_.end()) continue;
-    progress = check_owner(request.run.name, news->second.owner, caller.principal()).map([&] {
-      return RunProgress{.state = State::kFinished, .end = news->second.end};
-    });
+  const Inbox<Result<RunMarks>> looking = looks_.look({request.run, true, request.visit.last});
+  std::optional<Result<RunMarks>> stored = co_await looking.within(kLookUpTime);
+  if (!stored || !*stored) {
+    co_await ask_elders(request.run);
+    if (const auto news = finished_.find(request.run); news != finished_.end())
+      stored = RunMarks{
+          .is_there = true, .owner = news->second.owner, .is_finished = true, .end = news->second.end};
   }
+  if (!stored) stored = co_await looking;
+  if (!*stored) co_return caller.refuse({Code::kUnavailable, stored->error().message});
+  Result<RunProgress> progress = progress_of(**stored, request.run, caller.principal());
   const RunRef run = node_.directory.run(request.run);
-  if (*progress && (*progress)->state == State::kAsleep && run && run->closed())
-    (*progress)->state = State::kClosed;
-  answer(request, caller, *progress);
+  if (progress && progress->state == State::kAsleep && run && run->closed()) progress->state = State::kClosed;
+  answer(request, caller, progress);
 }
 
 Task<Result<RunProgress>> WritersDesk::look_and_end(RunId id, Survey survey, std::optional<StepIndex> last,
@@ -141,11 +126,11 @@ Task<Result<RunProgress>> WritersDesk::look_and_end(RunId id, Survey survey, std
 
 Task<Result<RunProgress>> WritersDesk::look(RunId id, Survey survey, bool in_store) {
   if (in_store && node_.loop.now() >= store_rests_until_) {
-    const auto looking = node_.in_store(Lane::kControl, has_file, layout::declaration(id));
-    const std::optional<Result<bool>> declared = co_await looking.within(kLookUpTime);
-    // Blocked writers ask again and again. Reads that nobody waits for must not crowd out a handover's.
-    if (!declared) store_rests_until_ = node_.loop.now() + kStoreRest;
-    if (declared && !declared->value_or(true)) co_return RunProgress{.state = State::kRemoved};
+    const Inbox<Result<RunMarks>> looking = looks_.look({id});
+    const std::optional<Result<RunMarks>> stored = co_await looking.within(kLookUpTime);
+    // Blocked writers ask again and again, and must not each time wait for a store that hangs.
+    if (!stored) store_rests_until_ = node_.loop.now() + kStoreRest;
+    if (stored && *stored && !(*stored)->is_there) co_return RunProgress{.state = State::kRemoved};
   }
   const RunRef run = node_.directory.run(id);
   if (run && run->closed()) co_return RunProgress{.state = State::kClosed};
@@ -163,7 +148,8 @@ Task<> WritersDesk::close_as_finished(RunId id, StepIndex end) {
   const RunRef run = node_.directory.run(id);
   if (marked && run) {
     const FinishNews news{id, run->owner, end};
-    if (!finished_.contains(id)) tell_all(node_, news);
+    if (!finished_.contains(id)) elders_.tell(news);
+    remember({news});
     const Inbox<Answer<NoReply>> closed(node_.loop);
     node_.ask(node_.self.address, CloseRun{id}, kFinishTime, closed);
     co_await closed;
@@ -172,9 +158,26 @@ Task<> WritersDesk::close_as_finished(RunId id, StepIndex end) {
 }
 
 void WritersDesk::hear(const FinishNews& news, const Caller& caller) {
-  if (finished_.size() >= kMostNews) finished_.clear();
-  finished_[news.run] = news;
+  remember({news});
+  elders_.note_news();
   caller.reply(NoReply());
+}
+
+void WritersDesk::remember(const std::vector<FinishNews>& news) {
+  if (finished_.size() >= kMostNews) finished_.clear();
+  for (const FinishNews& one : news) finished_[one.run] = one;
+}
+
+void WritersDesk::tell_finished(const AskFinished& request, const Caller& caller) {
+  std::vector<FinishNews> known;
+  for (const auto& [id, news] : finished_) {
+    if (!request.run || id == *request.run) known.push_back(news);
+  }
+  caller.reply(known);
+}
+
+Task<> WritersDesk::ask_elders(const RunId& id) {
+  return elders_.ask(AskFinished{id}, take_news_, [this, id] { return finished_.contains(id); });
 }
 
 std::optional<StepIndex> WritersDesk::known_end(const RunId& id) const {

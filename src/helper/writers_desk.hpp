@@ -2,12 +2,14 @@
 // share each roll call, so a job's ranks can all ask at once.
 #pragma once
 
+#include "helper/elders.hpp"
 #include "helper/roll_call.hpp"
+#include "helper/run_looks.hpp"
 #include "ledger/ending.hpp"
 
 namespace tp {
 
-// From a helper that has marked a run as finished to all others, so that a late `finish` needs no store. It
+// From a helper that has marked a run as finished to the elders, so that a late `finish` needs no store. It
 // is sent once, and kept in memory.
 struct FinishNews {
   static constexpr uint16_t kType = 88;
@@ -18,9 +20,16 @@ struct FinishNews {
   MSGPACK_DEFINE(run, owner, end)
 };
 
+struct AskFinished {
+  static constexpr uint16_t kType = 96;
+  using Reply = std::vector<FinishNews>;
+  std::optional<RunId> run;  // Or else every run, for a new elder.
+  MSGPACK_DEFINE(run)
+};
+
 class WritersDesk {
  public:
-  WritersDesk(Node& node, Members& members);
+  WritersDesk(Node& node, Members& members, Elders& elders, RunLooks& looks);
 
  private:
   using Calls = std::vector<std::pair<CheckRun, Caller>>;
@@ -33,6 +42,9 @@ class WritersDesk {
   Task<Result<RunProgress>> look(RunId id, Survey survey, bool in_store);
   Task<> close_as_finished(RunId id, StepIndex end);
   void hear(const FinishNews& news, const Caller& caller);
+  void remember(const std::vector<FinishNews>& news);
+  void tell_finished(const AskFinished& request, const Caller& caller);
+  Task<> ask_elders(const RunId& id);
   // True if this helper is a member of an open run's ledger, and knows the run's last step.
   [[nodiscard]] std::optional<StepIndex> known_end(const RunId& id) const;
   void follow(const RunId& id);
@@ -40,12 +52,15 @@ class WritersDesk {
 
   Node& node_;
   Members& members_;
+  Elders& elders_;
+  RunLooks& looks_;
   RollCall roll_call_;
   EndDesk end_desk_;
   std::map<RunId, Calls> queues_;  // That no roll call has covered yet.
   std::set<RunId> followed_;
   std::set<RunId> closing_;
   std::map<RunId, FinishNews> finished_;
+  Elders::Take<AskFinished> take_news_ = [this](const auto& news, Instant /*asked*/) { remember(news); };
   Instant store_rests_until_;
   Scope scope_;
 };

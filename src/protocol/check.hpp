@@ -36,9 +36,27 @@ class SlotSet {
     for (const uint64_t word : words_) count += std::popcount(word);
     return count;
   }
-  MSGPACK_DEFINE(words_)
+
+  // Each of a job's ranks is sent the set, which most often has all of its slots or next to none.
+  void msgpack_pack(auto& packer) const {
+    Rows rows;
+    for (const uint64_t word : words_) {
+      if (rows.empty() || rows.back().first != word) rows.emplace_back(word, 0);
+      ++rows.back().second;
+    }
+    packer.pack(rows);
+  }
+  void msgpack_unpack(const msgpack::object& object) {
+    words_.clear();
+    for (const auto& [word, times] : object.as<Rows>()) {
+      if (words_.size() + times > kMaxBlocksPerStep / 64) throw msgpack::type_error();
+      words_.insert(words_.end(), times, word);
+    }
+  }
 
  private:
+  using Rows = std::vector<std::pair<uint64_t, uint32_t>>;  // Of equal words, with their count.
+
   std::vector<uint64_t> words_;
 };
 

@@ -45,7 +45,7 @@ struct GetView {
 };
 
 struct Opened {
-  View view;
+  View view;  // Empty if the sender needs none.
   RunUid uid{};
   bool is_finished = false;  // It takes no new block, and has no roster to join.
   MSGPACK_DEFINE(view, uid, is_finished)
@@ -56,7 +56,9 @@ struct Open {
   static constexpr uint16_t kType = 2;
   using Reply = Opened;
   Declaration declaration;
-  MSGPACK_DEFINE(declaration)
+  int64_t view = 0;            // The version that the sender has, unless that leads nowhere.
+  bool is_view_fresh = false;  // It has only just come, so even a newer one can wait.
+  MSGPACK_DEFINE(declaration, view, is_view_fresh)
 };
 
 // All but the values of a block that has yet to be compressed.

@@ -17,20 +17,19 @@ Task<Result<Joined>> Opens::open(std::shared_ptr<const Declaration> declaration,
 
 Inbox<Result<Joined>> Opens::share_call(const Declaration& declaration, Duration timeout) {
   const Inbox<Result<Joined>> outcome(loop_);
-  const auto [waiting, is_new] = waiting_.try_emplace(serialize(Open{declaration}));
+  const auto [waiting, is_new] = waiting_.try_emplace(serialize(declaration));
   waiting->second.push_back(outcome);
-  if (is_new) {
-    scope_.spawn(call({{declaration.id, declaration.slot_count()},
-                       Open::kType,
-                       waiting->first,
-                       loop_.now() + timeout,
-                       false,
-                       {}}));
-  }
+  if (is_new) scope_.spawn(call(declaration, timeout));
   return outcome;
 }
 
-Task<> Opens::call(Question question) {
+Task<> Opens::call(Declaration declaration, Duration timeout) {
+  const int64_t view = calls_.usable_view();
+  const Open request{declaration, view, view != 0 && calls_.is_view_fresh()};
+  const Question question{.run = {declaration.id, declaration.slot_count()},
+                          .type = Open::kType,
+                          .request = serialize(request),
+                          .deadline = loop_.now() + timeout};
   const Result<PoolCalls::Answer> answer = co_await calls_.ask(question);
   const Result<Joined> outcome =
       answer.and_then([](const PoolCalls::Answer& got) { return deserialize<Opened>(got.reply.span()); })
@@ -38,7 +37,7 @@ Task<> Opens::call(Question question) {
             calls_.adopt(std::move(opened.view));
             return Joined{opened.uid, opened.is_finished};
           });
-  const auto waiting = waiting_.extract(question.request);
+  const auto waiting = waiting_.extract(serialize(declaration));
   for (const Inbox<Result<Joined>>& inbox : waiting.mapped()) inbox.push(outcome);
 }
 

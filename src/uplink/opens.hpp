@@ -17,11 +17,11 @@ class Opens {
 
  private:
   Inbox<Result<Joined>> share_call(const Declaration& declaration, Duration timeout);
-  Task<> call(Question question);
+  Task<> call(Declaration declaration, Duration timeout);
 
   Loop& loop_;
   PoolCalls& calls_;
-  std::map<std::string, std::vector<Inbox<Result<Joined>>>> waiting_;  // By request.
+  std::map<std::string, std::vector<Inbox<Result<Joined>>>> waiting_;  // By declaration.
   Scope scope_;
 };
 

@@ -35,6 +35,11 @@ class PoolCalls {
   Task<Result<Answer>> ask(Question question);
 
   void adopt(View view, const Address& from = {});
+  // Its version, or 0 if too few of its helpers are well.
+  [[nodiscard]] int64_t usable_view() const {
+    return routes_.has_too_few_well(loop_.now()) ? 0 : routes_.view().version;
+  }
+  [[nodiscard]] bool is_view_fresh() const { return loop_.now() - adopted_ < kIdleTime; }
   // These three fetch the view in the background.
   void heard_of_view(int64_t version, const Address& from);
   void doubt_view();
