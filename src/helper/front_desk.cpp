@@ -1,7 +1,6 @@
 #include "helper/front_desk.hpp"
 
 #include "async/heartbeat.hpp"
-#include "protocol/send.hpp"
 #include "protocol/tuning.hpp"
 #include "store/results.hpp"
 
@@ -46,12 +45,16 @@ FrontDesk::FrontDesk(Node& node, Opener& opener) : node_(node), opener_(opener) 
     caller.reply(node_.directory.view());
   });
   node_.rpc.serve<Open>(Access::kAnyKey, [this](Open request, const Caller& caller) {
-    scope_.spawn(answer_open(std::move(request.declaration), caller));
+    scope_.spawn(answer_open(std::move(request), caller));
   });
 }
 
-Task<> FrontDesk::answer_open(Declaration declaration, Caller caller) {
-  Result<Declaration> normalized = normalize(std::move(declaration));
+Task<> FrontDesk::answer_open(Open request, Caller caller) {
+  const auto view = [&] {
+    const bool has_it = request.is_view_fresh || request.view == node_.directory.view_version();
+    return has_it ? View() : node_.directory.view();
+  };
+  Result<Declaration> normalized = normalize(std::move(request.declaration));
   if (!normalized) co_return caller.refuse(normalized.error());
   if (normalized->id.uid == RunUid::kUnknown && !node_.directory.find(normalized->id)) {
     if (const Result<> enough = check_domains(node_.directory); !enough)
@@ -69,11 +72,9 @@ Task<> FrontDesk::answer_open(Declaration declaration, Caller caller) {
                                "the run is closed, and the store does not say whether "
                                "its writers finished it"});
     }
-    if (**found) co_return caller.reply(Opened{node_.directory.view(), ***found, true});
+    if (**found) co_return caller.reply(Opened{view(), ***found, true});
   }
-  caller.reply(run.map([this](const RunRef& entry) {
-    return Opened{node_.directory.view(), entry->declaration.id.uid};
-  }));
+  caller.reply(run.map([&](const RunRef& entry) { return Opened{view(), entry->declaration.id.uid}; }));
 }
 
 }  // namespace tp

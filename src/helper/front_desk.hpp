@@ -2,6 +2,7 @@
 #pragma once
 
 #include "helper/opener.hpp"
+#include "protocol/send.hpp"
 
 namespace tp {
 
@@ -10,7 +11,7 @@ class FrontDesk {
   FrontDesk(Node& node, Opener& opener);
 
  private:
-  Task<> answer_open(Declaration declaration, Caller caller);
+  Task<> answer_open(Open request, Caller caller);
 
   Node& node_;
   Opener& opener_;
