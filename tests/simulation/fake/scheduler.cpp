@@ -8,14 +8,13 @@ void Scheduler::after(Duration delay, std::function<void()> work) {
 }
 
 void Scheduler::run() {
-  constexpr uint64_t kMostEvents = 20'000'000;
   while (!stopped() && !events_.empty()) {
     std::ranges::pop_heap(events_, std::greater(), &Event::turn);
     const Event event = std::move(events_.back());
     events_.pop_back();
     now_ = event.turn.first;
     event.work();
-    require(scheduled_ < kMostEvents, "nothing_spins", "{} events in {:.1f} s", scheduled_, to_seconds(now_));
+    require(scheduled_ < most_events, "nothing_spins", "{} events in {:.1f} s", scheduled_, to_seconds(now_));
   }
 }
 

@@ -80,6 +80,7 @@ class Scheduler {
 
   Random random;
   bool tracing;
+  uint64_t most_events = 20'000'000;
   std::optional<Breach> breach;
   Counters counters;
 

@@ -1,0 +1,76 @@
+// Each test gives a pool or a job ten times its size, and finds that a cost has not grown with it.
+#include <gtest/gtest.h>
+
+#include "counted_job.hpp"
+#include "hold/messages.hpp"
+#include "protocol/check.hpp"
+#include "relay/messages.hpp"
+
+namespace tp::testing {
+namespace {
+
+struct CostsOfJobs {
+  Costs launch;
+  Costs step;
+  Costs rest;
+  Costs finish;
+};
+
+CostsOfJobs costs_of(size_t helpers, const std::vector<JobShape>& shapes) {
+  CountedPool pool(helpers);
+  CountedJobs jobs(pool);
+  CostsOfJobs costs;
+  jobs.launch(shapes);
+  costs.launch = pool.take_costs();
+  jobs.send_step();
+  costs.step = pool.take_costs();
+  pool.scheduler.run_for(20s);
+  costs.rest = pool.take_costs();
+  jobs.finish();
+  costs.finish = pool.take_costs();
+  return costs;
+}
+
+// Every helper keeps a copy of etcd.
+uint64_t beside_the_feed(const Costs& costs) {
+  return costs.total().requests - costs.of<GetChanges>().requests;
+}
+
+TEST(Counts, ARunCostsNoMoreMessagesInALargerPool) {
+  const std::vector<JobShape> shapes{{32, 8, 1s, false}, {32, 8, 1s, true}};
+  const CostsOfJobs small = costs_of(16, shapes);
+  const CostsOfJobs large = costs_of(160, shapes);
+  for (const auto phase :
+       {&CostsOfJobs::launch, &CostsOfJobs::step, &CostsOfJobs::rest, &CostsOfJobs::finish}) {
+    EXPECT_LE(beside_the_feed(large.*phase), beside_the_feed(small.*phase) * 3 / 2);
+    EXPECT_LE((large.*phase).of_store(), (small.*phase).of_store() * 3 / 2);
+  }
+}
+
+TEST(Counts, AHelperAtRestAsksItsRelaysNoMoreOftenWithMoreRuns) {
+  const Costs few = costs_of(24, {2, JobShape()}).rest;
+  const Costs many = costs_of(24, {20, JobShape()}).rest;
+  EXPECT_GT(few.of<GetChanges>().bytes, 0);
+  EXPECT_LE(many.of<GetChanges>().bytes, few.of<GetChanges>().bytes * 3 / 2);
+}
+
+TEST(Counts, MoreRanksAskNoMoreOfTheStore) {
+  const CostsOfJobs small = costs_of(16, {{.ranks = 200, .start_spread = 2s}});
+  const CostsOfJobs large = costs_of(16, {{.ranks = 2000, .start_spread = 2s}});
+  EXPECT_LE(large.launch.of_store(), small.launch.of_store() * 3 / 2);
+  EXPECT_LE(large.finish.of_store(), small.finish.of_store() * 3 / 2);
+  // Nor is each told more.
+  EXPECT_LE(large.launch.of<CheckRun>().bytes, small.launch.of<CheckRun>().bytes * 12);
+}
+
+TEST(Counts, AMachineGetsTheViewOnceAndAsksEachHolderOnce) {
+  const CostsOfJobs few = costs_of(64, {{.ranks = 12, .start_spread = 3s}});
+  const CostsOfJobs many = costs_of(64, {{.ranks = 120, .start_spread = 3s}});
+  constexpr uint64_t kBytesOfAnOpen = 200;
+  EXPECT_LE(many.launch.of<Open>().bytes, few.launch.of<Open>().bytes + 108 * kBytesOfAnOpen);
+  EXPECT_GT(few.step.of<AreYouThere>().requests, 0);
+  EXPECT_LE(many.step.of<AreYouThere>().requests, few.step.of<AreYouThere>().requests * 2);
+}
+
+}  // namespace
+}  // namespace tp::testing
