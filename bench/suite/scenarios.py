@@ -12,6 +12,7 @@ from suite.capped import capped_loopback
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
 from suite.setting import BUILD, Figures, Setting, Unavailable
+from suite.windows import mean_over_time
 
 Workload = Mapping[str, object]
 
@@ -142,6 +143,10 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "particles": partial(bursts, {**WHOLE_STEPS, "load": "particles", "fields": 7, "rows": 200_000}),
     },
     "plugins": plugins.SCENARIOS,
+    "windows": {
+        "mean-small": partial(mean_over_time, side=16, blocks=1, steps=1000),
+        "mean-large": partial(mean_over_time, side=128, blocks=32, steps=24),
+    },
     "shapes": {
         "4kb": partial(sustained, block="8x8x16", ranks=256, steps=60),
         "256kb": partial(sustained, block="32x32x64", ranks=256, steps=40),

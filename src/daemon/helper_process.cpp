@@ -20,6 +20,9 @@
 #include "disk/segment_journal.hpp"
 #include "local/helper_folder.hpp"
 #include "net/event_loop.hpp"
+#include "publish/assembler.hpp"
+#include "upkeep/dean.hpp"
+#include "upkeep/visitor.hpp"
 
 namespace tp {
 namespace {
@@ -117,6 +120,9 @@ Task<> show_headway(const HelperEnv& env, const Helper& helper, std::string dir)
 
 Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& store, const HelperEnv& env) {
   Helper helper(config, env);
+  upkeep::Dean dean(helper.node());
+  upkeep::Visitor visitor(helper.node());
+  helper.assembler().on_upkeep_due = std::bind_front(&upkeep::Dean::note_published, &dean);
   bool leaving = false;
   Scope scope;
   const auto drain = [&] {

@@ -10,6 +10,11 @@ namespace tp {
 
 constexpr uint32_t kMaxWindowSteps = 100'000;
 
+// What a run of windows has beside its results: attributes of its declaration, and a field of two numbers.
+constexpr const char* kWindowStepsAttribute = "tidepool_window_steps";
+constexpr const char* kFirstWindowAttribute = "tidepool_first_window";
+constexpr const char* kTimeBounds = "time_bounds";
+
 enum class Statistic : uint8_t { kMean = 0, kVariance = 1, kMin = 2, kMax = 3 };
 inline constexpr std::array kStatisticNames{"mean", "variance", "min", "max"};
 inline const char* name_of(Statistic statistic) { return kStatisticNames.at(static_cast<size_t>(statistic)); }

@@ -4,6 +4,7 @@
 #include "node/directory.hpp"
 #include "store/results.hpp"
 #include "store/run_order.hpp"
+#include "store/upkeep_files.hpp"
 
 namespace tp {
 
@@ -36,6 +37,9 @@ Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, 
     store.expect_create(layout::epoch(id, 1));
   };
   const bool is_free = lacks(layout::owner(id.name));
+  if (is_free && is_name_of_windows(id.name))
+    return fail(Code::kInvalid, "a name that ends as '{}' does is kept for the pool's statistics over steps",
+                id.name);
   if (is_free) store.expect_create(layout::owner(id.name));
   if (is_new && is_free) expect_run();
   const Result<std::string> owner = claim_name(store, id.name, who);
@@ -48,6 +52,7 @@ Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, 
   const RunInfo mine{declaration, *owner, std::max(*sequence, static_cast<uint64_t>(unix_ms))};
   Result<RunInfo> info = is_new ? declare_new_run(store, mine) : declare_run(store, mine);
   if (!info) return fail(info.error());
+  if (const Result<> noted = enlist_if_asked(store, *info); !noted) return fail(noted.error());
   // If another has declared it meanwhile and gone on, the create of its first link shows that.
   return entry_of(std::move(*info), {});
 }

@@ -9,6 +9,7 @@
 #include "publish/collector.hpp"
 #include "publish/holder_census.hpp"
 #include "publish/whole_steps.hpp"
+#include "store/upkeep_files.hpp"
 
 namespace tp {
 namespace {
@@ -182,10 +183,16 @@ Task<Result<Publication>> Assembler::assemble(RunRef run, StepName step, std::ve
     const Result<> indexed = co_await write_whole_step(node_, step, *draft);
     if (!indexed) co_return fail(indexed.error());
   }
+  const bool has_windows = manifest.whole && asks_for_windows(manifest.whole->forms);
+  if (has_windows) {
+    const Result<> noted = co_await node_.in_store(Lane::kPublish, enlist_for_upkeep, step.run);
+    if (!noted) co_return fail(noted.error());
+  }
   using Outcome = ManifestWriter::Outcome;
   const Result<Outcome> written = co_await writer_.write(step, std::move(manifest), procession, times);
   if (!written) co_return fail(written.error());
   if (*written == Outcome::kDroppedOut) co_return Publication{Publication::Kind::kDroppedOut};
+  if (on_upkeep_due && (has_windows || asks_for_upkeep(declaration))) on_upkeep_due(step.run);
   if (times.total() - times.of(StageTimes::kQueue) > kSlow) {
     spdlog::info("{} of {} was slow to publish, with {} of {} blocks to flush: {}",
                  declaration.step_name(step.step), to_string(step.run), asked_for, votes.size(),

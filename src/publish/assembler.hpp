@@ -37,6 +37,9 @@ class Assembler {
   Flusher& flusher() { return flusher_; }
   [[nodiscard]] bool is_writing() const { return writer_.is_writing(); }
 
+  // Hears of each step that it publishes, if that or its run asks for windows or expiry.
+  std::function<void(const RunId&)> on_upkeep_due;
+
  private:
   Task<Result<Publication>> attempt(RunRef run, StepIndex step, std::vector<Vote> votes,
                                     ProcessionRef procession, StageTimes& times);

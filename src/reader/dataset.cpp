@@ -39,6 +39,7 @@ Result<std::set<std::string>> names_to_take(const StepSurvey& survey, const std:
     }
     for (const std::string& other : named_coordinates(variable.field.attributes)) names.insert(other);
   }
+  if (survey.attributes.contains(kWindowStepsAttribute)) names.insert(kTimeBounds);
   if (unknown.empty()) return names;
   return fail(Code::kNotFound, "simulation '{}' has no field '{}'", simulation, *unknown.begin());
 }
@@ -255,11 +256,13 @@ Attributes cf_attributes(const Dataset& dataset, const Variable& variable) {
 Result<Dataset> make_dataset(const std::vector<TimelinePart>& parts, const std::vector<std::string>& fields) {
   Result<StepSurvey> survey = survey_steps(parts);
   if (!survey) return fail(survey.error());
-  Dataset dataset{.name = parts.front().run.id().name,
-                  .steps = std::move(survey->steps),
-                  .attributes = std::move(survey->attributes)};
-  const Result<std::set<std::string>> wanted = names_to_take(*survey, dataset.name, fields);
+  const std::string& simulation = parts.front().run.id().name;
+  const Result<std::set<std::string>> wanted = names_to_take(*survey, simulation, fields);
   if (!wanted) return fail(wanted.error());
+  const bool has_bounds =
+      survey->attributes.contains(kWindowStepsAttribute) && survey->fields.contains(kTimeBounds);
+  Dataset dataset{
+      .name = simulation, .steps = std::move(survey->steps), .attributes = std::move(survey->attributes)};
 
   UniqueNames names;
   std::vector<SurveyedField> taken;
@@ -276,6 +279,7 @@ Result<Dataset> make_dataset(const std::vector<TimelinePart>& parts, const std::
   }
   name_labels(dataset, names);
   set_time_scale(dataset);
+  dataset.time_scale.has_bounds = has_bounds;
   lay_out_axes(taken, dataset, names);
   for (SurveyedField& surveyed : taken) {
     if (const Result<> laid = lay_along_steps(dataset, surveyed, names); !laid) return fail(laid.error());

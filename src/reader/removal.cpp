@@ -4,6 +4,7 @@
 #include "reader/published.hpp"
 #include "store/ballast.hpp"
 #include "store/keys.hpp"
+#include "store/run_files.hpp"
 
 namespace tp {
 namespace {
@@ -41,18 +42,38 @@ Result<> remove_attributes(const Run& run, Removed& removed) {
   return {};
 }
 
-Result<> write_tombstones(const Run& run, const StepRange& steps) {
-  if (steps.from >= steps.to) return {};
+using ManifestSizes = std::map<uint64_t, uint64_t>;
+
+bool has_tombstone(const ManifestSizes& sizes, StepIndex step) {
+  return sizes.contains(step) && sizes.at(step) == 0;
+}
+
+// They only tell empty ones from others.
+Result<ManifestSizes> probe_manifests(const Run& run, const StepRange& steps) {
+  ManifestSizes sizes;
+  for (StepIndex step = steps.from; step < steps.to; ++step) {
+    const Result<Buffer> start = run.store().read(layout::manifest(run.id(), step), 0, 1);
+    if (!start && start.error().code != Code::kNotFound) return fail(start.error());
+    if (start) sizes[step] = start->size();
+  }
+  return sizes;
+}
+
+Result<> write_tombstones(const Run& run, const StepRange& steps, const ManifestSizes& sizes) {
   Store& store = run.store();
-  const Result<std::map<uint64_t, uint64_t>> sizes = list_numbered(store, layout::manifest_folder(run.id()));
-  if (!sizes) return fail(sizes.error());
   if (Result<> marked = mark_deleted(store, run.id(), steps); !marked) return marked;
   for (StepIndex step = steps.from; step < steps.to; ++step) {
-    if (sizes->contains(step) && sizes->at(step) == 0) continue;
+    if (has_tombstone(sizes, step)) continue;
     if (Result<> done = store.put(layout::manifest(run.id(), step), {}); !done) return done;
   }
   // A tombstone from an interrupted attempt may be visible and not yet durable.
   return store.sync(layout::manifest_folder(run.id()));
+}
+
+Result<> write_tombstones(const Run& run, const StepRange& steps) {
+  if (steps.from >= steps.to) return {};
+  return list_numbered(run.store(), layout::manifest_folder(run.id()))
+      .and_then([&](const ManifestSizes& sizes) { return write_tombstones(run, steps, sizes); });
 }
 
 Result<> remove_intact_mark(const Run& run) {
@@ -134,6 +155,27 @@ Result<Removed> remove_steps(const Run& run, int64_t before) {
   const StepRange steps{*unneeded, std::min<StepIndex>(*kept, listed->size())};
   Removed removed{.kept_first = steps.to > 0 && steps.from > 0};
   return remove(run, *listed, steps, removed).map([&] { return removed; });
+}
+
+Result<Removed> remove_published(const Run& run, const StepRange& steps, bool are_oldest) {
+  Removed removed;
+  if (steps.from >= steps.to) return removed;
+  const Result<ManifestSizes> sizes = probe_manifests(run, steps);
+  if (!sizes) return fail(sizes.error());
+  // The caller may have opened the run long ago, and a namesake's steps must stay.
+  const Result<bool> is_there = is_in_store(run.store(), run.id());
+  if (!is_there || !*is_there) return fail(is_there ? removed_error(run.id()) : is_there.error());
+  Result<> done = write_tombstones(run, steps, *sizes);
+  if (!done && are_oldest && done.error().code == Code::kNoSpace) {
+    return list_steps(run.store(), run.info())
+        .and_then([&](const std::vector<StepState>& listed) { return remove(run, listed, steps, removed); })
+        .map([&] { return removed; });
+  }
+  for (StepIndex step = steps.from; done && step < steps.to; ++step) {
+    removed.steps += has_tombstone(*sizes, step) ? 0 : 1;
+    done = remove_files(run.store(), run.id(), step, removed);
+  }
+  return done.map([&] { return removed; });
 }
 
 Result<Removed> remove_stored_so_far(const Run& run) {

@@ -20,6 +20,11 @@ struct Removed {
 // fields. Safe while the run goes on.
 Result<Removed> remove_steps(const Run& run, int64_t before);
 
+// The same for steps that are known to be published, by their indexes. It lists no other step, so it suits
+// callers that delete a few at a time. A first step with static fields must not be among them. If no older
+// step is left, it works in a store that takes no write too.
+Result<Removed> remove_published(const Run& run, const StepRange& steps, bool are_oldest);
+
 // Deletes every step, published or not, and hides the run. Its declaration, tombstones and marks stay, so
 // that its name is never used again, and the steps that it superseded stay out of the timeline. kInvalid
 // unless the run is closed.

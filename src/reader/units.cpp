@@ -75,6 +75,7 @@ std::string cf_units(const FieldSpec& field) {
 FieldSpec TimeScale::as_field() const {
   FieldSpec field{.units = units};
   if (!calendar.empty()) field.attributes["calendar"] = {.text = calendar};
+  if (has_bounds) field.attributes["bounds"] = {.text = kTimeBounds};
   return field;
 }
 

@@ -17,6 +17,7 @@ std::string cf_units(const FieldSpec& field);
 struct TimeScale {
   std::string units;
   std::string calendar;
+  bool has_bounds = false;  // The steps are windows, and the dataset has their kTimeBounds.
   bool operator==(const TimeScale&) const = default;
 
   // A field with those units and that calendar, for the calls above.

@@ -49,9 +49,14 @@ Result<Marks> read_marks(Store& store, const RunId& run) {
 Result<> mark_deleted(Store& store, const RunId& run, const StepRange& steps) {
   const Result<Marks> older = read_marks(store, run);
   if (!older) return fail(older.error());
-  Result<> done = store.put(layout::deletion(run, steps.from, steps.to), {});
+  StepRange all = steps;
   for (const StepRange& mark : older->deleted) {
-    if (done && mark.from == steps.from && mark.to < steps.to)
+    if (mark.from <= steps.to && steps.from <= mark.to)
+      all = {std::min(all.from, mark.from), std::max(all.to, mark.to)};
+  }
+  Result<> done = store.put(layout::deletion(run, all.from, all.to), {});
+  for (const StepRange& mark : older->deleted) {
+    if (done && all.from <= mark.from && mark.to <= all.to && mark.to - mark.from < all.to - all.from)
       done = store.remove(layout::deletion(run, mark.from, mark.to));
   }
   return done;

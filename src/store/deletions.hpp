@@ -17,7 +17,7 @@ struct StepRange {
   [[nodiscard]] bool has(StepIndex step) const { return from <= step && step < to; }
 };
 
-// Replaces the marks that this one covers.
+// The new mark takes the place of those that it meets, so that deleting step after step leaves only one.
 Result<> mark_deleted(Store& store, const RunId& run, const StepRange& steps);
 
 // What one listing of a run's folder shows.

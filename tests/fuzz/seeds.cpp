@@ -11,6 +11,7 @@
 #include "protocol/send.hpp"
 #include "publish/whole_samples.hpp"
 #include "store/lasting_attributes.hpp"
+#include "store/upkeep_files.hpp"
 
 int main(int count, char** arguments) {
   using namespace tp;
@@ -60,6 +61,7 @@ int main(int count, char** arguments) {
         wrap(FileKind::kAttributes, AttributeChanges{{1}, index.attributes})})
     write("whole_step", form++ + contents(envelope));
   write("envelope", encode_manifest(sample_manifest()).text());
+  write("upkeep", serialize(UpkeepNote{{"jet", "0"}, 9, {{4, {2, RunId{"jet.over4", "0"}}}}, true, 8, 3}));
   write("manifest", serialize(sample_manifest()));
   write("pack", contents(encode_pack(sample_records()).front()));
   for (const Record& record : sample_records()) {

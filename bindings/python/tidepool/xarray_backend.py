@@ -230,14 +230,16 @@ def _with_dates(dataset: xarray.Dataset, name: str, units: str, use_cftime: bool
     """Decodes the steps' times, if every step has one and the units name a date."""
     if name not in dataset.coords or "since" not in units or np.isnan(dataset[name].values).any():
         return dataset
-    times = dataset[name].variable.copy()
-    times.attrs["units"] = units
+    names = dataset.variables.keys() & {name, dataset[name].attrs.get("bounds")}
+    times = {each: dataset[each].variable.copy(deep=False) for each in names}
+    times[name].attrs["units"] = units
     try:
-        dates = xarray.decode_cf(xarray.Dataset({name: times}), use_cftime=use_cftime)[name].variable.load()
+        dates = xarray.decode_cf(xarray.Dataset(times), use_cftime=use_cftime).variables
+        dates[name].load()
     except ValueError as error:
         warnings.warn(f"`{name}` stays numbers: {error}", xarray.SerializationWarning, stacklevel=4)
         return dataset
-    return dataset.assign_coords({name: dates})
+    return dataset.assign_coords(dates)
 
 
 def _coordinates(layout: Mapping[str, Any]) -> dict[str, Any]:

@@ -1,0 +1,1 @@
+tidepool_module(upkeep tp_reader tp_publish)

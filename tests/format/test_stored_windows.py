@@ -1,0 +1,40 @@
+"""windows.tar.xz has the first versions of what windows and expiry store. Its work must always go on.
+
+Run as a program, with a running pool's folder, this file writes what it holds.
+"""
+
+import sys
+import tarfile
+from pathlib import Path
+
+import tidepool
+from support.build import run_tidepool
+
+
+def write(folder):
+    with tidepool.connect(f"{folder}/pool.toml") as client:
+        sim = client.open("sea", run="0", writer=0, writers=1, keep_last=9)
+        for number in range(7):
+            with sim.step(number, time=number) as step:
+                step.put("u", [number, 1.0], mean_over=3, periodic=True, drop_snapshots=number == 1)
+    run_tidepool("expire", folder, "sea", "--keep-last", 5)
+    run_tidepool("upkeep", folder, "sea")
+
+
+def test_it_opens_and_goes_on(tmp_path):
+    with tarfile.open(Path(__file__).with_name("windows.tar.xz")) as archive:
+        archive.extractall(tmp_path)
+    store = tidepool.results(tmp_path / "store")
+    assert [list(store["sea.over3"][n]["u_mean"][...]) for n in (0, 3)] == [[1, 1], [4, 1]]
+    assert "the last 5 steps" in run_tidepool("expire", tmp_path / "store", "sea").stdout
+    [note] = tmp_path.glob("store/.upkeep/runs/*")
+    written = note.stat().st_mtime
+    run_tidepool("upkeep", tmp_path / "store", "sea")
+    assert note.stat().st_mtime == written and store["sea"].steps() == [0, 2, 3, 4, 5, 6]
+    run_tidepool("expire", tmp_path / "store", "sea", "--keep-last", 2)
+    run_tidepool("upkeep", tmp_path / "store", "sea")
+    assert store["sea"].steps() == [4, 5, 6]
+
+
+if __name__ == "__main__":
+    write(sys.argv[1])

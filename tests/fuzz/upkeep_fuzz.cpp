@@ -1,0 +1,12 @@
+// The input is a run's note for upkeep.
+#include "fuzz/sealed.hpp"
+#include "store/upkeep_files.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace tp;
+  const Result<UpkeepNote> note = decode_upkeep_note(sealed(FileKind::kUpkeepNote, data, size).span());
+  if (!note) return 0;
+  invariant(decode_upkeep_note(wrap(FileKind::kUpkeepNote, *note).span()).has_value(),
+            "a note can be copied");
+  return 0;
+}

@@ -1,0 +1,128 @@
+"""The pool deletes what a run's rule or its owner's asks, and nothing else."""
+
+import datetime
+import time
+
+import numpy as np
+import pytest
+
+import tidepool
+from support.processes import wait_until
+from support.windows import wait_for_steps
+from support.writing import published
+from tidepool import Field
+
+CELLS = np.arange(4, dtype="int32")
+
+
+def write(pool, name, steps, file=None, static=False, field={}, **rule):
+    with tidepool.connect(file or pool.file) as client:
+        sim = client.open(name, "0", writer=0, writers=1, **rule)
+        for number in steps:
+            with sim.step(number) as step:
+                step.put("u", CELLS + number, **field)
+                if static and number == 0:
+                    step.put("mask", CELLS, static=True)
+    wait_until((pool.store / f"{name}/0/manifests/{number:012}").exists)
+    return tidepool.results(pool.store)[name]
+
+
+def steps_with_files(pool, name):
+    return sorted({int(file.parent.name) for file in pool.store.glob(f"{name}/0/steps/*/*")})
+
+
+def test_the_last_steps_and_the_static_fields_stay(shared_pool):
+    for end in 5, 8, 9:
+        run = write(shared_pool, "last", range({5: 0, 8: 5, 9: 8}[end], end), static=True, keep_last=2)
+        wait_for_steps(run, [0, end - 2, end - 1])
+    wait_until(lambda: steps_with_files(shared_pool, "last") == [0, 7, 8])
+    assert list(run[8]["mask"][...]) == list(CELLS)
+    assert len(list(shared_pool.store.glob("last/0/deleted-*"))) == 1
+
+
+def test_a_step_goes_no_sooner_than_its_age_and_then_its_closed_run(shared_pool):
+    began = time.time()
+    run = write(shared_pool, "aged", range(3), static=True, expire_after=datetime.timedelta(seconds=2))
+    wait_for_steps(run, [0])
+    assert time.time() - began >= 2
+    shared_pool.run("close", "aged")
+    wait_until(lambda: "aged" not in tidepool.results(shared_pool.store))
+    assert steps_with_files(shared_pool, "aged") == []
+
+
+def test_young_steps_stay_and_a_rule_can_be_changed(shared_pool):
+    run = write(shared_pool, "young", range(4), expire_after=3600, keep_last=1)
+    shared_pool.run("close", "young")
+    shared_pool.run("upkeep", "young")
+    assert run.steps() == [0, 1, 2, 3] and "after 3600 s" in shared_pool.run("expire", "young").stdout
+    shared_pool.run("expire", "young", "--after", "0.001s", "--keep-last", 3)
+    wait_for_steps(run, [1, 2, 3])
+
+
+def test_a_rule_that_is_ended_or_damaged_deletes_nothing(shared_pool):
+    write(shared_pool, "saved", range(1), keep_last=1)
+    shared_pool.run("expire", "saved", "--never")
+    run = write(shared_pool, "saved", range(1, 3), keep_last=1)
+    shared_pool.run("upkeep", "saved")
+    (shared_pool.store / "saved/0/expiry").write_bytes(b"")
+    assert "saved/0/expiry" in shared_pool.refusal("upkeep", "saved")
+    assert run.steps() == [0, 1, 2]
+
+
+def test_no_step_expires_before_its_window_and_the_windows_stay(shared_pool):
+    wait_for_steps(write(shared_pool, "held", range(11), field={"mean_over": 4}, keep_last=1), [8, 9, 10])
+    shared_pool.run("upkeep", "held")
+    store = tidepool.results(shared_pool.store)
+    assert (store["held"].steps(), store["held.over4"].steps()) == ([8, 9, 10], [0, 4])
+
+
+def test_dropped_snapshots_do_not_count_among_the_last_steps(shared_pool):
+    fields = {"u": Field((4,), "int32", 1, mean_over=3, drop_snapshots=True),
+              "restart": Field((4,), "int32", 1, every=4)}
+    with tidepool.connect(shared_pool.file) as client:
+        sim = client.open("restarts", fields=fields, keep_last=2)
+        for step in range(11):
+            for name in ["u"] + ["restart"] * (step % 4 == 0):
+                sim.put(step, name, 0, (0,), CELLS)
+    wait_for_steps(tidepool.results(shared_pool.store)["restarts"], [4, 8, 9, 10])
+
+
+def test_blocks_that_can_be_salvaged_keep_their_run(shared_pool, tmp_path):
+    with tidepool.connect(shared_pool.file) as client:
+        sim = client.open("died", "0", fields={"u": Field((8,), "int32", 2)}, expire_after=0.001)
+        for step, block in (0, 0), (0, 1), (1, 0):
+            sim.put(step, "u", block, (4 * block,), CELLS)
+    shared_pool.run("close", "died")
+    wait_until(lambda: steps_with_files(shared_pool, "died") == [1])
+    shared_pool.run("upkeep", "died")
+    shared_pool.run("salvage", "died", tmp_path / "saved")
+    assert list(np.load(tmp_path / "saved/step-1/u/block-0.npy")) == list(CELLS)
+
+
+def test_a_user_s_rule_holds_for_old_and_new_runs_and_outlives_the_pool(pool):
+    alice, bob = pool.token("alice"), pool.token("bob")
+    old, other = write(pool, "old", range(3), alice), write(pool, "other", range(3), bob)
+    pool.run("close", "old")
+    pool.down()
+    pool.run("expire", "--user", "alice", "--keep-last", 1)
+    pool.up()
+    wait_for_steps(old, [2])
+    wait_for_steps(write(pool, "new", range(4), alice), [3])
+    pool.run("upkeep", "other")
+    assert other.steps() == [0, 1, 2] and list(published(pool, "old", 2)["u"][...]) == list(CELLS + 2)
+
+
+@pytest.mark.parametrize("arguments", [
+    ["--user", "a", "--after", "30"], ["--user", "a", "--after", "1m"], ["--user", "a", "--after", "0d"],
+    ["--user", "a", "--after=-1d"], ["--user", "a", "--keep-last", "0"], ["--keep-last", "1"],
+    ["--user", "a", "--never", "--keep-last", "1"], ["--user", "", "--keep-last", "1"]])
+def test_a_doubtful_rule_is_refused(shared_pool, arguments):
+    assert shared_pool.refusal("expire", *arguments)
+    assert not (shared_pool.store / ".upkeep/users").exists()
+
+
+@pytest.mark.parametrize("rule", [{"expire_after": 0}, {"expire_after": np.inf}, {"expire_after": "30d"},
+                                  {"expire_after": np.timedelta64(30, "D")}, {"keep_last": 0}])
+def test_a_doubtful_wish_is_refused(shared_pool, rule):
+    with pytest.raises(tidepool.Invalid, match="expire|keep_last"):
+        write(shared_pool, "bad", [0], **rule)

@@ -1,0 +1,230 @@
+"""Statistics over windows of steps, through a real pool."""
+
+import shutil
+
+import numpy as np
+import pytest
+import xarray
+from numpy.testing import assert_array_equal
+
+import tidepool
+from support.build import BUILD, run_program
+from support.exports import read_series, values_of
+from support.processes import wait_until
+from support.windows import all_over, check_window, closed_windows, wait_for_steps
+from support.writing import noise, published, uneven_blocks
+from tidepool import Field
+
+
+def write(pool, name, steps, put, finish=True, **options):
+    with tidepool.connect(pool.file) as client:
+        sim = client.open(name, "0", writer=0, writers=1, **options)
+        for number in steps:
+            with sim.step(number, time=number / 2) as step:
+                put(step, number)
+        if finish:
+            sim.finish(number)
+    if not finish:
+        published(pool, name, number)
+    return tidepool.results(pool.store)[name]
+
+
+def put_number(step, number, **options):
+    step.put("u", np.full(3, float(number)), **{"mean_over": 4, **options})
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+def test_every_statistic_keeps_its_bound_under_every_kind_of_bound(shared_pool, dtype):
+    shape, random = (20, 30, 40), np.random.default_rng(1)
+    plain = noise((11, *shape), dtype)
+    sent = {"abs": plain, "rel": plain + 100, "exact": plain + 1e4, "signed": plain,
+            "wide": np.exp(5 * plain)}
+    bounds = {"abs": {"abs_error": 1e-2}, "rel": {"rel_error": 1e-3}, "exact": {"lossless": True},
+              "signed": {"pointwise_error": 1e-2}, "wide": {"pointwise_error": 1e-2}}
+    with tidepool.connect(shared_pool.file) as client:
+        sim = client.open(dtype, first_step=100, step_stride=10, fields={
+            name: Field(shape, dtype, 27, **bound, **all_over(4)) for name, bound in bounds.items()})
+        for index in range(11):
+            for name, values in sent.items():
+                for block in uneven_blocks(values[index], random):
+                    sim.put(100 + 10 * index, name, *block)
+        sim.finish(200)
+    windows = closed_windows(shared_pool.store, f"{dtype}.over4")
+    assert (windows.steps(), windows.state()) == ([100, 140, 180], "finished")
+    for first in 0, 4, 8:
+        for name, values in sent.items():
+            check_window(windows[100 + 10 * first], name, values[first:first + 4])
+    last = windows[180]
+    assert last["last_step"][...] == 200 and "time_bounds" not in last
+    assert last["abs_mean"].info.error < 0.0126 > last["wide_mean"].info.error
+    assert last["abs_variance"].info.error < 0.1 and last["exact_max"].info.bound == "lossless"
+    assert len(tidepool.results(shared_pool.store)[dtype].steps()) == 11
+
+
+def test_values_without_data_are_passed_over_in_every_kind_of_field(shared_pool):
+    random = np.random.default_rng(2)
+    whole = random.integers(-3, 4, (5, 2, 3, 4, 5, 6, 2))
+    holed = np.where(random.random(whole.shape) < 0.6, np.nan, whole)
+    large = 2**62 + whole[:, 0, 0, 0, 0, :, 0]
+
+    def put(step, n):
+        step.put("nan", np.nan_to_num(holed[n], nan=np.inf) if n % 2 else holed[n], components=2,
+                 **all_over(5))
+        step.put("zero", np.float32(whole[n]), components=2, fill_value=0, abs_error=0.1, **all_over(5))
+        step.put("int", np.int8(np.nan_to_num(holed[n], nan=99)), components=2, fill_value=99, **all_over(5))
+        step.put("marked", np.nan_to_num(holed[n, 0], nan=1e20), attributes={"missing_value": 1e20},
+                 **all_over(5))
+        step.put("wet", whole[n, 0] > 0, mean_over=5)
+        step.put("large", large[n], max_over=5)
+        step.put("psi", whole[n, 0] * (1 + 2j), mean_over=5)
+        step.put("dt", float(n), **all_over(5))
+        step.put("mesh", np.ones(4), max_over=5)
+        step.put("mesh", np.full(2, float(n)), (n * 10**12,), (10**13,), level=1, max_over=5)
+
+    write(shared_pool, "kinds", range(5), put)
+    window = closed_windows(shared_pool.store, "kinds.over5")[0]
+    for name, sent in {"nan": holed, "zero": np.where(whole == 0, np.nan, whole), "int": holed,
+                       "marked": holed[:, 0], "dt": range(5)}.items():
+        check_window(window, name, sent)
+    check_window(window, "wet", whole[:, 0] > 0, ["mean"])
+    assert window["marked_mean"].info.error < 1e-12
+    assert_array_equal(window["large_max"][...], large.max(axis=0))
+    assert np.allclose(window["psi_mean"][...], whole[:, 0].mean(axis=0) * (1 + 2j), rtol=0, atol=1e-14)
+    assert_array_equal(window["mesh_max"].level(1)[3 * 10**12:3 * 10**12 + 3], [3, 3, np.nan])
+
+
+def test_exports_have_coordinates_cell_methods_and_time_bounds(shared_pool, tmp_path):
+    sent, heights = noise((6, 3, 4, 5)), np.array([1.0, 2, 4])
+
+    def put(step, n):
+        if n == 0:
+            step.put("z", heights, static=True, units="m")
+        step.put("t", sent[n], abs_error=1e-3, units="K", attributes={"long_name": "Heat"}, **all_over(3))
+
+    write(shared_pool, "cf", range(6), put, attributes={"time_units": "days since 2000-01-01"})
+    means = closed_windows(shared_pool.store, "cf.over3")[3]["t_mean"][...]
+    shared_pool.run("export", "cf.over3", "--netcdf", tmp_path / "cf.nc", "--field", "t_mean")
+    shared_pool.run("export", "cf.over3", "--zarr", tmp_path / "cf.zarr")
+    shared_pool.run("export", "cf.over3", "--vtk", tmp_path / "vtk")
+    for dataset in (xarray.open_dataset(shared_pool.store / "cf.over3", engine="tidepool"),
+                    xarray.open_zarr(tmp_path / "cf.zarr"), xarray.open_dataset(tmp_path / "cf.nc")):
+        assert_array_equal(dataset["t_mean"][1], means)
+        assert_array_equal(dataset["t_mean"]["z"], heights)
+        assert dataset["t_mean"].attrs == {"cell_methods": "time: mean", "long_name": "Heat", "units": "K",
+                                           "tidepool_abs_error": pytest.approx(1.25e-3, rel=1e-3)}
+        assert_array_equal(dataset["time"], np.array(["2000-01-01T12", "2000-01-03"], "M8[ns]"))
+        assert_array_equal(dataset["time_bounds"][1], np.array(["2000-01-02T12", "2000-01-03T12"], "M8[ns]"))
+    assert "Bounds = true" in run_program("cdo", "sinfo", tmp_path / "cf.nc").stdout
+    assert_array_equal(values_of(read_series(tmp_path / "vtk/cf.over3.pvd")[2], "t_mean"), means)
+    assert "cf.over3" in shared_pool.run("ls").stdout
+    assert "t_min" in shared_pool.run("show", "cf.over3").stdout
+
+
+def test_fields_come_go_and_change_and_only_counted_snapshots_are_dropped(shared_pool):
+    def put(step, n):
+        step.put("dt", 0.1, drop_snapshots=n != 6)
+        if n in (5, 6, 7, 12, 14):
+            put_number(step, n, drop_snapshots=True)
+        if n >= 16:
+            step.put("u", np.zeros(3), origin=(n,), mean_over=4, drop_snapshots=True)
+
+    snapshots = write(shared_pool, "fickle", range(18), put)
+    windows = closed_windows(shared_pool.store, "fickle.over4")
+    assert windows.steps() == [4, 12, 16]
+    assert [windows[n]["u_steps"][...] for n in windows.steps()] == [3, 2, 0]
+    assert [windows[n]["u_mean"][0] for n in (4, 12)] == pytest.approx([6, 13])
+    assert "u_mean" not in windows[16]
+    wait_for_steps(snapshots, [6, 16, 17])
+    shared_pool.run("upkeep", "fickle")
+    assert snapshots.steps() == [6, 16, 17]
+
+
+def test_snapshots_wait_for_their_longest_window_and_other_fields_keep_theirs(shared_pool):
+    fields = {"u": Field((3,), "int32", 1, mean_over=2, max_over=6, drop_snapshots=True),
+              "mask": Field((3,), "int32", 1, static=True), "restart": Field((3,), "int32", 1, every=4)}
+    with tidepool.connect(shared_pool.file) as client:
+        sim = client.open("thinned", "0", fields=fields)
+        for n in range(11):
+            for name in ["u"] + ["restart"] * (n % 4 == 0) + ["mask"] * (n == 0):
+                sim.put(n, name, 0, (0,), np.full(3, n, "int32"))
+        store = tidepool.results(shared_pool.store)
+        store.wait("thinned.over2", timeout=60).wait(8, timeout=60)
+        wait_for_steps(store["thinned"], [0, 4, 6, 7, 8, 9, 10])
+    shared_pool.run("close", "thinned")
+    wait_for_steps(store["thinned"], [0, 4, 8])
+    windows = closed_windows(shared_pool.store, "thinned.over6")
+    assert [windows[n]["u_max"][0] for n in windows.steps()] == [5, 10] and windows.state() == "closed"
+    steps = shared_pool.store / "thinned/0/steps"
+    wait_until(lambda: {int(file.parent.name) for file in steps.glob("*/*")} == {0, 4, 8})
+
+
+def test_a_window_has_the_steps_that_rm_has_left(shared_pool):
+    write(shared_pool, "cut", range(3), put_number, finish=False)
+    shared_pool.run("rm", "cut", "--before", 2)
+    write(shared_pool, "cut", range(3, 5), put_number)
+    window = closed_windows(shared_pool.store, "cut.over4")[0]
+    assert (window["u_mean"][0], window["first_step"][...], window["last_step"][...]) == (2.5, 2, 3)
+    shared_pool.run("rm", "cut.over4", "--all")
+    shared_pool.run("upkeep", "cut")
+    assert "cut.over4" not in tidepool.results(shared_pool.store)
+
+
+def test_a_damaged_step_holds_its_window_and_snapshots_until_it_is_mended(shared_pool):
+    def put(step, n):
+        put_number(step, n, drop_snapshots=True)
+
+    snapshots = write(shared_pool, "hurt", range(3), put, finish=False)
+    packs = {pack: pack.read_bytes() for pack in shared_pool.store.glob("hurt/0/steps/*1/*.pack")}
+    for pack, contents in packs.items():
+        pack.write_bytes(bytes(len(contents)))
+    write(shared_pool, "hurt", [3], put, finish=False)
+    assert ".pack" in shared_pool.refusal("upkeep", "hurt") and snapshots.steps() == [0, 1, 2, 3]
+    for pack, contents in packs.items():
+        pack.write_bytes(contents)
+    wait_for_steps(snapshots, [])
+    assert published(shared_pool, "hurt.over4", 0)["u_mean"][0] == 1.5
+
+
+def test_closing_the_windows_ends_them_and_keeps_later_snapshots(shared_pool):
+    def put(step, n):
+        put_number(step, n, drop_snapshots=True)
+
+    wait_for_steps(write(shared_pool, "ended", range(5), put, finish=False), [4])
+    shared_pool.run("close", "ended.over4")
+    snapshots = write(shared_pool, "ended", range(5, 9), put, finish=False)
+    shared_pool.run("upkeep", "ended")
+    assert snapshots.steps() == [4, 5, 6, 7, 8]
+    assert closed_windows(shared_pool.store, "ended.over4").steps() == [0]
+
+
+def test_the_windows_of_a_removed_namesake_do_not_pass_for_a_new_run_s(pool):
+    write(pool, "again", range(4), put_number)
+    closed_windows(pool.store, "again.over4")
+    pool.down()
+    shutil.rmtree(pool.store / "again")
+    write(pool.up(), "again", range(4), lambda step, n: put_number(step, n + 10))
+    wait_until(lambda: len(tidepool.results(pool.store).runs("again.over4")) == 2)
+    assert closed_windows(pool.store, "again.over4")[0]["u_mean"][0] == 11.5
+
+
+@pytest.mark.parametrize("language", ["cpp", "fortran"])
+def test_every_language_declares_the_same(shared_pool, language):
+    """Python declares the run first, so a program that declares it otherwise gets a conflict."""
+    field = Field((2, 3), "int32", 1, periodic=(False, True), mean_over=2, variance_over=3, min_over=4,
+                  max_over=5, drop_snapshots=True)
+    with tidepool.connect(shared_pool.file) as client:
+        client.open(language, "0", fields={"u": field}, expire_after=3600, keep_last=7)
+        run_program(BUILD / f"bin/windows_in_{language}", shared_pool.file)
+    assert_array_equal(closed_windows(shared_pool.store, f"{language}.over2")[0]["u_mean"], [[0.5] * 3] * 2)
+
+
+@pytest.mark.parametrize("name, options, cause", [
+    ("bad", {"mean_over": 0}, "mean_over is 0"), ("bad", {"max_over": True}, "number of steps"),
+    ("bad", {"min_over": 2**32 + 1}, "100000"), ("bad", {"mean_over": 2, "static": True}, "static"),
+    ("bad", {"dtype": "complex64", "min_over": 2}, "complex"), ("bad.over4", {}, "kept for the pool"),
+    ("bad", {"drop_snapshots": True}, "no field has a window"),
+    ("bad", {"mean_over": 2, "drop_snapshots": True}, "also hold 'v'")])
+def test_bad_wishes_are_refused(shared_pool, name, options, cause):
+    plain = {"shape": (3,), "dtype": "float32", "blocks": 1, "lossless": True}
+    with tidepool.connect(shared_pool.file) as client, pytest.raises(tidepool.Invalid, match=cause):
+        client.open(name, fields={"u": Field(**plain | options), "v": Field(**plain)})
