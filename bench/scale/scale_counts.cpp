@@ -21,8 +21,8 @@ struct Plan {
 
 void show(std::string_view phase, const Costs& costs, double cpu_s, bool details) {
   const Tally total = costs.total();
-  fmt::print("| {} | {} | {:.1f} | {} | {} | {:.1f} |\n", phase, total.requests, total.bytes / 1e6,
-             costs.pairs.size(), costs.of_store(), cpu_s);
+  fmt::print("| {} | {} | {:.1f} | {} | {} | {:.1f} | {:.1f} |\n", phase, total.requests, total.bytes / 1e6,
+             costs.pairs.size(), costs.of_store(), costs.disk_bytes / 1e6, cpu_s);
   if (details) {
     for (const auto& [type, tally] : costs.messages)
       fmt::print("    type {:3}: {:9} requests, {:9.2f} MB\n", type, tally.requests, tally.bytes / 1e6);
@@ -45,8 +45,8 @@ void count(const Plan& plan) {
     work();
     show(name, pool.take_costs(), static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC, plan.details);
   };
-  fmt::print("| Phase | Requests | MB | Pairs that talk | Calls to the store | CPU-s |\n");
-  fmt::print("|---|--:|--:|--:|--:|--:|\n");
+  fmt::print("| Phase | Requests | MB | Pairs that talk | Calls to the store | MB to disks | CPU-s |\n");
+  fmt::print("|---|--:|--:|--:|--:|--:|--:|\n");
   phase("Growth", [&] { pool.resize(plan.most_helpers, 5s); });
   phase("Launches", [&] { jobs.launch(shapes); });
   phase("First step", [&] { jobs.send_step(); });

@@ -4,7 +4,7 @@ namespace tp {
 namespace {
 
 constexpr size_t kMostWriters = 2 * size_t{kMaxBlocksPerStep};
-constexpr size_t kMostHandedOver = 16384;
+constexpr size_t kMostHandedOver = 32'768;
 
 }  // namespace
 

@@ -17,6 +17,7 @@ class Roster {
   // It covers the seats of these visitors.
   [[nodiscard]] Roll roll(const std::vector<Visit>& visitors) const;
   [[nodiscard]] const StepRemark& remark() const { return remark_; }
+  [[nodiscard]] size_t size() const { return writers_.size(); }
   // For a handover. They are too few to hold it up, so a very large roster loses some: first those that have
   // left and tell nothing of a seat.
   [[nodiscard]] std::vector<Visit> visits() const;

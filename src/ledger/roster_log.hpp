@@ -1,4 +1,6 @@
-// Keeps a member's roster on its disk, in a few journal entries.
+// Keeps a member's roster on its disk, in a few journal entries. Each may keep a segment from reuse for as
+// long as the run lives. An entry replaces the last ones unless they are over twice its size, so both the
+// number of entries and the times that a visit is written grow with the logarithm of the writers.
 #pragma once
 
 #include "env/journal.hpp"
@@ -22,13 +24,21 @@ class RosterLog {
   void discard();
 
  private:
-  void release();
+  struct Layer {
+    Roster roster;
+    uint64_t first_write = 0;  // It has all that was written from this one on.
+  };
+
+  // Gives the layer that is to be written.
+  const Layer& add_layer(const std::vector<Visit>& visits);
+  void release(uint64_t first_write, uint64_t end);
 
   Journal& journal_;
   Write write_;
   Roster roster_;
-  Journal::EntryIds entries_;
-  size_t writes_ = 0;  // Since the last of the whole roster began, that one included.
+  std::vector<Layer> layers_;
+  std::map<uint64_t, Journal::EntryId> entries_;  // By the number of their write.
+  uint64_t writes_ = 0;
   size_t under_way_ = 0;
   bool has_failed_ = false;  // Only a write of the whole roster mends that.
   bool discarded_ = false;

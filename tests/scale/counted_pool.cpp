@@ -7,8 +7,17 @@ namespace {
 
 constexpr size_t kSeedsInAPoolFile = 32;
 
-class UnwatchedDisks final : public sim::DiskObserver {
-  sim::Label on_write(const sim::Site& /*site*/, const Buffer& /*entry*/) override { return 0; }
+class CountedDisks final : public sim::DiskObserver {
+ public:
+  explicit CountedDisks(Costs& costs) : costs_(costs) {}
+
+  sim::Label on_write(const sim::Site& /*site*/, const Buffer& entry) override {
+    costs_.disk_bytes += entry.size();
+    return 0;
+  }
+
+ private:
+  Costs& costs_;
 };
 
 // A piece of work takes a few milliseconds, however many calls it makes.
@@ -77,7 +86,8 @@ struct CountedPool::Member {
         process(pool.scheduler, site),
         network(pool.fabric, process),
         kv(pool.etcd, process),
-        store(pool.files, process, pool.costs_) {
+        store(pool.files, process, pool.costs_),
+        observer(pool.costs_) {
     pool.fabric.listen(address, network);
     helper.emplace(std::move(config), HelperEnv{process, network, kv, store, store, records, votes});
   }
@@ -88,7 +98,7 @@ struct CountedPool::Member {
   sim::Endpoint network;
   sim::EtcdClient kv;
   CountedStore store;
-  UnwatchedDisks observer;
+  CountedDisks observer;
   sim::Disk records_disk{observer};
   sim::Disk votes_disk{observer};
   sim::FakeJournal records{records_disk, process};

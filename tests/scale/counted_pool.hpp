@@ -17,6 +17,7 @@ struct Costs {
   std::map<uint16_t, Tally> messages;           // By type. Those between a rank and its uplink are left out.
   std::map<std::string, uint64_t> store_calls;  // By kind, such as "read declaration".
   std::set<std::pair<const sim::Site*, const sim::Site*>> pairs;  // Of which the first has called the other.
+  uint64_t disk_bytes = 0;
 
   template <class Message>
   [[nodiscard]] Tally of() const {

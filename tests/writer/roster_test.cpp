@@ -55,7 +55,7 @@ TEST(Roster, ASeatIsContestedByAnotherProgramButNotByAWorker) {
 
 TEST(Roster, ACrowdOfWorkersDoesNotPushASeatOutOfAHandover) {
   Roster roster = roster_of({departure(arrival(UINT64_MAX, 1, 20), false)});
-  for (uint64_t worker = 1; worker < 20'000; ++worker) roster.note(departure(arrival(worker, 0, 10), false));
+  for (uint64_t worker = 1; worker < 40'000; ++worker) roster.note(departure(arrival(worker, 0, 10), false));
   Roster moved = roster_of(roster.visits());
   const Visit rival = arrival(0, 1, 21);
   moved.note(rival);
