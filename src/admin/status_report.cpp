@@ -13,6 +13,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 using BlocksByField = std::map<std::string, std::vector<uint32_t>>;
 
+constexpr size_t kMostListed = 32;  // Helpers, or runs.
+
 BlocksByField by_field(const Declaration& declaration, const std::vector<Slot>& slots) {
   BlocksByField blocks;
   const Slot slot_count = declaration.slot_count();
@@ -101,7 +103,7 @@ void add_progress(std::vector<std::string>& lines, const RunStatus& run) {
     lines.push_back(fmt::format("  ... {} unpublished steps in all", run.open_step_count));
 }
 
-void add_helpers(std::vector<std::string>& lines, const PoolStatus& pool) {
+void add_helpers(std::vector<std::string>& lines, const PoolStatus& pool, bool all) {
   std::map<HelperState, size_t> counts{{HelperState::kActive, 0}};
   size_t id_width = 0;
   for (const HelperStatus& helper : pool.helpers) {
@@ -113,10 +115,18 @@ void add_helpers(std::vector<std::string>& lines, const PoolStatus& pool) {
   for (const auto& [state, count] : counts) totals.push_back(fmt::format("{} {}", count, state_name(state)));
   lines.push_back(fmt::format("View {}. Helpers: {}", pool.view, fmt::join(totals, ", ")));
   if (!pool.doubt.empty()) lines.push_back("This view may be old, since " + pool.doubt);
-  for (const HelperStatus& helper : pool.helpers) {
+  std::vector<HelperStatus> listed = pool.helpers;
+  if (!all && listed.size() > kMostListed) {
+    std::erase_if(listed, [](const HelperStatus& helper) { return helper.state == HelperState::kActive; });
+    std::ranges::stable_sort(listed, std::greater(), &HelperStatus::state);
+    listed.resize(std::min(listed.size(), kMostListed));
+  }
+  for (const HelperStatus& helper : listed) {
     lines.push_back(fmt::format("  {:<{}}  {:<8}  {:<21}  pid {:<7}  domain {}", helper.id, id_width,
                                 state_name(helper.state), helper.address, helper.pid, helper.domain));
   }
+  if (listed.size() < pool.helpers.size())
+    lines.push_back(fmt::format("  ... {} helpers in all, which --all lists", pool.helpers.size()));
 }
 
 std::string headline(const RunSummary& run) {
@@ -171,6 +181,22 @@ std::string health_line(const RunFigures& figures, const RunHealth& health) {
   if (health.backlog > 0) line += fmt::format("; backlog {}", *health.backlog);
   if (!health.backlog) line += "; backlog unknown";
   return line;
+}
+
+std::string calm_runs_line(const Verdict& verdict) {
+  std::map<Condition, size_t> counts;
+  double stall = 0;
+  for (const auto& [figures, health] : verdict.runs) {
+    if (!health.troubles.empty()) continue;
+    ++counts[health.state];
+    stall = std::max(stall, figures.worst_stall);
+  }
+  std::vector<std::string> states;
+  states.reserve(counts.size());
+  for (const auto& [state, runs] : counts) states.push_back(fmt::format("{} {}", runs, state_name(state)));
+  return fmt::format(
+      "Runs that need no attention, which --all lists: {}; stall up to {:.3f} s in the last minute",
+      fmt::join(states, ", "), stall);
 }
 
 void add_health(Json& json, const StatusReport& report) {
@@ -266,13 +292,18 @@ Json status_json(const StatusReport& report) {
   return json;
 }
 
-std::string status_text(const StatusReport& report) {
+std::string status_text(const StatusReport& report, bool all) {
   const Verdict verdict = verdict_of(report);
   std::vector<std::string> lines;
-  add_helpers(lines, report.pool);
+  add_helpers(lines, report.pool, all);
   if (report.checkup) lines.push_back(describe(bearing_of(report.pool, report.checkup->reports)) + '.');
   if (report.pool.runs.empty()) lines.emplace_back("No simulations.");
+  const auto is_left_out = [&](const auto& run) {
+    return !all && verdict.runs.size() > kMostListed && run.second.troubles.empty();
+  };
+  if (std::ranges::any_of(verdict.runs, is_left_out)) lines.push_back(calm_runs_line(verdict));
   for (size_t i = 0; i < report.pool.runs.size(); ++i) {
+    if (report.checkup && is_left_out(verdict.runs[i])) continue;
     lines.push_back(headline(report.pool.runs[i]));
     if (report.checkup) lines.push_back(std::apply(health_line, verdict.runs[i]));
     if (report.runs.empty()) continue;

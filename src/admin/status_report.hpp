@@ -36,6 +36,7 @@ nlohmann::ordered_json bearing_json(const Bearing& bearing);
 nlohmann::ordered_json health_json(const RunFigures& figures, const RunHealth& health);
 
 nlohmann::ordered_json status_json(const StatusReport& report);
-std::string status_text(const StatusReport& report);
+// Unless it is to list `all`, a large pool's active helpers and untroubled runs are only counted.
+std::string status_text(const StatusReport& report, bool all = false);
 
 }  // namespace tp

@@ -14,6 +14,7 @@ struct Options {
   std::string simulation;
   bool json = false;
   bool brief = false;
+  bool all = false;
 };
 
 // For the runs that have none yet. It drops those that have been deleted.
@@ -74,9 +75,10 @@ Result<StatusReport> gather(const PoolFile& pool, const Options& options) {
   return report;
 }
 
-void show(const StatusReport& report, bool json) {
+void show(const StatusReport& report, const Options& options) {
   constexpr auto kKeepGoing = nlohmann::ordered_json::error_handler_t::replace;
-  fmt::print("{}", json ? status_json(report).dump(-1, ' ', false, kKeepGoing) + '\n' : status_text(report));
+  fmt::print("{}", options.json ? status_json(report).dump(-1, ' ', false, kKeepGoing) + '\n'
+                                : status_text(report, options.all));
 }
 
 Action define(CLI::App& app) {
@@ -84,12 +86,13 @@ Action define(CLI::App& app) {
   add_pool_argument(app, options->pool);
   app.add_flag("--json", options->json, "Print one JSON object");
   app.add_option("--simulation", options->simulation, "Show only this simulation's runs");
+  app.add_flag("--all", options->all, "List every helper and run of a large pool, as --json does");
   app.add_flag("--brief", options->brief,
                "Leave out steps, and runs that have left the pool, which is quicker");
   return [options] {
     return read_pool_file(options->pool)
         .and_then([&](const PoolFile& pool) { return gather(pool, *options); })
-        .map([&](const StatusReport& report) { show(report, options->json); });
+        .map([&](const StatusReport& report) { show(report, *options); });
   };
 }
 

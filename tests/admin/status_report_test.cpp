@@ -35,5 +35,26 @@ TEST(StatusReport, AnEmptyStepShowsOnlyIfItHoldsUpAnother) {
   EXPECT_EQ(status_json(with_run({empty, {3, 8}}))["simulations"][0]["unpublished"].size(), 2);
 }
 
+TEST(StatusReport, ALargePoolFitsOnAScreenWithAllThatIsWrong) {
+  StatusReport report = with_run({{2, 8, {}, "boxes overlap"}});
+  for (int i = 1; i < 160; ++i) {
+    report.pool.runs.push_back({{fmt::format("calm-{}", i), "0"}, "", {"h1", "h2", "h3"}});
+    report.runs.emplace_back(RunStatus{report.runs.front()->declaration, 2});
+  }
+  for (RunSummary& run : report.pool.runs) run.voters = run.ledger;
+  for (int i = 1; i <= 1024; ++i) {
+    const HelperState state = i > 128 ? HelperState::kDraining : HelperState::kActive;
+    report.pool.helpers.push_back(
+        {.id = fmt::format("h{}", i), .state = i == 1000 ? HelperState::kSilent : state});
+  }
+  report.checkup = {HelperReports(1024, HelperReport()), ServiceHealth()};
+  const std::string text = status_text(report);
+  EXPECT_LT(std::ranges::count(text, '\n'), 50) << text;
+  EXPECT_THAT(text, HasSubstr("h1000  silent"));
+  EXPECT_THAT(text, HasSubstr("problem: boxes overlap"));
+  EXPECT_THAT(text, HasSubstr("which --all lists: 159 "));
+  EXPECT_THAT(status_text(report, true), testing::AllOf(HasSubstr("h77    active"), HasSubstr("calm-77")));
+}
+
 }  // namespace
 }  // namespace tp
