@@ -76,7 +76,8 @@ Opener::Verdict Opener::verdict(const ArrangeRun& request, Instant deadline) con
   if (!run) return run.error().permanent() || late ? Verdict(run) : std::nullopt;
   if (const Result<> same = check_same((*run)->declaration, request.declaration); !same)
     return fail(same.error());
-  return !(*run)->ledger.parked() || (*run)->closed() || late ? Verdict(run) : std::nullopt;
+  const bool takes_votes = !(*run)->ledger.parked() && !is_inherited(node_, (*run)->ledger);
+  return takes_votes || (*run)->closed() || late ? Verdict(run) : std::nullopt;
 }
 
 Task<Result<RunRef>> Opener::open(Declaration declaration, Principal who) {
