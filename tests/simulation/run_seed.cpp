@@ -62,6 +62,7 @@ void mend_pool(Scene& scene) {
   for (Host* host : scene.cluster.in_state(Host::State::kDown)) scene.cluster.start(*host);
   while (scene.cluster.in_state(Host::State::kServing).size() < domains_to_bear(scene.failures))
     scene.cluster.add();
+  for (size_t domain = 0; !scene.has_enough_domains(); ++domain) scene.cluster.add(domain);
 }
 
 // A helper whose disk has lost its copy may drain before it hears that it is a member.

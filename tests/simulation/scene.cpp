@@ -21,7 +21,7 @@ Seating choose_seating(Random& random, Regime regime) {
 Cluster::Shape choose_shape(Random& random, Regime regime, uint32_t failures) {
   constexpr uint64_t kRecordBytes = 4200;  // As a helper counts a tiny one.
   constexpr std::array<size_t, 5> kDomains{1, 2, 3, 4, 100};
-  Cluster::Shape shape{random.pick(kDomains) + domains_to_bear(failures) - domains_to_bear(1), {}};
+  Cluster::Shape shape{random.pick(kDomains) + (failures == 1 ? 0 : domains_to_bear(failures) - 1), {}};
   if (random.chance(0.7)) shape.limits.feed.relays = random.from_to(2, 4);  // Or else all watch etcd.
   if (random.chance(0.3)) shape.limits.feed.logged_changes = random.from_to(1, 4);
   if (random.chance(0.6)) shape.limits.least_early_flush = 1;
@@ -48,6 +48,14 @@ Scene::Scene(uint64_t seed, bool tracing, std::optional<Regime> given, uint32_t 
     data.saved_blocks_are_durable();
     ledger.on_drained(host);
   };
+}
+
+bool Scene::has_enough_domains(const Host* without) {
+  std::set<std::string> domains;
+  for (const Host* host : cluster.in_state(Host::State::kServing)) {
+    if (host != without) domains.insert(host->config.domain);
+  }
+  return failures == 1 || domains.size() >= domains_to_bear(failures);
 }
 
 Machine& Scene::add_machine() {

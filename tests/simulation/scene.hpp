@@ -44,6 +44,8 @@ struct Scene {
   }
 
   [[nodiscard]] bool has_one_fault() const { return regime <= Regime::kOneFaultyUplink; }
+  // Of serving helpers. A pool that is set to bear two failures opens no run with too few.
+  [[nodiscard]] bool has_enough_domains(const Host* without = nullptr);
   // Helpers that have the same count as one failure.
   [[nodiscard]] const std::string& fate_of(const Host& host) const {
     return domains_fail ? host.config.domain : host.site.name;

@@ -88,10 +88,9 @@ Task<> Faults::resize() {
     const std::vector<Host*> serving = cluster_.in_state(State::kServing);
     std::vector<Host*> may_leave;
     std::ranges::copy_if(serving, std::back_inserter(may_leave), [&](const Host* host) {
-      const auto is_beside = [&](const Host* other) { return other->config.domain == host->config.domain; };
-      return !scene_.domains_fail || std::ranges::count_if(serving, is_beside) > 1;
+      return scene_.regime == Regime::kChaos || scene_.has_enough_domains(host);
     });
-    if (serving.size() > least && (shrink || serving.size() >= most)) {
+    if (serving.size() > least && !may_leave.empty() && (shrink || serving.size() >= most)) {
       cluster_.drain(*random_.pick(may_leave));
     } else {
       cluster_.add(scene_.domains_fail ? std::optional(random_.below(domains_to_bear(scene_.failures)))
