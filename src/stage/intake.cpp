@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
+#include "stage/staging_space.hpp"
+
 namespace tp {
 
 Intake::Intake(Node& node, Depot& depot, Copier& copier, const Seals& seals,
@@ -41,6 +45,7 @@ Result<std::shared_ptr<const Declaration>> Intake::screen(const OfferPiece& offe
 
 std::map<std::string, uint64_t> Intake::held_by_user() const {
   std::map<std::string, uint64_t> held = offered_bytes_;
+  for (const auto& [run, bytes] : depot_.holdings().held_by_run()) held[node_.owner_of(run)] += bytes;
   std::erase_if(held, [](const auto& item) { return item.second == 0; });
   return held;
 }
@@ -55,9 +60,16 @@ Result<> Intake::check_room(const OfferPiece& offer, bool repairs, bool is_copy)
     node_.count("pieces_over_quota");
     return within;
   }
-  if (repairs ? depot_.full_for_repairs() : depot_.full())
+  if (repairs || !user.empty() ? depot_.full_for_repairs() : depot_.full())
     return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
-  return {};
+  if (user.empty()) return {};
+  const auto [space, room] = depot_.holdings().room_for_new();
+  const StagingSpace staging{space, room - std::min(room, offered_bytes_[user]),
+                             std::bind_front(&Intake::held_by_user, this)};
+  if (staging.takes(user, std::reduce(offer.records.begin(), offer.records.end()))) return {};
+  node_.count("pieces_over_share");
+  return fail(Code::kUnavailable, "staging space is full for user '{}': the store is slow, full or down",
+              user);
 }
 
 void Intake::on_offer(const OfferPiece& offer, const Caller& caller, const Buffer& payload) {

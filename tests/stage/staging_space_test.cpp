@@ -1,0 +1,38 @@
+#include "stage/staging_space.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tp {
+namespace {
+
+struct Filling {
+  static constexpr uint64_t kTotal = 10'000;
+
+  double take_all(const std::string& user) {
+    for (; StagingSpace{kTotal, kTotal - std::min(kTotal, used), [this] { return held; }}.takes(user, 1);
+         ++used)
+      ++held[user];
+    return static_cast<double>(held[user]) / kTotal;
+  }
+
+  std::map<std::string, uint64_t> held;
+  uint64_t used = 0;
+};
+
+TEST(StagingSpace, EachUserLeavesRoomForTheNext) {
+  Filling space;
+  EXPECT_NEAR(space.take_all("ann"), 0.9, 0.001);
+  EXPECT_NEAR(space.take_all("bo"), 0.08, 0.001);
+  EXPECT_NEAR(space.take_all("cy"), 0.016, 0.001);
+  EXPECT_LT(space.used, Filling::kTotal);
+}
+
+TEST(StagingSpace, TheLastPartOutlastsTheRepairOfALargeUsersRecords) {
+  Filling space{{{"ann", 13'000}}, 13'000};
+  EXPECT_EQ(space.take_all("ann"), 1.3);
+  EXPECT_NEAR(space.take_all("bo"), 0.08, 0.001);
+  EXPECT_NEAR(space.take_all("cy"), 0.016, 0.001);
+}
+
+}  // namespace
+}  // namespace tp
