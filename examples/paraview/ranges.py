@@ -5,6 +5,7 @@ import sys
 from paraview import simple
 
 reader = simple.TidepoolReader(FileName=sys.argv[1], Simulation=sys.argv[2])
+reader.UpdatePipeline()
 plane = simple.Slice(reader)
 for time in reader.GetProperty("TimestepValues")[:]:
     plane.UpdatePipeline(time)

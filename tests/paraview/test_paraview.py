@@ -150,6 +150,8 @@ def test_rows(write, pvpython):
     assert not pvpython("""
 reader = assert_as_exported("vtk/rows-log.pvd", FileName=STORE, Simulation="rows", Dataset="log")
 assert shown(reader, 1).GetNumberOfPoints() == 0
+reader = TidepoolReader(FileName=STORE, Simulation="rows", Fields=["ions/u"])
+assert list(arrays_in(shown(reader, 1).GetPointData())) == ["ions/u"]
 reader = assert_as_exported("vtk/rows.pvd", FileName=STORE, Simulation="rows").GetClientSideObject()
 ids = []
 for piece in range(3):

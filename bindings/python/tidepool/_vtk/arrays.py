@@ -10,6 +10,9 @@ from vtkmodules.vtkCommonCore import vtkStringArray
 
 from ..reading import FieldArray, Step
 
+# Handing VTK thousands of arrays that share their memory takes longer than copying them.
+_LEAST_SHARED_BYTES = 1 << 20
+
 
 def masked(field: FieldArray, values: NDArray[Any]) -> NDArray[Any]:
     """With NaN where there is no data, unless that would round integers. It may change `values`."""
@@ -40,14 +43,15 @@ def add_tuples(data: Any, name: str, values: NDArray[Any], zero_at: int = 2) -> 
 
 
 def vtk_array(name: str, values: NDArray[Any]) -> Any:
-    """It shares the memory of contiguous numbers."""
+    """It may share the memory of contiguous numbers."""
     if values.dtype.kind == "U":
         array = vtkStringArray()
         for text in values.flat:
             array.InsertNextValue(str(text))
     else:
         plain = np.dtype("uint8") if values.dtype == bool else values.real.dtype
-        array = numpy_to_vtk(np.ascontiguousarray(values).view(plain))
+        array = numpy_to_vtk(np.ascontiguousarray(values).view(plain),
+                             deep=values.nbytes < _LEAST_SHARED_BYTES)
     array.SetName(name)
     return array
 

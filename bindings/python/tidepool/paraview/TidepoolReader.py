@@ -50,6 +50,7 @@ class TidepoolReader(VTKPythonAlgorithmBase):
         self._dataset: Dataset | None = None
         self._grid: Grid | None = None  # If it is the same in all steps.
         self._error: Exception | None = None  # It waits for RequestData, by when all properties are set.
+        self._has_listed = False
         self._fields = vtkDataArraySelection()
         reader = weakref.ref(self)
         self._fields.AddObserver("ModifiedEvent", lambda *_: (alive := reader()) and alive.Modified())
@@ -109,8 +110,11 @@ class TidepoolReader(VTKPythonAlgorithmBase):
         elif self._is_stale:
             self._catalog.refresh()
         self._is_stale = False
+        # A script may name its fields before any are listed.
+        wants_others = self._has_listed or self._fields.GetNumberOfArrays() == 0
         for field in (field for dataset in self._catalog.datasets for field in dataset.fields):
-            self._fields.AddArray(field.name)
+            self._fields.AddArray(field.name, wants_others)
+            self._has_listed = True
         dataset = self._catalog.dataset(self._dataset_name)
         self._grid = Grid(dataset.fields[0]) if dataset and dataset.form == Form.GRID else None
         self._dataset = dataset
