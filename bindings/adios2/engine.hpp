@@ -3,6 +3,7 @@
 
 #include "internals.hpp"
 #include "settings.hpp"
+#include "types.hpp"
 
 namespace tp::adios {
 

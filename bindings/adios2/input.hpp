@@ -5,6 +5,7 @@
 #include <tidepool/results.hpp>
 
 #include "settings.hpp"
+#include "types.hpp"
 
 namespace tp::adios {
 

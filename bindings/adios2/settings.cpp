@@ -31,7 +31,7 @@ size_t choice_in(const std::string& key, const std::string& text, std::initializ
 
 }  // namespace
 
-Settings::Settings(const adios2::Params& parameters) {
+Settings::Settings(const std::map<std::string, std::string>& parameters) {
   const auto add_bounds = [&](const std::string& key, const std::string& text,
                               double tidepool::Field::*kind) {
     std::istringstream entries(text);

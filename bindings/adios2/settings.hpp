@@ -1,13 +1,15 @@
 // The engine's parameters. docs/adios2.md lists them.
 #pragma once
 
-#include "types.hpp"
+#include <tidepool/types.hpp>
+
+#include "refuse.hpp"
 
 namespace tp::adios {
 
 struct Settings {
   // Throws for a bad value. Unknown names are ignored, since codes set those of other engines.
-  explicit Settings(const adios2::Params& parameters);
+  explicit Settings(const std::map<std::string, std::string>& parameters);
 
   // The simulation that stands for the file at `path`.
   [[nodiscard]] std::string simulation(const std::string& path) const;

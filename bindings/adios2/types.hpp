@@ -1,4 +1,4 @@
-// ADIOS2's types and dimensions, and the engine's errors.
+// ADIOS2's types and dimensions.
 #pragma once
 
 #include <adios2/common/ADIOSMacros.h>
@@ -10,14 +10,11 @@
 #include <numeric>
 #include <tidepool/types.hpp>
 
+#include "refuse.hpp"
+
 namespace tp::adios {
 
 using adios2::Dims;
-
-template <class... Arguments>
-[[noreturn]] void refuse(fmt::format_string<Arguments...> why, Arguments&&... arguments) {
-  throw std::invalid_argument("tidepool: " + fmt::format(why, std::forward<Arguments>(arguments)...));
-}
 
 // Calls `use` with a value of the type that has this name in ADIOS2.
 template <class Use>

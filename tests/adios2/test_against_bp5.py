@@ -55,6 +55,9 @@ def test_every_type_and_kind(site):
     np.testing.assert_array_equal(step["float/global"][2:], memory[1:3, 2:5, 3:6])
     assert step.attributes["float/three"] == [1, 2, 3] and step["text"][...] == "step 1"
     assert step["int32_t/local.blocks/count0"][...].tolist() == [3, 4]
+    # Version 1 of the layout, which stored runs have.
+    assert step["adios2"][...] == 1 and step.attributes["~units~b0bb9855ef068f13"] == "m"
+    assert step["adios2"].attributes["attribute_b02801f49ec417b9"] == ["units", "string", "value"]
 
 
 def test_fortran_with_ghost_layers(site):
