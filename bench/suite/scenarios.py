@@ -1,5 +1,6 @@
 """Every scenario by name. docs/performance.md says what each is for."""
 
+import signal
 import statistics
 import time
 from collections.abc import Callable, Mapping
@@ -7,7 +8,7 @@ from functools import partial
 from typing import Any
 
 from suite import (failures, handover, limits, links, many_fields, parts, plugins, publishing, reads, steps,
-                   steps_faults)
+                   steps_faults, users)
 from suite.capped import capped_loopback
 from suite.peer import run_adios2
 from suite.pool import LEAST_HELPERS, fresh_pool, run_load, time_load
@@ -126,6 +127,13 @@ GROUPS: dict[str, dict[str, Scenario]] = {
         "links-resize": partial(links.burst, links.real_ranks, fault=links.resize),
     },
     "failures": failures.SCENARIOS,
+    "users": {
+        "rival": users.rival,
+        "rival-kill": partial(users.rival, blow=signal.SIGKILL),
+        "rival-pause": partial(users.rival, blow=signal.SIGSTOP),
+        "rival-link": partial(users.rival, jobs=1, link_mbit_s=3200),
+        "rival-link-jobs": partial(users.rival, link_mbit_s=3200),
+    },
     "publishing": {
         "slow-s3": publishing.on_slow_s3,
         "slow-s3-analyses": partial(publishing.on_slow_s3, steps=12, ranks=32, pictures=True),
