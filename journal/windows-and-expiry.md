@@ -40,6 +40,9 @@ mark of a deletion is written first and proves nothing about them.
 `rm` lists a run's manifests and step folders, which for `keep_last` would be quadratic in the run's length. The pool calls the same marking and removing without the listings. Marks that meet are now merged,
 or each step would leave one, and every read lists them.
 
+A wrong guess: that deleting as `rm` does was enough. A rank whose answer is lost sends again, and the pool answers from the manifest. An operator deletes days later, but the pool within a second, and a
+correct job then got "published and then deleted" as a conflict. The pool now keeps a step's digests when it deletes it. A delay before deleting would only have made that rarer.
+
 ## Periodic features
 
 Treating the last plane as plane 0 in the stitcher gives the right counts with two lines, but a drop that straddles the edge gets its centroid in the middle of the domain. So the end faces stay open

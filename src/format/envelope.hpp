@@ -28,6 +28,7 @@ enum class FileKind : uint8_t {
   kPartSum = 24,
   kStepIndex = 25,
   kAttributes = 26,
+  kStepDigests = 29,
   kUpkeepNote = 30,
   kExpiry = 31,
   kQuota = 32,

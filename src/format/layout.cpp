@@ -66,6 +66,10 @@ std::string number_folder(const RunId& run) { return run_folder(run) + "/numbers
 std::string static_mark(const RunId& run) { return number_folder(run) + "/static"; }
 std::string attribute_folder(const RunId& run) { return run_folder(run) + "/attributes"; }
 
+std::string digest_folder(const RunId& run) { return run_folder(run) + "/digests"; }
+
+std::string digests(const RunId& run, StepIndex step) { return digest_folder(run) + '/' + numbered(step); }
+
 std::string step_number(const RunId& run, StepIndex step, int64_t number) {
   return fmt::format("{}/{}_{}", number_folder(run), numbered(step), number);
 }

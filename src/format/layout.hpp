@@ -9,6 +9,7 @@
 //   NAME/RUN/numbers/INDEX_NUMBER   (empty; tells the number of a whole step)
 //   NAME/RUN/numbers/static         (empty; the first whole step has static fields)
 //   NAME/RUN/attributes/INDEX       (the attributes that a whole step changed)
+//   NAME/RUN/digests/INDEX          (those of a step that the pool has deleted)
 //   NAME/RUN/epochs/NUMBER          (12 digits; a link of the run's chain)
 //   NAME/RUN/ledgers/NUMBER         (12 digits; the snapshot that was made for that epoch)
 //   NAME/RUN/finished               (empty; its writers ended it)
@@ -47,6 +48,8 @@ std::string step_number(const RunId& run, StepIndex step, int64_t number);
 std::string static_mark(const RunId& run);
 std::string attribute_folder(const RunId& run);
 std::string attributes(const RunId& run, StepIndex step);
+std::string digest_folder(const RunId& run);
+std::string digests(const RunId& run, StepIndex step);
 std::string ledger_folder(const RunId& run);
 std::string ledger(const RunId& run, uint64_t generation);
 std::string epoch_folder(const RunId& run);

@@ -1,46 +1,20 @@
 #include "publish/recall.hpp"
 
-#include "format/layout.hpp"
-#include "format/step_index.hpp"
 #include "ledger/messages.hpp"
-#include "store/results.hpp"
 
 namespace tp {
 namespace {
 
 constexpr Duration kRecallPatience = 150ms;
 
-Result<Digests> read_ending_digests(Store& store, const RunId& run, const Manifest& manifest) {
-  const WholeStep& whole = *manifest.whole;
-  const std::string key = layout::step_file(run, manifest.step, manifest.files[whole.index_file]);
-  const Result<std::vector<Digest>> endings =
-      store.read(key, whole.endings.offset, whole.endings.size).and_then([](const Buffer& section) {
-        return decode_endings(section.span());
-      });
-  if (!endings) return fail(Code::kUnavailable, "cannot read the step's index: {}", endings.error().message);
-  Digests digests;
-  for (const Digest& ending : *endings) digests.emplace_hint(digests.end(), digests.size(), ending);
-  return digests;
-}
-
 Result<Digests> read_digests(Store& store, const RunRef& run, StepIndex step) {
   const Declaration& declaration = run->declaration;
-  const Result<std::optional<Manifest>> manifest = read_manifest(store, declaration, step);
-  if (!manifest)
-    return fail(Code::kUnavailable, "cannot read the published step: {}", manifest.error().message);
-  if (!*manifest && declaration.writers > 0)
-    return fail(Code::kConflict, "the step was published and then deleted");
-  if (!*manifest)
-    return fail(Code::kConflict, "step {} was published and then deleted", declaration.step_number(step));
-  if ((*manifest)->whole) return read_ending_digests(store, declaration.id, **manifest);
-  Digests digests;
-  for (const FieldResult& field : (*manifest)->fields) {
-    for (const StoredBlock& block : field.blocks) {
-      if (const Result<Slot> slot = declaration.slot_of(step, field.field, block.block))
-        digests[*slot] = block.digest;
-    }
-  }
-  return digests;
+  Result<std::optional<Digests>> digests = read_step_digests(store, declaration, step);
+  if (!digests)
+    return fail(Code::kUnavailable, "cannot read the published step: {}", digests.error().message);
+  if (*digests) return std::move(**digests);
+  if (declaration.writers > 0) return fail(Code::kConflict, "the step was published and then deleted");
+  return fail(Code::kConflict, "step {} was published and then deleted", declaration.step_number(step));
 }
 
 }  // namespace

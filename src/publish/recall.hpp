@@ -2,10 +2,9 @@
 #pragma once
 
 #include "node/node.hpp"
+#include "store/step_digests.hpp"
 
 namespace tp {
-
-using Digests = std::map<Slot, Digest>;
 
 // At least those of `slots`: from the memory of the ledger's members, or else from the manifest.
 Task<Result<Digests>> recall_digests(Node& node, RunRef run, StepIndex step, std::vector<Slot> slots);

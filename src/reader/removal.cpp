@@ -32,11 +32,12 @@ Result<> remove_files(const Run& run, const StepRange& steps, Removed& removed) 
   return {};
 }
 
-Result<> remove_attributes(const Run& run, Removed& removed) {
-  const auto sizes = list_numbered(run.store(), layout::attribute_folder(run.id()));
-  if (!sizes) return fail(sizes.error());
-  for (const auto& [step, size] : *sizes) {
-    if (Result<> done = run.store().remove(layout::attributes(run.id(), step)); !done) return done;
+Result<> remove_numbered(const Run& run, const std::string& folder, Removed& removed) {
+  const Result<std::vector<StoreEntry>> files = run.store().list(folder);
+  if (!files) return fail(files.error());
+  for (const auto& [name, size, is_folder] : *files) {
+    if (is_folder || !layout::number_in(name)) continue;
+    if (Result<> done = run.store().remove(fmt::format("{}/{}", folder, name)); !done) return done;
     removed.bytes += size;
   }
   return {};
@@ -218,7 +219,9 @@ Result<Removed> remove_run(const Run& run) {
   if (done) done = run.store().put(layout::deleted(run.id()), {});
   // Packs may have landed meanwhile. The writer of any later one sees the mark, and removes it.
   if (done) done = remove_files(run, {0, UINT64_MAX}, removed);
-  if (done && run.declaration().writers > 0) done = remove_attributes(run, removed);
+  if (done && run.declaration().writers > 0)
+    done = remove_numbered(run, layout::attribute_folder(run.id()), removed);
+  if (done) done = remove_numbered(run, layout::digest_folder(run.id()), removed);
   // It may have been this run's. Helpers put back what others need.
   if (done) std::ignore = drop_step_ballast(run.store());
   return done.map([&] { return removed; });

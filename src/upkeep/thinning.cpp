@@ -3,9 +3,19 @@
 #include <cmath>
 
 #include "reader/removal.hpp"
+#include "store/step_digests.hpp"
 
 namespace tp::upkeep {
 namespace {
+
+// In a store that has no room even for the digests, making room comes first.
+Result<Removed> delete_steps(const Run& run, const StepRange& steps, bool are_oldest) {
+  const Result<> kept = run.store().overlap(steps.to - steps.from, [&](size_t at) {
+    return keep_step_digests(run.store(), run.declaration(), steps.from + at);
+  });
+  if (!kept && kept.error().code != Code::kNoSpace) return fail(kept.error());
+  return remove_published(run, steps, are_oldest);
+}
 
 Result<bool> may_drop(const Step& step, std::map<uint32_t, Series>& series) {
   for (const OwnField& field : fields_in(step)) {
@@ -51,7 +61,7 @@ Result<Thinned> drop_snapshots(const Run& run, std::map<uint32_t, Series>& serie
         });
     if (!goes && !is_damage(goes.error())) return fail(goes.error());
     if (goes.value_or(false)) continue;
-    const Result<Removed> removed = remove_published(run, {note.dropped, index}, false);
+    const Result<Removed> removed = delete_steps(run, {note.dropped, index}, false);
     if (!removed) return fail(removed.error());
     thinned.steps += removed->steps;
     note.dropped = std::min(index + 1, stop);
@@ -83,7 +93,7 @@ Result<Thinned> expire_steps(const Run& run, const Expiry& rule, const Horizon& 
   if (old == note.expired) return thinned;
   const Result<Removed> removed =
       first_unneeded(run.store(), run.declaration()).and_then([&](StepIndex first) {
-        return remove_published(run, {std::max(first, note.expired), old}, true);
+        return delete_steps(run, {std::max(first, note.expired), old}, true);
       });
   if (!removed || removed->unrecorded) return fail(removed ? *removed->unrecorded : removed.error());
   note.expired = old;

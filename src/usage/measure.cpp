@@ -116,15 +116,16 @@ Result<std::shared_ptr<const RunUsage>> usage_of(Store& store, const RunId& id, 
   uint64_t outline = 0;
   for (const StoreEntry& entry : *entries) outline = checksum(bytes_of(entry.name), outline);
   std::shared_ptr<const RunUsage> before = how.before[id.run];
-  const bool is_unused = how.runs_in_use && !how.runs_in_use->contains(id.run);
+  const auto has = [&](const std::string& key) {
+    return std::ranges::count(*entries, key.substr(folder.size() + 1), &StoreEntry::name) > 0;
+  };
+  const bool grows_without_writers = is_name_of_windows(id.name) && !has(layout::closed(id));
+  const bool is_unused = how.runs_in_use && !how.runs_in_use->contains(id.run) && !grows_without_writers;
   if (before && before->is_quiet && before->outline == outline && is_unused) return before;
 
   const Result<std::shared_ptr<RunUsage>> found = identify(store, id);
   if (!found || !*found) return found;
   RunUsage& run = **found;
-  const auto has = [&](const std::string& key) {
-    return std::ranges::count(*entries, key.substr(folder.size() + 1), &StoreEntry::name) > 0;
-  };
   if (!before || before->id != run.id) before = std::make_shared<const RunUsage>(RunUsage{.since = how.now});
   const bool reads_tally = before->steps.empty() && has(tally_key(id));
   run.outline = outline;

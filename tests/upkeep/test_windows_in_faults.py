@@ -4,6 +4,9 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
+import pytest
+
 import tidepool
 from support.build import run_tidepool
 from support.processes import kill_and_wait, wait_until
@@ -98,3 +101,27 @@ def test_a_store_on_s3(make_pool, s3_server):
     check_window(windows[20], "u", sent[20:])
     wait_for_steps(tidepool.results(s3_server.location())["jet"], [23, 24])
     assert "Published 0 windows" in run_tidepool("upkeep", s3_server.location(), "jet").stdout
+
+
+def test_a_rank_that_missed_its_answer_learns_that_a_dropped_step_was_saved(make_pool):
+    """The restart makes every helper forget the step."""
+    pool, fields = make_pool(3), {"u": tidepool.Field((2,), "int64", 1, mean_over=1, drop_snapshots=True)}
+
+    def send(value):
+        with tidepool.connect(pool.file) as client:
+            client.open("blocks", "0", fields=fields).put(0, "u", 0, (0,), np.full(2, value))
+            with client.open("whole", "0", writer=0, writers=1).step(0) as step:
+                step.put("u", [1, 1], mean_over=1, drop_snapshots=True)
+
+    send(1)
+    for name in "blocks", "whole":
+        manifest = pool.store / f"{name}/0/manifests/{0:012}"
+        wait_until(lambda: manifest.exists() and manifest.stat().st_size == 0, timeout=120)
+    pool.down()
+    pool.up()
+    send(1)
+    with pytest.raises(tidepool.Conflict):
+        send(2)
+    pool.run("close", "blocks")
+    pool.run("rm", "blocks", "--all")
+    assert not any(pool.store.glob("blocks/0/digests/*"))
