@@ -6,7 +6,6 @@ import pytest
 
 import tidepool
 from support.build import run_tidepool
-from support.cluster import SEEDS
 from support.dashboard import running_dashboard
 from support.processes import kill_and_wait, wait_until
 from support.small_run import assert_published, open_run, save
@@ -42,15 +41,15 @@ def test_a_running_pool_is_changed_both_ways(pool):
     assert "5 failure domains" in pool.refusal("failures", 2)
     pool.scale(5)
     assert "pool's key" in run_tidepool("failures", pool.token("ann"), 2, check=False).stderr
-    assert borne(pool) == (1, 1)
+    wait_until(lambda: borne(pool) == (1, 1))
 
     assert "bears 2 failures" in pool.run("failures", 2).stdout
-    assert borne(pool) == (2, 2) and len(pool.ledger("jet")) == 5
+    wait_until(lambda: borne(pool) == (2, 2) and len(pool.ledger("jet")) == 5)
     save(run, 0, [1])
     assert "at least 5 helpers" in pool.refusal("scale", 4)
 
     pool.run("failures", 1)
-    assert borne(pool) == (1, 1) and len(pool.ledger("jet")) == 3
+    wait_until(lambda: borne(pool) == (1, 1) and len(pool.ledger("jet")) == 3)
     pool.scale(3)
     save(run, 0, [2, 3])
     assert_published(pool.store, [0])
@@ -64,7 +63,7 @@ def test_the_setting_outlasts_a_stop_and_the_loss_of_etcd(make_pool):
     pool.down()
     shutil.rmtree(pool.dir / "etcd")
     pool.run("up")
-    assert borne(pool) == (2, 2)
+    wait_until(lambda: borne(pool) == (2, 2))
     save(run, 0, [2, 3])
     assert_published(pool.store, [0])
 
@@ -82,7 +81,7 @@ def test_helpers_remember_a_change_that_their_pool_file_lacks(make_pool):
 
 def test_status_counts_down_as_helpers_are_lost(make_pool):
     pool = make_pool(5, "--failures", 2)
-    assert "set to bear 2 failures, and does" in pool.run("status").stdout
+    wait_until(lambda: "set to bear 2 failures, and does" in pool.run("status").stdout)
     for left, pid in zip([1, 0], pool.helper_pids().values()):
         kill_and_wait([pid])
         wait_until(lambda: borne(pool) == (2, left))
@@ -99,7 +98,7 @@ def test_status_counts_down_as_helpers_are_lost(make_pool):
 def test_a_pool_in_too_few_domains_takes_no_run(cluster):
     cluster.file.write_text("failures = 2\n" + cluster.file.read_text())
     cluster.start("s4")
-    wait_until(lambda: all((cluster.dir / name / "failures").exists() for name in SEEDS))
+    wait_until(lambda: all((cluster.dir / name / "failures").exists() for name in cluster.processes))
     field = tidepool.Field((8,), "float32", 1, lossless=True)
     with tidepool.connect(cluster.file, open_timeout=2) as pool:
         with pytest.raises(tidepool.Unavailable, match="in 5 failure domains, and has them in 4"):

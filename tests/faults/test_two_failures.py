@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from faults.rig.drill import Drill
 from faults.rig.shim import Call
 from support.processes import wait_until
 from support.writing import noise, published, save
@@ -51,9 +52,10 @@ def test_any_two_holders_are_destroyed_just_after_the_acknowledgement(bearing_tw
         assert np.array_equal(published(site, "jet", 0)["f"][:], values)
 
 
-def test_a_domain_and_one_more_helper_are_destroyed_in_a_burst(bearing_two):
-    drill = bearing_two(10, helpers_per_domain=2).start_usual_load()
-    first, second, *_ = drill.site.ledger_members("lagging")
+@pytest.mark.parametrize("start", [Drill.start_usual_load, Drill.start_whole_steps])
+def test_a_domain_and_one_more_helper_are_destroyed_in_a_burst(bearing_two, start):
+    drill = start(bearing_two(10, helpers_per_domain=2))
+    first, second, *_ = drill.site.ledger_members(drill.simulations[-1].load.name)
     domain = [helper for helper in drill.site.running() if (helper.host - 1) // 2 == (first.host - 1) // 2]
     drill.await_burst()
     destroy_at_once([*domain, second])
@@ -99,6 +101,19 @@ def test_a_drain_and_two_losses_while_the_store_is_down(bearing_two):
     leaver.shim.await_strike()
     drill.await_burst()
     site.drain([leaver])
+    destroy_at_once(victims)
+    site.mend_files()
+    drill.finish(one_fault=False)
+
+
+def test_blocks_from_before_the_change_bear_two_losses_once_it_returns(make_drill):
+    drill = make_drill(6).start_usual_load()
+    site = drill.site
+    victims = site.ledger_members("lagging")[:2]
+    site.break_store(Call.ANY_FILE, error=errno.EIO)
+    victims[0].shim.await_strike()
+    drill.await_burst()
+    site.run("failures", 2)
     destroy_at_once(victims)
     site.mend_files()
     drill.finish(one_fault=False)
