@@ -52,9 +52,11 @@ Bearing bearing_of(const PoolStatus& pool, const HelperReports& reports) {
   DomainsById answering;
   DomainsById usable;
   double records = pool.failures;
+  size_t newly_unheard = 0;  // Their partners may still count on them.
   for (size_t i = 0; i < reports.size(); ++i) {
     const HelperStatus& helper = pool.helpers[i];
     const std::optional<HelperReport>& report = reports[i];
+    if (!report && helper.state == HelperState::kActive) ++newly_unheard;
     if (!report) continue;
     if (report->gauges.contains("records_bear")) records = std::min(records, gauge(*report, "records_bear"));
     if (gauge(*report, "disk_failing") > 0) continue;
@@ -70,8 +72,8 @@ Bearing bearing_of(const PoolStatus& pool, const HelperReports& reports) {
   for (const RunSummary& run : pool.runs) {
     if (!run.ledger.empty()) weigh_ledger(bearing, run, answering);
   }
-  lower(bearing, static_cast<size_t>(records), static_cast<size_t>(records),
-        "saved blocks have yet to be copied");
+  const size_t spare_copies = beyond(static_cast<size_t>(records), newly_unheard);
+  lower(bearing, spare_copies, spare_copies, "saved blocks have yet to be copied");
   return bearing;
 }
 

@@ -2,6 +2,7 @@
 
 #include "admin/admin_client.hpp"
 #include "admin/bearing.hpp"
+#include "admin/seeds.hpp"
 #include "admin/services.hpp"
 #include "base/poll.hpp"
 
@@ -12,9 +13,19 @@ namespace {
 std::string obstacle_to(uint32_t failures, AdminClient& client) {
   const Result<PoolStatus> status = client.pool_status();
   if (!status) return status.error().message;
-  const Bearing bearing = bearing_of(*status, client.reports_of(*status));
+  const HelperReports reports = client.reports_of(*status);
+  const Bearing bearing = bearing_of(*status, reports);
   if (bearing.wanted != failures || bearing.helpers < failures || falls_short(bearing))
     return describe(bearing);
+  // A block's holders speak for it, and one that was saved before a rise has only `failures` of them.
+  size_t silent = 0;
+  for (size_t i = 0; i < reports.size() && failures > 1; ++i) {
+    const HelperStatus& helper = status->helpers[i];
+    if (reports[i] || helper.state == HelperState::kLost) continue;
+    if (helper.state != HelperState::kSilent || ++silent == failures)
+      return "Helpers that do not answer may hold blocks with too few copies; bring them back, or forget "
+             "them";
+  }
   const auto has_moved = [&](const RunSummary& run) {
     return run.ledger.empty() || run.failures == failures;
   };
@@ -26,6 +37,7 @@ std::string obstacle_to(uint32_t failures, AdminClient& client) {
 Result<> change_failures(const std::filesystem::path& pool_file, uint32_t failures) {
   const Result<PoolFile> pool = read_operator_file(pool_file);
   if (!pool) return fail(pool.error());
+  if (Result<> enough = check_seed_count(pool->seeds, failures); !enough) return enough;
   AdminClient client(*pool);
   // That finds a helper that has etcd, which the seeds may have lost.
   if (const Result<PoolStatus> status = client.pool_status(); !status)

@@ -3,9 +3,21 @@
 #include <algorithm>
 
 #include "admin/admin_client.hpp"
+#include "base/wording.hpp"
 #include "pool/host_names.hpp"
+#include "protocol/failures.hpp"
 
 namespace tp {
+
+Result<> check_seed_count(const std::vector<Address>& seeds, uint32_t failures) {
+  const size_t count = std::set(seeds.begin(), seeds.end()).size();
+  if (failures == 1 || count > failures) return {};
+  return fail(
+      Code::kInvalid,
+      "bearing {0} failures takes helpers in {1} failure domains, and seeds in at least {2} of them, so that "
+      "jobs find the pool with {0} down. It has {3}: give `init` more, or run `tidepool seeds`",
+      failures, domains_to_bear(failures), failures + 1, counted(count, "seed"));
+}
 
 SeedList identify_seeds(const PoolFile& pool, const PoolStatus& status) {
   const std::vector<Result<HelperReport>> reports = AdminClient(pool).helper_reports(pool.seeds);

@@ -8,6 +8,9 @@ namespace tp {
 
 constexpr size_t kSeedCount = 32;
 
+// kInvalid if so many failures could take all the seeds. The default setting allows a single one.
+Result<> check_seed_count(const std::vector<Address>& seeds, uint32_t failures);
+
 // The helpers that are seeds, each with its address as the pool file spells it.
 using SeedList = std::map<HelperId, Address>;
 

@@ -1,7 +1,7 @@
 #include <algorithm>
-#include <set>
 
 #include "admin/bearing.hpp"
+#include "admin/seeds.hpp"
 #include "admin/services.hpp"
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
@@ -22,12 +22,8 @@ Result<PoolFile> complete(PoolFile pool) {
   for (const Address& seed : pool.seeds) {
     if (const Result<> valid = check_address(seed); !valid) return fail(valid.error());
   }
-  if (pool.failures > 1 && std::set(pool.seeds.begin(), pool.seeds.end()).size() <= pool.failures) {
-    return fail(Code::kInvalid,
-                "--failures {0} takes helpers in {1} failure domains, and --seeds in at least {2} of them, "
-                "so that jobs find the pool with {0} down",
-                pool.failures, domains_to_bear(pool.failures), pool.failures + 1);
-  }
+  if (const Result<> enough = check_seed_count(pool.seeds, pool.failures); !enough)
+    return fail(enough.error());
   for (const std::string& url : pool.etcd_endpoints) {
     if (!url.starts_with("https://") && !url.starts_with("http://"))
       return fail(Code::kInvalid, "\"{}\" is not an etcd URL such as https://host:2379", url);

@@ -70,5 +70,13 @@ TEST_F(BearingTest, SoDoesTheWeakestBlock) {
   EXPECT_THAT(alerts(), testing::ElementsAre(testing::HasSubstr("yet to be copied")));
 }
 
+TEST_F(BearingTest, HoldersMayNotHaveMissedAPartnerUntilItsLeaseEnds) {
+  start("abcdefgh");
+  reports[0].reset();
+  EXPECT_EQ(borne(), std::pair(1, 1));
+  pool.helpers[0].state = HelperState::kSilent;
+  EXPECT_EQ(borne(), std::pair(2, 2));
+}
+
 }  // namespace
 }  // namespace tp

@@ -30,6 +30,8 @@ def test_bad_values_and_small_pools_are_refused(make_pool):
     assert "etcd needs 5 members" in pool.run(*init, "a:1,b:1,c:1", "--failures", 2).stderr
     assert "at least 5 helpers" in pool.refusal("autoscale", "--min", 4, "--max", 8, "--hook", "/bin/true")
     text = pool.file.read_text()
+    pool.file.write_text(text.replace("c:1", "a:1"))
+    assert "It has 2 seeds" in pool.refusal("failures", 2)
     for value in "0", "3", '"2"', "2.0":
         pool.file.write_text(text.replace("failures = 2", f"failures = {value}"))
         assert '"failures" must be a whole number from 1 to 2' in pool.refusal("token", "ann")

@@ -119,6 +119,18 @@ def test_blocks_from_before_the_change_bear_two_losses_once_it_returns(make_dril
     drill.finish(one_fault=False)
 
 
+def test_the_change_waits_while_all_holders_of_a_block_may_be_silent(make_drill):
+    site = make_drill(7).site
+    absent = site.running()[-2:]
+    for helper in absent:
+        helper.kill()
+    for helper in absent:
+        site.await_state(helper, "silent")
+    assert "bring them back, or forget them" in site.refusal("failures", 2, "--timeout", 2)
+    site.run("forget", absent[0].id)
+    site.run("failures", 2)
+
+
 def test_a_run_is_opened_and_finished_with_two_helpers_paused(bearing_two):
     site = bearing_two(5).site
     values = noise((100,))
