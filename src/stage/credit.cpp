@@ -36,9 +36,11 @@ void Credit::ask(uint64_t id, Request request) {
 }
 
 // A slow disk frees its window in lumps, so whoever is first in line may still be refused time after time.
-// That evens out between large runs, but would keep a small one waiting as long as they do.
+// That evens out between large runs, but would keep a small one waiting as long as they do, and give
+// a user a share for each of their senders.
 bool Credit::may_pass(const Request& request) const {
-  return request.step_bytes > 0 && request.step_bytes <= kLeastCredit && passing_ < kPieceBytes;
+  const bool is_small = request.step_bytes > 0 && request.step_bytes <= kLeastCredit;
+  return passing_ < kPieceBytes && (is_small || queue_.is_overtaken(request.user));
 }
 
 std::optional<uint64_t> Credit::next() const {

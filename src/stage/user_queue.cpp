@@ -38,6 +38,7 @@ void UserQueue::charge(const std::string& user, const RunId& run, double bytes, 
     its.begun[run] = turn.step;
     its.start = std::exchange(its.next_start, std::nullopt).value_or(its.finish);
     its.finish = its.start + turn.cost;
+    latest_finish_ = std::max(latest_finish_, its.finish);
   }
   its.runs.charge(run, bytes, now);
   clock_.advance(bytes, waiting_.size(), its.start, its.finish - its.start, now);

@@ -20,6 +20,10 @@ class UserQueue {
   [[nodiscard]] const Entry* first(const std::function<bool(const Entry&)>& ready) const;
   [[nodiscard]] const Entry& back() const { return users_.at(waiting_.rbegin()->second).runs.back(); }
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
+  // The user is first in line, and a later turn than theirs has had a grant.
+  [[nodiscard]] bool is_overtaken(const std::string& user) const {
+    return !empty() && waiting_.begin()->second == user && waiting_.begin()->first < latest_finish_;
+  }
 
  private:
   struct User {
@@ -41,6 +45,7 @@ class UserQueue {
   std::map<std::string, User> users_;
   std::set<std::pair<double, std::string>> waiting_;  // Users with entries, by place.
   VirtualClock clock_;
+  double latest_finish_ = 0;
   uint64_t bytes_ = 0;
 };
 

@@ -98,5 +98,15 @@ TEST_F(FullWindow, SmallRunsPassItWithinBoundsAndTakeNoneOfIt) {
   EXPECT_THAT(granted, ElementsAre(1, 2, 4, 5));
 }
 
+TEST_F(FullWindow, AUserWhoHasBeenOvertakenPassesItWithinBounds) {
+  credit.note_arrived(1);
+  loop.run_for(2 * kCreditLife);
+  credit.ask(2, large(kPieceBytes));
+  for (const uint64_t id : {3, 4})
+    credit.ask(id, {.run = {"other", "0"}, .step_bytes = 1e9, .bytes = kPieceBytes, .user = "bo"});
+  EXPECT_THAT(granted, ElementsAre(1, 3));
+  EXPECT_THAT(refused, ElementsAre(2, 4));
+}
+
 }  // namespace
 }  // namespace tp
