@@ -1,0 +1,26 @@
+# Usage and quotas
+
+One user filled a store in seconds, and nobody could say who had what. Quotas need a figure for each user that is right after `rm`, for packs of steps that never complete, for old stores and after a lost etcd.
+
+## Where the figure comes from
+
+| Option | Outcome |
+|---|---|
+| Counters in etcd or the ledger | Not built. `rm` works without the pool, old stores have no counters, and each crash between a write and its count drifts for good |
+| A running total in each manifest | Not built. It misses unpublished packs, which is how a run with a gap fills a store |
+| List everything each time | Exact, but one request for each step |
+| Listings, and remember published steps | Chosen. The tests compare it with the disk to the byte |
+
+A step is remembered under its manifest's size, which a deletion sets to zero. So nothing that writes or deletes needs a hook, and the tally is only a cache. Surplus packs go up to 30 s after
+publishing, so a step is settled after 60 s at one size.
+
+## Stopping in time
+
+A measurement each second lets a writer overshoot by a second of the pool's speed, and by all that is staged. So helpers report what they take, to one of them, which bounds the sum by stored plus held at each measurement. That removes resends.
+
+The first rule let each helper take half the room divided by the helpers before it reported again. I expected that never to overshoot. With 1,024 helpers taking turns it did by 7%, since each answer ignored those still outstanding.
+Subtracting them brings it within two pieces a helper, for 10.4 reports from each in all.
+
+A send never waits for the accountant. That lets a few blocks past a quota, and keeps the store and one more helper out of the stall. A helper asks as soon as it first hears of a user's run, which usually comes before the first block.
+
+Refusing a straggler would leave a user whose quota is filled by later steps with nothing to delete. So the step that packs wait behind passes, as it does full staging space.
