@@ -40,9 +40,10 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
     watchlist_.add(held, node_.loop.now() + kStoresTurn);
     repair_.note_bare();
   };
-  node_.directory.observe([this, failures = uint32_t{1}]() mutable {
+  node_.directory.observe([this, failures = uint32_t{0}]() mutable {
+    if (!node_.directory.loaded()) return;
     const uint32_t before = std::exchange(failures, node_.directory.failures());
-    if (failures > before) watchlist_.add_all();
+    if (before > 0 && failures > before) note_raise();
     if (failures != before) repair_.wake();
   });
   serve_held_steps(node_, holdings_);
@@ -53,6 +54,13 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
   node_.serve(this, &Depot::on_are_you_there);
   node_.serve(this, &Depot::on_can_you_give);
   node_.serve(this, &Depot::on_take_stripe);
+}
+
+void Depot::note_raise() {
+  watchlist_.add_all();
+  for (const auto& [step, stripes] : stripes_.by_step()) {
+    for (const StripeRef& stripe : stripes) stripe->is_outdated = stripe->fellows.empty();
+  }
 }
 
 std::optional<Journal::EntryId> Depot::any_entry() const {

@@ -48,6 +48,7 @@ class Depot {
  private:
   [[nodiscard]] bool is_late(const StepName& step) const;
   [[nodiscard]] std::optional<Journal::EntryId> any_entry() const;
+  void note_raise();
   // Empty if it has refused. Otherwise what to call once the bytes are synced.
   std::function<void(Result<>)> admit(const StepName& step, std::function<void(Result<>)> done);
   void assign(const StepName& step, std::span<const HeldRef> records, Incarnation packer);

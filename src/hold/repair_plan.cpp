@@ -44,7 +44,8 @@ void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
   const std::vector<size_t> wanted = unprotected_members(*stripe, node_);
   const Cover cover = cover_of(*stripe);
   ++plan.looked_at;
-  plan.has_more |= !wanted.empty() || stripe->stuck_since;
+  plan.has_more |= !wanted.empty() || stripe->stuck_since || stripe->is_outdated;
+  if (stripe->is_outdated) plan.bears = std::min<size_t>(plan.bears, 1);
 
   const size_t missing = std::ranges::count_if(stripe->members, &HeldStripe::Member::is_missing);
   Holders fellows;  // That make up for them.

@@ -94,7 +94,9 @@ void Stripes::note_fellows(const StepName& step, std::span<const RecordKey> reco
                            const Holders& fellows) const {
   const auto key_of = [](const HeldStripe::Member& member) { return member.version.key; };
   for (const StripeRef& held : of(step)) {
-    if (std::ranges::equal(held->members, records, {}, key_of)) add_partners(held->fellows, fellows);
+    if (!std::ranges::equal(held->members, records, {}, key_of)) continue;
+    add_partners(held->fellows, fellows);
+    held->is_outdated = false;
   }
 }
 

@@ -41,6 +41,7 @@ struct HeldStripe {
   uint32_t row = 0;
   Holders fellows;  // That have its other parities. A restart forgets them, and the parities then meet in the
                     // store.
+  bool is_outdated = false;   // The pool has been set to bear more failures than it has parities.
   bool owes_tidying = false;  // As Held::owes_tidying.
   Holders partners;           // Other helpers that have synced it.
   Attempts rebuilding;        // These two are repair's.

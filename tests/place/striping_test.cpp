@@ -43,7 +43,8 @@ class Stripes : public test::ScriptedPool {
     const auto domain = static_cast<uint32_t>(std::stoi(offer.to));
     PieceAnswer answer{.domain = domain};
     for (const uint64_t size : offer.piece.records)
-      answer.blocks.push_back(PerBlock<Receipts>::of(Receipts{{.disk = domain, .seal = size % 1024}}));
+      answer.blocks.push_back(
+          PerBlock<Receipts>::of(Receipts{{.disk = domain, .seal = size % 1024, .failures = failures}}));
     if (!offer.piece.stripe.empty()) {
       answer.blocks.pop_back();
       std::set<uint64_t> disks{domain};
@@ -63,6 +64,7 @@ class Stripes : public test::ScriptedPool {
   Waitlist waitlist{loop, placer, kLeastStripedBytes};
   std::deque<Waitlist::Block> blocks;
   bool lacks_a_rank = false;
+  uint32_t failures = 1;  // As the helpers know it.
   size_t served = 0;
   std::vector<Slots> parities;
 };
@@ -80,6 +82,24 @@ TEST_F(Stripes, OneLeavesADomainThatIsWellToHedgeTo) {
   for (int i = 0; i < 6; ++i) submit(100);
   serve();
   EXPECT_THAT(parities, ElementsAre(Slots{0, 1, 2}, Slots{3, 4, 5}));
+}
+
+TEST_F(Stripes, TwoFailuresTakeTwoParitiesAndAllOfFiveDomains) {
+  start_domains(5);
+  routes.note_failures(2);
+  for (int i = 0; i < 3; ++i) submit(100);
+  serve();
+  EXPECT_THAT(parities, ElementsAre(Slots{0, 1, 2}, Slots{0, 1, 2}));
+  EXPECT_EQ(offers.back().piece.parity_row, 1);
+  EXPECT_EQ(placed(), 3);
+}
+
+TEST_F(Stripes, ASenderWithAStaleViewLearnsOfTwoFailuresFromAReceipt) {
+  failures = 2;
+  submit(1);
+  serve();
+  EXPECT_EQ(offers.size(), 3);
+  EXPECT_EQ(placed(), 1);
 }
 
 TEST_F(Stripes, ALoneRecordGetsBothCopiesAtOnce) {

@@ -66,6 +66,18 @@ TEST(TwoFailures, RaisingTheSettingGivesHeldRecordsThreeCopies) {
   for (Slot slot = 0; slot < 4; ++slot) EXPECT_THAT(pool.domains_with(slot), SizeIs(Ge(3)));
 }
 
+TEST(TwoFailures, ALoneParitySaysSoItselfOnceTheSettingIsRaised) {
+  PoolForTwo pool("abcde");
+  pool.set_failures(1);
+  pool.save_stripe({0, 1, 2}, 3);
+  const sim::Undo paused = pool.holders[0].process.pause();
+  pool.set_failures(2);
+  pool.wait(500ms);
+  EXPECT_EQ(pool.holders[3].depot.bears(), 1);
+  pool.wait(4s);
+  EXPECT_EQ(pool.holders[3].depot.bears(), 2);
+}
+
 TEST(TwoFailures, AStripeOutlivesAnyTwoOfItsDisks) {
   for (size_t first = 0; first < 6; ++first) {
     for (size_t second = first; second < 6; ++second) {
