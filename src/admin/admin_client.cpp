@@ -167,7 +167,7 @@ std::vector<Result<typename Request::Reply>> AdminClient::ask_all(const std::vec
 template <class Request>
 std::vector<Result<typename Request::Reply>> AdminClient::ask_each(
     const std::vector<Address>& helpers, Duration patience,
-    const std::function<bool(const typename Request::Reply&)>& suffices) {
+    const std::function<bool(const typename Request::Reply&)>& suffices, const Request& request) {
   using Reply = Result<typename Request::Reply>;
   std::vector<Reply> replies(helpers.size(), fail(Code::kTimeout, "no answer yet"));
   const Inbox<std::pair<size_t, Reply>> answers(*loop_);
@@ -181,7 +181,7 @@ std::vector<Result<typename Request::Reply>> AdminClient::ask_each(
   };
   run([&](Scope& scope) {
     for (size_t i = 0; i < helpers.size(); ++i) {
-      rpc_.call(link_to(helpers[i]), Request{}, {.patience = patience}, [answers, i](Reply reply) {
+      rpc_.call(link_to(helpers[i]), request, {.patience = patience}, [answers, i](Reply reply) {
         answers.push({i, std::move(reply)});
       });
     }
@@ -286,6 +286,23 @@ Result<> AdminClient::forget_helper(const HelperId& helper) {
 
 Result<> AdminClient::set_failures(uint32_t failures) {
   return ask_all<SetFailures>({SetFailures{failures}}, {1s, 8s}).front().map([](NoReply) {});
+}
+
+Result<RevokeTokens::Reply> AdminClient::revoke(const RevokeTokens& request) {
+  return ask_all<RevokeTokens>({request}, {500ms, 3s}).front();
+}
+
+std::vector<Result<RevokeTokens::Reply>> AdminClient::revoke_on(const std::vector<Address>& helpers,
+                                                                const RevokeTokens& request) {
+  return ask_each<RevokeTokens>(helpers, 3s, {}, request);
+}
+
+Result<Printout> AdminClient::remove_results(const RemoveResults& request) {
+  return ask_all<RemoveResults>({request}, {3s, 20s}).front();
+}
+
+Result<Printout> AdminClient::share_results(const ShareResults& request) {
+  return ask_all<ShareResults>({request}, {3s, 20s}).front();
 }
 
 }  // namespace tp

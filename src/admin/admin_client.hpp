@@ -5,6 +5,7 @@
 #include "async/task.hpp"
 #include "net/event_loop.hpp"
 #include "pool/pool_file.hpp"
+#include "protocol/access.hpp"
 #include "protocol/admin.hpp"
 
 namespace tp {
@@ -42,6 +43,13 @@ class AdminClient {
   Result<> close_run(const RunId& run, const std::function<void()>& on_progress = {});
   Result<> forget_helper(const HelperId& helper);
   Result<> set_failures(uint32_t failures);
+  // Of any one helper, and of each of these.
+  Result<RevokeTokens::Reply> revoke(const RevokeTokens& request);
+  std::vector<Result<RevokeTokens::Reply>> revoke_on(const std::vector<Address>& helpers,
+                                                     const RevokeTokens& request);
+  // These two wait for as long as the helper is at work.
+  Result<Printout> remove_results(const RemoveResults& request);
+  Result<Printout> share_results(const ShareResults& request);
 
  private:
   struct Pace {
@@ -58,7 +66,7 @@ class AdminClient {
   template <class Request>
   std::vector<Result<typename Request::Reply>> ask_each(
       const std::vector<Address>& helpers, Duration patience,
-      const std::function<bool(const typename Request::Reply&)>& suffices = {});
+      const std::function<bool(const typename Request::Reply&)>& suffices = {}, const Request& request = {});
   PoolStatus second_opinion(PoolStatus doubtful);
   void run(const std::function<void(Scope&)>& spawn_tasks);
   LinkId link_to(const Address& address);

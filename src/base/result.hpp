@@ -21,6 +21,7 @@ enum class Code : uint8_t {
   kUnavailable = 7,  // A peer, disk or service failed. A retry may succeed.
   kTimeout = 8,      // No answer in time. The request may still take effect.
   kNoSpace = 9,      // The store is full or over its quota. A retry succeeds once there is room.
+  kRevoked = 10,     // The pool has proved that it no longer takes this token. Permanent.
 };
 
 struct Error {
@@ -28,7 +29,7 @@ struct Error {
   std::string message;
 
   // True if repeating the same request cannot help.
-  [[nodiscard]] bool permanent() const { return code <= Code::kClosed; }
+  [[nodiscard]] bool permanent() const { return code <= Code::kClosed || code == Code::kRevoked; }
 };
 
 template <class T = void>

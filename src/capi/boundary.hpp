@@ -20,6 +20,7 @@ inline tidepool_status status_of(const Result<>& result) {
   static_assert(static_cast<int>(Code::kInvalid) == TIDEPOOL_INVALID &&
                 static_cast<int>(Code::kTimeout) == TIDEPOOL_TIMEOUT);
   if (result) return TIDEPOOL_OK;
+  if (result.error().code == Code::kRevoked) return report(TIDEPOOL_DENIED, result.error().message);
   const Code code = result.error().code == Code::kNoSpace ? Code::kUnavailable : result.error().code;
   return report(static_cast<tidepool_status>(code), result.error().message);
 }

@@ -52,8 +52,9 @@ Result<> list_simulation(const Reader& reader, const std::string& name, Listing&
 Result<> list(const RunOptions& options, bool as_json) {
   const Result<Reader> reader = Reader::open(options.store);
   if (!reader) return fail(reader.error());
+  size_t hidden = 0;
   const Result<std::vector<std::string>> names =
-      options.name.empty() ? reader->simulations() : std::vector{options.name};
+      options.name.empty() ? reader->simulations(&hidden) : std::vector{options.name};
   if (!names) return fail(names.error());
 
   // One simulation that cannot be read does not hide the others.
@@ -68,6 +69,7 @@ Result<> list(const RunOptions& options, bool as_json) {
   } else if (errors.empty() || !listing.json.empty()) {
     print_table(listing.rows);
   }
+  note_private(hidden);
   if (!errors.empty()) return fail(Code::kUnavailable, "{}", fmt::join(errors, "\n"));
   return {};
 }

@@ -23,14 +23,14 @@ Result<Run> RunOptions::open() const {
 }
 
 Result<Run> RunOptions::open_unambiguous() const {
-  if (run) return open();
-  const auto runs = Reader::open(store).and_then([this](const Reader& reader) { return reader.runs(name); });
-  if (!runs) return fail(runs.error());
-  if (runs->size() > 1) {
-    return fail(Code::kInvalid, "'{}' has {} runs, which `tidepool ls` lists: name one with --run", name,
-                runs->size());
-  }
-  return runs->front();
+  return Reader::open(store).and_then(
+      [this](const Reader& reader) { return reader.unambiguous_run(name, run); });
+}
+
+void note_private(size_t simulations) {
+  if (simulations > 0)
+    fmt::print(stderr, "This leaves out {} that this account may not read.\n",
+               counted(simulations, "private simulation"));
 }
 
 std::string steps_text(const std::vector<int64_t>& steps) {

@@ -21,6 +21,9 @@ struct RunOptions {
   [[nodiscard]] Result<Run> open_unambiguous() const;
 };
 
+// Tells on standard error that so many are left out, if any are.
+void note_private(size_t simulations);
+
 // Such as "0 to 100 (3)", or "none".
 std::string steps_text(const std::vector<int64_t>& steps);
 

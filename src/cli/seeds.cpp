@@ -17,8 +17,9 @@ struct Options {
 Result<> check_same_pool(const PoolFile& pool, const std::string& path) {
   const Result<PoolFile> other = read_pool_file(path);
   if (!other) return fail(other.error());
-  const auto& [user, key] = other->credentials;
-  if (key == (user.empty() ? pool.credentials : derive_user_credentials(pool.credentials.key, user)).key)
+  const auto& [user, key, serial] = other->credentials;
+  if (key ==
+      (user.empty() ? pool.credentials : derive_user_credentials(pool.credentials.key, user, serial)).key)
     return {};
   return fail(Code::kInvalid, "{} belongs to another pool", path);
 }

@@ -1,4 +1,5 @@
 #include "admin/services.hpp"
+#include "admin/tokens.hpp"
 #include "cli/command.hpp"
 #include "cli/pool_options.hpp"
 #include "format/layout.hpp"
@@ -29,7 +30,13 @@ Result<> issue(const PoolFile& pool, const Options& options) {
     output = pool_file_path(options.pool).parent_path() / "tokens" / (layout::escape(options.user) + ".toml");
     fs::create_directories(output.parent_path());
   }
-  const PoolFile token{pool.seeds, derive_user_credentials(pool.credentials.key, options.user), pool.store};
+  const Result<Credentials> current = current_token(pool, options.user);
+  if (!current) {
+    fmt::print(stderr, "This is the user's first token, which is of no use if it was revoked. Tidepool {}\n",
+               current.error().message);
+  }
+  const Credentials first = derive_user_credentials(pool.credentials.key, options.user);
+  const PoolFile token{pool.seeds, current.value_or(first), pool.store};
   return check_output(output).and_then([&] { return write_pool_file(output, token); }).map([&] {
     fmt::print("{}\n", output.string());
   });

@@ -19,6 +19,7 @@ Result<> show(const StoreUsage& usage, bool as_json) {
     }
     print_table(rows);
   }
+  note_private(usage.hidden);
   if (usage.errors.empty()) return {};
   return fail(Code::kUnavailable, "this leaves out what cannot be read:\n{}", fmt::join(usage.errors, "\n"));
 }

@@ -15,7 +15,9 @@
 #include "base/machine.hpp"
 #include "daemon/addresses.hpp"
 #include "daemon/late_store.hpp"
+#include "daemon/owner_desk.hpp"
 #include "daemon/restart.hpp"
+#include "daemon/revocations.hpp"
 #include "daemon/stop_signals.hpp"
 #include "disk/segment_journal.hpp"
 #include "local/helper_folder.hpp"
@@ -120,6 +122,8 @@ Task<> show_headway(const HelperEnv& env, const Helper& helper, std::string dir)
 
 Result<> serve(EventLoop& loop, const HelperConfig& config, const LateStore& store, const HelperEnv& env) {
   Helper helper(config, env);
+  Revocations revocations(helper.node(), env.network, store, config.dir);
+  OwnerDesk owner_desk(helper.node());
   upkeep::Dean dean(helper.node());
   upkeep::Visitor visitor(helper.node());
   helper.assembler().on_upkeep_due = std::bind_front(&upkeep::Dean::note_published, &dean);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/services.hpp"
+#include "store/marks.hpp"
 
 namespace tp {
 
@@ -13,10 +14,13 @@ void LateStore::keep_trying(const std::stop_token& stop, const PoolFile& pool) {
   std::string last_error;
   for (Duration pause = 250ms; !stop.stop_requested(); pause = std::min<Duration>(2 * pause, 2s)) {
     Result<std::unique_ptr<Store>> store = open_checked_store(pool);
+    const Result<TokenIds> revoked = store ? read_marks(**store, kRevokedTokens) : TokenIds();
+    if (!revoked) store = fail(Code::kUnavailable, "{}", revoked.error().message);
     const bool is_final = store || store.error().permanent();
     if (!is_final && std::exchange(last_error, store.error().message) != store.error().message)
       spdlog::warn("{}; trying again", last_error);
     std::unique_lock lock(mutex_);
+    if (store) revoked_ = *revoked;
     outcome_ = std::move(store);
     changed_.notify_all();
     if (is_final) return;
@@ -33,6 +37,11 @@ std::optional<Error> LateStore::refusal() const {
   const std::scoped_lock lock(mutex_);
   if (!outcome_ || *outcome_ || !outcome_->error().permanent()) return std::nullopt;
   return outcome_->error();
+}
+
+std::optional<TokenIds> LateStore::revoked() const {
+  const std::scoped_lock lock(mutex_);
+  return revoked_;
 }
 
 Result<Store*> LateStore::target() const {

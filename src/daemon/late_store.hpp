@@ -21,6 +21,8 @@ class LateStore final : public ForwardingStore {
   void await_first_try(Duration patience);
   // Set once the store has turned out to be unfit. It then stays down.
   [[nodiscard]] std::optional<Error> refusal() const;
+  // The tokens that it had as revoked when it was opened. Nothing until then.
+  [[nodiscard]] std::optional<TokenIds> revoked() const;
 
  private:
   void keep_trying(const std::stop_token& stop, const PoolFile& pool);
@@ -29,6 +31,7 @@ class LateStore final : public ForwardingStore {
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   std::optional<Result<std::unique_ptr<Store>>> outcome_;  // Of the last try.
+  std::optional<TokenIds> revoked_;
   std::jthread opener_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "base/buffer.hpp"
@@ -17,6 +18,9 @@ struct Principal {
 
   [[nodiscard]] bool is_pool() const { return user.empty(); }
 };
+
+// Names of tokens that may be shown to anyone.
+using TokenIds = std::set<std::string>;
 
 // Limits on what a link accepts. A larger frame closes it.
 // From the holder of a token. The largest is a declaration that is full of attributes.
@@ -46,7 +50,8 @@ class Network {
    public:
     virtual ~Handler() = default;
     virtual void on_frame(LinkId link, const Principal& peer, Frame frame) = 0;
-    // The link failed or the peer closed it: kUnavailable, or kDenied for a wrong key or wire version.
+    // The link failed or the peer closed it: kUnavailable, kRevoked, or kDenied for a wrong key or wire
+    // version.
     virtual void on_closed(LinkId link, const Error& why) = 0;
     // Only between the parts of a real network.
     virtual void on_stranger(const Stranger& /*peer*/) {}
@@ -71,6 +76,8 @@ class Network {
   virtual void expedite(LinkId /*link*/) {}
   // Drops unsent frames: their bytes are never read again. No callback follows for this link.
   virtual void close(LinkId link) = 0;
+  // Ends the accepted links of these tokens, and takes no more from them.
+  virtual void revoke(const TokenIds& /*tokens*/) {}
   // A few of the last minute, whichever side connected.
   [[nodiscard]] virtual std::vector<Stranger> strangers() const { return {}; }
 };

@@ -15,6 +15,7 @@ enum class Lane : uint8_t {
   kSpare,     // What is worth doing only on a core that has nothing else to do.
   kPublish,   // What assemblers ask of the store, for several steps at once.
   kUpkeep,    // Windows and expiry, at low priority.
+  kOwners,    // What users have done to their results, such as deleting them.
 };
 
 // Runs blocking work away from the loop.

@@ -1,7 +1,10 @@
 #include "helper/declare.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "ledger/chain.hpp"
 #include "node/directory.hpp"
+#include "store/owners.hpp"
 #include "store/results.hpp"
 #include "store/run_order.hpp"
 #include "store/upkeep_files.hpp"
@@ -9,9 +12,10 @@
 namespace tp {
 
 Result<std::string> claim_name(Store& store, const std::string& name, const Principal& who) {
-  return first_of(store, layout::owner(name), FileKind::kOwner, who.user)
-      .and_then(
-          [&](const std::string& owner) { return check_owner(name, owner, who).map([&] { return owner; }); });
+  const Result<Ownership> taken = take_name(store, name, who.user);
+  if (!taken) return fail(taken.error());
+  for (const std::string& why : taken->shut_out) spdlog::warn("{}", why);
+  return check_owner(name, taken->owner, who).map([&] { return taken->owner; });
 }
 
 Result<RunEntry> declare_in_store(Store& store, const Declaration& declaration, const Principal& who,

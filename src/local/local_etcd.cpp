@@ -25,7 +25,7 @@ Result<std::string> find_etcd() {
   std::istringstream folders(path != nullptr ? path : "/usr/bin");
   for (std::string folder; std::getline(folders, folder, ':');) {
     const fs::path program = fs::absolute(fs::path(folder) / "etcd");
-    if (fs::is_regular_file(program) && access(program.c_str(), X_OK) == 0) return program.string();
+    if (access(program.c_str(), X_OK) == 0 && fs::is_regular_file(program)) return program.string();
   }
   return fail(Code::kNotFound, "there is no etcd on the PATH; Debian's package is etcd-server");
 }

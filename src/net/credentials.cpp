@@ -14,8 +14,14 @@ Key random_key() {
   return key;
 }
 
-Credentials derive_user_credentials(const Key& pool_key, const std::string& user) {
-  return {user, net::authenticate(pool_key, net::Purpose::kUserKey, user)};
+Credentials derive_user_credentials(const Key& pool_key, const std::string& user, uint32_t serial) {
+  if (serial == 1) return {user, net::authenticate(pool_key, net::Purpose::kUserKey, user)};
+  const std::string text = fmt::format("{} {}", serial, user);
+  return {user, net::authenticate(pool_key, net::Purpose::kLaterUserKey, text), serial};
+}
+
+std::string derive_token_id(const Key& token_key) {
+  return key_to_hex(net::authenticate(token_key, net::Purpose::kTokenId, {})).substr(0, 32);
 }
 
 Key derive_seal_key(const Key& pool_key) { return net::authenticate(pool_key, net::Purpose::kSeals, {}); }

@@ -12,7 +12,10 @@ enum class Purpose : uint8_t {
   kAcceptorProof = 2,
   kConnectorProof = 3,
   kPoolId = 4,
-  kSeals = 5
+  kSeals = 5,
+  kLaterUserKey = 6,
+  kTokenId = 7,
+  kRevocationProof = 8
 };
 
 // HMAC-SHA-512-256 of the purpose's byte and then `message`.

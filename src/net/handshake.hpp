@@ -14,10 +14,11 @@ class Handshake {
  public:
   // `nonce` must be random and never used again.
   static Handshake connecting(const Credentials& credentials, const Key& nonce);
-  static Handshake accepting(const Key& pool_key, const Key& nonce);
+  // `revoked`, if any, must last for as long as receive() is called.
+  static Handshake accepting(const Key& pool_key, const Key& nonce, const TokenIds* revoked = nullptr);
 
   // Consumes the handshake's part of `input`, and buffers under 300 bytes of it. kDenied for another key or
-  // wire version; kUnavailable if the peer is not Tidepool.
+  // wire version; kRevoked for a revoked token; kUnavailable if the peer is not Tidepool.
   Result<> receive(ByteSpan& input);
   // What to send now, even after an error.
   std::string take_output() { return std::exchange(output_, {}); }
@@ -27,6 +28,8 @@ class Handshake {
   [[nodiscard]] std::optional<uint8_t> other_version() const { return other_version_; }
   // Whose key it was. Only once done.
   [[nodiscard]] Principal principal() const { return {user_}; }
+  // Of an acceptor: the id of the token that the peer has named so far, or empty.
+  [[nodiscard]] const std::string& token() const { return token_; }
 
  private:
   enum class Step : uint8_t { kPreamble, kHello, kUser, kProof, kChallenge, kDone };
@@ -35,7 +38,7 @@ class Handshake {
   void expect(Step step, size_t size);
   Result<> handle(std::string_view part);
   Result<> check_preamble(std::string_view part);
-  void challenge();
+  Result<> challenge();
   Result<> answer(std::string_view part);
 
   bool accepts_;
@@ -44,7 +47,10 @@ class Handshake {
   Step step_ = Step::kPreamble;
   size_t wanted_;
   std::optional<uint8_t> other_version_;
+  const TokenIds* revoked_ = nullptr;
   std::string user_;
+  uint32_t serial_ = 1;
+  std::string token_;
   std::string part_;
   std::string transcript_;
   std::string output_;

@@ -45,8 +45,8 @@ bool Link::is_connecting() {
          std::ranges::none_of(opening_->attempts, [](auto& attempt) { return attempt.second.has_peer(); });
 }
 
-void Link::accept(Socket socket, const Key& pool_key, bool admits_users) {
-  begin(Handshake::accepting(pool_key, random_key()));
+void Link::accept(Socket socket, const Key& pool_key, const TokenIds& revoked, bool admits_users) {
+  begin(Handshake::accepting(pool_key, random_key(), &revoked));
   opening_->admits_users = admits_users;
   socket_.emplace(std::move(socket));
   await_input();
@@ -102,11 +102,12 @@ void Link::connected(size_t attempt) {
 
 Result<> Link::shake_hands(ByteSpan& input) {
   Result<> outcome = opening_->handshake.receive(input);
+  token_ = opening_->handshake.token();
   outbox_.push(Buffer(opening_->handshake.take_output()));
   if (!outcome) {
     if (const std::optional<uint8_t> version = opening_->handshake.other_version())
       owner_->on_stranger({socket_->peer_host(), *version});
-    // A peer of another version learns ours, and can tell its user.
+    // A peer of another version or with a revoked token learns that, and can tell its user.
     active_at_ = reactor_.now();
     if (outbox_.bytes() > 0) (void)outbox_.send_some(socket_->number(), kFarewellBytes);
     return outcome;
@@ -246,6 +247,11 @@ void Link::hauled_out(Result<size_t> sent) {
   if (!sent) return abandon(std::move(sent.error()));
   outbox_.drop(*sent);
   flush_again(*sent > 0);
+}
+
+void Link::end_if_among(const TokenIds& revoked) {
+  if (live_ && !token_.empty() && revoked.contains(token_))
+    abandon({Code::kRevoked, "its token was revoked"});
 }
 
 void Link::close() {

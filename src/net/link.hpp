@@ -20,9 +20,9 @@ class Link : public std::enable_shared_from_this<Link> {
   Link(Reactor& reactor, Network::Handler& owner)
       : reactor_(reactor), owner_(&owner), id_(reactor.new_link_id()) {}
 
-  // Call one of these two, once.
+  // Call one of these two, once. `revoked` must last until the link has ended.
   void connect(const Address& address, const Credentials& credentials);
-  void accept(Socket socket, const Key& pool_key, bool admits_users);
+  void accept(Socket socket, const Key& pool_key, const TokenIds& revoked, bool admits_users);
 
   [[nodiscard]] LinkId id() const { return id_; }
   [[nodiscard]] bool is_connecting();
@@ -32,6 +32,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void send(Frame frame);
   void expedite() { expedited_at_ = reactor_.now(); }
   void copy_backlog() { (opening_ ? opening_->held : outbox_).copy_pieces(); }
+  void end_if_among(const TokenIds& revoked);
   // The owner hears nothing more.
   void close();
 
@@ -80,6 +81,7 @@ class Link : public std::enable_shared_from_this<Link> {
   LinkId id_;
   Address address_;  // Empty if it was accepted.
   Principal peer_;
+  std::string token_;
   std::optional<Socket> socket_;
   std::unique_ptr<Opening> opening_;
   FrameDecoder decoder_{0};

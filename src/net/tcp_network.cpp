@@ -22,7 +22,7 @@ TcpNetwork::TcpNetwork(Reactor& reactor, const Key& pool_key, Socket listening,
           Listener::open(reactor, std::move(listening),
                          [this, on_accepted = std::move(on_accepted)](Socket socket, bool admits_users) {
                            if (on_accepted) on_accepted(socket.number());
-                           add_link().accept(std::move(socket), credentials_.key, admits_users);
+                           add_link().accept(std::move(socket), credentials_.key, revoked_, admits_users);
                          })) {}
 
 Link& TcpNetwork::add_link() {
@@ -60,6 +60,11 @@ void TcpNetwork::copy_backlog(LinkId link) {
 
 void TcpNetwork::close(LinkId link) {
   if (const auto node = links_.extract(link)) node.mapped()->close();
+}
+
+void TcpNetwork::revoke(const TokenIds& tokens) {
+  revoked_.insert(tokens.begin(), tokens.end());
+  for (const auto& [id, link] : links_) link->end_if_among(revoked_);
 }
 
 void TcpNetwork::on_frame(LinkId link, const Principal& peer, Frame frame) {

@@ -28,6 +28,7 @@ class TcpNetwork final : public Network, private Network::Handler {
   void copy_backlog(LinkId link) override;
   void expedite(LinkId link) override;
   void close(LinkId link) override;
+  void revoke(const TokenIds& tokens) override;
   [[nodiscard]] std::vector<Stranger> strangers() const override;
 
  private:
@@ -38,6 +39,7 @@ class TcpNetwork final : public Network, private Network::Handler {
 
   Reactor& reactor_;
   Credentials credentials_;
+  TokenIds revoked_;
   Network::Handler* handler_ = nullptr;
   std::unordered_map<LinkId, std::shared_ptr<Link>> links_;
   std::shared_ptr<Listener> listener_;

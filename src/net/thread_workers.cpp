@@ -64,14 +64,15 @@ class ThreadWorkers final : public Workers {
   std::shared_ptr<void> spare_core_;
   Loop::TimerId spare_timer_ = 0;
   Courier courier_;
-  std::array<Crew, 8> crews_{{{"tp-control", 16},
+  std::array<Crew, 9> crews_{{{"tp-control", 16},
                               {"tp-bulk", 16},
                               {"tp-analysis", 4, 10},
                               {"tp-plugin", 4, 10},
                               {"tp-proof", 16},
                               {"tp-spare", 1, 19},
                               {"tp-publish", 48},
-                              {"tp-upkeep", 8, 15}}};
+                              {"tp-upkeep", 8, 15},
+                              {"tp-owners", 8}}};
 };
 
 }  // namespace

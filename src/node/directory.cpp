@@ -60,8 +60,9 @@ void Directory::apply(const KvUpdate& update) {
     alive_.clear();
     anchor_ = {};
     failures_ = {};
+    revoked_.clear();
   }
-  helpers_changed_ = update.reset;
+  helpers_changed_ = revoked_changed_ = update.reset;
   for (const KvChange& change : update.changes) {
     if (change.key == keys::kBarrier) continue;
     if (change.key == keys::kAnchor) {
@@ -71,6 +72,10 @@ void Directory::apply(const KvUpdate& update) {
     }
     if (change.key.starts_with(keys::kRuns)) {
       apply_run(change);
+      continue;
+    }
+    if (change.key.starts_with(keys::kRevoked)) {
+      apply_revocation(change);
       continue;
     }
     helpers_changed_ = true;
@@ -100,7 +105,7 @@ void Directory::tell_observers() {
 void Directory::tell_of(const RunId& id) {
   changed_runs_ = {id};
   departed_.clear();
-  helpers_changed_ = false;
+  helpers_changed_ = revoked_changed_ = false;
   tell_observers();
 }
 
@@ -179,6 +184,13 @@ void Directory::set_active(const HelperEntry& entry, bool active) {
   } else if (--active_in_domain_[entry.identity.domain] == 0) {
     active_in_domain_.erase(entry.identity.domain);
   }
+}
+
+void Directory::apply_revocation(const KvChange& change) {
+  const std::string token = change.key.substr(keys::kRevoked.size());
+  revoked_changed_ = true;
+  revoked_.erase(token);
+  if (change.value) revoked_.insert(token);
 }
 
 void Directory::apply_run(const KvChange& change) {

@@ -31,6 +31,7 @@ class Directory {
   // What the last update did, for observers.
   [[nodiscard]] const std::vector<RunId>& changed_runs() const { return changed_runs_; }
   [[nodiscard]] bool helpers_changed() const { return helpers_changed_; }
+  [[nodiscard]] bool revoked_changed() const { return revoked_changed_; }
   // The incarnations that were listed before it, and are not now.
   [[nodiscard]] const std::vector<Identity>& departed() const { return departed_; }
 
@@ -54,6 +55,7 @@ class Directory {
   // How many failures the pool is set to bear. A change of it counts as one of the helpers, and of the view.
   [[nodiscard]] uint32_t failures() const { return failures_.setting.failures; }
   [[nodiscard]] const FailuresEntry& failures_entry() const { return failures_; }
+  [[nodiscard]] const TokenIds& revoked() const { return revoked_; }
 
   [[nodiscard]] const std::map<RunId, RunRef>& runs() const { return runs_; }
   [[nodiscard]] RunRef run(const RunId& id) const;  // Null if unknown, or if it has left the pool.
@@ -75,6 +77,7 @@ class Directory {
   void apply_lease(const KvChange& change);
   void take_in(const HelperEntry& entry);
   void set_active(const HelperEntry& entry, bool active);
+  void apply_revocation(const KvChange& change);
   void apply_run(const KvChange& change);
   void drop_hint(const RunId& id);
   void tell_of(const RunId& id);
@@ -90,6 +93,7 @@ class Directory {
   std::deque<Incarnation> remembered_by_age_;
   HelperEntry anchor_;
   FailuresEntry failures_;
+  TokenIds revoked_;
   HelperOrder ring_;
   HelperOrder by_age_;
   std::map<std::string, size_t> active_in_domain_;
@@ -98,6 +102,7 @@ class Directory {
   std::vector<RunId> changed_runs_;
   std::vector<Identity> departed_;
   bool helpers_changed_ = false;
+  bool revoked_changed_ = false;
   bool is_telling_ = false;
   std::vector<std::function<void()>> observers_;
 

@@ -6,6 +6,7 @@
 //   pool/barrier               written by a helper that must know that its watch has caught up
 //   pool/anchor                HelperEntry of the helper whose store counts as the pool's
 //   pool/failures              FailuresEntry, unless the pool has always been set to bear one
+//   pool/revoked/TOKEN         empty; the token with this id is revoked
 //   history                    changed by a helper that finds etcd emptied or restored
 //   marks/NUMBER               for a moment, to tell whether another helper has the same etcd
 #pragma once
@@ -63,6 +64,7 @@ constexpr std::string_view kRuns = "pool/ledgers/";
 constexpr std::string_view kBarrier = "pool/barrier";
 constexpr std::string_view kAnchor = "pool/anchor";
 constexpr std::string_view kFailures = "pool/failures";
+constexpr std::string_view kRevoked = "pool/revoked/";
 
 inline std::string helper(const HelperId& id) { return std::string(kHelpers) + id; }
 inline std::string alive(Incarnation incarnation) {

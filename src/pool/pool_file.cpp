@@ -85,11 +85,12 @@ Result<PoolFile> interpret(const toml::table& table, const fs::path& base) {
   if (table.empty()) return fail(Code::kInvalid, "it is empty. `tidepool token` or `init` writes one");
   std::string problem;
   Settings top(table, problem);
-  top.allow_only({"seeds", "store", "user", "key", "failures", "etcd"});
+  top.allow_only({"seeds", "store", "user", "serial", "key", "failures", "etcd"});
   PoolFile pool;
   pool.seeds = top.list("seeds");
   pool.store = absolute_store(top.text("store"), base);
   pool.credentials.user = top.text("user");
+  pool.credentials.serial = top.count("serial", UINT32_MAX);
   pool.failures = top.count("failures", kMostFailures);
   const Result<Key> key = key_from_hex(top.text("key"));
   if (const toml::table* etcd = table["etcd"].as_table()) {
@@ -207,6 +208,7 @@ Result<> write_pool_file(const fs::path& file, const PoolFile& pool) {
   toml::table table{
       {"seeds", to_array(pool.seeds)}, {"store", pool.store}, {"key", key_to_hex(pool.credentials.key)}};
   set_unless_empty(table, "user", pool.credentials.user);
+  if (pool.credentials.serial != 1) table.insert("serial", pool.credentials.serial);
   set_unless_default(table, pool.failures);
   if (!pool.etcd_endpoints.empty()) {
     toml::table etcd{{"endpoints", to_array(pool.etcd_endpoints)}};
@@ -218,10 +220,12 @@ Result<> write_pool_file(const fs::path& file, const PoolFile& pool) {
     set_unless_empty(etcd, "password_file", pool.etcd_password_file);
     table.insert("etcd", std::move(etcd));
   }
-  // Whoever could read another user's key must not be given this one.
+  // Whoever could read another user's key, or a revoked one, must not be given this one.
   const fs::path target = target_of(file);
   const Result<PoolFile> old = read_pool_file(target);
-  if (old && old->credentials.user == pool.credentials.user) return rewrite_file(target, text_of(table));
+  if (old && old->credentials.user == pool.credentials.user &&
+      old->credentials.serial == pool.credentials.serial)
+    return rewrite_file(target, text_of(table));
   return write_private_file(file, text_of(table));
 }
 

@@ -40,7 +40,7 @@ Result<Reader> Reader::open(const std::string& location, std::chrono::seconds th
   return Reader(std::move(*store), *resolved);
 }
 
-Result<std::vector<std::string>> Reader::simulations() const {
+Result<std::vector<std::string>> Reader::simulations(size_t* hidden) const {
   const Result<std::vector<StoreEntry>> entries = store_->list("");
   if (!entries) return fail(entries.error());
   std::vector<std::string> names;
@@ -49,7 +49,11 @@ Result<std::vector<std::string>> Reader::simulations() const {
     if (!entry.is_folder || !name) continue;
     // A name that cannot be read is listed: it reports its own error, and does not hide the others.
     const Result<std::vector<Run>> found = runs(*name);
-    if (found || found.error().code != Code::kNotFound) names.push_back(*name);
+    if (!found && found.error().code == Code::kDenied) {
+      if (hidden != nullptr) ++*hidden;
+    } else if (found || found.error().code != Code::kNotFound) {
+      names.push_back(*name);
+    }
   }
   std::ranges::sort(names);
   return names;
@@ -94,6 +98,17 @@ Result<Run> Reader::run(const std::string& name, const std::optional<std::string
   if (!deleted) return fail(deleted.error());
   if (*deleted) return fail(Code::kNotFound, "{} has been deleted", to_string(found.id()));
   return found;
+}
+
+Result<Run> Reader::unambiguous_run(const std::string& name, const std::optional<std::string>& run) const {
+  if (run) return this->run(name, run);
+  const Result<std::vector<Run>> all = runs(name);
+  if (!all) return fail(all.error());
+  if (all->size() > 1) {
+    return fail(Code::kInvalid, "'{}' has {} runs, which `tidepool ls` lists: name one with --run", name,
+                all->size());
+  }
+  return all->front();
 }
 
 Result<std::vector<TimelinePart>> Reader::timeline(const std::string& name) const {

@@ -21,12 +21,16 @@ class Reader {
   // The store's own location, which does not depend on the working folder.
   [[nodiscard]] const std::string& location() const { return location_; }
 
-  // The names that have a run, sorted.
-  [[nodiscard]] Result<std::vector<std::string>> simulations() const;
+  // The names that have a run, sorted. Those that are private to others are left out, and counted in
+  // `hidden`.
+  [[nodiscard]] Result<std::vector<std::string>> simulations(size_t* hidden = nullptr) const;
   // Oldest first, without deleted runs. kNotFound if there is none.
   [[nodiscard]] Result<std::vector<Run>> runs(const std::string& name) const;
   // The newest run, or the one named. kNotFound if there is no such run.
   [[nodiscard]] Result<Run> run(const std::string& name, const std::optional<std::string>& run = {}) const;
+  // For callers that must not guess: without `run`, the simulation must have only one.
+  [[nodiscard]] Result<Run> unambiguous_run(const std::string& name,
+                                            const std::optional<std::string>& run) const;
 
   // What runs() gives, and among them the deleted runs that still replace older ones.
   [[nodiscard]] Result<std::vector<PastRun>> history(const std::string& name) const;

@@ -1,5 +1,6 @@
 find_package(pugixml REQUIRED)
 find_package(OpenSSL REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(acl REQUIRED IMPORTED_TARGET libacl)
 tidepool_module(store tp_base tp_format)
-target_link_libraries(tp_store PRIVATE PkgConfig::curl PkgConfig::isal OpenSSL::Crypto pugixml::pugixml)
+target_link_libraries(tp_store PRIVATE PkgConfig::acl PkgConfig::curl PkgConfig::isal OpenSSL::Crypto pugixml::pugixml)

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "store/keys.hpp"
+#include "store/posix_access.hpp"
 
 namespace tp {
 namespace {
@@ -15,8 +16,10 @@ SystemResult<Descriptor> open_or_make(const Descriptor& root, const std::string&
   if (found || !is_absent(found.error()) || key.empty()) return found;
   std::string folder;
   for (const std::string_view part : split(key, '/')) {
-    folder.append(part).push_back('/');
-    if (::mkdirat(root.number(), folder.c_str(), ACCESSPERMS) < 0 && errno != EEXIST) return last_error();
+    const SystemResult<mode_t> mode = mode_for_folder(root, folder.append(part));
+    if (!mode) return tl::unexpected(mode.error());
+    folder.push_back('/');
+    if (::mkdirat(root.number(), folder.c_str(), *mode) < 0 && errno != EEXIST) return last_error();
   }
   return open_folder(root, key);
 }

@@ -59,6 +59,8 @@ std::vector<Store*> ForwardingStore::parts() {
   return store ? (*store)->parts() : Store::parts();
 }
 
+Result<StoreRoot*> ForwardingStore::root() { return target().and_then(&Store::root); }
+
 size_t ForwardingStore::calls_at_once() const { return target().map(&Store::calls_at_once).value_or(1); }
 
 }  // namespace tp

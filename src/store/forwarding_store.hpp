@@ -22,6 +22,7 @@ class ForwardingStore : public Store {
   Result<> remove(const std::string& key) final;
   Result<> sync(const std::string& folder) final;
   std::vector<Store*> parts() override;
+  Result<StoreRoot*> root() final;
   [[nodiscard]] size_t calls_at_once() const final;
 
  private:

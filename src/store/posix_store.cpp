@@ -5,6 +5,7 @@
 
 #include "store/durable_folders.hpp"
 #include "store/keys.hpp"
+#include "store/posix_access.hpp"
 #include "store/store_root.hpp"
 
 namespace tp {
@@ -136,6 +137,8 @@ class PosixStore final : public Store {
     }));
   }
 
+  Result<StoreRoot*> root() override { return &root_; }
+
  private:
   [[nodiscard]] std::string path_of(const std::string& key) const { return root_.path() / key; }
 
@@ -151,8 +154,23 @@ class PosixStore final : public Store {
   Result<T> in_root(std::string_view action, const std::string& key, Call call) {
     const Result<Descriptor> root = root_.open();
     if (!root) return fail(root.error());
-    return call(*root).map_error([&](std::error_code error) {
+    auto outcome = call(*root);
+    if (!outcome && outcome.error() == std::errc::permission_denied && root_.is_a_readers()) {
+      // One who waits for a new simulation must not be refused in the moment before being admitted.
+      if (awaits_its_readers(*root, top_folder(key)))
+        return fail(Code::kNotFound, "{} is not open to its readers yet", path_of(top_folder(key)));
+      outcome = call(*root);
+    }
+    return std::move(outcome).map_error([&](std::error_code error) {
       if (is_absent(error)) return Error{Code::kNotFound, path_of(key) + " does not exist"};
+      if (root_.is_a_readers() && error == std::errc::permission_denied && is_shut_out(*root, key)) {
+        return fail(Code::kDenied,
+                    "{} is private, and this account may not read it. With `tidepool share`, its owner can "
+                    "see "
+                    "who may and why, and name readers",
+                    path_of(top_folder(key)))
+            .value();
+      }
       return failure(action, key, error).value();
     });
   }

@@ -95,6 +95,9 @@ class ShardedStore final : public Store {
     return stores;
   }
 
+  // A store in front of this one gives itself as its only part while it is down.
+  Result<StoreRoot*> root() override { return fail(Code::kUnavailable, "the store was down a moment ago"); }
+
   [[nodiscard]] size_t calls_at_once() const override {
     size_t most = 1;
     for (const Shard& shard : shards_) most = std::max(most, shard.store->calls_at_once());

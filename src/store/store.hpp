@@ -9,6 +9,8 @@
 
 namespace tp {
 
+class StoreRoot;
+
 struct StoreEntry {
   std::string name;  // Relative to the listed folder.
   uint64_t size = 0;
@@ -81,6 +83,8 @@ class Store {
 
   // The independent stores that this one spreads its files over.
   virtual std::vector<Store*> parts() { return {this}; }
+  // Of one of those: its folder, or null if it is no folder store.
+  virtual Result<StoreRoot*> root() { return nullptr; }
   // How many small calls are worth a thread each.
   [[nodiscard]] virtual size_t calls_at_once() const { return 1; }
 

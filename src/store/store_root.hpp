@@ -25,6 +25,7 @@ class StoreRoot {
       : path_(std::move(path)), age_(age), marked_(age == StoreAge::kMustExist) {}
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] bool is_a_readers() const { return age_ == StoreAge::kMayBeCopy; }
 
   // kUnavailable unless what is at the path is the store. kNotFound if a new store has no folder yet.
   Result<Descriptor> open();

@@ -3,6 +3,7 @@
 #include "format/layout.hpp"
 #include "node/tidy.hpp"
 #include "reader/removal.hpp"
+#include "store/owners.hpp"
 #include "upkeep/outputs.hpp"
 
 namespace tp::upkeep {
@@ -12,7 +13,7 @@ Result<RunInfo> declare_windows(const Run& source, uint32_t length, uint64_t fir
   Store& store = source.store();
   const std::string name = name_of_windows(source.id().name, length);
   const Result<std::string> owner =
-      first_of(store, layout::owner(name), FileKind::kOwner, source.info().owner);
+      take_name(store, name, source.info().owner).map([](const Ownership& taken) { return taken.owner; });
   if (!owner) return fail(owner.error());
   if (*owner != source.info().owner) return fail(Code::kDenied, "the name '{}' is another user's", name);
   const uint64_t uid = checksum(bytes_of(serialize(source.id().uid)), length);

@@ -2,17 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include <atomic>
-
 #include "async/side_by_side.hpp"
-#include "store/forwarding_store.hpp"
+#include "upkeep/job.hpp"
 #include "upkeep/share.hpp"
 
 namespace tp::upkeep {
 namespace {
 
-constexpr Duration kBeat = 1s;
-constexpr Duration kLongestStoreCall = 60s;
 constexpr Duration kLongestVisit = 5s;  // It begins no window after that, so that deletions have their turn.
 constexpr Duration kFirstPause = 10ms;
 constexpr Duration kLongestPause = 1s;
@@ -20,63 +16,7 @@ constexpr size_t kMostSharesAtOnce = 128;
 constexpr int kMostProblems = 3;  // One helper's store may be at fault.
 constexpr int kMostSilences = 20;
 
-// Shows that blocking work moves, and makes it fail once nobody waits for it.
-class WatchedStore final : public ForwardingStore {
- public:
-  void stand_before(Store& store) { store_ = &store; }
-  void abandon() { is_abandoned_ = true; }
-  bool was_called() { return was_called_.exchange(false); }
-
- private:
-  [[nodiscard]] Result<Store*> target() const override {
-    was_called_ = true;
-    if (is_abandoned_) return fail(Code::kUnavailable, "the helper is stopping");
-    return store_;
-  }
-
-  Store* store_ = nullptr;
-  mutable std::atomic<bool> was_called_ = false;
-  std::atomic<bool> is_abandoned_ = false;
-};
-
 }  // namespace
-
-// Work for a caller, who hears heartbeats unless the store hangs here.
-class Visitor::Job {
- public:
-  Job(Node& node, Caller caller) : node_(node) { scope_.spawn(beat(std::move(caller))); }
-  ~Job() { store_->abandon(); }
-
-  [[nodiscard]] Store& store() const { return *store_; }
-  [[nodiscard]] bool hangs() const { return moved_ && node_.loop.now() > *moved_ + kLongestStoreCall; }
-
-  // `work` must own all that it uses, but for store().
-  template <class Work>
-  Task<std::invoke_result_t<Work>> run(Work work) {
-    moved_ = node_.loop.now();
-    const auto done = node_.in_store(Lane::kUpkeep, [store = store_, work](Store& real) {
-      store->stand_before(real);
-      return work();
-    });
-    auto outcome = co_await done;
-    moved_.reset();
-    co_return outcome;
-  }
-
- private:
-  Task<> beat(Caller caller) {
-    for (;;) {
-      co_await sleep(node_.loop, kBeat);
-      if (store_->was_called() && moved_) moved_ = node_.loop.now();
-      if (!hangs()) caller.report_progress(0);
-    }
-  }
-
-  Node& node_;
-  std::shared_ptr<WatchedStore> store_ = std::make_shared<WatchedStore>();
-  std::optional<Instant> moved_;  // While it blocks.
-  Scope scope_;
-};
 
 struct Visitor::Spread {
   Result<WindowResult> total;

@@ -7,12 +7,13 @@
 
 namespace tp::upkeep {
 
+class Job;
+
 class Visitor {
  public:
   explicit Visitor(Node& node);
 
  private:
-  class Job;
   struct Spread;
 
   Task<> visit(VisitRun request, Caller caller);

@@ -34,6 +34,10 @@ Result<StoreUsage> measure_store(Store& store, const StoreUsage& before, Instant
     Measuring how{.now = now, .most_step_listings = stop.stop_possible() ? kListingsInATurn : SIZE_MAX};
     if (before.simulations.contains(name)) how.before = before.simulations.at(name);
     Result<SimulationUsage> runs = measure_wholly(store, name, std::move(how), stop);
+    if (!runs && runs.error().code == Code::kDenied) {
+      ++usage.hidden;
+      continue;
+    }
     if (!runs) {
       usage.errors.push_back(runs.error().message);
       continue;

@@ -20,6 +20,7 @@ struct StoreUsage {
   std::map<std::string, UserUsage> users;  // By shown_user().
   std::map<std::string, SimulationUsage> simulations;
   std::vector<std::string> errors;  // Of what could not be read, and is left out.
+  size_t hidden = 0;                // Simulations that are private to others, and left out too.
 };
 
 // Blocks. An earlier result spares listings.

@@ -2,6 +2,7 @@
 
 #include "format/layout.hpp"
 #include "store/keys.hpp"
+#include "store/marks.hpp"
 #include "usage/measure.hpp"
 
 namespace tp {
@@ -25,12 +26,8 @@ std::string user_setting_key(const std::string& user, std::string_view setting) 
 
 Result<std::vector<std::string>> users_with_settings(Store& store) { return list_names(store, kUsersFolder); }
 
-// The folders may have gone with the file.
 Result<> remove_user_setting(Store& store, const std::string& user, std::string_view setting) {
-  std::string key = user_setting_key(user, setting);
-  Result<> done = store.remove(key);
-  while (done && !key.empty()) done = store.sync(key = folder_of(key));
-  return done;
+  return remove_mark(store, folder_of(user_setting_key(user, setting)), std::string(setting));
 }
 
 }  // namespace tp

@@ -82,6 +82,11 @@ def operating(session, _):
     session.service("tidepool autoscale", (session.dir / "asked-for-64").exists)
 
 
+def owners(session, _):
+    session.run("sh", "tidepool token pool alice -o alice.toml")
+    save(open_run(session.dir / "alice.toml"), 0)
+
+
 def paraview(session, _):
     finished_run(session)
     session.variables["PATH"] += f":{conda.environment('paraview')}/bin"
@@ -119,5 +124,5 @@ def check_writing(session):
 BEFORE = {"docs/analysis.md": analysis, "docs/cluster.md": cluster, "docs/load-testing.md": load_testing,
           "docs/operating.md": operating, "docs/reading.md": reading, "docs/results.md": results,
           "docs/stores.md": stores, "docs/adios2.md": adios2,
-          "docs/paraview.md": paraview}
+          "docs/owners.md": owners, "docs/paraview.md": paraview}
 AFTER = {"docs/blocks.md": check_writing, "docs/writing.md": check_writing}

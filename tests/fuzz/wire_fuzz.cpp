@@ -24,6 +24,28 @@ void shake(Handshake handshake, ByteSpan bytes, size_t step) {
   }
 }
 
+// Random bytes prove no key, so they also name a token, of which both ends then speak.
+void meet(ByteSpan bytes, size_t step) {
+  const Key pool_key{1};
+  const std::string user = "u" + std::string(Buffer::borrow(take(bytes, kMaxUserNameBytes - 1)).text());
+  const auto serial = static_cast<uint32_t>(step * step * step * step);
+  const Credentials token = derive_user_credentials(pool_key, user, serial);
+  for (const bool is_revoked : {false, true}) {
+    const Key revoked_key = derive_user_credentials(pool_key, user, is_revoked ? serial : serial - 1).key;
+    const TokenIds revoked{derive_token_id(revoked_key)};
+    std::array ends{Handshake::connecting(token, {2}), Handshake::accepting(pool_key, {3}, &revoked)};
+    for (size_t turn = 0; turn < (is_revoked ? 2 : 3); ++turn) {
+      const std::string said = ends[turn % 2].take_output();
+      ByteSpan input = bytes_of(said);
+      const Result<> heard = ends[1 - turn % 2].receive(input);
+      invariant(is_revoked ? !heard && heard.error().code == Code::kRevoked : heard.has_value(),
+                "both ends know whether the token is revoked");
+    }
+    invariant(ends[0].done() != is_revoked && ends[1].done() != is_revoked,
+              "only a revoked token is refused");
+  }
+}
+
 std::vector<Frame> decode(ByteSpan bytes, size_t step) {
   FrameDecoder decoder(kFrameLimit);
   std::vector<Frame> frames;
@@ -67,6 +89,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const tp::Key key{1};
   tp::net::shake(Handshake::accepting(key, {2}), bytes, step);
   tp::net::shake(Handshake::connecting({"user", key}, {3}), bytes, step);
+  tp::net::meet(bytes, step);
   tp::net::decode(bytes, step);
   tp::net::round_trip(bytes, step);
   return 0;

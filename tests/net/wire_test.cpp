@@ -68,6 +68,25 @@ TEST_F(HandshakeTest, BothSidesNameAnotherVersion) {
   EXPECT_EQ(fresh.take_output().back(), kWireVersion);
 }
 
+TEST_F(HandshakeTest, OnlyTheTokensOwnPoolCanCallItRevoked) {
+  for (const Key& key : {random_key(), pool_key}) {
+    const TokenIds revoked{derive_token_id(derive_user_credentials(key, "ada").key)};
+    Handshake refusing = Handshake::accepting(key, random_key(), &revoked);
+    Handshake asking = connector;
+    EXPECT_EQ(feed(refusing, hello).error().code, Code::kRevoked);
+    EXPECT_EQ(feed(asking, refusing.take_output()).error().code,
+              key == pool_key ? Code::kRevoked : Code::kDenied);
+  }
+}
+
+TEST_F(HandshakeTest, AKeyIsWrongWithAnotherSerial) {
+  ++ada.serial;
+  Handshake edited = Handshake::connecting(ada, random_key());
+  Handshake fresh = Handshake::accepting(pool_key, random_key());
+  EXPECT_TRUE(feed(fresh, edited.take_output()));
+  EXPECT_EQ(feed(edited, fresh.take_output()).error().code, Code::kDenied);
+}
+
 TEST_F(HandshakeTest, AnEchoIsNotAWrongKey) {
   EXPECT_EQ(feed(connector, hello).error().code, Code::kUnavailable);
 }

@@ -1,0 +1,113 @@
+"""One token can be revoked, for good, and nothing else changes."""
+
+import hmac
+import shutil
+import signal
+import tomllib
+
+import pytest
+
+import tidepool
+from support.build import run_tidepool
+from support.cluster import SEEDS
+from support.processes import wait_until
+from support.small_run import assert_published, open_run, save
+
+
+def refuses(cluster, name, token):
+    """Whether this one helper says that the token is revoked."""
+    settings = tomllib.loads(token.read_text()) | {"seeds": [f"127.0.0.1:{cluster.ports[name]}"]}
+    narrowed = token.with_suffix(".narrowed")
+    narrowed.write_text("".join(f"{key} = {value!r}\n" for key, value in settings.items()))
+    return "has been revoked" in run_tidepool("status", narrowed, check=False).stderr
+
+
+def await_refusals(cluster, token, names=SEEDS):
+    for name in names:
+        wait_until(lambda: refuses(cluster, name, token), what=f"{name} to refuse the token")
+
+
+def test_a_running_job_ends_and_goes_on_with_a_new_token(pool, tmp_path):
+    old = shutil.copy(pool.token("ann"), tmp_path / "old.toml")
+    run, other = open_run(old), open_run(pool.token("bo"), "other")
+    save(run, 0)
+    save(run, 1, [0, 1])
+    assert "ended on 4 helpers" in pool.run("revoke", "ann").stdout
+    with pytest.raises(tidepool.Denied, match='token of user "ann" has been revoked'):
+        save(run, 1, [2])
+    with pytest.raises(tidepool.Denied, match="has been revoked"):
+        open_run(old, "next")
+    for command in ["status"], ["close", "jet"], ["rm", "jet", "--before", 1], ["share"]:
+        assert "has been revoked" in run_tidepool(command[0], old, *command[1:], check=False).stderr
+    save(other, 0)
+
+    new = pool.token("ann")
+    pool.run("seeds", new)
+    save(open_run(new), 1, [2, 3])
+    assert_published(pool.store, [0, 1])
+    assert "pool's key" in run_tidepool("revoke", new, "bo", check=False).stderr
+    assert "token 2 of ann" in pool.run("revoke", "ann").stdout
+    assert "has been revoked" in run_tidepool("status", new, check=False).stderr
+
+
+def test_a_writer_of_whole_steps_is_told(pool):
+    def write(number):
+        with sim.step(number) as step:
+            step.put("energy", float(number))
+        sim.flush(timeout=60)
+
+    sim = tidepool.connect(str(pool.token("ann"))).open("jet", writer=0, writers=1)
+    write(0)
+    pool.run("revoke", "ann")
+    with pytest.raises(tidepool.Denied, match="has been revoked"):
+        write(1)
+    tidepool.results(str(pool.store))["jet"].wait(0, timeout=60)
+
+
+def test_keys_and_records_have_their_documented_form(cluster):
+    """The first is also how earlier releases made a token's key."""
+    def mac(key, text):
+        return hmac.digest(bytes.fromhex(key), text, "sha512")[:32].hex()
+
+    for text in b"\x01ann", b"\x062 ann":
+        key = tomllib.loads(cluster.token("ann").read_text())["key"]
+        assert key == mac(cluster.settings()["key"], text)
+        cluster.run("revoke", "ann")
+        assert (cluster.store / ".revoked" / mac(key, b"\x07")[:32]).exists()
+
+
+def test_a_helper_remembers_without_etcd_and_the_store(cluster):
+    token = cluster.token("ann")
+    cluster.etcd.kill()
+    assert not refuses(cluster, "s1", token)
+    assert "ended on 3 helpers" in cluster.run("revoke", "ann").stdout
+    cluster.kill()
+    cluster.store.rename(cluster.store.with_name("away"))
+    cluster.spawn(*SEEDS)
+    await_refusals(cluster, token)
+
+
+@pytest.mark.parametrize("running", [True, False], ids=["running", "stopped"])
+def test_the_store_remembers_when_etcd_and_all_folders_are_lost(cluster, running):
+    token = cluster.token("ann")
+    if not running:
+        cluster.kill()
+    cluster.run("revoke", "ann")
+    cluster.restore(None)
+    for name in SEEDS:
+        shutil.rmtree(cluster.dir / name)
+    cluster.start(*SEEDS)
+    assert all(refuses(cluster, name, token) for name in SEEDS)
+    save(open_run(cluster.token("ann")), 0)
+
+
+def test_a_helper_that_missed_it_hears_through_a_restored_etcd(cluster):
+    token = cluster.token("ann")
+    backup = cluster.back_up()
+    cluster.signal(signal.SIGKILL, "s3")
+    away = cluster.store.rename(cluster.store.with_name("away"))
+    assert "the store has not recorded" in cluster.refusal("revoke", "ann")
+    cluster.restore(backup)
+    away.rename(cluster.store)
+    cluster.start(*SEEDS)
+    await_refusals(cluster, token)
