@@ -157,3 +157,19 @@ def test_a_disk_dies_under_its_helper_while_the_store_is_down_and_then_another_i
     first.kill()
     step.site.mend_files()
     step.finish()
+
+
+@pytest.mark.parametrize("role", ["data", "parity"])
+def test_a_pool_that_bears_two_failures_loses_two_holders_at_once_while_the_store_is_down(make_drill, role):
+    site = make_drill(helpers=8).site
+    site.run("failures", 2)
+    step = Step(site)
+    first = step.parity_holder if role == "parity" else step.data_holders[0]
+    second = next(helper for helper in step.data_holders if helper is not first)
+    step.break_store()
+    with site.paused():
+        first.destroy()
+        second.destroy()
+    site.await_state(second, "silent")
+    site.mend_files()
+    step.finish()
