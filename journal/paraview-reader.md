@@ -22,4 +22,4 @@ One reader shows one grid or table. A collection of all would be handier, but on
   which it seems to track in a list that it goes through for each. Copying those under 1 MiB gave 0.83 to 1.1 s, and once 1.7.
 - conda-forge's ParaView 5.11.0 imports `inspect.getargspec`, which its Python 3.11 lacks. Putting that back from the plug-in failed, since ParaView needs it before it loads the plug-in.
   Version 6 could not be installed, and Debian's conflicts with the VTK that other tests use.
-- The same build fails to parse many of our exported `.vti` files with its expat 2.8.5, and reads the same ones with Debian's expat preloaded. So the tests read the export with Debian's VTK.
+- The same build failed to parse many of our exported `.vti` files with its expat 2.8.5. [Padding their headers](bugs/vtk-with-newer-expat.md) avoids that.

@@ -19,6 +19,15 @@ std::string raw_text(const std::vector<T>& values) {
   return std::string(Buffer::borrow(std::as_bytes(std::span(values))).text());
 }
 
+// VTK 9.2 gives expat the tag before the arrays in small pieces, and expat 2.6 puts off an unfinished tag
+// until it has doubled in length. VTK then misses the tag, and parses the arrays as XML. The doubling comes
+// in time if one of VTK's reads ends 15 to 21 bytes into the tag. See journal/bugs/vtk-with-newer-expat.md.
+size_t spaces_before_arrays(size_t position) {
+  constexpr size_t kVtkReadBytes = 4096;
+  constexpr size_t kBytesIntoTag = 18;
+  return (kVtkReadBytes - (position + kBytesIntoTag) % kVtkReadBytes) % kVtkReadBytes;
+}
+
 }  // namespace
 
 void VtkFile::add_notes(const Attributes& notes) {
@@ -58,10 +67,10 @@ pugi::xml_node VtkFile::add(pugi::xml_node parent, const std::string& name, cons
 
 // The arrays are raw bytes, so the outer elements cannot come from an XML library.
 Result<> VtkFile::write(const std::filesystem::path& path) const {
-  const std::string head = fmt::format(
-      "<VTKFile type=\"{}\" version=\"1.0\" byte_order=\"LittleEndian\" header_type=\"UInt64\">\n"
-      "{}<AppendedData encoding=\"raw\">\n_",
+  std::string head = fmt::format(
+      "<VTKFile type=\"{}\" version=\"1.0\" byte_order=\"LittleEndian\" header_type=\"UInt64\">\n{}",
       root().name(), xml_text(root()));
+  head.append(spaces_before_arrays(head.size()), ' ').append("<AppendedData encoding=\"raw\">\n_");
   Result<OutputFile> file = OutputFile::create(path);
   if (!file) return fail(file.error());
   Result<> done = file->append(bytes_of(head));

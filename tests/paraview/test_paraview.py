@@ -200,3 +200,21 @@ assert shown(reader, 1).GetNumberOfPoints() == 6
 """)
     assert all(cause in errors for cause in ("absent", "no simulation 'other'", "no grid or table 'w'"))
     assert "Traceback" not in errors
+
+
+def test_paraview_opens_an_export_whatever_the_length_of_its_header(shared_pool, pvpython, tmp_path):
+    with tidepool.connect(shared_pool.file) as pool:
+        sim = pool.open("headers", writer=0, writers=1)
+        for count in range(1, 61):
+            with sim.step(count) as step:
+                for field in range(count):
+                    step.put(f"u{field}", np.full((30, 30), field))
+        sim.finish(60)
+    published(shared_pool, "headers", 60)
+    run_tidepool("export", shared_pool.store, "headers", "--vtk", tmp_path / "vtk")
+    assert not pvpython("""
+reader = OpenDataFile("vtk/headers.pvd")
+for count in range(1, 61):
+    np.testing.assert_equal(arrays_in(shown(reader, count).GetPointData()),
+                            {f"u{field}": np.full(900, field) for field in range(count)})
+""")
