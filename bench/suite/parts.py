@@ -21,7 +21,7 @@ def calls(setting: Setting, size: str) -> Figures:
 
 def reading(setting: Setting) -> Figures:
     with fresh_pool(setting) as pool:
-        time_load(setting, pool, {"simulations": 1, "ranks": 64, "steps": 1})
+        time_load(setting, pool, {"simulations": 1, "ranks": 64, "steps": 1, "encode": "rank"})
         output = output_of(sys.executable, ROOT / "bench" / "reader" / "read_speed.py", pool.folder, "sim-0",
                            PYTHONPATH=str(BUILD / "python"))
     whole = re.findall(r"whole field +(\d+) threads.* ([\d.]+) GB/s", output)
