@@ -25,12 +25,27 @@ bool Input::find_run() {
   const std::vector<std::string> runs = named_run_ ? std::vector{*named_run_} : results_.runs(simulation_);
   if (runs.at(runs.size() - 1) == run_name_ && run_) return false;
   run_ = results_.run(simulation_, runs.back());
-  if (!named_run_) {
-    std::ranges::copy_if(results_.timeline(simulation_), std::back_inserter(listed_),
-                         [&](const auto& source) { return source.first >= from_; });
-  }
+  may_lack_older_steps_ = !named_run_;
+  if (!named_run_) list_timeline();
   run_name_ = runs.back();
   return true;
+}
+
+void Input::list_timeline() {
+  std::ranges::copy_if(results_.timeline(simulation_), std::back_inserter(listed_),
+                       [&](const auto& source) { return source.first >= from_; });
+}
+
+std::optional<tidepool::Step> Input::take_listed() {
+  std::optional<tidepool::Step> step;
+  try {
+    const auto& [number, run] = listed_.front();
+    step = (run == run_name_ ? *run_ : results_.run(simulation_, run)).step(number);
+  } catch (const tidepool::Error& error) {
+    if (error.status() != TIDEPOOL_NOT_FOUND) throw;
+  }
+  listed_.pop_front();
+  return step;
 }
 
 adios2::StepStatus Input::next(double timeout_s, std::optional<tidepool::Step>& step) {
@@ -47,15 +62,17 @@ adios2::StepStatus Input::next(double timeout_s, std::optional<tidepool::Step>& 
   }
   while (!step) {
     if (!listed_.empty()) {
-      const auto& [number, run] = listed_.front();
-      step = (run == run_name_ ? *run_ : results_.run(simulation_, run)).step(number);
-      listed_.pop_front();
-      break;
+      step = take_listed();
+      continue;
     }
     try {
       const std::chrono::duration<double> slice(std::min(left_s(), kRestartLookPeriodS));
       step = run_->wait(from_, std::chrono::ceil<std::chrono::milliseconds>(slice));
       if (!step && !find_run()) return adios2::StepStatus::EndOfStream;
+      if (step && std::exchange(may_lack_older_steps_, false)) {
+        step.reset();
+        list_timeline();
+      }
     } catch (const tidepool::Error& error) {
       if (error.status() != TIDEPOOL_TIMEOUT) throw;
       if (!find_run() && left_s() <= 0) return adios2::StepStatus::NotReady;

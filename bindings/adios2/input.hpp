@@ -20,6 +20,9 @@ class Input {
  private:
   // Takes up the newest run, and says whether that is another than before.
   bool find_run();
+  void list_timeline();
+  // Nothing if the step has been deleted since.
+  std::optional<tidepool::Step> take_listed();
 
   tidepool::Results results_;
   std::string simulation_;
@@ -30,6 +33,7 @@ class Input {
   std::optional<tidepool::Run> run_;
   std::deque<std::pair<int64_t, std::string>> listed_;  // Of the timeline, when that run was found.
   int64_t from_ = INT64_MIN;
+  bool may_lack_older_steps_ = false;  // An older run may publish more before this one's first.
 };
 
 }  // namespace tp::adios

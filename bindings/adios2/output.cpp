@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <mutex>
-#include <tidepool/results.hpp>
 #include <utility>
 
 namespace tp::adios {
@@ -31,12 +30,11 @@ std::shared_ptr<Output::History> history_of(const std::string& pool, const std::
   return all.try_emplace({pool, simulation}, std::make_shared<Output::History>()).first->second;
 }
 
-int64_t step_after_published(const std::string& pool, const std::string& simulation) {
+int64_t first_appended_step(const tidepool::Simulation& simulation, const std::string& name) {
   try {
-    const auto steps = tidepool::Results(pool).timeline(simulation);
-    return steps.empty() ? 0 : steps.back().first + 1;
+    return simulation.step_after_saved();
   } catch (const tidepool::Error& error) {
-    refuse("cannot tell where to append to {:?}, so give the parameter AppendAfterSteps: {}", simulation,
+    refuse("cannot tell where to append to {:?}, so give the parameter AppendAfterSteps: {}", name,
            error.what());
   }
 }
@@ -60,8 +58,8 @@ void open_run(Output::History& history, const Settings& settings, const Opening&
     history.next_step = 0;
   } else if (settings.append_after >= 0) {
     history.next_step = settings.append_after;
-  } else if (is_first) {  // The open has put the simulation in the store, so its absence is an error.
-    history.next_step = step_after_published(settings.pool, name);
+  } else if (is_first) {
+    history.next_step = first_appended_step(simulation, name);
   }
   if (is_first) history.first_run = simulation.run();
   ++history.runs;

@@ -36,6 +36,9 @@ Settings::Settings(const std::map<std::string, std::string>& parameters) {
                               double tidepool::Field::*kind) {
     std::istringstream entries(text);
     for (std::string entry; entries >> entry;) {
+      if (entry.find_first_of(",;") != std::string::npos)
+        refuse("parameter {} has {:?}: put only spaces between bounds, and ? for a name's comma or semicolon",
+               key, entry);
       const size_t colon = entry.rfind(':');
       const bool has_pattern = colon != std::string::npos;
       bounds.push_back({has_pattern ? entry.substr(0, colon) : "", kind,

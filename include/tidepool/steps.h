@@ -45,6 +45,11 @@ typedef struct tidepool_progress {
 TIDEPOOL_API tidepool_status tidepool_step_begin(tidepool_sim* sim, int64_t number, const double* time,
                                                  const int64_t* cycle, tidepool_step* step);
 
+/* For a job that appends: the number after the last step that all writers have saved, in the newest run of
+ * this simulation that has one, or else 0. Deleted steps count. It reads the store, and waits while the pool
+ * publishes such steps: TIDEPOOL_UNAVAILABLE after `open_timeout` without headway. */
+TIDEPOOL_API tidepool_status tidepool_step_after_saved(tidepool_sim* sim, int64_t* number);
+
 /* Copies an array of up to 4 GiB into the step. Full parts leave in the background, and it waits while the
  * buffer is full. Any error, TIDEPOOL_TIMEOUT too, abandons the step. */
 TIDEPOOL_API tidepool_status tidepool_step_put(tidepool_step step, const tidepool_array* array,

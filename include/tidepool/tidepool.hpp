@@ -42,6 +42,13 @@ class Simulation {
     check(tidepool_finish(handle_.get(), last_step, seconds));
   }
 
+  // Where a job that appends goes on.
+  [[nodiscard]] int64_t step_after_saved() const {
+    int64_t number = 0;
+    check(tidepool_step_after_saved(handle_.get(), &number));
+    return number;
+  }
+
  private:
   std::shared_ptr<tidepool_sim> handle_;
 };

@@ -138,6 +138,11 @@ void Writer::ask_about(Run& run, Lock lock) {
                   });
 }
 
+Result<RunProgress> Writer::progress_of(const Declaration& run) {
+  const CheckRun question{.run = run.id, .visit = {.leaving = true}};
+  return wait_for_answer<RunProgress>([&](auto done) { connection_.ask(run, question, kAskTime, done); });
+}
+
 void Writer::reopen(Run& run) {
   connection_.open(run.declaration, 2 * kAskTime, [this, &run](const Result<Connection::OpenRun>& opened) {
     Lock lock(mutex_);

@@ -101,6 +101,11 @@ class Writer {
   [[nodiscard]] bool poll_until_saved(Duration timeout);
   // Begins to leave a run that it has not opened, for a process that is exiting.
   void say(const LastWord& word);
+  // Asks once about any run, without counting as one of its writers.
+  Result<RunProgress> progress_of(const Declaration& run);
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] Duration open_timeout() const { return options_.open_timeout; }
 
  private:
   using Lock = std::unique_lock<std::mutex>;

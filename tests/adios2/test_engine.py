@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import tidepool
+from support.build import BUILD
 from support.processes import wait_until
 from support.writing import published
 
@@ -40,6 +41,7 @@ def test_what_cannot_be_stored_is_refused(site):
     ({"Pool": "absent.toml"}, "absent.toml"),
     ({"AbsError": "u:1e-3x"}, 'but has "1e-3x"'),
     ({"AbsError": "1", "RelError": "0.1"}, "already have a bound"),
+    ({"AbsError": "1 u:0,v:1e-3"}, "spaces between"),
     ({"Codec": "zip"}, "one of fast, small, best"),
 ])
 def test_a_bad_parameter_is_named(site, parameters, cause):
@@ -150,3 +152,72 @@ with adios2.Stream(io, "native", "r") as file:
         sim.finish(25)
     assert reader.result().stdout.splitlines() == [
         f"{velocity[1:, 2:, 1:].tolist()} (4, 8, 3) [{x}] Velocity" for x in (5.0, 12.5)]
+
+
+def test_appending_waits_for_steps_that_are_saved_and_unpublished(site):
+    site.use_pool(Run="first", Finish="false")
+    site.python(WRITE + "write('behind.bp', 'w', 0)")
+    published(site.pool, "behind", 0)
+    blocker = site.pool.store / "behind/first/steps/000000000001"
+    blocker.write_text("A file in the place of a step's folder keeps it from being published.")
+    with tidepool.connect(site.pool.file) as pool:
+        sim = pool.open("behind", "first", writer=0, writers=1)
+        for number in 1, 2:
+            with sim.step(number) as step:
+                step.put("n", number)
+        sim.flush()
+        site.use_pool(OpenTimeoutSecs=5)
+        refused = site.python(WRITE + "write('behind.bp', 'a', 9)", check=False)
+        blocker.unlink()
+        assert refused.returncode == 1 and "has yet to publish" in refused.stderr
+        site.use_pool(OpenTimeoutSecs=120)
+        site.python(WRITE + "write('behind.bp', 'a', 3)")
+    assert values_in(site, "behind", 3) == [0, 1, 2, 3]
+
+
+def test_appending_counts_deleted_steps(site):
+    site.use_pool()
+    site.python(WRITE + "write('thinned.bp', 'w', 0, 1)")
+    published(site.pool, "thinned", 1)
+    site.pool.run("rm", "thinned", "--before", 2)
+    site.python(WRITE + "write('thinned.bp', 'a', 2)")
+    assert tidepool.results(site.pool.store)["thinned"].wait(0, timeout=120).number == 2
+
+
+def test_a_reader_passes_steps_that_are_deleted_before_it_reaches_them(site):
+    site.use_pool()
+    site.python(WRITE + "write('passed.bp', 'w', 0, 1, 2, 3)")
+    published(site.pool, "passed", 3)
+    remove = [str(BUILD / "bin/tidepool"), "rm", str(site.pool.store), "passed", "--before", "3"]
+    assert site.python(f"""
+import subprocess
+with adios2.Stream(io, "passed.bp", "r") as file:
+    for _ in file.steps():
+        print(file.read("n"))
+        subprocess.run({remove}, check=True, capture_output=True)
+""").stdout.split() == ["0", "3"]
+
+
+def test_a_reader_gets_the_steps_that_a_run_publishes_after_its_restart_has_opened(site):
+    site.use_pool()
+    script = """
+with adios2.Stream(io, "late", "r") as file:
+    for _ in file.steps():
+        print(file.read("n"))
+        open("seen", "w").close()
+"""
+
+    def write(sim, number):
+        with sim.step(number) as step:
+            step.put("n", number)
+        tidepool.results(site.pool.store).run("late", sim.run).wait(number, timeout=120)
+
+    with ThreadPoolExecutor() as threads, tidepool.connect(site.pool.file) as pool:
+        first, second = (pool.open("late", run, writer=0, writers=1) for run in "ab")
+        write(first, 0)
+        reader = threads.submit(site.python, script)
+        wait_until(lambda: (site.dir / "seen").exists() or reader.done(), timeout=120)
+        write(first, 1)
+        write(second, 2)
+        second.finish(2)
+    assert reader.result().stdout.split() == ["0", "1", "2"]
