@@ -8,7 +8,7 @@
 namespace tp::cli::upkeep_command {
 namespace {
 
-constexpr unsigned kMostThreads = 8;  // Each takes up to 100 MiB.
+constexpr unsigned kMostThreads = 8;  // Each takes up to 150 MiB.
 
 int64_t unix_ms() {
   return duration_cast<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch())

@@ -6,7 +6,7 @@
 
 namespace tp::upkeep {
 
-// What a helper works on at once. With all four statistics of float64, that takes under 100 MiB.
+// What a helper works on at once. With all four statistics of float64, that takes up to 150 MiB.
 constexpr uint64_t kBatchValues = uint64_t{1} << 21;
 
 // One field on one level. A static one is copied, so that readers find its coordinates and masks.

@@ -7,9 +7,10 @@ import numpy as np
 import pytest
 
 import tidepool
+from support.bucket import serve_bucket
 from support.processes import wait_until
 from support.windows import wait_for_steps
-from support.writing import published
+from support.writing import paused, published
 from tidepool import Field
 
 CELLS = np.arange(4, dtype="int32")
@@ -126,3 +127,18 @@ def test_a_doubtful_rule_is_refused(shared_pool, arguments):
 def test_a_doubtful_wish_is_refused(shared_pool, rule):
     with pytest.raises(tidepool.Invalid, match="expire|keep_last"):
         write(shared_pool, "bad", [0], **rule)
+
+
+def test_steps_expire_from_a_store_that_takes_no_write(monkeypatch, make_pool):
+    with serve_bucket(monkeypatch) as bucket:
+        pool = make_pool(3, "--store", bucket.location)
+        with tidepool.connect(pool.file) as client:
+            sim = client.open("full", fields={"u": Field((4,), "int32", 1)})
+            for step in range(4):
+                sim.put(step, "u", 0, (0,), CELLS)
+        run = tidepool.results(bucket.location)["full"]
+        run.wait(3, timeout=60)
+        with paused(pool):
+            pool.run("expire", "full", "--keep-last", 1)
+            bucket.quota = 1
+        wait_for_steps(run, [3])
