@@ -43,7 +43,10 @@ or each step would leave one, and every read lists them.
 A wrong guess: that deleting as `rm` does was enough. A rank whose answer is lost sends again, and the pool answers from the manifest. An operator deletes days later, but the pool within a second, and a
 correct job then got "published and then deleted" as a conflict. The pool now keeps a step's digests when it deletes it. A delay before deleting would only have made that rarer.
 
+A visit whose share fails plans its window again before it reports a problem. A test that lets a rival or an `rm` in at each call to the store showed that it otherwise blamed the store for their deletions.
+
 ## Periodic features
 
 Treating the last plane as plane 0 in the stitcher gives the right counts with two lines, but a drop that straddles the edge gets its centroid in the middle of the domain. So the end faces stay open
 until the last merge, and a search over the regions that touch there gives each its offset in periods. A region that is reached with two offsets goes around.
+Through a pool, a 256³ field with 7,000 regions was published 0.10 to 0.16 s after it was saved, with or without wrapping, and a 32³ one within the reader's first poll of 0.05 s.

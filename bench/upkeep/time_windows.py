@@ -3,6 +3,7 @@
 import json
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 
@@ -26,7 +27,7 @@ def main(folder: str, side: int, blocks: int, steps: int) -> None:
                 sim.put(step, "u", block, (block * side, 0, 0), values)
     mean = store.wait(f"timed.over{steps}").wait(0)["u_mean"]
     published = time.monotonic()
-    while store["timed"].steps():
+    while any(Path(folder).glob(f"store/timed/*/steps/{steps - 1:012}/*")):
         time.sleep(0.05)
     dropped = time.monotonic()
     if abs(mean[-side:] - (walk + steps // 2 / steps)).max() > mean.info.error:

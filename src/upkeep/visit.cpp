@@ -76,6 +76,8 @@ const WindowPlan* Visit::next_window() {
     planned_ = each->first;
     if (stalled_.contains(planned_)) continue;
     Result<std::optional<WindowPlan>> plan = each->second.plan_next(note_.scanned, has_all_steps_);
+    if (!plan && plan.error().code == Code::kNotFound)  // A step was deleted as it was read.
+      plan = each->second.plan_next(note_.scanned, has_all_steps_);
     if (!went_well(plan)) stalled_.insert(planned_);
     if (plan && *plan) return &plan_.emplace(std::move(**plan));
   }
@@ -83,11 +85,20 @@ const WindowPlan* Visit::next_window() {
 }
 
 void Visit::publish(Result<WindowResult> result, int64_t unix_ms) {
-  if (went_well(result) && went_well(publish_window(store_, *plan_, std::move(*result), unix_ms))) {
+  const Result<> done = std::move(result).and_then(
+      [&](WindowResult&& all) { return publish_window(store_, *plan_, std::move(all), unix_ms); });
+  if (done) {
     ++report_.windows;
-  } else {
-    stalled_.insert(planned_);
+    return;
   }
+  // It is no problem if a rival has published the window meanwhile, or `rm` has taken some of its steps.
+  const Result<std::optional<WindowPlan>> now = series_.at(planned_).plan_next(note_.scanned, has_all_steps_);
+  if (now && (!*now || (*now)->name.index != plan_->name.index || (*now)->steps_of != plan_->steps_of)) {
+    report_.has_moved = true;
+    return;
+  }
+  went_well(done);
+  stalled_.insert(planned_);
 }
 
 StepIndex Visit::first_needed() const {
@@ -137,7 +148,7 @@ VisitReport Visit::end(int64_t unix_ms) {
   const Result<Rules> rules = read_rules();
   if (went_well(rules) && !is_deleted_) thin(*rules, unix_ms);
   report_.is_over &= report_.problem.empty();
-  const bool has_moved = report_.windows > 0 || serialize(note_) != saved_;
+  const bool has_moved = report_.has_moved || report_.windows > 0 || serialize(note_) != saved_;
   const bool is_saved = went_well(save(rules));
   report_.has_moved = has_moved && is_saved;
   report_.is_over &= is_saved;

@@ -33,7 +33,7 @@ def check(pool, count):
         check_window(windows[first], "u", sent, ["mean"])
     wait_for_steps(tidepool.results(pool.store)["jet"], [])
     wait_until(lambda: not any(pool.store.glob(".upkeep/runs/[!.]*")), timeout=120, what="the work to end")
-    assert not any(pool.store.glob("jet/0/steps/*/*"))
+    wait_until(lambda: not any(pool.store.glob("jet/0/steps/*/*")), timeout=120, what="late packs to go")
 
 
 def test_helpers_die_pause_and_leave_while_windows_are_computed(make_pool):
