@@ -43,7 +43,10 @@ or each step would leave one, and every read lists them.
 A wrong guess: that deleting as `rm` does was enough. A rank whose answer is lost sends again, and the pool answers from the manifest. An operator deletes days later, but the pool within a second, and a
 correct job then got "published and then deleted" as a conflict. The pool now keeps a step's digests when it deletes it. A delay before deleting would only have made that rarer.
 
-A visit whose share fails plans its window again before it reports a problem. A test that lets a rival or an `rm` in at each call to the store showed that it otherwise blamed the store for their deletions.
+A visit whose share fails plans its window again before it reports a problem. It otherwise blames the store for the deletions of a rival or an `rm`. A test lets each in at every call to the store.
+
+Testing as a user found three mistakes. The parts of a complex value were masked separately, so a fill value of 0 spoilt the mean of 1+0j. Holes that read as 0 counted only near a box. And a run whose
+snapshots were all dropped was removed at once under any age, since deleted steps count as expired.
 
 ## Periodic features
 

@@ -1,5 +1,6 @@
 #include "cli/results_options.hpp"
 #include "store/upkeep_files.hpp"
+#include "usage/user_settings.hpp"
 
 namespace tp::cli::expire_command {
 namespace {
@@ -21,6 +22,7 @@ Result<> show_users(Store& store, const std::string& user) {
 }
 
 Result<> for_user(const Options& options) {
+  if (Result<> named = check_user_name(*options.user); !named) return named;
   const Result<Reader> reader = Reader::open(options.store);
   if (!reader) return fail(reader.error());
   const Result<> set =
@@ -56,11 +58,14 @@ Action define(CLI::App& app) {
   options->add_run_to(app, "Which run; needed if there are several");
   app.get_option("NAME")->required(false);
   app.add_option("--user", options->user, "All of this user's runs, present and future, in place of one");
-  const std::map<std::string, double> units{{"s", 1}, {"min", 60}, {"h", 3600}, {"d", 86400}};
+  const std::map<std::string, double> units{{"s", 1},       {"min", 60},     {"h", 3600},    {"d", 86400},
+                                            {"second", 1},  {"seconds", 1},  {"minute", 60}, {"minutes", 60},
+                                            {"hour", 3600}, {"hours", 3600}, {"day", 86400}, {"days", 86400}};
   CLI::Option* after =
       app.add_option("--after", options->after,
                      "Delete steps this long after their publishing, as in 30d, 12h, 10min or 90s")
-          ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED));
+          ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED))
+          ->type_name("AGE");
   CLI::Option* last =
       app.add_option("--keep-last", options->keep_last,
                      "Keep so many of a run's last steps, however old; alone, delete all others");

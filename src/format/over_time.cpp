@@ -1,5 +1,7 @@
 #include "format/over_time.hpp"
 
+#include <cmath>
+
 #include "base/digest.hpp"
 #include "format/declaration.hpp"
 
@@ -19,8 +21,11 @@ Result<> check_expiry(const Expiry& expiry) {
 
 std::string to_string(const Expiry& expiry) {
   if (!expiry.is_set()) return "never";
-  const std::string age =
-      expiry.after_seconds > 0 ? fmt::format("after {} s", expiry.after_seconds) : "at once";
+  std::string age = "at once";
+  for (const auto& [unit, seconds] : {std::pair("s", 1), {"min", 60}, {"h", 3600}, {"d", 86400}}) {
+    if (expiry.after_seconds > 0 && (seconds == 1 || std::fmod(expiry.after_seconds, seconds) == 0))
+      age = fmt::format("after {} {}", expiry.after_seconds / seconds, unit);
+  }
   return expiry.keep_last == 0 ? age : fmt::format("{}, but for the last {} steps", age, expiry.keep_last);
 }
 

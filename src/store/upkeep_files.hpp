@@ -29,7 +29,8 @@ struct UpkeepNote {
   bool has_drops = false;
   StepIndex dropped = 0;  // Each step before it has been deleted for `drop_snapshots`, or is to stay.
   StepIndex expired = 0;  // Those before it have no file left, but for a first one with static fields.
-  MSGPACK_DEFINE(run, scanned, windows, has_drops, dropped, expired)
+  std::optional<int64_t> ended_unix_ms;  // The run is closed, and has published no step after this time.
+  MSGPACK_DEFINE(run, scanned, windows, has_drops, dropped, expired, ended_unix_ms)
 };
 
 // Its name in kUpkeepNotes.

@@ -31,18 +31,18 @@ class AccumulatorOf final : public Accumulator {
     }
   }
 
-  void add(ByteSpan cells) override {
+  void add(ByteSpan cells, const std::vector<bool>& holes) override {
     const T* const values = reinterpret_cast<const T*>(cells.data());
     ++steps_;
     for (size_t first = 0; first < size_; first += kStretch) {
       const size_t end = std::min(first + kStretch, size_);
       std::vector<uint32_t>& misses = misses_[first / kStretch];
-      if (misses.empty() && are_usual({values + first, values + end})) {
+      if (misses.empty() && holes.empty() && are_usual({values + first, values + end})) {
         update(values, first, end, steps_);
         continue;
       }
       for (size_t at = first; at < end; ++at) {
-        if (!std::isfinite(values[at]) || std::ranges::count(marks_, values[at]) > 0) {
+        if (!has_data(values, at) || (!holes.empty() && holes[at / components_of(input_.field.dtype)])) {
           misses.resize(kStretch);
           ++misses[at - first];
           continue;
@@ -74,6 +74,13 @@ class AccumulatorOf final : public Accumulator {
   }
 
  private:
+  // The two parts of a complex value stand or fall together.
+  [[nodiscard]] bool has_data(const T* values, size_t at) const {
+    const T other = values[is_complex(input_.field.dtype) ? at ^ 1U : at];
+    return std::isfinite(values[at]) && std::isfinite(other) &&
+           (values[at] != other || std::ranges::count(marks_, other) == 0);
+  }
+
   // All are valid, and within the range so far.
   [[nodiscard]] bool are_usual(std::span<const T> values) const {
     uint32_t passed = 0;

@@ -11,8 +11,9 @@ class Accumulator {
   static std::unique_ptr<Accumulator> make(const WindowInput& input, uint64_t cells);
   virtual ~Accumulator() = default;
 
-  // One step's cells, aligned for their type. Values that are NaN, infinite or a mark are passed over.
-  virtual void add(ByteSpan cells) = 0;
+  // One step's cells, aligned for their type. Values that are NaN, infinite or a mark are passed over, and so
+  // are the cells that are set in `holes`, which may be empty.
+  virtual void add(ByteSpan cells, const std::vector<bool>& holes) = 0;
   [[nodiscard]] virtual Magnitudes magnitudes() const = 0;
   // One of the input's statistics, as output_field() describes it.
   [[nodiscard]] virtual Buffer result(Statistic statistic) const = 0;

@@ -13,12 +13,19 @@ constexpr double kFinestPointwise = 0x1p-23;
 
 bool is_moment(Statistic statistic) { return statistic <= Statistic::kVariance; }
 
-double largest_in(const Magnitudes& sizes) { return std::max(-sizes.lowest, sizes.highest); }
+// From a distance along each part to one in the complex plane.
+double plane_factor(const WindowInput& input) {
+  return is_complex(input.field.dtype) ? std::numbers::sqrt2 : 1;
+}
+
+double largest_in(const WindowInput& input, const Magnitudes& sizes) {
+  return plane_factor(input) * std::max(-sizes.lowest, sizes.highest);
+}
 
 // No value that was read is further than this from the one that was sent.
 double input_error(const WindowInput& input, const Magnitudes& sizes) {
   return std::max(input.absolute_error,
-                  input.pointwise_error / (1 - input.pointwise_error) * largest_in(sizes));
+                  input.pointwise_error / (1 - input.pointwise_error) * largest_in(input, sizes));
 }
 
 std::string squared_units(const std::string& units) {
@@ -85,7 +92,7 @@ CodecSettings output_coding(const WindowInput& input, Statistic statistic, const
   CodecSettings settings{.dtype = field.dtype, .mode = field.codec, .fill_value = field.fill_value};
   if (field.is_static) return settings;
   if (statistic != Statistic::kVariance && input.pointwise_error == 0) {
-    settings.error = kCodingShare * input.absolute_error;
+    settings.error = kCodingShare * input.absolute_error / plane_factor(input);
     return settings;
   }
   // A variance is coded pointwise, so that none becomes negative and quiet cells keep their digits.
@@ -115,15 +122,15 @@ void set_bound(const WindowInput& input, Statistic statistic, const Magnitudes& 
     output.error = share;
     return;
   }
-  double bound = (1 + coding) * error + rounding * largest_in(of_field);
+  double bound = (1 + coding) * error + rounding * largest_in(input, of_field);
   if (statistic == Statistic::kVariance) {
     // Values that move by `shift` move their standard deviation by no more.
-    const double shift = error + 2 * summing * largest_in(of_field);
+    const double shift = error + 2 * summing * largest_in(input, of_field);
     bound = 2 * (1 + coding) * std::sqrt(of_field.variance) * shift + shift * shift +
             rounding * of_field.variance;
   }
   if (is_moment(statistic)) bound += is_single ? FLT_TRUE_MIN : DBL_MIN;
-  output.error = std::fmin(bound * kSlack * (is_complex(output.dtype) ? std::numbers::sqrt2 : 1), DBL_MAX);
+  output.error = std::fmin(bound * kSlack, DBL_MAX);
   output.bound = output.error > 0 ? BoundKind::kAbsolute : BoundKind::kLossless;
 }
 

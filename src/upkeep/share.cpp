@@ -20,6 +20,20 @@ uint64_t weight_of(const Manifest& manifest) {
   return blocks;
 }
 
+// Empty unless holes read as 0. Others show by their value.
+std::vector<bool> unmarked_holes(const FieldSpec& field, std::span<const StoredBlock> blocks,
+                                 const Box& tile) {
+  if (!field.holes || !is_integer(field.dtype) || field.fill_value) return {};
+  std::vector<bool> holes(tile.cells(), true);
+  for (const StoredBlock& block : blocks) {
+    const Box inside = intersect(block.box, tile);
+    for_each_row(inside, [&](const Point& row) {
+      std::fill_n(holes.begin() + static_cast<ptrdiff_t>(tile.position_of(row)), inside.extent[2], false);
+    });
+  }
+  return holes;
+}
+
 class ShareWork {
  public:
   ShareWork(Store& store, const Source& source, const Share& share)
@@ -48,6 +62,7 @@ class ShareWork {
   struct Reading {
     std::optional<Step> step;
     std::vector<std::vector<std::byte>> cells;
+    std::vector<std::vector<bool>> holes;
   };
 
   [[nodiscard]] const WindowInput& input_of(const Tile& tile) const { return share_.inputs.at(tile.input); }
@@ -63,7 +78,7 @@ class ShareWork {
       if (!done) return done;
       for (size_t position = first; const Reading& reading : readings) {
         for (size_t at = 0; at < batch.size(); ++at) {
-          if (input_of(batch[at]).counts[position]) sums[at]->add(reading.cells[at]);
+          if (input_of(batch[at]).counts[position]) sums[at]->add(reading.cells[at], reading.holes[at]);
         }
         if (reading.step) keep(*reading.step);
         ++position;
@@ -86,6 +101,7 @@ class ShareWork {
 
   Result<> read(const Batch& batch, size_t position, Reading& reading) const {
     reading.cells.resize(batch.size());
+    reading.holes.resize(batch.size());
     for (size_t at = 0; at < batch.size(); ++at) {
       const WindowInput& input = input_of(batch[at]);
       if (!input.counts[position]) continue;
@@ -93,6 +109,7 @@ class ShareWork {
       Result<> done = open(input.field.is_static ? 0 : share_.window.first + position, reading.step)
                           .and_then([&] { return reading.step->field(input.field.name, input.level); })
                           .and_then([&](const FieldResult* field) {
+                            reading.holes[at] = unmarked_holes(input.field, field->blocks, batch[at].box);
                             return reading.step->read(*field, batch[at].box, reading.cells[at], 1);
                           });
       if (!done) return done;

@@ -31,6 +31,11 @@ Result<bool> may_drop(const Step& step, std::map<uint32_t, Series>& series) {
   return true;
 }
 
+int64_t expires_at(const Expiry& rule, int64_t published_unix_ms) {
+  return std::min(published_unix_ms, INT64_MAX / 2) +
+         static_cast<int64_t>(std::ceil(1000 * rule.after_seconds));
+}
+
 // The oldest of the last `count` steps that are there, and have a field due.
 Result<StepIndex> oldest_to_keep(const Run& run, StepIndex published, uint64_t count) {
   if (count == 0 || count >= published) return count == 0 ? published : 0;
@@ -85,8 +90,7 @@ Result<Thinned> expire_steps(const Run& run, const Expiry& rule, const Horizon& 
       old += old == index ? 1 : 0;
       continue;
     }
-    const int64_t due =
-        (*manifest)->published_unix_ms + static_cast<int64_t>(std::ceil(1000 * rule.after_seconds));
+    const int64_t due = expires_at(rule, (*manifest)->published_unix_ms);
     if (due > now.unix_ms) thinned.due_unix_ms = due;
     if (due <= now.unix_ms) old = index + 1;
   }
@@ -100,14 +104,16 @@ Result<Thinned> expire_steps(const Run& run, const Expiry& rule, const Horizon& 
   return Thinned{removed->steps, old == stop && stop < end, thinned.due_unix_ms};
 }
 
-Result<> expire_run(const Run& run) {
+Result<Thinned> expire_run(const Run& run, const Expiry& rule, int64_t unix_ms, UpkeepNote& note) {
+  const int64_t due = expires_at(rule, note.ended_unix_ms.emplace(note.ended_unix_ms.value_or(unix_ms)));
+  if (due > unix_ms) return Thinned{.due_unix_ms = due};
   // Not a namesake that has come since the visit began.
   return read_run_info(run.store(), run.id())
       .and_then([&](const RunInfo& /*same*/) { return read_newest_snapshot(run.store(), run.id()); })
       .and_then([&](const StoredSnapshot& last) {
-        return last.snapshot.blocks.empty() ? remove_run(run).map([](const Removed& /*rest*/) {})
-                                            : Result<>();
-      });
+        return last.snapshot.blocks.empty() ? remove_run(run) : Removed();
+      })
+      .map([](const Removed& rest) { return Thinned{rest.steps}; });
 }
 
 }  // namespace tp::upkeep

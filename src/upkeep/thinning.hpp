@@ -26,7 +26,8 @@ struct Horizon {
 
 Result<Thinned> expire_steps(const Run& run, const Expiry& rule, const Horizon& now, UpkeepNote& note);
 
-// For a closed run whose steps have all grown too old. It stays if it has blocks that can be salvaged.
-Result<> expire_run(const Run& run);
+// For a closed run whose steps have all expired, by a rule that keeps none. Steps that were deleted early
+// count as expired, so this checks the run's own age. It stays if it has blocks that can be salvaged.
+Result<Thinned> expire_run(const Run& run, const Expiry& rule, int64_t unix_ms, UpkeepNote& note);
 
 }  // namespace tp::upkeep

@@ -58,6 +58,11 @@ Result<> Visit::scan() {
   if (!read) return read;
   for (const std::vector<FieldSpec>& of_step : forms) note_wishes(of_step, note_.scanned++);
   has_all_steps_ = *closed && note_.scanned == *published;
+  if (has_all_steps_ && note_.scanned > 0 && !note_.ended_unix_ms) {
+    const Result<std::optional<Manifest>> last =
+        read_unchecked_manifest(store_, note_.run, note_.scanned - 1);
+    if (last && *last) note_.ended_unix_ms = (*last)->published_unix_ms;
+  }
   return {};
 }
 
@@ -131,11 +136,11 @@ void Visit::thin(const Rules& rules, int64_t unix_ms) {
   for (const Expiry& rule : rules) {
     if (rule.is_set()) count(expire_steps(*run_, rule, {first_needed(), lasting, unix_ms}, note_));
   }
-  const bool keeps_none =
-      std::ranges::any_of(rules, [](const Expiry& rule) { return rule.is_set() && rule.keep_last == 0; });
-  if (report_.is_over && report_.problem.empty() && keeps_none && note_.expired > 0 &&
-      note_.expired == note_.scanned)
-    went_well(expire_run(*run_));
+  if (!has_all_steps_ || !report_.problem.empty() || note_.expired == 0 || note_.expired < note_.scanned)
+    return;
+  for (const Expiry& rule : rules) {
+    if (rule.is_set() && rule.keep_last == 0) count(expire_run(*run_, rule, unix_ms, note_));
+  }
 }
 
 VisitReport Visit::end(int64_t unix_ms) {

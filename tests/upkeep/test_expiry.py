@@ -51,12 +51,21 @@ def test_a_step_goes_no_sooner_than_its_age_and_then_its_closed_run(shared_pool)
     assert steps_with_files(shared_pool, "aged") == []
 
 
+def test_a_run_that_has_lost_its_steps_stays_until_its_age(shared_pool):
+    run = write(shared_pool, "bare", range(2), field={"mean_over": 2, "drop_snapshots": True},
+                expire_after=3600)
+    wait_for_steps(run, [])
+    shared_pool.run("close", "bare")
+    shared_pool.run("upkeep", "bare")
+    assert "bare" in tidepool.results(shared_pool.store)
+
+
 def test_young_steps_stay_and_a_rule_can_be_changed(shared_pool):
     run = write(shared_pool, "young", range(4), expire_after=3600, keep_last=1)
     shared_pool.run("close", "young")
     shared_pool.run("upkeep", "young")
-    assert run.steps() == [0, 1, 2, 3] and "after 3600 s" in shared_pool.run("expire", "young").stdout
-    shared_pool.run("expire", "young", "--after", "0.001s", "--keep-last", 3)
+    assert run.steps() == [0, 1, 2, 3] and "after 1 h" in shared_pool.run("expire", "young").stdout
+    shared_pool.run("expire", "young", "--after", "0.001 seconds", "--keep-last", 3)
     wait_for_steps(run, [1, 2, 3])
 
 
@@ -116,6 +125,8 @@ def test_a_user_s_rule_holds_for_old_and_new_runs_and_outlives_the_pool(pool):
 @pytest.mark.parametrize("arguments", [
     ["--user", "a", "--after", "30"], ["--user", "a", "--after", "1m"], ["--user", "a", "--after", "0d"],
     ["--user", "a", "--after=-1d"], ["--user", "a", "--keep-last", "0"], ["--keep-last", "1"],
+    ["--user", "a", "--after", "nan"], ["--user", "a", "--after", "nan d"],
+    ["--user", "a ", "--after", "1d"],
     ["--user", "a", "--never", "--keep-last", "1"], ["--user", "", "--keep-last", "1"]])
 def test_a_doubtful_rule_is_refused(shared_pool, arguments):
     assert shared_pool.refusal("expire", *arguments)

@@ -77,6 +77,9 @@ def test_values_without_data_are_passed_over_in_every_kind_of_field(shared_pool)
         step.put("wet", whole[n, 0] > 0, mean_over=5)
         step.put("large", large[n], max_over=5)
         step.put("psi", whole[n, 0] * (1 + 2j), mean_over=5)
+        step.put("phi", np.array([1, 4j, complex(np.nan, 9), 0] if n else [6 + 5j] * 4), fill_value=0,
+                 abs_error=1e-3, mean_over=5)
+        step.put("lit", np.ones(2, bool), (n,), (7,), holes=True, mean_over=5)
         step.put("dt", float(n), **all_over(5))
         step.put("mesh", np.ones(4), max_over=5)
         step.put("mesh", np.full(2, float(n)), (n * 10**12,), (10**13,), level=1, max_over=5)
@@ -90,6 +93,9 @@ def test_values_without_data_are_passed_over_in_every_kind_of_field(shared_pool)
     assert window["marked_mean"].info.error < 1e-12
     assert_array_equal(window["large_max"][...], large.max(axis=0))
     assert np.allclose(window["psi_mean"][...], whole[:, 0].mean(axis=0) * (1 + 2j), rtol=0, atol=1e-14)
+    phi = window["phi_mean"]
+    assert abs(phi[...] - [2 + 1j, 1.2 + 4.2j, 6 + 5j, 6 + 5j]).max() <= phi.info.error < 1.26e-3
+    assert_array_equal(window["lit_mean"], [1] * 6 + [np.nan])
     assert_array_equal(window["mesh_max"].level(1)[3 * 10**12:3 * 10**12 + 3], [3, 3, np.nan])
 
 
@@ -223,6 +229,7 @@ def test_every_language_declares_the_same(shared_pool, language):
     ("bad", {"min_over": 2**32 + 1}, "100000"), ("bad", {"mean_over": 2, "static": True}, "static"),
     ("bad", {"dtype": "complex64", "min_over": 2}, "complex"), ("bad.over4", {}, "kept for the pool"),
     ("bad", {"drop_snapshots": True}, "no field has a window"),
+    ("bad", {"drop_snapshots": "false"}, "True or False"),
     ("bad", {"mean_over": 2, "drop_snapshots": True}, "also hold 'v'")])
 def test_bad_wishes_are_refused(shared_pool, name, options, cause):
     plain = {"shape": (3,), "dtype": "float32", "blocks": 1, "lossless": True}

@@ -56,17 +56,19 @@ class InterruptedStore final : public Store {
 
 const RunId kJet{"jet", "0", RunUid{7}};
 
-// Gives the last visit's problem.
+// Gives the visits' problems.
 std::string catch_up(Store& store) {
   VisitReport report{.has_moved = true};
+  std::string problems;
   while (report.has_moved && !report.is_over) {
     Visit visit(store, note_name(kJet), kJet);
     visit.begin();
     while (const WindowPlan* plan = visit.next_window())
       visit.publish(plan->shares.empty() ? WindowResult() : compute_share(store, share_of(*plan, 0)), 0);
     report = visit.end(0);
+    problems += report.problem;
   }
-  return report.problem;
+  return problems;
 }
 
 tp::Run run_in(Store& store, const RunId& id) { return borrow_run(store, read_run_info(store, id).value()); }

@@ -167,6 +167,8 @@ def c_field(name: str, field: Field, least_axes: int = 1) -> abi.Field:
         raise Invalid("plugins and axes must be lists of names")
     if integer("components", field.components, 1) > MAX_COMPONENTS:
         raise Invalid(f"it has {field.components} components, and the limit is {MAX_COMPONENTS}")
+    if field.drop_snapshots not in (False, True):
+        raise Invalid(f"drop_snapshots is {field.drop_snapshots!r}, but must be True or False")
     spacing = _per_axis("spacing", field.spacing, field, 1)
     if not all(spacing):
         raise Invalid("a spacing is zero")
