@@ -187,6 +187,7 @@ void Depot::on_still_holding(const StillHolding& question, const Caller& caller)
     const HeldRef held = holdings_.find(step, version);
     reply.held.push_back(held && held->entry);
     if (reply.held.back()) by_step[step].emplace_back(held)->add_parity(question.from, *row);
+    reply.copies.push_back(held ? held->partners_with_copies().size() : 0);
     ++row;
   }
   for (const auto& [step, records] : by_step) {

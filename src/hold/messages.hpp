@@ -87,7 +87,8 @@ struct StillHolding {
   struct Reply {
     std::vector<bool> held;
     bool store_failing = false;
-    MSGPACK_DEFINE(held, store_failing)
+    std::vector<uint32_t> copies;  // Of each, on other helpers.
+    MSGPACK_DEFINE(held, store_failing, copies)
   };
   HelperId to;
   Incarnation from{};

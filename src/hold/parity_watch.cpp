@@ -68,7 +68,8 @@ Task<> ParityWatch::ask(uint64_t disk, Identity helper, std::vector<Watched> rec
   const Result<StillHolding::Reply> answer = co_await node_.rpc.ask(link, question, kPartnerPatience);
   holder.is_asked = false;
   const Instant now = node_.loop.now();
-  const bool is_answered = answer && answer->held.size() == records.size();
+  const bool is_answered =
+      answer && answer->held.size() == records.size() && answer->copies.size() == records.size();
   holder.is_in_doubt |= !is_answered;
   const bool cannot_wait =
       is_answered && drain_began_ && (answer->store_failing || now - *drain_began_ > kDrainersTrust);
@@ -77,6 +78,7 @@ Task<> ParityWatch::ask(uint64_t disk, Identity helper, std::vector<Watched> rec
     if (!is_answered || !answer->held[i]) {
       stripes_.note(*stripe, *member, State::kMissing);
     } else {
+      member->copies = answer->copies[i];
       const bool is_overdue = cannot_wait || now - stripe->since > kLongestTrust;
       stripes_.note(*stripe, *member, is_overdue ? State::kOverdue : State::kWithHolder);
     }

@@ -45,7 +45,11 @@ void RepairPlanner::add_stripe(RepairPlan& plan, const StripeRef& stripe) {
   const Cover cover = cover_of(*stripe);
   ++plan.looked_at;
   plan.has_more |= !wanted.empty() || stripe->stuck_since || stripe->is_outdated;
-  if (stripe->is_outdated) plan.bears = std::min<size_t>(plan.bears, 1);
+  const auto relies_on_it = [this](const HeldStripe::Member& member) {
+    return !member.is_safe() && member.copies < node_.directory.failures();
+  };
+  if (stripe->is_outdated && std::ranges::any_of(stripe->members, relies_on_it))
+    plan.bears = std::min<size_t>(plan.bears, 1);
 
   const size_t missing = std::ranges::count_if(stripe->members, &HeldStripe::Member::is_missing);
   Holders fellows;  // That make up for them.

@@ -27,6 +27,7 @@ struct HeldStripe {
     Holders heirs;  // That it was passed on to.
     State state = State::kWithHolder;
     bool awaited = false;  // By an assembler.
+    uint32_t copies = 0;   // Besides its holder's, as that has last said.
 
     [[nodiscard]] bool is_safe() const { return state == State::kSafe; }
     [[nodiscard]] bool is_missing() const { return state == State::kMissing; }

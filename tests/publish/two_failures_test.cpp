@@ -78,6 +78,18 @@ TEST(TwoFailures, ALoneParitySaysSoItselfOnceTheSettingIsRaised) {
   EXPECT_EQ(pool.holders[3].depot.bears(), 2);
 }
 
+TEST(TwoFailures, ALoneParityFindsOutAboutCopiesThatNobodyToldItOf) {
+  PoolForTwo pool("abcde");
+  pool.set_failures(1);
+  pool.save_stripe({0, 1}, 2);
+  for (const Slot slot : {0, 1})
+    pool.holders[slot].depot.placed(pool.step, {pool.key(slot)},
+                                    {pool.incarnation(slot), pool.incarnation(3), pool.incarnation(4)});
+  pool.set_failures(2);
+  pool.wait(3s);
+  EXPECT_EQ(pool.bears(), 2);
+}
+
 TEST(TwoFailures, AStripeOutlivesAnyTwoOfItsDisks) {
   for (size_t first = 0; first < 6; ++first) {
     for (size_t second = first; second < 6; ++second) {
