@@ -18,9 +18,13 @@ Action define(CLI::App& app) {
       "--user", [order](const std::string& user) { order->user = user; },
       "With the pool's key: which user's");
   app.add_option("--add", order->add, "Readers to name: ACCOUNT, group:GROUP or everyone")
+      ->allow_extra_args(false)
       ->delimiter(',')
       ->transform(trim);
-  app.add_option("--remove", order->remove, "Readers to name no longer")->delimiter(',')->transform(trim);
+  app.add_option("--remove", order->remove, "Readers to name no longer")
+      ->allow_extra_args(false)
+      ->delimiter(',')
+      ->transform(trim);
   app.add_flag("--apply", order->apply, "Also make private what an earlier release stored");
   return [=] {
     return read_pool_file(*path)

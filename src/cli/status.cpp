@@ -49,7 +49,7 @@ Result<StatusReport> gather(const PoolFile& pool, const Options& options) {
   AdminClient client(pool);
   Result<PoolStatus> status = client.pool_status();
   if (!status) {
-    if (status.error().code == Code::kDenied) return fail(status.error());
+    if (status.error().permanent()) return fail(status.error());
     return fail(status.error().code, "{}. Is the pool running?", status.error().message);
   }
   StatusReport report{std::move(*status)};

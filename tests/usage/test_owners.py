@@ -108,7 +108,7 @@ def test_only_the_owner_and_named_readers_can_read(centre, store):
     centre.order("ann", "share", "jet", "--add", "bo, group:climate")
     assert centre.readers("jet") == centre.readers("jet.over2") == PEOPLE
     assert "Permission denied" in centre.read("bo", "rm", "jet", "--all").stderr
-    centre.order("ann", "share", "jet", "--remove", "bo")
+    centre.order("ann", "share", "--remove", "bo", "jet")
     centre.order("ann", "rm", "jet", "--before", 1)
     centre.write("ann", "jet", run="1")
     assert centre.readers("jet") == centre.readers("jet.over2") == {"ann", "cy"}

@@ -47,7 +47,7 @@ def test_a_running_job_ends_and_goes_on_with_a_new_token(pool, tmp_path):
     assert_published(pool.store, [0, 1])
     assert "pool's key" in run_tidepool("revoke", new, "bo", check=False).stderr
     assert "token 2 of ann" in pool.run("revoke", "ann").stdout
-    assert "has been revoked" in run_tidepool("status", new, check=False).stderr
+    assert run_tidepool("status", new, check=False).stderr.endswith("can issue a new one\n")
 
 
 def test_a_writer_of_whole_steps_is_told(pool):
