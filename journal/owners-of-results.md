@@ -30,4 +30,4 @@ Only the last was built; the others fell on paper.
 
 ## Left open
 
-A process that is already inside the folder keeps its access. `expire` still writes to the store itself, so a user with only a token sets a rule at `open`.
+A process that is already inside the folder keeps its access.

@@ -301,6 +301,10 @@ Result<Printout> AdminClient::remove_results(const RemoveResults& request) {
   return ask_all<RemoveResults>({request}, {3s, 20s}).front();
 }
 
+Result<Printout> AdminClient::expire_results(const ExpireResults& request) {
+  return ask_all<ExpireResults>({request}, {3s, 20s}).front();
+}
+
 Result<Printout> AdminClient::share_results(const ShareResults& request) {
   return ask_all<ShareResults>({request}, {3s, 20s}).front();
 }

@@ -1,6 +1,7 @@
+#include "admin/admin_client.hpp"
+#include "cli/printout.hpp"
 #include "cli/results_options.hpp"
-#include "store/upkeep_files.hpp"
-#include "usage/user_settings.hpp"
+#include "daemon/expiry_order.hpp"
 
 namespace tp::cli::expire_command {
 namespace {
@@ -10,46 +11,23 @@ struct Options : RunOptions {
   std::optional<double> after;
   std::optional<uint64_t> keep_last;
   bool never = false;
-
-  [[nodiscard]] bool changes() const { return after || keep_last || never; }
-  [[nodiscard]] Expiry rule() const { return {after.value_or(0), keep_last.value_or(0)}; }
 };
 
-Result<> show_users(Store& store, const std::string& user) {
-  return expiry_of_user(store, user).map([&](const Expiry& rule) {
-    fmt::print("By the rule of user '{}', steps expire {}\n", user, to_string(rule));
-  });
-}
-
-Result<> for_user(const Options& options) {
-  if (Result<> named = check_user_name(*options.user); !named) return named;
-  const Result<Reader> reader = Reader::open(options.store);
-  if (!reader) return fail(reader.error());
-  const Result<> set =
-      options.changes() ? set_expiry_of_user(reader->store(), *options.user, options.rule()) : Result<>();
-  return set.and_then([&] { return show_users(reader->store(), *options.user); });
-}
-
-Result<> for_run(const Options& options) {
-  const Result<Run> run = options.open_unambiguous();
-  if (!run) return fail(run.error());
-  const Result<> set =
-      options.changes() ? set_expiry_of_run(run->store(), run->id(), options.rule()) : Result<>();
-  return set.and_then([&] { return expiry_of_run(run->store(), run->declaration()); })
-      .and_then([&](const Expiry& rule) {
-        fmt::print("By the rule of {}, steps expire {}\n", to_string(run->id()), to_string(rule));
-        return run->info().owner.empty() ? Result<>() : show_users(run->store(), run->info().owner);
-      });
-}
-
-Result<> expire(const Options& options) {
+Result<Printout> expire(const Options& options) {
   if (options.name.empty() != options.user.has_value() || (options.user && options.run))
     return fail(Code::kInvalid, "give either a simulation's name or --user");
   if (options.after == 0.0 || options.keep_last == 0U)
     return fail(
         Code::kInvalid,
         "--after and --keep-last must be above zero: `tidepool rm` deletes at once, and --never ends a rule");
-  return options.user ? for_user(options) : for_run(options);
+  ExpireResults order{options.name, options.run, options.user};
+  if (options.after || options.keep_last || options.never)
+    order.rule = Expiry{options.after.value_or(0), options.keep_last.value_or(0)};
+  const Result<PoolFile> pool = read_pool_file(options.store);
+  if (pool && !pool->credentials.user.empty()) return AdminClient(*pool).expire_results(order);
+  return Reader::open(options.store).and_then([&](const Reader& reader) {
+    return expire_as_ordered(reader, order, {});
+  });
 }
 
 Action define(CLI::App& app) {
@@ -70,7 +48,7 @@ Action define(CLI::App& app) {
       app.add_option("--keep-last", options->keep_last,
                      "Keep so many of a run's last steps, however old; alone, delete all others");
   app.add_flag("--never", options->never, "End the rule")->excludes(after)->excludes(last);
-  return [options] { return expire(*options); };
+  return [options] { return expire(*options).map(print_out); };
 }
 
 const Command kCommand("expire", "Show or set when the pool deletes a run's or a user's steps", define);

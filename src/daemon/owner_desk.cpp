@@ -1,14 +1,28 @@
 #include "daemon/owner_desk.hpp"
 
+#include "daemon/expiry_order.hpp"
 #include "daemon/share_order.hpp"
 #include "reader/removal_order.hpp"
 #include "upkeep/job.hpp"
 
 namespace tp {
+namespace {
+
+Reader borrow_reader(Store& store) {
+  return Reader(std::shared_ptr<Store>(std::shared_ptr<Store>(), &store));
+}
+
+}  // namespace
 
 OwnerDesk::OwnerDesk(Node& node) : node_(node) {
   node_.rpc.serve<RemoveResults>(Access::kAnyKey, [this](RemoveResults order, const Caller& caller) {
     scope_.spawn(remove(std::move(order), caller));
+  });
+  node_.rpc.serve<ExpireResults>(Access::kAnyKey, [this](const ExpireResults& order, const Caller& caller) {
+    const Work work = [order, who = caller.principal()](Store& store) {
+      return expire_as_ordered(borrow_reader(store), order, who);
+    };
+    scope_.spawn(work_in_turn(work, caller));
   });
   node_.rpc.serve<ShareResults>(Access::kAnyKey, [this](const ShareResults& order, const Caller& caller) {
     const Work work = [order, who = caller.principal()](Store& store) {
@@ -28,11 +42,10 @@ Task<> OwnerDesk::remove(RemoveResults order, Caller caller) {
     }
   }
   const Work work = [order, closed, who = caller.principal()](Store& store) {
-    const Reader reader(std::shared_ptr<Store>(std::shared_ptr<Store>(), &store));
     const RemovalHooks hooks{[&](const RunId& run) { return closed.contains(run); },
                              [&](const Run& run) { return check_owner(order.name, run.info().owner, who); }};
     return owner_if_permitted(store, order.name, who).and_then([&](const std::string& /*owner*/) {
-      return remove_as_ordered(reader, order, hooks);
+      return remove_as_ordered(borrow_reader(store), order, hooks);
     });
   };
   co_await work_in_turn(work, caller);

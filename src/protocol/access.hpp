@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/serial.hpp"
+#include "format/over_time.hpp"
 
 namespace tp {
 
@@ -47,6 +48,17 @@ struct ShareResults {
 
   [[nodiscard]] bool changes() const { return !add.empty() || !remove.empty(); }
   MSGPACK_DEFINE(name, user, add, remove, apply)
+};
+
+// As `tidepool expire`.
+struct ExpireResults {
+  static constexpr uint16_t kType = 133;
+  using Reply = Printout;
+  std::string name;
+  std::optional<std::string> run;
+  std::optional<std::string> user;  // In place of those two.
+  std::optional<Expiry> rule;       // Without one, it only shows.
+  MSGPACK_DEFINE(name, run, user, rule)
 };
 
 }  // namespace tp

@@ -205,6 +205,10 @@ def test_a_token_deletes_only_its_own_results_and_needs_no_store(make_pool, monk
                              (["../common", "--all"], "no simulation"), (["", "--all"], "name"),
                              (["jet", "--run", "../common/0", "--before", 2], "no run")):
             assert cause in run_tidepool("rm", ann, *words, check=False).stderr
+        rule = run_tidepool("expire", ann, "jet", "--keep-last", 57).stdout
+        assert "another user" in run_tidepool("expire", bo, "jet", "--never", check=False).stderr
+        assert "operator's" in run_tidepool("expire", ann, "--user", "ann", "--never", check=False).stderr
+        assert "57" in rule and pool.run("expire", "jet").stdout == rule
         assert "Deleted 1 steps" in run_tidepool("rm", ann, "jet", "--before", 1).stdout
         assert_published(pool.dir, [1])
         run_tidepool("close", ann, "jet")
