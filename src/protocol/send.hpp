@@ -172,7 +172,8 @@ struct PrepareBlocks {
   using Reply = BatchAnswer<Staged>;
   StepName step;
   std::vector<Block> blocks;  // Each slot once.
-  MSGPACK_DEFINE(step, blocks)
+  bool wants_word = false;    // A report of progress at once, which tells a slow ledger from a faulty helper.
+  MSGPACK_DEFINE(step, blocks, wants_word)
 };
 
 struct Saved {
@@ -194,7 +195,8 @@ struct CommitBlocks {
   using Reply = BatchAnswer<Saved>;
   StepName step;
   std::vector<Block> blocks;  // Each slot once.
-  MSGPACK_DEFINE(step, blocks)
+  bool wants_word = false;    // As in a prepare.
+  MSGPACK_DEFINE(step, blocks, wants_word)
 };
 
 }  // namespace tp

@@ -72,5 +72,17 @@ TEST(Counts, AMachineGetsTheViewOnceAndAsksEachHolderOnce) {
   EXPECT_LE(many.step.of<AreYouThere>().requests, few.step.of<AreYouThere>().requests * 2);
 }
 
+TEST(Counts, WhenEveryHelperIsSlowNoVoteIsAskedForTwice) {
+  constexpr uint32_t kMachines = 20;
+  CountedPool pool(16);
+  CountedJobs jobs(pool);
+  jobs.launch({{.ranks = kMachines, .ranks_on_a_machine = 1}});
+  for (const Address& helper : pool.addresses()) pool.process_of(helper).site.link_delay = 65ms;
+  jobs.send_step();
+  const Costs costs = pool.take_costs();
+  EXPECT_EQ(costs.of<PrepareBlocks>().requests, kMachines);
+  EXPECT_EQ(costs.of<CommitBlocks>().requests, kMachines);
+}
+
 }  // namespace
 }  // namespace tp::testing
