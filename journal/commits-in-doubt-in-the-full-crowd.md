@@ -22,3 +22,31 @@ and answers still took up to 2.2 s. **So the bug is open.** We did not find out 
 **Tests.** `HoldersMayBeAsSlowAsTheVoteWas` and `AnAnswerDuringTheVoteCountsUnlessTheVoteWasLong`, which fail without the fix. No test runs this load.
 
 **Cost.** A holder's answer can be 0.6 s old when the vote is decided, instead of 0.1 s. That widens the time in which the power loss of both holders goes unnoticed.
+
+## Hedged prepares outbid their own commits
+
+After [the uplink kept to its job's cores](uplink-keeps-to-its-job.md), the load in proportion on five cores (12,000 ranks on 10, 40 and 10 helpers) had no IN_DOUBT. With 64, 256 and 64 helpers on the same cores it had
+438 and 5,265. In the run whose record we read, nearly all came while a resize took CPU from the working helpers.
+
+We then gave the pool one shared core, for 8,000 ranks on 16, 48 and 16 helpers, and logged each round. Asking the holders took 1 ms at the median, so it was no longer the cause. But members
+refused a fifth of all votes as outbid, although no block had a rival. A prepare is late after six times what *other* helpers took, and an uplink sends all its votes to one. So it had no such figure, and hedged after
+0.325 s. The first answer won, and the second helper's ballot then outbid it. That commit needed three rounds, was hedged in its turn, and two helpers duelled.
+
+| Rule | Votes outbid | IN_DOUBT in each run | In the simulation |
+|---|---|---|---|
+| Before | 19 to 27% | 475, 474, 2 | |
+| While copies are slow, hedge a prepare after 1 s and a commit after 0.5 s | | | Seed 24 of `--hog` fails |
+| The same, with 1 s or more for a prepare | 2% | 0, 0 | Not run |
+| The same, with as long as a copy gets | 6 to 7% | 0, 0 | Seed 24 of `--hog` fails |
+| **1 s and 0.5 s, only if the helper has spoken in time** | 4 to 11% | 1, 40, 184, 4 | Passes |
+
+The machine was shared, and the last row's runs had less of it: their median prepare took 150 to 180 ms, against 120 to 140. So the share of outbid votes is the figure to go by, and the counts of IN_DOUBT do not rank the rules.
+
+Slow copies alone were the wrong sign. They also come from full disks, where votes are quick, and a helper behind a slow link then kept ranks waiting. Its own word tells the two apart. It is asked for only while copies are slow,
+so a healthy pool sends nothing more.
+
+We did not let a member accept a lower ballot for the same digest. The higher one's proposer may have bound another digest, which it found in an earlier vote.
+
+**Test.** `WhenEveryHelperIsSlowNoVoteIsAskedForTwice`, which counts twice the prepares and commits without the rule.
+
+**Left.** A pool that is starved enough still takes over 1.9 s for some commits, since nothing holds a rank's second attempt back. The full command was not run with this rule.

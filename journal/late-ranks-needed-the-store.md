@@ -13,5 +13,5 @@ Taking any open run with the wished name would have needed no message, but that 
 
 **Test.** `tests/writer/test_late_ranks.py`, which fails without the fix.
 
-**Cost.** One message to each helper for each launch. A helper that has started since the launch has no news, and the rank then asks others. These still wait for the store: a machine of a launch that looks like others, if it
+**Cost.** One message to each helper for each launch, until [a few elders](costs-that-grew-with-scale.md) took the news over. These still wait for the store: a machine of a launch that looks like others, if it
 started after the first had opened the run, and a new launch of Open MPI on several machines that joins an open run through `TIDEPOOL_RUN`.

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Many ranks on one machine, while the pool swings between sizes with steps half built and helpers fail.
 
-Each resize begins just before a burst. At the largest size, as many helpers as the pool bears are killed in one
-burst, and as many are paused in the next. Every cell is verified.
+Each resize begins just before a burst. At the largest size, as many helpers as the pool bears are killed in
+one burst, and as many are paused in the next. Every cell is verified.
 Prints each step's stall and lag, and exits with 1 if a promise was broken,
 or a resize or a fault added over 2 s to the stall of a steady step.
 """
@@ -94,7 +94,8 @@ def run(options: argparse.Namespace, service: Service, record: Path) -> tuple[Re
         script = Script(service, generator, options.period, options.failures)
         events = play(script, options.sizes, options.period / 3)
         steps = generator.figures()["steps"]
-        doubts = collections.Counter(int(line[1]) for line in generator.lines("attempt") if line[8] == "in_doubt")
+        attempts = generator.lines("attempt")
+    doubts = collections.Counter(int(line[1]) for line in attempts if line[8] == "in_doubt")
     figures = {"steps": steps, "doubts": doubts, "pool_cpu_s": service.cpu_s()}
     return verify(service, record) | figures, events
 
@@ -140,14 +141,15 @@ def main() -> int:
     parser.add_argument("--period", type=float, default=30)
     parser.add_argument("--view-delay", type=float, default=30)
     parser.add_argument("--stragglers", type=int, default=1)
-    parser.add_argument("--keep", type=Path, help="a new folder, in which the pool's logs and the record stay")
+    parser.add_argument("--keep", type=Path, help="a new folder, to keep the pool and the record")
     options = parser.parse_args()
     peaks = Peaks(options.tidepool)
     peaks.thread.start()
     with tempfile.TemporaryDirectory(prefix="tidepool-swings-") as temporary:
         work = options.keep or Path(temporary)
         borne = ["--failures", str(options.failures)] if options.failures != 1 else []
-        with running_service(options.tidepool, work / "pool", options.sizes[0], split_cores()[1], borne) as pool:
+        cores = split_cores()[1]
+        with running_service(options.tidepool, work / "pool", options.sizes[0], cores, borne) as pool:
             report, events = run(options, pool, work / "record.tsv")
     show(report, events, peaks)
     return 0 if report["ok"] and not slow_steps(report) else 1

@@ -1,4 +1,4 @@
-"""The page stays readable with 1,024 helpers and 160 runs. A small pool's answer is multiplied in the browser."""
+"""The page stays readable with 1,024 helpers and 160 runs. The browser multiplies a small pool."""
 
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
@@ -24,7 +24,8 @@ MULTIPLY = """
         ...pool,
         samples: times(300, (i) => ({ ...last, unix_ms: last.unix_ms + 2000 * (i - 299) })),
         helpers: times(1024, (i) => ({
-          id: `n${1000 + i}`, address: `node${i}:1`, domain: "rack", marks: times(300, (j) => mark(i, j)).join(""),
+          id: `n${1000 + i}`, address: `node${i}:1`, domain: "rack",
+          marks: times(300, (j) => mark(i, j)).join(""),
         })),
         runs: times(160, (i) => ({ ...pool.runs[0], name: i ? `sim-${i}` : "jet" })),
         run_count: 160,

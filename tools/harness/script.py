@@ -63,7 +63,8 @@ class Script:
         sleep_until(self.due(step) - self.period / 2)
         status = self.service.status()
         ledger = next(run["ledger"] for run in status["simulations"] if run["name"] == simulation)
-        victims = [h for h in status["helpers"] if h["id"] in ledger and h["state"] == "active"][:self.victims]
+        members = [h for h in status["helpers"] if h["id"] in ledger and h["state"] == "active"]
+        victims = members[:self.victims]
         burst_s = self.burst_s or self.time_burst(step)
         sleep_until(self.due(step) + min(burst_s, self.period) / 3)
         for victim in victims:

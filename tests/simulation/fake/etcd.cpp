@@ -79,7 +79,8 @@ void EtcdClient::notify() {
 // A reset, or some or all of the revisions that it has not seen.
 KvUpdate EtcdClient::next_update() {
   const std::vector<KvChange>& log = etcd_.log_;
-  KvUpdate update{.reset = !seen_ || scheduler_.random.chance(etcd_.reset_chance), .revision = etcd_.revision_};
+  KvUpdate update{.reset = !seen_ || scheduler_.random.chance(etcd_.reset_chance),
+                  .revision = etcd_.revision_};
   if (update.reset) {
     for (const auto& [key, row] : etcd_.rows_) update.changes.push_back(row);
     seen_ = log.size();
