@@ -1,0 +1,148 @@
+# Design decisions
+
+Each entry gives a problem, the options that were tried, and why one was chosen. It describes the code and figures of its time; [the manual](../README.md#manual) describes today's.
+An entry marked **superseded** is kept to show why that design lost.
+
+Plain bugs are not listed. They are in [bugs/](bugs), or among this folder's other files.
+
+## Foundations
+
+- [Prior art: SeerX and Colza](prior-art.md)
+- [The first design, and where it departs from the plan](design.md). **Partly superseded** by [one-judge](one-judge.md): parking and small ledgers.
+- [Staging on helpers, or writing straight to the store](staging-or-straight.md)
+
+## Writers and runs
+
+- [The writing interface](writing.md). **Partly superseded** by [telling-writers](telling-writers.md): the default run.
+- [Writing whole steps](writing-whole-steps.md)
+- [Integers, vectors, static fields and stretched axes](field-kinds.md)
+- [Five axes, booleans, complex values, narrowed doubles and nodal boxes](kinds-of-value.md)
+- [Failing a compiled program that lost a block](exit-status.md)
+- [Default runs, and telling a writer that nothing will be published](telling-writers.md). **Partly superseded** by [seats-and-facts](seats-and-facts.md): judging a gap.
+- [Seats, and failing only on facts](seats-and-facts.md)
+- [A uid for each run](run-uid.md)
+- [An ADIOS2 engine, through an interface that hides what an engine needs](adios2-engine.md)
+
+## Sending
+
+- [Rebuilding the send path](send-path.md)
+- [The rank's one pass, and the uplink's threads](raw-path.md)
+- [An uplink keeps to its job's share of a machine](uplink-keeps-to-its-job.md)
+- [Whom to serve first](whom-to-serve-first.md)
+- [A record shrinks while it waits](shrinking-while-waiting.md)
+- [The slowest sender](slowest-sender.md)
+- [Parity instead of a second copy](parity.md). **Partly superseded** by [open-stripes](open-stripes.md): forming a stripe.
+- [Stripes that fill as records leave](open-stripes.md)
+- [Where to compress](where-to-compress.md). **Partly superseded** by [send-path](send-path.md): the default.
+- [Admission in a burst of 80,000 ranks](admission.md). **Superseded** by [send-path](send-path.md).
+- [Commits in a crowd](commits-in-a-crowd.md). **Partly superseded** by [send-path](send-path.md): its pacing of ranks.
+- [The cost of waiting](cost-of-waiting.md). **Superseded** by [send-path](send-path.md).
+- [Full links](full-links.md). **Superseded** by [send-path](send-path.md).
+- [Spreading a burst](spread-bursts.md). **Superseded** by [send-path](send-path.md).
+- [A slow sender](slow-sender.md). **Superseded** by [send-path](send-path.md).
+- [One budget for a block and a helper](one-budget.md). **Superseded** by [send-path](send-path.md).
+- [A slow link in a burst that queues for seconds](slow-link-in-a-long-burst.md). **Superseded** by [send-path](send-path.md).
+
+## The ledger
+
+- [One judge for a run's ledger](one-judge.md)
+- [Copying a ledger before it is sealed](copy-before-the-seal.md)
+- [Whole steps in the ledger](whole-steps-in-the-ledger.md)
+- [Why a gap holds up later steps, and why open steps are limited](steps-behind-a-gap.md)
+- [A pool is set to bear one failure or two](setting-of-failures.md)
+- [Adopting as a new run](adopting-as-a-new-run.md)
+- [Migrating ledgers offline](offline-migration.md)
+- [One pool for a run](run-claims.md). **Superseded** by [one-judge](one-judge.md).
+
+## Holding and repair
+
+- [Holding records that their sender places](holding-records.md)
+- [The journal on a helper's disk](local-disk.md)
+- [Repair never waits for the store](repair-never-waits-for-the-store.md)
+- [Pack size, and the default codec](pack-size.md)
+- [Write-back yields to intake](write-back-yields.md)
+- [Writing a step before it is complete](writing-early.md)
+- [Few files in the store](few-files.md). **Partly superseded** by [holding-records](holding-records.md): teams of holders.
+
+## Publishing and analysis
+
+- [Checking that blocks tile a field](tiling-check.md)
+- [Publishing a step of a million arrays](publishing-whole-steps.md)
+- [Publishing steps side by side](steps-side-by-side.md)
+- [Whole-field analyses](analysis.md)
+- [Quantiles of skewed fields](quantiles-of-skewed-fields.md)
+- [Windows are a function of the store](windows-and-expiry.md)
+
+## Stores
+
+- [Writing packs to a folder](posix-store.md)
+- [The S3 store, and going past one store machine](s3-store.md)
+- [A store whose exclusive create slips](slipping-creates.md)
+- [Opening a new run on S3](opening-on-s3.md)
+- [Telling a folder store from its absence](store-marker.md)
+- [Checking bytes on their way to the store](checked-writes.md)
+- [Running out of space](running-out-of-space.md)
+- [Ballast for a full store](ballast-for-a-full-store.md)
+
+## Compression
+
+- [Codec](codec.md)
+- [The lattice coding](lattice-coding.md)
+- [Interpolation, and what `best` picks](interpolation-coding.md)
+
+## Reading and exports
+
+- [Reading, exports and deletion](reading.md)
+- [Reads over many steps, and of scattered cells](reads-over-many-steps.md)
+- [Steps that a restart supersedes](superseded-steps.md)
+- [Whole steps in xarray and the exports](whole-steps-as-datasets.md)
+- [One netCDF file that CDO and NCO read rightly](netcdf-export.md)
+- [A Zarr export that netCDF reads](zarr-for-netcdf.md)
+- [ParaView opens a store in place](paraview-reader.md)
+
+## Network and membership
+
+- [The loop and its links](transport.md). **Partly superseded** by [cost-of-a-message](cost-of-a-message.md): Asio.
+- [The cost of a small message](cost-of-a-message.md)
+- [Limiting calls in progress](calls-in-progress.md)
+- [Where a helper is reached](where-a-helper-is-reached.md)
+- [The etcd client](etcd-client.md)
+- [Membership at scale](membership-at-scale.md)
+
+## Operating, and several users
+
+- [Managing a pool's processes](local-pool.md)
+- [Sizing the pool from its load](autoscaling.md)
+- [Telling whether a pool is healthy](health.md)
+- [An operator's command asks in growing waves](asking-a-pool-in-waves.md)
+- [A run's totals in the metrics](run-totals.md)
+- [A pool's age](ageing.md)
+- [Who may read a user's results](owners-of-results.md)
+- [Revoking one token](revoking-a-token.md)
+- [Usage and quotas](usage-and-quotas.md)
+- [Room and time for other users](room-for-other-users.md)
+
+## Testing
+
+- [The seeded simulation](simulation.md)
+- [The simulation's oracle, without etcd](oracle-without-etcd.md)
+- [Modelling the protocol](model.md). **Partly superseded** by [model-of-the-epochs](model-of-the-epochs.md): the ledger's models.
+- [One model of the epochs](model-of-the-epochs.md)
+- [Fault checks on real processes](fault-checks.md)
+- [The load generator and the verifier](generator.md)
+- [Generating and verifying whole steps](loads-of-whole-steps.md)
+- [A quicker CI](quicker-ci.md)
+- [Tests that went or changed](tests-that-went.md)
+
+## Measurements and reviews
+
+- [Where the main job's time goes](speed.md)
+- [What the fixes for lost data and wrong answers cost](cost-of-the-fixes.md)
+- [Three versions on one machine](one-machine-figures.md)
+- [Swings on one machine](scale-one-machine.md)
+- [Runs on several machines](several-machines.md)
+- [Scale before the uplink](scale-with-turns.md). **Superseded** by [send-path](send-path.md).
+- [A second check against the promises](second-check.md)
+- [The last check against the promises](final-check.md)
+- [The code against what it relies on](dependency-check.md)
+- [Reading the project as a newcomer](newcomer-check.md)
