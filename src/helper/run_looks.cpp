@@ -9,7 +9,7 @@ namespace {
 
 // Between two looks, for each caller beyond the first. So a lone program never waits, and a crowd shares.
 constexpr Duration kRestForACaller = 25ms;
-constexpr Duration kReaderSpeaksWithin = 100ms;
+constexpr Duration kReaderAnswersWithin = RunLooks::kLongestRest + 100ms;
 constexpr Duration kLongestTurnOfReader = 2s;
 constexpr size_t kMostAwaitingALook = 4096;  // Far fewer than the calls that a link may have in progress.
 
@@ -38,7 +38,6 @@ Result<RunMarks> read_run_marks(Store& store, const LookAtRun& request) {
 
 RunLooks::RunLooks(Node& node) : node_(node) {
   node_.rpc.serve<LookAtRun>(Access::kPoolKey, [this](const LookAtRun& request, const Caller& caller) {
-    caller.report_progress(0);
     enqueue(request, [caller](const Result<RunMarks>& found) { caller.reply(found); });
   });
 }
@@ -61,19 +60,19 @@ Inbox<Result<RunMarks>> RunLooks::look(LookAtRun request) {
   return found;
 }
 
-// The other helper says at once that it has the request. A slow store is then no reason for all to read it.
+// A late reader may have a hung mount, and callers that hear nothing take the run to be there. So this helper
+// then looks too, and the first to succeed answers.
 Task<> RunLooks::pursue(LookAtRun request, Done done) {
-  if (const auto reader = reader_of(request.run); reader && reader->incarnation != node_.self.incarnation) {
-    const Inbox<Result<RunMarks>> answers(node_.loop);
-    const auto has_spoken = std::make_shared<bool>();
-    const CallOptions options{.patience = kLongestTurnOfReader,
-                              .on_progress = [has_spoken](uint64_t /*progress*/) { *has_spoken = true; }};
-    node_.rpc.call(node_.peers.link(reader->address), request, options, answers.sink());
-    std::optional<Result<RunMarks>> answer = co_await answers.within(kReaderSpeaksWithin);
-    if (!answer && *has_spoken) answer = co_await answers;
-    if (answer && *answer) co_return done(*answer);
-  }
-  enqueue(request, std::move(done));
+  const std::optional<Identity> reader = reader_of(request.run);
+  if (!reader || reader->incarnation == node_.self.incarnation) co_return enqueue(request, std::move(done));
+  const Inbox<Result<RunMarks>> answers(node_.loop);
+  node_.rpc.call(node_.peers.link(reader->address), request, {kLongestTurnOfReader}, answers.sink());
+  const std::optional<Result<RunMarks>> early = co_await answers.within(kReaderAnswersWithin);
+  if (early && *early) co_return done(*early);
+  enqueue(request, answers.sink());
+  Result<RunMarks> found = co_await answers;
+  if (!found && !early) found = co_await answers;
+  done(found);
 }
 
 void RunLooks::enqueue(const LookAtRun& request, Done done) {
