@@ -1,9 +1,9 @@
 """Times one window, and the deletion of its snapshots. Usage: time_windows.py POOL SIDE BLOCKS STEPS"""
 
+import glob
 import json
 import sys
 import time
-from pathlib import Path
 
 import numpy as np
 
@@ -27,7 +27,7 @@ def main(folder: str, side: int, blocks: int, steps: int) -> None:
                 sim.put(step, "u", block, (block * side, 0, 0), values)
     mean = store.wait(f"timed.over{steps}").wait(0)["u_mean"]
     published = time.monotonic()
-    while any(Path(folder).glob(f"store/timed/*/steps/{steps - 1:012}/*")):
+    while glob.glob(f"store/timed/*/steps/{steps - 1:012}/*", root_dir=folder):
         time.sleep(0.05)
     dropped = time.monotonic()
     if abs(mean[-side:] - (walk + steps // 2 / steps)).max() > mean.info.error:

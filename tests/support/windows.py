@@ -1,5 +1,6 @@
 """Statistics over steps, as NumPy has them."""
 
+import glob
 import warnings
 
 import numpy as np
@@ -23,6 +24,12 @@ def closed_windows(store, name):
 
 def wait_for_steps(run, steps):
     wait_until(lambda: run.steps() == list(steps), timeout=120, what=f"{run} to have only {steps}")
+
+
+def steps_with_files(pool, name):
+    """Path.glob would fail on a folder that is deleted meanwhile."""
+    files = glob.glob("*/*", root_dir=pool.store / name / "0/steps", include_hidden=True)
+    return sorted({int(file.split("/")[0]) for file in files})
 
 
 def check_window(window, name, sent, statistics=STATISTICS):

@@ -9,7 +9,7 @@ import pytest
 import tidepool
 from support.bucket import serve_bucket
 from support.processes import wait_until
-from support.windows import wait_for_steps
+from support.windows import steps_with_files, wait_for_steps
 from support.writing import paused, published
 from tidepool import Field
 
@@ -26,10 +26,6 @@ def write(pool, name, steps, file=None, static=False, field={}, **rule):
                     step.put("mask", CELLS, static=True)
     wait_until((pool.store / f"{name}/0/manifests/{number:012}").exists)
     return tidepool.results(pool.store)[name]
-
-
-def steps_with_files(pool, name):
-    return sorted({int(file.parent.name) for file in pool.store.glob(f"{name}/0/steps/*/*")})
 
 
 def test_the_last_steps_and_the_static_fields_stay(shared_pool):

@@ -11,7 +11,7 @@ import tidepool
 from support.build import BUILD, run_program
 from support.exports import read_series, values_of
 from support.processes import wait_until
-from support.windows import all_over, check_window, closed_windows, wait_for_steps
+from support.windows import all_over, check_window, closed_windows, steps_with_files, wait_for_steps
 from support.writing import noise, published, uneven_blocks
 from tidepool import Field
 
@@ -160,8 +160,7 @@ def test_snapshots_wait_for_their_longest_window_and_other_fields_keep_theirs(sh
     wait_for_steps(store["thinned"], [0, 4, 8])
     windows = closed_windows(shared_pool.store, "thinned.over6")
     assert [windows[n]["u_max"][0] for n in windows.steps()] == [5, 10] and windows.state() == "closed"
-    steps = shared_pool.store / "thinned/0/steps"
-    wait_until(lambda: {int(file.parent.name) for file in steps.glob("*/*")} == {0, 4, 8})
+    wait_until(lambda: steps_with_files(shared_pool, "thinned") == [0, 4, 8])
 
 
 def test_a_window_has_the_steps_that_rm_has_left(shared_pool):

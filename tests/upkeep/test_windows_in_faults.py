@@ -1,5 +1,6 @@
 """No fault or resize counts a step twice or leaves it out, although the snapshots are deleted."""
 
+import glob
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,7 @@ import pytest
 import tidepool
 from support.build import run_tidepool
 from support.processes import kill_and_wait, wait_until
-from support.windows import all_over, check_window, closed_windows, wait_for_steps
+from support.windows import all_over, check_window, closed_windows, steps_with_files, wait_for_steps
 from support.writing import noise
 
 SHAPE = (3, 1024, 1024)  # Two shares.
@@ -32,8 +33,8 @@ def check(pool, count):
         sent = [BASE + step**2 for step in range(count)[first:first + 3]]
         check_window(windows[first], "u", sent, ["mean"])
     wait_for_steps(tidepool.results(pool.store)["jet"], [])
-    wait_until(lambda: not any(pool.store.glob(".upkeep/runs/[!.]*")), timeout=120, what="the work to end")
-    wait_until(lambda: not any(pool.store.glob("jet/0/steps/*/*")), timeout=120, what="late packs to go")
+    wait_until(lambda: not glob.glob(f"{pool.store}/.upkeep/runs/*"), timeout=120, what="the work to end")
+    wait_until(lambda: not steps_with_files(pool, "jet"), timeout=120, what="late packs to go")
 
 
 def test_helpers_die_pause_and_leave_while_windows_are_computed(make_pool):
