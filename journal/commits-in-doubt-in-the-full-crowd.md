@@ -38,15 +38,15 @@ refused a fifth of all votes as outbid, although no block had a rival. A prepare
 | While copies are slow, hedge a prepare after 1 s and a commit after 0.5 s | | | Seed 24 of `--hog` fails |
 | The same, with 1 s or more for a prepare | 2% | 0, 0 | Not run |
 | The same, with as long as a copy gets | 6 to 7% | 0, 0 | Seed 24 of `--hog` fails |
-| **1 s and 0.5 s, only if the helper has spoken in time** | 4 to 11% | 1, 40, 184, 4 | Passes |
+| 1 s and 0.5 s, only if the helper has spoken in time (538739da) | 4 to 11% | 1, 40, 184, 4 | Seed 12 of `--long-queue` fails |
 
 The machine was shared, and the last row's runs had less of it: their median prepare took 150 to 180 ms, against 120 to 140. So the share of outbid votes is the figure to go by, and the counts of IN_DOUBT do not rank the rules.
 
-Slow copies alone were the wrong sign. They also come from full disks, where votes are quick, and a helper behind a slow link then kept ranks waiting. Its own word tells the two apart. It is asked for only while copies are slow,
-so a healthy pool sends nothing more.
+**None was kept.** Slow copies also come from full disks, where votes are quick. A helper behind a slow link then kept ranks waiting, and added over 2 s to their stall. Its own word was meant to tell the two apart, but one with 160 ms of delay
+still spoke in time. The next thing to try is to judge that word against the quickest answers of other helpers.
 
 We did not let a member accept a lower ballot for the same digest. The higher one's proposer may have bound another digest, which it found in an earlier vote.
 
-**Test.** `WhenEveryHelperIsSlowNoVoteIsAskedForTwice`, which counts twice the prepares and commits without the rule.
+**Test.** `WhenEveryHelperIsSlowNoVoteIsAskedForTwice` is an expected failure.
 
-**Left.** A pool that is starved enough still takes over 1.9 s for some commits, since nothing holds a rank's second attempt back. The full command was not run with this rule.
+**Left.** The bug is open. Even with fewer hedges, a pool that is starved enough takes over 1.9 s for some commits, since nothing holds a rank's second attempt back.

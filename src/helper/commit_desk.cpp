@@ -44,7 +44,6 @@ Task<> CommitDesk::answer(Request request, Caller caller) {
   caller.expedite_next();
   const Result<RunRef> run = screen(request, caller.principal());
   if (!run) co_return caller.refuse(run.error());
-  if (request.wants_word) caller.report_progress(0);
   Outcomes<Request> outcomes = co_await decide(request, *run);
   // Another helper may do better.
   const auto is_undecided = [](const auto& outcome) {

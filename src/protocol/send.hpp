@@ -172,8 +172,7 @@ struct PrepareBlocks {
   using Reply = BatchAnswer<Staged>;
   StepName step;
   std::vector<Block> blocks;  // Each slot once.
-  bool wants_word = false;    // A report of progress at once, which tells a slow ledger from a faulty helper.
-  MSGPACK_DEFINE(step, blocks, wants_word)
+  MSGPACK_DEFINE(step, blocks)
 };
 
 struct Saved {
@@ -195,8 +194,7 @@ struct CommitBlocks {
   using Reply = BatchAnswer<Saved>;
   StepName step;
   std::vector<Block> blocks;  // Each slot once.
-  bool wants_word = false;    // As in a prepare.
-  MSGPACK_DEFINE(step, blocks, wants_word)
+  MSGPACK_DEFINE(step, blocks)
 };
 
 }  // namespace tp

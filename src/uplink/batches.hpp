@@ -45,7 +45,7 @@ class Batches {
     co_await sleep(loop_, 0ms);  // For the blocks that this turn of the loop brings.
     lane.gathering = false;
     while (!lane.waiting.empty()) {
-      Request request{.step = {run.id, step}, .wants_word = calls_.are_most_slow()};
+      Request request{.step = {run.id, step}};
       const std::vector<Inbox<Outcome>> outcomes = take_batch(lane, request);
       const Bell answered(loop_);
       scope_.spawn(send(run, serialize(request), outcomes, answered));

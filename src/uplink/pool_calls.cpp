@@ -25,7 +25,6 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
   Error cause{Code::kTimeout, "no helper answers"};
   std::vector<Error> denials;
   while (loop_.now() < question.deadline) {
-    if (loop_.now() >= asking.next_call) asking.next_call = excused_until(asking);
     if (loop_.now() >= asking.next_call) call_in_turn(asking);
     const Instant next_look = std::min(look_for_dark(asking), look_for_loss(asking));
     const Instant wake = std::min(std::min(asking.next_call, next_look), question.deadline);
@@ -56,15 +55,6 @@ Task<Result<PoolCalls::Answer>> PoolCalls::ask(Question question) {
     ++asking.failures;
   }
   co_return fail(cause);
-}
-
-// A helper that has spoken in time most likely waits for the ledger, as another would. A hedge then only adds
-// to the load, and a second prepare may outbid the first, which costs the commit two more rounds. So the vote
-// waits for as long as still lets it get past a fault.
-Instant PoolCalls::excused_until(const Asking& asking) {
-  if (!asking.question.is_vote || asking.calls.size() != 1 || !*asking.calls.front().has_spoken)
-    return Instant::min();
-  return asking.began + (asking.question.type == CommitBlocks::kType ? kMostLate : kCommitBy);
 }
 
 // Once a call is late, so many are made at once that one must reach a helper that is well. But without a view

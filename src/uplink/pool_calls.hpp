@@ -44,10 +44,6 @@ class PoolCalls {
   void heard_of_view(int64_t version, const Address& from);
   void doubt_view();
   void note_dark(const Address& helper);  // Its machine does not answer.
-  // Votes go to one helper, so it is the copies that tell.
-  [[nodiscard]] bool are_most_slow() const {
-    return routes_.late_after(Routes::Wait::kBytes, {}, loop_.now()) >= kMostLate;
-  }
   // Another helper, or else this one.
   [[nodiscard]] Address besides(const Address& helper);
 
@@ -84,7 +80,6 @@ class PoolCalls {
     std::set<Address> tried;  // In vain.
   };
 
-  [[nodiscard]] static Instant excused_until(const Asking& asking);
   void call_in_turn(Asking& asking);
   // These two say when to look again.
   Instant look_for_dark(Asking& asking);
