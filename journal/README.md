@@ -59,6 +59,7 @@ Plain bugs are not listed. They are in [bugs/](bugs), or among this folder's oth
 - [Holding records that their sender places](holding-records.md)
 - [The journal on a helper's disk](local-disk.md)
 - [Repair never waits for the store](repair-never-waits-for-the-store.md)
+- [Copies and parities for two failures](copies-for-two-failures.md)
 - [Pack size, and the default codec](pack-size.md)
 - [Write-back yields to intake](write-back-yields.md)
 - [Writing a step before it is complete](writing-early.md)
@@ -108,10 +109,12 @@ Plain bugs are not listed. They are in [bugs/](bugs), or among this folder's oth
 - [Where a helper is reached](where-a-helper-is-reached.md)
 - [The etcd client](etcd-client.md)
 - [Membership at scale](membership-at-scale.md)
+- [Costs that grew with helpers times runs, or with ranks](costs-that-grew-with-scale.md)
 
 ## Operating, and several users
 
 - [Managing a pool's processes](local-pool.md)
+- [`up` restarts helpers to give them new options](options-of-a-running-pool.md)
 - [Sizing the pool from its load](autoscaling.md)
 - [Telling whether a pool is healthy](health.md)
 - [An operator's command asks in growing waves](asking-a-pool-in-waves.md)
