@@ -50,7 +50,7 @@ before the backlog is published. This trial waited for the run to be closed inst
 
 - A ledger of two that loses one waits for it or for `forget`. It used to move on the survivor's word and etcd's.
 - A run is parked only once its records are stored. So in a full store an idle run keeps its members, sealed until a sender wants it.
-- A tombstone stays for as long as a dead fellow is listed. A drainer waits if that fellow and the store are both away.
+- A tombstone stays for as long as a dead fellow is listed. A drainer [waits](drain-beside-a-dead-member.md) if that fellow and the store are both away.
 - Closing a parked run takes a copy of its snapshot, and two helpers. A lone one refuses, and says so.
 
 ## Targets that were missed

@@ -12,6 +12,7 @@
 #include "helper/service_check.hpp"
 #include "helper/user_reports.hpp"
 #include "helper/writers_desk.hpp"
+#include "ledger/tombstones.hpp"
 #include "relay/feed.hpp"
 #include "stage/intake.hpp"
 
@@ -123,6 +124,11 @@ class Helper::Parts {
     if (assembler_.is_writing()) return "it is writing a manifest";
     if (membership_.displaced()) return nullptr;
     if (!membership_.in_effect()) return "etcd does not answer";
+    const auto is_stuck = [this](const auto& copy) { return awaits_silent_fellow(node_, *copy); };
+    if (std::ranges::any_of(members_.all(), is_stuck)) {
+      return "neither the store nor a silent helper has heard that a ledger has moved; bring either back, or "
+             "declare the helper lost with `tidepool forget`";
+    }
     if (!keeper_.is_free()) return "it has ledgers to hand over";
     if (!elders_.is_free()) return "it has news to hand on";
     return nullptr;

@@ -29,6 +29,14 @@ bool may_leave_behind(const Node& node, const Member& tombstone) {
          (tombstone.recorded || (tombstone.carried && untold_fellows(node, tombstone).empty()));
 }
 
+bool awaits_silent_fellow(const Node& node, const Member& tombstone) {
+  const auto is_silent = [&](const HelperEntry* fellow) {
+    return node.directory.state_of(*fellow) == HelperState::kSilent;
+  };
+  return tombstone.life().is_over() && !tombstone.recorded && tombstone.carried &&
+         std::ranges::any_of(untold_fellows(node, tombstone), is_silent);
+}
+
 Task<Result<>> record_copies(Node& node, Members& members, RunId run) {
   std::optional<Epoch> latest;
   for (const std::shared_ptr<Member>& member : members.of_run(run)) {

@@ -12,6 +12,8 @@ std::vector<const HelperEntry*> untold_fellows(const Node& node, const Member& t
 bool may_release(const Node& node, const Member& tombstone);
 // True if others will see to that. The tombstone stays on the drainer's disk.
 bool may_leave_behind(const Node& node, const Member& tombstone);
+// True if it lacks only the store or its fellows' answers for that, and one of those is silent.
+bool awaits_silent_fellow(const Node& node, const Member& tombstone);
 
 // Has the store take the latest epoch that the run's copies know, and notes that in them.
 Task<Result<>> record_copies(Node& node, Members& members, RunId run);

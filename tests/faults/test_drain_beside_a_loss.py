@@ -1,5 +1,6 @@
 """A ledger's member drains while a fellow member is dead and the store is down."""
 
+import contextlib
 import errno
 import signal
 import subprocess
@@ -15,9 +16,8 @@ from support.writing import noise, published, save
 THREE_LEASES_S = 15
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="it waits to tell the dead member")
-def test_a_member_drains_beside_a_dead_one_while_the_store_is_down(make_drill):
-    site = make_drill(5).site
+@contextlib.contextmanager
+def drain_beside_a_loss(site):
     values = noise((200,))
     with tidepool.connect(site.file, uplink="private") as pool:
         sim = pool.open("jet", fields={"f": tidepool.Field(values.shape, "float32", 2, lossless=True)})
@@ -27,10 +27,26 @@ def test_a_member_drains_beside_a_dead_one_while_the_store_is_down(make_drill):
         victim.destroy()
         leaver.signal(signal.SIGTERM)
         try:
-            leaver.process.wait(THREE_LEASES_S)
+            yield victim, leaver
         finally:  # Waiting must cost only time.
             site.mend_files()
             save(sim, 0, "f", 1, (100,), values[100:])
             assert np.array_equal(published(site, "jet", 0)["f"][:], values)
             wait_until(lambda: not leaver.running(), what="the drain to end")
             leaver.await_drained()
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="it waits to tell the dead member")
+def test_a_member_drains_beside_a_dead_one_while_the_store_is_down(make_drill):
+    site = make_drill(5).site
+    with drain_beside_a_loss(site) as (_, leaver):
+        leaver.process.wait(THREE_LEASES_S)
+
+
+def test_such_a_drainer_says_what_it_waits_for_and_goes_once_the_dead_one_is_forgotten(make_drill):
+    site = make_drill(5).site
+    with drain_beside_a_loss(site) as (victim, leaver):
+        wait_until(lambda: "neither the store nor a silent helper" in leaver.log.read_text(), what="a reason")
+        site.await_state(victim, "silent")
+        site.run("forget", victim.id)
+        wait_until(lambda: not leaver.running(), what="the drain to end without the store")
