@@ -21,3 +21,17 @@ A connection counts its seat's steps from what it learnt at `open`. If another h
 | **After the conflict, ask whether the step of that number has this digest** | A digest does not cover the index, so nothing is sent again, and the usual path pays nothing |
 
 The next step is then looked up. A *new* step that was begun before that still fails once, for the reason in the second row.
+
+## A later step in the place of the last
+
+One writer ended step 20 and called `finish(20)`. Another skipped 20, and got SAVED for 30, which made the last step unpublishable. The ledger's end is an index, and both steps had the same one.
+
+| Option | |
+|---|---|
+| The end carries the step's number too | It changes the journal's entries, snapshots and handovers, to store what the finisher's vote already tells |
+| A member refuses a number above that of its other votes | Those may never have been chosen, and only one member need have both the end and the finisher's vote |
+| The proposer reads all the votes of the last step | Work that grows with the square of the writers, in every healthy run |
+| **A prepare's answer says whether the step is the last, and its lowest number** | A writer finishes only after its ending is saved, so any quorum shows both. Equal numbers cost no further message |
+
+The proposer decides the register that has the lower number before it refuses, and refuses only a seat whose own register is empty. So a resend is answered as before. The answer is a conflict and not `Closed`, since the writer can still end step 20, which is then published.
+A step that was staged before the end was proposed can still be saved. That is an ordinary skipped step, and the assembler names it.

@@ -1,5 +1,7 @@
 #include "ledger/acceptor.hpp"
 
+#include "format/seats.hpp"
+
 namespace tp {
 
 namespace {
@@ -37,6 +39,8 @@ VoteReply Acceptor::prepare(StepIndex step, std::span<const Slot> slots, const B
     held.promised = ballot;
     if (held.vote) reply.votes.push_back(*held.vote);
   }
+  reply.is_last = last_ == step;
+  if (!slots.empty()) reply.lowest = steps_.at(step).lowest;
   return reply;
 }
 
@@ -62,6 +66,18 @@ VoteReply Acceptor::accept(StepIndex step, std::span<const Vote> votes) {
   return reply;
 }
 
+void Acceptor::Step::note_number(const Vote& recorded) {
+  const auto note = [this](const Vote& vote) {
+    if (!lowest || number_in(vote.digest) < lowest->number) lowest = {number_in(vote.digest), vote.slot};
+  };
+  if (!lowest || lowest->seat != recorded.slot || lowest->number >= number_in(recorded.digest))
+    return note(recorded);
+  lowest.reset();  // That vote has been replaced.
+  for (const auto& [slot, held] : registers) {
+    if (const std::optional<Vote>& vote = held.vote; vote) note(*vote);
+  }
+}
+
 void Acceptor::record(const Vote& vote) {
   Step& step = steps_[vote.step];
   std::optional<Vote>& held = step.registers[vote.slot].vote;
@@ -71,6 +87,7 @@ void Acceptor::record(const Vote& vote) {
     if (step.votes++ == 0) ++open_steps_;
   }
   if (!held || held->ballot <= vote.ballot) held = vote;  // One that is installed again has new holders.
+  step.note_number(*held);
   if (is_watched_) changed_.emplace(vote.step, vote.slot);
 }
 

@@ -62,6 +62,9 @@ class Acceptor {
     std::map<Slot, Register> registers;
     std::map<Slot, std::bitset<kGroupSlots>> voted;  // By group. Far quicker to go through, in a wide step.
     size_t votes = 0;
+    std::optional<SeatNumber> lowest;
+
+    void note_number(const Vote& recorded);
   };
 
   [[nodiscard]] VoteReply screen(StepIndex step) const;

@@ -38,15 +38,24 @@ enum class Verdict : uint8_t {
   kEnded = 5,        // And this member has synced that as the run's end.
 };
 
+// The number of a whole step, as one seat's ending has it.
+struct SeatNumber {
+  int64_t number = 0;
+  Slot seat = 0;
+  MSGPACK_DEFINE(number, seat)
+};
+
 struct VoteReply {
   Verdict verdict = Verdict::kSealed;
   std::vector<Slot> outbid;     // It has promised a higher ballot for these. In the request's order.
   uint64_t promised_round = 0;  // The highest of those.
   std::vector<Vote> votes;      // To a Prepare: what it has accepted for the others, synced or not.
   StepIndex published = 0;
-  std::optional<Epoch> newest;  // kSealed: for a proposer that etcd does not reach.
-  int64_t view = 0;             // For the senders of such a proposer.
-  MSGPACK_DEFINE(verdict, outbid, promised_round, votes, published, newest, view)
+  std::optional<Epoch> newest;       // kSealed: for a proposer that etcd does not reach.
+  int64_t view = 0;                  // For the senders of such a proposer.
+  bool is_last = false;              // These two to a Prepare: the run is to end with this step,
+  std::optional<SeatNumber> lowest;  // and the lowest number in all its votes, if those are endings.
+  MSGPACK_DEFINE(verdict, outbid, promised_round, votes, published, newest, view, is_last, lowest)
 };
 
 struct Prepare {

@@ -1,5 +1,6 @@
 #include "ledger/proposer.hpp"
 
+#include "format/seats.hpp"
 #include "ledger/chain.hpp"
 #include "ledger/look_up.hpp"
 #include "protocol/tuning.hpp"
@@ -76,9 +77,19 @@ Task<> Proposer::prepare(Batch& batch, Epoch config) {
     if (!binding) request.slots.push_back(slot);
   }
   if (request.slots.empty()) co_return;
+  batch.is_last = false;
+  batch.lowest.reset();
   co_await poll(batch, config, request, request.slots);
   if (batch.open.empty()) co_return;
+  if (batch.is_last && batch.lowest) {
+    std::vector<Slot> empty = request.slots;
+    std::erase_if(empty, [&](Slot slot) {
+      return batch.open.at(slot).yes < config.quorum() || batch.open.at(slot).highest;
+    });
+    co_await refuse_later_numbers(batch, *batch.lowest, std::move(empty));
+  }
   for (const Slot slot : request.slots) {
+    if (!batch.open.contains(slot)) continue;
     Open& open = batch.open.at(slot);
     Proposal& proposal = open.proposal;
     if (open.yes < config.quorum()) continue;
@@ -93,6 +104,28 @@ Task<> Proposer::prepare(Batch& batch, Epoch config) {
     open.holders = is_own ? proposal.holders : open.highest->holders;
     if (is_own && !proposal.is_committed) batch.settle(slot, Decision{Kind::kBound, binding});
   }
+}
+
+// The run's end is an index, which a writer of whole steps reaches with a later number if it skips one.
+// Whoever finished the run had saved an ending there, so every quorum shows that number or a lower one. It
+// may not be chosen yet.
+Task<> Proposer::refuse_later_numbers(Batch& batch, SeatNumber lowest, std::vector<Slot> empty) {
+  const RunRef run = node_.directory.run(batch.step.run);
+  if (!run || run->declaration.writers == 0) co_return;
+  std::erase_if(empty, [&](Slot slot) {
+    const Proposal& proposal = batch.open.at(slot).proposal;
+    return proposal.is_committed || !proposal.own || number_in(*proposal.own) <= lowest.number;
+  });
+  if (empty.empty()) co_return;
+  const BlockName ending{batch.step.run, batch.step.step, lowest.seat};
+  const Result<Decision> other = co_await finish(ending, batch.deadline);
+  Error refusal{Code::kTimeout, "the number of the run's last step is not decided yet"};
+  if (other && other->kind == Kind::kChosen && number_in(other->binding.digest) == lowest.number) {
+    refusal = {Code::kConflict, fmt::format("{} has been declared finished, and writer {} has ended step {} "
+                                            "last: no later step can take its place",
+                                            to_string(ending.run), lowest.seat, lowest.number)};
+  }
+  for (const Slot slot : empty) batch.settle(slot, fail(refusal));
 }
 
 // Uses up every binding.
@@ -214,6 +247,9 @@ void Proposer::count_reply(const VoteReply& reply, Batch& batch, const std::vect
   }
   if (reply.verdict != Verdict::kYes) return;
 
+  batch.is_last |= reply.is_last;
+  if (reply.lowest && (!batch.lowest || reply.lowest->number < batch.lowest->number))
+    batch.lowest = reply.lowest;
   if (!reply.outbid.empty()) {
     node_.count("ballot_outbid");
     tally.outbid = true;

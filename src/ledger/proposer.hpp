@@ -38,7 +38,8 @@ class Proposer {
 
   // Each slot once. It retries through rival ballots and handovers until the deadline, and then gives
   // kTimeout with the last cause. kUnavailable: the members say that the step is too far ahead, or past the
-  // run's end. A commit gets kClosed once that end is durable.
+  // run's end. A commit gets kClosed once that end is durable. kConflict: a new ending has the index of the
+  // run's last step, and a later number.
   Task<Decisions> propose(StepName step, std::vector<Proposal> proposals, Instant deadline);
   Task<Result<Decision>> finish(BlockName block, Instant deadline);
 
@@ -60,6 +61,8 @@ class Proposer {
     Decisions decisions;
     uint64_t round = 1;
     StepIndex published = 0;
+    bool is_last = false;  // These two from the answers to the last prepare.
+    std::optional<SeatNumber> lowest;
     Error cause{Code::kTimeout, "the run's ledger did not answer"};
 
     void settle(Slot slot, Result<Decision> decision);
@@ -75,6 +78,7 @@ class Proposer {
   };
 
   Task<> prepare(Batch& batch, Epoch config);
+  Task<> refuse_later_numbers(Batch& batch, SeatNumber lowest, std::vector<Slot> empty);
   Task<> accept(Batch& batch, Epoch config);
   Task<> look_up_closing(Batch& batch, Epoch epoch);
   Task<> look_up_closed(Batch& batch, uint64_t snapshot);

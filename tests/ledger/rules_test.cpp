@@ -72,6 +72,24 @@ TEST(Acceptor, KeepsItsPromisesAndAnInstalledValue) {
   EXPECT_FALSE(accepts(acceptor, {0, 0, kLow, {1, 1}}));
 }
 
+TEST(Acceptor, TellsAProposerTheLowestNumberOfAStep) {
+  Acceptor acceptor(4);
+  const auto lowest = [&] {
+    const SeatNumber found = acceptor.prepare(0, kFirstSlot, kLow).lowest.value_or(SeatNumber{-1});
+    return std::pair<int, int>(found.number, found.seat);
+  };
+  EXPECT_EQ(lowest(), std::pair(-1, 0));
+  acceptor.load({.votes = {{0, 1, kDecided, {.low = 30}}, {1, 1, kDecided, {.low = 5}}}});
+  EXPECT_EQ(lowest(), std::pair(30, 1));
+  ASSERT_TRUE(accepts(acceptor, {0, 2, kLow, {.low = 20}}));
+  EXPECT_EQ(lowest(), std::pair(20, 2));
+  ASSERT_TRUE(accepts(acceptor, {0, 2, kHigh, {.low = 40}}));
+  EXPECT_EQ(lowest(), std::pair(30, 1));
+  acceptor.end_with(1);
+  EXPECT_FALSE(acceptor.prepare(0, kFirstSlot, kLow).is_last);
+  EXPECT_TRUE(acceptor.prepare(1, kFirstSlot, kLow).is_last);
+}
+
 TEST(Acceptor, OneBallotTakesOneDigest) {
   Acceptor acceptor(4);
   EXPECT_TRUE(accepts(acceptor, {0, 0, kLow, {1, 1}}));

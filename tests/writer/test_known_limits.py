@@ -1,6 +1,5 @@
 """What the README lists as known issues of writing. journal/ says why each stays."""
 
-import contextlib
 import shutil
 
 import numpy as np
@@ -70,21 +69,6 @@ def test_a_removed_run_s_handle_cannot_send_to_its_namesake(shared_pool):
             save(sim, 1, "u", 0, (0,), BLOCK)
         with pytest.raises(tidepool.Closed, match="has been removed from the store"):
             client.close()
-
-
-@known("the ledger knows the index of the last step, and not its number")
-def test_a_writer_that_skips_the_last_step_is_refused_a_later_one(shared_pool):
-    with contextlib.suppress(tidepool.InvalidBlock), tidepool.connect(shared_pool.file) as skipping:
-        late = skipping.open("skips", writer=1, writers=2)
-        with tidepool.connect(shared_pool.file) as client:
-            sim = client.open("skips", writer=0, writers=2)
-            sim.step(20).submit()
-            sim.finish(20)
-        saved = False
-        with contextlib.suppress(tidepool.Closed):
-            saved = wait_until(late.step(30).end) is tidepool.Outcome.SAVED
-    if saved:
-        raise Shown
 
 
 @known("a writer cannot know which of its faces have a neighbour")
