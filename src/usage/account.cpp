@@ -34,7 +34,8 @@ Allowance Account::answer(uint64_t helper, const UserReport& report, Instant now
   left -= std::min(left, promised_bytes_);
   reporter = {now, report.held_bytes, left / (2 * std::max<size_t>(helpers, 1))};
   promised_bytes_ += reporter.promised_bytes;
-  return {used, quota_bytes, space ? room_to_leave(space->total_bytes, used / shards) : 0, reporter.promised_bytes};
+  return {used, quota_bytes, space ? room_to_leave(space->total_bytes, used / shards) : 0,
+          reporter.promised_bytes};
 }
 
 bool Allowances::note_active(const std::string& user, Instant now) {
