@@ -56,6 +56,12 @@ Depot::Depot(Node& node, Journal& journal, uint64_t disk_bytes, uint64_t cache_b
   node_.serve(this, &Depot::on_take_stripe);
 }
 
+void Depot::note_refusal() {
+  const bool is_news = !holdings_.crowded();
+  holdings_.note_refusal();
+  if (is_news) write_back_.wake();
+}
+
 void Depot::note_raise() {
   watchlist_.add_all();
   for (const auto& [step, stripes] : stripes_.by_step()) {

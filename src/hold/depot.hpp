@@ -28,6 +28,9 @@ class Depot {
   // Then other helpers get none either, for records that are saved already.
   [[nodiscard]] bool full_for_repairs() const { return holdings_.full_for_repairs(); }
 
+  // A piece has been refused for want of room, so what it holds must not wait.
+  void note_refusal();
+
   // Writes all that it holds. Call it once node.draining is set.
   void drain();
   // What keeps a draining helper from leaving, or null.

@@ -191,7 +191,8 @@ uint64_t Holdings::reserve_of(uint64_t room) const {
 
 // A disk that takes no new records must count, or it would be in no hurry to write those that it has.
 bool Holdings::crowded() const {
-  return disk_bytes() > std::min(disk_limit() / 2, room_for_new().first) || count_ > kMostRecords / 2;
+  return disk_bytes() > std::min(disk_limit() / 2, room_for_new().first) || count_ > kMostRecords / 2 ||
+         refuses();
 }
 
 bool Holdings::full() const {

@@ -105,6 +105,9 @@ class Holdings {
   [[nodiscard]] bool full_for_repairs() const { return disk_full() || cached_bytes_ > 2 * cache_limit_; }
   // For new ones. They leave room for this helper's share of what another holds.
   [[nodiscard]] bool full() const;
+  // A piece has been refused for want of room. That can be well before it is full, and counts for a second.
+  void note_refusal() { refuses_until_ = node_.loop.now() + 1s; }
+  [[nodiscard]] bool refuses() const { return node_.loop.now() < refuses_until_; }
   [[nodiscard]] size_t count() const { return count_; }
   [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
   [[nodiscard]] const std::map<RunId, uint64_t>& held_by_run() const { return held_by_run_; }
@@ -130,6 +133,7 @@ class Holdings {
   uint64_t disk_limit_;
   uint64_t cache_limit_;
   bool recovered_ = false;
+  Instant refuses_until_ = Instant::min();
   size_t count_ = 0;
   uint64_t held_bytes_ = 0;
   uint64_t cached_bytes_ = 0;

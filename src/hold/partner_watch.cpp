@@ -44,7 +44,8 @@ Task<> PartnerWatch::run() {
 // A full helper does not wait for word of them. They may be there because other helpers were full too, and if
 // all waited, no two might ever have room at once.
 void PartnerWatch::look_for_strays() {
-  const Instant overdue = node_.loop.now() - (holdings_.full() ? kLookInterval : kStrayAfter);
+  const Instant overdue =
+      node_.loop.now() - (holdings_.full() || holdings_.refuses() ? kLookInterval : kStrayAfter);
   for (; !arrivals_.empty(); arrivals_.pop_front()) {
     const HeldRef& held = arrivals_.front();
     const bool is_unplaced = held->role == Held::Role::kUnplaced;
