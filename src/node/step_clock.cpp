@@ -69,7 +69,8 @@ std::optional<StepGap> StepClock::gap(Instant now) const {
   if (steps_.empty()) return StepGap{published_};
   const auto& [index, oldest] = *steps_.begin();
   if (index == published_ && oldest.complete) return std::nullopt;
-  return StepGap{published_, to_ms(now - (index == published_ ? oldest.last : oldest.first))};
+  return StepGap{published_, to_ms(now - (index == published_ ? oldest.last : oldest.first)),
+                 steps_.rbegin()->first};
 }
 
 StepAges StepClock::ages(Instant now) const {

@@ -176,7 +176,8 @@ struct StepAges {
 struct StepGap {
   StepIndex step = 0;
   int64_t lacking_ms = 0;  // As in RunBacklog.
-  MSGPACK_DEFINE(step, lacking_ms)
+  StepIndex newest = 0;    // Of the unpublished steps that have a block.
+  MSGPACK_DEFINE(step, lacking_ms, newest)
 };
 
 // To a member of the run's ledger.

@@ -56,7 +56,8 @@ Result<> Intake::check_room(const OfferPiece& offer, bool repairs, bool is_copy)
   const std::string user = repairs ? "" : node_.owner_of(offer.step.run);
   node_.note_user(user);
   if (depot_.takes_late(offer.step)) return {};
-  if (Result<> within = node_.allowances.check_quota(user); !within && !is_copy && offer.stripe.empty()) {
+  if (Result<> within = node_.allowances.check_quota(user);
+      !within && !is_copy && offer.stripe.empty() && !overtaken_.has(offer.step)) {
     node_.count("pieces_over_quota");
     return within;
   }

@@ -6,6 +6,7 @@
 #include "stage/arrival.hpp"
 #include "stage/copier.hpp"
 #include "stage/credit.hpp"
+#include "stage/overtaken_steps.hpp"
 
 namespace tp {
 
@@ -67,6 +68,7 @@ class Intake {
   std::function<void(const RunId&)> wake_run_;
   uint64_t disk_;
   Credit credit_;
+  OvertakenSteps overtaken_{node_};
   uint64_t last_id_ = 0;
   std::map<uint64_t, Incoming> pieces_;
   std::map<std::pair<uint64_t, std::string>, uint64_t> ids_;  // By the sender's number and user.
