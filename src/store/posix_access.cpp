@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/acl.h>
+#include <sys/fsuid.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "store/keys.hpp"
+#include "store/store_root.hpp"
 
 namespace tp {
 namespace {
@@ -82,6 +85,26 @@ SystemResult<> admit_only(const Descriptor& root, const std::string& folder, con
       return last_error();
   }
   return sync_folder(*opened).and_then([&] { return set; });
+}
+
+AsStoreOwner::AsStoreOwner(const Descriptor& root, std::string folder) {
+  struct stat marker {};
+  if (::geteuid() != 0 || ::fstatat(root.number(), kStoreMarker, &marker, 0) < 0 || marker.st_uid == 0)
+    return;
+  struct stat nearest {};
+  while (!folder.empty() && ::fstatat(root.number(), folder.c_str(), &nearest, 0) < 0)
+    folder = folder_of(folder);
+  if (folder.empty() && ::fstat(root.number(), &nearest) < 0) return;
+  acts_ = nearest.st_uid == marker.st_uid;
+  if (!acts_) return;
+  ::setfsgid(marker.st_gid);
+  ::setfsuid(marker.st_uid);
+}
+
+AsStoreOwner::~AsStoreOwner() {
+  if (!acts_) return;
+  ::setfsuid(::geteuid());
+  ::setfsgid(::getegid());
 }
 
 }  // namespace tp

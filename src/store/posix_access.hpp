@@ -37,4 +37,17 @@ bool admits_anyone(const Descriptor& root, const std::string& folder);
 // file system refuses the list, the folder admits everyone or nobody.
 SystemResult<> admit_only(const Descriptor& root, const std::string& folder, const Admitted& admitted);
 
+// While it lasts, a thread of root's makes files as the account that made the store, if that also owns what
+// there is of `folder`. Helpers could otherwise not use what an operator's command has written.
+class AsStoreOwner {
+ public:
+  AsStoreOwner(const Descriptor& root, std::string folder);
+  ~AsStoreOwner();
+  AsStoreOwner(const AsStoreOwner&) = delete;
+  AsStoreOwner& operator=(const AsStoreOwner&) = delete;
+
+ private:
+  bool acts_ = false;
+};
+
 }  // namespace tp

@@ -182,6 +182,7 @@ class PosixStore final : public Store {
     if (!root) return fail(root.error());
     const std::string folder = folder_of(key);
     const std::string name = fs::path(key).filename();
+    const AsStoreOwner as_owner(*root, folder);
     for (int attempt = 1;; ++attempt) {
       const auto opened = folders_.open(*root, folder);
       if (opened && !head.empty() && parent_lacks(**opened, fs::path(head).filename())) {
