@@ -81,6 +81,7 @@ Result<SegmentFolder::Recovered> SegmentFolder::recover(Salt segment) const {
                                            });
                                          });
   if (!bytes) return failure("recover", segment, bytes.error());
+  recovered.file_bytes = bytes->size();
   recovered.entries = scan_segment(segment, bytes->span());
   if (recovered.unreadable_pages > 0) {
     spdlog::error("cannot read {} pages of {}; the file is kept for the next start",

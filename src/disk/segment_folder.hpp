@@ -17,6 +17,7 @@ class SegmentFolder {
   struct Recovered {
     std::vector<FoundEntry> entries;
     size_t unreadable_pages = 0;  // They count as damaged.
+    uint64_t file_bytes = 0;
   };
   // Also syncs the file: its writer may have died before it did.
   [[nodiscard]] Result<Recovered> recover(Salt segment) const;

@@ -135,9 +135,11 @@ Result<> SegmentJournal::recover() {
   const Result<std::vector<Salt>> segments = folder_.list();
   if (!segments) return fail(segments.error());
   std::vector<Place> places;
+  std::map<Salt, uint64_t> file_bytes;
   for (const Salt segment : *segments) {
     const Result<SegmentFolder::Recovered> found = folder_.recover(segment);
     if (!found) return fail(found.error());
+    file_bytes[segment] = found->file_bytes;
     if (found->unreadable_pages > 0) unreadable_.insert(segment);
     for (const FoundEntry& entry : found->entries) places.push_back({entry, segment});
   }
@@ -152,6 +154,7 @@ Result<> SegmentJournal::recover() {
   }
   for (const Place& place : places) recovered_.push_back(catalog_.add(place));
   for (const Salt segment : *segments) {
+    catalog_.note_final_size(segment, file_bytes.at(segment));
     if (!unreadable_.contains(segment)) catalog_.let_go(segment);
   }
   short_of_space_ = folder_.is_short_of_space();

@@ -196,6 +196,8 @@ TEST_F(SegmentJournalTest, EntriesOfJustOverHalfASegmentCountAsWhatTheyTake) {
   for (const fs::path& file : files()) taken += fs::file_size(file);
   EXPECT_GE(journal->footprint(), taken);
   EXPECT_LE(journal->footprint(), taken + kSegmentBytes);
+  reopen();
+  EXPECT_EQ(journal->footprint(), taken);
 }
 
 TEST_F(SegmentJournalTest, APageThatCannotBeReadCostsOnlyItsEntryAndOnlyForNow) {
