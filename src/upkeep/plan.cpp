@@ -180,7 +180,7 @@ Result<WindowPlan> plan_window(const Run& run, WindowName name, StepIndex end, u
   const Result<Source> source = Source::open(run);
   if (!source) return fail(source.error());
   const StepIndex first = name.first;
-  WindowPlan plan{std::move(name)};
+  WindowPlan plan{std::move(name), run.info().owner};
   Planner planner(plan, end - first, length);
   std::optional<int64_t> number;
   for (StepIndex next = first; next < end; next += kMostStepsAtOnce) {

@@ -188,7 +188,8 @@ Result<std::string> put_window_file(Store& store, const WindowName& window, cons
   const StepName step{window.target, window.index};
   return is_in_store(store, step.run)
       .and_then([&](bool is_there) {
-        return is_there ? store.put(layout::step_file(step.run, step.step, name), contents)
+        return is_there ? store.put_leaving(layout::step_file(step.run, step.step, name), contents,
+                                            window.leaves_free)
                         : fail(removed_error(step.run));
       })
       .and_then([&] { return tidy_if_published(store, step); })

@@ -77,9 +77,16 @@ void Visitor::log(const VisitReport& report) {
     spdlog::warn("the windows or the expiry of {} must wait: {}", report.run, report.problem);
 }
 
+// A window leaves others three quarters of what its owner's steps must, so that it still fits once those have
+// stopped: they may have to wait for it before they can be deleted.
 Task<Result<WindowResult>> Visitor::spread(const WindowPlan& plan) {
+  node_.note_user(plan.owner);
   Spread spread{.next_helper = node_.loop.random() / 2};
-  const auto work = [&](size_t share) { return place({share_of(plan, share)}, spread); };
+  const auto work = [&](size_t number) {
+    Share share = share_of(plan, number);
+    share.window.leaves_free = node_.allowances.leaves_free(plan.owner).value_or(UINT64_MAX) / 4 * 3;
+    return place({std::move(share)}, spread);
+  };
   const size_t at_once = std::clamp<size_t>(node_.directory.ring().size(), 1, kMostSharesAtOnce);
   co_await side_by_side(node_.loop, plan.shares.size(), at_once, work);
   co_return std::move(spread.total);

@@ -35,12 +35,14 @@ struct WindowName {
   RunId source;
   StepIndex first = 0;  // Its first step there.
   RunId target;
-  StepIndex index = 0;  // Its own step there.
-  MSGPACK_DEFINE(source, first, target, index)
+  StepIndex index = 0;       // Its own step there.
+  uint64_t leaves_free = 0;  // What its files must leave in the store, as in Store::put_leaving().
+  MSGPACK_DEFINE(source, first, target, index, leaves_free)
 };
 
 struct WindowPlan {
   WindowName name;
+  std::string owner;
   int64_t number = 0;
   std::vector<WindowInput> inputs;
   std::vector<std::vector<Batch>> shares;
