@@ -25,6 +25,15 @@ UserLimits read_user_limits(Store& store, const std::string& user) {
   return {read_user_setting<Quota>(store, user), store.space(), store.parts().size()};
 }
 
+// No writer opens those, so otherwise only the next survey would find them.
+std::set<std::string> with_their_windows(Store& store, const std::set<std::string>& simulations) {
+  std::set<std::string> all = simulations;
+  for (const std::string& name : list_names(store, "").value_or(std::vector<std::string>())) {
+    if (is_name_of_windows(name) && simulations.contains(name.substr(0, name.rfind('.')))) all.insert(name);
+  }
+  return all;
+}
+
 }  // namespace
 
 Accountant::Accountant(Node& node) : node_(node), survey_now_(node.loop) {
@@ -53,7 +62,8 @@ Task<> Accountant::answer(ReportUsers report, Caller caller) {
     if (!is_known(item)) continue;
     Account& account = users_.at(item.first).account;
     account.helpers = node_.directory.ring().size();
-    allowances[item.first] = account.answer(static_cast<uint64_t>(report.from), item.second, node_.loop.now());
+    allowances[item.first] =
+        account.answer(static_cast<uint64_t>(report.from), item.second, node_.loop.now());
   }
   caller.reply(allowances);
 }
@@ -83,7 +93,8 @@ Task<> Accountant::look_at(std::string user, Followed& followed) {
     if (std::exchange(wanted_until_, node_.loop.now() + kSurveyedFor) < node_.loop.now()) survey_now_.ring();
     const Instant deadline = node_.loop.now() + ReportUsers::kAnsweredBy / 2;
     while (!has_surveyed_ && node_.loop.now() < deadline) co_await sleep(node_.loop, kAccountPoll);
-    const std::set<std::string> names = simulations_of(user);
+    const std::set<std::string> known = simulations_of(user);
+    const std::set<std::string> names = co_await node_.in_store(Lane::kPublish, with_their_windows, known);
     for (const std::string& name : names) co_await measure(name, false);
   }
   uint64_t own = 0;

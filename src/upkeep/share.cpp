@@ -53,6 +53,7 @@ class ShareWork {
     Buffers pack = encode_pack({});
     for (size_t at = 0; at < batch.size(); ++at)
       encode(batch[at], *std::exchange(sums[at], nullptr), pack, result);
+    result.stored_bytes += total_size(pack);
     return put_window_file(store_, share_.window, pack, layout::kPackSuffix)
         .map([&](const std::string& name) { result.files.push_back(name); });
   }

@@ -21,6 +21,7 @@ constexpr int kMostSilences = 20;
 struct Visitor::Spread {
   Result<WindowResult> total;
   uint64_t next_helper = 0;
+  std::string owner;
 };
 
 Visitor::Visitor(Node& node) : node_(node) {
@@ -81,7 +82,7 @@ void Visitor::log(const VisitReport& report) {
 // stopped: they may have to wait for it before they can be deleted.
 Task<Result<WindowResult>> Visitor::spread(const WindowPlan& plan) {
   node_.note_user(plan.owner);
-  Spread spread{.next_helper = node_.loop.random() / 2};
+  Spread spread{.next_helper = node_.loop.random() / 2, .owner = plan.owner};
   const auto work = [&](size_t number) {
     Share share = share_of(plan, number);
     share.window.leaves_free = node_.allowances.leaves_free(plan.owner).value_or(UINT64_MAX) / 4 * 3;
@@ -102,6 +103,8 @@ Task<> Visitor::place(ComputeShare request, Spread& spread) {
               request, kPatience, answers);
     Answer<ComputeShare::Reply> answer = co_await answers;
     Result<ComputeShare::Reply>& reply = answer.result;
+    if (reply && reply->result && node_.allowances.note_taken(spread.owner, reply->result->stored_bytes))
+      node_.report_due.ring();
     if (!spread.total) break;
     if (reply && reply->result) co_return merge_into(*spread.total, std::move(*reply->result));
     if (!reply && ++silences == kMostSilences) spread.total = fail(reply.error());

@@ -63,7 +63,8 @@ struct InputResult {
 struct WindowResult {
   std::vector<std::string> files;
   std::map<uint32_t, InputResult> inputs;
-  MSGPACK_DEFINE(files, inputs)
+  uint64_t stored_bytes = 0;  // Of one share.
+  MSGPACK_DEFINE(files, inputs, stored_bytes)
 };
 
 struct Share {

@@ -26,9 +26,9 @@ def is_over_quota(step):
 def test_the_others_catch_up_and_expiry_then_makes_room(pool):
     pool.run("quota", "ann", "--store", "6MB")
     token = str(pool.token("ann"))
-    with tidepool.connect(token, wait_timeout=60) as first, tidepool.connect(token, wait_timeout=60) as second:
-        fast = first.open("jet", writer=0, writers=2, keep_last=3)
-        slow = second.open("jet", writer=1, writers=2, keep_last=3)
+    with tidepool.connect(token, wait_timeout=60) as one, tidepool.connect(token, wait_timeout=60) as two:
+        fast = one.open("jet", writer=0, writers=2, keep_last=3)
+        slow = two.open("jet", writer=1, writers=2, keep_last=3)
         for last in itertools.count():
             if is_over_quota(refused := put_half(fast, 0, last)):
                 break
