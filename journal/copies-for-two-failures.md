@@ -20,7 +20,7 @@ Three results are worse than the bytes explain, and their causes were not found:
 - Two paused helpers of ten added 1.0 to 1.5 s to a burst. One, with one failure borne, added about 0.1.
 - With private uplinks on links a third as fast, three copies need 5.6 s of each period of 6. The bursts then ran into each other, and the worst stall was 24 s against 5.8 (one run).
 
-ISA-L computes row 0, which is the old XOR, at 29 to 40 GB/s, where the loop that it replaces took 12 to 22 (six records of 0.3 or 1.5 MB, three runs each). So one failure got no slower.
+ISA-L computes row 0, which is the old XOR, at 29 to 40 GB/s, where the loop that it replaces took 12 to 22 (six records of 0.3 or 1.5 MB, three runs each). With one failure, the worst stall was 1.86 to 1.87 s before and 1.85 to 1.90 after, in three alternating runs.
 Both rows take 3 to 5 GB/s, or 10 to 19 when malloc keeps its pages.
 
 ## Options
@@ -42,6 +42,7 @@ Both rows take 3 to 5 GB/s, or 10 to 19 when malloc keeps its pages.
 ## What the simulation found
 
 - Repair needs half of a small pool's staging space. But a helper hurried its writes only above half, so it was full and in no hurry. Three helpers then never had room at once: 4 of 1,200 crowded seeds.
+  A lower threshold was not enough, since a user's share refuses a large piece earlier still, also with one failure. A refusal itself now makes the helper hurry.
 - A helper that had just restarted claimed to bear two failures before it had read its disk.
 - An uplink with no view knows no domains. It asked three paused seeds of one domain in turn, which took 1.95 s. It now doubles the seeds that it asks.
 - A wrong check: a block that was stored before the setting was raised may be voted on again, and never had a third disk.
