@@ -61,14 +61,17 @@ Result<> Intake::check_room(const OfferPiece& offer, bool repairs, bool is_copy)
     node_.count("pieces_over_quota");
     return within;
   }
-  if (repairs || !user.empty() ? depot_.full_for_repairs() : depot_.full())
+  if (repairs || !user.empty() ? depot_.full_for_repairs() : depot_.full()) {
+    depot_.note_refusal();
     return fail(Code::kUnavailable, "staging space is full: the store is slow, full or down");
+  }
   if (user.empty()) return {};
   const auto [space, room] = depot_.holdings().room_for_new();
   const StagingSpace staging{space, room - std::min(room, offered_bytes_[user]),
                              std::bind_front(&Intake::held_by_user, this)};
   if (staging.takes(user, std::reduce(offer.records.begin(), offer.records.end()))) return {};
   node_.count("pieces_over_share");
+  depot_.note_refusal();
   return fail(Code::kUnavailable, "staging space is full for user '{}': the store is slow, full or down",
               user);
 }
