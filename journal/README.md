@@ -46,6 +46,7 @@ Plain bugs are not listed. They are in [bugs/](bugs), or among this folder's oth
 ## The ledger
 
 - [One judge for a run's ledger](one-judge.md)
+- [A drain beside a dead member](drain-beside-a-dead-member.md)
 - [Copying a ledger before it is sealed](copy-before-the-seal.md)
 - [Whole steps in the ledger](whole-steps-in-the-ledger.md)
 - [Why a gap holds up later steps, and why open steps are limited](steps-behind-a-gap.md)
