@@ -8,6 +8,7 @@ tidepool_join_sources(simulate)
 # These are the longest tests, so on a large machine they would end alone.
 cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
 math(EXPR jobs "2 + ${cores} / 8")
+set(hang_s 2400)  # Their own limits are in simulated time. Under ASan, one takes up to half an hour of CPU.
 set(seeds 300)
 if(TIDEPOOL_SANITIZE MATCHES thread)
   set(seeds 10)  # A seed runs in one thread.
@@ -27,23 +28,23 @@ add_test(NAME simulation.seeds_replay COMMAND simulate --first 1000 --seeds 10 -
 foreach(plot idle restored hung-domain lost-stripe slow-domain no-quorum dark forgotten)
   string(REPLACE - _ name simulation.${plot})
   add_test(NAME ${name} COMMAND simulate --seeds 10 --jobs ${jobs} --${plot})
-  set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600)
+  set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT ${hang_s})
 endforeach()
 if(NOT TIDEPOOL_SANITIZE)  # A seed has hundreds or thousands of ranks.
   foreach(plot burst long-queue shrink hog lost-uplink wide wide-private)
     string(REPLACE - _ name simulation.${plot})
     add_test(NAME ${name} COMMAND simulate --seeds 12 --jobs ${jobs} --${plot})
-    set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600)
+    set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT ${hang_s})
   endforeach()
   foreach(seed 806 979 1006)  # These once ended in doubt.
     add_test(NAME simulation.wide_${seed} COMMAND simulate --first ${seed} --wide)
     add_test(NAME simulation.wide_private_${seed} COMMAND simulate --first ${seed} --wide-private)
-    set_tests_properties(simulation.wide_${seed} simulation.wide_private_${seed} PROPERTIES LABELS unit TIMEOUT 600)
+    set_tests_properties(simulation.wide_${seed} simulation.wide_private_${seed} PROPERTIES LABELS unit TIMEOUT ${hang_s})
   endforeach()
   add_test(NAME simulation.herd COMMAND simulate --seeds 2 --jobs 2 --herd)
-  set_tests_properties(simulation.herd PROPERTIES LABELS unit TIMEOUT 600)
+  set_tests_properties(simulation.herd PROPERTIES LABELS unit TIMEOUT ${hang_s})
 endif()
 set_tests_properties(simulation.quick_share simulation.crowded simulation.striped simulation.moved simulation.restores
                      simulation.etcd_outage simulation.blackout simulation.rivals simulation.refill simulation.seeds_replay
                      simulation.whole simulation.two_failures
-                     PROPERTIES LABELS unit TIMEOUT 600)
+                     PROPERTIES LABELS unit TIMEOUT ${hang_s})
