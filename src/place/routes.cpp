@@ -97,6 +97,10 @@ std::optional<ViewEntry> Routes::for_copy(const RunShape& run, size_t width,
   // A helper that is alone in the other domains must not set the pace for all, nor if its fellow is slow.
   const bool one_holds_up = best[kOtherDomain].seen <= failures() + 1 && best[kOtherDomain].free == 0;
   if (one_holds_up && best[kSameDomain].free > 0) return *best[kSameDomain].helper;
+  // In an overload, sound helpers are late too. If more rest than may be faulty, and so few are left that all
+  // of those may be, waiting for those is the worse choice.
+  const bool few_are_left = best[kOtherDomain].seen + best[kSameDomain].seen <= failures();
+  if (one_holds_up && few_are_left && best[kResting].seen > failures()) return *best[kResting].helper;
   for (const Best& tier : best) {
     if (tier.helper != nullptr) return *tier.helper;
   }

@@ -58,6 +58,14 @@ TEST_F(Routing, WithTwoDomainsTheFirstTakesACopyWhileBothHelpersOfTheOtherAreBus
   EXPECT_EQ(choose({{"0", 0}}), "2");
 }
 
+TEST_F(Routing, OneBusyHelperIsNotAwaitedWhileMoreRestThanMayBeFaulty) {
+  for (const char* helper : {"2", "3"}) routes.note_failed(helper, kNow);
+  EXPECT_EQ(choose({{"0", 0}}), "1");
+  routes.note_busy("1", kNow + 1s);
+  EXPECT_NE(choose({{"0", 0}}), "1");
+  EXPECT_EQ(choose({{"0", 0}, {"2", 0}}), "1");
+}
+
 TEST_F(Routing, ARestDoublesUntilTheHelperAnswersWell) {
   routes.note_failed("0", kNow);
   routes.note_failed("0", kNow);  // The same failure, seen by another call.
