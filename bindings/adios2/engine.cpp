@@ -23,7 +23,7 @@ Opening Engine::opening() const {
     engine.CurrentStep();
     if (last_asked == this) return opening_of(engine);
   }
-  refuse("the engine is not among those of IO {:?}", m_IO.Name());
+  refuse("the engine is not among those of IO {}", quoted_text(m_IO.Name()));
 }
 
 Window Engine::memory_of(const adios2::core::Selection& selection, const Dims& count,

@@ -34,7 +34,7 @@ int64_t first_appended_step(const tidepool::Simulation& simulation, const std::s
   try {
     return simulation.step_after_saved();
   } catch (const tidepool::Error& error) {
-    refuse("cannot tell where to append to {:?}, so give the parameter AppendAfterSteps: {}", name,
+    refuse("cannot tell where to append to {}, so give the parameter AppendAfterSteps: {}", quoted_text(name),
            error.what());
   }
 }
@@ -44,9 +44,9 @@ void open_run(Output::History& history, const Settings& settings, const Opening&
   const bool is_first = history.runs == 0;
   if (!is_first && history.path != opening.path) {
     refuse(
-        "{:?} would replace {:?} as simulation {:?}: give each its own Name, or set Finish to false to join "
+        "{} would replace {} as simulation {}: give each its own Name, or set Finish to false to join "
         "them",
-        opening.path, history.path, name);
+        quoted_text(opening.path), quoted_text(history.path), quoted_text(name));
   }
   const tidepool::Pool pool(settings.pool, {.open_timeout = settings.open_timeout_s});
   const tidepool::Simulation simulation =
@@ -72,8 +72,8 @@ void open_run(Output::History& history, const Settings& settings, const Opening&
 Output::Output(const Settings& settings, const Opening& opening, bool appends)
     : history_(history_of(settings.pool, settings.simulation(opening.path))), finishes_(settings.finishes) {
   if (history_->is_open.exchange(true)) {
-    refuse("{:?} and another open file would both be simulation {:?}: give each its own Name", opening.path,
-           settings.simulation(opening.path));
+    refuse("{} and another open file would both be simulation {}: give each its own Name",
+           quoted_text(opening.path), quoted_text(settings.simulation(opening.path)));
   }
   try {
     if (finishes_ || !history_->connection) open_run(*history_, settings, opening, appends);

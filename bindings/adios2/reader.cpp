@@ -55,7 +55,7 @@ class Catalog final : public VariableSource {
 
   StoredVariable& at(const std::string& name) {
     const auto found = variables_.find(name);
-    if (found == variables_.end()) refuse("this step has no variable {:?}", name);
+    if (found == variables_.end()) refuse("this step has no variable {}", quoted_text(name));
     return found->second;
   }
 
@@ -161,9 +161,9 @@ class Reader final : public Engine {
   }
 
   StoredVariable& variable_to_get(const std::string& name, const Selection& selection) {
-    if (!is_in_step_) refuse("variable {:?}: Get must come between BeginStep and EndStep", name);
+    if (!is_in_step_) refuse("variable {}: Get must come between BeginStep and EndStep", quoted_text(name));
     if (selection.GetStepStart() != 0 || selection.GetStepCount() != 1)
-      refuse("variable {:?}: steps are read in turn, and cannot be selected", name);
+      refuse("variable {}: steps are read in turn, and cannot be selected", quoted_text(name));
     return catalog_->at(name);
   }
 

@@ -5,6 +5,8 @@
 
 #include <stdexcept>
 
+#include "format/text.hpp"
+
 namespace tp::adios {
 
 template <class... Arguments>

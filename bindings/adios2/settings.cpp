@@ -18,14 +18,14 @@ T number_in(const std::string& key, const std::string& text, T least) {
   T number{};
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
   if (error != std::errc() || end != text.data() + text.size() || !std::isfinite(number) || number < least)
-    refuse("parameter {} needs a number of at least {}, but has {:?}", key, least, text);
+    refuse("parameter {} needs a number of at least {}, but has {}", key, least, quoted_text(text));
   return number;
 }
 
 size_t choice_in(const std::string& key, const std::string& text, std::initializer_list<const char*> words) {
   const auto* found = std::ranges::find_if(words, [&](const char* word) { return same_word(text, word); });
   if (found == words.end())
-    refuse("parameter {} must be one of {}, but is {:?}", key, fmt::join(words, ", "), text);
+    refuse("parameter {} must be one of {}, but is {}", key, fmt::join(words, ", "), quoted_text(text));
   return found - words.begin();
 }
 
@@ -37,14 +37,14 @@ Settings::Settings(const std::map<std::string, std::string>& parameters) {
     std::istringstream entries(text);
     for (std::string entry; entries >> entry;) {
       if (entry.find_first_of(",;") != std::string::npos)
-        refuse("parameter {} has {:?}: put only spaces between bounds, and ? for a name's comma or semicolon",
-               key, entry);
+        refuse("parameter {} has {}: put only spaces between bounds, and ? for a name's comma or semicolon",
+               key, quoted_text(entry));
       const size_t colon = entry.rfind(':');
       const bool has_pattern = colon != std::string::npos;
       bounds.push_back({has_pattern ? entry.substr(0, colon) : "", kind,
                         number_in(key, has_pattern ? entry.substr(colon + 1) : entry, 0.0)});
       if (std::ranges::count(bounds, bounds.back().pattern, &Bound::pattern) > 1)
-        refuse("parameter {} has {:?}, but those variables already have a bound", key, entry);
+        refuse("parameter {} has {}, but those variables already have a bound", key, quoted_text(entry));
     }
   };
   for (const auto& [key, text] : parameters) {

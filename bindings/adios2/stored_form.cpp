@@ -66,7 +66,7 @@ void take_values(const Attribute& stored, std::vector<T>& numbers) {
   for (const std::string& text : texts) {
     if (!text.empty() &&
         std::from_chars(text.data(), text.data() + text.size(), numbers.emplace_back()).ec != std::errc())
-      refuse("an attribute has {:?} in place of a number", text);
+      refuse("an attribute has {} in place of a number", quoted_text(text));
   }
 }
 
@@ -95,7 +95,7 @@ Note noted(const Attributes& notes, const char* what, Note plain) {
   const auto found = notes.find(note_key(what, plain.name));
   if (found == notes.end()) return plain;
   const std::vector<std::string>& texts = found->second.texts;
-  if (texts.size() != 3) refuse("the note on {} {:?} is damaged", what, plain.name);
+  if (texts.size() != 3) refuse("the note on {} {} is damaged", what, quoted_text(plain.name));
   return {texts[0], texts[1], texts[2] == "array"};
 }
 

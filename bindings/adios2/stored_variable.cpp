@@ -128,7 +128,7 @@ StoredVariable::Box StoredVariable::frame(const adios2::core::Selection& selecti
       selection.HasBlockSelection() && selection.GetSelectionType() == adios2::SelectionType::All;
   if (!is_local() && !is_block) return {Dims(shape_.size()), shape_};
   if (selection.GetBlockID() >= blocks().size())
-    refuse("variable {:?} has {} blocks, and so no block {}", field_, blocks().size(),
+    refuse("variable {} has {} blocks, and so no block {}", quoted_text(field_), blocks().size(),
            selection.GetBlockID());
   return blocks()[selection.GetBlockID()];
 }

@@ -23,7 +23,7 @@ void with_type(const std::string& name, const Use& use) {
   if (name == adios2::GetType<T>()) return use(std::type_identity_t<T>());
   ADIOS2_FOREACH_STDTYPE_1ARG(TIDEPOOL_TRY)
 #undef TIDEPOOL_TRY
-  refuse("ADIOS2 has no type {:?}", name);
+  refuse("ADIOS2 has no type {}", quoted_text(name));
 }
 
 // Between a program's order of axes and C order, either way.
@@ -59,8 +59,9 @@ struct Window {
     for (size_t axis = 0; fits && axis < shape.size(); ++axis)
       fits = start[axis] <= shape[axis] && count[axis] <= shape[axis] - start[axis];
     if (fits) return;
-    refuse("variable {:?}: its {} of start ({}) and count ({}) does not fit in ({}), all in C order",
-           variable, what, fmt::join(start, ", "), fmt::join(count, ", "), fmt::join(shape, ", "));
+    refuse("variable {}: its {} of start ({}) and count ({}) does not fit in ({}), all in C order",
+           quoted_text(variable), what, fmt::join(start, ", "), fmt::join(count, ", "),
+           fmt::join(shape, ", "));
   }
 };
 

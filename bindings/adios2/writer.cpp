@@ -94,9 +94,10 @@ class Writer final : public Engine {
   ADIOS2_FOREACH_STDTYPE_1ARG(TIDEPOOL_PUTS)
 #undef TIDEPOOL_PUTS
 
-#define TIDEPOOL_SPAN(T)                                                                               \
-  void DoPut(adios2::Variable<T> variable, adios2::Variable<T>::Span&, bool, const T&) override {      \
-    refuse("variable {:?}: ADIOS2 lets no plug-in give out a span, so Put an array", variable.Name()); \
+#define TIDEPOOL_SPAN(T)                                                                          \
+  void DoPut(adios2::Variable<T> variable, adios2::Variable<T>::Span&, bool, const T&) override { \
+    refuse("variable {}: ADIOS2 lets no plug-in give out a span, so Put an array",                \
+           quoted_text(variable.Name()));                                                         \
   }
   ADIOS2_FOREACH_PRIMITIVE_STDTYPE_1ARG(TIDEPOOL_SPAN)
 #undef TIDEPOOL_SPAN
@@ -126,12 +127,12 @@ class Writer final : public Engine {
   }
 
   void put(adios2::Variable<long double> variable, const long double* /*values*/, bool /*may_wait*/) {
-    refuse("variable {:?}: long double cannot be stored", variable.Name());
+    refuse("variable {}: long double cannot be stored", quoted_text(variable.Name()));
   }
 
   void put(adios2::Variable<std::string> variable, const std::string* text, bool /*may_wait*/) {
     if (variable.ShapeID() != ShapeID::GlobalValue)
-      refuse("variable {:?}: a string must be a global value", variable.Name());
+      refuse("variable {}: a string must be a global value", quoted_text(variable.Name()));
     step().put(name_for(variable), *text);
   }
 
@@ -162,7 +163,8 @@ class Writer final : public Engine {
                 reordered(variable.Start()),
                 reordered(variable.Count())};
     if (block.count.empty() || block.count.size() > TIDEPOOL_MAX_AXES)
-      refuse("variable {:?} has {} axes, and must have 1 to {}", name, block.count.size(), TIDEPOOL_MAX_AXES);
+      refuse("variable {} has {} axes, and must have 1 to {}", quoted_text(name), block.count.size(),
+             TIDEPOOL_MAX_AXES);
     block.memory = memory_of(adios2::core::InferSelection(core_of(variable)), block.count, name);
     const Dims shape = reordered(variable.Shape());
     if (block.kind == ShapeID::GlobalArray) {
@@ -170,7 +172,8 @@ class Writer final : public Engine {
       block.field.holes = !std::integral<T>;  // Integers have no value that could mark a hole.
     } else if (block.kind == ShapeID::JoinedArray &&
                !std::equal(shape.begin() + 1, shape.end(), block.count.begin() + 1, block.count.end())) {
-      refuse("variable {:?} must be joined along its slowest axis, and be whole along the others", name);
+      refuse("variable {} must be joined along its slowest axis, and be whole along the others",
+             quoted_text(name));
     }
     if (!std::integral<T> && !settings_.set_bound(name, block.field)) {
       for (const adios2::Operator& operation : variable.Operations()) {

@@ -103,8 +103,11 @@ Result<uint64_t> StepCatalog::add_rows(std::string_view table, std::span<const U
     return fail(Code::kInvalid, "column {} of table '{}' is given twice", quoted_text(*twin), table);
   Table& known = tables_.try_emplace(std::string(table), Table{names}).first->second;
   if (known.columns != names) {
-    return fail(Code::kInvalid, "table '{}' has the columns {:?} in this step, but these rows have {:?}",
-                table, fmt::join(known.columns, ", "), fmt::join(names, ", "));
+    std::vector<std::string> earlier = known.columns;
+    for (std::string& name : earlier) name = quoted_text(name);
+    for (std::string& name : names) name = quoted_text(name);
+    return fail(Code::kInvalid, "table '{}' has the columns {} in this step, but these rows have {}", table,
+                fmt::join(earlier, ", "), fmt::join(names, ", "));
   }
   if (rows < 0 || std::cmp_greater(rows, kMaxRows - known.rows))
     return fail(Code::kInvalid, "table '{}' cannot take {} rows", table, rows);
