@@ -24,9 +24,9 @@ struct NoHardLinks : std::error_category {
 
 // True if `name` is now the temporary file.
 SystemResult<bool> link_exclusively(int folder, const std::string& temporary, const std::string& name) {
+  static const NoHardLinks kNoHardLinks;  // First, since waiting for another thread to make it sets errno.
   if (::linkat(folder, temporary.c_str(), folder, name.c_str(), 0) == 0) return true;
   // The file is this process's own, so it is the file system that forbids a link.
-  static const NoHardLinks kNoHardLinks;
   if (errno == EPERM || errno == ENOSYS || errno == EOPNOTSUPP)
     return tl::unexpected(std::error_code(errno, kNoHardLinks));
   if (errno != EEXIST) return last_error();
