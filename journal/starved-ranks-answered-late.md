@@ -21,4 +21,21 @@ Compressing a block again after a late retry was a wrong guess: the codec had 5%
 **Not fixed.** 27 of those 30 late answers were BUSY, which is due after 1 s. The rest of their time passed in a rank that was waiting to run. An earlier limit would move the number of ranks at which that happens,
 and refuse more blocks in every burst. No limit helps a thread that gets no CPU for 2 s.
 
-**Test.** `test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds` holds 300 ranks to the promise, and is expected to fail now and then with 1,200.
+**Test.** `test_ranks_that_share_one_core_are_saved_or_busy_within_two_seconds` holds 300 ranks to the promise, and is expected to fail with 1,200.
+
+## A starved uplink was taken for a dead one
+
+Once [the uplink kept to its job's cores](uplink-keeps-to-its-job.md), that test failed now and then with 300 ranks, once after 8 s. The uplink was one thread among 600, and silent for over 0.5 s. Each rank then started an uplink of its own, on the same core.
+These are the slowest answers of 20 runs, four at once on cores of their own:
+
+| Program | 300 ranks | 1,200 ranks, in 4 or 8 runs |
+|---|---|---|
+| cbc8131, whose uplink takes every core | 0.41 to 0.97 s | |
+| Before | 0.84 to 2.20 s | 4.5 to 7.1 s |
+| No shrinking | 0.91 to 2.05 s | |
+| The uplink in a session of its own | 0.88 to 2.12 s | |
+| No compressing in the caller's thread | 0.89 to 1.97 s | |
+| Ranks wait up to 5 s for an uplink that the kernel shows as runnable, and look every 0.1 s | 0.68 to 1.23 s | 8.7 to 20.8 s |
+| **They wait up to 2 s, and look every 0.5 s** | 0.86 to 1.32 s | 6.0 to 13.3 s |
+
+The first three trials were wrong guesses. The last was kept, since 300 ranks then keep the promise. It costs 1,200 ranks, which broke it already, some seconds more: their uplink seems never to get enough of the core.

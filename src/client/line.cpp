@@ -70,10 +70,16 @@ Duration Line::patience_left() const {
 
 // It looks twice, so a rank that was itself held up does not blame the uplink.
 Task<> Line::watch() {
+  int excuses = 0;
   for (Duration left = kMostLate - kLongestHold; left > 0ms;) {
     co_await sleep(loop_, left);
     if (patience_left() <= kLongestHold) co_await sleep(loop_, kLongestHold);
-    if (patience_left() <= 0ms) {
+    // Where it only lacks CPU, an uplink for each rank would leave even less. But it may never get enough.
+    if (patience_left() > 0ms) {
+      excuses = 0;
+    } else if (++excuses <= kAnswerBy / kMostLate && shared_->is_runnable()) {
+      waits_since_ = loop_.now();
+    } else {
       has_answered_ = false;
       shared_rpc_->close(shared_link_);
     }

@@ -4,6 +4,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "base/spawn.hpp"
 #include "env/wire_version.hpp"
 #include "net/local_socket.hpp"
@@ -22,6 +24,21 @@ void start_unless_running(const Address& address, const std::vector<std::string>
     if (child) TEMP_FAILURE_RETRY(::waitpid(*child, nullptr, 0));
   };
   workers.run(Lane::kControl, start, [] {});
+}
+
+// `known` is the process that last listened there.
+bool is_runnable(const Address& address, pid_t& known) {
+  const auto wants_a_core = [&] {
+    std::string stat;
+    std::getline(std::ifstream(fmt::format("/proc/{}/stat", known)), stat);
+    return known != ::getpid() && stat.find(") R ") != std::string::npos;
+  };
+  if (wants_a_core()) return true;
+  const int probe = net::connect_local(address);
+  if (probe < 0) return false;
+  known = net::peer_process(probe).value_or(0);
+  ::close(probe);
+  return wants_a_core();
 }
 
 }  // namespace
@@ -53,7 +70,8 @@ RankLinks::RankLinks(EventLoop& loop, Workers& workers, const std::filesystem::p
   std::vector<std::string> command = sharing->command;
   command.push_back(path);
   shared_ = {to_uplink_.get(), address,
-             [address, command, &workers] { start_unless_running(address, command, workers); }};
+             [address, command, &workers] { start_unless_running(address, command, workers); },
+             [address, known = pid_t{0}]() mutable { return is_runnable(address, known); }};
 }
 
 }  // namespace tp

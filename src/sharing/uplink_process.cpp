@@ -4,6 +4,7 @@
 #include <malloc.h>
 #include <sched.h>
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include "base/spawn.hpp"
@@ -64,6 +65,7 @@ Task<> stop_after_last_rank(EventLoop& loop, const Uplink& uplink) {
 
 Result<> run_uplink_process(const std::filesystem::path& pool_path, Duration view_delay) {
   if (Result<> detached = detach(); !detached) return detached;
+  ::listen(kChildChannel, SOMAXCONN);  // Again, so that ranks find this process at the other end.
   const Result<PoolFile> pool = read_pool_file(pool_path);
   if (!pool) return fail(pool.error());
   const std::unique_ptr<EventLoop> loop = EventLoop::create(kHaulers);
