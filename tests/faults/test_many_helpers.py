@@ -119,9 +119,11 @@ def test_a_block_that_loses_both_copies_is_reported_and_a_resend_repairs_it(make
         await_saved(others)
     # The doomed come last, so that no repair can ever give the survivor a copy of them.
     site.break_store(Call.NAME, "/brisk/first/steps/", error=errno.ENOSPC)
-    survivor.shim.set(Call.WRITE, f"{survivor.dir}/records/\n/brisk/first/steps/", error=errno.ENOSPC)
+    survivor.shim.set(Call.WRITE, f"{survivor.dir}/records/", error=errno.ENOSPC)
     simulation.join(doomed, last_step=0)
     await_saved(doomed)
+    # Rank 0 sends step 0 twice, which must not be what repairs it.
+    wait_until(lambda: sum(one.block == 0 and one.outcome == SAVED for one in simulation.attempts()) == 2)
     wait_until(lambda: [step["saved"] for step in unpublished(site)] == [BRISK.ranks])
     with site.paused():
         for helper in victims:

@@ -27,7 +27,7 @@ struct Rule {
   int delay_ms;
   int error;
   int signal;      // Raised once.
-  char text[512];  // A call matches if its path, or what it sends, holds a line of this.
+  char text[512];  // A call matches if its path, or what it sends, holds this.
 };
 
 static struct Rule* rule;
@@ -43,18 +43,9 @@ __attribute__((constructor)) static void map_rule(void) {
 
 static int watches(int call) { return rule != NULL && (rule->calls & call) != 0; }
 
-static int holds_text(const void* subject, size_t size) {
-  for (const char* line = rule->text;;) {
-    const char* end = strchrnul(line, '\n');
-    if (memmem(subject, size, line, (size_t)(end - line)) != NULL) return 1;
-    if (*end == '\0') return 0;
-    line = end + 1;
-  }
-}
-
 // Applies the rule. If the call is to fail, sets errno.
 static int fails(const void* subject, size_t size) {
-  if (!holds_text(subject, size)) return 0;
+  if (memmem(subject, size, rule->text, strlen(rule->text)) == NULL) return 0;
   const int earlier = atomic_fetch_add(&rule->matches, 1);
   if (earlier < rule->skipped) return 0;
   if (earlier == rule->skipped && rule->signal != 0) (void)raise(rule->signal);
